@@ -148,7 +148,7 @@ func TestDonorRestsAtItsMonthlyCap(t *testing.T) {
 	m := s.volunteer()
 	capped := []string{"--monthly-cap", strconv.Itoa(modelBytes / 10), "--max-download", "50kB"}
 	resting := func(p *process) {
-		eventually(t, "the donor rests", func() bool { return strings.Contains(p.stderr.String(), "resting until next month") })
+		eventually(t, "the donor rests", func() bool { return strings.Contains(p.stderr.String(), "stopped all traffic until next month") })
 		s.awaitCopies(0, 0)
 		p.signal(syscall.SIGTERM)
 		p.succeed()

@@ -113,7 +113,7 @@ func TestBackgroundFetchingLeavesTheLastOfTheMonthlyCapToChats(t *testing.T) {
 
 func TestAModelThatDoesNotFitIsNotFinishedInTheBackground(t *testing.T) {
 	t.Parallel()
-	newSwarm(t).volunteer().begin("pull", "--background", "--cache", strconv.Itoa(modelBytes/2), model).fail("no free room")
+	newSwarm(t).volunteer().begin("pull", "--background", "--cache", strconv.Itoa(modelBytes/2), model).fail("has no room for that")
 }
 
 // wantNoMoreSlices allows for one that was being written.
@@ -153,7 +153,7 @@ func TestTheRestOfAModelIsFetchedOnlyIfChatsNeedMostOfIt(t *testing.T) {
 				}
 				return
 			}
-			wantWords(t, m.run("list"), "your chats need most of it")
+			wantWords(t, m.run("list"), "your chats need most of the model")
 			s.seed.kill()
 			s.startSeed()
 			eventually(t, "it has the whole model", func() bool { return len(m.slices(wire.Chatter)) == experts+2 })

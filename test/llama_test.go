@@ -61,7 +61,7 @@ func TestARealModel(t *testing.T) {
 	t.Run("without llama.cpp", func(t *testing.T) {
 		dir := filepath.Join(t.TempDir(), "absent")
 		s.volunteer().beginChat("--llama-dir", dir).fail("kestrel engine install")
-		newMachine(t).begin("engine", "install", "--llama-dir", dir, "--from", file).fail("hash is not the pinned one")
+		newMachine(t).begin("engine", "install", "--llama-dir", dir, "--from", file).fail("its hash differs from the one that is built into this program")
 		if _, err := os.Stat(dir); err == nil {
 			t.Error("a refused archive left files")
 		}

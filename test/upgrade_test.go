@@ -174,13 +174,13 @@ func TestADonorThatIsShutOutForItsVersionSaysSo(t *testing.T) {
 	})
 	doctor := m.begin("doctor")
 	doctor.fail()
-	wantWords(t, doctor.stdout.String(), "this machine is shut out", advice)
+	wantWords(t, doctor.stdout.String(), "the swarm refuses this machine", advice)
 
 	// A package manager has replaced the program, and left the old one running.
 	m.program = breaking
 	doctor = m.begin("doctor")
 	doctor.fail()
-	wantWords(t, doctor.stdout.String(), "the donor that is running is shut out", "Restart that command")
+	wantWords(t, doctor.stdout.String(), "the swarm refuses the donor that is running here", "Restart that command")
 
 	donor.stop()
 	m.donate(2)

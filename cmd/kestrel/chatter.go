@@ -52,7 +52,7 @@ func useChatter(ctx context.Context, env *environment, shareable bool, use func(
 	offer := p.OfferControl(shared)
 	defer offer.Close()
 	defer offer.Drain(ctx, func() {
-		env.note("Waiting for another kestrel command that is working through this one. Ctrl-C stops both.")
+		env.note("Waiting to exit until another kestrel command, which uses this one's connection to the swarm, has finished. Ctrl-C stops both.")
 	})
 	return use(n)
 }
@@ -84,7 +84,7 @@ func checkRunning(ctx context.Context, env *environment, running *control.Client
 	for name, wanted := range map[string]bool{"private": env.node.private, "offline": env.node.limits.Offline} {
 		given, _ := strconv.ParseBool(status.Settings[name])
 		if wanted && !given {
-			return fmt.Errorf("the kestrel that is running on this data folder is not %s; stop it, or restart it with --%[1]s", name)
+			return fmt.Errorf("the kestrel that is running on this data folder was started without --%s; stop it, or restart it with --%[1]s", name)
 		}
 	}
 	mine := settings.Given(env.cmd.Flags())

@@ -175,7 +175,7 @@ func describeVolunteer(w io.Writer, status control.Status) {
 	fmt.Fprintf(w, "Since %s this machine has sent %s and received %s. This month's total is %s.\n",
 		t.Since.Format(time.DateOnly), units.Bytes(t.SentBytes), units.Bytes(t.ReceivedBytes), units.Bytes(t.MonthBytes))
 	if status.DonatedBytes > 0 {
-		fmt.Fprintf(w, "It keeps %s for the swarm as a donor.\n", units.Bytes(status.DonatedBytes))
+		fmt.Fprintf(w, "This machine keeps %s for the swarm as a donor.\n", units.Bytes(status.DonatedBytes))
 	}
 	if status.ExcessBytes > 0 {
 		fmt.Fprintf(w, "The donor is %s over its disk limit, because it keeps each slice until another copy of it is found. "+

@@ -34,7 +34,7 @@ type engineFlags struct {
 
 func (e *engineFlags) declare(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.IntVar(&e.gpuLayers, "gpu-layers", -1, "put this many layers on the GPU, apart from their experts; -1 is as many as fit")
+	flags.IntVar(&e.gpuLayers, "gpu-layers", -1, "put this many of the model's layers on the GPU, but not their experts; -1 is as many as fit")
 	flags.IntVar(&e.gpuExperts, "gpu-experts", -1, "put the experts of this many `layers` on the GPU too; -1 is as many as fit")
 	flags.Uint16Var(&e.threads, "threads", 0, "compute on this many threads (default half the CPUs, up to 16)")
 	flags.Uint32Var(&e.contextTokens, "context", 0, "the longest conversation, in `tokens` (default what the model and the memory allow)")

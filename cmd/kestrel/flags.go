@@ -50,7 +50,7 @@ func (o *nodeOptions) declareChatter(cmd *cobra.Command) {
 	flags.Var(&o.limits.Cache, "cache", "limit the disk that is used for your own chats' weights, such as 100GB")
 	flags.Var(&o.limits.Headroom, "headroom", "always leave this much of the disk free")
 	flags.DurationVar(&o.patience, "patience", exchange.DefaultPatience, "give up on a download after this long without any progress")
-	flags.DurationVar(&o.tokenTime, "token-time", 0, "have synthetic models take this long over each token")
+	flags.DurationVar(&o.tokenTime, "token-time", 0, "make synthetic (test) models spend this long on each token, as a real model would")
 	flags.Lookup("token-time").Hidden = true
 	flags.Var(&o.limits.MonthlyCap, "monthly-cap", "stop all traffic until next month after sending and receiving this much, such as 500GB")
 	flags.Var(&o.limits.QuietHours, "quiet-hours", "stop all traffic in these hours of each day, such as 18:00-23:00")

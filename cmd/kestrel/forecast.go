@@ -35,7 +35,7 @@ func printForecast(w io.Writer, f chatter.Forecast) {
 // tellForecast tells the user, before a first chat, how much that chat will download and how long it will take.
 func tellForecast(env *environment, f chatter.Forecast) {
 	if f.Model.Engine == manifest.EngineSynth {
-		env.note("A first chat with %s downloads %s of its %s, or more. Later chats reuse that.",
+		env.note("A first chat with %s downloads at least %s of the model's %s. Later chats reuse that.",
 			f.Model.Name, download(f, f.FirstReplyBytes), units.Bytes(f.Model.Bytes))
 		defer env.note("This model is synthetic, for testing: its replies are meaningless words.")
 	} else {
@@ -66,7 +66,7 @@ func confirmFit(ctx context.Context, env *environment, f chatter.Forecast) error
 	}
 	answer, _ := env.ask(ctx, "Go on anyway? [y/N] ")
 	if !strings.HasPrefix(answer, "y") {
-		return errors.Join(ctx.Err(), errors.New("stopped before downloading anything"))
+		return errors.Join(ctx.Err(), errors.New("the chat was cancelled, and nothing was downloaded"))
 	}
 	return nil
 }
@@ -109,11 +109,11 @@ func pace(f chatter.Forecast) string {
 func bottleneck(p estimate.Pace) string {
 	switch max(p.ComputeS, p.DiskS, p.DownloadS) {
 	case p.DownloadS:
-		return "the disk has no room for it, and every token downloads weights again"
+		return "the disk has no room for the model, and every token downloads weights again"
 	case p.DiskS:
-		return "the memory has no room for it, and every token reads weights from the disk"
+		return "the memory has no room for the model, and every token reads weights from the disk"
 	default:
-		return "the processor is too slow for it"
+		return "the processor is too slow for the model"
 	}
 }
 

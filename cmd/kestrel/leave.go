@@ -110,7 +110,7 @@ func handOver(ctx context.Context, env *environment) (err error) {
 	leftBytes, err := donor.Leave(ctx, env.node.patience)
 	stop()
 	if err == nil && leftBytes > 0 {
-		err = fmt.Errorf("kept %s, because no other copy of it could be found; try again later, or delete it with `kestrel leave --force`",
+		err = fmt.Errorf("this donor kept %s of weights, because no other copy of them could be found; try again later, or delete them with `kestrel leave --force`",
 			units.Bytes(leftBytes))
 	}
 	return err

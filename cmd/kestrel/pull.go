@@ -76,7 +76,7 @@ func idleWords(m inventory.Model) string {
 	case m.IdleGoal == inventory.GoalWhole:
 		return "fetching the rest while your connection is idle"
 	case m.IdleGoal == inventory.GoalFill:
-		return "fetching the rest while your connection is idle, since your chats need most of it"
+		return "fetching the rest while your connection is idle, since your chats need most of the model"
 	default:
 		return "fetching what your next message is likely to need"
 	}

@@ -60,7 +60,7 @@ func writeStatus(w io.Writer, s *wire.Status) {
 	writeVersions(w, s.Versions)
 	fmt.Fprintf(w, "\nDonors give %s, of which %s is free.\n", units.Bytes(s.DiskBytes), units.Bytes(s.FreeBytes))
 	if lack := s.Lack; lack.Bytes > 0 {
-		fmt.Fprintf(w, "For %d copies of everything, the swarm needs at least %s more: %s of %s each would do.\n",
+		fmt.Fprintf(w, "For %d copies of everything, the swarm needs at least %s more: %s with %s each would be enough.\n",
 			wire.Floor, units.Bytes(lack.Bytes), english.Plural(lack.Donors, "more donor", ""), units.Bytes(lack.DonorBytes))
 	}
 	if s.Newcomers > 0 {

@@ -285,7 +285,7 @@ func TestBadRequestsSayWhatIsWrong(t *testing.T) {
 		start + `"stop": 7}`:         "cannot use",
 		start + `"messages": [{"role": "robot"}]}`:                                    "role",
 		start + `"messages": [{"role": "user", "content": [{"type": "image_url"}]}]}`: "only text",
-		strings.Repeat(" ", 16<<20+1):                                                 "may have up to",
+		strings.Repeat(" ", 16<<20+1):                                                 "the request is too large",
 	} {
 		if w := post(says(nil), body); w.Code/100 != 4 || !strings.Contains(w.Body.String(), want) {
 			t.Errorf("%.200s: got %d %s", body, w.Code, w.Body)

@@ -35,12 +35,12 @@ var ErrInUse = errors.New("in use by another kestrel")
 // system releases the lock when a process dies, so a crash leaves nothing to clean up.
 func Lock(dir string) (io.Closer, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, fmt.Errorf("making the data folder: %w", err)
+		return nil, fmt.Errorf("cannot create the data folder: %w", err)
 	}
 	lock := flock.New(filepath.Join(dir, lockFile))
 	switch locked, err := lock.TryLock(); {
 	case err != nil:
-		return nil, fmt.Errorf("locking the data folder: %w", err)
+		return nil, fmt.Errorf("cannot lock the data folder: %w", err)
 	case !locked:
 		return nil, fmt.Errorf("the data folder %s is %w; stop that one, or choose another folder", dir, ErrInUse)
 	}
@@ -106,7 +106,7 @@ func readOrMakeKey(dir string) (ed25519.PrivateKey, error) {
 	return key, nil
 }
 
-var errDamagedKey = errors.New("damaged")
+var errDamagedKey = errors.New("the key is damaged")
 
 // ReadKey returns the key of the node in dir.
 func ReadKey(dir string) (ed25519.PrivateKey, error) {
@@ -121,7 +121,7 @@ func ReadKey(dir string) (ed25519.PrivateKey, error) {
 			return key, nil
 		}
 	}
-	return nil, fmt.Errorf("the key %s is %w; restore it, or delete it to get a new identity", path, errDamagedKey)
+	return nil, fmt.Errorf("cannot read this node's key from %s: %w; restore the file, or delete it to get a new identity", path, errDamagedKey)
 }
 
 // keyFor returns the key of the node in dir, which the caller must have locked. A volunteer whose key file is damaged

@@ -19,7 +19,7 @@ func (n *Node) own(resource io.Closer) { n.resources = append(n.resources, resou
 func (n *Node) run(name string, part func(context.Context) error) {
 	n.tasks.Go(func() {
 		if err := part(n.ctx); err != nil {
-			n.cancel(fmt.Errorf("the %s failed: %w", name, err))
+			n.cancel(fmt.Errorf("the node is stopping, because its %s failed: %w", name, err))
 		}
 	})
 }

@@ -120,7 +120,7 @@ func (n *Node) open() error {
 		Hosting: n.cfg.Hosting,
 	})
 	if err != nil {
-		return fmt.Errorf("listening for peers: %w", err)
+		return fmt.Errorf("cannot listen for peers: %w", err)
 	}
 	n.own(n.host)
 	n.enforceAccess()

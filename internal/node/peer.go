@@ -81,7 +81,7 @@ func (p *Peer) startLinkMemory() *linkspeed.Memory {
 		governed = p.host.Rates
 	}
 	memory := linkspeed.Open(filepath.Join(p.cfg.DataDir, linkSpeedFile), governed, p.log)
-	p.run("link memory", memory.Run)
+	p.run("recorder of the link's speed", memory.Run)
 	return memory
 }
 

@@ -60,7 +60,7 @@ func (s *Seed) serve(snapshot publish.Snapshot) error {
 		_, err := s.metadata.Add(m.Raw())
 		errs = append(errs, err)
 	}
-	s.log.Info("serving the catalogue", "version", snapshot.Catalog.Version, "models", len(snapshot.Sources))
+	s.log.Info("the seed is serving the models in its catalogue", "version", snapshot.Catalog.Version, "models", len(snapshot.Sources))
 	return errors.Join(errs...)
 }
 

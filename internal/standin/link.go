@@ -23,7 +23,7 @@ const (
 	candidatesLast = 10 * time.Second
 )
 
-var errUnanswered = errors.New("the stand-in did not answer")
+var errUnanswered = errors.New("the peer that stands in for the trackers did not answer")
 
 // A link is a Client's connection to one stand-in.
 type link struct {
@@ -135,7 +135,7 @@ func (l *link) handle(message wire.Message) error {
 		return nil
 	}
 	if len(l.unanswered) == 0 || l.unanswered[0].kind != message.Kind() {
-		return fmt.Errorf("%w: a stand-in sent a message of kind %d, which answers no query", wire.ErrMalformed, message.Kind())
+		return fmt.Errorf("%w: a stand-in sent a message of kind %d, which answers none of this node's queries", wire.ErrMalformed, message.Kind())
 	}
 	l.unanswered[0].answer <- message
 	l.unanswered = l.unanswered[1:]
@@ -207,7 +207,7 @@ func (l *link) sources(ctx context.Context, message wire.Message, lists int) ([]
 	}
 	if len(answer.Lists) != lists {
 		l.stop()
-		return nil, fmt.Errorf("%w: a stand-in sent %d lists of sources, not %d", wire.ErrMalformed, len(answer.Lists), lists)
+		return nil, fmt.Errorf("%w: a stand-in answered a lookup with %d lists of sources, but %d were asked for", wire.ErrMalformed, len(answer.Lists), lists)
 	}
 	self := l.client.cfg.Host.Self().ID
 	for i, list := range answer.Lists {

@@ -132,7 +132,7 @@ func (s *Server) handle(ctx context.Context, m *member, message wire.Message) (a
 		return s.admit(ctx, m, attach)
 	}
 	if s.members[m.conn.Remote()] != m {
-		return nil, errors.New("the peer did not begin with an Attach message, or has a newer connection")
+		return nil, errors.New("a peer sent a request to this stand-in before its Attach message, or on a connection that a newer one has replaced")
 	}
 	now := time.Now()
 	s.tendIndex(now)
@@ -179,7 +179,7 @@ func (s *Server) admit(ctx context.Context, m *member, attach *wire.Attach) ([]w
 		_ = old.conn.Close()
 	}
 	if !s.accepts(m.conn.Subnet()) {
-		return nil, errors.New("this stand-in has too many peers, in all or from that subnet")
+		return nil, errors.New("this stand-in for the trackers refuses another peer, because it has too many in total, or from that peer's subnet")
 	}
 	slots := s.capacity.members
 	if attach.Role != wire.Donor {

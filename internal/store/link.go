@@ -190,7 +190,7 @@ func (t *linkTable) locate(name string, tableBytes int64) error {
 	for i := range t.Slices {
 		link := &t.Slices[i]
 		if !plausible(link.Slice) || slices.ContainsFunc(link.Extents, impossible) {
-			return sliceError(link.Hash, errors.New("its recorded size or position in the imported files is invalid"))
+			return sliceError(link.Hash, errors.New("the slice's recorded size or position in the imported files is invalid"))
 		}
 		link.table = t
 		link.hashesAt = at

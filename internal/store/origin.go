@@ -69,7 +69,7 @@ func (o *Origin) Set(sources ...Source) (err error) {
 	for _, source := range sources {
 		s := &openSource{Source: source}
 		if openErr := s.open(o.limiter); openErr != nil {
-			err = errors.Join(err, fmt.Errorf("serving model %s: %w", source.Manifest.Name(), openErr))
+			err = errors.Join(err, fmt.Errorf("the seed cannot open the files of model %s: %w", source.Manifest.Name(), openErr))
 			unopened += source.Manifest.Len()
 			continue
 		}

@@ -31,14 +31,14 @@ import (
 
 var (
 	// ErrMissing means that the store does not hold the slice, or the chunk, that was asked for.
-	ErrMissing = errors.New("not on this disk")
+	ErrMissing = errors.New("the weights are not on this disk")
 	// ErrRotten means that a stored slice did not match its hash or could not be read, and has been
 	// dropped.
-	ErrRotten = errors.New("damaged on this disk")
+	ErrRotten = errors.New("the weights were damaged on this disk")
 	// ErrFull means that there is no room for a slice, either under the store's cap or on the disk.
-	ErrFull = errors.New("no room on this disk")
+	ErrFull = errors.New("there is no room on this disk")
 	// ErrClosed means that the store was used after Close.
-	ErrClosed = errors.New("the store is closed")
+	ErrClosed = errors.New("the store of slices has been closed")
 )
 
 // Reader gives access to the slices that a node can serve to its peers. It is safe for concurrent
@@ -113,7 +113,7 @@ type Store struct {
 func Open(dir string, opts Options) (*Store, error) {
 	d, err := openFolder(dir)
 	if err != nil {
-		return nil, fmt.Errorf("opening the store: %w", err)
+		return nil, fmt.Errorf("cannot open the folder that stores the slices: %w", err)
 	}
 	return open(d, opts)
 }
@@ -132,7 +132,7 @@ func open(d disk, opts Options) (*Store, error) {
 	s.handles = handleCache{disk: d, mu: &s.mu}
 	if err := s.restore(); err != nil {
 		d.Close()
-		return nil, fmt.Errorf("opening the store: %w", err)
+		return nil, fmt.Errorf("cannot open the folder that stores the slices: %w", err)
 	}
 	go s.commits.run()
 	return s, nil

@@ -16,7 +16,7 @@ import (
 func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.ChunkSet, err error) {
 	slice := hashes.Slice()
 	if !plausible(slice) {
-		return have, sliceError(slice.Hash, errors.New("it cannot be stored, because its stated size or number of chunks is invalid"))
+		return have, sliceError(slice.Hash, errors.New("the slice cannot be stored, because its stated size or number of chunks is invalid"))
 	}
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()

@@ -47,7 +47,7 @@ const (
 const firstReadBytes = 4 << 10
 
 // ErrMalformed reports a frame that no correct peer would send.
-var ErrMalformed = errors.New("malformed frame")
+var ErrMalformed = errors.New("the peer sent a malformed frame")
 
 // Message is the content of one frame.
 type Message interface {
@@ -81,7 +81,7 @@ func ReadHeader(r io.ByteReader) (Header, error) {
 	tooLong := lengths[0] > MaxFieldBytes || lengths[1] > MaxWeightBytes
 	strayWeights := lengths[1] > 0 && Kind(kind) != KindChunks
 	if tooLong || strayWeights {
-		return Header{}, fmt.Errorf("%w: a message of kind %d may not have %d bytes of fields and %d of weights",
+		return Header{}, fmt.Errorf("%w: a message of kind %d claims %d bytes of fields and %d bytes of weights, which is more than that kind allows",
 			ErrMalformed, kind, lengths[0], lengths[1])
 	}
 	return Header{Kind(kind), int(lengths[0]), int(lengths[1])}, nil

@@ -17,7 +17,7 @@ func (id PeerID) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, id
 // UnmarshalText reads what MarshalText wrote.
 func (id *PeerID) UnmarshalText(text []byte) error {
 	if len(text) != hex.EncodedLen(len(id)) {
-		return fmt.Errorf("a peer id has %d hexadecimal digits, not %d", hex.EncodedLen(len(id)), len(text))
+		return fmt.Errorf("a peer id must have %d hexadecimal digits, but this one has %d", hex.EncodedLen(len(id)), len(text))
 	}
 	_, err := hex.Decode(id[:], text)
 	return err

@@ -22,7 +22,7 @@ func (d Dir) CheckDonation(size, headroom units.Bytes) (available units.Bytes, _
 		return 0, fmt.Errorf("--disk is only %d bytes; give it a unit, such as 20GB or 500MB", size)
 	}
 	if err := d.Create(); err != nil {
-		return 0, fmt.Errorf("making the data folder: %w", err)
+		return 0, fmt.Errorf("cannot create the data folder: %w", err)
 	}
 	freeBytes, totalBytes, err := store.DiskBytes(string(d))
 	if err != nil || totalBytes == 0 {
@@ -30,7 +30,7 @@ func (d Dir) CheckDonation(size, headroom units.Bytes) (available units.Bytes, _
 	}
 	room := max(units.Bytes(freeBytes)+d.DonatedBytes()-headroom, 0)
 	if int64(size) > totalBytes {
-		return 0, fmt.Errorf("--disk %s is more than the whole disk under %s, which is %s and has room for %s; give less, or choose another disk with --data",
+		return 0, fmt.Errorf("--disk %s is more than the whole disk that holds %s, whose size is %s, and which has room for %s; give less, or choose another disk with --data",
 			size, d, units.Bytes(totalBytes), room)
 	}
 	return min(size, room), nil

@@ -113,7 +113,7 @@ func lastWords(stderr []byte) string {
 func (s *Swarm) Client(ctx context.Context) (control.Chatter, error) {
 	client, ok := control.Find(ctx, s.Chatter().Data)
 	if !ok {
-		return nil, fmt.Errorf("the chatter does not answer; see %s.log", s.Chatter().Data)
+		return nil, fmt.Errorf("the demo's chatter does not answer; its log is %s.log", s.Chatter().Data)
 	}
 	return client, nil
 }
@@ -131,7 +131,7 @@ func (s *Swarm) awaitModel(ctx context.Context) error {
 			return nil
 		}
 		if !ctxtime.Sleep(ctx, pollEvery) {
-			return fmt.Errorf("the model did not reach the chatter: %w", err)
+			return fmt.Errorf("the demo's chatter did not learn of the published model in time: %w", err)
 		}
 	}
 }

@@ -60,7 +60,7 @@ func checkRunning(cfg Config) []Finding {
 	outdated := cfg.Running.Build != cfg.Build
 	switch {
 	case cfg.Running.ShutOut != "":
-		finding = found("donor", Failed, "the donor that is running is shut out: %s", cfg.Running.ShutOut)
+		finding = found("donor", Failed, "the swarm refuses the donor that is running here: %s", cfg.Running.ShutOut)
 	case outdated:
 		finding = found("version", Warning, "`kestrel %s` is still running a different version of Kestrel from this program", cfg.Running.Command)
 	default:

@@ -27,18 +27,18 @@ func checkDisk(cfg Config) Finding {
 		err = errors.Join(probe.Sync(), probe.Close(), os.Remove(probe.Name()))
 	}
 	if err != nil {
-		return found("disk", Failed, "cannot write in %s: %v", dir, err).advise("Fix its permissions, or choose another folder with --data.")
+		return found("disk", Failed, "cannot write in %s: %v", dir, err).advise("Fix the folder's permissions, or choose another folder with --data.")
 	}
 	free, err := store.FreeBytes(dir)
 	switch room := units.Bytes(free - cfg.HeadroomBytes); {
 	case err != nil:
-		return found("disk", Warning, "cannot tell how much is free in %s: %v", dir, err)
+		return found("disk", Warning, "cannot tell how much disk space is free in %s: %v", dir, err)
 	case room <= 0:
 		return found("disk", Failed, "%s has %s free, which is less than --headroom says to leave free", cfg.DataDir, units.Bytes(free)).advise(elsewhere)
 	case room < ampleRoom:
-		return found("disk", Warning, "%s has room for only %s", cfg.DataDir, room).advise(elsewhere)
+		return found("disk", Warning, "the data folder %s has room for only %s", cfg.DataDir, room).advise(elsewhere)
 	default:
-		return found("disk", OK, "%s has room for %s", cfg.DataDir, room)
+		return found("disk", OK, "the data folder %s has room for %s", cfg.DataDir, room)
 	}
 }
 
@@ -55,7 +55,7 @@ func checkSynth(ctx context.Context) Finding {
 	if err := trySynth(ctx); err != nil {
 		return found("engine", Failed, "the synthetic engine does not run: %v", err).advise("Check that the system's temporary folder is writable and has room. If it does, report this as a bug.")
 	}
-	return found("engine", OK, "synthetic models run")
+	return found("engine", OK, "synthetic models run on this machine")
 }
 
 // checkLlama checks that llama.cpp loads. A failure is only a warning, because a volunteer can donate and run synthetic
@@ -72,7 +72,7 @@ func checkLlama(ctx context.Context, cfg llama.Config) Finding {
 	case err != nil:
 		return found("engine", Warning, "real models do not run: %v", err).advise("Run `kestrel engine install` again, or try --gpu-layers 0.")
 	case !build.Tested:
-		return found("engine", Warning, "llama.cpp %s loads, on %s, but is untested on this platform", libs.Release, device)
+		return found("engine", Warning, "llama.cpp %s loads and would run on %s, but Kestrel has not been tested with it on this platform", libs.Release, device)
 	default:
 		return found("engine", OK, "real models run with llama.cpp %s, on %s", libs.Release, device)
 	}

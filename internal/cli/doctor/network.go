@@ -28,7 +28,7 @@ func checkSwarm(ctx context.Context, cfg Config) []Finding {
 		return []Finding{found("invite", Failed, "%v", err)}
 	}
 	if cfg.Offline {
-		return []Finding{found("swarm", Warning, "not tested, because this machine is set to be offline")}
+		return []Finding{found("swarm", Warning, "the connection to the swarm was not tested, because this machine is set to be offline")}
 	}
 	findings := make([]Finding, len(invite.Trackers))
 	refusals := make([]error, len(invite.Trackers))
@@ -41,7 +41,7 @@ func checkSwarm(ctx context.Context, cfg Config) []Finding {
 		return append(findings, checkReach(ctx, cfg.Listen, invite))
 	}
 	if refusal := cmp.Or(refusals...); refusal != nil {
-		return append(findings, found("swarm", Failed, "this machine is shut out: %v", refusal).advise("The weights that this machine has already downloaded are kept."))
+		return append(findings, found("swarm", Failed, "the swarm refuses this machine: %v", refusal).advise("The weights that this machine has already downloaded are kept."))
 	}
 	return append(findings, found("swarm", Failed, "no tracker answers, so only weights that are already here can be used").
 		advise("Check this machine's connection and firewall, and ask the operator for a current invite."))
@@ -73,13 +73,13 @@ func checkReach(ctx context.Context, listen string, invite catalog.Invite) Findi
 	reach, err := node.Reach(ctx, listen, invite)
 	switch {
 	case err != nil:
-		return found("router", Warning, "not tested: %v", err).advise("If kestrel is running on that port, stop it and try again.")
+		return found("router", Warning, "could not test whether peers can connect to this machine: %v", err).advise("If kestrel is running on that port, stop it and try again.")
 	case reach == wire.ReachDialable:
 		return found("router", OK, "peers can connect to this machine directly")
 	case reach == wire.ReachCone:
-		return found("router", OK, "behind NAT, but most peers can still connect by hole punching").advise(forwardAdvice)
+		return found("router", OK, "this machine is behind NAT, but most peers can still connect by hole punching").advise(forwardAdvice)
 	case reach == wire.ReachSymmetric:
-		return found("router", Warning, "behind a strict NAT: other peers behind NAT can connect to this machine only through a relay").advise(forwardAdvice)
+		return found("router", Warning, "this machine is behind a strict NAT, so other peers behind NAT can connect to it only through a relay").advise(forwardAdvice)
 	default:
 		return found("router", Warning, "no tracker said within %v whether peers can connect to this machine", reachTimeout).advise("Try again in a minute.")
 	}

@@ -60,7 +60,7 @@ func (h Home) trackers(folder *publish.Folder) (trackers []wire.Peer, own int, _
 	id, err := node.Identity(h.Dir.Node(wire.Tracker))
 	own = slices.IndexFunc(c.Trackers, func(t wire.Peer) bool { return t.ID == id })
 	if err == nil && own < 0 {
-		err = errors.New("this data folder's swarm has its trackers on other machines; run `kestrel seed`, or share with another --data")
+		err = errors.New("cannot share from this data folder, because its swarm's trackers are on other machines; run `kestrel seed` instead, or start a new swarm in another folder with --data")
 	}
 	return c.Trackers, own, err
 }
@@ -110,7 +110,7 @@ func (h Home) moveTracker(folder *publish.Folder, site outside.Site) error {
 	case was == site.Tracker && errors.Is(err, publish.ErrNoRoot):
 		return nil // Only the address on the local network has changed, and the swarm works without that one.
 	case err != nil:
-		return fmt.Errorf("moving the swarm from %s to %s: %w", was, site.Tracker, err)
+		return fmt.Errorf("cannot change the swarm's address from %s to %s: %w", was, site.Tracker, err)
 	case was != site.Tracker:
 		h.Note("The swarm has moved from %s to %s, so send your friends the new link. They keep what they have fetched.", was, site.Tracker)
 	}

@@ -70,7 +70,7 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	if !slices.Contains(c.Seeds, id) {
 		// The operator's folder has been copied to another machine, or the seed has lost its key.
 		if err := folder.SetSeeds(append(c.Seeds, id)); err != nil {
-			return nil, fmt.Errorf("adding this seed to the catalogue: %w", err)
+			return nil, fmt.Errorf("cannot add this seed's address to the swarm's catalogue: %w", err)
 		}
 	}
 	if advertise != "" && advertise != c.SeedAddrs[id] {

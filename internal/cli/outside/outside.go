@@ -118,15 +118,15 @@ func (f facts) outlook(host, ports string, forwarded bool) string {
 	case f.given != "" && !network.IsPublic(f.givenIP):
 		return cannot + host + " works only on your own network or VPN."
 	case !f.needsRouter():
-		return cannotTell + "Any firewall must let in " + ports + ", for TCP and UDP."
+		return cannotTell + "If this machine has a firewall, it must let in " + ports + ", for TCP and UDP."
 	case f.given == "" && !outer.IsValid():
 		return cannot + "the link works only on your own network, since no router answers UPnP or NAT-PMP.\n" +
-			"Turn one of them on in your router. Or have it " + forward + ", and give its public address to --address."
+			"Turn one of them on in your router. Or have the router " + forward + ", and give its public address to --address."
 	case f.given == "" && !network.IsPublic(outer):
 		return cannot + "the link works only on your own network, since your router's address, " + outer.String() + ", is behind another NAT.\n" +
 			"Ask your provider for a public address. Or put your friends on a VPN, and give this machine's address there to --address."
 	case routerHasOtherAddress:
-		return cannotTell + "Probably it cannot: your router's address is " + outer.String() + ", and " + host + " is not that."
+		return cannotTell + "Probably it cannot, because your router's public address is " + outer.String() + ", but " + host + " leads to a different one."
 	case forwarded && network.IsPublic(outer):
 		return cannotTell + "Probably it can: your router has agreed to forward " + ports + "."
 	}

@@ -68,7 +68,7 @@ func (d *download) String() string {
 	head := fmt.Sprintf("need %s (%s)", english.Plural(last.Slices, "slice", ""), units.Bytes(last.Bytes))
 	tail := units.Bytes(last.ReceivedBytes-d.startBytes).String() + " so far"
 	if last.Filling {
-		tail += " · fetching the rest meanwhile"
+		tail += " · fetching the rest of the model too"
 	}
 	if f := last.FirstToken; f != nil {
 		head = "first token " + bar(f.Share)

@@ -128,7 +128,7 @@ func (p *Process) LazyChatter(ctx context.Context) *node.LazyChatter {
 func (p *Process) OfferControl(chatter func() (control.Chatter, error)) *control.Server {
 	server, err := control.Offer(string(p.cfg.Dir), p.cfg.Invite.Root[:], p, chatter)
 	if err != nil {
-		p.cfg.Log.Warn("other commands cannot use this data folder until Kestrel is restarted", "error", err)
+		p.cfg.Log.Warn("cannot open the socket through which other kestrel commands use this one, so they cannot use this data folder until Kestrel is restarted", "error", err)
 	}
 	return server
 }
@@ -159,7 +159,7 @@ func (p *Process) Change(_ context.Context, name, value string, force bool) (app
 	case flag == nil || !slices.Contains(live, name):
 		return false, nil
 	case name == "disk" && value == "":
-		return false, errors.New("disk cannot be unset while a donor is running; to stop donating and free the disk, run `kestrel leave`")
+		return false, errors.New("the setting disk cannot be unset while a donor is running; to stop donating and free the disk, run `kestrel leave`")
 	}
 	flag.Changed = value != ""
 	if value == "" && name != "quiet-hours" {

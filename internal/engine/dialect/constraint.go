@@ -30,14 +30,14 @@ func (t *Template) constraint(req engine.Request, from section) (string, error) 
 	if !req.MustCall {
 		content, err := b.Schema(req.Schema)
 		if err != nil {
-			return "", engine.Refuse("the schema cannot be used: %v", err)
+			return "", engine.Refuse("the request's JSON schema cannot be used: %v", err)
 		}
 		choices = append(choices, grammar.Sequence(grammar.Literal(t.answer), content, grammar.Literal(t.answerEnd)))
 	}
 	for _, tool := range req.Tools {
 		call, err := t.callGrammar(b, tool)
 		if err != nil {
-			return "", engine.Refuse("the parameters of %s cannot be used: %v", tool.Name, err)
+			return "", engine.Refuse("the JSON schema for the parameters of the tool %s cannot be used: %v", tool.Name, err)
 		}
 		choices = append(choices, grammar.Sequence(grammar.Literal(t.calls.open), call, grammar.Literal(t.calls.end)))
 	}

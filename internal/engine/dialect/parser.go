@@ -83,7 +83,7 @@ func (p *Parser) Err() error {
 	if p.section != inForeignMarkup {
 		return nil
 	}
-	return refuseMarkup("this model began to reason or to call a tool in a markup that Kestrel does not know. Ask in another way")
+	return refuseMarkup("this model began to reason or to call a tool in a markup that Kestrel does not know. Try rewording the request")
 }
 
 // Feed takes the text of the next token, and returns the pieces of the reply that later tokens can

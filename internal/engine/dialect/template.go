@@ -99,7 +99,7 @@ func checkedTools(req engine.Request) (tools []engine.Tool, err error) {
 	case req.MustCall && len(req.Tools) == 0:
 		return nil, engine.Refuse("the request requires a tool call, but offers no tools")
 	case len(req.Messages) == 0 && needsConversation:
-		return nil, engine.Refuse("tools and schemas need a conversation, not a bare prompt")
+		return nil, engine.Refuse("a request with tools or a JSON schema must have a list of messages, and not a bare prompt")
 	}
 	for _, tool := range req.Tools {
 		if len(tool.Parameters) == 0 || string(tool.Parameters) == "null" {

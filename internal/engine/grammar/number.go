@@ -32,7 +32,7 @@ func (c *compiler) number(kind string, s schema) Expr {
 		choices = append(choices, magnitudes(max(low, 0), high, decimals)...)
 	}
 	if choices == nil {
-		return c.fail("no %s is within the bounds", kind)
+		return c.fail("no %s lies between the schema's minimum and its maximum", kind)
 	}
 	return OneOf(choices...)
 }

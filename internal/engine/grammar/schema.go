@@ -119,14 +119,14 @@ func (c *compiler) parse(raw json.RawMessage) (s schema) {
 	}
 	var keywords map[string]json.RawMessage
 	if json.Unmarshal(raw, &keywords) != nil {
-		c.fail("%.40s is not a schema that any value matches", raw)
+		c.fail("%.40s is not a JSON object, so it cannot be used as a schema", raw)
 	}
 	if err := json.Unmarshal(raw, &s); err != nil {
-		c.fail("it is not a JSON schema: %w", err)
+		c.fail("the schema is not valid JSON Schema: %w", err)
 	}
 	for _, keyword := range unenforceable {
 		if keywords[keyword] != nil {
-			c.fail("the keyword %s cannot be enforced", keyword)
+			c.fail("Kestrel cannot make a reply obey the JSON Schema keyword %s", keyword)
 		}
 	}
 	return s
@@ -140,7 +140,7 @@ func (c *compiler) valueOfType(raw json.RawMessage, outer types) Expr {
 	c.depth++
 	defer func() { c.depth-- }()
 	if c.depth > maxDepth || c.err != nil {
-		return c.fail("it is nested more than %d deep", maxDepth)
+		return c.fail("the schema is nested more than %d levels deep", maxDepth)
 	}
 	s := c.parse(raw)
 	if s.Type == nil {
@@ -151,7 +151,7 @@ func (c *compiler) valueOfType(raw json.RawMessage, outer types) Expr {
 	var choices []Expr
 	switch {
 	case s.restricts() && combinesSchemas:
-		return c.fail("other restrictions cannot be enforced together with $ref, allOf, anyOf or oneOf")
+		return c.fail("Kestrel cannot make a reply obey a schema that has other restrictions beside $ref, allOf, anyOf or oneOf")
 	case s.Ref != "":
 		return c.reference(s.Ref)
 	case len(s.AllOf) == 1:
@@ -174,7 +174,7 @@ func (c *compiler) valueOfType(raw json.RawMessage, outer types) Expr {
 		}
 	}
 	if choices == nil {
-		return c.fail("no value matches %.60s", raw)
+		return c.fail("no JSON value can match the schema %.60s", raw)
 	}
 	return c.name(OneOf(choices...))
 }
@@ -241,7 +241,7 @@ func (c *compiler) resolve(ref string) json.RawMessage {
 		at = object[strings.NewReplacer("~1", "/", "~0", "~").Replace(step)]
 	}
 	if path[0] != "#" || at == nil {
-		c.fail("the reference %.80q leads to nothing within the schema", ref)
+		c.fail("the reference %.80q in $ref names no part of this JSON schema", ref)
 	}
 	return at
 }
@@ -255,7 +255,7 @@ func (c *compiler) merge(parts []json.RawMessage) (whole schema) {
 			part = c.parse(c.resolve(part.Ref))
 		}
 		if part.Properties == nil || slices.ContainsFunc(part.Properties, func(m member) bool { return whole.Properties.has(m.name) }) {
-			c.fail("allOf can only join objects that declare different properties")
+			c.fail("Kestrel supports the JSON Schema keyword allOf only for objects that declare different properties")
 		}
 		whole.Properties = append(whole.Properties, part.Properties...)
 		whole.Required = append(whole.Required, part.Required...)
@@ -301,7 +301,7 @@ func (c *compiler) object(s schema) Expr {
 
 func (c *compiler) array(s schema) Expr {
 	if s.UniqueItems {
-		return c.fail("the keyword uniqueItems cannot be enforced")
+		return c.fail("Kestrel cannot make a reply obey the JSON Schema keyword uniqueItems")
 	}
 	// Older versions of JSON Schema list the schemas of a tuple's elements in items, instead of
 	// prefixItems.
@@ -375,7 +375,7 @@ func (ms members) has(name string) bool {
 func (ms *members) UnmarshalJSON(raw []byte) error {
 	d := json.NewDecoder(bytes.NewReader(raw))
 	if open, _ := d.Token(); open != json.Delim('{') {
-		return errors.New("properties must be an object")
+		return errors.New("the value of properties in a JSON schema must be an object")
 	}
 	for d.More() {
 		// Reading the name cannot fail, because raw is valid JSON.

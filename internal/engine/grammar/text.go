@@ -31,7 +31,7 @@ func (c *compiler) text(s schema) Expr {
 	case shape != "":
 		inside = c.pattern("^" + shape + "$")
 	case s.Pattern != "" && limited:
-		return c.fail("a pattern cannot be enforced together with a length")
+		return c.fail("Kestrel cannot make a string obey both a pattern and a limit on its length; remove one from the schema")
 	case s.Pattern != "":
 		inside = c.pattern(s.Pattern)
 	case limited:
@@ -45,7 +45,7 @@ func (c *compiler) text(s schema) Expr {
 func (c *compiler) pattern(expression string) Expr {
 	re, err := syntax.Parse(expression, syntax.Perl)
 	if err != nil {
-		return c.fail("the pattern cannot be enforced: %w", err)
+		return c.fail("the schema's pattern is not a regular expression that Kestrel can parse: %w", err)
 	}
 	if re.Op != syntax.OpConcat {
 		return c.regexp(re)
@@ -94,7 +94,7 @@ func (c *compiler) regexp(re *syntax.Regexp) Expr {
 	case syntax.OpRepeat:
 		return c.repeat(parts[0], re.Min, re.Max)
 	}
-	return c.fail("%v cannot be enforced in a pattern", re)
+	return c.fail("Kestrel does not support %v in a schema's pattern (a regular expression)", re)
 }
 
 // class matches one character in any of the ranges, which are given as pairs of first and last
@@ -111,7 +111,7 @@ func (c *compiler) class(ranges []rune) Expr {
 		}
 	}
 	if class == "" {
-		return c.fail("a class of characters that all need escaping cannot be enforced in a pattern")
+		return c.fail("Kestrel does not support a character class in a schema's pattern if JSON must escape every character in it")
 	}
 	return Expr("[" + class + "]")
 }

@@ -51,7 +51,7 @@ func start(args []string) (*process, error) {
 	}
 	p := &process{cmd: exec.Command(program, args...), exited: make(chan struct{})}
 	if err := p.launch(); err != nil {
-		return nil, fmt.Errorf("starting llama.cpp's process: %w", err)
+		return nil, fmt.Errorf("cannot start llama.cpp's process: %w", err)
 	}
 	go func() {
 		// The error can be ignored, because crashed reads the exit status from ProcessState.
@@ -97,7 +97,7 @@ func (p *process) watch() {
 			return
 		}
 	}
-	_, _ = p.stderr.Write([]byte("it was frozen\n"))
+	_, _ = p.stderr.Write([]byte("llama.cpp's process was killed, because it had stopped responding\n"))
 	_ = p.cmd.Process.Kill()
 }
 

@@ -209,8 +209,8 @@ func TestARequestAtFaultIsSaidToBe(t *testing.T) {
 	e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, llamatest.TemplateQwen35)})
 	for want, edit := range map[string]func(*engine.Request){
 		"multipleOf":            func(r *engine.Request) { r.Schema = json.RawMessage(`{"type": "integer", "multipleOf": 3}`) },
-		"make a grammar":        func(r *engine.Request) { r.Schema = json.RawMessage(`{"$ref": "#"}`) },
-		"leads to nothing":      func(r *engine.Request) { r.Schema = json.RawMessage(`{"$ref": "other.json"}`) },
+		"compile the grammar":        func(r *engine.Request) { r.Schema = json.RawMessage(`{"$ref": "#"}`) },
+		"names no part of this JSON schema":      func(r *engine.Request) { r.Schema = json.RawMessage(`{"$ref": "other.json"}`) },
 		"no tools":              func(r *engine.Request) { r.MustCall = true },
 		"token 9999":            func(r *engine.Request) { r.Sampling.LogitBias = map[int]float64{9999: 1} },
 		"must come right after": func(r *engine.Request) { r.Messages[0].Role = "tool" },
@@ -311,7 +311,7 @@ func TestATemplateThatNeverEndsIsStopped(t *testing.T) {
 			t.Parallel()
 			e := smallEngine(t, llamatest.Model{Template: "{% if messages[0].content == 'Loop' %}" + body + "{% endif %}Hi"})
 			want := chat(t, e, ask("Hi"))
-			if _, err := try(t.Context(), e, ask("Loop")); err == nil || !regexp.MustCompile("never to end|stack").MatchString(err.Error()) {
+			if _, err := try(t.Context(), e, ask("Loop")); err == nil || !regexp.MustCompile("may be in an endless loop|stack").MatchString(err.Error()) {
 				t.Errorf("got %v", err)
 			}
 			expect(t, e, ask("Hi"), want)

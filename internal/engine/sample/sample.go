@@ -23,7 +23,7 @@ const TimeLimit = 10 * time.Minute
 // used. It calls begin before each chat. If a chat fails or TimeLimit passes, it returns the
 // results of the chats that had finished, and an error.
 func Run(ctx context.Context, m *manifest.Manifest, files gguf.Model, cfg llama.Config, begin func(chat, chats int)) ([][]int, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, TimeLimit, fmt.Errorf("the sample chats took over %v", TimeLimit))
+	ctx, cancel := context.WithTimeoutCause(ctx, TimeLimit, fmt.Errorf("the sample chats, which find the most used weights, took longer than their limit of %v", TimeLimit))
 	defer cancel()
 	recorder := NewRecorder(m.Layout, files)
 	var e engine.Engine

@@ -50,7 +50,7 @@ func (f *File) index() (err error) {
 		stacksExperts := len(t.Dims) == 3 && t.Dims[2] == int64(f.spec.Experts)
 		fitsSpec := layer < f.spec.Layers && stacksExperts && t.Offset >= int64(f.spec.DenseBytes)
 		if !fitsSpec {
-			return fmt.Errorf("tensor %.80q does not fit the model's metadata", t.Name)
+			return fmt.Errorf("tensor %.80q has a layer, a shape or an offset that contradicts the synthetic model's metadata", t.Name)
 		}
 		f.tensors[layer] = append(f.tensors[layer], t)
 	}

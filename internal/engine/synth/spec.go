@@ -13,7 +13,7 @@ import (
 const Architecture = manifest.SynthArchitecture
 
 // ErrNotSynthetic means that a file holds a real model, which needs another engine.
-var ErrNotSynthetic = errors.New("not a synthetic model")
+var ErrNotSynthetic = errors.New("the file is not a synthetic model")
 
 // Spec describes a synthetic model. Equal specs give identical files.
 type Spec struct {

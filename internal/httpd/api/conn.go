@@ -68,7 +68,7 @@ func (c *Conn) Read(v any, harmless ...string) error {
 	// The whole body is read first, because Go's HTTP server notices that a client has disconnected only after that.
 	body, err := io.ReadAll(http.MaxBytesReader(c.w, c.Request.Body, maxRequestBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return Fail(http.StatusRequestEntityTooLarge, "too_large", "a request may have up to %d bytes", maxRequestBytes)
+		return Fail(http.StatusRequestEntityTooLarge, "too_large", "the request is too large; the limit is %d bytes", maxRequestBytes)
 	}
 	if err == nil {
 		err = Unmarshal(body, v, harmless...)

@@ -17,7 +17,7 @@ import (
 func Unmarshal(raw []byte, v any, harmless ...string) error {
 	var fields map[string]any
 	if err := json.Unmarshal(raw, &fields); err != nil {
-		return fmt.Errorf("it is not a JSON object: %w", err)
+		return fmt.Errorf("the request is not a JSON object: %w", err)
 	}
 	for _, field := range reflect.VisibleFields(reflect.TypeOf(v).Elem()) {
 		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
@@ -25,7 +25,7 @@ func Unmarshal(raw []byte, v any, harmless ...string) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
 		if !slices.Contains(harmless, name) && !asksForNothing(name, encode(fields[name])) {
-			return fmt.Errorf("%.60s is not supported; leave it out", name)
+			return fmt.Errorf("the field %.60s is not supported; leave it out of the request", name)
 		}
 	}
 	return json.Unmarshal(raw, v)
@@ -57,7 +57,7 @@ func (t *Text) UnmarshalJSON(raw []byte) error {
 	texts := make([]string, len(parts))
 	for i, part := range parts {
 		if !strings.HasSuffix(part.Type, "text") { // The APIs call text parts "text", "input_text" or "output_text".
-			return fmt.Errorf("only text is supported, not %.20q", part.Type)
+			return fmt.Errorf("only text is supported in a message, and not content of type %.20q", part.Type)
 		}
 		texts[i] = part.Text
 	}

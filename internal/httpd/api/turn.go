@@ -53,7 +53,7 @@ func (t *Turn) Choose(mode, name string) error {
 		return engine.Refuse("tool_choice %.20q is not supported", mode)
 	}
 	if t.MustCall && len(t.Tools) == 0 {
-		return engine.Refuse("tool_choice demands a tool that is not among the tools")
+		return engine.Refuse("tool_choice names a tool that is not in the request's list of tools")
 	}
 	return nil
 }
@@ -64,11 +64,11 @@ func (t Turn) request() (engine.Request, error) {
 	req.MaxTokens = max(req.MaxTokens, 0) // Clients of llama.cpp and Ollama send -1 or -2 for no limit.
 	switch {
 	case t.Model == "":
-		return req, engine.Refuse("model is required; GET /v1/models lists them")
+		return req, engine.Refuse("the field model is required; GET /v1/models lists the models")
 	case len(req.Messages) == 0 && req.Prompt == "":
 		return req, engine.Refuse("the request has no messages and no prompt")
 	case len(req.Stop) > maxStops || slices.ContainsFunc(req.Stop, func(s string) bool { return len(s) > maxStopBytes }):
-		return req, engine.Refuse("stop takes up to %d strings of up to %d bytes", maxStops, maxStopBytes)
+		return req, engine.Refuse("the field stop may have at most %d strings, of at most %d bytes each", maxStops, maxStopBytes)
 	}
 	var err error
 	req.Messages, err = plainRoles(req.Messages)

@@ -28,7 +28,7 @@ func trustOnly(certificate []byte) *tls.Config {
 		InsecureSkipVerify: true, // VerifyConnection pins the certificate, which replaces the usual checks.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if !bytes.Equal(state.PeerCertificates[0].Raw, certificate) {
-				return errors.New("another program has taken its port")
+				return errors.New("the program that answers on the control port is not the kestrel that opened it")
 			}
 			return nil
 		},

@@ -117,14 +117,14 @@ type handler struct {
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte(h.secret)) != 1 {
-		http.Error(w, "wrong secret", http.StatusForbidden)
+		http.Error(w, "the request lacks the secret of this kestrel's control socket", http.StatusForbidden)
 		return
 	}
 	// The whole body is read first, because Go's HTTP server notices that a caller has disconnected only after that.
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))
 	var args arguments
 	if err != nil || gob.NewDecoder(bytes.NewReader(body)).Decode(&args) != nil {
-		http.Error(w, "cannot decode the call's arguments", http.StatusBadRequest)
+		http.Error(w, "cannot decode the arguments of a call on the control socket", http.StatusBadRequest)
 		return
 	}
 	send := func(l line) error {
@@ -197,5 +197,5 @@ func (h handler) call(ctx context.Context, method string, args arguments, out ch
 	case "/progress":
 		return c.Progress(ctx)
 	}
-	return nil, fmt.Errorf("the running kestrel does not know %s; restart it with this version", method)
+	return nil, fmt.Errorf("the kestrel that is running on this data folder is another version, which does not know the call %s; restart it with this version", method)
 }

@@ -18,7 +18,7 @@ const (
 )
 
 // ErrNeedsKey means that an address is reachable from other machines, but no API key was given.
-var ErrNeedsKey = errors.New("other machines can reach that address, so it needs a key")
+var ErrNeedsKey = errors.New("other machines can reach that address, so it needs an API key")
 
 // Server is an HTTP endpoint.
 type Server struct {
@@ -30,10 +30,10 @@ type Server struct {
 func Resolve(addr string, access Access) (*net.TCPAddr, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", addr)
 	if err != nil {
-		return nil, fmt.Errorf("cannot serve on %s: %w", addr, err)
+		return nil, fmt.Errorf("cannot serve HTTP on %s: %w", addr, err)
 	}
 	if access.Key == "" && !resolved.IP.IsLoopback() {
-		return nil, fmt.Errorf("cannot serve on %s: %w", addr, ErrNeedsKey)
+		return nil, fmt.Errorf("cannot serve HTTP on %s: %w", addr, ErrNeedsKey)
 	}
 	return resolved, nil
 }

@@ -112,8 +112,8 @@ func (s scrape) swarm(t *tracker.Tracker) {
 		s.add("swarm_peers", "Peers that are connected to this tracker.", float64(c.Count), label{"peer_role", c.Role}, label{"reach", c.Reach})
 	}
 	s.add("swarm_donors", "Donors whose copies count toward the three that each slice needs.", float64(status.Donors))
-	s.add("swarm_newcomers", "Donors on probation, whose copies do not count yet.", float64(status.Newcomers))
-	s.add("swarm_uncounted_donors", "Established donors whose copies do not count, because they are not enrolled.", float64(status.Uncounted))
+	s.add("swarm_newcomers", "New donors that are on probation, whose copies do not count yet.", float64(status.Newcomers))
+	s.add("swarm_uncounted_donors", "Donors that are past their probation, but whose copies do not count, because the operator has not enrolled them.", float64(status.Uncounted))
 	s.add("swarm_suspects", "Peers that have failed an audit.", float64(status.Suspects))
 	s.add("swarm_disk_bytes", "Disk given by donors.", float64(status.DiskBytes))
 	s.add("swarm_free_bytes", "Disk given by donors and not yet used.", float64(status.FreeBytes))

@@ -73,7 +73,7 @@ func problemOf(member node.Member) string {
 func problemOfPeer(n *node.Peer) string {
 	switch {
 	case n.Paused() != nil:
-		return "paused by its owner's settings"
+		return "this node is paused by its owner's settings"
 	case n.TrackerClient().Connected() == 0:
 		return "no tracker answers"
 	}

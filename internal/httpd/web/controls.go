@@ -56,7 +56,7 @@ func (c Controls) limits(r *http.Request) (any, error) {
 func (c Controls) setLimit(r *http.Request) (any, error) {
 	name := r.FormValue("name")
 	if !slices.Contains(pageSettings(), name) {
-		return nil, fmt.Errorf("the page cannot change %q; use `kestrel config`", name)
+		return nil, fmt.Errorf("the setting %q cannot be changed from this page; use `kestrel config`", name)
 	}
 	return struct{}{}, c.Change(r.Context(), name, r.FormValue("value"))
 }

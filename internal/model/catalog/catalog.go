@@ -242,7 +242,7 @@ func CheckRewritable(envelope []byte) error {
 func (c Catalog) check() error {
 	switch {
 	case c.Version == 0:
-		return errors.New("the catalogue has no version")
+		return errors.New("the catalogue is invalid: its version number is zero")
 	case len(c.Models) > MaxModels:
 		return fmt.Errorf("a catalogue holds at most %d models", MaxModels)
 	case len(c.Seeds) > MaxSeeds:
@@ -250,7 +250,7 @@ func (c Catalog) check() error {
 	case c.ProfileBytes() > MaxProfileBytes:
 		return errors.New("the catalogue has no room for another usage profile; publish with --no-profile")
 	case c.Version/EpochVersions != c.Epoch:
-		return fmt.Errorf("%w: its charter does not allow version %d", ErrForged, c.Version)
+		return fmt.Errorf("%w: the root key has not authorised its signing key to sign version %d", ErrForged, c.Version)
 	}
 	for i, m := range c.Models {
 		if err := errors.Join(manifest.CheckName(m.Name), m.Check()); err != nil {

@@ -69,7 +69,7 @@ func (c *Catalog) SetCharter(charter Charter, root Signer) error {
 
 func (c Charter) check() error {
 	if c.Epoch > maxEpoch {
-		return fmt.Errorf("a charter's epoch is at most %d", uint64(maxEpoch))
+		return fmt.Errorf("the root key's charter is invalid: its epoch, which counts the charters so far, is over the limit of %d", uint64(maxEpoch))
 	}
 	return checkTrackers(c.Trackers)
 }
@@ -89,10 +89,10 @@ func checkTrackers(trackers []wire.Peer) error {
 func checkAddrs(peers []wire.Peer) error {
 	for _, p := range peers {
 		if len(p.Addrs) > wire.MaxAddrs {
-			return fmt.Errorf("%v %v has more than %d addresses", p.Role, p.ID, wire.MaxAddrs)
+			return fmt.Errorf("the catalogue lists %v %v with more than %d addresses", p.Role, p.ID, wire.MaxAddrs)
 		}
 		if slices.ContainsFunc(p.Addrs, func(a string) bool { return a == "" || len(a) > wire.MaxAddrBytes }) {
-			return fmt.Errorf("%v %v has an address that is empty or over %d bytes", p.Role, p.ID, wire.MaxAddrBytes)
+			return fmt.Errorf("the catalogue lists %v %v with an address that is empty or over %d bytes", p.Role, p.ID, wire.MaxAddrBytes)
 		}
 	}
 	return nil

@@ -33,7 +33,7 @@ var ErrBadInvite = errors.New("bad invite")
 
 // ErrFirstInvite means that an invite is in the first format, which had no root key and is no
 // longer supported.
-var ErrFirstInvite = fmt.Errorf("%w: it is for an older kestrel; ask the operator for a new one", ErrBadInvite)
+var ErrFirstInvite = fmt.Errorf("%w: the invite is for an older kestrel; ask the operator for a new one", ErrBadInvite)
 
 // Invite holds all that a new node needs in order to join a swarm: which root key to trust, and
 // which trackers and seeds to contact first.
@@ -101,14 +101,14 @@ func ParseInvite(text string) (Invite, error) {
 		return Invite{}, ErrFirstInvite
 	}
 	if strings.HasPrefix(text, newerPrefix) {
-		return Invite{}, fmt.Errorf("%w: it is for a newer kestrel; upgrade kestrel on this machine", ErrBadInvite)
+		return Invite{}, fmt.Errorf("%w: the invite is for a newer kestrel; upgrade kestrel on this machine", ErrBadInvite)
 	}
 	encoded, ok := strings.CutPrefix(text, invitePrefix)
 	if !ok && isLink {
 		return Invite{}, fmt.Errorf("%w: that link has no invite in it; copy all of it again, or copy the command on its page", ErrBadInvite)
 	}
 	if !ok {
-		return Invite{}, fmt.Errorf("%w: it must begin with %q", ErrBadInvite, invitePrefix)
+		return Invite{}, fmt.Errorf("%w: an invite must begin with %q", ErrBadInvite, invitePrefix)
 	}
 	raw, err := base64.RawURLEncoding.Strict().DecodeString(encoded)
 	end := len(raw) - checksumBytes
@@ -118,7 +118,7 @@ func ParseInvite(text string) (Invite, error) {
 	}
 	in, ok := decodeInvite(raw[:end])
 	if !ok {
-		return Invite{}, fmt.Errorf("%w: its contents are malformed", ErrBadInvite)
+		return Invite{}, fmt.Errorf("%w: the invite's checksum is right, but its contents are malformed", ErrBadInvite)
 	}
 	if err := errors.Join(checkTrackers(in.Trackers), checkAddrs(in.Seeds)); err != nil {
 		return Invite{}, fmt.Errorf("%w: %w", ErrBadInvite, err)

@@ -27,7 +27,7 @@ func (k Key) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]),
 // UnmarshalText parses a key that is written in hexadecimal.
 func (k *Key) UnmarshalText(text []byte) error {
 	if len(text) != hex.EncodedLen(len(k)) {
-		return fmt.Errorf("a key has %d hexadecimal digits, not %d", hex.EncodedLen(len(k)), len(text))
+		return fmt.Errorf("a key must have %d hexadecimal digits, but this one has %d", hex.EncodedLen(len(k)), len(text))
 	}
 	_, err := hex.Decode(k[:], text)
 	return err

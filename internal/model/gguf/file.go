@@ -51,7 +51,7 @@ func openWith(name string, open func(string) (Source, error)) (*File, error) {
 	size := source.Size()
 	h, err := Read(bufio.NewReaderSize(io.NewSectionReader(source, 0, size), int(min(size/16, headerReadBytes))))
 	if err == nil && size < h.End() {
-		err = malformed("it has %d of %d bytes; is its download unfinished?", size, h.End())
+		err = malformed("the file has only %d of the %d bytes that its header describes; is its download unfinished?", size, h.End())
 	}
 	if err != nil {
 		source.Close()
@@ -87,7 +87,7 @@ func openLocal(path string) (Source, error) {
 	}
 	info, err := f.Stat()
 	if err == nil && info.IsDir() {
-		err = fmt.Errorf("%s: %w", path, malformed("it is a folder"))
+		err = fmt.Errorf("%s: %w", path, malformed("the path names a folder"))
 	}
 	if err != nil {
 		f.Close()
@@ -124,12 +124,12 @@ func OpenModelWith(name string, open func(name string) (Source, error)) (Model, 
 		if err == nil {
 			model = append(model, part)
 			if gotIndex, gotCount := part.split(); gotIndex != i || gotCount != count {
-				err = fmt.Errorf("%s says that it is part %d of %d", part.Name(), gotIndex+1, gotCount)
+				err = fmt.Errorf("the header of %s says that it is part %d of %d, which does not match its name", part.Name(), gotIndex+1, gotCount)
 			}
 		}
 		if err != nil {
 			model.Close()
-			return nil, fmt.Errorf("the model has %d parts: %w", count, err)
+			return nil, fmt.Errorf("cannot open all of the model's %d files: %w", count, err)
 		}
 	}
 	return model, nil

@@ -78,7 +78,7 @@ func (t Tensor) check() error {
 	block := t.Type.block()
 	switch {
 	case block.elements == 0:
-		return malformed("tensor %.80q has %v, which is unknown; a newer kestrel may support it", t.Name, t.Type)
+		return malformed("tensor %.80q is stored as %v, which is an unknown format; a newer kestrel may support it", t.Name, t.Type)
 	case len(t.Dims) == 0 || len(t.Dims) > maxDims:
 		return malformed("tensor %.80q has %d dimensions", t.Name, len(t.Dims))
 	case t.Dims[0]%block.elements != 0:
@@ -123,7 +123,7 @@ func (h *Header) checkDistinct() error {
 	seen := make(map[string]bool)
 	for _, kv := range h.Metadata {
 		if seen[kv.Key] {
-			return malformed("key %.80q appears twice", kv.Key)
+			return malformed("the metadata key %.80q appears twice", kv.Key)
 		}
 		seen[kv.Key] = true
 	}
@@ -134,7 +134,7 @@ func (h *Header) checkDistinct() error {
 			return malformed("tensor %.80q appears twice", t.Name)
 		}
 		if t.Offset < end {
-			return malformed("tensor %.80q overlaps another", t.Name)
+			return malformed("tensor %.80q overlaps another tensor in the file", t.Name)
 		}
 		seen[t.Name] = true
 		end = t.Offset + t.Bytes()

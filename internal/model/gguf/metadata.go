@@ -59,7 +59,7 @@ func (m Metadata) alignment() (int64, error) {
 	n, _ := value.(uint32)
 	isPowerOfTwo := n != 0 && n&(n-1) == 0
 	if !isPowerOfTwo || n > maxAlignment {
-		return 0, malformed("%s is not a uint32 that holds a small power of two", KeyAlignment)
+		return 0, malformed("the metadata key %s must be a uint32 that holds a small power of two", KeyAlignment)
 	}
 	return int64(n), nil
 }

@@ -13,17 +13,17 @@ import (
 func Read(r io.Reader) (*Header, error) {
 	d := &decoder{r: bufio.NewReader(r)}
 	if got := d.bytes(uint64(len(magic))); string(got) != magic {
-		d.fail(malformed("it does not begin with %q", magic))
+		d.fail(malformed("the file does not begin with %q", magic))
 	}
 	// Version 2 is also accepted. Version 3 only added big-endian files, which this package does
 	// not read.
 	if v := d.uint32(); v != 2 && v != version {
-		d.fail(malformed("version %d is not supported", v))
+		d.fail(malformed("version %d of the GGUF format is not supported", v))
 	}
 	tensors := d.uint64()
 	keys := d.uint64()
 	if tensors > maxEntries || keys > maxEntries {
-		d.fail(malformed("its header claims %d tensors and %d metadata keys, which is too many", tensors, keys))
+		d.fail(malformed("the file's header claims %d tensors and %d metadata keys, which is too many", tensors, keys))
 	}
 	h := new(Header)
 	for ; keys > 0 && d.err == nil; keys-- {
@@ -81,7 +81,7 @@ func (d *decoder) fail(err error) {
 // bytes returns the next n bytes, or nil after an error. The result is valid until the next call.
 func (d *decoder) bytes(n uint64) []byte {
 	if n > uint64(maxHeaderBytes-d.offset) {
-		d.fail(malformed("its header claims to be longer than the limit of %d MiB", maxHeaderBytes>>20))
+		d.fail(malformed("the file's header claims to be longer than the limit of %d MiB", maxHeaderBytes>>20))
 	}
 	d.buf = d.buf[:0]
 	for d.err == nil && uint64(len(d.buf)) < n {
@@ -92,7 +92,7 @@ func (d *decoder) bytes(n uint64) []byte {
 		d.buf = slices.Grow(d.buf, step)[:have+step]
 		_, d.err = io.ReadFull(d.r, d.buf[have:])
 		if errors.Is(d.err, io.EOF) || errors.Is(d.err, io.ErrUnexpectedEOF) {
-			d.err = malformed("it ends inside its header")
+			d.err = malformed("the file ends in the middle of its header")
 		}
 	}
 	if d.err != nil {
@@ -136,10 +136,10 @@ func (d *decoder) values(t tag, n uint64) any {
 	const maxValues = 1 << 22
 	switch {
 	case t >= tag(len(valueTypes)) || valueTypes[t] == nil:
-		d.fail(malformed("a value has the unknown type %d", t))
+		d.fail(malformed("a metadata value has the unknown type %d", t))
 		return nil
 	case n > maxValues:
-		d.fail(malformed("an array in its header claims to have %d values, which is too many", n))
+		d.fail(malformed("an array in the file's header claims to have %d values, which is too many", n))
 		return nil
 	case t == tagString:
 		strings := []string{}

@@ -104,7 +104,7 @@ func (h *Header) encode() ([]byte, error) {
 		var err error
 		b, err = appendValue(appendString(b, kv.Key), kv.Value)
 		if err != nil {
-			return nil, fmt.Errorf("key %s: %w", kv.Key, err)
+			return nil, fmt.Errorf("writing the metadata key %s: %w", kv.Key, err)
 		}
 	}
 	for _, t := range h.Tensors {

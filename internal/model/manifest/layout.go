@@ -101,7 +101,7 @@ func newLayout(r rules) (*Layout, error) {
 		var expertBytes int64
 		for _, e := range extents {
 			if !r.holds(e) {
-				return nil, fmt.Errorf("the experts of layer %d lie outside their file", layer)
+				return nil, fmt.Errorf("the model's layout puts the experts of layer %d outside the bounds of their file", layer)
 			}
 			expertBytes += e.Length
 			if expertBytes > r.maxSliceBytes() {
@@ -187,7 +187,7 @@ func (l *Layout) findStream(tensors []Extent) error {
 		}
 		gap.Length = t.Offset - gap.Offset
 		if gap.Length < 0 {
-			return errors.New("the experts' tensors overlap")
+			return errors.New("the model's layout has tensors of experts that overlap in the file")
 		}
 		if gap.Length > 0 {
 			total += gap.Length
@@ -197,7 +197,7 @@ func (l *Layout) findStream(tensors []Extent) error {
 		gap.Offset = t.Offset + t.Length
 	}
 	if total == 0 {
-		return errors.New("the model has no header")
+		return errors.New("the model's layout leaves no room for a header in its files")
 	}
 	return nil
 }

@@ -70,11 +70,11 @@ func New(name, engine string, layout *Layout, hashes []Hash) (*Manifest, error) 
 // the caller must not change.
 func Parse(raw []byte, want Hash) (*Manifest, error) {
 	if len(raw) > MaxBytes || Sum(raw) != want {
-		return nil, fmt.Errorf("manifest %.12s: %w", want, ErrMismatch)
+		return nil, fmt.Errorf("checking manifest %.12s against its hash: %w", want, ErrMismatch)
 	}
 	m := &Manifest{hash: want, raw: raw}
 	if err := m.parse(); err != nil {
-		return nil, fmt.Errorf("manifest %.12s: %w", want, err)
+		return nil, fmt.Errorf("cannot parse manifest %.12s: %w", want, err)
 	}
 	m.byHash = sync.OnceValue(m.sortByHash)
 	return m, nil
@@ -83,11 +83,11 @@ func Parse(raw []byte, want Hash) (*Manifest, error) {
 func (m *Manifest) parse() (err error) {
 	body, ok := bytes.CutPrefix(m.raw, []byte(magic))
 	if !ok {
-		return errors.New("its format is unknown; a newer kestrel may read it")
+		return errors.New("the manifest's format is unknown; a newer kestrel may read it")
 	}
 	line, hashes, _ := bytes.Cut(body, []byte("\n"))
 	if len(line) >= maxPreambleBytes {
-		return errors.New("its description of the model's layout is too long")
+		return errors.New("the manifest's description of the model's layout is too long")
 	}
 	var p preamble
 	if err := json.Unmarshal(line, &p); err != nil {
@@ -101,7 +101,7 @@ func (m *Manifest) parse() (err error) {
 		return err
 	}
 	if len(hashes) != m.Len()*HashBytes {
-		return fmt.Errorf("it has %d bytes of hashes for %d slices", len(hashes), m.Len())
+		return fmt.Errorf("the manifest has %d bytes of hashes, which is the wrong length for %d slices", len(hashes), m.Len())
 	}
 	m.name = p.Name
 	m.engine = p.Engine

@@ -13,7 +13,7 @@ import (
 const HashBytes = 32
 
 // ErrMismatch means that some bytes do not have the hash that the manifest gives for them.
-var ErrMismatch = errors.New("bytes do not match the manifest")
+var ErrMismatch = errors.New("the bytes do not match the manifest's hash of them")
 
 // Hash is a BLAKE3 digest. It identifies a chunk, a slice or a manifest.
 type Hash [HashBytes]byte
@@ -29,7 +29,7 @@ func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:])
 // UnmarshalText parses a hash that is written in hexadecimal.
 func (h *Hash) UnmarshalText(text []byte) error {
 	if len(text) != hex.EncodedLen(HashBytes) {
-		return fmt.Errorf("a hash has %d hexadecimal digits, not %d", hex.EncodedLen(HashBytes), len(text))
+		return fmt.Errorf("a hash must have %d hexadecimal digits, but this one has %d", hex.EncodedLen(HashBytes), len(text))
 	}
 	_, err := hex.Decode(h[:], text)
 	return err
@@ -75,7 +75,7 @@ func (s Slice) Span(first, count int) (offset, length int) {
 // result keeps raw, which the caller must not change.
 func (s Slice) VerifyHashes(raw []byte) (ChunkHashes, error) {
 	if len(raw) != s.Chunks()*HashBytes || Sum(raw) != s.Hash {
-		return ChunkHashes{}, fmt.Errorf("chunk hashes of slice %.12s: %w", s.Hash, ErrMismatch)
+		return ChunkHashes{}, fmt.Errorf("verifying the chunk hashes of slice %.12s: %w", s.Hash, ErrMismatch)
 	}
 	return ChunkHashes{slice: s, raw: raw}, nil
 }
@@ -125,7 +125,7 @@ func (h ChunkHashes) Verify(first int, data []byte) (Run, error) {
 }
 
 func (h ChunkHashes) mismatch(chunk int) error {
-	return fmt.Errorf("chunk %d of slice %.12s: %w", chunk, h.slice.Hash, ErrMismatch)
+	return fmt.Errorf("verifying chunk %d of slice %.12s: %w", chunk, h.slice.Hash, ErrMismatch)
 }
 
 // Run is one or more consecutive, verified chunks of a slice. Only

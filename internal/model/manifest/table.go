@@ -42,11 +42,11 @@ func (t Table) check(r rules) error {
 	beginsInFile := fileExists && t.Offset >= 0 && t.Offset <= r.FileBytes[t.File]
 	inFile := beginsInFile && t.Length > 0 && t.Length <= r.FileBytes[t.File]-t.Offset
 	if !inFile {
-		return errors.New("a lookup table lies outside its file")
+		return errors.New("the model's layout puts a lookup table outside the bounds of its file")
 	}
 	pageFitsSlice := t.PageBytes >= 1 && t.PageBytes <= r.maxSliceBytes()
 	if !pageFitsSlice || divideUp(t.Length, t.PageBytes) > MaxSlices {
-		return fmt.Errorf("a lookup table of %d bytes cannot have pages of %d bytes", t.Length, t.PageBytes)
+		return fmt.Errorf("a lookup table of %d bytes cannot be cut into pages of %d bytes: they would be too large for a slice, or too many", t.Length, t.PageBytes)
 	}
 	return nil
 }

@@ -30,7 +30,7 @@ const (
 )
 
 // ErrRevoked means that the operator has revoked the invite that was asked for.
-var ErrRevoked = errors.New("has been revoked")
+var ErrRevoked = errors.New("the invite has been revoked")
 
 // Ban shuts some peers and networks out of the swarm.
 func (f *Folder) Ban(peers []wire.PeerID, networks []netip.Prefix) error {
@@ -100,7 +100,7 @@ func (f *Folder) NamedInvite(name string) (catalog.Invite, error) {
 	key := invite.Ticket.Key()
 	switch {
 	case slices.Contains(c.Revoked, key), name == PublicInvite && c.Closed:
-		return catalog.Invite{}, fmt.Errorf("the invite named %q %w", name, ErrRevoked)
+		return catalog.Invite{}, fmt.Errorf("cannot use the invite named %q: %w", name, ErrRevoked)
 	case name == PublicInvite, slices.Contains(c.Invites, key):
 		return invite, nil
 	}

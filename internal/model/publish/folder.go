@@ -47,7 +47,7 @@ var ErrNoSwarm = errors.New("no swarm has been set up")
 
 // ErrBehind means that the swarm has a newer catalogue than the operator's folder. That happens
 // when the folder was restored from a backup, or when somebody else has used the signing key.
-var ErrBehind = errors.New("the operator's folder is behind the swarm")
+var ErrBehind = errors.New("the operator's folder is behind the swarm, which has a newer catalogue")
 
 // Folder is the folder in which an operator keeps a swarm's keys, catalogue and manifests. Several
 // processes may use it at once.
@@ -126,7 +126,7 @@ func (f *Folder) CheckAgainst(copied []byte) error {
 	theirs, err := catalog.Verify(copied, ours.Root)
 	notOlder := err == nil && theirs.Version >= ours.Version
 	if notOlder && !reflect.DeepEqual(theirs, ours) {
-		return fmt.Errorf("%w, whose catalogue has version %d", ErrBehind, theirs.Version)
+		return fmt.Errorf("%w (the swarm has version %d)", ErrBehind, theirs.Version)
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ const rootFile = "root.pem"
 
 // ErrNoRoot means that an operation needs the root key, and the key's file is missing or holds
 // another key.
-var ErrNoRoot = errors.New("this needs the root key")
+var ErrNoRoot = errors.New("this change needs the root key")
 
 // RootPath returns where the folder looks for the root key.
 func (f *Folder) RootPath() string { return f.rootPath }
@@ -158,7 +158,7 @@ func (f *Folder) Signer() (catalog.Signer, error) {
 func (f *Folder) loadSigner(key catalog.Key) (catalog.Signer, error) {
 	signer, err := loadKey(f.signerPath(key))
 	if err != nil {
-		return signer, fmt.Errorf("this needs the signing key (if it is lost, `kestrel rotate-key` makes another): %w", err)
+		return signer, fmt.Errorf("this change needs the signing key (if it is lost, `kestrel rotate-key` makes another): %w", err)
 	}
 	return signer, nil
 }

@@ -169,7 +169,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 		"does not begin with":    publish(file([]byte("<html>not found</html>")), Options{}),
 		"download unfinished":    publish(file(whole[:len(whole)-100]), Options{}),
 		"has no experts":         publish(file(bytes.ReplaceAll(whole, []byte("_exps."), []byte("_else."))), Options{}),
-		"it is a folder":         publish(t.TempDir(), Options{}),
+		"the path names a folder":         publish(t.TempDir(), Options{}),
 		"cannot name a model":    publish(good, Options{Name: "two\nlines"}),
 		"256 chunks of 10 bytes": publish(good, Options{ChunkBytes: 10}),
 		"unknown model":          f.Withdraw("absent"),

@@ -46,7 +46,7 @@ func (s *Source) ChunkHashes(i int) (manifest.ChunkHashes, error) {
 	slice := s.Manifest.Slice(i)
 	raw := make([]byte, slice.Chunks()*manifest.HashBytes)
 	if _, err := f.ReadAt(raw, s.offsets[i]); err != nil {
-		return manifest.ChunkHashes{}, fmt.Errorf("reading %s: %w", s.chunksPath, err)
+		return manifest.ChunkHashes{}, fmt.Errorf("reading a slice's chunk hashes from %s: %w", s.chunksPath, err)
 	}
 	return slice.VerifyHashes(raw)
 }
@@ -70,7 +70,7 @@ func (f *Folder) source(entry catalog.Model) (*Source, error) {
 		return nil, err
 	}
 	if json.Unmarshal(list, &s.Paths) != nil || len(s.Paths) != len(m.FileBytes()) {
-		return nil, fmt.Errorf("%s is not a list of %d paths", f.modelPath(h, filesSuffix), len(m.FileBytes()))
+		return nil, fmt.Errorf("%s is damaged: it should list the paths of the model's %d files", f.modelPath(h, filesSuffix), len(m.FileBytes()))
 	}
 	return s, nil
 }

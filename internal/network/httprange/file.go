@@ -30,13 +30,13 @@ const (
 
 var (
 	// ErrNoRanges reports a server that answers with the whole file, or with another range than was asked for.
-	ErrNoRanges = errors.New("the server does not answer requests for a range of the file")
+	ErrNoRanges = errors.New("the web server does not support HTTP range requests for the file")
 	// ErrBusy reports a server that has answered 429 or 503, asking for no requests for a while.
-	ErrBusy = errors.New("the server is busy")
+	ErrBusy = errors.New("the web server is busy")
 	// ErrRefused reports an answer that trying again will not change, such as 404.
-	ErrRefused = errors.New("the server refused")
+	ErrRefused = errors.New("the web server refused the request")
 
-	errSilent = errors.New("the server has stopped sending")
+	errSilent = errors.New("the web server stopped sending in the middle of a download")
 )
 
 // File is a file on a web server. It is safe for concurrent use.
@@ -191,7 +191,7 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 		}
 		u = next
 	}
-	return nil, fmt.Errorf("%w: it redirects more than %d times", ErrRefused, maxRedirects)
+	return nil, fmt.Errorf("%w: the address redirects more than %d times", ErrRefused, maxRedirects)
 }
 
 // found records that a request to start was answered at location, so that later requests can skip the redirects.
@@ -207,7 +207,7 @@ func (f *File) found(start, location *url.URL) {
 // explain turns an answer without the file's bytes into an error.
 func (f *File) explain(u *url.URL, resp *http.Response) error {
 	if code := resp.StatusCode; code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
-		return fmt.Errorf("%w (%s), so no more requests go to it for %v", ErrBusy, status(code), f.backOff(retryAfter(resp.Header)).Round(time.Second/10))
+		return fmt.Errorf("%w (%s), so no more requests go to that server for %v", ErrBusy, status(code), f.backOff(retryAfter(resp.Header)).Round(time.Second/10))
 	}
 	return f.client.refusal(u, resp.StatusCode)
 }
@@ -217,7 +217,7 @@ func (c *Client) refusal(u *url.URL, code int) error {
 	case (code == http.StatusUnauthorized || code == http.StatusForbidden) && c.cfg.Hub.serves(u):
 		return fmt.Errorf("%w (%s); if the model is gated, accept its terms on that site and set HF_TOKEN", ErrRefused, status(code))
 	case code/100 == 5 || code == http.StatusRequestTimeout:
-		return fmt.Errorf("the server failed (%s)", status(code))
+		return fmt.Errorf("the web server answered with an error (%s)", status(code))
 	default:
 		return fmt.Errorf("%w (%s)", ErrRefused, status(code))
 	}

@@ -105,5 +105,5 @@ func (c *Client) commitOf(ctx context.Context, u *url.URL) (string, error) {
 			break
 		}
 	}
-	return "", fmt.Errorf("%w to say which commit the file belongs to", ErrRefused)
+	return "", fmt.Errorf("%w to say which commit of the repository the file belongs to", ErrRefused)
 }

@@ -111,7 +111,7 @@ func (c *Client) listFiles(ctx context.Context, n hubName) (files []string, _ er
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%w to list its files (%s); check the name, and for a private model set HF_TOKEN", ErrRefused, status(resp.StatusCode))
+		return nil, fmt.Errorf("%w to list the repository's files (%s); check the name, and for a private model set HF_TOKEN", ErrRefused, status(resp.StatusCode))
 	}
 	var listing struct{ Siblings []struct{ Rfilename string } }
 	if err := json.NewDecoder(io.LimitReader(resp.Body, maxListingBytes)).Decode(&listing); err != nil {

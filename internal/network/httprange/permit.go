@@ -10,7 +10,7 @@ import (
 )
 
 // ErrForbidden reports a download address inside this machine's own network, which a swarm outside it may not use.
-var ErrForbidden = errors.New("the address is in this machine's own network, and the swarm's trackers are not")
+var ErrForbidden = errors.New("the address is inside this machine's own network, where a swarm with trackers on the Internet may not send it")
 
 // Beside returns a Config.Permit for a swarm whose trackers are at the given host:ports. It permits the public
 // Internet, and a local network only if all of the trackers are in it or on this machine. Otherwise an operator

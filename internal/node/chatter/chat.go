@@ -41,7 +41,7 @@ func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, ou
 		case ctx.Err() != nil || !c.resolver.lacksWeights(m, err):
 			return reply.result, err
 		case continued && !c.cfg.Inventory.Listed(m):
-			return reply.result, fmt.Errorf("%w; a conversation keeps its version, so start a new one", err)
+			return reply.result, fmt.Errorf("%w; this conversation's version of the model is no longer published, and a conversation cannot change versions, so start a new one", err)
 		case continued || reply.begun:
 			return reply.result, err
 		}

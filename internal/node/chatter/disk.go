@@ -55,7 +55,7 @@ func (d disk) makeRoom(m *manifest.Manifest, indexes []int) (release func(), err
 	copied := slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return d.store.Linked(m.Slice(i).Hash) })
 	need := bytesOf(m, copied)
 	if room := d.roomFor(m, copied); need > room {
-		return nil, fmt.Errorf("that much of %s takes %s, but the disk and its cap leave room for %s; free some space, or raise --cache",
+		return nil, fmt.Errorf("the weights of %s that you asked for take %s, but the disk and the --cache limit leave room for %s; free some space, or raise --cache",
 			m.Name(), units.Bytes(need), units.Bytes(room))
 	}
 	return d.store.Pin(hashesOf(m, indexes)...), nil

@@ -68,7 +68,7 @@ func checkDestination(m *manifest.Manifest, path string) error {
 	}
 	free, err := store.FreeBytes(filepath.Dir(path))
 	if err == nil && free < m.Bytes() {
-		return fmt.Errorf("%s takes %s, but the disk of %s has room for %s", m.Name(), units.Bytes(m.Bytes()), path, units.Bytes(free))
+		return fmt.Errorf("exporting %s takes %s, but the disk that holds %s has room for only %s", m.Name(), units.Bytes(m.Bytes()), path, units.Bytes(free))
 	}
 	return err
 }

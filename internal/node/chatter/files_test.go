@@ -86,7 +86,7 @@ func TestAFailedExportLeavesNoFile(t *testing.T) {
 func TestAnImportedFileIsServedInPlaceAfterARestart(t *testing.T) {
 	t.Parallel()
 	s := nodetest.New(t)
-	for name, path := range map[string]string{"the same file": s.File, "another header": split(t, s.File)[1]} {
+	for name, path := range map[string]string{"the same file": s.File, "the published header is needed": split(t, s.File)[1]} {
 		t.Run(name, func(t *testing.T) {
 			cfg := node.Config{DataDir: t.TempDir(), DiskBytes: s.Model.Bytes() / 8}
 			n := s.StartChatter(cfg)

@@ -25,8 +25,8 @@ import (
 // These tell the user why a model is not being fetched in the background. A pause and the owner's limits give reasons
 // of their own.
 const (
-	notRunning = "it goes on while `kestrel serve` or `kestrel donate` runs"
-	noRoom     = "the disk and its cap have no room for it"
+	notRunning = "the download continues only while `kestrel serve` or `kestrel donate` runs"
+	noRoom     = "the disk or the --cache limit has no room for the download"
 )
 
 // idleGoals says which models to fetch in the background. It is saved on the disk, so that the goals survive a
@@ -139,7 +139,7 @@ func (f *fetcher) canFinish(m *manifest.Manifest) error {
 	case !f.cfg.Inventory.Listed(m):
 		return fmt.Errorf("no reachable holder of the rest of %s, which the operator has %s", inventory.FullName(m), f.cfg.Inventory.Fate(m))
 	case !f.cfg.Store.Fits(need):
-		return fmt.Errorf("the rest of %s takes %s, which the disk and its cap have no free room for; `kestrel rm` makes some",
+		return fmt.Errorf("the rest of %s takes %s, but the disk or the --cache limit has no room for that; delete another model's weights with `kestrel rm`",
 			m.Name(), units.Bytes(need))
 	}
 	return nil

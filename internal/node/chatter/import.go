@@ -84,7 +84,7 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take func(c
 		case err == nil:
 			from.matchTensors(published)
 		case !from.hasPublishedSizes():
-			return inventory.Model{}, fmt.Errorf("%s has another header than %s, so the published one is needed, and it could not be fetched: %w", path, model, err)
+			return inventory.Model{}, fmt.Errorf("the header of the file %s differs from that of the model %s, so the published header is needed, but it could not be fetched: %w", path, model, err)
 		}
 	}
 	if err := take(ctx, from); err != nil {

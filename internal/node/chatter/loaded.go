@@ -101,7 +101,7 @@ func (l *loadedModels) closeIdle() (err error) {
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("closing an engine: %w", err)
+		return fmt.Errorf("unloading a model from its engine: %w", err)
 	}
 	return nil
 }

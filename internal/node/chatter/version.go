@@ -16,7 +16,7 @@ import (
 // the name then stands for. A user can also ask for one version, as NAME@VERSION.
 
 // errNoOther means that every version of a model that a chat could use has been tried.
-var errNoOther = errors.New("no other version can answer")
+var errNoOther = errors.New("every version of the model that could answer this chat has been tried")
 
 // resolver decides which version of a model a name stands for.
 type resolver struct {
@@ -128,7 +128,7 @@ func (r resolver) suggestVersion(m *manifest.Manifest, err error) error {
 	for _, other := range r.cfg.Metadata.Versions(m.Name()) {
 		eligible := other.Hash() != m.Hash() && !r.cfg.Metadata.Disowned(other.Hash())
 		if eligible && len(r.disk.missing(other, allSlices(other))) == 0 {
-			return fmt.Errorf("%w; another version is all here, and runs as %s", err, inventory.FullName(other))
+			return fmt.Errorf("%w; another version of the model is complete on this machine, and you can run it as %s", err, inventory.FullName(other))
 		}
 	}
 	return err

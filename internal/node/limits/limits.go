@@ -57,9 +57,9 @@ func (l Limits) For(role wire.Role, monthBytes int64) node.Limits {
 func (l Limits) idleHaltReason(monthBytes int64) string {
 	switch {
 	case l.NoIdleFetch:
-		return "no-idle-fetch is set"
+		return "the setting no-idle-fetch forbids downloads in the background"
 	case l.MonthlyCap > 0 && monthBytes >= int64(l.MonthlyCap)/5*4:
-		return "the last fifth of the monthly-cap is kept for chats"
+		return "80% of this month's traffic limit (monthly-cap) is used, and the rest is kept for chats"
 	}
 	return ""
 }
@@ -72,9 +72,9 @@ func (l Limits) pauseReason(now time.Time, monthBytes int64) string {
 	case l.Paused:
 		return "Kestrel is paused until `kestrel resume`"
 	case l.MonthlyCap > 0 && monthBytes >= int64(l.MonthlyCap):
-		return fmt.Sprintf("Kestrel has used its monthly-cap of %s, and is resting until next month", l.MonthlyCap)
+		return fmt.Sprintf("Kestrel has used its monthly-cap of %s, and has stopped all traffic until next month", l.MonthlyCap)
 	case l.QuietHours.Contain(now):
-		return fmt.Sprintf("Kestrel is resting in its quiet-hours, %s", l.QuietHours)
+		return fmt.Sprintf("Kestrel has stopped all traffic for its quiet-hours, %s", l.QuietHours)
 	}
 	return ""
 }
@@ -239,7 +239,7 @@ func (e *Enforcer) check() (changed bool) {
 	for _, m := range e.members {
 		m.SetPaused(reason)
 	}
-	e.log.Info(cmp.Or(reason, "Kestrel is back in the swarm"))
+	e.log.Info(cmp.Or(reason, "Kestrel's pause has ended, and it is back in the swarm"))
 	return true
 }
 

@@ -29,14 +29,14 @@ const maxPathBytes = 4096
 
 // ErrDisproved reports a peer that lacks a slice, or sent wrong bytes. Other
 // errors say nothing about what the peer has.
-var ErrDisproved = errors.New("the peer does not have the slice")
+var ErrDisproved = errors.New("the audit shows that the peer does not have the slice")
 
 // ExcusedError reports a peer that declined to prove a slice just now, because it
 // is asked too often or has only just dropped the slice. It does not count as a failed audit.
 type ExcusedError struct{ Ref manifest.Ref }
 
 func (e *ExcusedError) Error() string {
-	return fmt.Sprintf("the peer cannot prove slice %v just now", e.Ref)
+	return fmt.Sprintf("the peer cannot prove just now that it has slice %v, which does not count as a failed audit", e.Ref)
 }
 
 // Claim says which slices a peer is to prove that it has.
@@ -95,7 +95,7 @@ func checkAnswer(r *wire.Reader, s Sample, offset int) error {
 	r.FieldLimit = maxPathBytes
 	r.Weights = func(_ *wire.Chunks, n int) ([]byte, error) {
 		if n > LeafBytes {
-			return nil, fmt.Errorf("%w: it sent %d bytes for one leaf", ErrDisproved, n)
+			return nil, fmt.Errorf("%w: the peer sent %d bytes, which is more than the sample that was asked for", ErrDisproved, n)
 		}
 		return make([]byte, n), nil
 	}
@@ -112,7 +112,7 @@ func checkAnswer(r *wire.Reader, s Sample, offset int) error {
 		case *wire.Chunks:
 			p.leaf = m.Data
 			if !p.proves(s.Slice, offset) {
-				return fmt.Errorf("%w: slice %v: %w", ErrDisproved, s.Ref, manifest.ErrMismatch)
+				return fmt.Errorf("%w: checking its sample of slice %v: %w", ErrDisproved, s.Ref, manifest.ErrMismatch)
 			}
 			return nil
 		case *wire.Refuse:

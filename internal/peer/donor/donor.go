@@ -148,7 +148,7 @@ func (d *Donor) carryOut(ctx context.Context, orders *wire.Orders, running *sync
 		}
 	}
 	if orders.Recheck {
-		d.cfg.Log.Warn("checking the disk, because a tracker's audit failed")
+		d.cfg.Log.Warn("verifying every stored slice, because this donor failed a tracker's audit")
 		d.verifier.ask(d.cfg.Store.List()...)
 	}
 	if orders.Release {

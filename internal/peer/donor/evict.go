@@ -92,13 +92,13 @@ func (d *Donor) enoughProofs(ctx context.Context, access catalog.Access, claims 
 		case v := <-verdicts:
 			delete(pending, v.witness)
 			if v.err != nil {
-				d.cfg.Log.Debug("a witness did not prove its copy", "witness", v.witness, "error", v.err)
+				d.cfg.Log.Debug("another donor did not prove that it has a slice that this donor wants to delete", "witness", v.witness, "error", v.err)
 				continue
 			}
 			d.silent.remove(v.witness)
 			hasOwnInvite := access.IsEnrolled(v.invite) && !invites[v.invite]
 			if access.Enrols() && !hasOwnInvite {
-				d.cfg.Log.Debug("a witness has no enrolled invite of its own", "witness", v.witness)
+				d.cfg.Log.Debug("another donor's copy cannot justify deleting this donor's, because it has no enrolled invite of its own", "witness", v.witness)
 				continue
 			}
 			invites[v.invite] = true

@@ -81,7 +81,7 @@ func (v *verifier) readAsked(ctx context.Context) {
 				return
 			}
 			if err := v.store.Verify(h); store.Inconclusive(err) {
-				v.log.Warn("a slice could not be checked", "error", err)
+				v.log.Warn("a stored slice could not be checked against its hash", "error", err)
 			}
 		}
 	}
@@ -95,7 +95,7 @@ func (v *verifier) readAllAfterDamage(ctx context.Context) {
 			return
 		case <-v.store.Rot():
 		}
-		v.log.Warn("checking the disk, because a slice on it was damaged")
+		v.log.Warn("verifying every stored slice, because one was found damaged")
 		checkDisk(ctx, v.store, v.log)
 	}
 }
@@ -108,7 +108,7 @@ func checkDisk(ctx context.Context, s *store.Store, log *slog.Logger) {
 		if err == nil || ctx.Err() != nil {
 			return
 		}
-		log.Warn("the disk could not be checked; trying again", "error", err)
+		log.Warn("the stored slices could not be verified; trying again", "error", err)
 		ctxtime.Sleep(ctx, retry)
 	}
 }

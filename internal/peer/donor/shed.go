@@ -76,7 +76,7 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 			pause += rand.N(maxShedPause)
 			if stuck := d.shed(ctx, force, failures); stuck && time.Since(warned) > warnEvery {
 				warned = time.Now()
-				d.cfg.Log.Warn("over the disk cap, because no other copy of the remaining slices can be found; they will be deleted once other donors have them, "+
+				d.cfg.Log.Warn("this donor is over its disk cap, because no other copy of the remaining slices can be found; they will be deleted once other donors have them, "+
 					"or at once if you run `kestrel config disk SIZE --force`", "excess", units.Bytes(d.ExcessBytes()))
 			}
 		}
@@ -215,7 +215,7 @@ func (d *Donor) examineWitnesses(ctx context.Context, victims []holding) (failed
 			ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
 			defer cancel()
 			if err := d.examineWitness(ctx, *claim); err != nil {
-				d.cfg.Log.Debug("a witness did not prove its copies", "witness", id, "error", err)
+				d.cfg.Log.Debug("another donor did not prove that it has the slices that this donor wants to delete", "witness", id, "error", err)
 				mu.Lock()
 				defer mu.Unlock()
 				failed[id] = true

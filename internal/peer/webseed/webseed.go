@@ -182,7 +182,7 @@ func (s *Session) read(ctx context.Context, r request) (rest request, err error)
 	defer body.Close()
 	for i, p := range r {
 		if _, err := io.ReadFull(body, p.buffer()); err != nil {
-			return r[i:], fmt.Errorf("reading from the server: %w", err)
+			return r[i:], fmt.Errorf("reading weights from the web server: %w", err)
 		}
 		if s.pacer != nil {
 			s.pacer.Received(int(p.Length))

@@ -76,7 +76,7 @@ func newArena(layout *manifest.Layout, fetch fetcher, budgetBytes int64) (*arena
 	}
 	space, err := reserve(a.starts[layout.Len()] + hugePageBytes)
 	if err != nil {
-		return nil, fmt.Errorf("reserving address space for the experts: %w", err)
+		return nil, fmt.Errorf("cannot reserve address space for the model's experts: %w", err)
 	}
 	a.space = space[-addressOf(space)%hugePageBytes:]
 	return a, nil

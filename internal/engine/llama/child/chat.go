@@ -23,7 +23,7 @@ const (
 	templateBytes = 256 << 20
 )
 
-var errRunawayTemplate = errors.New("the model's chat template was stopped, since it seems never to end")
+var errRunawayTemplate = errors.New("the model's chat template was stopped, because it took too much time or memory, and may be in an endless loop")
 
 func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	req := *cmd.Chat

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-var errLayoutMismatch = errors.New("the model's manifest and its header disagree about where it is stored")
+var errLayoutMismatch = errors.New("the model's manifest and its GGUF header disagree about where a tensor lies in the file")
 
 // A denseStream copies the headers and the dense tensors out of a model's dense slices, keeping
 // only a few slices in memory at a time.

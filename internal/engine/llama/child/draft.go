@@ -14,7 +14,7 @@ import (
 // expert.
 const draftTokens = 4
 
-var errDraftOver = errors.New("running ahead was stopped, because the experts that the reply was waiting for have arrived")
+var errDraftOver = errors.New("computing ahead to guess the next experts was stopped, because the experts that the reply was waiting for have arrived")
 
 // An expecter starts to prefetch the slices that a pass needs and those that later passes are
 // guessed to need, replacing the lists of the call before. The guesses are in the order in which

@@ -97,7 +97,7 @@ func (e *experts) usedBy(node *tensor) (used *stack, err error) {
 			continue
 		}
 		if i != 0 || node.op != e.mulMatID {
-			return nil, fmt.Errorf("kestrel cannot run this architecture, because it cannot tell which experts to fetch: %v uses %v without naming experts", node, source)
+			return nil, fmt.Errorf("kestrel cannot run this architecture, because it cannot tell which experts to fetch: the operation %v reads the tensor %v without a list of experts", node, source)
 		}
 		if node.flags&flagCompute != 0 {
 			used = e.stacks[source]

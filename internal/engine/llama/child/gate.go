@@ -85,7 +85,7 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 			continue
 		}
 		if s.inArena == nil {
-			return errors.New("llama.cpp would use the GPU's experts on the CPU; try --gpu-experts 0")
+			return errors.New("llama.cpp tried to compute on the CPU with experts that are only in the GPU's memory; try --gpu-experts 0")
 		}
 		node.sources[0] = s.inArena
 		defer func() { node.sources[0] = s.tensor }()

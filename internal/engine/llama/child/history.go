@@ -63,7 +63,7 @@ func (kv *kvCache) reloadWindow() error {
 	}
 	batches := len(kv.history)
 	if kv.rewind(batches); len(kv.history) != batches {
-		return kv.lib.failure("return to a checkpoint")
+		return kv.lib.failure("restore a saved state of the conversation")
 	}
 	return nil
 }

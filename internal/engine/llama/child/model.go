@@ -127,7 +127,7 @@ func (m *model) device() string {
 	case m.layers == 0:
 		return m.deviceName(m.gpu)
 	}
-	return fmt.Sprintf("%s (%d of %d layers, %d with their experts)", m.deviceName(m.gpu), m.gpuLayers, m.layers, m.layers-1-m.firstGPUExperts)
+	return fmt.Sprintf("%s (%d of %d layers are on this GPU, %d with their experts)", m.deviceName(m.gpu), m.gpuLayers, m.layers, m.layers-1-m.firstGPUExperts)
 }
 
 // loadFailure returns an error for a step of loading that failed. With a GPU it adds advice, since
@@ -178,7 +178,7 @@ func (m *model) openContext() (err error) {
 	p.opOffload = m.gpu != nil
 	m.context = m.newContext(m.handle, p)
 	if m.context == 0 {
-		return m.loadFailure(fmt.Sprintf("make a context of %d tokens", m.contextTokens))
+		return m.loadFailure(fmt.Sprintf("create a context that holds %d tokens", m.contextTokens))
 	}
 	m.pool = m.newThreadPool(m.threads)
 	m.attachPool(m.context, m.pool, m.pool)

@@ -44,7 +44,7 @@ func (m *model) loadPaged(raw []byte, fetch fetcher) error {
 			err = m.expect(t, extent)
 		}
 		if err != nil {
-			return fmt.Errorf("tensor %v: %w", t, err)
+			return fmt.Errorf("cannot load the model's tensor %v: %w", t, err)
 		}
 	}
 	return m.dense.deliver()
@@ -62,7 +62,7 @@ func (m *model) recall(slice int) ([]byte, error) {
 	case m.gpuGate != nil && m.gpuGate.resident.present[slice]:
 		return m.gpuGate.resident.download(slice), nil
 	}
-	return nil, errors.New("the slice is not in memory")
+	return nil, errors.New("the slice that was asked for is not in llama.cpp's memory")
 }
 
 func (m *model) installGates(layout *manifest.Layout, fetch fetcher) error {

@@ -46,7 +46,7 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 	if grammar != "" {
 		made.grammar = m.newGrammar(m.words.handle, grammar, "root")
 		if made.grammar == 0 {
-			return nil, engine.Refuse("the schema cannot be used: %v", m.failure("make a grammar of it"))
+			return nil, engine.Refuse("the request's JSON schema cannot be used: %v", m.failure("compile the grammar that was made from the schema"))
 		}
 	}
 

@@ -46,7 +46,7 @@ func (t *table) isReadBy(node *tensor, getRows int32) (bool, error) {
 	}
 	isLookup := node.op == getRows && node.sources[0] == t.tensor && node.sources[1].isList()
 	if !isLookup {
-		return false, fmt.Errorf("kestrel cannot run this architecture, because it cannot tell which rows of a lookup table to fetch: %v uses %v without naming rows", node, t.tensor)
+		return false, fmt.Errorf("kestrel cannot run this architecture, because it cannot tell which rows of a lookup table to fetch: the operation %v reads the table %v without a list of rows", node, t.tensor)
 	}
 	return node.flags&flagCompute != 0, nil
 }

@@ -56,7 +56,7 @@ func (p Package) Unpack(file, dir string) error {
 		return err
 	}
 	if sum := sha512.Sum512(archive); base64.StdEncoding.EncodeToString(sum[:]) != p.sha512 {
-		return fmt.Errorf("%s is not %v: its hash is not the pinned one; download it again", filepath.Base(file), p)
+		return fmt.Errorf("the archive %s is not the package %v: its hash differs from the one that is built into this program; download it again", filepath.Base(file), p)
 	}
 	unzipped, err := gzip.NewReader(bytes.NewReader(archive))
 	if err != nil {

@@ -117,7 +117,7 @@ func CUDA(platform string, major int) (Package, error) {
 		p.Name = "win-x64-cuda-ext"
 		p.sha512 = "AFKsAz7zwuDry2Xh5TpXgvvUvRE7qo/3KcorOThbyPvYeim6syGihZDXPbEMDzgP1VlA50ar6ZB2snDpUFAOpg=="
 	default:
-		return Package{}, errors.New("llama.cpp is built for CUDA 12 and 13, on Linux and Windows with x86-64")
+		return Package{}, errors.New("llama.cpp's CUDA backend is available only for CUDA 12 and 13, on Linux and Windows with x86-64")
 	}
 	return p, nil
 }
@@ -143,7 +143,7 @@ func Dir(chosen string) (string, error) {
 	}
 	cache, err := os.UserCacheDir()
 	if err != nil {
-		return "", fmt.Errorf("there is no folder for llama.cpp; set %s: %w", EnvDir, err)
+		return "", fmt.Errorf("cannot find a cache folder in which to keep llama.cpp; name a folder in the environment variable %s: %w", EnvDir, err)
 	}
 	return filepath.Join(cache, "kestrel", "llama-"+Version), nil
 }

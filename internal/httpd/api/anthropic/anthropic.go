@@ -149,7 +149,7 @@ func (b blocks) messages(role string) ([]engine.Message, error) {
 		case "tool_result":
 			results = append(results, engine.Message{Role: "tool", CallID: block.CallID, Content: string(block.Content)})
 		default:
-			return nil, engine.Refuse("only text is supported, not %.20q", block.Type)
+			return nil, engine.Refuse("only text is supported in a message, and not content of type %.20q", block.Type)
 		}
 	}
 	if len(results) > 0 && rest.Content == "" {
