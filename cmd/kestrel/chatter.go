@@ -111,7 +111,7 @@ func tellOfUploads(env *environment) {
 	if _, err := os.Stat(path); err == nil {
 		return
 	}
-	_ = os.WriteFile(path, nil, 0o600) // If this fails, the notice is only repeated next time.
+	_ = os.WriteFile(path, nil, 0o600) // If the write fails, the user is merely told about uploads again next time.
 	env.note("While Kestrel runs, it also uploads the weights that it has to other volunteers.\n" +
 		"Limit that with --max-upload 2Mbit, or permanently with `kestrel config max-upload 2Mbit`.")
 }
@@ -123,7 +123,7 @@ func completeModel(env *environment) cobra.CompletionFunc {
 			return nil, cobra.ShellCompDirectiveDefault
 		}
 		if env.configure(cmd) == nil {
-			// If the models cannot be listed, there is nothing to offer.
+			// If the models cannot be listed, shell completion offers no names.
 			_ = withChatter(cmd.Context(), env, func(c control.Chatter) error {
 				models, err := c.List(cmd.Context())
 				for _, model := range models {

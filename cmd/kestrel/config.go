@@ -123,7 +123,7 @@ func volunteerStatus(ctx context.Context, env *environment) (control.Status, err
 		return running.Status(ctx)
 	}
 	flags, next := blankSettings()
-	anyKey := func(string) bool { return true } // The file's keys were checked when this command started.
+	anyKey := func(string) bool { return true } // Every key is accepted, since the settings file was checked when this command started.
 	if err := errors.Join(settings.FromEnvironment(flags), settings.FromFile(flags, env.configPath, anyKey)); err != nil {
 		return control.Status{}, err
 	}

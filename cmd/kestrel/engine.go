@@ -110,7 +110,8 @@ NVIDIA's CUDA (up to 200 MB). You must install the CUDA Toolkit yourself.`,
 type engineInstall struct {
 	platform string
 	cuda     int
-	// archive is a file to unpack instead of downloading. It holds the CUDA backend if cuda is set, and otherwise the build.
+	// archive is the path of a local archive to install from, instead of downloading one. It holds the CUDA backend if cuda
+	// is set, and otherwise llama.cpp's main libraries.
 	archive string
 }
 

@@ -55,7 +55,8 @@ type environment struct {
 // invite returns the invite of the swarm that this command is to use.
 func (env *environment) invite() (catalog.Invite, error) { return env.dir.Invite(env.join) }
 
-// nodeConfig describes a node as the flags ask for it. A volunteer's limits are added later, by volunteer.Process.
+// nodeConfig returns a node's configuration, as the command's flags give it. A volunteer's limits are added later, by
+// volunteer.Process.
 func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *slog.Logger) node.Config {
 	return node.Config{
 		DataDir:       env.dir.Node(role),

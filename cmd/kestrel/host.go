@@ -100,7 +100,7 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 		return err
 	}
 	defer closeInto(&err, h.tracker)
-	ip, _, _ := net.SplitHostPort(env.node.listen) // An empty IP listens on every interface.
+	ip, _, _ := net.SplitHostPort(env.node.listen) // If --listen names no IP address, ip is empty, which means every interface.
 	seedCfg := env.nodeConfig(wire.Seed, invite, log)
 	seedCfg.Listen = net.JoinHostPort(ip, strconv.Itoa(int(h.tracker.Host().Port())+1))
 	seedCfg.Hosting = network.Hosting{AtHome: opts.shared, OnCaller: witness.AtSeed}

@@ -91,7 +91,8 @@ func withModel(models []inventory.Model, words []string) ([]string, error) {
 			listed = append(listed, m.Name)
 		}
 	}
-	// One word followed by a quoted sentence is most likely a mistyped model name, which must not become part of the prompt.
+	// When the arguments are one word and then a quoted sentence, the word is most likely a mistyped model name, which must
+	// not become part of the prompt.
 	mistyped := len(words) == 2 && !strings.Contains(words[0], " ") && strings.Contains(words[1], " ")
 	switch {
 	case len(listed) == 0:

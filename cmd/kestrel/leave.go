@@ -86,7 +86,8 @@ func stopDonor(ctx context.Context, env *environment) error {
 // handOver runs the donor so that others can copy its slices. It returns when the donor has deleted them all, or can safely
 // delete no more.
 func handOver(ctx context.Context, env *environment) (err error) {
-	env.node.limits.Disk = math.MaxInt64 // With no cap, the donor deletes nothing merely to make room.
+	// The disk cap is lifted while the donor hands over, so that it deletes nothing merely to make room.
+	env.node.limits.Disk = math.MaxInt64
 	p, ctx, err := env.openVolunteer(ctx, env.quietLog())
 	if err != nil {
 		return err

@@ -20,8 +20,8 @@ import (
 const exitInterrupted = 130
 
 func main() {
-	// This silences quic-go's warning about a small UDP buffer. Only root can enlarge that buffer, and home links do not
-	// need it.
+	// Setting this environment variable silences quic-go's warning about a small UDP buffer. Only root can enlarge that
+	// buffer, and home links do not need it.
 	_ = os.Setenv("QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING", "true")
 
 	ctx := interrupt.Context()

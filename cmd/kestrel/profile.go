@@ -53,7 +53,8 @@ func (f *profileFlags) profiler(where string, cfg llama.Config, status *progress
 			status.Show(fmt.Sprintf("finding the most used weights · sample chat %d of %d", chat+1, chats))
 		})
 		status.Clear()
-		// A machine that cannot run the model can still publish it.
+		// A failure of the sample chats is only a warning, so that a machine that cannot run a model can still publish
+		// it.
 		cannotRun := err != nil && len(chats) == 0
 		if cannotRun && ctx.Err() == nil {
 			note("The sample chats failed, so the model is published without a usage profile, and users' first chats will be slower: %v", err)

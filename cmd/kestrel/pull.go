@@ -68,7 +68,8 @@ func pullWhenIdle(ctx context.Context, env *environment, c control.Chatter, mode
 	return reportHolding(env, m)
 }
 
-// idleWords describes what is being downloaded of a model in the background.
+// idleWords returns a phrase for the user that says what part of a model is being downloaded in the
+// background.
 func idleWords(m inventory.Model) string {
 	switch {
 	case m.IdleHalted != "":

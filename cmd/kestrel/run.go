@@ -144,7 +144,8 @@ func runModel(ctx context.Context, env *environment, talk *conversation.Conversa
 
 // fetchWhileTyping starts downloading a model's weights before the first message is sent, and tells the user so.
 func fetchWhileTyping(ctx context.Context, env *environment, c control.Chatter, model string) {
-	m, err := c.FetchWhenIdle(ctx, model, inventory.GoalLikely) // An error here would recur in the first reply, which reports it.
+	// An error is not reported here, since the first reply would meet it again and report it.
+	m, err := c.FetchWhenIdle(ctx, model, inventory.GoalLikely)
 	if err == nil && m.IdleGoal == inventory.GoalLikely {
 		env.note("While you type and read, Kestrel fetches what your next message is likely to need; --no-idle-fetch turns that off.\n"+
 			"To download the whole model, run `kestrel pull --background %s`.", m.Name)

@@ -34,7 +34,9 @@ func newShowCommand(env *environment) *cobra.Command {
 				}
 				m := f.Model
 				shown := shownModel{m, f}
-				shown.Forecast.Model = inventory.Model{} // The JSON already has the model at its top level.
+				// The forecast's copy of the model is cleared, because the JSON has the model at
+				// its top level.
+				shown.Forecast.Model = inventory.Model{}
 				return env.report(shown, func(w io.Writer) {
 					fmt.Fprintf(w, "name\t%s\nversion\t%s\nengine\t%s\n", m.Name, strings.TrimSpace(m.Version+" "+m.Retired), m.Engine)
 					if m.Description != "" {

@@ -34,9 +34,9 @@ type Config struct {
 	MaxConns int
 	// NoRelay keeps the node from relaying traffic for peers that cannot reach each other.
 	NoRelay bool
-	// WholeLink lets the node fill its link. Otherwise it slows down when other programs need the link.
-	// It keeps the node's share of an uplink that a rival upload would otherwise take 90% of. It is off because that
-	// rival is usually the owner's household, and is for a rented server. journal/one-governor.md has the figures.
+	// WholeLink lets the node fill its link. Otherwise it slows down when other programs need the link. With it, the node keeps its
+	// share of an uplink of which a competing upload would otherwise take 90%. It is off because that upload usually belongs to the
+	// owner's household. Turn it on for a rented server. journal/one-governor.md has the figures.
 	WholeLink bool
 
 	// Private keeps a chatter from telling anyone which slices it has or has used, so it cannot serve them either. The
@@ -70,7 +70,7 @@ type Config struct {
 	// SeedOnly makes every slice come from a seed. The lab uses it as a baseline in which peers do not share.
 	// It gains nothing and a lone seed cannot carry a crowd, so turn it on only for that comparison, as journal/archive/first-benchmarks.md does.
 	SeedOnly bool
-	// Edge, if it is not nil, wraps every connection to a peer. The lab uses it to emulate links.
+	// Edge, if it is not nil, is a wrapper that is put around every connection to a peer. The lab uses it to emulate links.
 	Edge network.Edge
 	// Rates, if it is not nil, replaces the link rates that the governor measures. The lab sets it for emulated links.
 	Rates func() network.Rates
@@ -103,7 +103,8 @@ func (c Config) siblingSlicesDir() string {
 
 func (c Config) pacing() network.Pacing {
 	switch {
-	// The governor cannot measure how full an emulated link is.
+	// The governor, which is the congestion controller, cannot measure how full one of the lab's emulated links is, so it gets no
+	// say in the rates.
 	case c.Edge != nil:
 		return network.Unpaced
 	case c.WholeLink:

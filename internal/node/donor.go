@@ -56,7 +56,7 @@ func (f donorFetcher) Fetch(ctx context.Context, class wire.Class, refs ...manif
 	return f.exchange.Fetch(ctx, class, refs...)
 }
 
-// Donor returns the part that carries out the trackers' orders.
+// Donor returns the part of the node that fetches and deletes slices on the trackers' orders.
 func (d *Donor) Donor() *donor.Donor { return d.donor }
 
 // List returns the swarm's models, and how much of each the donor keeps.

@@ -30,7 +30,7 @@ func listen(dataDir string, cfg network.Config) (*network.Host, error) {
 	}
 	host, err := network.New(cfg)
 	if err == nil {
-		// If the port cannot be saved, the next run merely gets another one.
+		// The error is ignored. If the port's number cannot be saved, the next run merely listens on another port.
 		_ = durable.WriteFile(path, []byte(strconv.Itoa(int(host.Port()))), 0o600)
 	}
 	return host, err

@@ -80,7 +80,7 @@ func start[R Member](ctx context.Context, role wire.Role, cfg Config, startRole 
 		member, err = startRole(n)
 	}
 	if err != nil {
-		_ = n.stop() // The error that prevented the start is the one to report.
+		_ = n.stop() // An error in stopping is ignored, because the one that prevented the start matters more.
 	}
 	return member, err
 }
@@ -147,7 +147,8 @@ func (n *Node) forgetRetired(keep func(*manifest.Manifest) bool) {
 	})
 }
 
-// keepNone is what a role without a store of slices passes to forgetRetired.
+// keepNone keeps no manifest of a retired model. Trackers and seeds, which have no store of slices, pass it to
+// forgetRetired.
 func keepNone(*manifest.Manifest) bool { return false }
 
 // Self returns what others need to know to contact the node.

@@ -123,7 +123,7 @@ func (p *Peer) TrackerClient() *trackerclient.Client { return p.trackerClient }
 // StandIns returns how many other peers this one is using in place of the trackers. That is zero while a tracker answers.
 func (p *Peer) StandIns() int { return p.trackers.StandIns() }
 
-// Exchange returns the part that uploads and downloads slices.
+// Exchange returns the part of the peer that uploads and downloads slices.
 func (p *Peer) Exchange() *exchange.Exchange { return p.exchange }
 
 // Stats returns how much the peer has uploaded and downloaded since it started.

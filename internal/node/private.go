@@ -51,11 +51,12 @@ func settlePrivacy(dir string, asked bool) (private bool, err error) {
 		return true, nil
 	}
 	if !asked {
-		// If the file cannot be removed, the chatter may later be private without need, which does no harm.
+		// The error is ignored. If the file that marks the chatter as private cannot be removed, the chatter may stay
+		// private without need, which does no harm.
 		_ = os.Remove(path)
 		return false, nil
 	}
-	// If the survey fails, the slices that it misses are treated as private, which is safe.
+	// The error is ignored. Any slice that this listing of the store misses is treated as private, which is safe.
 	files, _ := store.Survey(filepath.Join(dir, SlicesDir))
 	var list []byte
 	for _, f := range files {
@@ -66,7 +67,8 @@ func settlePrivacy(dir string, asked bool) (private bool, err error) {
 	if durable.WriteFile(path, list, 0o600) == nil {
 		return true, nil
 	}
-	// The list could not be written, but an empty file fits even on a full disk.
+	// The list of slices that are not private could not be written, so try an empty one, which fits even on a full
+	// disk. It marks every slice as private.
 	if err := durable.WriteFile(path, nil, 0o600); err != nil {
 		return false, fmt.Errorf("cannot record in the data folder that this chatter is private: %w", err)
 	}

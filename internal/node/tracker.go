@@ -26,7 +26,8 @@ func StartTracker(ctx context.Context, cfg Config) (*Tracker, error) {
 	})
 }
 
-// Tracker returns the part that does a tracker's work.
+// Tracker returns the node's tracker server, which indexes who holds what, and gives orders to
+// donors.
 func (t *Tracker) Tracker() *tracker.Tracker { return t.tracker }
 
 // RelayedBytes returns how many bytes the tracker has relayed between peers that have no direct path.

@@ -7,12 +7,14 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// This file has a Server's answers to its members. The Server's lock is held throughout.
+// This file has a stand-in's answers to the queries of the peers that are attached to it. The Server's lock
+// is held throughout.
 
 // maxCandidates is the most donors that one stand-in suggests as other stand-ins.
 const maxCandidates = 16
 
-// lookup names the members that have or are fetching each slice, and the stand-in itself if it has the slice.
+// lookup answers a peer's question of who has some slices. It names the attached peers that have or are
+// fetching each one, and the stand-in itself if it has the slice.
 func (s *Server) lookup(m *member, query *wire.Lookup, now time.Time) *wire.Sources {
 	self := wire.Source{Peer: s.self, Whole: true}
 	self.UpBytesPerS, self.Load = s.cfg.Load()
@@ -62,7 +64,8 @@ func (s *Server) manifest(name string) *wire.Manifest {
 	return new(wire.Manifest)
 }
 
-// passCall hands a call to the member that it is for, with the caller's address as the stand-in has seen it.
+// passCall forwards one peer's request for a connection to the attached peer that it is for, and adds the
+// caller's address as the stand-in has seen it.
 func (s *Server) passCall(from *member, call *wire.Call) {
 	to := s.members[call.Peer]
 	passed := &wire.Call{Token: call.Token, Peer: from.conn.Remote(), Way: call.Way}

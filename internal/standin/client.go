@@ -25,17 +25,19 @@ const (
 	// tendEvery is how often a node without a tracker opens and closes its links to stand-ins.
 	tendEvery = 250 * time.Millisecond
 
-	// anchorLinks is how many donors a node stays connected to, so that others can find and call it.
-	// While it searches for a slice's holder, it connects to up to searchLinks.
+	// anchorLinks is how many donors a node stays connected to as stand-ins while no tracker answers, so that others
+	// can find and call it. While it searches for a slice's holder, it connects to up to searchLinks.
 	anchorLinks = 2
 	searchLinks = 6
-	// searchFor is how long a search goes on after the last lookup that found no holder.
-	// A link that has named a holder is kept for as long. Both outlast the pause between two lookups of a slice.
+	// searchFor is how long a node goes on asking one stand-in after another for a slice's holder, after the last
+	// lookup that found none. A connection to a stand-in that has named a holder is kept for as long. Both outlast the
+	// pause between two lookups of a slice.
 	searchFor = 12 * time.Second
 	// newLinkTime is how long a newly connected stand-in has to name a holder before the search moves on.
 	newLinkTime = time.Second
 
-	// The wait before a stand-in is dialled again starts at one of these minimums, and doubles up to maxRedialWait.
+	// These constants set the backoff: the wait before a stand-in is dialled again starts at one of these minimums,
+	// and doubles up to maxRedialWait.
 	minSeedRedialWait  = time.Second
 	minDonorRedialWait = 20 * time.Second
 	maxRedialWait      = 2 * time.Minute
@@ -160,7 +162,8 @@ func (c *Client) noteQuestion() (outage bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.askedAt = time.Now()
-	// There are links although a tracker answers, or none although no tracker does, so they need attention now.
+	// The node is connected to stand-ins although a tracker answers, or to none although no tracker does. Wake the
+	// loop that opens and closes those connections.
 	if inTouch == (len(c.links) > 0) {
 		c.tendSoon()
 	}
@@ -174,7 +177,8 @@ func (c *Client) tendSoon() {
 	}
 }
 
-// chooseLinks closes the links to donors that have done their work, and returns the stand-ins to dial now.
+// chooseLinks closes the connections to stand-in donors that are no longer needed, and returns the stand-ins to dial
+// now.
 func (c *Client) chooseLinks(now time.Time) (chosen []wire.Peer) {
 	maps.DeleteFunc(c.backoffs, func(_ wire.PeerID, b backoff) bool { return now.Sub(b.until) > maxRedialWait })
 	maps.DeleteFunc(c.sought, func(_ manifest.Ref, at time.Time) bool { return now.Sub(at) > searchFor })
@@ -200,7 +204,8 @@ func (c *Client) chooseLinks(now time.Time) (chosen []wire.Peer) {
 			kept++
 		}
 	}
-	// Each list of candidates has the same chance, so that one liar's long list does not crowd the others out.
+	// Each stand-in has suggested a list of other stand-ins. Each list has the same chance of being drawn from, so
+	// that one liar's long list does not crowd the others out.
 	var lists [][]wire.Source
 	if kept < wanted {
 		lists = append(lists, c.cfg.Trackers.Remembered())
@@ -224,7 +229,7 @@ func (c *Client) chooseLinks(now time.Time) (chosen []wire.Peer) {
 // wantedDonorLinks returns how many donors the node should use as stand-ins. A donor
 // accepts few members, so a chatter that a seed is serving uses none.
 func (c *Client) wantedDonorLinks() int {
-	// A seed that was restored from a backup may lack some of the models.
+	// Check that the seed that is standing in has every model. One that was restored from a backup may lack some.
 	listed := len(c.cfg.Metadata.Catalog().Models)
 	hasSeed := slices.ContainsFunc(c.links, func(l *link) bool { return l.seed && l.attached && len(l.state.Models) >= listed })
 	switch {
@@ -233,7 +238,8 @@ func (c *Client) wantedDonorLinks() int {
 	case c.role == wire.Donor || !hasSeed:
 		return anchorLinks
 	case !c.seenByDonor && c.cfg.Host.Self().Reach == wire.ReachCone:
-		// One donor is needed, because it takes a second observer to detect a symmetric NAT.
+		// The node needs one donor as a stand-in beside the seed, because it takes a second observer of its public
+		// address to detect a symmetric NAT.
 		return 1
 	}
 	return 0

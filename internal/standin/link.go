@@ -46,7 +46,7 @@ type link struct {
 	attachedAt time.Time
 	// late means that the stand-in has let a query time out, and has sent nothing since.
 	late bool
-	// usefulAt is when the stand-in last named a reachable holder of a slice.
+	// usefulAt is when the stand-in last answered a lookup with a reachable holder of a slice.
 	usefulAt time.Time
 	state    wire.State
 	// unanswered lists the queries that the stand-in has yet to answer, oldest first.
@@ -142,7 +142,8 @@ func (l *link) handle(message wire.Message) error {
 	return nil
 }
 
-// explore asks a new link about the slices that are being searched for, and keeps its list of other stand-ins fresh.
+// explore asks a newly connected stand-in about the slices whose holders are being searched for. It then regularly asks
+// for that peer's list of other stand-ins.
 func (l *link) explore() {
 	c := l.client
 	if refs := c.soughtRefs(); len(refs) > 0 {
@@ -211,7 +212,8 @@ func (l *link) sources(ctx context.Context, message wire.Message, lists int) ([]
 	}
 	self := l.client.cfg.Host.Self().ID
 	for i, list := range answer.Lists {
-		// Drop seeds that a donor names, because the scheduler would remember their addresses and a donor may lie.
+		// Drop any seed from a list of sources that a donor has sent, because the scheduler would remember the seed's
+		// address, and a donor may lie about it.
 		list = slices.DeleteFunc(list, func(s wire.Source) bool { return s.ID == self || (!l.seed && l.client.isSeed(s.ID)) })
 		answer.Lists[i] = list
 	}
@@ -228,7 +230,8 @@ func (l *link) sources(ctx context.Context, message wire.Message, lists int) ([]
 	return answer.Lists, nil
 }
 
-// takeSeedsWord fills in the seed's own address in its answer, and remembers the peers in it in case the seed fails too.
+// takeSeedsWord processes a list of sources from a seed that is standing in. It fills in the seed's own address, and
+// remembers the listed peers in case the seed fails too.
 func (l *link) takeSeedsWord(lists [][]wire.Source) {
 	for _, list := range lists {
 		if i := slices.IndexFunc(list, func(s wire.Source) bool { return s.ID == l.peer.ID }); i >= 0 {

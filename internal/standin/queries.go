@@ -22,7 +22,8 @@ const (
 	seedQueryTimeout  = 2500 * time.Millisecond
 	donorQueryTimeout = time.Second
 	manifestTimeout   = wire.Silence
-	// unlistedGrace is how long a model that was published a moment ago may take to reach the seed, and then this node.
+	// unlistedGrace is how long a node waits before it believes that a model does not exist. A model that was published
+	// a moment ago may take that long to reach the seed, and then this node.
 	unlistedGrace = wire.Heartbeat + 2*time.Second
 	// seedPatience is how long a chat that could start without a newer catalogue waits for the seed's.
 	seedPatience = 2 * time.Second
@@ -67,7 +68,7 @@ func (c *Client) lastResorts() []wire.Source {
 	return merge(c.cfg.Trackers.Remembered(), seeds)
 }
 
-// seek starts a search for a slice's holder, or prolongs it.
+// seek starts asking one stand-in after another for a holder of a slice, or prolongs that search if it has begun.
 func (c *Client) seek(ref manifest.Ref) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

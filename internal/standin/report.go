@@ -31,7 +31,8 @@ func (c *Client) Used(refs ...manifest.Ref) {
 	}
 }
 
-// noteChange has every link report on a slice that has been stored or dropped.
+// noteChange queues a slice that has been stored or dropped, to be reported to every stand-in that the node is
+// connected to.
 func (c *Client) noteChange(e store.Event) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -51,7 +52,8 @@ type reporter struct {
 	offered uint64
 	// reported lists the models for which the stand-in has been sent all that this node holds.
 	reported []manifest.ModelID
-	// usedSent is how many entries of Client.used the stand-in has been sent.
+	// usedSent is how many entries of the list of slices that the engine has used (Client.used) have been sent to the
+	// stand-in.
 	usedSent int
 }
 
@@ -88,7 +90,8 @@ func (r *reporter) attachment() []wire.Message {
 
 // newerCatalog returns the node's catalogue if the stand-in's is older, as a seed's is after a restore from a backup.
 func (r *reporter) newerCatalog() []wire.Message {
-	// The margin leaves room for the field that gives the envelope's length.
+	// The catalogue is sent only if it fits in one message, with a margin of a few bytes for the field that gives its
+	// length.
 	const maxEnvelopeBytes = maxMemberFieldBytes - 16
 	c := r.client
 	c.mu.Lock()
@@ -105,7 +108,8 @@ func (r *reporter) newerCatalog() []wire.Message {
 	return []wire.Message{&wire.Catalog{Envelope: envelope}}
 }
 
-// news returns what the stand-in has yet to hear, in pieces that each fit in a Report.
+// news returns the changes to this node's slices that the stand-in has yet to hear of, in pieces that each fit in a
+// Report.
 func (r *reporter) news() (pieces []wire.News) {
 	c := r.client
 	c.mu.Lock()
@@ -176,7 +180,7 @@ func indexesOf(m *manifest.Manifest, refs []manifest.Ref) (indexes []uint32) {
 	return indexes
 }
 
-// split cuts news into pieces of one short list each.
+// split cuts the lists of slices that are to be reported into pieces, each of which has one short list.
 func split(news wire.News) (pieces []wire.News) {
 	for held := range slices.Chunk(news.Held, maxReportedIndexes) {
 		pieces = append(pieces, wire.News{Model: news.Model, Held: held})

@@ -54,13 +54,14 @@ type Server struct {
 	mu sync.Mutex
 	// members holds every connected peer, including short-term visitors.
 	members map[wire.PeerID]*member
-	// staying counts the members that are not visitors.
+	// staying counts the connected peers that may stay indefinitely, as opposed to those that were admitted only
+	// briefly because the stand-in was full.
 	staying int
 	// index records which member holds which slices. It is nil while there are no members.
 	index *index.Index
 	// outdated is closed when the index's list of models may be out of date.
 	outdated <-chan struct{}
-	// ticked is when Tick was last called on the index.
+	// ticked is when the index was last told the time, so that it could expire old entries.
 	ticked time.Time
 }
 
@@ -143,7 +144,8 @@ func (s *Server) handle(ctx context.Context, m *member, message wire.Message) (a
 		m.sentVersion = max(m.sentVersion, message.CatalogVersion)
 		s.index.Move(m.peer, message.Reach, m.addrs(message.Reach))
 	case *wire.Report:
-		// A stand-in counts no copies, so the index is told that every member is still checking its disk.
+		// A stand-in does not count copies toward the promised three. To turn that counting off, its index is told
+		// that every peer is still checking its disk.
 		message.Standing = wire.Checking
 		s.index.Report(m.peer, message, now)
 		if message.Ping {
@@ -170,11 +172,13 @@ func (s *Server) handle(ctx context.Context, m *member, message wire.Message) (a
 	return answers, nil
 }
 
-// admit makes a member of a peer, or a visitor if the stand-in is full.
+// admit accepts a peer that has attached to this stand-in. If the stand-in is full, the peer may stay only for a short
+// visit.
 func (s *Server) admit(ctx context.Context, m *member, attach *wire.Attach) ([]wire.Message, error) {
 	id := m.conn.Remote()
 	if old := s.members[id]; old != nil {
-		// The peer has restarted or abandoned its old connection.
+		// The same peer is already connected, so it must have restarted or abandoned its old connection. Close that
+		// one.
 		s.remove(old)
 		_ = old.conn.Close()
 	}
@@ -183,7 +187,7 @@ func (s *Server) admit(ctx context.Context, m *member, attach *wire.Attach) ([]w
 	}
 	slots := s.capacity.members
 	if attach.Role != wire.Donor {
-		// The last quarter of the slots is kept for donors, because they hold the rare slices.
+		// The last quarter of a stand-in's slots for peers is kept for donors, because they hold the rare slices.
 		slots -= slots / 4
 	}
 	m.visitor = s.staying >= slots

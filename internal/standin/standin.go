@@ -68,7 +68,7 @@ func (s *stream) writeLocked(messages ...wire.Message) (bytes int) {
 	for _, m := range messages {
 		frames = wire.Append(frames, m)
 	}
-	// If setting the deadline fails, so does the write that follows.
+	// The error is ignored, because if setting the deadline fails, so does the write that follows.
 	_ = s.conn.SetWriteDeadline(time.Now().Add(wire.Silence))
 	if _, err := s.conn.Write(frames); err != nil {
 		_ = s.conn.Close()
@@ -105,7 +105,7 @@ func (s *stream) serve(ctx context.Context, r *wire.Reader, handle func(wire.Mes
 
 	r.Weights = wire.RefuseWeights
 	for {
-		// If setting the deadline fails, so does the read that follows.
+		// The error is ignored, because if setting the deadline fails, so does the read that follows.
 		_ = s.conn.SetReadDeadline(time.Now().Add(wire.Silence))
 		m, err := r.Read()
 		if err != nil {
@@ -125,5 +125,5 @@ func takeCatalog(meta *metadata.Store, m *wire.Catalog) error {
 	return nil
 }
 
-// canStandIn reports whether a volunteer is one that others may attach to.
+// canStandIn reports whether a volunteer could stand in for the trackers, which takes a donor that can be dialled.
 func canStandIn(p wire.Peer) bool { return p.Role == wire.Donor && p.Reach == wire.ReachDialable }

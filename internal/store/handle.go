@@ -82,7 +82,8 @@ func (c *handleCache) release(h *handle) {
 	c.mu.Lock()
 	h.users--
 	if h.err != nil {
-		// Retire a handle that failed to load, so that the next use opens the file again.
+		// If a slice's file could not be opened, drop its handle from the cache, so that the next use
+		// tries to open the file again.
 		c.retireLocked(h)
 	}
 	if h.element != nil {

@@ -11,7 +11,8 @@ import (
 // Modified returns when the file of a whole slice was last written. It reads no weights, so it is a cheap
 // way to notice that a file has been deleted, truncated or overwritten. It cannot notice a failing disk.
 func (s *Store) Modified(hash manifest.Hash) (time.Time, error) {
-	// The file must not be renamed between choosing its name and looking at it.
+	// Hold the lock on names, so that the slice's file cannot be renamed between choosing its name and
+	// reading its time.
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.mu.Lock()

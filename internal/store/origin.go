@@ -237,7 +237,8 @@ func (o *Origin) chunkHashes(s *openSource, slice int) (manifest.ChunkHashes, er
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.hashes) >= maxOriginHashes {
-		// Emptying the whole cache costs little, because a seed sends each slice about once.
+		// When the cache of chunk hashes is full, empty all of it. That costs little, because a
+		// seed sends each slice about once.
 		clear(o.hashes)
 	}
 	o.hashes[h] = hashes
@@ -249,7 +250,8 @@ func (o *Origin) recheckDamaged() {
 	// Open the files again, because a restored file may be a new file under the old name.
 	o.filesMu.Lock()
 	for _, s := range o.sources {
-		// If opening fails, the old files stay in use until the next recheck.
+		// If the model's files cannot be opened again, the ones that are already open stay in use
+		// until the next recheck.
 		_ = s.open(o.limiter)
 	}
 	o.filesMu.Unlock()

@@ -28,7 +28,8 @@ func (s *Store) restore() error {
 		case !final:
 			unfinished = append(unfinished, slice)
 		case s.index.entries[slice.Hash] != nil:
-			// Another file has the same hash in its name, but other sizes. Keep only the first.
+			// Another file in the folder has the same slice hash in its name, but different sizes.
+			// Keep only the first of the two.
 			s.unlink(item.Name())
 		default:
 			s.index.setState(&entry{slice: slice, have: allChunks(slice), renamed: true, durable: true}, whole)

@@ -46,7 +46,7 @@ func (sib *sibling) has(h manifest.Hash) bool {
 	sib.mu.Lock()
 	defer sib.mu.Unlock()
 	if time.Since(sib.listedAt) > siblingListingAge {
-		// A folder that cannot be read is treated as empty.
+		// The error is ignored, so the other store's folder counts as empty if it cannot be read.
 		files, _ := Survey(sib.dir)
 		sib.finished = make(map[manifest.Hash]bool, len(files))
 		for _, f := range files {

@@ -93,7 +93,8 @@ type Store struct {
 	watchers watchers
 	commits  *committer
 	sibling  sibling
-	// rot is the channel that Rot returns.
+	// rot is the channel that signals that a stored slice has been found damaged. The method Rot
+	// returns it.
 	rot chan struct{}
 
 	// namesMu is held while files are created, renamed or deleted, so that the index and the folder

@@ -2,9 +2,9 @@ package wire
 
 import "net/netip"
 
-// Version numbers the protocols in this package, all together. It rises with every
-// change, and OldestVersion with every change that an older peer could not live with.
-// Each end of a connection learns both of the other's in the handshake.
+// Version is the one version number of all the protocols in this package. It rises with every change, and OldestVersion
+// rises with every change that an older peer could not work with. Each end of a connection learns both of the other
+// end's numbers in the handshake.
 //
 // Version 7 has one session with each tracker, made of datagrams, in place of a rendezvous and a stream for reports.
 // Version 8 adds Request.StarvationMs.
@@ -26,7 +26,7 @@ const (
 	Uninvited
 )
 
-// Denied is all that a tracker says to a peer that may not be in the swarm. The peer may
+// Denied is the only message that a tracker sends to a peer that is banned, or whose invite is revoked. The peer may
 // still send a newer catalogue, since that could be the one which lets it back in.
 type Denied struct {
 	Why            Denial
@@ -49,7 +49,7 @@ func (m *Denied) Error() string {
 	return "the swarm's operator has banned this machine, or its network"
 }
 
-// These limit the messages that report traffic by network.
+// These constants limit the messages that report traffic by network.
 const (
 	// MaxTraffic is the most networks whose traffic one Report may list.
 	MaxTraffic = 64
@@ -61,7 +61,8 @@ const (
 type Traffic struct {
 	Network                  netip.Prefix
 	SentBytes, ReceivedBytes int64
-	// WishedBytes is how much the node downloaded only because peers in the network wished for it.
+	// WishedBytes is how much the node downloaded only because peers in the network asked it to fetch slices and pass
+	// them on.
 	WishedBytes int64
 }
 
@@ -119,11 +120,13 @@ type NetworkUse struct {
 	FromSeedsBytes      int64 `json:"from_seeds_bytes"`
 	FromVolunteersBytes int64 `json:"from_volunteers_bytes"`
 	GivenBytes          int64 `json:"given_bytes"`
-	// WishedBytes is how much volunteers have downloaded only because this network wished for it.
+	// WishedBytes is how much volunteers have downloaded only because peers in this network asked them to fetch slices
+	// and pass them on.
 	WishedBytes int64 `json:"wished_bytes"`
 }
 
-// TakenBytes returns all that the network was sent, and all that others were sent for its sake.
+// TakenBytes returns all the bytes that the network has cost the swarm: those that were sent to it, and those that
+// volunteers downloaded in order to pass them on to it.
 func (u NetworkUse) TakenBytes() int64 {
 	return u.FromSeedsBytes + u.FromVolunteersBytes + u.WishedBytes
 }

@@ -21,7 +21,8 @@ func (c *codec) fail() {
 	c.failed = true
 }
 
-// ended reports whether a message from an older peer has no more fields. Those that are left keep their zero values.
+// ended reports whether a message that is being decoded has no more fields, as when it comes from an older peer. The
+// remaining fields then keep their zero values.
 func (c *codec) ended() bool { return c.decoding && len(c.buf) == 0 }
 
 type integer interface {

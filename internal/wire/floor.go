@@ -9,7 +9,7 @@ import (
 // Floor is the number of copies of each slice that is promised.
 const Floor = 3
 
-// Outranks reports whether a's copy of a slice takes precedence over b's.
+// Outranks reports whether donor a's copy of a slice is kept in preference to donor b's.
 //
 // A donor deletes a slice only after Floor donors that outrank it have proved
 // their copies. Of any set of holders, the top Floor can find no such donors,

@@ -32,7 +32,7 @@ import (
 	"slices"
 )
 
-// Limits on one frame.
+// These constants limit the size of one frame, which is one message on a stream.
 const (
 	// MaxFieldBytes is the most bytes of fields in one frame. It is enough for a manifest of some 400,000 slices.
 	MaxFieldBytes  = 16 << 20
@@ -133,8 +133,8 @@ type Reader struct {
 
 // NewReader returns a Reader with the widest limits.
 func NewReader(r io.Reader) *Reader {
-	// A node has a Reader for each of its many connections, and large reads
-	// pass the buffer by, so it is small.
+	// The read buffer is small, because a node has one for each of its many connections, and large reads bypass it
+	// anyway.
 	return NewReaderSize(r, 1024)
 }
 
@@ -143,7 +143,8 @@ func NewReaderSize(r io.Reader, bufferBytes int) *Reader {
 	return &Reader{FieldLimit: MaxFieldBytes, r: bufio.NewReaderSize(r, bufferBytes)}
 }
 
-// RefuseWeights rejects every frame that carries weights. It is the Reader.Weights of protocols that have none.
+// RefuseWeights rejects every frame that carries weights. Protocols that never carry weights use it as their
+// Reader.Weights.
 func RefuseWeights(*Chunks, int) ([]byte, error) { return nil, ErrMalformed }
 
 // Read returns the next message of a kind that this version knows. The message

@@ -58,13 +58,13 @@ func (r Reach) Meets(other Reach) bool {
 	return r == ReachDialable || other == ReachDialable || (r != ReachSymmetric && other != ReachSymmetric)
 }
 
-// These limit the number and the length of the addresses in a Peer.
+// These constants limit the number and the length of the addresses in a Peer.
 const (
 	MaxAddrs     = 8
 	MaxAddrBytes = 256
 )
 
-// Peer is what one needs to know to contact a node.
+// Peer holds what a node needs to know to contact another: its id, role, reachability and addresses.
 type Peer struct {
 	ID    PeerID `json:"id"`
 	Role  Role   `json:"role"`

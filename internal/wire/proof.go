@@ -5,10 +5,10 @@ import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 // MaxSpots is the most positions in slices that one Challenge may ask a peer to prove.
 const MaxSpots = 32
 
-// Challenge opens a stream of the proof protocol, on which a tracker audits a
-// peer or a donor examines a witness. Each spot is answered in turn, by a Hashes
-// with a path through the slice's hash tree and then a Chunks with the leaf at
-// the end of that path. A Refuse ends the answer early.
+// Challenge asks a peer to prove that it has some slices. A tracker sends it to audit a peer, and a
+// donor sends it to another before it deletes its own copy. The peer answers each position in turn:
+// with a Hashes message that holds a path through the slice's hash tree, and then a Chunks message
+// with the leaf at the end of that path. A Refuse message ends the answer early.
 type Challenge struct {
 	Spots []Spot
 	// Keeper means that the peer may answer only if it is a donor that intends to keep the slices.

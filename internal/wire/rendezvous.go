@@ -19,7 +19,7 @@ import "net/netip"
 // A tracker passes on only addresses that it has observed, so that nobody can aim
 // the swarm's dials at a stranger.
 
-// Limits on the rendezvous protocol.
+// These constants limit the messages with which peers get connections through NAT.
 const (
 	// MaxRendezvousBytes is the most bytes of fields in one message about NAT traversal.
 	MaxRendezvousBytes = 16 << 10
@@ -107,8 +107,8 @@ func (m *Call) fields(c *codec) {
 	c.addrPort(&m.Addr)
 }
 
-// Reply answers a Call, and is passed on in the same way. A reverse call that is
-// accepted has no Reply: the connection is the answer.
+// Reply answers a Call, which is a request for a connection, and a tracker forwards it in the same way. A peer that
+// agrees to dial the caller back sends no Reply, because the connection is the answer.
 type Reply struct {
 	Token    uint64
 	Peer     PeerID

@@ -2,14 +2,15 @@ package wire
 
 import "strings"
 
-// Limits on what nodes say of their versions.
+// These constants limit the fields in which nodes report which version of Kestrel they run.
 const (
 	MaxBuildBytes = 64
 	// MaxVersionCounts is the most combinations of release and role that one Status may list.
 	MaxVersionCounts = 64
 )
 
-// Software is what a node says that it runs. It is for people to read, and decides nothing.
+// Software is the version of Kestrel that a node says that it runs. It is only shown to people, and
+// no decision depends on it.
 type Software struct {
 	// Protocol is the node's Version, or zero if it did not say.
 	Protocol int `json:"protocol"`

@@ -1,7 +1,8 @@
 package wire
 
 // The stand-in protocol is spoken while no tracker answers. It runs on a stream from a peer, the
-// member, to a seed or a donor that stands in for the trackers. Only its first message is its own.
+// member, to a seed or a donor that stands in for the trackers. Only its first message, Attach, is
+// special to it. The others are those of the tracker protocol.
 //
 //	member                            stand-in
 //	Attach             ------------>
@@ -20,7 +21,8 @@ package wire
 // MaxStandInRefs is the most slices in one Lookup at a stand-in.
 const MaxStandInRefs = 32
 
-// Attach opens a stream to a stand-in, and is repeated when what it says changes.
+// Attach is the first message that a peer sends to a stand-in, and describes that peer. The peer
+// sends it again whenever its content changes.
 type Attach struct {
 	Role  Role
 	Reach Reach

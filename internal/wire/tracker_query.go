@@ -10,7 +10,7 @@ import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 //	GetManifest             ->  Manifest (a tracker may ask this of a peer, too)
 //	GetStatus               ->  Status   (needs no Hello)
 
-// Limits on queries.
+// These constants limit the size of a peer's queries to a tracker, and of the answers.
 const (
 	MaxLookupRefs = 256
 	// MaxSources is the most sources that a tracker names for one slice.
@@ -55,8 +55,8 @@ func (m *FindNeighbours) fields(c *codec) {
 	bounded(c, &m.Count, MaxNeighbours)
 }
 
-// Sources answers a Lookup with a list for each slice, and FindNeighbours with
-// one list. A peer that is in many lists is spelt out only once.
+// Sources is a tracker's answer that names peers. It has one list for each slice of a Lookup, or a single list
+// for FindNeighbours. A peer that is in many lists is encoded in full only once.
 type Sources struct {
 	Lists [][]Source
 }
@@ -104,8 +104,8 @@ func (*GetDemand) Kind() Kind { return KindGetDemand }
 
 func (m *GetDemand) fields(c *codec) { c.model(&m.Model) }
 
-// Demand says how often chats use a slice. Of is how many chatters reached the
-// slice's layer, and Asked is how many of them used the slice.
+// Demand says how often chats use a slice. The field Of counts the chatters that reached the slice's layer, and
+// Asked counts those of them that used the slice.
 type Demand struct {
 	Index     uint32
 	Asked, Of int

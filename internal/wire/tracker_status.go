@@ -5,13 +5,14 @@ import (
 	"strings"
 )
 
-// Limits on a Status.
+// These constants limit the lengths of the lists in a tracker's Status message.
 const (
 	// MaxRisks is the most slices at risk that a Status lists for one model.
 	MaxRisks = 100
 	// MaxCopiesKept is the last bucket of ModelStatus.ByCopies, which also counts the slices with more copies.
 	MaxCopiesKept = 64
-	// maxCensus is the number of combinations of role and reach.
+	// maxCensus is the number of combinations of a peer's role and its kind of NAT, for each of which a Status
+	// counts the peers.
 	maxCensus = 16
 )
 
@@ -66,8 +67,8 @@ type Status struct {
 	Versions []VersionCount `json:"versions"`
 }
 
-// Lack is what donors must add, at the least, for every model to reach the Floor.
-// It is zero if they give enough.
+// Lack is the least disk space that donors must add for every slice to have its promised three copies. It is
+// zero if they give enough.
 type Lack struct {
 	Bytes int64 `json:"bytes"`
 	// Donors is how many more donors would supply the missing space, if each
@@ -104,7 +105,8 @@ type ModelStatus struct {
 	ReadyInS int `json:"ready_in_s"`
 }
 
-// Why returns ByCause in words, such as "copying: 3, no room: 12".
+// Why returns, in words, how many of a model's slices are at risk for each cause, such as "copying: 3, no
+// room: 12".
 func (m *ModelStatus) Why() string {
 	var causes []string
 	for cause, count := range m.ByCause {
@@ -137,7 +139,7 @@ const (
 	CauseFewDonors
 	// CauseNoSource means that no connected peer has the slice.
 	CauseNoSource
-	// Causes is the number of causes above.
+	// Causes is the number of different values that a Cause can have.
 	Causes
 )
 

@@ -2,10 +2,9 @@ package wire
 
 import "crypto/ed25519"
 
-// Voucher is a tracker's signed word that a donor has passed probation. The
-// tracker sends it to the donor, which keeps it and shows it in every Hello. So
-// the donor's copies count at once on the other trackers, and on one that has
-// lost its memory. The zero value is no voucher.
+// Voucher is a tracker's signed statement that a donor has passed probation. The tracker sends it to the
+// donor, which keeps it and shows it in every Hello. So the donor's copies count at once on the other
+// trackers, and on one that has lost its memory. The zero value is no voucher.
 type Voucher struct {
 	Tracker   PeerID
 	Signature [ed25519.SignatureSize]byte

@@ -58,8 +58,8 @@ func (s Service) open(program service.Interface) (service.Service, error) {
 		Option: service.KeyValue{
 			"UserService":   perUser(),
 			"SystemdScript": systemdUnit,
-			"RunAtLoad":     true,      // This option is for launchd.
-			"OnFailure":     "restart", // This option is for Windows.
+			"RunAtLoad":     true,      // RunAtLoad tells macOS's launchd to start the service at once.
+			"OnFailure":     "restart", // OnFailure tells Windows to restart the service if it fails.
 		},
 	})
 }
@@ -90,7 +90,7 @@ func (s Service) Install() (caveat string, _ error) {
 func (s Service) Uninstall() error {
 	system, err := s.open(nil)
 	if err != nil {
-		return ErrNotInstalled // This system has no service manager at all.
+		return ErrNotInstalled // With no service manager on this system, no service can be installed.
 	}
 	if !isInstalled(system) {
 		return ErrNotInstalled

@@ -85,7 +85,8 @@ func (c *Conversation) Hold(ctx context.Context, prompt string) error {
 	return c.turn(ctx, prompt)
 }
 
-// Notice prints a remark about a reply, unless it is the same as the previous remark.
+// Notice prints a remark about a reply, such as that it came from an old version of the model. It does not repeat the
+// previous remark.
 func (c *Conversation) Notice(text string) {
 	if text != c.lastNotice {
 		c.lastNotice = text

@@ -14,7 +14,7 @@ import (
 // CheckDonation checks a size that the owner offers to donate, and makes the data folder. It returns an error if the
 // size must be a mistake. Otherwise it returns how much of that size the disk has room for now, with headroom left free.
 func (d Dir) CheckDonation(size, headroom units.Bytes) (available units.Bytes, _ error) {
-	const minSize = 50 * units.KB // A smaller number has surely been typed without its unit.
+	const minSize = 50 * units.KB // A --disk size below this has surely been typed without its unit.
 	switch {
 	case size == 0:
 		return 0, errors.New("say how much disk to give, such as --disk 20GB")
@@ -38,7 +38,8 @@ func (d Dir) CheckDonation(size, headroom units.Bytes) (available units.Bytes, _
 
 // DonatedBytes returns the size of the slices that this data folder keeps as a donor.
 func (d Dir) DonatedBytes() (total units.Bytes) {
-	files, _ := store.Survey(d.slices(wire.Donor)) // A folder that was never a donor's has no such slices.
+	// The error is ignored, since a folder that was never a donor's has no donated slices.
+	files, _ := store.Survey(d.slices(wire.Donor))
 	for _, f := range files {
 		total += units.Bytes(f.Slice.Bytes)
 	}
@@ -48,7 +49,8 @@ func (d Dir) DonatedBytes() (total units.Bytes) {
 // SharedBytes returns the size of the donated slices whose files the owner's chats use too. Deleting the donor's
 // copies of those frees no disk.
 func (d Dir) SharedBytes() (total units.Bytes) {
-	files, _ := store.Survey(d.slices(wire.Donor)) // A folder that was never a donor's has no such slices.
+	// The error is ignored, since a folder that was never a donor's has no donated slices.
+	files, _ := store.Survey(d.slices(wire.Donor))
 	for _, f := range files {
 		if f.SharedWith(d.slices(wire.Chatter)) {
 			total += units.Bytes(f.Slice.Bytes)

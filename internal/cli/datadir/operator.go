@@ -32,7 +32,8 @@ func (d Dir) OpenOperatorToSign() (*publish.Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The tracker's copy is checked first. The seed may have taken its copy from this very folder, though the swarm ignored it.
+	// Check the tracker's copy of the catalogue before the seed's. The seed may have taken its copy from the operator's folder,
+	// even though the rest of the swarm ignored that catalogue.
 	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
 		if err := folder.CheckAgainst(d.CatalogCopy(role)); errors.Is(err, publish.ErrBehind) {
 			return nil, fmt.Errorf("%w. If you signed the newer catalogue on another machine, copy %s into %s, "+

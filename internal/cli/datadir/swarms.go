@@ -14,8 +14,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Invite returns the invite of the swarm that a command should use. That is the swarm that named stands for, which is
-// an invite, a link or a swarm's id. If named is empty, it is the swarm that was joined last, or else the one that is
+// Invite returns the invite of the swarm that a command should use. The argument named selects the swarm: it is an
+// invite, a link or a swarm's id. If it is empty, Invite uses the swarm that was joined last, or else the one that is
 // run from this folder.
 func (d Dir) Invite(named string) (catalog.Invite, error) {
 	if named != "" {
@@ -60,7 +60,8 @@ type Swarm struct {
 	Models []string `json:"models"`
 }
 
-// Swarms describes every swarm that has been joined. The current one is the one that Invite returns for named.
+// Swarms describes every swarm that has been joined. It marks as current the swarm that Invite selects for the argument
+// named.
 func (d Dir) Swarms(named string) []Swarm {
 	current, _ := d.Invite(named) // If there is no invite, no swarm is current.
 	swarms := []Swarm{}

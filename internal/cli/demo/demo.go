@@ -77,9 +77,10 @@ type Node struct {
 func BundledModel(program string) string {
 	program, _ = filepath.EvalSymlinks(program)
 	dir := filepath.Dir(program)
-	// Only a release has an engine folder. The source tree has the model too, but nothing that can run it.
+	// Only a release has a folder named engine beside the program. A source tree has the trained model too, but no
+	// llama.cpp to run it.
 	_, err := os.Stat(filepath.Join(dir, "engine"))
-	// The first path is that in a release archive, and the second that in a Linux package.
+	// Look for the model where a release archive puts it, and then where a Linux package does.
 	for _, models := range []string{"models", "../../share/kestrel/models"} {
 		path := filepath.Join(dir, models, "fledgling.gguf")
 		if _, missing := os.Stat(path); err == nil && missing == nil {

@@ -94,7 +94,7 @@ func (s *Swarm) spawn(ctx context.Context, role wire.Role, name string, args ...
 	s.processes = append(s.processes, cmd.Process)
 	n := Node{Role: role.String(), PID: cmd.Process.Pid, Data: s.dir(name)}
 	err = json.NewDecoder(stdout).Decode(&n)
-	s.exits.Go(func() { _ = cmd.Wait() }) // The node's log says why it exited.
+	s.exits.Go(func() { _ = cmd.Wait() }) // The exit status is ignored, because the node's log says why it exited.
 	if err != nil {
 		said, _ := os.ReadFile(log.Name())
 		return fmt.Errorf("the %s did not start: %s", role, lastWords(said))

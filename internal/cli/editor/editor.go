@@ -68,8 +68,8 @@ func newShell(historyPath string) *readline.Shell {
 	}
 	for name, value := range map[string]bool{
 		"enable-bracketed-paste": true,
-		"convert-meta":           false, // With this on, letters outside ASCII are taken for editing commands.
-		"cursor-position-probe":  false, // The probe would wait for ever on a terminal that does not answer it.
+		"convert-meta":           false, // If convert-meta were on, letters outside ASCII would be taken for editing commands.
+		"cursor-position-probe":  false, // Asking for the cursor's position would hang on a terminal that does not answer.
 	} {
 		_ = shell.Config.Set(name, value) // Set only writes to a map, and cannot fail.
 	}

@@ -43,7 +43,8 @@ func SeedBeside(trackerAddr string) string {
 // withSeedPort returns listen if that has a port. Otherwise it adds the port of the seed's advertised address, or the default one.
 func withSeedPort(listen, advertised string) string {
 	ip, port, err := net.SplitHostPort(listen)
-	malformed := err != nil && listen != "" // Listening on it will fail, and say why.
+	// A malformed address is returned as it is. Listening on it will fail, with an error that says why.
+	malformed := err != nil && listen != ""
 	if port != "" || malformed {
 		return listen
 	}

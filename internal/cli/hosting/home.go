@@ -82,7 +82,7 @@ func FixedListen(flag, given string) (listen string, port uint16, _ error) {
 // If folder is nil, it creates the swarm first. It returns the operator's folder.
 func (h Home) SignAddress(ctx context.Context, folder *publish.Folder, site outside.Site, discovered bool) (_ *publish.Folder, err error) {
 	switch {
-	case ctx.Err() != nil: // The router had no time to answer, so the site may be wrong.
+	case ctx.Err() != nil: // The command was interrupted before the router could answer, so the discovered addresses may be wrong.
 		return nil, ctx.Err()
 	case folder == nil:
 		folder, err = InitSwarm(h.Dir, site.TrackerAddrs(), site.Seed)

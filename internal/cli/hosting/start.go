@@ -68,7 +68,8 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		return nil, err
 	}
 	if !slices.Contains(c.Seeds, id) {
-		// The operator's folder has been copied to another machine, or the seed has lost its key.
+		// The catalogue does not list this seed's id. That happens when the operator's folder has been copied to another
+		// machine, or the seed has lost its key.
 		if err := folder.SetSeeds(append(c.Seeds, id)); err != nil {
 			return nil, fmt.Errorf("cannot add this seed's address to the swarm's catalogue: %w", err)
 		}

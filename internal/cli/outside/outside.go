@@ -40,7 +40,7 @@ func (s Site) TrackerAddrs() []string {
 	return []string{s.Tracker, s.Local}
 }
 
-// facts holds what this machine can find out about its own addresses, without any outside service.
+// The type facts holds what this machine can find out about its own addresses, without any outside service.
 type facts struct {
 	// given is the host:port that the operator gave for the tracker, if any, and givenIP is what that resolves to.
 	given   string
@@ -138,7 +138,7 @@ func lookUp(ctx context.Context, addr string) (ip netip.Addr) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	host, _, _ := net.SplitHostPort(addr)
-	// A failed lookup gives no addresses, and the message for the operator says so.
+	// The error is ignored. A failed DNS lookup gives no addresses, and the operator is then told that the name has none.
 	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 	for _, each := range ips {
 		if !ip.Is4() {

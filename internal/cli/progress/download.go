@@ -22,7 +22,7 @@ func (l *Line) Follow(ctx context.Context, poll func(context.Context) (chatter.P
 	status := func(ctx context.Context) string {
 		p, err := poll(ctx)
 		if err != nil {
-			return "" // The download itself will fail with this error, and report it.
+			return "" // Show no progress. The download itself will fail with the same error, and report it.
 		}
 		d.observe(time.Now(), p)
 		if p.Slices == 0 && p.FirstToken == nil {
@@ -30,7 +30,7 @@ func (l *Line) Follow(ctx context.Context, poll func(context.Context) (chatter.P
 		}
 		return d.String()
 	}
-	status(ctx) // This first reading is the zero from which downloaded bytes are counted.
+	status(ctx) // Take one reading of the progress now, as the baseline from which downloaded bytes are counted.
 	return l.Keep(ctx, status)
 }
 
@@ -120,7 +120,7 @@ func (l *Line) Work(ctx context.Context, doing string, poll func(context.Context
 	return l.Keep(ctx, func(ctx context.Context) string {
 		p, err := poll(ctx)
 		if err != nil || p.Bytes == 0 {
-			return "" // The job itself reports any error.
+			return "" // Show no progress. If there is an error, the job itself reports it.
 		}
 		return fmt.Sprintf("%s · %s to go", doing, units.Bytes(p.Bytes))
 	})

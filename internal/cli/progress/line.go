@@ -23,8 +23,8 @@ const (
 	quietEvery = 15 * time.Second
 )
 
-// These are ANSI escape sequences. The status is drawn on the row below the cursor, and the cursor stays at the end of the
-// reply so far.
+// These constants are the ANSI escape sequences that draw the status line. The status is drawn on the row below the cursor,
+// and the cursor stays at the end of the reply so far.
 const (
 	// down and up move the cursor one row, in the same column. At the bottom of the screen, down scrolls.
 	down    = "\x1bD"

@@ -22,7 +22,7 @@ type backend struct {
 	log     *slog.Logger
 }
 
-// lister is a donor or a chatter.
+// lister is the part of a donor or a chatter that lists the swarm's models.
 type lister interface {
 	List(ctx context.Context) ([]inventory.Model, error)
 }

@@ -43,7 +43,8 @@ type dialect struct {
 	// oneCall means that a message can have only one tool call, and then no other content.
 	oneCall bool
 
-	// unknown means that the family is not among those that dialects returns. See unknown.go.
+	// unknown means that the model's family is not in this package's table of known families. See
+	// unknown.go.
 	unknown bool
 	// foreignTags are the tags for reasoning and tool calls that were found in an unknown family's
 	// template. The parser cannot interpret them.
@@ -63,7 +64,7 @@ func dialects() []dialect {
 	think := pair{"<think>", "</think>"}
 	deepSeekCalls := pair{"<｜tool▁calls▁begin｜>", "<｜tool▁calls▁end｜>"}
 	return []dialect{
-		{ // This is gpt-oss, whose markup is called Harmony.
+		{ // This entry is the markup of the gpt-oss models, which is called Harmony.
 			signature: "<|channel|>",
 			think:     pair{"<|channel|>analysis<|message|>", "<|end|><|start|>assistant"},
 			answer:    "<|channel|>final<|message|>",
@@ -79,7 +80,7 @@ func dialects() []dialect {
 			},
 			oneCall: true, sampling: sampling(1, 1, 0),
 		},
-		{ // This is the markup of Kimi K3.
+		{ // This entry is the markup for reasoning and tool calls of the Kimi K3 models.
 			signature: "<|open|>",
 			think:     pair{"<|open|>think<|sep|>", "<|close|>think<|sep|><|open|>response<|sep|>"},
 			calls:     pair{"<|close|>response<|sep|><|open|>tools<|sep|>", "<|close|>tools<|sep|>"},
@@ -96,7 +97,7 @@ func dialects() []dialect {
 			},
 			sampling: sampling(1, 0.95, 0),
 		},
-		{ // This is the markup of Kimi K2.
+		{ // This entry is the markup for reasoning and tool calls of the Kimi K2 models.
 			signature: "<|im_middle|>", think: think,
 			calls:    pair{"<|tool_calls_section_begin|>", "<|tool_calls_section_end|>"},
 			call:     "<|tool_call_begin|>functions.$NAME:$INDEX<|tool_call_argument_begin|>$JSON<|tool_call_end|>",
@@ -106,24 +107,24 @@ func dialects() []dialect {
 		dsml(" calls", " "),
 		dsml("function_calls", ""),
 		dsml("tool_calls", ""),
-		{ // This is the markup of DeepSeek V3 and R1.
+		{ // This entry is the markup for reasoning and tool calls of DeepSeek V3 and R1.
 			signature: "['type'] + '<｜tool▁sep｜>'", think: think, calls: deepSeekCalls,
 			call:     "<｜tool▁call▁begin｜>function<｜tool▁sep｜>$NAME\n```json\n$JSON\n```<｜tool▁call▁end｜>",
 			ownCalls: true, sampling: sampling(0.6, 0.95, 0),
 		},
-		{ // This is the markup of DeepSeek V3.1.
+		{ // This entry is the markup for reasoning and tool calls of DeepSeek V3.1.
 			signature: "<｜Assistant｜>", think: think, calls: deepSeekCalls,
 			call:     "<｜tool▁call▁begin｜>$NAME<｜tool▁sep｜>$JSON<｜tool▁call▁end｜>",
 			variant:  "<｜tool▁call▁begin｜>function<｜tool▁sep｜>$NAME\n```json\n$JSON\n```<｜tool▁call▁end｜>",
 			ownCalls: true, sampling: sampling(0.6, 0.95, 0),
 		},
-		{ // This is the markup of GLM 4.5 and later.
+		{ // This entry is the markup for reasoning and tool calls of GLM 4.5 and later.
 			signature: "<arg_key>", think: think,
 			call:     "<tool_call>$NAME$ARGUMENTS</tool_call>",
 			argument: "<arg_key>$KEY</arg_key><arg_value>$VALUE</arg_value>",
 			sampling: sampling(1, 0.95, 0),
 		},
-		{ // This is the markup of Qwen3-Coder, and of Qwen3.5 and later.
+		{ // This entry is the markup for reasoning and tool calls of Qwen3-Coder, and of Qwen3.5 and later.
 			signature: "<parameter=", think: think,
 			call:     "<tool_call>\n<function=$NAME>\n$ARGUMENTS</function>\n</tool_call>",
 			argument: "<parameter=$KEY>\n$VALUE\n</parameter>\n",
@@ -134,12 +135,12 @@ func dialects() []dialect {
 			marks:   bareJSON(),
 			oneCall: true, sampling: sampling(0.6, 0.9, 0),
 		},
-		{ // This is the markup of Llama 4.
+		{ // This entry is the markup for tool calls of Llama 4.
 			signature: "<|header_start|>", call: `{"name": "$NAME", "parameters": $JSON}`,
 			marks:    bareJSON(),
 			sampling: sampling(0.6, 0.9, 0),
 		},
-		{ // This is the markup of Qwen3.
+		{ // This entry is the markup for reasoning and tool calls of Qwen3.
 			signature: "<tool_call>", think: think, call: hermesCall,
 			sampling: sampling(0.6, 0.95, 20),
 		},

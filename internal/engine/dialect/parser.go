@@ -140,8 +140,8 @@ func (p *Parser) advance() bool {
 	p.pass(p.pending[:at])
 	p.enter(found.to)
 	if found.to != inCalls {
-		// Skip the mark. It is kept only before tool calls, because their pattern may begin with
-		// it.
+		// Drop the text that marks the new section. Only the mark that opens tool calls is kept, because the
+		// pattern that parses a call may begin with it.
 		at += len(found.text)
 	}
 	p.pending = p.pending[at:]
@@ -204,7 +204,8 @@ func (p *Parser) trim(text string) string {
 	}
 	lead := p.space
 	if !p.begun && p.nonEmpty&p.section != 0 {
-		// The reply has returned to a section that it was in before, so start a new paragraph.
+		// The reply has returned to a section, such as its reasoning, that already has text. Separate the new
+		// text from the old with a paragraph break.
 		lead = "\n\n"
 	}
 	p.begun = true

@@ -32,7 +32,7 @@ var patternPart = regexp.MustCompile(`\$[A-Z]+|[^$]+`)
 // parts splits the pattern into its slots, such as $NAME, and the literal texts between them.
 func (p pattern) parts() []string { return patternPart.FindAllString(string(p), -1) }
 
-// opening returns the first word of the pattern.
+// opening returns the first word of a pattern, which is the text with which a tool call begins.
 func (p pattern) opening() string { return words(p.parts()[0])[0] }
 
 // words divides text at white space, and between tags.
@@ -244,7 +244,7 @@ func quote(text string) string {
 	var quoted bytes.Buffer
 	e := json.NewEncoder(&quoted)
 	e.SetEscapeHTML(false)
-	// Encoding a string cannot fail.
+	// The error is ignored, because encoding a string as JSON cannot fail.
 	_ = e.Encode(text)
 	return strings.TrimSuffix(quoted.String(), "\n")
 }

@@ -135,7 +135,8 @@ func (t *Template) variables(req engine.Request) (map[string]jinja.Value, error)
 		thinking := jinja.NewBool(req.Effort != engine.EffortNone)
 		effort := req.Effort
 		if effort == engine.EffortNone {
-			// Ask for low effort, because some models always reason and do not accept "none".
+			// When the user wants no reasoning, ask the template for low effort, because some
+			// models always reason and do not accept "none".
 			effort = engine.EffortLow
 		}
 		variables["enable_thinking"] = thinking

@@ -41,8 +41,9 @@ func (c *compiler) number(kind string, s schema) Expr {
 // bounds.
 func (s schema) steps(scale float64) (low, high int64) {
 	limit := math.Pow10(maxDigits) - 1
-	// Rounding can put nearest one step outside a bound. lowest corrects that, using the same
-	// comparison that a JSON Schema validator would.
+	// Floating-point rounding can put the nearest integer one step outside the schema's minimum or
+	// maximum. The function lowest corrects that, using the same comparison that a JSON Schema
+	// validator would.
 	nearest := func(bound float64) float64 { return math.Round(min(max(bound*scale, -limit-1), limit+1)) }
 	lowest := func(bound float64, exclusive bool) float64 {
 		n := nearest(bound)

@@ -236,7 +236,8 @@ func (c *compiler) resolve(ref string) json.RawMessage {
 	at := c.root
 	for _, step := range path[1:] {
 		var object map[string]json.RawMessage
-		// If at is not a JSON object, the map stays empty and the lookup below finds nothing.
+		// The error is ignored. If this part of the schema is not a JSON object, the map stays
+		// empty, and the reference is reported as leading nowhere.
 		_ = json.Unmarshal(at, &object)
 		at = object[strings.NewReplacer("~1", "/", "~0", "~").Replace(step)]
 	}
@@ -343,7 +344,8 @@ func count(n *uint32, otherwise int) int {
 
 func jsonLiteral(raw json.RawMessage) Expr {
 	var compact bytes.Buffer
-	// Compacting cannot fail, because raw has already been parsed once.
+	// The error is ignored. Compacting the JSON cannot fail, because it has already been parsed
+	// once.
 	_ = json.Compact(&compact, raw)
 	return Literal(compact.String())
 }
@@ -378,7 +380,8 @@ func (ms *members) UnmarshalJSON(raw []byte) error {
 		return errors.New("the value of properties in a JSON schema must be an object")
 	}
 	for d.More() {
-		// Reading the name cannot fail, because raw is valid JSON.
+		// The error is ignored. Reading a member's name cannot fail, because the input is valid
+		// JSON.
 		name, _ := d.Token()
 		m := member{name: name.(string)}
 		if err := d.Decode(&m.value); err != nil {

@@ -14,7 +14,8 @@ type feeder struct {
 	weights engine.Cache
 	layout  *manifest.Layout
 	keeper  *keeper
-	// onAcquire is the OnAcquire of the latest request, which may be nil.
+	// onAcquire is the latest request's callback, which is told of the slices that the engine
+	// acquires. It may be nil.
 	onAcquire func(slices []int)
 }
 
@@ -68,10 +69,12 @@ func (f *feeder) fitsDisk() bool {
 // the disk cannot hold them all, it supplies only the first ones. They stay on disk until release
 // is called, which can be done as soon as the child has copied them into its memory.
 func (f *feeder) supply(ctx context.Context, need ipc.Need) (located []manifest.Location, release func(), err error) {
-	// Pinning and releasing at once marks the slices as recently used, so others are evicted first.
+	// Pinning the slices and releasing them at once marks them as recently used, so that others are
+	// evicted first.
 	f.weights.Pin(need.Used)()
 	for _, slice := range need.Unreadable {
-		// Verifying a damaged file drops it, and Acquire then fetches it again.
+		// Verify the files that the child could not read. That drops the damaged ones, and Acquire
+		// then fetches them again.
 		_ = f.weights.Verify(slice)
 	}
 	group := need.Slices[:min(len(need.Slices), max(f.weights.MaxAsk(), 1))]

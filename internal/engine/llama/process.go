@@ -54,7 +54,8 @@ func start(args []string) (*process, error) {
 		return nil, fmt.Errorf("cannot start llama.cpp's process: %w", err)
 	}
 	go func() {
-		// The error can be ignored, because crashed reads the exit status from ProcessState.
+		// The error of Wait is ignored, because the method crashed reads the child's exit status
+		// from ProcessState.
 		_ = p.cmd.Wait()
 		close(p.exited)
 	}()

@@ -67,7 +67,8 @@ func (s Spec) headerWith(roles ...string) (*gguf.Header, error) {
 	tensors := []gguf.Tensor{{Name: "token_embd.weight", Type: gguf.I8, Dims: []int64{1}}}
 	for layer := range s.Layers {
 		for i, role := range roles {
-			// Adding i before dividing makes the matrices' sizes add up to exactly SliceBytes.
+			// Adding i before dividing spreads the remainder, so that the sizes of an expert's
+			// matrices add up to exactly SliceBytes.
 			share := (s.SliceBytes + i) / len(roles)
 			tensors = append(tensors, gguf.Tensor{
 				Name: fmt.Sprintf("blk.%d.ffn_%s_exps.weight", layer, role),

@@ -81,8 +81,9 @@ func (r *router) pick(d *prng, taken []int) int {
 			return expert
 		}
 	}
-	// Nearly every draw gives an expert that is taken, as happens when TopK exceeds the number of
-	// hot experts. Take the first free expert from a random rank among the others.
+	// Random draws keep giving experts that this token has already picked, as happens when TopK
+	// exceeds the number of hot experts. So start at a random rank among the experts that are not
+	// hot, and take the first one that is free.
 	for rank := r.coldRank(d); ; rank++ {
 		if expert := int(r.ranking[rank%r.experts]); !slices.Contains(taken, expert) {
 			return expert
@@ -95,9 +96,9 @@ func (r *router) draw(d *prng, taken []int) int {
 	case r.previous != nil && d.chance(r.reuse):
 		return r.previous[len(taken)]
 	case d.chance(r.hotShare):
-		// If the hot expert is taken, draw again among the hot ones, as long as one is free.
-		// Starting the whole draw again would pick the other experts more often than HotShare
-		// allows.
+		// If the token has already picked this hot (popular) expert, draw again among the hot ones,
+		// as long as one is free. Starting the whole draw again would pick the other experts more
+		// often than HotShare allows.
 		for {
 			expert := int(r.ranking[d.below(uint64(r.hot))])
 			if len(taken) >= r.hot || !slices.Contains(taken, expert) {

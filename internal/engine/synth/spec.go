@@ -95,7 +95,7 @@ func (s Spec) check() error {
 	return nil
 }
 
-// These are the metadata keys of a synthetic model. Real models have the first three too.
+// These constants are the metadata keys of a synthetic model. Real models have the first three too.
 const (
 	keyLayers   = Architecture + ".block_count"
 	keyExperts  = Architecture + ".expert_count"

@@ -32,8 +32,9 @@ func (t *transcript) read(messages []engine.Message) (tokens []token) {
 		t.absorb(m.Role)
 		for i, word := range strings.Fields(m.Content) {
 			if m.Role == replyRole {
-				// A reply's token picked its experts before its word was chosen, so leave the word
-				// out.
+				// Leave the word of an earlier reply's token out of that token's state. When the
+				// reply was generated, the token picked its experts before its word was chosen, and
+				// it must pick the same ones now.
 				tokens = append(tokens, t.next())
 				t.absorb(word)
 			} else {

@@ -15,7 +15,8 @@ const naturalTokens = 48
 // A turn is the state of one chat request.
 type turn struct {
 	*Engine
-	// onAcquire is the request's OnAcquire, which may be nil.
+	// onAcquire is the request's callback, which is told of the slices that the engine acquires. It
+	// may be nil.
 	onAcquire func(slices []int)
 
 	script Script
@@ -114,7 +115,8 @@ func (t *turn) pass(ctx context.Context, tokens []token) error {
 		}
 		layers := time.Duration(len(t.routers))
 		done := time.Duration(layer)
-		// Compute the layer's time as a difference, so that the layers add up to exactly TokenTime.
+		// Compute each layer's simulated time as the difference of two running totals, so that
+		// despite rounding the layers add up to exactly TokenTime.
 		t.pacer.addTime(t.opts.TokenTime*(done+1)/layers - t.opts.TokenTime*done/layers)
 	}
 	for _, tok := range tokens {

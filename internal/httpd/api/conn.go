@@ -40,8 +40,8 @@ func (d Dialect) Handler(serve func(*Conn) error) http.Handler {
 
 // Refuse answers a request with a failure.
 func (d Dialect) Refuse(w http.ResponseWriter, f *Failure) {
-	// This header turns off the official clients' two automatic retries. The node has already waited as long as is useful,
-	// and each retry would make the user wait that long again.
+	// The header X-Should-Retry turns off the official clients' two automatic retries. The node has already waited as long
+	// as is useful, and each retry would make the user wait that long again.
 	w.Header().Set("X-Should-Retry", "false")
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(f.Status)
@@ -105,7 +105,8 @@ func (c *Conn) write(contentType, text string) {
 	}
 	c.wroteAt = time.Now()
 	control := http.NewResponseController(c.w)
-	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout)) // A ResponseWriter that has no deadlines is written to without one.
+	// The error is ignored: a ResponseWriter that does not support deadlines is still usable.
+	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
 	_, _ = io.WriteString(c.w, text)
 	_ = control.Flush()
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 )
 
-// A first chat can wait an hour for weights, but clients give up on a silent server. Node.js, for example, does so after 300
-// s.
+// These constants time the keep-alives of the chat APIs. A first chat can wait an hour for weights, but clients give up on a
+// silent server. Node.js, for example, does so after five minutes.
 const (
 	// KeepAliveInterval is the longest time for which the server sends nothing, once a response has begun.
 	KeepAliveInterval = 10 * time.Second

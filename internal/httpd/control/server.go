@@ -37,7 +37,7 @@ type Server struct {
 	// calls counts the calls that are in progress.
 	calls atomic.Int32
 
-	// stop ends keepWriting.
+	// stop cancels the goroutine that keeps trying to write the file with the server's address.
 	stop    func()
 	writing sync.WaitGroup
 }

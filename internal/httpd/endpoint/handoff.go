@@ -28,7 +28,7 @@ func (h *Handoff) Take(c net.Conn) {
 	case <-h.closed:
 	case <-time.After(readTimeout):
 	}
-	_ = c.Close() // The visitor's browser reports the closed connection.
+	_ = c.Close() // The error is ignored, since the visitor is being turned away anyway.
 }
 
 // Accept implements net.Listener.

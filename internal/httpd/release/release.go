@@ -156,7 +156,7 @@ func (o Offer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 type steadyWriter struct{ http.ResponseWriter }
 
 func (w steadyWriter) Write(b []byte) (int, error) {
-	// If the deadline cannot be set, the server's own timeout applies.
+	// The error is ignored. If the write deadline cannot be extended, the server's own timeout applies.
 	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(stallTimeout))
 	return w.ResponseWriter.Write(b)
 }

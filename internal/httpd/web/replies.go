@@ -74,7 +74,7 @@ func (s *replies) begin(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "Too many replies are under way. Try again in two minutes.", http.StatusServiceUnavailable)
 		return
 	}
-	// This cannot fail, since the method and the URL are constants.
+	// Making the request cannot fail, since its method and its URL are constants.
 	chat, _ := http.NewRequestWithContext(ctx, http.MethodPost, "/v1/chat/completions", bytes.NewReader(body))
 	go func() {
 		defer begun.update(func() { begun.done = true })

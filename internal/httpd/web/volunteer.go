@@ -109,7 +109,8 @@ func (v volunteer) forecast(r *http.Request) (any, error) {
 	return nil, nil
 }
 
-// These values say where a slice is. They are in the same order as the map's colours in volunteer.js.
+// These constants are the states that the volunteer's map shows for a slice, such as absent or arriving. They are in the
+// same order as the map's colours in volunteer.js.
 const (
 	elsewhere byte = iota
 	arriving

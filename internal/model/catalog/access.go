@@ -26,9 +26,9 @@ type Access struct {
 	BannedPeers    []wire.PeerID  `json:"banned_peers,omitempty"`
 	BannedNetworks []netip.Prefix `json:"banned_networks,omitempty"`
 
-	// Invites holds the public keys of the tickets of the named invites that are valid.
+	// Invites holds the public key of each named invite that is valid.
 	Invites []Key `json:"invites,omitempty"`
-	// Revoked holds the public keys of the tickets of the named invites that have been revoked.
+	// Revoked holds the public key of each named invite that has been revoked.
 	Revoked []Key `json:"revoked,omitempty"`
 	// Closed means that the public invite has been revoked, so only holders of named invites may
 	// join.

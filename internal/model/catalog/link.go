@@ -14,7 +14,7 @@ func (in Invite) Link(addr string) string { return "http://" + addr + "/" + in.S
 
 // IsInvite reports whether text is meant as an invite or a link, even a damaged one, rather than as a model's name.
 func IsInvite(text string) bool {
-	// Every real invite is longer than this, because it holds at least the root key and one
+	// Every real invite is longer than this many characters, because it holds at least the root key and one
 	// tracker's id.
 	const minInviteLength = 64
 	_, isLink := cutLink(text)

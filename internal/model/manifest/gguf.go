@@ -99,8 +99,8 @@ func traitsOf(model gguf.Model) Traits {
 		}
 	}
 	if !hasOutput {
-		// A model with no output matrix uses its embeddings for that, so every token reads all of
-		// them.
+		// A model with no output matrix uses its token embeddings as one. Every token then reads
+		// all the embeddings, and not just one row.
 		traits.EmbeddingBytes = 0
 	}
 	return traits

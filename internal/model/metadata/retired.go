@@ -66,8 +66,8 @@ func (l *Store) Forget(id manifest.ModelID) {
 	l.folder.remove(retiredFile(s.retired[i].Hash()))
 	l.folder.remove(manifestFile(s.retired[i].Hash()))
 	s.retired = slices.Delete(slices.Clone(s.retired), i, i+1)
-	// The error can be ignored. Forgetting adds nothing that needs saving, and the next Offer or
-	// Add reports any earlier write that still fails.
+	// The error from saving is ignored. Forgetting a manifest adds nothing that needs saving, and
+	// the next Offer or Add reports any earlier write that still fails.
 	_ = l.replace(&s)
 }
 
@@ -80,7 +80,8 @@ type retirement struct {
 }
 
 func (r Retired) record() []byte {
-	// Marshalling can fail only for a time after the year 9999.
+	// The error is ignored, because marshalling this record can fail only for a time after the year
+	// 9999.
 	data, _ := json.Marshal(retirement{r.Hash(), r.Since.UTC(), r.envelope})
 	return data
 }

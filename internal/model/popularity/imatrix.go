@@ -46,7 +46,8 @@ func ReadImportanceMatrix(path string) (*ImportanceMatrix, error) {
 		if t.Type != gguf.F32 || t.Bytes() > countBytes*manifest.MaxSlices {
 			return nil, fmt.Errorf("%s: tensor %.80q should hold one count for each expert, but has the wrong type or size", path, t.Name)
 		}
-		// All of a layer's tensors have the same counts, so it does not matter which one is kept.
+		// All the tensors of a layer have the same counts of how often each expert was used, so it does not matter
+		// which tensor's are kept.
 		m.picks[layer] = make([]float32, t.Bytes()/countBytes)
 		if err := binary.Read(io.NewSectionReader(file, t.Offset, t.Bytes()), binary.LittleEndian, m.picks[layer]); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)

@@ -77,8 +77,8 @@ func (f *Folder) Invite() (catalog.Invite, error) {
 	c, err := f.Catalog()
 	invite := c.Invite()
 	if c.Closed {
-		// Ignore a missing ticket. Seeds and trackers do not need one, and must be able to start
-		// without it.
+		// It is no error if the key of the operator's own invite is missing. Seeds and trackers do
+		// not need one, and must be able to start without it.
 		invite.Ticket, _ = loadKey(f.ticketPath(OperatorInvite))
 	}
 	return invite, err
@@ -224,8 +224,8 @@ func (f *Folder) Invites() ([]InviteState, error) {
 
 // ticket returns the private key of the invite with a name, and creates one if there is none yet.
 func (f *Folder) ticket(name string) (ticket catalog.Signer, err error) {
-	// Allow only lower case, because the name becomes a file name, and some file systems ignore
-	// case.
+	// Allow only lower case in an invite's name, because the name becomes a file name, and some
+	// file systems ignore case.
 	if ok, _ := regexp.MatchString(`^[a-z0-9][a-z0-9._-]{0,63}$`, name); !ok {
 		return ticket, fmt.Errorf("%.80q cannot name an invite: use up to 64 lower-case letters, digits and \"._-\"", name)
 	}

@@ -67,7 +67,7 @@ func Init(dir string, trackers []wire.Peer, seeds []wire.PeerID, seedAddrs ...st
 	if err := first.SetCharter(catalog.Charter{Key: signer.Key(), Trackers: asTrackers(trackers)}, root); err != nil {
 		return nil, err
 	}
-	// Start at version 1, because version 0 means that there is no catalogue.
+	// Start the catalogue at version 1, because version 0 means that there is no catalogue.
 	first.Version++
 	f := folderAt(dir)
 	if err := os.MkdirAll(f.path(modelsDir), 0o755); err != nil {
@@ -158,7 +158,8 @@ func (f *Folder) Add(m *manifest.Manifest, profile popularity.Profile) error {
 		return err
 	}
 	var metadata gguf.Metadata
-	// A file that cannot be opened is no error here, because it only supplies a description.
+	// It is no error if the model's file cannot be opened here, because the file only supplies a
+	// default description and licence.
 	if file, err := gguf.Open(source.Paths[0]); err == nil {
 		defer file.Close()
 		metadata = file.Metadata

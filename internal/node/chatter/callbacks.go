@@ -44,8 +44,8 @@ func (v Version) notice() string {
 
 // reportVersion tells the caller of a chat which version is answering, with a notice if that may not be the newest.
 func (r resolver) reportVersion(m *manifest.Manifest, out Callbacks) {
-	// Confirmed is read before Retired. Otherwise a catalogue that arrived between the two reads would seem to
-	// confirm a version that it retires.
+	// Ask whether a tracker has confirmed the catalogue before asking whether the version is retired. In the other
+	// order, a catalogue that arrived between the two questions would seem to confirm a version that it retires.
 	version := Version{Ref: inventory.FullName(m), Confirmed: r.cfg.Trackers.Fresh()}
 	if !r.cfg.Inventory.Listed(m) {
 		version.Retired = r.cfg.Inventory.Fate(m)

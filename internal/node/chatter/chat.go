@@ -20,7 +20,8 @@ func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, ou
 	ctx, cancel := c.within(ctx)
 	defer cancel()
 	m, continued := c.conversations.version(model, req.Messages)
-	// A conversation leaves a version that a stolen key signed, unless the user has asked for that very version.
+	// A conversation normally keeps its version of the model. But it switches away from a version that a stolen key
+	// signed, unless the user has asked for that very version.
 	mustChangeVersion := continued && !namesVersion(model) && c.cfg.Metadata.Disowned(m.Hash())
 	if mustChangeVersion {
 		continued = false
@@ -45,7 +46,7 @@ func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, ou
 		case continued || reply.begun:
 			return reply.result, err
 		}
-		// The user has seen nothing of the reply yet, so another version may answer instead.
+		// The user has seen nothing of the failed reply yet, so another version of the model may answer instead.
 		other, chooseErr := c.resolver.choose(ctx, model, tried...)
 		if chooseErr != nil {
 			return reply.result, c.resolver.suggestVersion(m, err)
@@ -88,7 +89,7 @@ func (c *Chatter) compute(ctx context.Context, m *manifest.Manifest, req engine.
 		return out.Piece(piece)
 	})
 	if err == nil && !reply.begun {
-		c.resolver.reportVersion(m, out) // The reply is empty, so no piece has reported it.
+		c.resolver.reportVersion(m, out) // The model's version is normally reported with the first piece, but an empty reply has none.
 	}
 	if err := c.cfg.Metadata.RewriteIfDamaged(m); err != nil {
 		c.cfg.Log.Warn("cannot save this model's manifest, so after a restart the model will run only if a tracker answers",

@@ -34,7 +34,8 @@ func (d disk) roomBytes() int64 {
 	used, capBytes := d.store.Usage()
 	free, err := store.FreeBytes(d.dir)
 	if err != nil {
-		// The free space is unknown. If the disk turns out to be full, the store will report that.
+		// The disk's free space cannot be measured, so only the cap counts. If the disk turns out to be full, the
+		// store will report that.
 		return capBytes
 	}
 	return min(capBytes, used+max(0, free-d.store.HeadroomBytes()))

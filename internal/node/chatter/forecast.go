@@ -50,9 +50,9 @@ type Forecast struct {
 	// Pace is the expected time for each token of a real model's reply on this machine's processor, without a GPU. It
 	// is zero if unknown.
 	Pace estimate.Pace `json:"pace,omitzero"`
-	// TokensPerS is the Pace as a speed.
+	// TokensPerS is the expected speed of a reply, in tokens a second. It is the reciprocal of Pace.
 	TokensPerS float64 `json:"tokens_per_s,omitzero"`
-	// Hopeless means that the Pace is too slow to chat with.
+	// Hopeless means that the model would be too slow on this machine to chat with.
 	Hopeless bool `json:"hopeless"`
 	// Unsupported, if not empty, says why this program cannot run the model at all.
 	Unsupported string `json:"unsupported,omitzero"`

@@ -22,8 +22,8 @@ import (
 // A chatter fetches in the background while no chat is waiting. This file keeps the goals, which say what it fetches
 // then, and idlefetch.go does the fetching.
 
-// These tell the user why a model is not being fetched in the background. A pause and the owner's limits give reasons
-// of their own.
+// These texts tell the user why a model is not being fetched in the background. A pause and the owner's limits give
+// reasons of their own.
 const (
 	notRunning = "the download continues only while `kestrel serve` or `kestrel donate` runs"
 	noRoom     = "the disk or the --cache limit has no room for the download"
@@ -32,9 +32,10 @@ const (
 // idleGoals says which models to fetch in the background. It is saved on the disk, so that the goals survive a
 // restart.
 type idleGoals struct {
-	// Likely is the model that has inventory.GoalLikely, or zero if none has.
+	// Likely is the model whose probably needed slices are being fetched (inventory.GoalLikely), or zero if there is
+	// none.
 	Likely manifest.ModelID `json:"likely,omitzero"`
-	// Whole is the set of models that have inventory.GoalWhole.
+	// Whole is the set of models that the user has asked to download in full (inventory.GoalWhole).
 	Whole map[manifest.ModelID]bool `json:"whole"`
 }
 
@@ -45,7 +46,7 @@ func (g idleGoals) equal(other idleGoals) bool {
 // idler holds a chatter's goals for fetching in the background, and runs a worker goroutine for each goal.
 type idler struct {
 	chatter *Chatter
-	// saved is what the file of goals holds. Only run uses it.
+	// saved is the set of goals as it was last written to the disk. Only the method run uses it.
 	saved idleGoals
 
 	// changing is locked while the workers are stopped and started again. The workers themselves never lock it.
@@ -55,7 +56,7 @@ type idler struct {
 
 	mu    sync.Mutex
 	goals idleGoals
-	// chosenAt is when the user last chose the model in goals.Likely.
+	// chosenAt is when the user last selected the model whose likely slices are being fetched in the background.
 	chosenAt time.Time
 	// active is false until a model is chosen or ResumeIdle is called, so that a short command starts no workers.
 	active bool
@@ -73,7 +74,8 @@ func newIdler(c *Chatter) *idler {
 
 func readIdleGoals(dir string) (goals idleGoals) {
 	if raw, err := os.ReadFile(filepath.Join(dir, swarmdir.Idle)); err == nil {
-		// A damaged file is ignored. The chatter then merely forgets what it was fetching in the background.
+		// If the file of saved goals is damaged, it is ignored. The chatter then merely forgets what it was fetching
+		// in the background.
 		_ = json.Unmarshal(raw, &goals)
 	}
 	if goals.Whole == nil {
@@ -236,7 +238,7 @@ func (i *idler) run(ctx context.Context) {
 		if goals.equal(i.saved) {
 			continue
 		}
-		raw, _ := json.Marshal(goals) // The goals hold only numbers and booleans, so this cannot fail.
+		raw, _ := json.Marshal(goals) // Marshalling the goals cannot fail, since they hold only numbers and booleans.
 		if err := durable.WriteFile(filepath.Join(i.chatter.cfg.SwarmDir, swarmdir.Idle), raw, 0o600); err != nil {
 			i.chatter.cfg.Log.Warn("cannot save the list of models that are being fetched in the background, so that fetching will not resume after a restart", "error", err)
 			continue

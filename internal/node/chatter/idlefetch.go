@@ -78,7 +78,7 @@ func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 func (f *fetcher) byPopularity(ctx context.Context, m *manifest.Manifest) []int {
 	ctx, cancel := context.WithTimeout(ctx, idleRetry)
 	defer cancel()
-	hot, _ := f.hotSet(ctx, m) // If no tracker answers, the order matters little.
+	hot, _ := f.hotSet(ctx, m) // The error is ignored. With no tracker to say which slices are popular, any order will do.
 	return append(hot, slices.DeleteFunc(allSlices(m), func(i int) bool {
 		_, found := slices.BinarySearch(hot, i)
 		return found

@@ -44,7 +44,8 @@ func (c *Chatter) Prune(ctx context.Context) (freedBytes int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	// Fetch every listed model's manifest first. Without it, the model's slices would seem to belong to nothing.
+	// Fetch every listed model's manifest first. Without its manifest, a model's slices would seem to belong to no
+	// model, and be deleted.
 	for _, model := range models {
 		if model.Retired != "" {
 			continue

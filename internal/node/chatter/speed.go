@@ -51,7 +51,7 @@ func (f *fetcher) recordSpeed(ctx context.Context) {
 		bytes += arrived
 		seconds++
 		if seconds%speedSeconds == 0 {
-			// A failed or partial write only makes the next forecast less accurate.
+			// The error is ignored. If the download speed is not saved, the next forecast is merely less accurate.
 			_ = os.WriteFile(filepath.Join(f.cfg.DataDir, speedFile), strconv.AppendInt(nil, bytes/seconds, 10), 0o600)
 		}
 	}

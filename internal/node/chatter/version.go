@@ -44,7 +44,8 @@ func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.M
 		return nil, fmt.Errorf("%w %q: this machine has no such version", trackerclient.ErrUnknownModel, model)
 	}
 
-	// If no version is here, there is no need to refresh the catalogue: fetching the manifest does that too.
+	// If this machine has no version of the model, there is no need to refresh the catalogue first, because fetching
+	// the manifest does that too.
 	if len(r.versions(model)) > 0 {
 		r.cfg.Inventory.Freshen(ctx)
 	}
@@ -55,8 +56,8 @@ func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.M
 	_, listed := r.cfg.Metadata.Catalog().Named(model)
 	if len(local) > 0 {
 		replaced := listed && !r.cfg.Inventory.Listed(local[0])
-		// A replaced version is used only as a last resort, so the trackers are dialled again even if they failed a
-		// moment ago.
+		// A version that the operator has replaced is used only as a last resort. So before using one, dial the
+		// trackers again, even if they failed a moment ago.
 		replacementInReach := replaced && r.cfg.Paused() == nil && r.cfg.Trackers.GetInTouch(ctx)
 		if !replacementInReach {
 			return local[0], nil
@@ -100,7 +101,8 @@ func (r resolver) copySiblingManifest(model string) {
 		return
 	}
 	if m, ok := r.cfg.SiblingMetadata.Named(model); ok {
-		// If the catalogue or the manifest is rejected, the chatter fetches them from the swarm instead.
+		// Errors are ignored. If the catalogue or the manifest that was copied from the donor is rejected, the chatter
+		// fetches them from the swarm instead.
 		_, _ = r.cfg.Metadata.Offer(r.cfg.SiblingMetadata.Envelope())
 		_, _ = r.cfg.Metadata.Add(m.Raw())
 	}

@@ -80,7 +80,8 @@ type Wait struct {
 	asked []bool
 	// reached is the highest layer whose experts the engine has asked for, or -1 if there is none yet.
 	reached int
-	// share is the highest FirstToken.Share that has been reported.
+	// share is the highest fraction of the wait that has been reported as over, so that the progress shown never goes
+	// backwards.
 	share float64
 }
 

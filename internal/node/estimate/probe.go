@@ -40,7 +40,8 @@ func MeasureCompute(threads int, modelBytes int64) float64 {
 	}
 	inParallel(func(part []uint64) {
 		for i := range part {
-			// The system maps all unwritten memory to one page, which would be read from the processor's cache.
+			// Write to the memory before timing how fast it is read. The system maps all unwritten memory to one page,
+			// which would be read from the processor's cache.
 			part[i] = 1
 		}
 	})
@@ -85,7 +86,8 @@ func MeasureDisk(dir string) float64 {
 	defer os.Remove(f.Name())
 	defer f.Close()
 	data := make([]byte, diskProbeBytes)
-	// The data is random so that the disk cannot compress it. rand.Read never fails.
+	// The test file's data is random, so that the disk cannot compress it. The error is ignored because rand.Read
+	// never fails.
 	_, _ = rand.Read(data)
 
 	began := time.Now()

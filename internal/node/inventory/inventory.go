@@ -138,7 +138,7 @@ func (inv *Inventory) Adopt(ctx context.Context, refs []manifest.Ref, evict bool
 	if !inv.cfg.HasSibling {
 		return refs
 	}
-	models := inv.cfg.Metadata.All() // A donor may still have slices of a version that is no longer listed.
+	models := inv.cfg.Metadata.All() // Retired versions are included, since a donor may still have slices of one.
 	return slices.DeleteFunc(slices.Clone(refs), func(ref manifest.Ref) bool {
 		i := slices.IndexFunc(models, func(m *manifest.Manifest) bool { return m.ID() == ref.Model && int64(ref.Index) < int64(m.Len()) })
 		return i >= 0 && ctx.Err() == nil && inv.cfg.Store.Adopt(models[i].Slice(int(ref.Index)), evict)

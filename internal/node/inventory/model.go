@@ -5,7 +5,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// These say why the catalogue no longer lists a version of a model.
+// These constants say why the catalogue no longer lists a version of a model.
 const (
 	// Replaced means that the operator has published another version under the same name.
 	Replaced = "replaced"

@@ -29,8 +29,8 @@ type ledger struct {
 	Month string `json:"month"`
 	// Bytes is how much was sent and received in the month that is being counted.
 	Bytes int64 `json:"bytes"`
-	// Doubted is a later month that the ledger left because the clock went back. If the clock returns to that month,
-	// the count goes on and does not start from zero.
+	// Doubted holds the count for a later month, which the ledger stopped counting because the system's clock went
+	// back. If the clock returns to that month, its count goes on and does not start from zero.
 	Doubted string `json:"doubted,omitempty"`
 
 	// aheadSince is when the clock first showed an earlier month than the ledger's. It is zero while the two agree.

@@ -118,7 +118,8 @@ type Enforcer struct {
 func Open(ledgerPath string, l Limits, log *slog.Logger) (*Enforcer, error) {
 	book, err := readLedger(ledgerPath)
 	if err != nil && l.MonthlyCap > 0 {
-		// Counting from zero again could exceed the monthly cap, which may cost the owner money.
+		// An unreadable count of traffic is an error only if there is a monthly cap. Counting from zero again could
+		// exceed that cap, which may cost the owner money.
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -182,7 +183,8 @@ func (e *Enforcer) limit(cfg node.Config, role wire.Role) node.Config {
 	cfg.DownBytesPerS = l.DownBytesPerS
 	cfg.Paused = e.reason
 	if e.limits.Offline {
-		cfg.Listen = "127.0.0.1:0" // An offline node must not even send a refusal to another machine.
+		// An offline node listens only on loopback, so that it never sends even a refusal to another machine.
+		cfg.Listen = "127.0.0.1:0"
 	}
 	return cfg
 }
@@ -191,7 +193,7 @@ func (e *Enforcer) add(s subject, role wire.Role) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.members = append(e.members, member{subject: s, role: role})
-	// The limits may have changed while the node was starting.
+	// Apply the owner's limits to the new node again, since they may have changed while it was starting.
 	s.SetLimits(e.limits.For(role, e.ledger.Bytes))
 	s.SetPaused(e.reason)
 }

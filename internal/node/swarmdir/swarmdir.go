@@ -114,13 +114,14 @@ func flatOwner(nodeDir string, current catalog.Key) (owner catalog.Key, found bo
 	return current, true
 }
 
-// move moves a swarm's files to another folder. The library shows which swarm the files belong to, so it moves last.
-// That lets the next start resume an interrupted move.
+// move moves a swarm's files to another folder. The subfolder named library has the catalogue, which shows which swarm
+// the files belong to, so it moves last. That lets the next start resume an interrupted move.
 func move(from, to string) error {
 	if err := os.MkdirAll(to, 0o700); err != nil {
 		return err
 	}
-	// The new folder must be on the disk before the library moves into it, or a power cut could lose the library.
+	// The new folder must be synced to disk before the catalogue and the manifests move into it, or a power cut could
+	// lose them.
 	if err := errors.Join(durable.SyncDir(filepath.Dir(to)), durable.SyncDir(from)); err != nil {
 		return err
 	}

@@ -42,13 +42,15 @@ type arena struct {
 	spareBytes func() int64
 
 	space []byte
-	// starts holds the offset in space of each slice's place, followed by the total size.
+	// starts holds the offset of each slice's place within the reserved address space, followed by
+	// the total size.
 	starts []int
 
 	// passes counts the passes through the model, and is the clock by which old uses fade. The
 	// model advances it.
 	passes int
-	// uses holds the record of each slice, whether or not it is in memory.
+	// uses records how often and how recently each slice has been picked, whether or not it is in
+	// memory.
 	uses []use
 
 	// residents lists the slices that are in memory, in the order in which they arrived.
@@ -170,8 +172,8 @@ func (a *arena) protect(slice int) error {
 	return seal(place)
 }
 
-// blank makes the places of absent experts readable and full of zeros, so that a draft can run
-// without them.
+// blank fills the memory of absent experts with zeros and makes it readable, so that a draft (a
+// throwaway run that guesses the next experts) can go on without them.
 func (a *arena) blank(absent []int) error {
 	for _, slice := range absent {
 		if err := commit(a.place(slice)); err != nil {
@@ -181,7 +183,8 @@ func (a *arena) blank(absent []int) error {
 	return nil
 }
 
-// unblank makes the places that blank filled with zeros unreadable again.
+// unblank makes unreadable again the memory that blank had filled with zeros in place of absent
+// experts.
 func (a *arena) unblank(absent []int) (err error) {
 	for _, slice := range absent {
 		err = cmp.Or(err, decommit(a.place(slice)))

@@ -47,8 +47,8 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	}
 	defer sampler.free()
 	if m.gpuGate != nil {
-		// Upload the layers whose experts are all on the disk, so that they run at full speed from
-		// the first token.
+		// Upload to the GPU the layers whose experts are all on the disk, so that they run at full
+		// speed from the first token.
 		if err := m.gpuGate.resident.completeLayers(cmd.LocalLayers); err != nil {
 			return done, err
 		}

@@ -21,8 +21,9 @@ type denseStream struct {
 	expected []expectation
 }
 
-// An expectation is a range of the dense stream that has a destination, such as a tensor. Its set
-// function stores a piece of the range there, and get reads a piece back.
+// An expectation is a range of the model's dense (non-expert) bytes that must be copied to a
+// destination, such as a tensor. Its set function stores a piece of the range there, and get reads
+// a piece back.
 type expectation struct {
 	start, end int64
 	set, get   transfer

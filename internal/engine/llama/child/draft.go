@@ -38,7 +38,8 @@ type drafter struct {
 
 	// position is the position in the conversation of the token that the current pass computes.
 	position int
-	// canUndo means that the current pass could be undone, and so may turn into a draft.
+	// canUndo means that the current forward pass could be undone, and so may continue as a
+	// throwaway draft if an expert is missing.
 	canUndo bool
 	// stalled means that the current pass has picked an expert that is not on the disk.
 	stalled bool
@@ -47,7 +48,7 @@ type drafter struct {
 	awaited []int
 	// turnedAt is when the current pass turned into a draft.
 	turnedAt time.Time
-	// blanks lists the experts whose places in the arena the draft has filled with zeros.
+	// blanks lists the absent experts whose memory the current draft has filled with zeros.
 	blanks []int
 }
 
@@ -179,8 +180,8 @@ func (d *drafter) consider(picked, lacking []int) {
 func (d *drafter) guess(lacking []int) error {
 	fresh := d.guesses.add(d.position, without(lacking, d.awaited))
 	absent := d.expect(d.awaited, d.guesses.slices())
-	// Drop the guesses that are already on the disk. They fetch nothing, so they should count as
-	// neither right nor wrong.
+	// Leave out the guessed experts that are already on the disk. Guessing them causes no download,
+	// so they should count as neither right nor wrong guesses.
 	d.guesses.remove(without(fresh, absent))
 	if len(among(d.awaited, absent)) == 0 {
 		return errDraftOver

@@ -18,7 +18,7 @@ type stack struct {
 	// first is the index of the slice that holds the layer's expert 0. The other experts' slices
 	// follow it.
 	first int
-	// offset is where this stack's matrix begins within each expert's slice.
+	// offset is where this tensor's matrix for an expert begins within that expert's slice.
 	offset int64
 	// inArena is a copy of the tensor whose data points at the experts' places in the arena. It is
 	// nil for a stack on the GPU. The original tensor, which llama.cpp knows, points at unreadable
@@ -28,11 +28,12 @@ type stack struct {
 
 func (s *stack) matrixBytes() int64 { return s.strides[2] }
 
-// matrix returns the part of an expert's slice that belongs to this stack.
+// matrix returns the part of an expert's slice that belongs to this tensor, such as its up or down
+// projection.
 func (s *stack) matrix(slice []byte) []byte { return slice[s.offset:][:s.matrixBytes()] }
 
-// experts holds the state that the CPU's gate and the GPU's gate share, for loading experts on
-// demand.
+// experts holds the state that the hooks on the CPU's backend and the GPU's backend share, for
+// loading experts on demand.
 type experts struct {
 	lib       *library
 	layout    *manifest.Layout
@@ -40,8 +41,8 @@ type experts struct {
 	used      *usage
 	cancelled func() bool
 	stacks    map[*tensor]*stack
-	// byAddress finds a stack that is in RAM by the address at which llama.cpp believes its data to
-	// be.
+	// byAddress finds a tensor of experts that is in RAM, by the address at which llama.cpp
+	// believes its data to be.
 	byAddress map[uintptr]*stack
 	// mulMatID is ggml's number for the operation that multiplies by experts. Its sources are a
 	// stack, the activations and the router's picks.
@@ -90,8 +91,8 @@ func (e *experts) register(t *tensor, layer int, whole manifest.Extent) (*stack,
 func (e *experts) usedBy(node *tensor) (used *stack, err error) {
 	count := int64(e.layout.Experts())
 	for i, source := range &node.sources {
-		// This runs for thousands of nodes for each token, so the cheap tests come before the map
-		// lookup.
+		// This function is called for thousands of graph nodes in each token, so the cheap tests
+		// come before the map lookup.
 		isStack := source != nil && source.dims[2] == count && e.stacks[source] != nil
 		if !isStack {
 			continue

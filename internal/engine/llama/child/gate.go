@@ -134,11 +134,11 @@ func (g *cpuGate) lookUp(b *backend, whole *graph, nodes []*tensor, t *table) er
 	return g.compute.run(b, whole, nodes[last:])
 }
 
-// loadPicked loads into the arena all the experts that a batch's tokens picked in one layer, with a
-// single request. If any are not in memory, it first calls beforeFetch.
+// loadPicked loads into RAM all the experts that a batch's tokens picked in one layer, with a single
+// request. If any are not in memory, it first calls beforeFetch.
 func (e *experts) loadPicked(r routing, beforeFetch func()) (wanted []int, err error) {
-	// Act on a cancellation here only during a large batch, which can take minutes. Stopping in the
-	// middle of a pass discards the cached conversation.
+	// Stop a cancelled chat in the middle of a pass only during a large batch, which can take minutes.
+	// Stopping in the middle of a pass discards the cached conversation.
 	if r.picks.dims[1] > smallBatchTokens && e.cancelled() {
 		return nil, errCancelled
 	}

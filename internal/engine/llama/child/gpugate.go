@@ -90,7 +90,7 @@ func (g *gpuGate) submit(b *backend, whole *graph) error {
 	return err
 }
 
-// stream copies the experts that a node is about to use from RAM to the GPU.
+// stream copies from RAM to the GPU the experts that a graph node is about to use.
 func (g *gpuGate) stream(b *backend, whole *graph, node *tensor) error {
 	if err := g.submit(b, whole); err != nil {
 		return err
@@ -99,8 +99,8 @@ func (g *gpuGate) stream(b *backend, whole *graph, node *tensor) error {
 	return g.streamer.fill(b, node.sources[0], node.sources[2])
 }
 
-// watch adds a node that logs the experts that a layer picks. In a careful pass, it also waits for
-// those picks, and uploads the experts that are missing.
+// watch adds a graph node that logs which experts a layer picks. Unless the pass is optimistic, it also
+// waits for those picks, and uploads the experts that the GPU lacks.
 func (g *gpuGate) watch(b *backend, whole *graph, r routing) error {
 	copier, err := g.log.add(r)
 	if err != nil {

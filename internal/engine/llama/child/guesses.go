@@ -60,8 +60,9 @@ func (g *guesses) resolve(position, endSlice int, picked []int) (right, wrong in
 }
 
 const (
-	// maxBalance limits a payoff's balance in both directions, so that old results are soon
-	// forgotten. Drafts pause when the balance falls below -maxBalance.
+	// maxBalance limits, in both directions, the running score of the time that drafts have saved
+	// or wasted, so that old results are soon forgotten. Drafts pause when the score falls below
+	// -maxBalance.
 	maxBalance = 16
 	// pausePasses is how many passes are made without drafts, once drafts have proved to cost more
 	// than they save.
@@ -90,8 +91,8 @@ func (p *payoff) allows() bool {
 	return true
 }
 
-// drafted charges the balance for one draft, given the time of the work that its pass must repeat,
-// and how long the draft lasted.
+// drafted subtracts the cost of one draft from the running score of the time that drafts save. It
+// is given how long the work takes that must be repeated, and how long the draft lasted.
 func (p *payoff) drafted(repeated, lasted time.Duration) {
 	p.wait = max(lasted, p.wait*7/8, time.Microsecond)
 	p.add(-float64(repeated) / float64(p.wait))

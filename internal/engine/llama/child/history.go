@@ -73,7 +73,8 @@ func (kv *kvCache) reloadWindow() error {
 // whole batches are reused.
 func (m *model) minBatchTokens() int {
 	if m.gpu != nil {
-		// On a GPU, a small batch takes nearly as long as a large one.
+		// A GPU gets longer batches, because there a small batch takes nearly as long as a large
+		// one.
 		return 512
 	}
 	return 384
@@ -146,8 +147,8 @@ func (kv *kvCache) checkpoint() {
 // the latest ones, because the next turn usually resumes from one of those. It keeps the others
 // evenly spread, for a conversation that is edited, or that shares only its system message.
 func dropCheckpoint(history []evaluatedBatch) {
-	// The first element stands for the empty conversation, which can always be returned to without
-	// a checkpoint.
+	// The first element of this list stands for the empty conversation, to which the context can
+	// always return without a checkpoint.
 	saved := []*evaluatedBatch{{}}
 	for i := range history {
 		if history[i].checkpoint != nil {

@@ -184,7 +184,7 @@ func openLibrary(dir string) (*library, error) {
 		return nil, err
 	}
 	path := build.Main(dir)
-	// Without this variable, ggml starts a debugger when one of its assertions fails.
+	// Unless this environment variable is set, ggml starts a debugger when one of its assertions fails.
 	if err := os.Setenv("GGML_NO_BACKTRACE", "1"); err != nil {
 		return nil, err
 	}
@@ -253,8 +253,8 @@ func (l *library) op(name string) (op int32) {
 	return op
 }
 
-// newThreadPool creates a pool of threads that stay alive between graphs. Without one, ggml would
-// start and join its threads each time that a gate stops to load experts.
+// newThreadPool creates a pool of threads that stay alive between graphs. Without one, ggml would start
+// and join its threads each time that a graph is paused to load experts.
 func (l *library) newThreadPool(threads int) uintptr {
 	params := new(threadPoolParams)
 	l.initPoolParams(params, int32(threads))

@@ -43,8 +43,8 @@ type model struct {
 
 	// cleanPasses counts how many passes in a row have found all of their experts on the GPU.
 	cleanPasses int
-	// cannotUndo is set if undoing an optimistic pass has ever failed. No pass is optimistic after
-	// that.
+	// cannotUndo is set if rolling back a GPU pass that lacked an expert has ever failed. After that,
+	// every pass stops to check for its experts.
 	cannotUndo bool
 
 	handle  modelHandle
@@ -65,7 +65,8 @@ func load(cmd ipc.Load, p *parent) (m *model, err error) {
 	if err != nil {
 		return nil, err
 	}
-	// Discard the errors from GPU backends that have no driver on this machine.
+	// Discard the errors that were logged while the libraries loaded. They come from GPU backends that
+	// have no driver on this machine.
 	m.takeError()
 	m.gpu, err = m.chooseGPU(cmd.Settings)
 	if err != nil {
@@ -173,8 +174,8 @@ func (m *model) openContext() (err error) {
 	p.maxOutputs = 1
 	p.threads = int32(m.threads)
 	p.batchThreads = int32(m.threads)
-	// Offload large batches only if there is a GPU in the plan, because only that GPU has a gate to
-	// supply it with experts from RAM.
+	// Let llama.cpp move the work of large batches to a GPU only if this run uses one. Any other GPU
+	// has no hook that would supply it with experts from RAM.
 	p.opOffload = m.gpu != nil
 	m.context = m.newContext(m.handle, p)
 	if m.context == 0 {

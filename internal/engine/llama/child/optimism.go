@@ -58,19 +58,23 @@ func (m *model) worthOptimisticPass(tokens []token) bool {
 	case m.cannotUndo:
 		return false
 	case len(tokens) > 1:
-		// In a batch, the stops take a negligible share of the time, and a miss would repeat the
-		// whole batch.
+		// A batch of several tokens always stops to check for its experts. The stops take a
+		// negligible share of its time, and one absent expert would otherwise repeat the whole
+		// batch.
 		return false
 	case m.gpuGate.resident.allComplete():
-		// Every expert is on the GPU already, so a careful pass makes no stops either.
+		// Every expert is on the GPU already, so a pass that checks for absent experts never stops,
+		// and skipping the checks would gain nothing.
 		return false
 	case !m.kv.recurrent:
 		return m.cleanPasses > 0
 	case m.kv.windowed:
-		// Restoring a checkpoint would change this model's logits, as reloadWindow explains.
+		// This kind of model cannot roll a pass back, because restoring a checkpoint would change
+		// its logits, as reloadWindow explains.
 		return false
 	case m.firstGPUExperts > 0:
-		// With some experts on the CPU, the stops matter little, and repeating tokens is expensive.
+		// When some experts are computed on the CPU, stopping to check for absent experts costs
+		// little in comparison, and repeating tokens after a miss is expensive.
 		return false
 	default:
 		return m.cleanPasses >= recurrentUndoTokens

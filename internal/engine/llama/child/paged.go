@@ -94,8 +94,8 @@ func (m *model) installGates(layout *manifest.Layout, fetch fetcher) error {
 	return nil
 }
 
-// registerStack records a tensor of experts, and connects it to the arena or, if its layer's
-// experts are on the GPU, to the GPU's gate.
+// registerStack records a tensor of experts. It connects the tensor to the cache of experts in RAM
+// or, if its layer's experts are on the GPU, to the hook on the GPU's backend.
 func (m *model) registerStack(t *tensor, layer int, extent manifest.Extent) error {
 	s, err := m.experts.register(t, layer, extent)
 	switch {
@@ -204,9 +204,9 @@ func (l *library) unreadableBuffers() *bufferType {
 	return kind
 }
 
-// dryRun runs one token through the model without its experts. If the gates cannot tell which
-// experts this architecture uses, the model is then refused at load time, and not in the middle of
-// a chat.
+// dryRun runs one token through the model without its experts. If the hooks on llama.cpp's backends
+// cannot tell which experts this architecture uses, the model is then refused at load time, and not
+// in the middle of a chat.
 func (m *model) dryRun() error {
 	m.experts.inDryRun = true
 	defer func() { m.experts.inDryRun = false }()

@@ -23,8 +23,8 @@ func movePages(from, to []byte) {
 	const flags = unix.MREMAP_MAYMOVE | unix.MREMAP_FIXED | unix.MREMAP_DONTUNMAP
 	_, err := unix.MremapPtr(unsafe.Pointer(&from[0]), uintptr(len(from)), unsafe.Pointer(&to[0]), uintptr(len(to)), flags)
 	if err != nil {
-		// Reserve the destination again, because the kernel may have unmapped it before failing. If
-		// this fails too, commit will report an error.
+		// Reserve the destination's address range again, because the kernel may have unmapped it
+		// before the move failed. If this fails too, commit will report an error.
 		_ = decommit(to)
 	}
 }

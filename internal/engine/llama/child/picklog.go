@@ -26,7 +26,8 @@ type pickLog struct {
 
 	// copiers are the graph nodes that copy picks into the log. Each graph reuses them.
 	copiers []*tensor
-	// layers holds the layer of each copier that the current graph uses.
+	// layers holds, for each graph node that copies picks into the log, the layer whose picks it
+	// copies.
 	layers    []int
 	usedBytes int64
 	// source is the backend from which the log is being downloaded, or nil if no download has been

@@ -82,8 +82,8 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 }
 
 func (s *sampler) next(logits []float32) (token, error) {
-	// First choose without the grammar, and check only that choice. Checking every token is slow,
-	// and the model's first choice nearly always fits.
+	// First choose a token without the grammar, and check only that choice. Checking every token is slow, and the
+	// model's first choice nearly always fits.
 	choice := s.choose(logits, s.chain)
 	if s.grammar != 0 {
 		if !s.fits(choice) {
@@ -136,7 +136,7 @@ func samplingIn(metadata gguf.Metadata) (s engine.Sampling) {
 	s.MinP.Value, s.MinP.Given = metadata.Float(prefix + "min_p")
 	s.RepeatPenalty.Value, s.RepeatPenalty.Given = metadata.Float(prefix + "penalty_repeat")
 	if k, ok := metadata.Int(prefix + "top_k"); ok {
-		// Some models give -1 to mean no limit, which is 0 here.
+		// Some models' metadata gives -1 to mean no limit, which Kestrel writes as 0.
 		s.TopK = engine.Given(int(max(k, 0)))
 	}
 	if n, ok := metadata.Int(prefix + "penalty_last_n"); ok {

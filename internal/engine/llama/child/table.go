@@ -21,8 +21,9 @@ type table struct {
 	fetch fetcher
 	used  *usage
 
-	// gathered is the small tensor that replaces the table in a lookup. ordinals replaces the list
-	// of row numbers, and holds 0, 1, 2 and so on.
+	// gathered is a small tensor that holds just the rows needed, and takes the whole table's place
+	// in a lookup. The tensor ordinals takes the place of the list of row numbers, and holds 0, 1,
+	// 2 and so on.
 	gathered, ordinals *tensor
 	// gatheredBytes is the memory behind the gathered tensor, and counting is the memory behind
 	// ordinals.
@@ -57,7 +58,8 @@ func (t *table) gather(list *tensor) error {
 	rows := make([]int32, list.dims[0])
 	t.lib.tensorGet(list, (*byte)(unsafe.Pointer(&rows[0])), 0, 4*int64(len(rows)))
 
-	// A piece gives one row's offset in its page, and the offset in gatheredBytes to copy it to.
+	// A piece says where one row of the lookup table lies in its page, and where in the gathered
+	// rows to copy it.
 	type piece struct{ from, to int64 }
 	rowBytes := t.strides[1]
 	bySlice := make(map[int][]piece)

@@ -43,7 +43,8 @@ func formatError(f *api.Failure) any {
 		kind = "request_too_large"
 	}
 	if long, ok := errors.AsType[*engine.TooLongError](f.Err); ok {
-		// Some clients look for exactly these words, and then shorten the conversation by themselves.
+		// Some of Anthropic's clients look for the exact words "prompt is too long" in an error, and then shorten
+		// the conversation by themselves.
 		message = fmt.Sprintf("prompt is too long: %d tokens > %d maximum; %s", long.PromptTokens, long.ContextTokens, message)
 	}
 	return api.Object{"type": "error", "error": api.Object{"type": kind, "message": message}}
@@ -143,7 +144,7 @@ func (b blocks) messages(role string) ([]engine.Message, error) {
 			rest.Content += block.Text
 		case "thinking":
 			rest.Reasoning += block.Thinking
-		case "redacted_thinking": // Such a block is encrypted for Anthropic's servers, so it is skipped.
+		case "redacted_thinking": // A block of redacted thinking is encrypted for Anthropic's servers, so it is skipped.
 		case "tool_use":
 			rest.Calls = append(rest.Calls, engine.Call{ID: block.ID, Name: block.Name, Arguments: string(block.Input)})
 		case "tool_result":

@@ -185,7 +185,8 @@ func (a answer) Piece(p engine.Piece) {
 func (a answer) Idle() { a.Piece(engine.Piece{}) }
 
 func (a answer) End(r api.Reply) {
-	r.Message = engine.Message{} // The message has already been streamed, so the last line has only the totals.
+	// The reply's text has already been streamed, so the stream's last line has only the token counts and timings.
+	r.Message = engine.Message{}
 	a.conn.Line(a.whole(r))
 }
 

@@ -41,7 +41,8 @@ func (r *response) Begin() {
 	r.send("response.created", api.Object{"response": r.object("in_progress")})
 }
 
-// Idle sends a real event as a keep-alive. A comment line would not do, since some clients time the gap between events.
+// Idle sends a real server-sent event as a keep-alive. An SSE comment line would not do, since some clients time out
+// when the gap between real events is long.
 func (r *response) Idle() {
 	r.send("response.in_progress", api.Object{"response": r.object("in_progress")})
 }
