@@ -1,4 +1,4 @@
-# Every fault and every vice, on few nodes and in half a minute. The tests run it.
+# Every fault and every misbehaviour, on few nodes and in half a minute. The tests run it.
 name: mishaps
 seed: 10
 scale: 200

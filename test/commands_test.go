@@ -110,9 +110,9 @@ func TestDoctor(t *testing.T) {
 	wantWords(t, m.run("doctor"), s.trackerAddr()+" answers", "peers can connect to this machine directly", "room for", "synthetic models run")
 
 	s.tracker.kill()
-	sick := m.begin("doctor", "--headroom", "1EB")
-	sick.fail("will not work")
-	wantWords(t, sick.stdout.String(), "no tracker answers", "ask the operator", "less than --headroom", "Free some space")
+	failing := m.begin("doctor", "--headroom", "1EB")
+	failing.fail("will not work")
+	wantWords(t, failing.stdout.String(), "no tracker answers", "ask the operator", "less than --headroom", "Free some space")
 }
 
 func TestSecondTrackerCarriesOn(t *testing.T) {

@@ -85,8 +85,8 @@ func TestTheOperatorFindsAndBansANetwork(t *testing.T) {
 	good, bad := s.volunteerAt("127.8.0.1").donate(2), s.volunteerAt("127.9.0.2").donate(2)
 	s.awaitCopies(2, 2)
 	wantWords(t, s.operator.run("peers", "127.9.0.2"), "127.9.0.0/24", fmt.Sprintf("%x", bad.ID[:]), "counted as a donor")
-	nosy := s.stranger("127.7.0.1", catalog.Signer{})
-	if _, err := trackerclient.Peers(t.Context(), nosy, s.invite.Trackers, evil); err == nil {
+	outsider := s.stranger("127.7.0.1", catalog.Signer{})
+	if _, err := trackerclient.Peers(t.Context(), outsider, s.invite.Trackers, evil); err == nil {
 		t.Error("a stranger was told who is in the swarm")
 	}
 
@@ -94,7 +94,7 @@ func TestTheOperatorFindsAndBansANetwork(t *testing.T) {
 	s.awaitAnswers(newName, true, good, s.seed)
 	wantWords(t, s.operator.run("ban", "127.9.0.1"), evil.String())
 	s.awaitAnswers(newName, false, good, s.seed)
-	s.awaitAnswers(nosy, true, good, s.seed)
+	s.awaitAnswers(outsider, true, good, s.seed)
 	s.awaitCopies(1, 1)
 	s.volunteerAt("127.9.0.3").beginChat().fail("banned")
 	greedy.beginChat().wantReply(s.want) // what is on its disk still serves

@@ -211,8 +211,8 @@ func TestAWebServerThatThrottles(t *testing.T) {
 func TestAWebServerThatIsOfNoUse(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		ruin func(webSwarm)
-		why  string
+		breakServer func(webSwarm)
+		why         string
 	}{
 		"lies":          {func(s webSwarm) { s.spoil(3000) }, "do not match the manifest"},
 		"ignores Range": {func(s webSwarm) { s.web.restart("max_ranges 0;") }, "range"},
@@ -221,7 +221,7 @@ func TestAWebServerThatIsOfNoUse(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newWebSwarm(t)
-			test.ruin(s)
+			test.breakServer(s)
 			m := s.volunteer()
 			m.begin("run", "--patience", "5s", model, prompt).fail("no reachable holder", test.why)
 

@@ -61,7 +61,7 @@ func newShapedHomes(b *testing.B, homes ...plan.Link) *shapedSwarm {
 	netnstest.Require(b)
 	p := &plan.Plan{Scenario: &scenario.Scenario{Scale: 1}}
 	for id, link := range append([]plan.Link{{DownMbit: 10_000, UpMbit: 10_000, DelayMs: 10, BufferMs: 100}}, homes...) {
-		p.Nodes = append(p.Nodes, plan.Node{ID: id, NAT: scenario.Open, Vice: scenario.Honest, Link: link})
+		p.Nodes = append(p.Nodes, plan.Node{ID: id, NAT: scenario.Open, Misbehaviour: scenario.Honest, Link: link})
 	}
 	links, err := kernel.Create(filepath.Join(b.TempDir(), "links"), p)
 	check(b, err)

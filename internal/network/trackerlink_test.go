@@ -168,17 +168,17 @@ func TestADatagramSessionCarriesNoWeights(t *testing.T) {
 	}
 }
 
-// absentee is a broker.Source for a fake member, which is there only to make the tracker seem large.
-type absentee int
+// fakeSource is a broker.Source for a fake member, which is there only to make the tracker seem large.
+type fakeSource int
 
-func (a absentee) Remote() wire.PeerID    { return wire.PeerID{byte(a), byte(a >> 8)} }
-func (absentee) Observed() netip.AddrPort { return netip.AddrPort{} }
-func (absentee) OverUDP() bool            { return false }
+func (a fakeSource) Remote() wire.PeerID    { return wire.PeerID{byte(a), byte(a >> 8)} }
+func (fakeSource) Observed() netip.AddrPort { return netip.AddrPort{} }
+func (fakeSource) OverUDP() bool            { return false }
 
 // enlarge has a tracker think that it has thousands of peers.
 func (w *world) enlarge(tracker *Host) {
 	for i := range broker.ManyMembers {
-		w.brokers[tracker].Join(absentee(i), func(wire.Message) {})
+		w.brokers[tracker].Join(fakeSource(i), func(wire.Message) {})
 	}
 }
 

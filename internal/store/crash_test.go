@@ -21,7 +21,7 @@ import (
 // last. For each cut it tries all four combinations of keeping or losing unsynced file names and
 // unsynced bytes.
 func TestPowerCutAtEveryStep(t *testing.T) {
-	type aftermath struct {
+	type crashState struct {
 		step     string
 		disk     *memDisk
 		reported []manifest.Hash
@@ -30,14 +30,14 @@ func TestPowerCutAtEveryStep(t *testing.T) {
 	d := newMemDisk()
 	s := openMem(t, d, Options{})
 	var mu sync.Mutex
-	var cuts []aftermath
+	var cuts []crashState
 	cut := func(op string) error {
 		mu.Lock()
 		defer mu.Unlock()
 		reported := s.List()
 		for keep := range 4 {
 			step := fmt.Sprintf("cut %d, before %s, keeping %02b", len(cuts)/4, op, keep)
-			cuts = append(cuts, aftermath{step, d.crash(keep&2 != 0, keep&1 != 0), reported})
+			cuts = append(cuts, crashState{step, d.crash(keep&2 != 0, keep&1 != 0), reported})
 		}
 		return nil
 	}

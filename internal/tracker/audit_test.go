@@ -46,15 +46,15 @@ func TestHoldersReadTheirCopiesWhenOneIsLost(t *testing.T) {
 	s.Await("the rotten copies are replaced", func() bool { return minOnDisk(m, donors) == 4 })
 }
 
-// tenthless is a donor that claims a whole model, and serves it from an origin that many
+// missingTenth is a donor that claims a whole model, and serves it from an origin that many
 // share. Once lacking is set, it has lost every tenth slice.
-type tenthless struct {
+type missingTenth struct {
 	store.Reader
 	model   *manifest.Manifest
 	lacking *atomic.Bool
 }
 
-func (r tenthless) ReadChunks(s manifest.Slice, first, count int, buf []byte) ([]byte, error) {
+func (r missingTenth) ReadChunks(s manifest.Slice, first, count int, buf []byte) ([]byte, error) {
 	if r.lacking.Load() && r.model.Refs(s.Hash)[0].Index%10 == 9 {
 		return nil, store.ErrMissing
 	}
@@ -89,7 +89,7 @@ func BenchmarkAudits(b *testing.B) {
 	var nodes []*trackertest.Node
 	for range donors + 1 {
 		n := s.Add(wire.Donor, 1)
-		n.Disguise = func(store.Reader) store.Reader { return tenthless{whole, m, lacking} }
+		n.Disguise = func(store.Reader) store.Reader { return missingTenth{whole, m, lacking} }
 		if len(nodes) == 0 {
 			n.Disguise = func(store.Reader) store.Reader { return whole }
 		}

@@ -28,7 +28,7 @@ func TestCatchUp(t *testing.T) {
 			{what: "all have had time", length: 2 * s, donors: 500, ready: true},
 		}},
 		"a new swarm": {newSwarm: true, phases: []phase{{what: "at once", length: tick, ready: true}}},
-		"a queue at the door": {phases: []phase{
+		"a queue of peers waiting to join": {phases: []phase{
 			{what: "they keep coming", length: 40 * s, donors: 1, gain: 30},
 			{what: "they have all come", length: 3 * s, donors: 4800, ready: true},
 		}},

@@ -82,7 +82,7 @@ func newSwarm(p *plan.Plan, needs [][]plan.Need) *swarm {
 			continue
 		}
 		// No node is lost to churn here, so no replacement adds to the supply.
-		if n.Vice == scenario.Honest && n.Role != scenario.Tracker && !n.Replacement {
+		if n.Misbehaviour == scenario.Honest && n.Role != scenario.Tracker && !n.Replacement {
 			n.upMbit = n.Link.UpMbit
 		}
 		s.nodes = append(s.nodes, n)

@@ -92,8 +92,8 @@ func stop(cmd *exec.Cmd) {
 	}
 }
 
-// recast changes the parts so that the real program runs in place of each bare node.
-func (s *swarm) recast(parts []part) (recast []part, err error) {
+// useProgram changes the parts so that the real program runs in place of each bare node.
+func (s *swarm) useProgram(parts []part) (changed []part, err error) {
 	for _, p := range parts {
 		if p.Kind == kindNode && p.Machine == tracker {
 			continue
@@ -114,17 +114,17 @@ func (s *swarm) recast(parts []part) (recast []part, err error) {
 				holds = ""
 				p.Pulls = modelUp
 			}
-			if err := s.furnish(p.Data, holds); err != nil {
+			if err := s.linkSlices(p.Data, holds); err != nil {
 				return nil, err
 			}
 		}
-		recast = append(recast, p)
+		changed = append(changed, p)
 	}
-	return recast, nil
+	return changed, nil
 }
 
-// furnish gives a data folder the slices of a model, if one is named, as links to the one copy.
-func (s *swarm) furnish(data, model string) error {
+// linkSlices gives a data folder the slices of a model, if one is named, as links to the one copy.
+func (s *swarm) linkSlices(data, model string) error {
 	folder := filepath.Join(data, "chatter")
 	if err := os.MkdirAll(folder, 0o700); err != nil || model == "" {
 		return err

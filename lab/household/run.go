@@ -57,7 +57,7 @@ func (t trial) run(program string, span time.Duration) (o *outcome, err error) {
 		if err != nil {
 			return nil, err
 		}
-		parts, err = s.recast(parts)
+		parts, err = s.useProgram(parts)
 		if err != nil {
 			return nil, err
 		}
@@ -96,7 +96,7 @@ func (t trial) plan() *plan.Plan {
 	}
 	p := &plan.Plan{Scenario: &scenario.Scenario{Scale: 1}}
 	add := func(l plan.Link, nat scenario.NAT) {
-		p.Nodes = append(p.Nodes, plan.Node{ID: len(p.Nodes), Link: l, NAT: nat, Vice: scenario.Honest})
+		p.Nodes = append(p.Nodes, plan.Node{ID: len(p.Nodes), Link: l, NAT: nat, Misbehaviour: scenario.Honest})
 	}
 	add(t.home, nat)
 	add(link(1000, 1000, 0, 100), scenario.Open)

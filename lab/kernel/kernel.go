@@ -58,7 +58,7 @@ func check(p *plan.Plan) error {
 	switch {
 	case p.Scenario.Scale != 1:
 		return errors.New("kernel links cannot tell weights from other bytes, so they need scale: 1")
-	case slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return n.Vice != scenario.Honest }):
+	case slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return n.Misbehaviour != scenario.Honest }):
 		return errors.New("kernel links run the real program, which cannot misbehave; use emulated links")
 	}
 	return nil

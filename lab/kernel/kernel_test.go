@@ -34,7 +34,7 @@ func testNet(t *testing.T) *Net {
 	t.Parallel()
 	netnstest.Require(t)
 	node := func(id int, nat scenario.NAT, mbit float64) plan.Node {
-		return plan.Node{ID: id, NAT: nat, Vice: scenario.Honest, Link: plan.Link{DownMbit: mbit, UpMbit: mbit, DelayMs: 10, BufferMs: 100}}
+		return plan.Node{ID: id, NAT: nat, Misbehaviour: scenario.Honest, Link: plan.Link{DownMbit: mbit, UpMbit: mbit, DelayMs: 10, BufferMs: 100}}
 	}
 	n, err := Create(filepath.Join(t.TempDir(), "links"), &plan.Plan{
 		Scenario: &scenario.Scenario{Scale: 1},

@@ -27,7 +27,7 @@ func homes(t testing.TB, l plan.Link, nats ...scenario.NAT) *Net {
 	netnstest.Require(t)
 	p := &plan.Plan{Scenario: &scenario.Scenario{Scale: 1}}
 	for id, nat := range nats {
-		p.Nodes = append(p.Nodes, plan.Node{ID: id, NAT: nat, Vice: scenario.Honest, Link: l})
+		p.Nodes = append(p.Nodes, plan.Node{ID: id, NAT: nat, Misbehaviour: scenario.Honest, Link: l})
 	}
 	for !plan.PunchWorks(p.Seed, 1, 2) {
 		p.Seed++

@@ -10,21 +10,21 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// vice is one way to misbehave, on one connection. Its methods are called one
+// misbehaviour is one way to misbehave, on one connection. Its methods are called one
 // at a time, and may change the message.
-type vice interface {
+type misbehaviour interface {
 	// hear sees each message before the node does, and may answer it behind the node's back.
 	hear(wire.Message) (answers []wire.Message)
 	// say returns what is sent in place of a message of the node's, or nil for nothing.
 	say(wire.Message) wire.Message
 }
 
-// conn passes a connection's messages through a vice.
+// conn passes a connection's messages through a misbehaviour.
 type conn struct {
 	network.Conn
-	vice   vice
-	frames *wire.Reader
-	unread bytes.Buffer
+	misbehaviour misbehaviour
+	frames       *wire.Reader
+	unread       bytes.Buffer
 
 	mu sync.Mutex
 	// mute means that the node has yet to send its greeting, before which nothing else may be sent.
@@ -54,12 +54,12 @@ func (c *conn) Read(p []byte) (int, error) {
 	return c.unread.Read(p)
 }
 
-// hear sends the vice's answers from another goroutine, so that a slow uplink
+// hear sends the misbehaviour's answers from another goroutine, so that a slow uplink
 // does not hold up the node's reading.
 func (c *conn) hear(m wire.Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	answers := c.vice.hear(m)
+	answers := c.misbehaviour.hear(m)
 	for _, answer := range answers {
 		c.backlog = wire.Append(c.backlog, answer)
 	}
@@ -82,7 +82,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// rewrite returns what the vice makes of the node's frames, with the backlog.
+// rewrite returns what the misbehaviour makes of the node's frames, with the backlog.
 func (c *conn) rewrite(frames []byte) ([]byte, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -94,7 +94,7 @@ func (c *conn) rewrite(frames []byte) ([]byte, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		m = c.vice.say(m)
+		m = c.misbehaviour.say(m)
 		if m != nil {
 			said = wire.Append(said, m)
 		}

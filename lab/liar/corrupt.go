@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// corruptShare is the share of its chunks that a corrupter spoils.
+// corruptShare is the share of its chunks that a corrupter corrupts.
 const corruptShare = 0.1
 
 // corrupter puts one wrong byte in some of the chunks that it sends.

@@ -11,19 +11,19 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-// Wrap returns an Edge that adds a vice to edge. Only a boaster calls models,
+// Wrap returns an Edge that adds a misbehaviour to edge. Only a boaster calls models,
 // for the catalogue as its node now knows it, and not before it has a connection.
-func Wrap(edge network.Edge, vice scenario.Vice, models func() []catalog.Model) network.Edge {
-	if vice == scenario.Honest {
+func Wrap(edge network.Edge, misbehaviour scenario.Misbehaviour, models func() []catalog.Model) network.Edge {
+	if misbehaviour == scenario.Honest {
 		return edge
 	}
-	return &liar{Edge: edge, vice: vice, models: models}
+	return &liar{Edge: edge, misbehaviour: misbehaviour, models: models}
 }
 
 type liar struct {
 	network.Edge
-	vice   scenario.Vice
-	models func() []catalog.Model
+	misbehaviour scenario.Misbehaviour
+	models       func() []catalog.Model
 }
 
 // Wrap implements [network.Edge]. Lies are told inside the link, which charges
@@ -31,15 +31,15 @@ type liar struct {
 func (l *liar) Wrap(socket network.Conn, info network.Info) network.Conn {
 	inner := l.Edge.Wrap(socket, info)
 	c := newConn(inner, info.Protocol)
-	switch l.vice {
+	switch l.misbehaviour {
 	case scenario.Corrupt:
-		c.vice = corrupter{}
+		c.misbehaviour = corrupter{}
 	case scenario.Boast:
-		c.vice = &boaster{models: l.models}
+		c.misbehaviour = &boaster{models: l.models}
 	case scenario.Stall:
-		c.vice = &staller{conn: c}
+		c.misbehaviour = &staller{conn: c}
 	default:
-		c.vice = leech{}
+		c.misbehaviour = leech{}
 	}
 	return c
 }

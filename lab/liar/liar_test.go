@@ -30,13 +30,13 @@ func (c pipeConn) Write(p []byte) (int, error) { return c.pipe.Write(p) }
 
 // connect returns the two ends of a liar's connection. Its catalogue has one
 // model, of three slices, whose id is zero.
-func connect(t *testing.T, vice scenario.Vice, p network.Protocol) (node, peer io.ReadWriter) {
+func connect(t *testing.T, misbehaviour scenario.Misbehaviour, p network.Protocol) (node, peer io.ReadWriter) {
 	near, far := net.Pipe()
 	t.Cleanup(func() {
 		near.Close()
 		time.Sleep(2 * trickleEvery)
 	})
-	edge := Wrap(bareEdge{}, vice, func() []catalog.Model { return []catalog.Model{{Slices: 3}} })
+	edge := Wrap(bareEdge{}, misbehaviour, func() []catalog.Model { return []catalog.Model{{Slices: 3}} })
 	return edge.Wrap(pipeConn{pipe: near}, network.Info{Protocol: p}), far
 }
 
@@ -60,7 +60,7 @@ func collect(r io.Reader) (sofar func() []wire.Message) {
 	}
 }
 
-func TestVices(t *testing.T) {
+func TestMisbehaviours(t *testing.T) {
 	type messages = []wire.Message
 	one := manifest.ChunkRange(0, 1)
 	all := []uint32{0, 1, 2}
@@ -69,7 +69,7 @@ func TestVices(t *testing.T) {
 	receipt := &wire.Request{Received: 7}
 	chunk := &wire.Chunks{Count: 1, Data: []byte{1}}
 	tests := map[string]struct {
-		vice                 scenario.Vice
+		misbehaviour         scenario.Misbehaviour
 		protocol             network.Protocol
 		peerSays, nodeSays   messages
 		nodeHears, peerHears messages
@@ -98,7 +98,7 @@ func TestVices(t *testing.T) {
 	for name, tt := range tests {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				node, peer := connect(t, tt.vice, tt.protocol)
+				node, peer := connect(t, tt.misbehaviour, tt.protocol)
 				nodeHeard := collect(node)
 				peerHeard := collect(peer)
 				wire.Write(peer, tt.peerSays...)
@@ -114,7 +114,7 @@ func TestVices(t *testing.T) {
 	}
 }
 
-func TestCorrupterSpoilsATenth(t *testing.T) {
+func TestCorrupterDamagesATenth(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, peer := connect(t, scenario.Corrupt, network.Exchange)
 		heard := collect(peer)

@@ -54,14 +54,14 @@ func (s *staller) begin() {
 	s.trickling = true
 	go func() {
 		for range time.Tick(trickleEvery) {
-			if s.drip() != nil {
+			if s.sendByte() != nil {
 				return
 			}
 		}
 	}()
 }
 
-func (s *staller) drip() error {
+func (s *staller) sendByte() error {
 	c := s.conn
 	c.writing.Lock()
 	defer c.writing.Unlock()

@@ -13,7 +13,7 @@ import (
 // a tick brings, and the rounding has no bias.
 const tick = 4 * time.Millisecond
 
-// arbiter emulates the links: it decides when each write, announced to it as a parcel, arrives. It has no clock of its own: a
+// arbiter emulates the links: it decides when each write, announced to it as a segment, arrives. It has no clock of its own: a
 // step that comes late covers all the time since the one before, so lateness
 // costs no capacity.
 type arbiter struct {
@@ -65,7 +65,7 @@ func (a *arbiter) step(now time.Duration) (woken []int32) {
 		a.admit(f)
 		a.deliver(f)
 		a.countWaiting(f)
-		if len(f.parcels) > 0 || f.blocked {
+		if len(f.segments) > 0 || f.blocked {
 			order = append(order, f)
 			continue
 		}
@@ -76,13 +76,13 @@ func (a *arbiter) step(now time.Duration) (woken []int32) {
 	return a.woken
 }
 
-// collect takes in the parcels that node id has written.
+// collect takes in the segments that node id has written.
 func (a *arbiter) collect(id int32) {
 	if !a.alive(a.current(id)) {
 		return
 	}
 	for range ringSlots {
-		p, ok := a.mailboxes[id].parcels.pop()
+		p, ok := a.mailboxes[id].segments.pop()
 		if !ok {
 			return
 		}
@@ -92,7 +92,7 @@ func (a *arbiter) collect(id int32) {
 	}
 }
 
-func (a *arbiter) flowOf(p parcel) *flow {
+func (a *arbiter) flowOf(p segment) *flow {
 	id := flowID{p.conn, p.route.from.id}
 	f := a.flows[id]
 	if f != nil {
@@ -104,7 +104,7 @@ func (a *arbiter) flowOf(p parcel) *flow {
 	} else {
 		f = new(flow)
 	}
-	*f = flow{flowID: id, route: p.route, parcels: f.parcels[:0], free: a.now}
+	*f = flow{flowID: id, route: p.route, segments: f.segments[:0], free: a.now}
 	a.flows[id] = f
 	a.order = append(a.order, f)
 	return f
@@ -119,7 +119,7 @@ func (a *arbiter) serve(now time.Duration) {
 		switch {
 		case !a.moves(f.route):
 			f.hold(now)
-		case f.sent == len(f.parcels) || f.free >= now:
+		case f.sent == len(f.segments) || f.free >= now:
 		case !limited:
 			f.bytesPerS = math.Inf(1)
 			for _, p := range f.route.pipes(make([]pipe, 0, 4)) {
@@ -176,14 +176,14 @@ func (a *arbiter) deliver(f *flow) {
 	if n == 0 || !a.moves(f.route) {
 		return
 	}
-	news := notice{conn: f.conn, kind: arrived, due: f.parcels[0].at, value: f.parcels[n-1].end}
-	if f.closing && n == len(f.parcels) {
+	news := notice{conn: f.conn, kind: arrived, due: f.segments[0].at, value: f.segments[n-1].end}
+	if f.closing && n == len(f.segments) {
 		news.kind = ended
 	}
 	if !a.notify(f.route.to.id, news) {
 		return
 	}
-	for _, t := range f.parcels[:n] {
+	for _, t := range f.segments[:n] {
 		a.ledger.add(f.route, t.size)
 	}
 	f.forget(n)
@@ -198,7 +198,7 @@ func (a *arbiter) notify(id int32, n notice) bool {
 	if !m.notices.push(n) {
 		return false
 	}
-	if !m.rung.Swap(true) {
+	if !m.woken.Swap(true) {
 		a.woken = append(a.woken, id)
 	}
 	return true
@@ -206,7 +206,7 @@ func (a *arbiter) notify(id int32, n notice) bool {
 
 // countWaiting keeps the nodes' counts of waiting connections up to date.
 func (a *arbiter) countWaiting(f *flow) {
-	waiting := f.sent < len(f.parcels)
+	waiting := f.sent < len(f.segments)
 	if waiting == f.waiting {
 		return
 	}
@@ -224,9 +224,9 @@ func (a *arbiter) countWaiting(f *flow) {
 func (a *arbiter) start(id int32) {
 	a.silence(id)
 	m := &a.mailboxes[id]
-	m.parcels.clear()
+	m.segments.clear()
 	m.notices.clear()
-	m.rung.Store(false)
+	m.woken.Store(false)
 	a.governors.reset(id)
 	a.nodes[id].paused.Store(false)
 	a.nodes[id].life.Add(1)

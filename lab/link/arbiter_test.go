@@ -68,7 +68,7 @@ func megabytes(mb float64) size { return size{weights: uint32(mb * 1e6 / testSca
 
 func (b *bench) write(conn uint64, r route, s size) {
 	b.written[conn] += int64(s.weights + s.control)
-	b.mailboxes[r.from.id].parcels.push(parcel{conn: conn, route: r, at: b.now, end: b.written[conn], size: s, blocked: true})
+	b.mailboxes[r.from.id].segments.push(segment{conn: conn, route: r, at: b.now, end: b.written[conn], size: s, blocked: true})
 }
 
 // run steps for so long, and calls admit, if it is set, as a Write would return.
@@ -76,7 +76,7 @@ func (b *bench) run(d time.Duration, admit func(conn uint64)) {
 	for end := b.now + d; b.now < end; {
 		for _, id := range b.step(b.now + b.stepTime()) {
 			m := &b.mailboxes[id]
-			m.rung.Store(false)
+			m.woken.Store(false)
 			for n, ok := m.notices.pop(); ok; n, ok = m.notices.pop() {
 				if n.kind != admitted {
 					b.arrived[n.conn] = n.value
@@ -200,7 +200,7 @@ func TestLateStepsCostNoCapacity(t *testing.T) {
 func TestFaults(t *testing.T) {
 	const never = 0
 	tests := map[string]struct {
-		fault, mend func(*bench) // at 1 s and at 3 s
+		fault, undo func(*bench) // at 1 s and at 3 s
 		wantS       float64      // for 2 MB at 1 MB/s, by way of node 1
 	}{
 		"cut": {
@@ -226,7 +226,7 @@ func TestFaults(t *testing.T) {
 			b.run(time.Second, nil)
 			tt.fault(b)
 			b.run(2*time.Second, nil)
-			tt.mend(b)
+			tt.undo(b)
 			b.run(5*time.Second, nil)
 			near(t, "arrived", b.arrival[1], tt.wantS, time.Millisecond)
 		})
@@ -246,11 +246,11 @@ func TestFullMailboxLosesNothing(t *testing.T) {
 	b := newBench(home(1, 1), home(1, 1))
 	for b.mailboxes[1].notices.push(notice{}) {
 	}
-	b.mailboxes[1].rung.Store(true) // and the node does not wake
+	b.mailboxes[1].woken.Store(true) // and the node does not wake
 	b.write(1, b.along(0, 1), size{control: 10})
 	b.run(time.Second, nil)
 	b.mailboxes[1].notices.clear()
-	b.mailboxes[1].rung.Store(false)
+	b.mailboxes[1].woken.Store(false)
 	b.run(tick, nil)
 	if b.arrived[1] != 10 {
 		t.Errorf("%d bytes arrived, want 10", b.arrived[1])

@@ -78,8 +78,8 @@ func (a *arbiter) sendCalibrated(f *flow, c *claim, now time.Duration) {
 	f.warmBytes += c.got
 	first := f.sent
 	f.send(c.got, now, delay)
-	for i := range f.parcels[first:f.sent] {
-		t := &f.parcels[first+i]
+	for i := range f.segments[first:f.sent] {
+		t := &f.segments[first+i]
 		t.at += calibration.RecoveryDelay(a.rng, a.loss(f.route), t.size.cost(a.scale), f.bytesPerS, 2*delay)
 	}
 }

@@ -167,7 +167,7 @@ func (c *conn) writeErr() error {
 	return c.err
 }
 
-// announce posts p's parcels, and reports whether the writer must wait to be
+// announce posts p's segments, and reports whether the writer must wait to be
 // admitted. It need not, and saves a wake-up, if the queue is short even at the
 // least share that the connection can get.
 func (c *conn) announce(p []byte) (blocked bool, err error) {
@@ -198,7 +198,7 @@ func (c *conn) announce(p []byte) (blocked bool, err error) {
 			c.drained = max(c.drained, since) + transferTime(cost, min(e.minShare(c.route), e.topBytesPerS(c.route, c.warm)))
 		}
 		blocked = len(p) == 0 && c.drained-since > e.kind.queueLimit()
-		e.post(parcel{conn: c.id, route: c.route, at: max(now, c.opens), end: c.written, size: s, warm: float32(c.warm), blocked: blocked})
+		e.post(segment{conn: c.id, route: c.route, at: max(now, c.opens), end: c.written, size: s, warm: float32(c.warm), blocked: blocked})
 		c.warm += cost
 	}
 	c.admitted = false
@@ -251,7 +251,7 @@ func (c *conn) Close() error {
 	if !c.closed {
 		c.closed = true
 		c.fail(net.ErrClosed)
-		c.edge.post(parcel{conn: c.id, route: c.route, at: max(c.edge.clock.now(), c.opens), end: c.written, last: true})
+		c.edge.post(segment{conn: c.id, route: c.route, at: max(c.edge.clock.now(), c.opens), end: c.written, last: true})
 	}
 	c.mu.Unlock()
 	c.edge.forget(c)

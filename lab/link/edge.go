@@ -28,14 +28,14 @@ const (
 // Edge is one node's end of the links. It implements [network.Edge].
 type Edge struct {
 	*shared
-	self    stop
-	mailbox *mailbox
-	clock   clock
-	bell    *os.File
-	dir     string
-	closed  atomic.Bool
+	self     stop
+	mailbox  *mailbox
+	clock    clock
+	wakePipe *os.File
+	dir      string
+	closed   atomic.Bool
 
-	// posting is held while a parcel is posted, because the ring of parcels allows only one writer.
+	// posting is held while a segment is posted, because the ring of segments allows only one writer.
 	posting sync.Mutex
 
 	mu    sync.Mutex
@@ -60,7 +60,7 @@ func Open(dir string, id int, peer wire.PeerID) (*Edge, error) {
 	if id < 0 || id >= len(s.nodes) {
 		return nil, fmt.Errorf("the links in %s have no node %d", dir, id)
 	}
-	e.bell, err = os.OpenFile(bellPath(dir, id), os.O_RDWR, 0)
+	e.wakePipe, err = os.OpenFile(wakePipePath(dir, id), os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +68,7 @@ func Open(dir string, id int, peer wire.PeerID) (*Edge, error) {
 	e.mailbox = &s.mailboxes[id]
 	e.dir = dir
 	s.nodes[id].peer.Store(peerTag(peer))
-	go listen(e.bell, e.readNotices) //nolint:errcheck // it ends when the bell is closed
+	go listen(e.wakePipe, e.readNotices) //nolint:errcheck // it ends when the wake-up pipe is closed
 	time.AfterFunc(probeEvery, e.probe)
 	return e, nil
 }
@@ -79,7 +79,7 @@ func (e *Edge) Close() error {
 		_ = c.Close() // The host may have closed the connection already.
 	}
 	e.closed.Store(true)
-	return e.bell.Close()
+	return e.wakePipe.Close()
 }
 
 // Wrap implements [network.Edge].
@@ -130,11 +130,11 @@ func (e *Edge) routeTo(remote, relay wire.PeerID) route {
 	return r
 }
 
-// post hands a parcel to the arbiter.
-func (e *Edge) post(p parcel) {
+// post hands a segment to the arbiter.
+func (e *Edge) post(p segment) {
 	e.posting.Lock()
 	defer e.posting.Unlock()
-	for e.alive(e.self) && !e.closed.Load() && !e.mailbox.parcels.push(p) {
+	for e.alive(e.self) && !e.closed.Load() && !e.mailbox.segments.push(p) {
 		time.Sleep(tick / 2)
 	}
 }
@@ -145,7 +145,7 @@ func (e *Edge) readNotices() {
 	if !e.alive(e.self) {
 		return // The mailbox may already belong to the node's next process.
 	}
-	e.mailbox.rung.Store(false)
+	e.mailbox.woken.Store(false)
 	for {
 		n, ok := e.mailbox.notices.pop()
 		if !ok {

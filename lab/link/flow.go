@@ -4,15 +4,15 @@ package link
 
 import "time"
 
-// flow is one direction of a connection, while it has parcels under way.
+// flow is one direction of a connection, while it has segments under way.
 type flow struct {
 	flowID
 	route route
 
-	parcels []transit
-	// sent is how many of the parcels have left the sender, and are in flight.
+	segments []transit
+	// sent is how many of the segments have left the sender, and are in flight.
 	sent int
-	// queued is the link capacity, in bytes, that the unsent parcels will take.
+	// queued is the link capacity, in bytes, that the unsent segments will take.
 	queued float64
 
 	// bytesPerS is the rate at which the flow sent in the last step.
@@ -23,7 +23,7 @@ type flow struct {
 	blocked bool
 	// waiting means that the flow is counted in node.waiting, for each node on its route.
 	waiting bool
-	// closing means that the writer has closed the connection, so no more parcels will come.
+	// closing means that the writer has closed the connection, so no more segments will come.
 	closing bool
 	// free is the earliest time at which the flow can send its next byte.
 	free time.Duration
@@ -34,35 +34,35 @@ type flowID struct {
 	from int32
 }
 
-// transit is a parcel on its way.
+// transit is a segment on its way.
 type transit struct {
 	size size
 	end  int64
-	// left is how many bytes of link capacity the parcel still needs before it has been sent.
+	// left is how many bytes of link capacity the segment still needs before it has been sent.
 	left float64
-	// at is when the parcel was written or, once it has been sent, when it will arrive.
+	// at is when the segment was written or, once it has been sent, when it will arrive.
 	at time.Duration
 }
 
-func (f *flow) add(p parcel, cost float64) {
-	if f.sent == len(f.parcels) {
+func (f *flow) add(p segment, cost float64) {
+	if f.sent == len(f.segments) {
 		f.free = max(f.free, p.at)
 		f.warmBytes = float64(p.warm)
 	}
-	f.parcels = append(f.parcels, transit{size: p.size, end: p.end, left: cost, at: p.at})
+	f.segments = append(f.segments, transit{size: p.size, end: p.end, left: cost, at: p.at})
 	f.queued += cost
 	f.blocked = f.blocked || p.blocked
 	f.closing = f.closing || p.last
 }
 
 // send takes the given number of bytes off the queue. They leave at f.bytesPerS, and no later than now.
-// Each parcel that they complete arrives delay later.
+// Each segment that they complete arrives delay later.
 func (f *flow) send(bytes float64, now, delay time.Duration) {
-	const crumb = 1e-3 // Rounding may leave this fraction of a byte unsent.
+	const epsilon = 1e-3 // Rounding may leave this fraction of a byte unsent.
 	f.queued -= bytes
-	for ; f.sent < len(f.parcels); f.sent++ {
-		t := &f.parcels[f.sent]
-		if t.left > bytes+crumb {
+	for ; f.sent < len(f.segments); f.sent++ {
+		t := &f.segments[f.sent]
+		if t.left > bytes+epsilon {
 			t.left -= bytes
 			f.free = now
 			return
@@ -78,28 +78,28 @@ func (f *flow) send(bytes float64, now, delay time.Duration) {
 func (f *flow) hold(now time.Duration) {
 	f.bytesPerS = 0
 	f.free = max(f.free, now)
-	for i := range f.parcels[:f.sent] {
-		f.parcels[i].at = max(f.parcels[i].at, now)
+	for i := range f.segments[:f.sent] {
+		f.segments[i].at = max(f.segments[i].at, now)
 	}
 }
 
-// arrivals counts the parcels that have arrived by then.
+// arrivals counts the segments that have arrived by then.
 func (f *flow) arrivals(then time.Duration) (n int) {
-	for n < f.sent && f.parcels[n].at <= then {
+	for n < f.sent && f.segments[n].at <= then {
 		n++
 	}
 	return n
 }
 
-// forget removes the first n parcels.
+// forget removes the first n segments.
 func (f *flow) forget(n int) {
-	f.parcels = f.parcels[:copy(f.parcels, f.parcels[n:])]
+	f.segments = f.segments[:copy(f.segments, f.segments[n:])]
 	f.sent -= n
 }
 
 // drop discards everything that the flow has queued or in flight.
 func (f *flow) drop() {
-	f.parcels = f.parcels[:0]
+	f.segments = f.segments[:0]
 	f.sent = 0
 	f.queued = 0
 	f.blocked = false

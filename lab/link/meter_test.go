@@ -19,7 +19,7 @@ func TestWeigh(t *testing.T) {
 		want   size
 	}{
 		"control frames go together":  {join(follow, follow), size{control: uint32(2 * len(follow))}},
-		"a parcel ends with weights":  {join(join(follow, chunks), follow), size{100, uint32(len(follow) + len(chunks) - 100), ref, 3, 2}},
+		"a segment ends with weights": {join(join(follow, chunks), follow), size{100, uint32(len(follow) + len(chunks) - 100), ref, 3, 2}},
 		"an unknown frame is weights": {[]byte{200, 2, 0, 1, 2}, size{weights: 5}},
 		"so is part of a frame":       {chunks[:50], size{weights: 50}},
 	}

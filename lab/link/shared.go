@@ -73,15 +73,15 @@ type node struct {
 
 // mailbox holds the two queues by which one node and the arbiter talk.
 type mailbox struct {
-	parcels ring[parcel]
-	notices ring[notice]
-	// rung means that the node has been woken, and has yet to read its notices.
-	rung atomic.Bool
-	lag  histogram
+	segments ring[segment]
+	notices  ring[notice]
+	// woken means that the node has been woken, and has yet to read its notices.
+	woken atomic.Bool
+	lag   histogram
 }
 
-// parcel tells the arbiter of some frames that a node has written.
-type parcel struct {
+// segment tells the arbiter of some frames that a node has written.
+type segment struct {
 	conn  uint64
 	route route
 	// at is when the frames were written.
@@ -148,14 +148,14 @@ func openShared(dir string) (*shared, error) {
 		return nil, fmt.Errorf("mapping %s: %w", f.Name(), err)
 	}
 	n := (len(mem) - sharedBytes(0)) / (sharedBytes(1) - sharedBytes(0))
-	head, rest := carve[settings](mem, 1)
-	nodes, rest := carve[node](rest, n)
-	mailboxes, _ := carve[mailbox](rest, n)
+	head, rest := castArray[settings](mem, 1)
+	nodes, rest := castArray[node](rest, n)
+	mailboxes, _ := castArray[mailbox](rest, n)
 	return &shared{settings: &head[0], nodes: nodes, mailboxes: mailboxes, mapping: mem}, nil
 }
 
-// carve reads the start of mem as n values of type T.
-func carve[T any](mem []byte, n int) (values []T, rest []byte) {
+// castArray reads the start of mem as n values of type T.
+func castArray[T any](mem []byte, n int) (values []T, rest []byte) {
 	first := (*T)(unsafe.Pointer(unsafe.SliceData(mem)))
 	return unsafe.Slice(first, n), mem[n*int(unsafe.Sizeof(*first)):]
 }

@@ -60,7 +60,7 @@ func draw(path, seedText string) (*plan.Plan, error) {
 		return nil, errors.New("real machines need scale: 1")
 	case len(s.Models) != 1 || !s.Models[0].Published.Timed || s.Models[0].Routing.Conversations != nil:
 		return nil, errors.New("the scenario must have one model, with drawn routing, published at 0")
-	case slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return n.Vice != scenario.Honest || n.Replacement }):
+	case slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return n.Misbehaviour != scenario.Honest || n.Replacement }):
 		return nil, errors.New("real machines neither misbehave nor churn")
 	}
 	return p, nil

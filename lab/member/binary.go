@@ -153,8 +153,8 @@ func parseWaits(metrics string) map[string]Wait {
 	return waits
 }
 
-func (b *binary) errandBytes() (int64, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), 5*errandsEvery)
+func (b *binary) relayedBytes() (int64, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*relayedEvery)
 	defer cancel()
 	metrics, err := b.call(ctx, http.MethodGet, "/metrics", nil)
 	if err != nil {

@@ -134,7 +134,7 @@ func (k *kestrel) Stats() exchange.Stats {
 	return k.peer.Stats()
 }
 
-// openEdge returns the node's emulated link, with its vice. On kernel links it has none.
+// openEdge returns the node's emulated link, with its misbehaviour. On kernel links it has none.
 func (k *kestrel) openEdge(models func() []catalog.Model) (network.Edge, error) {
 	if k.spec.Links == "kernel" {
 		k.closeEdge = func() error { return nil }
@@ -150,7 +150,7 @@ func (k *kestrel) openEdge(models func() []catalog.Model) (network.Edge, error) 
 	}
 	k.closeEdge = edge.Close
 	k.rates = edge.Rates
-	return liar.Wrap(edge, k.spec.Vice, models), nil
+	return liar.Wrap(edge, k.spec.Misbehaviour, models), nil
 }
 
 // Join waits until the node has a tracker, and has learnt from it whether it can be dialled.
@@ -171,7 +171,7 @@ func (k *kestrel) Join(ctx context.Context) error {
 
 func (k *kestrel) Hurry(on bool) { k.tracker.Tracker().SetUnpaced(on) }
 
-func (k *kestrel) errandBytes() (int64, error) { return k.RelayedBytes(), nil }
+func (k *kestrel) relayedBytes() (int64, error) { return k.RelayedBytes(), nil }
 
 func (k *kestrel) Chat(ctx context.Context, turn workload.Turn) (outcome Outcome, err error) {
 	outcome.Waits = map[string]Wait{}

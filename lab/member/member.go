@@ -112,8 +112,8 @@ func (m *member) run(ctx context.Context, orders <-chan Order) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wg.Go(func() { m.chat(ctx) })
-	if v, ok := m.peer.(errandCounter); ok && m.spec.Links == "kernel" && m.spec.Role == scenario.Donor {
-		wg.Go(func() { m.tellErrands(ctx, v) })
+	if v, ok := m.peer.(relayCounter); ok && m.spec.Links == "kernel" && m.spec.Role == scenario.Donor {
+		wg.Go(func() { m.reportRelayed(ctx, v) })
 	}
 	wg.Go(func() {
 		if m.peer.Join(ctx) == nil {

@@ -15,8 +15,8 @@ const (
 	Began Kind = "began"
 	// Ended says that a turn has ended. The note has an Outcome or an Error.
 	Ended Kind = "ended"
-	// Errand says that a donor has fetched more weights on behalf of other peers. The note's Bytes says how many.
-	Errand Kind = "errand"
+	// Relayed says that a donor has fetched more weights on behalf of other peers. The note's Bytes says how many.
+	Relayed Kind = "relayed"
 )
 
 // Note is one line of a node's output.

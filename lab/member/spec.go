@@ -27,7 +27,7 @@ type Spec struct {
 	ID            int
 	System, Links string
 	LinksDir      string
-	Vice          scenario.Vice
+	Misbehaviour  scenario.Misbehaviour
 	// WebDir is the folder of the models' files, if the node is a seed that plays a web server.
 	WebDir  string
 	Started Instant

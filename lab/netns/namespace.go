@@ -24,7 +24,7 @@ type Namespace struct {
 func newNamespace() (*Namespace, error) {
 	ns := &Namespace{work: make(chan func())}
 	made := make(chan error)
-	go ns.inhabit(made)
+	go ns.runThread(made)
 	if err := <-made; err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
@@ -35,14 +35,14 @@ func newNamespace() (*Namespace, error) {
 	return ns, nil
 }
 
-// inhabit runs the thread that lives in the namespace. It never unlocks the thread, so the thread ends when inhabit returns.
-func (ns *Namespace) inhabit(made chan<- error) {
+// runThread runs the thread that lives in the namespace. It never unlocks the thread, so the thread ends when runThread returns.
+func (ns *Namespace) runThread(made chan<- error) {
 	runtime.LockOSThread()
 	ns.thread = syscall.Gettid()
 	if ns.thread == syscall.Getpid() {
 		// The main thread cannot end. Occupy it until another has been found.
 		found := make(chan error)
-		go ns.inhabit(found)
+		go ns.runThread(found)
 		made <- <-found
 		runtime.UnlockOSThread()
 		return

@@ -15,10 +15,10 @@ func New(s *scenario.Scenario, seed int64) *Plan {
 		rng := p.Rand("group", i)
 		links := strata(rng, g.Count)
 		nats := strata(rng, g.Count)
-		vices := strata(rng, g.Count)
-		candours := strata(p.Rand("exaggerate", i), g.Count)
+		misbehaviours := strata(rng, g.Count)
+		exaggerations := strata(p.Rand("exaggerate", i), g.Count)
 		for j := range g.Count {
-			p.add(g, lot{links[j], nats[j], vices[j], candours[j]}, arrival(g.Arrive, rng.Float64())).Early = g.Arrive == nil
+			p.add(g, quantiles{links[j], nats[j], misbehaviours[j], exaggerations[j]}, arrival(g.Arrive, rng.Float64())).Early = g.Arrive == nil
 		}
 	}
 	// The loop also visits the nodes that it appends: replacements churn too.
@@ -28,14 +28,14 @@ func New(s *scenario.Scenario, seed int64) *Plan {
 		if churnS != Never && g.Churn.Replaced {
 			rng := p.Rand("successor", id)
 			p.Nodes[id].Successor = len(p.Nodes)
-			p.add(g, lot{rng.Float64(), rng.Float64(), rng.Float64(), rng.Float64()}, churnS).Replacement = true
+			p.add(g, quantiles{rng.Float64(), rng.Float64(), rng.Float64(), rng.Float64()}, churnS).Replacement = true
 		}
 	}
 	return p
 }
 
-// lot holds the random quantiles that decide a node's link, its NAT, and whether and how it misbehaves.
-type lot struct{ link, nat, vice, candour float64 }
+// quantiles holds the random numbers, from 0 to 1, that decide a node's link, its NAT, and whether and how it misbehaves.
+type quantiles struct{ link, nat, misbehaviour, exaggeration float64 }
 
 // strata returns n quantiles in random order, each uniform but together evenly
 // spaced. A twentieth of 60 donors is then three liars in every run, never none.
@@ -49,20 +49,20 @@ func strata(rng *rand.Rand, n int) []float64 {
 }
 
 // add appends a node of the group g. The pointer is good until the next call.
-func (p *Plan) add(g *scenario.Group, lot lot, startS float64) *Node {
+func (p *Plan) add(g *scenario.Group, q quantiles, startS float64) *Node {
 	id := len(p.Nodes)
 	m := g.Misbehave
 	rng := p.Rand("node", id)
 	n := Node{
 		ID: id, Group: g.Name, Role: g.Role, StartS: startS, ChurnS: Never, Successor: -1,
-		Link: link(g.Links, lot.link),
+		Link: link(g.Links, q.link),
 		NAT: []scenario.NAT{
 			scenario.Cone, scenario.Symmetric, scenario.Open,
-		}[share(lot.nat, g.NAT.Cone, g.NAT.Symmetric)],
-		Vice: []scenario.Vice{
+		}[share(q.nat, g.NAT.Cone, g.NAT.Symmetric)],
+		Misbehaviour: []scenario.Misbehaviour{
 			scenario.Corrupt, scenario.Boast, scenario.Stall, scenario.Leech, scenario.Honest,
-		}[share(lot.vice, m.Corrupt, m.Boast, m.Stall, m.Leech)],
-		Exaggerates: lot.candour < g.Exaggerate,
+		}[share(q.misbehaviour, m.Corrupt, m.Boast, m.Stall, m.Leech)],
+		Exaggerates: q.exaggeration < g.Exaggerate,
 	}
 	if g.DiskGB != nil && g.Role != scenario.Seed {
 		n.DiskBytes = max(1, int64(g.DiskGB.At(rng.Float64())*1e9/p.Scenario.Scale))

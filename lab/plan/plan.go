@@ -32,13 +32,13 @@ type Plan struct {
 
 // Node is one member of the swarm.
 type Node struct {
-	ID    int
-	Group string
-	Role  scenario.Role
-	Link  Link
-	NAT   scenario.NAT
-	Vice  scenario.Vice
-	// Exaggerates says that it lies about its waits and its link. It may have a Vice as well.
+	ID           int
+	Group        string
+	Role         scenario.Role
+	Link         Link
+	NAT          scenario.NAT
+	Misbehaviour scenario.Misbehaviour
+	// Exaggerates says that it lies about its waits and its link. It may have a Misbehaviour as well.
 	Exaggerates bool
 	// DiskBytes is the most weights that the node may store, at the run's scale. Zero means no limit.
 	DiskBytes int64

@@ -64,7 +64,7 @@ func TestDrawsFollowTheirLaws(t *testing.T) {
 		{"fast links", func(n Node) bool { return donor(n) && n.Link.UpMbit == 500 }, 300, 1},
 		{"cones", func(n Node) bool { return donor(n) && n.NAT == scenario.Cone }, 300, 1},
 		{"symmetric NATs", func(n Node) bool { return donor(n) && n.NAT == scenario.Symmetric }, 100, 1},
-		{"leeches", func(n Node) bool { return donor(n) && n.Vice == scenario.Leech }, 200, 1},
+		{"leeches", func(n Node) bool { return donor(n) && n.Misbehaviour == scenario.Leech }, 200, 1},
 		{"cones on fast links", func(n Node) bool { return donor(n) && n.NAT == scenario.Cone && n.Link.UpMbit == 500 }, 90, 25},
 		{"disks under 10 GB, at scale", func(n Node) bool { return donor(n) && n.DiskBytes < 10e6 }, 500, 50},
 		{"arrivals in the first half", func(n Node) bool { return n.Chat != nil && n.StartS < 150 }, 750, 50},

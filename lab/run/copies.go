@@ -31,7 +31,7 @@ func (s *swarm) sweep(ctx context.Context) {
 // recount tells the census whether the host's copies count now.
 func (s *swarm) recount(h *host) {
 	switch {
-	case h.Role != scenario.Donor || h.Vice != scenario.Honest:
+	case h.Role != scenario.Donor || h.Misbehaviour != scenario.Honest:
 	case h.live() && h.process.pauses == 0 && h.cuts == 0:
 		s.census.Admit(h.ID, h.storeDir())
 	default:

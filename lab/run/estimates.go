@@ -31,7 +31,7 @@ func (s *swarm) estimateFromDisks(ref *workload.Reference) error {
 	for i := range s.record.Nodes {
 		n := &s.record.Nodes[i]
 		h := s.nodes[n.ID]
-		forOthers := h.errandBytes
+		forOthers := h.relayedBytes
 		if h.Chat != nil {
 			stored, err := held(h)
 			if err != nil {

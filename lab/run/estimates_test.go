@@ -38,14 +38,14 @@ func TestWhatWasFetchedForOthersCountsAsRelayed(t *testing.T) {
 	for _, tc := range []struct {
 		name                string
 		chat                *plan.Chat
-		errands, sent, want int64
+		relayed, sent, want int64
 	}{
 		{"a chatter's slices that it did not need", chat, 0, 9000, 4000},
 		{"but no more than it sent", chat, 0, 500, 500},
-		{"a donor's errands, and not its other slices", nil, 2000, 9000, 2000},
+		{"what a donor relayed, and not its other slices", nil, 2000, 9000, 2000},
 	} {
 		h := newHost(&plan.Node{Chat: tc.chat}, t.TempDir())
-		h.errandBytes = tc.errands
+		h.relayedBytes = tc.relayed
 		must(os.Mkdir(h.storeDir(), 0o700))
 		for i := range m.Len() {
 			must(os.WriteFile(store.FileOf(h.storeDir(), m.Slice(i)).Path, nil, 0o600))

@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-// strike carries out the scenario's i'th event, and schedules its undoing.
-func (s *swarm) strike(i int) {
+// injectFault carries out the scenario's i'th event, and schedules its undoing.
+func (s *swarm) injectFault(i int) {
 	e := s.plan.Scenario.Events[i]
 	var live []int
 	for _, h := range s.nodes {
@@ -74,9 +74,9 @@ func (s *swarm) takeDown(how scenario.Action, victims ...*host) (restart func())
 		h.outages = append(h.outages, outage{s.clock.nowS(), plan.Never})
 		switch {
 		case how == scenario.Rewind && h.Early:
-			h.chores = append(h.chores, func() error { return restore(h.dir, h.snapshotDir()) })
+			h.diskChanges = append(h.diskChanges, func() error { return restore(h.dir, h.snapshotDir()) })
 		case how == scenario.Rewind || how == scenario.Wipe: // A node that joined late began with an empty disk.
-			h.chores = append(h.chores, func() error { return wipe(h.dir) })
+			h.diskChanges = append(h.diskChanges, func() error { return wipe(h.dir) })
 		}
 		s.stop(h, how)
 		s.census.Doubt(h.ID)
@@ -84,7 +84,7 @@ func (s *swarm) takeDown(how scenario.Action, victims ...*host) (restart func())
 	return func() {
 		for _, h := range victims {
 			h.holds--
-			s.revive(h)
+			s.bringUp(h)
 		}
 	}
 }

@@ -25,9 +25,9 @@ type host struct {
 	crashed bool
 	// holds is how many faults now keep the host from restarting.
 	holds int
-	// chores lists the changes to the host's disk, such as a wipe, that are to be made once its process has ended.
-	chores []func() error
-	// working means that one of the chores is in progress on the host's disk.
+	// diskChanges lists the changes to the host's disk, such as a wipe, that are to be made once its process has ended.
+	diskChanges []func() error
+	// working means that one of the diskChanges is in progress on the host's disk.
 	working bool
 	// cuts is how many network partitions now cut the host off.
 	cuts int
@@ -38,8 +38,8 @@ type host struct {
 	outages []outage
 	cost    report.Cost
 
-	// errandBytes is how much the node says that it has fetched on behalf of other peers. It is counted only on kernel links.
-	errandBytes int64
+	// relayedBytes is how much the node says that it has fetched on behalf of other peers. It is counted only on kernel links.
+	relayedBytes int64
 }
 
 // turn is what is known of one of a chatter's turns.

@@ -18,21 +18,21 @@ const leaveS = 10
 
 func (s *swarm) arrive(h *host) {
 	h.arrived = true
-	s.revive(h)
+	s.bringUp(h)
 }
 
-// revive moves a host that is down towards running: first its chores, then,
+// bringUp moves a host that is down towards running: first the changes to its disk, then,
 // if no fault holds it, a new process.
-func (s *swarm) revive(h *host) {
+func (s *swarm) bringUp(h *host) {
 	switch {
 	case h.process != nil || h.gone || h.working:
-	case len(h.chores) > 0:
-		chore := h.chores[0]
-		h.chores = h.chores[1:]
+	case len(h.diskChanges) > 0:
+		change := h.diskChanges[0]
+		h.diskChanges = h.diskChanges[1:]
 		h.working = true
-		s.offload(chore, func() {
+		s.offload(change, func() {
 			h.working = false
-			s.revive(h)
+			s.bringUp(h)
 		})
 	case h.holds == 0:
 		s.fail(s.start(h))
@@ -65,7 +65,7 @@ func (s *swarm) start(h *host) error {
 // specOf is all that a node's process is told. The product sees only its settings.
 func (s *swarm) specOf(h *host) member.Spec {
 	spec := member.Spec{
-		ID: h.ID, Role: h.Role, Vice: h.Vice, System: s.System, Links: s.Links,
+		ID: h.ID, Role: h.Role, Misbehaviour: h.Misbehaviour, System: s.System, Links: s.Links,
 		LinksDir: s.linksDir, DataDir: h.dir, DiskBytes: h.DiskBytes,
 		Listen: s.fabric.Listen(h.ID).String(), NewSwarm: s.zeroTime.IsZero(),
 		Invite: s.operator.invite.String(), Debug: s.Debug,
@@ -107,9 +107,9 @@ func (s *swarm) noted(h *host, n member.Note) {
 	switch n.Kind {
 	case member.Ready:
 		h.process.ready = true
-	case member.Errand:
+	case member.Relayed:
 		if !s.zeroTime.IsZero() {
-			h.errandBytes += n.Bytes
+			h.relayedBytes += n.Bytes
 		}
 	case member.Began:
 		h.turns[n.Turn] = turn{begun: true, beganS: s.clock.seconds(n.At)}
@@ -171,14 +171,14 @@ func (s *swarm) exited(h *host) {
 		h.crashed = true
 		s.lose(crash, h)
 	}
-	s.revive(h)
+	s.bringUp(h)
 }
 
 // shutdown ends every process, letting each log its last figures if it can.
 func (s *swarm) shutdown() {
 	defer close(s.over)
 	running := func(h *host) bool { return h.process != nil }
-	s.agenda = nil
+	s.tasks = nil
 	for _, h := range s.nodes {
 		h.gone = true
 		if running(h) {

@@ -34,7 +34,7 @@ func (s *swarm) play(ctx context.Context) error {
 		}
 	}
 	for i, e := range sc.Events {
-		s.await(e.AtS, func() { s.strike(i) })
+		s.await(e.AtS, func() { s.injectFault(i) })
 	}
 	s.every(1, s.sample)
 	s.every(progressS, s.showProgress)

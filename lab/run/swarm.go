@@ -31,9 +31,9 @@ type swarm struct {
 	zeroTime time.Time
 	nodes    []*host
 
-	// agenda holds the scheduled tasks, the earliest first.
-	agenda []task
-	inbox  chan func()
+	// tasks holds the scheduled tasks, the earliest first.
+	tasks []task
+	inbox chan func()
 	// over is closed once no node's process is left.
 	over chan struct{}
 	// pending is how many events, ends of faults and jobs on disks must still happen before the run may end.
@@ -54,8 +54,8 @@ type task struct {
 
 // at schedules do for a time on the run's clock, after all else that is due then.
 func (s *swarm) at(atS float64, do func()) {
-	i := sort.Search(len(s.agenda), func(i int) bool { return s.agenda[i].atS > atS })
-	s.agenda = slices.Insert(s.agenda, i, task{atS, do})
+	i := sort.Search(len(s.tasks), func(i int) bool { return s.tasks[i].atS > atS })
+	s.tasks = slices.Insert(s.tasks, i, task{atS, do})
 }
 
 // await is like at, and keeps the run from ending until the task is done.
@@ -107,8 +107,8 @@ func (s *swarm) loop(ctx context.Context, done func() bool) error {
 	defer poll.Stop()
 	defer due.Stop()
 	for s.err == nil {
-		if len(s.agenda) > 0 {
-			due.Reset(time.Duration(min(s.agenda[0].atS-s.clock.nowS(), 1) * float64(time.Second)))
+		if len(s.tasks) > 0 {
+			due.Reset(time.Duration(min(s.tasks[0].atS-s.clock.nowS(), 1) * float64(time.Second)))
 		}
 		select {
 		case <-ctx.Done():
@@ -116,9 +116,9 @@ func (s *swarm) loop(ctx context.Context, done func() bool) error {
 		case do := <-s.inbox:
 			do()
 		case <-due.C:
-			if len(s.agenda) > 0 && s.agenda[0].atS <= s.clock.nowS() {
-				next := s.agenda[0]
-				s.agenda = s.agenda[1:]
+			if len(s.tasks) > 0 && s.tasks[0].atS <= s.clock.nowS() {
+				next := s.tasks[0]
+				s.tasks = s.tasks[1:]
 				next.do()
 			}
 		case <-poll.C:

@@ -130,7 +130,7 @@ type Chat struct {
 	ThinkS       Range  `yaml:"think_s"`
 }
 
-// Misbehave holds the disjoint shares of a group that have each Vice.
+// Misbehave holds the disjoint shares of a group that have each Misbehaviour.
 type Misbehave struct {
 	Corrupt float64 `yaml:"corrupt"`
 	Boast   float64 `yaml:"boast"`

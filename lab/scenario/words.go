@@ -26,20 +26,20 @@ const (
 	Symmetric NAT = "symmetric"
 )
 
-// Vice is a way in which a node misbehaves, such as sending wrong bytes or never uploading.
-type Vice string
+// Misbehaviour is a way in which a node misbehaves, such as sending wrong bytes or never uploading.
+type Misbehaviour string
 
 // These are the ways in which a scenario can make nodes misbehave.
 const (
-	Honest Vice = "honest"
+	Honest Misbehaviour = "honest"
 	// Corrupt makes a node put one wrong byte in a tenth of the chunks that it sends.
-	Corrupt Vice = "corrupt"
+	Corrupt Misbehaviour = "corrupt"
 	// Boast makes a node claim to have every slice, and deliver none.
-	Boast Vice = "boast"
+	Boast Misbehaviour = "boast"
 	// Stall makes a node accept requests, and then send only a byte a second.
-	Stall Vice = "stall"
+	Stall Misbehaviour = "stall"
 	// Leech makes a node download and never upload.
-	Leech Vice = "leech"
+	Leech Misbehaviour = "leech"
 )
 
 // Shape is how arrivals are spread over their window.

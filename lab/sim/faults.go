@@ -9,8 +9,8 @@ import (
 // leaveTime is how long a node that is told to leave has before it is killed.
 const leaveTime = 10 * time.Second
 
-// strike carries out the scenario's i'th event, and schedules its undoing.
-func (w *world) strike(i int) {
+// injectFault carries out the scenario's i'th event, and schedules its undoing.
+func (w *world) injectFault(i int) {
 	e := w.plan.Scenario.Events[i]
 	var live []int
 	for _, h := range w.hosts {
@@ -26,18 +26,18 @@ func (w *world) strike(i int) {
 		w.timeRepairs(victims...)
 	}
 	for _, h := range victims {
-		undo := h.suffer(e, i)
+		undo := h.applyFault(e, i)
 		if e.ForS != nil {
 			w.await(e.AtS+*e.ForS, undo)
 		}
 	}
 }
 
-// suffer applies the fault of the scenario's i'th event to the host.
-func (h *host) suffer(e scenario.Event, i int) (undo func()) {
+// applyFault applies the fault of the scenario's i'th event to the host.
+func (h *host) applyFault(e scenario.Event, i int) (undo func()) {
 	switch p := h.process; e.Do {
 	case scenario.Pause:
-		h.strikeTurn()
+		h.excludeTurn()
 		p.pauses++
 		h.gone = h.gone || e.ForS == nil
 		return p.resume
@@ -80,7 +80,7 @@ func (w *world) churn(h *host) {
 func (h *host) takeDown(how scenario.Action) {
 	p := h.process
 	h.holds++
-	h.strikeTurn()
+	h.excludeTurn()
 	if how == scenario.Leave && p.node != nil {
 		p.fire(p.node.leave)
 		p.leaving = true
@@ -96,8 +96,8 @@ func (h *host) takeDown(how scenario.Action) {
 	}
 }
 
-// strikeTurn leaves a chatter's open turn out of the figures.
-func (h *host) strikeTurn() {
+// excludeTurn leaves a chatter's open turn out of the figures.
+func (h *host) excludeTurn() {
 	if n := h.process.node; n != nil && n.chat.turn != nil {
 		n.chat.turn.Struck = true
 	}
@@ -108,7 +108,7 @@ func (h *host) slow(factor float64) {
 	h.down.setRate(factor * h.down.nominalBytesPerS)
 }
 
-// rot spoils a share of the stored slices, for the scenario's i'th event.
+// rot corrupts a share of the stored slices, for the scenario's i'th event.
 func (h *host) rot(share float64, i int) {
 	rng := h.w.plan.Rand("rot", i, h.ID)
 	for _, files := range h.disk.files {

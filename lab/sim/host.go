@@ -70,7 +70,7 @@ func (h *host) live() bool { return h.process != nil && !h.process.dead && !h.pr
 
 // serves reports whether the host would answer an ask just now.
 func (h *host) serves() bool {
-	return h.live() && h.process.pauses == 0 && h.side == 0 && h.Vice == scenario.Honest && h.Role != scenario.Tracker
+	return h.live() && h.process.pauses == 0 && h.side == 0 && h.Misbehaviour == scenario.Honest && h.Role != scenario.Tracker
 }
 
 // start runs a new process on the host.

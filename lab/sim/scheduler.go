@@ -8,7 +8,7 @@ import (
 )
 
 // This file does for the scheduler what package exchange does in a real node.
-// Only this file and vices.go know the exchange protocol.
+// Only this file and misbehaviours.go know the exchange protocol.
 
 type scheduler struct {
 	sched *schedule.Scheduler
@@ -44,7 +44,7 @@ func (n *node) receive(s *socket, payload any) {
 	switch m := payload.(type) {
 	case *frame:
 		n.w.countWeights(s.far, m.ref, m.chunks, m.bytes)
-		if n.spoilt(s, m.chunks.Len()) {
+		if n.corrupted(s, m.chunks.Len()) {
 			n.sched.Cheated(from)
 			return
 		}
@@ -53,7 +53,7 @@ func (n *node) receive(s *socket, payload any) {
 		if r, ok := m.(*wire.Refuse); ok && r.Busy && s.far.owner.Role == scenario.Seed {
 			n.extendDeadlines(r.Ref, (*fetch).seedBusy)
 		}
-		n.overhear(s, m)
+		n.intercept(s, m)
 		n.sched.Receive(from, m)
 	}
 }
@@ -96,7 +96,7 @@ func (n effects) HangUp(id wire.PeerID) { n.hangUp(id) }
 
 func (n effects) Dial(p wire.Peer, allowRelay bool) { n.dial(p, allowRelay) }
 
-func (n effects) Send(to wire.PeerID, m wire.Message) { n.send(n.peers[to], n.distort(m)) }
+func (n effects) Send(to wire.PeerID, m wire.Message) { n.send(n.peers[to], n.falsify(m)) }
 
 func (n effects) Forget(ref manifest.Ref) {
 	delete(n.opened, ref)

@@ -187,7 +187,7 @@ func (c *trackerClient) report(s *session, beat bool) {
 	}
 	s.vitals = r.Vitals
 	r.UpBytesPerS, r.Load = c.sched.Load()
-	c.distortReport(r, s.fresh)
+	c.falsifyReport(r, s.fresh)
 	s.fresh = nil
 	c.tell(s, headerBytes+entries, func(t *tracker, m *member) { t.hear(m, r) })
 }

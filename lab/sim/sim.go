@@ -56,7 +56,7 @@ func DefaultOptions() Options {
 // world is all the state of a run.
 type world struct {
 	Options
-	agenda
+	eventQueue
 	plan  *plan.Plan
 	links links
 
@@ -179,7 +179,7 @@ func (w *world) play() {
 		}
 	}
 	for i, e := range w.plan.Scenario.Events {
-		w.await(e.AtS, func() { w.strike(i) })
+		w.await(e.AtS, func() { w.injectFault(i) })
 	}
 	if w.Explain {
 		w.explain()

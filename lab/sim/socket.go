@@ -198,12 +198,12 @@ func (s *socket) run() {
 
 // send takes the given number of bytes off the queue. They leave at bytesPerS, and no later than now.
 func (s *socket) send(bytes, bytesPerS float64, now time.Duration) {
-	const crumb = 1e-3 // Rounding may leave this fraction of a byte unsent.
+	const epsilon = 1e-3 // Rounding may leave this fraction of a byte unsent.
 	s.queued -= bytes
 	s.warmBytes += bytes
 	for s.sent < len(s.packets) {
 		p := &s.packets[s.sent]
-		if p.left > bytes+crumb {
+		if p.left > bytes+epsilon {
 			p.left -= bytes
 			s.free = now
 			return

@@ -84,7 +84,7 @@ func (t *tracker) greet(m *member) {
 	m.entry = t.index.Join(m.node.self, m.node.network())
 	m.reported = t.w.now
 	t.index.SetSuspect(m.entry, t.suspects[m.node.host])
-	t.index.SetProbation(m.entry, m.node.Role == scenario.Donor && m.node.Vice != scenario.Honest) // An honest donor would pass its audit within a second.
+	t.index.SetProbation(m.entry, m.node.Role == scenario.Donor && m.node.Misbehaviour != scenario.Honest) // An honest donor would pass its audit within a second.
 	t.brief(m)
 }
 
@@ -222,12 +222,12 @@ func (t *tracker) plan() {
 func (t *tracker) noteClaims(m *member, added int) {
 	const verdictTime, unansweredTime = 500 * time.Millisecond, 25 * time.Second
 	n := m.node
-	if n.Vice == scenario.Honest || m.audited || added <= 0 || (n.Role != scenario.Donor && added < suddenClaim) {
+	if n.Misbehaviour == scenario.Honest || m.audited || added <= 0 || (n.Role != scenario.Donor && added < suddenClaim) {
 		return
 	}
 	m.audited = true
 	wait := verdictTime
-	if n.Vice == scenario.Stall || n.Vice == scenario.Leech {
+	if n.Misbehaviour == scenario.Stall || n.Misbehaviour == scenario.Leech {
 		wait = unansweredTime
 	}
 	t.after(wait, func() {

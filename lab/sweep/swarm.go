@@ -21,12 +21,12 @@ import (
 // Swarm is a plan, with all that follows from it whatever the policy.
 type Swarm struct {
 	Plan *plan.Plan
-	groundwork
+	precomputed
 }
 
-// groundwork is the part of a simulation that no policy affects. It is worth caching, since it takes about as long as a run.
+// precomputed is the part of a simulation that no policy affects. It is worth caching, since it takes about as long as a run.
 // It is indexed by node and then by turn.
-type groundwork struct {
+type precomputed struct {
 	Needs [][]plan.Need
 	// IdealS and BestS hold the seconds that each turn waits in the swarms of fluid.Ideal and fluid.Best.
 	IdealS, BestS [][]float64
@@ -44,14 +44,14 @@ func Prepare(ctx context.Context, p *plan.Plan, cacheDir string) (*Swarm, error)
 		return nil, err
 	}
 	path := filepath.Join(cacheDir, fmt.Sprintf("%x.gob", sha256.Sum256(key)))
-	if kept, err := os.ReadFile(path); err == nil && gob.NewDecoder(bytes.NewReader(kept)).Decode(&s.groundwork) == nil {
+	if kept, err := os.ReadFile(path); err == nil && gob.NewDecoder(bytes.NewReader(kept)).Decode(&s.precomputed) == nil {
 		return s, nil
 	}
 	if err := s.work(ctx); err != nil {
 		return nil, err
 	}
 	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(s.groundwork); err != nil {
+	if err := gob.NewEncoder(&encoded).Encode(s.precomputed); err != nil {
 		return nil, err
 	}
 	if err := os.MkdirAll(cacheDir, 0o755); err != nil {
@@ -70,7 +70,7 @@ func (s *Swarm) work(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.groundwork = groundwork{needs, fluid.Ideal(s.Plan, needs), fluid.Best(s.Plan, needs)}
+	s.precomputed = precomputed{needs, fluid.Ideal(s.Plan, needs), fluid.Best(s.Plan, needs)}
 	return nil
 }
 

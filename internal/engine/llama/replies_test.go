@@ -208,14 +208,14 @@ func TestARequestAtFaultIsSaidToBe(t *testing.T) {
 	t.Parallel()
 	e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, llamatest.TemplateQwen35)})
 	for want, edit := range map[string]func(*engine.Request){
-		"multipleOf":            func(r *engine.Request) { r.Schema = json.RawMessage(`{"type": "integer", "multipleOf": 3}`) },
-		"compile the grammar":        func(r *engine.Request) { r.Schema = json.RawMessage(`{"$ref": "#"}`) },
-		"names no part of this JSON schema":      func(r *engine.Request) { r.Schema = json.RawMessage(`{"$ref": "other.json"}`) },
-		"no tools":              func(r *engine.Request) { r.MustCall = true },
-		"token 9999":            func(r *engine.Request) { r.Sampling.LogitBias = map[int]float64{9999: 1} },
-		"must come right after": func(r *engine.Request) { r.Messages[0].Role = "tool" },
-		"No user query":         func(r *engine.Request) { r.Messages[0].Role = "system" },
-		"must be from 0 to 1":   func(r *engine.Request) { r.Sampling.MinP = engine.Given(2.0) },
+		"multipleOf":                        func(r *engine.Request) { r.Schema = json.RawMessage(`{"type": "integer", "multipleOf": 3}`) },
+		"compile the grammar":               func(r *engine.Request) { r.Schema = json.RawMessage(`{"$ref": "#"}`) },
+		"names no part of this JSON schema": func(r *engine.Request) { r.Schema = json.RawMessage(`{"$ref": "other.json"}`) },
+		"no tools":                          func(r *engine.Request) { r.MustCall = true },
+		"token 9999":                        func(r *engine.Request) { r.Sampling.LogitBias = map[int]float64{9999: 1} },
+		"must come right after":             func(r *engine.Request) { r.Messages[0].Role = "tool" },
+		"No user query":                     func(r *engine.Request) { r.Messages[0].Role = "system" },
+		"must be from 0 to 1":               func(r *engine.Request) { r.Sampling.MinP = engine.Given(2.0) },
 	} {
 		req := ask("Hi")
 		edit(&req)

@@ -166,16 +166,16 @@ func TestBadInputChangesNothing(t *testing.T) {
 	_, again := Init(f.dir, nil, nil)
 	before := contents(f.dir)
 	for want, err := range map[string]error{
-		"does not begin with":    publish(file([]byte("<html>not found</html>")), Options{}),
-		"download unfinished":    publish(file(whole[:len(whole)-100]), Options{}),
-		"has no experts":         publish(file(bytes.ReplaceAll(whole, []byte("_exps."), []byte("_else."))), Options{}),
-		"the path names a folder":         publish(t.TempDir(), Options{}),
-		"cannot name a model":    publish(good, Options{Name: "two\nlines"}),
-		"256 chunks of 10 bytes": publish(good, Options{ChunkBytes: 10}),
-		"unknown model":          f.Withdraw("absent"),
-		"at least one tracker":   f.SetTrackers(nil),
-		"context canceled":       interrupted,
-		"already holds a swarm":  again,
+		"does not begin with":     publish(file([]byte("<html>not found</html>")), Options{}),
+		"download unfinished":     publish(file(whole[:len(whole)-100]), Options{}),
+		"has no experts":          publish(file(bytes.ReplaceAll(whole, []byte("_exps."), []byte("_else."))), Options{}),
+		"the path names a folder": publish(t.TempDir(), Options{}),
+		"cannot name a model":     publish(good, Options{Name: "two\nlines"}),
+		"256 chunks of 10 bytes":  publish(good, Options{ChunkBytes: 10}),
+		"unknown model":           f.Withdraw("absent"),
+		"at least one tracker":    f.SetTrackers(nil),
+		"context canceled":        interrupted,
+		"already holds a swarm":   again,
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "\n") {
 			t.Errorf("got %v, want one line with %q", err, want)

@@ -45,7 +45,7 @@ func FuzzPeers(f *testing.F) {
 			n.Prefetch(model, []wire.Demand{{Index: 3, Asked: 100, Of: 100}})
 		}
 		for len(in.rest) > 0 {
-			in.meddle(pick(in, strangers...))
+			in.randomEvent(pick(in, strangers...))
 			n.run(pick(in, tick, tick, tick, 100*time.Millisecond, 2*time.Second), never)
 		}
 
@@ -81,8 +81,8 @@ func some[T any](in *choices, one func() T) (list []T) {
 	return list
 }
 
-// meddle has a peer connect, hang up, or send a message.
-func (in *choices) meddle(p *peer) {
+// randomEvent has a peer connect, hang up, or send a message.
+func (in *choices) randomEvent(p *peer) {
 	switch {
 	case p.link == nil:
 		p.connect()

@@ -19,18 +19,18 @@ func TestChattersAreNamedForExactlyTheirOwnSlicesThroughChurn(t *testing.T) {
 	// There are few enough chatters for one answer to name them all.
 	var chatters [12]*index.Peer
 	for n := 1; n < 20_000; n++ {
-		seat, slice := rng.IntN(len(chatters)), rng.IntN(m.Slices)
+		slot, slice := rng.IntN(len(chatters)), rng.IntN(m.Slices)
 		news := wire.News{Model: m.Name, Held: []uint32{uint32(slice)}}
-		switch p, lot := chatters[seat], rng.IntN(500); {
+		switch p, draw := chatters[slot], rng.IntN(500); {
 		case p == nil:
-			chatters[seat] = x.Join(indextest.Peer(n, wire.Chatter, wire.ReachDialable), indextest.Network(n))
-		case lot == 0:
+			chatters[slot] = x.Join(indextest.Peer(n, wire.Chatter, wire.ReachDialable), indextest.Network(n))
+		case draw == 0:
 			x.SetModels()
 			x.SetModels(m)
-		case lot < 80:
+		case draw < 80:
 			x.Leave(p)
-			chatters[seat] = nil
-		case lot < 160:
+			chatters[slot] = nil
+		case draw < 160:
 			news.Dropped = news.Held
 			news.Held = nil
 			fallthrough

@@ -54,7 +54,7 @@ func main() {
 	}
 	n, err := node.StartDonor(context.Background(), node.Config{
 		DataDir: filepath.Join(os.Getenv("KESTREL_DATA"), "donor"), Invite: invite, DiskBytes: *diskBytes,
-		Edge: liar.Wrap(bare{}, scenario.Vice(*vice), models), Log: slog.Default(),
+		Edge: liar.Wrap(bare{}, scenario.Misbehaviour(*vice), models), Log: slog.Default(),
 	})
 	if err != nil {
 		log.Fatal(err)

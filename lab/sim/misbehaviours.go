@@ -7,10 +7,10 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
-// A node with a vice runs an honest scheduler, and its messages are tampered with as in package liar.
+// A node with a misbehaviour runs an honest scheduler, and its messages are tampered with as in package liar.
 
 const (
-	// corruptShare is the share of its chunks that a corrupt node spoils.
+	// corruptShare is the share of its chunks that a corrupt node corrupts.
 	corruptShare = 0.1
 
 	// What a node that exaggerates claims: that its chat has waited a minute longer than it
@@ -19,34 +19,34 @@ const (
 	claimedBytesPerS = 1e9 / 8
 )
 
-// spoilt draws whether a run of the given number of chunks, received on s, fails verification.
-func (n *node) spoilt(s *socket, chunks int) bool {
-	return s.far.owner.Vice == scenario.Corrupt && n.rng.Float64() > math.Pow(1-corruptShare, float64(chunks))
+// corrupted draws whether a run of the given number of chunks, received on s, fails verification.
+func (n *node) corrupted(s *socket, chunks int) bool {
+	return s.far.owner.Misbehaviour == scenario.Corrupt && n.rng.Float64() > math.Pow(1-corruptShare, float64(chunks))
 }
 
-// overhear sees a message before the scheduler does, and may answer or change it.
-func (n *node) overhear(s *socket, m wire.Message) {
-	if n.Vice == scenario.Honest || n.Vice == scenario.Corrupt {
+// intercept sees a message before the scheduler does, and may answer or change it.
+func (n *node) intercept(s *socket, m wire.Message) {
+	if n.Misbehaviour == scenario.Honest || n.Misbehaviour == scenario.Corrupt {
 		return
 	}
 	switch m := m.(type) {
 	case *wire.Request:
 		for _, a := range m.Asks {
-			if n.Vice != scenario.Stall {
-				n.send(s, &wire.Refuse{Ref: a.Ref, Chunks: a.Chunks, Busy: n.Vice == scenario.Leech})
+			if n.Misbehaviour != scenario.Stall {
+				n.send(s, &wire.Refuse{Ref: a.Ref, Chunks: a.Chunks, Busy: n.Misbehaviour == scenario.Leech})
 			}
 		}
 		m.Asks = nil
 		m.Cancels = nil
 	case *wire.Follow:
-		if n.Vice == scenario.Boast && !m.Stop {
+		if n.Misbehaviour == scenario.Boast && !m.Stop {
 			n.send(s, &wire.Have{Model: m.Model, Whole: n.w.models[m.Model].all})
 		}
 	}
 }
 
-// distort returns what the node sends in place of m.
-func (n *node) distort(m wire.Message) wire.Message {
+// falsify returns what the node sends in place of m.
+func (n *node) falsify(m wire.Message) wire.Message {
 	if !n.Exaggerates {
 		return m
 	}
@@ -70,13 +70,13 @@ func (n *node) distort(m wire.Message) wire.Message {
 	return m
 }
 
-// distortReport changes what the node is about to tell a tracker.
-func (n *node) distortReport(r *wire.Report, fresh []*model) {
+// falsifyReport changes what the node is about to tell a tracker.
+func (n *node) falsifyReport(r *wire.Report, fresh []*model) {
 	if n.Exaggerates {
 		r.UpBytesPerS = claimedBytesPerS
 		r.Load = 0
 	}
-	if n.Vice != scenario.Boast {
+	if n.Misbehaviour != scenario.Boast {
 		return
 	}
 	for i := range r.News {

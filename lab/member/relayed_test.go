@@ -18,21 +18,21 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 )
 
-// totals is an errandCounter that gives each of its answers in turn.
+// totals is a relayCounter that gives each of its answers in turn.
 type totals []int64
 
-func (t *totals) errandBytes() (total int64, err error) {
+func (t *totals) relayedBytes() (total int64, err error) {
 	total, *t = (*t)[0], (*t)[1:]
 	return total, nil
 }
 
-func TestEachErrandIsToldOnce(t *testing.T) {
+func TestEachRelayedByteIsReportedOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 3*errandsEvery+time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*relayedEvery+time.Millisecond)
 		defer cancel()
 		var line bytes.Buffer
 		m := &member{notes: json.NewEncoder(&line)}
-		m.tellErrands(ctx, &totals{10, 10, 30, 35})
+		m.reportRelayed(ctx, &totals{10, 10, 30, 35})
 
 		var got []int64
 		for notes, n := json.NewDecoder(&line), (Note{}); notes.Decode(&n) == nil; {
@@ -44,13 +44,13 @@ func TestEachErrandIsToldOnce(t *testing.T) {
 	})
 }
 
-func TestTheProgramsMetricsCountErrands(t *testing.T) {
+func TestTheProgramsMetricsCountRelayedBytes(t *testing.T) {
 	donor := nodetest.New(t).StartDonor(node.Config{DiskBytes: 1 << 20})
 	mux := http.NewServeMux()
 	monitor.Mount(mux, monitor.Always(donor))
 	server := httptest.NewServer(mux)
 	defer server.Close()
-	if _, err := (&binary{url: server.URL}).errandBytes(); err != nil {
+	if _, err := (&binary{url: server.URL}).relayedBytes(); err != nil {
 		t.Error(err)
 	}
 }

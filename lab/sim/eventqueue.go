@@ -5,7 +5,7 @@ import "time"
 const (
 	// tick is the resolution of virtual time.
 	tick = time.Millisecond
-	// wheelTicks is the span of the agenda's wheel. A later event waits there for several turns.
+	// wheelTicks is the span of the eventQueue's wheel. A later event waits there for several turns.
 	wheelTicks = 1 << 12
 )
 
@@ -22,9 +22,9 @@ type event struct {
 	action
 }
 
-// agenda is the virtual clock and a timing wheel of the events to come. Events of
+// eventQueue is the virtual clock and a timing wheel of the events to come. Events of
 // one tick happen in the order in which they were added.
-type agenda struct {
+type eventQueue struct {
 	now   time.Duration
 	wheel [wheelTicks][]event
 	// due is scratch space, in which advance holds the events of the current tick.
@@ -32,16 +32,16 @@ type agenda struct {
 }
 
 // at adds an event at the tick nearest to t, and no sooner than the next one.
-func (a *agenda) at(t time.Duration, act action) {
+func (a *eventQueue) at(t time.Duration, act action) {
 	t = max(t.Round(tick), a.now+tick)
 	slot := &a.wheel[t/tick%wheelTicks]
 	*slot = append(*slot, event{t, act})
 }
 
-func (a *agenda) after(d time.Duration, do func()) { a.at(a.now+d, call(do)) }
+func (a *eventQueue) after(d time.Duration, do func()) { a.at(a.now+d, call(do)) }
 
 // advance moves to the next tick, and runs its events.
-func (a *agenda) advance() {
+func (a *eventQueue) advance() {
 	a.now += tick
 	slot := &a.wheel[a.now/tick%wheelTicks]
 	a.due, *slot = *slot, a.due[:0]
@@ -56,7 +56,7 @@ func (a *agenda) advance() {
 }
 
 // clock returns the time as the product sees it.
-func (a *agenda) clock() time.Time { return time.Unix(1e9, 0).Add(a.now) }
+func (a *eventQueue) clock() time.Time { return time.Unix(1e9, 0).Add(a.now) }
 
 // seconds converts a scenario's time, which may be plan.Never.
 func seconds(s float64) time.Duration { return time.Duration(min(s, 1e9) * float64(time.Second)) }
