@@ -42,13 +42,14 @@ func (e *ExcusedError) Error() string {
 // Claim says which slices a peer is to prove that it has.
 type Claim struct {
 	Peer wire.Peer
-	// Samples lists from 1 to wire.MaxSpots slices to check. A slice may be listed more than once.
+	// Samples lists the slices that the peer must prove it has: at least one, and at most wire.MaxSpots. A slice may be listed more
+	// than once.
 	Samples []Sample
 	// Keeper means that the peer must also be a donor that intends to keep the slices.
 	Keeper bool
 }
 
-// Sample is a slice from which the peer must show one random leaf of LeafBytes.
+// Sample is a slice that is checked in an audit. The peer must send one randomly chosen piece of it, of LeafBytes.
 type Sample struct {
 	Ref   manifest.Ref
 	Slice manifest.Slice

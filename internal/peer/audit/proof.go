@@ -14,8 +14,8 @@ import (
 // LeafBytes is the size of a leaf of BLAKE3's hash tree, and so the most weights that one sample reveals.
 const LeafBytes = 1024
 
-// lengthBytes is the size of the length field that starts Bao, the encoding of BLAKE3's tree.
-// The examiner knows the length from the manifest, so the field is never sent.
+// lengthBytes is the size of the length field at the start of a proof in the Bao format, which encodes BLAKE3's hash tree. The
+// node that checks the proof knows the length from the manifest, so the field is never sent.
 const lengthBytes = 8
 
 // A proof ties one leaf of weights to the hash of its slice, which the manifest lists.
@@ -37,7 +37,8 @@ func prove(hashes manifest.ChunkHashes, chunk []byte, offset int) proof {
 	return proof{path: slices.Concat(toList, listLeaf, toLeaf), leaf: slices.Clone(leaf)}
 }
 
-// descend returns the leaf of data's tree that holds a byte, and the nodes above it.
+// descend returns the leaf of a hash tree over data that holds a given byte, and the tree's nodes from the root down to that
+// leaf.
 func descend(data []byte, offset int) (nodes, leaf []byte) {
 	start := offset - offset%LeafBytes
 	leaf = data[start:min(start+LeafBytes, len(data))]
@@ -60,8 +61,8 @@ func (p proof) proves(s manifest.Slice, offset int) bool {
 	return ok && r.Len() == 0
 }
 
-// readVerified reads the nodes and the leaf that descend made, and checks them against the root hash of
-// data of the given size. It returns n bytes of that data from offset, and whether they are verified.
+// readVerified checks a proof that descend made, which is a leaf of a hash tree and the nodes above it, against the root hash
+// of data of the given size. It returns n bytes of that data from offset, and whether they are verified.
 func readVerified(r io.Reader, root manifest.Hash, size, offset, n int) ([]byte, bool) {
 	length := bytes.NewReader(binary.LittleEndian.AppendUint64(nil, uint64(size)))
 	var out bytes.Buffer

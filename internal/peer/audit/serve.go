@@ -21,7 +21,7 @@ const (
 	sampleBurst = 64
 )
 
-// prover answers challenges.
+// prover answers audits, by sending proofs that this node has the slices that were asked about.
 type prover struct {
 	meta     *metadata.Store
 	holdings store.Reader
@@ -49,11 +49,12 @@ func (p *prover) serve(conn network.Conn) {
 	r.Weights = wire.RefuseWeights
 	m, _ := r.Read()
 	if c, ok := m.(*wire.Challenge); ok && wire.Write(conn, p.answer(conn, c)...) == nil {
-		_, _ = r.Read() // This waits for the examiner to hang up, since closing first could cut the answer short.
+		_, _ = r.Read() // Wait for the other end to hang up, since closing first could cut the answer short.
 	}
 }
 
-// answer returns a proof for each spot of a challenge, in order. At the first spot that it cannot prove, it ends with a refusal.
+// answer returns a proof for each position in a slice that an audit asks about, in order. At the first position that it cannot
+// prove, it ends with a refusal.
 func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.Message) {
 	fromTracker := slices.ContainsFunc(p.meta.Trackers(), func(t wire.Peer) bool { return t.ID == from.Remote() })
 	// A donor that is still checking its disk has promised nothing yet, so a tracker must not count a missing slice as a failed audit.
@@ -66,7 +67,8 @@ func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.M
 		held := ok && p.holdings.Durable(slice.Hash)
 		justDropped := ok && !held && p.dropped(slice.Hash)
 		if fromTracker && justDropped {
-			// The tracker sent this audit before it got the report that the slice was dropped.
+			// This node has just dropped the slice, and the tracker sent its audit before it got the report of that. So the audit
+			// must not count as failed.
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})
 		}
 		notAKeeper := c.Keeper && !p.keeper()
@@ -85,7 +87,7 @@ func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.M
 	return messages
 }
 
-// read makes a proof from what is on disk.
+// read makes the proof for one position in a slice, from the chunk that is on the disk.
 func (p *prover) read(slice manifest.Slice, offset int) (proof, error) {
 	hashes, err := p.holdings.Hashes(slice)
 	if err != nil {

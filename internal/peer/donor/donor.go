@@ -48,7 +48,8 @@ type Donor struct {
 	verifier *verifier
 	// released is signalled when the tracker says that a leaving donor's slices are safe elsewhere.
 	released chan struct{}
-	// examine is held while the witnesses of an eviction are examined, so that evictions take turns.
+	// examine is a lock that is held while other donors prove their copies of a slice that this donor is to delete, so that
+	// deletions take turns.
 	examine sync.Mutex
 	// shedding is held for one round of deleting slices to get under the disk cap.
 	shedding sync.Mutex
@@ -109,8 +110,8 @@ func (d *Donor) Run(ctx context.Context) error {
 	}
 }
 
-// verifyDisk reads every stored slice, and only then tells the trackers to count this node's copies.
-// The disk cannot be trusted before that, since the node may have been away for a year, or been restored from a backup.
+// verifyDisk reads and verifies every stored slice, and only then tells the trackers to count this node's copies. The disk cannot
+// be trusted before that, since the node may have been away for a year, or been restored from a backup.
 func (d *Donor) verifyDisk(ctx context.Context) {
 	checkDisk(ctx, d.cfg.Store, d.cfg.Log)
 	d.mu.Lock()
@@ -123,7 +124,7 @@ func (d *Donor) verifyDisk(ctx context.Context) {
 func (d *Donor) carryOut(ctx context.Context, orders *wire.Orders, running *sync.WaitGroup) {
 	var batches [wire.ClassExtra + 1][]manifest.Ref
 	for _, a := range orders.Fetch {
-		if d.keeps(a.Ref) { // The tracker sent this order before it got our report of the slice.
+		if d.keeps(a.Ref) { // The donor already has the slice. The tracker sent this order before it got the report of that.
 			d.cfg.Trackers.Done(a.Ref, true)
 		} else if d.claim(a.Ref) {
 			class := max(a.Class, wire.ClassRepair) // A tracker must not be able to give copies a chat's priority.
@@ -193,7 +194,7 @@ func (d *Donor) finish(ref manifest.Ref, ok bool, successes *atomic.Int64) {
 }
 
 func (d *Donor) fetch(ctx context.Context, class wire.Class, refs []manifest.Ref) {
-	// After this long the fetch is pointless, because the tracker has given the order to another donor.
+	// Give up the fetch after this timeout, because by then the tracker has given the order to another donor.
 	const timeout = 5 * time.Minute
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -213,7 +214,7 @@ func (d *Donor) keeps(ref manifest.Ref) bool {
 	return ok && d.cfg.Store.Durable(slice.Hash)
 }
 
-// Resign has the trackers stop counting the node's copies, and takes no more orders.
+// Resign tells the trackers to stop counting this donor's copies, and makes the donor take no more orders.
 func (d *Donor) Resign() {
 	d.mu.Lock()
 	defer d.mu.Unlock()

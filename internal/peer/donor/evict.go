@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// lateProof is how long a witness may take over its proof before other evictions are allowed to go ahead, and another witness is asked.
+	// lateProof is how long a witness (another donor that must prove its copy before this one deletes a slice) may take over its
+	// proof. After that, other evictions may go ahead, and another witness is asked.
 	lateProof = 2 * time.Second
-	// silenceMemory is how long a witness is skipped after it was late and never gave its proof.
+	// silenceMemory is how long another donor is not asked to prove its copies, after it was late and never gave a proof.
 	silenceMemory = time.Minute
 )
 
@@ -47,16 +48,20 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 		return false
 	}
 	if d.cfg.Metadata.Catalog().Version != signed.Version {
-		return false // Under the new catalogue this donor may be enrolled, and may have been another's witness for the slice.
+		// Keep the slice, because the catalogue has changed meanwhile. This donor may now be enrolled, and another may have deleted
+		// its own copy on the strength of this one.
+		return false
 	}
 	d.cfg.Store.Remove(slice.Hash)
 	return true
 }
 
-// enoughProofs reports whether wire.Floor of the claims are proved. It examines only that many witnesses at once.
-// If some are late, it calls yield, so that other evictions can go on, and examines further witnesses in their place.
+// enoughProofs reports whether three (wire.Floor) of the given donors prove that they have a slice. It examines only that many of
+// these witnesses at once. If some are late, it calls yield, so that other evictions can go on, and examines further witnesses in
+// their place.
 func (d *Donor) enoughProofs(ctx context.Context, access catalog.Access, claims []audit.Claim, yield func()) bool {
-	// All witnesses share one deadline, so that the first proof is still recent when the last one arrives.
+	// All the donors that are asked to prove their copies share one deadline, so that the first proof is still recent when the last
+	// one arrives.
 	ctx, cancel := context.WithTimeout(ctx, audit.Timeout)
 	defer cancel()
 	type verdict struct {
@@ -67,7 +72,8 @@ func (d *Donor) enoughProofs(ctx context.Context, access catalog.Access, claims 
 	verdicts := make(chan verdict, len(claims))
 	late := time.After(lateProof)
 	pending := make(map[wire.PeerID]bool)
-	// Each witness must have an invite of its own, so those of the accepted witnesses are remembered.
+	// Remember the invites of the donors whose proofs were accepted. Where donors are enrolled, each must have an invite of its own
+	// to count.
 	invites := make(map[catalog.Key]bool)
 	wanted := wire.Floor
 	for proved := 0; proved < wire.Floor; {
@@ -108,7 +114,8 @@ func (d *Donor) enoughProofs(ctx context.Context, access catalog.Access, claims 
 	return ctx.Err() == nil // Past the deadline the proofs are too old to rely on. That can happen if this process was paused.
 }
 
-// silentWitnesses remembers the witnesses that have kept a donor waiting. It is safe for concurrent use.
+// silentWitnesses remembers the donors that were asked to prove their copies, and kept this donor waiting. It is safe for
+// concurrent use.
 type silentWitnesses struct {
 	mu    sync.Mutex
 	since map[wire.PeerID]time.Time

@@ -35,7 +35,8 @@ type verifier struct {
 	wake  chan struct{}
 
 	mu sync.Mutex
-	// asked holds the slices that trackers want read. Only slices that are on the disk are added, which bounds its size.
+	// asked holds the slices that trackers have asked this donor to read and verify. Only slices that are on the disk are added,
+	// which bounds its size.
 	asked map[manifest.Hash]bool
 }
 
@@ -43,7 +44,7 @@ func newVerifier(s *store.Store, log *slog.Logger) *verifier {
 	return &verifier{store: s, log: log, wake: make(chan struct{}, 1), asked: make(map[manifest.Hash]bool)}
 }
 
-// ask queues slices that a tracker wants read.
+// ask queues slices that a tracker has asked this donor to read and verify.
 func (v *verifier) ask(hashes ...manifest.Hash) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -55,7 +56,7 @@ func (v *verifier) ask(hashes ...manifest.Hash) {
 	signal(v.wake)
 }
 
-// take empties the queue, and returns what was in it.
+// take empties the queue of slices to verify, and returns what was in it.
 func (v *verifier) take() map[manifest.Hash]bool {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -66,7 +67,8 @@ func (v *verifier) take() map[manifest.Hash]bool {
 
 // readAsked reads the slices that trackers have asked for, within the rate limit, until ctx ends.
 func (v *verifier) readAsked(ctx context.Context) {
-	// The limit is counted in millionths of all the stored slices, because their number changes.
+	// The rate limit on verifying slices for trackers is counted in millionths of all the stored slices, because their number
+	// changes.
 	const whole = 1_000_000
 	ration := rate.NewLimiter(rate.Limit(whole/askedPeriod.Seconds()), askedBurst*whole)
 	for {

@@ -34,7 +34,8 @@ import (
 
 const (
 	capCheckEvery = time.Second
-	// maxShedPause bounds the random pause after a round of shedding. It keeps two donors that need each other as witnesses from colliding again.
+	// maxShedPause bounds the random pause after each round of deleting slices to get under the disk cap. It keeps two donors that
+	// each need the other to prove a copy from colliding again.
 	maxShedPause = 6 * time.Second
 	// reportWithin is how long it can take for the trackers to hear of a deletion.
 	reportWithin = 2 * time.Second
@@ -42,9 +43,11 @@ const (
 
 	witnessTimeout  = 8 * time.Second
 	witnessesAtOnce = 16
-	// witnessSamples is how many slices a witness must prove in one round. It is small because a volunteer gives only a few proofs a second.
+	// witnessSamples is how many slices another donor must prove that it has, in each round in which this donor deletes slices on
+	// the strength of its copies. It is small because a volunteer gives only a few proofs a second.
 	witnessSamples = 16
-	// witnessChances is how many rounds a witness may fail before slices with other witnesses are deleted instead.
+	// witnessChances is in how many rounds another donor may fail to prove its copies, before this donor prefers to delete slices
+	// that other donors hold.
 	witnessChances = 2
 )
 
@@ -66,7 +69,7 @@ func (d *Donor) ExcessBytes() int64 {
 
 // keepWithinCap deletes slices whenever the store is over its disk cap, until ctx ends.
 func (d *Donor) keepWithinCap(ctx context.Context) {
-	failures := make(map[wire.PeerID]int) // This counts the rounds that each witness has failed.
+	failures := make(map[wire.PeerID]int) // failures counts, for each peer, the rounds in which it has failed to prove its copies.
 	var warned time.Time
 	for {
 		pause := capCheckEvery
@@ -102,7 +105,7 @@ func (d *Donor) shed(ctx context.Context, force bool, failures map[wire.PeerID]i
 		for _, h := range held {
 			d.removeIfOver(h.Slice.Hash)
 		}
-		for _, hash := range d.cfg.Store.List() { // Any slices that are left belong to no known model.
+		for _, hash := range d.cfg.Store.List() { // Any slices that are still in the store at this point belong to no known model.
 			d.removeIfOver(hash)
 		}
 		return false
@@ -110,7 +113,7 @@ func (d *Donor) shed(ctx context.Context, force bool, failures map[wire.PeerID]i
 
 	victims := d.chooseVictims(held, failures)
 	if len(victims) == 0 {
-		clear(failures) // Witnesses that have failed get another chance in the next round.
+		clear(failures) // Peers that failed to prove their copies get another chance in the next round.
 		return true
 	}
 	d.cfg.Trackers.SetShedding(true)
@@ -169,10 +172,12 @@ func (d *Donor) findHolders(ctx context.Context, held []holding) error {
 	return err
 }
 
-// chooseVictims picks the slices to delete: the first ones in held that have a witness, as many as cover the excess.
-// It prefers the witnesses that have failed least, and then those already chosen, so that few need to be examined.
+// chooseVictims picks enough slices to delete to get under the disk cap. It takes the first ones in held that have a witness, which
+// is another holder that can prove its copy. It prefers the witnesses that have failed least, and then those already chosen, so
+// that few need to be examined.
 func (d *Donor) chooseVictims(held []holding, failures map[wire.PeerID]int) (victims []holding) {
-	chosen := make(map[wire.PeerID]int) // This counts the slices that each witness has been chosen for.
+	// chosen counts, for each other holder, the slices that are to be deleted on the strength of its copies.
+	chosen := make(map[wire.PeerID]int)
 	excessBytes := d.ExcessBytes()
 	for _, h := range held {
 		candidates := slices.DeleteFunc(slices.Clone(h.holders), func(s wire.Source) bool {
@@ -191,7 +196,8 @@ func (d *Donor) chooseVictims(held []holding, failures map[wire.PeerID]int) (vic
 	return victims
 }
 
-// examineWitnesses asks each witness to prove its scarcest slices among the victims, and returns the witnesses that fail.
+// examineWitnesses asks each of the other holders to prove the scarcest of the slices that this donor is about to delete, and
+// returns the holders that fail.
 func (d *Donor) examineWitnesses(ctx context.Context, victims []holding) (failed map[wire.PeerID]bool) {
 	claims := make(map[wire.PeerID]*audit.Claim)
 	for _, h := range slices.Backward(victims) {
@@ -227,7 +233,8 @@ func (d *Donor) examineWitnesses(ctx context.Context, victims []holding) (failed
 	return failed
 }
 
-// examineWitness returns nil if a seed, or a donor that may be a witness, proves the claim.
+// examineWitness returns nil if a peer proves that it has the claimed slices, and is a seed or a donor whose copies can justify a
+// deletion.
 func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) error {
 	invite, err := audit.ExamineWitness(ctx, d.cfg.Host, claim)
 	isUnenrolledDonor := claim.Keeper && !d.cfg.Metadata.Catalog().MayWitness(invite)

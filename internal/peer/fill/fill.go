@@ -53,7 +53,8 @@ type Policy struct {
 	tokens   int
 	// firstUses counts the experts that were used for the first time by a token of a reply.
 	firstUses float64
-	// chances sums, over all tokens of replies, the experts that were still unused. So firstUses divided by chances is the chance that a token uses a given new expert.
+	// chances adds up, over all tokens of replies, how many experts were still unused when that token was computed. So firstUses
+	// divided by chances is the chance that a token uses a given new expert.
 	chances    float64
 	worthwhile bool
 }
@@ -94,7 +95,8 @@ func (p *Policy) Token() (review bool) {
 	p.tokens++
 	p.chances += float64(p.unused)
 
-	// One standard deviation is subtracted from the count, so that a few early misses do not start a large download.
+	// One standard deviation is subtracted from the count of newly used experts, so that a few early misses do not start a large
+	// download.
 	usesPerToken := (p.firstUses - math.Sqrt(p.firstUses)) / max(p.chances, 1)
 	chanceOfUse := 1 - math.Exp(-usesPerToken*p.horizonTokens)
 	wasWorthwhile := p.worthwhile

@@ -8,8 +8,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// The engine's next maxGuessBytes of guessed slices are fetched at once, but at least minGuesses and at most maxGuesses of them.
-// That keeps many sources busy, and still has them work on what the engine will need first.
+// These constants limit how many of the slices that the engine guesses it will need are fetched at once: as many as fit in
+// maxGuessBytes, but at least minGuesses and at most maxGuesses. That keeps many sources busy, and still has them work on what the
+// engine will need first.
 const (
 	maxGuessBytes = 200_000_000
 	minGuesses    = 8
@@ -21,13 +22,13 @@ type expectations struct {
 	mu sync.Mutex
 	// chat is the context of the chat that the fetches belong to.
 	chat context.Context
-	// needed and guessed are the missing slices that the engine last said it is sure to use, and may use.
+	// needed lists the missing slices that the engine last said it is sure to use, and guessed lists those that it may use.
 	needed, guessed []int
 	// claims holds the function that cancels each running fetch.
 	claims map[claim]context.CancelFunc
 }
 
-// A claim is one fetch of one slice.
+// A claim is a running fetch of one slice that the engine expects to need.
 type claim struct {
 	index int
 	class wire.Class
@@ -42,7 +43,7 @@ func (p *Pager) Expect(ctx context.Context, needed, guessed []int) (absent []int
 	guessed = p.absent(guessed)
 	p.expected.mu.Lock()
 	defer p.expected.mu.Unlock()
-	if p.expected.chat != ctx { // The claims of an earlier chat have ended with it.
+	if p.expected.chat != ctx { // This is a new chat, and the earlier chat's fetches have ended with it.
 		p.expected.chat = ctx
 		p.expected.claims = nil
 	}
@@ -70,7 +71,8 @@ func (p *Pager) absent(indexes []int) (absent []int) {
 	return absent
 }
 
-// claimNext fetches the needed slices and the next few guesses, if they fit on the disk without an eviction. It cancels the fetches of all other slices.
+// claimNext starts fetching the slices that the engine needs, and the next few that it guesses it will need, if they fit on the
+// disk without an eviction. It cancels the fetches of all other slices.
 func (p *Pager) claimNext(ctx context.Context) {
 	e := &p.expected
 	hasRoom := p.hasRoomToExpect(e.needed)
@@ -95,7 +97,8 @@ func (p *Pager) claimNext(ctx context.Context) {
 	e.claims = kept
 }
 
-// claim starts to fetch one slice, and moves on to the next guess when that is over. It ignores a failure, because Acquire will report it if the slice is really needed.
+// claim starts to fetch one slice. When that fetch ends, it starts on the next slice that the engine has guessed it will need. It
+// ignores a failure, because Acquire will report it if the slice is really needed.
 func (p *Pager) claim(chat context.Context, c claim) context.CancelFunc {
 	ctx, cancel := context.WithCancel(chat)
 	go func() {

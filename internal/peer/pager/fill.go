@@ -108,7 +108,7 @@ func (f *Filler) update(m *manifest.Manifest, change func(*filling) (review bool
 	}
 }
 
-// review tells the exchange what to fetch of a model now.
+// review gives the exchange an up-to-date list of the slices of a model to fetch while the downlink is idle.
 func (f *Filler) review(state *filling) {
 	order := f.order(state)
 	if order != nil || state.active {
@@ -117,7 +117,8 @@ func (f *Filler) review(state *filling) {
 	state.active = order != nil
 }
 
-// order returns the missing slices that are to be fetched, in the policy's groups, or nil if none are.
+// order returns the missing slices that are to be fetched while the downlink is idle, in groups with the likeliest first. It
+// returns nil if there are none.
 func (f *Filler) order(state *filling) [][]uint32 {
 	if f.disabled || !state.allowed {
 		return nil

@@ -21,9 +21,10 @@ import (
 const (
 	// crowdedPause is the time between two tries to acquire slices while other chats have pinned all the disk space.
 	crowdedPause = 200 * time.Millisecond
-	// crowdedPatience is how long those tries for disk space go on before the chat fails.
+	// crowdedPatience is how long a chat keeps trying to get disk space that other chats have pinned, before it fails.
 	crowdedPatience = 20 * time.Second
-	// crowdedTries is the fewest tries for disk space that are made, however long each takes, since the machine may have been asleep.
+	// crowdedTries is the fewest times that a chat tries to get disk space that other chats have pinned, even if its time is up,
+	// since the machine may have been asleep.
 	crowdedTries = 4
 	// rereads is how many times one Read fetches a damaged slice again before it gives up on the disk.
 	rereads = 3

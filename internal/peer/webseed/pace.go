@@ -5,12 +5,14 @@ import (
 	"time"
 )
 
-// A server answers each request in one burst, so only small requests at a steady pace keep the router's queue short.
+// These constants pace the requests to a web server. A server answers each request in one burst, so only small requests at a steady
+// pace keep the router's queue short.
 const (
-	// requestSpan sizes a paced request: it asks for what the allowed rate carries in this time.
+	// requestSpan sets the size of a paced request to a web server: each asks for as many bytes as the allowed rate carries in this
+	// time.
 	requestSpan = 20 * time.Millisecond
-	// maxSaved is how much unused time may be saved up while all connections are busy, and spent on
-	// larger requests. That lets a distant or slow server still fill the link.
+	// maxSaved is how much of the allowed rate, measured in time, may be saved up while all connections to a web server are busy,
+	// and spent on larger requests. That lets a distant or slow server still fill the link.
 	maxSaved = 200 * time.Millisecond
 	// probeDelay is how long after a request the round trip is probed, so that the probe sees the standing queue and little of that request's burst.
 	probeDelay = requestSpan * 3 / 4
@@ -56,8 +58,8 @@ func (p *pace) charge(bytes int64) {
 	}
 }
 
-// rate returns how many bytes a second to request, or zero for no limit. A server that has answered "busy" is not paced,
-// because it probably limits requests, and many small ones would then be slower than a plain download.
+// rate returns how many bytes a second to request from the web server, or zero for no limit. A server that has answered "busy" is
+// not paced, because it probably limits requests, and many small ones would then be slower than a plain download.
 func (s *Session) rate() float64 {
 	if s.pacer == nil || s.server.rateLimited.Load() {
 		return 0

@@ -12,12 +12,14 @@ import (
 const (
 	// maxRequestBytes bounds one request, because all of its response must be read before the connection can take something more urgent.
 	maxRequestBytes = 8 << 20
-	// maxPieceBytes is the largest piece, and so about the smallest paced request. It takes 13 ms on a slow downlink.
+	// maxPieceBytes is the size of the largest piece into which a chunk is split for requests to a web server, and so about that of
+	// the smallest paced request. It takes 13 ms on a slow downlink.
 	maxPieceBytes = 32 << 10
-	// demandHold is how long a chat's ask may be held back, so that later asks can join it in one request.
-	// Asks come a few chunks at a time, and are held only while enough is in flight to keep the link busy.
+	// demandHold is how long a chat's request for chunks may be held back, so that later ones can join it in one HTTP request. They
+	// come a few chunks at a time, and are held only while enough is in flight to keep the link busy.
 	demandHold = 20 * time.Millisecond
-	// otherHold is how long an ask that no chat waits for may be held back, so that later asks can join it in one request.
+	// otherHold is how long a request for chunks that no chat waits for may be held back, so that later ones can join it in one
+	// HTTP request.
 	otherHold = 150 * time.Millisecond
 )
 
@@ -84,7 +86,8 @@ func newQueue(layout *manifest.Layout) queue {
 	return queue{layout: layout, chunks: map[chunkID]*chunk{}, byStart: map[filePosition]*piece{}, byEnd: map[filePosition]*piece{}}
 }
 
-// ask queues some chunks of a slice. Any chunks of that slice that were queued before take the new class too.
+// ask queues some chunks of a slice to be fetched from the web server. Any chunks of that slice that were queued before take the
+// new priority class too.
 func (q *queue) ask(slice int, chunks manifest.ChunkSet, class wire.Class, now time.Time) {
 	if q.waitingBytes == 0 {
 		q.pace.saveAtMost(0, now)

@@ -108,7 +108,8 @@ func NewSession(server *Server, receiver Receiver, pacer Pacer) *Session {
 	return &Session{server: server, receiver: receiver, pacer: pacer, wake: make(chan struct{}, 1), queue: newQueue(server.manifest.Layout)}
 }
 
-// Request applies a request's cancels and asks. A chunk that is already on its way cannot be cancelled.
+// Request queues the chunks that the scheduler asks for, and removes those that it cancels. A chunk that is already on its way
+// cannot be cancelled.
 func (s *Session) Request(r *wire.Request) {
 	s.change(func() {
 		for _, a := range r.Cancels {
