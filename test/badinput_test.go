@@ -70,7 +70,7 @@ func TestBadInput(t *testing.T) {
 		{"more than the disk", chatter, []string{"donate", "--disk", "1EB"}, []string{"more than the whole disk", "--data"}},
 		{"an unknown setting", chatter, []string{"config", "max-uplaod", "1MB"}, []string{"no setting", "max-uplaod"}},
 		{"bad quiet hours", chatter, []string{"config", "quiet-hours", "night"}, []string{"night", "22:00-07:00"}},
-		{"privacy beside serve", busy, []string{"run", "--private", model, prompt}, []string{"not private"}},
+		{"privacy beside serve", busy, []string{"run", "--private", model, prompt}, []string{"started without --private"}},
 		{"leaving without having donated", chatter, []string{"leave"}, []string{"not a donor"}},
 		{"a bad size", chatter, []string{"donate", "--disk", "plenty"}, []string{"plenty", "20GB"}},
 		{"an open API without a key", chatter, []string{"serve", "--http", "0.0.0.0:0"}, []string{"--api-key"}},

@@ -91,7 +91,7 @@ func TestTheVolunteersPageChangesLimitsForGood(t *testing.T) {
 	wantWords(t, set("paused", "true"), "200")
 	wantWords(t, set("max-upload", "2Mbit"), "200")
 	wantWords(t, set("max-upload", "fast"), "503")
-	wantWords(t, set("api-key", "x"), "cannot change")
+	wantWords(t, set("api-key", "x"), "cannot be changed from this page")
 	wantWords(t, m.run("config"), "kestrel serve", "2Mbit", "kestrel resume")
 	serving.kill()
 	wantWords(t, m.run("config"), "2Mbit", "kestrel resume")

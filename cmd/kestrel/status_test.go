@@ -12,7 +12,7 @@ func TestStatusSaysWhatIsNeededAndHowLongItWillTake(t *testing.T) {
 	soon := short
 	soon.ReadyInS = 754
 	for want, status := range map[string]wire.Status{
-		"needs at least 120 GB more: 6 more donors of 20 GB each": {
+		"needs at least 120 GB more: 6 more donors with 20 GB each": {
 			Ready: true, Models: []wire.ModelStatus{short}, Lack: wire.Lack{Bytes: 120e9, Donors: 6, DonorBytes: 20e9},
 		},
 		"ready in about 13 minutes; 7 slices short of 3 copies (copying: 7)": {Ready: true, Models: []wire.ModelStatus{soon}},

@@ -57,7 +57,7 @@ func TestInstallUsesTheUsersRegistryAndTrustsOnlyThePin(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "llama")
 
 	genuine, _ := Current()
-	if err := genuine.Install(t.Context(), dir); err == nil || !strings.Contains(err.Error(), "pinned") {
+	if err := genuine.Install(t.Context(), dir); err == nil || !strings.Contains(err.Error(), "its hash differs") {
 		t.Errorf("from a registry that serves something else: %v", err)
 	}
 	if _, err := os.Stat(dir); err == nil {
