@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/binary"
@@ -28,10 +27,6 @@ const (
 	indexSuffix   = ".links"
 	maxTableBytes = 1 << 28
 )
-
-// Zeros is the file number of an extent that is only padding. Such an extent lies in no file, and
-// reads as zeros.
-const Zeros = manifest.Zeros
 
 // Link says where a slice lies in some files outside the store.
 type Link struct {
@@ -63,7 +58,7 @@ type linkedSlice struct {
 // paths returns the user's files in which the slice lies.
 func (link *linkedSlice) paths() (paths []string) {
 	for _, e := range link.Extents {
-		if e.File != Zeros {
+		if e.File != manifest.Zeros {
 			paths = append(paths, link.table.Paths[e.File])
 		}
 	}
@@ -185,7 +180,7 @@ func (t *linkTable) locate(name string, tableBytes int64) error {
 	t.name = name
 	at := int64(binary.Size(tableBytes)) + tableBytes
 	impossible := func(e manifest.Extent) bool {
-		return e.File < Zeros || e.File >= len(t.Paths) || e.Offset < 0 || e.Length < 0
+		return e.File < manifest.Zeros || e.File >= len(t.Paths) || e.Offset < 0 || e.Length < 0
 	}
 	for i := range t.Slices {
 		link := &t.Slices[i]
@@ -201,39 +196,30 @@ func (t *linkTable) locate(name string, tableBytes int64) error {
 
 // A linkedFile presents a linked slice as if it had a file of its own, with the weights first and
 // then the chunks' hashes.
-type linkedFile struct {
-	extentReader[io.ReaderAt]
-	opened []io.Closer
-}
+type linkedFile struct{ extentReader[file] }
 
 func (link *linkedSlice) open(d disk) (file, error) {
 	index, err := d.Open(link.table.name, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
-	f := &linkedFile{opened: []io.Closer{index}}
-	add := func(r io.ReaderAt, offset, length int64) {
-		f.extents = append(f.extents, manifest.Extent{File: len(f.files), Offset: offset, Length: length})
-		f.files = append(f.files, r)
-	}
-	parts := make(map[int]*os.File)
+	// The files are those that were imported, followed by the one that has the chunk hashes.
+	paths := link.table.Paths
+	hashes := manifest.Extent{File: len(paths), Offset: link.hashesAt, Length: int64(link.Chunks()) * manifest.HashBytes}
+	f := new(linkedFile)
+	f.files = append(make([]file, len(paths)), index)
+	f.extents = append(slices.Clone(link.Extents), hashes)
 	for _, e := range link.Extents {
-		if e.File == Zeros {
-			add(bytes.NewReader(make([]byte, min(e.Length, int64(link.Bytes)))), 0, e.Length)
+		if e.File == manifest.Zeros || f.files[e.File] != nil {
 			continue
 		}
-		if parts[e.File] == nil {
-			part, err := os.Open(link.table.Paths[e.File])
-			if err != nil {
-				f.Close()
-				return nil, err
-			}
-			parts[e.File] = part
-			f.opened = append(f.opened, part)
+		part, err := os.Open(paths[e.File])
+		if err != nil {
+			f.Close()
+			return nil, err
 		}
-		add(parts[e.File], e.Offset, e.Length)
+		f.files[e.File] = part
 	}
-	add(index, link.hashesAt, int64(link.Chunks())*manifest.HashBytes)
 	return f, nil
 }
 
@@ -242,8 +228,10 @@ func (f *linkedFile) Sync() error                        { return nil }
 
 // Close closes the underlying files. It ignores their errors, because the files were only read.
 func (f *linkedFile) Close() error {
-	for _, opened := range f.opened {
-		opened.Close()
+	for _, opened := range f.files {
+		if opened != nil {
+			opened.Close()
+		}
 	}
 	return nil
 }

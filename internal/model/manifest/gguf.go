@@ -136,11 +136,13 @@ func totalLength(extents []Extent) (n int64) {
 }
 
 // ReadExtents treats the extents as one continuous range of bytes, and fills p from the given
-// offset in that range. It does not verify the bytes.
+// offset in that range. An extent in the file Zeros reads as zeros. It does not verify the bytes.
 func ReadExtents[F io.ReaderAt](files []F, extents []Extent, offset int64, p []byte) error {
 	for _, e := range extents {
 		if n := min(e.Length-offset, int64(len(p))); n > 0 {
-			if got, err := files[e.File].ReadAt(p[:n], e.Offset+offset); int64(got) < n {
+			if e.File == Zeros {
+				clear(p[:n])
+			} else if got, err := files[e.File].ReadAt(p[:n], e.Offset+offset); int64(got) < n {
 				return fmt.Errorf("reading the model's file %d at offset %d: %w", e.File+1, e.Offset+offset, err)
 			}
 			p = p[n:]

@@ -3,7 +3,6 @@ package manifest
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -65,28 +64,23 @@ func (l Location) Read(buf []byte) error {
 	// that is not mapped.
 	buf = slices.Clip(buf)
 
-	// Open a file for each extent, even if two are in the same file. That is simpler, and a slice
-	// has few extents.
-	files := make([]io.ReaderAt, len(l.Extents))
-	extents := make([]Extent, len(l.Extents))
-	for n, e := range l.Extents {
-		extents[n] = Extent{File: n, Offset: e.Offset, Length: e.Length}
-		files[n] = zeroFile{}
-		if e.File != Zeros {
-			f, err := l.open(e.File)
-			if err != nil {
-				return err
-			}
-			defer f.Close()
-			files[n] = f
+	files := make([]*os.File, len(l.Paths))
+	for _, e := range l.Extents {
+		if e.File == Zeros || files[e.File] != nil {
+			continue
 		}
+		files[e.File], err = l.open(e.File)
+		if err != nil {
+			return err
+		}
+		defer files[e.File].Close()
 	}
 
 	step := max(readStepBytes/l.Slice.ChunkBytes, 1)
 	for first := 0; first < l.Slice.Chunks(); first += step {
 		offset, length := l.Slice.Span(first, step)
 		chunks := buf[offset:][:length]
-		if err := ReadExtents(files, extents, int64(offset), chunks); err != nil {
+		if err := ReadExtents(files, l.Extents, int64(offset), chunks); err != nil {
 			return err
 		}
 		if _, err := hashes.Verify(first, chunks); err != nil {
@@ -116,12 +110,4 @@ func openShared(path string) (*os.File, error) {
 		return os.Open(path)
 	}
 	return f, err
-}
-
-// A zeroFile is an endless file that reads as zeros.
-type zeroFile struct{}
-
-func (zeroFile) ReadAt(p []byte, _ int64) (int, error) {
-	clear(p)
-	return len(p), nil
 }

@@ -67,14 +67,8 @@ func (f *foreignModel) read(i int, data []byte) (store.Link, error) {
 	for _, e := range f.manifest.Extents(i) {
 		link.Extents = append(link.Extents, f.translate(e)...)
 	}
-	rest := data
-	for _, e := range link.Extents {
-		if e.File == store.Zeros {
-			clear(rest[:e.Length])
-		} else if _, err := f.files[e.File].ReadAt(rest[:e.Length], e.Offset); err != nil {
-			return link, err
-		}
-		rest = rest[e.Length:]
+	if err := manifest.ReadExtents(f.files, link.Extents, 0, data); err != nil {
+		return link, err
 	}
 	link.Hashes = manifest.Cut(data, f.manifest.ChunkBytes())
 	if link.Hashes.Slice() != f.manifest.Slice(i) {
@@ -93,7 +87,7 @@ func (f *foreignModel) translate(e manifest.Extent) (extents []manifest.Extent) 
 	end := e.Offset + e.Length
 	padTo := func(offset int64) {
 		if at < offset {
-			extents = append(extents, manifest.Extent{File: store.Zeros, Length: offset - at})
+			extents = append(extents, manifest.Extent{File: manifest.Zeros, Length: offset - at})
 			at = offset
 		}
 	}
