@@ -2,8 +2,6 @@ package node
 
 import (
 	"crypto/ed25519"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
@@ -91,19 +89,15 @@ func readOrMakeKey(dir string) (ed25519.PrivateKey, error) {
 	if key, err := ReadKey(dir); !errors.Is(err, fs.ErrNotExist) {
 		return key, err
 	}
-	_, key, err := ed25519.GenerateKey(nil)
+	key := catalog.NewSigner()
+	text, err := key.PEM()
 	if err != nil {
 		return nil, err
 	}
-	der, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return nil, err
-	}
-	text := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})
 	if err := durable.WriteFile(filepath.Join(dir, KeyFile), text, 0o600); err != nil {
 		return nil, fmt.Errorf("saving this node's key: %w", err)
 	}
-	return key, nil
+	return key.Private(), nil
 }
 
 var errDamagedKey = errors.New("the key is damaged")
@@ -115,11 +109,8 @@ func ReadKey(dir string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	if block, _ := pem.Decode(text); block != nil {
-		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
-		if key, ok := parsed.(ed25519.PrivateKey); ok {
-			return key, nil
-		}
+	if key, err := catalog.ParseSigner(text); err == nil {
+		return key.Private(), nil
 	}
 	return nil, fmt.Errorf("cannot read this node's key from %s: %w; restore the file, or delete it to get a new identity", path, errDamagedKey)
 }

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/ed25519"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -40,9 +39,6 @@ func Reach(ctx context.Context, listen string, invite catalog.Invite) (wire.Reac
 // temporaryHost returns a host with a new identity that is never saved, for a command that only asks the trackers a
 // question.
 func temporaryHost(listen string, ticket catalog.Signer, trackers []wire.Peer) (*network.Host, error) {
-	_, key, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return nil, err
-	}
+	key := catalog.NewSigner().Private()
 	return network.New(network.Config{Key: key, Ticket: ticket.Private(), Listen: listen, Trackers: trackers, NoRelay: true})
 }
