@@ -10,18 +10,11 @@ import (
 
 // enforceAccess makes the host refuse the peers that the catalogue denies, and follows every change of the catalogue.
 func (n *Node) enforceAccess() {
-	changed := n.metadata.Changed()
 	enforced := n.metadata.Catalog()
 	n.host.SetGate(gateOf(enforced))
 	n.tasks.Go(func() {
-		for {
-			select {
-			case <-n.ctx.Done():
-				return
-			case <-changed:
-			}
-			changed = n.metadata.Changed()
-			if c := n.metadata.Catalog(); c.Version != enforced.Version {
+		for c := range n.metadata.Watch(n.ctx) {
+			if c.Version != enforced.Version {
 				n.host.SetGate(gateOf(c))
 				enforced = c
 			}

@@ -131,17 +131,11 @@ func (n *Node) open() error {
 // for it. It does so again after every change of the catalogue, until the node stops.
 func (n *Node) forgetRetired(keep func(*manifest.Manifest) bool) {
 	n.tasks.Go(func() {
-		for {
-			changed := n.metadata.Changed()
+		for range n.metadata.Watch(n.ctx) {
 			for _, retired := range n.metadata.Retired() {
 				if !keep(retired.Manifest) {
 					n.metadata.Forget(retired.ID())
 				}
-			}
-			select {
-			case <-n.ctx.Done():
-				return
-			case <-changed:
 			}
 		}
 	})

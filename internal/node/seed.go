@@ -67,15 +67,9 @@ func (s *Seed) serve(snapshot publish.Snapshot) error {
 // watchOperator logs an error whenever the swarm has a newer catalogue than the operator's folder, as after restoring
 // an old backup.
 func (s *Seed) watchOperator() {
-	for {
-		changed := s.metadata.Changed()
+	for range s.metadata.Watch(s.ctx) {
 		if err := s.CheckOperator(); errors.Is(err, publish.ErrBehind) {
 			s.log.Error("changes to the catalogue will not reach the swarm", "error", err)
-		}
-		select {
-		case <-changed:
-		case <-s.ctx.Done():
-			return
 		}
 	}
 }

@@ -104,13 +104,10 @@ func AwaitCatalog(ctx context.Context, tracker *node.Tracker, folder *publish.Fo
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, time.Minute, errors.New("the seed cannot connect to the tracker on this machine; run again with --verbose to see why"))
 	defer cancel()
-	library := tracker.Metadata()
-	for changed := library.Changed(); library.Catalog().Version < c.Version; changed = library.Changed() {
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+	for received := range tracker.Metadata().Watch(ctx) {
+		if received.Version >= c.Version {
+			return nil
 		}
 	}
-	return nil
+	return context.Cause(ctx)
 }

@@ -8,8 +8,10 @@
 package metadata
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -155,6 +157,19 @@ func (l *Store) replace(s *state) error {
 // Call it before reading them, so that no change in between is missed.
 func (l *Store) Changed() <-chan struct{} { return l.current.Load().replaced }
 
+// Watch yields the catalogue at once, and again whenever Changed would fire, until ctx ends.
+func (l *Store) Watch(ctx context.Context) iter.Seq[catalog.Catalog] {
+	return func(yield func(catalog.Catalog) bool) {
+		for s := l.current.Load(); yield(s.catalog); s = l.current.Load() {
+			select {
+			case <-s.replaced:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
 // Catalog returns the newest catalogue seen, whose Version is zero if there has
 // been none. The caller must not change its lists.
 func (l *Store) Catalog() catalog.Catalog { return l.current.Load().catalog }
@@ -238,15 +253,6 @@ func (l *Store) Named(name string) (*manifest.Manifest, bool) {
 		return nil, false
 	}
 	return s.model(entry.ID())
-}
-
-// Raw returns a manifest's bytes, for sending to a peer.
-func (l *Store) Raw(id manifest.ModelID) ([]byte, bool) {
-	m, ok := l.Model(id)
-	if !ok {
-		return nil, false
-	}
-	return m.Raw(), true
 }
 
 // Slice returns the slice that ref refers to, or false if there is none. It is safe to call with a
