@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
-func newGenerateCommand(env *environment) *cobra.Command {
+func newGenerateCommand() *cobra.Command {
 	spec := synth.DefaultSpec()
 	sliceBytes := units.Bytes(spec.SliceBytes)
 	denseBytes := units.Bytes(spec.DenseBytes)

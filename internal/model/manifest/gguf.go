@@ -40,8 +40,6 @@ type Options struct {
 	// ChunkBytes defaults to DefaultChunkBytes, doubled until no slice has
 	// more than MaxChunks chunks.
 	ChunkBytes int
-	// DenseSliceBytes defaults to the size of the largest expert.
-	DenseSliceBytes int
 }
 
 // LayOut decides how a model is cut into slices. It looks only at the files' headers, and reads no
@@ -72,12 +70,12 @@ func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 	for _, extents := range r.Layers {
 		largest = max(largest, totalLength(extents))
 	}
-	r.DenseSliceBytes = cmp.Or(int64(opts.DenseSliceBytes), largest)
+	r.DenseSliceBytes = largest
 	for _, t := range r.Tables {
 		largest = max(largest, t.PageBytes)
 	}
 	r.ChunkBytes = cmp.Or(opts.ChunkBytes, DefaultChunkBytes)
-	needsLargerChunks := func() bool { return r.maxSliceBytes() < max(largest, r.DenseSliceBytes) }
+	needsLargerChunks := func() bool { return r.maxSliceBytes() < largest }
 	mayGrowChunks := func() bool { return opts.ChunkBytes == 0 && r.ChunkBytes < MaxChunkBytes }
 	for mayGrowChunks() && needsLargerChunks() {
 		r.ChunkBytes *= 2

@@ -150,6 +150,24 @@ func (m *Manifest) Slice(i int) Slice {
 // Ref returns the reference by which messages between nodes identify slice i.
 func (m *Manifest) Ref(i int) Ref { return Ref{Model: m.ID(), Index: uint32(i)} }
 
+// RefsOf returns a reference to each of the given slices.
+func (m *Manifest) RefsOf(indexes []int) []Ref {
+	refs := make([]Ref, len(indexes))
+	for j, i := range indexes {
+		refs[j] = m.Ref(i)
+	}
+	return refs
+}
+
+// HashesOf returns the hash of each of the given slices.
+func (m *Manifest) HashesOf(indexes []int) []Hash {
+	hashes := make([]Hash, len(indexes))
+	for j, i := range indexes {
+		hashes[j] = m.Slice(i).Hash
+	}
+	return hashes
+}
+
 // Refs returns a reference to each of the model's slices that has the hash h. There are several if
 // some slices have identical contents.
 func (m *Manifest) Refs(h Hash) []Ref { return slices.Collect(m.Places(h)) }

@@ -30,9 +30,8 @@ const maxWorkers = 16
 type Options struct {
 	// Name defaults to the file's name, in lower case and without its suffixes.
 	Name string
-	// ChunkBytes and DenseSliceBytes set the sizes of chunks and of dense slices, as
-	// manifest.Options describes.
-	ChunkBytes, DenseSliceBytes int
+	// ChunkBytes sets the size of a chunk, as manifest.Options describes.
+	ChunkBytes int
 	// Progress, if set, is called after each slice, never concurrently.
 	Progress func(doneBytes, totalBytes int64)
 	// Rereading, if set, is called before a model on a web server is read a second time to check
@@ -109,7 +108,7 @@ type reading struct{ workers, bytesAtOnce int }
 // makeManifest reads and hashes a whole model, and returns its manifest. If chunks is not nil, it
 // also writes the hash of every chunk there.
 func makeManifest(ctx context.Context, model gguf.Model, opts Options, how reading, chunks io.WriterAt) (*manifest.Manifest, error) {
-	layout, err := manifest.LayOut(model, manifest.Options{ChunkBytes: opts.ChunkBytes, DenseSliceBytes: opts.DenseSliceBytes})
+	layout, err := manifest.LayOut(model, manifest.Options{ChunkBytes: opts.ChunkBytes})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", model[0].Name(), err)
 	}

@@ -59,7 +59,7 @@ func (d disk) makeRoom(m *manifest.Manifest, indexes []int) (release func(), err
 		return nil, fmt.Errorf("the weights of %s that you asked for take %s, but the disk and the --cache limit leave room for %s; free some space, or raise --cache",
 			m.Name(), units.Bytes(need), units.Bytes(room))
 	}
-	return d.store.Pin(hashesOf(m, indexes)...), nil
+	return d.store.Pin(m.HashesOf(indexes)...), nil
 }
 
 func allSlices(m *manifest.Manifest) []int {
@@ -75,14 +75,6 @@ func bytesOf(m *manifest.Manifest, indexes []int) (total int64) {
 		total += int64(m.SliceBytes(i))
 	}
 	return total
-}
-
-func hashesOf(m *manifest.Manifest, indexes []int) []manifest.Hash {
-	hashes := make([]manifest.Hash, len(indexes))
-	for j, i := range indexes {
-		hashes[j] = m.Slice(i).Hash
-	}
-	return hashes
 }
 
 // trimCache deletes slices every half minute while the cache is over its cap, until ctx ends. The cache can be over it

@@ -88,7 +88,7 @@ func partPaths(path string, parts int) []string {
 
 // exportBatch fetches some slices, and writes each to its place in the model's files.
 func (f *fetcher) exportBatch(ctx context.Context, m *manifest.Manifest, batch []int, files []*os.File) (err error) {
-	defer f.cfg.Store.Pin(hashesOf(m, batch)...)()
+	defer f.cfg.Store.Pin(m.HashesOf(batch)...)()
 	if err := f.fetchMissing(ctx, m, batch); err != nil {
 		return err
 	}

@@ -92,10 +92,7 @@ func (f *fetcher) inBatches(ctx context.Context, m *manifest.Manifest, indexes [
 // fetchMissing fetches those of the slices that are not in the store. It asks at a lower priority than a chat does,
 // since no user is waiting on these slices for the next word of a reply.
 func (f *fetcher) fetchMissing(ctx context.Context, m *manifest.Manifest, indexes []int) error {
-	var refs []manifest.Ref
-	for _, i := range f.disk.missing(m, indexes) {
-		refs = append(refs, m.Ref(i))
-	}
+	refs := m.RefsOf(f.disk.missing(m, indexes))
 	if len(refs) == 0 {
 		return nil
 	}

@@ -96,11 +96,7 @@ func (f *fetcher) fetchIdly(ctx context.Context, m *manifest.Manifest, indexes [
 			if ctx.Err() != nil || !f.cfg.Store.Fits(bytesOf(m, f.disk.missing(m, indexes))) {
 				return nil
 			}
-			refs := make([]manifest.Ref, len(batch))
-			for k, i := range batch {
-				refs[k] = m.Ref(i)
-			}
-			return f.Fetch(ctx, wire.ClassExtra, refs...)
+			return f.Fetch(ctx, wire.ClassExtra, m.RefsOf(batch)...)
 		})
 	}
 	if err := group.Wait(); err != nil && ctx.Err() == nil {

@@ -67,7 +67,7 @@ func (d *Donor) ofOtherSwarm(hash manifest.Hash) bool {
 // obsoleteSince returns when the last model that had a slice was retired. If that model's manifest has been lost, it returns when this donor started.
 func (d *Donor) obsoleteSince(hash manifest.Hash) time.Time {
 	for _, r := range d.cfg.Metadata.Retired() {
-		if len(r.Refs(hash)) > 0 {
+		if r.Contains(hash) {
 			return r.Since
 		}
 	}

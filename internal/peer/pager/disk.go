@@ -2,8 +2,6 @@ package pager
 
 import (
 	"time"
-
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // Fits implements engine.Cache.
@@ -18,11 +16,7 @@ func (p *Pager) Fits(indexes []int) bool {
 
 // Pin implements engine.Cache.
 func (p *Pager) Pin(indexes []int) (release func()) {
-	hashes := make([]manifest.Hash, len(indexes))
-	for k, i := range indexes {
-		hashes[k] = p.cfg.Manifest.Slice(i).Hash
-	}
-	return p.cfg.Store.Pin(hashes...)
+	return p.cfg.Store.Pin(p.cfg.Manifest.HashesOf(indexes)...)
 }
 
 // Modified implements engine.Cache.

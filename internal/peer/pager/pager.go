@@ -133,13 +133,7 @@ func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err
 
 func (p *Pager) acquire(ctx context.Context, indexes []int) (release func(), err error) {
 	release = p.Pin(indexes)
-	var missing []manifest.Ref
-	for _, i := range indexes {
-		if !p.cfg.Store.Has(p.cfg.Manifest.Slice(i).Hash) {
-			missing = append(missing, p.cfg.Manifest.Ref(i))
-		}
-	}
-	if len(missing) > 0 {
+	if missing := p.cfg.Manifest.RefsOf(p.absent(indexes)); len(missing) > 0 {
 		p.startPrefetch()
 		if err := p.cfg.Exchange.Fetch(ctx, wire.ClassDemand, missing...); err != nil {
 			release()

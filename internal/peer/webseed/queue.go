@@ -118,8 +118,8 @@ func (q *queue) add(c *chunk, extents []manifest.Extent, offset int64) {
 			q.byStart[p.start()] = p
 			q.byEnd[p.end()] = p
 			q.waitingBytes += length
-			at = at + int(length)
-			offset = offset + length
+			at += int(length)
+			offset += length
 		}
 		offset = max(offset-e.Length, 0)
 	}
@@ -185,7 +185,7 @@ func (q *queue) takeAround(p *piece, maxBytes int64, now time.Time) (r request) 
 			c.held = now.Sub(c.asked)
 		}
 		r = append(r, p)
-		bytes = bytes + p.Length
+		bytes += p.Length
 	}
 	q.requests++
 	q.inFlightBytes += r.extent().Length

@@ -6,6 +6,8 @@ import (
 	"bytes"
 	"structs"
 	"unsafe"
+
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
 // This file mirrors the memory layout of C structures in llama.cpp v0.9.0 and its ggml, some of
@@ -52,7 +54,7 @@ func (t *tensor) String() string {
 	return string(name)
 }
 
-const typeI32 = 26
+const typeI32 = uint32(gguf.I32)
 
 // reshape makes t a contiguous matrix of four-byte numbers.
 func (t *tensor) reshape(columns, rows int64) {

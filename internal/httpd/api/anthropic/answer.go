@@ -63,7 +63,7 @@ func (a *answer) Piece(p engine.Piece) {
 	if p.Call != nil || empty["type"] != a.lastType {
 		a.closeBlock()
 		a.send("content_block_start", api.Object{"index": a.blocks, "content_block": empty})
-		a.blocks = a.blocks + 1
+		a.blocks++
 		a.lastType = empty["type"].(string)
 	}
 	a.send("content_block_delta", api.Object{"index": a.blocks - 1, "delta": delta})
