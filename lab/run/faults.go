@@ -47,7 +47,7 @@ func (s *swarm) injectFault(i int) {
 		s.rot(victims, i)
 	}
 	if e.ForS != nil && undo != nil {
-		s.await(e.AtS+*e.ForS, undo)
+		s.loop.await(e.AtS+*e.ForS, undo)
 	}
 }
 
@@ -142,7 +142,7 @@ func (s *swarm) rot(victims []*host, i int) {
 	share := *s.plan.Scenario.Events[i].Factor
 	for _, h := range victims {
 		rng := s.plan.Rand("rot", i, h.ID)
-		s.offload(func() error {
+		s.loop.offload(func() error {
 			if h.Role == scenario.Seed {
 				return flip(s.operator.places(h.ID), share, rng)
 			}

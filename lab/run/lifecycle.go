@@ -30,12 +30,12 @@ func (s *swarm) bringUp(h *host) {
 		change := h.diskChanges[0]
 		h.diskChanges = h.diskChanges[1:]
 		h.working = true
-		s.offload(change, func() {
+		s.loop.offload(change, func() {
 			h.working = false
 			s.bringUp(h)
 		})
 	case h.holds == 0:
-		s.fail(s.start(h))
+		s.loop.fail(s.start(h))
 	}
 }
 
@@ -47,8 +47,8 @@ func (s *swarm) start(h *host) error {
 	s.fabric.SetPaused(h.ID, false) // The previous process may have died while it was paused.
 	spec.Started = member.Now()
 	err := p.spawn(spec, s.logPath(h),
-		func(n member.Note) { s.post(func() { s.noted(h, n) }) },
-		func() { s.post(func() { s.exited(h) }) })
+		func(n member.Note) { s.loop.post(func() { s.noted(h, n) }) },
+		func() { s.loop.post(func() { s.exited(h) }) })
 	if err != nil {
 		return fmt.Errorf("start %s: %w", h.Name(), err)
 	}
@@ -125,7 +125,7 @@ func (s *swarm) noted(h *host, n member.Note) {
 // stay has a chatter with no turns left leave when its stay is over.
 func (s *swarm) stay(h *host) {
 	h.process.idle = true
-	s.at(s.clock.nowS()+h.Chat.StayS, func() {
+	s.loop.at(s.clock.nowS()+h.Chat.StayS, func() {
 		h.gone = true
 		s.stop(h, scenario.Leave)
 	})
@@ -146,7 +146,7 @@ func (s *swarm) stop(h *host, how scenario.Action) {
 		return
 	}
 	p.tell(member.Leave)
-	s.at(s.clock.nowS()+leaveS, func() {
+	s.loop.at(s.clock.nowS()+leaveS, func() {
 		if h.process == p {
 			s.stop(h, scenario.Kill)
 		}
@@ -176,9 +176,9 @@ func (s *swarm) exited(h *host) {
 
 // shutdown ends every process, letting each log its last figures if it can.
 func (s *swarm) shutdown() {
-	defer close(s.over)
+	defer close(s.loop.over)
 	running := func(h *host) bool { return h.process != nil }
-	s.tasks = nil
+	s.loop.tasks = nil
 	for _, h := range s.nodes {
 		h.gone = true
 		if running(h) {
@@ -189,7 +189,7 @@ func (s *swarm) shutdown() {
 	deadline := time.After(leaveS * time.Second)
 	for slices.ContainsFunc(s.nodes, func(h *host) bool { return running(h) || h.working }) {
 		select {
-		case do := <-s.inbox:
+		case do := <-s.loop.inbox:
 			do()
 		case <-deadline:
 			for _, h := range s.nodes {

@@ -19,7 +19,7 @@ func (s *swarm) play(ctx context.Context) error {
 	s.zeroTime = time.Now()
 	for i, m := range sc.Models {
 		if m.Published.Timed {
-			s.at(m.Published.AtS, func() { s.fail(s.operator.publish(i)) })
+			s.loop.at(m.Published.AtS, func() { s.loop.fail(s.operator.publish(i)) })
 		}
 	}
 	for _, h := range s.nodes {
@@ -27,25 +27,25 @@ func (s *swarm) play(ctx context.Context) error {
 			h.cost.CPU = -h.process.cpuSoFar() // CPU time used in the start phase is not counted.
 		}
 		if !h.Early && !h.Replacement {
-			s.at(h.StartS, func() { s.arrive(h) })
+			s.loop.at(h.StartS, func() { s.arrive(h) })
 		}
 		if h.ChurnS != plan.Never {
-			s.at(h.ChurnS, func() { s.churn(h) })
+			s.loop.at(h.ChurnS, func() { s.churn(h) })
 		}
 	}
 	for i, e := range sc.Events {
-		s.await(e.AtS, func() { s.injectFault(i) })
+		s.loop.await(e.AtS, func() { s.injectFault(i) })
 	}
-	s.every(1, s.sample)
-	s.every(progressS, s.showProgress)
-	return s.loop(ctx, func() bool {
+	s.loop.every(1, s.sample)
+	s.loop.every(progressS, s.showProgress)
+	return s.loop.run(ctx, func() bool {
 		return s.clock.nowS() >= sc.LimitS || !s.busy() && !s.census.Repairing()
 	})
 }
 
 // busy reports whether any chat or event is still to come.
 func (s *swarm) busy() bool {
-	return s.pending > 0 || slices.ContainsFunc(s.nodes, (*host).chatting)
+	return s.loop.pending > 0 || slices.ContainsFunc(s.nodes, (*host).chatting)
 }
 
 // maxLinksSampled is the size of the largest swarm whose links are each sampled every second.

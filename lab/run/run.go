@@ -123,9 +123,9 @@ func newSwarm(p *plan.Plan, opts Options) (s *swarm, err error) {
 	}
 	s = &swarm{
 		Options: opts, plan: p,
-		inbox: make(chan func(), len(p.Nodes)), over: make(chan struct{}),
 		record: report.Record{Plan: p, System: opts.System, Links: opts.Links, ChunkKiB: opts.ChunkKiB, Slow: slowclock.Factor()},
 	}
+	s.loop = eventLoop{clock: &s.clock, inbox: make(chan func(), len(p.Nodes)), over: make(chan struct{})}
 	disks := s.dataDirs()
 	for i := range p.Nodes {
 		s.nodes = append(s.nodes, newHost(&p.Nodes[i], filepath.Join(disks[i%len(disks)], p.Nodes[i].Name())))

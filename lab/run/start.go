@@ -35,7 +35,7 @@ func (s *swarm) settle(ctx context.Context) error {
 		}
 	}
 	s.tellTrackers(member.Hurry)
-	if err := s.loop(ctx, s.atRest()); err != nil {
+	if err := s.loop.run(ctx, s.atRest()); err != nil {
 		return err
 	}
 	s.tellTrackers(member.Pace)
@@ -68,7 +68,7 @@ func (s *swarm) join(ctx context.Context, role scenario.Role) error {
 		}
 	}
 	deadlineS := s.clock.nowS() + readyS
-	err := s.loop(ctx, func() bool {
+	err := s.loop.run(ctx, func() bool {
 		waiting = slices.DeleteFunc(waiting, func(h *host) bool { return h.live() && h.process.ready })
 		return len(waiting) == 0 || len(s.record.Crashes) > 0 || s.clock.nowS() > deadlineS
 	})
