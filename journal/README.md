@@ -119,6 +119,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [upgrades](upgrades.md): How messages and folders change without shutting anybody out.
 - [releases](releases.md): Windows, and one download.
 - [a-role-is-a-type](a-role-is-a-type.md): Why each role has a type of its own, and the chatter a package.
+- [plain-words](plain-words.md): Comments and messages that can be read alone, and the random draw that tests them.
 
 ## The archive
 

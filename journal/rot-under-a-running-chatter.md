@@ -22,7 +22,7 @@ Two more of the five lost a dense slice in the same way, which the checker [had 
 - The synthetic engine [keeps a digest](synthetic-engine.md) of each slice, and never read that slice again.
 - The store keeps files open, with their chunks' hashes in memory. So even a read missed rot in those hashes, or a deleted file. We found this one by reading the code.
 
-`TestAChatMendsWhatWasDamagedUnderARunningChatter` fails while either is left.
+`TestAChatRepairsWhatWasDamagedUnderARunningChatter` fails while either is left.
 
 | option | why, or why not |
 |---|---|

@@ -40,7 +40,7 @@ func TestASeedWithDamagedRecordsIsNotHealthy(t *testing.T) {
 }
 
 // The seed's machine is restored from a backup, and the operator follows the remedy in docs/guide/operate.md.
-func TestAnOldOperatorsFolderIsNoticedAndMended(t *testing.T) {
+func TestAnOldOperatorsFolderIsNoticedAndFixed(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t)
 	folder, backup := filepath.Join(s.operator.data, "operator"), filepath.Join(t.TempDir(), "operator")
@@ -80,7 +80,7 @@ func TestAnOldOperatorsFolderIsNoticedAndMended(t *testing.T) {
 
 // A change that is made to an old folder before the seed has heard from the swarm leaves
 // the seed and the tracker with different catalogues of one version.
-func TestAForkedCatalogueIsMended(t *testing.T) {
+func TestAForkedCatalogueIsFixed(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t)
 	folder, backup := filepath.Join(s.operator.data, "operator"), filepath.Join(t.TempDir(), "operator")

@@ -57,7 +57,7 @@ func TestRottenSliceIsNeverUsed(t *testing.T) {
 }
 
 // Promise 3: a chat that has been answered works offline after a restart, whatever the process had in memory.
-func TestAChatMendsWhatWasDamagedUnderARunningChatter(t *testing.T) {
+func TestAChatRepairsWhatWasDamagedUnderARunningChatter(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(*testing.T, store.File){
 		"weights": func(t *testing.T, f store.File) { rot(t, f.Path, 0, 1) },

@@ -69,8 +69,8 @@ func (s *Store) handleError(e *entry, err error) error {
 	dropped := e.dropped()
 	durable := e.durable
 	s.mu.Unlock()
-	// A slice's file is only ever read once it is durable, so any error that is not temporary means
-	// that the file is damaged.
+	// Once a slice's file is durable it is never written again, so any error that is not temporary
+	// means that the file is damaged.
 	fileAtFault := damaged(err) || (durable && !transient(err))
 	switch {
 	case dropped:

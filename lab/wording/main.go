@@ -20,7 +20,7 @@ func main() {
 	seed := flag.Uint64("seed", 1, "the seed of the random draw")
 	comments := flag.Int("comments", 30, "how many comments to draw")
 	messages := flag.Int("messages", 10, "how many messages to draw")
-	places := flag.String("places", "places.txt", "the `file` that receives the file name and line of each text that was drawn")
+	places := flag.String("places", "", "write the file name and line of each text that was drawn to this `file`")
 	list := flag.String("list", "", "draw nothing, but print every text of this `kind` with its place: comment or message")
 	flag.Parse()
 
@@ -44,7 +44,9 @@ func main() {
 		fmt.Printf("%d. A %s:\n%s\n\n", i+1, t.kind, t.words)
 		fmt.Fprintf(&key, "%d. %s\n", i+1, t.place)
 	}
-	check(os.WriteFile(*places, []byte(key.String()), 0o644))
+	if *places != "" {
+		check(os.WriteFile(*places, []byte(key.String()), 0o644))
+	}
 }
 
 // draw picks n different texts at random, or all of them if there are fewer.

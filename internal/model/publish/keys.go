@@ -67,8 +67,8 @@ func (f *Folder) rotateKey(stolen bool, copies [][]byte) error {
 	return f.locked(func() error {
 		read := f.catalogToChange
 		if stolen {
-			// Rotating a key skips the usual check that the catalogue has no unknown fields.
-			// Otherwise a thief could prevent the rotation by adding such a field.
+			// Replacing a stolen key skips the usual check that the catalogue has no unknown
+			// fields. Otherwise a thief could prevent the rotation by adding such a field.
 			read = f.Catalog
 		}
 		c, err := read()

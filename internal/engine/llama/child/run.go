@@ -86,8 +86,8 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 		select {
 		case <-idle:
 			if m != nil && m.experts != nil {
-				// This step's error can be ignored, because the next chat will meet it again and
-				// report it.
+				// An error in giving memory back is ignored, because the next chat will meet it
+				// again and report it.
 				_ = m.experts.arena.shrinkUnderPressure()
 			}
 		case cmd := <-commands:
