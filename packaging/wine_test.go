@@ -32,7 +32,7 @@ func newWine(t *testing.T) *wine {
 		}
 	})
 	w.run("./archive.sh", "windows/amd64", dir)
-	w.run("wineboot", "--init")
+	w.runWindows("wineboot", "--init")
 	w.run("x86_64-w64-mingw32-gcc", "-shared", "-o", filepath.Join(dir, "wine/drive_c/windows/system32/bcryptprimitives.dll"), "testdata/bcryptprimitives.c")
 	return w
 }
@@ -66,10 +66,22 @@ func (w *wine) run(program string, args ...string) string {
 	return run(w.t, cmd)
 }
 
+// runWindows runs a Windows program, and all that it starts, with no randomisation of addresses. Linux otherwise puts each
+// process's heap anywhere in a gigabyte that includes the fixed page at 0x7ffe0000. Debian's wine 8 does not reserve that page,
+// so about one process in 8,000 dies as it starts, and its parent is told "Internal error".
+func (w *wine) runWindows(args ...string) string {
+	w.t.Helper()
+	if err := exec.Command("setarch", "--addr-no-randomize", "true").Run(); err != nil {
+		w.t.Logf("addresses stay random, because this machine forbids turning that off, as a container may: %v", err)
+		return w.run("wine", args...)
+	}
+	return w.run("setarch", append([]string{"--addr-no-randomize", "wine"}, args...)...)
+}
+
 func TestTheWindowsReleaseUnderWine(t *testing.T) {
 	t.Parallel()
 	w := newWine(t)
-	wantEnglishDemo(t, w.run("wine", filepath.Join(w.release, "kestrel.exe"), "demo"))
+	wantEnglishDemo(t, w.runWindows(filepath.Join(w.release, "kestrel.exe"), "demo"))
 
 	// The engine's own tests find llama.cpp beside themselves, as the program does.
 	for pkg, tests := range map[string]string{
@@ -78,7 +90,7 @@ func TestTheWindowsReleaseUnderWine(t *testing.T) {
 	} {
 		program := filepath.Join(w.release, "test.exe")
 		w.run("env", "GOOS=windows", "go", "test", "-c", "-o", program, "../internal/engine/"+pkg)
-		output := w.run("wine", program, "-test.v", "-test.timeout=10m", "-test.parallel=2", "-test.run="+tests)
+		output := w.runWindows(program, "-test.v", "-test.timeout=10m", "-test.parallel=2", "-test.run="+tests)
 		if got, want := strings.Count(output, "\n--- PASS"), strings.Count(tests, "|")+1; got != want {
 			t.Errorf("%d of %d tests passed:\n%s", got, want, output)
 		}
