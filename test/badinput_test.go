@@ -84,7 +84,7 @@ func TestBadInput(t *testing.T) {
 			t.Errorf("%s: want one line on stderr alone, got %q and %q", test.name, out, said)
 		}
 		if after := fingerprint(t, test.on.data); !maps.Equal(before, after) {
-			t.Errorf("%s: the data folder changed", test.name)
+			t.Errorf("%s: the data folder changed from %x to %x", test.name, before, after)
 		}
 	}
 }
@@ -112,7 +112,8 @@ func denseModel(t *testing.T) []byte {
 func fingerprint(t *testing.T, dir string) map[string][sha256.Size]byte {
 	sums := map[string][sha256.Size]byte{}
 	check(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		countsTraffic := err == nil && entry.Name() == "traffic.json" // even a command that fails has talked to a tracker
+		// Even a command that fails has talked to a tracker. A running node saves the count each minute, through a temporary file.
+		countsTraffic := err == nil && strings.HasPrefix(entry.Name(), "traffic.json")
 		if err != nil || entry.IsDir() || countsTraffic {
 			return err
 		}

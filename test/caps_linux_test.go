@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -32,12 +33,11 @@ func TestTheDownloadCapHoldsOnTheWireAndEveryByteIsCounted(t *testing.T) {
 	})
 	m.run("pause")
 	onWire = serve.spent().downBytes - before.downBytes
-	time.Sleep(2 * time.Second) // for the totals to be brought up to date
-	counted := float64(m.config().Traffic.ReceivedBytes - countedBefore)
-	t.Logf("in %v the device received %.0f kB, and %.0f were counted", time.Since(began), onWire/1e3, counted/1e3)
-	if counted < 0.97*onWire { // the weights alone are 95% of it
-		t.Error("the totals miss too much")
-	}
+	// The totals are brought up to date each second, and a paused node adds nothing more to them.
+	eventually(t, fmt.Sprintf("the totals have nearly all of the %.0f kB that the device received", onWire/1e3), func() bool {
+		counted := float64(m.config().Traffic.ReceivedBytes - countedBefore)
+		return counted >= 0.97*onWire // The weights alone are 95% of it.
+	})
 }
 
 // A chat asks a seed for more than it asks of anybody else, once the cap allows a chunk in each round trip.

@@ -166,8 +166,8 @@ func TestOperatorChangesModelsInARunningSwarm(t *testing.T) {
 	serving.run("rm", "--withdrawn")
 	serving.begin("run", "second", prompt).fail("unknown model")
 	var list struct{ Models []inventory.Model }
-	serving.query(&list, "list")
 	eventually(t, "only the listed models' slices are left", func() bool {
+		serving.query(&list, "list")
 		return len(serving.slices(wire.Chatter)) == list.Models[0].LocalSlices+list.Models[1].LocalSlices
 	})
 	if list.Models[0].LocalSlices == 0 || list.Models[1].LocalSlices == 0 {

@@ -116,13 +116,19 @@ func TestAModelThatDoesNotFitIsNotFinishedInTheBackground(t *testing.T) {
 	newSwarm(t).volunteer().begin("pull", "--background", "--cache", strconv.Itoa(modelBytes/2), model).fail("has no room for that")
 }
 
-// wantNoMoreSlices allows for one that was being written.
+// wantNoMoreSlices allows for one that was being written. It asks the node, because a whole slice gets its final name only
+// after a sync, which can take seconds on a busy disk.
 func (m *machine) wantNoMoreSlices() {
 	m.t.Helper()
-	time.Sleep(time.Second) // finished slices get their final names
-	had := len(m.slices(wire.Chatter))
+	whole := func() int {
+		var list struct{ Models []inventory.Model }
+		m.query(&list, "list")
+		return list.Models[0].LocalSlices
+	}
+	time.Sleep(time.Second) // What was already asked for may still arrive.
+	had := whole()
 	time.Sleep(3 * time.Second)
-	if has := len(m.slices(wire.Chatter)); has > had+1 {
+	if has := whole(); has > had+1 {
 		m.t.Errorf("it went on from %d slices to %d", had, has)
 	}
 }
