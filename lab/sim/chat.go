@@ -143,6 +143,7 @@ func (n *node) poll(p *poller, pause time.Duration) {
 	n.client.getDemand(c.model.id, func(demand []wire.Demand) {
 		if demand != nil {
 			c.filler.demand = demand
+			n.sched.Counted(c.model.id, demand)
 		}
 		if list := likely(demand); c.poller == p && demand != nil && !slices.Equal(list, p.listed) {
 			p.listed = list

@@ -252,6 +252,11 @@ func (x *Exchange) Prefetch(model manifest.ModelID, likely []wire.Demand) {
 	})
 }
 
+// Counted passes on a tracker's counts of the slices that chats use. From them the scheduler judges whether this node's chat is ahead of all others.
+func (x *Exchange) Counted(model manifest.ModelID, demand []wire.Demand) {
+	x.do(func() { x.sched.Counted(model, demand) })
+}
+
 // Fill replaces the list of the rest of a model's slices, which are fetched when there is nothing else to fetch, and only from
 // sources with uplink to spare. An earlier group of slices goes first. No stored slice is ever evicted to make room for them.
 func (x *Exchange) Fill(model manifest.ModelID, groups [][]uint32) {

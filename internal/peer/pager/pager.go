@@ -33,6 +33,7 @@ const (
 // Exchange fetches slices into the store.
 type Exchange interface {
 	Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error
+	Counted(model manifest.ModelID, demand []wire.Demand)
 	Prefetch(model manifest.ModelID, likely []wire.Demand)
 	Fill(model manifest.ModelID, groups [][]uint32)
 	Used(refs ...manifest.Ref)

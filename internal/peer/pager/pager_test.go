@@ -33,6 +33,7 @@ type swarm struct {
 	mu      sync.Mutex
 	fetched []manifest.Ref
 	used    []manifest.Ref
+	counted []wire.Demand
 }
 
 // newSwarm makes a model of one dense slice and eight experts, and a store with
@@ -105,6 +106,12 @@ func (s *swarm) Used(refs ...manifest.Ref) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.used = append(s.used, refs...)
+}
+
+func (s *swarm) Counted(_ manifest.ModelID, demand []wire.Demand) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counted = demand
 }
 
 func (s *swarm) BeginTurn()                                        {}
@@ -218,5 +225,8 @@ func TestPrefetchingLastsFromATurnsFirstMissToItsEnd(t *testing.T) {
 	end()
 	if len(s.listed) != 1 || <-s.listed != nil {
 		t.Error("prefetching outlived the turn")
+	}
+	if len(s.counted) != 2 {
+		t.Errorf("the exchange was given the counts %v, want those of unlikely slices too", s.counted)
 	}
 }

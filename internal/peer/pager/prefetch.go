@@ -85,6 +85,7 @@ func (p *Prefetcher) poll(ctx context.Context, model manifest.ModelID, running *
 	for pause := quickPoll; ; pause = min(2*pause, slowPoll) {
 		if demand, err := p.trackers.Demand(ctx, model); err == nil {
 			running.latest.Store(&demand)
+			p.exchange.Counted(model, demand)
 			if likely := schedule.Likely(demand); !slices.Equal(likely, listed) {
 				p.exchange.Prefetch(model, likely)
 				listed = likely

@@ -186,7 +186,7 @@ func TestAChatAtALayerThatNoOtherHasReachedGoesFirst(t *testing.T) {
 	const firstOfLayer0, firstOfLayer1 = 1, 9
 	for index, leads := range map[uint32]bool{firstOfLayer0: false, firstOfLayer1: true} {
 		l := newLone()
-		l.Prefetch(0, []wire.Demand{{Index: 2, Asked: 1, Of: 100}})
+		l.Counted(0, []wire.Demand{{Index: 2, Asked: 1, Of: 100}})
 		l.BeginTurn()
 		l.Receive(other, &wire.Have{Whole: []uint32{index}})
 		l.Want(manifest.Ref{Index: index}, wire.ClassDemand)

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -37,8 +38,9 @@ func (s *Slice) Demand() wire.Demand {
 // Asked reports whether any chat has lately used s.
 func (s *Slice) Asked() bool { return s.asked.ballots > 0 }
 
-// Demand returns, in order, the slices of a model that at least a quarter of
-// chats use. The returned list is never modified later.
+// Demand returns, in order, the slices of a model that at least a quarter of chats use. The list also has the most used
+// slice of the deepest layer that any chat has reached, so it shows how far chats have got even if no slice is popular.
+// The returned list is never modified later.
 func (x *Index) Demand(id manifest.ModelID, now time.Time) []wire.Demand {
 	m := x.model(id)
 	if m == nil {
@@ -47,13 +49,31 @@ func (x *Index) Demand(id manifest.ModelID, now time.Time) []wire.Demand {
 	if now.Sub(m.hotAt) >= max(hotRefresh, time.Duration(len(m.Slices))*hotRefreshPerSlice) {
 		m.hot = make([]wire.Demand, 0, len(m.hot))
 		m.hotAt = now
+		deepest := m.deepestUsed()
 		for i := range m.Slices {
-			if d := m.Slices[i].Demand(); d.Asked > 0 && float64(d.Asked) >= hotShare*float64(d.Of) {
+			s := &m.Slices[i]
+			d := s.Demand()
+			popular := d.Asked > 0 && float64(d.Asked) >= hotShare*float64(d.Of)
+			if popular || s == deepest {
 				m.hot = append(m.hot, d)
 			}
 		}
 	}
 	return m.hot
+}
+
+// deepestUsed returns the most used slice of the deepest layer that any chat has reached, or nil if no slice has been used.
+func (m *Model) deepestUsed() (deepest *Slice) {
+	for i := range m.Slices {
+		s := &m.Slices[i]
+		if !s.Asked() {
+			continue
+		}
+		if deepest == nil || cmp.Or(cmp.Compare(s.layer, deepest.layer), cmp.Compare(s.asked.weight, deepest.asked.weight)) > 0 {
+			deepest = s
+		}
+	}
+	return deepest
 }
 
 // InUse reports whether chats are fetching the model of s.

@@ -82,6 +82,23 @@ func TestDemandIsCountedAgainstThoseWhoReachedTheLayer(t *testing.T) {
 	}
 }
 
+func TestDemandShowsHowFarChatsHaveGotEvenIfNoSliceIsPopular(t *testing.T) {
+	const chats = 10
+	w := newWorld(4 * chats) // Slice 2, and every fourth after it, is of the second layer.
+	for i := range uint32(chats) {
+		used := []uint32{1 + 4*i, 2 + 4*i}
+		if i == 0 {
+			used = append(used, 6)
+		}
+		p := w.add(wire.Chatter, wire.ReachDialable)
+		w.tell(p, p.Vitals, wire.News{Used: used})
+	}
+	want := []wire.Demand{{Index: 6, Asked: 2, Of: chats}}
+	if got := w.Demand(w.model.Name, w.now); !slices.Equal(got, want) {
+		t.Errorf("demand is %v, want %v", got, want)
+	}
+}
+
 // A volunteer that has nothing of what chats use can still fetch it for them, but comes second.
 func TestNeighboursAreReachableAndMostlyHaveWhatChatsUse(t *testing.T) {
 	w := newWorld(12)
