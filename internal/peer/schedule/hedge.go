@@ -60,7 +60,7 @@ func (h *hedger) overdueAsks() (late []overdue) {
 		for _, a := range n.asks {
 			queuedBytes += a.want.bytes(a.chunks)
 			o := overdue{ask: a, from: n, etaS: queuedBytes/d.rate(n) + d.silenceS(n), minGainS: h.StalledS}
-			if a.want.awaited() {
+			if a.want.awaited() || d.seemsDead(n) {
 				o.minGainS = awaitedGainS
 			}
 			couldGain := o.etaS > o.minGainS && h.now.since(a.at) > n.rttS+slackS
@@ -82,7 +82,8 @@ func (h *hedger) holdsUp(o overdue) bool {
 	}
 	nothingElseToAsk := o.want.unasked().Empty()
 	missesDeadline := o.want.awaited() && o.etaS > h.download.due.since(h.now)
-	return nothingElseToAsk || missesDeadline || silenceS > h.StalledS
+	silent := silenceS > h.StalledS || h.download.seemsDead(o.from)
+	return nothingElseToAsk || missesDeadline || silent
 }
 
 // isOverdue reports whether a source's next chunk should have arrived by now.
@@ -95,7 +96,9 @@ func (d *downloader) penalizeSilence(n *neighbour, w *want) {
 	if !d.isOverdue(n, w) {
 		return
 	}
-	if !n.isOrigin() && n.receivedChunks == 0 {
+	// A chat's asks may wait long at an honest source, but repairs are guaranteed a share of every volunteer's uplink.
+	inexcusable := n.receivedChunks == 0 || w.class == wire.ClassRepair
+	if !n.isOrigin() && inexcusable {
 		d.penalize(n)
 	}
 	n.lostAskAt = d.now
@@ -103,7 +106,7 @@ func (d *downloader) penalizeSilence(n *neighbour, w *want) {
 }
 
 // findTakeover returns the source that could soonest take over a late ask, or nil if none could deliver within byS.
-// It also returns the chunks to move, which are as many as let both sources finish at the same time.
+// It also returns the chunks to move, which are as many as let both sources finish at the same time, or all if the late one seems dead.
 func (h *hedger) findTakeover(o overdue, byS float64) (to *neighbour, chunks manifest.ChunkSet) {
 	d := h.download
 	w := o.want
@@ -112,6 +115,9 @@ func (h *hedger) findTakeover(o overdue, byS float64) (to *neighbour, chunks man
 		return nil, chunks
 	}
 	chunks = h.couldTakeOver(to, w, o.chunks)
+	if d.seemsDead(o.from) {
+		return to, chunks
+	}
 	count := min(chunks.Len(), 1+int((byS-soonestS)/w.chunkBytes/(1/d.rate(to)+1/d.rate(o.from))))
 	// Sources send an ask from its lowest chunk up, so the highest are the least likely to be on their way.
 	return to, chunks.Minus(takeChunks(chunks, 0, chunks.Len()-count))

@@ -14,6 +14,8 @@ const (
 	firstBackoffS = 0.2
 	// maxPenalties bounds how many failures in a row are counted against a source.
 	maxPenalties = 5
+	// deadAfterS is how long overdue the answer to a ping must be for a source to seem dead.
+	deadAfterS = 1.0
 	// priorS is the weight of a source's expected rate when measuring begins, as if that rate had been seen for so many seconds.
 	priorS = 0.05
 	// receiptDelayS is how long a receipt may wait for a Request to carry it. That leaves time for a tick and a slow round trip within unackedS.
@@ -92,8 +94,31 @@ func (d *downloader) rate(n *neighbour) float64 {
 	return trust*n.measuredBytes/n.measuredS + (1-trust)*promised
 }
 
-// silenceS returns how long a source has owed a chunk without sending one.
+// silenceS returns how long a source has owed a chunk, or the answer to a ping, without sending it.
+// The ping keeps a dead source silent after its asks have been moved elsewhere.
 func (d *downloader) silenceS(n *neighbour) float64 {
+	return max(d.owingS(n), d.unansweredS(n))
+}
+
+// unansweredS returns how long overdue a peer's answer to a ping is, if the peer has sent nothing else meanwhile.
+func (d *downloader) unansweredS(n *neighbour) float64 {
+	if n.pingedAt <= n.heardAt || n.kind == webSource {
+		return 0
+	}
+	return max(0, d.now.since(n.pingedAt)-n.rttS-d.cpu.graceS())
+}
+
+// seemsDead reports whether a peer has left a ping unanswered for so long that nothing should be expected of it.
+// The answer may be queued behind one of the peer's chunks, or in this node's own downlink if that is full.
+func (d *downloader) seemsDead(n *neighbour) bool {
+	if n.pingedAt <= n.heardAt || d.link.full() {
+		return false
+	}
+	return d.unansweredS(n) > deadAfterS+d.chunkBytes/d.rate(n)
+}
+
+// owingS returns how long a source has owed a chunk without sending one.
+func (d *downloader) owingS(n *neighbour) float64 {
 	if n.pendingBytes == 0 {
 		return 0
 	}
@@ -119,7 +144,7 @@ func (n *neighbour) ahead(class wire.Class) (bytes float64) {
 
 // measureRate updates a source's measured rate with bytes that took all the time since its last delivery.
 func (d *downloader) measureRate(n *neighbour, bytes float64) {
-	elapsedS := d.silenceS(n)
+	elapsedS := d.owingS(n)
 	keep := math.Exp(-elapsedS / d.RateSpanS)
 	n.measuredBytes = n.measuredBytes*keep + bytes
 	n.measuredS = n.measuredS*keep + elapsedS
