@@ -4,13 +4,17 @@ import (
 	"math"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // These are the times after which a task is overdue. The donor may still finish it, but the planner
 // stops counting on it, so a slow donor delays a slice only this long.
 const (
-	RepairPatience = 40 * time.Second
+	// A repair gets minRepairPatience, and patiencePerChunk for each chunk of its slice, up to maxRepairPatience.
+	maxRepairPatience = 40 * time.Second
+	minRepairPatience = 8 * time.Second
+	patiencePerChunk  = time.Second / 2
 	// EvictPatience is short, because an eviction that takes longer is waiting for a witness that does not answer.
 	EvictPatience = 4 * time.Second
 	// Patience applies to every task that is neither a repair nor an eviction.
@@ -150,11 +154,18 @@ func (x *Index) finish(p *Peer, s *Slice, now time.Time) {
 	}
 }
 
+// repairPatience returns how long a repair of s may take before another donor is given it too. A publisher
+// chooses small chunks for slow links, so a chunk counts as being of the default size unless it is larger.
+func (s *Slice) repairPatience() time.Duration {
+	chunks := max(s.Manifest().Chunks(), int(s.bytes/manifest.DefaultChunkBytes))
+	return min(minRepairPatience+time.Duration(chunks)*patiencePerChunk, maxRepairPatience)
+}
+
 func (x *Index) ageTasks(now time.Time) {
 	for _, p := range x.donors {
 		x.endTasks(p, func(t *Task) bool {
 			age := now.Sub(t.began)
-			lateRepair := t.Class == wire.ClassRepair && age >= RepairPatience
+			lateRepair := t.Class == wire.ClassRepair && age >= t.Slice.repairPatience()
 			lateEviction := t.Evict && age >= EvictPatience
 			if age >= Patience || lateRepair || lateEviction {
 				t.giveUpOn()

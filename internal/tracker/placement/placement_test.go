@@ -128,23 +128,57 @@ func TestExtraCopiesArePacedAndFollowDemand(t *testing.T) {
 }
 
 func TestLazyDonorDelaysARepairOnlySoLong(t *testing.T) {
-	w := newWorld(t, 1)
-	w.planner.Policy = placement.Policy{Headroom: 3, Ample: 3}
-	donors := w.donors(3, 10, dialable)
-	w.publish(1)
-	w.settle()
-	w.donors(2, 10, dialable)
-	w.Leave(w.seed)
-	w.Leave(donors[0])
+	for bytes, patience := range map[int]time.Duration{
+		20 << 20:   40 * time.Second,
+		2 << 20:    12 * time.Second,
+		sliceBytes: 8500 * time.Millisecond,
+	} {
+		w := newWorld(t, 1)
+		w.planner.Policy = placement.Policy{Headroom: 3, Ample: 3}
+		room := 10 * bytes / sliceBytes
+		donors := w.donors(3, room, dialable)
+		w.publishSized(1, bytes)
+		w.settle()
+		w.donors(2, room, dialable)
+		w.Leave(w.seed)
+		w.Leave(donors[0])
 
-	ignored := w.plan()
-	w.pass(index.RepairPatience - time.Second)
-	if len(ignored) != 1 || ignored[0].Class != wire.ClassRepair || len(w.plan()) != 0 || w.status(0).MinCopies != 2 {
-		t.Fatalf("orders are %+v; want one repair, which counts for planning only", ignored)
+		ignored := w.plan()
+		w.pass(patience - time.Second)
+		if len(ignored) != 1 || ignored[0].Class != wire.ClassRepair || len(w.plan()) != 0 || w.status(0).MinCopies != 2 {
+			t.Fatalf("for %d bytes, orders are %+v; want one repair, which counts for planning only", bytes, ignored)
+		}
+		w.pass(time.Second)
+		if again := w.plan(); len(again) != 1 || again[0].Donor == ignored[0].Donor {
+			t.Errorf("for %d bytes, orders after %v are %+v; want one for the other donor", bytes, patience, again)
+		}
 	}
-	w.pass(time.Second)
-	if again := w.plan(); len(again) != 1 || again[0].Donor == ignored[0].Donor {
-		t.Errorf("then orders are %+v; want one for the other donor", again)
+}
+
+func TestARepairIsOrderedAgainAtOnceWhenItsDonorIsFoundOut(t *testing.T) {
+	for name, findOut := range map[string]func(*world, placement.Order){
+		"it is paused": func(w *world, o placement.Order) { w.SetQuiet(o.Donor) },
+		"it gives up": func(w *world, o placement.Order) {
+			w.tell(o.Donor, wire.News{Model: o.Slice.Ref().Model, Failed: []uint32{0}})
+		},
+		"it claims the copy, and fails an audit": func(w *world, o placement.Order) {
+			w.obey([]placement.Order{o})
+			w.SetSuspect(o.Donor, true)
+		},
+	} {
+		w := newWorld(t, 1)
+		w.planner.Policy = placement.Policy{Headroom: 3, Ample: 3}
+		donors := w.donors(3, 10, dialable)
+		w.publish(1)
+		w.settle()
+		w.donors(2, 10, dialable)
+		w.Leave(donors[0])
+
+		first := w.plan()[0]
+		findOut(w, first)
+		if again := w.plan(); len(again) != 1 || again[0].Donor == first.Donor {
+			t.Errorf("when %s, orders are %+v; want one for the other donor", name, again)
+		}
 	}
 }
 

@@ -36,8 +36,10 @@ func (w *world) join(role wire.Role, reach wire.Reach, network int) *index.Peer 
 	return w.Join(indextest.Peer(w.peers, role, reach), indextest.Network(network))
 }
 
-func (w *world) publish(slices int) indextest.Model {
-	m := indextest.Model{Name: 1, Slices: slices, SliceBytes: sliceBytes}
+func (w *world) publish(slices int) indextest.Model { return w.publishSized(slices, sliceBytes) }
+
+func (w *world) publishSized(slices, bytesEach int) indextest.Model {
+	m := indextest.Model{Name: 1, Slices: slices, SliceBytes: bytesEach}
 	for range w.models {
 		m.Name++
 	}
