@@ -11,6 +11,8 @@ import (
 const (
 	barIdentities = 250
 	barChats      = 4
+	// usualTrials is how many trials the usual times are the medians of. Beside busy networks, one chat's time varies by a factor of two.
+	usualTrials = 5
 )
 
 // A limit is a bar in figures.
@@ -24,17 +26,25 @@ type limit struct {
 func BenchmarkBar(b *testing.B) {
 	for _, in := range []scene{launch, settled} {
 		b.Run(string(in), func(b *testing.B) {
-			var usual, crowded outcome
-			b.Run("honest", func(b *testing.B) {
-				usual = trial(b, in, busySubnets, barChats)
-				usual.report(b, usual)
-			})
+			var trials []outcome
+			for range usualTrials {
+				b.Run("honest", func(b *testing.B) {
+					o := trial(b, in, busySubnets, barChats)
+					o.report(b, o)
+					trials = append(trials, o)
+				})
+			}
+			if len(trials) < usualTrials {
+				b.Fatal("the attacks cannot be judged without the usual times")
+			}
+			usual := medians(trials)
+			var crowded outcome
 			b.Run("honest crowd", func(b *testing.B) {
 				crowded = trial(b, in, crowd, barChats)
 				crowded.report(b, usual)
 			})
-			if len(usual.chats) == 0 || len(crowded.chats) == 0 {
-				b.Fatal("the attacks cannot be judged without both honest trials")
+			if len(crowded.chats) == 0 {
+				b.Fatal("the attacks cannot be judged without the honest crowd's times")
 			}
 			limits := map[bar]limit{
 				barelyFelt: {slowdown: 1.5, chat: 5 * time.Second},
@@ -51,6 +61,19 @@ func BenchmarkBar(b *testing.B) {
 	}
 }
 
+// medians returns an outcome in which each prompt took its median time over some trials.
+func medians(trials []outcome) (typical outcome) {
+	for prompt := range barChats {
+		var times []time.Duration
+		for _, o := range trials {
+			times = append(times, o.chats[prompt])
+		}
+		slices.Sort(times)
+		typical.chats = append(typical.chats, times[len(times)/2])
+	}
+	return typical
+}
+
 // slowdown returns the most that any chat was slowed against the same prompt's usual time.
 func (o outcome) slowdown(usual outcome) (most float64) {
 	for i, took := range usual.chats {
@@ -60,6 +83,7 @@ func (o outcome) slowdown(usual outcome) (most float64) {
 }
 
 func (o outcome) report(b *testing.B, usual outcome) {
+	b.Logf("the chats took %v", o.chats)
 	b.ReportMetric(0, "ns/op") // which hides it
 	b.ReportMetric(o.slowdown(usual), "slowdown")
 	b.ReportMetric(slices.Max(o.chats).Seconds(), "slowest-chat-s")
