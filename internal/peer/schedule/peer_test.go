@@ -17,6 +17,7 @@ const (
 	honest     manner = "honest"
 	dead       manner = "dead"       // A dead peer answers neither dials nor messages.
 	silent     manner = "silent"     // A silent peer answers pings, and never sends what it is asked for.
+	selective  manner = "selective"  // A selective peer sends everything except the first chunk of a slice that a chat is waiting for.
 	boastful   manner = "boastful"   // A boastful peer refuses the slices that it has announced.
 	busy       manner = "busy"       // A busy peer refuses every ask as busy.
 	corrupt    manner = "corrupt"    // A corrupt peer sends chunks that fail verification.
@@ -78,6 +79,8 @@ type link struct {
 	sponsor   wire.Sponsor
 	relay     bool
 
+	// prefetches lists the slices that the peer is prefetching beside its wants, in order.
+	prefetches []int
 	// ownUrgencyMs is the urgency of the peer's own chat, without what it repeats for a sponsor.
 	ownUrgencyMs int
 
@@ -187,6 +190,9 @@ func (p *peer) enqueue(r *wire.Request) {
 			l.reclass(a)
 		case p.manner == busy, p.manner == boastful, !p.has[a.Ref.Index]:
 			p.say(&wire.Refuse{Ref: a.Ref, Chunks: a.Chunks, Busy: p.manner == busy})
+		case p.manner == selective && a.Class == wire.ClassDemand:
+			a.Chunks = a.Chunks.Minus(manifest.ChunkRange(0, 1))
+			l.queue = append(l.queue, a)
 		default:
 			l.queue = append(l.queue, a)
 		}
@@ -238,14 +244,21 @@ func (p *peer) ask() {
 	if p.manner == ungrateful {
 		r.Received = 0
 	}
-	l.wants = slices.DeleteFunc(l.wants, func(index int) bool { return l.got[index] == allChunks() })
-	for _, index := range l.wants[:min(len(l.wants), 2)] {
+	l.wants = l.askFor(r, l.wants, l.class)
+	l.prefetches = l.askFor(r, l.prefetches, wire.ClassPrefetch)
+	p.say(r)
+}
+
+// askFor adds asks for the first two unfinished slices of a list to a Request, and returns all the unfinished ones.
+func (l *link) askFor(r *wire.Request, list []int, class wire.Class) []int {
+	list = slices.DeleteFunc(list, func(index int) bool { return l.got[index] == allChunks() })
+	for _, index := range list[:min(len(list), 2)] {
 		if chunks := allChunks().Minus(l.got[index]).Minus(l.pending[index]); !chunks.Empty() {
-			r.Asks = append(r.Asks, wire.Ask{Ref: ref(index), Chunks: chunks, Class: l.class, Hashes: true, Relay: l.relay})
+			r.Asks = append(r.Asks, wire.Ask{Ref: ref(index), Chunks: chunks, Class: class, Hashes: true, Relay: l.relay})
 			l.pending[index] = l.pending[index].Union(chunks)
 		}
 	}
-	p.say(r)
+	return list
 }
 
 // take receives chunks from the node.

@@ -25,7 +25,7 @@ import (
 //	change NAME [is=] [rate=] [has=]    connect NAME    disconnect NAME
 //	want slices=SLICES [class=]    unwant slices=SLICES    likely slices=SLICES    fill slices=SLICES
 //	hurry slices=SLICES    lose slices=SLICES    gain slices=SLICES
-//	ask NAME slices=SLICES [class=] [waited=] [sponsor=NUMBER] [own-wait=] [relay]    the peer asks the node
+//	ask NAME slices=SLICES [class=] [waited=] [sponsor=NUMBER] [own-wait=] [relay] [prefetching=SLICES]    the peer asks the node
 //	wish NAME [needed=SLICES] [likely=SLICES] [waited=] for=TIME
 //	run for=TIME
 //	await slices=SLICES within=TIME
@@ -175,7 +175,7 @@ func (c command) describe(p *peer) {
 func (c command) change(p *peer) {
 	p.uplink.chunksPerS = c.number("rate", p.uplink.chunksPerS)
 	p.manner = cmp.Or(manner(c.text("is")), p.manner)
-	if !slices.Contains([]manner{honest, dead, silent, boastful, busy, corrupt, hashless, ungrateful, blocked}, p.manner) {
+	if !slices.Contains([]manner{honest, dead, silent, selective, boastful, busy, corrupt, hashless, ungrateful, blocked}, p.manner) {
 		c.Fatalf(c.t, "unknown manner %q", p.manner)
 	}
 	for _, index := range c.slices("has") {
@@ -235,6 +235,7 @@ func (n *node) direct(c command) {
 			n.Disconnected(p.ID)
 		case "ask":
 			p.link.wants = c.slices("slices")
+			p.link.prefetches = c.slices("prefetching")
 			p.link.class = c.class()
 			p.link.urgencyMs = int(c.duration("waited").Milliseconds())
 			p.link.sponsor = wire.Sponsor(c.number("sponsor", 0))

@@ -171,6 +171,7 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 		waitedBehindOthersS := max(0, served.since(max(n.asks[i].at, n.deliveredAt)))
 		n.yieldedS = smooth(n.yieldedS, waitedBehindOthersS)
 		n.tripS = smooth(n.tripS, max(0, d.now.since(served)))
+		d.takeBackSkipped(n, n.asks[i])
 	}
 	d.link.add(bytes, heldS)
 	if n.pendingBytes > 0 {
@@ -187,6 +188,19 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 	n.unackedSince = cmp.Or(n.unackedSince, d.now)
 	d.markDirty(n)
 	return n.cancelledChunks >= 0 || n.isOrigin()
+}
+
+// takeBackSkipped cancels a source's first awaited ask, and puts the source in backoff, if it has answered a much later ask of a
+// less urgent class. No honest source does that, and the chunks that it keeps sending would hide its silence from the hedger.
+func (d *downloader) takeBackSkipped(n *neighbour, answered ask) {
+	first := n.asks[0]
+	awaitedSince := max(first.at, first.want.beganAt)
+	skipped := first.want.awaited() && !answered.want.awaited()
+	if skipped && answered.at.since(awaitedSince) > d.StalledS {
+		d.cancelAt(n, first.want, first.want.all)
+		d.penalizeSeverely(n)
+		d.replanSoon(first.want)
+	}
 }
 
 // smooth returns a moving average after one more sample.
@@ -206,6 +220,12 @@ func (d *downloader) penalize(n *neighbour) {
 		n.backoffUntil = d.now.plus(math.Ldexp(firstBackoffS, 2*min(n.penalties, maxPenalties-1)))
 		n.penalties = min(n.penalties+1, maxPenalties)
 	}
+}
+
+// penalizeSeverely puts a source in a backoff of some seconds, even for its first failure.
+func (d *downloader) penalizeSeverely(n *neighbour) {
+	n.penalties = max(n.penalties, 2)
+	d.penalize(n)
 }
 
 // inBackoff reports whether a source must not be asked for a want just now. Even a last resort waits StalledS after
@@ -236,13 +256,14 @@ func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 		v.lose(w.ref.Index)
 	}
 	if n.receivedChunks == 0 {
-		// A source that has never delivered backs off for longer. With one that has, this node's view may only have been out of date.
-		n.penalties = max(n.penalties, 2)
 		// The rate so far was only what the source had advertised.
 		n.measuredBytes = 0
 		n.measuredS = 0
+		d.penalizeSeverely(n)
+	} else {
+		// The source has delivered before, so this node's view of it may only have been out of date.
+		d.penalize(n)
 	}
-	d.penalize(n)
 	d.replanSoon(w)
 }
 
