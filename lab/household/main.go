@@ -19,14 +19,19 @@ func main() {
 		program = flag.String("program", "", "the kestrel to run as each node, in place of a bare transport")
 		jobs    = flag.Int("jobs", 1, "how many trials to run at once; allow four cores for each")
 		seconds = flag.Int("seconds", 20, "how long each trial is measured")
+		model   = flag.Bool("model", false, "compare the lab's model of the governor with the real one, in place of the usual trials")
 		verbose = flag.Bool("v", false, "also print each trial second by second")
 	)
 	flag.Parse()
 	var err error
-	if *script != "" {
+	span := time.Duration(*seconds) * time.Second
+	switch {
+	case *script != "":
 		err = act(*script)
-	} else {
-		err = runAll(flag.Arg(0), *program, *jobs, time.Duration(*seconds)*time.Second, *verbose)
+	case *model:
+		err = runAll(modelTrials(), flag.Arg(0), "", *jobs, span, *verbose)
+	default:
+		err = runAll(trials(), flag.Arg(0), *program, *jobs, span, *verbose)
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "household:", err)
@@ -34,14 +39,14 @@ func main() {
 	}
 }
 
-func runAll(pattern, program string, jobs int, span time.Duration, verbose bool) error {
+func runAll(trials []trial, pattern, program string, jobs int, span time.Duration, verbose bool) error {
 	wanted, err := regexp.Compile(pattern)
 	if err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(jobs)
-	for _, t := range trials() {
+	for _, t := range trials {
 		if !wanted.MatchString(t.name) || (program != "" && t.seed) {
 			continue
 		}
@@ -72,6 +77,9 @@ func (t trial) judge(o *outcome) string {
 			text += fmt.Sprintf(" (>= %g%s)", b.least, missed(value < b.least))
 		case b.most > 0:
 			text += fmt.Sprintf(" (<= %g%s)", b.most, missed(value > b.most))
+		}
+		if b.describe != nil {
+			text += b.describe(o)
 		}
 		figures = append(figures, text)
 	}

@@ -44,7 +44,18 @@ func playNode(ctx context.Context, p part, r *recorder) error {
 		calls := broker.New(host.Switchboard())
 		host.Handle(network.Tracker, func(c network.Conn) { calls.Serve(c) })
 	}
+	time.Sleep(time.Until(p.Begin) - settleTime/2)
+	for _, peer := range p.Idle {
+		c, err := host.Dial(ctx, peer, network.Exchange, network.DialOptions{})
+		if err != nil {
+			return err
+		}
+		go serve(c)
+	}
 	time.Sleep(time.Until(p.Begin))
+	if p.Machine == home {
+		go r.sampleRates(host.Rates)
+	}
 
 	joined := make(chan network.Conn)
 	finished := make(chan network.Conn, 1<<16)

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -38,6 +39,8 @@ type part struct {
 	Role    wire.Role
 	Tracker wire.Peer
 	Sources []wire.Peer
+	// Idle lists peers that the node connects to, and asks for nothing.
+	Idle []wire.Peer
 	// Bytes is how much the node is to download. Zero means that it downloads until the trial ends.
 	Bytes  int
 	Bursty bool
@@ -60,6 +63,8 @@ type record struct {
 	AddedMs [][]float64
 	// Sent is how many packets a call has sent.
 	Sent int
+	// Rates holds the rates of a bare node's governor at each multiple of sampleEvery, from when weights began to move.
+	Rates []network.Rates
 }
 
 // A recorder fills a record. It is safe for concurrent use.

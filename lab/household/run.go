@@ -148,7 +148,11 @@ func (t trial) parts(links *kernel.Net) []part {
 	}
 	parts := []part{node(tracker, wire.Tracker), {Kind: kindFar, Machine: far, Addr: links.Listen(far)}}
 	for i := range t.senders {
-		parts = append(parts, node(firstPeer+i, wire.Donor))
+		sender := node(firstPeer+i, wire.Donor)
+		for other := 0; t.meshed && other < i; other++ {
+			sender.Idle = append(sender.Idle, peer(firstPeer+other))
+		}
+		parts = append(parts, sender)
 		own.Sources = append(own.Sources, peer(firstPeer+i))
 	}
 	for i := range t.receivers {

@@ -16,6 +16,9 @@ type trial struct {
 	// receivers is how many peers download from the home.
 	receivers int
 
+	// meshed means that the senders are connected to each other too, so that they can tell the home's queue from their own.
+	meshed bool
+
 	// oneSlice means that the home downloads one slice of 20 MB, and not as much as it can.
 	oneSlice bool
 	// punched means that the home and its peers are behind cone NATs, and connect by hole punching.
@@ -43,6 +46,8 @@ type bar struct {
 	name        string
 	measure     func(*outcome) float64
 	least, most float64
+	// describe, if it is not nil, returns details to print after the figure.
+	describe func(*outcome) string
 }
 
 func (b bar) atLeast(v float64) bar { b.least = v; return b }
@@ -87,6 +92,7 @@ func trials() []trial {
 		{name: "up-call-shallow", home: shallow, peer: fibre, receivers: 8, call: true, bars: []bar{up, callLost.atMost(2)}},
 		{name: "up-rival", home: cable, peer: fibre, receivers: 8, rival: true, bars: []bar{up, rival.atLeast(16)}},
 		{name: "up-rival-shallow", home: shallow, peer: fibre, receivers: 8, rival: true, bars: []bar{up, rival.atLeast(16)}},
+		{name: "rival-alone-shallow", home: shallow, rival: true, bars: []bar{rival}},
 		{name: "up-seed", home: link(200, 200, 0, 100), peer: lossy, receivers: 8, seed: true, bursty: true, bars: []bar{up}},
 		{name: "up-seed-rival", home: link(200, 200, 0, 100), peer: lossy, receivers: 8, seed: true, rival: true, bars: []bar{up, rival}},
 
