@@ -22,8 +22,13 @@ const (
 	// While a queue stands, the rate falls towards what the link carries, by at most e-fold in each cutTime.
 	cutTime = 110 * time.Millisecond
 
-	// A queue is noticed once it has stood for noticeTime.
-	noticeTime = 50 * time.Millisecond
+	// The rate grows by at most e-fold in each climbTime, as measured with a round trip of 60 ms.
+	climbTime = 280 * time.Millisecond
+
+	// A queue is noticed once it has stood for noticeTime. A rate that is still climbing towards
+	// an unknown capacity overshoots it, until the queue has stood for overshootTime.
+	noticeTime    = 50 * time.Millisecond
+	overshootTime = 150 * time.Millisecond
 
 	// outgrown is the multiple of its measured capacity that a link must carry for that measurement to be discarded.
 	outgrown = 1.3
@@ -77,12 +82,16 @@ func (g *Governor) Observe(now, span time.Duration, bytes float64, full bool) {
 	g.carry(span)
 
 	if overran := full && bytesPerS <= g.BytesPerS*1.01; !overran {
+		g.queuedFor = 0
 		g.grow(span)
 		return
 	}
 	g.heldBytes = 0
 	g.queuedFor += span
-	if g.queuedFor >= noticeTime {
+	switch {
+	case g.CapacityBytesPerS == 0 && g.queuedFor < overshootTime:
+		g.grow(span)
+	case g.queuedFor >= noticeTime:
 		g.BytesPerS = max(bytesPerS, g.BytesPerS*remaining(span, cutTime))
 		g.CapacityBytesPerS = bytesPerS + (cmp.Or(g.CapacityBytesPerS, bytesPerS)-bytesPerS)*remaining(span, cutTime)
 		g.calm *= remaining(span, cutTime)
@@ -107,13 +116,14 @@ func (g *Governor) carry(span time.Duration) {
 	g.carriedBytesPerS = bytesPerS + (g.carriedBytesPerS-bytesPerS)*remaining(span, LoadSpan)
 }
 
-// grow raises the rate after a span without a queue.
+// grow raises the rate after a span in which no queue was noticed.
 func (g *Governor) grow(span time.Duration) {
-	g.queuedFor = 0
 	if inUse := g.carriedBytesPerS > g.BytesPerS/2; inUse {
 		g.calm = min(1, g.calm+span.Seconds()/calmTime.Seconds())
 	}
-	g.BytesPerS = max(g.BytesPerS, g.carriedBytesPerS*(1+minHeadroom+maxHeadroom*g.calm*g.calm))
+	wanted := g.carriedBytesPerS * (1 + minHeadroom + maxHeadroom*g.calm*g.calm)
+	// The real governor hears of each rise only a round trip and a measurement later, which bounds how fast it climbs.
+	g.BytesPerS = max(g.BytesPerS, min(wanted, g.BytesPerS/remaining(span, climbTime)))
 	if g.carriedBytesPerS > outgrown*g.CapacityBytesPerS {
 		g.CapacityBytesPerS = 0
 	}

@@ -60,3 +60,17 @@ func TestTheGovernorLearnsFromBurstsThatItWouldHavePaced(t *testing.T) {
 		t.Errorf("after a second of short bursts at its first rate, it believes %+v", g)
 	}
 }
+
+// On kernel links with a round trip of 60 ms, `go run ./lab/household -model` measures a mean rate of about 70 Mbit/s in the first second.
+func TestTheGovernorClimbsAsSlowlyAsTheRealOne(t *testing.T) {
+	const samples = 20
+	u := uplink{Governor: calibration.NewUpGovernor(false)}
+	mean := 0.0
+	for range samples {
+		mean += u.BytesPerS / mbit / samples
+		u.carry(500*mbit, true, time.Second/samples)
+	}
+	if mean < 0.8*70 || mean > 1.2*70 {
+		t.Errorf("in the first second, it allows %.0f Mbit/s on average", mean)
+	}
+}
