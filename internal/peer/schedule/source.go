@@ -41,6 +41,8 @@ type source struct {
 
 	// measuredBytes divided by measuredS is the source's measured rate. Only time in which it owed chunks is counted.
 	measuredBytes, measuredS float64
+	// moment measures the rate of the source's chunks over momentS.
+	moment rateMeter
 	// owedSince is the earliest time at which the source's next chunk could have arrived.
 	owedSince instant
 	// deliveredAt is when the source's last chunk arrived.
@@ -174,6 +176,7 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 		d.takeBackSkipped(n, n.asks[i])
 	}
 	d.link.add(bytes, heldS)
+	n.moment.add(d.now, bytes)
 	if n.pendingBytes > 0 {
 		d.measureRate(n, bytes)
 	}

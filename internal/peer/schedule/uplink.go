@@ -46,6 +46,8 @@ type uplink struct {
 	unwritten int
 	// nextSend is when the next batch may be sent even if earlier ones are still unwritten.
 	nextSend instant
+	// clockedRate is the rate from which nextSend was worked out.
+	clockedRate float64
 }
 
 func newUplink(s *state) uplink {
@@ -99,6 +101,16 @@ func (u *uplink) clockRate() float64 {
 	return u.ClockShare * rate / (1 + chunkS/recentS)
 }
 
+// retime moves nextSend if the uplink's rate has changed, since the bytes that the clock is waiting for then take another time.
+// Otherwise batches that were sent at the governor's low first rate would stop the clock while that rate climbs.
+func (u *uplink) retime() {
+	rate := u.clockRate()
+	if waitS := u.nextSend.since(u.now); waitS > 0 {
+		u.nextSend = u.now.plus(waitS * u.clockedRate / rate)
+	}
+	u.clockedRate = rate
+}
+
 // admits reports whether a batch may be sent now.
 func (u *uplink) admits() bool { return u.unwritten == 0 || u.now >= u.nextSend }
 
@@ -112,7 +124,7 @@ func (u *uplink) add(n *neighbour, f sentBatch) {
 	// The clock catches up after a late wake-up, by at most lateWakeS. Batches that
 	// were admitted without the clock move its starting point at most momentS into the future.
 	const lateWakeS = 0.01
-	sendS := f.bytes / u.clockRate()
+	sendS := f.bytes / u.clockedRate
 	from := min(max(u.nextSend, u.now.plus(-lateWakeS-u.cpu.graceS())), u.now.plus(momentS))
 	u.nextSend = from.plus(sendS)
 }
