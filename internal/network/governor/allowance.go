@@ -26,7 +26,7 @@ const (
 	slowShare  = 0.2
 
 	// idleShare is the fraction of the downlink at which an idle peer may begin to send. It is low
-	// because others may begin too before any can be told to slow down.
+	// because others may begin too before any can be told to slow down. With fewer than three peers, each gets an equal share.
 	idleShare = 1.0 / 3
 
 	// staleRatio is the factor by which an idle peer's allowance must be out of date before it is sent a new one.
@@ -75,7 +75,7 @@ func (g *Governor) allowanceFor(p *Peer) float64 {
 	if p.in.busy() {
 		return g.allowance
 	}
-	return min(g.allowance, g.down.rate*idleShare)
+	return min(g.allowance, g.down.rate*max(idleShare, 1/float64(len(g.peers))))
 }
 
 // allowanceIsUrgent reports whether telling p of its allowance would change our downlink's load noticeably.

@@ -340,3 +340,17 @@ func TestAFastPeerGetsWhatSlowOnesBurstsLeave(t *testing.T) {
 	w.run(5 * s)
 	w.expectFullAndShort(span-5*s, home.down, ends, 270)
 }
+
+func TestAnIdlePeerIsHeldBackOnlyForOthersThatExist(t *testing.T) {
+	g := New(Polite, nil)
+	first := g.Add(nil, netip.Prefix{})
+	if got := g.Probe(0, first).Allowance; got != firstDownRate {
+		t.Errorf("a lone peer may begin at %.0f Mbit/s", got/mbit)
+	}
+	for range 5 {
+		g.Add(nil, netip.Prefix{})
+	}
+	if !g.AllowanceIsStale(first) || g.Probe(0, first).Allowance > firstDownRate/2 {
+		t.Error("beside five others, it may still begin as fast")
+	}
+}
