@@ -180,6 +180,20 @@ func TestAHousematesUploadGetsTheLinkWhateverItsBuffer(t *testing.T) {
 	}
 }
 
+func TestAHousematesUploadGrowsUnhinderedInAShallowBuffer(t *testing.T) {
+	w := newWorld(t)
+	home := w.node(Polite, 100, 20)
+	home.up.buffer = 10 * ms
+	upload(w.peers(home, 8, 200, 200))
+	w.run(5 * s)
+	housemate := w.tcpUpload(home)
+	// TCP needs about ten seconds to reach the link's rate if it loses no packet on the way.
+	w.run(10 * s)
+	if got := housemate.mbitIn(4 * s); got < 17.5 {
+		t.Errorf("after ten seconds, the housemate gets %.1f Mbit/s of 20", got)
+	}
+}
+
 // Wi-Fi stops for a moment whenever it scans for other networks.
 func TestPausesCostLittleMoreThanTheyLast(t *testing.T) {
 	w := newWorld(t)

@@ -22,6 +22,11 @@ const (
 	yieldShare  = 0.97
 	longestStep = 0.9
 	regainTime  = 2 * time.Second
+
+	// If a queue shows at less than crowdedShare of the rate at which it has lately shown, other traffic is growing.
+	// The node then keeps only crowdedYield of its rate, so that the other traffic can grow for long without a loss.
+	crowdedShare = 0.92
+	crowdedYield = 0.75
 )
 
 // A shallowBuffer is a controller's state for a router buffer that is too small to hold the target delay.
@@ -34,6 +39,8 @@ type shallowBuffer struct {
 
 	yieldedAt   time.Duration
 	yieldedRate float64
+	// fullRate is a moving average of the delivered rates at which a queue has shown.
+	fullRate float64
 }
 
 func (b *shallowBuffer) known(now time.Duration) bool { return now < b.until }
@@ -72,8 +79,13 @@ func (c *controller) overflow(now time.Duration) {
 // watch lowers the rate if a measurement shows a queue, once the last reduction has had time to take effect.
 func (b *shallowBuffer) watch(now time.Duration, r reading, rate, drain float64) {
 	if r.queue > b.target && now-b.yieldedAt > r.roundTrip+rateSpan {
+		full := clamp(drain, rate*longestStep, rate)
+		b.yieldedRate = full * yieldShare
+		if full < crowdedShare*b.fullRate {
+			b.yieldedRate = full * crowdedYield
+		}
 		b.yieldedAt = now
-		b.yieldedRate = clamp(drain, rate*longestStep, rate) * yieldShare
+		b.fullRate += (min(drain, rate) - b.fullRate) / 4
 	}
 }
 
