@@ -2,11 +2,13 @@ package tracker
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/netip"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/tracker/broker"
+	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -89,4 +91,30 @@ func (t *Tracker) Indexed() (peers int) {
 		peers++
 	}
 	return peers
+}
+
+// PassAudits does a tick's work, and has every audit that is due pass.
+func (t *Tracker) PassAudits() {
+	audits := t.step()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, a := range audits {
+		t.judge(a, nil, time.Now())
+	}
+}
+
+// PlanWith makes the planner draw its random numbers from source.
+func (t *Tracker) PlanWith(source rand.Source) {
+	t.planner = placement.New(t.planner.Policy, rand.New(source))
+}
+
+// Responder returns a function that handles a peer's request as the socket's goroutine does, and reports whether it handled all of it.
+func (t *Tracker) Responder(from wire.PeerID) func(request []byte) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := t.sessions[from]
+	return func(request []byte) bool {
+		_, ok := s.respond(request)
+		return ok
+	}
 }

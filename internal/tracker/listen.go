@@ -43,7 +43,7 @@ func (s *session) handleNext(r *wire.Reader) error {
 	if err := s.allowance.spend(s.ctx, cost(m)); err != nil {
 		return err
 	}
-	return s.handle(m, time.Now(), (*priorityMutex).Lock)
+	return s.handle(m, time.Now(), (*Tracker).handleInTurn)
 }
 
 // respond handles, on the socket's goroutine, the messages at the start of a request that need no waiting.
@@ -56,7 +56,7 @@ func (s *session) respond(request []byte) (used int, ok bool) {
 			return used, false
 		}
 		used += size
-		s.failure = s.handle(m, now, (*priorityMutex).LockFirst)
+		s.failure = s.handle(m, now, (*Tracker).handleFirst)
 		if s.failure != nil || !s.out.flushIfSmall(now) {
 			return used, false
 		}
@@ -64,17 +64,22 @@ func (s *session) respond(request []byte) (used int, ok bool) {
 	return used, true
 }
 
-// isQuick reports whether m can be handled from memory, without going over every peer or slice.
+// isQuick reports whether m can be handled from memory, without checking a signature or going over every peer or slice.
 func isQuick(m wire.Message) bool {
-	switch m.(type) {
-	case *wire.Hello, *wire.Report, *wire.Lookup, *wire.FindNeighbours, *wire.GetDemand:
-		return true
-	}
-	return broker.Takes(m)
+	return m.Kind() == wire.KindReport || isQuery(m) || broker.Takes(m)
 }
 
-// handle acts on one message, and queues the answer.
-func (s *session) handle(m wire.Message, now time.Time, lock func(*priorityMutex)) error {
+// isQuery reports whether m only asks the index where slices are, or which are in demand.
+func isQuery(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Lookup, *wire.FindNeighbours, *wire.GetDemand:
+		return true
+	}
+	return false
+}
+
+// handle acts on one message, and queues the answer. It passes a message for the index to lockAndHandle.
+func (s *session) handle(m wire.Message, now time.Time, lockAndHandle func(*Tracker, *session, wire.Message) error) error {
 	t := s.tracker
 	if s.member == nil && broker.Takes(m) {
 		s.member = t.broker.Join(s.conn, s.out.offer)
@@ -102,11 +107,7 @@ func (s *session) handle(m wire.Message, now time.Time, lock func(*priorityMutex
 	case *wire.Hello:
 		dropForgedVoucher(m)
 	}
-	lock(&t.mu)
-	recounted, err := t.handle(s, m)
-	t.mu.Unlock()
-	s.allowance.owe(now, recounted/slicesPerUnit)
-	return err
+	return lockAndHandle(t, s, m)
 }
 
 func (s *session) end(err error) {

@@ -1,24 +1,104 @@
 package tracker
 
-import "sync"
+import (
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
 
 // A priorityMutex is a mutex with one privileged caller, which never waits behind more than one other.
 //
 // The goroutine that reads the socket speaks for tens of thousands of peers. With a plain mutex it would get one turn
 // in every round of the waiters, so a few hundred sessions over TCP, or newcomers, could all but stop it.
 type priorityMutex struct {
-	// queue is where the other callers wait, so that only one of them at a time waits for held.
-	queue sync.Mutex
-	held  sync.Mutex
+	// others is taken first by every caller but the privileged one, so that only one of them at a time waits for held.
+	others sync.Mutex
+	held   sync.Mutex
 }
 
 func (m *priorityMutex) Lock() {
-	m.queue.Lock()
-	defer m.queue.Unlock()
+	m.others.Lock()
 	m.held.Lock()
+}
+
+func (m *priorityMutex) Unlock() {
+	m.held.Unlock()
+	m.others.Unlock()
 }
 
 // LockFirst is Lock for the goroutine that reads the socket.
 func (m *priorityMutex) LockFirst() { m.held.Lock() }
 
-func (m *priorityMutex) Unlock() { m.held.Unlock() }
+// UnlockFirst undoes LockFirst.
+func (m *priorityMutex) UnlockFirst() { m.held.Unlock() }
+
+// share lets the privileged caller, and no other, take the lock while f runs. The caller of share must have called Lock.
+func (m *priorityMutex) share(f func()) {
+	m.held.Unlock()
+	defer m.held.Lock()
+	f()
+}
+
+// maxPostponed is how many reports may wait for a survey to end. A large tracker receives that many in half a second.
+const maxPostponed = 8192
+
+// A postponedReport is one that arrived during a survey.
+type postponedReport struct {
+	session *session
+	report  *wire.Report
+}
+
+// survey runs f, which goes over every slice or donor, while the socket's goroutine goes on answering queries.
+// The caller holds the lock. Reports are postponed until f returns, so f sees an index that stands still.
+//
+// Queries read the peers and what they hold, and change only what the index keeps for drawing
+// sources. So f may begin and end tasks, but must not change a peer or draw sources.
+func (t *Tracker) survey(f func()) {
+	t.surveying = true
+	t.mu.share(f)
+	t.surveying = false
+	now := time.Now()
+	for _, p := range t.postponed {
+		// A report fails only if its session is not the peer's current one, which postpone has ruled out.
+		_ = t.handle(p.session, p.report, now)
+	}
+	clear(t.postponed)
+	t.postponed = t.postponed[:0]
+}
+
+// handleInTurn waits for the lock, and handles m.
+func (t *Tracker) handleInTurn(s *session, m wire.Message) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.handle(s, m, time.Now())
+}
+
+// handleFirst is handleInTurn for the socket's goroutine, which goes ahead of other callers and does not wait for a survey.
+func (t *Tracker) handleFirst(s *session, m wire.Message) error {
+	t.mu.LockFirst()
+	if !t.surveying || isQuery(m) {
+		defer t.mu.UnlockFirst()
+		return t.handle(s, m, time.Now())
+	}
+	postponed := t.postpone(s, m)
+	t.mu.UnlockFirst()
+	if postponed {
+		return nil
+	}
+	return t.handleInTurn(s, m)
+}
+
+// postpone keeps m until the survey ends, if it is a report and there is room. A ping is answered at once.
+func (t *Tracker) postpone(s *session, m wire.Message) bool {
+	report, isReport := m.(*wire.Report)
+	if !isReport || !t.isCurrent(s) || len(t.postponed) == maxPostponed {
+		return false
+	}
+	if report.Ping {
+		report.Ping = false
+		s.out.add(t.state)
+	}
+	t.postponed = append(t.postponed, postponedReport{s, report})
+	return true
+}

@@ -12,9 +12,14 @@ import (
 )
 
 // Status returns this tracker's view of the swarm. It goes over every peer and every slice.
-func (t *Tracker) Status() wire.Status {
+func (t *Tracker) Status() (status wire.Status) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.survey(func() { status = t.status() })
+	return status
+}
+
+func (t *Tracker) status() wire.Status {
 	listed := t.cfg.Metadata.Catalog().Models
 	lack := t.shortfalls.lack(listed, t.state.Ready)
 	status := wire.Status{
