@@ -45,12 +45,14 @@ func (p *probation) noteAudit(passed, delivered bool, now time.Time) (over bool)
 	return p.passedTrials >= trialAudits || now.Sub(p.passedSince) >= longProbation
 }
 
-// noteAudit ends a donor's probation if an audit has completed it.
+// noteAudit ends a donor's probation if an audit has completed it, and renews the voucher of a donor that has come from another tracker.
+// Renewing it any sooner would, whenever a tracker died, have all donors show all trackers a new signature at once.
 func (t *Tracker) noteAudit(s *session, passed bool, now time.Time) {
-	if !s.peer.OnProbation() {
-		return
-	}
 	switch {
+	case !s.peer.OnProbation():
+		if passed && t.owesVoucher(s) {
+			t.vouchFor(s)
+		}
 	case s.probation.noteAudit(passed && !s.peer.Suspect(), s.peer.Delivered(), now):
 		t.establish(s)
 		t.vouchFor(s)
@@ -79,18 +81,23 @@ func dropForgedVoucher(hello *wire.Hello) {
 	}
 }
 
-// checkVoucher ends the probation of a donor that has shown a valid voucher. The tracker that the donor takes orders
-// from then issues its own, so that the donor still has a valid one if the first tracker is retired.
+// checkVoucher ends the probation of a donor that has shown a valid voucher, and replaces a voucher whose signer has been retired.
 func (t *Tracker) checkVoucher(s *session) {
 	signedBy := func(tracker wire.Peer) bool { return tracker.ID == s.vouchedBy }
 	mayUseVoucher := s.peer.OnProbation() && !t.auditor.forfeited(s.peer.ID)
 	if mayUseVoucher && slices.ContainsFunc(t.cfg.Metadata.Trackers(), signedBy) {
 		t.establish(s)
 	}
-	lacksOurVoucher := !s.vouched && s.vouchedBy != t.id
-	if s.peer.Established() && s.peer.Following && lacksOurVoucher {
+	if t.owesVoucher(s) && !slices.ContainsFunc(t.cfg.Metadata.Trackers(), signedBy) {
 		t.vouchFor(s)
 	}
+}
+
+// owesVoucher reports whether an established donor takes this tracker's orders, but has no voucher from it.
+// The donor should get one, so that it still has a valid one if the other tracker is retired.
+func (t *Tracker) owesVoucher(s *session) bool {
+	lacksOurVoucher := !s.vouched && s.vouchedBy != t.id
+	return s.peer.Established() && s.peer.Following && lacksOurVoucher
 }
 
 func (t *Tracker) vouchFor(s *session) {

@@ -146,6 +146,45 @@ func TestOnlyASwarmTrackersVoucherForThisDonorIsGood(t *testing.T) {
 	}
 }
 
+// When a tracker dies, all its donors turn to the same other one within seconds. Every tracker must check every new voucher.
+func TestDonorsThatComeFromAnotherTrackerGetNewVouchersOnlyAsTheyAreAudited(t *testing.T) {
+	const donors = 40
+	deadID, deadKey, _ := ed25519.GenerateKey(nil)
+	meta, m := published(t, wire.Peer{ID: wire.PeerID(deadID), Addrs: []string{"192.0.2.2:4100"}})
+	synctest.Test(t, func(t *testing.T) {
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true})
+		tr.Step()
+		following := wire.Vitals{Standing: wire.Keeping, Following: true}
+		var listeners []func() []wire.Message
+		var responders []func([]byte) bool
+		for n := 2; n < 2+donors; n++ {
+			h := hello(n, wire.Donor)
+			h.Voucher = *wire.NewVoucher(deadKey, h.Self.ID)
+			listeners = append(listeners, joinAndListen(t, tr, n, h, &wire.Report{Vitals: following, News: []wire.News{{Model: m.ID(), Held: []uint32{1}}}}))
+			responders = append(responders, tr.Responder(h.Self.ID))
+		}
+		newVouchers := func() (n int) {
+			for _, heard := range listeners {
+				n += len(slices.DeleteFunc(heard(), func(m wire.Message) bool { return m.Kind() != wire.KindVoucher }))
+			}
+			return n
+		}
+		if n := newVouchers(); n > 0 {
+			t.Fatalf("%d donors got a voucher as soon as they followed the tracker", n)
+		}
+		for range 3 * time.Minute / wire.Heartbeat {
+			for _, respond := range responders {
+				respond(frames(&wire.Report{Vitals: following}))
+			}
+			tr.PassAudits()
+			time.Sleep(wire.Heartbeat)
+		}
+		if n := newVouchers(); n != donors {
+			t.Errorf("%d donors got %d vouchers", donors, n)
+		}
+	})
+}
+
 func TestFullDonorIsEstablishedByALongRunOfAudits(t *testing.T) {
 	var p tracker.Probation
 	began := time.Unix(0, 0)

@@ -91,15 +91,15 @@ func vouched(n int) *wire.Hello {
 
 var trackerKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
-// published returns metadata with one model, which is always the same. Peer 1 is the seed.
-func published(t testing.TB) (*metadata.Store, *manifest.Manifest) {
+// published returns metadata with one model, which is always the same. Peer 1 is the seed. The others are trackers beside the one under test.
+func published(t testing.TB, others ...wire.Peer) (*metadata.Store, *manifest.Manifest) {
 	must := func(err error) {
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
 	dir, self := t.TempDir(), wire.Peer{ID: wire.PeerID(trackerKey.Public().(ed25519.PublicKey)), Addrs: []string{"192.0.2.1:4100"}}
-	folder, err := publish.Init(filepath.Join(dir, "operator"), []wire.Peer{self}, []wire.PeerID{hello(1, wire.Seed).Self.ID})
+	folder, err := publish.Init(filepath.Join(dir, "operator"), append(others, self), []wire.PeerID{hello(1, wire.Seed).Self.ID})
 	must(err)
 	spec := synth.DefaultSpec()
 	spec.Layers = 2
