@@ -65,7 +65,8 @@ func newLoadShedder(cores int) *loadShedder {
 
 // allows reports whether one more handshake may begin now, and counts it.
 func (s *loadShedder) allows(now time.Time) bool {
-	if s.assured.AllowN(now, 1) || (!s.busy(now) && s.further.AllowN(now, 1)) {
+	// The assured handshakes are used last, so that steady traffic does not leave none for a busy moment.
+	if (!s.busy(now) && s.further.AllowN(now, 1)) || s.assured.AllowN(now, 1) {
 		return true
 	}
 	s.shed++

@@ -60,6 +60,25 @@ func TestACrowdIsLetInAsFastAsThereIsCPU(t *testing.T) {
 	newLoadShedder(cores).countRunnablePerCore()
 }
 
+// A large tracker's audits alone bring it more than minHandshakesPerS, since donors behind NAT must dial it.
+func TestABusyMomentRefusesNoneOfTheUsualHandshakes(t *testing.T) {
+	const usualPerS = 5 * minHandshakesPerS
+	var backlog time.Duration
+	s := newLoadShedder(4)
+	s.countRunnablePerCore = func() int { return 0 }
+	s.backlog = func() time.Duration { return backlog }
+	now := time.Now()
+	for i := range 10*usualPerS + usualPerS/2 {
+		if i == 10*usualPerS {
+			backlog = 2 * maxBacklog
+		}
+		now = now.Add(time.Second / usualPerS)
+		if !s.allows(now) {
+			t.Fatalf("handshake %d was refused, with a backlog of %v", i, backlog)
+		}
+	}
+}
+
 func TestOneSubnetCannotTakeAllTheHandshakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAdmission(trackerConns, 1, trackerShare)
