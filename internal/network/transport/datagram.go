@@ -70,9 +70,10 @@ func (s *Sockets) acceptSessions(serve func(*Stream)) {
 		}
 		return true
 	}
-	sender := newOffloadSender(s.socket, &s.socket.backlog)
-	s.loops.Go(func() { sender.run(s.ctx.Done()) })
-	server := datagram.NewServer(sender, s.addr, s.ticketKey, accept)
+	const workers = 3
+	server := datagram.NewServer(s.socket, s.addr, s.ticketKey, accept)
+	receive := func(packet, control []byte, from netip.AddrPort) { server.Receive(packet, control, from) }
+	s.workers = newWorkerPool(workers, receive, s.loops.Go, s.ctx.Done())
 	s.datagramServer.Store(server)
 	s.loops.Go(func() {
 		for sweeps := time.Tick(sweepEvery); ; {
@@ -88,8 +89,9 @@ func (s *Sockets) acceptSessions(serve func(*Stream)) {
 
 // takeDatagram reports whether a packet belongs to a session with a tracker, and if so deals with it.
 func (s *Sockets) takeDatagram(packet, control []byte, from netip.AddrPort) bool {
-	if server := s.datagramServer.Load(); server != nil {
-		return server.Receive(packet, control, from)
+	if s.datagramServer.Load() != nil && datagram.IsRequest(packet) {
+		s.workers.dispatch(packet, control, from, s.socket.backlog.since.Load() != nil)
+		return true
 	}
 	return s.datagramClient.Receive(packet)
 }
