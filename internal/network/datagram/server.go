@@ -53,15 +53,10 @@ type request struct {
 func (r request) ticket() []byte { return r.packet[1 : 1+sealedTicketBytes] }
 func (r request) cookie() cookie { return cookie(r.packet[1+sealedTicketBytes:]) }
 
-// IsRequest reports whether a packet is for a Server.
-func IsRequest(packet []byte) bool {
-	return len(packet) >= requestHeaderBytes && packet[0] == requestMark
-}
-
 // Receive handles a datagram from a peer, and reports false if it is not of this protocol. It may
-// overwrite a packet that it handles. Packets from one address must be passed one at a time.
+// overwrite a packet that it handles. Only one goroutine may call it.
 func (s *Server) Receive(packet, control []byte, from netip.AddrPort) bool {
-	if !IsRequest(packet) {
+	if len(packet) < requestHeaderBytes || packet[0] != requestMark {
 		return false
 	}
 	r := request{packet, from, control}

@@ -70,10 +70,9 @@ func (s *Sockets) acceptSessions(serve func(*Stream)) {
 		}
 		return true
 	}
-	const workers = 3
-	server := datagram.NewServer(s.socket, s.addr, s.ticketKey, accept)
-	receive := func(packet, control []byte, from netip.AddrPort) { server.Receive(packet, control, from) }
-	s.workers = newWorkerPool(workers, receive, s.loops.Go, s.ctx.Done())
+	sender := newOffloadSender(s.socket, &s.socket.backlog)
+	s.loops.Go(func() { sender.run(s.ctx.Done()) })
+	server := datagram.NewServer(sender, s.addr, s.ticketKey, accept)
 	s.datagramServer.Store(server)
 	s.loops.Go(func() {
 		for sweeps := time.Tick(sweepEvery); ; {
@@ -89,9 +88,8 @@ func (s *Sockets) acceptSessions(serve func(*Stream)) {
 
 // takeDatagram reports whether a packet belongs to a session with a tracker, and if so deals with it.
 func (s *Sockets) takeDatagram(packet, control []byte, from netip.AddrPort) bool {
-	if s.datagramServer.Load() != nil && datagram.IsRequest(packet) {
-		s.workers.dispatch(packet, control, from, s.socket.backlog.since.Load() != nil)
-		return true
+	if server := s.datagramServer.Load(); server != nil {
+		return server.Receive(packet, control, from)
 	}
 	return s.datagramClient.Receive(packet)
 }

@@ -80,7 +80,6 @@ type Sockets struct {
 	datagramClient *datagram.Client
 	// datagramServer accepts peers' datagram sessions. It is set by Accept, and only on a tracker.
 	datagramServer atomic.Pointer[datagram.Server]
-	workers        *workerPool
 
 	// ctx is cancelled when the Sockets are closed.
 	ctx    context.Context
