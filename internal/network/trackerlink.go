@@ -32,7 +32,7 @@ const (
 // sessions. Its methods are called one at a time.
 type TrackerUser interface {
 	// Converse uses the session until reading from it fails. It must ask the tracker
-	// for an answer at least once every [wire.Heartbeat].
+	// for an answer at least once in every two of [wire.Heartbeat].
 	Converse(*TrackerSession) error
 	// Unreachable is called when an attempt to reach the tracker, which started at began, has failed.
 	Unreachable(began time.Time, err error)

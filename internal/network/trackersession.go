@@ -18,7 +18,7 @@ const (
 	maxQueuedSignals = 64
 
 	// callableFor is how long a tracker may be silent before calls prefer other trackers. A
-	// healthy one speaks at least once in a heartbeat and a half.
+	// healthy one speaks at least once in a heartbeat and a half, except to a chatter that is idle.
 	callableFor = 2*wire.Heartbeat - 2*time.Second
 )
 

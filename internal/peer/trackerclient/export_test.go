@@ -29,6 +29,30 @@ func (c *Client) PretendTracker() func(states ...[]manifest.ModelID) []wire.Mess
 	}
 }
 
+// PretendSession returns a function that plays a tracker to a Client that is not running. It returns the reports
+// that the Client would send now, and answers any ping. If pushes is set, the tracker also speaks unasked.
+func (c *Client) PretendSession(pushes bool) func() []*wire.Report {
+	l := new(link)
+	s := newSession(c, l, nil)
+	l.session = s
+	c.trackers.links = []*link{l}
+	s.greeted = true
+	return func() (reports []*wire.Report) {
+		for _, m := range s.outgoing(time.Now()) {
+			if r, ok := m.(*wire.Report); ok {
+				reports = append(reports, r)
+			}
+		}
+		if pushes || (len(reports) > 0 && reports[0].Ping) {
+			s.noteHeard(time.Now())
+		}
+		return reports
+	}
+}
+
+// PingTrackers is what Freshen does when the node has been out of touch.
+func (c *Client) PingTrackers() { c.redialNow() }
+
 // FirstChoice returns the trackers that a node begins with.
 func FirstChoice(self wire.Peer, trackers []wire.Peer) []wire.Peer {
 	set := linkSet{role: self.Role, all: preferred(self, trackers)}

@@ -13,8 +13,9 @@ const (
 	freshenPatience = 2 * time.Second
 	// freshenGap is how long Freshen does not wait again after a wait has failed, so that an offline node is not delayed before every chat.
 	freshenGap = time.Minute
-	// freshFor is how long a tracker's last message is trusted. A tracker answers in every heartbeat, so after two silent ones this node may have been asleep or cut off.
-	freshFor = 2 * wire.Heartbeat
+	// freshFor is how long a tracker's last message is trusted. A tracker answers at least
+	// every second heartbeat, so after a longer silence this node may have been asleep or cut off.
+	freshFor = 2*wire.Heartbeat + overdueAfter
 )
 
 // Fresh reports whether the node's catalogue is known to be the newest. That is so if a

@@ -152,8 +152,7 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	}
 	report.UpBytesPerS = s.vitals.UpBytesPerS
 	report.Load = s.vitals.Load
-	nothingNew := len(report.News)+len(report.Traffic) == 0 && report.Vitals == s.vitals
-	if nothingNew && !beat {
+	if !beat && !hasNews(report, s.vitals) {
 		return nil
 	}
 	if load != nil {
@@ -161,6 +160,11 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	}
 	s.vitals = report.Vitals
 	return report
+}
+
+// hasNews reports whether r says anything to a tracker that was last sent the given vitals.
+func hasNews(r *wire.Report, last wire.Vitals) bool {
+	return len(r.News)+len(r.Traffic) > 0 || r.Vitals != last
 }
 
 // buildNews turns the pending news, and all that the node holds of the fresh models, into wire.News.

@@ -3,6 +3,8 @@ package trackerclient_test
 import (
 	"reflect"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
@@ -94,5 +96,50 @@ func TestAnOrderThatCameBeforeItsManifestIsReportedAsFailed(t *testing.T) {
 	}
 	if want := []wire.News{{Model: listed, Failed: []uint32{7}}}; !reflect.DeepEqual(news, want) {
 		t.Errorf("it reports %+v, want %+v", news, want)
+	}
+}
+
+func TestOnlyAnIdleChatterSkipsHeartbeatsAndNeverTwoInARow(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	nodes := map[wire.Role]*trackertest.Node{wire.Seed: s.Seed}
+	for _, role := range []wire.Role{wire.Chatter, wire.Donor} {
+		nodes[role] = s.Add(role, 1).Start()
+	}
+	for _, c := range []struct {
+		name                  string
+		role                  wire.Role
+		uploads, asks, pushes bool
+		// want has the number of reports at each heartbeat.
+		want []int
+	}{
+		{name: "an idle chatter", role: wire.Chatter, want: []int{0, 1, 0, 1}},
+		{name: "one whose tracker speaks unasked", role: wire.Chatter, pushes: true, want: []int{0, 1, 0, 1}},
+		{name: "one whose load changes", role: wire.Chatter, uploads: true, want: []int{1, 1, 1, 1}},
+		{name: "one that wants to hear from its tracker", role: wire.Chatter, asks: true, want: []int{1, 1, 1, 1}},
+		{name: "a donor", role: wire.Donor, want: []int{1, 1, 1, 1}},
+		{name: "a seed", role: wire.Seed, want: []int{1, 1, 1, 1}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			n := nodes[c.role]
+			client := trackerclient.New(trackerclient.Config{Host: n.Host, Metadata: n.Metadata, Holdings: n.Holdings})
+			var load float64
+			client.SetLoad(func() (int64, float64) { return 0, load })
+			reports := client.PretendSession(c.pushes)
+			var got []int
+			for range c.want {
+				time.Sleep(wire.Heartbeat)
+				if c.uploads {
+					load += 0.1
+				}
+				if c.asks {
+					client.PingTrackers()
+				}
+				got = append(got, len(reports()))
+			}
+			if !reflect.DeepEqual(got, c.want) {
+				t.Errorf("%s sent %v reports at its heartbeats; want %v", c.name, got, c.want)
+			}
+		})
 	}
 }
