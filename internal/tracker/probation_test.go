@@ -64,6 +64,10 @@ func TestBorrowersThatPassedTheirTrialGetNoEnrolledCopyDeleted(t *testing.T) {
 	borrowers := s.Donors(liars, 3)
 	s.Await("the liars have passed their trial", func() bool { return tr.Status().Donors == liars })
 	for _, liar := range borrowers {
+		s.Await("the liar has saved its voucher", func() bool {
+			_, err := os.Stat(filepath.Join(liar.Dir, "voucher"))
+			return err == nil
+		})
 		liar.Stop()
 		if err := os.RemoveAll(liar.SlicesDir()); err != nil {
 			t.Fatal(err)
