@@ -58,20 +58,15 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 		}
 		t.index.SetSuspect(p, false)
 	}
-	var due []*index.Peer
-	for id := range t.auditor.due(now) {
-		if s := t.sessions[id]; s != nil && s.inTouch(now) {
-			due = append(due, s.peer)
-		}
-	}
-	slices.SortFunc(due, func(a, b *index.Peer) int { return cmp.Compare(b.Claims(), a.Claims()) })
+	var due []*session
+	t.survey(func() { due = t.sessionsDue(now) })
 	limit := min(auditsPerTick+len(t.index.Donors())/int(auditPeriod/tick), maxAudits-t.auditor.running)
 	if t.overloaded {
 		limit = min(limit, 1)
 	}
-	for _, p := range due {
-		if len(audits) < limit && t.auditing[p.Network] < auditsPerNetwork {
-			begin(p, t.auditor.suspects(p.ID))
+	for _, s := range due {
+		if len(audits) < limit && s.inTouch(now) && t.auditing[s.peer.Network] < auditsPerNetwork {
+			begin(s.peer, t.auditor.suspects(s.peer.ID))
 		}
 	}
 
@@ -85,6 +80,17 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 		}
 	}
 	return audits
+}
+
+// sessionsDue returns the sessions of the peers whose audits are due, those with most slices first. After a restart that is every donor.
+func (t *Tracker) sessionsDue(now time.Time) (due []*session) {
+	for id := range t.auditor.due(now) {
+		if s := t.sessions[id]; s != nil {
+			due = append(due, s)
+		}
+	}
+	slices.SortFunc(due, func(a, b *session) int { return cmp.Compare(b.peer.Claims(), a.peer.Claims()) })
+	return due
 }
 
 // randomClaim picks up to auditSamples of p's slices at random, with replacement, for an audit.
