@@ -59,11 +59,15 @@ const (
 type auditor struct {
 	records map[wire.PeerID]*record
 	running int
+	// ticked is the time of the last call of noteTick.
+	ticked time.Time
 }
 
 type record struct {
 	due     time.Time
 	running bool
+	// urgent means that something has made the peer's audit due at once.
+	urgent bool
 	// passesNeeded is how many more audits the peer must pass to stop being a suspect.
 	passesNeeded int
 	// failures counts all the audits that the peer has failed.
@@ -112,6 +116,7 @@ func (a *auditor) noteClaims(p *index.Peer, added, ordered int, now time.Time) {
 func (a *auditor) makeDue(id wire.PeerID, now time.Time) {
 	if r := a.records[id]; r != nil && r.passesNeeded == 0 {
 		r.due = now
+		r.urgent = true
 	}
 }
 
@@ -120,6 +125,19 @@ func (a *auditor) noteLeaving(id wire.PeerID) {
 	if r := a.records[id]; r != nil && !r.running && (r.clean() || len(a.records) > maxRecords) {
 		delete(a.records, id)
 	}
+}
+
+// noteTick stops the auditor's clock for as long as the tracker has been stalled. All the audits of
+// that time would otherwise be due at once, just when every peer is asking again.
+func (a *auditor) noteTick(now time.Time) {
+	if stall := now.Sub(a.ticked) - stallAfter; stall > 0 && !a.ticked.IsZero() {
+		for _, r := range a.records {
+			if r.due.After(a.ticked) && !r.urgent {
+				r.due = r.due.Add(stall)
+			}
+		}
+	}
+	a.ticked = now
 }
 
 // due yields the peers whose next audit is due.
@@ -170,6 +188,7 @@ func (a *auditor) restore(id wire.PeerID) {
 
 func (a *auditor) begin(id wire.PeerID) {
 	a.records[id].running = true
+	a.records[id].urgent = false
 	a.running++
 }
 

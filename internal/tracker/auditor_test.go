@@ -47,6 +47,30 @@ func TestOneWrongAnswerTakesALongRunToClear(t *testing.T) {
 	}
 }
 
+func TestAPauseDoesNotMakeItsAuditsDueAtOnce(t *testing.T) {
+	const donors = 120
+	a := auditor{records: make(map[wire.PeerID]*record)}
+	now := time.Unix(0, 0)
+	a.noteTick(now)
+	for n := range donors {
+		a.records[wire.PeerID{byte(n)}] = &record{due: now.Add(time.Duration(n+1) * time.Second)}
+	}
+	now = now.Add(time.Minute)
+	boaster := wire.PeerID{donors - 1}
+	a.makeDue(boaster, now)
+	a.noteTick(now)
+	if due := slices.Collect(a.due(now)); len(due) != 2 || !slices.Contains(due, boaster) {
+		t.Errorf("after the pause %d audits are due; want that of its first second, and the urgent one", len(due))
+	}
+	for range auditPeriod / tick {
+		now = now.Add(tick)
+		a.noteTick(now)
+	}
+	if due := slices.Collect(a.due(now)); len(due) != donors {
+		t.Errorf("one period after the pause, only %d of %d donors are due", len(due), donors)
+	}
+}
+
 func TestSilenceIsForgivenTwice(t *testing.T) {
 	a := newAudited()
 	var got []bool

@@ -176,12 +176,12 @@ func TestDonorsThatComeFromAnotherTrackerGetNewVouchersOnlyAsTheyAreAudited(t *t
 		if n := newVouchers(); n > 0 {
 			t.Fatalf("%d donors got a voucher as soon as they followed the tracker", n)
 		}
-		for range 3 * time.Minute / wire.Heartbeat {
+		for range 3 * time.Minute / time.Second {
 			for _, respond := range responders {
 				respond(frames(&wire.Report{Vitals: following}))
 			}
 			tr.PassAudits()
-			time.Sleep(wire.Heartbeat)
+			time.Sleep(time.Second)
 		}
 		if n := newVouchers(); n != donors {
 			t.Errorf("%d donors got %d vouchers", donors, n)
