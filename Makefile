@@ -39,7 +39,7 @@ check: ## Hold the program to its promises through 10,000 turns and 500 faults. 
 bench: ## Measure what a volunteer pays. Run it as root, on a quiet machine with 10 GB of free disk.
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 90m ./test
 
-hostile: ## Attack real nodes, and fail if honest chats suffer more than they may. Linux only, on 8 quiet cores; it takes 25 minutes.
+hostile: ## Attack real nodes, and fail if honest chats suffer more than they may. Linux only, on 8 quiet cores; it takes 20 minutes.
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 40m ./test/hostile; bars=$$?; \
 	go test -v -count=1 -timeout 40m ./test/strangers -slow && exit $$bars
 

@@ -11,6 +11,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [clock-and-windows](clock-and-windows.md): Why `walled-in` got slower, what loss still costs, and what each mechanism is worth.
 - [one-upload-window](one-upload-window.md): The lab now runs the upload policy that users get, and why it was slower than the simulation.
 - [large-swarms](large-swarms.md): Being fast where copies are spread thin.
+- [false-leaders](false-leaders.md): Chats that wrongly took themselves for the leader.
 - [endgame](endgame.md): Asking twice for a layer's last chunks.
 - [starving-chats](starving-chats.md): Why a seed with a hundred chats waiting did not serve the latest first.
 - [knowing-link-speeds](knowing-link-speeds.md): Remembering a link's speed, and why an idle link is not tested.
@@ -52,6 +53,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [placement-policy](placement-policy.md): Why three copies are not enough.
 - [placing-by-uplink](placing-by-uplink.md): Placing copies by uplink, and in stripes: neither helps.
 - [repair-time](repair-time.md): Noticing a death sooner, and choosing who repairs it.
+- [late-repair](late-repair.md): A repair that came late, because asks went round among dead holders.
 - [stuck-repair](stuck-repair.md): Repair that stuck beside surplus copies.
 - [established-donors](established-donors.md): Which donors count.
 - [enrolled-donors](enrolled-donors.md): The operator vouches for the donors that keep the floor.

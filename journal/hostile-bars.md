@@ -11,7 +11,7 @@
 The usual load is four chatters who also upload, so any four networks that only take, and never stop, are worse. No rule can tell those attacks from a crowd, so we write no more rules for them.
 The benchmark also could not fail, and the limits of 5 and 15 s had been lost from it.
 
-[The check of this change](outside-check-4.md) has later figures.
+[The check of this change](outside-check-4.md) has later figures, and [the latest](#the-usual-time-is-a-median) are below.
 
 **Figures.** One run on a virtual machine of 8 cores. Each is the most that any of four chats was slowed; the slowest chat is in brackets.
 
@@ -27,3 +27,39 @@ The benchmark also could not fail, and the limits of 5 and 15 s had been lost fr
 | the other seven | 0.3 to 0.4 (1.8 s) | 1.3 to 1.5 (1.8 s) |
 
 In a settled swarm the seven are close to their bar, although they do next to nothing. The busy networks upload without a cap, so a chat beside them can be quicker than one that has three capped donors to itself.
+
+## The usual time is a median
+
+Since 79df955f, each prompt's usual time is the median of five trials. The limits are the same, and each attack is still judged by its worst chat in one trial.
+
+The benchmark had missed 1.5 times in a settled swarm, with 1.51 to 1.57. To see whether the attacks cost that much, we alternated them with the usual load and with no load at all, on a quiet virtual machine of 8 cores.
+
+| load | trials | seconds for a chat | for the third prompt |
+|---|--:|---|---|
+| none | 2 | 1.31 to 1.69 | 1.31 and 1.38 |
+| each of the seven attacks | 13 | 1.21 to 1.73 | 1.21 to 1.47 |
+| four honest, busy networks | 6 | 0.85 to 1.99 | 0.85, 1.11, 1.28, 1.29, 1.35 and 1.66 |
+
+So the attacks cost nothing that we can measure, and the usual time was the noise. Against the sample of 0.85 s, a swarm that nobody attacked would have missed the bar too.
+The crowd's bar is still set by one trial, so it still moves from run to run.
+
+This is the one whole run of `make hostile` at 79df955f, on the same machine. **It met every bar,** and the tests of `test/strangers` passed. It took 19 minutes.
+Each figure is the most that any chat was slowed, with the slowest chat in brackets. The last column is the repair that follows the chats.
+
+| load | bar | at a launch | settled | repair |
+|---|---|---|---|--:|
+| four honest, busy networks, five times | | 1 (5.3 to 7.4 s) | 1 (1.4 to 2.3 s) | 4.4 to 5.5 s |
+| sixteen honest chatters who upload nothing | | 2.53 (13.9 s) | 4.94 (7.5 s) | 11.6 s |
+| claim to be late | the crowd, 15 s | 0.73 (4.3 s) | 2.61 (4.1 s) | 12.8 s |
+| acknowledge early | the same | 0.85 (3.7 s) | 2.62 (4.4 s) | 13.2 s |
+| read nothing and redial | the same | 0.92 (4.8 s) | 1.94 (2.9 s) | 8.6 s |
+| wish through volunteers | the same | 0.32 (1.3 s) | 1.21 (1.8 s) | 6.3 s |
+| use up proofs | the same | 0.31 (1.5 s) | 1.01 (1.5 s) | 5.4 s |
+| fetch manifests | the same | 0.31 (1.6 s) | 1.02 (1.4 s) | 5.3 s |
+| leave frames unfinished | 1.5, 5 s | 0.30 (1.5 s) | 1.04 (1.6 s) | 5.3 s |
+| vote for everything | the same | 0.33 (1.6 s) | 0.97 (1.5 s) | 5.4 s |
+| hold idle connections | the same | 0.32 (1.6 s) | 0.97 (1.5 s) | 5.4 s |
+| pose as holders | the same | 0.31 (1.5 s) | 1.14 (1.7 s) | 6.2 s |
+| pose as donors | the same | 0.31 (1.5 s) | 1.07 (1.6 s) | 6.4 s |
+| send unasked chunks | the same | 0.33 (2.0 s) | 1.08 (1.6 s) | 8.0 s |
+| say hello and leave | the same | 0.31 (1.6 s) | 1.05 (1.6 s) | 5.3 s |

@@ -1,7 +1,7 @@
 # Checking the fixes for wrong answers and for strangers
 
 **Decision, which stands.** The fixes since 55b2be3 for wrong answers, lost data and harm by strangers hold, and so does the new limit of `make hostile`. Somebody who wrote none of them checked that. The check found four faults
-in the product, which are fixed, and tests that had become less strict, which are strict again. [Three things are still open](#still-open), and one of them is a repair that came late.
+in the product, which are fixed, and tests that had become less strict, which are strict again. [Three things were left open](#what-was-left-open), and have since been settled.
 
 ## Faults found
 
@@ -96,10 +96,12 @@ Each storm had 26,000 to 28,500 right turns, over 500 faults and no wrong reply.
 | 5d07183 | launch | 4.2 | 1.4 | 0.5 |
 | | settled | 5.2 | 4.6 | **1.57** |
 
-## Still open
+## What was left open
+
+All three are now explained: [the late repair](late-repair.md), whose cause was not the one that we suspected; [the miss by a hair](hostile-bars.md#the-usual-time-is-a-median); and [the slow chat](false-leaders.md). This is what we knew then.
 
 - **One repair was late.** Donors began to make room about as soon as usual, but some slice was still short after 30 s. That machine was slow: its turns took twice as long as usual. The record does not say which slice it was, so the checker now does. Three more storms on that seed did not repeat it.
-  We suspect an order that went to one of the lying donors, which [adds 40 s](../docs/reference/tracker.md#the-bound-on-repair).
+  We suspect an order that went to one of the lying donors, which adds 40 s.
 - **`make hostile` can miss 1.5 times in a settled swarm by a hair:** 1.50 to 1.57, in the last full run, and in one of three shorter ones. The chats then took 1.2 to 1.7 s, as they do under the most harmless attack.
   The busy networks upload without a cap, so one of the usual chats can take only 0.8 s. We left the test as it is. A usual time from several trials would be steadier, and somebody else should check that change.
 - **Beside four honest chatters at a launch, a chat can be slow.** The slowest of four took 7 s at dddeee0, and 6 to 22 s in five runs since f6eb299. Alone it takes 1.5 s. No bar covers that, and we have not looked for the cause.

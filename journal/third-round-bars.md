@@ -52,5 +52,5 @@ Its seed repeats were 2.3 there, against 2.0 before and a bar of 1.5, so we expe
 ## What is known to have got worse
 
 - Since f6eb299, two trials of `make household` on fast uplinks miss their bars by 1 to 2%, because the link fills 0.4 s later. [The page on CPU](cheap-guest.md) has the figures.
-- Since f6eb299, a short chat beside four others on one capped seed has taken 6 to 22 s, where it took 7. [The outside check](outside-check-4.md) saw that, and the cause is not known.
+- After f6eb299, a short chat beside four others on one capped seed took 6 to 22 s, where it had taken 7. That is [fixed](false-leaders.md).
 - A swarm that waits for its seed pays about 6% for the throttle.
