@@ -222,7 +222,7 @@ func TestATrackerThatIsTooOldIsNamedAsTheCause(t *testing.T) {
 
 	invite := catalog.Invite{Trackers: []wire.Peer{{ID: wire.PeerID(public), Addrs: []string{old.Addr().String()}}}}
 	for _, command := range [][]string{{"run", model, prompt}, {"list"}, {"status"}} {
-		newMachine(t).begin(append(command, "--join", invite.String())...).fail("its kestrel is too old", "must upgrade")
+		newMachine(t).begin(append(command, "--join", invite.String())...).fail("the other machine's kestrel is too old", "must upgrade")
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// callWait is how long a call through one tracker may go unanswered before the other trackers are
-	// tried too. Most calls, with the dial that answers them, take less.
+	// callWait is how long a call (a request for a connection) through one tracker may go unanswered before the other
+	// trackers are tried too. Most calls, with the dial that answers them, take less.
 	callWait = 400 * time.Millisecond
 
 	// punchTimeout bounds a hole punch. It is long enough for QUIC to send its first packet four times.
@@ -23,8 +23,8 @@ const (
 )
 
 var (
-	errNoTracker = errors.New("no tracker is connected to ask the peer for a connection")
-	errDeclined  = errors.New("the peer has too many connections, or is not connected to any tracker")
+	errNoTracker = errors.New("the peer can be asked for a connection only through a tracker, and no tracker is connected")
+	errDeclined  = errors.New("the request for a connection was declined: the peer has too many connections, or is not connected to any tracker")
 )
 
 // A channel is a connection to a tracker or a stand-in that can forward a call,
@@ -46,7 +46,8 @@ func (cn *connector) call(ctx context.Context, to wire.PeerID, way wire.Way) (*t
 	defer cn.calls.hangUp(c)
 	m := &wire.Call{Token: c.token, Peer: to, Way: way}
 	if cn.host.switchboard != nil {
-		// A tracker sends its own call straight to the peer, so it names itself as the caller.
+		// When a tracker wants a connection itself, it sends the request straight to the peer, so it must name itself
+		// as the caller.
 		m.Peer = cn.host.id
 	}
 	channels[0].send(m)
@@ -129,7 +130,8 @@ func (cn *connector) punch(ctx context.Context, to wire.PeerID) (*transport.Stre
 		p, err = cn.host.sockets.DialQUIC(limited, to, r.Addr)
 	}
 	if err != nil && ctx.Err() == nil {
-		// The peer has just answered, so it is the NATs that are at fault.
+		// The peer has just answered through the tracker, so it is alive, and the hole punch must have failed because
+		// of the NATs.
 		cn.calls.rememberFailure(to)
 		err = fmt.Errorf("%w: hole punching failed: %w", ErrNoPath, err)
 	}
@@ -159,7 +161,8 @@ func (cn *connector) answer(tracker wire.Peer, ch channel, m *wire.Call) {
 
 func (cn *connector) answerReverse(m *wire.Call, addrs []string) {
 	ctx, cancel := context.WithTimeout(cn.host.ctx, cn.withGrace(dialTimeout))
-	// The call does not say what the connection is for, and most are for weights.
+	// An incoming request for a connection does not say what the connection is for. Most are for weights, so dial as
+	// for those.
 	p, err := cn.dialAddrs(ctx, m.Peer, addrs, cn.dialForWeights)
 	cancel()
 	if err == nil && (opening{Protocol: callBack, Token: m.Token}).send(p) == nil {
@@ -171,7 +174,7 @@ func (cn *connector) answerReverse(m *wire.Call, addrs []string) {
 // packet keeps the NAT open for long enough; a second is sent in case the first is lost.
 func (cn *connector) answerPunch(m *wire.Call) {
 	if cn.host.sockets.Knock(m.Addr) == nil {
-		// If the packet cannot be sent, the caller's dial times out.
+		// An error is ignored. If the packet that opens the NAT cannot be sent, the caller's dial times out.
 		time.AfterFunc(repeatPunchAfter, func() { _ = cn.host.sockets.Knock(m.Addr) })
 	}
 }

@@ -18,12 +18,13 @@ const (
 	failureMemory = 30 * time.Minute
 	maxFailures   = 4096
 
-	// maxAnswered is the most incoming calls that a peer accepts within dialTimeout.
+	// maxAnswered is the most requests for a connection, forwarded by trackers, that a peer accepts within
+	// dialTimeout.
 	maxAnswered = 256
 )
 
-// A callTable keeps track of a peer's calls, in both directions, and of the
-// peers that it has failed to get through to.
+// A callTable keeps track of a peer's calls, which are requests for a connection that a tracker forwards, in both
+// directions, and of the peers that it has failed to get through to.
 type callTable struct {
 	mu     sync.Mutex
 	placed map[uint64]*call
@@ -34,7 +35,8 @@ type callTable struct {
 	failures recent[wire.PeerID]
 }
 
-// A call is one that this node has placed and still waits for.
+// A call is a request for a connection that this node has sent to a peer through a tracker, and whose answer it
+// still awaits.
 type call struct {
 	token   uint64
 	to      wire.PeerID
@@ -57,7 +59,8 @@ func newCallTable() *callTable {
 	}
 }
 
-// place registers an outgoing call, with room for the given number of replies. The caller must end it with hangUp.
+// place registers an outgoing call (a request for a connection), with room for the given number of replies. The
+// caller must end it with hangUp.
 func (b *callTable) place(to wire.PeerID, replies int) *call {
 	var token [8]byte
 	rand.Read(token[:])
@@ -79,7 +82,7 @@ func (b *callTable) hangUp(c *call) {
 	}
 }
 
-// replied passes a reply to the call that waits for it, if one does.
+// replied passes a peer's reply to the pending request for a connection that it answers, if there is one.
 func (b *callTable) replied(via wire.PeerID, m *wire.Reply) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -91,7 +94,8 @@ func (b *callTable) replied(via wire.PeerID, m *wire.Reply) {
 	}
 }
 
-// connected passes a stream to the call that waits for it, or else closes it.
+// connected passes a stream that a peer has dialled back to the pending request that asked for it. If there is none,
+// it closes the stream.
 func (b *callTable) connected(token uint64, p *transport.Stream) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -105,8 +109,8 @@ func (b *callTable) connected(token uint64, p *transport.Stream) {
 	_ = p.Close()
 }
 
-// takeUp records an incoming call. It reports whether the call is new, and if so whether it is within the
-// limits. A tracker's own calls have no address, so they all count as one subnet.
+// takeUp records an incoming call, which is a request for a connection. It reports whether the call is new, and if
+// so whether it is within the limits. A tracker's own calls have no address, so they all count as one subnet.
 func (b *callTable) takeUp(token uint64, from netip.Addr) (isNew, room bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

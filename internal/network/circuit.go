@@ -25,14 +25,14 @@ const (
 	circuitTimeout = relayWait + 2*dialTimeout
 )
 
-// dialCircuit gets a stream to a peer through any tracker that we have a session with.
+// dialCircuit gets a relayed stream to a peer, through any tracker that this node has a session with.
 func (cn *connector) dialCircuit(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
 	h := cn.host
 	ctx, cancel := context.WithTimeout(ctx, circuitTimeout)
 	defer cancel()
 	var tries []try
 	h.mu.Lock()
-	// The map has no fixed order, which spreads circuits over the trackers.
+	// Iterating over a map has no fixed order, which spreads relayed connections over the trackers.
 	for _, l := range h.links {
 		if relay := l.tracker; l.session != nil && l.session.silentFor() < wire.Silence {
 			tries = append(tries, try{relayWait, func(ctx context.Context) (*transport.Stream, error) {

@@ -15,11 +15,12 @@ type Protocol uint8
 
 // These are the protocols that a connection can be opened for. A protocol's number is never reused.
 const (
-	// Exchange carries slices between neighbours.
+	// Exchange is the protocol that carries slices between neighbours.
 	Exchange Protocol = 1 + iota
-	// Tracker carries a peer's reports, queries and calls to a tracker.
+	// Tracker is the protocol that carries a peer's reports, queries and requests for connections to a tracker.
 	Tracker
-	// Proof carries a peer's proofs that it holds slices, for an audit or before another donor deletes its copy.
+	// Proof is the protocol that carries a peer's proofs that it holds slices, for an audit or before another donor
+	// deletes its copy.
 	Proof
 	_
 	_
@@ -28,7 +29,8 @@ const (
 
 	// The protocols below are used inside this package, and their streams never become a Conn.
 
-	// callBack opens the connection that answers a reverse call. The peer that asked for it then says what it is for.
+	// callBack is the protocol of a connection that a peer dials because the other end asked it to, through a tracker.
+	// The peer that asked then says what the connection is for.
 	callBack
 	// circuitHop opens the first leg of a relayed connection, from the caller to the relay.
 	circuitHop

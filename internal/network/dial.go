@@ -59,7 +59,7 @@ func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts D
 		p, err = h.connector.dialCircuit(ctx, to.ID)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("dial %s %s: %w", to.Role, to.ID, err)
+		return nil, fmt.Errorf("cannot connect to %s %s: %w", to.Role, to.ID, err)
 	}
 	return h.open(p, protocol, path)
 }
@@ -89,7 +89,8 @@ func (h *Host) Reaches(to wire.Peer) bool {
 type connector struct {
 	host  *Host
 	calls *callTable
-	// grace is the time.Duration that was last given to Host.SetGrace.
+	// grace is the extra time, as a time.Duration, that a round trip may take because this node is short of
+	// CPU. Host.SetGrace sets it.
 	grace atomic.Int64
 }
 
@@ -150,7 +151,8 @@ func planRoute(self wire.Peer, public netip.Addr, to wire.Peer) route {
 	if len(to.Addrs) == 0 {
 		return r
 	}
-	// The first address is the one that the world sees. The others are the peer's own.
+	// A peer's first address is its public one, as others see it. The rest are those of its own network
+	// interfaces.
 	sameRouter := ipOf(to.Addrs[0]) == public
 	// If the peer's public address works, do not risk dialling an address that nobody has seen the peer use.
 	firstWillDo := to.Reach == wire.ReachDialable && !public.Is6()
@@ -229,7 +231,8 @@ func (cn *connector) connect(ctx context.Context, to wire.Peer, protocol Protoco
 	return p, paths[winner], nil
 }
 
-// dialGuesses tries a route's nearby addresses or its unproven ones. It never has both.
+// dialGuesses tries the addresses that might reach a peer behind NAT: either those on this node's LAN, or IPv6
+// ones that only the peer has stated. A route never has both.
 func (cn *connector) dialGuesses(ctx context.Context, id wire.PeerID, r route) (*transport.Stream, error) {
 	limited, cancel := context.WithTimeout(ctx, nearbyTimeout)
 	defer cancel()
@@ -326,9 +329,9 @@ func (cn *connector) either(ctx context.Context, id wire.PeerID, addr netip.Addr
 	refusalIsFinal := func(dial dialer) dialer {
 		return func(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 			p, err := dial(ctx, id, addr)
-			// Do not try the other transport after a refusal. If nothing listens there, UDP would take
-			// seconds to find that out. If the peer is full, a session over TCP would look like blocked
-			// UDP. And a protocol that is too old is so on both.
+			// After a refusal over TCP or QUIC, do not try the other. If nothing listens at the address, UDP
+			// would take seconds to find that out. If the peer is full, a session over TCP would look like
+			// blocked UDP. And if its protocol version is too old, that is true of both transports.
 			_, mismatch := errors.AsType[*VersionError](err)
 			refused := errors.Is(err, syscall.ECONNREFUSED) || transport.IsTurnedAway(err)
 			if refused || mismatch {

@@ -25,8 +25,9 @@ type Edge interface {
 	Wrap(c Conn, info Info) Conn
 }
 
-// An Attempt is one try at a connection. A reverse dial, a tracker's dial-back
-// and each leg of a circuit are Direct attempts by the side that dials.
+// An Attempt describes one try at a connection to a test bench. A dial that the other end asked for, a tracker's test of
+// whether a peer can be dialled, and each leg of a relayed connection all count as Direct attempts by the side that
+// dials.
 type Attempt struct {
 	Remote wire.PeerID
 	// Path is Direct, Punched, or Relayed for the handshake between the two ends of a relayed connection.

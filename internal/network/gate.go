@@ -59,7 +59,7 @@ func (h *Host) serveDenied(p *transport.Stream, o opening, why wire.Denial) {
 
 // These types from package transport describe what the handshake finds out about a peer.
 type (
-	// Ticket is the public half of a named invite's secret. It is zero for the public invite.
+	// Ticket is the public key of a named invite. It is zero for the public invite.
 	Ticket = transport.Ticket
 	// VersionError reports a peer whose protocol is too old for this node, or too new.
 	VersionError = transport.VersionError

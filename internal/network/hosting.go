@@ -59,7 +59,7 @@ func (r *reachMonitor) outerReachability(v *wire.Reachability, tracker wire.Peer
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 	defer cancel()
-	// If the lookup fails, it is tried again after the tracker's next dial-back.
+	// If the DNS lookup fails, it is tried again after the tracker next tests whether this node can be dialled.
 	router, _ := resolve(ctx, tracker.Addrs[0])
 	if len(router) == 0 || !IsPublic(router[0].Addr()) {
 		return nil

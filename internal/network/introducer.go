@@ -99,15 +99,17 @@ func (i *Introducer) Refer(p wire.Peer) wire.Peer {
 	set.mu.Lock()
 	defer set.mu.Unlock()
 	if len(i.referrals) >= maxReferrals {
-		// Forgetting them all is safe, since later lookups name again the peers that matter.
+		// When the table of peers' addresses is full, forgetting them all is safe, since later lookups name again the
+		// peers that matter.
 		clear(i.referrals)
 	}
 	i.referrals[p.ID] = addr
 	return wire.Peer{ID: p.ID, Role: min(p.Role, wire.Seed), Reach: p.Reach}
 }
 
-// mayName reports whether an address is one that the introducer could dial itself. One on the
-// Internet must not have us dial our own LAN, and one on our LAN must not have us dial our own machine.
+// mayName reports whether an introducer (a peer that stands in for the trackers) may give this node an address to dial.
+// It may if it could dial that address itself. So one on the Internet cannot make this node dial its own LAN, and one on
+// the LAN cannot make it dial its own machine.
 func (i *Introducer) mayName(addr netip.AddrPort) bool {
 	ip := addr.Addr().Unmap()
 	own := i.addr.Addr()
@@ -270,7 +272,8 @@ func (set *introducers) channelsTo(id wire.PeerID) []channel {
 	return others
 }
 
-// noteConn records that a peer has connected from a subnet, so that earlier dials to it there stop counting as unproven.
+// noteConn records that a peer has connected from a subnet. That proves right the addresses that stand-ins gave for it
+// there, so the dials to those no longer count against their quota.
 func (set *introducers) noteConn(id wire.PeerID, subnet netip.Prefix) {
 	set.mu.Lock()
 	defer set.mu.Unlock()

@@ -18,17 +18,20 @@ type opening struct {
 	Path     Path
 	// Probes asks the governors at both ends to measure the path's delay by probing each other.
 	Probes bool
-	// Token is the token of the call that a callBack answers. For other protocols it is a random id of the Conn.
+	// Token identifies the request for a connection that this stream answers, if the stream was dialled back.
+	// Otherwise it is a random id of the connection.
 	Token uint64
-	// Target is the peer that a circuitHop asks the relay to connect to.
+	// Target is the peer that the caller asks a relay to connect it to. It is set only on the first leg of a
+	// relayed connection.
 	Target wire.PeerID
-	// Caller is the first address of the calling peer's subnet. It is set only for circuitStop.
+	// Caller is the first address of the calling peer's subnet. It is set only on the second leg of a relayed
+	// connection, from the relay to the peer that is called.
 	Caller [16]byte
 }
 
 // send writes the opening to a stream, and aborts the stream if that fails.
 func (o opening) send(p *transport.Stream) error {
-	// A new stream's buffer is empty, so this cannot block.
+	// The write cannot block, because a new stream's buffer is empty.
 	err := binary.Write(p, binary.BigEndian, o)
 	if err != nil {
 		p.Abort()
@@ -36,7 +39,7 @@ func (o opening) send(p *transport.Stream) error {
 	return err
 }
 
-// awaitOpening waits for the other end's opening.
+// awaitOpening waits for the header with which the other end starts a stream, which says what the stream is for.
 func awaitOpening(ctx context.Context, p *transport.Stream) (opening, error) {
 	ctx, cancel := context.WithTimeout(ctx, transport.HandshakeTimeout)
 	defer cancel()
@@ -52,7 +55,7 @@ func readOpening(r io.Reader) (opening, error) {
 	}
 	const probesOffset = 2
 	if flag := raw.Bytes()[probesOffset]; flag > 1 {
-		return opening{}, fmt.Errorf("%w: opening with the flag %d, which is neither true nor false", wire.ErrMalformed, flag)
+		return opening{}, fmt.Errorf("%w: a stream's opening header has %d for a flag that must be 0 or 1", wire.ErrMalformed, flag)
 	}
 	if o.Path > Relayed {
 		return opening{}, fmt.Errorf("%w: a stream's opening header names the unknown path %d", wire.ErrMalformed, uint8(o.Path))

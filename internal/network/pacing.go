@@ -12,8 +12,9 @@ import (
 type Pacing uint8
 
 const (
-	// PaceByRole is Greedy for a seed or a tracker that is not at home, and otherwise polite: the Host keeps
-	// its router's queue short, and leaves the uplink to anybody else who wants it.
+	// PaceByRole chooses the pacing from the node's role. A seed or a tracker that is not at home uses all of its
+	// bandwidth. Any other node is polite: it keeps its router's queue short, and leaves the uplink to anybody else who
+	// wants it.
 	PaceByRole Pacing = iota
 	// Greedy uses all of the connection's bandwidth, as suits a rented server.
 	Greedy
@@ -36,9 +37,9 @@ func (c Config) manner() governor.Manner {
 	return governor.Polite
 }
 
-// Rates are what the governor allows now, in bytes of payload a second. Each follows the
-// link's capacity while the link is full, and otherwise stays where it was or leads the
-// load. Both are zero until weights have crossed the link, and on a Host that is Unpaced.
+// Rates are the upload and download rates that the governor allows now, in bytes of payload a second. Each follows the
+// link's capacity while the link is full. Otherwise it stays where it was, or keeps a little above the load. Both are
+// zero until weights have crossed the link, and on a Host that is Unpaced.
 type Rates struct {
 	UpBytesPerS, DownBytesPerS int64
 	// UpCapacityBytesPerS and DownCapacityBytesPerS are the rates at which each
@@ -96,8 +97,8 @@ func (o opening) carriesWeights() bool {
 	return o.Protocol == circuitHop || o.Protocol == circuitStop || (o.Protocol == Exchange && o.Path != Relayed)
 }
 
-// begin sends the opening on an outgoing stream, and returns the stream to
-// use from then on, which may be rate-controlled.
+// begin sends the header that says what an outgoing stream is for, and returns the stream to use from then on, which
+// may be rate-controlled.
 func (h *Host) begin(p *transport.Stream, o opening) (*transport.Stream, error) {
 	o.Probes = o.carriesWeights() && h.paces(p.From().Addr())
 	if err := o.send(p); err != nil {

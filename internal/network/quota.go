@@ -7,10 +7,11 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// These are the fractions of a subnetQuota's free slots that one subnet may hold.
+// These constants are the fractions of the free connection slots that one subnet may hold.
 const (
-	// usualShare lets the first greedy subnet fill a fifth of all slots, and each further one a fifth of the rest.
-	// Four such subnets leave 40 of 100 slots free, and it takes 17 to fill them all.
+	// usualShare is one subnet's share of a node's free connection slots. It lets the first greedy subnet fill a
+	// fifth of all slots, and each further one a fifth of the rest. Four such subnets leave 40 of 100 slots free,
+	// and it takes 17 to fill them all.
 	usualShare = 0.25
 	// trackerShare lets one subnet fill half of a tracker's slots, because all
 	// the peers on a campus need the same trackers.

@@ -15,7 +15,8 @@ type try struct {
 	run  func(context.Context) (*transport.Stream, error)
 }
 
-// final marks an error after which the other tries of the same race are pointless.
+// final marks an error after which there is no point in the other, concurrent attempts to connect to the same
+// peer.
 type final struct{ error }
 
 func (f final) Unwrap() error { return f.error }

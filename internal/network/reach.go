@@ -37,7 +37,8 @@ type reachMonitor struct {
 	port uint16
 	// public is the node's IP address as the trackers see it.
 	public netip.Addr
-	// outer replaces the result from a tracker that is behind the same router, and so cannot see the public address.
+	// outer holds this node's reachability from the Internet, as the node has worked it out itself. It replaces the
+	// result from a tracker that is behind the same router, and so cannot see the public address.
 	outer *wire.Reachability
 	// self is the description of this node that other peers are given.
 	self wire.Peer
@@ -138,7 +139,8 @@ func (r *reachMonitor) update(observedByPeer netip.AddrPort) {
 	if !best.Dialable {
 		self.Reach = kindOfNAT(observedAddrs, observedByPeer)
 		if len(self.Addrs) == 1 {
-			// The public address of a node that cannot be dialled is of no use without a local one.
+			// Keep the public address of a node that cannot be dialled only if it also has a local one. The public
+			// address then serves only to show which peers are behind the same router.
 			self.Addrs = nil
 		}
 	}
@@ -162,7 +164,7 @@ func outranks(a, b *wire.Reachability) bool {
 	case a.Dialable != b.Dialable:
 		return a.Dialable
 	default:
-		// Comparing addresses prefers IPv4, and gives the same choice every time.
+		// Break the tie by comparing the addresses, which prefers IPv4, and gives the same choice every time.
 		return a.Addr.Compare(b.Addr) < 0
 	}
 }

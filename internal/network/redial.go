@@ -52,9 +52,9 @@ func (s linkState) backoff() (_ ways, first, longest time.Duration) {
 	}
 }
 
-// These bound the wait between handshakes with a tracker that ignores a peer's ticket. Such a tracker is
-// dead or overloaded, and a handshake would add to its load. But UDP may be blocked, or the tracker may
-// have a new address, so the peer does try one, less and less often.
+// These constants bound the wait between handshakes with a tracker that ignores a peer's ticket. Such a tracker is dead or
+// overloaded, and a handshake would add to its load. But UDP may be blocked, or the tracker may have a new address, so the
+// peer does try one, less and less often.
 const (
 	firstHandshakeWait   = 16 * time.Second
 	longestHandshakeWait = 2 * time.Minute

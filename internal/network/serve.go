@@ -18,7 +18,8 @@ func (h *Host) serve(p *transport.Stream) {
 	wrongPath := inCircuit != (o.Path == Relayed)
 	cannotBeRelayed := inCircuit && o.Protocol >= addressObserver
 	if wrongPath || cannotBeRelayed {
-		// A relayed stream may not carry another relay, and cannot be used to observe an address.
+		// A stream that is itself relayed may not ask for another relay, nor for its caller's public
+		// address.
 		p.Abort()
 		return
 	}
@@ -31,7 +32,8 @@ func (h *Host) serve(p *transport.Stream) {
 		h.hosting.OnCaller(p.From().Addr(), o.Path)
 	}
 	switch why := h.denial(p); {
-	// Even a banned peer gets a ticket, because it is told about the ban in its session.
+	// Even a banned peer gets a session ticket, because it needs a session in order to be told about
+	// the ban.
 	case o.Protocol == ticketRequest:
 		// If the ticket cannot be sent, the peer asks again.
 		_ = h.sockets.GrantTicket(p)

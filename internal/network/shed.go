@@ -14,7 +14,7 @@ const (
 	// handshakesPerCoreS limits handshakes even while the CPU is idle, because much
 	// of a new peer's cost comes after it is admitted.
 	handshakesPerCoreS = 400
-	// minHandshakesPerS handshakes are accepted however busy the Host is. A brief load then
+	// minHandshakesPerS is how many handshakes a second are accepted however busy the Host is. A brief load then
 	// refuses none of the usual few, and a waiting crowd always shrinks.
 	minHandshakesPerS  = 8
 	minHandshakesBurst = 25

@@ -35,7 +35,7 @@ func prefixOf(ip netip.Addr, bits4, bits6 int) netip.Prefix {
 
 // isPrivate reports whether ip is never routed on the Internet, loopback aside.
 func isPrivate(ip netip.Addr) bool {
-	// This is the carrier-grade NAT range of RFC 6598, which VPNs use too.
+	// This prefix is the carrier-grade NAT range of RFC 6598, which VPNs use too.
 	shared := netip.PrefixFrom(netip.AddrFrom4([4]byte{100, 64}), 10)
 	return ip.IsPrivate() || ip.IsLinkLocalUnicast() || shared.Contains(ip)
 }

@@ -22,8 +22,9 @@ func (h *Host) Switchboard() *Switchboard { return h.switchboard }
 // ID returns the tracker's peer id.
 func (b *Switchboard) ID() wire.PeerID { return b.host.id }
 
-// SetRoute says how the tracker's own calls, for audits and circuits, get to a peer. Route returns
-// a function that sends the peer a message without blocking, or nil if the peer is not in touch.
+// SetRoute says how the tracker's own requests for a connection, for audits and relaying, get to a
+// peer. The function route returns a function that sends the peer a message without blocking, or nil
+// if the peer is not in touch.
 func (b *Switchboard) SetRoute(route func(to wire.PeerID) (send func(wire.Message))) {
 	b.route.Store(&route)
 }
@@ -38,7 +39,8 @@ func (b *Switchboard) CanDial(ctx context.Context, id wire.PeerID, addr netip.Ad
 	return b.host.CanDial(ctx, id, addr)
 }
 
-// channelsTo returns the one channel that a call from the tracker to id can take.
+// channelsTo returns the one way by which a tracker can ask the peer id for a connection, which is
+// over that peer's own session.
 func (b *Switchboard) channelsTo(id wire.PeerID) ([]channel, error) {
 	if route := b.route.Load(); route != nil {
 		if send := (*route)(id); send != nil {

@@ -49,10 +49,11 @@ type TrackerLink struct {
 	// The Host's lock guards the fields below.
 	tracker wire.Peer
 	ticket  *transport.SessionTicket
-	// tested is the address at which the tracker last dialled this node back,
-	// if that result still holds in a new session.
+	// tested is the address at which the tracker last managed to dial this node, if that result still holds in a new
+	// session.
 	tested netip.AddrPort
-	// pending is the latest dial-back result that is waiting for an address observer to be asked.
+	// pending is the latest result of a tracker's attempt to dial this node back. It waits here until a peer has been
+	// asked for this node's public address.
 	pending *wire.Reachability
 	// askingObservers means that a goroutine is asking peers for this node's public address.
 	askingObservers bool
@@ -138,7 +139,8 @@ func (l *TrackerLink) waitToRedial(ctx context.Context, failure error) ways {
 	case <-ctx.Done():
 	case <-time.After(wait):
 	case <-l.hurry:
-		// Somebody is waiting for the tracker, so try every method and get a definite answer.
+		// A caller is waiting to know whether the tracker can be reached, so try every method and get a definite
+		// answer.
 		use |= byQUIC | byTCP
 	}
 	return use
@@ -278,12 +280,14 @@ func (l *TrackerLink) seekStream(ctx context.Context, now linkState, wanted func
 		sleep(ctx, wait)
 		return ctx.Err() == nil && wanted()
 	}
-	// This search has its own backoff, so that it does not reset the waits between sessions.
+	// This search for another transport to the tracker has its own backoff, so that it does not reset the waits
+	// between sessions.
 	policy := redialPolicy{rng: l.policy.rng}
 	for wait, use := policy.next(now); wantedAfter(wait); wait, use = policy.next(now) {
 		p, err := l.dial(ctx, use)
 		if err == nil && !p.OverUDP() {
-			// This stream only shows that TCP works. The tracker would close it while it lay unused for udpGrace.
+			// This TCP stream to the tracker was opened only to show that TCP works, so close it. The tracker would
+			// close it anyway, while it lay unused for udpGrace.
 			p.Abort()
 			if !wantedAfter(udpGrace) {
 				return nil
@@ -310,7 +314,7 @@ func (l *TrackerLink) attach(c Conn, overUDP bool) *TrackerSession {
 	}
 	register := h.reach.registration()
 	register.Tested = l.tested
-	// The Register is sent together with the session's first other message.
+	// Queue the request for a dial-back (Register), to be sent together with the session's first other message.
 	s.queue = append(s.queue, register)
 	// The first recheck comes at a random time, so that peers which connected
 	// together do not all ask for a dial-back together.

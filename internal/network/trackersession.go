@@ -13,12 +13,12 @@ import (
 )
 
 const (
-	// maxQueuedSignals is the most of the Host's own messages that wait for a slow tracker.
-	// Further ones are dropped, and the calls that they belong to time out.
+	// maxQueuedSignals is the most messages about NAT traversal that may wait to be sent to a slow tracker.
+	// Further ones are dropped, and the requests for connections that they belong to time out.
 	maxQueuedSignals = 64
 
-	// callableFor is how long a tracker may be silent before calls prefer other trackers. A
-	// healthy one speaks at least once in a heartbeat and a half, except to a chatter that is idle.
+	// callableFor is how long a tracker may be silent before requests for connections are sent through other
+	// trackers instead. A healthy tracker speaks at least once in a heartbeat and a half, except to a chatter that is idle.
 	callableFor = 2*wire.Heartbeat - 2*time.Second
 )
 
@@ -187,7 +187,8 @@ func (s *TrackerSession) askForDialBack() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if s.link.session == s {
-		// Forget the last result, so that an identical one is not skipped as a repeat.
+		// Forget the result of the tracker's last dial-back, so that an identical new one is not skipped as a
+		// repeat.
 		s.link.reachability = nil
 		s.send(h.reach.registration())
 		s.recheck.Reset(recheckEvery)

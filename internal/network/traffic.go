@@ -30,7 +30,8 @@ type byteCounts struct {
 	conns          atomic.Int32
 }
 
-// open returns the counts for a new Conn, which must take itself off conns when it closes.
+// open returns the counters of traffic for a new connection's subnet. The connection must remove itself from their
+// count of connections when it closes.
 func (t *traffic) open(protocol Protocol, subnet netip.Prefix) *byteCounts {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -48,7 +49,8 @@ func (t *traffic) open(protocol Protocol, subnet netip.Prefix) *byteCounts {
 	return counts
 }
 
-// CountWished counts bytes that this node downloaded only because a neighbour in the subnet wished for them.
+// CountWished counts bytes that this node downloaded only because a neighbour in the subnet asked it to fetch them
+// and pass them on.
 func (h *Host) CountWished(subnet netip.Prefix, bytes int) {
 	counts := h.traffic.open(Exchange, subnet)
 	counts.wished.Add(int64(bytes))

@@ -13,9 +13,10 @@ import (
 const (
 	unprovenMemory = time.Minute
 
-	// maxUnprovenPerTarget and maxUnprovenPerIntroducer limit the unproven dials that one subnet's
-	// introducers may cause, to one target subnet and in all. The first is tighter, so that a few
-	// lying members cannot use up an honest introducer's quota.
+	// maxUnprovenPerTarget and maxUnprovenPerIntroducer limit the dials that have not found their peer, among
+	// those to addresses that one subnet's stand-ins gave. The first limit is for each target subnet, and the
+	// second is for all together. The first is tighter, so that a few lying peers cannot use up an honest
+	// stand-in's quota.
 	maxUnprovenPerTarget     = 8
 	maxUnprovenPerIntroducer = 64
 	maxUnproven              = 8 * maxUnprovenPerIntroducer

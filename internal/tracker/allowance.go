@@ -35,8 +35,8 @@ const (
 	slicesPerUnit = 8
 )
 
-// These limit the bytes that a tracker sends to one subnet. The burst lets all
-// of the subnet's peers fetch a manifest at once.
+// These constants limit the bytes that a tracker sends to one subnet. The burst lets all of the subnet's peers
+// fetch a manifest at once.
 const (
 	sentBytesPerS  = 1_000_000
 	burstSentBytes = 128 << 20
@@ -122,7 +122,8 @@ func (a *allowance) trySend(now time.Time, bytes int) bool {
 	return true
 }
 
-// owe charges for work that has been done. The network's next messages wait until that is paid for.
+// owe charges a subnet's rate limit for work that has already been done. The subnet's next messages wait until
+// the limit has made up for it.
 func (a *allowance) owe(now time.Time, units int) {
 	for ; units > 0; units -= burstUnits {
 		a.work.ReserveN(now, min(units, burstUnits))
@@ -139,7 +140,8 @@ func (a *allowance) spend(ctx context.Context, units int) (err error) {
 
 // cost returns the units of work that handling a message takes, not counting its bytes.
 func cost(m wire.Message) int {
-	// These are the costs of checking one signature, and of going over every slice.
+	// These constants are the units of work that a subnet is charged for having one signature checked, and for
+	// having the tracker go over every slice.
 	const signature, survey = 100, 2000
 	switch m := m.(type) {
 	case *wire.Lookup:
@@ -172,7 +174,8 @@ type meteredReader struct {
 	ctx       context.Context
 	r         io.Reader
 	allowance *allowance
-	// unpaid is the bytes that have been read but do not yet add up to a unit of work.
+	// unpaid counts the bytes that have been read, but are too few to be charged yet as one unit of work against
+	// the subnet's rate limit.
 	unpaid int
 }
 

@@ -14,8 +14,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// These limit how many audits a tracker runs at once. An audit asks a peer to
-// prove that it holds some of the slices that it reports.
+// These constants limit how many audits a tracker runs at once. An audit asks a peer to prove that it holds some
+// of the slices that it reports.
 const (
 	// auditsPerTick is how many audits may begin in one tick, beyond those needed
 	// to audit every donor once in each auditPeriod.
@@ -153,7 +153,11 @@ func (t *Tracker) judge(a challenge, err error, now time.Time) {
 	}
 
 	if suspect := t.auditor.suspects(id); suspect != s.peer.Suspect() {
-		t.cfg.Log.Info("an audit has changed whether a peer is suspected of lacking slices that it reports", "peer", id, "suspect", suspect, "error", err)
+		if suspect {
+			t.cfg.Log.Info("a peer has failed its audits, so its copies no longer count, and it is not named as a source", "peer", id, "error", err)
+		} else {
+			t.cfg.Log.Info("a peer that had failed an audit is no longer suspected of lacking its slices", "peer", id)
+		}
 		t.index.SetSuspect(s.peer, suspect)
 		t.atRest = false
 	}

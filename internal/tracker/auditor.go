@@ -34,7 +34,8 @@ const (
 
 	// maxUnanswered is how many unanswered audits in a row make a peer a suspect. Passing as many clears it.
 	maxUnanswered = 3
-	// maxVoid is how many void audits in a row are excused. Any more count as unanswered.
+	// maxVoid is how many audits in a row may prove nothing either way, and be excused. Any more count as
+	// unanswered.
 	maxVoid  = 8
 	retryGap = 5 * time.Second
 
@@ -74,12 +75,12 @@ type record struct {
 	failures int
 	// unanswered counts the audits in a row that the peer has not answered.
 	unanswered int
-	// void counts the peer's void audits since the last one that it passed.
+	// void counts the peer's audits that proved nothing either way, since the last one that it passed.
 	void int
 	// thorough counts the full-size audits, of auditSamples slices, that the peer has passed.
 	thorough int
-	// forfeited means that the peer stopped being a suspect only by dropping all
-	// its slices, so its voucher is no longer accepted.
+	// forfeited means that the peer, after failing an audit, stopped being a suspect only by dropping all its
+	// slices. So its proof of having passed probation (its voucher) is no longer accepted.
 	forfeited bool
 }
 
@@ -157,7 +158,7 @@ func (a *auditor) unvetted(id wire.PeerID) bool {
 	return r != nil && r.thorough < vettingRun && !r.running && r.clean()
 }
 
-// noteThorough says that a peer has passed an audit of auditSamples.
+// noteThorough records that a peer has passed a full-size audit, which is one of auditSamples slices.
 func (a *auditor) noteThorough(id wire.PeerID) { a.records[id].thorough++ }
 
 // excuse skips the audit of a peer that reports no slices. A suspect's disk may have been

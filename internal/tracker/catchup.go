@@ -25,13 +25,13 @@ const (
 	settleTime = 2 * time.Second
 )
 
-// A catchUp decides whether the tracker has heard from enough donors to give orders. It has not just after it
+// A catchUp decides whether the tracker has heard from enough donors to give orders. That is not so just after it
 // starts, or after it was cut off, and giving orders then would have every slice copied again.
 type catchUp struct {
 	// since is when the tracker began to wait for the donors' reports.
 	since time.Time
 	done  bool
-	// looked is when ready was last called.
+	// looked is when the tracker last checked whether it has heard from the whole swarm.
 	looked time.Time
 	// settled is when the holders of a newly listed model will have had time to report it.
 	settled time.Time
@@ -87,7 +87,8 @@ func (c *catchUp) ready(now time.Time, presence int) bool {
 	for len(c.counts) > 0 && now.Sub(c.counts[0].at) > window {
 		c.counts = c.counts[1:]
 	}
-	// These become the highest presence in the window, and the lowest in the last 2 s.
+	// These two variables will hold the most donors' networks that were connected at any time in the recent
+	// window, and the fewest in the last 2 s.
 	most := presence
 	lately := presence
 	for _, past := range c.counts {
@@ -103,7 +104,7 @@ func (c *catchUp) ready(now time.Time, presence int) bool {
 		c.since = c.since.Add(gap - stallAfter)
 	}
 
-	// That half the donors have died together is less likely than that the
+	// Half of the donors have gone silent together. It is less likely that they have all died than that the
 	// tracker has been cut off from them.
 	stalled := gap > wire.Silence-wire.Heartbeat
 	cutOff := most >= fewest && 2*presence < most && now.Sub(c.cutOff) >= cutOffGap
@@ -115,8 +116,8 @@ func (c *catchUp) ready(now time.Time, presence int) bool {
 		c.done = false
 		c.counts = nil
 	}
-	// While no donor is connected, the wait starts again. The first to arrive may be
-	// followed by many that were cut off for longer than the wait.
+	// While no donor is connected, the tracker keeps restarting its wait for donors to report. The first to arrive
+	// may be followed by many that were cut off for longer than the wait.
 	if presence == 0 && !c.done {
 		c.since = now
 	}

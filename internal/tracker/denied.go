@@ -42,7 +42,7 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 			// The session ends whether or not the catalogue is valid.
 			_ = t.takeCatalog(m)
 			return
-		// A peer sends Register before its Hello, so keep reading.
+		// A peer asks to be dialled back (Register) before it sends its Hello, so keep reading.
 		case *wire.Register:
 			continue
 		case *wire.Hello:

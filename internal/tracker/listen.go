@@ -46,8 +46,8 @@ func (s *session) handleNext(r *wire.Reader) error {
 	return s.handle(m, time.Now(), (*Tracker).handleInTurn)
 }
 
-// respond handles, on the socket's goroutine, the messages at the start of a request that need no waiting.
-// It returns the bytes that it used, and false if listen must handle the rest.
+// respond handles the messages at the start of a request that need no waiting, directly on the goroutine that reads the socket. It
+// returns the bytes that it used, and false if listen must handle the rest.
 func (s *session) respond(request []byte) (used int, ok bool) {
 	now := time.Now()
 	for used < len(request) {

@@ -27,7 +27,8 @@ func (m *priorityMutex) Unlock() {
 	m.others.Unlock()
 }
 
-// LockFirst is Lock for the goroutine that reads the socket.
+// LockFirst takes the lock ahead of the callers that are queued for it. Only the goroutine that reads the socket may
+// use it.
 func (m *priorityMutex) LockFirst() { m.held.Lock() }
 
 // UnlockFirst undoes LockFirst.

@@ -52,8 +52,8 @@ func (s *shortfall) remaining() time.Duration {
 
 // note records how many bytes of copies are missing, and reports whether the operator should be warned now.
 func (s *shortfall) note(missingBytes int64, now time.Time) (warn bool) {
-	// If the shortfall has not shrunk, copying has not begun or donors were lost, so
-	// the earlier measurements say nothing about its speed.
+	// If the missing copies are no fewer than before, then copying has not begun, or donors were lost. Either
+	// way, the earlier measurements say nothing about the speed of copying.
 	if len(s.recent) > 0 && missingBytes >= s.recent[0].missingBytes {
 		s.recent = s.recent[:0]
 	}
@@ -82,7 +82,7 @@ type shortfallMonitor struct {
 	measured time.Time
 }
 
-// watch warns of the models whose slices stay below the floor.
+// watch warns the operator of the models whose slices stay below their promised three copies.
 func (sm *shortfallMonitor) watch(now time.Time, caughtUp bool) {
 	if now.Sub(sm.measured) < measureEvery {
 		return

@@ -73,7 +73,8 @@ func (t *Tracker) status() wire.Status {
 			}
 		}
 	}
-	// A donor that is still fetching a manifest takes no tracker's orders yet, so the swarm is not at rest.
+	// A donor that is still fetching a manifest takes no tracker's orders yet, so the swarm may still have copying
+	// to do.
 	status.AtRest = t.atRest && status.Followers == status.Donors+status.Uncounted+status.Newcomers && len(t.cfg.Metadata.Missing()) == 0
 	return status
 }

@@ -27,7 +27,7 @@ const (
 // It is for the operator's eyes only: volunteers can lie, so nothing is decided on it.
 type usage struct {
 	current, previous map[netip.Prefix]wire.NetworkUse
-	// turned is when the current period began, and since is when the previous one did.
+	// turned is when the current period of counting traffic began, and since is when the previous one did.
 	turned, since time.Time
 }
 

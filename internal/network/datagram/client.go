@@ -25,7 +25,8 @@ type Client struct {
 	holders map[ticketID]*holder
 }
 
-// A holder is the current user of a ticket: either a request for a cookie (a probe) or a session.
+// A holder is whatever is using a session ticket now, and receives the packets for it: either a session, or a probe
+// that asks the tracker for a cookie.
 type holder struct {
 	secret secret
 
@@ -133,8 +134,9 @@ func (h *holder) receiveRetry(packet []byte) {
 	}
 }
 
-// forgotten ends the session because the tracker says that it had none for a request. It ignores that if the request
-// was answered, since the tracker then meant a copy that somebody sent from another address.
+// forgotten ends the session, because the tracker has answered a request by saying that it has no such session. It
+// ignores that answer if the request also got a proper reply, since the tracker was then answering a copy that
+// somebody sent from another address.
 func (c *Conn) forgotten(request uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

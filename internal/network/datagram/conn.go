@@ -29,7 +29,7 @@ const (
 
 var (
 	errForgotten = errors.New("the tracker no longer has this session; it may have restarted")
-	errLeaseOver = errors.New("the peer has been silent for so long that its session has expired")
+	errLeaseOver = errors.New("the other end has been silent for so long that the session has expired")
 )
 
 // A Conn is either end of a session: a reliable stream of bytes in each direction. It implements [net.Conn].
@@ -60,8 +60,8 @@ type Conn struct {
 	pushing bool
 
 	parked parking
-	// answering means that parked.respond is running, so that what it writes is
-	// sent in the same packet as the acknowledgement.
+	// answering means that the callback of a waiting reader (parked.respond) is running. What it writes is then sent in
+	// the same packet as the acknowledgement.
 	answering bool
 
 	readDeadline, writeDeadline time.Time
@@ -129,7 +129,8 @@ func (c *Conn) unpark() {
 	}
 }
 
-// answer passes the bytes that have arrived to a parked reader. It releases the lock while the reader runs.
+// answer passes the bytes that have arrived to the callback of a reader that is waiting without a goroutine (see Park).
+// It releases the lock while the callback runs.
 func (c *Conn) answer() {
 	respond := c.parked.respond
 	if respond == nil || len(c.in.unread) == 0 {
@@ -280,7 +281,7 @@ func (c *Conn) timeOut() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	// The timer was stopped or reset just as it fired.
+	// The retransmission timer was stopped or reset just as it fired, so this firing is ignored.
 	if c.due.IsZero() || now.Before(c.due) {
 		return
 	}
@@ -318,7 +319,7 @@ func (c *Conn) Write(b []byte) (int, error) {
 		return len(b), nil
 	}
 	c.pushing = !c.isClient
-	// After a timeout, send only retransmissions until the other end answers again.
+	// After a retransmission timeout, send no new data, but only retransmissions, until the other end answers again.
 	if c.timeouts == 0 {
 		c.transmit(0, false, time.Now())
 	}

@@ -101,7 +101,7 @@ func (f *frame) appendTo(b []byte) []byte {
 	return append(b, f.data...)
 }
 
-// parseFrame returns a frame whose data is part of b.
+// parseFrame decodes a frame from b. The frame's data is not copied, and points into b.
 func parseFrame(b []byte) (f frame, ok bool) {
 	if len(b) < frameHeaderBytes {
 		return f, false
@@ -126,14 +126,14 @@ type sealer struct {
 func newSealers(s secret, c cookie) (requests, replies sealer) {
 	const keyBytes = chacha20poly1305.KeySize
 	keys := deriveKey(s[:], c[:], "kestrel datagram session", 2*keyBytes)
-	// New fails only for a key of the wrong size.
+	// The error is ignored, because making the cipher fails only for a key of the wrong size.
 	requests.aead, _ = chacha20poly1305.New(keys[:keyBytes])
 	replies.aead, _ = chacha20poly1305.New(keys[keyBytes:])
 	return requests, replies
 }
 
 func deriveKey(secret, salt []byte, purpose string, bytes int) []byte {
-	// HKDF fails only if it is asked for thousands of bytes.
+	// The error is ignored, because HKDF fails only if it is asked for thousands of bytes.
 	key, _ := hkdf.Key(sha256.New, secret, salt, purpose, bytes)
 	return key
 }

@@ -42,7 +42,7 @@ func NewServer(socket Socket, local netip.AddrPort, key []byte, accept func(*Con
 // Grant returns a ticket for a peer that has proved who it is, and that it receives datagrams at an address.
 func (s *Server) Grant(who Identity, at netip.AddrPort) *Ticket { return s.issuer.newTicket(who, at) }
 
-// A request is a packet that begins with requestMark, and where it came from.
+// A request is a packet that a peer has sent to the tracker, together with the address that it came from.
 type request struct {
 	packet []byte
 	from   netip.AddrPort
@@ -131,7 +131,8 @@ func replyControl(request []byte) []byte {
 // Sweep ends the sessions whose leases have run out, and forgets those that can no longer be replayed.
 func (s *Server) Sweep() {
 	s.mu.Lock()
-	// Work on a copy, because holding the lock while visiting every session would delay requests.
+	// Work on a copy of the list of sessions, because holding the lock while visiting every session would delay
+	// requests.
 	sessions := maps.Clone(s.sessions)
 	s.mu.Unlock()
 	now := time.Now()

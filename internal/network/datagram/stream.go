@@ -37,7 +37,7 @@ type sender struct {
 func (s *sender) end() uint64 { return s.acked + uint64(len(s.queue)) }
 
 func (s *sender) write(b []byte) {
-	// After an idle period the window starts again, since the path may have changed.
+	// After an idle period the congestion window returns to its initial size, since the path may have changed.
 	if len(s.queue) == 0 {
 		s.windowBytes = firstWindowBytes
 		s.congested = false
@@ -105,8 +105,8 @@ func (s *sender) fillGap() {
 	}
 }
 
-// rewind treats all the data in flight as lost, and shrinks the window to one segment. So
-// a peer that asks for this cannot make the tracker send much.
+// rewind treats all the data in flight as lost, and shrinks the window to one segment. So a peer cannot make the
+// tracker send much by asking for retransmissions.
 func (s *sender) rewind() {
 	s.next = s.acked
 	s.windowBytes = s.segmentBytes

@@ -37,7 +37,8 @@ type Identity struct {
 type Ticket struct {
 	Sealed sealedTicket
 	Secret secret
-	// Cookie saves the first session the round trip of asking for one. It is zero once it has been used.
+	// Cookie is the tracker's proof of the peer's address, included so that the first session need not spend a round
+	// trip asking for one. It is zero once it has been used.
 	Cookie cookie
 }
 
@@ -54,7 +55,7 @@ type (
 	cookie [cookieBytes]byte
 )
 
-// claims are the content of a sealedTicket.
+// claims are what a tracker has sealed inside a session ticket, about the peer that it was granted to.
 type claims struct {
 	Version     uint16
 	ExpiryUnixS int64
@@ -84,7 +85,7 @@ type issuer struct {
 
 func newIssuer(key []byte) *issuer {
 	i := &issuer{started: time.Now()}
-	// NewX fails only for a key of the wrong size.
+	// The error is ignored, because making the cipher fails only for a key of the wrong size.
 	i.tickets, _ = chacha20poly1305.NewX(deriveKey(key, nil, "kestrel datagram tickets", chacha20poly1305.KeySize))
 	rand.Read(i.cookieKey[:])
 	return i
@@ -127,7 +128,7 @@ func (i *issuer) cookieFor(issued time.Duration, ticket []byte, at netip.AddrPor
 	return cookie(append(stamp, mac(i.cookieKey[:], stamp, ticket, addr)...))
 }
 
-// accepts reports whether c may begin a session for a ticket at an address.
+// accepts reports whether the cookie c is valid for beginning a session, with a given ticket and from a given address.
 func (i *issuer) accepts(c cookie, ticket []byte, at netip.AddrPort) bool {
 	want := i.cookieFor(c.issued(), ticket, at)
 	return hmac.Equal(c[:], want[:]) && !i.expired(c)

@@ -44,7 +44,8 @@ func (t *traffic) isSlowBurst(downlink float64) bool {
 	return t.age < youngBurst && t.bytes >= knownBytes && t.peak < slowShare*downlink
 }
 
-// shareOut returns the rate that each peer may send at, so that together they send at the given rate.
+// shareOut divides the downlink among the peers. It returns the rate at which each may send, so that together they send
+// at the given rate.
 func shareOut(rate float64, peers []*Peer) float64 {
 	var held int
 	var demands []float64
@@ -78,7 +79,8 @@ func (g *Governor) allowanceFor(p *Peer) float64 {
 	return min(g.allowance, g.down.rate*max(idleShare, 1/float64(len(g.peers))))
 }
 
-// allowanceIsUrgent reports whether telling p of its allowance would change our downlink's load noticeably.
+// allowanceIsUrgent reports whether telling peer p its new limit on sending to this node would change the downlink's
+// load noticeably.
 func (g *Governor) allowanceIsUrgent(p *Peer) bool {
 	const noticeable = 0.015
 	binds := p.in.busy() && p.in.wouldExceed(min(p.told, g.allowance))

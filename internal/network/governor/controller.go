@@ -44,8 +44,8 @@ const (
 	// rateSpan is the time over which a rate is measured.
 	rateSpan = 100 * time.Millisecond
 
-	// In one tick the rate may fall to steepestCut times its value, or rise to recovery
-	// times its value while it is below the link's known capacity.
+	// These constants limit how fast the controller changes the rate. In one tick the rate may fall to steepestCut
+	// times its value. While it is below the link's known capacity, it may rise to recovery times its value.
 	steepestCut = 0.8
 	recovery    = 1.15
 
@@ -68,7 +68,7 @@ type controller struct {
 	rate float64
 	// capacity is the rate that the link has recently been seen to carry, in bytes a second.
 	capacity float64
-	// fullAt is the value of capacity when the link was last saturated.
+	// fullAt is the estimate of the link's capacity, in bytes a second, as it was when the link was last saturated.
 	fullAt float64
 	// queue is the latest measurement of the link's queueing delay.
 	queue time.Duration
@@ -105,7 +105,8 @@ func (c *controller) steer(now time.Duration, r reading, drain float64) {
 	c.queue = r.queue
 	c.note(r)
 	if c.congested > longestPause && c.isDeep(r.queue) {
-		// The buffer is deep after all. It seemed shallow because its losses were reported before its long queue was.
+		// The router's buffer has turned out to be deep after all. It seemed shallow because its packet losses were
+		// reported before its long queue was.
 		c.shallow = shallowBuffer{}
 	}
 	if !c.shallow.known(now) {

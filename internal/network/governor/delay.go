@@ -54,7 +54,7 @@ type baseRoundTrip struct {
 	minBefore time.Duration
 	minSince  time.Duration
 
-	// low and high are the shortest and longest round trips since steadySince.
+	// low and high are the shortest and the longest round trips since the round trip last became steady, at steadySince.
 	low, high   time.Duration
 	steadySince time.Duration
 }

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	dipEvery = 10 * time.Second
-	// firstDip is how soon after an idle period the first dip comes.
+	// firstDip is how soon after an idle period the governor first lowers its rates briefly, to empty the link's queues.
 	firstDip = 2 * time.Second
 	dipSoon  = time.Second
 	dipTime  = 150 * time.Millisecond
@@ -15,7 +15,8 @@ const (
 // first probed under load would never show its true shortest round trip, and part of the queue would go unnoticed.
 type dips struct{ nextAt time.Duration }
 
-// share returns how much of its rates the node may use now.
+// share returns the fraction of its rates that the node may use now. It is below 1 during a dip, in which the link's
+// queues are left to empty.
 func (d *dips) share(now time.Duration) float64 {
 	if now > d.nextAt+dipTime {
 		d.nextAt = now + dipEvery
@@ -26,12 +27,12 @@ func (d *dips) share(now time.Duration) float64 {
 	return 1
 }
 
-// hasten brings the next dip forward. It is called when a shorter round trip shows
-// that part of the queue went unnoticed, since more may have.
+// hasten brings forward the next dip, in which the rates are lowered briefly to empty the queues. It is called when a
+// shorter round trip shows that part of the queue went unnoticed, since more may have.
 func (d *dips) hasten(now time.Duration) {
 	d.share(now)
 	if now > d.nextAt {
-		// A dip is under way, so extend it for as long as round trips keep falling.
+		// The rates are already lowered to empty the queues, so keep them low for as long as round trips keep falling.
 		d.nextAt = now
 	}
 	d.nextAt = min(d.nextAt, now+dipSoon)

@@ -35,8 +35,9 @@ const (
 	TickEvery = 5 * Beat
 )
 
-// NextTick returns when Tick is due after one at now. Ticks fall halfway between multiples of Beat, because a
-// probe sent at one would always be just ahead of a burst, and would see too short a queue.
+// NextTick returns when the governor's next Tick is due, after one at now. Ticks fall halfway between the multiples of
+// Beat at which the node sends its bursts. A probe that was sent at such a multiple would always be just ahead of a
+// burst, and would see too short a queue.
 func NextTick(now time.Duration) time.Duration { return (now + TickEvery).Truncate(Beat) + Beat/2 }
 
 const (
@@ -100,17 +101,18 @@ type Peer struct {
 	// unansweredSince is when the first probe since its last reply was sent, or zero.
 	unansweredSince time.Duration
 
-	// allowed is the bytes a second that the peer lets this node send to it.
+	// allowed is the rate, in bytes a second, at which the peer lets this node send to it.
 	allowed float64
 	// shallowDownlink means that the peer has said that its router's buffer holds only short bursts.
 	shallowDownlink bool
-	// told is the bytes a second that the peer was last told it may send.
+	// told is the rate, in bytes a second, at which this node last told the peer that it may send.
 	told float64
 
 	out, in traffic
 	// packets counts the packets sent to the peer, and theirs counts those that it says it has sent to this node.
 	packets, theirs Packets
-	// outLoss and inLoss count the packets in each direction since a lossMeter last took the counts.
+	// outLoss and inLoss count the packets that were sent and lost in each direction, since the last check for an
+	// overflowing buffer.
 	outLoss, inLoss Packets
 }
 

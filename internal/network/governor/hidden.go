@@ -16,16 +16,20 @@ const (
 	// ackLife is how long a measured round trip is used. It is long enough for a packet to cross a full buffer.
 	ackLife = time.Second
 
-	// hiddenMemory is the time over which a hidden queue is smoothed.
+	// hiddenMemory is the time over which the governor smooths its estimate of a hidden queue, which is delay that
+	// acknowledgements show but probe replies do not.
 	hiddenMemory = 75 * time.Millisecond
 
-	// hiddenTarget is the delay that a connection is held to once it meets a hidden queue longer than pathQueue. It
-	// allows for the queues of an honest peer and of our own downlink. The limit is lifted after hiddenCalm below it.
+	// hiddenTarget is the queueing delay that a connection is held to, once its acknowledgements show a queue longer than
+	// pathQueue that its probe replies hide. It allows for the queues of an honest peer and of our own downlink. The limit is
+	// lifted after hiddenCalm below it.
 	hiddenTarget = 30 * time.Millisecond
 	hiddenCalm   = 3 * time.Second
-	// hiddenSettle is the time in which a hidden queue should be brought down to hiddenTarget.
+	// hiddenSettle is the time in which a queue that a peer's probe replies hide should be brought down to its target,
+	// hiddenTarget.
 	hiddenSettle = 500 * time.Millisecond
-	// minDeliveredShare is the lowest fraction of a connection's delivered rate to which a hidden queue cuts its limit.
+	// minDeliveredShare bounds how far a connection is slowed when it meets a queue that probe replies hide. Its limit is
+	// never cut below this fraction of the rate that it is delivering.
 	minDeliveredShare = 0.75
 )
 
@@ -68,7 +72,7 @@ func (m *ackMeter) queue(now time.Duration) time.Duration {
 // themselves, so a peer that delays its acknowledgements slows nobody else.
 type hiddenQueue struct {
 	queue time.Duration
-	// rivals is the part of the delay that remains when this node slows down, and so is not its doing.
+	// rivals is the part of the delay that remains when this node slows down, and so is caused by other traffic.
 	rivals       rivalQueue
 	rivalFoundAt time.Duration
 }
@@ -90,7 +94,8 @@ func (h *hiddenQueue) tick(now, elapsed time.Duration, peers []*Peer, ups []read
 	}
 }
 
-// ours returns the part of the hidden delay that this node's own uploads may be causing.
+// ours returns the part of the queueing delay, among what acknowledgements show and probe replies do not, that this node's
+// own uploads may be causing.
 func (h *hiddenQueue) ours() time.Duration { return h.queue - h.rivals.queue }
 
 // meanWait returns the average queueing delay of the bytes that are being uploaded.
@@ -117,7 +122,7 @@ func uplinkBound(ups []reading) time.Duration {
 type hiddenLimit struct {
 	// rate is the cap in bytes a second, or zero for none.
 	rate float64
-	// congestedAt is when the hidden queue was last over its target.
+	// congestedAt is when the queueing delay that the peer's probe replies hide was last over its target.
 	congestedAt time.Duration
 }
 

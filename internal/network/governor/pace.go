@@ -6,13 +6,14 @@ const (
 	// ControlBytes is the longest write that counts as a control message, and so is sent ahead of waiting weights.
 	ControlBytes = 4 << 10
 
-	// controlRate and controlStore limit the control messages to one subnet that skip the queue.
-	// Otherwise weights could skip it too, by being written in small pieces.
+	// controlRate and controlStore are the rate and the burst of a token bucket. It limits the control messages to one
+	// subnet that are sent ahead of waiting weights. Otherwise weights could go ahead too, by being written in small
+	// pieces.
 	controlRate  = 32e3
 	controlStore = 500 * time.Millisecond
 
-	// shortBurstTime sizes a short burst, which is sent at once: this long at the
-	// uplink's rate, and at most twice this long at the peer's.
+	// shortBurstTime sets the size of a short burst of packets. Such a burst has as many bytes as the uplink's rate
+	// carries in this time, and at most twice what the rate to the peer does.
 	shortBurstTime = 2 * time.Millisecond
 	minBurstBytes  = 2 * packetBytes
 	maxBurstBytes  = 46 * packetBytes
@@ -46,7 +47,8 @@ func (g *Governor) Reserve(now time.Duration, p *Peer, bytes int) (burst int, at
 	return burst, at
 }
 
-// burstTo returns the size of a burst to p, and the step to which its time is rounded, or zero.
+// burstTo returns how many bytes to send to peer p in one burst. It also returns the interval to a multiple of which
+// the burst's time is rounded, or zero for no rounding.
 //
 // Waking up costs more CPU than a burst does, so a connection sends once every Beat. It uses shorter bursts if a
 // router's buffer is too small for that, or if the rate is so high that the bursts would be very large.

@@ -59,7 +59,8 @@ func (l *pathLimit) steer(now, roundTrip, queue time.Duration, sending, bursts f
 	if now < l.nextAt {
 		return
 	}
-	// The first cut needs congestion twice in a row, because once may only be a machine that paused.
+	// A path's limit is first cut only after congestion has been seen twice in a row, because once may only mean that
+	// a machine paused.
 	wasBad := l.bad
 	l.bad = l.packets.lostMoreThan(pathLoss) || (queue > pathQueue && sending > minPathRate)
 	switch {

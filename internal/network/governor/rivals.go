@@ -11,10 +11,11 @@ const (
 	rivalFade = 0.00125
 )
 
-// A rivalQueue is the part of a queue that other traffic keeps, and that we cannot drain.
+// A rivalQueue estimates the part of the router's queue that other traffic keeps, and that this node
+// cannot drain.
 //
-// A queue of our own shrinks when we slow down, and meanwhile delivers our bytes as fast
-// as ever. If we get less and the queue stays, somebody else has taken up the room.
+// A queue of the node's own shrinks when it slows down, and meanwhile delivers its bytes as fast
+// as ever. If fewer of its bytes get through and the queue stays, other traffic has taken up the room.
 type rivalQueue struct {
 	queue time.Duration
 

@@ -22,7 +22,8 @@ func (g *Governor) AddServer(owner any, subnet netip.Prefix) *Peer {
 // zero, for no limit, if the link's delay cannot be measured.
 func (g *Governor) RateFrom(now time.Duration, p *Peer) float64 {
 	if now < p.server.erraticUntil && g.reflectors.fresh == 0 {
-		// Record the rate reached without a limit, to compare with when the limit is tried again.
+		// The web server is being downloaded from without a rate limit. Record the rate that this reaches, to compare
+		// with when a limit is tried again.
 		p.server.maxCarried = max(p.server.maxCarried, g.down.rateOver(time.Second, now))
 		return 0
 	}
@@ -41,15 +42,16 @@ func (g *Governor) Timed(now time.Duration, p *Peer, sent time.Duration) {
 const (
 	leap = 15 * time.Millisecond
 
-	// A server counts as erratic after someReversals in 16 answers, if the rate has fallen to
-	// slowedShare of what the link has carried. Above the initial rate, manyReversals are enough
-	// by themselves, since they may hide the link's capacity.
+	// These constants decide when a web server's response times are too erratic to steer by. That takes someReversals
+	// jumps between slow and quick in 16 answers, if the rate has also fallen to slowedShare of what the link has
+	// carried. Above the initial rate, manyReversals jumps are enough by themselves, since they may hide the link's
+	// capacity.
 	someReversals = 4
 	manyReversals = 7
 	slowedShare   = 0.95
 
-	// An erratic server is downloaded from without a limit for a time between these two. The time is
-	// eight times longer on each occasion, since the first may be a false alarm.
+	// A web server whose response times are erratic is downloaded from without a rate limit, for a time between these
+	// two constants. The time is eight times longer on each occasion, since the first may be a false alarm.
 	minErraticTime = 3 * time.Second
 	maxErraticTime = 80 * time.Second
 )

@@ -10,15 +10,15 @@ const (
 	// shallowDepth defines a shallow buffer: one that overflows at no more than this many times the target delay.
 	shallowDepth = 2.5
 
-	// A shallow buffer lowers the target delay to no less than minTarget. That lasts
-	// minShallowTime at first, and twice as long each time, up to maxShallowTime.
+	// When the router's buffer proves too small for the target delay, the target is lowered, but to no less than
+	// minTarget. That lasts minShallowTime at first, and twice as long each time, up to maxShallowTime.
 	minTarget      = 3 * time.Millisecond
 	minShallowTime = 2 * time.Minute
 	maxShallowTime = 10 * time.Minute
 
-	// When a node yields in a shallow buffer, its rate drops to yieldShare of the delivered
-	// rate, and recovers over regainTime. One measurement may be noise, so the delivered rate is
-	// taken to be at least longestStep of the current rate.
+	// When a node gives way to other traffic in a small router buffer, its rate drops to yieldShare of the delivered
+	// rate, and recovers over regainTime. One measurement may be noise, so the delivered rate is taken to be at least
+	// longestStep of the current rate.
 	yieldShare  = 0.97
 	longestStep = 0.9
 	regainTime  = 2 * time.Second
@@ -64,7 +64,8 @@ func (c *controller) overflow(now time.Duration) {
 	}
 	depth := queues[len(queues)-1]
 	if c.isDeep(depth) {
-		// The buffer is deep, so its long queue is already slowing the sender down.
+		// The router's buffer is deep, so its long queue is already slowing the sender down, and the packet loss needs
+		// no further response.
 		return
 	}
 	b := &c.shallow

@@ -30,7 +30,7 @@ const (
 // Config holds a Client's settings. The zero value may connect to any address, and has no access token.
 type Config struct {
 	// Permit, if set, is called with each IP address just before it is dialled, and may forbid it. So neither DNS
-	// nor a redirect can bypass it. A Client with a Permit uses no proxy, which could.
+	// nor a redirect can bypass the check. A Client with a Permit uses no proxy, because a proxy could bypass it.
 	Permit func(netip.Addr) error
 	// Halted, if set, returns an error while the Client must not download anything.
 	Halted func() error

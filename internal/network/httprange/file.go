@@ -77,7 +77,8 @@ type Version struct{ etag, lastModified string }
 
 func versionOf(h http.Header) Version {
 	v := Version{etag: h.Get("ETag")}
-	// The time is used only without a strong ETag, because the caches of one CDN may disagree about it.
+	// A file's modification time identifies its version only if it has no strong ETag, because the caches of one
+	// CDN may disagree about that time.
 	if !v.strong() {
 		v.lastModified = h.Get("Last-Modified")
 	}

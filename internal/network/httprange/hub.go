@@ -45,7 +45,8 @@ func (h Hub) serves(u *url.URL) bool {
 	return ok
 }
 
-// fileAt returns the parts of u's path: the owner, the repository, "resolve", the revision and the file.
+// fileAt returns the parts of the path of a download address on Hugging Face: the owner, the repository, "resolve", the
+// revision and the file.
 func (h Hub) fileAt(u *url.URL) (parts []string, ok bool) {
 	rest, ok := strings.CutPrefix(u.Scheme+"://"+u.Host+u.EscapedPath(), h.endpoint()+"/")
 	parts = strings.SplitN(rest, "/", 5)

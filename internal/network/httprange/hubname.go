@@ -123,7 +123,8 @@ func (c *Client) listFiles(ctx context.Context, n hubName) (files []string, _ er
 	return files, nil
 }
 
-// choose returns the file, or the first part, of the one model among files that n refers to.
+// choose picks, among a repository's files, the one model that the user's name refers to. It returns that model's file,
+// or its first part.
 func (n hubName) choose(files []string) (string, error) {
 	laterPart := regexp.MustCompile(`-0*([2-9]|[1-9]\d+)-of-\d{5}\.gguf$`)
 	notAModel := regexp.MustCompile(`(?i)mmproj|imatrix[^-_]*\.gguf$|^imatrix`)

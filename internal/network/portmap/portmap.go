@@ -57,7 +57,7 @@ func (k *keeper) persist(ctx context.Context, try func()) {
 	}
 }
 
-// keep renews a mapping until that fails.
+// keep renews a port forwarding on the router again and again, until a renewal fails.
 func (k *keeper) keep(ctx context.Context, renew mapping) error {
 	var mapped uint16
 	for ; ctx.Err() == nil; ctxtime.Sleep(ctx, renewEvery) {

@@ -69,7 +69,8 @@ func (s *batchingSocket) ReadBatch(messages []ipv4.Message, flags int) (kept int
 			if s.divert(m.Buffers[0][:m.N], m.OOB[:m.NN], m.Addr, i) {
 				continue
 			}
-			// QUIC identifies its buffers by position, so the bytes are copied and the buffers stay put.
+			// QUIC identifies its buffers by their positions in the list. So to close the gap that a packet of
+			// another protocol has left, copy the bytes, and leave the buffers in place.
 			if to := &messages[kept]; to != m {
 				to.N = copy(to.Buffers[0], m.Buffers[0][:m.N])
 				to.NN = copy(to.OOB, m.OOB[:m.NN])

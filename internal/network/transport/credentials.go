@@ -31,7 +31,7 @@ const (
 // extensionID returns the OID of the certificate extension, which is in the range reserved for experiments.
 func extensionID() asn1.ObjectIdentifier { return asn1.ObjectIdentifier{1, 3, 6, 1, 3, 4100} }
 
-// Ticket is the public half of a named invite's secret. It is zero for the public invite.
+// Ticket is the public key of a named invite. It is zero for the public invite.
 type Ticket [ed25519.PublicKeySize]byte
 
 // credentials is what a peer has proved in a handshake.
@@ -45,7 +45,7 @@ type VersionError struct{ Speaks, Oldest int }
 
 func (e *VersionError) Error() string {
 	if e.Speaks < wire.OldestVersion {
-		return fmt.Sprintf("its kestrel is too old: it speaks version %d of the protocol, and this one needs %d or later; its owner must upgrade",
+		return fmt.Sprintf("the other machine's kestrel is too old: it speaks version %d of the protocol, and this one needs %d or later; its owner must upgrade",
 			e.Speaks, wire.OldestVersion)
 	}
 	return fmt.Sprintf("this kestrel is too old: it speaks version %d of the protocol, and the other needs %d or later; upgrade kestrel on this machine",
@@ -90,7 +90,7 @@ func certified(chain []*x509.Certificate) (credentials, error) {
 	if pass := value[versionsBytes:]; len(pass) >= passBytes {
 		c.ticket = Ticket(pass)
 		if !ed25519.Verify(c.ticket[:], passFor(c.id), pass[len(c.ticket):passBytes]) {
-			return c, errors.New("the peer showed an invite that is not its own")
+			return c, errors.New("the peer's certificate names an invite, but does not prove that the peer holds that invite")
 		}
 	}
 	return c, nil

@@ -33,9 +33,9 @@ func TestCertificatesThatAreRefused(t *testing.T) {
 		extension []byte
 		want      string
 	}{
-		"the first version":         {nil, "its kestrel is too old"},
+		"the first version":         {nil, "the other machine's kestrel is too old"},
 		"a much later one":          {[]byte{0, 99, 0, 98}, "this kestrel is too old"},
-		"somebody else's invite":    {extensionFor(idOf(newKey()), newKey()).Value, "not its own"},
+		"somebody else's invite":    {extensionFor(idOf(newKey()), newKey()).Value, "does not prove that the peer holds that invite"},
 		"a later one that suits us": {[]byte{0, 99, 0, wire.Version, 7, 7}, ""},
 	} {
 		key := newKey()

@@ -65,7 +65,8 @@ func (f *flow) report(now time.Duration) {
 	if f.quic != nil {
 		g.SetPackets(now, f.peer, f.quic.window.packets())
 	}
-	// Asking TCP costs a system call, which thousands of idle connections are not worth.
+	// Read TCP's acknowledgements only from a connection that has sent something lately. Each reading costs a system call, which
+	// thousands of idle connections are not worth.
 	mayBeSending := f.quic != nil || now-f.wroteAt < maxSendTime
 	if f.acks != nil && mayBeSending {
 		bytes, roundTrip := f.acks.takeAcks()
@@ -124,7 +125,8 @@ func (f *flow) awaitBurst(bytes int) int {
 			}
 			return burst
 		}
-		// This wait is for the peer's own limit, so the subnet's other connections may send meanwhile.
+		// This wait is for the limit on the rate to this one peer, and not for the uplink, so the subnet's other connections may
+		// send meanwhile.
 		f.subnetLock.Unlock()
 		if !f.sleep(wait) {
 			return 0

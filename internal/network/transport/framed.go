@@ -115,7 +115,8 @@ func (c *framedConn) writeProbes() {
 	c.probing = true
 	c.mu.Unlock()
 
-	// The caller's deadline may have passed long ago, and TLS does not survive a timeout.
+	// Give the probe a write deadline of its own. The caller's may have passed long ago, and a TLS
+	// connection does not survive a timeout.
 	_ = c.Conn.SetWriteDeadline(time.Now().Add(probeWriteTimeout))
 	for _, m := range waiting {
 		if m != nil {

@@ -42,8 +42,8 @@ func quicConfig(windows ReceiveWindows) *quic.Config {
 }
 
 func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
-	// Keys that survive a restart let a node reset its former connections at their
-	// next packet, instead of leaving them to time out. A tracker's session tickets stay good too.
+	// QUIC's stateless reset key is the same after a restart, which lets a node reset its former connections at
+	// their next packet, instead of leaving them to time out. A tracker's session tickets stay good too.
 	keys, err := hkdf.Key(sha256.New, key, nil, "kestrel quic keys", 96)
 	if err != nil {
 		return err
@@ -87,7 +87,7 @@ func (s *Sockets) closeQUIC() error { return errors.Join(s.udp.Close(), s.udp.Co
 func (s *Sockets) admitQUIC(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
 	leave, ok := s.admission.Admit(addrPortOf(client.RemoteAddr).Addr(), false)
 	if !ok {
-		return nil, errors.New("too many connections")
+		return nil, errors.New("the connection is refused, because this node has too many")
 	}
 	context.AfterFunc(ctx, leave)
 	return ctx, nil

@@ -90,7 +90,7 @@ type Sockets struct {
 	streams map[*Stream]struct{}
 }
 
-// Listen opens the sockets. Nobody gets in until Accept is called.
+// Listen opens the sockets. No connection is accepted until Accept is called.
 func Listen(cfg Config) (*Sockets, error) {
 	key := cfg.Key
 	addr := cfg.Addr

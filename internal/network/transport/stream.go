@@ -34,7 +34,8 @@ type Stream struct {
 
 	// reading is locked during each Read, so that linger waits for one in progress.
 	reading sync.Mutex
-	// deadline is locked while a deadline is set, so that none replaces the one that Close sets.
+	// deadline is a lock that is held while a deadline is being set, so that no other deadline replaces the one that
+	// Close sets.
 	deadline sync.Mutex
 	closed   atomic.Bool
 }

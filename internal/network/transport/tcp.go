@@ -40,7 +40,8 @@ func (s *Sockets) acceptTCP(serve func(*Stream)) {
 		}
 		leave, ok := s.admission.Admit(addrPortOf(c.RemoteAddr()).Addr(), true)
 		if !ok {
-			// A refused peer then tries QUIC, which gets in if only file descriptors were short.
+			// A peer that is refused over TCP then tries QUIC, which is accepted if the only
+			// shortage was of file descriptors.
 			_ = c.Close()
 			continue
 		}

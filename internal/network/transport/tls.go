@@ -29,7 +29,8 @@ func newTLSConfig(key, ticket ed25519.PrivateKey) (*tls.Config, error) {
 		// QUIC requires an ALPN protocol name.
 		NextProtos: []string{"kestrel"},
 		ClientAuth: tls.RequireAnyClientCert,
-		// Only the checks of certificate chains and names are skipped. The peer's key is checked in expecting.
+		// Only the checks of certificate chains and names are skipped. The peer's key is still checked, in the
+		// function expecting.
 		InsecureSkipVerify:     true,
 		SessionTicketsDisabled: true,
 		// Weights are public, so a post-quantum exchange would guard little, and it is not cheap.

@@ -135,7 +135,8 @@ func (s *rawUDPSocket) arm(on bool) error {
 }
 
 func (s *rawUDPSocket) pause(d time.Duration) {
-	// Disarming fails only if the socket is closed, which the next read reports.
+	// The error is ignored. Turning off the wake-up for new packets fails only if the socket is closed, which the next read
+	// reports.
 	_ = s.arm(false)
 	time.Sleep(d)
 }
@@ -174,7 +175,8 @@ func (s *rawUDPSocket) readOrArm(messages []ipv4.Message) (n int, err error) {
 		if s.armed || !errors.Is(err, unix.EAGAIN) {
 			return n, err
 		}
-		// A packet that arrives just before arming may not wake the reader, so the socket is then read once more.
+		// A packet that arrives just before the wake-up for new packets is turned on may not wake the reader, so the socket is then
+		// read once more.
 		if err := s.arm(true); err != nil {
 			return 0, err
 		}

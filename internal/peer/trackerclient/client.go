@@ -93,7 +93,7 @@ func New(cfg Config) *Client {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
 	if cfg.Private {
-		cfg.Holdings = store.NewOrigin() // A new origin is empty, so a private node reports no slices.
+		cfg.Holdings = store.NewOrigin() // A private node is given an empty set of slices to report, so it tells the trackers of none.
 	}
 	isSeed := func(id wire.PeerID) bool { return slices.Contains(cfg.Metadata.Catalog().Seeds, id) }
 	c := &Client{
@@ -177,8 +177,8 @@ func (c *Client) followTrackers(ctx context.Context, running *sync.WaitGroup) {
 	}
 	for _, l := range c.trackers.links {
 		if !slices.Contains(links, l) {
-			// The link stays for one more heartbeat, so that a retired tracker is sent the catalogue that retires it.
-			// Most peers can learn of the new tracker only from the old one.
+			// The link to a tracker that the catalogue no longer lists stays for one more heartbeat, so that the tracker is sent
+			// that catalogue. Most peers can learn of the new tracker only from the old one.
 			time.AfterFunc(wire.Heartbeat, l.stop)
 		}
 	}

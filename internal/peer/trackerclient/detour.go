@@ -27,7 +27,7 @@ type searches struct {
 // search is the history of the recent lookups of one slice.
 type search struct {
 	began, last time.Time
-	// detour is how many trackers past the usual one the last lookup went to.
+	// detour says which tracker the last lookup went to, as a number of places after the usual one in the node's list of trackers.
 	detour uint64
 	// foundNone means that the last lookup found no holder of the whole slice.
 	foundNone bool
@@ -35,7 +35,8 @@ type search struct {
 
 func (s search) over(now time.Time) bool { return now.Sub(s.last) >= searchMemory }
 
-// detour returns how many trackers past the usual one the next lookup of some slices should go to.
+// detour returns which tracker the next lookup of some slices should go to, as a number of places after the usual one in the node's
+// list of trackers.
 func (all *searches) detour(refs []manifest.Ref, now time.Time) (detour uint64) {
 	for _, ref := range refs {
 		s := all.byRef[ref]
@@ -53,7 +54,8 @@ func (all *searches) note(query *wire.Lookup, found [][]wire.Source, detour uint
 		all.swept = now
 		maps.DeleteFunc(all.byRef, func(_ manifest.Ref, s search) bool { return s.over(now) })
 	}
-	// Prefetches and extra copies are queued behind these two classes, so their slowness says nothing about a tracker.
+	// Only lookups for a waiting chat or for a repair are ever moved to another tracker. Prefetches and extra copies are queued
+	// behind those, so their slowness says nothing about a tracker.
 	awaited := query.Class == wire.ClassDemand || query.Class == wire.ClassRepair
 	for i, ref := range query.Refs {
 		s := all.byRef[ref]

@@ -34,7 +34,8 @@ func (c *Client) Current() bool {
 }
 
 func (s *session) takeOrders(orders *wire.Orders) {
-	// Only the leader's orders are followed. But every tracker audits, so any of them may ask for a check of the disk.
+	// A donor follows the orders of only one tracker, its leader. But every tracker audits, so any of them may ask for a check of
+	// the disk.
 	if s != s.client.trackers.leader || s.client.role != wire.Donor {
 		s.decline(orders)
 		orders = &wire.Orders{Recheck: orders.Recheck}
@@ -96,7 +97,8 @@ func (c *Client) checking() bool { return c.role == wire.Donor && c.Standing() =
 func (c *Client) keeper() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// A donor that does not know that it is enrolled deletes its copies whatever its rank, so nobody may rely on them.
+	// Where donors are enrolled, one that does not know that it is enrolled may delete its copies at any time, so no other donor
+	// may rely on them.
 	mayWitness := c.metadata.Catalog().MayWitness(c.metadata.Ticket())
 	return c.standing == wire.Keeping && !c.shedding && mayWitness
 }
@@ -120,7 +122,7 @@ func (c *Client) Done(ref manifest.Ref, ok bool) {
 	delete(c.taken, ref)
 	for s := range c.trackers.sessions {
 		if ok {
-			s.news.touched.add(ref) // If the slice was already here, no event from the store has reported it.
+			s.news.touched.add(ref) // Report the slice explicitly. If it was already here, no event from the store has reported it.
 		} else {
 			s.news.failed.add(ref)
 		}

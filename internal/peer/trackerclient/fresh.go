@@ -11,7 +11,8 @@ import (
 const (
 	// freshenPatience is how long a chat waits for a tracker to confirm the catalogue. It is enough to reach one across the world, and little to lose when offline.
 	freshenPatience = 2 * time.Second
-	// freshenGap is how long Freshen does not wait again after a wait has failed, so that an offline node is not delayed before every chat.
+	// freshenGap is for how long, after no tracker has confirmed the catalogue in time, later chats do not wait for one. It keeps
+	// an offline node from being delayed before every chat.
 	freshenGap = time.Minute
 	// freshFor is how long a tracker's last message is trusted. A tracker answers at least
 	// every second heartbeat, so after a longer silence this node may have been asleep or cut off.
@@ -42,8 +43,8 @@ func (c *Client) anyState(matches func(wire.State) bool) bool {
 	return false
 }
 
-// Freshen gives a node that has been out of touch a moment to hear of a newer catalogue, and then returns what Fresh does.
-// It does not wait at all within freshenGap of a wait that failed.
+// Freshen gives a node that has been out of touch a moment to hear of a newer catalogue, and then reports whether its catalogue is
+// known to be the newest. It does not wait at all within freshenGap of a wait that failed.
 func (c *Client) Freshen(ctx context.Context) bool {
 	c.mu.Lock()
 	gaveUp := since(c.gaveUpAt) < freshenGap
@@ -54,7 +55,8 @@ func (c *Client) Freshen(ctx context.Context) bool {
 	return c.redialUntil(ctx, c.Fresh)
 }
 
-// GetInTouch gives the trackers a moment to answer, even if they have just failed to, and then returns what InTouch does.
+// GetInTouch gives the trackers a moment to answer, even if they have just failed to, and then reports whether any tracker is
+// talking to the node.
 func (c *Client) GetInTouch(ctx context.Context) bool { return c.redialUntil(ctx, c.InTouch) }
 
 // redialUntil dials every tracker that has no session, and reports whether done returned true within freshenPatience.

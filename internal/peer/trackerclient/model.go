@@ -35,7 +35,7 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 			return m, nil
 		}
 		asked := time.Now()
-		// Each tracker is asked twice in a row, because the first query makes it check with the seed.
+		// Each tracker is asked for the manifest twice in a row, because the first query makes it check with the seed.
 		unsure, err := c.fetchManifest(ctx, name, turn/2)
 		if m, ok := c.metadata.Named(name); ok {
 			return m, nil
@@ -59,7 +59,7 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 		}
 		if time.Since(began) > c.patience {
 			if unlisted {
-				return nil, fmt.Errorf("%w %q, unless it is new: the seed has not been heard from in %v", ErrUnknownModel, name, c.patience)
+				return nil, fmt.Errorf("%w %q, unless it was published very recently: that cannot be checked, because the seed has not been heard from in %v", ErrUnknownModel, name, c.patience)
 			}
 			if err == nil {
 				err = errors.New("the trackers have not heard from the seed")
@@ -98,7 +98,7 @@ func (c *Client) collectManifests(ctx context.Context) {
 		changed := c.metadata.Changed()
 		for _, entry := range c.metadata.Missing() {
 			if _, err := c.fetchManifest(ctx, entry.Name, rand.Uint64()); err != nil {
-				c.log.Debug("fetching a manifest", "model", entry.Name, "error", err)
+				c.log.Debug("could not fetch a model's manifest; will try again", "model", entry.Name, "error", err)
 			}
 		}
 		complete := len(c.metadata.Missing()) == 0

@@ -23,7 +23,7 @@ func Peers(ctx context.Context, host *network.Host, trackers []wire.Peer, within
 		}
 		errs = append(errs, err)
 	}
-	return nil, fmt.Errorf("no tracker is running that knows this signing key: %w", errors.Join(errs...))
+	return nil, fmt.Errorf("no tracker that recognises the operator's signing key could be reached: %w", errors.Join(errs...))
 }
 
 // Announce sends a catalogue to all the trackers. Its error names each tracker that does not have that version afterwards.
@@ -33,7 +33,7 @@ func Announce(ctx context.Context, host *network.Host, trackers []wire.Peer, env
 	for i, tracker := range trackers {
 		visits.Go(func() {
 			if err := announce(ctx, host, tracker, envelope, version); err != nil {
-				errs[i] = fmt.Errorf("tracker %s: %w", strings.Join(tracker.Addrs, ", "), err)
+				errs[i] = fmt.Errorf("sending the catalogue to tracker %s: %w", strings.Join(tracker.Addrs, ", "), err)
 			}
 		})
 	}
@@ -52,7 +52,7 @@ func announce(ctx context.Context, host *network.Host, tracker wire.Peer, envelo
 			continue
 		}
 		if err == nil && status.CatalogVersion != version {
-			return fmt.Errorf("it has version %d of the catalogue, not %d", status.CatalogVersion, version)
+			return fmt.Errorf("the tracker has version %d of the catalogue, and not version %d, which was sent to it", status.CatalogVersion, version)
 		}
 		return err
 	}

@@ -98,7 +98,7 @@ func (c *Client) sources(ctx context.Context, subj subject, query wire.Message, 
 		return nil, err
 	}
 	if len(answer.Lists) != lists {
-		return nil, fmt.Errorf("%w: a tracker sent %d lists of sources, not %d", wire.ErrMalformed, len(answer.Lists), lists)
+		return nil, fmt.Errorf("%w: a tracker answered a lookup with %d lists of sources, but %d were asked for", wire.ErrMalformed, len(answer.Lists), lists)
 	}
 	self := c.host.Self().ID
 	for i, list := range answer.Lists {

@@ -10,8 +10,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// News is held back for a moment, so that more of it can go in the same report. The slices that a chatter
-// has stored wait for the next heartbeat, because its lookup has already made it known as a source of them.
+// News for a tracker, such as that a slice has been stored, is held back for a moment, so that more of it can go in the same
+// report. The slices that a chatter has stored wait for the next heartbeat, because its lookup has already made it known as a
+// source of them.
 const (
 	// leaderNewsDelay is how long news for the tracker that a donor follows may wait. It is short, because the next orders depend on that news.
 	leaderNewsDelay = 100 * time.Millisecond
@@ -28,7 +29,7 @@ type news struct {
 	touched refSet
 	// taken holds the slices that a donor has begun to fetch, and failed those for which it could not carry out an order.
 	taken, failed refSet
-	// used is how many entries of Client.used the tracker has been told.
+	// used is how many entries of the list of slices that the engine has used (Client.used) have been reported to the tracker.
 	used    int
 	traffic []wire.Traffic
 }
@@ -167,9 +168,10 @@ func hasNews(r *wire.Report, last wire.Vitals) bool {
 	return len(r.News)+len(r.Traffic) > 0 || r.Vitals != last
 }
 
-// buildNews turns the pending news, and all that the node holds of the fresh models, into wire.News.
-// It leaves out the models that are not known to both ends. But a failed order is reported for any model that the tracker
-// lists, because an order may come before the manifest, and the tracker would otherwise go on waiting for it.
+// buildNews makes the lists of slices for a report. They have the pending changes, and all that the node holds of the models that
+// have not been reported before. It leaves out the models that are not known to both ends. But a failed order is reported for any
+// model that the tracker lists, because an order may come before the manifest, and the tracker would otherwise go on waiting for
+// it.
 func (c *Client) buildNews(known, listed []manifest.ModelID, fresh []*manifest.Manifest, pending news, used []manifest.Ref) []wire.News {
 	var all []wire.News
 	note := func(ref manifest.Ref, models []manifest.ModelID, field func(*wire.News) *[]uint32) {

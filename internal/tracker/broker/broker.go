@@ -18,8 +18,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// These limit the rate of one peer's messages to the broker. A chat that
-// dials all its neighbours at once stays within them.
+// These constants limit the rate of one peer's messages to the broker, which arranges connections through NAT. A chat
+// that dials all its neighbours at once stays within them.
 const (
 	messagesPerS  = 50
 	messagesBurst = 400
@@ -106,7 +106,7 @@ func (b *Broker) Join(source Source, send func(wire.Message)) *Member {
 	return m
 }
 
-// Leave removes the member from the broker, and cancels any dial-back to it.
+// Leave removes a peer from the broker, and cancels any test of whether it can be dialled.
 func (m *Member) Leave() {
 	b := m.broker
 	b.mu.Lock()

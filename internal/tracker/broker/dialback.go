@@ -39,7 +39,8 @@ func (b *Broker) register(m *Member, r *wire.Register) {
 		b.dialBack(ctx, m, addr)
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		// No newer dial-back has begun, so release this one's context now and not at the next recheck.
+		// This test of whether the peer can be dialled is over, and no newer one has begun. So release its context
+		// now, and not at the next test.
 		if ctx.Err() == nil {
 			stop()
 			m.stopTest = func() {}
@@ -71,7 +72,8 @@ func (b *Broker) sendReachability(ctx context.Context, m *Member, addr netip.Add
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if ctx.Err() != nil {
-		// The result is out of date, because a newer dial-back has begun or m has left.
+		// The result of this test of whether the peer can be dialled is out of date, because a newer test has begun or
+		// the peer has left.
 		return
 	}
 	b.setDialable(m, dialable)

@@ -13,10 +13,12 @@ import (
 const (
 	// maxBallots is how many chatters in one network may vote on one model.
 	maxBallots = 8
-	// wholeVote is the weight of one network's vote. Every number up to maxBallots divides it exactly.
+	// wholeVote is the weight of one network's vote on which slices are popular. Every number up to
+	// maxBallots divides it exactly.
 	wholeVote = 840
 
-	// ballotLifetime is how long a chatter's ballot is kept after it last changed.
+	// ballotLifetime is how long a chatter's ballot, which is the record of the slices that it has used,
+	// is kept after it last changed.
 	ballotLifetime = 6 * time.Hour
 	// maxVotingNetworks bounds the memory that ballots take. With more networks than
 	// this, the ballots of chatters that have left expire early.
@@ -32,7 +34,7 @@ type ballot struct {
 	changed time.Time
 }
 
-// votes sums the ballots that name a slice, or a layer.
+// votes sums the ballots of the chatters that have used a slice, or have reached a layer.
 type votes struct {
 	ballots int32
 	// weight is the ballots' total weight, in which each network counts as wholeVote.
@@ -63,8 +65,8 @@ func (x *Index) vote(p *Peer, m *Model, used []uint32, now time.Time) {
 	}
 }
 
-// ballotOf returns p's ballot, creating it if need be. It returns nil if connected
-// chatters already hold all of the ballots of p's network.
+// ballotOf returns p's ballot, which is the record of the slices that it has used, creating it if need
+// be. It returns nil if connected chatters already hold all of the ballots of p's network.
 func (x *Index) ballotOf(p *Peer, m *Model) *ballot {
 	box := m.ballots[p.Network]
 	if i := slices.IndexFunc(box, func(b *ballot) bool { return b.voter == p.ID }); i >= 0 {

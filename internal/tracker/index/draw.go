@@ -23,7 +23,7 @@ type candidate struct {
 	// unreachable means that NATs leave no direct path between the candidate and the asker.
 	unreachable bool
 	time        float64
-	// networkRank is how many candidates from the same network are ahead of this one.
+	// networkRank is how many candidate sources from the same network are ranked ahead of this one.
 	networkRank int
 }
 
@@ -49,8 +49,8 @@ func (d *draw) enter(p *Peer, whole bool) {
 // as many of them. Uplinks are then plentiful, and the tracker's CPU is not.
 const plentifulChatters = 5000
 
-// enterHolders adds holders of s to the draw: the donors from the given number
-// of random networks, and the chatters from as many.
+// enterHolders adds holders of slice s to the random draw of sources. It takes the donors from the given number of
+// random networks, and the chatters from as many.
 func (d *draw) enterHolders(s *Slice, networks int) {
 	d.enterSample(peerList{peers: s.donors}, networks)
 	if len(s.chatters) > plentifulChatters {
@@ -160,8 +160,8 @@ func (d *draw) rank() []candidate {
 	return d.x.sorter.sort(all)
 }
 
-// spareDialable makes peers with open ports less likely to be chosen when they are scarce, to
-// save them for askers behind symmetric NAT, who can reach nobody else.
+// spareDialable makes peers with open ports less likely to be chosen when they are scarce, to save them for askers
+// behind symmetric NAT, who can reach nobody else.
 func (d *draw) spareDialable() {
 	const scarceShare, handicap = 0.4, 5
 	all := d.x.candidates

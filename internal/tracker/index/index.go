@@ -50,7 +50,7 @@ type Index struct {
 	// candidates is a buffer that each draw of sources reuses.
 	candidates []candidate
 	sorter     sorter
-	// passes is the last number that newPass returned.
+	// passes is the number of the latest pass over a list of peers. The method newPass hands out those numbers.
 	passes uint64
 }
 

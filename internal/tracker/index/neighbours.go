@@ -21,7 +21,8 @@ func (x *Index) Neighbours(asker *Peer, id manifest.ModelID, n int, now time.Tim
 	d := x.newDraw(asker, x.spareUplink)
 	d.reachableOnly = true
 	for range n {
-		// While no slice is known to be popular, use the first, which every chat needs.
+		// While no slice is known to be popular, rank the peers by whether they have the model's
+		// first slice, which every chat needs.
 		s := &m.Slices[0]
 		if len(hot) > 0 {
 			s = &m.Slices[hot[x.rng.IntN(len(hot))].Index]

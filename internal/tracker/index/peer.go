@@ -14,7 +14,7 @@ type Peer struct {
 	// A lookup reads some 70 peers, each of which misses the CPU's cache. So the fields
 	// that it reads come first, and fit in two cache lines.
 	subnet *subnet
-	// drawn is the number of the last draw in which the peer was a candidate.
+	// drawn is the number of the last random draw of sources in which the peer was a candidate.
 	drawn uint64
 	// named counts the answers in which the peer has been suggested as a source.
 	named   int
@@ -34,7 +34,8 @@ type Peer struct {
 	// enrolled means that the operator has enrolled the peer's invite.
 	enrolled  bool
 	probation bool
-	// delivered means that the peer has reported holding the slice of its trial order.
+	// delivered means that the peer, a new donor on probation, has reported holding the slice that it
+	// was ordered to fetch as a test.
 	delivered bool
 	// place is the peer's position in Index.volunteers.
 	place int
@@ -71,7 +72,7 @@ func (p *Peer) inventory(m *Model) *inventory {
 	return nil
 }
 
-// Counted reports whether p is a donor whose copies count toward the promise.
+// Counted reports whether p is a donor whose copies count toward the three that each slice is promised.
 func (p *Peer) Counted() bool { return p.pool != nil && p.pool.id == countedPool }
 
 // Established reports whether p is an active donor that has passed probation, and so is in a [Pool].
@@ -87,7 +88,8 @@ func (p *Peer) Active() bool { return p.Role == wire.Donor && p.Standing == wire
 // OnProbation reports whether p is a donor that is not yet established.
 func (p *Peer) OnProbation() bool { return p.probation }
 
-// Delivered reports whether p says that it has carried out a trial order.
+// Delivered reports whether p, a new donor on probation, says that it has fetched the slice that it was
+// given as a test.
 func (p *Peer) Delivered() bool { return p.delivered }
 
 // Reported returns when p's last report came.

@@ -180,7 +180,7 @@ func (x *Index) setPool(p *Peer, pool *Pool) {
 	}
 }
 
-// countInPool adds p and its copies to the sums of its pool, or takes them off.
+// countInPool adds donor p and its copies to the counts of its pool, or takes them off.
 func (p *Peer) countInPool(change int32) {
 	for s := range p.Holdings() {
 		s.count(p, change)
@@ -191,7 +191,7 @@ func (p *Peer) countInPool(change int32) {
 	}
 }
 
-// count adds p's copy to its pool's sums for s, or takes it off.
+// count adds p's copy of slice s to the counts of copies in p's pool of donors, or takes it off.
 func (s *Slice) count(p *Peer, change int32) {
 	sums := &s.sums[p.pool.id]
 	sums.copies += change

@@ -18,7 +18,8 @@ type Slice struct {
 	sums [pools]sums
 	// trials counts the donors on probation that are fetching the slice and are not overdue.
 	trials int32
-	// asked sums the votes of the chatters that have used the slice.
+	// asked sums the votes of the chatters that have used the slice. Each network has one vote, which its
+	// chatters share.
 	asked votes
 	// layer is the slice's position in Model.reached.
 	layer int32
@@ -58,7 +59,7 @@ func (s *Slice) Donors() []*Peer { return s.donors }
 // Trials returns the number of donors on probation that are fetching s.
 func (s *Slice) Trials() int { return int(s.trials) }
 
-// Copies returns the number of copies of s that count toward the promise.
+// Copies returns the number of copies of s that count toward the three that each slice is promised.
 func (x *Index) Copies(s *Slice) int { return x.counted.Copies(s) }
 
 // Volunteers returns how many donors and chatters could send s. It stops counting at limit.

@@ -15,10 +15,12 @@ type sorter struct {
 	unsorted []candidate
 }
 
-// These are the widths in bits of a sort key's fields, which follow one bit for being unreachable.
+// These constants are the widths, in bits, of the fields of the integer by which a candidate source is
+// sorted. Above them is one bit that marks an unreachable candidate.
 const (
 	networkRankBits = 12
-	// timeBits holds the bits of a positive float32, which sort in the same order as its value.
+	// timeBits is the width of the sort key's field for a candidate's random time. It holds the bits of a
+	// positive float32, which sort in the same order as its value.
 	timeBits  = 31
 	placeBits = 20
 )

@@ -47,8 +47,8 @@ func (x *Index) Sources(asker *Peer, ref manifest.Ref, now time.Time) []wire.Sou
 	return append(d.winners(wire.MaxSources-len(seeds), len(seeds)), seeds...)
 }
 
-// Keepers is like Sources. But in a swarm that enrols its donors, it names only
-// the counted donors and the seeds, since no other peer can witness a deletion.
+// Keepers is like Sources. But in a swarm that enrols its donors, it names only the counted donors and the
+// seeds, since no other peer's copy can justify deleting one.
 func (x *Index) Keepers(asker *Peer, ref manifest.Ref, now time.Time) []wire.Source {
 	s := x.Slice(ref)
 	if s == nil || !x.Enrols() {
@@ -90,8 +90,8 @@ func (s *Slice) noteWhole(p *Peer, whole bool) {
 	}
 }
 
-// mostDispensable returns the position of the fetcher to forget first: the
-// oldest one in the network that has most fetchers.
+// mostDispensable chooses which of the peers that are listed as fetching a slice to forget first. It returns the
+// position of the oldest one in the network that has most fetchers.
 func mostDispensable(fetchers []fetcher, pass uint64) (place int) {
 	most := 0
 	for i, f := range slices.Backward(fetchers) {

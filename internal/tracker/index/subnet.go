@@ -14,7 +14,8 @@ type subnet struct {
 	met  int
 }
 
-// meet counts one more of the subnet's peers in a pass, and returns how many came before it.
+// meet counts one more of the subnet's peers in a pass over a list of peers, and returns how many of the
+// subnet's peers came before it in that pass.
 func (n *subnet) meet(pass uint64) (before int) {
 	if n.pass != pass {
 		n.pass = pass

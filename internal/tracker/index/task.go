@@ -8,16 +8,17 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// These are the times after which a task is overdue. The donor may still finish it, but the planner
-// stops counting on it, so a slow donor delays a slice only this long.
+// These constants are the times after which an order that a donor is carrying out is overdue. The donor may still
+// finish it, but the planner stops counting on it, so a slow donor delays a slice only this long.
 const (
 	// A repair gets minRepairPatience, and patiencePerChunk for each chunk of its slice, up to maxRepairPatience.
 	maxRepairPatience = 40 * time.Second
 	minRepairPatience = 8 * time.Second
 	patiencePerChunk  = time.Second / 2
-	// EvictPatience is short, because an eviction that takes longer is waiting for a witness that does not answer.
+	// EvictPatience is how long an order to delete a slice may take before it is overdue. It is short, because one
+	// that takes longer is waiting for another donor that does not prove its copy.
 	EvictPatience = 4 * time.Second
-	// Patience applies to every task that is neither a repair nor an eviction.
+	// Patience is how long an order may take before it is overdue, if it is neither a repair nor an eviction.
 	Patience     = 60 * time.Second
 	taskLifetime = 10 * time.Minute
 )
@@ -36,7 +37,7 @@ type Task struct {
 	Shift bool
 	// Trial means that the donor is on probation, so the planner does not count on this copy.
 	Trial bool
-	// Foreign means that another tracker gave the order, so Class is a guess.
+	// Foreign means that another tracker gave the order, so its priority class is only a guess.
 	Foreign bool
 
 	Overdue bool

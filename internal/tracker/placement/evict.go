@@ -13,7 +13,8 @@ import (
 type surplus struct {
 	// maxCopies is the highest number of copies that any slice has.
 	maxCopies int
-	// listed means that spares and takers have been filled in.
+	// listed means that the lists of slices with spare copies, and of the donors that could delete one, have been
+	// filled in.
 	listed bool
 	// noRoom means that no donor has space to take over a copy from a full donor.
 	noRoom bool
@@ -70,8 +71,8 @@ func (r *round) evictMostSurplus(s *index.Slice, class wire.Class, level int) bo
 	return false
 }
 
-// evictAnySurplus frees space for a slice that has fewer copies than promised, by any safe
-// eviction on a donor that suits. It accepts witnesses that need a hole punch, and as a last
+// evictAnySurplus frees space for a slice that has fewer copies than promised, by any safe eviction on a donor that
+// suits. It allows the donors that must prove their own copies to be reachable only by a hole punch, and as a last
 // resort evicts a slice's only copy on a donor that can be dialled.
 func (r *round) evictAnySurplus(class wire.Class, suits func(*taker) bool) bool {
 	if r.surplus.maxCopies <= r.floor {
@@ -124,8 +125,8 @@ func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 	return false
 }
 
-// evictToShift handles the case where every disk is full, and only donors that cannot take s have surplus
-// copies. It frees space on one of those, so that shiftFor can move a copy there.
+// evictToShift handles the case where every disk is full, and only donors that cannot take s have surplus copies. It
+// frees space on one of those, so that a copy of another slice can then be moved there from a donor that could take s.
 func (r *round) evictToShift(s *index.Slice, class wire.Class) bool {
 	couldHold := func(t taker) bool { return mayHold(r.pool, t.Peer, s) }
 	hasRoom := func(t taker) bool { return t.roomBytes >= s.Bytes() }
@@ -159,8 +160,8 @@ func (r *round) listSurplus() {
 	}
 }
 
-// evict orders one of victim's holders to delete it, to make room for s. It skips
-// holders that would need a hole punch to reach a witness.
+// evict orders one of the holders of the slice victim to delete it, to make room for s. It skips holders that would
+// need a hole punch to reach a donor that must prove its own copy.
 func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 	// If s has enough copies already, it needs another only on a donor that can be dialled.
 	onlyDialable := r.pool.Copies(s)+r.pool.Incoming(s) >= r.Policy.Headroom && r.takers.anyDialable && !r.hasDialable(s)
@@ -228,7 +229,7 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 }
 
 // witnessesFor returns the holders whose copies would let p safely delete its own: counted donors that p can reach and
-// that outrank it. It respects the limit on copies in one network, so any Floor of them count as that many copies.
+// that outrank it. It respects the limit on copies in one network, so any three of them count as three copies.
 func witnessesFor(x *index.Index, hash manifest.Hash, holders []*index.Peer, p *index.Peer) (found []*index.Peer) {
 	belowAll := x.Enrols() && !p.Enrolled()
 	for _, w := range holders {

@@ -38,8 +38,8 @@ func (f *foreignWaits) waitedTooLong(pool *index.Pool, s *index.Slice, now time.
 	return w.total >= index.Patience
 }
 
-// forget drops the waits that ended long ago. Dropping one as soon as its slice
-// reached the Floor would let a liar start afresh, by claiming the copy for a moment.
+// forget drops the records of waits that ended long ago. Dropping one as soon as its slice had its three
+// copies would let a liar restart the wait, by claiming the copy for a moment.
 func (f *foreignWaits) forget(now time.Time) {
 	maps.DeleteFunc(f.waits, func(_ *index.Slice, w wait) bool { return now.Sub(w.last) >= index.Patience })
 }

@@ -36,7 +36,8 @@ const (
 	// unmeasuredSliceTime, and no donor is believed to need less than minSliceTime.
 	unmeasuredSliceTime = 20 * time.Second
 	minSliceTime        = time.Second
-	// The copying budget saves up at most budgetSavings of its rate, and owes at most budgetDebts of it.
+	// The token bucket that limits copying may save up at most budgetSavings' worth of its rate, and may
+	// go into debt by at most budgetDebts' worth.
 	budgetSavings = 10 * time.Second
 	budgetDebts   = 5 * time.Minute
 )

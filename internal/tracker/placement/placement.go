@@ -65,7 +65,7 @@ func New(policy Policy, rng *rand.Rand) *Planner {
 	return &Planner{Policy: policy, rng: rng, foreign: foreignWaits{waits: make(map[*index.Slice]wait)}}
 }
 
-// These limit one round of planning, because the tracker answers no lookups while it plans.
+// These constants limit one round of planning, because the tracker answers no lookups while it plans.
 const (
 	maxOrders = 4096
 	// maxMisses is how many slices of one priority may find no donor before the rest are skipped.
@@ -94,11 +94,12 @@ type round struct {
 	affordable int
 	// seedSlots is how many more slices may be ordered from the seed.
 	seedSlots int
-	// promised counts the evictions under way whose space no slice has yet claimed.
+	// promised counts the evictions under way whose disk space has not yet been set aside for some slice's new
+	// copy.
 	promised int
 
 	orders []Order
-	// unmet is the lowest level at which a slice is still waiting for a copy.
+	// unmet is the lowest level (roughly, number of copies) at which a slice is still waiting for another copy.
 	unmet int
 	// waiting means that some order was put off, and will become possible just by waiting.
 	waiting bool
@@ -122,8 +123,8 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 	counted.orderTrials()
 	p.foreign.surveyed = now
 
-	// The uncounted donors have no promise to keep, so all their copies are extras. They are planned
-	// second, and use only the seed's capacity that the counted donors leave.
+	// The donors that the operator has not enrolled keep none of the promised copies, so all their copies are
+	// extras. They are planned second, and use only the seed's capacity that the counted donors leave.
 	uncounted := p.newRound(x, x.Uncounted(), now)
 	uncounted.budget = &p.uncountedBudget
 	uncounted.seedSlots -= x.Counted().Work(now).FromSeed
@@ -161,8 +162,9 @@ func (r *round) orderCopies() {
 	r.restoreReserves()
 }
 
-// mayGrow reports whether slices at a level may have another copy now. They get no disk space that a needier
-// slice would have to take back, and no bandwidth while repairs are waiting for it.
+// mayGrow reports whether the slices at a level, which is roughly their number of copies, may have another copy
+// now. They get no disk space that a needier slice would have to take back, and no bandwidth while repairs are
+// waiting for it.
 func (r *round) mayGrow(level int) bool {
 	if level >= r.floor && r.backlog {
 		return false
@@ -199,7 +201,8 @@ func (r *round) serve(priority int) {
 	}
 }
 
-// overBudget reports whether the copying budget is used up, for slices at a level to which it applies.
+// overBudget reports whether the bandwidth allowed for making extra copies is used up, if that limit applies to
+// slices with this many copies.
 func (r *round) overBudget(level int) bool {
 	held := level >= r.Policy.Headroom && !r.Policy.Unpaced && r.budget.bytes <= 0
 	r.waiting = r.waiting || held
@@ -231,9 +234,9 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	case !task.FromSeed && underWay >= fanOut*volunteers:
 		return deferred
 	}
-	// A copy that brings a slice up to the Floor is a repair, which is guaranteed a share of any uplink. There are
-	// two exceptions, where the seed has the slice and chats need the uplinks more: its very first copy, and, while
-	// chats are using the model, all copies until it first reaches the Floor.
+	// A copy of a slice that has fewer than three is a repair, which is guaranteed a share of any uplink. There are
+	// two exceptions, in which the seed has the slice and chats need the uplinks more. One is a slice's very first
+	// copy. The other, while chats are using the model, is every copy until the slice first has three.
 	spreading := r.pool.PeakCopies(s) < r.floor && r.x.Seeded(s) && s.InUse(r.now)
 	firstCopy := task.FromSeed && r.pool.PeakCopies(s) <= 0
 	if level < r.floor && !spreading && !firstCopy {
@@ -243,7 +246,8 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	taker, full := r.choose(s, task.Class, level)
 	if taker == nil && !full {
 		r.backlog = r.backlog || task.Class == wire.ClassRepair
-		// The only free space may be on a few busy newcomers, so free some on the other donors instead of waiting.
+		// The only free disk space may be on a few new donors that are busy, so free some on the other donors
+		// instead of waiting.
 		if r.lostCopy(s) && r.makeRoom(s, task.Class, level) {
 			return deferred
 		}
@@ -285,8 +289,8 @@ func (r *round) order(t *taker, o Order) {
 	r.orders = append(r.orders, o)
 }
 
-// Needed reports whether a donor that is leaving should stay a little, because
-// one of its slices is below the Floor, and is being copied or soon will be.
+// Needed reports whether a donor that is leaving should stay a little, because one of its slices has fewer than
+// three copies, and is being copied or soon will be.
 func Needed(x *index.Index, p *index.Peer) bool {
 	heir := slices.ContainsFunc(x.Donors(), func(d *index.Peer) bool {
 		return d.OnProbation() && (d.Delivered() || len(d.Tasks()) > 0)

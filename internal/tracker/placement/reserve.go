@@ -12,7 +12,8 @@ func reserveBytes(p *index.Peer) int64 { return p.DiskBytes / 20 }
 // restoreReserves deletes surplus copies to make room for future repairs. Donors that can be
 // dialled repair fastest, so half of them are kept with room for a slice.
 func (r *round) restoreReserves() {
-	// maxEvictions is the most copies that are deleted for this in one round.
+	// maxEvictions is the most copies that are deleted in one round of planning to make room for
+	// future repairs.
 	const maxEvictions = 16
 	if r.floor == 0 || r.surplus.maxCopies <= r.floor {
 		return
@@ -21,7 +22,8 @@ func (r *round) restoreReserves() {
 	ready := 0
 	for i := range r.takers.all {
 		switch t := &r.takers.all[i]; {
-		// A donor that cannot be dialled, or whose disk is very small, keeps no room ready.
+		// A donor that cannot be dialled, or whose disk is very small, keeps no room ready for
+		// repairs.
 		case !dialable(t.Peer) || reserveBytes(t.Peer) < 2*r.catalog.sliceBytes():
 		case t.roomBytes >= r.catalog.sliceBytes() || len(t.Tasks()) > 0:
 			ready++

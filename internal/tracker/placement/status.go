@@ -24,7 +24,7 @@ func Count(x *index.Index, m *index.Model) wire.ModelStatus {
 	return status
 }
 
-// MissingBytes returns how much must be copied for every slice of m to reach the Floor.
+// MissingBytes returns how much must be copied for every slice of m to have its promised three copies.
 func MissingBytes(x *index.Index, m *index.Model) (bytes int64) {
 	for i := range m.Slices {
 		s := &m.Slices[i]

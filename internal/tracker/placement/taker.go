@@ -135,7 +135,8 @@ func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDial
 func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen *taker, full bool) {
 	best := math.Inf(1)
 	weigh := func(t *taker) {
-		// Taking the lowest of these random values is a draw weighted by worth.
+		// Each donor gets a random value. Taking the donor with the lowest is the same as a random draw that is
+		// weighted by each donor's suitability.
 		if lot := r.rng.ExpFloat64() / r.worth(t, s); lot < best {
 			chosen = t
 			best = lot

@@ -12,10 +12,10 @@ import (
 // A trial is an order given to a donor on probation, one at a time, to test it. The rest of the plan ignores trials,
 // and no trial waits for another, so a donor that never finishes its trial delays nobody.
 const (
-	// costlyTrials is how many trials a round may order from the seed, or from
-	// holders that are busy with other copies.
+	// costlyTrials is how many test orders for new donors one round of planning may give, if the slice must come
+	// from the seed or from holders that are busy with other copies.
 	costlyTrials = 2
-	// maxOverdueTrials is how many trials a donor may be late with and still get another.
+	// maxOverdueTrials is how many test orders a new donor may be late with, and still get another.
 	maxOverdueTrials = 3
 )
 
@@ -81,7 +81,7 @@ func (r *round) trialSlices(n int) (cheap, costly []*index.Slice) {
 				continue
 			}
 			lists := &byNeed[0]
-			// A trial must not slow down a repair by sharing its holders.
+			// A new donor's test order must not slow down a repair by fetching from the same holders.
 			beingRepaired := underWay > 0 && r.lostCopy(s)
 			if underWay >= fanOut*volunteers || beingRepaired {
 				lists = &byNeed[1]
@@ -95,7 +95,8 @@ func (r *round) trialSlices(n int) (cheap, costly []*index.Slice) {
 	return slices.Concat(byNeed[0][:]...), slices.Concat(byNeed[1][:]...)
 }
 
-// tryOn orders p to fetch the first slice of a list that suits it, and takes that off the list.
+// tryOn orders p, a new donor on probation, to fetch the first slice of a list that suits it, and takes that off the
+// list.
 func (r *round) tryOn(p *index.Peer, list *[]*index.Slice) bool {
 	roomBytes := p.FreeBytes
 	for _, t := range p.Tasks() {
