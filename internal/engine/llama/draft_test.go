@@ -2,6 +2,7 @@ package llama_test
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -56,6 +57,16 @@ func (w *distantWeights) Acquire(ctx context.Context, ask []int) (func(), error)
 	return w.localWeights.Acquire(ctx, ask)
 }
 
+// sawADraft reports whether the engine made a draft. Only the first draft of a reply is certain,
+// because the engine times it, and may then pause the rest. With a patience of one that draft lasts
+// for one layer, and may guess nothing. It then shows only by asking again for what it waits for.
+func (w *distantWeights) sawADraft() bool {
+	if w.patience != 1 {
+		return len(w.guessed) > 0
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(w.calls)), func(calls int) bool { return calls > 1 })
+}
+
 func distinct(asks [][]int) []int {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(asks...))))
 }
@@ -102,7 +113,7 @@ func TestADraftLeavesNoTrace(t *testing.T) {
 				if got := distinct(w.asks); !slices.Equal(got, want) {
 					t.Errorf("with drafts the chat acquired %v, and without them %v", got, want)
 				}
-				if len(w.guessed) == 0 {
+				if !w.sawADraft() {
 					t.Error("no draft was made")
 				}
 				clear(w.guessed)
