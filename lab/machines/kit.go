@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -15,22 +16,29 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
+	"github.com/kestrel-commons/kestrel/lab/machines/part"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 	"github.com/kestrel-commons/kestrel/lab/workload"
 )
 
-// port is where machine.sh has every node listen.
+// port is where every node listens. machine.sh forwards it.
 const port = "4100"
+
+// warmUpS is how long the trackers and donors run before the model is news. A tracker needs 25 s to catch up.
+const warmUpS = 40
 
 // writeKits writes a folder for each node, named by its number. It has
 //
-//	settings   shell variables: the node's role, link, disk and arrival, and the invite
-//	script     a chatter's turns, as `checker chat` reads them
-//	data       what a tracker's or a seed's data folder starts with
-func writeKits(ctx context.Context, p *plan.Plan, dir string, trackerHosts []string) error {
+//	settings    shell variables for machine.sh: the node's role, link and disk
+//	part.json   what `checker play` does on the machine
+//	data        what the node's data folder starts with
+func writeKits(ctx context.Context, p *plan.Plan, dir string, hosts []string) error {
+	if len(hosts) != len(p.Nodes) {
+		return fmt.Errorf("the scenario has %d nodes, but %d hosts were named", len(p.Nodes), len(hosts))
+	}
 	kit := func(id int) string { return filepath.Join(dir, strconv.Itoa(id)) }
-	invite, err := found(p, kit, trackerHosts)
+	invite, err := found(p, kit, hosts)
 	if err != nil {
 		return err
 	}
@@ -43,45 +51,52 @@ func writeKits(ctx context.Context, p *plan.Plan, dir string, trackerHosts []str
 	if err != nil {
 		return err
 	}
-	for id := range p.Nodes {
+	for id, faults := range drawFaults(p, hosts) {
 		n := &p.Nodes[id]
+		encoded, err := json.MarshalIndent(part.Part{
+			Name: n.Name(), Group: n.Group, Role: string(n.Role), Machines: len(p.Nodes),
+			Invite: invite, Model: p.Scenario.Models[0].Name, Command: command(p, n),
+			StartS: startS(n), EndS: p.Scenario.LimitS, Turns: turns(p, n, needs[id]), Faults: faults,
+		}, "", "\t")
 		err = errors.Join(err, os.MkdirAll(filepath.Join(kit(id), "data"), 0o700),
-			os.WriteFile(filepath.Join(kit(id), "settings"), []byte(settings(p, n, invite)), 0o600),
-			os.WriteFile(filepath.Join(kit(id), "script"), []byte(script(p, n, needs[id])), 0o600))
+			os.WriteFile(filepath.Join(kit(id), "settings"), []byte(settings(p, n)), 0o600),
+			os.WriteFile(filepath.Join(kit(id), part.File), encoded, 0o600))
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
-// found makes the swarm's keys, and returns its invite.
-func found(p *plan.Plan, kit func(id int) string, trackerHosts []string) (string, error) {
+// found makes the swarm's keys, as `kestrel init` and `kestrel trackers --add` would, and returns its invite.
+func found(p *plan.Plan, kit func(id int) string, hosts []string) (string, error) {
 	var (
-		trackers []wire.Peer
-		seeds    []wire.PeerID
-		operator string
+		trackers           []wire.Peer
+		seeds              []wire.PeerID
+		operator, seedAddr string
 	)
 	for _, n := range p.Nodes {
 		if n.Role != scenario.Tracker && n.Role != scenario.Seed {
 			continue
 		}
 		data := filepath.Join(kit(n.ID), "data")
+		addr := net.JoinHostPort(hosts[n.ID], port)
 		id, err := node.Identity(filepath.Join(data, string(n.Role)))
 		switch {
 		case err != nil:
 			return "", err
 		case n.Role == scenario.Seed:
 			seeds = append(seeds, id)
+			seedAddr = addr
 			operator = filepath.Join(data, "operator")
-		case len(trackers) == len(trackerHosts):
-			return "", errors.New("name a host for each tracker")
 		default:
-			addr := net.JoinHostPort(trackerHosts[len(trackers)], port)
 			trackers = append(trackers, wire.Peer{ID: id, Role: wire.Tracker, Reach: wire.ReachDialable, Addrs: []string{addr}})
 		}
 	}
 	if len(seeds) != 1 {
 		return "", errors.New("the scenario must have one seed")
 	}
-	folder, err := publish.Init(operator, trackers, seeds)
+	folder, err := publish.Init(operator, trackers, seeds, seedAddr)
 	if err != nil {
 		return "", err
 	}
@@ -89,7 +104,7 @@ func found(p *plan.Plan, kit func(id int) string, trackerHosts []string) (string
 	return invite.String(), err
 }
 
-func settings(p *plan.Plan, n *plan.Node, invite string) string {
+func settings(p *plan.Plan, n *plan.Node) string {
 	var text strings.Builder
 	set := func(name string, value any) { fmt.Fprintf(&text, "%s='%v'\n", name, value) }
 	set("name", n.Name())
@@ -100,25 +115,43 @@ func settings(p *plan.Plan, n *plan.Node, invite string) string {
 	set("buffer_ms", n.Link.BufferMs)
 	set("loss_percent", n.Link.LossPercent)
 	set("disk_bytes", n.DiskBytes)
-	set("start_s", n.StartS)
 	set("model", p.Scenario.Models[0].Name)
-	set("token_ms", p.Scenario.Models[0].TokenMs)
-	set("invite", invite)
 	return text.String()
 }
 
-// script gives each turn the seconds that it would take with no excess: its floor, and its computing.
-func script(p *plan.Plan, n *plan.Node, needs []plan.Need) string {
-	if n.Chat == nil {
-		return ""
+// command returns the arguments that the guides give for the node's role.
+func command(p *plan.Plan, n *plan.Node) []string {
+	disk := fmt.Sprintf("%dB", n.DiskBytes)
+	args := []string{string(n.Role)}
+	switch n.Role {
+	case scenario.Donor:
+		args = []string{"donate", "--disk", disk}
+	case scenario.Chatter:
+		args = []string{"serve", "--cache", disk, "--token-time", fmt.Sprint(p.Scenario.Models[0].TokenMs, "ms")}
 	}
-	var text strings.Builder
+	return append(args, "--listen", ":"+port)
+}
+
+// startS returns when a node starts. The model is news from the moment that the seed does.
+func startS(n *plan.Node) float64 {
+	if n.Early && n.Role != scenario.Seed {
+		return -warmUpS
+	}
+	return n.StartS
+}
+
+func turns(p *plan.Plan, n *plan.Node, needs []plan.Need) (turns []part.Turn) {
+	if n.Chat == nil {
+		return nil
+	}
 	model := p.Scenario.Model(n.Chat.Model)
 	thinkS := 0.0
 	for i, t := range workload.Turns(p.Scenario, n.Chat) {
-		leastS := needs[i].FloorS(model, n.Link) + n.Chat.Turns[i].ComputeS(model)
-		fmt.Fprintf(&text, "%.3f %.3f %d %q\n", thinkS, leastS, t.Request.MaxTokens, t.Request.Messages[0].Content)
+		turns = append(turns, part.Turn{
+			ThinkS: thinkS, LeastS: needs[i].FloorS(model, n.Link) + n.Chat.Turns[i].ComputeS(model),
+			Prompt: t.Request.Messages[0].Content, Tokens: t.Request.MaxTokens,
+		})
 		thinkS = t.ThinkS
 	}
-	return text.String()
+	return turns
 }

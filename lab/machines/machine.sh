@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Plays one node of a scenario on a machine of its own. Run it as root, with kestrel, checker, ip, tc and nft on the PATH.
+# Plays one node of a scenario on a machine of its own. Run it as root, with kestrel, checker, ip, tc, nft and mkfs.ext4 on the PATH.
 #
-#   machine.sh set-up KIT DATA DEVICE [GGUF]   make its link and its data folder; the seed needs the model's file
-#   machine.sh play KIT DATA RECORDS WAIT_S    play its part, with time 0 in WAIT_S seconds; after a power cut, again with 0
+#   machine.sh set-up KIT SCRATCH RECORDS DEVICE [GGUF]   make its link and its disk; the seed needs the model's file
+#   machine.sh play KIT SCRATCH RECORDS TIME [FLAG...]    play its part; TIME is time 0, in Unix seconds, and the flags are checker play's
 #
 # The node lives in a home, behind a router that has the scenario's rates, queues, loss and NAT:
 #
@@ -10,10 +10,9 @@
 #
 # The machine itself passes the node's port through, as a modem does. Delays are those between the machines.
 set -euo pipefail
-verb=${1:?say set-up or play} kit=${2:?} data=${3:?}
+verb=${1:?say set-up or play} kit=${2:?} scratch=${3:?} records=${4:?}
 # shellcheck source=/dev/null
 source "$kit/settings"
-export KESTREL_DATA=$data KESTREL_JOIN=$invite
 port=4100
 
 home() { ip netns exec kestrel-home "$@"; }
@@ -68,32 +67,23 @@ translate() {
 	RULES
 }
 
-start() { home kestrel "$@" --listen :$port --http 127.0.0.1:4180 >>"$records/$name.log" 2>&1 & }
+# learn records the right digest of each slice, by importing the model from a swarm of one that nobody else can reach.
+learn() (
+	export KESTREL_DATA=$scratch/learning
+	kestrel init 127.0.0.1 >/dev/null 2>&1
+	kestrel publish "$1" --no-profile --name "$model" >/dev/null
+	ip netns exec kestrel-home kestrel host >/dev/null 2>&1 &
+	trap 'kill $!; wait; rm -r "$KESTREL_DATA"' EXIT
+	home kestrel import --copy "$model" "$1"
+	checker disk --genuine "$KESTREL_DATA/chatter/slices" >"$records/genuine.jsonl"
+)
 
-play() {
-	local records=$1 wait_s=$2 record=$1/$name.jsonl again=false
-	[ -e "$record" ] && again=true
-	touch "$record"
-	case $role in
-	tracker)
-		start tracker --new-swarm="$($again && echo false || echo true)"
-		;;
-	seed)
-		sleep "$wait_s" # the model is news from then on
-		start seed
-		;;
-	donor)
-		checker disk --node "$name" "$data/donor/slices" >>"$record"
-		start donate --disk "${disk_bytes}B"
-		checker disk --node "$name" --follow "$data/donor/slices" >>"$record"
-		;;
-	chatter)
-		$again || sleep "$wait_s" "$start_s"
-		start serve --cache "${disk_bytes}B" --token-time "${token_ms}ms"
-		tail -n +$(($(wc -l <"$record") + 1)) "$kit/script" | home checker chat --node "$name" --model "$model" >>"$record"
-		;;
-	esac
-	wait
+# format makes the node's disk: a file system in a file, so that it can be filled and can lose power by itself.
+# It has 2 GB more than the node may use, since Kestrel leaves 1 GB free.
+format() {
+	rm -f "$scratch/disk"
+	truncate -s $((disk_bytes + 2000000000)) "$scratch/disk"
+	mkfs.ext4 -q -m 0 -b 4096 -d "$scratch/data" "$scratch/disk"
 }
 
 case $verb in
@@ -101,10 +91,18 @@ set-up)
 	cable
 	shape wan "$up_mbit"
 	shape lan "$down_mbit"
-	translate "${4:?}"
-	cp -r "$kit/data" "$data"
-	[ "$role" != seed ] || kestrel publish "${5:?}" --no-profile --name "$model"
-	sync
+	translate "${5:?}"
+	rm -rf "$scratch/data"
+	mkdir -p "$scratch" "$records"
+	cp -r "$kit/data" "$scratch/data"
+	if [ "$role" = seed ]; then
+		learn "${6:?}"
+		kestrel publish "$6" --no-profile --name "$model" --data "$scratch/data"
+	fi
+	format
+	echo "$name is ready"
 	;;
-play) play "${4:?}" "${5:?}" ;;
+play)
+	home checker play --kit "$kit" --disk "$scratch/disk" --data "$scratch/data" --router kestrel-router --out "$records" --at "${5:?}" "${@:6}"
+	;;
 esac

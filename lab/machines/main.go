@@ -2,7 +2,7 @@
 
 // Machines lays a scenario out for separate machines, one for each node, so that the lab's figures can be set beside real ones.
 //
-//	machines kit SCENARIO SEED FOLDER HOST...   write a folder for each node; the hosts are the trackers'
+//	machines kit SCENARIO SEED FOLDER HOST...   write a folder for each node; name a host for each, in order
 //	machines model SCENARIO SEED FILE           write the scenario's model, on the seed's machine
 //
 // Each machine then runs machine.sh on its folder, and test/checker judges their records.
@@ -10,6 +10,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,7 @@ func run(ctx context.Context, args []string) error {
 	return writeKits(ctx, p, args[3], args[4:])
 }
 
-// draw makes the plan that the lab would, and refuses what machine.sh cannot play.
+// draw makes the plan that the lab would, but at the model's real size. It refuses what the machines cannot play.
 func draw(path, seedText string) (*plan.Plan, error) {
 	s, err := scenario.Load(path)
 	if err != nil {
@@ -54,10 +55,16 @@ func draw(path, seedText string) (*plan.Plan, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the seed: %w", err)
 	}
+	s.Scale = 1
 	p := plan.New(s, seed)
+	unplayable := func(e scenario.Event) bool {
+		return (e.Do != scenario.Kill && e.Do != scenario.Cut) || e.Pick == scenario.Busiest
+	}
 	switch {
-	case s.Scale != 1:
-		return nil, errors.New("real machines need scale: 1")
+	case slices.ContainsFunc(s.Events, unplayable):
+		return nil, errors.New("real machines play only the events kill and cut, on victims that are drawn at random")
+	case !slices.IsSortedFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.AtS, b.AtS) }):
+		return nil, errors.New("list the events in the order of their times")
 	case len(s.Models) != 1 || !s.Models[0].Published.Timed || s.Models[0].Routing.Conversations != nil:
 		return nil, errors.New("the scenario must have one model, with drawn routing, published at 0")
 	case slices.ContainsFunc(p.Nodes, func(n plan.Node) bool { return n.Misbehaviour != scenario.Honest || n.Replacement }):

@@ -20,6 +20,8 @@ import (
 // hungUp begins the error of a turn whose connection failed before a reply or an error message came.
 const hungUp = "hung up: "
 
+const receivedMetric = "kestrel_received_bytes_total"
+
 // A client calls one node's HTTP endpoint.
 type client struct {
 	http *http.Client
@@ -42,10 +44,9 @@ func (c client) ask(ctx context.Context, t *turn) {
 
 // askMetered is ask, and notes how much the chatter fetched meanwhile.
 func (c client) askMetered(ctx context.Context, t *turn) {
-	const received = "kestrel_received_bytes_total"
-	before, ok := c.metric(ctx, received)
+	before, ok := c.metric(ctx, receivedMetric)
 	c.ask(ctx, t)
-	if after, _ := c.metric(ctx, received); ok && after > before {
+	if after, _ := c.metric(ctx, receivedMetric); ok && after > before {
 		t.FetchedBytes = after - before
 	}
 }

@@ -7,36 +7,21 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"flag"
-	"maps"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
-	"time"
 )
 
-// diskVerb records what a folder of slices holds. To check a power cut, follow a donor's folder up to the cut, and read it
-// before the donor starts again.
-// A donor reports a slice only after giving its file the final name, so what is listed includes all that was reported.
-func diskVerb(ctx context.Context, args []string) error {
+// diskVerb records what a folder of slices holds.
+func diskVerb(_ context.Context, args []string) error {
 	flags := flag.NewFlagSet("disk FOLDER >>RECORD", flag.ExitOnError)
 	node := flags.String("node", "", "the node's `name` in the record")
-	follow := flags.Bool("follow", false, "list the finished slices whenever they change, instead of reading them once")
 	genuine := flags.Bool("genuine", false, "this folder was filled by kestrel import, and others are compared with it")
 	flags.Parse(args) //nolint:errcheck // Parse exits if the flags are wrong.
 
-	record := &recorder{out: os.Stdout}
-	if !*follow {
-		record.add(event{Node: *node, Disk: &disk{Slices: readSlices(flags.Arg(0)), Genuine: *genuine}})
-		return record.err
-	}
-	var last map[string]string
-	for sleep(ctx, 20*time.Millisecond) {
-		if now := listSlices(flags.Arg(0)); !maps.Equal(now, last) {
-			record.add(event{Node: *node, Disk: &disk{Slices: now, Listed: true}})
-			last = now
-		}
-	}
+	record := newRecorder(os.Stdout)
+	record.add(event{Node: *node, Disk: &disk{Slices: readSlices(flags.Arg(0)), Genuine: *genuine}})
 	return record.err
 }
 

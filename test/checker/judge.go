@@ -4,13 +4,17 @@ package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A promise is numbered as in the README.
@@ -38,14 +42,18 @@ type verdict struct {
 	notes  []string
 	// took holds the duration of each turn whose reply was right.
 	took []time.Duration
-	// excess holds how much longer than its least possible time each right turn took, where that time is known.
-	excess []time.Duration
+	// excessS holds how much longer than its least possible time each right turn took, by group, where that time is known.
+	// labExcessS holds the lab's figures for the same scenario, if they were given.
+	excessS, labExcessS map[string][]float64
+	// gaps lists what the record should show and does not. A check with gaps has not passed, although no promise may be broken.
+	gaps []string
 }
 
 func judgeVerb(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("judge RECORD...", flag.ExitOnError)
 	program := flags.String("kestrel", "kestrel", "the `program` that computes references")
 	file := flags.String("file", "", "the model's `GGUF`, for turns that were recorded without a reference")
+	lab := flags.String("lab", "", "the turns.jsonl `file` of the lab's run of the same scenario and seed, to compare the excess with")
 	slack := flags.Duration("slack", 15*time.Second, "how much longer than its patience a chat may take to give up")
 	flags.Parse(args) //nolint:errcheck // Parse exits if the flags are wrong.
 
@@ -58,19 +66,27 @@ func judgeVerb(ctx context.Context, args []string) error {
 		}
 		record = append(record, events...)
 	}
+	var references errgroup.Group
+	references.SetLimit(min(8, runtime.NumCPU()))
 	for _, e := range record {
 		if e.Turn != nil && e.Turn.Reference == "" && e.Turn.Versions == nil {
-			if err := full.answer(ctx, e.Turn); err != nil {
-				return err
-			}
+			references.Go(func() error { return full.answer(ctx, e.Turn) })
 		}
 	}
-	return judge(record, *slack).report(os.Stdout)
+	err := references.Wait()
+	if err != nil {
+		return err
+	}
+	v := judge(record, *slack)
+	if *lab != "" {
+		v.labExcessS, err = readLabExcess(*lab)
+	}
+	return errors.Join(err, v.report(os.Stdout))
 }
 
 // judge holds a record against the promises. Each node's events must be in the order of their recording.
 func judge(record []event, slack time.Duration) *verdict {
-	v := &verdict{broken: map[promise][]string{}, counts: map[string]int{}}
+	v := &verdict{broken: map[promise][]string{}, counts: map[string]int{}, excessS: map[string][]float64{}}
 	faults := map[string][]event{}
 	genuine := map[string]string{}
 	for _, e := range record {
@@ -117,7 +133,12 @@ func judge(record []event, slack time.Duration) *verdict {
 			v.disk(e, listed[e.Node], genuine)
 		}
 	}
+	v.machines(record, genuine)
 	return v
+}
+
+func (v *verdict) lacks(format string, args ...any) {
+	v.gaps = append(v.gaps, fmt.Sprintf(format, args...))
 }
 
 func (v *verdict) breaks(p promise, e event, format string, args ...any) {
@@ -146,7 +167,7 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 		v.counts["turns right"]++
 		v.took = append(v.took, e.took())
 		if t.LeastS > 0 {
-			v.excess = append(v.excess, e.took()-time.Duration(t.LeastS*float64(time.Second)))
+			addExcess(v.excessS, t.Group, e.took().Seconds()-t.LeastS)
 		}
 		if t.FetchedBytes > 0 {
 			v.counts["turns right, that had to fetch"]++
@@ -173,7 +194,7 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 		if !says(noHolder) || e.took() < t.Patience || e.took() > t.Patience+slack {
 			v.breaks(exact, e, "with a patience of %v, it said after %v: %s", t.Patience, e.took(), t.Error)
 		}
-	case strings.HasPrefix(t.Error, hungUp) && during(kill, leave, oldDisk, emptyDisk, rottenDisk, fullRestart, clock),
+	case strings.HasPrefix(t.Error, hungUp) && during(kill, leave, oldDisk, emptyDisk, rottenDisk, fullRestart, clock, powerCut),
 		during(leave) && !says(noHolder):
 		v.counts["turns cut short by their chatter's death"]++
 	case says("llama.cpp") && during(killEngine):

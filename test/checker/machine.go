@@ -68,6 +68,18 @@ type process struct {
 	exited chan struct{}
 }
 
+// watchProcess waits for a command that has been started, and calls died if it ends before the checker has doomed it.
+func watchProcess(cmd *exec.Cmd, died func(error)) *process {
+	p := &process{Cmd: cmd, exited: make(chan struct{})}
+	go func() {
+		defer close(p.exited)
+		if err := p.Wait(); !p.doomed.Load() {
+			died(err)
+		}
+	}()
+	return p
+}
+
 // newMachine plugs a machine in, behind a router unless nat is empty.
 func (s *swarm) newMachine(name, role string, nat netns.NAT) (_ *machine, err error) {
 	m := &machine{swarm: s, name: name, role: role}
@@ -152,22 +164,21 @@ func (m *machine) start(flags ...string) {
 	case m.skew != 0:
 		program = s.skewed
 	}
-	p := &process{Cmd: m.command(s.life, program, append(m.args, flags...)...), exited: make(chan struct{})}
-	p.Env = append(p.Env, fmt.Sprint("CLOCK_SKEW_S=", int(m.skew.Seconds())))
-	p.Stdout = m.log
-	p.Stderr = m.log
+	cmd := m.command(s.life, program, append(m.args, flags...)...)
+	cmd.Env = append(cmd.Env, fmt.Sprint("CLOCK_SKEW_S=", int(m.skew.Seconds())))
+	cmd.Stdout = m.log
+	cmd.Stderr = m.log
 	m.note("starting, with its clock off by %v", m.skew)
-	if err := m.host.Start(p.Cmd); err != nil {
+	if err := m.host.Start(cmd); err != nil {
 		s.abort(err)
 		return
 	}
-	m.process = p
-	go func() {
-		defer close(p.exited)
-		if err := p.Wait(); !p.doomed.Load() && s.life.Err() == nil {
+	p := watchProcess(cmd, func(err error) {
+		if s.life.Err() == nil {
 			s.record.add(event{Node: m.name, Exit: &exit{fmt.Sprint(err)}})
 		}
-	}()
+	})
+	m.process = p
 	ctx, cancel := context.WithTimeout(s.life, hang)
 	defer cancel()
 	if !until(ctx, func() bool { return m.vice != "" || p.hasExited() || m.api.answers(ctx) }) {

@@ -5,7 +5,7 @@
 // Judging is a separate step, which needs nothing but that record.
 //
 //	checker storm   run a swarm on this machine under load and seeded faults, and judge it (needs root)
-//	checker chat    hold a scripted conversation with one chatter, on any machine
+//	checker play    play one machine's part in a run on separate machines, as lab/machines lays it out (needs root)
 //	checker disk    record what a folder of slices holds, on any machine
 //	checker judge   judge records
 //
@@ -33,10 +33,10 @@ func main() {
 
 func run(ctx context.Context, args []string) error {
 	verbs := map[string]func(context.Context, []string) error{
-		"storm": stormVerb, "chat": chatVerb, "disk": diskVerb, "judge": judgeVerb,
+		"storm": stormVerb, "play": playVerb, "disk": diskVerb, "judge": judgeVerb,
 	}
 	if len(args) == 0 || verbs[args[0]] == nil {
-		return errors.New("name a command: storm, chat, disk or judge; each takes --help")
+		return errors.New("name a command: storm, play, disk or judge; each takes --help")
 	}
 	return verbs[args[0]](ctx, args[1:])
 }

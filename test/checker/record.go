@@ -27,6 +27,9 @@ type event struct {
 	Wait     *wait     `json:"wait,omitempty"`
 	Disk     *disk     `json:"disk,omitempty"`
 	Listing  *listing  `json:"listing,omitempty"`
+	Start    *start    `json:"start,omitempty"`
+	Sample   *sample   `json:"sample,omitempty"`
+	End      *end      `json:"end,omitempty"`
 }
 
 func (e event) took() time.Duration { return e.Ended.Sub(e.Began) }
@@ -49,6 +52,8 @@ type turn struct {
 
 	// LeastS is how long its own link and its computing must take, if that is known. The rest is its excess.
 	LeastS float64 `json:"least_s,omitempty"`
+	// Group is the chatter's group in the scenario, if there is one.
+	Group string `json:"group,omitempty"`
 
 	// Versions takes the place of Reference for a model that keeps changing. It has the reply of each version so far.
 	Versions []string `json:"versions,omitempty"`
@@ -137,12 +142,39 @@ type disk struct {
 	Genuine bool `json:"genuine,omitempty"`
 }
 
+// A start opens the record of one of several separate machines. Its event begins at time 0 of the run.
+type start struct {
+	Role string `json:"role"`
+	// Machines is how many machines the run has, and Length is how long it lasts.
+	Machines int           `json:"machines"`
+	Length   time.Duration `json:"length_ns"`
+	// Turns is how many turns this machine must have answered by then.
+	Turns int `json:"turns"`
+}
+
+// A sample is the state of a separate machine. A figure that the node did not give is zero.
+type sample struct {
+	// BusyPercent is how much of the machine's processors was used since the last sample.
+	BusyPercent   int64 `json:"busy_percent"`
+	SentBytes     int64 `json:"sent_bytes"`
+	ReceivedBytes int64 `json:"received_bytes"`
+	// LeastCopies is a tracker's count of the copies of the rarest slice.
+	LeastCopies int64 `json:"least_copies,omitempty"`
+}
+
+// An end closes the record of a separate machine that has played all of its part.
+type end struct{}
+
 // A recorder writes each event at once, so that a record outlives its writer. It is safe for concurrent use.
 type recorder struct {
 	mu  sync.Mutex
 	out io.Writer
 	err error
+	// epoch is the moment from which the record's times are counted, so that setting the clock does not move them.
+	epoch time.Time
 }
+
+func newRecorder(out io.Writer) *recorder { return &recorder{out: out, epoch: time.Now()} }
 
 // add writes an event to the record. An event with no end time is taken to end now.
 func (r *recorder) add(e event) {
@@ -152,6 +184,8 @@ func (r *recorder) add(e event) {
 	if e.Began.IsZero() {
 		e.Began = e.Ended
 	}
+	e.Began = r.epoch.Add(e.Began.Sub(r.epoch))
+	e.Ended = r.epoch.Add(e.Ended.Sub(r.epoch))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.err == nil {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"time"
 )
 
 // report prints the verdict, and fails unless every promise was kept.
@@ -21,9 +20,15 @@ func (v *verdict) report(w io.Writer) error {
 	}
 	if len(v.took) == 0 {
 		v.broken[exact] = append(v.broken[exact], "no turn succeeded")
+	} else {
+		slices.Sort(v.took)
+		fmt.Fprintf(w, "a turn took: p50 %.2f s, p99 %.2f s, max %.2f s\n",
+			percentile(v.took, 50).Seconds(), percentile(v.took, 99).Seconds(), percentile(v.took, 100).Seconds())
 	}
-	reportSpread(w, "a turn took", v.took)
-	reportSpread(w, "its excess", v.excess)
+	reportExcess(w, v.excessS, v.labExcessS)
+	for _, gap := range v.gaps {
+		fmt.Fprintln(w, "NOT SHOWN:", gap)
+	}
 
 	const shown = 8
 	for p := verified; p <= survives; p++ {
@@ -40,14 +45,11 @@ func (v *verdict) report(w io.Writer) error {
 	if len(v.broken) > 0 {
 		return errors.New("a promise was broken")
 	}
+	if len(v.gaps) > 0 {
+		return errors.New("the record does not show all that it must")
+	}
 	return nil
 }
 
-func reportSpread(w io.Writer, what string, times []time.Duration) {
-	if len(times) == 0 {
-		return
-	}
-	slices.Sort(times)
-	percentile := func(p int) float64 { return times[(len(times)*p+99)/100-1].Seconds() }
-	fmt.Fprintf(w, "%s: p50 %.2f s, p99 %.2f s, max %.2f s\n", what, percentile(50), percentile(99), percentile(100))
-}
+// percentile returns the p'th percentile of a sorted list, by nearest rank.
+func percentile[T any](sorted []T, p int) T { return sorted[(len(sorted)*p+99)/100-1] }

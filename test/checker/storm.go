@@ -99,7 +99,7 @@ func storm(ctx context.Context, o *options, recordPath string) (err error) {
 	}
 	defer file.Close()
 
-	s := &swarm{options: o, record: &recorder{out: file}}
+	s := &swarm{options: o, record: newRecorder(file)}
 	s.life, s.abort = context.WithCancelCause(ctx)
 	defer s.abort(nil)
 	s.internet, err = netns.NewInternet()
