@@ -9,7 +9,11 @@ GO_TEST := $(GOTESTSUM) --format standard-quiet --
 
 SEED := 1
 FUZZTIME := 30s
-ENROL := false
+STORMS := 1
+TURNS := 10000
+FAULTS := 500
+# A storm begins on this commit, which is the last with protocol 7, and is upgraded.
+OLDER := 0c5b644
 PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 
 .PHONY: build quick test test-deps fuzz check bench hostile load-test household lint cross docs release clean
@@ -31,10 +35,10 @@ fuzz: ## Run every fuzz target for FUZZTIME each. That takes about ten minutes.
 	scripts/fuzz.sh $(FUZZTIME)
 
 check: export KESTREL_LLAMA_DIR := $(CURDIR)/bin/check/llama
-check: ## Hold the program to its promises through 10,000 turns and 500 faults. Run it as root; it takes 9 minutes.
-	scripts/build-checker.sh bin/check
+check: ## Hold the program to its promises through TURNS turns and FAULTS faults. Run it as root, with six cores for each of STORMS; one takes 15 minutes.
+	scripts/build-checker.sh bin/check $(OLDER)
 	bin/check/kestrel engine install --if-missing
-	bin/check/checker storm --kestrel bin/check/kestrel --skewed bin/check/kestrel-skewed --liar bin/check/liar --real models/fledgling.gguf --out out/check --seed $(SEED) --enrol=$(ENROL)
+	scripts/storms.sh bin/check out/check $(STORMS) $(SEED) $(TURNS) $(FAULTS)
 
 bench: ## Measure what a volunteer pays. Run it as root, on a quiet machine with 10 GB of free disk.
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 90m ./test

@@ -110,6 +110,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 
 - [tests-that-can-fail](tests-that-can-fail.md): Seeing each promise's test fail.
 - [checker-from-outside](checker-from-outside.md): Checking the promises from outside.
+- [what-the-checker-excused](what-the-checker-excused.md): The storm starts as the guides do and must show that it tried everything; separate machines cause their own faults.
 - [outside-check-4](outside-check-4.md): The fixes for wrong answers and for strangers, checked from outside; and the tests that had been loosened.
 - [third-round-bars](third-round-bars.md): The third round's bars for p99 excess, beside their figures.
 - [what-memory-hides](what-memory-hides.md): Why llama.cpp's last turn failed offline, and how a change to the storm hid that.

@@ -60,7 +60,7 @@ Two things should be known. The second bar is measured in the same run, so it mo
 ## What the storm excuses
 
 A turn may fail if its own chatter or engine was killed, paused, banned or out of disk, and only while that lasted. One excuse had no condition: any turn with the changing model could say that it had been replaced or withdrawn.
-Now that must be true (be3ff41). What remains:
+Now that must be true (be3ff41). This is what remained, and [a later page](what-the-checker-excused.md) closes most of it:
 
 - The storm does not measure rates, which is why it missed the download cap. Nor does it use `--private`, or a second swarm.
 - Its attackers' links are so slow that `leave frames unfinished` lands no blow. We blamed holders that cannot be dialled, and attacking each apart changed nothing. `make hostile` does land it.

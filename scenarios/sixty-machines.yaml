@@ -27,7 +27,7 @@ groups:
     links: &homes
       - {share: 0.25, down: 30, up: 6, delay_ms: 15, loss_percent: 0.5}
       - {share: 0.5, down: 50, up: 12, delay_ms: 15, loss_percent: 0.5}
-      - {share: 0.25, down: 50, up: 50, delay_ms: 15, loss_percent: 0.5}
+      - {share: 0.25, down: 35, up: 35, delay_ms: 15, loss_percent: 0.5}
     nat: &nat {cone: 0.3, symmetric: 0.1}
   - name: crowd
     role: chatter

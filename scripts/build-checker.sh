@@ -1,16 +1,23 @@
 #!/usr/bin/env bash
-# Builds kestrel, the checker and its liar into a folder, and kestrel-skewed beside them.
+# Builds kestrel, the checker and its liar into a folder, with kestrel-skewed and kestrel-older beside them.
+#
+# kestrel-older is built from an earlier commit, which needs a clone with its history. It should have the oldest protocol that we talk to.
 #
 # Linux has one wall clock for all processes, and Go reads it without the C library, so it cannot be faked from outside.
 # kestrel-skewed is therefore the same source on a standard library whose time.Now is off by $CLOCK_SKEW_S.
 set -euo pipefail
-out=$(realpath -m "${1:?usage: build-checker.sh FOLDER}")
+out=$(realpath -m "${1:?usage: build-checker.sh FOLDER COMMIT}")
+older=${2:?usage: build-checker.sh FOLDER COMMIT}
 cd "$(dirname "$0")/.."
 export CGO_ENABLED=0
 go build -o "$out/" ./cmd/kestrel ./test/checker ./test/checker/liar
 
 overlay=$(mktemp -d)
 trap 'rm -r "$overlay"' EXIT
+mkdir "$overlay/older"
+git archive "$older" | tar -x -C "$overlay/older"
+go build -C "$overlay/older" -trimpath -o "$out/kestrel-older" ./cmd/kestrel
+
 time=$(go env GOROOT)/src/time/time.go
 sed -e '/^func Now() Time {$/{n;s/$/\n\tsec += clockSkewS/}' -e 's/^\t"errors"$/&\n\t"syscall"/' "$time" >"$overlay/time.go"
 grep -q 'sec += clockSkewS' "$overlay/time.go"

@@ -60,11 +60,14 @@ func opposite(direction part.Kind) part.Kind {
 
 // drawMishaps gives every third node a clock that is wrong from its start, or that jumps as it runs. It gives every
 // fourth a full disk, at a time when it has power. Both come within two minutes of a chatter's arrival, while it is chatting.
+// Only every twelfth chatter's disk fills, since the turn that is then refused has no excess to compare with the lab's.
 func drawMishaps(p *plan.Plan, n *plan.Node, others []part.Fault) (faults []part.Fault) {
 	rng := p.Rand("mishaps", n.ID)
 	withinS := 0.8 * p.Scenario.LimitS
+	fullEvery := 4
 	if n.Chat != nil {
 		withinS = 120
+		fullEvery = 12
 	}
 	if n.ID%3 == 2 {
 		atS := startS(n) - 1
@@ -73,7 +76,7 @@ func drawMishaps(p *plan.Plan, n *plan.Node, others []part.Fault) (faults []part
 		}
 		faults = append(faults, part.Fault{Kind: part.WrongClock, AtS: atS, ForS: 2 * p.Scenario.LimitS, ShiftS: drawShiftS(rng)})
 	}
-	if atS := n.StartS + rng.Float64()*withinS; n.ID%4 == 1 && !losesPower(others, atS-1, atS+fullDiskS+1) {
+	if atS := n.StartS + rng.Float64()*withinS; n.ID%fullEvery == 1 && !losesPower(others, atS-1, atS+fullDiskS+1) {
 		faults = append(faults, part.Fault{Kind: part.FullDisk, AtS: atS, ForS: fullDiskS})
 	}
 	return faults

@@ -100,11 +100,11 @@ func (t *turn) take(object []byte) error {
 	return nil
 }
 
-// metric returns the first sample of that name.
+// metric returns the first sample of that name, which may end with its labels.
 func (c client) metric(ctx context.Context, name string) (value int64, ok bool) {
 	body, _ := c.call(ctx, http.MethodGet, "/metrics", nil)
 	for lines := bufio.NewScanner(bytes.NewReader(body)); lines.Scan(); {
-		if line := lines.Text(); strings.HasPrefix(line, name+"{") {
+		if line := lines.Text(); strings.HasPrefix(line, name+"{") || strings.HasPrefix(line, name+" ") {
 			f, err := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
 			return int64(f), err == nil
 		}

@@ -40,6 +40,9 @@ func mountDrive(dir, role string) (*drive, error) {
 	return d, syscall.Mount("tmpfs", dir, "tmpfs", 0, "size=16m,mode=700")
 }
 
+// enlarge makes room on the drive for a user who sets no limit on its cache.
+func (d *drive) enlarge() error { return syscall.Mount("", d.dir, "", syscall.MS_REMOUNT, "size=512m") }
+
 // survey returns the digests of the finished slices, less those that the checker has spoiled.
 func (d *drive) survey() (digests map[string]string, tamperings int) {
 	d.mu.Lock()

@@ -18,6 +18,8 @@ const (
 	kill        = "kill"
 	leave       = "leave"
 	pause       = "pause"
+	starve      = "starved of processor time"
+	upgrade     = "upgrade"
 	cut         = "cut off"
 	deaf        = "cut off, inwards"
 	mute        = "cut off, outwards"
@@ -58,11 +60,13 @@ const cutRules = `table bridge cuts {
 	}
 }`
 
-// torment inflicts one fault after another on a machine until ctx ends, and leaves it healthy.
-func (m *machine) torment(ctx context.Context) {
+// restarts lists the kinds of fault that end a node's process and start another.
+var restarts = []string{kill, leave, oldDisk, emptyDisk, rottenDisk, fullRestart, clock, maroon}
+
+// faultKinds returns the kinds of fault that the machine suffers in a storm.
+func (m *machine) faultKinds() []string {
 	s := m.swarm
-	kinds := []string{kill, leave, pause, cut, deaf, mute, oldDisk, emptyDisk, rottenDisk, fullRestart, fullDisk, lossy}
-	rest := s.rest
+	kinds := []string{kill, leave, pause, starve, cut, deaf, mute, oldDisk, emptyDisk, rottenDisk, fullRestart, fullDisk, lossy}
 	switch m.role {
 	case chatter:
 		kinds = append(kinds, rot, maroon, suspend, throttle)
@@ -73,11 +77,20 @@ func (m *machine) torment(ctx context.Context) {
 		kinds = append(kinds, suspend, throttle)
 	case seed:
 		kinds = append(kinds, rot)
-	case tracker:
-		rest *= 2 // A tracker needs longer between faults, or it would hardly ever catch up.
 	}
 	if s.skewed != "" {
 		kinds = append(kinds, clock)
+	}
+	return slices.DeleteFunc(kinds, func(kind string) bool { return m.steady && slices.Contains(restarts, kind) })
+}
+
+// torment inflicts one fault after another on a machine until ctx ends, and leaves it healthy.
+func (m *machine) torment(ctx context.Context) {
+	s := m.swarm
+	kinds := m.faultKinds()
+	rest := s.rest
+	if m.role == tracker {
+		rest *= 2 // A tracker needs longer between faults, or it would hardly ever catch up.
 	}
 	rng := s.rng("faults", m.name)
 	old := m.snapshot()
@@ -88,6 +101,7 @@ func (m *machine) torment(ctx context.Context) {
 			if !sleep(ctx, between(rng, rest/4, 7*rest/4)) {
 				return
 			}
+			m.upgradeIfDue()
 			length := drawLength(rng)
 			details := rand.New(rand.NewPCG(rng.Uint64(), 0)) // A separate generator keeps the disk's contents from changing later draws.
 			m.suffer(kind, func() { m.inflict(kind, details, &old, func() { sleep(ctx, length) }) })
@@ -164,9 +178,9 @@ func (m *machine) inflict(kind string, rng *rand.Rand, old *image, last func()) 
 			s.must(m.rot(rng, sparedWhileRunning))
 		}
 	case pause:
-		m.signal(syscall.SIGSTOP)
-		last()
-		m.signal(syscall.SIGCONT)
+		m.freeze(last)
+	case starve:
+		m.starve(last)
 	case cut:
 		m.unplug(last, "deaf", "mute")
 	case deaf:

@@ -26,7 +26,16 @@ const (
 	offline
 	copies
 	survives
+	// caps is the guides' promise that an owner's limits on traffic hold.
+	caps
 )
+
+func (p promise) String() string {
+	if p == caps {
+		return "the caps on rates"
+	}
+	return fmt.Sprint("promise ", int(p))
+}
 
 const (
 	copyFloor       = 3
@@ -45,6 +54,8 @@ type verdict struct {
 	// excessS holds how much longer than its least possible time each right turn took, by group, where that time is known.
 	// labExcessS holds the lab's figures for the same scenario, if they were given.
 	excessS, labExcessS map[string][]float64
+	// upgradedAt is when the last node began to run the program under test. It is zero if all ran it from the start.
+	upgradedAt time.Time
 	// gaps lists what the record should show and does not. A check with gaps has not passed, although no promise may be broken.
 	gaps []string
 }
@@ -93,6 +104,9 @@ func judge(record []event, slack time.Duration) *verdict {
 		switch {
 		case e.Fault != nil:
 			faults[e.Node] = append(faults[e.Node], e)
+			if e.Fault.Kind == upgrade && e.Ended.After(v.upgradedAt) {
+				v.upgradedAt = e.Ended
+			}
 			v.counts["faults"]++
 			v.counts["faults: "+e.Fault.Kind]++
 			v.counts["faults on a "+e.Fault.Role]++
@@ -112,6 +126,10 @@ func judge(record []event, slack time.Duration) *verdict {
 			if err := history.check(e, slack); err != nil {
 				v.breaks(exact, e, "%q: %v", e.Turn.Prompt, err)
 			}
+		case e.Fault != nil && e.Began.Before(v.upgradedAt):
+			v.counts["faults, before the last node was upgraded"]++
+		case e.Rate != nil:
+			v.rate(e)
 		case e.Claim != nil:
 			v.claim(e)
 		case e.Exit != nil:
@@ -164,23 +182,7 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 			v.breaks(p, e, "%q got %q, and the full file says %q", t.Prompt, t.Reply, references)
 		}
 	case t.Error == "":
-		v.counts["turns right"]++
-		v.took = append(v.took, e.took())
-		if t.LeastS > 0 {
-			addExcess(v.excessS, t.Group, e.took().Seconds()-t.LeastS)
-		}
-		if t.FetchedBytes > 0 {
-			v.counts["turns right, that had to fetch"]++
-		}
-		if t.Model == realModel {
-			v.counts["turns right, on llama.cpp"]++
-		}
-		if t.Versions != nil {
-			v.counts["turns right, with a model that keeps changing"]++
-		}
-		if t.Alone {
-			v.counts["turns right, with nobody in reach"]++
-		}
+		v.rightTurn(e)
 	case t.Alone && t.Repeat:
 		v.breaks(offline, e, "alone, it could not repeat %q: %s", t.Prompt, t.Error)
 	case t.blamesTheOperator(): // history.check verifies that the model had really changed.
@@ -194,8 +196,8 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 		if !says(noHolder) || e.took() < t.Patience || e.took() > t.Patience+slack {
 			v.breaks(exact, e, "with a patience of %v, it said after %v: %s", t.Patience, e.took(), t.Error)
 		}
-	case strings.HasPrefix(t.Error, hungUp) && during(kill, leave, oldDisk, emptyDisk, rottenDisk, fullRestart, clock, powerCut),
-		during(leave) && !says(noHolder):
+	case strings.HasPrefix(t.Error, hungUp) && during(upgrade, kill, leave, oldDisk, emptyDisk, rottenDisk, fullRestart, clock, powerCut),
+		during(leave, upgrade) && !says(noHolder):
 		v.counts["turns cut short by their chatter's death"]++
 	case says("llama.cpp") && during(killEngine):
 		v.counts["turns cut short by their engine's death"]++
@@ -204,6 +206,30 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 	default:
 		// No fault lasts half as long as a chat's patience, and every slice keeps a holder.
 		v.breaks(survives, e, "%q failed after %v: %s", t.Prompt, e.took().Round(time.Millisecond), t.Error)
+	}
+}
+
+// rightTurn counts a turn whose reply was whole and right, under each heading that fits it.
+func (v *verdict) rightTurn(e event) {
+	t := e.Turn
+	v.took = append(v.took, e.took())
+	if t.LeastS > 0 {
+		addExcess(v.excessS, t.Group, e.took().Seconds()-t.LeastS)
+	}
+	for heading, fits := range map[string]bool{
+		"":                                     true,
+		", that had to fetch":                  t.FetchedBytes > 0,
+		", with nobody in reach":               t.Alone,
+		", on llama.cpp":                       t.Model == realModel,
+		", on llama.cpp, that had to fetch":    t.Model == realModel && t.FetchedBytes > 0,
+		", on llama.cpp, with nobody in reach": t.Model == realModel && t.Alone,
+		", with a model that keeps changing":   t.Versions != nil,
+		", in a swarm with no donor":           t.Model == secondModel,
+		", before the last node was upgraded":  e.Began.Before(v.upgradedAt),
+	} {
+		if fits {
+			v.counts["turns right"+heading]++
+		}
 	}
 }
 

@@ -90,3 +90,77 @@ func TestJudge(t *testing.T) {
 		})
 	}
 }
+
+func TestJudgeRates(t *testing.T) {
+	for name, c := range map[string]struct {
+		rate         rate
+		broken, gaps int
+	}{
+		"a cap that is used":         {rate: rate{Bytes: 1050, CapBytesPerS: 100}},
+		"a cap that is passed":       {rate: rate{Bytes: 1250, CapBytesPerS: 100}, broken: 1},
+		"a cap that is never neared": {rate: rate{Bytes: 200, CapBytesPerS: 100}, gaps: 1},
+		"a paused node":              {rate: rate{CapBytesPerS: 100, Idle: true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := judge([]event{{Began: time.Unix(0, 0), Ended: time.Unix(10, 0), Rate: &c.rate}}, 0)
+			if len(v.broken[caps]) != c.broken || len(v.gaps) != c.gaps {
+				t.Errorf("broken: %v; gaps: %v", v.broken, v.gaps)
+			}
+		})
+	}
+}
+
+func TestJudgeSeparateMachines(t *testing.T) {
+	zero := time.Unix(0, 0)
+	over := zero.Add(time.Minute)
+	held := &disk{Slices: map[string]string{"x": "1"}}
+	whole := func() []event {
+		record := []event{
+			{Disk: &disk{Genuine: true, Slices: held.Slices}},
+			{Node: "c", Began: zero, Start: &start{Role: chatter, Machines: 4, Length: time.Minute, Turns: 1}},
+			{Node: "c", Turn: &turn{Reply: "a", Reference: "a"}},
+			{Node: "c", End: &end{}},
+		}
+		for _, name := range []string{"d1", "d2", "d3"} {
+			record = append(record,
+				event{Node: name, Began: zero, Start: &start{Role: donor, Machines: 4, Length: time.Minute}},
+				event{Node: name, Ended: over, Disk: held},
+				event{Node: name, End: &end{}})
+		}
+		return record
+	}
+	without := func(lost func(event) bool) []event { return slices.DeleteFunc(whole(), lost) }
+	diedEarly := whole()
+	diedEarly[len(diedEarly)-2].Ended = zero.Add(time.Second)
+
+	for name, c := range map[string]struct {
+		record []event
+		broken []promise
+		gaps   int
+	}{
+		"a whole record":           {record: whole()},
+		"a machine with no record": {record: without(func(e event) bool { return e.Node == "c" }), gaps: 1},
+		"a machine that vanished":  {record: without(func(e event) bool { return e.Node == "c" && e.End != nil }), gaps: 1},
+		"no genuine slices":        {without(func(e event) bool { return e.Node == "" }), []promise{verified}, 1},
+		"a turn never answered":    {record: without(func(e event) bool { return e.Turn != nil }), broken: []promise{survives}},
+		"a copy on a dead donor":   {record: diedEarly, broken: []promise{copies}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			v := judge(c.record, 0)
+			if got := slices.Sorted(maps.Keys(v.broken)); !slices.Equal(got, c.broken) || len(v.gaps) != c.gaps {
+				t.Errorf("broken: %v; gaps: %v", v.broken, v.gaps)
+			}
+		})
+	}
+}
+
+func TestAnAttackThatNeverLandsIsAGap(t *testing.T) {
+	gapsAfter := func(blows int64) int {
+		v := judge([]event{{Fault: &fault{Kind: "attack: " + frameAttack, Role: mob, Blows: blows}}}, 0)
+		v.demandCoverage()
+		return len(v.gaps)
+	}
+	if missed, landed := gapsAfter(0), gapsAfter(1); missed != landed+1 {
+		t.Errorf("there are %d gaps if it misses, and %d if it lands", missed, landed)
+	}
+}

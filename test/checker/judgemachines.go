@@ -63,14 +63,14 @@ func (v *verdict) machines(record []event, genuine map[string]string) {
 		return
 	}
 	var busy []int64
+	machineCount := 0
 	copiesOf := map[string]int{}
 	for _, name := range slices.Sorted(maps.Keys(all)) {
 		p := all[name]
 		planned := p.start.Start
 		busy = append(busy, p.mostBusyPercent)
+		machineCount = planned.Machines
 		switch {
-		case len(busy) == 1 && len(all) != planned.Machines:
-			v.lacks("there are records of %d machines, of %d", len(all), planned.Machines)
 		case !p.ended:
 			v.lacks("%s did not play its part to the end", name)
 		case p.rightTurns != planned.Turns:
@@ -84,6 +84,9 @@ func (v *verdict) machines(record []event, genuine map[string]string) {
 		if p.atFloorAfter > 0 {
 			v.notes = append(v.notes, fmt.Sprintf("%s first counted three copies of everything after %.0f s", name, p.atFloorAfter.Seconds()))
 		}
+	}
+	if len(all) != machineCount {
+		v.lacks("there are records of %d machines, of %d", len(all), machineCount)
 	}
 	if len(genuine) == 0 {
 		v.lacks("there is no record of the genuine slices")
@@ -150,7 +153,15 @@ func reportExcess(w io.Writer, measured, lab map[string][]float64) {
 		p99S, meanS := row(group+", machines", measured[group])
 		if len(lab[group]) > 0 {
 			labP99S, labMeanS := row(group+", lab", lab[group])
-			fmt.Fprintf(table, "gap\t\t\t%+.0f%%\t\t%+.0f%%\t\n", 100*(p99S/labP99S-1), 100*(meanS/labMeanS-1))
+			fmt.Fprintf(table, "gap\t\t\t%s\t\t%s\t\n", gap(p99S, labP99S), gap(meanS, labMeanS))
 		}
 	}
+}
+
+// gap says how far a figure is over the lab's. A share of less than a second would say nothing, so that gap is in seconds.
+func gap(measuredS, labS float64) string {
+	if labS < 1 {
+		return fmt.Sprintf("%+.1f s", measuredS-labS)
+	}
+	return fmt.Sprintf("%+.0f%%", 100*(measuredS/labS-1))
 }

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,10 +14,22 @@ import (
 
 const newKey = "a new signing key"
 
+// rootKey returns where the operator keeps the root key, which is off the server.
+func (s *swarm) rootKey() string { return filepath.Join(s.dir, "disks", "root.pem") }
+
+// moveFile moves a small file, even to another file system.
+func moveFile(from, to string) error {
+	data, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(to, data, 0o600), os.Remove(from))
+}
+
 // rotateKey replaces the signing key. The swarm keeps its first invite, so a node with an empty disk must find its way from that.
 func (s *swarm) rotateKey() {
 	began := time.Now()
-	s.operate("rotate-key")
+	s.operate("rotate-key", "--root", s.rootKey())
 	s.record.add(event{Node: "the operator", Began: began, Fault: &fault{Kind: newKey, Role: "operator"}})
 	s.faults.Add(1)
 }
@@ -29,7 +42,6 @@ func (s *swarm) tryStolenKey() {
 
 	loot := filepath.Join(s.thief.dir, "operator")
 	s.must(os.CopyFS(loot, os.DirFS(filepath.Join(s.seed.dir, "operator"))))
-	s.must(os.Remove(filepath.Join(loot, "root.pem")))
 	forge := func(weights int) *fullCopy {
 		return &fullCopy{program: s.kestrel, file: s.generate("forged"+strconv.Itoa(weights)+".gguf", weights, 16)}
 	}
@@ -40,7 +52,7 @@ func (s *swarm) tryStolenKey() {
 	s.relist(s.thief, theirs, publishArgs(sideModel, theirs.file)...)
 	s.awaitSideModel("every chatter has the thief's model", theirs) // The rest of the trial proves nothing unless the theft has worked.
 
-	s.relist(s.seed, ours, "rotate-key", "--stolen")
+	s.relist(s.seed, ours, "rotate-key", "--stolen", "--root", s.rootKey())
 	s.awaitSideModel("every chatter has the operator's model again", ours)
 	for weights := 2002; weights < 2006; weights++ {
 		s.thief.run(s.life, publishArgs(sideModel, forge(weights).file)...) //nolint:errcheck // the thief may well be refused

@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -44,7 +45,12 @@ func (m *machine) visit(ctx context.Context) {
 }
 
 func (m *machine) askByCommand(ctx context.Context, t *turn) {
-	args := append([]string{"run", "--cache", strconv.Itoa(m.model.cacheBytes), t.Model, t.Prompt}, t.flags()...)
+	m.chatByCommand(ctx, t, t.Model, "--cache", strconv.Itoa(m.model.cacheBytes))
+}
+
+// chatByCommand sends a turn's request to a model with `kestrel run`, and fills in what comes back.
+func (m *machine) chatByCommand(ctx context.Context, t *turn, model string, flags ...string) {
+	args := slices.Concat([]string{"run", model, t.Prompt}, flags, t.flags())
 	if t.Patience != 0 && t.Patience != defaultPatience {
 		args = append(args, "--patience", t.Patience.String())
 	}

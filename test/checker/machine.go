@@ -40,7 +40,14 @@ type machine struct {
 	vice string
 	// invite is the node's personal invite. It is empty if the node uses the public one.
 	invite string
-	host   *netns.Host
+	// joinsByCommand means that the machine's commands are given no invite, and use the swarm that it joined last.
+	joinsByCommand bool
+	// steady means that no fault restarts the node. A restart would hide that a node had got stuck, or that it decays as it runs.
+	steady bool
+	// outdated means that the node still runs the older program, and upgradeDue that it is to be upgraded before its next fault.
+	outdated, upgradeDue atomic.Bool
+
+	host *netns.Host
 	// plug names the device that joins the machine to the internet's bridge.
 	plug string
 	api  client
@@ -120,9 +127,12 @@ func (m *machine) dial(_ context.Context, network, addr string) (conn net.Conn, 
 func (m *machine) command(ctx context.Context, program string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Env = []string{
-		"HOME=" + m.dir, "KESTREL_DATA=" + m.dir, "KESTREL_JOIN=" + cmp.Or(m.invite, m.swarm.invite), "KESTREL_HEADROOM=0",
+		"HOME=" + m.dir, "KESTREL_DATA=" + m.dir, "KESTREL_HEADROOM=0",
 		"GOMAXPROCS=2", "GORACE=halt_on_error=1 atexit_sleep_ms=0",
 		"KESTREL_THREADS=1", "KESTREL_LLAMA_DIR=" + os.Getenv("KESTREL_LLAMA_DIR"),
+	}
+	if !m.joinsByCommand {
+		cmd.Env = append(cmd.Env, "KESTREL_JOIN="+cmp.Or(m.invite, m.swarm.invite))
 	}
 	return cmd
 }
@@ -161,6 +171,8 @@ func (m *machine) start(flags ...string) {
 	switch {
 	case m.vice != "":
 		program = s.liar
+	case m.outdated.Load():
+		program = s.older
 	case m.skew != 0:
 		program = s.skewed
 	}
@@ -168,7 +180,7 @@ func (m *machine) start(flags ...string) {
 	cmd.Env = append(cmd.Env, fmt.Sprint("CLOCK_SKEW_S=", int(m.skew.Seconds())))
 	cmd.Stdout = m.log
 	cmd.Stderr = m.log
-	m.note("starting, with its clock off by %v", m.skew)
+	m.note("starting %s, with CLOCK_SKEW_S at %v", filepath.Base(program), m.skew)
 	if err := m.host.Start(cmd); err != nil {
 		s.abort(err)
 		return
@@ -206,6 +218,13 @@ func (m *machine) signal(sig syscall.Signal) {
 	if m.process != nil {
 		m.process.Process.Signal(sig) //nolint:errcheck // an exit is recorded by itself
 	}
+}
+
+// freeze pauses the node for as long as f runs.
+func (m *machine) freeze(f func()) {
+	m.signal(syscall.SIGSTOP)
+	f()
+	m.signal(syscall.SIGCONT)
 }
 
 // killChildren kills the processes that the node has started, and waits until they are gone.

@@ -21,10 +21,19 @@ const (
 	mobNetworks = 4
 )
 
-// narrow gives an attacker a link of 2 Mbit/s, some 120 chunks a second. Without a limit it would overload this machine's
-// processors instead.
-func (m *machine) narrow() error {
-	const limit = "qdisc add dev %s root tbf rate 2mbit burst 16kb latency 100ms"
+const (
+	// narrowLink carries some 120 chunks a second. Without a limit an attacker would overload this machine's processors instead.
+	narrowLink = "rate 2mbit burst 16kb"
+	// wideLink is for frameAttack, whose frames have up to 64 KiB each and cost nobody any work.
+	wideLink = "rate 100mbit burst 256kb"
+
+	// frameAttack needs more time than the others. It begins with five sizes of frame that are refused, and each takes some 4 s.
+	frameAttack = "leave frames unfinished"
+)
+
+// limitLink sets the rate of an attacker's link, in both directions.
+func (m *machine) limitLink(rate string) error {
+	limit := "qdisc replace dev %s root tbf latency 100ms " + rate
 	return errors.Join(
 		m.host.Run("", "tc", strings.Fields(fmt.Sprintf(limit, "eth0"))...),
 		m.swarm.internet.Run("", "tc", strings.Fields(fmt.Sprintf(limit, m.plug))...),
@@ -41,7 +50,11 @@ func (s *swarm) besiege(ctx context.Context) {
 			if !sleep(ctx, between(rng, 0, s.rest/4)) {
 				return
 			}
-			s.attack(name, between(rng, s.rest/2, s.rest))
+			length := between(rng, s.rest/2, s.rest)
+			if name == frameAttack {
+				length += 2 * s.rest
+			}
+			s.attack(name, length)
 		}
 	}
 }
@@ -52,6 +65,10 @@ func (s *swarm) attack(name string, length time.Duration) {
 	began := time.Now()
 	for _, m := range s.attackers {
 		networks.Go(func() {
+			if name == frameAttack {
+				s.must(m.limitLink(wideLink))
+				defer func() { s.must(m.limitLink(narrowLink)) }()
+			}
 			out, err := m.runProgram(s.life, s.liar, "--attack", name, "--model", mainModel, "--for", length.String())
 			s.must(err)
 			landed, _ := strconv.ParseInt(strings.TrimSpace(out), 10, 64)

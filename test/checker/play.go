@@ -32,13 +32,16 @@ type player struct {
 	api    client
 	abort  context.CancelCauseFunc
 
+	// answered is closed when the node has no more turns to take.
+	answered chan struct{}
+
 	// power is held by whoever starts or stops the node, and guards process.
 	power   sync.Mutex
 	process *process
 }
 
 func playVerb(ctx context.Context, args []string) error {
-	p := &player{api: client{http.DefaultClient, "http://" + httpAddr}}
+	p := &player{api: client{http.DefaultClient, "http://" + httpAddr}, answered: make(chan struct{})}
 	flags := flag.NewFlagSet("play", flag.ExitOnError)
 	flags.StringVar(&p.program, "kestrel", "kestrel", "the `program` under test")
 	flags.StringVar(&p.disk.image, "disk", "", "the `file` that holds the node's ext4 file system")
@@ -144,6 +147,7 @@ func (p *player) start() error {
 // converse takes the chatter's turns. A turn that fails is asked again until it is answered, and the judge decides whether the
 // failure had a cause. A repeat has no excess, since nobody knows how much of its floor was left.
 func (p *player) converse(ctx context.Context) {
+	defer close(p.answered)
 	for _, planned := range p.Turns {
 		sleep(ctx, seconds(planned.ThinkS))
 		for leastS := planned.LeastS; ctx.Err() == nil; leastS = 0 {

@@ -29,6 +29,14 @@ func (p *player) suffer(ctx context.Context, f part.Fault) {
 	if !sleep(ctx, time.Until(p.at(f.AtS))) {
 		return
 	}
+	if forGood := f.AtS+f.ForS >= p.EndS; forGood && f.Kind == part.PowerCut {
+		// A chatter that is behind finishes first. Otherwise the slowest turns would go missing from the excess.
+		select {
+		case <-p.answered:
+		case <-ctx.Done():
+			return
+		}
+	}
 	began := time.Now()
 	last := func() bool { return sleep(ctx, time.Until(p.at(f.AtS+f.ForS))) }
 	p.note("%s", f.Kind)

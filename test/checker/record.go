@@ -27,6 +27,7 @@ type event struct {
 	Wait     *wait     `json:"wait,omitempty"`
 	Disk     *disk     `json:"disk,omitempty"`
 	Listing  *listing  `json:"listing,omitempty"`
+	Rate     *rate     `json:"rate,omitempty"`
 	Start    *start    `json:"start,omitempty"`
 	Sample   *sample   `json:"sample,omitempty"`
 	End      *end      `json:"end,omitempty"`
@@ -140,6 +141,16 @@ type disk struct {
 	Listed bool              `json:"listed,omitempty"`
 	// Genuine means that the slices were imported from the model's own file, so that other disks can be compared with them.
 	Genuine bool `json:"genuine,omitempty"`
+}
+
+// A rate is how much passed through a machine's network device while a cap was in force.
+type rate struct {
+	// Of says what was measured.
+	Of           string  `json:"of"`
+	Bytes        int64   `json:"bytes"`
+	CapBytesPerS float64 `json:"cap_bytes_per_s"`
+	// Idle means that the node had no wish to reach the cap.
+	Idle bool `json:"idle,omitempty"`
 }
 
 // A start opens the record of one of several separate machines. Its event begins at time 0 of the run.

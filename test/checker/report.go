@@ -31,13 +31,17 @@ func (v *verdict) report(w io.Writer) error {
 	}
 
 	const shown = 8
-	for p := verified; p <= survives; p++ {
+	last := survives
+	if v.counts["rates measured"] > 0 {
+		last = caps
+	}
+	for p := verified; p <= last; p++ {
 		broken := v.broken[p]
 		if len(broken) == 0 {
-			fmt.Fprintf(w, "promise %d: kept\n", p)
+			fmt.Fprintf(w, "%v: kept\n", p)
 			continue
 		}
-		fmt.Fprintf(w, "promise %d: BROKEN %d times\n", p, len(broken))
+		fmt.Fprintf(w, "%v: BROKEN %d times\n", p, len(broken))
 		for _, how := range broken[:min(shown, len(broken))] {
 			fmt.Fprintln(w, "   ", how)
 		}

@@ -24,7 +24,7 @@ import (
 const hang = 3 * time.Minute
 
 type options struct {
-	kestrel, skewed, liar, realFile, dir string
+	kestrel, skewed, older, liar, realFile, dir string
 
 	randomSeed               uint64
 	donorCount, chatterCount int
@@ -32,7 +32,7 @@ type options struct {
 	lossPercent              float64
 	rest, think              time.Duration
 	limit, slack, patience   time.Duration
-	enrol                    bool
+	enrol, thorough          bool
 }
 
 func stormVerb(ctx context.Context, args []string) error {
@@ -40,6 +40,7 @@ func stormVerb(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("storm", flag.ExitOnError)
 	flags.StringVar(&o.kestrel, "kestrel", "", "the `program` under test")
 	flags.StringVar(&o.skewed, "skewed", "", "the same `program`, with a clock that is off by $CLOCK_SKEW_S; without it, clocks agree")
+	flags.StringVar(&o.older, "older", "", "a `program` with an older protocol that this one talks to; every node begins on it, and is upgraded early in the storm")
 	flags.StringVar(&o.liar, "liar", "", "the `program` in test/checker/liar")
 	flags.StringVar(&o.realFile, "real", "", "the `GGUF` of a small model for llama.cpp, which must be in $KESTREL_LLAMA_DIR; it gets extra chatters, one for every five of --chatters")
 	flags.StringVar(&o.dir, "out", "", "the `folder` for the record and the logs")
@@ -51,10 +52,11 @@ func stormVerb(ctx context.Context, args []string) error {
 	flags.Float64Var(&o.lossPercent, "loss", 0.5, "the `percent` of all packets that are lost")
 	flags.DurationVar(&o.rest, "rest", 16*time.Second, "the mean time between a node's faults")
 	flags.DurationVar(&o.think, "think", 200*time.Millisecond, "the mean time between a chatter's turns")
-	flags.DurationVar(&o.limit, "limit", 15*time.Minute, "give up if the storm lasts longer than this")
+	flags.DurationVar(&o.limit, "limit", 30*time.Minute, "give up if the storm lasts longer than this")
 	flags.DurationVar(&o.slack, "slack", 15*time.Second, "extra time allowed on top of each promised time limit, for copying and for a busy machine")
 	flags.DurationVar(&o.patience, "patience", defaultPatience, "how long the last chats, which have no network and are meant to fail, wait for a slice")
 	flags.BoolVar(&o.enrol, "enrol", false, "enrol the honest donors, so that the liars may neither count nor witness a deletion")
+	flags.BoolVar(&o.thorough, "thorough", false, "also starve every node, pause every tracker and measure rates, and fail unless every kind of fault and attack was tried; it needs --skewed, --older and --real")
 	flags.Parse(args) //nolint:errcheck // Parse exits if the flags are wrong.
 	if o.kestrel == "" || o.liar == "" || o.dir == "" {
 		return errors.New("a storm needs --kestrel, --liar and --out")
@@ -78,7 +80,11 @@ func stormVerb(ctx context.Context, args []string) error {
 	if err != nil {
 		return errors.Join(stormErr, err)
 	}
-	return errors.Join(stormErr, judge(record, o.slack).report(os.Stdout))
+	v := judge(record, o.slack)
+	if o.thorough {
+		v.demandCoverage()
+	}
+	return errors.Join(stormErr, v.report(os.Stdout))
 }
 
 func storm(ctx context.Context, o *options, recordPath string) (err error) {
@@ -129,11 +135,15 @@ func (s *swarm) run() {
 	}
 	users.Go(func() { s.visitor.visit(load) })
 	s.await(copies, "every slice is on three disks at first", hang, s.atFloor)
-	stages := []func(){
-		s.injectFaults, s.tryRecovery, s.tryRestartedTrackers, s.tryEmptyTracker, s.tryLyingWeb,
+	stages := []func(){s.second.launch, s.injectFaults, s.tryRecovery}
+	if s.thorough {
+		stages = append(stages, s.tryStarvation, s.tryPausedTrackers, s.tryRateCaps, s.second.tryRateCaps)
+	}
+	stages = append(stages,
+		s.tryNoTrackers, s.tryRestartedTrackers, s.tryEmptyTracker, s.tryLyingWeb,
 		s.tryStolenKey, s.tryBan, s.tryLowerCaps, s.tryRepair,
 		endLoad, users.Wait, s.trySolitude,
-	}
+	)
 	for _, stage := range stages {
 		if s.life.Err() == nil {
 			stage()
@@ -159,10 +169,14 @@ func (s *swarm) injectFaults() {
 	troubles.Go(func() { s.changeModels(ctx) })
 	troubles.Go(func() { s.web.torment(ctx) })
 	troubles.Go(func() { s.besiege(ctx) })
+	troubles.Go(func() { s.second.commute(ctx) })
 
-	s.turns.Store(0)
 	limit, cancel := context.WithTimeout(ctx, s.limit)
 	defer cancel()
+	s.rollUpgrade(limit)
+	// Turns and faults count only once every node runs the program under test.
+	s.turns.Store(0)
+	s.faults.Store(0)
 	if !until(limit, func() bool { return s.turns.Load() >= s.turnCount && s.faults.Load() >= s.faultCount }) {
 		s.abort(fmt.Errorf("the storm reached only %d turns and %d faults within its --limit of %v", s.turns.Load(), s.faults.Load(), s.limit))
 	}

@@ -58,8 +58,9 @@ type swarm struct {
 	lasting []string
 	census  census
 
-	web  *webServer
-	side versions
+	web    *webServer
+	side   versions
+	second *secondSwarm
 	// changing means that the side model is being replaced again and again.
 	changing atomic.Bool
 
@@ -106,13 +107,15 @@ func (s *swarm) build() (err error) {
 	room := strconv.Itoa(s.donorBytes())
 	vices := []string{"corrupt", "boast", "stall", "leech"}
 
-	s.trackers = group(tracker, tracker, 2, open, "tracker", "--unpaced")
+	s.trackers = group(tracker, tracker, 2, open, "tracker")
 	s.watchers = group("watcher", chatter, len(s.trackers), open)
 	s.donors = group(donor, donor, s.donorCount, nats, "donate", "--disk", room)
 	for _, model := range s.models() {
-		chatters := group(model.name+"-chatter", chatter, model.chatterCount, nats, "serve", "--cache", strconv.Itoa(model.cacheBytes))
-		for _, m := range chatters {
+		steadyCount := (model.chatterCount + 9) / 10
+		chatters := group(model.name+"-chatter", chatter, model.chatterCount+steadyCount, nats, "serve", "--cache", strconv.Itoa(model.cacheBytes))
+		for i, m := range chatters {
 			m.model = model
+			m.steady = 1 <= i && i <= steadyCount
 		}
 		s.chatters = append(s.chatters, chatters...)
 	}
@@ -129,7 +132,7 @@ func (s *swarm) build() (err error) {
 	s.thief = thieves[0]
 	s.visitor.model = s.main
 	for _, m := range s.attackers {
-		s.must(m.narrow())
+		s.must(m.limitLink(narrowLink))
 	}
 	for i, m := range liars {
 		m.vice = vices[i]
@@ -140,6 +143,10 @@ func (s *swarm) build() (err error) {
 		const only = "table ip watch { chain out { type filter hook output priority 0; ip daddr != %s reject; }; }"
 		s.must(w.host.Nft(fmt.Sprintf(only, s.trackers[i].host.Addr)))
 	}
+	s.second, err = s.buildSecondSwarm()
+	if err != nil {
+		return err
+	}
 	s.web, err = s.serveWeb()
 	if err != nil {
 		return err
@@ -147,24 +154,22 @@ func (s *swarm) build() (err error) {
 	return s.internet.Nft(fmt.Sprintf(cutRules, int(s.lossPercent*100)))
 }
 
-// launch founds the swarm as an operator would, and starts every node.
+// launch founds the swarm as docs/guide/operate.md says, and starts every node.
 func (s *swarm) launch() {
+	for _, m := range s.nodes() {
+		m.outdated.Store(s.older != "" && m.vice == "")
+	}
 	// The first tracker's identity is made by init, and moved to a machine of its own.
 	first := s.trackers[0]
 	s.invite = strings.TrimSpace(s.operate("init", first.host.Addr.String()))
+	s.must(moveFile(filepath.Join(s.seed.dir, "operator", "root.pem"), s.rootKey()))
 	founded := &drive{nodeDir: filepath.Join(s.seed.dir, tracker)}
 	s.must(first.restore(image{filepath.Join(first.nodeDir, identityFile): founded.snapshot()[filepath.Join(founded.nodeDir, identityFile)]}))
 	for _, m := range s.trackers {
 		m.start("--json")
 	}
 	for _, m := range s.trackers[1:] {
-		s.operate("trackers", "--add", m.id()+"@"+m.host.Addr.String())
-	}
-	s.invite = strings.TrimSpace(s.operate("invite"))
-	for _, m := range s.donors {
-		if s.enrol && m.vice == "" {
-			m.invite = strings.TrimSpace(s.operate("enrol", m.name))
-		}
+		s.operate("trackers", "--add", m.id()+"@"+m.host.Addr.String(), "--root", s.rootKey())
 	}
 
 	s.main.full.file = s.generate("main.gguf", 1, 128)
@@ -173,8 +178,13 @@ func (s *swarm) launch() {
 	if s.real != nil {
 		s.publish(realModel, s.real.full.file)
 	}
-	for i, m := range s.nodes()[len(s.trackers):] {
-		if m.vice == "" && i%3 == 2 {
+	s.seed.start("--advertise", s.seed.host.Addr.String()+":4101")
+	s.invite = strings.TrimSpace(s.operate("invite"))
+	for i, m := range slices.Concat(s.donors, s.chatters) {
+		if s.enrol && m.role == donor && m.vice == "" {
+			m.invite = strings.TrimSpace(s.operate("enrol", m.name))
+		}
+		if m.vice == "" && i%3 == 1 {
 			m.setClock(s.rng("clock", m.name))
 		}
 		m.start()

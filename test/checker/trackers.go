@@ -12,7 +12,11 @@ import (
 type status struct {
 	Ready          bool
 	CatalogVersion int64 `json:"catalog_version"`
-	Models         []struct {
+	Versions       []struct {
+		Role     string
+		Protocol int
+	}
+	Models []struct {
 		Name     string
 		ByCopies []int `json:"by_copies"`
 	}

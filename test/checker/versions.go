@@ -96,21 +96,21 @@ func (s *swarm) replaceSideModel(weights int, onWeb bool) *fullCopy {
 func (s *swarm) relist(signer *machine, full *fullCopy, command ...string) {
 	began := time.Now()
 	signer.order(command...)
-	l, err := readListing(filepath.Join(signer.dir, "operator", "catalog.json"))
+	l, err := signer.listing()
 	s.must(err)
 	l.Index = s.side.index(full)
 	l.Forged = signer == s.thief
 	s.record.add(event{Node: signer.name, Began: began, Listing: &l})
 }
 
-// readListing returns what a signed catalogue says of the side model.
-func readListing(path string) (listing, error) {
+// listing returns what the catalogue that was last signed on the machine says of the side model.
+func (m *machine) listing() (listing, error) {
 	var envelope struct{ Payload []byte }
 	var catalog struct {
 		Version int64
 		Models  []struct{ Name, Manifest string }
 	}
-	raw, err := os.ReadFile(path)
+	raw, err := os.ReadFile(filepath.Join(m.dir, "operator", "catalog.json"))
 	if err != nil {
 		return listing{}, err
 	}
@@ -121,9 +121,9 @@ func readListing(path string) (listing, error) {
 		return listing{}, err
 	}
 	l := listing{Catalog: catalog.Version}
-	for _, m := range catalog.Models {
-		if m.Name == sideModel {
-			l.Version = fmt.Sprintf("%s@%.12s", m.Name, m.Manifest)
+	for _, model := range catalog.Models {
+		if model.Name == sideModel {
+			l.Version = fmt.Sprintf("%s@%.12s", model.Name, model.Manifest)
 		}
 	}
 	return l, nil
@@ -143,7 +143,7 @@ func (s *swarm) tryRestartedTrackers() {
 
 // demandSideModel waits until every node has heard of the side model's last change. Then only its reply is right.
 func (s *swarm) demandSideModel(when string, side *fullCopy) {
-	newest, err := readListing(filepath.Join(s.seed.dir, "operator", "catalog.json"))
+	newest, err := s.seed.listing()
 	s.must(err)
 	s.await(survives, "every node has the newest catalogue "+when, catchUp+2*s.slack, func() bool {
 		return !slices.ContainsFunc(s.nodes(), func(m *machine) bool {

@@ -60,7 +60,7 @@ var attacks = []attack{
 	{name: "say hello and leave", blow: (*identity).sayHelloAndLeave, worstIn: []scene{settled}},
 }
 
-// timedAttacks are tried only by the benchmark. Package strangers tests what they must never achieve.
+// timedAttacks are tried only by the benchmark and the checker. Package strangers tests what they must never achieve.
 var timedAttacks = []attack{
 	{name: "wish through volunteers", blow: (*identity).wishThroughVolunteer, bar: likeACrowd, volunteers: 30},
 	{name: "use up proofs", blow: (*identity).useUpProofs, bar: likeACrowd},
@@ -69,7 +69,7 @@ var timedAttacks = []attack{
 
 // Attacks returns the names of the attacks.
 func Attacks() (names []string) {
-	for _, a := range attacks {
+	for _, a := range slices.Concat(attacks, timedAttacks) {
 		names = append(names, a.name)
 	}
 	return names

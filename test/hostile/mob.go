@@ -51,11 +51,12 @@ type identity struct {
 // Attack carries out one of Attacks until ctx ends, with an identity listening on each address.
 // It returns how often the attack reached a node.
 func Attack(ctx context.Context, name string, target Target, addrs []string) (blows int64, err error) {
-	i := slices.IndexFunc(attacks, func(a attack) bool { return a.name == name })
+	all := slices.Concat(attacks, timedAttacks)
+	i := slices.IndexFunc(all, func(a attack) bool { return a.name == name })
 	if i < 0 {
 		return 0, fmt.Errorf("there is no attack called %q", name)
 	}
-	m, err := unleash(ctx, target, addrs, attacks[i].blow)
+	m, err := unleash(ctx, target, addrs, all[i].blow)
 	if err != nil {
 		return 0, err
 	}

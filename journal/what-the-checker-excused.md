@@ -1,0 +1,94 @@
+# What the checker excused
+
+**Decision, which stands.** A storm starts its swarm only as the guides do, and fails if it did not try what it claims to try. Separate machines cause their own faults from one plan.
+[The list of promises](../docs/reference/promises.md) says what is checked now, and [the lab's page](../docs/reference/lab.md#on-separate-machines) how to run the machines.
+
+**The problem.** Last round's storms passed 124,617 turns, and missed two broken promises. So we read the documents for promises, and the checker for what it lets pass.
+
+## What the storm let pass
+
+| the gap | now |
+|---|---|
+| Its trackers ran `--unpaced`, its root key stayed on the server, and its invite did not name the seed. | It does what the guide says. Donors still delete as much: 2,300 to 3,000 slices a storm. |
+| An attack that never reached a node counted as withstood. | A storm fails unless each kind of fault was tried and each attack landed. |
+| A turn that hung was excused as soon as a fault restarted its chatter, which is about once a minute. | One more chatter in ten is never restarted after its upgrade. It has every other fault. |
+| Both trackers were away together only by chance, and never for as long as a chat waits. | Both are paused for 70 s, and then dead for 70 s, under load. Each time a newcomer must be answered. |
+| No node was short of processor time. | Any node may get only 10 ms of every 200, and at one point all do. |
+| There was one swarm, and it had donors. | A second has none, and a model of the same name. One user chats in both from one folder, and offline, while that model is replaced after every restart of its server. |
+| Every node ran one build. | All begin on the last build with protocol 7. Half are upgraded among their other faults, and the rest at least 70 s later. Turns count toward the total only after that. |
+| It measured no rates. | Four are read from the network devices: a chatter's download from peers and from a seed, a seed's upload, and a paused donor's. |
+| It lacked three of the attacks. | It has wishes through volunteers, using up proofs, and fetching manifests. |
+
+**Why `leave frames unfinished` never landed.** We had blamed the attackers' narrow links, and then holders that cannot be dialled. A log of each step showed the cause. The attack first tries five sizes of frame that are refused,
+each takes about 4 s to be hung up on, and the attack lasted 8 to 16 s. It now gets 32 s more and a wider link, and lands about 200 blows a storm.
+
+**What is still excused or not tried.**
+
+- A turn may fail while its own chatter or engine is killed, paused by its owner, banned or out of disk. Most turns with a full disk succeed, since a full cache makes its own room.
+- A right turn may take any time under three minutes. The slowest took 33 s.
+- Rates are measured after the random faults and not among them, since an attacker's packets would count against a cap. A volunteer's `max-upload`, `--private` and the monthly cap have only their own tests.
+- Well-formed nonsense, gaps in QUIC streams and lying stand-ins are only in `test/strangers`.
+- A stand-in's newcomer is given the newest invite. **An old invite is no use without a tracker once the seed has lost its identity**, which the storm found at its first try. The invite names the seed by that identity.
+  The page on stand-ins says so now. To fix it, a newcomer would have to take a signed catalogue from whoever answers at the seed's address.
+
+## Each new check can fail
+
+Each bug was planted with `go build -overlay`.
+
+| the bug | what the checker said |
+|---|---|
+| Both caps are doubled, and `pause` leaves the sockets open. | All four rates were over: 179%, 170% and 179% of their caps, and 43 times the allowance of a paused node. |
+| Every swarm shares one folder of manifests. | Promise 3: after joining the second swarm, the user could not repeat a chat of the first. |
+| The new build refuses protocol 7. | The storm stopped at its start, since no model reached a new node. |
+| A chatter hangs after its 200th turn. | Promise 5, 11 times, while 17 turns were excused by a restart. Other chatters than the steady one were caught too, whenever their next fault had to wait for the turn. |
+| A slice's file is not synced before it is renamed (separate machines). | Promise 1: all 238 files that were read after power cuts had wrong bytes. |
+
+The trial with no tracker failed by itself, for the old invite, and the demand for blows failed for the unfinished frames. We planted nothing for starved processors. `TestJudge…` has a failing record for each new rule of the judge.
+
+## Storms
+
+| seed | cores | right turns after the upgrade | faults after it | three copies again, of 30 s | minutes | promises and caps |
+|---|---|---|---|---|---|---|
+| 330001 | 8, of a virtual machine | 48,410 | 697 | 15.5 s | 14.5 | kept |
+| 330002, enrolled | 6, of the same | 52,405 | 866 | 20.4 s | 16.2 | kept |
+
+Both ran on the product as it was at b722e8b, and the first with a quicker upgrade. Rates were 98 to 108% of their caps, where about 120% would fail.
+
+A storm keeps 4.2 to 4.6 cores busy, and the nodes use nine tenths of that. A larger swarm would therefore cost as much for each turn, and shorter rests would change the faults. So the cheapest way to more turns is five storms side by side on 32 cores:
+
+    sudo make check STORMS=5 TURNS=75000 FAULTS=4000
+
+`TURNS` counts only the turns among the random faults, which come at 40 to 50 a second. The trials afterwards run under the same load, and add about 35,000 a storm.
+All namespaces share the kernel's table of neighbours, and a storm has 2,600 entries where Linux allows 1,024 by default. The script refuses to start until that limit is raised.
+
+## Separate machines
+
+Last round somebody caused each fault by hand, on victims that the lab did not share, and one machine's record went missing without the judge noticing.
+
+| choice | why |
+|---|---|
+| Each machine plays its own faults from its kit. | Nothing can go wrong between the start and the end, and the victims are the lab's. |
+| A power cut shuts down an ext4 file system in a file without writing its journal. | That loses what a real cut loses, needs nothing from the machine's host, and leaves the recorder alive. |
+| A chatter that is to leave for good finishes its turns first. | In a trial on links that were twenty times too slow, the slowest turns were cut off and went missing from the excess. |
+| The symmetric links are 35/35, and not 50/50. | With one core, 50 Mbit/s one way kept a virtual machine 35 to 50% busy, and both ways 82%. |
+
+`nine-machines` ran once on nine virtual machines, with 20 MB slices, NAT, 0.5% loss and round trips of 60 ms. It had 17 faults. All 12 turns were right, and all 251 finished slices outlasted their power cuts.
+The worst excess of the crowd was 9.7 s against the lab's 7.3 s, and of the day 22.6 s against 57.3 s. With so few turns that shows only that the tool works.
+
+## Changes to existing tests
+
+These are the changes that [the last check](outside-check-4.md#changes-to-existing-tests) had not judged. For the renames we compared, commit by commit, the numbers, comparisons, units of time and calls that fail a test
+in the lines removed and added, and read each difference. We also looked for checks that some words are *absent*, which a reworded message would satisfy for ever, and found none that had gone stale.
+
+| commit | change | as strict? |
+|---|---|---|
+| be3ff41 | A refusal that blames the operator must name a real change. With `--enrol`, only enrolled donors count as holders. | Stricter. Without the flag the count is as it was. |
+| ddb3f60 | The totals of traffic must reach 97% of what the device received, and not 95% of five chunks. | Stricter, since the device has received more than five chunks. In eight runs on a busy machine they were 98.5 to 100.6%. |
+| 5cf876b | That test waits for the totals instead of sleeping 2 s. | Yes for the amount, since the node is paused. It no longer bounds how soon the totals are written, which is not promised. |
+| 5cf876b | Three other checks stop racing their node. | Yes. Counting whole slices by asking the node trusts the node, but notices a new slice sooner. |
+| b722e8b | Waiting for a catalogue waits for its manifests. | Stricter. The old clause could not be true. |
+| The renames and rewordings, from b9fb67f to a1755c0 | Names, comments, messages, and one assignment to a line. | Yes. No limit, seed, wait or assertion changed. |
+| 79df955 | The usual time in `make hostile` is the median of five trials. | Yes. The limits are the same, and an attack is still judged by one trial. One lucky or unlucky usual trial no longer moves the bar. |
+| 9ce5bcf | A lazy donor delays the repair of a small slice by 8.5 s, and of a real one still by 40 s. | Stricter. |
+| 107cf25, beca5a2, 520ac10, 8f395e4, 197ccf0, d7e9d2c, dddeee0, 8904396, 24ca8c0, 9914b88, 75e51ad | Tests follow a new call or share a helper. | Yes. |
+| 43e7f24, 770e477 | Expected values follow a new order of eviction, and the checks of a removed trial go with it. | Not fault tests. |

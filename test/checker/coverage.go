@@ -1,0 +1,37 @@
+//go:build linux
+
+package main
+
+import "github.com/kestrel-commons/kestrel/test/hostile"
+
+// demandCoverage finds what a thorough storm should have tried and did not.
+// Without it, a fault or an attack that had stopped working would pass for one that the swarm withstands.
+func (v *verdict) demandCoverage() {
+	wanted := []string{
+		"turns right, that had to fetch",
+		"turns right, with nobody in reach",
+		"turns right, with a model that keeps changing",
+		"turns right, in a swarm with no donor",
+		"turns right, on llama.cpp, that had to fetch",
+		"turns right, on llama.cpp, with nobody in reach",
+		"turns right, before the last node was upgraded",
+		"turns refused, with nobody in reach",
+		"counts of copies",
+		"deletions by donors",
+		"rates measured",
+	}
+	for _, kind := range []string{
+		kill, leave, pause, starve, cut, deaf, mute, partition, lossy, oldDisk, emptyDisk, rottenDisk, fullRestart, fullDisk,
+		rot, clock, maroon, suspend, throttle, ban, killEngine, upgrade, newKey, webLies,
+	} {
+		wanted = append(wanted, "faults: "+kind)
+	}
+	for _, name := range hostile.Attacks() {
+		wanted = append(wanted, "blows landed by the attack: "+name)
+	}
+	for _, count := range wanted {
+		if v.counts[count] == 0 {
+			v.lacks("there were no %s", count)
+		}
+	}
+}
