@@ -244,7 +244,8 @@ func (cn *connector) dialGuesses(ctx context.Context, id wire.PeerID, r route) (
 	}
 	p, err := cn.dialAddrs(limited, id, addrs, dial)
 	onlyWay := !r.punch && !r.reverse
-	if err != nil && ctx.Err() == nil && onlyWay {
+	failed := err != nil && ctx.Err() == nil
+	if failed && onlyWay {
 		cn.calls.rememberFailure(id)
 	}
 	return p, err

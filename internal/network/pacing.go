@@ -109,7 +109,8 @@ func (h *Host) begin(p *transport.Stream, o opening) (*transport.Stream, error) 
 
 // pace has the governor control a stream's rate, if either end of the stream has asked for that.
 func (h *Host) pace(p *transport.Stream, o opening) *transport.Stream {
-	if !o.carriesWeights() || !(o.Probes || h.paces(p.From().Addr())) {
+	needsPacing := o.carriesWeights() && (o.Probes || h.paces(p.From().Addr()))
+	if !needsPacing {
 		return p
 	}
 	return h.pacer.Pace(p, SubnetOf(p.From().Addr()), o.Probes)

@@ -52,7 +52,8 @@ func race(ctx context.Context, tries ...try) (*transport.Stream, int, error) {
 
 	var errs []error
 	var due <-chan time.Time
-	for started, startNext := 0, true; len(errs) < len(tries); {
+	startNext := true
+	for started := 0; len(errs) < len(tries); {
 		if startNext && started < len(tries) {
 			go start(started)
 			started++

@@ -55,10 +55,11 @@ func (r *reachMonitor) firstSelf(hasTrackers bool) wire.Peer {
 		self.Reach = wire.ReachDialable
 		self.Addrs = h.localAddrs()
 	}
+	cannotLearnAddress := h.role == wire.Tracker || !hasTrackers
 	switch {
 	case !addr.Addr().IsUnspecified():
 		self.Addrs = []string{addr.String()}
-	case len(self.Addrs) == 0 && (h.role == wire.Tracker || !hasTrackers):
+	case len(self.Addrs) == 0 && cannotLearnAddress:
 		self.Addrs = []string{netip.AddrPortFrom(localhost(), addr.Port()).String()}
 	}
 	return self
@@ -118,7 +119,8 @@ func (r *reachMonitor) update(observedByPeer netip.AddrPort) {
 	defer h.mu.Unlock()
 	var best *wire.Reachability
 	for _, l := range h.links {
-		if l.reachability != nil && (best == nil || outranks(l.reachability, best)) {
+		isBetter := l.reachability != nil && (best == nil || outranks(l.reachability, best))
+		if isBetter {
 			best = l.reachability
 		}
 	}

@@ -37,7 +37,8 @@ const (
 // backoff returns the methods to try in a state, and the first and longest waits of the exponential backoff. A
 // tracker that has restarted expects to hear from every donor within longestSessionWait.
 func (s linkState) backoff() (_ ways, first, longest time.Duration) {
-	const firstSessionWait, longestSessionWait = 250 * time.Millisecond, 8 * time.Second
+	const firstSessionWait = 250 * time.Millisecond
+	const longestSessionWait = 8 * time.Second
 	switch s {
 	case noTicket:
 		return byQUIC | byTCP, firstSessionWait, longestSessionWait

@@ -36,7 +36,9 @@ func Vet(p wire.Peer, seen netip.Prefix) wire.Peer {
 		return p
 	}
 	for _, addr := range claimed[1:] {
-		if ip := ipOf(addr).Unmap(); ip.IsGlobalUnicast() && (isPrivate(ip) || ip.Is6()) {
+		ip := ipOf(addr).Unmap()
+		mayBeItsOwn := ip.IsGlobalUnicast() && (isPrivate(ip) || ip.Is6())
+		if mayBeItsOwn {
 			p.Addrs = append(p.Addrs, addr)
 		}
 	}

@@ -142,7 +142,8 @@ func (a *allowance) spend(ctx context.Context, units int) (err error) {
 func cost(m wire.Message) int {
 	// These constants are the units of work that a subnet is charged for having one signature checked, and for
 	// having the tracker go over every slice.
-	const signature, survey = 100, 2000
+	const signature = 100
+	const survey = 2000
 	switch m := m.(type) {
 	case *wire.Lookup:
 		return 2 + len(m.Refs)

@@ -65,7 +65,8 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 		limit = min(limit, 1)
 	}
 	for _, s := range due {
-		if len(audits) < limit && s.inTouch(now) && t.auditing[s.peer.Network] < auditsPerNetwork {
+		mayBegin := len(audits) < limit && s.inTouch(now) && t.auditing[s.peer.Network] < auditsPerNetwork
+		if mayBegin {
 			begin(s.peer, t.auditor.suspects(s.peer.ID))
 		}
 	}
@@ -75,7 +76,8 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 			break
 		}
 		idleFollower := p.Following && p.Load < idleLoad && p.Claims() > 0
-		if idleFollower && t.auditing[p.Network] < auditsPerNetwork && t.auditor.unvetted(p.ID) {
+		canAuditNow := idleFollower && t.auditing[p.Network] < auditsPerNetwork
+		if canAuditNow && t.auditor.unvetted(p.ID) {
 			begin(p, true)
 		}
 	}
@@ -103,7 +105,9 @@ func randomClaim(p *index.Peer, thorough bool) (claim audit.Claim, ok bool) {
 		return claim, false
 	}
 	claim.Peer = p.Peer
-	for chunks := 0.0; len(claim.Samples) < auditSamples && (thorough || chunks < 1); {
+	chunks := 0.0
+	wantsMore := func() bool { return thorough || chunks < 1 }
+	for len(claim.Samples) < auditSamples && wantsMore() {
 		s := held[rand.IntN(len(held))]
 		sample := audit.Sample{Ref: s.Ref(), Slice: s.Manifest()}
 		claim.Samples = append(claim.Samples, sample)
@@ -132,12 +136,13 @@ func (t *Tracker) audit(ctx context.Context, a challenge) {
 func (t *Tracker) judge(a challenge, err error, now time.Time) {
 	excuse, excused := errors.AsType[*audit.ExcusedError](err)
 	outcome := passed
+	gaveNoExcuse := err != nil && !excused
 	switch {
 	case errors.Is(err, audit.ErrDisproved) && t.listsAll(a.claim):
 		outcome = failed
 	case excused && t.withdrew(a.peer, excuse.Ref):
 		outcome = void
-	case err != nil && !excused && !t.stallDetector.steadySince(a.began, now):
+	case gaveNoExcuse && !t.stallDetector.steadySince(a.began, now):
 		outcome = void
 	case err != nil:
 		outcome = unanswered

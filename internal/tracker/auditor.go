@@ -123,7 +123,9 @@ func (a *auditor) makeDue(id wire.PeerID, now time.Time) {
 
 // noteLeaving deletes the audit record of a peer that has left, unless leaving would then clear it of suspicion.
 func (a *auditor) noteLeaving(id wire.PeerID) {
-	if r := a.records[id]; r != nil && !r.running && (r.clean() || len(a.records) > maxRecords) {
+	r := a.records[id]
+	mayForget := r != nil && !r.running && (r.clean() || len(a.records) > maxRecords)
+	if mayForget {
 		delete(a.records, id)
 	}
 }
@@ -145,7 +147,8 @@ func (a *auditor) noteTick(now time.Time) {
 func (a *auditor) due(now time.Time) iter.Seq[wire.PeerID] {
 	return func(yield func(wire.PeerID) bool) {
 		for id, r := range a.records {
-			if !r.running && !now.Before(r.due) && !yield(id) {
+			isDue := !r.running && !now.Before(r.due)
+			if isDue && !yield(id) {
 				return
 			}
 		}

@@ -100,7 +100,8 @@ func (t *Tracker) sendManifest(s *session, name string, now time.Time) {
 // any newer catalogue. It also pings the seeds, for the next call. An open session would prove
 // nothing, since it outlasts a dead seed by many seconds.
 func (t *Tracker) checkWithSeeds(now time.Time) (answered bool) {
-	const askEvery, answerLasts = 500 * time.Millisecond, 2 * time.Second
+	const askEvery = 500 * time.Millisecond
+	const answerLasts = 2 * time.Second
 	for p := range t.index.Seeds() {
 		s := t.sessions[p.ID]
 		if now.Sub(s.asked) >= askEvery {

@@ -83,7 +83,8 @@ func (c *catchUp) mayPlan(now time.Time) bool { return c.done && !now.Before(c.s
 // ready reports whether the tracker has heard from the whole swarm. It must be
 // called at every tick, with the result of presenceIn.
 func (c *catchUp) ready(now time.Time, presence int) bool {
-	const window, fewest = wire.Silence, 8
+	const window = wire.Silence
+	const fewest = 8
 	for len(c.counts) > 0 && now.Sub(c.counts[0].at) > window {
 		c.counts = c.counts[1:]
 	}

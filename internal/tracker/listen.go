@@ -52,7 +52,8 @@ func (s *session) respond(request []byte) (used int, ok bool) {
 	now := time.Now()
 	for used < len(request) {
 		m, size := wire.Decode(request[used:])
-		if size == 0 || !isQuick(m) || !s.allowance.work.AllowN(now, cost(m)+size/bytesInPerUnit) {
+		canAnswerHere := size > 0 && isQuick(m)
+		if !canAnswerHere || !s.allowance.work.AllowN(now, cost(m)+size/bytesInPerUnit) {
 			return used, false
 		}
 		used += size

@@ -93,7 +93,8 @@ func (t *Tracker) handleFirst(s *session, m wire.Message) error {
 // postpone keeps m until the survey ends, if it is a report and there is room. A ping is answered at once.
 func (t *Tracker) postpone(s *session, m wire.Message) bool {
 	report, isReport := m.(*wire.Report)
-	if !isReport || !s.current || len(t.postponed) == maxPostponed {
+	canWait := isReport && s.current && len(t.postponed) < maxPostponed
+	if !canWait {
 		return false
 	}
 	if report.Ping {

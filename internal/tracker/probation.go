@@ -97,7 +97,8 @@ func (t *Tracker) checkVoucher(s *session) {
 // The donor should get one, so that it still has a valid one if the other tracker is retired.
 func (t *Tracker) owesVoucher(s *session) bool {
 	lacksOurVoucher := !s.vouched && s.vouchedBy != t.id
-	return s.peer.Established() && s.peer.Following && lacksOurVoucher
+	deservesVoucher := s.peer.Established() && s.peer.Following
+	return deservesVoucher && lacksOurVoucher
 }
 
 func (t *Tracker) vouchFor(s *session) {

@@ -102,7 +102,8 @@ func (c *Client) hold(t *Ticket, h *holder) (release func()) {
 // Receive handles a datagram from a tracker, and reports false if it is not of this
 // protocol. It may overwrite a packet that it handles. It does not block.
 func (c *Client) Receive(packet []byte) bool {
-	if len(packet) < replyHeaderBytes || (packet[0] != replyMark && packet[0] != retryMark) {
+	isOurs := len(packet) >= replyHeaderBytes && (packet[0] == replyMark || packet[0] == retryMark)
+	if !isOurs {
 		return false
 	}
 	c.mu.Lock()

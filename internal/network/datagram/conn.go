@@ -205,11 +205,13 @@ func (c *Conn) handle(f *frame, number uint64) {
 // atLeastOne is set. The first packet gets the given flags.
 func (c *Conn) transmit(first flags, atLeastOne bool, now time.Time) {
 	c.pushing = c.pushing && len(c.out.queue) > 0
-	for c.err == nil && (atLeastOne || c.out.ready()) {
+	hasMoreToSend := func() bool { return atLeastOne || c.out.ready() }
+	for c.err == nil && hasMoreToSend() {
 		f := frame{flags: first}
 		fillsGap := c.out.resendFirst
 		f.offset, f.data = c.out.take()
-		if len(f.data) > 0 && (fillsGap || c.wantsAck()) {
+		needsAckNow := len(f.data) > 0 && (fillsGap || c.wantsAck())
+		if needsAckNow {
 			f.flags |= flagAckNow
 		}
 		c.send(&f, now)
@@ -309,7 +311,8 @@ func (c *Conn) Read(b []byte) (int, error) {
 func (c *Conn) Write(b []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.err != nil || (len(c.out.queue) >= maxUnsentBytes && !c.answering) {
+	queueIsFull := func() bool { return len(c.out.queue) >= maxUnsentBytes && !c.answering }
+	for c.err != nil || queueIsFull() {
 		if err := c.wait(c.writeDeadline); err != nil {
 			return 0, err
 		}

@@ -63,17 +63,19 @@ func (s *Server) Receive(packet, control []byte, from netip.AddrPort) bool {
 	s.mu.Lock()
 	conn := s.sessions[r.cookie()]
 	s.mu.Unlock()
-	if conn != nil && conn.Remote() == from && conn.lasts() {
+	inSession := conn != nil && conn.Remote() == from && conn.lasts()
+	if inSession {
 		conn.receive(packet, requestHeaderBytes)
 		return true
 	}
 
 	claims, ok := s.issuer.openTicket(r.ticket())
+	mayBegin := func() bool { return conn == nil && s.issuer.accepts(r.cookie(), r.ticket(), from) }
 	switch {
 	case !ok:
 	case !claims.current(time.Now()):
 		s.retry(r, claims.Secret, cookie{})
-	case conn == nil && s.issuer.accepts(r.cookie(), r.ticket(), from) && s.begin(r, claims):
+	case mayBegin() && s.begin(r, claims):
 	default:
 		s.retry(r, claims.Secret, s.issuer.newCookie(r.ticket(), from))
 	}

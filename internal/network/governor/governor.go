@@ -227,7 +227,8 @@ func (g *Governor) Tick(now time.Duration) (due []*Peer) {
 
 	due = g.reflectors.next(now, g.peers)
 	for _, p := range g.peers {
-		if p.server == nil && g.needsProbe(now, p) && !slices.Contains(due, p) {
+		isDue := p.server == nil && g.needsProbe(now, p)
+		if isDue && !slices.Contains(due, p) {
 			due = append(due, p)
 		}
 	}

@@ -13,7 +13,10 @@ func (p Packets) since(before Packets) Packets {
 	return Packets{p.Sent - before.Sent, p.Lost - before.Lost}
 }
 
-func (p *Packets) add(more Packets) { p.Sent, p.Lost = p.Sent+more.Sent, p.Lost+more.Lost }
+func (p *Packets) add(more Packets) {
+	p.Sent += more.Sent
+	p.Lost += more.Lost
+}
 
 func (p Packets) lossShare() float64 { return float64(p.Lost) / float64(max(p.Sent, p.Lost, 1)) }
 

@@ -63,8 +63,9 @@ func (l *pathLimit) steer(now, roundTrip, queue time.Duration, sending, bursts f
 	// a machine paused.
 	wasBad := l.bad
 	l.bad = l.packets.lostMoreThan(pathLoss) || (queue > pathQueue && sending > minPathRate)
+	stillCongested := l.bad && (wasBad || now-l.cutAt < pathRecovery)
 	switch {
-	case l.bad && (wasBad || now-l.cutAt < pathRecovery):
+	case stillCongested:
 		l.rate = max(min(sending, bursts)*pathCut*(1-l.packets.lossShare()), bursts/2, minPathRate)
 		l.cutAt = now
 	case !l.bad:

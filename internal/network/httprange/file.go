@@ -214,8 +214,9 @@ func (f *File) explain(u *url.URL, resp *http.Response) error {
 }
 
 func (c *Client) refusal(u *url.URL, code int) error {
+	denied := code == http.StatusUnauthorized || code == http.StatusForbidden
 	switch {
-	case (code == http.StatusUnauthorized || code == http.StatusForbidden) && c.cfg.Hub.serves(u):
+	case denied && c.cfg.Hub.serves(u):
 		return fmt.Errorf("%w (%s); if the model is gated, accept its terms on that site and set HF_TOKEN", ErrRefused, status(code))
 	case code/100 == 5 || code == http.StatusRequestTimeout:
 		return fmt.Errorf("the web server answered with an error (%s)", status(code))

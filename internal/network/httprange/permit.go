@@ -20,7 +20,8 @@ func Beside(trackers []string) func(netip.Addr) error {
 		ip = ip.Unmap().WithZone("")
 		lan, isLocal := localNetworkOf(ip)
 		outside := func(tracker string) bool { return !vouchesFor(tracker, lan) }
-		if isLocal && (len(trackers) == 0 || slices.ContainsFunc(trackers, outside)) {
+		forbidden := isLocal && (len(trackers) == 0 || slices.ContainsFunc(trackers, outside))
+		if forbidden {
 			return fmt.Errorf("refusing to download from %v: %w", ip, ErrForbidden)
 		}
 		return nil

@@ -110,8 +110,10 @@ func (x webServers) url(model manifest.ModelID) string {
 // server returns the record of a model's server. It starts a new record if the operator has moved the model.
 func (x webServers) server(m *manifest.Manifest) (s *webServer, err error) {
 	url := x.url(m.ID())
-	if s := x.web[m.ID()]; s != nil && s.Server != nil && s.url == url {
-		return s, nil
+	known := x.web[m.ID()]
+	isCurrent := known != nil && known.Server != nil && known.url == url
+	if isCurrent {
+		return known, nil
 	}
 	s = &webServer{url: url}
 	s.Server, err = webseed.NewServer(x.cfg.Web, m, url)

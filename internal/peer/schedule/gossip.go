@@ -189,7 +189,8 @@ func (g *gossip) newParts(v *view) (parts []wire.Part) {
 	}
 	for _, w := range g.wants.order {
 		hasGrown := w.opened && w.gainedAt > v.toldAt
-		if w.model == m && hasGrown && !v.holds.has(w.ref.Index) {
+		isNews := w.model == m && hasGrown && !v.holds.has(w.ref.Index)
+		if isNews {
 			v.toldPart.add(w.ref.Index)
 			parts = append(parts, wire.Part{Index: w.ref.Index, Chunks: w.have})
 		}

@@ -130,7 +130,8 @@ func (h *hedger) soonest(w *want, chunks manifest.ChunkSet, byS float64) (best *
 	for _, n := range d.neighbours {
 		stillSilent := n.lostAskAt > n.deliveredAt && d.now.since(n.lostAskAt) < d.StalledS
 		unavailable := stillSilent || len(n.asks) >= maxQueue
-		if unavailable || n.nextS >= bestS || h.couldTakeOver(n, w, chunks).Empty() {
+		noBetter := unavailable || n.nextS >= bestS
+		if noBetter || h.couldTakeOver(n, w, chunks).Empty() {
 			continue
 		}
 		if etaS := d.etaS(n, n.ahead(w.class), w.chunkBytes); etaS < bestS {

@@ -53,6 +53,8 @@ func (d *downloader) usesSeed(w *want, uplink float64) bool {
 	waitedEnough := w.class != wire.ClassExtra || idleS > extraPatience*d.StalledS
 	inBackground := w.hasCaller() && !w.awaited()
 	awaitsFirstLookup := w.search.lookups == 0 && idleS < firstRetryS
+	holdersExpected := inBackground && awaitsFirstLookup && w.model.copies[w.ref.Index] > 0
+	wouldDelayChat := w.class == wire.ClassExtra && d.turn.inProgress() && !w.onlyFills()
 	switch {
 	case d.originOf(w.ref.Model) != SeedOrigin:
 		return false
@@ -60,11 +62,11 @@ func (d *downloader) usesSeed(w *want, uplink float64) bool {
 		return true
 	case w.relayedForOne(): // The chat that wished for the slice can ask the seed itself.
 		return w.onlyAtOrigin() && w.nearby.Empty()
-	case inBackground && awaitsFirstLookup && w.model.copies[w.ref.Index] > 0:
+	case holdersExpected:
 		return false // A neighbour has the slice, and a tracker is about to name more holders.
 	case d.copiesForDonor(w):
 		return w.onlyAtOrigin()
-	case w.class == wire.ClassExtra && d.turn.inProgress() && !w.onlyFills():
+	case wouldDelayChat:
 		return false
 	default:
 		return w.uplinks < d.SeedFactor*cmp.Or(uplink, d.link.capacity())
@@ -75,12 +77,13 @@ func (d *downloader) usesSeed(w *want, uplink float64) bool {
 func (d *downloader) usesWeb(w *want) bool {
 	// A pull wants many slices at once, and the last of them wait a long time without being stuck.
 	queued := !w.awaited() && w.supply >= w.chunkBytes && d.link.full()
+	hasNoOtherSource := w.lastResort && !queued
 	switch {
 	case d.originOf(w.ref.Model) != WebOrigin:
 		return false
 	case w.inTransit:
 		return false // The neighbour that wished for the slice can ask the server itself.
-	case d.SeedOnly || (w.lastResort && !queued):
+	case d.SeedOnly || hasNoOtherSource:
 		return true
 	case w.relayReason != notRelayed && !w.hasCaller():
 		return false // The neighbours that wished for the slice can ask the server themselves.

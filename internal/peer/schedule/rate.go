@@ -23,7 +23,10 @@ type rateMeter struct {
 	sum   float64
 }
 
-func (m *rateMeter) add(now instant, amount float64) { m.sum, m.at = m.rate(now)*m.spanS+amount, now }
+func (m *rateMeter) add(now instant, amount float64) {
+	m.sum = m.rate(now)*m.spanS + amount
+	m.at = now
+}
 
 func (m *rateMeter) rate(now instant) float64 {
 	if m.sum == 0 {

@@ -65,7 +65,8 @@ func (f *finder) findSources() {
 	var lookups [classes][]manifest.Ref
 	for _, w := range d.wants.order {
 		shortfall := f.shortfall(w, linkHasRoom)
-		if shortfall <= 0 || w.missing().Empty() || f.keepsToItsSources(w) {
+		supplied := shortfall <= 0 || w.missing().Empty()
+		if supplied || f.keepsToItsSources(w) {
 			continue
 		}
 		starved := w.supply < w.chunkBytes && !w.guessed()
@@ -111,8 +112,9 @@ func (f *finder) shortfall(w *want, linkHasRoom bool) float64 {
 	farBehind := w.finishS > 2*d.downlinkS+f.LazyHedgeS
 	pulled := w.class == wire.ClassPrefetch && w.hasCaller()
 	guessWorthSeeking := w.class == wire.ClassPrefetch || !d.turn.inProgress()
+	needsMoreSources := sourceLimited && linkHasRoom
 	switch {
-	case w.awaited() && sourceLimited && linkHasRoom:
+	case w.awaited() && needsMoreSources:
 		return max(d.link.capacity()-w.supply, w.chunkBytes)
 	case w.awaited() && farBehind, pulled && linkHasRoom:
 		return d.link.capacity() - w.supply
@@ -265,7 +267,7 @@ func (f *finder) found(w *want, sources []wire.Source) {
 	search := &w.search
 	search.retryAt = f.now.plus(min(math.Ldexp(firstRetryS, min(search.lookups, 8)), lastRetryS))
 	search.inFlight = false
-	search.lookups = search.lookups + 1
+	search.lookups++
 	search.reachable = 0
 	search.unreachable = 0
 	search.candidates = nil

@@ -37,7 +37,7 @@ const (
 func (t *webTrial) allows(now instant, arrivedBytes float64, chatWaits bool) bool {
 	if elapsedS := now.since(t.at); elapsedS < trialStepS/3 {
 		t.bytes = t.bytes + arrivedBytes - t.arrivedBytes
-		t.timeS = t.timeS + elapsedS
+		t.timeS += elapsedS
 	}
 	t.at = now
 	t.arrivedBytes = arrivedBytes

@@ -88,7 +88,8 @@ func (x *wisher) likely(m *model) (indexes []uint32) {
 	}
 	for _, w := range d.wants.order {
 		listedElsewhere := w.model != m || w.relayRequested || m.sure.has(w.ref.Index)
-		if w.awaited() && !listedElsewhere && len(indexes) < wire.MaxAsks {
+		belongsOnList := w.awaited() && !listedElsewhere
+		if belongsOnList && len(indexes) < wire.MaxAsks {
 			indexes = append(indexes, w.ref.Index)
 		}
 	}
@@ -132,7 +133,8 @@ func (x *wisher) relays(w *want, helpers []*neighbour) (chosen []int) {
 			continue
 		}
 		muchFaster := x.idle(n) > relayGain*supply
-		if w.lastResort || v.hasSome(w.ref.Index) || muchFaster {
+		worthAsking := w.lastResort || v.hasSome(w.ref.Index) || muchFaster
+		if worthAsking {
 			chosen = append(chosen, i)
 			shortfall -= x.idle(n)
 		}

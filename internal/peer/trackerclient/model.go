@@ -29,7 +29,8 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 		return nil, fmt.Errorf("%w %.40q", ErrUnknownModel, name)
 	}
 	var firstNo time.Time
-	for began, turn := time.Now(), rand.Uint64(); ; turn++ {
+	began := time.Now()
+	for turn := rand.Uint64(); ; turn++ {
 		changed := c.metadata.Changed()
 		if m, ok := c.metadata.Named(name); ok {
 			return m, nil

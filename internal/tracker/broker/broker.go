@@ -154,8 +154,9 @@ func (b *Broker) find(id wire.PeerID) *Member {
 
 // setDialable adds m to the list of members that can be dialled, or removes it. The lock must be held.
 func (b *Broker) setDialable(m *Member, dialable bool) {
+	mayBeAdded := m.slot < 0 && b.members[m.id] == m
 	switch {
-	case dialable && m.slot < 0 && b.members[m.id] == m:
+	case dialable && mayBeAdded:
 		m.slot = len(b.dialable)
 		b.dialable = append(b.dialable, m)
 	case !dialable && m.slot >= 0:

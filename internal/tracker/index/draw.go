@@ -163,7 +163,8 @@ func (d *draw) rank() []candidate {
 // spareDialable makes peers with open ports less likely to be chosen when they are scarce, to save them for askers
 // behind symmetric NAT, who can reach nobody else.
 func (d *draw) spareDialable() {
-	const scarceShare, handicap = 0.4, 5
+	const scarceShare = 0.4
+	const handicap = 5
 	all := d.x.candidates
 	dialable := 0
 	for _, c := range all {

@@ -201,7 +201,8 @@ func (s *Slice) count(p *Peer, change int32) {
 	}
 	neighbours := 0
 	for _, other := range s.donors {
-		if other != p && other.pool == p.pool && other.Network == p.Network {
+		sharesNetwork := other != p && other.pool == p.pool && other.Network == p.Network
+		if sharesNetwork {
 			neighbours++
 			if neighbours == PerNetwork {
 				return

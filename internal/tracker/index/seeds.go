@@ -16,7 +16,8 @@ func (x *Index) Seeds() iter.Seq[*Peer] {
 	return func(yield func(*Peer) bool) {
 		for _, p := range x.seeds {
 			named := len(x.operatorSeeds) == 0 || slices.Contains(x.operatorSeeds, p.ID)
-			if named && !p.quiet && !yield(p) {
+			usable := named && !p.quiet
+			if usable && !yield(p) {
 				return
 			}
 		}

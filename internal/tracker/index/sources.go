@@ -56,7 +56,8 @@ func (x *Index) Keepers(asker *Peer, ref manifest.Ref, now time.Time) []wire.Sou
 	}
 	keepers := x.seedSources(asker, s)
 	for _, p := range s.donors {
-		if p != asker && p.Counted() && len(keepers) < wire.MaxSources {
+		isOtherKeeper := p != asker && p.Counted()
+		if isOtherKeeper && len(keepers) < wire.MaxSources {
 			keepers = append(keepers, p.source(true))
 		}
 	}

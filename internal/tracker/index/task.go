@@ -168,7 +168,8 @@ func (x *Index) ageTasks(now time.Time) {
 			age := now.Sub(t.began)
 			lateRepair := t.Class == wire.ClassRepair && age >= t.Slice.repairPatience()
 			lateEviction := t.Evict && age >= EvictPatience
-			if age >= Patience || lateRepair || lateEviction {
+			overdue := age >= Patience || lateRepair || lateEviction
+			if overdue {
 				t.giveUpOn()
 			}
 			return age >= taskLifetime
@@ -191,4 +192,7 @@ func (m *meter) read(now time.Time) float64 {
 	return m.count * math.Exp(-age.Seconds())
 }
 
-func (m *meter) mark(now time.Time) { m.count, m.at = m.read(now)+1, now }
+func (m *meter) mark(now time.Time) {
+	m.count = m.read(now) + 1
+	m.at = now
+}

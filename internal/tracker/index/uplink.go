@@ -11,12 +11,12 @@ type logMean struct {
 // change replaces one of the averaged values with another. Zero means no value, so it can also add or remove one.
 func (m *logMean) change(from, to float64) {
 	if from > 0 {
-		m.logSum = m.logSum - math.Log(from)
-		m.count = m.count - 1
+		m.logSum -= math.Log(from)
+		m.count--
 	}
 	if to > 0 {
-		m.logSum = m.logSum + math.Log(to)
-		m.count = m.count + 1
+		m.logSum += math.Log(to)
+		m.count++
 	}
 	if m.count == 0 {
 		// Clear the rounding error that is left when the last value goes.

@@ -64,7 +64,8 @@ func (r *round) evictMostSurplus(s *index.Slice, class wire.Class, level int) bo
 		}
 		victim := r.surplus.spares[0].slice
 		r.surplus.spares = r.surplus.spares[1:]
-		if victim != s && !r.pool.Busy(victim) && r.evict(victim, s, class) {
+		mayEvict := victim != s && !r.pool.Busy(victim)
+		if mayEvict && r.evict(victim, s, class) {
 			return true
 		}
 	}
@@ -82,7 +83,8 @@ func (r *round) evictAnySurplus(class wire.Class, suits func(*taker) bool) bool 
 	for _, how := range [...]restriction{keepDialable, anyLegal} {
 		for i := range r.takers.all {
 			t := &r.takers.all[(start+i)%len(r.takers.all)]
-			if t.searched[how] || t.slots[lane(class)] <= 0 || !suits(t) {
+			worthSearching := !t.searched[how] && t.slots[lane(class)] > 0 && suits(t)
+			if !worthSearching {
 				continue
 			}
 			if r.evictFrom(t, class, how) {
@@ -111,7 +113,8 @@ func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 	for s := range t.Holdings() {
 		lastDialable := dialable(t.Peer) && r.pool.Dialable(s) == 1
 		isSurplus := r.pool.Copies(s) > r.floor && !r.pool.Busy(s) && t.Task(s) == nil
-		if isSurplus && (how == anyLegal || !lastDialable) {
+		allowed := how == anyLegal || !lastDialable
+		if isSurplus && allowed {
 			spares = append(spares, s)
 		}
 	}
@@ -167,8 +170,9 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 	onlyDialable := r.pool.Copies(s)+r.pool.Incoming(s) >= r.Policy.Headroom && r.takers.anyDialable && !r.hasDialable(s)
 	for _, p := range victim.Donors() {
 		t := r.surplus.takers[p]
+		available := t != nil && t.slots[lane(class)] > 0 && p.Task(victim) == nil
 		switch {
-		case t == nil || t.slots[lane(class)] <= 0 || p.Task(victim) != nil || !mayHold(r.pool, p, s):
+		case !available || !mayHold(r.pool, p, s):
 		case dialable(p) && r.pool.Dialable(victim) == 1:
 		case onlyDialable && !dialable(p):
 		default:
@@ -212,7 +216,8 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 	tries := 0
 	for other := range full.Holdings() {
 		movable := r.pool.Copies(other) >= copies && !r.pool.Busy(other)
-		if !movable || !roomy.fits(other, v) || !mayHold(r.pool, roomy.Peer, other) {
+		canMove := movable && roomy.fits(other, v) && mayHold(r.pool, roomy.Peer, other)
+		if !canMove {
 			continue
 		}
 		holders := append(slices.Clip(other.Donors()), roomy.Peer)

@@ -45,11 +45,12 @@ func (r *round) survey() {
 func (r *round) priority(s *index.Slice) (priority int, wanted bool) {
 	copies := r.pool.Copies(s) + r.pool.Incoming(s)
 	level := r.Policy.level(s, copies)
+	lacksDialable := func() bool { return r.takers.anyDialable && !r.hasDialable(s) }
 	switch {
 	case r.lostCopy(s):
 		// While s is being repaired, extra copies would compete with the repair for its holders' uplinks.
 		wanted = level < r.floor
-	case level >= r.Policy.Headroom && r.takers.anyDialable && !r.hasDialable(s):
+	case level >= r.Policy.Headroom && lacksDialable():
 		level = r.Policy.Headroom - 1
 		wanted = copies <= r.Policy.Hot
 	default:
@@ -59,7 +60,8 @@ func (r *round) priority(s *index.Slice) (priority int, wanted bool) {
 }
 
 func (p Policy) level(s *index.Slice, copies int) int {
-	if copies <= p.Headroom || p.Hot <= p.Ample || !s.Asked() {
+	demandMatters := copies > p.Headroom && p.Hot > p.Ample && s.Asked()
+	if !demandMatters {
 		return copies
 	}
 	target := p.Ample + int(share(s)*float64(p.Hot-p.Ample))

@@ -11,7 +11,10 @@ import (
 
 // slots returns how many repairs, and how many other tasks, a donor may have at once.
 func (p Policy) slots(pace int) [lanes]int {
-	const repairs, extras, unpaced, limit = 4, 2, 8, 128
+	const repairs = 4
+	const extras = 2
+	const unpaced = 8
+	const limit = 128
 	if p.Unpaced {
 		return [lanes]int{min(unpaced+pace, limit), min(unpaced+pace, limit)}
 	}
@@ -21,7 +24,9 @@ func (p Policy) slots(pace int) [lanes]int {
 // seedWindow returns how many slices that only the seed has may be on order at once. The number
 // is small, so that each slice is soon complete and can be passed on.
 func (p Policy) seedWindow(pace int) int {
-	const few, unpaced, limit = 8, 512, 2048
+	const few = 8
+	const unpaced = 512
+	const limit = 2048
 	if p.Unpaced {
 		return min(unpaced+pace, limit)
 	}

@@ -226,10 +226,11 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	underWay := r.underWay(s)
 	volunteers := s.Volunteers(1 + underWay/fanOut)
 	task := index.Task{Slice: s, Class: wire.ClassExtra, FromSeed: volunteers == 0}
+	seedMustWait := underWay > 0 || r.seedSlots <= 0
 	switch {
 	case task.FromSeed && !r.x.Seeded(s):
 		return sourceless
-	case task.FromSeed && (underWay > 0 || r.seedSlots <= 0):
+	case task.FromSeed && seedMustWait:
 		return deferred
 	case !task.FromSeed && underWay >= fanOut*volunteers:
 		return deferred
@@ -239,7 +240,8 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	// copy. The other, while chats are using the model, is every copy until the slice first has three.
 	spreading := r.pool.PeakCopies(s) < r.floor && r.x.Seeded(s) && s.InUse(r.now)
 	firstCopy := task.FromSeed && r.pool.PeakCopies(s) <= 0
-	if level < r.floor && !spreading && !firstCopy {
+	isRepair := level < r.floor && !spreading && !firstCopy
+	if isRepair {
 		task.Class = wire.ClassRepair
 	}
 
@@ -296,7 +298,8 @@ func Needed(x *index.Index, p *index.Peer) bool {
 		return d.OnProbation() && (d.Delivered() || len(d.Tasks()) > 0)
 	})
 	for s := range p.Holdings() {
-		if x.Copies(s) < wire.Floor && (heir || x.Counted().Incoming(s) > 0) {
+		awaitsCopy := x.Copies(s) < wire.Floor && (heir || x.Counted().Incoming(s) > 0)
+		if awaitsCopy {
 			return true
 		}
 	}

@@ -123,7 +123,8 @@ func (r *round) lostCopy(s *index.Slice) bool {
 func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDialable bool) (chosen *taker, full bool) {
 	v := vacancy{onlyDialable: onlyDialable, inReserve: level < r.floor && r.pool.PeakCopies(s) >= r.floor}
 	chosen, full = r.chooseAmong(s, class, v)
-	if full && level < r.floor && !v.inReserve {
+	mayTryReserve := level < r.floor && !v.inReserve
+	if full && mayTryReserve {
 		v.inReserve = true
 		return r.chooseAmong(s, class, v)
 	}
@@ -166,7 +167,8 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 	for i := range r.takers.all {
 		t := &r.takers.all[i]
 		free := t.slots[lane(class)] > 0
-		if (free || full) && t.fits(s, v) && suits(t) {
+		isCandidate := (free || full) && t.fits(s, v) && suits(t)
+		if isCandidate {
 			full = false
 			if free {
 				weigh(t)

@@ -48,9 +48,11 @@ func (r *round) awaitingTrial() []*index.Peer {
 	names := make(map[netip.Prefix]int)
 	for _, p := range r.x.Donors() {
 		busy := slices.ContainsFunc(p.Tasks(), func(t *index.Task) bool { return !t.Overdue })
+		onTrial := p.OnProbation() && p.Active() && p.Following
+		mustWait := p.Delivered() || busy || len(p.Tasks()) > maxOverdueTrials || r.now.Sub(p.FailedAt()) < restAfterFailure
 		switch {
-		case !p.OnProbation() || !p.Active() || !p.Following:
-		case p.Delivered() || busy || len(p.Tasks()) > maxOverdueTrials || r.now.Sub(p.FailedAt()) < restAfterFailure:
+		case !onTrial:
+		case mustWait:
 			r.waiting = true
 		case p.FreeBytes > 0 && p.Claims() < r.catalog.slices:
 			candidates = append(candidates, p)
