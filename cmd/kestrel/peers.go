@@ -78,13 +78,7 @@ func writePeers(w io.Writer, peers *wire.Peers, top int) {
 func leaders(uses []wire.NetworkUse, few int) map[netip.Prefix]bool {
 	uses = slices.Clone(uses)
 	leading := make(map[netip.Prefix]bool)
-	for _, measure := range []func(wire.NetworkUse) int64{
-		func(u wire.NetworkUse) int64 { return u.FromSeedsBytes },
-		func(u wire.NetworkUse) int64 { return u.FromVolunteersBytes },
-		func(u wire.NetworkUse) int64 { return u.GivenBytes },
-		func(u wire.NetworkUse) int64 { return u.WishedBytes },
-		func(u wire.NetworkUse) int64 { return int64(u.Peers) },
-	} {
+	for _, measure := range wire.UseMeasures() {
 		slices.SortStableFunc(uses, func(a, b wire.NetworkUse) int { return cmp.Compare(measure(b), measure(a)) })
 		for _, u := range uses[:min(len(uses), few)] {
 			leading[u.Network] = true

@@ -82,14 +82,6 @@ func race(ctx context.Context, tries ...try) (*transport.Stream, int, error) {
 	return nil, 0, errs[0]
 }
 
-// sleep waits for d, or until ctx ends.
-func sleep(ctx context.Context, d time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-}
-
 // first runs a race of connection attempts and returns the winning stream, without saying which attempt won.
 func first(ctx context.Context, tries ...try) (*transport.Stream, error) {
 	// A single try, which is the usual case, needs no goroutine.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/network/portmap"
 	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -270,7 +271,7 @@ func serveObserver(c Conn) {
 func (r *reachMonitor) watchInterfaces() {
 	h := r.host
 	known := h.localIPs()
-	for sleep(h.ctx, watchEvery); h.ctx.Err() == nil; sleep(h.ctx, watchEvery) {
+	for ctxtime.Sleep(h.ctx, watchEvery) {
 		now := h.localIPs()
 		if slices.Equal(now, known) {
 			continue

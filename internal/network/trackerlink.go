@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/network/datagram"
 	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -277,7 +278,7 @@ func (l *TrackerLink) watch(ctx context.Context, s *TrackerSession) (better *tra
 // seekStream keeps dialling the tracker, while the present session goes on, until it connects or wanted returns false.
 func (l *TrackerLink) seekStream(ctx context.Context, now linkState, wanted func() bool) *transport.Stream {
 	wantedAfter := func(wait time.Duration) bool {
-		sleep(ctx, wait)
+		ctxtime.Sleep(ctx, wait)
 		return ctx.Err() == nil && wanted()
 	}
 	// This search for another transport to the tracker has its own backoff, so that it does not reset the waits

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -99,7 +100,7 @@ func (s *TrackerSession) silentFor() time.Duration { return time.Since(s.Heard()
 // awaitSilence returns when nothing has come for wire.Silence, or ctx ends.
 func (s *TrackerSession) awaitSilence(ctx context.Context) {
 	for ctx.Err() == nil && s.silentFor() < wire.Silence {
-		sleep(ctx, wire.Silence-s.silentFor())
+		ctxtime.Sleep(ctx, wire.Silence-s.silentFor())
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/tracker/broker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -204,7 +205,7 @@ func (n pretendNAT) Connect(ctx context.Context, a Attempt) error {
 	slowness := n.slowness
 	n.mu.Unlock()
 	if slowness > 0 {
-		sleep(ctx, slowness)
+		ctxtime.Sleep(ctx, slowness)
 	}
 	if !allowed {
 		<-ctx.Done()

@@ -61,9 +61,6 @@ type Client struct {
 	backoffs map[wire.PeerID]backoff
 	// sought holds the slices for which no stand-in knew a holder, with the time of the last such lookup.
 	sought map[manifest.Ref]time.Time
-	// used lists the slices that this node's engine has used, in order of first use.
-	used   []manifest.Ref
-	isUsed map[manifest.Ref]bool
 
 	// seenByDonor means that a donor has told the node its public address since the node was found to be behind a NAT.
 	seenByDonor    bool
@@ -84,7 +81,6 @@ func NewClient(cfg Config) *Client {
 		lostAt:   time.Now(),
 		backoffs: make(map[wire.PeerID]backoff),
 		sought:   make(map[manifest.Ref]time.Time),
-		isUsed:   make(map[manifest.Ref]bool),
 	}
 }
 

@@ -19,17 +19,7 @@ const (
 )
 
 // Used tells the trackers that this node's engine has used some slices, and a seed if that is standing in.
-func (c *Client) Used(refs ...manifest.Ref) {
-	c.cfg.Trackers.Used(refs...)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, ref := range refs {
-		if !c.isUsed[ref] {
-			c.isUsed[ref] = true
-			c.used = append(c.used, ref)
-		}
-	}
-}
+func (c *Client) Used(refs ...manifest.Ref) { c.cfg.Trackers.Used(refs...) }
 
 // noteChange queues a slice that has been stored or dropped, to be reported to every stand-in that the node is
 // connected to.
@@ -52,7 +42,7 @@ type reporter struct {
 	offered uint64
 	// reported lists the models for which the stand-in has been sent all that this node holds.
 	reported []manifest.ModelID
-	// usedSent is how many entries of the list of slices that the engine has used (Client.used) have been sent to the
+	// usedSent is how many entries of the list of slices that the engine has used (trackerclient.Client.UsedSoFar) have been sent to the
 	// stand-in.
 	usedSent int
 }
@@ -115,13 +105,13 @@ func (r *reporter) news() (pieces []wire.News) {
 	c.mu.Lock()
 	indexed := r.state.Models
 	changed := r.changed
-	used := c.used
 	r.changed = make(map[manifest.Ref]bool)
 	c.mu.Unlock()
 	if c.cfg.Private {
 		return nil
 	}
 
+	used := c.cfg.Trackers.UsedSoFar()
 	var reported []manifest.ModelID
 	for _, m := range c.cfg.Metadata.Models() {
 		if !slices.Contains(indexed, m.ID()) {

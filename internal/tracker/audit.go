@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
@@ -120,10 +121,7 @@ func randomClaim(p *index.Peer, thorough bool) (claim audit.Claim, ok bool) {
 func (t *Tracker) audit(ctx context.Context, a challenge) {
 	err := audit.Examine(ctx, t.cfg.Host, a.claim)
 	if _, excused := errors.AsType[*audit.ExcusedError](err); excused {
-		select {
-		case <-ctx.Done():
-		case <-time.After(reportLag):
-		}
+		ctxtime.Sleep(ctx, reportLag)
 	}
 
 	t.mu.Lock()

@@ -140,13 +140,7 @@ func outstanding(uses []wire.NetworkUse) (kept []wire.NetworkUse) {
 			return cmp.Or(cmp.Compare(measure(b), measure(a)), a.Network.Compare(b.Network))
 		}
 	}
-	measures := []func(wire.NetworkUse) int64{
-		func(u wire.NetworkUse) int64 { return u.FromSeedsBytes },
-		func(u wire.NetworkUse) int64 { return u.FromVolunteersBytes },
-		func(u wire.NetworkUse) int64 { return u.GivenBytes },
-		func(u wire.NetworkUse) int64 { return u.WishedBytes },
-		func(u wire.NetworkUse) int64 { return int64(u.Peers) },
-	}
+	measures := wire.UseMeasures()
 	for _, measure := range measures {
 		slices.SortFunc(uses, byMost(measure))
 		n := min(len(uses), wire.MaxListed/len(measures))

@@ -131,6 +131,17 @@ func (u NetworkUse) TakenBytes() int64 {
 	return u.FromSeedsBytes + u.FromVolunteersBytes + u.WishedBytes
 }
 
+// UseMeasures returns the figures by which a network can stand out in a list of Peers.
+func UseMeasures() []func(NetworkUse) int64 {
+	return []func(NetworkUse) int64{
+		func(u NetworkUse) int64 { return u.FromSeedsBytes },
+		func(u NetworkUse) int64 { return u.FromVolunteersBytes },
+		func(u NetworkUse) int64 { return u.GivenBytes },
+		func(u NetworkUse) int64 { return u.WishedBytes },
+		func(u NetworkUse) int64 { return int64(u.Peers) },
+	}
+}
+
 // Member is a peer that is in touch with a tracker.
 type Member struct {
 	ID      PeerID       `json:"id"`

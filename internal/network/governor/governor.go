@@ -268,7 +268,6 @@ func (g *Governor) needsProbe(now time.Duration, p *Peer) bool {
 type State struct {
 	// UpBytesPerS and DownBytesPerS are the rates that the governor allows.
 	UpBytesPerS, DownBytesPerS float64
-	UpQueue, DownQueue         time.Duration
 	// UpCapacityBytesPerS and DownCapacityBytesPerS are the rates at which each
 	// direction has been seen to saturate, or zero if it has not.
 	UpCapacityBytesPerS, DownCapacityBytesPerS float64
@@ -277,7 +276,7 @@ type State struct {
 // State returns the governor's current rates and estimates.
 func (g *Governor) State() State {
 	return State{
-		UpBytesPerS: g.up.rate, DownBytesPerS: g.down.rate, UpQueue: g.up.queue, DownQueue: g.down.queue,
+		UpBytesPerS: g.up.rate, DownBytesPerS: g.down.rate,
 		UpCapacityBytesPerS: g.up.measuredCapacity(), DownCapacityBytesPerS: g.down.measuredCapacity(),
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/network/datagram"
 )
 
@@ -75,13 +76,8 @@ func (s *Sockets) acceptSessions(serve func(*Stream)) {
 	server := datagram.NewServer(sender, s.addr, s.ticketKey, accept)
 	s.datagramServer.Store(server)
 	s.loops.Go(func() {
-		for sweeps := time.Tick(sweepEvery); ; {
-			select {
-			case <-sweeps:
-				server.Sweep()
-			case <-s.ctx.Done():
-				return
-			}
+		for range ctxtime.Tick(s.ctx, sweepEvery) {
+			server.Sweep()
 		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -32,10 +33,7 @@ func (s *Sockets) acceptTCP(serve func(*Stream)) {
 	for s.ctx.Err() == nil {
 		c, err := s.tcp.AcceptTCP()
 		if err != nil {
-			select {
-			case <-s.ctx.Done():
-			case <-time.After(acceptPause):
-			}
+			ctxtime.Sleep(s.ctx, acceptPause)
 			continue
 		}
 		leave, ok := s.admission.Admit(addrPortOf(c.RemoteAddr()).Addr(), true)

@@ -310,8 +310,6 @@ type Stats struct {
 	// SentBytes and ReceivedBytes count weights only, without headers or other messages.
 	SentBytes     int64
 	ReceivedBytes int64
-	// WebBytes is the part of ReceivedBytes that came from web servers.
-	WebBytes int64
 	// Paths counts the neighbours by the kind of network path that reaches them.
 	Paths [network.Relayed + 1]int
 }
@@ -321,7 +319,7 @@ func (x *Exchange) Stats() Stats {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.sched.At(time.Now())
-	stats := Stats{Stats: x.sched.Stats(), SentBytes: x.sentBytes.Load(), ReceivedBytes: x.receivedBytes.Load(), WebBytes: x.webBytes.Load()}
+	stats := Stats{Stats: x.sched.Stats(), SentBytes: x.sentBytes.Load(), ReceivedBytes: x.receivedBytes.Load()}
 	for _, l := range x.links {
 		stats.Paths[l.conn.Path()]++
 	}

@@ -16,7 +16,6 @@ var ErrStopped = errors.New("the node is shutting down")
 
 // NoHolderError reports that no reachable peer supplied a slice in time.
 type NoHolderError struct {
-	Ref manifest.Ref
 	// Slice names the slice and its model, in words for the user.
 	Slice  string
 	Waited time.Duration
@@ -94,7 +93,7 @@ func (x *Exchange) tick(f *fetch) {
 		f.end(withdrawn(f.missing[withdrawnAt]))
 	case exhausted:
 		ref := f.missing[0]
-		f.end(webServers{x}.explain(ref.Model, &NoHolderError{ref, describe(x.models[ref.Model], ref), x.cfg.Patience}))
+		f.end(webServers{x}.explain(ref.Model, &NoHolderError{describe(x.models[ref.Model], ref), x.cfg.Patience}))
 	case waited >= hurryTicks && f.class == wire.ClassDemand:
 		// Each missing slice is hurried in turn, since some may have no source just now.
 		x.sched.Hurry(f.missing[waited%len(f.missing)])

@@ -1,7 +1,5 @@
 package schedule
 
-import "cmp"
-
 // Stats describes a Scheduler's work.
 type Stats struct {
 	Neighbours int
@@ -12,9 +10,6 @@ type Stats struct {
 	AwaitedBytes  int64
 	DownBytesPerS int64
 	UpBytesPerS   int64
-	// DownCapacityBytesPerS and UpCapacityBytesPerS are the best estimates so far of the link's speed.
-	DownCapacityBytesPerS int64
-	UpCapacityBytesPerS   int64
 	// HelpedBytes counts the bytes that were fetched only to be passed on to neighbours.
 	HelpedBytes int64
 	// Waits says, for each cause, how long chats have waited since the node started.
@@ -26,14 +21,12 @@ func (s *Scheduler) Stats() Stats {
 	down := &s.download.link
 	up := &s.upload.link
 	stats := Stats{
-		Neighbours:            len(s.neighbours),
-		AwaitedSlices:         s.download.wants.awaited,
-		DownBytesPerS:         int64(down.recent.rate(s.now)),
-		UpBytesPerS:           int64(up.recent.rate(s.now)),
-		DownCapacityBytesPerS: int64(cmp.Or(s.rates.DownCapacityBytesPerS, down.peak)),
-		UpCapacityBytesPerS:   int64(up.estimate()),
-		HelpedBytes:           int64(s.help.fetched),
-		Waits:                 s.download.turn.waits,
+		Neighbours:    len(s.neighbours),
+		AwaitedSlices: s.download.wants.awaited,
+		DownBytesPerS: int64(down.recent.rate(s.now)),
+		UpBytesPerS:   int64(up.recent.rate(s.now)),
+		HelpedBytes:   int64(s.help.fetched),
+		Waits:         s.download.turn.waits,
 	}
 	for _, n := range s.neighbours {
 		stats.Sources += min(len(n.asks), 1)

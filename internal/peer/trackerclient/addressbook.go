@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -159,7 +160,7 @@ func (b *addressBook) keepSaved(ctx context.Context, failed func(error)) {
 		if err := b.save(); err != nil {
 			failed(err)
 		}
-		sleep(ctx, pause)
+		ctxtime.Sleep(ctx, pause)
 	}
 }
 

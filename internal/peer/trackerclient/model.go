@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -111,7 +112,7 @@ func (c *Client) collectManifests(ctx context.Context) {
 			}
 		}
 		if !complete || hadModels {
-			sleep(ctx, rand.N(spread))
+			ctxtime.Sleep(ctx, rand.N(spread))
 		}
 	}
 }

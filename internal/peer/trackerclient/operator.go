@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -48,7 +49,7 @@ func announce(ctx context.Context, host *network.Host, tracker wire.Peer, envelo
 	for try := 1; ; try++ {
 		status, err := visit[*wire.Status](ctx, host, tracker, &wire.Catalog{Envelope: envelope}, &wire.GetStatus{})
 		if _, denied := errors.AsType[*wire.Denied](err); denied && try < tries {
-			sleep(ctx, pause)
+			ctxtime.Sleep(ctx, pause)
 			continue
 		}
 		if err == nil && status.CatalogVersion != version {

@@ -91,6 +91,13 @@ func (c *Client) Used(refs ...manifest.Ref) {
 	}
 }
 
+// UsedSoFar returns the slices that Used has been given, in the order of their first use. The caller must not change the list.
+func (c *Client) UsedSoFar() []manifest.Ref {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.used
+}
+
 // collectTraffic adds the busiest networks' traffic to every tracker's news, once in each heartbeat.
 func (c *Client) collectTraffic(now time.Time) {
 	if now.Sub(c.trafficTakenAt) < wire.Heartbeat/2 {

@@ -59,8 +59,6 @@ type inventory struct {
 	held  bitset
 	// count is the number of slices in held.
 	count int
-	// chats means that the peer has chatted with the model.
-	chats bool
 }
 
 func (p *Peer) inventory(m *Model) *inventory {

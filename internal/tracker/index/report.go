@@ -58,7 +58,6 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 		}
 	}
 	if len(news.Used) > 0 {
-		inv.chats = true
 		x.vote(p, m, news.Used, now)
 	}
 }
