@@ -34,7 +34,7 @@ func (l *webLink) Arrived(c webseed.Chunk) {
 	}
 	err := x.keepChunks(m, func(kept bool) {
 		if l.server.link == l {
-			x.sched.WebArrived(m.Ref, m.Set(), m.HeldMs, kept)
+			x.sched.FromWeb.Arrived(m.Ref, m.Set(), m.HeldMs, kept)
 		}
 	})
 	if err != nil {
@@ -77,7 +77,7 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 		x.extendDeadlines(m.Ref, (*patience).unverifiedCame)
 		a.from = l
 		a.have = a.have.Union(m.Set())
-		x.sched.WebArrived(m.Ref, m.Set(), m.HeldMs, true)
+		x.sched.FromWeb.Arrived(m.Ref, m.Set(), m.HeldMs, true)
 		if !a.Add(c, sum) {
 			return
 		}

@@ -76,9 +76,9 @@ func (x webServers) Dial(model manifest.ModelID) {
 			switch {
 			case err != nil:
 				s.failed(x.Exchange, err)
-				x.sched.WebDialFailed(model)
+				x.sched.FromWeb.DialFailed(model)
 			case inBackoff:
-				x.sched.WebDialFailed(model)
+				x.sched.FromWeb.DialFailed(model)
 			default:
 				x.connect(s, m, route)
 			}
@@ -94,7 +94,7 @@ func (x webServers) Ping(model manifest.ModelID) {
 	l := x.web[model].link
 	x.work.Go(func() {
 		if _, err := l.server.Ping(l.ctx); err == nil {
-			l.report(func() { x.sched.WebPingAnswered(model) })
+			l.report(func() { x.sched.FromWeb.PingAnswered(model) })
 		}
 	})
 }
@@ -133,7 +133,7 @@ func (x webServers) connect(s *webServer, m *manifest.Manifest, ping httprange.R
 	}
 	l.session = webseed.NewSession(s.Server, l, pacer)
 	s.link = l
-	if !x.sched.WebConnected(m.ID()) {
+	if !x.sched.FromWeb.Connected(m.ID()) {
 		l.close()
 		return
 	}
@@ -184,7 +184,7 @@ func (l *webLink) close() {
 // drop ends the session, and tells the scheduler.
 func (l *webLink) drop() {
 	l.close()
-	l.x.sched.WebDisconnected(l.model.ID())
+	l.x.sched.FromWeb.Disconnected(l.model.ID())
 }
 
 // report passes events to the scheduler as Exchange.do does, unless the session has ended.
@@ -208,7 +208,7 @@ func (l *webLink) Failed(slice int, chunks manifest.ChunkSet, err error) {
 			l.drop()
 			return
 		}
-		l.x.sched.WebFailed(l.model.Ref(slice), chunks)
+		l.x.sched.FromWeb.Failed(l.model.Ref(slice), chunks)
 	})
 }
 

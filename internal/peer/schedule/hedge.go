@@ -99,7 +99,7 @@ func (d *downloader) penalizeSilence(n *neighbour, w *want) {
 	// A chat's asks may wait long at an honest source, but repairs are guaranteed a share of every volunteer's uplink.
 	inexcusable := n.receivedChunks == 0 || w.class == wire.ClassRepair
 	if !n.isOrigin() && inexcusable {
-		d.penalize(n)
+		n.penalize(d.now)
 	}
 	n.lostAskAt = d.now
 	d.measureRate(n, w.chunkBytes/2) // Counting the silence as half a chunk lowers the measured rate, but not to zero.

@@ -26,29 +26,33 @@ const (
 // extraPatience is how many times StalledS an extra copy waits for volunteers before it turns to a seed.
 const extraPatience = 10
 
-func (s *state) originOf(id manifest.ModelID) Origin {
-	if s.Web == nil {
+// originPolicy decides when a model's seed or web server may be asked for a slice, instead of a volunteer.
+type originPolicy struct{ download *downloader }
+
+func (o originPolicy) originOf(id manifest.ModelID) Origin {
+	if o.download.Web == nil {
 		return SeedOrigin
 	}
-	return s.Web.Origin(id)
+	return o.download.Web.Origin(id)
 }
 
 // usesOrigin reports whether a connected seed or web server may be asked for a want.
-func (d *downloader) usesOrigin(n *neighbour, w *want) bool {
+func (o originPolicy) usesOrigin(n *neighbour, w *want) bool {
 	if n.kind == webSource {
-		return n.webModel == w.model && d.usesWeb(w)
+		return n.webModel == w.model && o.usesWeb(w)
 	}
-	return d.usesSeed(w, n.uplink)
+	return o.usesSeed(w, n.uplink)
 }
 
 // copiesForDonor reports whether a want is a repair or a donor's extra copy. An origin supplies only the swarm's first copy of those.
-func (s *state) copiesForDonor(w *want) bool {
-	return w.class == wire.ClassRepair || (w.class == wire.ClassExtra && s.role == wire.Donor)
+func (o originPolicy) copiesForDonor(w *want) bool {
+	return w.class == wire.ClassRepair || (w.class == wire.ClassExtra && o.download.role == wire.Donor)
 }
 
 // usesSeed reports whether a seed with the given uplink may be asked for a want. A seed is the only way in
 // for a new model, so it is spared wherever it would add little to the volunteers' uplinks.
-func (d *downloader) usesSeed(w *want, uplink float64) bool {
+func (o originPolicy) usesSeed(w *want, uplink float64) bool {
+	d := o.download
 	idleS := w.idleS(d.now)
 	waitedEnough := w.class != wire.ClassExtra || idleS > extraPatience*d.StalledS
 	inBackground := w.hasCaller() && !w.awaited()
@@ -56,7 +60,7 @@ func (d *downloader) usesSeed(w *want, uplink float64) bool {
 	holdersExpected := inBackground && awaitsFirstLookup && w.model.copies[w.ref.Index] > 0
 	wouldDelayChat := w.class == wire.ClassExtra && d.turn.inProgress() && !w.onlyFills()
 	switch {
-	case d.originOf(w.ref.Model) != SeedOrigin:
+	case o.originOf(w.ref.Model) != SeedOrigin:
 		return false
 	case d.SeedOnly, w.lastResort && waitedEnough:
 		return true
@@ -64,7 +68,7 @@ func (d *downloader) usesSeed(w *want, uplink float64) bool {
 		return w.onlyAtOrigin() && w.nearby.Empty()
 	case holdersExpected:
 		return false // A neighbour has the slice, and a tracker is about to name more holders.
-	case d.copiesForDonor(w):
+	case o.copiesForDonor(w):
 		return w.onlyAtOrigin()
 	case wouldDelayChat:
 		return false
@@ -74,12 +78,13 @@ func (d *downloader) usesSeed(w *want, uplink float64) bool {
 }
 
 // usesWeb reports whether the web server of a want's model may be asked for it.
-func (d *downloader) usesWeb(w *want) bool {
+func (o originPolicy) usesWeb(w *want) bool {
+	d := o.download
 	// A pull wants many slices at once, and the last of them wait a long time without being stuck.
 	queued := !w.awaited() && w.supply >= w.chunkBytes && d.link.full()
 	hasNoOtherSource := w.lastResort && !queued
 	switch {
-	case d.originOf(w.ref.Model) != WebOrigin:
+	case o.originOf(w.ref.Model) != WebOrigin:
 		return false
 	case w.inTransit:
 		return false // The neighbour that wished for the slice can ask the server itself.
@@ -87,7 +92,7 @@ func (d *downloader) usesWeb(w *want) bool {
 		return true
 	case w.relayReason != notRelayed && !w.hasCaller():
 		return false // The neighbours that wished for the slice can ask the server themselves.
-	case d.copiesForDonor(w):
+	case o.copiesForDonor(w):
 		return w.onlyAtOrigin()
 	case w.nearby.Empty():
 		// No neighbour has any of the slice. A lookup and a dial get a moment to find a volunteer who does.

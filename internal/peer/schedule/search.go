@@ -191,13 +191,13 @@ func (f *finder) dialOrigin(w *want) {
 		return
 	}
 	retry := w.lastResort && f.now >= w.search.retryAt
-	if web := &w.model.web; web.source == nil && f.download.usesWeb(w) {
+	if web := &w.model.web; web.source == nil && f.download.originPolicy.usesWeb(w) {
 		if f.now >= web.avoidedUntil || retry {
 			f.mesh.dialWeb(w.model)
 		}
 	}
 	for _, seed := range f.seedSources {
-		if f.byID[seed.ID] != nil || !f.download.usesSeed(w, float64(seed.UpBytesPerS)) {
+		if f.byID[seed.ID] != nil || !f.download.originPolicy.usesSeed(w, float64(seed.UpBytesPerS)) {
 			continue
 		}
 		if f.mesh.promising(seed.Peer) || retry {

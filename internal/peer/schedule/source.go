@@ -99,7 +99,7 @@ func (d *downloader) rate(n *neighbour) float64 {
 // silenceS returns how long a source has owed a chunk, or the answer to a ping, without sending it.
 // The ping keeps a dead source silent after its asks have been moved elsewhere.
 func (d *downloader) silenceS(n *neighbour) float64 {
-	return max(d.owingS(n), d.unansweredS(n))
+	return max(n.owingS(d.now), d.unansweredS(n))
 }
 
 // unansweredS returns how long overdue a peer's answer to a ping is, if the peer has sent nothing else meanwhile.
@@ -120,11 +120,11 @@ func (d *downloader) seemsDead(n *neighbour) bool {
 }
 
 // owingS returns how long a source has owed a chunk without sending one.
-func (d *downloader) owingS(n *neighbour) float64 {
+func (n *neighbour) owingS(now instant) float64 {
 	if n.pendingBytes == 0 {
 		return 0
 	}
-	return max(0, d.now.since(n.owedSince))
+	return max(0, now.since(n.owedSince))
 }
 
 // etaS returns how long a source should take to deliver bytes that are asked for now, when it must first send
@@ -146,7 +146,7 @@ func (n *neighbour) ahead(class wire.Class) (bytes float64) {
 
 // measureRate updates a source's measured rate with bytes that took all the time since its last delivery.
 func (d *downloader) measureRate(n *neighbour, bytes float64) {
-	elapsedS := d.owingS(n)
+	elapsedS := n.owingS(d.now)
 	keep := math.Exp(-elapsedS / d.RateSpanS)
 	n.measuredBytes = n.measuredBytes*keep + bytes
 	n.measuredS = n.measuredS*keep + elapsedS
@@ -201,7 +201,7 @@ func (d *downloader) takeBackSkipped(n *neighbour, answered ask) {
 	skipped := first.want.awaited() && !answered.want.awaited()
 	if skipped && answered.at.since(awaitedSince) > d.StalledS {
 		d.cancelAt(n, first.want, first.want.all)
-		d.penalizeSeverely(n)
+		n.penalizeSeverely(d.now)
 		d.replanSoon(first.want)
 	}
 }
@@ -211,24 +211,24 @@ func smooth(average, sample float64) float64 { return average + (sample-average)
 
 // receiptDue reports whether a source must be sent a Request only to acknowledge its chunks. Every Request acknowledges them,
 // so an empty one is needed only if the source has more to send, and would soon stop for lack of an acknowledgement.
-func (d *downloader) receiptDue(n *neighbour) bool {
-	waitedLong := n.unackedSince != 0 && d.now.since(n.unackedSince) >= receiptDelayS
+func (n *neighbour) receiptDue(now instant) bool {
+	waitedLong := n.unackedSince != 0 && now.since(n.unackedSince) >= receiptDelayS
 	return waitedLong && n.pendingBytes > 0
 }
 
 // penalize puts a source in exponential backoff, because it refused an ask, stayed silent, or sent chunks that could not be verified.
-func (d *downloader) penalize(n *neighbour) {
-	n.penalizedAt = d.now
-	if d.now >= n.backoffUntil {
-		n.backoffUntil = d.now.plus(math.Ldexp(firstBackoffS, 2*min(n.penalties, maxPenalties-1)))
+func (n *neighbour) penalize(now instant) {
+	n.penalizedAt = now
+	if now >= n.backoffUntil {
+		n.backoffUntil = now.plus(math.Ldexp(firstBackoffS, 2*min(n.penalties, maxPenalties-1)))
 		n.penalties = min(n.penalties+1, maxPenalties)
 	}
 }
 
 // penalizeSeverely puts a source in a backoff of some seconds, even for its first failure.
-func (d *downloader) penalizeSeverely(n *neighbour) {
+func (n *neighbour) penalizeSeverely(now instant) {
 	n.penalties = max(n.penalties, 2)
-	d.penalize(n)
+	n.penalize(now)
 }
 
 // inBackoff reports whether a source must not be asked for a want just now. Even a last resort waits StalledS after
@@ -262,10 +262,10 @@ func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 		// The rate so far was only what the source had advertised.
 		n.measuredBytes = 0
 		n.measuredS = 0
-		d.penalizeSeverely(n)
+		n.penalizeSeverely(d.now)
 	} else {
 		// The source has delivered before, so this node's view of it may only have been out of date.
-		d.penalize(n)
+		n.penalize(d.now)
 	}
 	d.replanSoon(w)
 }

@@ -13,11 +13,11 @@ import (
 type WebServers interface {
 	// Origin returns where a model was published.
 	Origin(manifest.ModelID) Origin
-	// Dial contacts a model's server. It ends in a call of WebConnected or WebDialFailed.
+	// Dial contacts a model's server. It ends in a call of WebEvents.Connected or WebEvents.DialFailed.
 	Dial(manifest.ModelID)
-	// Request passes asks and cancels to a model's server. Each chunk that is not cancelled ends in a call of WebArrived or WebFailed.
+	// Request passes asks and cancels to a model's server. Each chunk that is not cancelled ends in a call of WebEvents.Arrived or WebEvents.Failed.
 	Request(manifest.ModelID, *wire.Request)
-	// Ping checks that a model's server is still there, and calls WebPingAnswered if it is.
+	// Ping checks that a model's server is still there, and calls WebEvents.PingAnswered if it is.
 	Ping(manifest.ModelID)
 	// HangUp stops using a model's server. No more events may be reported for that connection.
 	HangUp(manifest.ModelID)
@@ -33,50 +33,53 @@ type webServer struct {
 	avoidedUntil instant
 }
 
-// WebConnected reports that a model's web server has answered a Dial. It returns false if the connection is to be closed.
-func (s *Scheduler) WebConnected(id manifest.ModelID) bool {
-	n := s.mesh.addWeb(s.model(id))
+// WebEvents takes a Scheduler's events that come from web servers.
+type WebEvents struct{ sched *Scheduler }
+
+// Connected reports that a model's web server has answered a Dial. It returns false if the connection is to be closed.
+func (e WebEvents) Connected(id manifest.ModelID) bool {
+	n := e.sched.mesh.addWeb(e.sched.model(id))
 	if n == nil {
 		return false
 	}
-	s.mesh.ping(n)
-	s.download.nextPlan = s.now
+	e.sched.mesh.ping(n)
+	e.sched.download.nextPlan = e.sched.now
 	return true
 }
 
-// WebDialFailed reports that a model's web server did not answer a Dial.
-func (s *Scheduler) WebDialFailed(id manifest.ModelID) {
-	web := &s.model(id).web
+// DialFailed reports that a model's web server did not answer a Dial.
+func (e WebEvents) DialFailed(id manifest.ModelID) {
+	web := &e.sched.model(id).web
 	web.dialling = false
-	web.avoidedUntil = max(web.avoidedUntil, s.now.plus(redialS))
+	web.avoidedUntil = max(web.avoidedUntil, e.sched.now.plus(redialS))
 }
 
-// WebDisconnected reports that the caller has stopped using a model's web server.
-func (s *Scheduler) WebDisconnected(id manifest.ModelID) {
-	if n := s.model(id).web.source; n != nil {
-		s.mesh.remove(n)
+// Disconnected reports that the caller has stopped using a model's web server.
+func (e WebEvents) Disconnected(id manifest.ModelID) {
+	if n := e.sched.model(id).web.source; n != nil {
+		e.sched.mesh.remove(n)
 	}
 }
 
-// WebPingAnswered reports that a model's web server has answered a Ping.
-func (s *Scheduler) WebPingAnswered(id manifest.ModelID) {
-	if n := s.model(id).web.source; n != nil {
-		n.heardAt = s.now
-		s.mesh.pingAnswered(n)
+// PingAnswered reports that a model's web server has answered a Ping.
+func (e WebEvents) PingAnswered(id manifest.ModelID) {
+	if n := e.sched.model(id).web.source; n != nil {
+		n.heardAt = e.sched.now
+		e.sched.mesh.pingAnswered(n)
 	}
 }
 
-// WebArrived reports chunks from their model's web server. Its arguments mean what those of Arrived do.
-func (s *Scheduler) WebArrived(ref manifest.Ref, chunks manifest.ChunkSet, heldMs int, kept bool) {
-	s.arrived(s.model(ref.Model).web.source, ref, chunks, heldMs, kept)
+// Arrived reports chunks from their model's web server. Its arguments mean what those of Scheduler.Arrived do.
+func (e WebEvents) Arrived(ref manifest.Ref, chunks manifest.ChunkSet, heldMs int, kept bool) {
+	e.sched.arrived(e.sched.model(ref.Model).web.source, ref, chunks, heldMs, kept)
 }
 
-// WebFailed reports that a request to a web server has failed, so that some chunks will not come.
+// Failed reports that a request to a web server has failed, so that some chunks will not come.
 // The scheduler treats that as it treats a busy seed, and asks again shortly.
-func (s *Scheduler) WebFailed(ref manifest.Ref, chunks manifest.ChunkSet) {
-	if n := s.model(ref.Model).web.source; n != nil {
-		n.heardAt = s.now
-		s.refused(n, &wire.Refuse{Ref: ref, Chunks: chunks, Busy: true})
+func (e WebEvents) Failed(ref manifest.Ref, chunks manifest.ChunkSet) {
+	if n := e.sched.model(ref.Model).web.source; n != nil {
+		n.heardAt = e.sched.now
+		e.sched.refused(n, &wire.Refuse{Ref: ref, Chunks: chunks, Busy: true})
 	}
 }
 
