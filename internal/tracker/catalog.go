@@ -72,27 +72,27 @@ func (t *Tracker) confirmCatalog(time.Time) {
 }
 
 // queueState queues the tracker's state for a peer, after the catalogue if the peer's is older.
-func (t *Tracker) queueState(s *session) {
-	t.sendCatalog(s)
-	s.out.add(t.state)
+func (s *session) queueState() {
+	s.sendCatalog()
+	s.out.add(s.tracker.state)
 }
 
-func (t *Tracker) sendCatalog(s *session) {
-	if version := t.cfg.Metadata.Catalog().Version; s.version < version {
+func (s *session) sendCatalog() {
+	if version := s.tracker.cfg.Metadata.Catalog().Version; s.version < version {
 		s.version = version
-		s.out.add(&wire.Catalog{Envelope: t.cfg.Metadata.Envelope()})
+		s.out.add(&wire.Catalog{Envelope: s.tracker.cfg.Metadata.Envelope()})
 	}
 }
 
-func (t *Tracker) sendManifest(s *session, name string, now time.Time) {
+func (s *session) sendManifest(name string, now time.Time) {
 	answer := new(wire.Manifest)
-	if m, ok := t.cfg.Metadata.Named(name); ok {
+	if m, ok := s.tracker.cfg.Metadata.Named(name); ok {
 		answer.Raw = m.Raw()
 	} else {
-		answer.Unsure = !t.checkWithSeeds(now)
+		answer.Unsure = !s.tracker.checkWithSeeds(now)
 	}
 	// The peer cannot verify the manifest without the catalogue that lists it.
-	t.sendCatalog(s)
+	s.sendCatalog()
 	s.out.add(answer)
 }
 

@@ -43,7 +43,7 @@ func (s *session) handleNext(r *wire.Reader) error {
 	if err := s.allowance.spend(s.ctx, cost(m)); err != nil {
 		return err
 	}
-	return s.handle(m, time.Now(), (*Tracker).handleInTurn)
+	return s.handle(m, time.Now(), (*session).handleInTurn)
 }
 
 // respond handles the messages at the start of a request that need no waiting, directly on the goroutine that reads the socket. It
@@ -57,7 +57,7 @@ func (s *session) respond(request []byte) (used int, ok bool) {
 			return used, false
 		}
 		used += size
-		s.failure = s.handle(m, now, (*Tracker).handleFirst)
+		s.failure = s.handle(m, now, (*session).handleFirst)
 		if s.failure != nil || !s.out.flushIfSmall(now) {
 			return used, false
 		}
@@ -80,7 +80,7 @@ func isQuery(m wire.Message) bool {
 }
 
 // handle acts on one message, and queues the answer. It passes a message for the index to lockAndHandle.
-func (s *session) handle(m wire.Message, now time.Time, lockAndHandle func(*Tracker, *session, wire.Message) error) error {
+func (s *session) handle(m wire.Message, now time.Time, lockAndHandle func(*session, wire.Message) error) error {
 	t := s.tracker
 	if s.member == nil && broker.Takes(m) {
 		s.member = t.broker.Join(s.conn, s.out.offer)
@@ -108,7 +108,7 @@ func (s *session) handle(m wire.Message, now time.Time, lockAndHandle func(*Trac
 	case *wire.Hello:
 		dropForgedVoucher(m)
 	}
-	return lockAndHandle(t, s, m)
+	return lockAndHandle(s, m)
 }
 
 func (s *session) end(err error) {

@@ -69,29 +69,32 @@ func (t *Tracker) survey(f func()) {
 }
 
 // handleInTurn waits for the lock, and handles m.
-func (t *Tracker) handleInTurn(s *session, m wire.Message) error {
+func (s *session) handleInTurn(m wire.Message) error {
+	t := s.tracker
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.handle(s, m, time.Now())
 }
 
 // handleFirst is handleInTurn for the socket's goroutine, which goes ahead of other callers and does not wait for a survey.
-func (t *Tracker) handleFirst(s *session, m wire.Message) error {
+func (s *session) handleFirst(m wire.Message) error {
+	t := s.tracker
 	t.mu.LockFirst()
 	if !t.surveying || isQuery(m) {
 		defer t.mu.UnlockFirst()
 		return t.handle(s, m, time.Now())
 	}
-	postponed := t.postpone(s, m)
+	postponed := s.postpone(m)
 	t.mu.UnlockFirst()
 	if postponed {
 		return nil
 	}
-	return t.handleInTurn(s, m)
+	return s.handleInTurn(m)
 }
 
 // postpone keeps m until the survey ends, if it is a report and there is room. A ping is answered at once.
-func (t *Tracker) postpone(s *session, m wire.Message) bool {
+func (s *session) postpone(m wire.Message) bool {
+	t := s.tracker
 	report, isReport := m.(*wire.Report)
 	canWait := isReport && s.current && len(t.postponed) < maxPostponed
 	if !canWait {

@@ -50,12 +50,12 @@ func (p *probation) noteAudit(passed, delivered bool, now time.Time) (over bool)
 func (t *Tracker) noteAudit(s *session, passed bool, now time.Time) {
 	switch {
 	case !s.peer.OnProbation():
-		if passed && t.owesVoucher(s) {
-			t.vouchFor(s)
+		if passed && s.owesVoucher() {
+			s.vouchFor()
 		}
 	case s.probation.noteAudit(passed && !s.peer.Suspect(), s.peer.Delivered(), now):
 		t.establish(s)
-		t.vouchFor(s)
+		s.vouchFor()
 	case passed && s.peer.Delivered():
 		t.auditor.makeDue(s.peer.ID, now)
 	}
@@ -88,20 +88,20 @@ func (t *Tracker) checkVoucher(s *session) {
 	if mayUseVoucher && slices.ContainsFunc(t.cfg.Metadata.Trackers(), signedBy) {
 		t.establish(s)
 	}
-	if t.owesVoucher(s) && !slices.ContainsFunc(t.cfg.Metadata.Trackers(), signedBy) {
-		t.vouchFor(s)
+	if s.owesVoucher() && !slices.ContainsFunc(t.cfg.Metadata.Trackers(), signedBy) {
+		s.vouchFor()
 	}
 }
 
 // owesVoucher reports whether an established donor takes this tracker's orders, but has no voucher from it.
 // The donor should get one, so that it still has a valid one if the other tracker is retired.
-func (t *Tracker) owesVoucher(s *session) bool {
-	lacksOurVoucher := !s.vouched && s.vouchedBy != t.id
+func (s *session) owesVoucher() bool {
+	lacksOurVoucher := !s.vouched && s.vouchedBy != s.tracker.id
 	deservesVoucher := s.peer.Established() && s.peer.Following
 	return deservesVoucher && lacksOurVoucher
 }
 
-func (t *Tracker) vouchFor(s *session) {
+func (s *session) vouchFor() {
 	s.vouched = true
-	s.out.push(wire.NewVoucher(t.cfg.Key, s.peer.ID))
+	s.out.push(wire.NewVoucher(s.tracker.cfg.Key, s.peer.ID))
 }
