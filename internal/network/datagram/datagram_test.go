@@ -260,11 +260,45 @@ func TestATicketOutlastsARestart(t *testing.T) {
 	})
 }
 
+// runFor lets time pass for a tracker that is running, and so sweeps.
+func (w *world) runFor(d time.Duration) {
+	for range d / time.Second {
+		time.Sleep(time.Second)
+		w.server.Sweep()
+	}
+}
+
+// A newcomer may be given its cookie just as the tracker is paused, before its first request is read.
+func TestACookieExpiresOnlyWhileTheTrackerRuns(t *testing.T) {
+	for name, c := range map[string]struct {
+		meanwhile func(*world)
+		begins    bool
+	}{
+		"paused":            {func(*world) { time.Sleep(2 * cookieLife) }, true},
+		"paused, and swept": {func(w *world) { time.Sleep(2 * cookieLife); w.runFor(3 * time.Second) }, true},
+		"running":           {func(w *world) { w.runFor(cookieLife) }, false},
+	} {
+		inWorld(t, func(w *world) {
+			peer, err := w.dial()
+			if err != nil {
+				w.Fatal(err)
+			}
+			defer peer.Close()
+			c.meanwhile(w)
+			peer.Write([]byte("hello"))
+			time.Sleep(time.Second)
+			if began := len(w.accepted) > 0; began != c.begins {
+				w.Errorf("%s: a session began: %v", name, began)
+			}
+		})
+	}
+}
+
 func TestAReplayDoesNothing(t *testing.T) {
 	for name, meanwhile := range map[string]func(*world, *Conn){
 		"during the session": func(*world, *Conn) {},
 		"after it":           func(w *world, peer *Conn) { peer.Close(); time.Sleep(time.Second); w.server.Sweep() },
-		"long after it":      func(w *world, peer *Conn) { peer.Close(); time.Sleep(cookieLife); w.server.Sweep() },
+		"long after it":      func(w *world, peer *Conn) { peer.Close(); w.runFor(cookieLife) },
 		"after a restart":    func(w *world, _ *Conn) { w.startTracker() },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -290,7 +324,7 @@ func TestAReplayRenewsNoLease(t *testing.T) {
 		_, tracker := w.connect()
 		recorded := w.takeSent(trackerAddr)[0]
 		for range wire.Lease / time.Second {
-			time.Sleep(time.Second)
+			w.runFor(time.Second)
 			w.deliver(recorded, peerAddr, trackerAddr)
 		}
 		w.server.Sweep()

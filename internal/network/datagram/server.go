@@ -132,6 +132,7 @@ func replyControl(request []byte) []byte {
 
 // Sweep ends the sessions whose leases have run out, and forgets those that can no longer be replayed.
 func (s *Server) Sweep() {
+	s.issuer.noteSweep()
 	s.mu.Lock()
 	// Work on a copy of the list of sessions, because holding the lock while visiting every session would delay
 	// requests.

@@ -19,6 +19,9 @@ const (
 	ticketLife = 7 * 24 * time.Hour
 	// cookieLife is how long after it is issued a cookie can be used to begin a session.
 	cookieLife = 30 * time.Second
+	// maxSweepGap is the most time between two sweeps that counts against a cookie. A longer gap means that
+	// the tracker was paused, and a peer's first request may have been waiting for all that time.
+	maxSweepGap = cookieLife / 2
 
 	claimsBytes       = 2 + 8 + 32 + 32 + len(secret{})
 	sealedTicketBytes = chacha20poly1305.NonceSizeX + claimsBytes + chacha20poly1305.Overhead
@@ -75,16 +78,18 @@ type issuer struct {
 	// cookieKey is chosen at random at each start, so that packets recorded
 	// before a restart cannot be replayed after it.
 	cookieKey [32]byte
-	started   time.Time
 
 	mu sync.Mutex
+	// sweptAt is the time of the latest sweep, and uptimeAtSweep is what uptime returned then.
+	sweptAt       time.Time
+	uptimeAtSweep time.Duration
 	// lastIssued is the time in the latest cookie. Each new one gets a later
 	// time, so they differ even on a coarse clock.
 	lastIssued time.Duration
 }
 
 func newIssuer(key []byte) *issuer {
-	i := &issuer{started: time.Now()}
+	i := &issuer{sweptAt: time.Now()}
 	// The error is ignored, because making the cipher fails only for a key of the wrong size.
 	i.tickets, _ = chacha20poly1305.NewX(deriveKey(key, nil, "kestrel datagram tickets", chacha20poly1305.KeySize))
 	rand.Read(i.cookieKey[:])
@@ -115,7 +120,7 @@ func (i *issuer) openTicket(sealed []byte) (c claims, ok bool) {
 
 func (i *issuer) newCookie(ticket []byte, at netip.AddrPort) cookie {
 	i.mu.Lock()
-	issued := max(time.Since(i.started), i.lastIssued+1)
+	issued := max(i.uptime(), i.lastIssued+1)
 	i.lastIssued = issued
 	i.mu.Unlock()
 	return i.cookieFor(issued, ticket, at)
@@ -134,6 +139,22 @@ func (i *issuer) accepts(c cookie, ticket []byte, at netip.AddrPort) bool {
 	return hmac.Equal(c[:], want[:]) && !i.expired(c)
 }
 
-func (i *issuer) expired(c cookie) bool { return time.Since(i.started)-c.issued() > cookieLife }
+func (i *issuer) expired(c cookie) bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.uptime()-c.issued() > cookieLife
+}
+
+// uptime is the clock of cookies: how long the tracker has been running, without its pauses. The lock must be held.
+func (i *issuer) uptime() time.Duration {
+	return i.uptimeAtSweep + min(time.Since(i.sweptAt), maxSweepGap)
+}
+
+func (i *issuer) noteSweep() {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.uptimeAtSweep = i.uptime()
+	i.sweptAt = time.Now()
+}
 
 func (c cookie) issued() time.Duration { return time.Duration(binary.BigEndian.Uint64(c[:])) }
