@@ -40,6 +40,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 ## Trackers
 
 - [datagram-sessions](datagram-sessions.md): Trackers that hold no connections, and slow down without stopping.
+- [tracker-tail-latency](tracker-tail-latency.md): What makes a tracker's slowest lookups slow.
+- [tracker-failover](tracker-failover.md): When one of six trackers dies and comes back.
 - [stand-ins](stand-ins.md): Seeds and donors do a tracker's lookups and introductions while none answers.
 - [remembered-peers](remembered-peers.md): Chatting with no tracker, after a restart.
 

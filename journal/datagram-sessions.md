@@ -36,7 +36,7 @@ A tracker there needs 21 MB instead of 35, and 13% more CPU.
 
 ## The bars
 
-These are at 520ac10. The hosts of the virtual machines were busy: the same program ran up to twice as slowly at one time as at another, and lost up to a third of a core to other guests on average.
+Later runs are in [tracker-tail-latency](tracker-tail-latency.md) and [tracker-failover](tracker-failover.md). These are at 520ac10. The hosts of the virtual machines were busy: the same program ran up to twice as slowly at one time as at another, and lost up to a third of a core to other guests on average.
 
     load run -program bin/kestrel -pause 60s -restarts 5 -overload
 
@@ -92,7 +92,7 @@ Hosts took up to half of a machine's time in a like run, and the later run joine
 - **That the code would shrink from 2,300 lines to 700.** It grew by 440. A manifest is megabytes, and calls and orders are pushed, so a session needs a window and repeats in both directions. Package `datagram` alone has 1,240 lines.
 - **That the reader was waiting for the index's lock,** since it dropped packets while two cores were idle. A trace showed 3 to 5% of its time there. Raising its priority above the tunnel's gained nothing either.
   It is simply busy: 35 µs for each request, of which three fifths is in the index. So one tracker's limit is about 25,000 requests a second on such machines, and 50,000 peers send nearly that. Half of them are heartbeats.
-  More readers could gain at most 1.6 times, unless draws stop writing to the index. Fewer heartbeats from chatters would be the next thing to try.
+  More readers could gain at most 1.6 times, unless draws stop writing to the index. [We tried both later](tracker-tail-latency.md), and found that the lock did set the tail after all.
 
 ## What it costs
 
