@@ -68,3 +68,31 @@ many donors are silent, because a few established liars in a small swarm could t
 **Wrong guesses.** We blamed the small crowd's failure on the tracker alone, but with only that mend the test still failed two runs of three. And no late verdict overwrote the address that the large tracker's test had planted.
 
 None of these tests was loosened. `make test` now tests six packages at a time, where it had tested one for each core.
+
+## Before the third round landed
+
+Two runs of CI had each failed on one test. We read every test that drives real processes or real time, and then ran the suite on machines that were several times overloaded.
+
+| what failed | cause | what changed |
+|---|---|---|
+| `TestThePublicPage` found no "disk still needed" | **The product was wrong.** The figure summed the indexed models, and a model is indexed only once its manifest arrives. The page said that a model had too few copies and that no disk was needed, and cached that for 2 s. | The figure takes the sizes from the catalogue. |
+| the same | The seed announced a catalogue before it had added the manifests. The tracker asked at once, got nothing, and waited half a second to ask again. | The seed takes both in one step. |
+| the same | The tests' wait for the manifest looked for an empty histogram, which no status has had since a296e9d. So the test killed the tracker in that half second. Most tests in `test` begin with that wait. | The wait reads the tracker's disk. |
+| `TestTheWindowsReleaseUnderWine`, with "fork/exec: Internal error" | Linux puts a process's heap anywhere in a gigabyte. Wine must map a page at 0x7ffe0000, inside that range, and Debian's Wine 8 has no preloader to reserve it. A heap of 132 kB covers it about once in 8,000 starts. | The test runs Wine under `setarch --addr-no-randomize`. |
+| `TestADraftLeavesNoTrace` saw no draft | The engine times each draft, and pauses drafts for 64 tokens after one that cost 16 times its wait. A process that loses its core in the first draft does that. In three of the models, a first draft that lasts one layer guesses nothing. | Such a draft is recognised by its asking twice for the same expert. |
+
+**How we knew about Wine.** Chance would not show it: 6,000 starts and 12 runs of the engine's tests all passed. So a preloaded library restarted the child until its heap lay where we wanted.
+Six other ranges near that page did no harm. With the heap at 0x7ffc1000, `CreateProcess` failed with error 1359, which is "Internal error". Load had nothing to do with it.
+Wine had failed two other times. The disk was full for one, and the other's message was not kept, so we cannot say that this was its cause too.
+
+**How we knew about the draft.** A sleep of 4 s in the first draft left no guess in the model that had failed, and in two others. One stall also costs a real reply its drafts for 64 tokens. We left that, since a machine that stalls has little time to spare for them.
+
+Reading found more that had yet to fail:
+
+- The recorded folders name port 24155, which was among those that `loopback.FreeAddr` holds as reservations. Each of its calls had two chances in 7,000 of keeping that swarm from starting. The reservations now begin at 25000.
+- A test that fetching had stopped counted files by their final names, which wait for a sync. It now asks the node.
+- One test slept 2 s for a total to be updated, one compared a changing folder with a list that it had read once, and one could see the temporary file of the traffic count.
+
+**Wrong guesses.** The failed page's log ended with a newer catalogue, so we first suspected that one. It came six seconds after the failure, from a later step of the test.
+We also expected short time-outs to be the main danger. But with each process stopped at random for up to 1 or 1.5 s, nine packages of real processes and sockets failed only one test.
+That test freezes a donor, which our own tool had most likely woken.
