@@ -18,6 +18,8 @@ const (
 	unmeasuredHeadroom = 1.5
 	// lanProbeS is how often an uplink on a LAN is tried at a higher rate, for one second each time.
 	lanProbeS = 20.0
+	// earlyS is how much sooner than its time the clock admits a batch, if the node is awake anyway. That saves most of its wake-ups.
+	earlyS = 0.01
 	// peakNoise is how many times the true rate a measured peak may be, because sending in batches makes the measurement swing.
 	peakNoise = 1.05
 )
@@ -112,7 +114,7 @@ func (u *uplink) retime() {
 }
 
 // admits reports whether a batch may be sent now.
-func (u *uplink) admits() bool { return u.unwritten == 0 || u.now >= u.nextSend }
+func (u *uplink) admits() bool { return u.unwritten == 0 || u.now.plus(earlyS) >= u.nextSend }
 
 // add records a batch that is being handed to the transport for a neighbour, and advances the clock.
 func (u *uplink) add(n *neighbour, f sentBatch) {
