@@ -77,6 +77,9 @@ type Exchange struct {
 	work sync.WaitGroup
 	// buffers recycles the *[]byte buffers that chunks are read into.
 	buffers sync.Pool
+	// idleWriters hands a link to a writing goroutine that has nothing to do, and idleWriterCount counts those goroutines.
+	idleWriters     chan *link
+	idleWriterCount atomic.Int32
 
 	sentBytes, receivedBytes, webBytes atomic.Int64
 	overhead                           overheadMeter
@@ -140,6 +143,7 @@ func New(cfg Config) *Exchange {
 		web:        map[manifest.ModelID]*webServer{},
 		assemblies: map[manifest.Ref]*assembly{},
 
+		idleWriters:     make(chan *link),
 		relayCacheQuota: newRelayCacheQuota(),
 	}
 	x.ctx, x.stop = context.WithCancel(context.Background())
@@ -172,6 +176,7 @@ func (x *Exchange) Run(ctx context.Context) error {
 	x.mu.Lock()
 	x.stop()
 	x.alarm.Stop()
+	close(x.idleWriters)
 	for _, l := range x.links {
 		l.close()
 	}

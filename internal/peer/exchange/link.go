@@ -28,6 +28,9 @@ type link struct {
 	// earlyFollow is the neighbour's last Follow message, if this node lacked that model's manifest when it came. The Exchange's lock guards it.
 	earlyFollow *wire.Follow
 
+	// writeDeadline is the connection's deadline for writes. Only the goroutine that is writing uses it.
+	writeDeadline time.Time
+
 	mu sync.Mutex
 	// messages and batches are the control messages and the chunks that are waiting to be written.
 	messages []wire.Message

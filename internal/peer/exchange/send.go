@@ -10,8 +10,11 @@ import (
 
 const (
 	// maxUnsent is how many messages and batches may wait for one peer before it is assumed to have stopped reading.
-	maxUnsent    = 4096
+	maxUnsent = 4096
+	// writeTimeout is the least time that a write is given. It may get twice as long.
 	writeTimeout = time.Minute
+	// maxIdleWriters is how many writing goroutines are kept for later when they have nothing to send.
+	maxIdleWriters = 4
 )
 
 // chunkReader is where a batch is read from: the store, or memory.
@@ -54,9 +57,31 @@ func (l *link) wakeWriter() bool {
 	}
 	if !l.writing {
 		l.writing = true
-		l.x.work.Go(l.write)
+		l.x.startWriter(l)
 	}
 	return true
+}
+
+// startWriter has a goroutine write to a link. It runs under the Exchange's lock.
+// It prefers an idle goroutine, because a new one would first have to grow its stack, which costs more than a short write.
+func (x *Exchange) startWriter(l *link) {
+	select {
+	case x.idleWriters <- l:
+	default:
+		x.work.Go(func() { x.write(l) })
+	}
+}
+
+// write serves one link, and then any that startWriter hands over. It ends if enough other writers are idle, or the Exchange has stopped.
+func (x *Exchange) write(l *link) {
+	for l != nil {
+		l.write()
+		l = nil
+		if x.idleWriterCount.Add(1) <= maxIdleWriters {
+			l = <-x.idleWriters
+		}
+		x.idleWriterCount.Add(-1)
+	}
 }
 
 // next takes the waiting control messages, and also one batch unless those messages should be written first, by themselves.
@@ -96,7 +121,7 @@ func (l *link) write() {
 			*buf = l.appendBatch(*buf, *b)
 		}
 		if len(*buf) > 0 {
-			_ = l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+			l.extendWriteDeadline()
 			if _, err := l.conn.Write(*buf); err != nil {
 				l.close() // The reading goroutine then tells the scheduler.
 				return
@@ -105,6 +130,14 @@ func (l *link) write() {
 		if b != nil {
 			l.report(func() { l.x.sched.Written(l.id) })
 		}
+	}
+}
+
+// extendWriteDeadline makes sure that the next write has at least writeTimeout. It seldom moves the deadline, since that is slow.
+func (l *link) extendWriteDeadline() {
+	if time.Until(l.writeDeadline) < writeTimeout {
+		l.writeDeadline = time.Now().Add(2 * writeTimeout)
+		_ = l.conn.SetWriteDeadline(l.writeDeadline) // If the connection is broken, the write fails too.
 	}
 }
 
