@@ -5,13 +5,18 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
-	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 )
 
-// joinTrips is how many round trips to a tracker it takes a new chatter to get the manifest.
-const joinTrips = 5
+const (
+	// joinTrips is how many round trips to a tracker it takes a new chatter to get the manifest.
+	joinTrips = 5
+	// A chatter reads the swarm's counts of slice use every quickPoll while they change, and otherwise backs off to slowPoll, as
+	// in package pager.
+	quickPoll = 500 * time.Millisecond
+	slowPoll  = 8 * time.Second
+)
 
 // chat simulates a chatter's engine, and the pager that fetches slices for it.
 type chat struct {
@@ -27,9 +32,12 @@ type chat struct {
 	// waiting is the engine's latest fetch, which may have ended.
 	waiting *fetch
 	// poller keeps the list of slices to prefetch current. It is nil unless the chatter is prefetching.
-	poller *schedule.DemandPoll
+	poller *poller
 	filler *filler
 }
+
+// poller keeps the list of likely slices current.
+type poller struct{ listed []wire.Demand }
 
 // pins reports whether the engine is using a slice.
 func (c *chat) pins(ref manifest.Ref) bool {
@@ -121,13 +129,13 @@ func (n *node) acquire() {
 	})
 	lone = len(c.waiting.missing) == 1
 	if len(c.waiting.missing) > 0 && c.poller == nil {
-		c.poller = new(schedule.DemandPoll)
-		n.poll(c.poller)
+		c.poller = &poller{}
+		n.poll(c.poller, quickPoll)
 	}
 }
 
 // poll reads the swarm's counts for as long as p is the chat's poller.
-func (n *node) poll(p *schedule.DemandPoll) {
+func (n *node) poll(p *poller, pause time.Duration) {
 	c := &n.chat
 	if c.poller != p {
 		return
@@ -136,11 +144,13 @@ func (n *node) poll(p *schedule.DemandPoll) {
 		if demand != nil {
 			c.filler.demand = demand
 			n.sched.Counted(c.model.id, demand)
-			if likely, changed := p.Answered(demand); changed && c.poller == p {
-				n.prefetch(c.model, likely)
-			}
 		}
-		n.after(p.Pause(), func() { n.poll(p) })
+		if list := likely(demand); c.poller == p && demand != nil && !slices.Equal(list, p.listed) {
+			p.listed = list
+			pause = quickPoll
+			n.prefetch(c.model, list)
+		}
+		n.after(pause, func() { n.poll(p, min(2*pause, slowPoll)) })
 	})
 }
 

@@ -33,7 +33,7 @@ func (n facts) Fits(bytes int64) bool {
 // chargeRelayCache counts a newly stored slice against the quota, unless the slice is for the node's own use.
 func (n *node) chargeRelayCache(ref manifest.Ref, claimed bool) {
 	c := &n.chat
-	guessed := c.poller != nil && slices.ContainsFunc(c.poller.Likely(), func(d wire.Demand) bool { return c.model.ref(d.Index) == ref })
+	guessed := c.poller != nil && slices.ContainsFunc(c.poller.listed, func(d wire.Demand) bool { return c.model.ref(d.Index) == ref })
 	if !claimed && !guessed && !n.sched.Fills(ref) {
 		n.relayCacheQuota.paidOffAt = max(n.relayCacheQuota.paidOffAt, n.w.now) + relayCacheRefill
 	}

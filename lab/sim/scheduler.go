@@ -25,6 +25,9 @@ func (n *node) lost(ref manifest.Ref)                   { n.sched.Lost(ref, mani
 func (n *node) connected(id wire.PeerID) bool           { return n.sched.Connected(id, n.w.host(id).network()) }
 func (n *node) prefetch(m *model, likely []wire.Demand) { n.sched.Prefetch(m.id, n.fitting(m, likely)) }
 
+// likely returns the slices that a chatter prefetches, given the swarm's counts.
+func likely(demand []wire.Demand) []wire.Demand { return schedule.Likely(demand) }
+
 // frame is the payload that stands for a run of chunks.
 type frame struct {
 	ref    manifest.Ref

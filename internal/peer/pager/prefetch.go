@@ -2,13 +2,22 @@ package pager
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A tracker is polled for its usage counts every quickPoll while they are changing.
+// The pause doubles each time that they have not changed, up to slowPoll.
+const (
+	quickPoll = 500 * time.Millisecond
+	slowPoll  = 8 * time.Second
 )
 
 // A Prefetcher polls a tracker for the counts of which slices the swarm's chats use, and passes them to the exchange. The exchange
@@ -72,16 +81,18 @@ func (p *Prefetcher) counts(model manifest.ModelID) []wire.Demand {
 func (p *Prefetcher) poll(ctx context.Context, model manifest.ModelID, running *poll) {
 	defer p.exchange.Prefetch(model, nil)
 
-	var polls schedule.DemandPoll
-	for {
+	var listed []wire.Demand
+	for pause := quickPoll; ; pause = min(2*pause, slowPoll) {
 		if demand, err := p.trackers.Demand(ctx, model); err == nil {
 			running.latest.Store(&demand)
 			p.exchange.Counted(model, demand)
-			if likely, changed := polls.Answered(demand); changed {
+			if likely := schedule.Likely(demand); !slices.Equal(likely, listed) {
 				p.exchange.Prefetch(model, likely)
+				listed = likely
+				pause = quickPoll
 			}
 		}
-		if !ctxtime.Sleep(ctx, polls.Pause()) {
+		if !ctxtime.Sleep(ctx, pause) {
 			return
 		}
 	}
