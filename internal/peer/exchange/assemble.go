@@ -18,7 +18,8 @@ type assembly struct {
 	*webseed.Assembly
 	from *webLink
 	have manifest.ChunkSet
-	// sealed means that the chunks are being verified and stored, so no more may be added.
+	// sealed means that the chunks that a web server has sent of this slice are being verified and stored, so no more may be
+	// added.
 	sealed bool
 }
 
@@ -54,8 +55,8 @@ func (l *webLink) resume(ref manifest.Ref) {
 	}
 }
 
-// assemble adds a chunk to its slice's assembly, and stores the slice if that makes it whole. It returns
-// false, and leaves the chunk to its caller, if the slice's hashes are known or the slice is not wanted.
+// assemble keeps a web server's unverified chunk in memory with the others of its slice, and stores the slice if that makes it
+// whole. It returns false, and leaves the chunk to its caller, if the slice's hashes are known or the slice is not wanted.
 func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 	x := l.x
 	sum := manifest.Sum(c.Data)

@@ -14,10 +14,10 @@ import (
 type DownloadCap struct {
 	mu        sync.Mutex
 	bytesPerS float64
-	// debtBytes is how many more bytes had been received than the cap allowed, at the time paidAt.
+	// debtBytes is how many more bytes had been received than the download cap allowed, at the time paidAt.
 	debtBytes float64
 	paidAt    time.Time
-	// latestBytes is the size of the last charge.
+	// latestBytes is the size of the latest download that was counted against the cap.
 	latestBytes float64
 }
 
@@ -39,14 +39,15 @@ func (c *DownloadCap) BytesPerS() int64 {
 	return int64(c.bytesPerS)
 }
 
-// repay brings the debt up to date. The lock must be held.
+// repay reduces the bytes received in excess of the download cap by what the cap has allowed since the last call. The lock must be
+// held.
 func (c *DownloadCap) repay() {
 	now := time.Now()
 	c.debtBytes = max(0, c.debtBytes-c.bytesPerS*now.Sub(c.paidAt).Seconds())
 	c.paidAt = now
 }
 
-// charge adds received bytes to the debt.
+// charge counts received bytes against the download cap.
 func (c *DownloadCap) charge(bytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -75,15 +76,17 @@ func (c *DownloadCap) state(maxWait time.Duration) schedule.DownloadCap {
 // control messages, that were received since the chunk before. It is safe for concurrent use.
 type overheadMeter struct {
 	mu sync.Mutex
-	// chargedBytes is how much of the node's total of received bytes has been charged to chunks, or written off.
+	// chargedBytes is how much of the node's total of received bytes has already been counted against the download cap as part of
+	// some chunk's cost, or has been written off.
 	chargedBytes int64
 }
 
 const (
-	// maxCostRatio bounds a chunk's cost, as a multiple of its size. Anybody can send a node
-	// bytes that it never asked for, and those must not be able to stop its downloads.
+	// maxCostRatio bounds how many bytes one chunk may count for against the download cap, as a multiple of its size. Anybody can
+	// send a node bytes that it never asked for, and those must not be able to stop its downloads.
 	maxCostRatio = 2
-	// maxBacklogRatio bounds the uncharged bytes that are carried over to later chunks, as a multiple of a chunk's size.
+	// maxBacklogRatio bounds the received bytes that have not yet been counted against the download cap, and are carried over to
+	// later chunks. It is a multiple of a chunk's size.
 	maxBacklogRatio = 4
 )
 

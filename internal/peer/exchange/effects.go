@@ -59,7 +59,7 @@ func (x effects) Dial(p wire.Peer, allowRelay bool) {
 	x.background(dialTimeout, func(ctx context.Context) {
 		conn, err := x.cfg.Host.Dial(ctx, p, network.Exchange, network.DialOptions{AllowRelay: allowRelay})
 		if err != nil {
-			x.cfg.Log.Debug("dial failed", "peer", p.ID, "err", err)
+			x.cfg.Log.Debug("could not connect to a peer in order to exchange slices", "peer", p.ID, "err", err)
 			x.do(func() { x.sched.DialFailed(p.ID) })
 			return
 		}
@@ -72,7 +72,7 @@ func (x effects) Lookup(refs []manifest.Ref, class wire.Class) {
 		x.background(lookupTimeout, func(ctx context.Context) {
 			sources, err := x.cfg.Trackers.Lookup(ctx, refs, class)
 			if err != nil {
-				x.cfg.Log.Debug("lookup failed", "err", err)
+				x.cfg.Log.Debug("could not ask the trackers who holds some slices", "err", err)
 			}
 			x.do(func() { x.sched.Found(refs, sources) })
 		})

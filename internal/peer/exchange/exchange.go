@@ -226,7 +226,7 @@ func (x *Exchange) recheck(h manifest.Hash) {
 			case has:
 				x.sched.Gained(ref)
 				x.finish(ref, nil)
-			case x.sched.InTransit(ref): // The slice is kept in memory, so the store knows nothing of it.
+			case x.sched.InTransit(ref): // The slice is being relayed from memory, so the store knows nothing of it.
 			case x.cfg.Store == nil:
 				x.sched.Lost(ref, manifest.ChunkSet{})
 			default:

@@ -80,7 +80,8 @@ func (x *Exchange) start(f *fetch, refs []manifest.Ref) {
 	}
 }
 
-// tick ends a fetch whose model has been withdrawn, or whose patience has run out. It hurries a chat's fetch that may be stuck behind another chat's.
+// tick ends a fetch whose model has been withdrawn, or whose patience has run out. If a chat's fetch may be stuck behind another
+// chat's, it moves that fetch ahead.
 func (x *Exchange) tick(f *fetch) {
 	exhausted := f.patience.tick()
 	if len(f.missing) == 0 {
@@ -95,7 +96,7 @@ func (x *Exchange) tick(f *fetch) {
 		ref := f.missing[0]
 		f.end(webServers{x}.explain(ref.Model, &NoHolderError{describe(x.models[ref.Model], ref), x.cfg.Patience}))
 	case waited >= hurryTicks && f.class == wire.ClassDemand:
-		// Each missing slice is hurried in turn, since some may have no source just now.
+		// Each of the chat's missing slices is moved to the front in turn, since some may have no source just now.
 		x.sched.Hurry(f.missing[waited%len(f.missing)])
 	}
 }

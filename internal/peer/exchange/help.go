@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Neighbours' wishes make a node fetch slices that it has no use for itself. The scheduler bounds
-// how much. This file bounds where they go: into free room on the disk, or else into memory.
+// A neighbour can ask a node, in a wish, to fetch slices and pass them on, though the node has no use for them itself. The
+// scheduler bounds how much. This file bounds where they go: into free room on the disk, or else into memory.
 
 const (
 	// maxTransitBytes bounds the slices that are kept in memory to be relayed.
@@ -30,7 +30,7 @@ const (
 	manifestTimeout = 30 * time.Second
 )
 
-var errNotInTransit = errors.New("the chunks are no longer in memory")
+var errNotInTransit = errors.New("the chunks that this node fetched for a neighbour are no longer in memory")
 
 func newRelayCacheQuota() *rate.Limiter {
 	return rate.NewLimiter(rate.Every(relayCacheRefill), relayCacheSlices)
@@ -131,7 +131,9 @@ func (x *Exchange) fetchManifest(id manifest.ModelID) {
 		effects{x}.background(manifestTimeout, func(ctx context.Context) {
 			if _, err := x.cfg.Trackers.Model(ctx, entry.Name); err != nil {
 				x.cfg.Log.Debug("could not fetch the manifest of a model that a neighbour wants relayed", "model", entry.Name, "err", err)
-				<-ctx.Done() // Waiting out the timeout keeps failed attempts apart.
+				// After a failure, wait out the rest of the timeout, so that the next attempt to fetch a manifest does not
+				// follow at once.
+				<-ctx.Done()
 			}
 			x.do(func() { x.fetchingManifest = false })
 		})

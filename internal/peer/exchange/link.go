@@ -25,7 +25,8 @@ type link struct {
 	// dialled means that this node opened the connection.
 	dialled bool
 	madeAt  time.Time
-	// earlyFollow is the neighbour's last Follow message, if this node lacked that model's manifest when it came. The Exchange's lock guards it.
+	// earlyFollow is the neighbour's last subscription (Follow) to this node's list of a model's slices, if this node lacked that
+	// model's manifest when it came. The Exchange's lock guards it.
 	earlyFollow *wire.Follow
 
 	// writeDeadline is the connection's deadline for writes. Only the goroutine that is writing uses it.

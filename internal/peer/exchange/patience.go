@@ -11,8 +11,8 @@ import (
 const DefaultPatience = 60 * time.Second
 
 const (
-	// patienceTicks is how many ticks make up a fetch's patience. A machine that was asleep or paused
-	// sees only one tick for all that time, so it does not give up the moment that it wakes.
+	// patienceTicks is how many timer ticks make up the time for which a fetch waits without progress before it fails. A machine
+	// that was asleep or paused sees only one tick for all that time, so it does not give up the moment that it wakes.
 	patienceTicks = 30
 	// busyTicks is how long after the last chunk a seed's "busy" still extends a fetch's deadline. By default it is 240 s.
 	busyTicks = 4 * patienceTicks
@@ -20,7 +20,7 @@ const (
 	hurryTicks = patienceTicks / 3
 )
 
-// patience decides when a fetch gives up.
+// patience is the set of timers that decides when a fetch that makes no progress gives up.
 type patience struct {
 	// sinceBytes counts the ticks since any bytes arrived, whether they could be verified yet or not.
 	sinceBytes int
@@ -32,8 +32,9 @@ type patience struct {
 
 func (p *patience) chunkCame() { *p = patience{} }
 
-// unverifiedCame notes bytes from a web server that cannot be verified yet. They do not extend the deadline, since a server could send wrong
-// bytes for hours. But they show that the fetch is not stuck, and hurrying its other slices would only keep this one from being finished.
+// unverifiedCame notes bytes from a web server that cannot be verified yet. They do not extend the deadline, since a server could
+// send wrong bytes for hours. But they show that the fetch is not stuck, and moving its other slices ahead would only keep this one
+// from being finished.
 func (p *patience) unverifiedCame() { p.sinceBytes = 0 }
 
 func (p *patience) seedBusy() {

@@ -16,7 +16,8 @@ func conceal(m wire.Message) wire.Message {
 	return m
 }
 
-// ignoreQuestions removes the asks from a neighbour's Request, and cancels its Follow, because answering either would reveal what a private node holds.
+// ignoreQuestions removes the requests for chunks from a neighbour's message, and cancels its subscription to this node's list of
+// slices. Answering either would reveal what a private node holds.
 func ignoreQuestions(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Request:

@@ -12,8 +12,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// errUnasked reports chunks that cannot be the answer to any ask.
-var errUnasked = errors.New("chunks that were not asked for")
+// errUnasked reports that a peer has sent chunks that match no request of this node's.
+var errUnasked = errors.New("the peer sent chunks that were not asked for")
 
 // incoming is a slice that is being fetched, and whose chunk hashes have arrived.
 type incoming struct {
@@ -156,7 +156,9 @@ func (x *Exchange) begin(ref manifest.Ref, hashes manifest.ChunkHashes) bool {
 		switch {
 		case err != nil:
 			x.cannotStore(ref, err)
-		case !wanted || x.sched.InTransit(ref) != inTransit: // The scheduler changed its mind while the lock was released.
+		case !wanted || x.sched.InTransit(ref) != inTransit:
+			// While the lock was released, the scheduler stopped wanting the slice, or changed whether it is to be kept in memory
+			// or on the disk.
 			if !inTransit {
 				x.cfg.Store.Abandon(hashes.Slice().Hash)
 			}
@@ -255,5 +257,5 @@ func lost(err error) bool {
 func (x *Exchange) cannotStore(ref manifest.Ref, err error) {
 	x.diskFullAt = time.Now()
 	x.sched.NoRoom(ref)
-	x.finish(ref, fmt.Errorf("storing %s: %w", describe(x.models[ref.Model], ref), err))
+	x.finish(ref, fmt.Errorf("cannot store %s: %w", describe(x.models[ref.Model], ref), err))
 }

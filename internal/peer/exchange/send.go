@@ -123,7 +123,8 @@ func (l *link) write() {
 		if len(*buf) > 0 {
 			l.extendWriteDeadline()
 			if _, err := l.conn.Write(*buf); err != nil {
-				l.close() // The reading goroutine then tells the scheduler.
+				// Close the connection after a failed write. Its reading goroutine then tells the scheduler that the peer is gone.
+				l.close()
 				return
 			}
 		}
@@ -141,11 +142,12 @@ func (l *link) extendWriteDeadline() {
 	}
 }
 
-// appendBatch appends the frames that answer an ask. The store verifies what it reads, so chunks that were damaged on this disk are never sent.
+// appendBatch appends the frames that answer a peer's request for chunks. The store verifies what it reads, so chunks that were
+// damaged on this disk are never sent.
 func (l *link) appendBatch(frames []byte, b batch) []byte {
 	a := b.ask
 	fail := func(err error) []byte {
-		l.x.cfg.Log.Debug("cannot serve", "slice", a.Ref, "err", err)
+		l.x.cfg.Log.Debug("cannot read a slice that a peer asked for", "slice", a.Ref, "err", err)
 		l.report(func() { l.x.sched.Unsent(l.id, a.Ref, a.Chunks) })
 		return frames
 	}
@@ -168,8 +170,9 @@ func (l *link) appendBatch(frames []byte, b batch) []byte {
 			return frames
 		}
 		l.x.sentBytes.Add(int64(len(data)))
-		// HeldMs includes the wait behind earlier batches. The requester would otherwise mistake that wait for
-		// a long round trip, and ask this node for more, at the cost of its other sources.
+		// The time for which this node says that it held the request (HeldMs) includes the wait behind earlier batches. The
+		// requester would otherwise mistake that wait for a long round trip, and ask this node for more, at the cost of its other
+		// sources.
 		m := wire.Chunks{Ref: a.Ref, First: first, Count: count, HeldMs: int(time.Since(b.asked).Milliseconds()), Data: data}
 		frames = wire.Append(frames, &m)
 		*buf = data

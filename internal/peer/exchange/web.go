@@ -16,7 +16,8 @@ import (
 // scheduler says so, and reports how its requests fare. File assemble.go takes the chunks that it sends.
 
 const (
-	// A server that sends wrong bytes is not dialled again for a second. That doubles each further time, at most maxMismatches times.
+	// A web server that sends wrong bytes is not dialled again for a second. That wait doubles each further time that it does so,
+	// and maxMismatches is the most times that it doubles.
 	maxMismatches = 9
 	// webGrace is how long a server's requests may all fail before it is dropped.
 	webGrace = 3 * time.Second
@@ -127,7 +128,9 @@ func (x webServers) connect(s *webServer, m *manifest.Manifest, ping httprange.R
 	l.ctx, l.cancel = context.WithCancel(x.ctx)
 	var pacer webseed.Pacer
 	if download, ok := x.cfg.Host.PaceDownload(ping.Server); ok {
-		download.Timed(ping.SentAt) // The ping's round trip was timed before our requests could build a queue.
+		// Give the governor the ping's round trip as a baseline, since it was timed before this node's requests could build a
+		// queue.
+		download.Timed(ping.SentAt)
 		pacer = download
 		context.AfterFunc(l.ctx, download.Close)
 	}
@@ -165,7 +168,7 @@ func (x webServers) explain(model manifest.ModelID, err error) error {
 // failed records why a server has failed. Only the first failure of a series is logged.
 func (s *webServer) failed(x *Exchange, err error) {
 	if s.lastErr == nil {
-		x.cfg.Log.Info("a model's web server failed", "url", s.url, "err", err)
+		x.cfg.Log.Info("a download from a model's web server failed", "url", s.url, "err", err)
 	}
 	s.lastErr = err
 }

@@ -15,8 +15,9 @@ type DownloadCap struct {
 	DebtBytes float64
 }
 
-// creditBytes returns the debt up to which a class may still ask. That much will have been paid off when the chunks arrive.
-// A chat may ask one tick sooner than the other classes, so that under a low cap the next chunk is always the chat's.
+// creditBytes returns how many bytes beyond the download cap may have been received, before a priority class must stop
+// asking for more. The cap will have caught up with that much by the time that the chunks arrive. A chat may ask one tick
+// sooner than the other classes, so that under a low cap the next chunk is always the chat's.
 func (l *downlink) creditBytes(class wire.Class) float64 {
 	aheadS := 2*l.rttS + l.DownlinkAheadS + l.heldS
 	if class == wire.ClassDemand {

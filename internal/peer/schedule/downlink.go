@@ -10,7 +10,8 @@ const (
 	// A new downlink is assumed to be as fast as firstSources typical sources. That assumption fades over its first firstChunks chunks.
 	firstChunks  = 160
 	firstSources = 5
-	// maxHeldS bounds how much more is asked for because asks spend time queued at their sources.
+	// maxHeldS bounds, in seconds of the downlink's time, how much extra is requested to make up for the time that requests spend
+	// queued at their sources.
 	maxHeldS = 0.5
 )
 
@@ -30,9 +31,10 @@ type downlink struct {
 	// heldS is the recent average of how long asks were queued at their sources.
 	heldS float64
 
-	// fresh counts, for each class, the unanswered bytes that were asked for after staleAt.
+	// fresh counts, for each priority class, the bytes that have been requested recently (after staleAt) and have not arrived yet.
 	fresh [classes]float64
-	// staleAt is the time up to which asks are too old to count against the downlink.
+	// staleAt is the time up to which unanswered requests count as stale. They are assumed to be queued at their sources, and no
+	// longer count against the downlink.
 	staleAt instant
 }
 
@@ -76,7 +78,7 @@ func (l *downlink) full() bool {
 // room returns how many more bytes may be asked for in a class. Asks of less urgent classes are not counted, so they cannot crowd it out.
 // During a turn, extra copies get only about one round trip's worth, so that they have arrived before the chat's next chunks can.
 func (l *downlink) room(class wire.Class) float64 {
-	// The second round trip allows for a lost packet.
+	// The downlink is kept two round trips' worth of requests ahead. The second round trip allows for a lost packet.
 	room := l.capacity()*(2*l.rttS+l.DownlinkAheadS+l.heldS) + 2*l.chunkBytes
 	if class == wire.ClassExtra && l.turn.inProgress() {
 		room = l.capacity() * (l.rttS + slackS)

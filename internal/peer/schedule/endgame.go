@@ -21,7 +21,7 @@ type straggler struct {
 	etaS float64
 }
 
-// endgame asks a second source for the latest stragglers, as many of them as the downlink has idle time for.
+// endgame asks a second source for the awaited chunks that are expected last, as many of them as the downlink has idle time for.
 func (h *hedger) endgame() {
 	d := h.download
 	if d.wants.awaited == 0 || d.cpu.overloaded() {

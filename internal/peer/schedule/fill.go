@@ -8,8 +8,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A model's fill is all the rest of it, beyond the likely slices. A chatter fetches it with whatever its downlink and its neighbours'
-// uplinks have to spare. Package fill decides whether to, and in what order. Here its slices are guesses of the lowest class.
+// A model's fill is all the rest of it, beyond the likely slices. A chatter fetches it with whatever its downlink and its
+// neighbours' uplinks have to spare. Package fill decides whether to, and in what order. The scheduler prefetches those slices, at
+// the lowest priority.
 
 // Fill replaces the slices of a model that are fetched when there is nothing else to fetch. An earlier group goes first.
 func (s *Scheduler) Fill(id manifest.ModelID, groups [][]uint32) {
@@ -28,23 +29,24 @@ func (s *Scheduler) Fill(id manifest.ModelID, groups [][]uint32) {
 	s.download.prefetch.setDemand(m, m.demand)
 }
 
-// Fills reports whether a slice is part of its model's fill.
+// Fills reports whether a slice is part of its model's fill, which is the rest of the model that is fetched while the downlink is
+// idle.
 func (s *Scheduler) Fills(ref manifest.Ref) bool {
 	m := s.modelOf(ref)
 	return m != nil && m.fills(ref.Index)
 }
 
-// fills reports whether a slice is part of the model's fill.
+// fills reports whether a slice is among those of the model that are fetched while the downlink is idle (its fill).
 func (m *model) fills(index uint32) bool {
 	return slices.ContainsFunc(m.fill, func(group bitset) bool { return group.has(index) })
 }
 
-// onlyFills reports whether a slice is wanted only because it is part of its model's fill.
+// onlyFills reports whether a slice is wanted only because the rest of its model is being fetched while the downlink is idle.
 func (w *want) onlyFills() bool {
 	return w.model.fill != nil && w.guessed() && !w.model.likely.has(w.ref.Index)
 }
 
-// lacksFill reports whether any slice of the model's fill is missing.
+// lacksFill reports whether any slice is missing, among those of the model that are fetched while the downlink is idle.
 func (m *model) lacksFill() bool {
 	for _, group := range m.fill {
 		for w := range group {
@@ -77,10 +79,13 @@ func (p *prefetcher) isSpare(n *neighbour) bool {
 	return !loaded && !contended
 }
 
-// guessFill starts to fetch the rarest slice of a fill that a source has, if the source has uplink to spare. It returns nil if it starts none.
+// guessFill starts to fetch the rarest slice that a source has, among the rest of a model that is fetched while the downlink is
+// idle. It does so only if the source has uplink to spare, and returns nil if it starts none.
 func (p *prefetcher) guessFill(n *neighbour) *want {
 	d := p.download
-	if !p.isSpare(n) || d.wants.guesses >= d.MaxGuesses/2 { // The other half of MaxGuesses is kept for likely slices.
+	// Fetching the rest of a model may use only half of the limit on slices that are prefetched at once. The other half is kept for
+	// those that the chat is likely to need.
+	if !p.isSpare(n) || d.wants.guesses >= d.MaxGuesses/2 {
 		return nil
 	}
 	for _, m := range d.models {
@@ -98,7 +103,8 @@ func (p *prefetcher) guessFill(n *neighbour) *want {
 	return nil
 }
 
-// scoutFill starts to fetch up to limit slices of a fill that no neighbour has, so that their holders are looked up.
+// scoutFill starts to fetch up to limit slices that no neighbour has, among the rest of a model that is fetched while the downlink
+// is idle, so that their holders are looked up.
 func (p *prefetcher) scoutFill(m *model, limit int) {
 	for _, group := range m.fill {
 		for index := range m.unwanted(group, p.download.shuffleSeed%uint32(m.slices), nil) {

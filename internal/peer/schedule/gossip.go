@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// havesPerWakeUp is how many neighbours are sent a Have message in one wake-up.
+	// havesPerWakeUp is how many neighbours are told in one wake-up which slices this node has (in a Have message).
 	havesPerWakeUp = 3
 	// haveAgeing is the urgency that a neighbour gains for each second that it waits for a Have message, so that all are told in the end.
 	haveAgeing = 8
@@ -24,7 +24,7 @@ type gossip struct {
 	upload *uploader
 	// nextSend is when Have messages may next be sent by themselves.
 	nextSend instant
-	// allToldAt is when every follower was last found to be up to date.
+	// allToldAt is when every neighbour that subscribes to this node's list of slices was last found to be up to date.
 	allToldAt instant
 }
 
@@ -46,7 +46,8 @@ func (g *gossip) follow(urgencyS float64) {
 	}
 }
 
-// followAt sends one volunteer a Follow message, unless it already knows whether this node is following the model.
+// followAt tells one volunteer to start or stop announcing its slices of a model to this node, unless it has been told that
+// already.
 func (g *gossip) followAt(n *neighbour, m *model, urgencyS float64) {
 	v := n.view(m)
 	wasFollowing := v != nil && v.following
@@ -124,7 +125,8 @@ func (g *gossip) announce() instant {
 	return g.nextSend
 }
 
-// mostUrgent returns the most urgent of the followers that are not up to date, or nil if all are.
+// mostUrgent returns the most urgent of the neighbours that subscribe to this node's list of slices and are not up to date, or nil
+// if all are.
 func (g *gossip) mostUrgent() (best *neighbour, bestView *view, bestS float64) {
 	for _, n := range g.neighbours {
 		for _, v := range n.views {
@@ -132,7 +134,8 @@ func (g *gossip) mostUrgent() (best *neighbour, bestView *view, bestS float64) {
 				continue
 			}
 			urgencyS := n.urgencyS + g.now.since(max(n.urgencyAt, v.toldAt))*haveAgeing
-			if len(n.queue) > 0 { // This follower's Have message can be piggybacked on its next upload.
+			// This neighbour has chunks queued for it, so the news of this node's slices can go along with its next upload.
+			if len(n.queue) > 0 {
 				urgencyS = -math.MaxFloat64
 			}
 			if best == nil || urgencyS > bestS {

@@ -15,7 +15,7 @@ type hedger struct {
 	download *downloader
 }
 
-// overdue is an ask that is holding its want up.
+// overdue is a request for chunks whose lateness is delaying its slice.
 type overdue struct {
 	ask
 	from *neighbour
@@ -73,8 +73,8 @@ func (h *hedger) overdueAsks() (late []overdue) {
 	return late
 }
 
-// holdsUp reports whether an ask is delaying its want. To an overloaded node every source
-// seems slow, and its cancels come too late, so there only a last resort counts.
+// holdsUp reports whether an unanswered request is delaying its slice. To a node that is short of CPU every source seems slow, and
+// its cancellations come too late, so there only a slice that has stalled counts.
 func (h *hedger) holdsUp(o overdue) bool {
 	silenceS := h.download.silenceS(o.from)
 	if h.cpu.overloaded() {
@@ -91,7 +91,8 @@ func (d *downloader) isOverdue(n *neighbour, w *want) bool {
 	return d.silenceS(n) > w.chunkBytes/d.rate(n)+d.HedgeS
 }
 
-// penalizeSilence lowers the rate that is expected of a source which is losing an ask to another, if its next chunk is overdue.
+// penalizeSilence lowers the rate that is expected of a source whose request is being moved to another source, if its next chunk is
+// overdue.
 func (d *downloader) penalizeSilence(n *neighbour, w *want) {
 	if !d.isOverdue(n, w) {
 		return
@@ -119,7 +120,8 @@ func (h *hedger) findTakeover(o overdue, byS float64) (to *neighbour, chunks man
 		return to, chunks
 	}
 	count := min(chunks.Len(), 1+int((byS-soonestS)/w.chunkBytes/(1/d.rate(to)+1/d.rate(o.from))))
-	// Sources send an ask from its lowest chunk up, so the highest are the least likely to be on their way.
+	// Move the highest-numbered chunks of the request. Sources send a request's chunks from the lowest up, so the highest are the
+	// least likely to be on their way.
 	return to, chunks.Minus(takeChunks(chunks, 0, chunks.Len()-count))
 }
 

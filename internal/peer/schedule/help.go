@@ -15,18 +15,22 @@ const (
 	maxTransitChunks = 512
 	// transitS is how long a slice in memory must have gone without being asked for before another may replace it.
 	transitS = 1.5
-	// minFanOut is how many times a chatter must be able to pass each chunk on to repeat its neighbours' urgency during its own turn.
+	// minFanOut is how many times over a chatter's uplink must be able to pass on each chunk that it receives, before it may claim
+	// its neighbours' urgency as its own during its own turn.
 	minFanOut = 1.5
 	// abandonS is how long a relayed slice may go without a chunk coming in or going out before it is given up.
 	abandonS = 30.0
-	// forgivenShare is the rate at which a helper's debt is written off, as a share of its uplink. Without it, an unlucky helper would
-	// never help again. Strangers who wish for slices and never take them can make a helper download at most twice this share.
+	// forgivenShare is the rate at which a helper's debt is written off, as a share of its uplink. The debt is what it must upload
+	// to make up for what it has fetched for others. Without it, an unlucky helper would never help again. Strangers who wish for
+	// slices and never take them can make a helper download at most twice this share.
 	forgivenShare = 0.03
-	// relayCost is the debt for each byte that is fetched for one neighbour. It is low because that neighbour's own sources often deliver first.
+	// relayCost is how many bytes a helper must upload to make up for each byte that it fetches for just one neighbour. It is low
+	// because that neighbour's own sources often deliver first.
 	relayCost = 0.5
-	// spreadCost is the debt for each byte that is fetched for several neighbours. Each such byte should be sent on twice.
+	// spreadCost is how many bytes a helper must upload to make up for each byte that it fetches for several neighbours. Each such
+	// byte should be sent on twice.
 	spreadCost = 2.0
-	// wishLifetimes is how many times WishS a neighbour's wish stays valid.
+	// wishLifetimes is how long a neighbour's wish stays valid, as a multiple of the time between two wishes (WishS).
 	wishLifetimes = 3
 )
 
@@ -138,10 +142,11 @@ func (h *helper) claim(ownS float64) (urgencyS float64, sponsor wire.Sponsor) {
 	return h.mostUrgent.urgencyS + bonusS, wire.SponsorOf(h.mostUrgent.network)
 }
 
-// repay lowers the helper's debt by bytes that were sent to a chat.
+// repay takes bytes that were uploaded to a chat off the helper's debt, which is what it must upload to make up for what it has
+// fetched for others.
 func (h *helper) repay(bytes float64) { h.debt = max(0, h.debt-bytes) }
 
-// borrow adds to the helper's debt for bytes that were fetched for neighbours.
+// borrow adds bytes that were fetched for neighbours to the helper's debt, which is what it must upload in return.
 func (h *helper) borrow(w *want, bytes float64) {
 	cost := relayCost
 	if w.relayReason == relayForMany {

@@ -7,13 +7,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A model's origin is where its weights enter the swarm: the operator's seeds, or a web server. Origins are spared
-// wherever volunteers can do the work. This file says for which wants they may be asked.
+// A model's origin is where its weights enter the swarm: the operator's seeds, or a web server. Origins are spared wherever
+// volunteers can do the work. This file says for which slices they may be asked.
 
 // Origin says where a model was published.
 type Origin int
 
-// The kinds of Origin.
+// These constants are the places where a model can have been published.
 const (
 	// SeedOrigin means that the operator's seeds have the model.
 	SeedOrigin Origin = iota
@@ -23,7 +23,8 @@ const (
 	NoOrigin
 )
 
-// extraPatience is how many times StalledS an extra copy waits for volunteers before it turns to a seed.
+// extraPatience is how long a donor that is fetching an extra copy waits for volunteers before it turns to a seed, as a multiple of
+// StalledS.
 const extraPatience = 10
 
 // originPolicy decides when a model's seed or web server may be asked for a slice, instead of a volunteer.
@@ -64,10 +65,10 @@ func (o originPolicy) usesSeed(w *want, uplink float64) bool {
 		return false
 	case d.SeedOnly, w.lastResort && waitedEnough:
 		return true
-	case w.relayedForOne(): // The chat that wished for the slice can ask the seed itself.
+	case w.relayedForOne(): // A relay asks the seed only if no volunteer has the slice, since the chat can ask the seed itself.
 		return w.onlyAtOrigin() && w.nearby.Empty()
 	case holdersExpected:
-		return false // A neighbour has the slice, and a tracker is about to name more holders.
+		return false // Do not ask the seed yet. A neighbour has the slice, and a tracker is about to name more holders.
 	case o.copiesForDonor(w):
 		return w.onlyAtOrigin()
 	case wouldDelayChat:
@@ -80,30 +81,32 @@ func (o originPolicy) usesSeed(w *want, uplink float64) bool {
 // usesWeb reports whether the web server of a want's model may be asked for it.
 func (o originPolicy) usesWeb(w *want) bool {
 	d := o.download
-	// A pull wants many slices at once, and the last of them wait a long time without being stuck.
+	// A pull wants many slices at once, and the last of them wait a long time without being stuck. So waiting alone does not
+	// justify asking the web server.
 	queued := !w.awaited() && w.supply >= w.chunkBytes && d.link.full()
 	hasNoOtherSource := w.lastResort && !queued
 	switch {
 	case o.originOf(w.ref.Model) != WebOrigin:
 		return false
 	case w.inTransit:
-		return false // The neighbour that wished for the slice can ask the server itself.
+		return false // Do not ask the web server, since the neighbour that wished for the slice can ask it itself.
 	case d.SeedOnly || hasNoOtherSource:
 		return true
 	case w.relayReason != notRelayed && !w.hasCaller():
-		return false // The neighbours that wished for the slice can ask the server themselves.
+		return false // Do not ask the web server, since the neighbours that wished for the slice can ask it themselves.
 	case o.copiesForDonor(w):
 		return w.onlyAtOrigin()
 	case w.nearby.Empty():
-		// No neighbour has any of the slice. A lookup and a dial get a moment to find a volunteer who does.
+		// No neighbour has any of the slice. Before the web server is asked, a lookup and a dial get a moment to find a volunteer
+		// who has it.
 		unstarted := w.have.Empty() && w.asked.Empty() && w.idleS(d.now) < firstRetryS
 		knowsVolunteers := len(d.neighbours) > len(d.origins)
 		mayBeHeld := w.search.reachable > 0 || (w.search.lookups == 0 && knowsVolunteers)
 		return !(w.hasCaller() && unstarted && mayBeHeld)
 	case !w.missing().Minus(w.nearby).Empty():
-		return true // The neighbours have only a part of the slice.
+		return true // Ask the web server, because the neighbours have only a part of the slice.
 	case w.awaited() && w.bytes(w.missing()) > w.uplinks*(d.downlinkS+slackS):
-		return true // The uplinks of the slice's holders would hold the chat up.
+		return true // Ask the web server, because the uplinks of the slice's holders are so slow that they would hold the chat up.
 	default:
 		return d.webTrial.allows(d.now, d.link.bytes, d.wants.awaited > 0)
 	}

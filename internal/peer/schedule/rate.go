@@ -35,7 +35,7 @@ func (m *rateMeter) rate(now instant) float64 {
 	return m.sum * math.Exp(-now.since(m.at)/m.spanS) / m.spanS
 }
 
-// tokenBucket is a token bucket. It starts full.
+// tokenBucket is a rate limiter of the token-bucket kind. It starts full.
 type tokenBucket struct {
 	perS, burstS float64
 	// emptyAt is when the bucket would have been empty, given the tokens that it has now and the rate at which it fills.

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// firstRetryS is the pause after a want's first lookup. It doubles after each further lookup, up to lastRetryS.
+	// firstRetryS is the pause before a wanted slice is looked up at a tracker for the second time. It doubles after each further
+	// lookup, up to lastRetryS.
 	firstRetryS = 0.5
 	lastRetryS  = 8.0
 	// lookupsPerDial is how many times higher the rate limit on lookups is than that on dials. A lookup costs far less than a dial.
@@ -87,7 +88,8 @@ func (f *finder) findSources() {
 	}
 }
 
-// admitLookup reports whether a want may be looked up now. One that is not starved is looked up only once, and spends a token.
+// admitLookup reports whether a wanted slice may be looked up at a tracker now. One that already has some supply is looked up only
+// once, and that counts against a rate limit.
 func (f *finder) admitLookup(w *want, starved bool) bool {
 	switch {
 	case w.search.inFlight || f.now < w.search.retryAt:
@@ -234,8 +236,8 @@ func (f *finder) dialCandidates(w *want, shortfall float64, starved bool) {
 	}
 }
 
-// admitDial reports whether a candidate may be dialled for a want. The dial spends a token, unless the candidate
-// is an idle holder. A starved want that has a caller may dial even when no token is left.
+// admitDial reports whether a candidate holder may be dialled for a wanted slice. The dial counts against a rate limit, unless the
+// candidate has an idle uplink. If a caller is waiting for the slice and it has almost no supply, the dial may exceed that limit.
 func (f *finder) admitDial(w *want, p wire.Source, starved bool) bool {
 	if !f.mesh.promising(p.Peer) {
 		return false
@@ -244,8 +246,9 @@ func (f *finder) admitDial(w *want, p wire.Source, starved bool) bool {
 	return f.isIdleHolder(w, p) || f.dials.take(f.now) || exempt
 }
 
-// needsCircuit reports whether a want may be relayed through a tracker. If a neighbour has the slice, the chat may only be
-// queued there behind a crowd. It then waits starvedS longer, by which time its growing urgency has put it first in that queue.
+// needsCircuit reports whether a wanted slice may be fetched over a connection that a tracker relays. If a neighbour has the slice,
+// the chat may only be queued there behind a crowd. It then waits starvedS longer, by which time its growing urgency has put it
+// first in that queue.
 func (f *finder) needsCircuit(w *want) bool {
 	return f.download.stuck(w) && (w.nearby.Empty() || w.idleS(f.now) > stuckS+starvedS)
 }

@@ -16,9 +16,11 @@ const (
 	maxPenalties = 5
 	// deadAfterS is how long overdue the answer to a ping must be for a source to seem dead.
 	deadAfterS = 1.0
-	// priorS is the weight of a source's expected rate when measuring begins, as if that rate had been seen for so many seconds.
+	// priorS is the weight that a source's expected rate has in the measurement of its real rate. Measuring starts as if the
+	// expected rate had been seen for this many seconds.
 	priorS = 0.05
-	// receiptDelayS is how long a receipt may wait for a Request to carry it. That leaves time for a tick and a slow round trip within unackedS.
+	// receiptDelayS is how long an acknowledgement of chunks may wait for a new request to carry it. That leaves time for a tick
+	// and a slow round trip before the uploader stops sending (unackedS).
 	receiptDelayS = unackedS / 3
 )
 
@@ -36,7 +38,7 @@ type source struct {
 	request wire.Request
 	// unackedSince is when the oldest chunk arrived that no Request has acknowledged yet, or zero if there is none.
 	unackedSince instant
-	// dirty means that the source is listed in downloader.dirty.
+	// dirty means that the source is on the downloader's list of sources that may have room for more requests (downloader.dirty).
 	dirty bool
 
 	// measuredBytes divided by measuredS is the source's measured rate. Only time in which it owed chunks is counted.
@@ -151,7 +153,7 @@ func (d *downloader) measureRate(n *neighbour, bytes float64) {
 	n.measuredBytes = n.measuredBytes*keep + bytes
 	n.measuredS = n.measuredS*keep + elapsedS
 	n.owedSince = d.now
-	// A peer may have advertised its uplink before it had measured anything.
+	// Believe a measured rate that exceeds the advertised uplink, since the peer may have advertised that before measuring it.
 	if n.kind != webSource && n.measuredS > d.RateSpanS/4 {
 		n.uplink = max(n.uplink, n.measuredBytes/n.measuredS)
 	}
@@ -259,7 +261,7 @@ func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 		v.lose(w.ref.Index)
 	}
 	if n.receivedChunks == 0 {
-		// The rate so far was only what the source had advertised.
+		// The source has never delivered, so the rate that was expected of it was only what it had advertised.
 		n.measuredBytes = 0
 		n.measuredS = 0
 		n.penalizeSeverely(d.now)

@@ -6,9 +6,10 @@ package schedule
 //
 // No field is in bytes or depends on a link's speed. A name that ends in S is a time in seconds.
 type Tuning struct {
-	// TickS is the time between two plans, each of which reviews all wants and sources and costs a wake-up.
+	// TickS is the time between two plans. A plan is a review of all the wanted slices and their sources, and each costs a wake-up.
 	TickS float64
-	// QuickTickS is the shorter time between two plans when a chat's last chunks are near.
+	// QuickTickS is the shorter time between two of the scheduler's reviews, which applies when a chat's last chunks of a layer are
+	// near.
 	QuickTickS float64
 	// TypicalChunksPerS is the rate that is expected of a peer which has not measured its uplink. It is about 50 Mbit/s.
 	TypicalChunksPerS float64
@@ -16,7 +17,7 @@ type Tuning struct {
 	// A stalled want that has no useful source may then ask origins, and sources that are in backoff.
 	StalledS float64
 
-	// Downloading.
+	// The next fields tune downloading.
 
 	// SourceAheadS is how much work, beyond its round trip, is kept queued at each source, so that the source can choose whom to serve.
 	SourceAheadS float64
@@ -31,7 +32,8 @@ type Tuning struct {
 	RateSpanS float64
 	// HedgeS is how much time must be gained for an awaited chunk to be moved to another source.
 	HedgeS float64
-	// LazyHedgeS replaces HedgeS while the downlink is full, when a chunk that comes twice delays others.
+	// LazyHedgeS is how much time must be gained for a chunk to be moved to another source while the downlink is full. It is more
+	// than HedgeS, because a chunk that then comes twice delays others.
 	LazyHedgeS float64
 	// EndgameS is how little work must be left for the downlink before a chat's last chunks are asked of two sources.
 	EndgameS float64
@@ -42,10 +44,10 @@ type Tuning struct {
 	UnmeasuredGain float64
 	// LeaderS is added to a chat's urgency while no other chat is known to have reached its layer.
 	LeaderS float64
-	// SeedFactor spares the seed. It is not asked for a slice whose other holders together have SeedFactor times its uplink.
+	// SeedFactor spares the seed. The seed is not asked for a slice whose other holders together have SeedFactor times its uplink.
 	SeedFactor float64
 
-	// Prefetching.
+	// The next fields tune prefetching.
 
 	// SureChance is the chance of being used above which a slice is prefetched during a turn, at almost the chat's own priority.
 	SureChance float64
@@ -58,7 +60,7 @@ type Tuning struct {
 	// SpareHeldS is the longest that asks may wait at a source, behind other peers' asks, for it to count as having uplink to spare.
 	SpareHeldS float64
 
-	// Uploading.
+	// The next fields tune uploading.
 
 	// BatchS is how much of a link's time one message of chunks may take. Less costs more CPU, and more delays what is queued behind it.
 	BatchS float64
@@ -79,20 +81,22 @@ type Tuning struct {
 	HeavyTotal float64
 	// HeavyGapS is how far a network's stated urgency must exceed that of a waiting chat before the network can be throttled.
 	HeavyGapS float64
-	// ScarceS is added to an ask's urgency for each time that this node's uplink doubles the supply of its chunks.
+	// ScarceS is added to a request's urgency for each doubling that this node's uplink brings to the total uplink of the holders
+	// of its chunks. So scarce chunks are sent sooner.
 	ScarceS float64
-	// SpreaderS is added to an ask's urgency for each time that the requester's uplink would double the supply of its chunks.
+	// SpreaderS is added to a request's urgency for each doubling that the requester's uplink would bring to the total uplink of
+	// the holders of its chunks. So peers that can pass chunks on get them sooner.
 	SpreaderS float64
 	// FirstCopyS is added to the urgency of an ask for chunks that have never left the seed.
 	FirstCopyS float64
 	// ReferS is how long an ask may wait at a seed before its sender is referred to the peers that already got the slice.
 	ReferS float64
 
-	// Finding sources.
+	// The next fields tune the search for sources.
 
 	// DialsPerS limits the dials and lookups that would only add speed to a want which already has a source.
 	DialsPerS float64
-	// BurstS is how many seconds' worth of DialsPerS may be saved up and spent at once.
+	// BurstS is how many seconds' worth of the rate limit on dials (DialsPerS) may be saved up and spent at once.
 	BurstS float64
 	// MeshSize is how many neighbours a chatter connects to when it starts to fetch.
 	MeshSize int
@@ -101,7 +105,7 @@ type Tuning struct {
 	// HavesPerS limits the Have messages that are sent by themselves, and not along with other traffic.
 	HavesPerS float64
 
-	// Helping.
+	// The next fields tune how a node fetches slices for its neighbours.
 
 	// Helpers is how many of its most idle neighbours a chat sends its wishes to.
 	Helpers int

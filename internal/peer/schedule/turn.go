@@ -9,7 +9,7 @@ import (
 // Cause is what a waiting chat is waiting for.
 type Cause uint8
 
-// The things that a chat can be waiting for.
+// These constants are the things that a chat can be waiting for.
 const (
 	CauseLookup Cause = iota // The chat is waiting for a tracker to name holders.
 	CauseDial                // The chat is waiting for a connection to a holder.
@@ -17,7 +17,7 @@ const (
 	CauseQueue               // The chat is queued at its sources, or its own downlink is full.
 	CauseTail                // The chat is waiting for its last chunks, which have all been asked for.
 	CauseRetry               // The chat is looking for another source, after one failed or none was found.
-	Causes                   // Causes is the number of causes.
+	Causes                   // Causes is the number of different things that a chat can be waiting for.
 )
 
 func (c Cause) String() string {

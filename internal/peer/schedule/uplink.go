@@ -95,8 +95,9 @@ func (u *uplink) lanRate() float64 {
 	return u.peak / peakNoise
 }
 
-// clockRate returns the rate at which the clock admits batches, which is a little below the uplink's. The gap is widest on a slow link,
-// which one batch fills, and where a second batch would delay the first for long. A fast link needs several batches at once to be full.
+// clockRate returns the rate at which a timer releases batches of chunks while earlier ones are still unsent. That is a little
+// below the uplink's rate. The gap is widest on a slow link, which one batch fills, and where a second batch would delay the first
+// for long. A fast link needs several batches at once to be full.
 func (u *uplink) clockRate() float64 {
 	rate := u.rate()
 	chunkS := min(u.chunkBytes/rate, momentS)
@@ -116,15 +117,16 @@ func (u *uplink) retime() {
 // admits reports whether a batch may be sent now.
 func (u *uplink) admits() bool { return u.unwritten == 0 || u.now.plus(earlyS) >= u.nextSend }
 
-// add records a batch that is being handed to the transport for a neighbour, and advances the clock.
+// add records a batch that is being handed to the transport for a neighbour, and moves on the time at which the next batch may be
+// released.
 func (u *uplink) add(n *neighbour, f sentBatch) {
 	f.at = u.now
 	n.unacked = append(n.unacked, f)
 	n.unwritten = append(n.unwritten, f)
 	u.unwritten++
 
-	// The clock catches up after a late wake-up, by at most lateWakeS. Batches that
-	// were admitted without the clock move its starting point at most momentS into the future.
+	// The timer that releases batches of chunks makes up for a late wake-up, by at most lateWakeS. Batches that were sent without
+	// waiting for it push its next release into the future, but by at most momentS.
 	const lateWakeS = 0.01
 	sendS := f.bytes / u.clockedRate
 	from := min(max(u.nextSend, u.now.plus(-lateWakeS-u.cpu.graceS())), u.now.plus(momentS))

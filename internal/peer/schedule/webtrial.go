@@ -7,9 +7,11 @@ package schedule
 type webTrial struct {
 	// sparing means that the server is not being used, so that volunteers are measured alone.
 	sparing bool
-	// steps counts the steps since sparing last changed. The first of them is not measured, because the sources are still adjusting.
+	// steps counts the measuring steps since the web server was last turned on or off. The first of them is not measured, because
+	// the sources are still adjusting.
 	steps int
-	// holdSteps is how many steps beyond the usual two the server stays in use before it is spared again.
+	// holdSteps is for how many measuring steps, beyond the usual two, the web server stays in use before volunteers are tried
+	// alone again.
 	holdSteps int
 	// withWeb is the download rate in the last step in which the server was used.
 	withWeb float64
@@ -25,9 +27,11 @@ const (
 	trialStepS = 1.5
 	// trialShare is the share of the rate with the web server that volunteers must reach alone for the server to stay spared.
 	trialShare = 0.8
-	// waitingTrialShare replaces trialShare while a chat is waiting.
+	// waitingTrialShare is the share of the rate with the web server that volunteers must reach alone, while a chat is waiting, for
+	// the server to stay unused.
 	waitingTrialShare = 0.92
-	// trialCost is the share of the time that may be lost to failed trials. It sets how far apart they are.
+	// trialCost is the share of the time that may be lost to trying volunteers without the web server, when they turn out slower.
+	// It sets how far apart those trials are.
 	trialCost = 0.02
 	// maxSparedSteps is how long a web server is spared before it is tried again, in case the link has become faster.
 	maxSparedSteps = 60

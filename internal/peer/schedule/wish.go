@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// relayGain is how many times a want's present supply a neighbour must have in idle uplink to be asked to relay it.
+	// relayGain is how many times the rate at which a slice is now arriving a neighbour must have in idle uplink, to be asked to
+	// relay that slice.
 	relayGain = 3
 	// cutOffRelays is how many neighbours are asked to relay a slice when none of its holders can be reached.
 	// They trade chunks among themselves, so the slice arrives at the sum of their uplinks.
@@ -71,7 +72,7 @@ func (x *wisher) wish() {
 func (x *wisher) needsRelay(w *want) bool {
 	switch search := &w.search; {
 	case search.unreachable == 0 && x.now.since(search.referredAt) < x.StalledS:
-		return false // The want is queued at a busy seed, where a relay would only join the same queue.
+		return false // The slice is queued at a busy seed, where a neighbour that relayed it would only join the same queue.
 	case w.lastResort:
 		return w.class != wire.ClassExtra
 	default:
