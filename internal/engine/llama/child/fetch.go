@@ -24,7 +24,7 @@ const (
 
 // errNoSlices means that the parent process could not supply some slices. The parent knows why, and
 // reports that reason instead.
-var errNoSlices = errors.New("the main kestrel process could not supply the slices that llama.cpp needs")
+var errNoSlices = errors.New("the main kestrel process could not supply the slices that the engine needs")
 
 // A fetcher gets slices onto the disk, and calls take for each, several at a time. If take returns
 // an error, the slice is fetched again and take is called again.
@@ -53,7 +53,7 @@ func (p *parent) fetch(wanted []int, take func(slice int, read reader) error) er
 			}
 			unreadable = append(unreadable, wanted[n])
 			if failures[wanted[n]]++; failures[wanted[n]] == maxReads {
-				return fmt.Errorf("llama.cpp's process cannot read slice %d from the disk: %w", wanted[n], err)
+				return fmt.Errorf("the engine's process cannot read slice %d from the disk: %w", wanted[n], err)
 			}
 		}
 		wanted = slices.Concat(unreadable, wanted[len(located):])
