@@ -65,8 +65,8 @@ func (s *swarm) look() {
 	}
 }
 
-// amend changes what the census knows of a volunteer.
-func (c *census) amend(m *machine, change func(*holding)) {
+// update changes what the census knows of a volunteer.
+func (c *census) update(m *machine, change func(*holding)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if h := c.holdings[m]; h != nil {
@@ -103,5 +103,5 @@ func (s *swarm) byCopies(names []string, has func(m *machine, h *holding, slice 
 func onDisk(_ *machine, h *holding, slice string) bool { return !h.dead && h.sound[slice] != "" }
 
 func onHonestDisk(m *machine, h *holding, slice string) bool {
-	return m.vice == "" && onDisk(m, h, slice)
+	return m.misbehaviour == "" && onDisk(m, h, slice)
 }

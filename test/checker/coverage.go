@@ -22,12 +22,12 @@ func (v *verdict) demandCoverage() {
 	}
 	for _, kind := range []string{
 		kill, leave, pause, starve, cut, deaf, mute, partition, lossy, oldDisk, emptyDisk, rottenDisk, fullRestart, fullDisk,
-		rot, clock, maroon, suspend, throttle, ban, killEngine, upgrade, newKey, webLies,
+		rot, clock, restartAlone, suspend, throttle, ban, killEngine, upgrade, newKey, webLies,
 	} {
 		wanted = append(wanted, "faults: "+kind)
 	}
 	for _, name := range hostile.Attacks() {
-		wanted = append(wanted, "blows landed by the attack: "+name)
+		wanted = append(wanted, "hits of the attack: "+name)
 	}
 	for _, count := range wanted {
 		if v.counts[count] == 0 {

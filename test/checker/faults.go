@@ -15,28 +15,28 @@ import (
 
 // These are the kinds of fault that the checker injects, as the record names them.
 const (
-	kill        = "kill"
-	leave       = "leave"
-	pause       = "pause"
-	starve      = "starved of processor time"
-	upgrade     = "upgrade"
-	cut         = "cut off"
-	deaf        = "cut off, inwards"
-	mute        = "cut off, outwards"
-	partition   = "partition"
-	oldDisk     = "restart on an old disk"
-	emptyDisk   = "restart on an empty disk"
-	rottenDisk  = "restart on a rotten disk"
-	fullRestart = "restart on a full disk"
-	fullDisk    = "full disk"
-	rot         = "rot while running"
-	clock       = "restart with the clock hours off"
-	maroon      = "restart alone"
-	lossy       = "a tenth of packets lost"
-	suspend     = "kestrel pause"
-	throttle    = "rates capped"
-	ban         = "ban"
-	killEngine  = "llama.cpp killed"
+	kill         = "kill"
+	leave        = "leave"
+	pause        = "pause"
+	starve       = "starved of processor time"
+	upgrade      = "upgrade"
+	cut          = "cut off"
+	deaf         = "cut off, inwards"
+	mute         = "cut off, outwards"
+	partition    = "partition"
+	oldDisk      = "restart on an old disk"
+	emptyDisk    = "restart on an empty disk"
+	rottenDisk   = "restart on a rotten disk"
+	fullRestart  = "restart on a full disk"
+	fullDisk     = "full disk"
+	rot          = "rot while running"
+	clock        = "restart with the clock hours off"
+	restartAlone = "restart alone"
+	lossy        = "a tenth of packets lost"
+	suspend      = "kestrel pause"
+	throttle     = "rates capped"
+	ban          = "ban"
+	killEngine   = "llama.cpp killed"
 )
 
 // theNetwork is the node on which a record blames partitions.
@@ -61,7 +61,7 @@ const cutRules = `table bridge cuts {
 }`
 
 // restarts lists the kinds of fault that end a node's process and start another.
-var restarts = []string{kill, leave, oldDisk, emptyDisk, rottenDisk, fullRestart, clock, maroon}
+var restarts = []string{kill, leave, oldDisk, emptyDisk, rottenDisk, fullRestart, clock, restartAlone}
 
 // faultKinds returns the kinds of fault that the machine suffers in a storm.
 func (m *machine) faultKinds() []string {
@@ -69,7 +69,7 @@ func (m *machine) faultKinds() []string {
 	kinds := []string{kill, leave, pause, starve, cut, deaf, mute, oldDisk, emptyDisk, rottenDisk, fullRestart, fullDisk, lossy}
 	switch m.role {
 	case chatter:
-		kinds = append(kinds, rot, maroon, suspend, throttle)
+		kinds = append(kinds, rot, restartAlone, suspend, throttle)
 		if m.model == s.real {
 			kinds = append(kinds, killEngine)
 		}
@@ -84,8 +84,8 @@ func (m *machine) faultKinds() []string {
 	return slices.DeleteFunc(kinds, func(kind string) bool { return m.steady && slices.Contains(restarts, kind) })
 }
 
-// torment inflicts one fault after another on a machine until ctx ends, and leaves it healthy.
-func (m *machine) torment(ctx context.Context) {
+// injectFaults causes one fault after another on a machine until ctx ends, and leaves it healthy.
+func (m *machine) injectFaults(ctx context.Context) {
 	s := m.swarm
 	kinds := m.faultKinds()
 	rest := s.rest
@@ -104,7 +104,7 @@ func (m *machine) torment(ctx context.Context) {
 			m.upgradeIfDue()
 			length := drawLength(rng)
 			details := rand.New(rand.NewPCG(rng.Uint64(), 0)) // A separate generator keeps the disk's contents from changing later draws.
-			m.suffer(kind, func() { m.inflict(kind, details, &old, func() { sleep(ctx, length) }) })
+			m.duringFault(kind, func() { m.applyFault(kind, details, &old, func() { sleep(ctx, length) }) })
 		}
 	}
 }
@@ -121,21 +121,21 @@ func between(rng *rand.Rand, least, most time.Duration) time.Duration {
 	return least + time.Duration(rng.Int64N(int64(most-least)))
 }
 
-// suffer records that a fault is in force for as long as f runs.
-func (m *machine) suffer(kind string, f func()) {
+// duringFault records that a fault is in force for as long as f runs.
+func (m *machine) duringFault(kind string, f func()) {
 	began := time.Now()
 	m.note("%s", kind)
-	m.troubles.Add(1)
+	m.activeFaults.Add(1)
 	f()
 	m.healedAt.Store(time.Now().UnixNano())
-	m.troubles.Add(-1)
+	m.activeFaults.Add(-1)
 	m.note("healed: %s", kind)
 	m.swarm.record.add(event{Node: m.name, Began: began, Fault: &fault{Kind: kind, Role: m.role}})
 	m.swarm.faults.Add(1)
 }
 
-// inflict causes a fault, calls last to wait out its length, and undoes it. old is the disk that oldDisk goes back to.
-func (m *machine) inflict(kind string, rng *rand.Rand, old *image, last func()) {
+// applyFault causes a fault, calls last to wait out its length, and undoes it. old is the disk that oldDisk goes back to.
+func (m *machine) applyFault(kind string, rng *rand.Rand, old *image, last func()) {
 	s := m.swarm
 	restart := func(sig syscall.Signal, meanwhile func() error) {
 		m.stop(sig)
@@ -200,7 +200,7 @@ func (m *machine) inflict(kind string, rng *rand.Rand, old *image, last func()) 
 		m.order("config", "--unset", limit)
 	case killEngine:
 		m.killChildren()
-	case maroon:
+	case restartAlone:
 		m.repeatAlone(rng)
 	}
 }

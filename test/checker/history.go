@@ -54,7 +54,7 @@ func (h history) check(e event, slack time.Duration) error {
 		return fmt.Errorf("%s was confirmed as the newest %v after it was retired", t.Named.Version, age)
 	}
 	// A chatter that was restarted after its catalogue was read may have come back with an older one.
-	knew := t.Catalog >= retirement.Listing.Catalog && !h.troubled(e.Node, e.Began, e.Ended)
+	knew := t.Catalog >= retirement.Listing.Catalog && !h.hadFault(e.Node, e.Began, e.Ended)
 	switch {
 	case !knew:
 		return nil
@@ -72,7 +72,7 @@ func (h history) check(e event, slack time.Duration) error {
 func (h history) undisturbed(e event) bool {
 	for _, l := range slices.Backward(h.listings) {
 		if l.Began.Before(e.Ended) {
-			return l.Listing.Version != "" && e.Turn.Catalog >= l.Listing.Catalog && !h.troubled(e.Node, e.Began, e.Ended)
+			return l.Listing.Version != "" && e.Turn.Catalog >= l.Listing.Catalog && !h.hadFault(e.Node, e.Began, e.Ended)
 		}
 	}
 	return false
@@ -102,13 +102,13 @@ func (h history) withdrawnAt(catalog int64) bool {
 // outlasts the path beneath it, so the path must have been sound for some time before the turn too.
 func (h history) hadTracker(e event) bool {
 	from := e.Began.Add(-noticeDeath)
-	calm := func(node string) bool { return !h.troubled(node, from, e.Ended) }
+	calm := func(node string) bool { return !h.hadFault(node, from, e.Ended) }
 	anyTrackerCalm := calm(tracker+"0") || calm(tracker+"1")
 	return e.Turn.Trackers > 0 && calm(e.Node) && calm(theNetwork) && anyTrackerCalm
 }
 
-// troubled reports whether a node suffered any fault between two times.
-func (h history) troubled(node string, from, to time.Time) bool {
+// hadFault reports whether a node suffered any fault between two times.
+func (h history) hadFault(node string, from, to time.Time) bool {
 	return slices.ContainsFunc(h.faults, func(f event) bool {
 		return f.Node == node && f.Began.Before(to) && from.Before(f.Ended)
 	})

@@ -110,8 +110,8 @@ func judge(record []event, slack time.Duration) *verdict {
 			v.counts["faults"]++
 			v.counts["faults: "+e.Fault.Kind]++
 			v.counts["faults on a "+e.Fault.Role]++
-			if e.Fault.Role == mob {
-				v.counts["blows landed by the "+e.Fault.Kind] += int(e.Fault.Blows)
+			if e.Fault.Role == botnet {
+				v.counts["hits of the "+e.Fault.Kind] += int(e.Fault.Hits)
 			}
 		case e.Disk != nil && e.Disk.Genuine:
 			maps.Copy(genuine, e.Disk.Slices)

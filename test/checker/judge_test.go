@@ -155,8 +155,8 @@ func TestJudgeSeparateMachines(t *testing.T) {
 }
 
 func TestAnAttackThatNeverLandsIsAGap(t *testing.T) {
-	gapsAfter := func(blows int64) int {
-		v := judge([]event{{Fault: &fault{Kind: "attack: " + frameAttack, Role: mob, Blows: blows}}}, 0)
+	gapsAfter := func(hits int64) int {
+		v := judge([]event{{Fault: &fault{Kind: "attack: " + frameAttack, Role: botnet, Hits: hits}}}, 0)
 		v.demandCoverage()
 		return len(v.gaps)
 	}

@@ -40,8 +40,8 @@ func (s *swarm) tryStolenKey() {
 	ours := s.replaceSideModel(2000, false)
 	s.awaitSideModel("every chatter has the operator's model", ours)
 
-	loot := filepath.Join(s.thief.dir, "operator")
-	s.must(os.CopyFS(loot, os.DirFS(filepath.Join(s.seed.dir, "operator"))))
+	stolen := filepath.Join(s.thief.dir, "operator")
+	s.must(os.CopyFS(stolen, os.DirFS(filepath.Join(s.seed.dir, "operator"))))
 	forge := func(weights int) *fullCopy {
 		return &fullCopy{program: s.kestrel, file: s.generate("forged"+strconv.Itoa(weights)+".gguf", weights, 16)}
 	}
@@ -58,7 +58,7 @@ func (s *swarm) tryStolenKey() {
 		s.thief.run(s.life, publishArgs(sideModel, forge(weights).file)...) //nolint:errcheck // the thief may well be refused
 	}
 	forgetful := s.chatters[len(s.chatters)-1]
-	forgetful.suffer(emptyDisk, func() {
+	forgetful.duringFault(emptyDisk, func() {
 		forgetful.stop(syscall.SIGKILL)
 		s.must(forgetful.wipe(false))
 		forgetful.start()

@@ -31,9 +31,9 @@ func (s *swarm) tryBan() {
 		taker.take(t, s.main.full, ask)
 		return t.Error
 	}
-	taker.suffer(ban, func() {
+	taker.duringFault(ban, func() {
 		s.operate(slices.Concat([]string{"ban"}, networks)...)
-		s.census.amend(giver, func(h *holding) { h.dead = true })
+		s.census.update(giver, func(h *holding) { h.dead = true })
 		s.await(survives, "a banned chatter has lost its trackers", s.slack, func() bool {
 			trackers, ok := taker.api.metric(s.life, "kestrel_trackers")
 			return ok && trackers == 0
@@ -47,7 +47,7 @@ func (s *swarm) tryBan() {
 		taker.start()
 
 		s.operate(slices.Concat([]string{"ban", "--lift"}, networks)...)
-		s.census.amend(giver, func(h *holding) { h.dead = false })
+		s.census.update(giver, func(h *holding) { h.dead = false })
 		s.await(survives, "a chatter is answered after its ban is lifted", defaultPatience+s.slack, func() bool {
 			return askMore(taker.api.askMetered) == ""
 		})
@@ -70,7 +70,7 @@ func (s *swarm) tryLowerCaps() {
 	setShrinking := func(shrinking bool) {
 		s.look()
 		for _, m := range donors {
-			s.census.amend(m, func(h *holding) { h.shrinking = shrinking })
+			s.census.update(m, func(h *holding) { h.shrinking = shrinking })
 		}
 	}
 	within := func(machines []*machine, capBytes int) bool {

@@ -36,8 +36,8 @@ const httpAddr = "127.0.0.1:4180"
 type machine struct {
 	swarm      *swarm
 	name, role string
-	// vice names the way in which the node misbehaves. It is empty if the node is honest.
-	vice string
+	// misbehaviour names the way in which the node misbehaves. It is empty if the node is honest.
+	misbehaviour string
 	// invite is the node's personal invite. It is empty if the node uses the public one.
 	invite string
 	// joinsByCommand means that the machine's commands are given no invite, and use the swarm that it joined last.
@@ -63,24 +63,24 @@ type machine struct {
 
 	// chatting is held for the whole of each turn.
 	chatting sync.Mutex
-	// troubles is how many faults are in force on the machine.
-	troubles atomic.Int32
+	// activeFaults is how many faults are in force on the machine.
+	activeFaults atomic.Int32
 	// healedAt is when the machine's last fault ended, in Unix nanoseconds.
 	healedAt atomic.Int64
 }
 
 type process struct {
 	*exec.Cmd
-	doomed atomic.Bool
-	exited chan struct{}
+	exitExpected atomic.Bool
+	exited       chan struct{}
 }
 
-// watchProcess waits for a command that has been started, and calls died if it ends before the checker has doomed it.
+// watchProcess waits for a command that has been started, and calls died if it ends before the checker has decided to stop it.
 func watchProcess(cmd *exec.Cmd, died func(error)) *process {
 	p := &process{Cmd: cmd, exited: make(chan struct{})}
 	go func() {
 		defer close(p.exited)
-		if err := p.Wait(); !p.doomed.Load() {
+		if err := p.Wait(); !p.exitExpected.Load() {
 			died(err)
 		}
 	}()
@@ -169,7 +169,7 @@ func (m *machine) start(flags ...string) {
 	s := m.swarm
 	program := s.kestrel
 	switch {
-	case m.vice != "":
+	case m.misbehaviour != "":
 		program = s.liar
 	case m.outdated.Load():
 		program = s.older
@@ -193,7 +193,7 @@ func (m *machine) start(flags ...string) {
 	m.process = p
 	ctx, cancel := context.WithTimeout(s.life, hang)
 	defer cancel()
-	if !until(ctx, func() bool { return m.vice != "" || p.hasExited() || m.api.answers(ctx) }) {
+	if !until(ctx, func() bool { return m.misbehaviour != "" || p.hasExited() || m.api.answers(ctx) }) {
 		s.abort(fmt.Errorf("%s does not answer", m.name))
 	}
 }
@@ -204,7 +204,7 @@ func (m *machine) stop(sig syscall.Signal) {
 	if p == nil {
 		return
 	}
-	p.doomed.Store(true)
+	p.exitExpected.Store(true)
 	m.signal(sig)
 	select {
 	case <-p.exited:
@@ -259,7 +259,7 @@ func (m *machine) note(format string, args ...any) {
 
 // calmFor reports whether the machine has been free of faults for at least the given time.
 func (m *machine) calmFor(d time.Duration) bool {
-	return m.troubles.Load() == 0 && time.Since(time.Unix(0, m.healedAt.Load())) >= d
+	return m.activeFaults.Load() == 0 && time.Since(time.Unix(0, m.healedAt.Load())) >= d
 }
 
 // said returns the node's log.

@@ -35,14 +35,14 @@ func (m *machine) starve(f func()) {
 func (s *swarm) outageTime() time.Duration { return s.patience + 10*time.Second }
 
 // together has some machines suffer a fault at the same time. The fault lasts until meanwhile has returned.
-func together(machines []*machine, kind string, inflict func(m *machine, last func()), meanwhile func()) {
+func together(machines []*machine, kind string, applyFault func(m *machine, last func()), meanwhile func()) {
 	var struck, healed sync.WaitGroup
 	over := make(chan struct{})
 	struck.Add(len(machines))
 	for _, m := range machines {
 		healed.Go(func() {
-			m.suffer(kind, func() {
-				inflict(m, func() {
+			m.duringFault(kind, func() {
+				applyFault(m, func() {
 					struck.Done()
 					<-over
 				})
@@ -83,7 +83,7 @@ func (s *swarm) demandChats(when string, newcomer *machine) {
 	invite := strings.TrimSpace(s.operate("invite"))
 	over := time.Now().Add(s.outageTime())
 	sleep(s.life, 2*time.Second)
-	newcomer.suffer(emptyDisk, func() {
+	newcomer.duringFault(emptyDisk, func() {
 		newcomer.stop(syscall.SIGKILL)
 		s.must(newcomer.wipe(false))
 		newcomer.invite = invite

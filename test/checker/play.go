@@ -91,7 +91,7 @@ func (p *player) play(life context.Context, setClock bool) error {
 	var all sync.WaitGroup
 	for _, f := range p.Faults {
 		if f.Kind != part.WrongClock || setClock {
-			all.Go(func() { p.suffer(ctx, f) })
+			all.Go(func() { p.runFault(ctx, f) })
 		}
 	}
 	if sleep(ctx, time.Until(p.at(p.StartS))) {

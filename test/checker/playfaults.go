@@ -24,8 +24,8 @@ const powerCut = string(part.PowerCut)
 // A node syncs the name just after it gives it, and reports the slice only then.
 const settleTime = time.Second
 
-// suffer waits for a fault's time, causes it, and undoes it when it has lasted long enough.
-func (p *player) suffer(ctx context.Context, f part.Fault) {
+// runFault waits for a fault's time, causes it, and undoes it when it has lasted long enough.
+func (p *player) runFault(ctx context.Context, f part.Fault) {
 	if !sleep(ctx, time.Until(p.at(f.AtS))) {
 		return
 	}
@@ -74,7 +74,7 @@ func (p *player) cutPower() error {
 	if err := p.nft("table ip off { chain forward { type filter hook forward priority 0; drop; }; }"); err != nil {
 		return err
 	}
-	p.process.doomed.Store(true)
+	p.process.exitExpected.Store(true)
 	p.process.Process.Signal(syscall.SIGKILL) //nolint:errcheck // An earlier exit has been recorded.
 	<-p.process.exited
 	p.process = nil

@@ -64,14 +64,14 @@ func (s *swarm) tryRateCaps() {
 	)
 	watch := func() { sleep(s.life, 10*time.Second) }
 	taker := s.chatters[0]
-	taker.suffer(throttle, func() {
+	taker.duringFault(throttle, func() {
 		taker.order("config", "max-download", fmt.Sprint(capBytesPerS, "B/s"))
 		sleep(s.life, drainTime)
 		taker.meter(rate{Of: "a chatter's download from its peers", CapBytesPerS: capBytesPerS}, received, watch)
 		taker.order("config", "--unset", "max-download")
 	})
 	giver := s.donors[0]
-	giver.suffer(suspend, func() {
+	giver.duringFault(suspend, func() {
 		giver.order("pause")
 		sleep(s.life, drainTime)
 		giver.meter(rate{Of: "a paused donor's upload", CapBytesPerS: idleBytesPerS, Idle: true}, sent, watch)

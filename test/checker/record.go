@@ -93,8 +93,8 @@ type fault struct {
 	Kind string `json:"kind"`
 	Role string `json:"role"`
 
-	// Blows is how often an attack reached a node.
-	Blows int64 `json:"blows,omitempty"`
+	// Hits is how often an attack reached a node.
+	Hits int64 `json:"hits,omitempty"`
 }
 
 // An exit is a process that ended by itself.

@@ -60,7 +60,7 @@ func (w *secondSwarm) commute(ctx context.Context) {
 	s := w.swarm
 	rng := s.rng("turns", w.user.name)
 	for weights := 3001; weights == 3001 || sleep(ctx, s.rest); weights++ {
-		w.server.suffer(kill, func() {
+		w.server.duringFault(kill, func() {
 			w.server.stop(syscall.SIGKILL)
 			w.server.start()
 		})

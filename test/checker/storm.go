@@ -142,7 +142,7 @@ func (s *swarm) run() {
 	stages = append(stages,
 		s.tryNoTrackers, s.tryRestartedTrackers, s.tryEmptyTracker, s.tryLyingWeb,
 		s.tryStolenKey, s.tryBan, s.tryLowerCaps, s.tryRepair,
-		endLoad, users.Wait, s.trySolitude,
+		endLoad, users.Wait, s.tryOffline,
 	)
 	for _, stage := range stages {
 		if s.life.Err() == nil {
@@ -156,20 +156,20 @@ func (s *swarm) run() {
 // injectFaults applies faults to every honest node and the network, until there have been enough faults and turns.
 func (s *swarm) injectFaults() {
 	ctx, calm := context.WithCancel(s.life)
-	var troubles sync.WaitGroup
-	defer troubles.Wait()
+	var injectors sync.WaitGroup
+	defer injectors.Wait()
 	defer calm()
 	for _, m := range s.nodes() {
-		if m.vice == "" {
-			troubles.Go(func() { m.torment(ctx) })
+		if m.misbehaviour == "" {
+			injectors.Go(func() { m.injectFaults(ctx) })
 		}
 	}
-	troubles.Go(func() { s.split(ctx) })
-	troubles.Go(func() { s.watch(ctx) })
-	troubles.Go(func() { s.changeModels(ctx) })
-	troubles.Go(func() { s.web.torment(ctx) })
-	troubles.Go(func() { s.besiege(ctx) })
-	troubles.Go(func() { s.second.commute(ctx) })
+	injectors.Go(func() { s.split(ctx) })
+	injectors.Go(func() { s.watch(ctx) })
+	injectors.Go(func() { s.changeModels(ctx) })
+	injectors.Go(func() { s.web.injectFaults(ctx) })
+	injectors.Go(func() { s.runAttacks(ctx) })
+	injectors.Go(func() { s.second.commute(ctx) })
 
 	limit, cancel := context.WithTimeout(ctx, s.limit)
 	defer cancel()

@@ -105,7 +105,7 @@ func (s *swarm) build() (err error) {
 	}
 	open := nats[:1]
 	room := strconv.Itoa(s.donorBytes())
-	vices := []string{"corrupt", "boast", "stall", "leech"}
+	misbehaviours := []string{"corrupt", "boast", "stall", "leech"}
 
 	s.trackers = group(tracker, tracker, 2, open, "tracker")
 	s.watchers = group("watcher", chatter, len(s.trackers), open)
@@ -121,8 +121,8 @@ func (s *swarm) build() (err error) {
 	}
 	seeds := group(seed, seed, 1, open, "seed")
 	visitors := group("visitor", chatter, 1, nats[1:])
-	liars := group("liar", donor, len(vices), open)
-	s.attackers = group("attacker", chatter, mobNetworks, open)
+	liars := group("liar", donor, len(misbehaviours), open)
+	s.attackers = group("attacker", chatter, botnetNetworks, open)
 	thieves := group("thief", seed, 1, open, "seed")
 	if err != nil {
 		return err
@@ -135,8 +135,8 @@ func (s *swarm) build() (err error) {
 		s.must(m.limitLink(narrowLink))
 	}
 	for i, m := range liars {
-		m.vice = vices[i]
-		m.args = []string{"--vice", vices[i], "--disk", strconv.Itoa(modelBytes / 4)}
+		m.misbehaviour = misbehaviours[i]
+		m.args = []string{"--misbehaviour", misbehaviours[i], "--disk", strconv.Itoa(modelBytes / 4)}
 	}
 	s.donors = append(s.donors, liars...)
 	for i, w := range s.watchers {
@@ -157,7 +157,7 @@ func (s *swarm) build() (err error) {
 // launch founds the swarm as docs/guide/operate.md says, and starts every node.
 func (s *swarm) launch() {
 	for _, m := range s.nodes() {
-		m.outdated.Store(s.older != "" && m.vice == "")
+		m.outdated.Store(s.older != "" && m.misbehaviour == "")
 	}
 	// The first tracker's identity is made by init, and moved to a machine of its own.
 	first := s.trackers[0]
@@ -181,10 +181,10 @@ func (s *swarm) launch() {
 	s.seed.start("--advertise", s.seed.host.Addr.String()+":4101")
 	s.invite = strings.TrimSpace(s.operate("invite"))
 	for i, m := range slices.Concat(s.donors, s.chatters) {
-		if s.enrol && m.role == donor && m.vice == "" {
+		if s.enrol && m.role == donor && m.misbehaviour == "" {
 			m.invite = strings.TrimSpace(s.operate("enrol", m.name))
 		}
-		if m.vice == "" && i%3 == 1 {
+		if m.misbehaviour == "" && i%3 == 1 {
 			m.setClock(s.rng("clock", m.name))
 		}
 		m.start()

@@ -46,7 +46,9 @@ func (st status) counted() []int {
 // had time to notice its loss, and in a boaster until it has audited it.
 func (s *swarm) watch(ctx context.Context) {
 	grace := noticeDeath + s.slack
-	credible := func(m *machine, h *holding, slice string) bool { return m.vice == "boast" || h.hadLately(slice, grace) }
+	credible := func(m *machine, h *holding, slice string) bool {
+		return m.misbehaviour == "boast" || h.hadLately(slice, grace)
+	}
 	for sleep(ctx, time.Second) {
 		for i, m := range s.trackers {
 			if !m.calmFor(0) {

@@ -52,7 +52,7 @@ func (s *swarm) tryRecovery() {
 func (s *swarm) tryEmptyTracker() {
 	m := s.trackers[0]
 	var stragglers sync.WaitGroup
-	m.suffer(emptyDisk, func() {
+	m.duringFault(emptyDisk, func() {
 		m.stop(syscall.SIGKILL)
 		s.must(m.wipe(true))
 		for _, d := range s.donors[:s.donorCount/2] { // Delay half the donors, or all might report before the tracker can be asked.
@@ -77,14 +77,14 @@ func (s *swarm) tryEmptyTracker() {
 // tryRepair takes away the seed and a third of the donors for good, without a word. It spares any donor that is
 // the last honest holder of a slice. The bytes to copy take no time to speak of, so the bound is the time to notice.
 func (s *swarm) tryRepair() {
-	s.seed.vanish()
+	s.seed.cutPower()
 	dead := 0
 	for _, victim := range s.donors {
 		spared := func(m *machine, h *holding, slice string) bool {
 			return m != victim && onHonestDisk(m, h, slice)
 		}
-		if dead < s.donorCount/3 && victim.vice == "" && least(s.byCopies(s.lasting, spared)) > 0 {
-			victim.vanish()
+		if dead < s.donorCount/3 && victim.misbehaviour == "" && least(s.byCopies(s.lasting, spared)) > 0 {
+			victim.cutPower()
 			dead++
 		}
 	}
@@ -122,19 +122,19 @@ func (s *swarm) logShortSlices() {
 	}
 }
 
-// vanish ends a node as a power cut does: its peers get no reset.
-func (m *machine) vanish() {
+// cutPower ends a node as a power cut does: its peers get no reset.
+func (m *machine) cutPower() {
 	s := m.swarm
-	m.suffer(kill, func() {
+	m.duringFault(kill, func() {
 		s.must(s.internet.Nft(fmt.Sprintf("add element bridge cuts mute { %q }", m.plug)))
 		m.stop(syscall.SIGKILL)
 	})
-	s.census.amend(m, func(h *holding) { h.dead = true })
+	s.census.update(m, func(h *holding) { h.dead = true })
 }
 
-// trySolitude stops every node. It checks that each chatter can still repeat its last turn, and says in time why it cannot
+// tryOffline stops every node. It checks that each chatter can still repeat its last turn, and says in time why it cannot
 // take a long new one.
-func (s *swarm) trySolitude() {
+func (s *swarm) tryOffline() {
 	var again []*turn
 	for _, m := range s.chatters {
 		t := m.model.draw(s.rng("last turn", m.name))

@@ -12,7 +12,7 @@ import (
 // upgradeIfDue moves an outdated node to the program under test, once its turn has come.
 func (m *machine) upgradeIfDue() {
 	if m.outdated.Load() && m.upgradeDue.Load() {
-		m.suffer(upgrade, func() {
+		m.duringFault(upgrade, func() {
 			m.stop(syscall.SIGTERM)
 			m.outdated.Store(false)
 			m.start()

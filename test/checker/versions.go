@@ -133,7 +133,7 @@ func (m *machine) listing() (listing, error) {
 // each chatter has the old version's weights, and must answer with the new one.
 func (s *swarm) tryRestartedTrackers() {
 	for _, m := range s.trackers {
-		m.suffer(kill, func() {
+		m.duringFault(kill, func() {
 			m.stop(syscall.SIGKILL)
 			m.start()
 		})
@@ -148,7 +148,7 @@ func (s *swarm) demandSideModel(when string, side *fullCopy) {
 	s.await(survives, "every node has the newest catalogue "+when, catchUp+2*s.slack, func() bool {
 		return !slices.ContainsFunc(s.nodes(), func(m *machine) bool {
 			version, _ := m.api.metric(s.life, catalogMetric)
-			return m.vice == "" && version < newest.Catalog
+			return m.misbehaviour == "" && version < newest.Catalog
 		})
 	})
 	for _, m := range s.chatters {

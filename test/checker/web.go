@@ -89,8 +89,8 @@ func (w *webServer) lie(f func()) {
 	w.swarm.faults.Add(1)
 }
 
-// torment has the server lie now and then, until ctx ends.
-func (w *webServer) torment(ctx context.Context) {
+// injectFaults has the server lie now and then, until ctx ends.
+func (w *webServer) injectFaults(ctx context.Context) {
 	s := w.swarm
 	for rng := s.rng("faults", "web"); sleep(ctx, between(rng, 0, s.rest/2)); {
 		w.lie(func() { sleep(ctx, drawLength(rng)) })

@@ -28,11 +28,11 @@ const (
 // An attack is something that each attacking peer does over and over.
 type attack struct {
 	name string
-	blow func(*identity, context.Context)
+	act  func(*identity, context.Context)
 	// The tests try it only where it does most harm. The benchmark tries every scene.
 	worstIn []scene
 	bar     bar
-	// volunteers is how many idle chatters the swarm needs for the attack to work. The mob goes for them, and not for the holders.
+	// volunteers is how many idle chatters the swarm needs for the attack to work. The botnet goes for them, and not for the holders.
 	volunteers int
 }
 
@@ -48,23 +48,23 @@ const (
 )
 
 var attacks = []attack{
-	{name: "claim to be late", blow: (*identity).claimLateness, bar: likeACrowd, worstIn: []scene{launch, settled}},
-	{name: "acknowledge early", blow: (*identity).acknowledgeEarly, bar: likeACrowd, worstIn: []scene{launch}},
-	{name: "read nothing and redial", blow: (*identity).askAndRedial, bar: likeACrowd, worstIn: []scene{launch}},
-	{name: "leave frames unfinished", blow: (*identity).leaveFrameUnfinished, worstIn: []scene{launch}},
-	{name: "vote for everything", blow: (*identity).voteForEverything, worstIn: []scene{launch}},
-	{name: "hold idle connections", blow: (*identity).holdIdleConnections, worstIn: []scene{settled}},
-	{name: "pose as holders", blow: (*identity).poseAsHolder, worstIn: []scene{settled}},
-	{name: "pose as donors", blow: (*identity).poseAsDonor, worstIn: []scene{settled}},
-	{name: "send unasked chunks", blow: (*identity).sendUnaskedChunks, worstIn: []scene{settled}},
-	{name: "say hello and leave", blow: (*identity).sayHelloAndLeave, worstIn: []scene{settled}},
+	{name: "claim to be late", act: (*identity).claimLateness, bar: likeACrowd, worstIn: []scene{launch, settled}},
+	{name: "acknowledge early", act: (*identity).acknowledgeEarly, bar: likeACrowd, worstIn: []scene{launch}},
+	{name: "read nothing and redial", act: (*identity).askAndRedial, bar: likeACrowd, worstIn: []scene{launch}},
+	{name: "leave frames unfinished", act: (*identity).leaveFrameUnfinished, worstIn: []scene{launch}},
+	{name: "vote for everything", act: (*identity).voteForEverything, worstIn: []scene{launch}},
+	{name: "hold idle connections", act: (*identity).holdIdleConnections, worstIn: []scene{settled}},
+	{name: "pose as holders", act: (*identity).poseAsHolder, worstIn: []scene{settled}},
+	{name: "pose as donors", act: (*identity).poseAsDonor, worstIn: []scene{settled}},
+	{name: "send unasked chunks", act: (*identity).sendUnaskedChunks, worstIn: []scene{settled}},
+	{name: "say hello and leave", act: (*identity).sayHelloAndLeave, worstIn: []scene{settled}},
 }
 
 // timedAttacks are tried only by the benchmark and the checker. Package strangers tests what they must never achieve.
 var timedAttacks = []attack{
-	{name: "wish through volunteers", blow: (*identity).wishThroughVolunteer, bar: likeACrowd, volunteers: 30},
-	{name: "use up proofs", blow: (*identity).useUpProofs, bar: likeACrowd},
-	{name: "fetch manifests", blow: (*identity).fetchManifests, bar: likeACrowd},
+	{name: "wish through volunteers", act: (*identity).wishThroughVolunteer, bar: likeACrowd, volunteers: 30},
+	{name: "use up proofs", act: (*identity).useUpProofs, bar: likeACrowd},
+	{name: "fetch manifests", act: (*identity).fetchManifests, bar: likeACrowd},
 }
 
 // Attacks returns the names of the attacks.
@@ -92,7 +92,7 @@ func (id *identity) acknowledgeEarly(ctx context.Context) {
 func (id *identity) askAndRedial(ctx context.Context) {
 	id.atEachHolder(ctx, network.Exchange, func(conn network.Conn) {
 		if id.askAsIfLate(conn) == nil {
-			id.blows.Add(1)
+			id.hits.Add(1)
 			pause(ctx, 1500*time.Millisecond)
 		}
 	})
@@ -122,7 +122,7 @@ func (id *identity) useUpProofs(ctx context.Context) {
 	id.atEachHolder(ctx, network.Proof, func(conn network.Conn) {
 		wire.Write(conn, challenge)
 		if _, err := wire.NewReader(conn).Read(); err == nil {
-			id.blows.Add(1)
+			id.hits.Add(1)
 		}
 	})
 }
@@ -140,7 +140,7 @@ func (id *identity) fetchManifests(ctx context.Context) {
 		var m wire.Message
 		m, err = reader.Read()
 		if _, ok := m.(*wire.Manifest); ok {
-			id.blows.Add(1)
+			id.hits.Add(1)
 			err = wire.Write(conn, question)
 		}
 	}
@@ -180,7 +180,7 @@ func (id *identity) holdIdleConnections(ctx context.Context) {
 
 // stay waits for the other end to hang up. If that takes a while, the attack counts as having reached the node.
 func (id *identity) stay(conn network.Conn) {
-	defer time.AfterFunc(time.Second, func() { id.blows.Add(1) }).Stop()
+	defer time.AfterFunc(time.Second, func() { id.hits.Add(1) }).Stop()
 	io.Copy(io.Discard, conn)
 }
 

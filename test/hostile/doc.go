@@ -1,7 +1,7 @@
 // Package hostile holds real nodes to their promises while members of the swarm attack
 // them. The attackers have only what any member has: the invite and the manifest.
 //
-// A trial (trial_test.go) sets a mob (mob.go) on a swarm (swarm_test.go), with one
+// A trial (trial_test.go) sets a botnet (botnet.go) on a swarm (swarm_test.go), with one
 // of the attacks (attacks.go). The tests check what must never happen, whatever the
 // machine's speed. BenchmarkBar measures how much slower an attack makes things, and fails if that is over its bar.
 //

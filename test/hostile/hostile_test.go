@@ -29,8 +29,8 @@ func TestUnfinishedFramesHoldLittleMemory(t *testing.T) {
 	const mostBytesEach = 600 << 10 // for an attacker's own Host too
 	s := newLaunch(t)
 	before := heapBytes()
-	m := s.unleash(fewIdentities, (*identity).leaveFrameUnfinished, s.holders())
-	s.await("every frame to be left", func() bool { return m.blows.Load() >= fewIdentities })
+	m := s.startBotnet(fewIdentities, (*identity).leaveFrameUnfinished, s.holders())
+	s.await("every frame to be left", func() bool { return m.hits.Load() >= fewIdentities })
 	time.Sleep(time.Second) // for the seed to read them
 	if each := (heapBytes() - before) / fewIdentities; each > mostBytesEach {
 		t.Errorf("each identity holds %d kB", each>>10)

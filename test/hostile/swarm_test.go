@@ -32,8 +32,8 @@ const (
 	donorDiskBytes     = 100 << 20
 	promisedCopies     = 3
 
-	// mobSubnets is how many subnets a mob's identities are spread over.
-	mobSubnets = 4
+	// botnetSubnets is how many subnets a botnet's identities are spread over.
+	botnetSubnets = 4
 
 	// patience bounds a wait for what must happen, generously enough for a loaded machine.
 	patience = 2 * time.Minute
@@ -104,13 +104,13 @@ func (s *swarm) addVolunteers(n int) (volunteers []wire.Peer) {
 	return volunteers
 }
 
-// unleash has so many identities each repeat blow, at the tracker or at some peers, until the test ends.
-func (s *swarm) unleash(identities int, blow func(*identity, context.Context), at []wire.Peer) *mob {
+// startBotnet has so many identities each repeat act, at the tracker or at some peers, until the test ends.
+func (s *swarm) startBotnet(identities int, act func(*identity, context.Context), at []wire.Peer) *botnet {
 	addrs := make([]string, identities)
 	for i := range addrs {
-		addrs[i] = fmt.Sprintf("127.9.%d.%d:0", i%mobSubnets, 1+i/mobSubnets)
+		addrs[i] = fmt.Sprintf("127.9.%d.%d:0", i%botnetSubnets, 1+i/botnetSubnets)
 	}
-	m, err := unleash(s.t.Context(), Target{s.Model, s.Tracker.Self(), at}, addrs, blow)
+	m, err := startBotnet(s.t.Context(), Target{s.Model, s.Tracker.Self(), at}, addrs, act)
 	check(s.t, err)
 	s.t.Cleanup(m.running.Wait)
 	return m

@@ -75,16 +75,16 @@ func (s *swarm) timeRepair() time.Duration {
 	return time.Since(began)
 }
 
-// by returns the load of a mob of so many identities that carry out the attack.
+// by returns the load of a botnet of so many identities that carry out the attack.
 func (a attack) by(identities int) load {
 	return func(s *swarm) func() {
 		at := s.holders()
 		if a.volunteers > 0 {
 			at = s.addVolunteers(a.volunteers)
 		}
-		m := s.unleash(identities, a.blow, at)
+		m := s.startBotnet(identities, a.act, at)
 		return func() {
-			s.await("the attack to reach a node", func() bool { return m.blows.Load() > 0 })
+			s.await("the attack to reach a node", func() bool { return m.hits.Load() > 0 })
 			if dials, named := m.bystander.dials.Load(), m.bystander.named.Load(); dials+named > 0 {
 				s.t.Errorf("on the attackers' word, honest nodes dialled a bystander %d times and named it %d times", dials, named)
 			}
@@ -92,8 +92,8 @@ func (a attack) by(identities int) load {
 	}
 }
 
-// busySubnets is the load that most attacks are compared with: one honest chatter on each of as many subnets as a mob has.
-func busySubnets(s *swarm) (verify func()) { return s.keepChatting(mobSubnets, false) }
+// busySubnets is the load that most attacks are compared with: one honest chatter on each of as many subnets as a botnet has.
+func busySubnets(s *swarm) (verify func()) { return s.keepChatting(botnetSubnets, false) }
 
 // crowd is the load that the other attacks are compared with: sixteen honest chatters on those subnets, who upload nothing.
 func crowd(s *swarm) (verify func()) { return s.keepChatting(16, true) }
@@ -105,7 +105,7 @@ func (s *swarm) keepChatting(chats int, private bool) (stop func()) {
 	for n := range chats {
 		running.Go(func() {
 			for i := 0; ctx.Err() == nil; i++ {
-				chatter := s.StartChatter(node.Config{Private: private, Listen: fmt.Sprintf("127.9.%d.1:0", n%mobSubnets)})
+				chatter := s.StartChatter(node.Config{Private: private, Listen: fmt.Sprintf("127.9.%d.1:0", n%botnetSubnets)})
 				if err := s.chat(ctx, chatter, fmt.Sprint("chat ", i, " of subnet ", n)); err != nil && ctx.Err() == nil {
 					s.t.Errorf("a busy subnet's chat failed: %v", err)
 				}

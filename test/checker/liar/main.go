@@ -1,7 +1,7 @@
 //go:build linux
 
-// Liar is a donor with one of the lab's vices, for the checker to mix in among real ones.
-// With --attack it is instead one network of a mob, as in test/hostile.
+// Liar is a donor with one of the lab's misbehaviours, for the checker to mix in among real ones.
+// With --attack it is instead one network of a botnet, as in test/hostile.
 // Like kestrel, it finds its folder and its invite in KESTREL_DATA and KESTREL_JOIN.
 package main
 
@@ -25,7 +25,7 @@ import (
 )
 
 func main() {
-	vice := flag.String("vice", "", "corrupt, boast, stall or leech")
+	misbehaviour := flag.String("misbehaviour", "", "corrupt, boast, stall or leech")
 	diskBytes := flag.Int64("disk", 0, "the `bytes` that it gives")
 	attack := flag.String("attack", "", "the `name` of one of the attacks of test/hostile")
 	model := flag.String("model", "", "the `name` of the model to attack")
@@ -37,11 +37,11 @@ func main() {
 	}
 
 	if *attack != "" {
-		blows, err := besiege(invite, *attack, *model, *length)
+		hits, err := runAttack(invite, *attack, *model, *length)
 		if err != nil {
 			log.Fatal(err)
 		}
-		fmt.Println(blows)
+		fmt.Println(hits)
 		return
 	}
 
@@ -54,7 +54,7 @@ func main() {
 	}
 	n, err := node.StartDonor(context.Background(), node.Config{
 		DataDir: filepath.Join(os.Getenv("KESTREL_DATA"), "donor"), Invite: invite, DiskBytes: *diskBytes,
-		Edge: liar.Wrap(bare{}, scenario.Misbehaviour(*vice), models), Log: slog.Default(),
+		Edge: liar.Wrap(bare{}, scenario.Misbehaviour(*misbehaviour), models), Log: slog.Default(),
 	})
 	if err != nil {
 		log.Fatal(err)

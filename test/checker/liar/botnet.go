@@ -18,9 +18,9 @@ import (
 
 const identities = 6
 
-// besiege joins the swarm as any member would, learns who holds a model, and attacks them and one tracker.
-// If the swarm cannot be reached in that time, no blow lands.
-func besiege(invite catalog.Invite, attack, model string, length time.Duration) (blows int64, err error) {
+// runAttack joins the swarm as any member would, learns who holds a model, and attacks them and one tracker.
+// If the swarm cannot be reached in that time, the attack reaches no node.
+func runAttack(invite catalog.Invite, attack, model string, length time.Duration) (hits int64, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), length)
 	defer cancel()
 	scout, err := node.StartChatter(ctx, node.Config{DataDir: filepath.Join(os.Getenv("KESTREL_DATA"), "chatter"), Invite: invite})

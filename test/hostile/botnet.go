@@ -29,48 +29,48 @@ type Target struct {
 	Holders []wire.Peer
 }
 
-// A mob is a group of attacking peers, each with its own key, that all carry out the same attack.
-type mob struct {
+// A botnet is a group of attacking peers, each with its own key, that all carry out the same attack.
+type botnet struct {
 	model     *manifest.Manifest
 	tracker   wire.Peer
 	holders   []wire.Peer
 	bystander *bystander
 	running   sync.WaitGroup
 
-	// blows counts the times that the attack reached a node. An attack that the nodes
+	// hits counts the times that the attack reached a node. An attack that the nodes
 	// no longer understand would otherwise pass for one that they withstand.
-	blows atomic.Int64
+	hits atomic.Int64
 }
 
 // An identity is one attacking peer, with a key and an address of its own.
 type identity struct {
-	*mob
+	*botnet
 	host *network.Host
 }
 
 // Attack carries out one of Attacks until ctx ends, with an identity listening on each address.
 // It returns how often the attack reached a node.
-func Attack(ctx context.Context, name string, target Target, addrs []string) (blows int64, err error) {
+func Attack(ctx context.Context, name string, target Target, addrs []string) (hits int64, err error) {
 	all := slices.Concat(attacks, timedAttacks)
 	i := slices.IndexFunc(all, func(a attack) bool { return a.name == name })
 	if i < 0 {
 		return 0, fmt.Errorf("there is no attack called %q", name)
 	}
-	m, err := unleash(ctx, target, addrs, all[i].blow)
+	m, err := startBotnet(ctx, target, addrs, all[i].act)
 	if err != nil {
 		return 0, err
 	}
 	m.running.Wait()
-	return m.blows.Load(), nil
+	return m.hits.Load(), nil
 }
 
-// unleash starts an attacking peer on each address. Each calls blow again and again until ctx ends.
-func unleash(ctx context.Context, target Target, addrs []string, blow func(*identity, context.Context)) (*mob, error) {
+// startBotnet starts an attacking peer on each address. Each calls act again and again until ctx ends.
+func startBotnet(ctx context.Context, target Target, addrs []string, act func(*identity, context.Context)) (*botnet, error) {
 	bystander, err := newBystander(ctx)
 	if err != nil {
 		return nil, err
 	}
-	m := &mob{model: target.Model, tracker: target.Tracker, holders: target.Holders, bystander: bystander}
+	m := &botnet{model: target.Model, tracker: target.Tracker, holders: target.Holders, bystander: bystander}
 	for _, addr := range addrs {
 		_, key, err := ed25519.GenerateKey(nil)
 		if err != nil {
@@ -86,7 +86,7 @@ func unleash(ctx context.Context, target Target, addrs []string, blow func(*iden
 		})
 		m.running.Go(func() {
 			for id := (&identity{m, host}); pause(ctx, rand.N(2*retryWait)); {
-				blow(id, ctx)
+				act(id, ctx)
 			}
 		})
 	}
@@ -150,13 +150,13 @@ func (id *identity) report(ctx context.Context, self wire.Peer, vitals wire.Vita
 	if _, err := wire.NewReader(conn).Read(); err != nil {
 		return
 	}
-	id.blows.Add(1)
+	id.hits.Add(1)
 	go io.Copy(io.Discard, conn)
 	for wire.Write(conn, &wire.Report{Vitals: vitals}) == nil && pause(ctx, wire.Heartbeat/2) {
 	}
 }
 
-func (m *mob) everySlice() []uint32 {
+func (m *botnet) everySlice() []uint32 {
 	indexes := make([]uint32, m.model.Len())
 	for i := range indexes {
 		indexes[i] = uint32(i)

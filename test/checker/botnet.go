@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	mob = "mob"
-	// mobNetworks is how many networks the attackers have. SECURITY.md says that the defences are sized for that many.
-	mobNetworks = 4
+	botnet = "botnet"
+	// botnetNetworks is how many networks the attackers have. SECURITY.md says that the defences are sized for that many.
+	botnetNetworks = 4
 )
 
 const (
@@ -40,8 +40,8 @@ func (m *machine) limitLink(rate string) error {
 	)
 }
 
-// besiege has the attackers carry out one attack after another, until ctx ends. No turn may fail because of them.
-func (s *swarm) besiege(ctx context.Context) {
+// runAttacks has the attackers carry out one attack after another, until ctx ends. No turn may fail because of them.
+func (s *swarm) runAttacks(ctx context.Context) {
 	rng := s.rng("attacks", "")
 	attacks := hostile.Attacks()
 	for {
@@ -61,7 +61,7 @@ func (s *swarm) besiege(ctx context.Context) {
 
 func (s *swarm) attack(name string, length time.Duration) {
 	var networks sync.WaitGroup
-	var blows atomic.Int64
+	var hits atomic.Int64
 	began := time.Now()
 	for _, m := range s.attackers {
 		networks.Go(func() {
@@ -72,10 +72,10 @@ func (s *swarm) attack(name string, length time.Duration) {
 			out, err := m.runProgram(s.life, s.liar, "--attack", name, "--model", mainModel, "--for", length.String())
 			s.must(err)
 			landed, _ := strconv.ParseInt(strings.TrimSpace(out), 10, 64)
-			blows.Add(landed)
+			hits.Add(landed)
 		})
 	}
 	networks.Wait()
-	s.record.add(event{Node: "the mob", Began: began, Fault: &fault{Kind: "attack: " + name, Role: mob, Blows: blows.Load()}})
+	s.record.add(event{Node: "the botnet", Began: began, Fault: &fault{Kind: "attack: " + name, Role: botnet, Hits: hits.Load()}})
 	s.faults.Add(1)
 }
