@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"net/netip"
@@ -109,12 +110,19 @@ func (t *Tracker) PlanWith(source rand.Source) {
 }
 
 // Responder returns a function that handles a peer's request as the socket's goroutine does, and reports whether it handled all of it.
+// That goroutine leaves the rest of a request to listen if, say, orders are being written to the peer. The function then does listen's part too.
 func (t *Tracker) Responder(from wire.PeerID) func(request []byte) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s := t.sessions[from]
 	return func(request []byte) bool {
-		_, ok := s.respond(request)
-		return ok
+		used, ok := s.respond(request)
+		if ok {
+			return true
+		}
+		for rest := wire.NewReader(bytes.NewReader(request[used:])); s.handleNext(rest) == nil; {
+			s.out.flush()
+		}
+		return false
 	}
 }
