@@ -20,6 +20,7 @@ const (
 
 // chat simulates a chatter's engine, and the pager that fetches slices for it.
 type chat struct {
+	node  *node
 	model *model
 	// turn is the turn in progress, or nil between turns.
 	turn *Turn
@@ -60,15 +61,17 @@ func (h *host) chatting() bool {
 	return h.nextTurn < len(h.turns) || (h.live() && h.process.node != nil && h.process.node.chat.turn != nil)
 }
 
-// startChat begins the next turn with the process.
-func (n *node) startChat() {
-	n.chat.model = n.w.model(n.Chat.Model)
-	n.chat.filler = newFiller(n.w.Settings.FillHorizonTokens, n.chat.model)
-	n.nextOrLeave(2 * joinTrips * (n.delay + n.w.trackers[0].delay))
+// start begins the next turn with the process.
+func (c *chat) start() {
+	n := c.node
+	c.model = n.w.model(n.Chat.Model)
+	c.filler = newFiller(n.w.Settings.FillHorizonTokens, c.model)
+	c.nextOrLeave(2 * joinTrips * (n.delay + n.w.trackers[0].delay))
 }
 
 // nextOrLeave begins a turn, whose engine starts after a delay; or, if all are over, leaves in due course.
-func (n *node) nextOrLeave(delay time.Duration) {
+func (c *chat) nextOrLeave(delay time.Duration) {
+	n := c.node
 	if n.nextTurn == len(n.turns) {
 		n.after(seconds(n.Chat.StayS), func() {
 			n.gone = true
@@ -76,7 +79,6 @@ func (n *node) nextOrLeave(delay time.Duration) {
 		})
 		return
 	}
-	c := &n.chat
 	c.turn = &n.turns[n.nextTurn]
 	c.misses = n.needs[n.nextTurn]
 	c.layers = 0
@@ -85,19 +87,19 @@ func (n *node) nextOrLeave(delay time.Duration) {
 	n.after(delay, func() {
 		n.sched.BeginTurn()
 		c.filler.beginTurn()
-		n.compute()
+		c.compute()
 	})
 }
 
 // compute runs the engine up to its next miss, or to the end of the turn.
-func (n *node) compute() {
-	c := &n.chat
-	spec := n.chat.model.spec
+func (c *chat) compute() {
+	n := c.node
+	spec := c.model.spec
 	until := (1 + n.Chat.Turns[c.turn.Turn].ReplyTokens) * spec.Layers
-	then := func() { n.endTurn(true) }
+	then := func() { c.endTurn(true) }
 	if len(c.misses) > 0 {
 		until = c.misses[0].Pass*spec.Layers + max(0, c.misses[0].Layer)
-		then = n.acquire
+		then = c.acquire
 	}
 	n.after(seconds(float64(until-c.layers)*spec.TokenMs/1000/float64(spec.Layers)), then)
 	if firstToken := spec.Layers; c.layers < firstToken && until >= firstToken {
@@ -107,10 +109,10 @@ func (n *node) compute() {
 }
 
 // acquire waits for the slices of the next miss.
-func (n *node) acquire() {
-	c := &n.chat
+func (c *chat) acquire() {
+	n := c.node
 	asked := n.w.now
-	n.writeUpTo(c.misses[0].Pass)
+	c.writeUpTo(c.misses[0].Pass)
 	c.asked = c.model.refs(c.misses[0])
 	c.misses = c.misses[1:]
 	n.client.use(c.asked)
@@ -119,24 +121,24 @@ func (n *node) acquire() {
 	var lone bool
 	c.waiting = n.fetch(wire.ClassDemand, c.asked, func(ok bool) {
 		if !ok {
-			n.endTurn(false)
+			c.endTurn(false)
 			return
 		}
 		if lone {
 			n.w.result.LoneMissesS = append(n.w.result.LoneMissesS, (n.w.now - asked).Seconds())
 		}
-		n.compute()
+		c.compute()
 	})
 	lone = len(c.waiting.missing) == 1
 	if len(c.waiting.missing) > 0 && c.poller == nil {
 		c.poller = &poller{}
-		n.poll(c.poller, quickPoll)
+		c.poll(c.poller, quickPoll)
 	}
 }
 
 // poll reads the swarm's counts for as long as p is the chat's poller.
-func (n *node) poll(p *poller, pause time.Duration) {
-	c := &n.chat
+func (c *chat) poll(p *poller, pause time.Duration) {
+	n := c.node
 	if c.poller != p {
 		return
 	}
@@ -150,19 +152,19 @@ func (n *node) poll(p *poller, pause time.Duration) {
 			pause = quickPoll
 			n.prefetch(c.model, list)
 		}
-		n.after(pause, func() { n.poll(p, min(2*pause, slowPoll)) })
+		n.after(pause, func() { c.poll(p, min(2*pause, slowPoll)) })
 	})
 }
 
-func (n *node) endTurn(ok bool) {
-	c := &n.chat
+func (c *chat) endTurn(ok bool) {
+	n := c.node
 	planned := n.Chat.Turns[c.turn.Turn]
 	if ok {
-		n.writeUpTo(planned.ReplyTokens)
+		c.writeUpTo(planned.ReplyTokens)
 		c.turn.Failed = false
 		c.turn.StallS = n.w.nowS() - c.turn.BeganS - planned.ComputeS(c.model.spec)
 	}
-	*c = chat{model: c.model, poller: c.poller, filler: c.filler}
+	*c = chat{node: n, model: c.model, poller: c.poller, filler: c.filler}
 	n.sched.EndTurn()
 	if !n.w.Settings.IdleFetch {
 		c.poller = nil
@@ -171,5 +173,5 @@ func (n *node) endTurn(ok bool) {
 	if n.nextTurn == len(n.turns) {
 		planned.ThinkS = 0
 	}
-	n.after(seconds(planned.ThinkS), func() { n.nextOrLeave(0) })
+	n.after(seconds(planned.ThinkS), func() { c.nextOrLeave(0) })
 }

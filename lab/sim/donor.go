@@ -13,43 +13,45 @@ const proofTime = time.Second
 
 // donor is the state of a node that takes a tracker's orders.
 type donor struct {
+	node *node
 	// busy holds the slices for which an order is being carried out.
 	busy map[manifest.Ref]bool
 }
 
-func (n *node) standing() wire.Standing {
+func (d *donor) standing() wire.Standing {
 	switch {
-	case n.Role != scenario.Donor:
+	case d.node.Role != scenario.Donor:
 		return wire.Checking
-	case n.leaving:
+	case d.node.leaving:
 		return wire.Leaving
 	}
 	return wire.Keeping
 }
 
 // obey carries out orders that came on a session.
-func (n *node) obey(s *session, orders *wire.Orders) {
+func (d *donor) obey(s *session, orders *wire.Orders) {
 	var batches [wire.ClassExtra + 1][]manifest.Ref
 	for _, a := range orders.Fetch {
-		if n.claim(s, a.Ref) {
+		if d.claim(s, a.Ref) {
 			batches[a.Class] = append(batches[a.Class], a.Ref)
 		}
 	}
 	for class, refs := range batches {
 		if len(refs) > 0 {
-			n.copy(wire.Class(class), refs)
+			d.copy(wire.Class(class), refs)
 		}
 	}
 	for _, e := range orders.Evict {
-		if n.claim(s, e.Ref) {
-			n.after(proofTime, func() { n.done(e.Ref, n.evict(e)) })
+		if d.claim(s, e.Ref) {
+			d.node.after(proofTime, func() { d.done(e.Ref, d.evict(e)) })
 		}
 	}
 }
 
 // claim reports whether an order for a slice is to be carried out, in which case done must follow.
-func (n *node) claim(s *session, ref manifest.Ref) bool {
-	if n.donor.busy[ref] {
+func (d *donor) claim(s *session, ref manifest.Ref) bool {
+	n := d.node
+	if d.busy[ref] {
 		return false
 	}
 	if s != n.client.leader() || n.leaving {
@@ -57,16 +59,17 @@ func (n *node) claim(s *session, ref manifest.Ref) bool {
 		n.client.reportSoon(s)
 		return false
 	}
-	if n.donor.busy == nil {
-		n.donor.busy = map[manifest.Ref]bool{}
+	if d.busy == nil {
+		d.busy = map[manifest.Ref]bool{}
 	}
-	n.donor.busy[ref] = true
+	d.busy[ref] = true
 	return true
 }
 
 // done tells the trackers how an order went.
-func (n *node) done(ref manifest.Ref, ok bool) {
-	delete(n.donor.busy, ref)
+func (d *donor) done(ref manifest.Ref, ok bool) {
+	n := d.node
+	delete(d.busy, ref)
 	if ok {
 		n.client.touch(ref)
 		return
@@ -78,10 +81,11 @@ func (n *node) done(ref manifest.Ref, ok bool) {
 }
 
 // copy fetches slices to keep. Before the clock starts, that takes no time.
-func (n *node) copy(class wire.Class, refs []manifest.Ref) {
+func (d *donor) copy(class wire.Class, refs []manifest.Ref) {
+	n := d.node
 	finish := func(bool) {
 		for _, ref := range refs {
-			n.done(ref, n.disk.has(ref))
+			d.done(ref, n.disk.has(ref))
 		}
 	}
 	if n.w.settling {
@@ -101,7 +105,8 @@ func (n *node) copy(class wire.Class, refs []manifest.Ref) {
 }
 
 // evict deletes a slice if enough witnesses have it, and reports whether it is gone.
-func (n *node) evict(e wire.Eviction) bool {
+func (d *donor) evict(e wire.Eviction) bool {
+	n := d.node
 	proved := 0
 	for _, witness := range e.Witnesses {
 		if h := n.w.host(witness.ID); h.keeps(e.Ref) {

@@ -32,24 +32,25 @@ func (f *filler) use(refs []manifest.Ref) {
 }
 
 // writeUpTo has the engine write tokens until the turn has the given number. Each pass through the model yields one token.
-func (n *node) writeUpTo(tokens int) {
-	f := n.chat.filler
+func (c *chat) writeUpTo(tokens int) {
+	f := c.filler
 	review := false
 	for ; f.tokens < tokens; f.tokens++ {
 		review = f.policy.Token() || review
 	}
-	if !review || !n.w.Settings.IdleFetch {
+	if !review || !c.node.w.Settings.IdleFetch {
 		return
 	}
 	var order [][]uint32
-	if n.hasRoomForAll(n.chat.model) {
+	if c.hasRoomForAll(c.model) {
 		order = f.policy.Order(f.demand)
 	}
-	n.sched.Fill(n.chat.model.id, order)
+	c.node.sched.Fill(c.model.id, order)
 }
 
 // hasRoomForAll reports whether the rest of a model fits on the disk without an eviction.
-func (n *node) hasRoomForAll(m *model) bool {
+func (c *chat) hasRoomForAll(m *model) bool {
+	n := c.node
 	var missingBytes int64
 	for i := range uint32(m.Len()) {
 		if ref := m.ref(i); !n.disk.has(ref) {

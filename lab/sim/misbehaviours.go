@@ -19,13 +19,17 @@ const (
 	claimedBytesPerS = 1e9 / 8
 )
 
+// tamperer changes a node's messages as its misbehaviour says.
+type tamperer struct{ node *node }
+
 // corrupted draws whether a run of the given number of chunks, received on s, fails verification.
-func (n *node) corrupted(s *socket, chunks int) bool {
-	return s.far.owner.Misbehaviour == scenario.Corrupt && n.rng.Float64() > math.Pow(1-corruptShare, float64(chunks))
+func (t *tamperer) corrupted(s *socket, chunks int) bool {
+	return s.far.owner.Misbehaviour == scenario.Corrupt && t.node.rng.Float64() > math.Pow(1-corruptShare, float64(chunks))
 }
 
 // intercept sees a message before the scheduler does, and may answer or change it.
-func (n *node) intercept(s *socket, m wire.Message) {
+func (t *tamperer) intercept(s *socket, m wire.Message) {
+	n := t.node
 	if n.Misbehaviour == scenario.Honest || n.Misbehaviour == scenario.Corrupt {
 		return
 	}
@@ -46,8 +50,8 @@ func (n *node) intercept(s *socket, m wire.Message) {
 }
 
 // falsify returns what the node sends in place of m.
-func (n *node) falsify(m wire.Message) wire.Message {
-	if !n.Exaggerates {
+func (t *tamperer) falsify(m wire.Message) wire.Message {
+	if !t.node.Exaggerates {
 		return m
 	}
 	switch m := m.(type) {
@@ -71,12 +75,12 @@ func (n *node) falsify(m wire.Message) wire.Message {
 }
 
 // falsifyReport changes what the node is about to tell a tracker.
-func (n *node) falsifyReport(r *wire.Report, fresh []*model) {
-	if n.Exaggerates {
+func (t *tamperer) falsifyReport(r *wire.Report, fresh []*model) {
+	if t.node.Exaggerates {
 		r.UpBytesPerS = claimedBytesPerS
 		r.Load = 0
 	}
-	if n.Misbehaviour != scenario.Boast {
+	if t.node.Misbehaviour != scenario.Boast {
 		return
 	}
 	for i := range r.News {

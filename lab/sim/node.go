@@ -30,6 +30,7 @@ type node struct {
 	donor           donor
 	relayCacheQuota relayCacheQuota
 	chat            chat
+	tamperer        tamperer
 }
 
 func newNode(p *process) *node {
@@ -37,11 +38,14 @@ func newNode(p *process) *node {
 		process: p,
 		peers:   map[wire.PeerID]*socket{}, unpunchable: map[wire.PeerID]bool{}, fetches: map[manifest.Ref][]*fetch{},
 	}
+	n.chat.node = n
+	n.donor.node = n
+	n.tamperer.node = n
 	n.startScheduler()
 	n.client.node = n
 	n.client.joinTrackers()
 	if n.Chat != nil {
-		n.startChat()
+		n.chat.start()
 	}
 	return n
 }

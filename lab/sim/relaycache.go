@@ -23,7 +23,8 @@ type relayCacheQuota struct {
 }
 
 // Fits implements schedule.Facts.
-func (n facts) Fits(bytes int64) bool {
+func (f facts) Fits(bytes int64) bool {
+	n := f.node
 	if n.Role == scenario.Donor {
 		return n.disk.freeBytes() >= 2*bytes+n.disk.capBytes/repairReserve
 	}

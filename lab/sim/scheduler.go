@@ -44,7 +44,7 @@ func (n *node) receive(s *socket, payload any) {
 	switch m := payload.(type) {
 	case *frame:
 		n.w.countWeights(s.far, m.ref, m.chunks, m.bytes)
-		if n.corrupted(s, m.chunks.Len()) {
+		if n.tamperer.corrupted(s, m.chunks.Len()) {
 			n.sched.Cheated(from)
 			return
 		}
@@ -53,7 +53,7 @@ func (n *node) receive(s *socket, payload any) {
 		if r, ok := m.(*wire.Refuse); ok && r.Busy && s.far.owner.Role == scenario.Seed {
 			n.extendDeadlines(r.Ref, (*fetch).seedBusy)
 		}
-		n.intercept(s, m)
+		n.tamperer.intercept(s, m)
 		n.sched.Receive(from, m)
 	}
 }
@@ -90,20 +90,24 @@ func (n *node) send(s *socket, m wire.Message) {
 }
 
 // effects implements schedule.Effects.
-type effects struct{ *node }
+type effects struct{ node *node }
 
-func (n effects) HangUp(id wire.PeerID) { n.hangUp(id) }
+func (e effects) HangUp(id wire.PeerID) { e.node.hangUp(id) }
 
-func (n effects) Dial(p wire.Peer, allowRelay bool) { n.dial(p, allowRelay) }
+func (e effects) Dial(p wire.Peer, allowRelay bool) { e.node.dial(p, allowRelay) }
 
-func (n effects) Send(to wire.PeerID, m wire.Message) { n.send(n.peers[to], n.falsify(m)) }
+func (e effects) Send(to wire.PeerID, m wire.Message) {
+	e.node.send(e.node.peers[to], e.node.tamperer.falsify(m))
+}
 
-func (n effects) Forget(ref manifest.Ref) {
+func (e effects) Forget(ref manifest.Ref) {
+	n := e.node
 	delete(n.opened, ref)
 	n.disk.abandon(n.disk.file(ref))
 }
 
-func (n effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
+func (e effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
+	n := e.node
 	s := n.peers[to]
 	slice := n.w.slice(a.Ref)
 	if !n.sched.InTransit(a.Ref) && !n.readable(a.Ref) {
@@ -131,27 +135,28 @@ func (n *node) written(s *socket) {
 	}
 }
 
-func (n effects) Lookup(refs []manifest.Ref, class wire.Class) {
-	n.client.lookUp(refs, class, n.sched.Found)
+func (e effects) Lookup(refs []manifest.Ref, class wire.Class) {
+	e.node.client.lookUp(refs, class, e.node.sched.Found)
 }
 
-func (n effects) Discover(model manifest.ModelID, count int) {
-	n.client.findNeighbours(model, count, n.sched.Discovered)
+func (e effects) Discover(model manifest.ModelID, count int) {
+	e.node.client.findNeighbours(model, count, e.node.sched.Discovered)
 }
 
 // facts implements schedule.Facts.
-type facts struct{ *node }
+type facts struct{ node *node }
 
-func (n facts) Self() wire.Peer                       { return n.self }
-func (n facts) Slices(id manifest.ModelID) int        { return n.w.models[id].Len() }
-func (n facts) Slice(ref manifest.Ref) manifest.Slice { return n.w.slice(ref) }
-func (n facts) Has(ref manifest.Ref) bool             { return n.disk.has(ref) }
-func (n facts) IsSeed(id wire.PeerID) bool            { return n.w.host(id).Role == scenario.Seed }
-func (n facts) Reaches(p wire.Peer) bool              { return n.reaches(p) }
+func (f facts) Self() wire.Peer                       { return f.node.self }
+func (f facts) Slices(id manifest.ModelID) int        { return f.node.w.models[id].Len() }
+func (f facts) Slice(ref manifest.Ref) manifest.Slice { return f.node.w.slice(ref) }
+func (f facts) Has(ref manifest.Ref) bool             { return f.node.disk.has(ref) }
+func (f facts) IsSeed(id wire.PeerID) bool            { return f.node.w.host(id).Role == scenario.Seed }
+func (f facts) Reaches(p wire.Peer) bool              { return f.node.reaches(p) }
 
-func (n facts) Layer(ref manifest.Ref) int { return n.w.models[ref.Model].Layer(int(ref.Index)) }
+func (f facts) Layer(ref manifest.Ref) int { return f.node.w.models[ref.Model].Layer(int(ref.Index)) }
 
-func (n facts) Rates() schedule.LinkRates {
+func (f facts) Rates() schedule.LinkRates {
+	n := f.node
 	return schedule.LinkRates{
 		UpAllowedBytesPerS:    n.up.governor.BytesPerS,
 		UpCapacityBytesPerS:   n.up.governor.CapacityBytesPerS,

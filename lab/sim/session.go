@@ -29,7 +29,7 @@ const (
 
 // trackerClient does for a simulated node what package trackerclient does for a real one.
 type trackerClient struct {
-	*node
+	node *node
 	// used lists the slices that the engine has asked for, which every tracker is told of.
 	used []manifest.Ref
 }
@@ -59,23 +59,23 @@ type session struct {
 }
 
 func (c *trackerClient) joinTrackers() {
-	for _, h := range c.w.trackers {
+	for _, h := range c.node.w.trackers {
 		s := &session{host: h}
-		c.sessions = append(c.sessions, s)
-		c.after(4*(c.delay+h.delay), func() { c.dialTracker(s) })
+		c.node.sessions = append(c.node.sessions, s)
+		c.node.after(4*(c.node.delay+h.delay), func() { c.dialTracker(s) })
 	}
-	c.after(wire.Heartbeat, c.beat)
+	c.node.after(wire.Heartbeat, c.beat)
 }
 
 func (c *trackerClient) dialTracker(s *session) {
-	if !c.answers(s.host.process) {
+	if !c.node.answers(s.host.process) {
 		c.redial(s)
 		return
 	}
-	s.socket = connect(c.process, s.host.process)
-	s.heard = c.w.now
+	s.socket = connect(c.node.process, s.host.process)
+	s.heard = c.node.w.now
 	s.socket.receive = func(payload any) {
-		s.heard = c.w.now
+		s.heard = c.node.w.now
 		s.late = false
 		if deliver, ok := payload.(func()); ok {
 			deliver()
@@ -93,12 +93,12 @@ func (c *trackerClient) redial(s *session) {
 		s.socket.close()
 	}
 	*s = session{host: s.host}
-	c.after(time.Duration(c.rng.Int64N(int64(redialWithin))), func() { c.dialTracker(s) })
+	c.node.after(time.Duration(c.node.rng.Int64N(int64(redialWithin))), func() { c.dialTracker(s) })
 }
 
 // tell sends the tracker a simulated message of the given size. The tracker runs f when it arrives.
 func (c *trackerClient) tell(s *session, bytes int, f func(*tracker, *member)) {
-	c.w.result.ControlBytes += int64(bytes)
+	c.node.w.result.ControlBytes += int64(bytes)
 	s.socket.write(f, bytes)
 }
 
@@ -110,14 +110,14 @@ func (c *trackerClient) briefed(s *session, ready bool, models []*model) {
 	s.fresh = append(s.fresh, models[len(s.models):]...)
 	s.ready = ready
 	s.models = models
-	for _, s := range c.sessions {
+	for _, s := range c.node.sessions {
 		c.report(s, false)
 	}
 }
 
 // leader returns the session whose orders the node follows, or nil.
 func (c *trackerClient) leader() *session {
-	for _, s := range c.sessions {
+	for _, s := range c.node.sessions {
 		if s.ready {
 			return s
 		}
@@ -126,20 +126,20 @@ func (c *trackerClient) leader() *session {
 }
 
 func (c *trackerClient) beat() {
-	for _, s := range c.sessions {
-		if s.socket != nil && c.w.now-s.heard > wire.Silence {
+	for _, s := range c.node.sessions {
+		if s.socket != nil && c.node.w.now-s.heard > wire.Silence {
 			c.redial(s)
 		}
 		c.report(s, true)
 	}
-	c.after(wire.Heartbeat, c.beat)
+	c.node.after(wire.Heartbeat, c.beat)
 }
 
 // reportWithin has the tracker told the news no later than after wait.
 func (c *trackerClient) reportWithin(s *session, wait time.Duration) {
-	if due := c.w.now + wait; s.due <= c.w.now || due < s.due {
+	if due := c.node.w.now + wait; s.due <= c.node.w.now || due < s.due {
 		s.due = due
-		c.after(wait, func() { c.report(s, false) })
+		c.node.after(wait, func() { c.report(s, false) })
 	}
 }
 
@@ -153,9 +153,9 @@ func (c *trackerClient) reportSoon(s *session) {
 
 // touch notes that a slice was gained or lost. A chatter's news waits for its next message.
 func (c *trackerClient) touch(ref manifest.Ref) {
-	for _, s := range c.sessions {
+	for _, s := range c.node.sessions {
 		s.touched = append(s.touched, ref)
-		if c.Role != scenario.Chatter {
+		if c.node.Role != scenario.Chatter {
 			c.reportSoon(s)
 		}
 	}
@@ -175,19 +175,19 @@ func (c *trackerClient) report(s *session, beat bool) {
 		return
 	}
 	r := &wire.Report{Ping: beat}
-	r.Standing = c.standing()
-	r.Following = s == c.leader() && c.Role != scenario.Seed
-	if c.Role == scenario.Donor {
-		r.DiskBytes = c.disk.capBytes
-		r.FreeBytes = c.disk.freeBytes()
+	r.Standing = c.node.donor.standing()
+	r.Following = s == c.leader() && c.node.Role != scenario.Seed
+	if c.node.Role == scenario.Donor {
+		r.DiskBytes = c.node.disk.capBytes
+		r.FreeBytes = c.node.disk.freeBytes()
 	}
 	entries := c.gatherNews(s, r)
 	if !beat && entries == 0 && len(s.fresh) == 0 && r.Vitals == s.vitals {
 		return
 	}
 	s.vitals = r.Vitals
-	r.UpBytesPerS, r.Load = c.sched.Load()
-	c.falsifyReport(r, s.fresh)
+	r.UpBytesPerS, r.Load = c.node.sched.Load()
+	c.node.tamperer.falsifyReport(r, s.fresh)
 	s.fresh = nil
 	c.tell(s, headerBytes+entries, func(t *tracker, m *member) { t.hear(m, r) })
 }
@@ -197,7 +197,7 @@ func (c *trackerClient) gatherNews(s *session, r *wire.Report) (entries int) {
 	for _, m := range s.fresh {
 		s.used = 0
 		for _, i := range m.all {
-			if c.disk.has(m.ref(i)) {
+			if c.node.disk.has(m.ref(i)) {
 				s.touched = append(s.touched, m.ref(i))
 			}
 		}
@@ -207,7 +207,7 @@ func (c *trackerClient) gatherNews(s *session, r *wire.Report) (entries int) {
 		entries++
 	}
 	for _, ref := range s.touched {
-		if news := newsOf(r, ref.Model); c.disk.has(ref) {
+		if news := newsOf(r, ref.Model); c.node.disk.has(ref) {
 			note(&news.Held, ref)
 		} else {
 			note(&news.Dropped, ref)
@@ -241,8 +241,8 @@ func newsOf(r *wire.Report, id manifest.ModelID) *wire.News {
 
 // adviser returns the best session for queries about a model, other than those tried, or nil.
 func (c *trackerClient) adviser(id manifest.ModelID, tried []*session) (best *session) {
-	for i := range c.sessions {
-		s := c.sessions[(int(id)+i)%len(c.sessions)]
+	for i := range c.node.sessions {
+		s := c.node.sessions[(int(id)+i)%len(c.node.sessions)]
 		if s.socket == nil || slices.Contains(tried, s) {
 			continue
 		}
@@ -265,7 +265,7 @@ func ask[A any](c *trackerClient, id manifest.ModelID, q question[A], done func(
 	var tried []*session
 	var try func()
 	over := false
-	deadline := c.w.now + queryTimeout
+	deadline := c.node.w.now + queryTimeout
 	finish := func(answer A) {
 		if !over {
 			over = true
@@ -282,17 +282,17 @@ func ask[A any](c *trackerClient, id manifest.ModelID, q question[A], done func(
 				t.tell(m, headerBytes+bytes, func() { finish(answer) })
 			})
 		}
-		c.w.after(hedgeAfter, func() {
+		c.node.w.after(hedgeAfter, func() {
 			if over {
 				return
 			}
 			if s != nil {
 				s.late = true
 			}
-			if c.w.now < deadline {
-				c.fire(try)
+			if c.node.w.now < deadline {
+				c.node.fire(try)
 			} else {
-				c.fire(func() { finish(*new(A)) })
+				c.node.fire(func() { finish(*new(A)) })
 			}
 		})
 	}
@@ -302,11 +302,11 @@ func ask[A any](c *trackerClient, id manifest.ModelID, q question[A], done func(
 // lookUp asks for the sources of slices, a batch at a time. A batch that gets no answer has no lists.
 func (c *trackerClient) lookUp(refs []manifest.Ref, class wire.Class, found func([]manifest.Ref, [][]wire.Source)) {
 	for refs := range slices.Chunk(slices.Clone(refs), lookupRefs) {
-		c.w.result.Lookups += int64(len(refs))
+		c.node.w.result.Lookups += int64(len(refs))
 		ask(c, refs[0].Model, func(x *index.Index, asker *index.Peer) (lists [][]wire.Source, bytes int) {
 			lists = make([][]wire.Source, len(refs))
 			for i, ref := range refs {
-				lists[i] = x.Lookup(asker, ref, c.w.clock())
+				lists[i] = x.Lookup(asker, ref, c.node.w.clock())
 				bytes += sourceBytes * len(lists[i])
 			}
 			return lists, bytes
@@ -318,14 +318,14 @@ func (c *trackerClient) lookUp(refs []manifest.Ref, class wire.Class, found func
 
 func (c *trackerClient) findNeighbours(id manifest.ModelID, count int, found func([]wire.Source)) {
 	ask(c, id, func(x *index.Index, asker *index.Peer) ([]wire.Source, int) {
-		sources := x.Neighbours(asker, id, min(count, wire.MaxNeighbours), c.w.clock())
+		sources := x.Neighbours(asker, id, min(count, wire.MaxNeighbours), c.node.w.clock())
 		return sources, sourceBytes * len(sources)
 	}, found)
 }
 
 func (c *trackerClient) getDemand(id manifest.ModelID, found func([]wire.Demand)) {
 	ask(c, id, func(x *index.Index, _ *index.Peer) ([]wire.Demand, int) {
-		demand := x.Demand(id, c.w.clock())
+		demand := x.Demand(id, c.node.w.clock())
 		return demand, 4 * len(demand)
 	}, found)
 }

@@ -212,7 +212,7 @@ func (t *tracker) plan() {
 			to(m.entry).Release = true
 		}
 		if orders := mail[m.entry]; orders != nil {
-			t.tell(m, headerBytes, func() { m.node.obey(m.session, orders) })
+			t.tell(m, headerBytes, func() { m.node.donor.obey(m.session, orders) })
 		}
 	}
 }
