@@ -32,7 +32,7 @@ func (m *machine) starve(f func()) {
 }
 
 // outageTime is how long the trackers are away. It is longer than a chat waits, so no chat can merely outlast it.
-func (s *swarm) outageTime() time.Duration { return s.patience + 10*time.Second }
+func outageTime(patience time.Duration) time.Duration { return patience + 10*time.Second }
 
 // together has some machines suffer a fault at the same time. The fault lasts until meanwhile has returned.
 func together(machines []*machine, kind string, applyFault func(m *machine, last func()), meanwhile func()) {
@@ -81,7 +81,7 @@ func (s *swarm) tryNoTrackers() {
 func (s *swarm) demandChats(when string, newcomer *machine) {
 	// An invite names the seed by its identity, which the storm may have wiped. The guide says to hand out a new invite then.
 	invite := strings.TrimSpace(s.operate("invite"))
-	over := time.Now().Add(s.outageTime())
+	over := time.Now().Add(outageTime(s.patience))
 	sleep(s.life, 2*time.Second)
 	newcomer.duringFault(emptyDisk, func() {
 		newcomer.stop(syscall.SIGKILL)

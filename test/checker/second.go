@@ -25,19 +25,19 @@ type secondSwarm struct {
 // secondModel is how the record names the second swarm's model.
 const secondModel = "second"
 
-func (s *swarm) buildSecondSwarm() (*secondSwarm, error) {
-	server, err := s.newMachine("second-server", seed, "")
+func newSecondSwarm(first *swarm) (*secondSwarm, error) {
+	server, err := first.newMachine("second-server", seed, "")
 	if err != nil {
 		return nil, err
 	}
-	user, err := s.newMachine("second-user", chatter, netns.Cone)
+	user, err := first.newMachine("second-user", chatter, netns.Cone)
 	if err != nil {
 		return nil, err
 	}
 	server.args = []string{"host", "--http", httpAddr}
 	server.joinsByCommand = true
 	user.joinsByCommand = true
-	return &secondSwarm{swarm: s, server: server, user: user}, user.enlarge()
+	return &secondSwarm{swarm: first, server: server, user: user}, user.enlarge()
 }
 
 // launch has the user chat in the first swarm, and only then join the second.

@@ -143,11 +143,11 @@ func (s *swarm) build() (err error) {
 		const only = "table ip watch { chain out { type filter hook output priority 0; ip daddr != %s reject; }; }"
 		s.must(w.host.Nft(fmt.Sprintf(only, s.trackers[i].host.Addr)))
 	}
-	s.second, err = s.buildSecondSwarm()
+	s.second, err = newSecondSwarm(s)
 	if err != nil {
 		return err
 	}
-	s.web, err = s.serveWeb()
+	s.web, err = serveWeb(s)
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (s *swarm) rollUpgrade(ctx context.Context) {
 		})
 	}
 	upgradeEvery(2)
-	over := time.Now().Add(s.outageTime())
+	over := time.Now().Add(outageTime(s.patience))
 	s.await(survives, "an upgraded tracker has donors of both protocols", defaultPatience+s.slack, func() bool {
 		protocols := map[int]bool{}
 		for _, v := range s.ask(0).Versions {

@@ -31,7 +31,7 @@ type webServer struct {
 }
 
 // serveWeb starts a web server that lasts as long as the swarm.
-func (s *swarm) serveWeb() (*webServer, error) {
+func serveWeb(s *swarm) (*webServer, error) {
 	host, err := s.internet.Host()
 	if err != nil {
 		return nil, err
