@@ -21,7 +21,8 @@ a wrapper around the pager find the chat's estimate of its wait, and another wra
 | **`node` starts every role, and gives the chatter the running parts.** | Taken. The tracker and the donor already worked this way. |
 
 A donor lists models too, and takes slices from its owner's chatter. That code went to a third package, `node/inventory`.
-All roles still share one `node.Config`, and each ignores the fields of the others.
+All roles still share one `node.Config`, and each ignores the fields of the others. We chose not to split it: only six of its fields are for
+one role alone, and the commands, the owner's limits, the lab and the tests all fill it in one place for any role.
 
 ## What changed
 
