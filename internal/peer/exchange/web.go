@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/peer/webseed"
@@ -55,7 +56,7 @@ type webServers struct{ *Exchange }
 
 func (x webServers) Origin(model manifest.ModelID) schedule.Origin {
 	switch {
-	case x.url(model) == "":
+	case webURL(x.cfg.Metadata, model) == "":
 		return schedule.SeedOrigin
 	case x.cfg.Web == nil:
 		return schedule.NoOrigin
@@ -102,15 +103,15 @@ func (x webServers) Ping(model manifest.ModelID) {
 
 func (x webServers) HangUp(model manifest.ModelID) { x.web[model].link.close() }
 
-// url returns the address that the catalogue gives for a model, or "" if it gives none.
-func (x webServers) url(model manifest.ModelID) string {
-	entry, _ := x.cfg.Metadata.Catalog().Model(model)
+// webURL returns the address that the catalogue gives for a model, or "" if it gives none.
+func webURL(meta *metadata.Store, model manifest.ModelID) string {
+	entry, _ := meta.Catalog().Model(model)
 	return entry.URL
 }
 
 // server returns the record of a model's server. It starts a new record if the operator has moved the model.
 func (x webServers) server(m *manifest.Manifest) (s *webServer, err error) {
-	url := x.url(m.ID())
+	url := webURL(x.cfg.Metadata, m.ID())
 	known := x.web[m.ID()]
 	isCurrent := known != nil && known.Server != nil && known.url == url
 	if isCurrent {
@@ -146,7 +147,7 @@ func (x webServers) connect(s *webServer, m *manifest.Manifest, ping httprange.R
 // dropMoved ends the sessions with servers that the catalogue no longer names.
 func (x webServers) dropMoved() {
 	for model, s := range x.web {
-		if s.link != nil && x.url(model) != s.url {
+		if s.link != nil && webURL(x.cfg.Metadata, model) != s.url {
 			s.link.drop()
 		}
 	}
