@@ -36,6 +36,7 @@ func runAttack(invite catalog.Invite, attack, model string, length time.Duration
 }
 
 // findTarget picks the holders of the model's first slice, which every chat needs. The seed is among them.
+// It reports false if it finds none, as when the tracker has just restarted.
 func findTarget(ctx context.Context, scout *node.Chatter, model string) (target hostile.Target, ok bool) {
 	m, err := scout.TrackerClient().Model(ctx, model)
 	if err != nil {
@@ -50,5 +51,5 @@ func findTarget(ctx context.Context, scout *node.Chatter, model string) (target 
 	for _, holder := range lists[0] {
 		target.Holders = append(target.Holders, holder.Peer)
 	}
-	return target, true
+	return target, len(target.Holders) > 0
 }
