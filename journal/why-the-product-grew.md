@@ -1,6 +1,6 @@
 # Why the product grew, and how little could be deleted
 
-**Decision: the product stays at about 67,700 lines, up from 50,500. A search for dead and repeated code found only 163 lines to
+**Decision: the product stays at about 67,800 lines, up from 50,500. A search for dead and repeated code found only 163 lines to
 delete. To be much smaller it would have to lose features or comments, and we removed neither. This still stands.**
 
 ## The problem
@@ -15,13 +15,13 @@ This command counts it:
 A line counts as code if Go's scanner finds any token on it other than a comment. The packages that support tests are
 `llamatest`, `nodetest`, `trackertest`, `indextest` and `loopback`.
 
-| lines | at 55b2be3 | at 5ed0f77a | growth |
+| lines | at 55b2be3 | at 2bdb536f | growth |
 |---|---|---|---|
-| code | 39,119 | 49,973 | 10,854 |
-| comments | 4,883 | 9,391 | 4,508 |
+| code | 39,119 | 49,974 | 10,855 |
+| comments | 4,883 | 9,469 | 4,586 |
 | blank | 5,256 | 6,708 | 1,452 |
 | packages that support tests | 1,233 | 1,603 | 370 |
-| **all** | **50,491** | **67,675** | **17,184** |
+| **all** | **50,491** | **67,754** | **17,263** |
 
 So a quarter of the growth is comments, which were [rewritten as whole sentences](plain-words.md). Nearly two thirds is code, and
 that is spread over every part. It includes the lines that one assignment to a line and named conditions take, which we did not count apart.
@@ -30,7 +30,7 @@ that is spread over every part. It includes the lines that one assignment to a l
 |---|---|---|
 | `network` | 1,685 | [sessions over datagrams](datagram-sessions.md), which are 962 lines |
 | `cmd/kestrel`, `cli` | 1,500 | [sharing from home](sharing-from-home.md), and [several swarms](several-swarms.md) |
-| `peer` | 1,490 | [filling the link](filling-the-link.md), and more of the scheduler |
+| `peer` | 1,491 | [filling the link](filling-the-link.md), and more of the scheduler |
 | `engine` | 1,321 | [drafts](drafting-ahead.md), [lookup tables](lookup-tables.md) and sample chats |
 | `standin` | 1,247 | all of it: [stand-ins for the trackers](stand-ins.md) |
 | `tracker` | 960 | [enrolled donors](enrolled-donors.md), and bearing overload |
@@ -84,3 +84,4 @@ These counts include embedded methods. Nine fixtures in `_test.go` files are sti
 | `child.model` | 56 | 45 | `kvCache` |
 | the lab's `run.swarm` | 56 | 49 | `eventLoop` |
 | the simulation's `node`, and three types that embedded it | 67 to 84 | 49 at most | `chat`, `donor` and `tamperer` |
+| `exchange.webServers`, and the checker's `swarm` | 51 and 53 | 50 | Small helpers became plain functions. |
