@@ -40,5 +40,8 @@ Reading them all also found advice of `kestrel doctor` that a rename had garbled
 The price is length. A wrapped error now sometimes names its subject twice, as in `bad invite: the invite is for an older kestrel`.
 A few phrases were kept word for word, because tests of faults or other programs match them: `no reachable holder`, `behind the swarm` and `prompt is too long`.
 
+One rewording was taken back. Two errors about slices had gained the word `llama.cpp`, by which the checker excuses a turn while it is killing the engine.
+
 The lab and the tests had private words too. A *vice* is now a misbehaviour, a *bell* a wake-up pipe, a *parcel* a segment, an *errand* relayed bytes, and an *agenda* an event queue.
+A *mob* is a botnet, and its *blows* are hits.
 The scenario key `boast` stays, because it is part of the format.

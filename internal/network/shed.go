@@ -65,7 +65,8 @@ func newLoadShedder(cores int) *loadShedder {
 
 // allows reports whether one more handshake may begin now, and counts it.
 func (s *loadShedder) allows(now time.Time) bool {
-	// The assured handshakes are used last, so that steady traffic does not leave none for a busy moment.
+	// A few handshakes a second are allowed under any load. That allowance is used last, so that steady traffic
+	// leaves some of it for a busy moment.
 	hasSpareCapacity := !s.busy(now) && s.further.AllowN(now, 1)
 	if hasSpareCapacity || s.assured.AllowN(now, 1) {
 		return true

@@ -20,7 +20,8 @@ import (
 // Peer is a node that trades slices with others, which every role but the tracker does.
 type Peer struct {
 	*Node
-	// trackers answers queries from the trackers, or from stand-ins while there are none. trackerClient never uses stand-ins.
+	// The field trackers sends this node's queries to the trackers, or to stand-ins while no tracker answers. The field
+	// trackerClient never uses stand-ins.
 	trackers      *standin.Client
 	trackerClient *trackerclient.Client
 	exchange      *exchange.Exchange

@@ -203,7 +203,8 @@ func (link *linkedSlice) open(d disk) (file, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The files are those that were imported, followed by the one that has the chunk hashes.
+	// The slice is read from the user's imported files, followed by the one that has the chunk
+	// hashes.
 	paths := link.table.Paths
 	hashes := manifest.Extent{File: len(paths), Offset: link.hashesAt, Length: int64(link.Chunks()) * manifest.HashBytes}
 	f := new(linkedFile)

@@ -31,7 +31,7 @@ func (m *priorityMutex) Unlock() {
 // use it.
 func (m *priorityMutex) LockFirst() { m.held.Lock() }
 
-// UnlockFirst undoes LockFirst.
+// UnlockFirst releases a lock that was taken with LockFirst.
 func (m *priorityMutex) UnlockFirst() { m.held.Unlock() }
 
 // share lets the privileged caller, and no other, take the lock while f runs. The caller of share must have called Lock.
@@ -41,10 +41,12 @@ func (m *priorityMutex) share(f func()) {
 	f()
 }
 
-// maxPostponed is how many reports may wait for a survey to end. A large tracker receives that many in half a second.
+// maxPostponed is how many peers' reports may wait while the tracker goes over every slice or donor. A large tracker
+// receives that many in half a second.
 const maxPostponed = 8192
 
-// A postponedReport is one that arrived during a survey.
+// A postponedReport is a peer's report that arrived while the tracker was going over every slice or donor, and waits for
+// that to end.
 type postponedReport struct {
 	session *session
 	report  *wire.Report
@@ -76,7 +78,8 @@ func (s *session) handleInTurn(m wire.Message) error {
 	return t.handle(s, m, time.Now())
 }
 
-// handleFirst is handleInTurn for the socket's goroutine, which goes ahead of other callers and does not wait for a survey.
+// handleFirst handles a message on the goroutine that reads the socket. That goroutine takes the lock ahead of other
+// callers, and does not wait while the tracker goes over every slice or donor.
 func (s *session) handleFirst(m wire.Message) error {
 	t := s.tracker
 	t.mu.LockFirst()
@@ -92,7 +95,8 @@ func (s *session) handleFirst(m wire.Message) error {
 	return s.handleInTurn(m)
 }
 
-// postpone keeps m until the survey ends, if it is a report and there is room. A ping is answered at once.
+// postpone keeps m until the tracker has finished going over every slice or donor, if m is a report and there is room. A
+// ping is answered at once.
 func (s *session) postpone(m wire.Message) bool {
 	t := s.tracker
 	report, isReport := m.(*wire.Report)

@@ -111,7 +111,8 @@ type Demand struct {
 	Asked, Of int
 }
 
-// Demands lists the slices of a model that chats use most, in answer to GetDemand. It includes one of the deepest layer that a chat has reached.
+// Demands lists the slices of a model that chats use most, in answer to GetDemand. It also includes one slice of the deepest layer
+// that any chat has reached.
 type Demands struct {
 	Slices []Demand
 }

@@ -27,7 +27,7 @@ func (l *Layout) ReadHeaders(readSlice func(slice int) ([]byte, error)) ([]*gguf
 type denseReader struct {
 	layout    *Layout
 	readSlice func(slice int) ([]byte, error)
-	// offset is the position in the stream just after the bytes in rest.
+	// offset is the position in the model's dense bytes up to which the reader has fetched. The bytes in rest end there.
 	offset int64
 	rest   bytes.Reader
 }

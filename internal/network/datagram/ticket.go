@@ -19,8 +19,9 @@ const (
 	ticketLife = 7 * 24 * time.Hour
 	// cookieLife is how long after it is issued a cookie can be used to begin a session.
 	cookieLife = 30 * time.Second
-	// maxSweepGap is the most time between two sweeps that counts against a cookie. A longer gap means that
-	// the tracker was paused, and a peer's first request may have been waiting for all that time.
+	// maxSweepGap is the most time between two of the tracker's sweeps of its sessions that counts toward the age of a
+	// cookie (its proof of a peer's address). A longer gap means that the tracker was paused, and a peer's first
+	// request may have been waiting for all that time.
 	maxSweepGap = cookieLife / 2
 
 	claimsBytes       = 2 + 8 + 32 + 32 + len(secret{})
@@ -145,7 +146,8 @@ func (i *issuer) expired(c cookie) bool {
 	return i.uptime()-c.issued() > cookieLife
 }
 
-// uptime is the clock of cookies: how long the tracker has been running, without its pauses. The lock must be held.
+// uptime is the clock by which cookies expire. It returns how long the tracker has been running, without its pauses.
+// The lock must be held.
 func (i *issuer) uptime() time.Duration {
 	return i.uptimeAtSweep + min(time.Since(i.sweptAt), maxSweepGap)
 }

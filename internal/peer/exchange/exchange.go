@@ -257,7 +257,8 @@ func (x *Exchange) Prefetch(model manifest.ModelID, likely []wire.Demand) {
 	})
 }
 
-// Counted passes on a tracker's counts of the slices that chats use. From them the scheduler judges whether this node's chat is ahead of all others.
+// Counted gives the scheduler a tracker's counts of the slices that chats use. From them the scheduler judges whether this node's
+// chat is ahead of all others.
 func (x *Exchange) Counted(model manifest.ModelID, demand []wire.Demand) {
 	x.do(func() { x.sched.Counted(model, demand) })
 }

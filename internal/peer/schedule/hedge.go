@@ -97,7 +97,8 @@ func (d *downloader) penalizeSilence(n *neighbour, w *want) {
 	if !d.isOverdue(n, w) {
 		return
 	}
-	// A chat's asks may wait long at an honest source, but repairs are guaranteed a share of every volunteer's uplink.
+	// Silence counts more against a source that owes a repair. A chat's requests may wait long at an honest source, but repairs are
+	// guaranteed a share of every volunteer's uplink.
 	inexcusable := n.receivedChunks == 0 || w.class == wire.ClassRepair
 	if !n.isOrigin() && inexcusable {
 		n.penalize(d.now)

@@ -266,7 +266,7 @@ func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 		n.measuredS = 0
 		n.penalizeSeverely(d.now)
 	} else {
-		// The source has delivered before, so this node's view of it may only have been out of date.
+		// The source has delivered before, so this node's idea of what it has may only have been out of date when it refused.
 		n.penalize(d.now)
 	}
 	d.replanSoon(w)

@@ -18,7 +18,8 @@ const (
 	unmeasuredHeadroom = 1.5
 	// lanProbeS is how often an uplink on a LAN is tried at a higher rate, for one second each time.
 	lanProbeS = 20.0
-	// earlyS is how much sooner than its time the clock admits a batch, if the node is awake anyway. That saves most of its wake-ups.
+	// earlyS is how much before its time a batch of chunks may be released, if the node is awake anyway. That saves most of the
+	// wake-ups for releasing batches.
 	earlyS = 0.01
 	// peakNoise is how many times the true rate a measured peak may be, because sending in batches makes the measurement swing.
 	peakNoise = 1.05
@@ -48,7 +49,7 @@ type uplink struct {
 	unwritten int
 	// nextSend is when the next batch may be sent even if earlier ones are still unwritten.
 	nextSend instant
-	// clockedRate is the rate from which nextSend was worked out.
+	// clockedRate is the uplink's rate from which the time of the next batch (nextSend) was worked out.
 	clockedRate float64
 }
 
@@ -104,8 +105,9 @@ func (u *uplink) clockRate() float64 {
 	return u.ClockShare * rate / (1 + chunkS/recentS)
 }
 
-// retime moves nextSend if the uplink's rate has changed, since the bytes that the clock is waiting for then take another time.
-// Otherwise batches that were sent at the governor's low first rate would stop the clock while that rate climbs.
+// retime moves the time at which the next batch may be sent, if the uplink's rate has changed, since the bytes already sent then
+// take a different time. Otherwise batches that were sent at the governor's low first rate would hold the next one up while that
+// rate climbs.
 func (u *uplink) retime() {
 	rate := u.clockRate()
 	if waitS := u.nextSend.since(u.now); waitS > 0 {

@@ -170,7 +170,8 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	return report
 }
 
-// hasNews reports whether r says anything to a tracker that was last sent the given vitals.
+// hasNews reports whether a report would tell a tracker anything new, given the figures about this node that the tracker was last
+// sent.
 func hasNews(r *wire.Report, last wire.Vitals) bool {
 	return len(r.News)+len(r.Traffic) > 0 || r.Vitals != last
 }

@@ -11,7 +11,8 @@ import (
 // These constants are the times after which an order that a donor is carrying out is overdue. The donor may still
 // finish it, but the planner stops counting on it, so a slow donor delays a slice only this long.
 const (
-	// A repair gets minRepairPatience, and patiencePerChunk for each chunk of its slice, up to maxRepairPatience.
+	// These three constants set how long a repair may take before it is overdue: minRepairPatience, plus
+	// patiencePerChunk for each chunk of its slice, but at most maxRepairPatience.
 	maxRepairPatience = 40 * time.Second
 	minRepairPatience = 8 * time.Second
 	patiencePerChunk  = time.Second / 2
