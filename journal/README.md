@@ -32,6 +32,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [one-governor](one-governor.md): One congestion controller for a node's whole link.
 - [cheap-guest](cheap-guest.md): Fewer wake-ups for a gigabyte, and what they cost the household.
 - [what-real-links-still-lost](what-real-links-still-lost.md): Slow senders, shallow buffers, and TCP under loss.
+- [filling-a-fast-uplink](filling-a-fast-uplink.md): Why one batch at a time filled a fast link late.
 - [lying-to-the-governor](lying-to-the-governor.md): What limits a peer that hides a queue, or invents one.
 - [download-cap](download-cap.md): A cap on downloads is kept by when a node asks.
 - [sharing-from-home](sharing-from-home.md): One command and one link, behind a router with no hairpin NAT.

@@ -45,15 +45,6 @@ We take the first two rows for the first fix's doing, and the last for the secon
 A call pays both queues while a node downloads and uploads. That came to 26 to 29 ms against a bar of 25, and to 25 to 29 ms at 55b2be3. So the downlink's target fell from 12 ms to 10.
 It is now 22.9, 23.9 and 23.9 ms, and downloads are as fast as before. One run of four from a lone sender got 88 Mbit/s in place of 93. The p95 of that trial is unsteady, and was 37, 56 and 80 ms against a bar of 80.
 
-**Three of the household's bars are missed.**
-
-| | 55b2be3 | dddeee0 | now | bar |
-|---|---|---|---|---|
-| of an uplink of 500 Mbit/s, over the first 20 s | 455, 456 | 451, 453 | **439 to 444** | 450 |
-| of a gigabit uplink, likewise | | 907, 909 | **878 to 891** | 900 |
-| a housemate's upload behind a 10 ms buffer, likewise | 9.2, 10.1 | 9.1 | **10.6, 12.0** | 16 |
-
-The last [was missed before](what-real-links-still-lost.md#a-housemates-upload-behind-a-shallow-buffer). In the first two the link is as full as ever, but it fills 0.4 s later. That came with [one batch at a time](one-upload-window.md): f6eb299 gives 439 and 882.
-We guessed at the uplink's clock, and were wrong: a faster clock, more probing, and two batches at once on fast links each changed nothing.
-That commit also changed how a downloader judges its own link, which is where we would look next. Two batches at once did lower the p99 ratio of 30 simulated swarms, by 0.04, and we did not pursue it.
+Two more bars were missed for a while, because [a fast uplink filled 0.4 s later](filling-a-fast-uplink.md), which was not the beat's doing.
+One is still missed, as it was before: [a housemate's upload behind a shallow buffer](what-real-links-still-lost.md#a-housemates-upload-behind-a-shallow-buffer).
 On a host that loses time, the bars for shallow buffers and for a first slice are missed now and then, by 55b2be3 as well.

@@ -88,7 +88,7 @@ and the whole of `launch-night` now peaks at about 120,000 chunks a second with 
 
 ## A fifth less for a chunk: missed
 
-We set out to make a chunk in `launch-small` a fifth cheaper than at 55b2be3. **It costs 4 to 11% more.** The savings below were spent on a scheduler that sends smaller batches, and has a lower p99 excess.
+We set out to make a chunk in `launch-small` a fifth cheaper than at 55b2be3. **It costs 3% less** after [a second search](#a-second-search), and cost 4 to 11% more before that. The savings below were spent on a scheduler that sends smaller batches, and has a lower p99 excess.
 These ran alternately on three virtual machines of 8 cores, whose speed drifts by about a tenth between runs.
 
 | seed | µs for a chunk at 55b2be3 | at bcdcc5f | p99 excess at 55b2be3, s | at bcdcc5f |
@@ -125,3 +125,45 @@ These are from the simulation of `launch-small`, with four to six seeds.
 
 In the lab, on a third of the swarm, those three together took 265 µs beside 322 at 55b2be3 and 307 without them. That is still not quite a fifth, and p99 excess matters more, so we did not take them.
 A node that needs the CPU [makes such savings by itself](late-work.md), and then takes 223 to 246 µs.
+
+### A second search
+
+We sampled the whole machine again, and counted a node's wake-ups by their cause. A chunk takes 0.95 writes and about 1.4 wake-ups: 0.9 for a message that arrives or has left,
+0.2 for a UDP packet and 0.2 for the scheduler's alarm. The counts are from a run that lost most of its chatters, so they are rough.
+
+| share of the nodes' CPU | |
+|---|--:|
+| going to sleep and waking up, in Go's scheduler and in `epoll` | 17% |
+| the scheduler's policy | 12% |
+| TCP and TLS, for messages | 11% |
+| the UDP socket: QUIC, and sessions with trackers | 9% |
+| Go's monitor thread | 9% |
+| allocating and collecting memory, which the other rows include in part | 9% |
+| the store | 8% |
+| dials and handshakes over TCP | 5% |
+
+These ran three or four at a time on a virtual machine of 8 cores, each with a quarter to three tenths of the swarm. The first figures of the first three rows are from a round whose lag made it void.
+
+| change, by itself | CPU saved | what it costs | |
+|---|--:|---|---|
+| the upload clock admits a batch up to 10 ms early if the node is awake anyway (921bca79); its alarm was four fifths of all alarms | 3% | nothing: see below | kept |
+| idle writing goroutines are kept, and a write seldom moves its deadline (3dd8cea4) | 1%, 1% | 40 lines | kept |
+| frames are decoded in the read buffer, and TCP's calls allocate nothing, much as in 4eda6a3 | 0%, −1% | code | not taken |
+| the swarm's counts are polled less often unless more slices become likely (e9dd0d60; a draft was timed) | 3% | 0.01 of the p99 ratio | removed |
+| the store writes with raw system calls, which do not wake the monitor thread | 3% | A slow disk would stop the whole node. ext4 has no write that promises not to wait. | not taken |
+| a build that is guided by a profile | −2% | | not taken |
+
+The p99 ratio of 29 simulated small swarms, over five or six values of `--luck`, was 1.492 before, 1.496 with the early clock, and 1.506 with the slower poll too. One run varies by 0.01.
+On eight seeds of `launch-small` the early clock moved it from 2.247 to 2.239.
+
+*A wrong guess:* that allocations, at 7% of the profile, would give half of that back. We infer that the time is that of touching cold memory, which whatever takes their place must touch too.
+
+Then 55b2be3 and 5ed0f77a ran at the same time on that machine, each with `--fraction 0.45`, and the new one with `--no-profile`. No run was void.
+
+| seed | µs for a chunk at 55b2be3 | at 5ed0f77a | p99 excess at 55b2be3, s | at 5ed0f77a |
+|---|--:|--:|--:|--:|
+| 41 | 318 | 309 | 28.1 | 27.3 |
+| 42 | 364 | 352 | 25.1 | 24.2 |
+| 43 | 339 | 331 | 20.9 | 19.4 |
+
+So the bar is still missed. We found no more than 4% that is free, and the rest would have to be bought with p99 excess.

@@ -2,6 +2,7 @@
 
 **Decision.** An uploader hands the transport one batch at a time, and a clock admits more while a slow receiver holds a batch up (f6eb299). Users, the lab and the simulation
 all run that one policy. Where links have no packets, a model of the governor supplies its rates (d8e8e84). Both stand.
+The clock has since learnt to [follow a rising rate](filling-a-fast-uplink.md).
 
 ## The problem
 
@@ -19,6 +20,43 @@ They are sums of p99 excess over those of 55b2be3, in the simulation.
 | 1.00 | 1.19 | 1.27 |
 
 So users' small swarms were a fifth slower than we had reported.
+
+## How well the model agrees with real packets
+
+The model's rates are to be within 20% of the real governor's on kernel links. To measure that, a bare node keeps one direction of its link full, to or from eight peers, and notes its governor's rates
+twenty times a second. The model is shown the same full link. These are in Mbit/s, from one run on a virtual machine of 8 cores, with a round trip of 60 ms.
+
+    sudo go run ./lab/household -model -seconds 10
+
+| uplink | first second: real | the model | the model at first | next second: real | the model | later: real | the model |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 10 | 11.7 | 10.1 | 10.0 | **7.8** | 10.0 | 9.6 | 10 |
+| 25 | 22.9 | 22.7 | 22.4 | 23.1 | 25.0 | 24.4 | 25 |
+| 50 | 41.5 | 37.5 | 40.4 | 44.4 | 50.0 | 49.3 | 50 |
+| 200 | 78 | 67 | **126** | 198 | 212 | 198 | 200 |
+| 500 | 77 | 67 | **255** | 475 | 502 | 495 | 500 |
+| a seed's 200 | 150 | 136 | 154 | 188 | 200 | 198 | 200 |
+| a seed's 1,000 | 234 | 200 | **562** | 1,119 | 1,051 | 995 | 1,000 |
+
+**The rate that it settles on was always right, within 5%. Its climb was not.** The real governor hears of each rise a round trip and a measurement later, and so grows e-fold in 0.28 s. The model had no such delay, and grew e-fold in 0.13 s.
+It now climbs as slowly, and overshoots for 0.15 s as the real one does (60dcd2be). Those two numbers were fitted to three earlier runs of these trials, and the table is from a fourth.
+That is a change of instrument. By itself it moved the p99 ratio of 29 simulated small swarms by +0.014 in a draft and by −0.008 as it stands, which is noise.
+On one large swarm, over four runs, it raised p99 excess from 16.0 to 17.0 s.
+
+- One figure is still off. On a link of 10 Mbit/s the real governor spends its second second draining the queue of its overshoot, and the model is 8 to 29% above it, in four runs.
+- Capacities agree within 2%, on these uplinks and on downlinks of 50 to 500 Mbit/s. The model knows one 0 to 0.15 s sooner or later than the real governor, and 0.35 s sooner on the slowest uplink.
+- The rate that a downlink allows is not compared, since the scheduler does not use it.
+- The model paces nothing, so a fresh, fast uplink still sends sooner in the emulation than it could. And its climb is that of a round trip of 60 ms, whatever the scenario's delays.
+
+*A fault in the trial:* at first each sender had no peer but the home. It then took the home's queue for its own and slowed down, so the home saw its downlink full late, or never. The senders now know each other.
+
+A whole swarm agrees too. This is `home-links` with `--no-profile`, on the same machine, after the change. Its links lose packets, so the emulation is `--links calibrated`. No turn was wrong or failed, and no run was void.
+
+| seconds: kernel, calibrated | seed 201 | 202 | 203 | calibrated over kernel, in sum |
+|---|---|---|---|--:|
+| p99 excess | 55.5, 58.0 | 73.2, 72.5 | 67.8, 64.7 | 0.99 |
+| mean excess | 24.8, 26.9 | 35.2, 34.9 | 30.9, 33.5 | 1.05 |
+| p50 stall | 32.6, 30.7 | 34.4, 35.1 | 30.2, **42.4** | 1.11 |
 
 ## Why the lab was twice as slow as the simulation
 

@@ -63,6 +63,22 @@ So once the buffer is known to be shallow, a volunteer steps back at every sign 
 With real packets the housemate climbs for 15 to 20 s, which is cubic's own pace, and then has **18.2 Mbit/s of 20**. Over the first 40 s that is 14.4, so `up-rival-shallow` still misses its bar of 16.
 Alone we use 18.4, and a call loses 0.1% of its packets.
 
+**Giving way faster to an upload that grows** (ad8fc4cb). Even so the housemate lost a packet every few seconds, since 3% of the link is soon used up. But if a queue shows at a lower rate than it lately has,
+somebody else must have grown. The node then steps back by a quarter. These are over the first 20 s, in Mbit/s, and both uploads begin together.
+
+| | the housemate, in virtual time | we, alone | the housemate, with real packets | we, alone |
+|---|--:|--:|--:|--:|
+| no node at all (`rival-alone-shallow`) | 17.7 | | 17.5, 17.7, 16.5, and 13.9 on a busy machine | |
+| before | 11.7 | 18.4 | 10.0, 9.6, 10.6 | 17.9, 17.8, 17.8 |
+| halve, if the queue shows 8% below the last one | 13.9 | 14.9 | | |
+| halve, if it shows 8% below the average of the last few | 12.9 | 18.4 | | |
+| **step back a quarter, likewise** | 13.6 | 18.4 | 12.2, 12.9, 13.2, 12.5 | 18.0, 17.7, 18.0, 18.3 |
+
+The runs in which we are alone shared their machine with two other trials, but for the last. One queue is too noisy to compare with, and so the first design kept fleeing from itself.
+
+**The bar of 16 is still missed.** It is 93% of what the housemate gets with the link to itself. What is left is lost in the first second, when our first overshoot cuts its window from 8 Mbit/s to 2 or 3,
+and cubic wins back only 1.4 Mbit/s a second. To avoid that, a node would have to start far more slowly on every link, since it cannot know a shallow buffer before it has filled one.
+
 - The price is paid on links that pause: with a stop of 40 ms every 1.3 s we use 80%, where we used 93%. Ignoring readings deeper than the buffer did not help.
 - A deep buffer that overflows reports its loss before its queue, and passed for a shallow one. That had been harmless. Now a long queue undoes the verdict.
 - The verdict needs a moment of heavy loss, and lasts two minutes at first. A buffer of 15 to 20 ms does not overflow while we are alone, so a housemate who begins later may get, as before, only a fifth of the link at 15 ms and three quarters at 20.
