@@ -51,8 +51,14 @@ The trial with no tracker failed by itself, for the old invite, and the demand f
 |---|---|---|---|---|---|---|
 | 330001 | 8, of a virtual machine | 48,410 | 697 | 15.5 s | 14.5 | kept |
 | 330002, enrolled | 6, of the same | 52,405 | 866 | 20.4 s | 16.2 | kept |
+| 330003 | 9, of an overloaded machine | 47,007 | 1,050 | 14.0 s | 25 | **5 was broken** |
+| 330004, enrolled | 9, of the same | 34,268 | 1,096 | 18.8 s | 22 | kept |
 
-Both ran on the product as it was at b722e8b, and the first with a quicker upgrade. Rates were 98 to 108% of their caps, where about 120% would fail.
+The first two ran on the product as it was at b722e8b, and the first with a quicker upgrade. The others ran side by side at fdcd2a0. No reply was wrong. No rate was over 108% of its cap, where about 120% would fail.
+
+**330003 found a fault, which is open: with no tracker, nobody can start from a seed that has lost its key.** Such a seed signs its new identity into the catalogue, but with no address. So even a new invite names only the old identity.
+Both trials without trackers failed for that. A swarm from a plain `kestrel init` does the same once `seed/identity.key` is deleted, and starting the seed once with `--advertise` cures it.
+The seed could take over its predecessor's address, but it cannot tell a lost key from a folder that was copied to a second machine. The storm still demands an answer.
 
 A storm keeps 4.2 to 4.6 cores busy, and the nodes use nine tenths of that. A larger swarm would therefore cost as much for each turn, and shorter rests would change the faults. So the cheapest way to more turns is five storms side by side on 32 cores:
 
@@ -75,6 +81,9 @@ Last round somebody caused each fault by hand, on victims that the lab did not s
 `nine-machines` ran once on nine virtual machines, with 20 MB slices, NAT, 0.5% loss and round trips of 60 ms. It had 17 faults. All 12 turns were right, and all 251 finished slices outlasted their power cuts.
 The worst excess of the crowd was 9.7 s against the lab's 7.3 s, and of the day 22.6 s against 57.3 s. With so few turns that shows only that the tool works.
 
+We also played `sixty-machines` in namespaces on one machine, with a quarter of its rates and of its slices' size, and no delay. **On a host with ten times more work than cores, no turn ended:** the seed sent 14 of its 50 Mbit/s, and left before the model was out.
+On a quiet host, for the crowd's first 150 s, the seed sent 47 Mbit/s and three first turns ended, where the lab had ended one by 140 s. So read how busy the machines were before blaming the swarm. The whole scenario has not yet run on 64 machines.
+
 ## Changes to existing tests
 
 These are the changes that [the last check](outside-check-4.md#changes-to-existing-tests) had not judged. For the renames we compared, commit by commit, the numbers, comparisons, units of time and calls that fail a test
@@ -91,4 +100,10 @@ in the lines removed and added, and read each difference. We also looked for che
 | 79df955 | The usual time in `make hostile` is the median of five trials. | Yes. The limits are the same, and an attack is still judged by one trial. One lucky or unlucky usual trial no longer moves the bar. |
 | 9ce5bcf | A lazy donor delays the repair of a small slice by 8.5 s, and of a real one still by 40 s. | Stricter. |
 | 107cf25, beca5a2, 520ac10, 8f395e4, 197ccf0, d7e9d2c, dddeee0, 8904396, 24ca8c0, 9914b88, 75e51ad | Tests follow a new call or share a helper. | Yes. |
-| 43e7f24, 770e477 | Expected values follow a new order of eviction, and the checks of a removed trial go with it. | Not fault tests. |
+| 211ad13 | A test waits for its liars to save their vouchers before it stops them. | Yes. Only the set-up changed. |
+| 0f83351 | The tests of replays let the tracker sweep while time passes. | Yes: the times and checks are the same. A cookie now does outlive its 30 s while the tracker is paused, and a new test says so. |
+| 4d9c0b6 | A test's tracker also handles the rest of a request. | Yes. No expectation changed. |
+| 09040d0 | Attackers that are told of no holder land no blow, and do not crash. | Yes. A thorough storm still demands blows of each attack. |
+| 9590fb1, e00c6ba, 9c88100, 07d3b33, 9260ad8, 30eed72 | More renames, and harnesses that gained an option. | Yes, by the counts above; we did not read them line by line. |
+| f639971 | With a patience of one, a draft is shown by a repeated ask, and not by a guess. | Slightly looser for that one case, but not a fault test. The logits are compared as before. |
+| 43e7f24, 770e477, 5ed0f77 | Expected values follow a new order of eviction, and the tests of removed code go with it. | Not fault tests. |
