@@ -80,6 +80,8 @@ Two runs of CI had each failed on one test. We read every test that drives real 
 | the same | The tests' wait for the manifest looked for an empty histogram, which no status has had since a296e9d. So the test killed the tracker in that half second. Most tests in `test` begin with that wait. | The wait reads the tracker's disk. |
 | `TestTheWindowsReleaseUnderWine`, with "fork/exec: Internal error" | Linux puts a process's heap anywhere in a gigabyte. Wine must map a page at 0x7ffe0000, inside that range, and Debian's Wine 8 has no preloader to reserve it. A heap of 132 kB covers it about once in 8,000 starts. | The test runs Wine under `setarch --addr-no-randomize`. |
 | `TestADraftLeavesNoTrace` saw no draft | The engine times each draft, and pauses drafts for 64 tokens after one that cost 16 times its wait. A process that loses its core in the first draft does that. In three of the models, a first draft that lasts one layer guesses nothing. | Such a draft is recognised by its asking twice for the same expert. |
+| `TestSurveysAndQueriesShareNothing`, in 14 runs of 120 | While orders are being written to a peer, the socket's goroutine leaves the rest of its request to the session's own. The test threw that rest away. | The test handles it. None of 200 runs has failed since. |
+| `TestShortStorm`, in 2 runs of 3 | A tracker named no holder to the attackers, as one that has just restarted does. One attack drew from the empty list, and its panic ended the storm. | Such attackers report that they reached nobody. Four storms at once then passed. |
 
 **How we knew about Wine.** Chance would not show it: 6,000 starts and 12 runs of the engine's tests all passed. So a preloaded library restarted the child until its heap lay where we wanted.
 Six other ranges near that page did no harm. With the heap at 0x7ffc1000, `CreateProcess` failed with error 1359, which is "Internal error". Load had nothing to do with it.
@@ -96,3 +98,8 @@ Reading found more that had yet to fail:
 **Wrong guesses.** The failed page's log ended with a newer catalogue, so we first suspected that one. It came six seconds after the failure, from a later step of the test.
 We also expected short time-outs to be the main danger. But with each process stopped at random for up to 1 or 1.5 s, nine packages of real processes and sockets failed only one test.
 That test freezes a donor, which our own tool had most likely woken.
+
+**The tally.** We ran `make test` five times with `GOMAXPROCS=32`, on 18 cores that had other work too. Two runs passed. One failed on the draft, and two on the attackers' panic.
+The panic was in new code, and so was the test that failed one run in eight, which the whole suite never caught. So run a new test a hundred times before it lands:
+
+    go test -race -cpu 32 -count=100 -run NAME ./PACKAGE
