@@ -51,8 +51,8 @@ The trial with no tracker failed by itself, for the old invite, and the demand f
 |---|---|---|---|---|---|---|
 | 330001 | 8, of a virtual machine | 48,410 | 697 | 15.5 s | 14.5 | kept |
 | 330002, enrolled | 6, of the same | 52,405 | 866 | 20.4 s | 16.2 | kept |
-| 330003 | 9, of an overloaded machine | 47,007 | 1,050 | 14.0 s | 25 | **5 was broken** |
-| 330004, enrolled | 9, of the same | 34,268 | 1,096 | 18.8 s | 22 | kept |
+| 330003 | 9, of an overloaded machine | 47,007 | 1,050 | 14.0 s | 23 | **5 was broken** |
+| 330004, enrolled | 9, of the same | 34,268 | 1,096 | 18.8 s | 21 | kept |
 
 The first two ran on the product as it was at b722e8b, and the first with a quicker upgrade. The others ran side by side at fdcd2a0. No reply was wrong. No rate was over 108% of its cap, where about 120% would fail.
 
