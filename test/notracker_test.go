@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 )
 
@@ -92,6 +93,20 @@ func TestASeedElsewhereIsNamedInNewInvites(t *testing.T) {
 	addr, err := loopback.FreeAddr()
 	check(t, err)
 	s.seed = s.operator.daemon("seed", "--advertise", addr)
+	newcomer := newMachine(t)
+	newcomer.run("join", strings.TrimSpace(s.operator.run("invite")))
+	newcomer.beginChat().wantReply(s.want)
+}
+
+func TestASeedThatKeepsLosingItsKeyIsNamedInNewInvites(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.tracker.kill()
+	for range catalog.MaxDialableSeeds + 1 {
+		s.seed.kill()
+		check(t, os.Remove(filepath.Join(s.operator.data, "seed", "identity.key")))
+		s.seed = s.operator.daemon("seed")
+	}
 	newcomer := newMachine(t)
 	newcomer.run("join", strings.TrimSpace(s.operator.run("invite")))
 	newcomer.beginChat().wantReply(s.want)

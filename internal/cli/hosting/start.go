@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -68,10 +69,8 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		return nil, err
 	}
 	if !slices.Contains(c.Seeds, id) {
-		// The catalogue does not list this seed's id. That happens when the operator's folder has been copied to another
-		// machine, or the seed has lost its key.
-		if err := folder.SetSeeds(append(c.Seeds, id)); err != nil {
-			return nil, fmt.Errorf("cannot add this seed's address to the swarm's catalogue: %w", err)
+		if c, err = listSeed(folder, c, id); err != nil {
+			return nil, fmt.Errorf("cannot add this seed to the swarm's catalogue: %w", err)
 		}
 	}
 	if advertise != "" && advertise != c.SeedAddrs[id] {
@@ -83,6 +82,24 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	cfg.Hosting.Advertised = cmp.Or(advertise, c.SeedAddrs[id])
 	cfg.Listen = withSeedPort(cfg.Listen, cfg.Hosting.Advertised)
 	return node.StartSeed(ctx, cfg)
+}
+
+// listSeed signs a new seed's id into the catalogue c, and returns the new catalogue.
+//
+// An id is new when the seed has lost its key, or when the operator's folder has been copied to another machine, and the two look
+// alike. So the new id is given the address of the latest seed. After a lost key, newcomers need that address while no tracker
+// answers. On another machine it is wrong, but costs only a failed dial, because a handshake checks the id.
+func listSeed(folder *publish.Folder, c catalog.Catalog, id wire.PeerID) (catalog.Catalog, error) {
+	var err error
+	if earlier := c.DialableSeeds(); len(earlier) > 0 {
+		err = folder.SetSeedAddress(id, earlier[len(earlier)-1].Addrs[0])
+	} else {
+		err = folder.SetSeeds(append(c.Seeds, id))
+	}
+	if err != nil {
+		return c, err
+	}
+	return folder.Catalog()
 }
 
 func advertiseSeed(dir datadir.Dir, id wire.PeerID, addr string) error {

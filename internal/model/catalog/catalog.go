@@ -154,15 +154,15 @@ func (c Catalog) Invite() Invite {
 	return Invite{Root: c.Root, Epoch: c.Epoch, Trackers: c.Trackers, Seeds: c.DialableSeeds()}
 }
 
-// DialableSeeds returns the seeds that have an address in the catalogue, up to MaxDialableSeeds of
-// them.
+// DialableSeeds returns the seeds that have an address, the oldest first. If there are more than MaxDialableSeeds, it returns the
+// newest, since a seed that loses its key leaves its old id behind.
 func (c Catalog) DialableSeeds() (seeds []wire.Peer) {
 	for _, id := range c.Seeds {
-		if addr := c.SeedAddrs[id]; addr != "" && len(seeds) < MaxDialableSeeds {
+		if addr := c.SeedAddrs[id]; addr != "" {
 			seeds = append(seeds, wire.Peer{ID: id, Role: wire.Seed, Reach: wire.ReachDialable, Addrs: []string{addr}})
 		}
 	}
-	return seeds
+	return seeds[max(0, len(seeds)-MaxDialableSeeds):]
 }
 
 // Sign returns the catalogue in a signed DSSE envelope. The signer must be the private half of
