@@ -45,3 +45,9 @@ One rewording was taken back. Two errors about slices had gained the word `llama
 The lab and the tests had private words too. A *vice* is now a misbehaviour, a *bell* a wake-up pipe, a *parcel* a segment, an *errand* relayed bytes, and an *agenda* an event queue.
 A *mob* is a botnet, and its *blows* are hits.
 The scenario key `boast` stays, because it is part of the format.
+
+## The test after this pass
+
+A reader who knew only the project's opening paragraph was given the draw of seed 270106, at 08ea48ba. We counted every answer that the reader marked as unsure as wrong, which leaves **36 of 40**, against a bar of 36.
+All ten messages were read correctly. The four misses were comments that used *stand-in*, *ballot* and *enrolled* without saying what they are, and one that had to be read twice. Those four are reworded,
+but others like them must remain, since the draw is a sample.

@@ -56,9 +56,10 @@ The trial with no tracker failed by itself, for the old invite, and the demand f
 
 The first two ran on the product as it was at b722e8b, and the first with a quicker upgrade. The others ran side by side at fdcd2a0. No reply was wrong. No rate was over 108% of its cap, where about 120% would fail.
 
-**330003 found a fault, which is open: with no tracker, nobody can start from a seed that has lost its key.** Such a seed signs its new identity into the catalogue, but with no address. So even a new invite names only the old identity.
-Both trials without trackers failed for that. A swarm from a plain `kestrel init` does the same once `seed/identity.key` is deleted, and starting the seed once with `--advertise` cures it.
-The seed could take over its predecessor's address, but it cannot tell a lost key from a folder that was copied to a second machine. The storm still demands an answer.
+**330003 found a fault: with no tracker, nobody could start from a seed that had lost its key.** Such a seed signed its new identity into the catalogue, but with no address. So even a new invite named only the old identity.
+Both trials without trackers failed for that. A swarm from a plain `kestrel init` did the same once `seed/identity.key` was deleted.
+A seed cannot tell a lost key from a folder that was copied to a second machine. It now takes over its predecessor's address in both cases, because a wrong address costs only a failed dial,
+and invites name the newest four seeds. `TestASeedThatKeepsLosingItsKeyIsNamedInNewInvites` holds that.
 
 A storm keeps 4.2 to 4.6 cores busy, and the nodes use nine tenths of that. A larger swarm would therefore cost as much for each turn, and shorter rests would change the faults. So the cheapest way to more turns is five storms side by side on 32 cores:
 

@@ -98,8 +98,8 @@ func (r *reporter) newerCatalog() []wire.Message {
 	return []wire.Message{&wire.Catalog{Envelope: envelope}}
 }
 
-// news returns the changes to this node's slices that the stand-in has yet to hear of, in pieces that each fit in a
-// Report.
+// news returns the changes to this node's slices that it has not yet reported to the peer which is standing in for the
+// trackers. They are split into pieces that each fit in a Report.
 func (r *reporter) news() (pieces []wire.News) {
 	c := r.client
 	c.mu.Lock()

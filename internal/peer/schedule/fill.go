@@ -103,8 +103,8 @@ func (p *prefetcher) guessFill(n *neighbour) *want {
 	return nil
 }
 
-// scoutFill starts to fetch up to limit slices that no neighbour has, among the rest of a model that is fetched while the downlink
-// is idle, so that their holders are looked up.
+// scoutFill finds sources for the idle-time download of the rest of a model. It starts to fetch up to limit slices that no
+// neighbour has, which makes the node look their holders up.
 func (p *prefetcher) scoutFill(m *model, limit int) {
 	for _, group := range m.fill {
 		for index := range m.unwanted(group, p.download.shuffleSeed%uint32(m.slices), nil) {

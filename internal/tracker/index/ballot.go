@@ -34,7 +34,8 @@ type ballot struct {
 	changed time.Time
 }
 
-// votes sums the ballots of the chatters that have used a slice, or have reached a layer.
+// votes counts chatters, to measure popularity. Each slice has a count of those who have used it, and each layer has a count of
+// those who have used any of its slices.
 type votes struct {
 	ballots int32
 	// weight is the ballots' total weight, in which each network counts as wholeVote.

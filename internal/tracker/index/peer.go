@@ -76,7 +76,7 @@ func (p *Peer) Counted() bool { return p.pool != nil && p.pool.id == countedPool
 // Established reports whether p is an active donor that has passed probation, and so is in a [Pool].
 func (p *Peer) Established() bool { return p.pool != nil }
 
-// Enrolled reports whether p has an invite that the operator has enrolled.
+// Enrolled reports whether p joined with an invite that the operator has marked as trusted to keep the promised copies.
 func (p *Peer) Enrolled() bool { return p.enrolled }
 
 // Active reports whether p is a donor that is keeping its copies, and is neither
