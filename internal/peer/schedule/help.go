@@ -127,12 +127,6 @@ func (h *helper) uplink() float64 { return cmp.Or(h.link.estimate(), h.typicalRa
 // If the urgency is a neighbour's, claim also returns that neighbour's network as the sponsor. Uploaders charge the sponsor,
 // so a wish gets a network no more of their uplink than it would get by stating the same urgency to them directly.
 func (h *helper) claim(ownS float64) (urgencyS float64, sponsor wire.Sponsor) {
-	if h.download.turn.inProgress() {
-		ownS += h.IdleS * math.Log2(1+max(0, h.uplink()-h.link.recent.rate(h.now))*(1-h.link.load())/h.typicalRate())
-		if h.rates.UpCapacityBytesPerS == 0 {
-			ownS += h.NewS
-		}
-	}
 	if !h.active() {
 		return ownS, 0
 	}

@@ -92,11 +92,6 @@ type Tuning struct {
 	// ReferS is how long an ask may wait at a seed before its sender is referred to the peers that already got the slice.
 	ReferS float64
 
-	// The numbers below switch on trials, which journal/launch-night.md describes. Their defaults change nothing.
-	ExtraShare, Plenty, IdleS, NewS, BlockedS, CertainS, RelayBonusS, CertainQ, VolSlackS float64
-	Depth, Poor, Frag                                                                     int
-	Hold, Slow, Below                                                                     float64
-
 	// The next fields tune the search for sources.
 
 	// DialsPerS limits the dials and lookups that would only add speed to a want which already has a source.
@@ -138,7 +133,7 @@ func DefaultTuning() Tuning {
 
 		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5,
 		RepairShare: 0.25, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 2.0 / 3, HeavyGapS: 30,
-		Depth: 1, Hold: 1e9, Slow: 1, Below: 1e9, VolSlackS: 5, CertainQ: 0.05, ExtraShare: 0.03, Plenty: 1e9, ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
+		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 
 		DialsPerS: 0.6, BurstS: 50, MeshSize: 20, Scouts: 4, HavesPerS: 12,
 

@@ -84,7 +84,6 @@ func (d *downloader) urgencyS() float64 {
 	if t.leads {
 		urgencyS += d.LeaderS
 	}
-	urgencyS += d.BlockedS * d.blocked
 	return urgencyS + d.starvationS()
 }
 

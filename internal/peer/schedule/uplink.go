@@ -47,7 +47,6 @@ type uplink struct {
 
 	// unwritten counts the batches, for all neighbours together, that the transport has not taken yet.
 	unwritten int
-	firsts    int
 	// nextSend is when the next batch may be sent even if earlier ones are still unwritten.
 	nextSend instant
 	// clockedRate is the uplink's rate from which the time of the next batch (nextSend) was worked out.
@@ -64,8 +63,6 @@ type sentBatch struct {
 	chunks  int
 	bytes   float64
 	forChat bool
-	first   bool
-	weight  float64
 }
 
 // batchFor returns how many chunks to send in one message at a given rate. Each message costs far more
@@ -120,13 +117,7 @@ func (u *uplink) retime() {
 }
 
 // admits reports whether a batch may be sent now.
-func (u *uplink) admits() bool { return u.unwritten < u.depth() || u.now.plus(earlyS) >= u.nextSend }
-
-// depth returns how many batches the transport may hold without the clock. On a link so fast that even the
-// largest batch leaves within BatchS, a second one delays the first by little, and covers the gap between two.
-func (u *uplink) depth() int {
-	return max(1, min(int(math.Ceil(u.rate()*u.BatchS/(maxBatchChunks*u.chunkBytes))), u.Depth))
-}
+func (u *uplink) admits() bool { return u.unwritten == 0 || u.now.plus(earlyS) >= u.nextSend }
 
 // add records a batch that is being handed to the transport for a neighbour, and moves on the time at which the next batch may be
 // released.
@@ -135,14 +126,11 @@ func (u *uplink) add(n *neighbour, f sentBatch) {
 	n.unacked = append(n.unacked, f)
 	n.unwritten = append(n.unwritten, f)
 	u.unwritten++
-	if f.first {
-		u.firsts++
-	}
 
 	// The timer that releases batches of chunks makes up for a late wake-up, by at most lateWakeS. Batches that were sent without
 	// waiting for it push its next release into the future, but by at most momentS.
 	const lateWakeS = 0.01
-	sendS := f.weight * f.bytes / u.clockedRate
+	sendS := f.bytes / u.clockedRate
 	from := min(max(u.nextSend, u.now.plus(-lateWakeS-u.cpu.graceS())), u.now.plus(momentS))
 	u.nextSend = from.plus(sendS)
 }
@@ -155,9 +143,6 @@ func (u *uplink) written(n *neighbour) {
 	f := n.unwritten[0]
 	n.unwritten = slices.Delete(n.unwritten, 0, 1)
 	u.unwritten--
-	if f.first {
-		u.firsts--
-	}
 	u.recent.add(u.now, f.bytes)
 	if rate := u.recent.rate(u.now); rate > peakNoise*u.peak {
 		u.peak = rate
@@ -172,11 +157,6 @@ func (u *uplink) written(n *neighbour) {
 // forget drops the unwritten batches of a neighbour that has disconnected.
 func (u *uplink) forget(n *neighbour) {
 	u.unwritten -= len(n.unwritten)
-	for _, f := range n.unwritten {
-		if f.first {
-			u.firsts--
-		}
-	}
 	n.unwritten = nil
 }
 

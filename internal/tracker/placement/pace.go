@@ -53,7 +53,7 @@ type budget struct {
 	at    time.Time
 }
 
-func (b *budget) refill(x *index.Index, pool *index.Pool, now time.Time, uplinkShare float64) {
+func (b *budget) refill(x *index.Index, pool *index.Pool, now time.Time) {
 	sliceBytes := float64(sizeOf(x).sliceBytes())
 	var bytesPerS float64
 	for _, p := range x.Donors() {

@@ -28,9 +28,6 @@ type Policy struct {
 	Ample int
 	// Hot is the number of copies that a slice grows to, instead of Ample, if every chat uses it.
 	Hot int
-	// These switch on trials, which journal/launch-night.md describes.
-	MoreShare, Flatten float64
-	NoDebt             bool
 
 	// Unpaced makes all copies as fast as donors can take them, which suits a
 	// swarm that is being filled before anyone chats.
@@ -151,7 +148,7 @@ func (p *Planner) newRound(x *index.Index, pool *index.Pool, now time.Time) *rou
 
 // orderCopies gives orders to the pool's donors, for the neediest slices first.
 func (r *round) orderCopies() {
-	r.budget.refill(r.x, r.pool, r.now, uplinkShare+r.Policy.MoreShare)
+	r.budget.refill(r.x, r.pool, r.now)
 	r.enlist()
 	if len(r.takers.all) == 0 {
 		return
@@ -288,9 +285,7 @@ func (r *round) order(t *taker, o Order) {
 	t.slots[lane(o.Class)]--
 	if !o.Evict {
 		t.roomBytes -= o.Slice.Bytes()
-		if !r.Policy.Unpaced || !r.Policy.NoDebt {
-			r.budget.bytes -= float64(o.Slice.Bytes())
-		}
+		r.budget.bytes -= float64(o.Slice.Bytes())
 	}
 	r.x.Begin(o.Task, r.now)
 	r.orders = append(r.orders, o)

@@ -191,7 +191,7 @@ func (r *round) worth(t *taker, s *index.Slice) float64 {
 		// reach all the holders and has little else to do.
 		worth *= math.Pow(r.reach(t, s), 6) / float64(1+len(t.Tasks())*len(t.Tasks()))
 	} else {
-		worth *= math.Pow(r.x.Uplink(t.Peer), 1-r.Policy.Flatten)
+		worth *= r.x.Uplink(t.Peer)
 		if dialable(t.Peer) {
 			worth *= 2
 		}
