@@ -280,11 +280,13 @@ func (r *round) underWay(s *index.Slice) int {
 	return n
 }
 
-// order records a new order, and charges it to the donor's slots and disk space, and to the copying budget.
+// order records a new order, and charges it to the donor's slots and disk space, and to the copying budget if that applies.
 func (r *round) order(t *taker, o Order) {
 	t.slots[lane(o.Class)]--
 	if !o.Evict {
 		t.roomBytes -= o.Slice.Bytes()
+	}
+	if !o.Evict && !r.Policy.Unpaced {
 		r.budget.bytes -= float64(o.Slice.Bytes())
 	}
 	r.x.Begin(o.Task, r.now)

@@ -127,6 +127,25 @@ func TestExtraCopiesArePacedAndFollowDemand(t *testing.T) {
 	}
 }
 
+func TestAnUnpacedFillLeavesNoDebt(t *testing.T) {
+	w := newWorld(t, 1)
+	w.donors(60, 200, dialable)
+	m := w.publish(100)
+	w.planner.Policy.Unpaced = true
+	w.settle()
+	w.planner.Policy.Unpaced = false
+	for network := range 50 {
+		w.tell(w.join(wire.Chatter, dialable, network), wire.News{Model: m.Name, Used: []uint32{7}})
+	}
+	for range 30 {
+		w.obey(w.plan())
+		w.pass(time.Second)
+	}
+	if hot := w.Copies(w.Slice(m.Ref(7))); hot <= w.planner.Policy.Ample {
+		t.Errorf("half a minute after it became popular, a slice still has %d copies", hot)
+	}
+}
+
 func TestLazyDonorDelaysARepairOnlySoLong(t *testing.T) {
 	for bytes, patience := range map[int]time.Duration{
 		20 << 20:   40 * time.Second,
