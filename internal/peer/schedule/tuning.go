@@ -69,7 +69,8 @@ type Tuning struct {
 	ClockShare float64
 	// ProbeShare probes for a faster uplink. When the governor allows more than the known capacity, this share of the excess is used.
 	ProbeShare float64
-	// PrefetchSlackS is how much less urgent a chat's prefetches are than the slices that it waits for.
+	// PrefetchSlackS is how much less urgent a chat's prefetches are at a seed than the slices that it waits for.
+	// Volunteers rank both alike, because prefetches are the rarest slices, and give their receivers the most to pass on.
 	PrefetchSlackS float64
 	// RepairShare is the share of the uplink that is guaranteed to repairs.
 	RepairShare float64
