@@ -45,6 +45,9 @@ type uplink struct {
 	toChats  rateMeter
 	chatPeak float64
 
+	// firstCopies measures the traffic of chunks that a chat awaits, and that have not left this seed before.
+	firstCopies rateMeter
+
 	// unwritten counts the batches, for all neighbours together, that the transport has not taken yet.
 	unwritten int
 	// nextSend is when the next batch may be sent even if earlier ones are still unwritten.
@@ -54,7 +57,10 @@ type uplink struct {
 }
 
 func newUplink(s *state) uplink {
-	return uplink{state: s, recent: rateMeter{spanS: recentS}, busy: rateMeter{spanS: recentS}, toChats: rateMeter{spanS: momentS}}
+	return uplink{
+		state: s, recent: rateMeter{spanS: recentS}, busy: rateMeter{spanS: recentS},
+		toChats: rateMeter{spanS: momentS}, firstCopies: rateMeter{spanS: momentS},
+	}
 }
 
 // sentBatch is one batch of chunks that has been sent and not acknowledged.
@@ -119,9 +125,9 @@ func (u *uplink) retime() {
 // admits reports whether a batch may be sent now.
 func (u *uplink) admits() bool { return u.unwritten == 0 || u.now.plus(earlyS) >= u.nextSend }
 
-// add records a batch that is being handed to the transport for a neighbour, and moves on the time at which the next batch may be
-// released.
-func (u *uplink) add(n *neighbour, f sentBatch) {
+// add records a batch that is being handed to the transport for a neighbour. It postpones the release of the next batch by stretch
+// times the time that the link needs for this one.
+func (u *uplink) add(n *neighbour, f sentBatch, stretch float64) {
 	f.at = u.now
 	n.unacked = append(n.unacked, f)
 	n.unwritten = append(n.unwritten, f)
@@ -130,7 +136,7 @@ func (u *uplink) add(n *neighbour, f sentBatch) {
 	// The timer that releases batches of chunks makes up for a late wake-up, by at most lateWakeS. Batches that were sent without
 	// waiting for it push its next release into the future, but by at most momentS.
 	const lateWakeS = 0.01
-	sendS := f.bytes / u.clockedRate
+	sendS := stretch * f.bytes / u.clockedRate
 	from := min(max(u.nextSend, u.now.plus(-lateWakeS-u.cpu.graceS())), u.now.plus(momentS))
 	u.nextSend = from.plus(sendS)
 }
