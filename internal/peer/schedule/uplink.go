@@ -45,9 +45,6 @@ type uplink struct {
 	toChats  rateMeter
 	chatPeak float64
 
-	// firstCopies measures the traffic of chunks that a chat awaits, and that have not left this seed before.
-	firstCopies rateMeter
-
 	// unwritten counts the batches, for all neighbours together, that the transport has not taken yet.
 	unwritten int
 	// nextSend is when the next batch may be sent even if earlier ones are still unwritten.
@@ -57,10 +54,7 @@ type uplink struct {
 }
 
 func newUplink(s *state) uplink {
-	return uplink{
-		state: s, recent: rateMeter{spanS: recentS}, busy: rateMeter{spanS: recentS},
-		toChats: rateMeter{spanS: momentS}, firstCopies: rateMeter{spanS: momentS},
-	}
+	return uplink{state: s, recent: rateMeter{spanS: recentS}, busy: rateMeter{spanS: recentS}, toChats: rateMeter{spanS: momentS}}
 }
 
 // sentBatch is one batch of chunks that has been sent and not acknowledged.
