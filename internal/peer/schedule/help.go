@@ -30,6 +30,8 @@ const (
 	// spreadCost is how many bytes a helper must upload to make up for each byte that it fetches for several neighbours. Each such
 	// byte should be sent on twice.
 	spreadCost = 2.0
+	// newcomerChunks is how many chunks a node must have downloaded before it no longer counts as a newcomer at all.
+	newcomerChunks = 1000
 	// wishLifetimes is how long a neighbour's wish stays valid, as a multiple of the time between two wishes (WishS).
 	wishLifetimes = 3
 )
@@ -127,6 +129,7 @@ func (h *helper) uplink() float64 { return cmp.Or(h.link.estimate(), h.typicalRa
 // If the urgency is a neighbour's, claim also returns that neighbour's network as the sponsor. Uploaders charge the sponsor,
 // so a wish gets a network no more of their uplink than it would get by stating the same urgency to them directly.
 func (h *helper) claim(ownS float64) (urgencyS float64, sponsor wire.Sponsor) {
+	ownS += h.newcomerS()
 	if !h.active() {
 		return ownS, 0
 	}
@@ -140,6 +143,17 @@ func (h *helper) claim(ownS float64) (urgencyS float64, sponsor wire.Sponsor) {
 		return ownS + bonusS, 0
 	}
 	return h.mostUrgent.urgencyS + bonusS, wire.SponsorOf(h.mostUrgent.network)
+}
+
+// newcomerS returns the urgency that a chat gains because it has too few chunks yet to keep its uplink busy. In a crowd, a newcomer is
+// not late, and would be served last. Its uplink would then idle for several seconds, just when the crowd is short of uplink.
+func (h *helper) newcomerS() float64 {
+	if !h.download.turn.inProgress() {
+		return 0
+	}
+	idle := max(0, 1-h.link.load()/h.BusyLoad)
+	empty := max(0, 1-h.download.link.bytes/h.chunkBytes/newcomerChunks)
+	return h.NewcomerS * idle * empty
 }
 
 // repay takes bytes that were uploaded to a chat off the helper's debt, which is what it must upload to make up for what it has

@@ -118,6 +118,8 @@ type Tuning struct {
 	SpreadWishes int
 	// RelayCreditS is how far a helper's fetching for others may run ahead of its sending, in seconds of its uplink.
 	RelayCreditS float64
+	// NewcomerS is added to the urgency of a chat that has only just begun to download, while its uplink is still idle.
+	NewcomerS float64
 	// BusyLoad is the load above which an uplink is too busy to take on work for others.
 	BusyLoad float64
 }
@@ -138,6 +140,6 @@ func DefaultTuning() Tuning {
 
 		DialsPerS: 0.6, BurstS: 50, MeshSize: 20, Scouts: 4, HavesPerS: 12,
 
-		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, RelayCreditS: 1.5, BusyLoad: 0.7,
+		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, RelayCreditS: 1.5, NewcomerS: 15, BusyLoad: 0.7,
 	}
 }
