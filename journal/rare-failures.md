@@ -99,7 +99,7 @@ Reading found more that had yet to fail:
 We also expected short time-outs to be the main danger. But with each process stopped at random for up to 1 or 1.5 s, nine packages of real processes and sockets failed only one test.
 That test freezes a donor, which our own tool had most likely woken.
 
-**The tally.** We ran `make test` five times with `GOMAXPROCS=32`, on 18 cores that had other work too. Two runs passed. One failed on the draft, and two on the attackers' panic.
+**The tally.** We ran `make test` six times with `GOMAXPROCS=32`, on 18 cores that had other work too. Three runs passed, among them the only one that had every fix. One failed on the draft, and two on the attackers' panic.
 The panic was in new code, and so was the test that failed one run in eight, which the whole suite never caught. So run a new test a hundred times before it lands:
 
     go test -race -cpu 32 -count=100 -run NAME ./PACKAGE
