@@ -138,7 +138,7 @@ func DefaultTuning() Tuning {
 		RepairShare: 0.25, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 2.0 / 3, HeavyGapS: 30,
 		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 
-		DialsPerS: 0.6, BurstS: 50, MeshSize: 20, Scouts: 4, HavesPerS: 12,
+		DialsPerS: 0.6, BurstS: 50, MeshSize: 40, Scouts: 4, HavesPerS: 12,
 
 		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, RelayCreditS: 1.5, NewcomerS: 15, BusyLoad: 0.7,
 	}
