@@ -11,6 +11,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [clock-and-windows](clock-and-windows.md): Why `walled-in` got slower, what loss still costs, and what each mechanism is worth.
 - [one-upload-window](one-upload-window.md): The lab now runs the upload policy that users get, and why it was slower than the simulation.
 - [large-swarms](large-swarms.md): Being fast where copies are spread thin.
+- [launch-night](launch-night.md): A crowd that needs all of the swarm's uplink.
 - [false-leaders](false-leaders.md): Chats that wrongly took themselves for the leader.
 - [endgame](endgame.md): Asking twice for a layer's last chunks.
 - [starving-chats](starving-chats.md): Why a seed with a hundred chats waiting did not serve the latest first.

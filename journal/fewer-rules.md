@@ -1,6 +1,6 @@
 # Which of the scheduler's rules matter
 
-**Decision.** The scheduler had 169 tunable numbers at 58808ff, against 181 at 55b2be3. The new throttle on heavy networks then added one. We removed five rules that no sweep misses, and kept seventeen that we had suspected. It stands.
+**Decision.** The scheduler had 169 tunable numbers at 58808ff, against 181 at 55b2be3. The new throttle on heavy networks then added one, and later fixes and [the work on crowds](launch-night.md) brought the count to 175. We removed five rules that no sweep misses, and kept seventeen that we had suspected. It stands.
 
     go run ./lab/tunables internal/peer/schedule
 

@@ -2,7 +2,7 @@
 
 **Decision.** The scheduler keeps its two principles, and five changes make them hold in large swarms: [an uplink sends one batch at a time](one-upload-window.md), the leading chat goes first,
 a chat reckons its lateness from what its downlink might carry, a guess ranks behind an awaited slice, and [a layer's last chunks are asked of two sources](endgame.md). They stand, since f6eb299 and 770e477.
-The trials that lost are in d47914d, each behind a switch. [The third round's bars](third-round-bars.md) has the figures from the lab.
+Since ea86ece7 [only a seed ranks a guess last](launch-night.md). The trials that lost are in d47914d, each behind a switch. [The third round's bars](third-round-bars.md) has the figures from the lab.
 
 ## The problem
 
@@ -54,3 +54,4 @@ Where uplinks are slowest, a quarter of them still idles. It belongs to donors t
 
 At a launch, the leading chat gets about 80% of its downlink from the seed. Five or six other connections have bytes waiting beside it, and a link is shared equally among those. Holding them back idles the seed, as the table shows.
 Our own transport could give one connection strict priority, but the lab's links are defined to share equally, so we could not measure that at scale.
+[Gaps after common chunks](launch-night.md) later did it without idling a scarce seed.

@@ -1,7 +1,7 @@
 # The third round's bars for p99 excess
 
 **Where it stands.** The bars for the drawn swarms without a profile are met, and so are those of three named scenarios. `launch-small` meets its bar only on a slower clock. `walled-in`, `real-routing` and `home-links` miss theirs.
-`launch-night` and the large swarms with a profile have not been run in the lab, and nothing here was measured on the round's last commit.
+`launch-night` missed its bars midway. The large swarms with a profile have not been run in the lab, and nothing here was measured on the round's last commit.
 
 ## In the lab
 
@@ -46,11 +46,17 @@ A chunk costs a tenth less CPU here, against a bar of a fifth. On machines of 8 
 
 ## `launch-night`
 
-It needs a whole machine for an hour, and has only been simulated, at a fifth of its size and with seed 201: 24.1 s at f6eb299 against 39.8 at 55b2be3, which is a margin of 19 s.
-Its seed repeats were 2.3 there, against 2.0 before and a bar of 1.5, so we expect to miss that bar.
+This is the run that was to be made midway, at c40e9a8, with seed 101 and `--slow 3`. No turn was wrong or failed. [Its page](launch-night.md) has the causes, and the changes that followed.
+
+| | 55b2be3 | c40e9a8 | bar |
+|---|--:|--:|--:|
+| p99 excess, s | 61 | 41.7 | |
+| margin, s | 56 | **36.9** | 20 |
+| seed repeats | 2.1 | **1.85** | 1.5 |
+| seed share, % | 0.68 | **0.73** | 0.5 |
+| overfetch | | 1.017 | 1.1 |
 
 ## What is known to have got worse
 
-- Since f6eb299, two trials of `make household` on fast uplinks miss their bars by 1 to 2%, because the link fills 0.4 s later. [The page on CPU](cheap-guest.md) has the figures.
-- After f6eb299, a short chat beside four others on one capped seed took 6 to 22 s, where it had taken 7. That is [fixed](false-leaders.md).
 - A swarm that waits for its seed pays about 6% for the throttle.
+- Two regressions of f6eb299 have been fixed since: [fast uplinks filled late](filling-a-fast-uplink.md), and [short chats waited behind false leaders](false-leaders.md).
