@@ -42,6 +42,7 @@ const (
 	noticeDeath     = 15 * time.Second
 	defaultPatience = 60 * time.Second
 	noHolder        = "no reachable holder"
+	engineKilled    = "llama.cpp stopped unexpectedly (signal: killed)"
 )
 
 // A verdict is the result of judging a record: which promises were broken, and counts of what happened.
@@ -199,7 +200,7 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 	case strings.HasPrefix(t.Error, hungUp) && during(upgrade, kill, leave, oldDisk, emptyDisk, rottenDisk, fullRestart, clock, powerCut),
 		during(leave, upgrade) && !says(noHolder):
 		v.counts["turns cut short by their chatter's death"]++
-	case says("llama.cpp") && during(killEngine):
+	case says(engineKilled) && during(killEngine):
 		v.counts["turns cut short by their engine's death"]++
 	case (says("no room") || says("no space")) && during(fullDisk, fullRestart):
 		v.counts["turns refused, on a full disk"]++

@@ -18,8 +18,8 @@ type secondSwarm struct {
 	swarm        *swarm
 	server, user *machine
 	invite       string
-	// current is the version that the second swarm lists now.
-	current *fullCopy
+	// current is the version that the second swarm lists now, and previous is the one that it replaced.
+	current, previous *fullCopy
 }
 
 // secondModel is how the record names the second swarm's model.
@@ -80,6 +80,7 @@ func (w *secondSwarm) commute(ctx context.Context) {
 
 func (w *secondSwarm) publish(weights int) {
 	s := w.swarm
+	w.previous = w.current
 	w.current = &fullCopy{program: s.kestrel, file: s.generate(fmt.Sprintf("second%d.gguf", weights), weights, 16)}
 	w.server.order(publishArgs(mainModel, w.current.file)...)
 }
@@ -113,11 +114,15 @@ func (w *secondSwarm) askIn(invite string) func(context.Context, *turn) {
 }
 
 // askForNewest asks in the second swarm. A chat waits only 2 s for a tracker before it uses the version that it has,
-// and a machine that is busy with other tests can be slower than that. So a storm that is not thorough may ask three times.
+// and a machine that is busy with other tests can be slower than that. So a storm that is not thorough may ask three times,
+// but only while it gets exactly the previous version's reply. Any other reply is judged.
 func (w *secondSwarm) askForNewest(ctx context.Context, t *turn) {
+	old := *t
+	w.swarm.must(w.previous.answer(ctx, &old))
 	for range 3 {
 		w.askIn("")(ctx, t)
-		if w.swarm.thorough || t.Error != "" || t.Reply == t.Reference {
+		stale := t.Error == "" && t.Reply != t.Reference && t.Reply == old.Reference
+		if w.swarm.thorough || !stale {
 			return
 		}
 	}

@@ -30,7 +30,7 @@ func TestShortStorm(t *testing.T) {
 	out, err := exec.Command(filepath.Join(bin, "checker"), "storm",
 		"--kestrel", filepath.Join(bin, "kestrel"), "--liar", filepath.Join(bin, "liar"), "--out", dir,
 		"--donors", "9", "--chatters", "4", "--turns", "50", "--faults", "25", "--rest", "4s", "--think", "400ms",
-		"--patience", "3s", "--slack", "90s").CombinedOutput()
+		"--patience", "3s", "--slack", "90s", "--limit", "15m").CombinedOutput()
 	t.Logf("%s", out)
 	if err != nil {
 		t.Error(err)
