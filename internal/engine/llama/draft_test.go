@@ -60,6 +60,7 @@ func (w *distantWeights) Acquire(ctx context.Context, ask []int) (func(), error)
 // sawADraft reports whether the engine made a draft. Only the first draft of a reply is certain,
 // because the engine times it, and may then pause the rest. With a patience of one that draft lasts
 // for one layer, and may guess nothing. It then shows only by asking again for what it waits for.
+// With a patience of two or more it must have guessed.
 func (w *distantWeights) sawADraft() bool {
 	if w.patience != 1 {
 		return len(w.guessed) > 0
@@ -104,7 +105,7 @@ func TestADraftLeavesNoTrace(t *testing.T) {
 			for _, test := range []struct {
 				patience    int
 				memoryBytes int64
-			}{{patience: 1}, {patience: 7}, {memoryBytes: 1}} {
+			}{{patience: 1}, {patience: 2}, {patience: 7}, {memoryBytes: 1}} {
 				cfg.MemoryBytes = test.memoryBytes
 				w := newDistantWeights(t, path, test.patience)
 				e := closing(t, llama.New(cfg, w.Manifest, w))
