@@ -88,7 +88,8 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 //
 // An id is new when the seed has lost its key, or when the operator's folder has been copied to another machine, and the two look
 // alike. So the new id is given the address of the latest seed. After a lost key, newcomers need that address while no tracker
-// answers. On another machine it is wrong, but costs only a failed dial, because a handshake checks the id.
+// answers. On another machine it is wrong, which costs a failed dial, because a handshake checks the id. A seed behind its tracker's
+// router also gives that address to the tracker, so nobody outside can dial it until the operator has used --advertise.
 func listSeed(folder *publish.Folder, c catalog.Catalog, id wire.PeerID) (catalog.Catalog, error) {
 	var err error
 	if earlier := c.DialableSeeds(); len(earlier) > 0 {
