@@ -108,3 +108,30 @@ in the lines removed and added, and read each difference. We also looked for che
 | 9590fb1, e00c6ba, 9c88100, 07d3b33, 9260ad8, 30eed72 | More renames, and harnesses that gained an option. | Yes, by the counts above; we did not read them line by line. |
 | f639971 | With a patience of one, a draft is shown by a repeated ask, and not by a guess. | Slightly looser for that one case, but not a fault test. The logits are compared as before. |
 | 43e7f24, 770e477, 5ed0f77 | Expected values follow a new order of eviction, and the tests of removed code go with it. | Not fault tests. |
+
+## A second reading
+
+Somebody who wrote none of the checker read these changes line by line. For the renames that meant every word that differs.
+
+| commit | change | as strict? |
+|---|---|---|
+| a60d02e | Separate machines play their own faults, and the judge excuses a hang-up in a power cut. | Yes. It is excused as after a kill, and a storm cuts no power. |
+| fdcd2a0 | The judge excuses a turn that an upgrade cuts short. | Yes. An upgrade is a `leave` with no pause, and is excused in the same words. Both excuse any error but `no reachable holder`, which is wide. A short storm upgrades nothing. |
+| fdcd2a0 | The default `--limit` rose from 15 to 30 minutes, and `TestShortStorm` used the default. | **Looser, and now restored:** the test asks for 15. A thorough storm keeps 30, since its upgrade now comes first. |
+| fdcd2a0 | A short storm may ask the second swarm three times, in case its tracker was slow. | **The new check had a hole, now closed.** It threw away up to two wrong replies of any kind. It asks again now only after exactly the previous version's reply. |
+| fdcd2a0 | Steady chatters, starved nodes, no tracker, three attacks, and paced trackers. Faults count only from the last upgrade. | Stricter. Steady chatters are extra, so as many are restarted as before. |
+| fdcd2a0 | The storm's invite names the seed. | As the guide has it. A node can now lean on the seed while trackers are away, but the watchers that judge a tracker can reach nothing else. |
+| older | Any error that named llama.cpp was excused while the engine was being killed. | **Now stricter.** Only `llama.cpp stopped unexpectedly (signal: killed)` is. `TestJudge` has an engine that aborts, and one that cannot start. |
+| 09040d0 | Attackers that are told of no holder report no hit. | Yes. A short storm never demanded hits, and a thorough one still does. |
+| f639971 | With a patience of one, a draft need not guess. | **Made good.** A new case with a patience of two must guess. With every draft but the first forbidden, all 13 variants made one to four guesses, the same in each run. With a patience of one, three made none. |
+| 0f83351 | The tests of replays sweep each second. | Yes. They no longer try a replay after a pause, where the product now keeps the cookie on purpose. |
+| 211ad13, 4d9c0b6 | A wait for a voucher, and the rest of a request. | Yes. The helper still reports that the fast path did not handle everything. |
+| 07d3b33, 9260ad8, 30eed72, dc09a31 | New tests, and options for their harnesses. | Yes. The one loop that changed covers the same three minutes. |
+| ec01bd2, a1755c0, 9590fb1, 4e4753e, e00c6ba, 9c88100 | Renames and messages. | Yes. No number, comparison or wait differs. |
+| ea86ece | A waiting chat goes before a prefetching one only at a seed. | It follows a change of policy, and is not a fault test. Both orders are now pinned. |
+
+**The seed that takes its predecessor's address (d9ae27e)** is sound for one seed. A node dials all the seeds of an invite at once, so the dead ids delay nobody. With two seeds it has three limits, which we found by reading and did not try:
+
+- The address is that of the seed that was listed last, which may be the other seed's.
+- A seed that is behind its tracker's router gives the inherited address to the tracker too. If that is wrong, nobody outside can dial it. `--advertise` mends both of these.
+- Dead ids are never removed, so four lost keys push a living older seed out of new invites.
