@@ -1,7 +1,8 @@
 # What makes a tracker's slowest lookups slow
 
 **Decision.** A tracker keeps one goroutine that reads its socket and answers. That goroutine no longer waits for a plan, and idle chatters send half as many heartbeats.
-This stands. Several workers lost (69103db4). **The bars are still not met on every machine:** p99 was under 50 ms in three runs of four, and back within 10 s of a pause in one of four.
+This stands. Several workers lost (69103db4). [Run alternately with the old code](#old-and-new-on-one-machine), it halves p99, from 40 ms to 18, and recovers from a pause as quickly.
+**The bars are still not met on every machine.** On 32 cores, one run of three took 1.51 cores against a bar of 1.5. On 8 cores shared with the crowd, p99 was under 50 ms in three runs of four, and back within 10 s of a pause in one of four.
 
 ## The problem
 
@@ -46,7 +47,7 @@ Machines differ by more than these changes do. So one tracker and one crowd swit
 `Status` and the choice of whom to audit run the same way. After a restart, that choice had held the lock for 7 to 17 ms in every tick.
 
 **Skipped heartbeats** take away 15% of the packets. Donors and seeds skip none, and the 15 s of silence after which a chatter is not named is unchanged, so no death is noticed later.
-The cost is slack: an idle chatter and its tracker now have 5 s to spare, where they had 10. In a swarm of over 5,000 peers, such a chatter also hears of a new catalogue up to 5 s later.
+The cost is [slack](#what-less-slack-costs): an idle chatter and its tracker now have 5 s to spare, where they had 10. In a swarm of over 5,000 peers, such a chatter also hears of a new catalogue up to 5 s later.
 
 These changes were not measured in turns:
 
@@ -58,7 +59,47 @@ These changes were not measured in turns:
 | A cookie does not expire during a pause | A newcomer whose first request waited out the pause lost its session. That fits the one peer dropped below, but we did not catch it in the act. | Its test fails without it. It came after the runs below. |
 | A session knows whether it is its peer's current one | Each message looked that up in a map. | That was 5% of the reader's profile. |
 
-## The bars
+## Old and new on one machine
+
+We ran c40e9a8 and 5ed0f77a on an otherwise idle machine of 32 cores, alternately, three times each and the old one first. These are all the runs, in their order.
+Each commit had its own crowd, and we measured for 60 s instead of the usual 120.
+
+    load run -program bin/kestrel -for 60s -pause 60s
+
+| 50,000 peers | old, at c40e9a8 | new, at 5ed0f77a | bar |
+|---|---|---|---|
+| p99 lookup | 38.4, **57.0**, 39.9 ms | 18.1, 17.7, 22.5 ms | 50 ms |
+| p99.9 | 59, 319, 105 ms | 30, 29, 32 ms | |
+| the slowest lookup | 284, 859, 313 ms | 49, 39, 61 ms | |
+| cores | 1.44, 1.46, 1.41 | 1.37, 1.38, **1.51** | 1.5 |
+| peak memory before the pause | 673, 668, 668 MB | 621, 623, 625 MB | 700 MB |
+| lookups that failed before the pause | 0, 0, 0 | 0, 0, 0 | 0 |
+| peers dropped by the pause | 0, 0, 0 | 0, 0, 0 | 0 |
+| p99 is under 50 ms again after | 5, 6, 8 s | 5, 6, 6 s | 10 s |
+| every lookup is served again after | 10, 9, 13 s | 8, 8, 7 s | |
+
+The machine was a virtual one. Its processors waited for the host's for 263 s in all during the third new run, and for 9 to 31 s during each of the others. That may be why that run took more CPU.
+
+So the changes together halve p99 and save 45 MB. They show no clear change in CPU, or in how soon p99 recovers from a pause.
+We did not compare overload on one core, restarts, or six trackers, so a loss in those is not ruled out.
+
+## What less slack costs
+
+We worked this out from the code, and did not measure it. An idle chatter now speaks every 10 s, and each end stops relying on the other after 15 s of silence.
+
+**One or two lost datagrams, or a short pause, cannot end a session.** Silence does not end one. The lease does, after 180 s, and so does a move to TCP, after 30 s in which UDP is silent and TCP works.
+Each can now come 5 s sooner after a fault begins, so the shortest fault that can end a session lasts 170 s, or 20 s if it blocks only UDP.
+
+Nor do two losses normally cause silence. With a round trip of 50 ms, a heartbeat is sent five times within its 5 s of slack. Only on a path whose retransmission timeout is near its limit of 2.5 s can two losses in a row be enough.
+
+What is new is that **an outage of 5 to 10 s can count as silence.** One of 7 s does so for about a fifth of idle chatters, and one of 10 s for half. Until a retransmission gets through, up to about 3 s after the outage:
+
+- The tracker declines calls to the chatter. It also stops naming the chatter as a source, unless the tracker itself was stalled.
+- The chatter does not rely on that tracker. In a swarm of over three trackers, it also connects to spares if both of its trackers are silent, which costs handshakes.
+
+The tracker forgets none of the chatter's slices, and donors and seeds are not affected. We kept the change, because it takes away 15% of a tracker's packets.
+
+## The bars on smaller machines
 
 Each run had a virtual machine of 8 cores, which the tracker shared with its crowd. The first was before the pause put off audits, and the other three were at 30eed720.
 
@@ -80,7 +121,8 @@ The fourth machine had no idle time for a minute while the crowd joined, and its
 In the first run, other guests took 1.4 cores during the last step of the overload, and 0.1 during the best one.
 
 **These are no better than the runs at 520ac10, and recovery from the pause is worse.** We think that the machines were slower, since the paired turns above show a gain, and the same program took from 1.25 to 1.59 cores.
-But we ran the old code only once (35 ms, 1.18 cores, one failed lookup, back 5 s after the pause), on another machine, and the paired turns had no pause. So a loss after a pause is not ruled out.
+But we ran the old code only once (35 ms, 1.18 cores, one failed lookup, back 5 s after the pause), on another machine, and the paired turns had no pause.
+The later [runs on one machine](#old-and-new-on-one-machine) show no loss after a pause, though they do not cover a machine as short of cores as these.
 
 ## What lost, and wrong guesses
 
