@@ -61,6 +61,10 @@ Both trials without trackers failed for that. A swarm from a plain `kestrel init
 A seed cannot tell a lost key from a folder that was copied to a second machine. It now takes over its predecessor's address in both cases, because a wrong address costs only a failed dial,
 and invites name the newest four seeds. `TestASeedThatKeepsLosingItsKeyIsNamedInNewInvites` holds that.
 
+**We ran 330003 once more, with that fix, and it kept every promise and cap** (`sudo make check SEED=330003` at d3ba607, on 9 cores, 16 minutes). It had 40,929 right turns and 775 faults after the upgrade, and three copies again in 10.1 s.
+The seed lost its key twice, and all three of its ids were in the catalogue with its address. A newcomer was answered in 1.1 s with the trackers paused, and in 1.2 s with them dead.
+Lab runs overloaded eight of those cores from the 7th minute to the 13th, with a load in the thousands. That covers both of those trials and the measuring of rates.
+
 A storm keeps 4.2 to 4.6 cores busy, and the nodes use nine tenths of that. A larger swarm would therefore cost as much for each turn, and shorter rests would change the faults. So the cheapest way to more turns is five storms side by side on 32 cores:
 
     sudo make check STORMS=5 TURNS=75000 FAULTS=4000
@@ -135,3 +139,5 @@ Somebody who wrote none of the checker read these changes line by line. For the 
 - The address is that of the seed that was listed last, which may be the other seed's.
 - A seed that is behind its tracker's router gives the inherited address to the tracker too. If that is wrong, nobody outside can dial it. `--advertise` mends both of these.
 - Dead ids are never removed, so four lost keys push a living older seed out of new invites.
+
+`TestShortStorm` took 240 s and 219 s with `-race`, on 23 cores that had other work. Most of that is spent waiting. All of `make test` took 345 s at 08ea48b.
