@@ -66,6 +66,21 @@ So a batch that volunteers could supply as well is now followed by a gap, while 
 **Newcomers.** A chat that has just arrived is not late, so it was served last, and had nothing to pass on. Fast uplinks were 3% used in their first three seconds. Now a chat claims up to 15 s more, which fades over its first
 1,000 chunks and as its uplink gets busy.
 
+## In the lab
+
+`launch-night` itself has not been run in the lab since these changes. This is `launch-small` in real time, before and after them, with each run on its own virtual machine of 8 cores. No turn was wrong or failed, and no run was void.
+An earlier try, with all six on one busy machine, was void and was stopped.
+
+    kestrel-lab run scenarios/launch-small.yaml --no-profile --seed 101 --out out/launch-small
+
+| seed | p99 excess, 03a279ea | 77dfdfcf | mean excess, 03a279ea | 77dfdfcf |
+|---|--:|--:|--:|--:|
+| 101 | 23.3 | 20.1 | 9.4 | 8.4 |
+| 102 | 23.5 | 22.5 | 9.6 | 8.6 |
+| 103 | 28.0 | 25.9 | 10.6 | 10.0 |
+
+Both sums fall by 9%, where the simulation had promised 11%. Beside [the runs of 55b2be3](archive/third-round-runs.md) on those seeds, p99 excess is now 0.80, against a bar of 0.85.
+
 ## What lost, or is unproven
 
 | trial | result |

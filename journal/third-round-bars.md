@@ -1,6 +1,6 @@
 # The third round's bars for p99 excess
 
-**Where it stands.** The bars for the drawn swarms without a profile are met, and so are those of three named scenarios. `launch-small` meets its bar only on a slower clock. `walled-in`, `real-routing` and `home-links` miss theirs.
+**Where it stands.** The bars for the drawn swarms without a profile are met, and so are those of four named scenarios. `walled-in`, `real-routing` and `home-links` miss theirs.
 `launch-night` missed its bars midway. The large swarms with a profile have not been run in the lab, and nothing here was measured on the round's last commit.
 
 ## In the lab
@@ -24,13 +24,14 @@ No turn was wrong or failed. [The archive](archive/third-round-runs.md) has ever
 | `cold-tail` | 58808ff | 0.33 | 0.6 | 0.51 |
 | `walled-in` | 58808ff | **0.64** | 0.6 | 0.72 |
 | `launch-small`, in real time | 58808ff | **0.87** | 0.85 | 0.95 |
-| the same at `--slow 2` | 58808ff | 0.83 | 0.85 | 0.93 |
+| the same, after [the changes for crowds](launch-night.md) | 77dfdfcf | 0.80 | 0.85 | 0.86 |
+| `launch-small` at `--slow 2` | 58808ff | 0.83 | 0.85 | 0.93 |
 | `bad-night`, at `--slow 2`, since a run in real time was void | 58808ff | 0.83 | 0.85 | 0.97 |
 | `real-routing` | 58808ff | **0.96** | 0.85 | 0.99 |
 | `home-links`, on kernel links | 58808ff | **0.88** | 0.85 | 0.89 |
 
 Two pairs of small swarms were void for lag, and without them that row is 0.81. The first row meets its bar by less than its noise. Large swarm 111 got slower, from 72 s to 76, and so did 108, from 198 s to 211.
-[The throttle on heavy networks](the-five-busiest.md) changed after 58808ff, and only the row of 1578d31 includes that.
+[The throttle on heavy networks](the-five-busiest.md) changed after 58808ff, and only the rows of later commits include that.
 
 ## Old and new, alternately
 
