@@ -36,6 +36,12 @@ That is when lookups began to fail. We take those for its chatters whose other t
 
 We cannot say how much of the difference from the earlier run is the machines, because we could not afford the old code on the same ones.
 
+## All on one machine: it does not fit
+
+We also tried the six trackers and their 150,000 peers on one idle machine of 32 cores, at 76b28b73, with 14 cores for the trackers. Up to 100,000 peers, p99 stayed under 45 ms. By 110,000 it was rising, and soon the machine was full,
+each tracker used over 2 cores and 1.2 GB, and two of the crowd's processes were killed, probably for lack of memory. Lookups failed in thousands before the kill, and had not recovered when we stopped.
+The crowd was starved too, so this does not measure the bar. But we have not shown that the trackers were not at fault, and it confirms that six of them cost far more for each peer than one does.
+
 ## What to try next
 
 - **Donors all ask the same tracker about a model,** so that one had 4,400 lookups a second where the others had 2,400. Choosing by slice would spread them, and the tracker would still know who is fetching each.

@@ -135,3 +135,13 @@ The later [runs on one machine](#old-and-new-on-one-machine) show no loss after 
 - **Huge pages** (`MADV_COLLAPSE` on the heap) cut the reader's busy time by about an eighth, and raised memory from 751 to 873 MB.
 
 One burst is still there. Each peer asks for a dial-back every ten minutes, so a minute's pause saves up 5,000 of them. The load test ends too early to show that.
+
+## Restarts and overload, on an idle machine
+
+This is one run at 76b28b73, on 32 otherwise idle cores.
+
+    go run ./lab/load run -program bin/kestrel -for 30s -restarts 5 -overload
+
+The p99 was 19.6 ms, on 0.99 cores and 614 MB. All five restarts had caught up after 25 s, with no order before that.
+On one core the tracker served 9,278 lookups a second at best, and 6,528 when it was offered 50,000. That is **70% of its best, against a bar of 80%**, and 4 peers were dropped.
+With the 64% above, both runs of this code miss that bar. The code before it gave from 48 to 100%.
