@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -58,24 +60,38 @@ func useChatter(ctx context.Context, env *environment, shareable bool, use func(
 }
 
 // historyPath returns the file that keeps what the user types in conversations, or "" if nothing should be kept.
-func historyPath(env *environment) string {
-	if env.node.private || env.dir.Create() != nil {
+func historyPath(ctx context.Context, env *environment) string {
+	if isPrivate(ctx, env) || env.dir.Create() != nil {
 		return ""
 	}
 	return env.dir.HistoryFile()
 }
 
-// checkRunning returns an error if another process's chatter does not suit this command: it is in another swarm, or it lacks
-// the --private or --offline that this command was given.
+// isPrivate reports whether this machine is private: by this command's setting, by that of the kestrel that is running on
+// the data folder, or because it still has weights from a private chat.
+func isPrivate(ctx context.Context, env *environment) bool {
+	if env.node.private || node.HoldsPrivateSlices(env.dir.Node(wire.Chatter)) {
+		return true
+	}
+	running, found := env.findRunning(ctx)
+	if !found {
+		return false
+	}
+	status, err := running.Status(ctx)
+	private, _ := strconv.ParseBool(status.Settings["private"])
+	return private || err != nil
+}
+
+// checkRunning returns an error if another process's chatter does not suit this command: it is in another swarm, it lacks
+// the --private or --offline that this command was given, or it would compute another reply than this command's flags ask for.
 func checkRunning(ctx context.Context, env *environment, running *control.Client) error {
-	if env.join != "" {
-		invite, err := env.invite()
-		if err != nil {
-			return err
-		}
-		if !bytes.Equal(running.Swarm(), invite.Root[:]) {
-			return fmt.Errorf("the data folder %s is %w, which is in a different swarm; stop it, or use another folder with --data", env.dir, node.ErrInUse)
-		}
+	// A machine that has joined no swarm has only the one that the running kestrel was given.
+	switch invite, err := env.invite(); {
+	case err != nil && !errors.Is(err, datadir.ErrNotJoined):
+		return err
+	case err == nil && !bytes.Equal(running.Swarm(), invite.Root[:]):
+		return fmt.Errorf("the data folder %s is %w, which is in a different swarm; stop it, use its swarm with --join, or use another folder with --data",
+			env.dir, node.ErrInUse)
 	}
 	status, err := running.Status(ctx)
 	if err != nil {
@@ -89,6 +105,12 @@ func checkRunning(ctx context.Context, env *environment, running *control.Client
 	}
 	mine := settings.Given(env.cmd.Flags())
 	ignored := slices.DeleteFunc(slices.Clone(env.typedSettings), func(name string) bool { return mine[name] == status.Settings[name] })
+	for _, name := range []string{"context", "threads", "gpu-layers", "gpu-experts"} {
+		if env.cmd.Name() == "run" && slices.Contains(ignored, name) {
+			return fmt.Errorf("--%s can change a reply, and the kestrel that is running on this data folder has another value for it; "+
+				"leave the flag out, or restart that kestrel with it", name)
+		}
+	}
 	if len(ignored) > 0 {
 		env.note("Ignoring --%s: the kestrel that is running on this data folder has its own settings. `kestrel config` changes them.",
 			strings.Join(ignored, ", --"))

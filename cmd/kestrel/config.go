@@ -85,11 +85,11 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	}
 
 	// The running process is told before the file is saved, so that it can be paused even when the file cannot be written.
-	running, found := env.findRunning(ctx)
-	if force && !found {
-		return errors.New("--force needs a donor that is running; start `kestrel donate`, and try again")
+	running, unheard := env.reachRunning(ctx)
+	if force && running == nil {
+		return cmp.Or(unheard, errors.New("--force needs a donor that is running; start `kestrel donate`, and try again"))
 	}
-	if found {
+	if running != nil {
 		applied, err := running.Change(ctx, name, value, force)
 		if err != nil {
 			return err
@@ -100,6 +100,9 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	}
 	if err := settings.Save(env.configPath, map[string]string{name: value}); err != nil {
 		return fmt.Errorf("saving %s for the next start: %w", name, err)
+	}
+	if unheard != nil {
+		return fmt.Errorf("the setting %s is saved but not applied, because %w; run this command again, or restart that kestrel", name, unheard)
 	}
 	return nil
 }

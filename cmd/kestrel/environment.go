@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -99,6 +100,22 @@ func (env *environment) openVolunteer(ctx context.Context, log *slog.Logger) (*v
 // findRunning returns a client for the other kestrel that is running on the data folder, if there is one.
 func (env *environment) findRunning(ctx context.Context) (*control.Client, bool) {
 	return control.FindProcess(ctx, string(env.dir))
+}
+
+// reachRunning is like findRunning, but returns an error if a kestrel has the data folder and does not answer, as when it
+// is suspended. It waits a moment for one that is starting or stopping. The client is nil if none is running.
+func (env *environment) reachRunning(ctx context.Context) (*control.Client, error) {
+	for deadline := time.Now().Add(3 * time.Second); ; {
+		if running, found := env.findRunning(ctx); found {
+			return running, nil
+		}
+		if !node.InUse(string(env.dir)) {
+			return nil, nil
+		}
+		if time.Now().After(deadline) || !ctxtime.Sleep(ctx, 100*time.Millisecond) {
+			return nil, errors.New("the kestrel that is running on this data folder does not answer")
+		}
+	}
 }
 
 // canAsk reports whether there is a user at a terminal who can answer a question.

@@ -11,13 +11,17 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"syscall"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
 	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
 )
 
-// exitInterrupted is the exit status that shells report for a process that Ctrl-C has killed.
-const exitInterrupted = 130
+// These are the exit statuses that shells report for a process that Ctrl-C, or a closed pipe, has killed.
+const (
+	exitInterrupted = 130
+	exitClosedPipe  = 141
+)
 
 func main() {
 	// Setting this environment variable silences quic-go's warning about a small UDP buffer. Only root can enlarge that
@@ -29,6 +33,8 @@ func main() {
 	interrupted := ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx)))
 	switch {
 	case err == nil:
+	case closedOutput(err):
+		os.Exit(exitClosedPipe)
 	case interrupted:
 		fmt.Fprintln(os.Stderr, "kestrel: interrupted")
 		os.Exit(exitInterrupted)
@@ -36,4 +42,10 @@ func main() {
 		fmt.Fprintln(os.Stderr, "kestrel:", strings.Join(strings.Fields(err.Error()), " "))
 		os.Exit(1)
 	}
+}
+
+// closedOutput reports whether an error means only that the reader of standard output has had enough, as head does.
+func closedOutput(err error) bool {
+	write, ok := errors.AsType[*os.PathError](err)
+	return ok && write.Path == os.Stdout.Name() && errors.Is(write, syscall.EPIPE)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -27,7 +28,7 @@ func newRunCommand(env *environment) *cobra.Command {
 		Short: "Chat with a model",
 		Long: `Run writes the model's reply, and nothing else, to standard output. Text that is piped in is added after the
 prompt. In a terminal, with no prompt and no piped text, it starts a conversation. What you type in a
-conversation is saved in the file "history" in the data folder, unless you give --private.
+conversation is saved in the file "history" in the data folder, unless this machine is private.
 
 Given a swarm's link or invite, run first joins that swarm, as kestrel join does. You can then leave MODEL out
 if the swarm has only one model.
@@ -80,7 +81,7 @@ is the same, byte for byte.`,
 			}
 			interactive := prompt == ""
 			if interactive {
-				talk.HistoryPath = historyPath(env)
+				talk.HistoryPath = historyPath(cmd.Context(), env)
 			}
 			if file != "" {
 				return runFile(cmd.Context(), env, &talk, file, prompt)
@@ -137,7 +138,14 @@ func runModel(ctx context.Context, env *environment, talk *conversation.Conversa
 	}
 	talk.Chat = func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 		defer talk.Status.Follow(ctx, c.Progress)()
-		return c.Chat(ctx, model, req, chatter.Callbacks{Piece: emit, Notice: talk.Notice})
+		name := model
+		if talk.Version() != "" && !strings.Contains(model, "@") {
+			name = chatter.Continuing(talk.Version())
+		}
+		out := chatter.Callbacks{Piece: emit, Notice: talk.Notice, Version: func(v chatter.Version) { talk.Answering(v.Ref) }}
+		return chatter.Queued(ctx, out, func(ctx context.Context, out chatter.Callbacks) (engine.Result, error) {
+			return c.Chat(ctx, name, req, out)
+		})
 	}
 	return talk.Hold(ctx, prompt)
 }

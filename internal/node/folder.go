@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -36,13 +37,26 @@ func Lock(dir string) (io.Closer, error) {
 		return nil, fmt.Errorf("cannot create the data folder: %w", err)
 	}
 	lock := flock.New(filepath.Join(dir, lockFile))
-	switch locked, err := lock.TryLock(); {
+	locked, err := lock.TryLock()
+	for tries := 0; !locked && err == nil && tries < 5; tries++ {
+		time.Sleep(20 * time.Millisecond) // InUse holds the lock for an instant.
+		locked, err = lock.TryLock()
+	}
+	switch {
 	case err != nil:
 		return nil, fmt.Errorf("cannot lock the data folder: %w", err)
 	case !locked:
 		return nil, fmt.Errorf("the data folder %s is %w; stop that one, or choose another folder", dir, ErrInUse)
 	}
 	return lock, nil
+}
+
+// InUse reports whether a process may have locked dir.
+func InUse(dir string) bool {
+	lock := flock.New(filepath.Join(dir, lockFile), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	free, err := lock.TryRLock()
+	return !free && !errors.Is(err, fs.ErrNotExist)
 }
 
 // Identity returns the id of the node in dir, and creates the node's key if it has none. That lets an operator list a

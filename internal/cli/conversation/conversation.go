@@ -38,7 +38,19 @@ type Conversation struct {
 	HistoryPath string
 
 	lastNotice string
+	// version is the version of the model that gave the replies in Request, and answering is the one that is giving the next.
+	version, answering string
 }
+
+// errContextFull means that a reply was cut short by the model's context, and not by a limit that the user gave.
+var errContextFull = errors.New("the reply is incomplete, because the conversation has filled the model's context; " +
+	"shorten the prompt, start a new conversation, or give a larger --context")
+
+// Version returns NAME@VERSION of the model that gave the conversation's replies, or "" if there have been none.
+func (c *Conversation) Version() string { return c.version }
+
+// Answering notes which version of the model is giving the reply that is in progress.
+func (c *Conversation) Answering(version string) { c.answering = version }
 
 // ReadPiped returns all the text that is piped to standard input, or "" if standard input is a terminal.
 func (c *Conversation) ReadPiped(ctx context.Context) (string, error) {
@@ -82,7 +94,7 @@ func (c *Conversation) Hold(ctx context.Context, prompt string) error {
 		defer typed.Close()
 		return c.interact(ctx, typed)
 	}
-	return c.turn(ctx, prompt)
+	return c.turn(ctx, c.Request.Messages, prompt)
 }
 
 // Notice prints a remark about a reply, such as that it came from an old version of the model. It does not repeat the
@@ -126,10 +138,10 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 			return nil
 		case text == "/clear":
 			c.Request.Messages = opening
+			c.version = ""
 			last.prompt = ""
 			continue
 		case text == "/retry" && last.prompt != "":
-			c.Request.Messages = last.before
 			c.Request.Sampling.Seed++
 		case text == "/set nothink":
 			c.Request.Effort = engine.EffortNone
@@ -146,7 +158,7 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 			last.before = c.Request.Messages
 			last.prompt = text
 		}
-		if err := c.stoppableTurn(ctx, last.prompt); err != nil {
+		if err := c.stoppableTurn(ctx, last.before, last.prompt); err != nil {
 			return err
 		}
 	}
@@ -162,10 +174,10 @@ func looksLikeCommand(text string) bool {
 
 // stoppableTurn prints one reply, which Ctrl-C can stop without ending the program. It returns an error only if the
 // conversation cannot go on.
-func (c *Conversation) stoppableTurn(ctx context.Context, prompt string) error {
+func (c *Conversation) stoppableTurn(ctx context.Context, before []engine.Message, prompt string) error {
 	turnCtx, release := interrupt.Catch(ctx)
 	defer release()
-	err := c.turn(turnCtx, prompt)
+	err := c.turn(turnCtx, before, prompt)
 	switch {
 	case err == nil || ctx.Err() != nil:
 		return err
@@ -177,19 +189,24 @@ func (c *Conversation) stoppableTurn(ctx context.Context, prompt string) error {
 	return nil
 }
 
-// turn prints the reply to one prompt, and adds both to the conversation. If the reply fails, nothing is added. If the user
-// stops it, the part that was printed is added.
-func (c *Conversation) turn(ctx context.Context, prompt string) error {
+// turn prints the reply to a prompt that follows the messages before, and makes all of that the conversation. If the reply
+// fails, the conversation stays as it was. If the user stops it, or it fills the context, the part that was printed is kept.
+func (c *Conversation) turn(ctx context.Context, before []engine.Message, prompt string) error {
 	req := c.Request
-	req.Messages = append(slices.Clone(req.Messages), engine.Message{Role: "user", Content: prompt})
+	req.Messages = append(slices.Clone(before), engine.Message{Role: "user", Content: prompt})
 	reply := engine.Message{Role: "assistant"}
-	_, err := c.Chat(ctx, req, func(piece engine.Piece) error {
+	result, err := c.Chat(ctx, req, func(piece engine.Piece) error {
 		defer reply.Append(piece)
 		return c.show(reply, piece)
 	})
 	stoppedMidway := ctx.Err() != nil && reply.Content != ""
 	if err == nil || stoppedMidway {
 		c.Request.Messages = append(req.Messages, reply)
+		c.version = c.answering
+	}
+	reachedMaxTokens := req.MaxTokens > 0 && result.ReplyTokens >= req.MaxTokens
+	if err == nil && result.Finish == engine.FinishLength && !reachedMaxTokens {
+		err = errContextFull
 	}
 	needsNewline := err == nil || reply.Content+reply.Reasoning != ""
 	// Only a terminal gets a final newline. A pipe gets exactly the reply, as the API would give it.

@@ -3,6 +3,7 @@ package conversation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -56,5 +57,39 @@ func TestCommandsAreNeverSentAsPrompts(t *testing.T) {
 	}
 	if want := []string{"a:", "b:none", "/etc is what:medium"}; !slices.Equal(asked, want) {
 		t.Errorf("asked %q, want %q", asked, want)
+	}
+}
+
+func TestAReplyThatFillsTheContextIsAnError(t *testing.T) {
+	for maxTokens, want := range map[int]error{0: errContextFull, 100: errContextFull, 3: nil} {
+		talk := Conversation{
+			Request: engine.Request{MaxTokens: maxTokens},
+			Out:     io.Discard, Notes: io.Discard, Status: progress.NewLine(io.Discard),
+			Chat: func(context.Context, engine.Request, func(engine.Piece) error) (engine.Result, error) {
+				return engine.Result{Finish: engine.FinishLength, ReplyTokens: 3}, nil
+			},
+		}
+		if err := talk.Hold(t.Context(), "hello"); !errors.Is(err, want) {
+			t.Errorf("with a limit of %d tokens: got %v, want %v", maxTokens, err, want)
+		}
+	}
+}
+
+func TestAFailedRetryKeepsTheReplyAndItsVersion(t *testing.T) {
+	var asked []string
+	talk := Conversation{Out: io.Discard, Notes: io.Discard, Status: progress.NewLine(io.Discard)}
+	talk.Chat = func(_ context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
+		asked = append(asked, fmt.Sprint(len(req.Messages), talk.Version()))
+		talk.Answering(fmt.Sprint("@", len(asked)))
+		if len(asked) == 2 {
+			return engine.Result{}, errors.New("no reachable holder")
+		}
+		return engine.Result{}, emit(engine.Piece{Content: "reply"})
+	}
+	if err := talk.interact(t.Context(), editor.Plain(strings.NewReader("a\n/retry\nb\n/clear\nc\n"), io.Discard)); err != nil {
+		t.Fatal(err)
+	}
+	if want := []string{"1", "1@1", "3@1", "1"}; !slices.Equal(asked, want) {
+		t.Errorf("asked with %q, want %q", asked, want)
 	}
 }

@@ -14,6 +14,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// ErrNotJoined means that the data folder has no invite, and runs no swarm.
+var ErrNotJoined = errors.New("this machine has not joined a swarm: get an invite from an operator, and run `kestrel join INVITE`")
+
 // Invite returns the invite of the swarm that a command should use. The argument named selects the swarm: it is an
 // invite, a link or a swarm's id. If it is empty, Invite uses the swarm that was joined last, or else the one that is
 // run from this folder.
@@ -26,7 +29,7 @@ func (d Dir) Invite(named string) (catalog.Invite, error) {
 	}
 	folder, err := d.OpenOperator()
 	if errors.Is(err, publish.ErrNoSwarm) {
-		return catalog.Invite{}, errors.New("this machine has not joined a swarm: get an invite from an operator, and run `kestrel join INVITE`")
+		return catalog.Invite{}, ErrNotJoined
 	} else if err != nil {
 		return catalog.Invite{}, err
 	}

@@ -60,6 +60,8 @@ func New(historyPath string) Editor {
 
 func newShell(historyPath string) *readline.Shell {
 	shell := readline.NewShell(inputrc.WithApp("kestrel"))
+	insertWholeCharacters(shell)
+	readWholeCharacters()
 	shell.Prompt.Primary(func() string { return prompt })
 	shell.Prompt.Secondary(func() string { return "... " })
 	shell.AcceptMultiline = func(line []rune) bool {

@@ -14,13 +14,21 @@ type catcherKey struct{}
 // A catcher holds the cancel function that the next Ctrl-C calls. It holds nil when Ctrl-C should end the program.
 type catcher = atomic.Pointer[context.CancelFunc]
 
-// Context returns a context that ends on SIGTERM, or on a Ctrl-C that no call of Catch has claimed. A second signal then
-// kills the program at once.
+// Context returns a context that ends on SIGTERM, when the terminal closes, or on a Ctrl-C that no call of Catch has
+// claimed. A second SIGTERM or Ctrl-C then kills the program at once.
+//
+// From then on a write to a closed pipe returns an error, so that the command can end cleanly instead of being killed.
 func Context() context.Context {
 	next := new(catcher)
 	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), catcherKey{}, next))
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
+	unheeded := make(chan os.Signal, 1)
+	signal.Notify(unheeded, syscall.SIGPIPE)
+	if !signal.Ignored(syscall.SIGHUP) { // Under nohup, the program must outlive its terminal.
+		signal.Notify(signals, syscall.SIGHUP)
+		signal.Notify(unheeded, syscall.SIGHUP) // A closing terminal and its shell each send one.
+	}
 	go func() {
 		defer cancel()
 		defer signal.Stop(signals)

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/BurntSushi/toml"
+	"github.com/gofrs/flock"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 )
@@ -18,6 +19,15 @@ import (
 // Save writes settings into the configuration file at path. An empty value removes its setting.
 // The file's other lines, and so its owner's comments, stay as they are.
 func Save(path string, values map[string]string) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	// The lock keeps two commands from each writing the file without the other's change.
+	lock := flock.New(path + ".lock")
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer lock.Close()
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
@@ -48,9 +58,6 @@ func Save(path string, values map[string]string) error {
 	perm := fs.FileMode(0o600) // Only the owner may read a new file, since it may hold an invite or an API key.
 	if info, err := os.Stat(path); err == nil {
 		perm = info.Mode().Perm()
-	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
 	}
 	return durable.WriteFile(path, []byte(edited), perm)
 }

@@ -49,14 +49,15 @@ func Models(ctx context.Context, backend Backend) ([]inventory.Model, error) {
 	return models, err
 }
 
-// Find returns the model of that name, from among those that Models returns.
+// Find returns the model of that name, from among those that Models returns, or the version that NAME@VERSION names.
 func Find(ctx context.Context, backend Backend, name string) (inventory.Model, error) {
-	models, err := Models(ctx, backend)
+	versions, err := backend.List(ctx)
 	if err != nil {
 		return inventory.Model{}, err
 	}
-	for _, m := range models {
-		if m.Name == name {
+	for _, m := range versions {
+		byBareName := m.Name == name && m.Retired != inventory.Disowned
+		if byBareName || m.Name+"@"+m.Version == name {
 			return m, nil
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
@@ -31,8 +32,9 @@ func (d Dialect) Handler(serve func(*Conn) error) http.Handler {
 			d.Refuse(w, failureOf(err))
 		default:
 			// Status 200 has already been sent, and clients would take any complete JSON body for an empty reply. So the
-			// handler writes the error, and then aborts the connection before the body ends.
-			c.JSON(d(failureOf(err)))
+			// handler writes the error without its last brace, and aborts the connection before the body ends. The abort
+			// alone would not do, since a proxy that speaks HTTP/1.0 takes it for the end of the body.
+			c.write("application/json", strings.TrimSuffix(encode(d(failureOf(err))), "}"))
 			panic(http.ErrAbortHandler)
 		}
 	})

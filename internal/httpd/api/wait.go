@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -81,18 +82,23 @@ func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func
 	}
 	var result engine.Result
 	pieces := make(chan engine.Piece)
-	done := make(chan error)
+	done := make(chan error, 1)
 	versions := make(chan chatter.Version)
+	ctx := c.Context()
 	go func() {
 		var err error
-		result, err = talker.Chat(c.Context(), t.Model, req, chatter.Callbacks{
-			Version: func(version chatter.Version) { versions <- version },
-			Piece: func(p engine.Piece) error {
-				pieces <- p
-				return c.Context().Err()
-			},
+		out := chatter.Callbacks{
+			Version: func(version chatter.Version) { _ = send(ctx, versions, version) },
+			Piece:   func(p engine.Piece) error { return send(ctx, pieces, p) },
+		}
+		result, err = chatter.Queued(ctx, out, func(ctx context.Context, out chatter.Callbacks) (engine.Result, error) {
+			return talker.Chat(ctx, t.Model, req, out)
 		})
-		if err != nil && c.Context().Err() == nil {
+		switch {
+		case err == nil:
+		case ctx.Err() != nil:
+			err = context.Cause(ctx)
+		default:
 			backend.ChatFailed(t.Model, err)
 		}
 		done <- err
@@ -125,5 +131,15 @@ func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func
 			reply.ReplyTime = time.Since(began) - reply.PromptTime
 			return reply, err
 		}
+	}
+}
+
+// send passes a value to a request's handler, unless the request ends first.
+func send[T any](ctx context.Context, to chan<- T, value T) error {
+	select {
+	case to <- value:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
 	}
 }

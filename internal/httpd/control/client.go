@@ -46,7 +46,7 @@ func FindProcess(ctx context.Context, dataDir string) (*Client, bool) {
 func (c *Client) Swarm() []byte { return c.at.Swarm }
 
 func (c *Client) Chat(ctx context.Context, model string, req engine.Request, out chatter.Callbacks) (engine.Result, error) {
-	return call[engine.Result](ctx, c, "/chat", arguments{Model: model, Request: req}, out)
+	return call[engine.Result](ctx, c, "/chat", arguments{Model: model, Request: req, WantsVersion: out.Version != nil}, out)
 }
 
 func (c *Client) List(ctx context.Context) ([]inventory.Model, error) {
@@ -143,6 +143,8 @@ func call[T any](ctx context.Context, c *Client, method string, args arguments, 
 		case l.Result != nil:
 			err := json.Unmarshal(l.Result, &result)
 			return result, err
+		case l.Version != nil:
+			out.Version(*l.Version)
 		case l.Notice != "":
 			if out.Notice != nil {
 				out.Notice(l.Notice)

@@ -76,9 +76,12 @@ type endpoint struct {
 type arguments struct {
 	Model   string
 	Request engine.Request
-	All     bool
-	Goal    inventory.Goal
-	Path    string
+	// WantsVersion asks for the line that names a reply's version, which older callers would take for a piece.
+	WantsVersion bool
+
+	All  bool
+	Goal inventory.Goal
+	Path string
 
 	Name, Value string
 	Force       bool
@@ -88,6 +91,8 @@ type arguments struct {
 type line struct {
 	// Piece is an engine.Piece encoded as a gob, which unlike JSON keeps bytes that are not UTF-8.
 	Piece []byte `json:"piece,omitzero"`
+	// Version says which version of the model is answering.
+	Version *chatter.Version `json:"version,omitzero"`
 	// Notice is a remark for the user about the reply.
 	Notice string          `json:"notice,omitzero"`
 	Result json.RawMessage `json:"result,omitzero"`

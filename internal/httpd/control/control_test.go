@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
@@ -107,5 +108,31 @@ func TestAStrangerOnTheHoldersPortIsToldNothing(t *testing.T) {
 		if found || err == nil || heard.Load() > 0 {
 			t.Errorf("%s: taken for the holder: %v; the chat ended with %v; it heard %d calls", name, found, err, heard.Load())
 		}
+	}
+}
+
+func TestACallerThatStopsReadingDoesNotHoldTheModel(t *testing.T) {
+	const pieces = 300
+	text := strings.Repeat("x", 100_000)
+	computed := make(chan struct{})
+	_, client := connect(t, func(_ context.Context, emit func(engine.Piece) error) (err error) {
+		defer close(computed)
+		for range pieces {
+			err = errors.Join(err, emit(engine.Piece{Content: text}))
+		}
+		return err
+	})
+	got := 0
+	_, err := client.Chat(t.Context(), "m", engine.Request{}, chatter.Callbacks{Piece: func(engine.Piece) error {
+		got++
+		select {
+		case <-computed:
+			return nil
+		case <-time.After(time.Minute):
+			return errors.New("the model waits for its caller")
+		}
+	}})
+	if err != nil || got != pieces {
+		t.Errorf("got %d pieces, and %v", got, err)
 	}
 }

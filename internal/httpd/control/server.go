@@ -128,13 +128,17 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	send := func(l line) error {
+		if l.Version != nil && !args.WantsVersion {
+			return nil
+		}
 		if err := json.NewEncoder(w).Encode(l); err != nil {
 			return err
 		}
 		return http.NewResponseController(w).Flush()
 	}
 	result, err := h.call(r.Context(), r.URL.Path, args, chatter.Callbacks{
-		Notice: func(notice string) { _ = send(line{Notice: notice}) },
+		Version: func(version chatter.Version) { _ = send(line{Version: &version}) },
+		Notice:  func(notice string) { _ = send(line{Notice: notice}) },
 		Piece: func(piece engine.Piece) error {
 			var encoded bytes.Buffer
 			if err := gob.NewEncoder(&encoded).Encode(piece); err != nil {
@@ -173,7 +177,9 @@ func (h handler) call(ctx context.Context, method string, args arguments, out ch
 	}
 	switch method {
 	case "/chat":
-		return c.Chat(ctx, args.Model, args.Request, out)
+		return chatter.Queued(ctx, out, func(ctx context.Context, out chatter.Callbacks) (engine.Result, error) {
+			return c.Chat(ctx, args.Model, args.Request, out)
+		})
 	case "/list":
 		return c.List(ctx)
 	case "/show":

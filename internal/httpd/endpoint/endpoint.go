@@ -3,6 +3,7 @@
 package endpoint
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -15,15 +16,22 @@ import (
 const (
 	readTimeout    = 10 * time.Second
 	maxPublicConns = 256
+	closeGrace     = 2 * time.Second
 )
 
 // ErrNeedsKey means that an address is reachable from other machines, but no API key was given.
 var ErrNeedsKey = errors.New("other machines can reach that address, so it needs an API key")
 
+var errStopping = errors.New("this kestrel is shutting down")
+
 // Server is an HTTP endpoint.
 type Server struct {
 	http *http.Server
 	url  string
+	// stop cancels the requests in progress.
+	stop context.CancelCauseFunc
+	// grace is how long Close lets them take to tell their clients.
+	grace time.Duration
 }
 
 // Resolve returns the address that addr, a host and port, names. Without a key, it must be on loopback.
@@ -50,7 +58,9 @@ func Listen(addr string, access Access, handler http.Handler) (*Server, error) {
 		return nil, err
 	}
 	// The server sets no timeout on a whole request, because a chat can take hours.
-	return serve(listener, &http.Server{Handler: newGuard(access, handler), ReadHeaderTimeout: readTimeout, IdleTimeout: 2 * time.Minute}), nil
+	server := serve(resettingListener{listener}, &http.Server{Handler: newGuard(access, handler), ReadHeaderTimeout: readTimeout, IdleTimeout: 2 * time.Minute})
+	server.grace = closeGrace
+	return server, nil
 }
 
 // ListenPublic serves handler at addr to anyone, until Close. It bounds the connections that
@@ -74,12 +84,22 @@ func serve(listener net.Listener, server *http.Server) *Server {
 	if bound.IP.IsUnspecified() {
 		bound.IP = net.IPv4(127, 0, 0, 1)
 	}
+	ctx, stop := context.WithCancelCause(context.Background())
+	server.BaseContext = func(net.Listener) context.Context { return ctx }
 	go server.Serve(listener) //nolint:errcheck // Serve retries temporary errors, so it returns only on Close.
-	return &Server{http: server, url: "http://" + bound.String()}
+	return &Server{http: server, url: "http://" + bound.String(), stop: stop}
 }
 
 // URL returns the address at which programs on this machine reach the server, without a final slash.
 func (s *Server) URL() string { return s.url }
 
-// Close stops the server, and cancels the requests in progress.
-func (s *Server) Close() error { return s.http.Close() }
+// Close stops the server. It cancels the requests in progress, and gives them a moment to send their errors.
+func (s *Server) Close() error {
+	s.stop(errStopping)
+	ctx, cancel := context.WithTimeout(context.Background(), s.grace)
+	defer cancel()
+	if s.http.Shutdown(ctx) == nil {
+		return nil
+	}
+	return s.http.Close()
+}

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"log/slog"
 	"net/http"
+	"runtime/debug"
 	"sync"
 	"time"
 )
@@ -78,6 +80,13 @@ func (s *replies) begin(w http.ResponseWriter, r *http.Request) {
 	chat, _ := http.NewRequestWithContext(ctx, http.MethodPost, "/v1/chat/completions", bytes.NewReader(body))
 	go func() {
 		defer begun.update(func() { begun.done = true })
+		// The API aborts a response by a panic, which the HTTP server catches only in its own goroutines. The page then
+		// sees a reply that was cut off.
+		defer func() {
+			if cause := recover(); cause != nil && cause != http.ErrAbortHandler { //nolint:errorlint // A panic's value is never wrapped.
+				slog.Error("the chat API panicked", "cause", cause, "stack", string(debug.Stack()))
+			}
+		}()
 		s.api.ServeHTTP(begun, chat)
 	}()
 	begun.copyTo(r.Context(), w)

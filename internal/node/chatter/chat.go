@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 )
@@ -19,27 +20,20 @@ import (
 func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, out Callbacks) (engine.Result, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
-	m, continued := c.conversations.version(model, req.Messages)
-	// A conversation normally keeps its version of the model. But it switches away from a version that a stolen key
-	// signed, unless the user has asked for that very version.
-	mustChangeVersion := continued && !namesVersion(model) && c.cfg.Metadata.Disowned(m.Hash())
-	if mustChangeVersion {
-		continued = false
-	}
-	if !continued {
-		var err error
+	model, m, err := c.resolver.resume(model, req.Messages)
+	continued := m != nil
+	if err == nil && !continued {
 		m, err = c.resolver.choose(ctx, model)
-		if err != nil {
-			return engine.Result{}, err
-		}
+	}
+	if err != nil {
+		return engine.Result{}, err
 	}
 	for tried := []*manifest.Manifest{m}; ; tried = append(tried, m) {
-		reply, err := c.compute(ctx, m, req, out)
+		reply, err := c.compute(ctx, model, m, req, out)
 		switch {
 		case err == nil:
-			c.conversations.remember(model, req.Messages, reply.message.Content, m)
 			return reply.result, nil
-		case ctx.Err() != nil || !c.resolver.lacksWeights(m, err):
+		case ctx.Err() != nil || !lacksWeights(err):
 			return reply.result, err
 		case continued && !c.cfg.Inventory.Listed(m):
 			return reply.result, fmt.Errorf("%w; this conversation's version of the model is no longer published, and a conversation cannot change versions, so start a new one", err)
@@ -63,8 +57,8 @@ type attempt struct {
 	begun bool
 }
 
-// compute has one version of a model compute the reply.
-func (c *Chatter) compute(ctx context.Context, m *manifest.Manifest, req engine.Request, out Callbacks) (reply attempt, err error) {
+// compute has one version of a model compute the reply. The argument asked is the name by which the client asked for it.
+func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifest, req engine.Request, out Callbacks) (reply attempt, err error) {
 	model, release, err := c.models.acquire(m, c.load)
 	if err != nil {
 		return reply, err
@@ -78,16 +72,30 @@ func (c *Chatter) compute(ctx context.Context, m *manifest.Manifest, req engine.
 	endWait := c.waits.add(wait)
 	defer endWait()
 
+	// Each fingerprint is recorded before the client has its text, since the client may hang up and go on at any moment.
+	turn := contexts(asked, req.Messages)[len(req.Messages)]
+	remember := func(sync bool, prints ...fingerprint) {
+		if !namesVersion(asked) && len(req.Messages) > 0 {
+			c.resolver.fingerprints.add(inventory.VersionOf(m.Hash()), sync, prints...)
+		}
+	}
+	reply.message.Role = "assistant"
 	reply.result, err = model.engine.Chat(ctx, req, func(piece engine.Piece) error {
 		model.pager.Token()
 		if !reply.begun {
 			reply.begun = true
 			endWait()
 			c.resolver.reportVersion(m, out)
+			remember(false, turn.opening(""))
 		}
+		before := reply.message.Content
 		reply.message.Append(piece)
+		remember(false, turn.openings(before, reply.message.Content)...)
 		return out.Piece(piece)
 	})
+	if err == nil || reply.begun {
+		remember(true, turn.whole(reply.message)...)
+	}
 	if err == nil && !reply.begun {
 		c.resolver.reportVersion(m, out) // The model's version is normally reported with the first piece, but an empty reply has none.
 	}
@@ -98,11 +106,8 @@ func (c *Chatter) compute(ctx context.Context, m *manifest.Manifest, req engine.
 	return reply, err
 }
 
-// lacksWeights reports whether a chat with m may have failed because a slice could not be fetched.
-func (r resolver) lacksWeights(m *manifest.Manifest, err error) bool {
-	_, noHolder := errors.AsType[*exchange.NoHolderError](err)
-	return noHolder || !r.cfg.Inventory.Listed(m) || r.cfg.Paused() != nil
-}
+// lacksWeights reports whether a chat failed because a slice could not be fetched. Only then may another version answer.
+func lacksWeights(err error) bool { return errors.Is(err, exchange.ErrNoHolder) }
 
 // Pager returns a new pager of the named model, for a caller that runs an engine of its own, as the lab does.
 func (c *Chatter) Pager(ctx context.Context, model string) (*pager.Pager, error) {

@@ -7,6 +7,7 @@ package chatter
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/standin"
@@ -37,6 +39,8 @@ type Config struct {
 	SiblingMetadata *metadata.Store
 	// Paused returns the reason why the chatter may not use the network, or nil if it may.
 	Paused func() error
+	// Private means that the chatter must save nothing that comes from the text of a chat.
+	Private bool
 
 	// TokenTime is how long the synthetic engine takes for each token, so that it can imitate a real model's speed.
 	TokenTime time.Duration
@@ -59,16 +63,15 @@ type Chatter struct {
 	filler     *pager.Filler
 	idle       *idler
 
-	models        loadedModels
-	conversations conversations
-	waits         waits
+	models loadedModels
+	waits  waits
 }
 
 // New returns a Chatter whose chats and downloads all end when ctx does.
 // The caller must run RunHousekeeping, and call CloseEngines after ctx has ended.
 func New(ctx context.Context, cfg Config) *Chatter {
 	c := &Chatter{cfg: cfg, ctx: ctx, disk: disk{cfg.Store, cfg.DataDir}}
-	c.resolver = resolver{&c.cfg, c.disk}
+	c.resolver = resolver{&c.cfg, c.disk, &fingerprints{dir: filepath.Join(cfg.SwarmDir, swarmdir.Replies), private: cfg.Private, log: cfg.Log}}
 	c.fetcher = &fetcher{Exchange: cfg.Exchange, cfg: &c.cfg, disk: c.disk}
 	c.prefetcher = pager.NewPrefetcher(c.fetcher, cfg.Trackers)
 	c.filler = pager.NewFiller(pager.FillerConfig{Exchange: c.fetcher, Prefetcher: c.prefetcher, Store: cfg.Store})

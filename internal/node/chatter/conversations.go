@@ -2,71 +2,133 @@ package chatter
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
+	"unicode"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// rememberedReplies is how many of the latest replies are remembered with the version of the model that gave them.
-const rememberedReplies = 4096
+// Chat programs send no id for a conversation, so it is recognised by its earlier messages. Each reply leaves some
+// fingerprints, which are kept under the version of the model that gave it. A later request is from the same
+// conversation if one of its replies has one of those fingerprints.
 
-// conversations remembers which version of a model gave each recent reply, so that the next turn gets the same
-// version. Chat programs send no id for a conversation, so it is recognised by its earlier messages. It is safe for
-// concurrent use.
-type conversations struct {
-	mu sync.Mutex
-	// replies lists the remembered replies, oldest first.
-	replies []pastReply
+// fingerprint is a short hash of a reply, or of its opening, together with some of the messages before it.
+type fingerprint [8]byte
+
+// maxOpeningBytes is the longest opening of a reply that gets a fingerprint. The others are the powers of two below it,
+// and the empty one, so that a reply is recognised wherever it was stopped.
+const maxOpeningBytes = 64
+
+// lookback is how many of a conversation's latest replies are looked up.
+const lookback = 64
+
+// turnContext holds hashes of what came before a reply.
+type turnContext struct {
+	// system covers the system messages, which chat programs may change between turns.
+	system fingerprint
+	// history covers all the other messages, and last covers only the last of them.
+	history, last fingerprint
 }
 
-type pastReply struct {
-	// digest is the hash of the conversation up to and including the reply.
-	digest  [sha256.Size]byte
-	version *manifest.Manifest
-}
-
-// remember records which version of the model gave a reply.
-func (c *conversations) remember(model string, asked []engine.Message, reply string, version *manifest.Manifest) {
-	past := pastReply{digest(model, asked, reply), version}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.replies = append(c.replies[max(0, len(c.replies)+1-rememberedReplies):], past)
-}
-
-// version returns the version that gave the last reply among the messages, if that is known.
-func (c *conversations) version(model string, messages []engine.Message) (*manifest.Manifest, bool) {
-	last := len(messages) - 1
-	for last >= 0 && messages[last].Role != "assistant" {
-		last--
+// contexts returns what came before each message, and lastly what comes before the next reply.
+func contexts(model string, messages []engine.Message) []turnContext {
+	start := hashOf(model)
+	all := []turnContext{{start, start, start}}
+	for i, m := range messages {
+		next := all[i]
+		text := hashMessage(m)
+		if m.Role == "system" {
+			next.system = hashOf(next.system, text)
+		} else {
+			next.history = hashOf(next.history, text)
+			next.last = hashOf(start, text)
+		}
+		all = append(all, next)
 	}
-	if last < 0 {
-		return nil, false
-	}
-	want := digest(model, messages[:last], messages[last].Content)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, past := range slices.Backward(c.replies) {
-		if past.digest == want {
-			return past.version, true
+	return all
+}
+
+// exact is the fingerprint of a reply in a conversation in which nothing has changed.
+func (t turnContext) exact(reply fingerprint) fingerprint {
+	return hashOf("exact", t.system, t.history, reply)
+}
+
+// anySystem is the fingerprint of a reply in a conversation whose system messages may have changed.
+func (t turnContext) anySystem(reply fingerprint) fingerprint {
+	return hashOf("any system", t.history, reply)
+}
+
+// anyHistory is the fingerprint of a reply in a conversation whose earlier messages may have been dropped or edited.
+func (t turnContext) anyHistory(reply fingerprint) fingerprint {
+	return hashOf("any history", t.last, reply)
+}
+
+// opening is the fingerprint of a reply that may have been stopped or edited after the given text.
+func (t turnContext) opening(text string) fingerprint { return hashOf("opening", t.history, text) }
+
+// whole returns the fingerprints that a reply leaves at its end.
+func (t turnContext) whole(reply engine.Message) []fingerprint {
+	text := hashMessage(reply)
+	return []fingerprint{t.exact(text), t.anySystem(text), t.anyHistory(text)}
+}
+
+// openings returns the fingerprints that a reply leaves as its content grows from one text to a longer one.
+func (t turnContext) openings(before, after string) (prints []fingerprint) {
+	before = strings.TrimLeftFunc(before, unicode.IsSpace)
+	after = strings.TrimLeftFunc(after, unicode.IsSpace)
+	for n := 1; n <= min(len(after), maxOpeningBytes); n *= 2 {
+		if n > len(before) {
+			prints = append(prints, t.opening(after[:n]))
 		}
 	}
-	return nil, false
+	return prints
 }
 
-// digest returns a hash that identifies a conversation. It ignores what chat programs change between turns: system
-// messages, and white space around a text.
-func digest(model string, asked []engine.Message, reply string) [sha256.Size]byte {
+// longestOpening returns the longest opening of a reply's content that has a fingerprint.
+func longestOpening(content string) string {
+	content = strings.TrimSpace(content)
+	n := maxOpeningBytes
+	for n > len(content) {
+		n /= 2
+	}
+	return content[:n]
+}
+
+// clues returns the fingerprints that a conversation's replies may have left, the most telling first.
+func clues(model string, messages []engine.Message) []fingerprint {
+	var strong, weak []fingerprint
+	before := contexts(model, messages)
+	for i, m := range slices.Backward(messages) {
+		if m.Role == "assistant" && len(weak) < lookback {
+			t := before[i]
+			text := hashMessage(m)
+			strong = append(strong, t.exact(text), t.anySystem(text), t.opening(longestOpening(m.Content)))
+			weak = append(weak, t.anyHistory(text))
+		}
+	}
+	return append(strong, weak...)
+}
+
+// hashMessage hashes a message, without what chat programs change: reasoning, the ids of calls, the layout of their
+// arguments, and white space around a text.
+func hashMessage(m engine.Message) fingerprint {
+	sum := hashOf(m.Role, strings.TrimSpace(m.Content))
+	for _, call := range m.Calls {
+		var arguments any
+		_ = json.Unmarshal([]byte(call.Arguments), &arguments) // Arguments that are not JSON count as none.
+		canonical, _ := json.Marshal(arguments)                // What was decoded from JSON can be encoded.
+		sum = hashOf(sum, call.Name, canonical)
+	}
+	return sum
+}
+
+func hashOf(parts ...any) fingerprint {
 	h := sha256.New()
-	fmt.Fprintf(h, "%q", model)
-	for _, m := range asked {
-		if m.Role == "user" {
-			fmt.Fprintf(h, "%q", strings.TrimSpace(m.Content))
-		}
+	for _, part := range parts {
+		fmt.Fprintf(h, "%q", part)
 	}
-	fmt.Fprintf(h, "%q", strings.TrimSpace(reply))
-	return [sha256.Size]byte(h.Sum(nil))
+	return fingerprint(h.Sum(nil))
 }

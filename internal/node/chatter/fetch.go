@@ -44,7 +44,7 @@ func (f *fetcher) Fetch(ctx context.Context, class wire.Class, refs ...manifest.
 		return nil
 	}
 	if paused := f.cfg.Paused(); paused != nil {
-		return fmt.Errorf("no reachable holder of the weights that this machine lacks: %w", paused)
+		return fmt.Errorf("%w of the weights that this machine lacks: %w", exchange.ErrNoHolder, paused)
 	}
 	err := f.Exchange.Fetch(ctx, class, refs...)
 	if _, noHolder := errors.AsType[*exchange.NoHolderError](err); !noHolder {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
@@ -20,8 +21,41 @@ var errNoOther = errors.New("every version of the model that could answer this c
 
 // resolver decides which version of a model a name stands for.
 type resolver struct {
-	cfg  *Config
-	disk disk
+	cfg          *Config
+	disk         disk
+	fingerprints *fingerprints
+}
+
+// Continuing returns the name by which a client goes on with a conversation whose replies came from ref, which is
+// NAME@VERSION. Unlike ref itself, that name gives way to the listed version if the operator disowns this one.
+func Continuing(ref string) string { return strings.Replace(ref, "@", "~", 1) }
+
+// resume returns the version that a conversation has used so far, or nil if it is to get the one that choose gives.
+// The argument asked is NAME, NAME@VERSION or a name from Continuing, and model is one of the first two.
+func (r resolver) resume(asked string, messages []engine.Message) (model string, _ *manifest.Manifest, _ error) {
+	model, told, isTold := strings.Cut(asked, "~")
+	if namesVersion(model) {
+		return model, nil, nil
+	}
+	used := []string{told}
+	if !isTold {
+		used = r.fingerprints.find(clues(model, messages))
+	}
+	r.copySiblingManifest(model)
+	// If several versions have given these very replies, the newest goes on.
+	for _, m := range r.versions(model) {
+		if slices.Contains(used, inventory.VersionOf(m.Hash())) {
+			if r.cfg.Metadata.Disowned(m.Hash()) {
+				m = nil
+			}
+			return model, m, nil
+		}
+	}
+	if len(used) == 0 || slices.ContainsFunc(used, func(version string) bool { return r.lists(model + "@" + version) }) {
+		return model, nil, nil
+	}
+	return "", nil, fmt.Errorf("%w %.100q: this conversation's version of the model is no longer published or on this machine, "+
+		"and a conversation cannot change versions, so start a new one", trackerclient.ErrUnknownModel, model+"@"+used[0])
 }
 
 // choose returns the version of a model that a new conversation gets, leaving out those in tried. It takes the first
@@ -38,10 +72,10 @@ func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.M
 	}
 
 	if namesVersion(model) {
-		if versions := slices.DeleteFunc(r.versions(model), wasTried); len(versions) > 0 {
-			return versions[0], nil
+		if len(tried) > 0 {
+			return nil, errNoOther
 		}
-		return nil, fmt.Errorf("%w %q: this machine has no such version", trackerclient.ErrUnknownModel, model)
+		return r.namedVersion(ctx, model)
 	}
 
 	// If this machine has no version of the model, there is no need to refresh the catalogue first, because fetching
@@ -73,13 +107,41 @@ func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.M
 	return m, err
 }
 
+// namedVersion returns the version that NAME@VERSION names, and fetches its manifest if the catalogue lists it.
+func (r resolver) namedVersion(ctx context.Context, ref string) (*manifest.Manifest, error) {
+	if len(r.versions(ref)) == 0 {
+		name, _, _ := strings.Cut(ref, "@")
+		r.cfg.Inventory.Freshen(ctx)
+		mayBeListed := r.lists(ref) || r.cfg.Metadata.Catalog().Version == 0
+		if mayBeListed {
+			if _, err := r.listedManifest(ctx, name); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if versions := r.versions(ref); len(versions) > 0 {
+		return versions[0], nil
+	}
+	return nil, fmt.Errorf("%w %q: this machine has no such version; `kestrel list` shows those that it has", trackerclient.ErrUnknownModel, ref)
+}
+
+// lists reports whether the catalogue lists the version that NAME@VERSION names.
+func (r resolver) lists(ref string) bool {
+	name, version, _ := strings.Cut(ref, "@")
+	entry, listed := r.cfg.Metadata.Catalog().Named(name)
+	return listed && inventory.IsVersion(entry.Manifest, version)
+}
+
 // namesVersion reports whether model has the form NAME@VERSION, and is not just a name.
 func namesVersion(model string) bool { return strings.Contains(model, "@") }
 
-// currentManifest returns the version of a model that the newest catalogue lists. Unlike choose, it never falls back
-// to an older version.
+// currentManifest returns the version of a model that the newest catalogue lists, or the one that NAME@VERSION names.
+// Unlike choose, it never falls back to an older version.
 func (r resolver) currentManifest(ctx context.Context, model string) (*manifest.Manifest, error) {
 	r.copySiblingManifest(model)
+	if namesVersion(model) {
+		return r.namedVersion(ctx, model)
+	}
 	r.cfg.Inventory.Freshen(ctx)
 	return r.listedManifest(ctx, model)
 }
@@ -111,11 +173,8 @@ func (r resolver) copySiblingManifest(model string) {
 // versions returns the manifests on this machine that match NAME or NAME@VERSION, newest first.
 func (r resolver) versions(model string) []*manifest.Manifest {
 	name, version, namesOne := strings.Cut(model, "@")
-	if namesOne && version == "" {
-		return nil
-	}
 	return slices.DeleteFunc(r.cfg.Metadata.Versions(name), func(m *manifest.Manifest) bool {
-		return !strings.HasPrefix(m.Hash().String(), version)
+		return namesOne && !inventory.IsVersion(m.Hash(), version)
 	})
 }
 

@@ -66,7 +66,7 @@ func (inv *Inventory) List(ctx context.Context, describe func(*manifest.Manifest
 	}
 	models := []Model{}
 	for _, entry := range inv.cfg.Metadata.Catalog().Models {
-		model := Model{Model: entry, Version: versionOf(entry.Manifest)}
+		model := Model{Model: entry, Version: VersionOf(entry.Manifest)}
 		if m, ok := inv.cfg.Metadata.Model(entry.ID()); ok {
 			model = describe(m)
 		}
@@ -82,7 +82,7 @@ func (inv *Inventory) List(ctx context.Context, describe func(*manifest.Manifest
 
 // Describe says what the catalogue says of one version of a model, and how much of it is on the disk.
 func (inv *Inventory) Describe(m *manifest.Manifest) Model {
-	model := Model{Model: catalog.Entry(m), Version: versionOf(m.Hash()), Layers: m.Layers(), Experts: m.Experts()}
+	model := Model{Model: catalog.Entry(m), Version: VersionOf(m.Hash()), Layers: m.Layers(), Experts: m.Experts()}
 	entry, _ := inv.cfg.Metadata.Catalog().Named(m.Name())
 	model.About = entry.About
 	if inv.Listed(m) {

@@ -1,6 +1,8 @@
 package inventory
 
 import (
+	"strings"
+
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -45,11 +47,17 @@ func (m Model) Ref() string {
 	return m.Name + "@" + m.Version
 }
 
-// versionOf returns the short name of a version: the start of its manifest's hash, which is the same on every machine.
-func versionOf(h manifest.Hash) string { return h.String()[:12] }
+// VersionOf returns the short name of a version: the start of its manifest's hash, which is the same on every machine.
+func VersionOf(h manifest.Hash) string { return h.String()[:12] }
+
+// IsVersion reports whether text, the VERSION of NAME@VERSION, names the manifest with hash h. It may be longer than
+// what VersionOf gives, but not shorter, since a few digits could match another version.
+func IsVersion(h manifest.Hash, text string) bool {
+	return strings.HasPrefix(text, VersionOf(h)) && strings.HasPrefix(h.String(), text)
+}
 
 // FullName returns NAME@VERSION, which a user types to get exactly this version of a model.
-func FullName(m *manifest.Manifest) string { return m.Name() + "@" + versionOf(m.Hash()) }
+func FullName(m *manifest.Manifest) string { return m.Name() + "@" + VersionOf(m.Hash()) }
 
 // Goal says how much of a model a chatter fetches while its link is idle.
 type Goal string

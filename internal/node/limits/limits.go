@@ -22,6 +22,8 @@ const (
 	checkEvery = time.Second
 	// saveEvery is how often the counts are written to the disk. A crash loses the count of at most this much time.
 	saveEvery = time.Minute
+	// saveShare makes the counts be written sooner on a fast link: whenever this share of the monthly cap is unsaved.
+	saveShare = 0.01
 )
 
 // Limits are the limits that a volunteer has set. For each cap, zero means no cap.
@@ -147,7 +149,7 @@ func (e *Enforcer) run(ctx context.Context) {
 		case <-saves:
 			e.save()
 		case <-checks:
-			if changed := e.check(); changed {
+			if changed := e.check(); changed || e.muchIsUnsaved() {
 				e.save()
 			}
 		}
@@ -243,6 +245,12 @@ func (e *Enforcer) check() (changed bool) {
 	}
 	e.log.Info(cmp.Or(reason, "Kestrel's pause has ended, and it is back in the swarm"))
 	return true
+}
+
+func (e *Enforcer) muchIsUnsaved() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.limits.MonthlyCap > 0 && float64(e.ledger.Bytes-e.saved.Bytes) > saveShare*float64(e.limits.MonthlyCap)
 }
 
 func (e *Enforcer) save() {

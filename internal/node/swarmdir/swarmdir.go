@@ -7,6 +7,7 @@
 //	swarms/KEY/peers.json   the peers to try when no tracker answers
 //	swarms/KEY/voucher      a tracker's signed statement that the donor has passed probation
 //	swarms/KEY/idle.json    what is being fetched in the background
+//	swarms/KEY/replies/     fingerprints of replies, by which a conversation keeps its version of a model
 //
 // Slices are named by their hashes, so all swarms share one store of slices and one cap on its size.
 //
@@ -34,6 +35,7 @@ const (
 	Peers   = "peers.json"
 	Voucher = "voucher"
 	Idle    = "idle.json"
+	Replies = "replies"
 )
 
 const swarmsDir = "swarms"
@@ -125,7 +127,7 @@ func move(from, to string) error {
 	if err := errors.Join(durable.SyncDir(filepath.Dir(to)), durable.SyncDir(from)); err != nil {
 		return err
 	}
-	for _, name := range []string{Peers, Voucher, Idle, Library} {
+	for _, name := range []string{Peers, Voucher, Idle, Replies, Library} {
 		if err := os.Rename(filepath.Join(from, name), filepath.Join(to, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -14,6 +14,9 @@ import (
 // ErrStopped is returned by a Fetch that is still waiting when the Exchange stops.
 var ErrStopped = errors.New("the node is shutting down")
 
+// ErrNoHolder is wrapped by every error that means that a slice cannot be had from anybody.
+var ErrNoHolder = errors.New("no reachable holder")
+
 // NoHolderError reports that no reachable peer supplied a slice in time.
 type NoHolderError struct {
 	// Slice names the slice and its model, in words for the user.
@@ -24,6 +27,8 @@ type NoHolderError struct {
 func (e *NoHolderError) Error() string {
 	return fmt.Sprintf("no reachable holder of %s after %v; check the connection, or try again later", e.Slice, e.Waited)
 }
+
+func (e *NoHolderError) Unwrap() error { return ErrNoHolder }
 
 func describe(m *manifest.Manifest, ref manifest.Ref) string {
 	return fmt.Sprintf("%s of model %q", m.Describe(int(ref.Index)), m.Name())
@@ -109,7 +114,7 @@ func (x *Exchange) unlisted(ref manifest.Ref) bool {
 }
 
 func withdrawn(ref manifest.Ref) error {
-	return fmt.Errorf("no reachable holder of slice %v: the operator has replaced or withdrawn its model", ref)
+	return fmt.Errorf("%w of slice %v: the operator has replaced or withdrawn its model", ErrNoHolder, ref)
 }
 
 // finish tells the fetches that wait for a slice that it has arrived, or, if err is set, that it cannot be had.

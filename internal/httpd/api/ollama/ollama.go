@@ -135,7 +135,8 @@ func (s server) pull(c *api.Conn) error {
 		return err
 	}
 	ctx := c.Context()
-	before, err := chatter.Show(ctx, s.resolve(ctx, t))
+	name := s.resolve(ctx, t)
+	before, err := chatter.Show(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -147,7 +148,7 @@ func (s server) pull(c *api.Conn) error {
 	}
 	done := make(chan error)
 	go func() {
-		_, err := chatter.Pull(ctx, before.Name, false)
+		_, err := chatter.Pull(ctx, name, false)
 		done <- err
 	}()
 	for ticks := time.Tick(progressInterval); ; {

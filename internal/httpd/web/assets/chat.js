@@ -12,6 +12,10 @@ export const isReplying = () => replying !== null;
 let replying = null;
 // current is the conversation that is open.
 let current = null;
+// unsaved has the conversations that did not fit in the browser's storage, by their ids.
+const unsaved = new Map();
+// collecting has the ids of the replies that are being read in the background.
+const collecting = new Set();
 
 const readSettings = () => Object.fromEntries(new FormData($("#settings form")));
 const changed = () => events.dispatchEvent(new Event("change"));
@@ -27,7 +31,7 @@ export function offer(names) {
   $("#send").disabled = !current.model;
 }
 
-function open(conversation) {
+function show(conversation) {
   current = conversation.id === replying?.conversation.id ? replying.conversation : conversation;
   sessionStorage.setItem("open", current.id);
   for (const [name, value] of Object.entries(current.settings)) $("#settings form").elements[name].value = value;
@@ -36,16 +40,53 @@ function open(conversation) {
   changed();
 }
 
+function open(conversation) {
+  show(conversation);
+  collect(current);
+}
+
+// collect reads the rest of each reply that a conversation still lacks and the node may have, and saves it.
+// Another tab may be reading the same reply, so this one neither shows it as it comes nor can stop it.
+function collect(conversation) {
+  for (const turn of conversation.turns) {
+    if (turn.replyId && turn.replyId !== replying?.turn.replyId && !collecting.has(turn.replyId)) collectReply(conversation.id, turn);
+  }
+}
+
+async function collectReply(id, { replyId, ...unfinished }) {
+  const turn = { ...unfinished, content: "", reasoning: "", error: undefined, earlier: undefined };
+  collecting.add(replyId);
+  try {
+    for await (const chunk of chunks(await ask(`ui/replies/${replyId}`))) absorb(turn, chunk);
+    const conversation = conversations.load(id);
+    if (!conversation) return;
+    conversation.turns = conversation.turns.map((saved) => (saved.replyId === replyId ? turn : saved));
+    save(conversation);
+    showSaved();
+  } catch {
+    // The turn stays as it was saved.
+  } finally {
+    collecting.delete(replyId);
+  }
+}
+
+// showSaved shows any change that has been saved to the open conversation from elsewhere.
+function showSaved() {
+  if (conversations.refresh(current, replying?.turn)) show(current);
+  else showList();
+}
+
 const openNew = () => open(conversations.create(current?.model, readSettings()));
 
 function save(conversation) {
   if (conversation.turns.length === 0) return;
   try {
-    conversations.save(conversation);
-    $("#unsaved").hidden = true;
+    conversations.save(conversation, replying?.turn);
+    unsaved.delete(conversation.id);
   } catch {
-    $("#unsaved").hidden = false;
+    unsaved.set(conversation.id, conversation);
   }
+  $("#unsaved").hidden = unsaved.size === 0;
 }
 
 function remove({ id }) {
@@ -56,6 +97,9 @@ function remove({ id }) {
     replying.controller.abort();
   }
   conversations.remove(id);
+  unsaved.delete(id);
+  $("#unsaved").hidden = unsaved.size === 0;
+  unsaved.forEach(save);
   if (id === current.id) openNew();
   else showList();
 }
@@ -63,7 +107,7 @@ function remove({ id }) {
 function showList() {
   $("#conversations").replaceChildren(...conversations.all().map((saved) => {
     const item = element("li");
-    const title = button(saved.turns[0].prompt.slice(0, 100), () => open(conversations.load(saved.id)));
+    const title = button(saved.turns[0].prompt.slice(0, 100), () => open(unsaved.get(saved.id) ?? conversations.load(saved.id)));
     const cross = button("×", () => remove(saved));
     title.ariaCurrent = saved.id === current.id;
     cross.ariaLabel = cross.title = "Delete";
@@ -83,18 +127,22 @@ function showTurn(turn, item) {
   const live = turn === replying?.turn;
   item.ariaBusy = live;
   $(".user", item).textContent = turn.prompt;
-  $(".reasoning", item).hidden = !turn.reasoning;
+  const reply = live ? turn : conversations.kept(turn);
+  $(".reasoning", item).hidden = !reply.reasoning;
   $(".reasoning summary", item).textContent = live && !turn.content ? "Thinking…" : "Reasoning";
-  $(".reasoning div", item).textContent = turn.reasoning;
-  $(".assistant", item).replaceChildren(render(turn.content));
+  $(".reasoning div", item).textContent = reply.reasoning;
+  $(".assistant", item).replaceChildren(render(reply.content));
   $(".error", item).textContent = turn.error ?? "";
 
-  const notes = turn.tokens ? [count(turn.tokens, "token"), `${turn.tokensPerS.toFixed(1)} tokens/s`] : [];
-  if (turn.cutShort && !live) notes.push(turn.tokens ? "reached the limit on tokens" : "stopped");
+  const notes = reply.tokens ? [count(reply.tokens, "token"), `${reply.tokensPerS.toFixed(1)} tokens/s`] : [];
+  if (reply.cutShort && !live) notes.push(reply.tokens ? "reached the limit on tokens" : reply.replyId ? "unfinished" : "stopped");
+  const { version, retired, confirmed } = reply.version ?? {};
+  if (retired) notes.push(`from version ${version}, which the operator has ${retired}`);
+  else if (version && !confirmed) notes.push(`from version ${version}, which no tracker could confirm as the newest`);
   const footer = $("footer", item);
   footer.replaceChildren(element("span", notes.join(" · ")));
-  if (turn.content && !live) footer.append(copyButton(turn.content));
-  if (turn === current.turns.at(-1) && !replying) footer.append(button("Retry", () => converse(current.turns.pop().prompt), "retry"));
+  if (reply.content && !live) footer.append(copyButton(reply.content));
+  if (turn === current.turns.at(-1) && !replying) footer.append(button("Retry", retry, "retry"));
   return item;
 }
 
@@ -123,7 +171,8 @@ async function* chunks(response) {
   }
 }
 
-function absorb(turn, { choices: [choice], timings }) {
+function absorb(turn, { choices: [choice], timings, kestrel }) {
+  turn.version = kestrel ?? turn.version;
   turn.content += choice?.delta.content ?? "";
   turn.reasoning += choice?.delta.reasoning_content ?? "";
   if (choice?.finish_reason) turn.cutShort = choice.finish_reason === "length";
@@ -133,9 +182,15 @@ function absorb(turn, { choices: [choice], timings }) {
   }
 }
 
-function converse(prompt) {
-  current.turns.push({ prompt, content: "", reasoning: "", cutShort: true, replyId: conversations.newId() });
+function converse(turn) {
+  current.turns.push({ ...turn, content: "", reasoning: "", cutShort: true, replyId: conversations.newId() });
   follow(current, { method: "PUT", body: JSON.stringify(conversations.request(current)) });
+}
+
+function retry() {
+  const last = current.turns.pop();
+  const { replyId, ...earlier } = conversations.kept(last);
+  converse({ id: last.id, attempt: (last.attempt ?? 0) + 1, prompt: last.prompt, earlier: earlier.content ? earlier : undefined });
 }
 
 // follow streams the reply to a conversation's last turn, from its start. The node keeps computing a reply while the page
@@ -145,9 +200,9 @@ async function follow(conversation, request) {
   const controller = new AbortController();
   const path = `ui/replies/${turn.replyId}`;
   replying = { conversation, turn, controller };
-  sessionStorage.setItem("replying", conversation.id);
+  sessionStorage.setItem("replying", turn.replyId);
   delete turn.error;
-  save(conversation);
+  if (request.method === "PUT") save(conversation);
   showConversation();
   changed();
   let frame = 0;
@@ -160,21 +215,21 @@ async function follow(conversation, request) {
       cancelAnimationFrame(frame);
       if (conversation === current) frame = requestAnimationFrame(showLastTurn);
     }
+    delete turn.earlier;
   } catch (error) {
     if (!controller.signal.aborted) Object.assign(turn, { error: error.message, cutShort: false });
     // A TypeError means that the connection has broken, as it does when the page reloads.
     mayGoOn = error instanceof TypeError;
   }
-  if (!mayGoOn) {
-    delete turn.replyId;
-    // If this fails, the node deletes the reply after two minutes.
-    ask(path, { method: "DELETE", keepalive: true }).catch(() => {});
-  }
+  if (!mayGoOn) delete turn.replyId;
   cancelAnimationFrame(frame);
   replying = null;
   save(conversation);
+  // If this fails, the node deletes the reply after two minutes.
+  if (!mayGoOn) ask(path, { method: "DELETE", keepalive: true }).catch(() => {});
   $("#send").textContent = "Send";
-  showLastTurn();
+  if (turn === current.turns.at(-1)) showLastTurn();
+  else showConversation();
   showList();
   changed();
 }
@@ -186,7 +241,7 @@ $("#compose").onsubmit = (event) => {
     replying.controller.abort();
   } else if (prompt) {
     $("#prompt").value = "";
-    converse(prompt);
+    converse({ id: conversations.newId(), prompt });
   }
 };
 
@@ -213,17 +268,14 @@ $("#settings form").oninput = () => {
 };
 
 addEventListener("pagehide", () => replying && save(replying.conversation));
+addEventListener("storage", showSaved);
 
-// Another tab has saved a conversation. If it is the one that is open here, this tab must not write over it.
-addEventListener("storage", () => {
-  const saved = conversations.load(current.id);
-  if (saved && saved.savedAt !== current.savedAt) open(saved);
-  else showList();
-});
-
+// A tab that has been reloaded goes on with its own reply.
 const reopened = conversations.load(sessionStorage.getItem("open"));
-if (reopened) open(reopened);
+if (reopened) show(reopened);
 else openNew();
+const unfinished = conversations.all().find(({ turns }) => turns.at(-1).replyId === (sessionStorage.getItem("replying") ?? ""));
+if (unfinished) follow(unfinished.id === current.id ? current : unfinished, { method: "GET" });
 
-const unfinished = conversations.load(sessionStorage.getItem("replying"));
-if (unfinished?.turns.at(-1).replyId) follow(unfinished.id === current.id ? current : unfinished, { method: "GET" });
+// The node keeps a reply for only two minutes after its page has closed, so this page collects any without being asked.
+conversations.all().forEach(collect);

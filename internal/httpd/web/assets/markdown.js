@@ -6,12 +6,11 @@ import { Marked } from "./lib/marked.js";
 import purifier from "./lib/purify.js";
 import { copyButton, element } from "./page.js";
 
-const asText = (text) => element("span", text).innerHTML;
-
 const markdown = new Marked({
   breaks: true,
+  // HTML and link definitions are never recognised, so they are shown as the text that the model wrote.
+  tokenizer: { html() {}, tag() {}, def() {} },
   renderer: {
-    html: ({ text }) => asText(text),
     // An image is shown as a link, because loading it could leak the conversation to the image's server.
     image(token) { return this.link({ ...token, tokens: [{ type: "text", text: token.text || token.href }] }); },
     checkbox: ({ checked }) => (checked ? "☑ " : "☐ "),

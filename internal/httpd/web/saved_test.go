@@ -1,0 +1,139 @@
+package web
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+)
+
+// replier is a chatter that answers with a function of the model's name and the last message.
+type replier struct {
+	api.Chatter
+	reply func(model, prompt string, out chatter.Callbacks) error
+}
+
+func (r replier) Chat(_ context.Context, model string, req engine.Request, out chatter.Callbacks) (engine.Result, error) {
+	return engine.Result{ReplyTokens: 7}, r.reply(model, req.Messages[len(req.Messages)-1].Content, out)
+}
+
+func pageThatReplies(t *testing.T, reply func(model, prompt string, out chatter.Callbacks) error) tab {
+	return browse(t, serve(t, "", siteWith(nodetest.New(t).StartChatter(node.Config{}), replier{reply: reply})))
+}
+
+// another opens the same page in another tab of the same browser.
+func (p tab) another() tab {
+	ctx, cancel := chromedp.NewContext(p.ctx)
+	p.t.Cleanup(cancel)
+	other := tab{p.t, ctx}
+	other.do(chromedp.Navigate(p.text("location.href")))
+	return other
+}
+
+// savedReplies is an expression for the replies in the browser's storage.
+const savedReplies = `Object.keys(localStorage).filter((key) => key.startsWith("conversation "))
+	.flatMap((key) => JSON.parse(localStorage[key]).turns).map((turn) => turn.content).join("|")`
+
+func (p tab) awaitSaved(replies string) {
+	p.t.Helper()
+	p.await("body", "isConnected && `<${"+savedReplies+"}>`", "<"+replies+">")
+}
+
+func TestTwoTabsKeepEachOthersReplies(t *testing.T) {
+	t.Parallel()
+	ends := map[string]chan struct{}{"one": make(chan struct{}), "two": make(chan struct{})}
+	first := pageThatReplies(t, func(_, prompt string, out chatter.Callbacks) error {
+		select {
+		case <-ends[prompt]:
+		case <-t.Context().Done():
+		}
+		return out.Piece(engine.Piece{Content: "reply " + prompt})
+	})
+	first.say("one")
+	first.await("#send", "textContent", "Stop")
+	second := first.another()
+	second.click("#conversations li button:first-child")
+	second.await(".user", "textContent", "one")
+	second.text(`document.querySelector("#prompt").value = "two"`)
+	second.click("#send")
+	second.await(".user", "textContent", "two")
+	close(ends["one"])
+	second.awaitSaved("reply one|")
+	close(ends["two"])
+	second.awaitSaved("reply one|reply two")
+}
+
+func TestAReplyIsTakenUpByThePageThatIsOpenedNext(t *testing.T) {
+	t.Parallel()
+	chatter := &scripted{goOn: make(chan struct{})}
+	page := pageWith(t, chatter)
+	page.say("wait")
+	page.await(".assistant", "textContent", "chat 1 began")
+	url := page.text("location.href")
+	page.text("String(sessionStorage.clear())") // A new tab has nothing there.
+	page.do(chromedp.Navigate(url + "healthz"))
+	chatter.goOn <- struct{}{}
+	page.do(chromedp.Navigate(url))
+	page.awaitSaved("chat 1 began and ended")
+}
+
+func TestAFailedRetryKeepsTheSavedReply(t *testing.T) {
+	t.Parallel()
+	var chats atomic.Int32
+	page := pageThatReplies(t, func(_, _ string, out chatter.Callbacks) error {
+		if chats.Add(1) > 1 {
+			return errors.New("no reachable holder")
+		}
+		return out.Piece(engine.Piece{Content: "the only copy"})
+	})
+	page.say("hello")
+	page.click(".retry")
+	page.await("#messages .error", "textContent", "no reachable holder")
+	page.do(chromedp.Reload())
+	page.await(".assistant", "textContent", "the only copy")
+}
+
+func TestThePageNamesARetiredVersionAndKeepsIt(t *testing.T) {
+	t.Parallel()
+	ref := synth.DefaultSpec().Name + "@12ab"
+	page := pageThatReplies(t, func(model, _ string, out chatter.Callbacks) error {
+		out.Version(chatter.Version{Ref: ref, Retired: inventory.Replaced})
+		return out.Piece(engine.Piece{Content: fmt.Sprintf("(%s)", model)})
+	})
+	page.say("one")
+	page.await("footer", "textContent", "version "+ref+", which the operator has replaced")
+	page.say("two")
+	page.await(".assistant", "textContent", "("+chatter.Continuing(ref)+")")
+}
+
+func TestTextAfterTheNameOfATagIsShown(t *testing.T) {
+	t.Parallel()
+	const reply = "Use a <code> tag. Delete it if a<b, but NEVER without a backup."
+	page := pageThatReplies(t, func(_, _ string, out chatter.Callbacks) error {
+		return out.Piece(engine.Piece{Content: reply + "\n\n[1]: Smith2020"})
+	})
+	page.say("hello")
+	page.await("footer", "textContent", "Retry")
+	page.want(`document.querySelector(".assistant").textContent.trim()`, reply+"\n[1]: Smith2020")
+}
+
+func TestAnAbortedReplyDoesNotEndTheProcess(t *testing.T) {
+	mux := http.NewServeMux()
+	Controls{API: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })}.Mount(mux)
+	for _, method := range []string{http.MethodPut, http.MethodDelete} {
+		mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(method, "/ui/replies/1", nil))
+	}
+}

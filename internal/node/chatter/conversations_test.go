@@ -1,0 +1,170 @@
+package chatter_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
+)
+
+// talk returns a conversation whose texts are the user's and the assistant's in turn.
+func talk(texts ...string) (messages []engine.Message) {
+	for i, text := range texts {
+		messages = append(messages, engine.Message{Role: []string{"user", "assistant"}[i%2], Content: text})
+	}
+	return messages
+}
+
+var errHungUp = errors.New("the client has hung up")
+
+// answer returns a reply and its version. If stopAfter is positive, the client hangs up after so many pieces.
+func answer(t *testing.T, n *node.Chatter, model string, stopAfter int, messages []engine.Message) (reply, version string) {
+	t.Helper()
+	_, err := n.Chat(t.Context(), model, engine.Request{Messages: messages, MaxTokens: 8}, chatter.Callbacks{
+		Version: func(v chatter.Version) { version = v.Ref },
+		Piece: func(p engine.Piece) error {
+			reply += p.Content
+			if stopAfter--; stopAfter == 0 {
+				return errHungUp
+			}
+			return nil
+		},
+	})
+	if err != nil && !errors.Is(err, errHungUp) {
+		t.Fatal(err)
+	}
+	return reply, version
+}
+
+// replaceModel publishes other weights under the model's name, and returns their NAME@VERSION once n has heard of them.
+func replaceModel(t *testing.T, s *nodetest.Swarm, n *node.Chatter) string {
+	t.Helper()
+	spec := synth.DefaultSpec()
+	spec.Seed++
+	spec.Layers = 2
+	spec.Experts = 16
+	spec.SliceBytes = 2000
+	spec.DenseBytes = 4000
+	file := filepath.Join(t.TempDir(), "new.gguf")
+	if err := synth.Generate(file, spec); err != nil {
+		t.Fatal(err)
+	}
+	m, err := s.Operator.Publish(t.Context(), file, publish.Options{Name: s.Model.Name(), ChunkBytes: 500})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Await("the chatter hears of the new version", func() bool {
+		_, listed := n.Metadata().Catalog().Model(m.ID())
+		return listed
+	})
+	return inventory.FullName(m)
+}
+
+func pullWhole(t *testing.T, n *node.Chatter, model string) {
+	t.Helper()
+	if _, err := n.Pull(t.Context(), model, true); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAConversationIsRecognisedAfterAStopAnEditOrARestart(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	cfg := node.Config{DataDir: t.TempDir()}
+	n := s.StartChatter(cfg)
+	model := s.Model.Name()
+	pullWhole(t, n, model)
+	first, old := answer(t, n, model, 0, talk("one"))
+	second, _ := answer(t, n, model, 0, talk("one", first, "two"))
+	stopped, _ := answer(t, n, model, 3, talk("stop this"))
+	newest := replaceModel(t, s, n)
+	// Another conversation opens with the same words on the new version.
+	others, _ := answer(t, n, model, 0, talk("one"))
+
+	cases := map[string]struct {
+		messages []engine.Message
+		want     string
+	}{
+		"unchanged":           {talk("one", first, "go on"), old},
+		"stopped":             {talk("stop this", stopped, "go on"), old},
+		"stopped in transit":  {talk("stop this", strings.Fields(stopped)[0], "go on"), old},
+		"an edited reply":     {talk("one", first, "two", "something else", "go on"), old},
+		"a trimmed history":   {talk("two", second, "go on"), old},
+		"a new system prompt": {append([]engine.Message{{Role: "system", Content: "It is noon."}}, talk("one", first, "go on")...), old},
+		"the other one":       {talk("one", others, "go on"), newest},
+		"a made-up example":   {talk("one", "1 is a number", "go on"), newest},
+	}
+	for _, when := range []string{"at first", "after a restart"} {
+		for name, c := range cases {
+			if _, got := answer(t, n, model, 0, c.messages); got != c.want {
+				t.Errorf("%s, %s: the reply is from %s, want %s", when, name, got, c.want)
+			}
+		}
+		n.Close()
+		n = s.StartChatter(cfg)
+	}
+}
+
+func TestAPrivateChatterSavesNoFingerprintOfAConversation(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	cfg := node.Config{DataDir: t.TempDir(), Private: true}
+	n := s.StartChatter(cfg)
+	model := s.Model.Name()
+	pullWhole(t, n, model)
+	first, old := answer(t, n, model, 0, talk("one"))
+	replaceModel(t, s, n)
+	if _, got := answer(t, n, model, 0, talk("one", first, "two")); got != old {
+		t.Errorf("the conversation moved from %s to %s", old, got)
+	}
+	if _, err := os.Stat(filepath.Join(swarmdir.Find(cfg.DataDir, n.Metadata().Catalog().Root), swarmdir.Replies)); err == nil {
+		t.Error("the chatter has saved fingerprints")
+	}
+	n.Close()
+	n = s.StartChatter(cfg)
+	if _, got := answer(t, n, chatter.Continuing(old), 0, talk("one", first, "two")); got != old {
+		t.Errorf("a client that named its version, %s, got %s", old, got)
+	}
+}
+
+func TestTheListedVersionCanBeNamedOnANewMachine(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	listed := inventory.FullName(s.Model)
+	if _, got := answer(t, s.StartChatter(node.Config{}), listed, 0, talk("one")); got != listed {
+		t.Errorf("the reply is from %s, want %s", got, listed)
+	}
+	n := s.StartChatter(node.Config{})
+	pullWhole(t, n, listed)
+	if _, err := n.Show(t.Context(), listed[:len(listed)-11]); err == nil {
+		t.Error("one digit was taken for a version")
+	}
+}
+
+func TestOnlyMissingWeightsSendAChatToAnOlderVersion(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	n := s.StartChatter(node.Config{})
+	model := s.Model.Name()
+	pullWhole(t, n, model)
+	replaceModel(t, s, n)
+	pullWhole(t, n, model)
+	n.SetPaused("paused")
+
+	// A synthetic model refuses every schema, so the error shows whether another version was thought of.
+	_, err := n.Chat(t.Context(), model, engine.Request{Messages: talk("one"), Schema: []byte(`{"type":"object"}`)},
+		chatter.Callbacks{Piece: func(engine.Piece) error { return nil }})
+	if _, refused := errors.AsType[*engine.RequestError](err); !refused || strings.Contains(err.Error(), "another version") {
+		t.Errorf("the chat ended with %v", err)
+	}
+}
