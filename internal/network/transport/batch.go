@@ -42,6 +42,7 @@ type batchingSocket struct {
 	probed  func(packet []byte, held time.Duration)
 	tracker bool
 	backlog backlogClock
+	muted   muteList
 
 	// packets counts the packets read since countedFrom.
 	packets     int
@@ -98,7 +99,7 @@ func (s *batchingSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 }
 
 // divert counts the bytes of the packet at an index of the last read. If the
-// packet is not QUIC's, it handles it and reports true.
+// packet is not to be given to QUIC, it handles it and reports true.
 func (s *batchingSocket) divert(packet, control []byte, sender net.Addr, index int) bool {
 	from := addrPortOf(sender)
 	s.meter.receivedUDP(len(packet), from.Addr())
@@ -106,7 +107,7 @@ func (s *batchingSocket) divert(packet, control []byte, sender net.Addr, index i
 		s.probed(packet, s.heldFor(index))
 		return true
 	}
-	return s.take(packet, control, from)
+	return s.take(packet, control, from) || s.muted.has(from.Addr())
 }
 
 // gather pauses before a read if packets should be left to accumulate, and returns the time at which the read begins.

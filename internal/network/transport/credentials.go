@@ -70,6 +70,9 @@ func certified(chain []*x509.Certificate) (credentials, error) {
 	if len(chain) != 1 {
 		return credentials{}, errors.New("the peer did not show exactly one certificate")
 	}
+	if len(chain[0].Raw) > maxCertificateBytes {
+		return credentials{}, errLongHandshake
+	}
 	key, ok := chain[0].PublicKey.(ed25519.PublicKey)
 	if !ok {
 		return credentials{}, errors.New("the peer did not show an Ed25519 key")

@@ -36,6 +36,7 @@ func quicConfig(windows ReceiveWindows) *quic.Config {
 		MaxIncomingUniStreams: -1,
 		// Keep-alives are sent more often than a NAT forgets a mapping, but only on an idle connection.
 		KeepAlivePeriod: 15 * time.Second,
+		Tracer:          traceWithGuard,
 	}
 	windows.configure(config)
 	return config
@@ -90,7 +91,7 @@ func (s *Sockets) admitQUIC(ctx context.Context, client *quic.ClientInfo) (conte
 		return nil, errors.New("the connection is refused, because this node has too many")
 	}
 	context.AfterFunc(ctx, leave)
-	return ctx, nil
+	return withGuard(ctx, s.ctx.Done()), nil
 }
 
 // IsTurnedAway reports whether a QUIC dial failed because the peer refused the connection.
@@ -119,7 +120,7 @@ func (s *Sockets) acceptQUIC(serve func(*Stream)) {
 
 // DialQUIC connects to the peer id at addr.
 func (s *Sockets) DialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*Stream, error) {
-	raw, err := s.udp.Dial(ctx, net.UDPAddrFromAddrPort(addr), s.expecting(id), s.quicConfig)
+	raw, err := s.udp.Dial(withGuard(ctx, ctx.Done()), net.UDPAddrFromAddrPort(addr), s.expecting(id), s.quicConfig)
 	if err != nil {
 		return nil, err
 	}
@@ -138,6 +139,8 @@ type streamSource func(context.Context) (*quic.Stream, error)
 // firstStream returns the only stream of a new QUIC connection, or closes the
 // connection if that fails. Closing the stream closes the connection.
 func (s *Sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSource) (*Stream, error) {
+	guard := guardOf(raw.Context())
+	guard.attach(raw, &s.socket.muted)
 	remote, err := certified(raw.ConnectionState().TLS.PeerCertificates)
 	var stream *quic.Stream
 	if err == nil {
@@ -147,7 +150,7 @@ func (s *Sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSo
 		return nil, errors.Join(err, raw.CloseWithError(0, ""))
 	}
 	return s.adopt(&Stream{
-		Conn:   quicStream{stream, raw},
+		Conn:   quicStream{stream, raw, guard},
 		remote: remote.id,
 		ticket: remote.ticket,
 		quic:   &QUICConn{raw: raw, sockets: s},
@@ -191,7 +194,14 @@ func (c *QUICConn) follow(bytesPerS float64) {
 // quicStream adapts a QUIC stream to the net.Conn interface.
 type quicStream struct {
 	*quic.Stream
-	conn *quic.Conn
+	conn  *quic.Conn
+	guard *quicGuard
+}
+
+func (s quicStream) Read(b []byte) (int, error) {
+	n, err := s.Stream.Read(b)
+	s.guard.read.Add(int64(n))
+	return n, err
 }
 
 func (s quicStream) LocalAddr() net.Addr  { return s.conn.LocalAddr() }

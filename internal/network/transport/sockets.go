@@ -107,6 +107,7 @@ func Listen(cfg Config) (*Sockets, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
 	// The TCP port that the system picks may already be in use for UDP, so try a few.
 	for range 8 {
 		err = s.bind(key, want)
@@ -115,9 +116,9 @@ func Listen(cfg Config) (*Sockets, error) {
 		}
 	}
 	if err != nil {
+		s.cancel()
 		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
 	}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }
 

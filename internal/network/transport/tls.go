@@ -7,10 +7,41 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"errors"
 	"fmt"
+	"net"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
+
+// A parsed certificate can take 80 times the memory of its bytes, and anybody may send one. An honest handshake has
+// about 1,000 bytes, of which the certificate has 400.
+const (
+	maxHandshakeBytes   = 4 << 10
+	maxCertificateBytes = 1 << 10
+)
+
+var errLongHandshake = errors.New("the peer's TLS handshake is longer than any kestrel's")
+
+// A handshakeConn fails a TLS handshake that needs more than maxHandshakeBytes, before the excess is parsed.
+type handshakeConn struct {
+	net.Conn
+	readBytes int
+	// ended means that the handshake is over, so that reads have no limit.
+	ended bool
+}
+
+func (c *handshakeConn) Read(b []byte) (int, error) {
+	switch {
+	case c.ended:
+		return c.Conn.Read(b)
+	case c.readBytes == maxHandshakeBytes:
+		return 0, errLongHandshake
+	}
+	n, err := c.Conn.Read(b[:min(len(b), maxHandshakeBytes-c.readBytes)])
+	c.readBytes += n
+	return n, err
+}
 
 // newTLSConfig returns the settings for both ends of any connection.
 //
@@ -57,12 +88,14 @@ func (s *Sockets) expecting(id wire.PeerID) *tls.Config {
 // peer it expects; the other side passes nil.
 func (s *Sockets) Secure(ctx context.Context, p *Stream, want *wire.PeerID) (*Stream, error) {
 	var c *tls.Conn
+	limited := &handshakeConn{Conn: p.Conn}
 	if want == nil {
-		c = tls.Server(p.Conn, s.tls)
+		c = tls.Server(limited, s.tls)
 	} else {
-		c = tls.Client(p.Conn, s.expecting(*want))
+		c = tls.Client(limited, s.expecting(*want))
 	}
 	err := c.HandshakeContext(ctx)
+	limited.ended = true
 	var remote credentials
 	if err == nil {
 		remote, err = certified(c.ConnectionState().PeerCertificates)

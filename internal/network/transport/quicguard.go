@@ -1,0 +1,139 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/apernet/quic-go"
+	"github.com/apernet/quic-go/qlog"
+	"github.com/apernet/quic-go/qlogwriter"
+)
+
+// QUIC's flow control counts bytes of data, but the library keeps an object for every frame, however short, and for every
+// connection id that a peer retires. It has no setting that bounds those. So a guard follows each connection's trace of
+// received frames, and ends a connection that goes beyond the limits below, which no honest peer comes near.
+const (
+	// maxCryptoFrames bounds the frames of a handshake, repeats included.
+	maxCryptoFrames = 256
+
+	// A stream may have spareFrames unread frames, and one more for every bytesPerFrame unread bytes.
+	spareFrames   = 256
+	bytesPerFrame = 400
+
+	// A peer may retire maxRetiredIDs connection ids in a burst, and then one for every packetsPerRetiredID packets.
+	// The library retires one for every 10,000 packets, and one for each change of address.
+	maxRetiredIDs       = 64
+	packetsPerRetiredID = 256
+)
+
+// A quicGuard bounds the memory that the peer of one QUIC connection can make the library use.
+type quicGuard struct {
+	// stop is closed when nobody waits for the connection's handshake any longer.
+	stop <-chan struct{}
+	// established is closed when the connection's handshake has ended.
+	established chan struct{}
+	// read counts the bytes that have been read from the connection's stream.
+	read atomic.Int64
+	// tripped ends when the peer has gone beyond a limit, which trip reports.
+	tripped context.Context
+	trip    context.CancelFunc
+
+	// Only the QUIC connection's own goroutine uses the fields below, until the guard has tripped.
+
+	cryptoFrames int
+	// frames lists the stream's frames that may be unread, and highest is where the furthest of them ends.
+	frames  []frameSpan
+	highest int64
+	// retiredDebt is how many packets must arrive to make up for the connection ids that have been retired.
+	retiredDebt int
+}
+
+type frameSpan struct{ start, end int64 }
+
+type guardKey struct{}
+
+// withGuard returns a context for a new connection, which carries its guard.
+func withGuard(ctx context.Context, stop <-chan struct{}) context.Context {
+	g := &quicGuard{stop: stop, established: make(chan struct{})}
+	g.tripped, g.trip = context.WithCancel(context.Background())
+	return context.WithValue(ctx, guardKey{}, g)
+}
+
+func guardOf(ctx context.Context) *quicGuard { return ctx.Value(guardKey{}).(*quicGuard) }
+
+func traceWithGuard(ctx context.Context, _ bool, _ quic.ConnectionID) qlogwriter.Trace {
+	return guardOf(ctx)
+}
+
+// The methods below implement qlogwriter.Trace and qlogwriter.Recorder.
+
+func (g *quicGuard) AddProducer() qlogwriter.Recorder { return g }
+func (*quicGuard) SupportsSchemas(string) bool        { return false }
+func (*quicGuard) Close() error                       { return nil }
+
+func (g *quicGuard) RecordEvent(event qlogwriter.Event) {
+	packet, ok := event.(qlog.PacketReceived)
+	if !ok || g.tripped.Err() != nil || g.allows(packet.Frames) {
+		return
+	}
+	g.trip()
+	// The library offers no way to close a connection in mid-handshake. So its goroutine is kept here, where it handles
+	// no more packets, until the handshake has timed out.
+	select {
+	case <-g.established:
+	case <-time.After(HandshakeTimeout):
+	case <-g.stop:
+	}
+}
+
+// attach gives the guard its connection, whose handshake has ended, and closes that when the guard trips.
+func (g *quicGuard) attach(conn *quic.Conn, muted *muteList) {
+	context.AfterFunc(g.tripped, func() {
+		// The library handles up to 32 more packets before it stops, and keeps the ids that those retire for some round
+		// trips. So the peer must not be free to do the same on one connection after another.
+		if g.retiresTooMany() {
+			muted.add(addrPortOf(conn.RemoteAddr()).Addr())
+		}
+		_ = conn.CloseWithError(0, "too many frames")
+	})
+	close(g.established)
+}
+
+// allows counts the frames of one packet, and reports whether the connection is still within its limits.
+func (g *quicGuard) allows(frames []qlog.Frame) bool {
+	g.retiredDebt = max(0, g.retiredDebt-1)
+	for _, frame := range frames {
+		switch f := frame.Frame.(type) {
+		case *qlog.CryptoFrame:
+			g.cryptoFrames++
+			if g.cryptoFrames > maxCryptoFrames || f.Offset+f.Length > maxHandshakeBytes {
+				return false
+			}
+		case *qlog.StreamFrame:
+			g.frames = append(g.frames, frameSpan{f.Offset, f.Offset + f.Length})
+			g.highest = max(g.highest, f.Offset+f.Length)
+		case *qlog.RetireConnectionIDFrame:
+			g.retiredDebt += packetsPerRetiredID
+		}
+	}
+	return !g.retiresTooMany() && g.hasFewUnreadFrames()
+}
+
+func (g *quicGuard) retiresTooMany() bool { return g.retiredDebt > maxRetiredIDs*packetsPerRetiredID }
+
+func (g *quicGuard) hasFewUnreadFrames() bool {
+	read := g.read.Load()
+	limit := spareFrames + int(max(0, g.highest-read)/bytesPerFrame)
+	if len(g.frames) <= limit {
+		return true
+	}
+	// Forget the frames that have been read, and those that came twice.
+	g.frames = slices.DeleteFunc(g.frames, func(f frameSpan) bool { return f.end <= read })
+	slices.SortFunc(g.frames, func(a, b frameSpan) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end)) })
+	g.frames = slices.Compact(g.frames)
+	// A quarter of the limit must be free again, so that a peer cannot have the list sorted for every packet.
+	return len(g.frames) <= limit*3/4
+}
