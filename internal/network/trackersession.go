@@ -85,6 +85,11 @@ func (s *TrackerSession) noteHeard(now time.Time) {
 	}
 }
 
+// OnProgress sets the session's [wire.Reader.Progress]. It must be called before the first Read.
+func (s *TrackerSession) OnProgress(progress func(h wire.Header, arrivedBytes int) error) {
+	s.reader.Progress = progress
+}
+
 // Tracker returns the tracker's id.
 func (s *TrackerSession) Tracker() wire.PeerID { return s.conn.Remote() }
 

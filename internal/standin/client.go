@@ -122,7 +122,9 @@ func (c *Client) tend(ctx context.Context, running *sync.WaitGroup) time.Duratio
 	}
 
 	for _, l := range c.links {
-		l.stop()
+		if !c.cfg.Trackers.Delivers(l.peer.ID) {
+			l.stop()
+		}
 	}
 	if inTouch {
 		clear(c.backoffs)
@@ -194,7 +196,7 @@ func (c *Client) chooseLinks(now time.Time) (chosen []wire.Peer) {
 	for _, l := range c.links {
 		switch {
 		case l.seed:
-		case kept >= min(wanted, anchorLinks) && l.isSpent(now):
+		case kept >= min(wanted, anchorLinks) && l.isSpent(now) && !c.cfg.Trackers.Delivers(l.peer.ID):
 			l.stop()
 		default:
 			kept++

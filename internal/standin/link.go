@@ -51,6 +51,8 @@ type link struct {
 	state    wire.State
 	// unanswered lists the queries that the stand-in has yet to answer, oldest first.
 	unanswered []query
+	// owesManifest means that the stand-in has been asked for a manifest, and has not answered yet.
+	owesManifest bool
 	// candidates lists the other stand-ins that this one has suggested.
 	candidates []wire.Source
 	changed    map[manifest.Ref]bool
@@ -110,7 +112,20 @@ func (l *link) dialAndServe() error {
 	if !l.seed {
 		r.FieldLimit = maxDonorFieldBytes
 	}
-	return l.stream.serve(l.ctx, r, l.handle)
+	trackers := l.client.cfg.Trackers
+	defer trackers.NoteEnd(l.peer.ID)
+	r.Progress = func(h wire.Header, arrivedBytes int) error {
+		trackers.NoteProgress(l.peer.ID, h, arrivedBytes)
+		if !trackers.Delivers(l.peer.ID) {
+			return nil
+		}
+		// A manifest or a catalogue may take as long as it keeps arriving.
+		return conn.SetReadDeadline(time.Now().Add(wire.Silence))
+	}
+	return l.stream.serve(l.ctx, r, func(m wire.Message) error {
+		defer trackers.NoteEnd(l.peer.ID)
+		return l.handle(m)
+	})
 }
 
 func (l *link) handle(message wire.Message) error {
@@ -118,8 +133,12 @@ func (l *link) handle(message wire.Message) error {
 	if l.introducer.Hear(message) {
 		return nil
 	}
-	if m, ok := message.(*wire.Catalog); ok {
+	switch m := message.(type) {
+	case *wire.Catalog:
 		return takeCatalog(c.cfg.Metadata, m)
+	case *wire.Manifest:
+		// The manifest is kept even if whoever asked for it has stopped waiting.
+		c.cfg.Trackers.TakeManifest(l.peer.ID, m)
 	}
 
 	c.mu.Lock()
@@ -138,6 +157,7 @@ func (l *link) handle(message wire.Message) error {
 		return fmt.Errorf("%w: a stand-in sent a message of kind %d, which answers none of this node's queries", wire.ErrMalformed, message.Kind())
 	}
 	l.unanswered[0].answer <- message
+	l.owesManifest = l.owesManifest && message.Kind() != wire.KindManifest
 	l.unanswered = l.unanswered[1:]
 	return nil
 }
@@ -171,8 +191,11 @@ func ask[A wire.Message](ctx context.Context, l *link, message wire.Message) (no
 		l.stream.writing.Lock()
 		defer l.stream.writing.Unlock()
 		c.mu.Lock()
-		room := len(l.unanswered) < maxUnanswered
+		forManifest := none.Kind() == wire.KindManifest
+		// Only one manifest is asked for at a time, since a second copy would only queue behind the first.
+		room := len(l.unanswered) < maxUnanswered && !(forManifest && l.owesManifest)
 		if room {
+			l.owesManifest = l.owesManifest || forManifest
 			l.unanswered = append(l.unanswered, query{kind: none.Kind(), answer: answer})
 		}
 		c.mu.Unlock()

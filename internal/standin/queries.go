@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
-	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -200,8 +199,11 @@ func (c *Client) fetchManifest(ctx context.Context, name string) error {
 		canAskStandIn := outage && listed && len(advisers) > 0
 		unknownToSeed := outage && !listed && c.seedLink() != nil
 		switch {
+		case c.cfg.Trackers.AwaitsTransfer():
+			unlistedSince = time.Time{}
 		case canAskStandIn:
-			if advisers[rand.IntN(len(advisers))].fetchManifest(ctx, name) {
+			advisers[rand.IntN(len(advisers))].fetchManifest(ctx, name)
+			if _, ok := c.cfg.Metadata.Named(name); ok {
 				return nil
 			}
 			pause = tendEvery
@@ -218,17 +220,12 @@ func (c *Client) fetchManifest(ctx context.Context, name string) error {
 	}
 }
 
-// fetchManifest reports whether the stand-in has sent a manifest that the catalogue lists.
-func (l *link) fetchManifest(ctx context.Context, name string) bool {
+// fetchManifest asks the stand-in for a manifest, and waits a while for the answer, which the link's reader stores.
+func (l *link) fetchManifest(ctx context.Context, name string) {
 	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
 	defer cancel()
-	answer, err := ask[*wire.Manifest](ctx, l, &wire.GetManifest{Name: name})
-	if err != nil || len(answer.Raw) == 0 {
-		return false
-	}
-	m, err := l.client.cfg.Metadata.Add(answer.Raw)
-	kept := err == nil || errors.Is(err, metadata.ErrNotSaved)
-	return kept && m.Name() == name
+	// An error is ignored, because the caller looks in the metadata, and asks again.
+	_, _ = ask[*wire.Manifest](ctx, l, &wire.GetManifest{Name: name})
 }
 
 // Freshen waits briefly for the trackers, or else a seed, to send a newer catalogue. It

@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +42,9 @@ type Config struct {
 
 // maxMemberFieldBytes bounds a message from a member. It allows for a catalogue with its usage profiles.
 const maxMemberFieldBytes = 256 << 10
+
+// writeBytes is the most that is written under one deadline.
+const writeBytes = 64 << 10
 
 // maxQueuedSignals bounds the calls and replies that wait for a slow reader. Further ones are dropped, and time out.
 const maxQueuedSignals = 64
@@ -68,10 +72,14 @@ func (s *stream) writeLocked(messages ...wire.Message) (bytes int) {
 	for _, m := range messages {
 		frames = wire.Append(frames, m)
 	}
-	// The error is ignored, because if setting the deadline fails, so does the write that follows.
-	_ = s.conn.SetWriteDeadline(time.Now().Add(wire.Silence))
-	if _, err := s.conn.Write(frames); err != nil {
-		_ = s.conn.Close()
+	// Each piece has a deadline of its own, so that a slow link is given as long as a manifest needs.
+	for piece := range slices.Chunk(frames, writeBytes) {
+		// The error is ignored, because if setting the deadline fails, so does the write that follows.
+		_ = s.conn.SetWriteDeadline(time.Now().Add(wire.Silence + wire.TransferTime(len(piece))))
+		if _, err := s.conn.Write(piece); err != nil {
+			_ = s.conn.Close()
+			break
+		}
 	}
 	return len(frames)
 }

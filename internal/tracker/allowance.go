@@ -52,6 +52,8 @@ type allowance struct {
 	sessions int
 	work     *rate.Limiter
 	sent     *rate.Limiter
+	// longTurn holds a value while one of the subnet's peers is sending a long frame.
+	longTurn chan struct{}
 	// uncountedBytes have been sent to the network, and are yet to be added to the tracker's usage.
 	uncountedBytes atomic.Int64
 }
@@ -66,6 +68,8 @@ func (t *Tracker) admit(network netip.Prefix) *allowance {
 		a = &allowance{
 			work: rate.NewLimiter(rate.Limit(scale*unitsPerSecond), scale*burstUnits),
 			sent: rate.NewLimiter(rate.Limit(scale*sentBytesPerS), burstSentBytes),
+
+			longTurn: make(chan struct{}, 1),
 		}
 		t.networks[network] = a
 	}

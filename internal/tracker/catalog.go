@@ -2,7 +2,9 @@ package tracker
 
 import (
 	"errors"
+	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -132,6 +134,7 @@ func (t *Tracker) takeCatalog(m *wire.Catalog) error {
 func (t *Tracker) takeManifest(s *session, m *wire.Manifest) {
 	t.mu.Lock()
 	s.answered = time.Now()
+	s.sendingManifest = false
 	t.mu.Unlock()
 	if len(m.Raw) == 0 || len(t.cfg.Metadata.Missing()) == 0 {
 		return
@@ -142,8 +145,16 @@ func (t *Tracker) takeManifest(s *session, m *wire.Manifest) {
 	t.followMetadata()
 }
 
-// seekManifests asks one random peer of each role for a manifest that the tracker lacks. A seed
-// always has it, and the other roles are asked in case the seed is down.
+// beginManifest notes that a long manifest has begun to arrive from a peer, and reports whether the tracker wants it.
+func (t *Tracker) beginManifest(s *session) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s.sendingManifest = time.Since(s.soughtAt) < wire.Lease && len(t.cfg.Metadata.Missing()) > 0
+	return s.sendingManifest
+}
+
+// seekManifests asks for a manifest that the tracker lacks. It asks the seeds that the catalogue names, which should
+// have it, and a few other peers in case those are down. Nobody is asked again before answering.
 func (t *Tracker) seekManifests(now time.Time) {
 	const retry = 500 * time.Millisecond
 	missing := t.cfg.Metadata.Missing()
@@ -151,11 +162,55 @@ func (t *Tracker) seekManifests(now time.Time) {
 		return
 	}
 	t.manifestsAskedAt = now
-	asked := make(map[wire.Role]bool)
-	for _, s := range t.sessions {
-		if !asked[s.peer.Role] && !s.peer.Quiet() {
-			asked[s.peer.Role] = true
-			s.out.push(&wire.GetManifest{Name: missing[rand.IntN(len(missing))].Name})
+	ask := func(s *session) {
+		s.soughtAt = now
+		s.out.push(&wire.GetManifest{Name: missing[rand.IntN(len(missing))].Name})
+	}
+	seedDelivers := false
+	for p := range t.index.Seeds() {
+		s := t.sessions[p.ID]
+		seedDelivers = seedDelivers || s.sendingManifest
+		if !s.owesManifest(now) {
+			ask(s)
 		}
 	}
+	if !seedDelivers {
+		for _, s := range t.likelyHolders(now) {
+			ask(s)
+		}
+	}
+}
+
+// owesManifest reports whether the peer is sending a manifest, or has lately been asked for one and has not answered.
+func (s *session) owesManifest(now time.Time) bool {
+	return s.sendingManifest || (s.answered.Before(s.soughtAt) && now.Sub(s.soughtAt) < wire.Heartbeat)
+}
+
+// likelyHolders picks a donor and one other peer to ask for a manifest. Every subnet has the same chance, however many
+// names it has, and one that is sending a manifest already is left out.
+func (t *Tracker) likelyHolders(now time.Time) (chosen []*session) {
+	// maxSenders is how many subnets may be sending manifests at once. It is more than an attacker is assumed to have.
+	const maxSenders = 8
+	sending := make(map[netip.Prefix]bool)
+	donors := make(map[netip.Prefix]*session)
+	others := make(map[netip.Prefix]*session)
+	// Iterating over a map has no fixed order, so a different peer stands for its subnet each time.
+	for _, s := range t.sessions {
+		switch subnet := s.conn.Subnet(); {
+		case s.sendingManifest:
+			sending[subnet] = true
+		case s.peer.Quiet() || s.owesManifest(now):
+		case s.peer.Role == wire.Donor:
+			donors[subnet] = s
+		default:
+			others[subnet] = s
+		}
+	}
+	for _, bySubnet := range []map[netip.Prefix]*session{donors, others} {
+		maps.DeleteFunc(bySubnet, func(subnet netip.Prefix, _ *session) bool { return sending[subnet] })
+		if len(bySubnet) > 0 && len(sending) < maxSenders {
+			chosen = append(chosen, slices.Collect(maps.Values(bySubnet))[rand.IntN(len(bySubnet))])
+		}
+	}
+	return chosen
 }

@@ -30,7 +30,22 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 		return
 	}
 	r := wire.NewReader(&meteredReader{ctx: ctx, r: conn, allowance: allowance})
-	r.FieldLimit = 2 * wire.MaxCatalogBytes
+	r.FieldLimit = maxCatalogFrameBytes
+	hasLongTurn := false
+	defer func() {
+		if hasLongTurn {
+			allowance.endLongTurn()
+		}
+	}()
+	r.Admit = func(h wire.Header) error {
+		if h.FieldBytes <= wire.MaxPeerFieldBytes || hasLongTurn {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, wire.Heartbeat)
+		defer cancel()
+		hasLongTurn = allowance.awaitLongTurn(ctx)
+		return ctx.Err()
+	}
 	r.Weights = wire.RefuseWeights
 	for awaited := false; ; {
 		m, err := r.Read()

@@ -22,9 +22,11 @@ func (s *session) listen() {
 	const bufferBytes = 256
 	r := wire.NewReaderSize(&meteredReader{ctx: s.ctx, r: s.conn, allowance: s.allowance}, bufferBytes)
 	r.Weights = wire.RefuseWeights
+	r.Admit = s.admitFrame
 	err := s.failure
 	for err == nil {
-		s.out.flush()
+		s.out.flushAnswers()
+		s.out.awaitRoom()
 		if r.Buffered() == 0 && network.Park(s.conn, s.respond, s.listen) {
 			return
 		}
@@ -36,6 +38,7 @@ func (s *session) listen() {
 func (s *session) handleNext(r *wire.Reader) error {
 	// If setting the deadline fails, so does the read that follows.
 	_ = s.conn.SetReadDeadline(time.Now().Add(wire.Lease))
+	defer s.endFrame()
 	m, err := r.Read()
 	if err != nil {
 		return err

@@ -49,6 +49,9 @@ const firstReadBytes = 4 << 10
 // ErrMalformed reports a frame that no correct peer would send.
 var ErrMalformed = errors.New("the peer sent a malformed frame")
 
+// ErrSkip is what Reader.Admit returns for a frame that is to be discarded.
+var ErrSkip = errors.New("the frame is not wanted")
+
 // Message is the content of one frame.
 type Message interface {
 	Kind() Kind
@@ -127,6 +130,12 @@ type Reader struct {
 	// Weights, if set, supplies the n bytes of memory that a Chunks message's
 	// data is read into. By returning an error it refuses the frame.
 	Weights func(m *Chunks, n int) ([]byte, error)
+	// Admit, if set, is called before any of a frame's fields are read. It may block. By returning an error it refuses
+	// the frame, and by returning ErrSkip it has the frame discarded, which takes no memory.
+	Admit func(Header) error
+	// Progress, if set, is called while a frame is incomplete, with how many bytes of its fields and weights have arrived.
+	// By returning an error it ends the Read.
+	Progress func(h Header, arrivedBytes int) error
 
 	r *bufio.Reader
 }
@@ -159,13 +168,19 @@ func (r *Reader) Read() (Message, error) {
 			return nil, fmt.Errorf("%w: a message of kind %d has %d bytes of fields, which is over the limit", ErrMalformed, h.Kind, h.FieldBytes)
 		}
 		m := h.Kind.message()
-		if m == nil {
-			if _, err := r.r.Discard(h.FieldBytes); err != nil {
+		if m != nil && r.Admit != nil {
+			err = r.Admit(h)
+		}
+		if m == nil || errors.Is(err, ErrSkip) {
+			if _, err := r.r.Discard(h.FieldBytes + h.WeightBytes); err != nil {
 				return nil, cutShort(err)
 			}
 			continue
 		}
-		fields, err := r.take(h.FieldBytes)
+		if err != nil {
+			return nil, err
+		}
+		fields, err := r.take(h, 0, h.FieldBytes)
 		if err != nil {
 			return nil, err
 		}
@@ -175,7 +190,7 @@ func (r *Reader) Read() (Message, error) {
 			return nil, fmt.Errorf("%w: the fields of a message of kind %d cannot be decoded", ErrMalformed, h.Kind)
 		}
 		if chunks, ok := m.(*Chunks); ok {
-			chunks.Data, err = r.weights(chunks, h.WeightBytes)
+			chunks.Data, err = r.weights(h, chunks)
 			if err != nil {
 				return nil, err
 			}
@@ -224,28 +239,46 @@ func ReadOne[M Message](stream io.Reader, fieldLimit int) (M, error) {
 	return one, err
 }
 
-func (r *Reader) weights(m *Chunks, n int) ([]byte, error) {
+func (r *Reader) weights(h Header, m *Chunks) ([]byte, error) {
 	if r.Weights == nil {
-		return r.take(n)
+		return r.take(h, h.FieldBytes, h.WeightBytes)
 	}
-	buf, err := r.Weights(m, n)
+	buf, err := r.Weights(m, h.WeightBytes)
 	if err != nil {
 		return nil, err
 	}
-	_, err = io.ReadFull(r.r, buf)
-	return buf, cutShort(err)
+	return buf, r.fill(h, h.FieldBytes, buf)
 }
 
-// take reads n bytes. It allocates as they arrive, so that a peer cannot cost
+// take reads the n bytes at an offset in a frame. It allocates as they arrive, so that a peer cannot cost
 // us memory by merely announcing a large frame.
-func (r *Reader) take(n int) ([]byte, error) {
+func (r *Reader) take(h Header, offset, n int) ([]byte, error) {
 	var buf []byte
 	for len(buf) < n {
-		step := min(n-len(buf), max(len(buf), firstReadBytes))
-		buf = slices.Grow(buf, step)[:len(buf)+step]
-		if _, err := io.ReadFull(r.r, buf[len(buf)-step:]); err != nil {
-			return nil, cutShort(err)
+		had := len(buf)
+		step := min(n-had, max(had, firstReadBytes))
+		buf = slices.Grow(buf, step)[:had+step]
+		if err := r.fill(h, offset+had, buf[had:]); err != nil {
+			return nil, err
 		}
 	}
 	return buf, nil
+}
+
+// fill reads the bytes at an offset in a frame into buf, and reports the frame's progress.
+func (r *Reader) fill(h Header, offset int, buf []byte) error {
+	for len(buf) > 0 {
+		n, err := io.ReadAtLeast(r.r, buf, 1)
+		if err != nil {
+			return cutShort(err)
+		}
+		buf = buf[n:]
+		offset += n
+		if r.Progress != nil && offset < h.FieldBytes+h.WeightBytes {
+			if err := r.Progress(h, offset); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -69,6 +69,10 @@ type Client struct {
 	trackers linkSet
 	load     func() (upBytesPerS int64, load float64)
 	searches searches
+	// transfers holds the manifest or catalogue that is arriving from each tracker or stand-in, if any.
+	transfers map[wire.PeerID]transfer
+	// waryUntil is the time until which a transfer does not keep other sources from being asked.
+	waryUntil time.Time
 	// trafficTakenAt is when the host's counts of traffic were last collected for a report.
 	trafficTakenAt time.Time
 	// gaveUpAt is when a wait for the trackers last ended without an answer.
@@ -107,6 +111,7 @@ func New(cfg Config) *Client {
 		orders:    make(chan *wire.Orders, maxWaitingOrders),
 		book:      openAddressBook(cfg.PeersPath, isSeed),
 		searches:  searches{byRef: make(map[manifest.Ref]search)},
+		transfers: make(map[wire.PeerID]transfer),
 
 		voucherFile: cfg.VoucherFile,
 		voucher:     loadVoucher(cfg.VoucherFile),

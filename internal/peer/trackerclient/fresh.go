@@ -28,7 +28,21 @@ func (c *Client) Fresh() bool {
 
 // InTouch reports whether any tracker is talking to the node. One that is still catching up
 // cannot confirm the catalogue, but it can find the holders of what the catalogue lists.
-func (c *Client) InTouch() bool { return c.anyState(func(wire.State) bool { return true }) }
+func (c *Client) InTouch() bool {
+	return c.anyState(func(wire.State) bool { return true }) || c.trackerDelivers()
+}
+
+// trackerDelivers reports whether some tracker is in the middle of a long message, behind which its others must wait.
+func (c *Client) trackerDelivers() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for s := range c.trackers.sessions {
+		if c.transfers[s.link.tracker].moving(time.Now()) {
+			return true
+		}
+	}
+	return false
+}
 
 // anyState reports whether some tracker has spoken lately, and its latest State satisfies matches.
 func (c *Client) anyState(matches func(wire.State) bool) bool {

@@ -29,20 +29,25 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 	if len(name) > wire.MaxNameBytes {
 		return nil, fmt.Errorf("%w %.40q", ErrUnknownModel, name)
 	}
+	if m, ok := c.metadata.Named(name); ok {
+		return m, nil
+	}
+	ctx, cancel := c.withPatience(ctx, name)
+	defer cancel()
 	var firstNo time.Time
-	began := time.Now()
+	// trouble is why the last question that ran its course brought no answer, or nil if it brought one.
+	trouble := ErrNoTracker
 	for turn := rand.Uint64(); ; turn++ {
 		changed := c.metadata.Changed()
-		if m, ok := c.metadata.Named(name); ok {
-			return m, nil
-		}
 		asked := time.Now()
 		// Each tracker is asked for the manifest twice in a row, because the first query makes it check with the seed.
 		unsure, err := c.fetchManifest(ctx, name, turn/2)
 		if m, ok := c.metadata.Named(name); ok {
 			return m, nil
 		}
-
+		if ctx.Err() == nil {
+			trouble = err
+		}
 		if err := c.ShutOut(); err != nil {
 			return nil, err
 		}
@@ -50,8 +55,8 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 		// A model counts as unknown only if there is a catalogue, and the tracker has heard from the seed that it is the newest.
 		catalog := c.metadata.Catalog()
 		_, listed := catalog.Named(name)
-		unlisted := err == nil && catalog.Version > 0 && !listed
-		if unlisted && !unsure {
+		unlisted := trouble == nil && catalog.Version > 0 && !listed
+		if unlisted && err == nil && !unsure {
 			if firstNo.IsZero() {
 				firstNo = time.Now()
 			}
@@ -59,37 +64,48 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 				return nil, fmt.Errorf("%w %q", ErrUnknownModel, name)
 			}
 		}
-		if time.Since(began) > c.patience {
-			if unlisted {
-				return nil, fmt.Errorf("%w %q, unless it was published very recently: that cannot be checked, because the seed has not been heard from in %v", ErrUnknownModel, name, c.patience)
-			}
-			if err == nil {
-				err = errors.New("the trackers have not heard from the seed")
-			}
-			return nil, fmt.Errorf("no reachable holder of the manifest of model %q after %v: %w", name, c.patience, err)
-		}
 		select {
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, c.explainWait(ctx, name, unlisted, trouble)
 		case <-changed:
 		case <-time.After(manifestRetry):
+		}
+		if m, ok := c.metadata.Named(name); ok {
+			return m, nil
 		}
 	}
 }
 
-// fetchManifest asks one tracker for a manifest, and adds it to the metadata. It is not an error if the tracker lacks it.
-// In that case, unsure means that the tracker has not heard from the seed, which may have published the model.
+// explainWait returns the error with which a wait for a manifest ends when its context has.
+func (c *Client) explainWait(ctx context.Context, name string, unlisted bool, trouble error) error {
+	switch {
+	case !errors.Is(context.Cause(ctx), errOutOfPatience):
+		return ctx.Err()
+	case unlisted:
+		return fmt.Errorf("%w %q, unless it was published very recently: that cannot be checked, because the seed has not been heard from in %v", ErrUnknownModel, name, c.patience)
+	case trouble == nil:
+		trouble = errors.New("the trackers have not heard from the seed")
+	}
+	return fmt.Errorf("no reachable holder of the manifest of model %q after %v: %w", name, c.patience, trouble)
+}
+
+// fetchManifest asks one tracker for a manifest, and waits a while for it to be added to the metadata. It is not an error if the
+// tracker lacks it. In that case, unsure means that the tracker has not heard from the seed, which may have published the model.
 func (c *Client) fetchManifest(ctx context.Context, name string, turn uint64) (unsure bool, _ error) {
-	answer, err := ask[*wire.Manifest](ctx, c, subject{preferred: turn, bulky: true}, &wire.GetManifest{Name: name})
-	if err != nil || len(answer.Raw) == 0 {
-		return err == nil && answer.Unsure, err
-	}
-	_, err = c.metadata.Add(answer.Raw)
-	if errors.Is(err, metadata.ErrNotSaved) {
-		c.log.Warn("a manifest will have to be fetched again after a restart", "model", name, "error", err)
+	subj := subject{preferred: turn, bulky: true, needless: func() bool {
+		_, ok := c.metadata.Named(name)
+		return ok
+	}}
+	answer, err := ask[*wire.Manifest](ctx, c, subj, &wire.GetManifest{Name: name})
+	switch {
+	case subj.needless():
 		return false, nil
+	case err != nil:
+		return false, err
+	case len(answer.Raw) > 0:
+		return false, metadata.ErrUnlisted
 	}
-	return false, err
+	return answer.Unsure, nil
 }
 
 // collectManifests fetches the manifest of every listed model, until ctx ends. A donor needs them all to report what it holds.
