@@ -37,6 +37,11 @@ func TestARealModel(t *testing.T) {
 	t.Run("under a cap smaller than the model", func(t *testing.T) {
 		oneThread(s.volunteer()).beginChat("--cache", "2MB", "--memory", "1MB").wantReply(want)
 	})
+	t.Run("a pull says that the engine is missing", func(t *testing.T) {
+		pull := s.volunteer().begin("pull", "--all", "--llama-dir", t.TempDir(), model)
+		pull.succeed()
+		wantWords(t, pull.stderr.String(), "kestrel engine install")
+	})
 	t.Run("the API outlives its engine", func(t *testing.T) {
 		serve := oneThread(s.volunteer()).daemon("serve")
 		api := newClient(serve.URL + "/v1")

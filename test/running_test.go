@@ -24,7 +24,8 @@ import (
 func TestACommandIsNotAnsweredFromAnotherSwarm(t *testing.T) {
 	t.Parallel()
 	other := newSwarmOf(t, generate(t, 2))
-	m := newSwarm(t).volunteer()
+	m := newMachine(t)
+	m.run("join", newSwarm(t).invite.String())
 	m.daemon("serve", "--join", other.invite.String())
 	m.beginChat().fail("different swarm")
 	m.begin("rm", model).fail("different swarm")
@@ -127,5 +128,23 @@ func TestAPrivateMachineKeepsNoHistory(t *testing.T) {
 		if _, err := os.Stat(filepath.Join(m.data, "history")); err == nil {
 			t.Errorf("a machine that %s made private has a history", name)
 		}
+	}
+}
+
+func TestAConversationWhoseOutputIsRedirected(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	log := filepath.Join(t.TempDir(), "log")
+	tty := s.volunteer().terminalWith(`"$@" >`+log, "run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
+	tty.await(">>>")
+	const pasted = "two lines,\npasted"
+	tty.paste(pasted)
+	tty.await("pasted")
+	tty.press("Enter")
+	tty.await("pasted >>>")
+	tty.press("C-d")
+	tty.await("exited with 0")
+	if got, err := os.ReadFile(log); string(got) != reference(t, s.file, pasted, tokens) {
+		t.Errorf("the log has %q (%v)", got, err)
 	}
 }

@@ -18,7 +18,10 @@ type terminal struct {
 	socket string
 }
 
-func (m *machine) terminal(args ...string) terminal {
+func (m *machine) terminal(args ...string) terminal { return m.terminalWith(`"$@"`, args...) }
+
+// terminalWith runs a line of shell, in which "$@" is the kestrel command.
+func (m *machine) terminalWith(line string, args ...string) terminal {
 	if _, err := exec.LookPath("tmux"); err != nil && os.Getenv("CI") == "" {
 		m.t.Skip("tmux is not installed; make test installs it")
 	}
@@ -33,7 +36,7 @@ func (m *machine) terminal(args ...string) terminal {
 		exec.Command("tmux", "-S", tty.socket, "kill-server").Run()
 		os.RemoveAll(dir)
 	})
-	script := `trap : INT; "$@"; echo "exited with $?"; read -r _`
+	script := `trap : INT; ` + line + `; echo "exited with $?"; read -r _`
 	tty.tmux(append([]string{"new-session", "-d", "-x", "120", "-y", "40", "sh", "-c", script, "sh", kestrel}, args...)...)
 	return tty
 }

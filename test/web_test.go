@@ -194,8 +194,18 @@ func loopbackCertificate(t *testing.T) (certificate, key string) {
 // Until a slice is whole, nothing shows that its chunks are not a liar's, who could send them for hours.
 func TestUnverifiedChunksDoNotKeepAChatWaiting(t *testing.T) {
 	t.Parallel()
-	m := newWebSwarm(t).volunteer()
-	m.begin("run", "--patience", "3s", "--max-download", "10kbit", model, prompt).fail("no reachable holder", "no whole slice")
+	s := newWebSwarm(t)
+	s.web.restart("limit_rate 1250;") // 10 kbit/s
+	s.volunteer().begin("run", "--patience", "3s", model, prompt).fail("no reachable holder", "no whole slice")
+}
+
+func TestAWebServerFeedsAChatUnderALowCap(t *testing.T) {
+	t.Parallel()
+	s := newWebSwarm(t)
+	m := s.volunteer()
+	// A slice takes twice the patience at this rate.
+	m.begin("run", "--patience", "3s", "--max-download", "10kbit", model, prompt)
+	eventually(t, "a slice has come", func() bool { return len(m.slices(wire.Chatter)) > 0 })
 }
 
 func TestAWebServerThatThrottles(t *testing.T) {
@@ -283,4 +293,42 @@ func TestASwarmElsewhereCannotSendVolunteersToTheirOwnMachine(t *testing.T) {
 	if requests := s.web.requests(); len(requests) > 0 {
 		t.Errorf("the server was sent %v", requests)
 	}
+}
+
+func TestADummyTrackerOnLoopbackOpensNoLocalServer(t *testing.T) {
+	t.Parallel()
+	s := newWebSwarm(t)
+	member := s.volunteer()
+	member.run("show", model)
+	s.tracker.kill()
+	s.web.restart("")
+	// The newcomer gets in through the seed.
+	invite := s.invite
+	invite.Seeds = []wire.Peer{{ID: s.seed.ID, Addrs: []string{fmt.Sprint("127.0.0.1:", s.seed.Port)}}}
+	newMachine(t).begin("run", "--join", invite.String(), "--listen", "127.0.0.1:0", "--patience", "20s", model, prompt).
+		fail("no reachable holder", "own network")
+	if requests := s.web.requests(); len(requests) > 0 {
+		t.Errorf("the server was sent %v", requests)
+	}
+	// A machine that has met the tracker there goes on without it.
+	member.beginChat().wantReply(s.want)
+}
+
+func TestOneWrongSliceDoesNotShutOutAWebServer(t *testing.T) {
+	t.Parallel()
+	s := newWebSwarm(t)
+	data := readFile(t, s.file)
+	data[len(data)-sliceBytes/10] ^= 1
+	served := filepath.Join(s.web.root, "tiny.gguf")
+	check(t, os.WriteFile(served, data, 0o600))
+	if reference(t, served, prompt, tokens) != s.want {
+		t.Fatal("the usual prompt needs the slice that was spoilt")
+	}
+	m := s.volunteer()
+	m.daemon("serve", "--patience", "10s", "--no-idle-fetch")
+	for range 4 {
+		m.begin("pull", "--all", model).fail("do not match the manifest")
+	}
+	m.run("rm", model)
+	m.beginChat().wantReply(s.want)
 }

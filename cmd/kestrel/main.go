@@ -47,5 +47,5 @@ func main() {
 // closedOutput reports whether an error means only that the reader of standard output has had enough, as head does.
 func closedOutput(err error) bool {
 	write, ok := errors.AsType[*os.PathError](err)
-	return ok && write.Path == os.Stdout.Name() && errors.Is(write, syscall.EPIPE)
+	return ok && write.Path == "/dev/stdout" && errors.Is(write, syscall.EPIPE)
 }

@@ -8,7 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
@@ -83,8 +85,21 @@ func idleWords(m inventory.Model) string {
 	}
 }
 
+// reportHolding says how much of a model is here. Weights are of no use offline without the engine that runs them, so it
+// also offers to install that, or says that it is missing.
 func reportHolding(env *environment, m inventory.Model) error {
-	return env.report(m, func(w io.Writer) {
+	err := env.report(m, func(w io.Writer) {
 		fmt.Fprintf(w, "This machine has %s of %s: %d of its %d slices.\n", localShare(m), m.Name, m.LocalSlices, m.Slices)
 	})
+	if err != nil || m.Engine != manifest.EngineLlama {
+		return err
+	}
+	missing := offerEngine(env.cmd.Context(), env, m.Engine)
+	if missing == nil {
+		_, missing = libs.Find(env.node.engine.dir)
+	}
+	if missing != nil {
+		env.note("This machine cannot run the model yet, and needs the network once more for that: %v.", missing)
+	}
+	return nil
 }

@@ -49,6 +49,9 @@ type TrackerSession struct {
 	flushing bool
 }
 
+// From returns the address from which the tracker answers.
+func (s *TrackerSession) From() netip.AddrPort { return s.conn.From() }
+
 func newTrackerSession(l *TrackerLink, c Conn, overUDP bool) *TrackerSession {
 	s := &TrackerSession{link: l, conn: c, overUDP: overUDP, heard: time.Now()}
 	s.reader = wire.NewReader(readerFunc(s.readBytes))

@@ -17,7 +17,7 @@ import (
 // address that will go on pointing at the same file.
 func LocateModel(ctx context.Context, where string) (string, error) {
 	if httprange.IsRemote(where) {
-		client := httprange.NewClient(httprange.Config{Hub: httprange.HubFromEnvironment()})
+		client := httprange.NewClient(httprange.Config{Hub: httprange.HubFromEnvironment(), KeepTLS: true})
 		defer client.Close()
 		return client.Locate(ctx, where)
 	}
@@ -38,7 +38,7 @@ func Publish(ctx context.Context, folder *publish.Folder, where string, opts pub
 		}
 		return catalog.Entry(m), nil
 	}
-	client := httprange.NewClient(httprange.Config{Hub: httprange.HubFromEnvironment()})
+	client := httprange.NewClient(httprange.Config{Hub: httprange.HubFromEnvironment(), KeepTLS: true})
 	defer client.Close()
 	address, err := client.Locate(ctx, where)
 	if err != nil {

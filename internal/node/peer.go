@@ -28,6 +28,9 @@ type Peer struct {
 	// up and down cap the rates of upload and download. A chatter shares them with a donor in the same process.
 	up   *rate.Limiter
 	down *exchange.DownloadCap
+	// web downloads from models' web servers. A chatter shares it with a donor in the same process.
+	web          *httprange.Client
+	localTracker localTracker
 	// paused holds the reason why the node is paused, or an empty string if it is not.
 	paused atomic.Pointer[string]
 }
@@ -44,8 +47,10 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 		p.up = sibling.up
 		p.down = sibling.down
 	}
+	p.localTracker.path = filepath.Join(p.swarmDir, localTrackerFile)
 	p.trackerClient = trackerclient.New(trackerclient.Config{
-		Host: p.host, Metadata: p.metadata, Holdings: holdings, Private: p.cfg.Private, Patience: p.cfg.Patience, Log: p.log,
+		Answered: p.localTracker.answeredAt,
+		Host:     p.host, Metadata: p.metadata, Holdings: holdings, Private: p.cfg.Private, Patience: p.cfg.Patience, Log: p.log,
 		Build:       p.cfg.Build,
 		PeersPath:   filepath.Join(p.swarmDir, swarmdir.Peers),
 		VoucherFile: filepath.Join(p.swarmDir, swarmdir.Voucher),
@@ -55,9 +60,10 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 		Load: func() (int64, float64) { return p.exchange.Load() },
 	}
 	p.trackers = standin.NewClient(standIns)
+	p.web = p.webClient()
 	p.exchange = exchange.New(exchange.Config{
 		Host: p.host, Trackers: p.trackers, Metadata: p.metadata, Reader: holdings, Store: downloads,
-		Web: p.newWebClient(), Up: p.up, Down: p.down, Rates: p.startLinkMemory().Rates, Patience: p.cfg.Patience, Log: p.log,
+		Web: p.web, Up: p.up, Down: p.down, Rates: p.startLinkMemory().Rates, Patience: p.cfg.Patience, Log: p.log,
 		SeedOnly: p.cfg.SeedOnly, NoRelay: p.cfg.NoRelay, Private: p.cfg.Private,
 	})
 	p.trackerClient.SetLoad(p.exchange.Load)
@@ -84,21 +90,6 @@ func (p *Peer) startLinkMemory() *linkspeed.Memory {
 	memory := linkspeed.Open(filepath.Join(p.cfg.DataDir, linkSpeedFile), governed, p.log)
 	p.run("recorder of the link's speed", memory.Run)
 	return memory
-}
-
-// newWebClient returns the client that downloads from models' web servers. It may contact private addresses only if
-// the swarm's trackers have such addresses too. Those come from the invite, which the user chose, and not from the
-// catalogue, which the operator could change to reach into the user's network.
-func (p *Peer) newWebClient() *httprange.Client {
-	var trackers []string
-	for _, t := range p.cfg.Invite.Trackers {
-		trackers = append(trackers, t.Addrs...)
-	}
-	client := httprange.NewClient(httprange.Config{
-		Permit: httprange.Beside(trackers), Halted: p.Paused, Hub: httprange.HubFromEnvironment(), Transport: p.cfg.WebEdge,
-	})
-	p.own(client)
-	return client
 }
 
 // Paused returns the reason why the node is paused, or nil if it is not.

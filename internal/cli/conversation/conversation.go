@@ -13,6 +13,7 @@ import (
 	"strings"
 	"syscall"
 	"time"
+	"unicode"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/editor"
 	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
@@ -69,7 +70,14 @@ func (c *Conversation) ReadPiped(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("reading standard input: %w", err)
 	}
-	return strings.TrimSpace(string(text)), nil
+	return trim(string(text)), nil
+}
+
+// trim removes the blank lines before a message, and the white space after it. The indentation of its first line stays.
+func trim(text string) string {
+	text = strings.TrimRightFunc(text, unicode.IsSpace)
+	blank := len(text) - len(strings.TrimLeftFunc(text, unicode.IsSpace))
+	return text[strings.LastIndex(text[:blank], "\n")+1:]
 }
 
 // Prompt joins the words from the command line and the piped text into one prompt. It returns "" only in a terminal, where
@@ -126,11 +134,15 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 	fmt.Fprintln(c.Notes, "Send a message. Type /help for commands, or press Ctrl-D to leave.")
 	for {
 		fmt.Fprintln(c.Notes)
-		text, err := interrupt.Read(ctx, typed.Read)
+		message, err := interrupt.Read(ctx, typed.Read)
+		if errors.Is(err, editor.ErrLineTooLong) {
+			fmt.Fprintln(c.Notes, "kestrel:", err)
+			continue
+		}
 		if err != nil {
 			return nil
 		}
-		text = strings.TrimSpace(text)
+		text := strings.TrimSpace(message)
 		switch {
 		case text == "":
 			continue
@@ -156,7 +168,7 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 			continue
 		default:
 			last.before = c.Request.Messages
-			last.prompt = text
+			last.prompt = trim(message)
 		}
 		if err := c.stoppableTurn(ctx, last.before, last.prompt); err != nil {
 			return err

@@ -93,3 +93,28 @@ func TestAFailedRetryKeepsTheReplyAndItsVersion(t *testing.T) {
 		t.Errorf("asked with %q, want %q", asked, want)
 	}
 }
+
+func TestAMessageKeepsItsIndentation(t *testing.T) {
+	talk := Conversation{In: strings.NewReader(" \n\n    if a:\n    b()\n"), Notes: io.Discard}
+	if got, err := talk.ReadPiped(t.Context()); got != "    if a:\n    b()" {
+		t.Errorf("got %q and %v", got, err)
+	}
+}
+
+func TestPlainLinesHonourQuotesAndAreNeverCut(t *testing.T) {
+	var asked []string
+	talk := Conversation{
+		Out: io.Discard, Notes: io.Discard, Status: progress.NewLine(io.Discard),
+		Chat: func(_ context.Context, req engine.Request, _ func(engine.Piece) error) (engine.Result, error) {
+			asked = append(asked, req.Messages[len(req.Messages)-1].Content)
+			return engine.Result{}, nil
+		},
+	}
+	typed := "\"\"\"\n  one\n\ntwo\"\"\"\n" + strings.Repeat("x", 4095) + "\nthree\n"
+	if err := talk.interact(t.Context(), editor.Plain(strings.NewReader(typed), io.Discard)); err != nil {
+		t.Fatal(err)
+	}
+	if want := []string{"  one\n\ntwo", "three"}; !slices.Equal(asked, want) {
+		t.Errorf("asked %.20q, want %q", asked, want)
+	}
+}

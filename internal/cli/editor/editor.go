@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"strings"
+	"unicode"
 
 	"github.com/reeflective/readline"
 	"github.com/reeflective/readline/inputrc"
@@ -22,6 +24,18 @@ const (
 	stopBracketing = "\x1b[?2004l"
 )
 
+// ErrLineTooLong means that a message was not sent, because the terminal may have dropped the end of a line.
+var ErrLineTooLong = errors.New("this terminal cannot pass on so long a line, so the message was not sent; " +
+	"break it into lines between " + quotes + ", or pipe it into `kestrel run`")
+
+// terminalLineBytes returns the most that the system keeps of a line that it edits itself, with its newline.
+func terminalLineBytes() int {
+	if runtime.GOOS == "darwin" {
+		return 1024
+	}
+	return 4096
+}
+
 // Editor reads the messages that a user types.
 type Editor struct {
 	// Read returns the next message, or io.EOF. If the user presses Ctrl-C, Read discards what was typed and returns "".
@@ -31,10 +45,14 @@ type Editor struct {
 }
 
 // New returns an editor on the terminal, which keeps its history in a file unless the path is empty.
-// Where it cannot draw, because the terminal is dumb or the output is redirected, it reads plain lines.
+// Where it cannot draw, because the terminal is dumb or both outputs are redirected, it reads plain lines.
 func New(historyPath string) Editor {
 	in := int(os.Stdin.Fd())
 	found, err := term.GetState(in)
+	if !term.IsTerminal(int(os.Stdout.Fd())) && term.IsTerminal(int(os.Stderr.Fd())) {
+		// The line editor draws only on os.Stdout. Replies still go to the file that the command was given at its start.
+		os.Stdout = os.Stderr
+	}
 	canDraw := term.IsTerminal(int(os.Stdout.Fd())) && os.Getenv("TERM") != "dumb"
 	if err != nil || !canDraw {
 		return Plain(os.Stdin, os.Stderr)
@@ -64,10 +82,7 @@ func newShell(historyPath string) *readline.Shell {
 	readWholeCharacters()
 	shell.Prompt.Primary(func() string { return prompt })
 	shell.Prompt.Secondary(func() string { return "... " })
-	shell.AcceptMultiline = func(line []rune) bool {
-		rest, quoted := strings.CutPrefix(string(line), quotes)
-		return !quoted || strings.HasSuffix(strings.TrimSpace(rest), quotes)
-	}
+	shell.AcceptMultiline = func(line []rune) bool { return isComplete(string(line)) }
 	for name, value := range map[string]bool{
 		"enable-bracketed-paste": true,
 		"convert-meta":           false, // If convert-meta were on, letters outside ASCII would be taken for editing commands.
@@ -82,21 +97,40 @@ func newShell(historyPath string) *readline.Shell {
 	return shell
 }
 
+// isComplete reports whether a message has no quotes that are still open.
+func isComplete(text string) bool {
+	rest, quoted := strings.CutPrefix(text, quotes)
+	return !quoted || strings.HasSuffix(strings.TrimSpace(rest), quotes)
+}
+
 func unquote(text string) string {
 	rest, quoted := strings.CutPrefix(text, quotes)
 	if !quoted {
 		return text
 	}
-	return strings.TrimSuffix(strings.TrimSpace(rest), quotes)
+	return strings.TrimSuffix(strings.TrimRightFunc(rest, unicode.IsSpace), quotes)
 }
 
-// Plain returns an editor without line editing. It reads one message from each line of in, and writes its prompts to out.
+// Plain returns an editor without line editing. It reads a message from each line of in, or from several between quotes,
+// and writes its prompts to out.
 func Plain(in io.Reader, out io.Writer) Editor {
 	lines := bufio.NewReader(in)
 	return Editor{
 		Read: func() (string, error) {
 			fmt.Fprint(out, prompt)
-			return lines.ReadString('\n')
+			var text string
+			var tooLong error
+			for text == "" || !isComplete(text) {
+				line, err := lines.ReadString('\n')
+				if err != nil {
+					return "", err
+				}
+				if len(line) >= terminalLineBytes() {
+					tooLong = ErrLineTooLong
+				}
+				text += line
+			}
+			return unquote(text), tooLong
 		},
 		Close: func() {},
 	}

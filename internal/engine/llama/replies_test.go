@@ -245,6 +245,7 @@ func TestEachSettingOfTheSamplerHasItsEffect(t *testing.T) {
 		isGreedy bool
 	}{
 		"top_k":                 {engine.Sampling{Temperature: hot, TopK: engine.Given(1)}, true},
+		"a top_p of 0":          {engine.Sampling{Temperature: hot, TopP: engine.Given(0.0)}, true},
 		"min_p":                 {engine.Sampling{Temperature: hot, MinP: engine.Given(1.0)}, true},
 		"repeat_penalty":        {engine.Sampling{RepeatPenalty: engine.Given(100.0)}, false},
 		"presence_penalty":      {engine.Sampling{PresencePenalty: engine.Given(2.0)}, false},

@@ -13,12 +13,13 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"sync"
 	"syscall"
 	"time"
 )
 
 const (
-	// MaxRequests is how many requests a caller should keep under way for one model. Each has its own connection, so
+	// MaxRequests is how many requests a Client has under way to one server at most. Each has its own connection, so
 	// that the link can be filled even if the server throttles each connection or the path loses packets.
 	MaxRequests = 16
 
@@ -38,6 +39,11 @@ type Config struct {
 	Hub Hub
 	// Silence is how long a server may send nothing before a request fails. Zero means defaultSilence.
 	Silence time.Duration
+	// KeepTLS refuses a redirect from https to http. It is for a caller that has no hashes to check the bytes against.
+	KeepTLS bool
+	// WaitFiles keep the waits that servers have asked for from one process to the next. The Client reads them all, and
+	// writes the first.
+	WaitFiles []string
 	// Transport, if set, carries the requests in place of real connections. It is for emulated links.
 	Transport http.RoundTripper
 }
@@ -46,6 +52,11 @@ type Config struct {
 type Client struct {
 	cfg       Config
 	transport *http.Transport
+
+	mu sync.Mutex
+	// files has each File by its address, and servers has the slots of each host that those addresses name.
+	files   map[string]*File
+	servers map[string]*slots
 }
 
 // NewClient returns a Client that has no connections yet.
@@ -56,11 +67,10 @@ func NewClient(cfg Config) *Client {
 	}
 	dialer := new(net.Dialer)
 	transport := &http.Transport{
-		DialContext:        dialer.DialContext,
-		Protocols:          new(http.Protocols),
-		DisableCompression: true,
-		// The extra connection is for the requests that measure the server's delay.
-		MaxIdleConnsPerHost:    MaxRequests + 1,
+		DialContext:            dialer.DialContext,
+		Protocols:              new(http.Protocols),
+		DisableCompression:     true,
+		MaxIdleConnsPerHost:    MaxRequests,
 		IdleConnTimeout:        time.Minute,
 		TLSHandshakeTimeout:    cfg.Silence,
 		MaxResponseHeaderBytes: maxHeaderBytes,
@@ -81,7 +91,14 @@ func NewClient(cfg Config) *Client {
 	if cfg.Transport == nil {
 		cfg.Transport = transport
 	}
-	return &Client{cfg, transport}
+	c := &Client{cfg: cfg, transport: transport, files: map[string]*File{}, servers: map[string]*slots{}}
+	c.loadWaits()
+	return c
+}
+
+// leavesTLS reports whether a redirect must be refused because it leads from https to http.
+func (c *Client) leavesTLS(from, to *url.URL) bool {
+	return c.cfg.KeepTLS && from.Scheme == "https" && to.Scheme != "https"
 }
 
 // Close closes the connections that are not in use.

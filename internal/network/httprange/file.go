@@ -10,20 +10,13 @@ import (
 	"net/http/httptrace"
 	"net/netip"
 	"net/url"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
 
 const (
 	maxRedirects = 10
-	// minWait and maxWait bound the backoff from a busy server. One that gives no
-	// Retry-After gets minWait at first, and twice as long each time.
-	minWait = time.Second / 2
-	maxWait = 10 * time.Minute
 	// drainBytes is how much of an unwanted response body is read, so that its connection can be reused.
 	drainBytes = 16 << 10
 )
@@ -36,34 +29,58 @@ var (
 	// ErrRefused reports an answer that trying again will not change, such as 404.
 	ErrRefused = errors.New("the web server refused the request")
 
-	errSilent = errors.New("the web server stopped sending in the middle of a download")
+	// errCrowded reports a server that has answered "busy" while other requests were under way.
+	errCrowded = fmt.Errorf("%w with this machine's other requests", ErrBusy)
+	errNoTLS   = fmt.Errorf("%w: the https address redirects to plain http, on which anybody could change what is sent", ErrRefused)
+	errSilent  = errors.New("the web server stopped sending in the middle of a download")
 )
 
 // File is a file on a web server. It is safe for concurrent use.
 type File struct {
 	client  *Client
 	address *url.URL
+	// slots is shared by all the files whose addresses name the same server.
+	slots *slots
 	// locating is a lock that lets only one request at a time follow the redirects from address.
 	locating chan struct{}
 
 	mu sync.Mutex
-	// location is where the last redirects led. It is nil until a request has succeeded.
+	// location is where the last redirects led. It is nil until a request has succeeded, and after one has failed.
 	location  *url.URL
 	busyUntil time.Time
 	// busyWait is the current backoff, which is used when the server gives no Retry-After.
 	busyWait time.Duration
 }
 
-// File returns the file at an http or https address. It sends nothing yet.
+// File returns the file at an http or https address, which is the same File each time. It sends nothing yet.
 func (c *Client) File(address string) (*File, error) {
 	u, err := url.Parse(address)
 	if err != nil {
 		return nil, err
 	}
-	return &File{client: c, address: u, locating: make(chan struct{}, 1)}, nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.servers[u.Host] == nil {
+		c.servers[u.Host] = newSlots()
+	}
+	if c.files[address] == nil {
+		c.files[address] = &File{client: c, address: u, slots: c.servers[u.Host], locating: make(chan struct{}, 1)}
+	}
+	return c.files[address], nil
 }
 
-// Range is the answer to one request. Its reader ends with an error unless all of the bytes come.
+// RequestLimit returns how many requests the file's server is now sent at a time. Any more wait their turn.
+func (f *File) RequestLimit() int { return f.slots.currentLimit() }
+
+// ForgetRedirect makes the next request follow the redirects from the start. It is for when an answer has proved wrong,
+// since it may have come from a page about maintenance, or from a stale mirror.
+func (f *File) ForgetRedirect() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.location = nil
+}
+
+// Range is a range of a file, as it arrives. Its reader ends with an error unless all of the bytes come.
 type Range struct {
 	io.ReadCloser
 	Route
@@ -105,36 +122,104 @@ func (r *Route) watch(ctx context.Context) context.Context {
 	}})
 }
 
-// Get requests length bytes of the file, starting at offset. It first waits
-// out any backoff that the server has asked for.
+// Get requests length bytes of the file, starting at offset. It first waits out any backoff that the server has asked
+// for. If the server sends only the start of the range, as HTTP allows, reading the Range asks for the rest.
 func (f *File) Get(ctx context.Context, offset, length int64) (*Range, error) {
+	first, err := f.getStart(ctx, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	whole := *first
+	whole.ReadCloser = &answers{ctx: ctx, file: f, current: first, offset: offset, left: length}
+	return &whole, nil
+}
+
+// answers reads a range from as many answers as it takes.
+type answers struct {
+	ctx          context.Context
+	file         *File
+	current      *Range
+	offset, left int64
+}
+
+func (a *answers) Read(p []byte) (int, error) {
+	n, err := a.current.Read(p)
+	a.offset += int64(n)
+	a.left -= int64(n)
+	if !errors.Is(err, io.EOF) || a.left == 0 {
+		return n, err
+	}
+	a.current.Close()
+	next, err := a.file.getStart(a.ctx, a.offset, a.left)
+	if err != nil {
+		return n, err
+	}
+	if next.FileBytes != a.current.FileBytes || next.Version != a.current.Version {
+		next.Close()
+		return n, ErrChanged
+	}
+	a.current = next
+	return n, nil
+}
+
+func (a *answers) Close() error { return a.current.Close() }
+
+// getStart returns an answer that has a range, or the start of it.
+func (f *File) getStart(ctx context.Context, offset, length int64) (*Range, error) {
+	for {
+		r, err := f.getOnce(ctx, offset, length)
+		if err == nil {
+			return r, nil
+		}
+		if !errors.Is(err, errCrowded) {
+			return nil, fmt.Errorf("%s: %w", f.address.Host, err)
+		}
+	}
+}
+
+func (f *File) getOnce(ctx context.Context, offset, length int64) (_ *Range, err error) {
 	if err := f.awaitBackoff(ctx); err != nil {
 		return nil, err
 	}
+	release, err := f.slots.take(ctx)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	b := &body{ctx: ctx, cancel: cancel, cfg: &f.client.cfg, left: length}
-	b.watchdog = time.AfterFunc(b.cfg.Silence, func() { cancel(errSilent) })
+	b := &body{ctx: ctx, file: f, from: http.NoBody, end: func() { cancel(nil); release() }}
+	b.watchdog = time.AfterFunc(f.client.cfg.Silence, func() { cancel(errSilent) })
 	defer b.watchdog.Stop()
+	defer func() {
+		if err != nil {
+			b.failed(err)
+			b.Close()
+		}
+	}()
 
 	var route Route
 	resp, err := f.request(route.watch(ctx), fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)) //nolint:bodyclose // b closes it
 	if err != nil {
-		cancel(nil)
-		return nil, fmt.Errorf("%s: %w", f.address.Host, err)
+		return nil, err
 	}
 	b.from = resp.Body
 	r := &Range{ReadCloser: b, Route: route, Version: versionOf(resp.Header)}
-	var first, last int64
-	if resp.StatusCode == http.StatusOK {
-		r.FileBytes = resp.ContentLength
-		last = resp.ContentLength - 1
-	} else if _, err := fmt.Sscanf(resp.Header.Get("Content-Range"), "bytes %d-%d/%d", &first, &last, &r.FileBytes); err != nil {
-		first = -1
+	first := int64(-1)
+	var last int64
+	switch {
+	case resp.StatusCode == http.StatusPartialContent:
+		if _, err := fmt.Sscanf(resp.Header.Get("Content-Range"), "bytes %d-%d/%d", &first, &last, &r.FileBytes); err != nil {
+			return nil, ErrNoRanges
+		}
+	case resp.ContentLength == length:
+		first = 0
+		last = length - 1
+		r.FileBytes = length
 	}
-	if first != offset || last != offset+length-1 {
-		b.Close()
-		return nil, fmt.Errorf("%s: %w", f.address.Host, ErrNoRanges)
+	if first != offset || last < first || last >= offset+length {
+		return nil, ErrNoRanges
 	}
+	b.left = last + 1 - first
+	f.slots.answered()
 	return r, nil
 }
 
@@ -155,7 +240,7 @@ func (f *File) request(ctx context.Context, byteRange string) (*http.Response, e
 		return nil, context.Cause(ctx)
 	}
 	// Another request has followed the redirects while this one waited, so use its result.
-	if location := f.lastLocation(); location != tried {
+	if location := f.lastLocation(); location != tried && location != nil {
 		<-f.locating
 		return f.follow(ctx, location, byteRange)
 	}
@@ -190,6 +275,9 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 		if err != nil || resp.StatusCode/100 != 3 {
 			return nil, f.explain(u, resp)
 		}
+		if f.client.leavesTLS(u, next) {
+			return nil, errNoTLS
+		}
 		u = next
 	}
 	return nil, fmt.Errorf("%w: the address redirects more than %d times", ErrRefused, maxRedirects)
@@ -208,6 +296,9 @@ func (f *File) found(start, location *url.URL) {
 // explain turns an answer without the file's bytes into an error.
 func (f *File) explain(u *url.URL, resp *http.Response) error {
 	if code := resp.StatusCode; code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
+		if f.slots.refused() && retryAfter(resp.Header) == 0 {
+			return errCrowded
+		}
 		return fmt.Errorf("%w (%s), so no more requests go to that server for %v", ErrBusy, status(code), f.backOff(retryAfter(resp.Header)).Round(time.Second/10))
 	}
 	return f.client.refusal(u, resp.StatusCode)
@@ -229,66 +320,33 @@ func (c *Client) refusal(u *url.URL, code int) error {
 // could be anything, so it is not shown in a terminal.
 func status(code int) string { return fmt.Sprint(code, " ", http.StatusText(code)) }
 
-// backOff stops requests for as long as the server asked, or else for an exponential backoff, and returns the wait.
-func (f *File) backOff(asked time.Duration) time.Duration {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	now := time.Now()
-	// The backoff doubles only once for requests that were refused together.
-	if now.After(f.busyUntil) {
-		f.busyWait = min(max(2*f.busyWait, minWait), maxWait)
-	}
-	if until := now.Add(min(cmp.Or(asked, f.busyWait), maxWait)); until.After(f.busyUntil) {
-		f.busyUntil = until
-	}
-	return f.busyUntil.Sub(now)
-}
-
-func retryAfter(h http.Header) time.Duration {
-	if seconds, err := strconv.ParseUint(h.Get("Retry-After"), 10, 31); err == nil {
-		return time.Duration(seconds) * time.Second
-	}
-	if at, err := http.ParseTime(h.Get("Retry-After")); err == nil {
-		return max(time.Until(at), 0)
-	}
-	return 0
-}
-
-// wait returns how much longer requests to the server must be held back.
-func (f *File) wait() time.Duration {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return time.Until(f.busyUntil)
-}
-
-func (f *File) awaitBackoff(ctx context.Context) error {
-	for f.wait() > 0 {
-		if !ctxtime.Sleep(ctx, f.wait()) {
-			return fmt.Errorf("%s: %w: %w", f.address.Host, ErrBusy, context.Cause(ctx))
-		}
-	}
-	return nil
-}
-
 // body reads a response's bytes. Its timeout runs only during a read, so
 // that a slow caller is never blamed on the server.
 type body struct {
 	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	cfg      *Config
+	file     *File
 	from     io.ReadCloser
 	left     int64
 	watchdog *time.Timer
+	// end cancels the request, and frees its slot.
+	end func()
+}
+
+// failed forgets the redirect that led to a failed request, unless the failure says nothing against it.
+func (b *body) failed(err error) {
+	if !errors.Is(err, context.Canceled) && !errors.Is(err, errCrowded) {
+		b.file.ForgetRedirect()
+	}
 }
 
 func (b *body) Read(p []byte) (int, error) {
 	if b.left == 0 {
 		return 0, io.EOF
 	}
-	if err := b.cfg.Halted(); err != nil {
+	if err := b.file.client.cfg.Halted(); err != nil {
 		return 0, err
 	}
-	b.watchdog.Reset(b.cfg.Silence)
+	b.watchdog.Reset(b.file.client.cfg.Silence)
 	defer b.watchdog.Stop()
 	n, err := b.from.Read(p[:min(int64(len(p)), b.left)])
 	b.left -= int64(n)
@@ -296,13 +354,15 @@ func (b *body) Read(p []byte) (int, error) {
 	case err == nil || b.left == 0:
 		return n, nil
 	case errors.Is(err, io.EOF):
-		return n, io.ErrUnexpectedEOF
+		err = io.ErrUnexpectedEOF
 	default:
-		return n, cmp.Or(context.Cause(b.ctx), err)
+		err = cmp.Or(context.Cause(b.ctx), err)
 	}
+	b.failed(err)
+	return n, err
 }
 
 func (b *body) Close() error {
-	defer b.cancel(nil)
+	defer b.end()
 	return b.from.Close()
 }

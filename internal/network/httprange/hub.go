@@ -101,10 +101,14 @@ func (c *Client) commitOf(ctx context.Context, u *url.URL) (string, error) {
 		if commit, err := hex.DecodeString(resp.Header.Get("X-Repo-Commit")); err == nil && len(commit) > 0 {
 			return hex.EncodeToString(commit), nil
 		}
-		u, err = resp.Location()
+		next, err := resp.Location()
 		if err != nil {
 			break
 		}
+		if c.leavesTLS(u, next) {
+			return "", errNoTLS
+		}
+		u = next
 	}
 	return "", fmt.Errorf("%w to say which commit of the repository the file belongs to", ErrRefused)
 }

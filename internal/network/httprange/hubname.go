@@ -101,11 +101,21 @@ func (c *Client) listFiles(ctx context.Context, n hubName) (files []string, _ er
 	if err != nil {
 		return nil, err
 	}
-	// The token cannot leak through a redirect, since net/http drops this header for other sites.
 	if token := c.cfg.Hub.Token; token != "" {
 		req.Header.Set("Authorization", "Bearer "+token)
 	}
-	resp, err := (&http.Client{Transport: c.cfg.Transport}).Do(req)
+	checkRedirect := func(next *http.Request, earlier []*http.Request) error {
+		switch {
+		case len(earlier) >= maxRedirects:
+			return http.ErrUseLastResponse
+		case c.leavesTLS(earlier[len(earlier)-1].URL, next.URL):
+			return errNoTLS
+		case next.URL.Scheme != req.URL.Scheme || next.URL.Host != req.URL.Host:
+			next.Header.Del("Authorization") // Package http would keep it for another port, scheme or subdomain.
+		}
+		return nil
+	}
+	resp, err := (&http.Client{Transport: c.cfg.Transport, CheckRedirect: checkRedirect}).Do(req)
 	if err != nil {
 		return nil, err
 	}

@@ -18,7 +18,7 @@ var ErrForbidden = errors.New("the address is inside this machine's own network,
 func Beside(trackers []string) func(netip.Addr) error {
 	return func(ip netip.Addr) error {
 		ip = ip.Unmap().WithZone("")
-		lan, isLocal := localNetworkOf(ip)
+		lan, isLocal := localNetworkOf(translated(ip))
 		outside := func(tracker string) bool { return !vouchesFor(tracker, lan) }
 		forbidden := isLocal && (len(trackers) == 0 || slices.ContainsFunc(trackers, outside))
 		if forbidden {
@@ -26,6 +26,18 @@ func Beside(trackers []string) func(netip.Addr) error {
 		}
 		return nil
 	}
+}
+
+// translated returns the IPv4 address that NAT64 or 6to4 would send a packet for ip to, or else ip itself.
+func translated(ip netip.Addr) netip.Addr {
+	raw := ip.As16()
+	switch {
+	case netip.MustParsePrefix("64:ff9b::/32").Contains(ip):
+		return netip.AddrFrom4([4]byte(raw[12:]))
+	case netip.MustParsePrefix("2002::/16").Contains(ip):
+		return netip.AddrFrom4([4]byte(raw[2:]))
+	}
+	return ip
 }
 
 // vouchesFor reports whether a tracker is in lan, or on this machine. It makes no DNS lookup, because a name's owner

@@ -39,7 +39,7 @@ func (l *webLink) Arrived(c webseed.Chunk) {
 		}
 	})
 	if err != nil {
-		x.do(func() { l.sentWrongBytes(err) })
+		x.do(func() { l.sentWrongBytes(m.Ref, err) })
 	}
 }
 
@@ -75,7 +75,8 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 			a = &assembly{Assembly: webseed.NewAssembly(l.model.Slice(c.Slice))}
 			x.assemblies[m.Ref] = a
 		}
-		x.extendDeadlines(m.Ref, (*patience).unverifiedCame)
+		ticks := x.ticksForWebSlice(l.model.SliceBytes(c.Slice))
+		x.extendDeadlines(m.Ref, func(p *patience) { p.webSliceComing(ticks) })
 		a.from = l
 		a.have = a.have.Union(m.Set())
 		x.sched.FromWeb.Arrived(m.Ref, m.Set(), m.HeldMs, true)
@@ -88,7 +89,7 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 		if whole {
 			l.server.sliceVerified()
 		} else {
-			l.sentWrongBytes(err)
+			l.sentWrongBytes(m.Ref, err)
 		}
 	})
 	if whole {
@@ -122,7 +123,7 @@ func (x *Exchange) storeAssembly(ref manifest.Ref) {
 		}
 		x.recheck(x.models[ref.Model].Slice(int(ref.Index)).Hash)
 		if mismatch != nil {
-			a.from.sentWrongBytes(mismatch)
+			a.from.sentWrongBytes(ref, mismatch)
 		}
 	})
 }

@@ -18,6 +18,8 @@ const (
 	busyTicks = 4 * patienceTicks
 	// hurryTicks is how long a chat may receive nothing before its slices go ahead of other chats'. By default it is 20 s.
 	hurryTicks = patienceTicks / 3
+	// minWebBytesPerS is the least rate at which a web server is given the time to send a whole slice. It is 1 Mbit/s.
+	minWebBytesPerS = 125_000
 )
 
 // patience is the set of timers that decides when a fetch that makes no progress gives up.
@@ -28,14 +30,33 @@ type patience struct {
 	sinceChunk int
 	// sinceProgress counts the ticks since a verified chunk arrived, or a seed's "busy" extended the deadline.
 	sinceProgress int
+	// webTicks is how much longer than usual the fetch waits for a slice that a web server is sending.
+	webTicks int
 }
 
 func (p *patience) chunkCame() { *p = patience{} }
 
-// unverifiedCame notes bytes from a web server that cannot be verified yet. They do not extend the deadline, since a server could
+// unverifiedCame notes bytes from a web server that cannot be verified yet. They do not reset the deadline, since a server could
 // send wrong bytes for hours. But they show that the fetch is not stuck, and moving its other slices ahead would only keep this one
 // from being finished.
 func (p *patience) unverifiedCame() { p.sinceBytes = 0 }
+
+// webSliceComing notes part of a slice from a web server, which may take the given time to be whole. That extends the deadline
+// once, and only while bytes keep coming.
+func (p *patience) webSliceComing(ticks int) {
+	p.unverifiedCame()
+	p.webTicks = max(p.webTicks, ticks)
+}
+
+// ticksForWebSlice returns how long a slice takes at minWebBytesPerS, or at half of the owner's cap if that is less. The other
+// half is for whatever else is being downloaded.
+func (x *Exchange) ticksForWebSlice(bytes int) int {
+	bytesPerS := float64(minWebBytesPerS)
+	if limit := x.cfg.Down.BytesPerS(); limit > 0 {
+		bytesPerS = min(bytesPerS, float64(limit)/2)
+	}
+	return int(float64(bytes) / bytesPerS / x.cfg.Patience.Seconds() * patienceTicks)
+}
 
 func (p *patience) seedBusy() {
 	if p.sinceChunk < busyTicks {
@@ -48,7 +69,10 @@ func (p *patience) tick() (exhausted bool) {
 	p.sinceBytes++
 	p.sinceChunk++
 	p.sinceProgress++
-	return p.sinceProgress > patienceTicks
+	if p.sinceBytes > patienceTicks {
+		p.webTicks = 0
+	}
+	return p.sinceProgress > patienceTicks+p.webTicks
 }
 
 // extendDeadlines reports progress on a slice to the fetches that wait for it. Pulls and copies are queued behind every fetch

@@ -60,3 +60,15 @@ func TestWhoseChunksKeepAFetchWaiting(t *testing.T) {
 		}
 	}
 }
+
+func TestAWebSliceExtendsPatienceOnce(t *testing.T) {
+	const sliceTicks = 80
+	var dripping, stopped patience
+	if got := ticksUntilExhausted(&dripping, func() { dripping.webSliceComing(sliceTicks) }); got != patienceTicks+sliceTicks+1 {
+		t.Errorf("a server that never ends its slice was given %d ticks", got)
+	}
+	stopped.webSliceComing(sliceTicks)
+	if got := ticksUntilExhausted(&stopped, func() {}); got != patienceTicks+1 {
+		t.Errorf("a server that has gone was given %d ticks", got)
+	}
+}

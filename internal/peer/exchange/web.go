@@ -32,8 +32,10 @@ type webServer struct {
 	link *webLink
 	// lastErr says why the server last failed. It is nil if the server has delivered a whole slice since.
 	lastErr error
-	// mismatches counts the times that the server has sent wrong bytes. Each correct slice halves the count.
+	// mismatches counts the slices that the server has sent wrong. Each correct slice halves the count.
 	mismatches int
+	// wrongSlices counts, by index, the times that each slice has come wrong.
+	wrongSlices map[uint32]int
 	// backoffUntil is the time before which the server is not contacted, because it sent wrong bytes.
 	backoffUntil time.Time
 }
@@ -117,7 +119,7 @@ func (x webServers) server(m *manifest.Manifest) (s *webServer, err error) {
 	if isCurrent {
 		return known, nil
 	}
-	s = &webServer{url: url}
+	s = &webServer{url: url, wrongSlices: make(map[uint32]int)}
 	s.Server, err = webseed.NewServer(x.cfg.Web, m, url)
 	x.web[m.ID()] = s
 	return s, err
@@ -218,14 +220,23 @@ func (l *webLink) Failed(slice int, chunks manifest.ChunkSet, err error) {
 
 // sentWrongBytes backs off from a server whose bytes for a slice did not match the manifest. It is not avoided for an hour as
 // a peer would be, because it may be the only source, and a cache on the way may have been at fault. It runs under the lock.
-func (l *webLink) sentWrongBytes(err error) {
+//
+// A slice that comes wrong again says nothing new of the others, so the backoff then grows for that slice alone.
+func (l *webLink) sentWrongBytes(ref manifest.Ref, err error) {
 	s := l.server
 	l.x.discardAssemblies(l.model.ID())
 	if s.link != l {
 		return
 	}
 	s.failed(l.x, err)
-	s.backoffUntil = time.Now().Add(time.Second << s.mismatches)
-	s.mismatches = min(s.mismatches+1, maxMismatches)
+	s.ForgetRedirects()
+	repeats := s.wrongSlices[ref.Index]
+	s.wrongSlices[ref.Index]++
+	if repeats > 0 {
+		l.x.sched.FromWeb.Withhold(ref, (time.Second << min(repeats, maxMismatches)).Seconds())
+	} else {
+		s.backoffUntil = time.Now().Add(time.Second << s.mismatches)
+		s.mismatches = min(s.mismatches+1, maxMismatches)
+	}
 	l.drop()
 }

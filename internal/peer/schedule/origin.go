@@ -88,6 +88,8 @@ func (o originPolicy) usesWeb(w *want) bool {
 	switch {
 	case o.originOf(w.ref.Model) != WebOrigin:
 		return false
+	case d.now < w.model.web.withheldUntil[w.ref.Index]:
+		return false
 	case w.inTransit:
 		return false // Do not ask the web server, since the neighbour that wished for the slice can ask it itself.
 	case d.SeedOnly || hasNoOtherSource:

@@ -31,6 +31,8 @@ type webServer struct {
 	dialling bool
 	// avoidedUntil is the time before which the server is dialled only as a last resort.
 	avoidedUntil instant
+	// withheldUntil has, by index, the time before which the server is not asked for a slice that it has sent wrong.
+	withheldUntil map[uint32]instant
 }
 
 // WebEvents takes a Scheduler's events that come from web servers.
@@ -81,6 +83,15 @@ func (e WebEvents) Failed(ref manifest.Ref, chunks manifest.ChunkSet) {
 		n.heardAt = e.sched.now
 		e.sched.refused(n, &wire.Refuse{Ref: ref, Chunks: chunks, Busy: true})
 	}
+}
+
+// Withhold keeps a model's web server from being asked for one slice for a while.
+func (e WebEvents) Withhold(ref manifest.Ref, seconds float64) {
+	web := &e.sched.model(ref.Model).web
+	if web.withheldUntil == nil {
+		web.withheldUntil = make(map[uint32]instant)
+	}
+	web.withheldUntil[ref.Index] = e.sched.now.plus(seconds)
 }
 
 // dialWeb starts to connect to a model's web server, unless that is connected or being dialled already.

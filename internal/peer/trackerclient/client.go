@@ -11,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -40,6 +41,9 @@ type Config struct {
 	// Log receives warnings and debugging messages. It may be nil.
 	Log *slog.Logger
 
+	// Answered, if it is not nil, is told the address at which a tracker has answered, at the start of each session.
+	Answered func(netip.AddrPort)
+
 	// Forgetful keeps the Client from remembering the peers that trackers name. It saves memory in a load test, which has thousands of Clients in one process.
 	Forgetful bool
 
@@ -63,6 +67,7 @@ type Client struct {
 	book      *addressBook
 
 	voucherFile string
+	answered    func(netip.AddrPort)
 
 	// mu guards the fields that follow it, and also the state of every link and session.
 	mu       sync.Mutex
@@ -113,6 +118,7 @@ func New(cfg Config) *Client {
 		searches:  searches{byRef: make(map[manifest.Ref]search)},
 		transfers: make(map[wire.PeerID]transfer),
 
+		answered:    cfg.Answered,
 		voucherFile: cfg.VoucherFile,
 		voucher:     loadVoucher(cfg.VoucherFile),
 	}

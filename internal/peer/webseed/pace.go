@@ -3,6 +3,8 @@ package webseed
 import (
 	"context"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 )
 
 // These constants pace the requests to a web server. A server answers each request in one burst, so only small requests at a steady
@@ -61,6 +63,9 @@ func (p *pace) charge(bytes int64) {
 // rate returns how many bytes a second to request from the web server, or zero for no limit. A server that has answered "busy" is
 // not paced, because it probably limits requests, and many small ones would then be slower than a plain download.
 func (s *Session) rate() float64 {
+	if s.server.files[0].RequestLimit() < httprange.MaxRequests {
+		s.server.rateLimited.Store(true)
+	}
 	if s.pacer == nil || s.server.rateLimited.Load() {
 		return 0
 	}

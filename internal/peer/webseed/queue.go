@@ -77,13 +77,15 @@ type queue struct {
 	waitingBytes   int64
 
 	// requests counts the requests that are in flight.
-	requests      int
+	requests int
+	// maxRequests is how many requests the server takes at a time.
+	maxRequests   int
 	inFlightBytes int64
 	pace          pace
 }
 
 func newQueue(layout *manifest.Layout) queue {
-	return queue{layout: layout, chunks: map[chunkID]*chunk{}, byStart: map[filePosition]*piece{}, byEnd: map[filePosition]*piece{}}
+	return queue{layout: layout, maxRequests: httprange.MaxRequests, chunks: map[chunkID]*chunk{}, byStart: map[filePosition]*piece{}, byEnd: map[filePosition]*piece{}}
 }
 
 // ask queues some chunks of a slice to be fetched from the web server. Any chunks of that slice that were queued before take the
@@ -153,7 +155,7 @@ func (q *queue) unqueue(p *piece) {
 // takeDue returns the requests to make now, and how long to wait before calling it again.
 func (q *queue) takeDue(now time.Time) (due []request, wait time.Duration) {
 	linkRunsDry := 2*q.waitingBytes >= q.inFlightBytes
-	for q.requests < httprange.MaxRequests && q.waitingBytes > 0 {
+	for q.requests < q.maxRequests && q.waitingBytes > 0 {
 		maxBytes, wait := q.pace.allows(now)
 		if maxBytes == 0 {
 			return due, wait

@@ -26,6 +26,8 @@ import (
 // failurePause is how long a failed request waits before it is reported, so that it is not retried at once.
 const failurePause = 300 * time.Millisecond
 
+var errOtherFile = errors.New("the file on the server has changed")
+
 // Chunk is a chunk as the server sent it, unverified.
 type Chunk struct {
 	Slice, Number int
@@ -43,10 +45,14 @@ type Receiver interface {
 
 // Server is the web server that has one model's files. It remembers redirects and rate limiting from one Session to the next.
 type Server struct {
-	manifest *manifest.Manifest
-	files    []*httprange.File
+	layout *manifest.Layout
+	files  []*httprange.File
+	// fileBytes has the size that each file had when it was published.
+	fileBytes []int64
 	// rateLimited means that the server has answered some request with "busy", so it probably limits the number of requests.
 	rateLimited atomic.Bool
+	// pinged is the index of the file that Ping asks for first.
+	pinged atomic.Int32
 }
 
 // NewServer returns the Server of a model, given the URL of the model's first file.
@@ -55,7 +61,7 @@ func NewServer(client *httprange.Client, m *manifest.Manifest, address string) (
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{manifest: m, files: make([]*httprange.File, len(addresses))}
+	s := &Server{layout: m.Layout, fileBytes: m.FileBytes(), files: make([]*httprange.File, len(addresses))}
 	for i, address := range addresses {
 		s.files[i], err = client.File(address)
 		if err != nil {
@@ -65,9 +71,31 @@ func NewServer(client *httprange.Client, m *manifest.Manifest, address string) (
 	return s, nil
 }
 
-// Ping fetches one byte, which shows that the server is up and supports range requests.
-func (s *Server) Ping(ctx context.Context) (httprange.Route, error) {
-	body, err := s.get(ctx, manifest.Extent{Length: 1})
+// ForgetRedirects makes the next requests follow the redirects from the start, after the server has sent wrong bytes.
+func (s *Server) ForgetRedirects() {
+	for _, f := range s.files {
+		f.ForgetRedirect()
+	}
+}
+
+// Ping fetches one byte, which shows that the server is up and supports range requests. Any part of a split model will
+// do, since one that has gone or changed says nothing of the others.
+func (s *Server) Ping(ctx context.Context) (route httprange.Route, err error) {
+	for range s.files {
+		file := s.pinged.Load()
+		route, err = s.ping(ctx, int(file))
+		if err != nil {
+			s.pinged.Store((file + 1) % int32(len(s.files)))
+		}
+		if !errors.Is(err, errOtherFile) && !errors.Is(err, httprange.ErrRefused) {
+			break
+		}
+	}
+	return route, err
+}
+
+func (s *Server) ping(ctx context.Context, file int) (httprange.Route, error) {
+	body, err := s.get(ctx, manifest.Extent{File: file, Length: 1})
 	if err != nil {
 		return httprange.Route{}, err
 	}
@@ -84,9 +112,10 @@ func (s *Server) get(ctx context.Context, e manifest.Extent) (*httprange.Range, 
 	if err != nil {
 		return nil, err
 	}
-	if want := s.manifest.FileBytes()[e.File]; r.FileBytes != want {
+	if want := s.fileBytes[e.File]; r.FileBytes != want {
 		r.Close()
-		return nil, fmt.Errorf("the file on the server has %d bytes, but the one that was published had %d", r.FileBytes, want)
+		s.files[e.File].ForgetRedirect()
+		return nil, fmt.Errorf("%w: it has %d bytes, but the one that was published had %d", errOtherFile, r.FileBytes, want)
 	}
 	return r, nil
 }
@@ -105,7 +134,7 @@ type Session struct {
 
 // NewSession returns a Session that queues asks at once, and sends requests for them while Run runs. The pacer may be nil.
 func NewSession(server *Server, receiver Receiver, pacer Pacer) *Session {
-	return &Session{server: server, receiver: receiver, pacer: pacer, wake: make(chan struct{}, 1), queue: newQueue(server.manifest.Layout)}
+	return &Session{server: server, receiver: receiver, pacer: pacer, wake: make(chan struct{}, 1), queue: newQueue(server.layout)}
 }
 
 // Request queues the chunks that the scheduler asks for, and removes those that it cancels. A chunk that is already on its way
@@ -142,6 +171,7 @@ func (s *Session) Run(ctx context.Context) {
 		rate := s.rate()
 		s.mu.Lock()
 		s.queue.pace.bytesPerS = rate
+		s.queue.maxRequests = s.server.files[0].RequestLimit()
 		due, wait := s.queue.takeDue(time.Now())
 		s.mu.Unlock()
 		needsProbe := rate > 0 && len(due) > 0 && s.pacer.ProbeIsDue()

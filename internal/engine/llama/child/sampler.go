@@ -65,7 +65,7 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 		steps = append(steps,
 			m.newTopK(int32(min(s.TopK.Value, m.words.size))),
 			m.newTypical(float32(cmp.Or(s.TypicalP.Value, 1)), 1),
-			m.newTopP(float32(cmp.Or(s.TopP.Value, 1)), 1),
+			m.newTopP(float32(s.TopP.Or(1)), 1),
 			m.newMinP(float32(s.MinP.Value), 1),
 			m.newTemperature(float32(s.Temperature.Value)),
 			// Avoid the largest 32-bit seed, which llama.cpp takes as a request for a random one.

@@ -1,0 +1,104 @@
+package httprange
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/durable"
+)
+
+const (
+	// minWait and maxWait bound the backoff from a busy server that gives no Retry-After. It gets minWait at first,
+	// and twice as long each time.
+	minWait = time.Second / 2
+	maxWait = 10 * time.Minute
+	// maxRetryAfter is the longest Retry-After that is obeyed, so that one wrong header cannot shut a server out for good.
+	maxRetryAfter = 24 * time.Hour
+)
+
+// backOff stops requests for as long as the server asked, or else for an exponential backoff, and returns the wait.
+func (f *File) backOff(asked time.Duration) time.Duration {
+	f.mu.Lock()
+	now := time.Now()
+	// The backoff doubles only once for requests that were refused together.
+	if now.After(f.busyUntil) {
+		f.busyWait = min(max(2*f.busyWait, minWait), maxWait)
+	}
+	if until := now.Add(min(cmp.Or(asked, f.busyWait), maxRetryAfter)); until.After(f.busyUntil) {
+		f.busyUntil = until
+	}
+	f.mu.Unlock()
+	if asked > 0 {
+		f.client.saveWaits()
+	}
+	return f.wait()
+}
+
+func retryAfter(h http.Header) time.Duration {
+	if seconds, err := strconv.ParseUint(h.Get("Retry-After"), 10, 31); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	if at, err := http.ParseTime(h.Get("Retry-After")); err == nil {
+		return max(time.Until(at), 0)
+	}
+	return 0
+}
+
+// wait returns how much longer requests for the file must be held back.
+func (f *File) wait() time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Until(f.busyUntil)
+}
+
+// awaitBackoff returns when requests may be sent again, or fails at once if that would take very long.
+func (f *File) awaitBackoff(ctx context.Context) error {
+	for wait := f.wait(); wait > 0; wait = f.wait() {
+		if wait > maxWait {
+			return fmt.Errorf("%w, and has asked for no requests for another %v", ErrBusy, wait.Round(time.Minute))
+		}
+		if !ctxtime.Sleep(ctx, wait) {
+			return fmt.Errorf("%w: %w", ErrBusy, context.Cause(ctx))
+		}
+	}
+	return nil
+}
+
+// loadWaits takes up the waits that earlier processes were asked for. A file that cannot be read costs one request.
+func (c *Client) loadWaits() {
+	for _, path := range c.cfg.WaitFiles {
+		var waits map[string]time.Time
+		raw, _ := os.ReadFile(path)
+		_ = json.Unmarshal(raw, &waits)
+		for address, until := range waits {
+			plausible := time.Until(until) <= maxRetryAfter // The clock may have been wrong then.
+			if f, err := c.File(address); err == nil && plausible && until.After(f.busyUntil) {
+				f.busyUntil = until
+			}
+		}
+	}
+}
+
+func (c *Client) saveWaits() {
+	if len(c.cfg.WaitFiles) == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	waits := make(map[string]time.Time)
+	for address, f := range c.files {
+		if wait := f.wait(); wait > 0 {
+			waits[address] = time.Now().Add(wait)
+		}
+	}
+	// If the waits cannot be saved, the next process asks once, and is told again.
+	raw, _ := json.Marshal(waits)
+	_ = durable.WriteFile(c.cfg.WaitFiles[0], raw, 0o600)
+}

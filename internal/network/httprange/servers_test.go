@@ -1,0 +1,163 @@
+package httprange
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// inProcess is a transport that calls a handler, so that a test can use a fake clock.
+type inProcess http.HandlerFunc
+
+func (h inProcess) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	h(w, r)
+	resp := w.Result()
+	resp.Request = r
+	return resp, r.Context().Err()
+}
+
+func fileAt(cfg Config, address string, handler inProcess) *File {
+	cfg.Transport = handler
+	f, _ := NewClient(cfg).File(address)
+	return f
+}
+
+func TestARedirectIsForgottenWhenItFails(t *testing.T) {
+	for name, detour := range map[string]http.HandlerFunc{
+		"a maintenance page": func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "Back soon.") },
+		"a hung mirror":      func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+		"a busy mirror":      func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			requests := 0
+			f := fileAt(Config{}, "http://example.org/file", func(w http.ResponseWriter, r *http.Request) {
+				switch requests++; {
+				case requests == 1:
+					http.Redirect(w, r, "/detour", http.StatusFound)
+				case requests > 2 && r.URL.Path == "/detour":
+					detour(w, r)
+				default:
+					serveContents(w, r)
+				}
+			})
+			for i, fails := range []bool{false, true, false} {
+				if _, err := read(t, f); (err != nil) != fails {
+					t.Errorf("%s: read %d gave %v", name, i, err)
+				}
+			}
+		})
+	}
+}
+
+func TestAShortRangeIsContinued(t *testing.T) {
+	f := fileAt(Config{}, "http://example.org/file", func(w http.ResponseWriter, r *http.Request) {
+		var first, last int
+		fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+		r.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", first, min(last, first+2)))
+		serveContents(w, r)
+	})
+	if got, err := read(t, f); got != "5678" || err != nil {
+		t.Errorf("got %q and %v", got, err)
+	}
+}
+
+// readAtOnce makes 40 requests at once of a server that takes a second over each, and refuses those beyond a limit.
+// It returns how many the server had at a time.
+func readAtOnce(t *testing.T, limit int) (most int) {
+	var mu sync.Mutex
+	open := 0
+	first := fileAt(Config{}, "http://example.org/part1", func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		defer mu.Unlock()
+		if open == limit {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		open++
+		most = max(most, open)
+		mu.Unlock()
+		time.Sleep(time.Second)
+		mu.Lock()
+		open--
+		serveContents(w, r)
+	})
+	second, _ := first.client.File("http://example.org/part2")
+	var reads sync.WaitGroup
+	for i := range 40 {
+		reads.Go(func() {
+			if _, err := read(t, []*File{first, second}[i%2]); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	reads.Wait()
+	return most
+}
+
+func TestAServerThatLimitsConnectionsGetsFewer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { readAtOnce(t, 1) })
+}
+
+func TestAllRequestsToAServerShareOneLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if most := readAtOnce(t, 100); most != MaxRequests {
+			t.Errorf("the server had %d requests at a time", most)
+		}
+	})
+}
+
+func TestRetryAfterOutlivesTheProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cfg := Config{WaitFiles: []string{filepath.Join(t.TempDir(), "waits")}}
+		requests := 0
+		for _, want := range []int{1, 1, 1, 2} {
+			read(t, fileAt(cfg, "http://example.org/file", func(w http.ResponseWriter, _ *http.Request) {
+				requests++
+				w.Header().Set("Retry-After", "3600")
+				w.WriteHeader(http.StatusTooManyRequests)
+			}))
+			if requests != want {
+				t.Fatalf("there have been %d requests, want %d", requests, want)
+			}
+			time.Sleep(21 * time.Minute)
+		}
+	})
+}
+
+func TestARedirectToPlainHTTPIsRefused(t *testing.T) {
+	var plain atomic.Int32
+	cfg := Config{KeepTLS: true, Hub: Hub{Endpoint: "https://hub.example", Token: "secret"}}
+	f := fileAt(cfg, "https://hub.example/file", func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Scheme == "https" {
+			http.Redirect(w, r, "http://hub.example"+r.URL.Path, http.StatusFound)
+			return
+		}
+		plain.Add(1)
+	})
+	_, readErr := read(t, f)
+	_, listErr := f.client.Locate(t.Context(), "hf:owner/repo")
+	_, commitErr := f.client.Locate(t.Context(), "hf:owner/repo/model.gguf")
+	for _, err := range []error{readErr, listErr, commitErr} {
+		if !errors.Is(err, errNoTLS) || plain.Load() > 0 {
+			t.Errorf("got %v, after %d plain requests", err, plain.Load())
+		}
+	}
+}
+
+func TestATranslatedLocalAddressIsLocal(t *testing.T) {
+	for _, ip := range []string{"64:ff9b::192.168.1.1", "2002:c0a8:101::1"} {
+		if err := Beside([]string{"203.0.113.1:1"})(netip.MustParseAddr(ip)); !errors.Is(err, ErrForbidden) {
+			t.Errorf("%s: got %v", ip, err)
+		}
+	}
+}

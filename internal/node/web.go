@@ -1,0 +1,71 @@
+package node
+
+import (
+	"cmp"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
+)
+
+const (
+	// webWaitsFile, in a node's folder, has the times before which web servers have asked not to be called.
+	webWaitsFile = "web-waits.json"
+	// localTrackerFile, in a swarm's folder, has what a localTracker remembers.
+	localTrackerFile = "local-tracker"
+)
+
+// webClient returns the client that downloads from models' web servers.
+func (p *Peer) webClient() *httprange.Client {
+	if p.cfg.Sibling != nil {
+		return p.cfg.Sibling.web
+	}
+	waitFiles := []string{filepath.Join(p.cfg.DataDir, webWaitsFile)}
+	if p.cfg.SiblingDir != "" {
+		waitFiles = append(waitFiles, filepath.Join(p.cfg.SiblingDir, webWaitsFile))
+	}
+	client := httprange.NewClient(httprange.Config{
+		Permit: p.permitWebServer, Halted: p.Paused, Hub: httprange.HubFromEnvironment(), WaitFiles: waitFiles, Transport: p.cfg.WebEdge,
+	})
+	p.own(client)
+	return client
+}
+
+// permitWebServer allows an address in the machine's own network only if the swarm's trackers are there too. The invite must
+// say so, since the user chose that. And one must really have answered there, since anybody can write such an invite.
+func (p *Peer) permitWebServer(ip netip.Addr) error {
+	var invited []string
+	for _, t := range p.cfg.Invite.Trackers {
+		invited = append(invited, t.Addrs...)
+	}
+	return cmp.Or(httprange.Beside(invited)(ip), httprange.Beside(strings.Fields(p.localTracker.address()))(ip))
+}
+
+// localTracker remembers the last address in the machine's own network at which one of the swarm's trackers has answered.
+// It is safe for concurrent use.
+type localTracker struct {
+	path string
+	// met is nil until a tracker has answered this process at such an address.
+	met atomic.Pointer[string]
+}
+
+func (l *localTracker) answeredAt(from netip.AddrPort) {
+	isPublic := httprange.Beside(nil)(from.Addr()) == nil
+	address := from.String()
+	if !isPublic && address != l.address() {
+		l.met.Store(&address)
+		_ = durable.WriteFile(l.path, []byte(address), 0o600) // Without the file, a tracker must answer the next process too.
+	}
+}
+
+func (l *localTracker) address() string {
+	if met := l.met.Load(); met != nil {
+		return *met
+	}
+	saved, _ := os.ReadFile(l.path) // The file is missing if no tracker has ever answered there.
+	return string(saved)
+}

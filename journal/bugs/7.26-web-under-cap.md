@@ -1,0 +1,15 @@
+# With only a web server, a cap of 2 Mbit/s failed every chat
+
+**Fixed.**
+
+**Found by** an outside test of a volunteer's disk and limits.
+
+**How it showed.** The chat failed after 62 s and 15 MB of a 20 MB slice.
+
+**Cause.** A server's bytes cannot be verified until the slice is whole, and counted for nothing until then.
+
+**Fix.** While they keep coming, the deadline is extended once by the slice's time at 1 Mbit/s, or at half the cap if that is less. The test of unverified chunks had used the cap to slow an honest server, which is this very bug, so its server now drips at the same rate by itself.
+
+**Cost.** A lying server can keep a chat waiting for that much longer: 160 s for slices of 20 MB.
+
+**Test.** `TestAWebServerFeedsAChatUnderALowCap` and `TestAWebSliceExtendsPatienceOnce`
