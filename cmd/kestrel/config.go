@@ -80,6 +80,9 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	if err == nil && setsDisk {
 		err = checkDisk(env, checked.node.limits.Disk)
 	}
+	if err == nil && name == "cache" {
+		err = env.dir.CheckCache(checked.node.limits.Cache)
+	}
 	if err != nil {
 		return err
 	}

@@ -33,8 +33,11 @@ import MODEL FILE.`,
 				if err != nil {
 					return err
 				}
+				if m := exported.Model; m.Retired != "" {
+					env.note("This is version %s, which the operator has %s.", m.Ref(), m.Retired)
+				}
 				return env.report(exported, func(w io.Writer) {
-					fmt.Fprintf(w, "Wrote %s (%s) to %s.\n", exported.Model.Name, units.Bytes(exported.Model.Bytes), strings.Join(exported.Paths, ", "))
+					fmt.Fprintf(w, "Wrote %s (%s) to %s.\n", exported.Model.Ref(), units.Bytes(exported.Model.Bytes), strings.Join(exported.Paths, ", "))
 				})
 			})
 		},

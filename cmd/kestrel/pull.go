@@ -21,7 +21,7 @@ func newPullCommand(env *environment) *cobra.Command {
 		Short: "Download a model's most used parts ahead of time, or all of it",
 		Long: `Pull downloads the weights that every chat needs, and the experts that the swarm's chats use most. With --all
 it downloads the whole model, so that any chat works offline. If a pull is interrupted, the next one resumes
-it.
+it. Pull reads the weights that are here already, and downloads any damaged ones again.
 
 With --background, pull returns at once. A running kestrel serve or kestrel donate then downloads the whole
 model whenever your connection is idle, at a lower priority than anyone's chat, and continues after a restart.
@@ -89,7 +89,7 @@ func idleWords(m inventory.Model) string {
 // also offers to install that, or says that it is missing.
 func reportHolding(env *environment, m inventory.Model) error {
 	err := env.report(m, func(w io.Writer) {
-		fmt.Fprintf(w, "This machine has %s of %s: %d of its %d slices.\n", localShare(m), m.Name, m.LocalSlices, m.Slices)
+		fmt.Fprintf(w, "This machine has %s of %s: %d of its %d slices.\n", localShare(m), m.Ref(), m.LocalSlices, m.Slices)
 	})
 	if err != nil || m.Engine != manifest.EngineLlama {
 		return err

@@ -39,6 +39,7 @@ func newRmCommand(env *environment) *cobra.Command {
 					fmt.Fprintf(w, "Freed %s.\n", units.Bytes(freed))
 					if freed == 0 {
 						fmt.Fprintln(w, "Files that you imported, and copies that you keep as a donor, are never deleted by rm.")
+						fmt.Fprintln(w, "Weights that another model has too, in this swarm or another, stay until you remove that one as well.")
 					}
 				})
 			})

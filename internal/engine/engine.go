@@ -17,7 +17,8 @@ type Weights interface {
 	Ready(slices []int) bool
 
 	// Acquire waits until all the slices are on local disk, and keeps them
-	// there until release is called. It takes at most MaxAsk slices.
+	// there until release is called. It takes at most MaxAsk slices, and returns a TooManyError if
+	// several experts turn out not to fit at once. The caller may hold no other experts meanwhile.
 	Acquire(ctx context.Context, slices []int) (release func(), err error)
 
 	// MaxAsk returns the most slices that one call of Acquire may ask for, which is how many fit on
@@ -48,8 +49,11 @@ type Cache interface {
 	// Fits reports whether the disk could hold all the slices at once, beside the dense ones.
 	Fits(slices []int) bool
 
-	// Pin marks slices as recently used, and protects them from eviction until release is called.
-	// They need not be on the disk.
+	// FitsNow is like Fits, but also counts the disk's free space, and what other chats and pulls need.
+	FitsNow(slices []int) bool
+
+	// Pin marks slices as recently used, and has them evicted only after all others until release is
+	// called. They need not be on the disk.
 	Pin(slices []int) (release func())
 
 	// Modified returns when a slice's file was last written, without reading it.
@@ -60,6 +64,10 @@ type Cache interface {
 
 	// Restore verifies the bytes of a slice, and writes them to the disk.
 	Restore(slice int, data []byte) error
+
+	// Refetch fetches slices that no reply is waiting for. It waits for as long as they are arriving,
+	// but never for room on the disk.
+	Refetch(ctx context.Context, slices []int) error
 }
 
 // Engine computes replies with one model.

@@ -32,6 +32,10 @@ type Result struct {
 	ReplyTokens  int
 	// ReasoningTokens counts the reply's tokens that were reasoning, and not the answer.
 	ReasoningTokens int
+
+	// NotKept, unless it is empty, says why some weights that the reply used are not on the disk,
+	// although they fit the cache. The engine goes on trying to save them.
+	NotKept string
 }
 
 // Finish is the reason why a reply ended.

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 )
 
 // Config describes a node in any role. DataDir and Invite are required, and a role ignores the fields that are for
@@ -88,10 +89,13 @@ func (c Config) siblingHost() *network.Host {
 }
 
 func (c Config) siblingMetadata() *metadata.Store {
-	if c.Sibling == nil {
-		return nil
+	switch {
+	case c.Sibling != nil:
+		return c.Sibling.metadata
+	case c.SiblingDir != "":
+		return swarmdir.Open(c.SiblingDir, c.Invite.Root)
 	}
-	return c.Sibling.metadata
+	return nil
 }
 
 func (c Config) siblingSlicesDir() string {

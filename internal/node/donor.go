@@ -34,10 +34,11 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		if err != nil {
 			return nil, err
 		}
+		n.forgetRetired(func(m *manifest.Manifest) bool { return v.inventory.Describe(m).LocalSlices > 0 })
 		d := &Donor{Volunteer: v}
 		d.donor = donor.New(donor.Config{
 			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v}, Log: n.log,
-			OfOtherSwarm: func(slice manifest.Hash) bool { return inventory.AnyContains(v.inventory.OtherSwarms(), slice) },
+			OfOtherSwarm: v.inventory.OfOtherSwarm,
 		})
 		n.run("donor", d.donor.Run)
 		return d, nil

@@ -128,7 +128,8 @@ func (n *Node) open() error {
 }
 
 // forgetRetired deletes the manifest of each version that the catalogue no longer lists, unless keep returns true
-// for it. It does so again after every change of the catalogue, until the node stops.
+// for it. It does so again after every change of the catalogue, until the node stops. A chatter keeps them all,
+// since its user may have the weights on a drive that is unplugged, or in a file that is yet to be imported.
 func (n *Node) forgetRetired(keep func(*manifest.Manifest) bool) {
 	n.tasks.Go(func() {
 		for range n.metadata.Watch(n.ctx) {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
@@ -35,6 +36,54 @@ func HoldsPrivateSlices(dir string) bool {
 	}
 	files, err := store.Survey(filepath.Join(dir, SlicesDir))
 	return err != nil || slices.ContainsFunc(files, func(f store.File) bool { return !public[f.Slice.Hash.String()] })
+}
+
+// publicList is PrivateFile as a running private chatter knows it. Only the store uses it, one call at a time.
+type publicList struct {
+	path string
+	// offsets says where in the file each hash is. It is nil if the file could not be read.
+	offsets map[string]int64
+}
+
+func readPublicList(dir string) *publicList {
+	l := &publicList{path: filepath.Join(dir, PrivateFile)}
+	text, err := os.ReadFile(l.path)
+	if err != nil {
+		return l
+	}
+	l.offsets = make(map[string]int64)
+	var offset int64
+	for line := range strings.Lines(string(text)) {
+		l.offsets[strings.TrimSpace(line)] = offset
+		offset += int64(len(line))
+	}
+	return l
+}
+
+// strike durably takes a slice off the list before it is fetched again, since that fetch is a private one. It spoils
+// the hash in place, which needs no room on the disk. If the list could not be read, it empties it.
+func (l *publicList) strike(slice manifest.Hash) error {
+	offset, listed := l.offsets[slice.String()]
+	if !listed && l.offsets != nil {
+		return nil
+	}
+	f, err := os.OpenFile(l.path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err == nil {
+		if listed {
+			_, err = f.WriteAt([]byte{'-'}, offset)
+		} else {
+			err = f.Truncate(0)
+		}
+		err = errors.Join(err, f.Sync(), f.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("cannot record in the data folder that a slice is private: %w", err)
+	}
+	if l.offsets == nil {
+		l.offsets = make(map[string]int64)
+	}
+	delete(l.offsets, slice.String())
+	return nil
 }
 
 // mayBePrivate reports whether the chatter in dir is private, or was when it last ran.

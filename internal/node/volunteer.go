@@ -17,24 +17,29 @@ type Volunteer struct {
 	*Peer
 	store     *store.Store
 	inventory *inventory.Inventory
+	// trim deletes slices when the cap has been lowered.
+	trim func()
 }
 
 // startVolunteer opens the store of slices, and starts trading them.
 func startVolunteer(n *Node) (*Volunteer, error) {
+	var beforeAdd func(manifest.Hash) error
+	if n.cfg.Private && n.role == wire.Chatter {
+		beforeAdd = readPublicList(n.cfg.DataDir).strike
+	}
 	slices, err := store.Open(filepath.Join(n.cfg.DataDir, SlicesDir), store.Options{
 		CapBytes: n.cfg.DiskBytes, HeadroomBytes: n.cfg.HeadroomBytes, Evict: n.role == wire.Chatter,
-		SiblingDir: n.cfg.siblingSlicesDir(), Log: n.log,
+		SiblingDir: n.cfg.siblingSlicesDir(), BeforeAdd: beforeAdd, Log: n.log,
 	})
 	if err != nil {
 		return nil, err
 	}
 	n.own(slices)
-	v := &Volunteer{Peer: startPeer(n, slices, slices), store: slices}
+	v := &Volunteer{Peer: startPeer(n, slices, slices), store: slices, trim: slices.Trim}
 	v.inventory = inventory.New(inventory.Config{
-		Metadata: n.metadata, Store: slices, Trackers: v.trackers, Paused: v.Paused, HasSibling: n.cfg.SiblingDir != "",
-		OtherSwarms: func() []*manifest.Manifest { return swarmdir.OtherManifests(n.cfg.DataDir, n.cfg.Invite.Root) },
+		Metadata: n.metadata, Store: slices, Trackers: v.trackers, Paused: v.Paused,
+		OtherSwarms: func() ([]*manifest.Manifest, error) { return swarmdir.InUse(n.cfg.DataDir, n.swarmDir) },
 	})
-	n.forgetRetired(func(m *manifest.Manifest) bool { return v.inventory.Describe(m).LocalSlices > 0 })
 	return v, nil
 }
 
@@ -60,7 +65,7 @@ func (v *Volunteer) SetLimits(l Limits) {
 	_, oldCap := v.store.Usage()
 	v.store.SetLimits(l.DiskBytes, l.HeadroomBytes)
 	if _, newCap := v.store.Usage(); newCap < oldCap {
-		v.store.Trim()
+		v.trim()
 	}
 	setRate(v.up, l.UpBytesPerS)
 	v.down.Set(l.DownBytesPerS)

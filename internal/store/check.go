@@ -85,6 +85,9 @@ func (s *Store) Verify(hash manifest.Hash) error {
 		return sliceError(hash, err)
 	}
 	if !renamed {
+		if err := s.CheckName(hash); err != nil {
+			return err
+		}
 		return s.use(hash, allChunks(e.slice), func(h *handle) error { return verify(h.file, h.hashes) })
 	}
 	f, err := e.open(s.disk, fileName(e.slice, true), os.O_RDONLY)

@@ -21,3 +21,9 @@ func diskFull(err error) bool {
 func overloaded(err error) bool {
 	return isAny(err, unix.EMFILE, unix.ENFILE, unix.ENOMEM, unix.ENOBUFS, unix.EINTR, unix.EAGAIN, unix.EBUSY, unix.ETIMEDOUT)
 }
+
+// SameDisk reports whether two folders are on one file system, and so share their free space.
+func SameDisk(a, b string) bool {
+	var first, second unix.Stat_t
+	return unix.Stat(a, &first) == nil && unix.Stat(b, &second) == nil && first.Dev == second.Dev
+}

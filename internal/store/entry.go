@@ -46,6 +46,9 @@ type entry struct {
 	// Store.mu.
 	renamed bool
 	durable bool
+	// optional means that the slice was begun only because there was room to spare, so that it may be
+	// dropped unfinished to make room for a slice that is needed.
+	optional bool
 	// keepFile means that dropping the entry must not delete its file.
 	keepFile bool
 	// element is the entry's position in the list for its state. It is nil once the entry has been
@@ -63,7 +66,7 @@ func (e *entry) dropped() bool { return e.element == nil }
 
 // drop deletes the entries that choose returns, and their files. It calls choose while holding
 // s.mu, so that no slice can be pinned or begun between being chosen and being deleted. The caller
-// must hold s.namesMu.
+// must hold s.namesMu. A slice that also lies in an imported file is read from there from then on.
 func (s *Store) drop(choose func() []*entry) {
 	var names []string
 	var idle []*handle
@@ -72,17 +75,13 @@ func (s *Store) drop(choose func() []*entry) {
 		if e == nil || e.dropped() {
 			continue
 		}
-		switch {
-		case e.link != nil:
-			e.link.table.live--
-			if e.link.table.live == 0 && !e.keepFile {
-				names = append(names, e.link.table.name)
-			}
-		case !e.keepFile:
+		if e.link == nil && !e.keepFile {
 			names = append(names, e.name())
 		}
 		s.index.remove(e)
-		s.watchers.announce(Event{e.slice.Hash, Dropped})
+		if !s.linkLocked(e.slice.Hash) {
+			s.watchers.announce(Event{e.slice.Hash, Dropped})
+		}
 		if h := e.handle; s.handles.retireLocked(h) {
 			idle = append(idle, h)
 		}
@@ -111,13 +110,50 @@ func (s *Store) discard(e *entry, cause error) {
 	defer s.namesMu.Unlock()
 	s.drop(func() []*entry {
 		e.keepFile = e.durable && (errors.Is(cause, fs.ErrPermission) || !damaged(cause))
+		if e.link != nil {
+			return s.failLinkLocked(e, cause)
+		}
 		return []*entry{e}
 	})
 }
 
-// Remove deletes a slice from the store, even if the slice is unfinished or pinned.
+// Remove deletes the store's own copy of a slice, even if the slice is unfinished or pinned.
 func (s *Store) Remove(h manifest.Hash) {
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.drop(func() []*entry { return []*entry{s.index.entries[h]} })
+}
+
+// Delete deletes slices, and forgets any imports of them. It returns how much disk space that has
+// freed. It deletes nothing if any of them is in use, and stops at a file that cannot be deleted.
+func (s *Store) Delete(hashes map[manifest.Hash]bool) (freedBytes int64, err error) {
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
+	var own []*entry
+	s.mu.Lock()
+	for h := range hashes {
+		if s.index.inUse(h) {
+			err = ErrInUse
+		}
+		if e := s.index.entries[h]; e != nil && e.link == nil {
+			own = append(own, e)
+		}
+	}
+	s.mu.Unlock()
+	if err == nil {
+		err = s.forgetImports(hashes)
+	}
+	if err != nil {
+		return 0, err
+	}
+	for _, e := range own {
+		bytes := s.FreeableBytes(e.slice.Hash)
+		if err := s.disk.Remove(e.name()); err == nil {
+			freedBytes += bytes
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return freedBytes, err
+		}
+		s.drop(func() []*entry { return []*entry{e} })
+	}
+	return freedBytes, nil
 }

@@ -14,6 +14,8 @@ type index struct {
 	byState [states]lruList
 	// pins counts, for each slice, the calls of Pin that have not been released.
 	pins map[manifest.Hash]int
+	// claims counts, for each rank and slice, the calls of Claim that have not been released.
+	claims [ranks]map[manifest.Hash]int
 	// closed means that the store has been closed, so find fails.
 	closed bool
 }
@@ -22,6 +24,7 @@ func newIndex() index {
 	return index{
 		entries: make(map[manifest.Hash]*entry),
 		pins:    make(map[manifest.Hash]int),
+		claims:  [ranks]map[manifest.Hash]int{{}, {}},
 	}
 }
 
@@ -51,14 +54,16 @@ func (x *index) find(hash manifest.Hash) (*entry, error) {
 }
 
 // resume returns the chunks that a slice already has. If the slice was abandoned, its room is reserved again.
-func (x *index) resume(hash manifest.Hash) (manifest.ChunkSet, error) {
+func (x *index) resume(hash manifest.Hash, optional bool) (manifest.ChunkSet, error) {
 	e, err := x.find(hash)
 	if err != nil {
 		return manifest.ChunkSet{}, err
 	}
 	if e.state == abandoned {
 		x.setState(e, filling)
+		e.optional = true
 	}
+	e.optional = e.optional && optional
 	return e.have, nil
 }
 
@@ -94,18 +99,41 @@ func (x *index) heldBytes() (bytes int64) {
 
 // evictable yields the entries that may be dropped to make room, starting with the one to drop first.
 func (x *index) evictable(alsoWhole bool) iter.Seq[*entry] {
-	order := []state{abandoned, obsolete}
+	type step struct {
+		from state
+		// claimed is the highest rank of an entry's claims, or unclaimed.
+		claimed Rank
+	}
+	steps := []step{{obsolete, unclaimed}}
 	if alsoWhole {
-		order = append(order, whole)
+		steps = append(steps, step{whole, unclaimed}, step{filling, unclaimed}, step{whole, ForTurn}, step{whole, ForPull})
 	}
 	return func(yield func(*entry) bool) {
-		for _, from := range order {
-			for e := range x.byState[from].all() {
-				protected := from != abandoned && x.pins[e.slice.Hash] > 0
-				if !protected && !yield(e) {
+		for e := range x.byState[abandoned].all() {
+			if !yield(e) {
+				return
+			}
+		}
+		for _, step := range steps {
+			for e := range x.byState[step.from].all() {
+				protected := x.pins[e.slice.Hash] > 0 || (step.from == filling && !e.optional)
+				if !protected && x.rank(e.slice.Hash) == step.claimed && !yield(e) {
 					return
 				}
 			}
 		}
 	}
 }
+
+// rank returns the highest rank at which a slice is claimed, or unclaimed.
+func (x *index) rank(hash manifest.Hash) Rank {
+	for rank := ranks - 1; rank > unclaimed; rank-- {
+		if x.claims[rank][hash] > 0 {
+			return rank
+		}
+	}
+	return unclaimed
+}
+
+// inUse reports whether a slice is pinned or claimed.
+func (x *index) inUse(hash manifest.Hash) bool { return x.pins[hash] > 0 || x.rank(hash) != unclaimed }

@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
+	"time"
+	"unicode/utf8"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -21,8 +23,8 @@ import (
 // verified at every read, and dropped if it has changed.
 //
 // Each call of Link saves one index file, NAME.links. It holds the length of a table, the table in
-// JSON, and then the chunk hashes of the table's slices. The index file is deleted when the last of
-// those slices is dropped.
+// JSON, and then the chunk hashes of the table's slices. Only Delete deletes an index file, since the
+// user's files may be on a drive that is unplugged. relink.go decides which table a slice is read by.
 const (
 	indexSuffix   = ".links"
 	maxTableBytes = 1 << 28
@@ -37,13 +39,21 @@ type Link struct {
 // linkTable is the part of an index file that is kept in memory: the user's files, and where each
 // slice lies in them.
 type linkTable struct {
-	Paths  []string
+	Paths []string
+	// RawPaths is saved as well if a path is not UTF-8, which JSON would change.
+	RawPaths [][]byte `json:",omitempty"`
+	// Inline means that the table's one slice lies in the index file itself, after its chunk hashes.
+	Inline bool `json:",omitempty"`
 	Slices []linkedSlice
 
 	// name is the name of the index file.
-	name string
-	// live counts the store's entries that use this table. Store.mu guards it.
-	live int
+	name   string
+	byHash map[manifest.Hash]*linkedSlice
+	// seen describes the files as Relink last found them, and is nil if one was missing. Store.mu
+	// guards it and hasFailures.
+	seen []fs.FileInfo
+	// hasFailures means that some of the links may have failed.
+	hasFailures bool
 }
 
 type linkedSlice struct {
@@ -53,6 +63,11 @@ type linkedSlice struct {
 	table *linkTable
 	// hashesAt is the offset of the slice's chunk hashes in the index file.
 	hashesAt int64
+	// failedAt is when a read of the slice last failed, or zero if the link may be used. Store.mu
+	// guards it and changed.
+	failedAt time.Time
+	// changed means that the read found other bytes than the slice's.
+	changed bool
 }
 
 // paths returns the user's files in which the slice lies.
@@ -67,7 +82,7 @@ func (link *linkedSlice) paths() (paths []string) {
 
 // Link adds slices that lie in the user's files, without copying them. The paths must be absolute,
 // and each extent's File is an index into them. The slices are durable when Link returns. If the
-// store already has a whole copy of a slice, it keeps using that copy.
+// store already has a whole copy of a slice, it uses that copy for as long as it has it.
 func (s *Store) Link(paths []string, links []Link) error {
 	table := &linkTable{Paths: paths}
 	var hashes []byte
@@ -75,31 +90,112 @@ func (s *Store) Link(paths []string, links []Link) error {
 		table.Slices = append(table.Slices, linkedSlice{Slice: link.Hashes.Slice(), Extents: link.Extents})
 		hashes = append(hashes, link.Hashes.Bytes()...)
 	}
+	return s.addTable(table, hashes)
+}
+
+// LinkBytes keeps a slice as if it were imported: outside the cap, and safe from eviction. It is for
+// the few slices without which an imported file cannot be used, although the file lacks them.
+func (s *Store) LinkBytes(slice manifest.Slice, data []byte) error {
+	hashes := manifest.Cut(data, slice.ChunkBytes)
+	if hashes.Slice() != slice {
+		return manifest.ErrMismatch
+	}
+	return s.addTable(&linkTable{Inline: true, Slices: []linkedSlice{{Slice: slice}}}, slices.Concat(hashes.Bytes(), data))
+}
+
+// addTable saves a table and begins to use it, in place of any earlier import of the same slices
+// from the same files.
+func (s *Store) addTable(table *linkTable, tail []byte) error {
+	if err := s.saveTable(table, tail); err != nil {
+		return err
+	}
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
+	repeated := slices.DeleteFunc(slices.Clone(s.imports), func(old *linkTable) bool { return !table.repeats(old) })
+	s.replaceTables(repeated, table)
+	for _, old := range repeated {
+		s.unlink(old.name)
+	}
+	return nil
+}
+
+// repeats reports whether t has all the slices of an older table, in the same files.
+func (t *linkTable) repeats(old *linkTable) bool {
+	sameFiles := slices.Equal(t.Paths, old.Paths) || (t.Inline && old.Inline)
+	for h := range old.byHash {
+		if t.byHash[h] == nil {
+			return false
+		}
+	}
+	return sameFiles
+}
+
+// saveTable writes a new index file, in which tail follows the table.
+func (s *Store) saveTable(table *linkTable, tail []byte) error {
+	if slices.ContainsFunc(table.Paths, func(path string) bool { return !utf8.ValidString(path) }) {
+		for _, path := range table.Paths {
+			table.RawPaths = append(table.RawPaths, []byte(path))
+		}
+	}
 	encoded, err := json.Marshal(table)
 	if err != nil {
 		return err
 	}
 	name := rand.Text() + indexSuffix
-	index := slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(len(encoded))), encoded, hashes)
-	if err := cmp.Or(table.locate(name, int64(len(encoded))), writeIndex(s.disk, name, index)); err != nil {
+	index := slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(len(encoded))), encoded, tail)
+	if err := cmp.Or(table.locate(s.disk, name, int64(len(encoded))), writeIndex(s.disk, name, index)); err != nil {
 		s.unlink(name)
 		return fmt.Errorf("saving the list of imported slices: %w", err)
 	}
+	return nil
+}
 
-	s.namesMu.Lock()
-	defer s.namesMu.Unlock()
-	s.drop(func() (replaced []*entry) {
-		for _, slice := range table.Slices {
-			e := s.index.entries[slice.Hash]
-			hasOwnCopy := e != nil && e.link == nil && e.isWhole()
-			if e != nil && !hasOwnCopy {
-				replaced = append(replaced, e)
+// forgetImports takes slices out of every table, on the disk too. The caller must hold s.namesMu.
+func (s *Store) forgetImports(hashes map[manifest.Hash]bool) error {
+	for _, old := range slices.Clone(s.imports) {
+		var kept []*linkedSlice
+		for h, link := range old.byHash {
+			if !hashes[h] {
+				kept = append(kept, link)
 			}
 		}
-		return replaced
-	})
-	s.addLinkedEntries(table)
+		if len(kept) == len(old.byHash) {
+			continue
+		}
+		var rest []*linkTable
+		if len(kept) > 0 {
+			table, err := s.saveSubset(old, kept)
+			if err != nil {
+				return err
+			}
+			rest = append(rest, table)
+		}
+		if err := s.disk.Remove(old.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		s.replaceTables([]*linkTable{old}, rest...)
+	}
 	return nil
+}
+
+// saveSubset saves a new table that has only some of an old one's slices.
+func (s *Store) saveSubset(old *linkTable, kept []*linkedSlice) (*linkTable, error) {
+	index, err := s.disk.Open(old.name, os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer index.Close()
+	table := &linkTable{Paths: old.Paths}
+	var all []byte
+	for _, link := range kept {
+		hashes := make([]byte, link.Chunks()*manifest.HashBytes)
+		if _, err := index.ReadAt(hashes, link.hashesAt); err != nil {
+			return nil, err
+		}
+		table.Slices = append(table.Slices, linkedSlice{Slice: link.Slice, Extents: link.Extents})
+		all = append(all, hashes...)
+	}
+	return table, s.saveTable(table, all)
 }
 
 // Linked reports whether a slice is in a file outside the store.
@@ -119,41 +215,14 @@ func writeIndex(d disk, name string, index []byte) error {
 	return errors.Join(err, f.Sync(), f.Close(), d.Sync())
 }
 
-// addLinkedEntries makes an entry for each slice in a table that the store does not hold yet. If
-// there is no such slice, it deletes the table's index file.
-func (s *Store) addLinkedEntries(table *linkTable) {
-	s.mu.Lock()
-	for i := range table.Slices {
-		link := &table.Slices[i]
-		if s.index.entries[link.Hash] == nil {
-			table.live++
-			s.index.setState(&entry{slice: link.Slice, have: allChunks(link.Slice), link: link, renamed: true, durable: true}, linked)
-			s.watchers.announce(Event{link.Hash, Stored})
-		}
-	}
-	unused := table.live == 0
-	s.mu.Unlock()
-	if unused {
-		s.unlink(table.name)
-	}
-}
-
-// loadLinks reads an index file that an earlier run saved, and reports whether it can be used. If
-// any of the user's files is missing, as when a drive is unplugged, the index file is kept for a
-// later start.
-func loadLinks(d disk, name string, log *slog.Logger) (*linkTable, bool) {
-	table, err := readTable(d, name)
+// loadLinks reads an index file that an earlier run saved. One that cannot be read is left for a later start.
+func (s *Store) loadLinks(name string) {
+	table, err := readTable(s.disk, name)
 	if err != nil {
-		log.Warn("cannot read a list of imported slices; import the model again", "file", name, "err", err)
-		return nil, false
+		s.opts.Log.Warn("cannot read a list of imported slices; import the model again", "file", name, "err", err)
+		return
 	}
-	for _, path := range table.Paths {
-		if _, err := os.Stat(path); err != nil {
-			log.Warn("an imported file is missing, so its weights will be fetched instead", "err", err)
-			return nil, false
-		}
-	}
-	return table, true
+	s.imports = append(s.imports, table)
 }
 
 func readTable(d disk, name string) (*linkTable, error) {
@@ -171,13 +240,20 @@ func readTable(d disk, name string) (*linkTable, error) {
 	if err := json.NewDecoder(io.LimitReader(r, tableBytes)).Decode(table); err != nil {
 		return nil, err
 	}
-	return table, table.locate(name, tableBytes)
+	if table.RawPaths != nil {
+		table.Paths = nil
+		for _, path := range table.RawPaths {
+			table.Paths = append(table.Paths, string(path))
+		}
+	}
+	return table, table.locate(d, name, tableBytes)
 }
 
 // locate validates a table, and works out the offset of each slice's chunk hashes in the index
 // file.
-func (t *linkTable) locate(name string, tableBytes int64) error {
+func (t *linkTable) locate(d disk, name string, tableBytes int64) error {
 	t.name = name
+	t.byHash = make(map[manifest.Hash]*linkedSlice, len(t.Slices))
 	at := int64(binary.Size(tableBytes)) + tableBytes
 	impossible := func(e manifest.Extent) bool {
 		return e.File < manifest.Zeros || e.File >= len(t.Paths) || e.Offset < 0 || e.Length < 0
@@ -190,6 +266,11 @@ func (t *linkTable) locate(name string, tableBytes int64) error {
 		link.table = t
 		link.hashesAt = at
 		at += int64(link.Chunks()) * manifest.HashBytes
+		t.byHash[link.Hash] = link
+		if t.Inline {
+			t.Paths = []string{filepath.Join(d.Name(), name)}
+			link.Extents = []manifest.Extent{{Offset: at, Length: int64(link.Bytes)}}
+		}
 	}
 	return nil
 }

@@ -6,8 +6,10 @@ import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 // opens the file again to read the chunks' hashes, which proves that the file still exists under
 // its name.
 func (s *Store) Locate(slice manifest.Slice) (manifest.Location, error) {
-	s.forgetHandle(slice.Hash)
 	l := manifest.Location{Slice: slice}
+	if err := s.reopen(slice.Hash); err != nil {
+		return l, err
+	}
 	err := s.use(slice.Hash, allChunks(slice), func(h *handle) error {
 		l.ChunkHashes = h.hashes.Bytes()
 		if link := h.entry.link; link != nil {

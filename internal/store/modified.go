@@ -1,6 +1,7 @@
 package store
 
 import (
+	"io"
 	"io/fs"
 	"os"
 	"time"
@@ -41,4 +42,35 @@ func latestWrite(stat func(string) (fs.FileInfo, error), names ...string) (lates
 		}
 	}
 	return latest, nil
+}
+
+// CheckName drops a whole slice whose file has been deleted or cut short, and then returns ErrRotten.
+// Like Modified, it reads no weights. It leaves imported slices to Relink.
+func (s *Store) CheckName(hash manifest.Hash) error {
+	s.namesMu.Lock()
+	s.mu.Lock()
+	e := s.index.entries[hash]
+	ownFile := e != nil && e.isWhole() && e.link == nil
+	s.mu.Unlock()
+	if !ownFile {
+		s.namesMu.Unlock()
+		return nil
+	}
+	info, err := s.disk.Stat(e.name())
+	s.namesMu.Unlock()
+	if err == nil && info.Size() < int64(e.slice.Bytes+e.slice.Chunks()*manifest.HashBytes) {
+		err = io.ErrUnexpectedEOF
+	}
+	return s.handleError(e, err)
+}
+
+// reopen makes the next use of a slice find its file by name, so that an open file cannot hide that
+// the name is gone. A file that does not have its final name yet has to stay open, so its name is
+// checked at once.
+func (s *Store) reopen(hash manifest.Hash) error {
+	s.forgetHandle(hash)
+	if s.Durable(hash) {
+		return nil
+	}
+	return s.CheckName(hash)
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// restore rebuilds the store's entries from its folder. It takes no locks, so it must run before
+// restore rebuilds the store's entries from its folder. It must run before
 // other goroutines can use the store. It ignores files whose names the store did not make.
 func (s *Store) restore() error {
 	listing, err := s.disk.List()
@@ -38,13 +38,13 @@ func (s *Store) restore() error {
 	for _, item := range listing {
 		switch name := item.Name(); {
 		case strings.HasSuffix(name, indexSuffix):
-			if table, ok := loadLinks(s.disk, name, s.opts.Log); ok {
-				s.addLinkedEntries(table)
-			}
+			s.loadLinks(name)
 		case strings.HasSuffix(name, sharingSuffix):
 			s.unlink(name)
 		}
 	}
+	s.Relink()
+	s.warnOfAbsentImports()
 	if len(s.index.entries) > 0 {
 		// Sync the folder before reporting any slice as durable. The previous process may have died
 		// after renaming a file, but before syncing the folder.
@@ -54,10 +54,13 @@ func (s *Store) restore() error {
 	}
 	for _, slice := range unfinished {
 		e := &entry{slice: slice}
+		var err error
 		if s.index.entries[slice.Hash] == nil {
-			e.have = intactChunks(s.disk, slice)
+			e.have, err = intactChunks(s.disk, slice)
 		}
 		switch {
+		case err != nil:
+			s.opts.Log.Warn("an unfinished slice cannot be read, so its file is left for a later start", "err", err)
 		case e.have.Empty():
 			s.unlink(e.name())
 		case e.have == allChunks(slice):
@@ -69,24 +72,29 @@ func (s *Store) restore() error {
 	return nil
 }
 
-// intactChunks returns the chunks in an unfinished slice's file that match their hashes.
-func intactChunks(d disk, slice manifest.Slice) (have manifest.ChunkSet) {
+// intactChunks returns the chunks in an unfinished slice's file that match their hashes. An error
+// means that the file may have intact chunks that cannot be read just now.
+func intactChunks(d disk, slice manifest.Slice) (have manifest.ChunkSet, err error) {
 	f, err := d.Open(fileName(slice, false), os.O_RDONLY)
 	if err != nil {
-		return have
+		return have, err
 	}
 	defer f.Close()
 	hashes, err := readHashes(f, slice)
-	if err != nil {
-		return have
+	if damaged(err) {
+		return have, nil
+	} else if err != nil {
+		return have, err
 	}
 	buf := make([]byte, min(slice.ChunkBytes, slice.Bytes))
 	for i := range slice.Chunks() {
 		if _, err := readChunks(f, hashes, i, 1, buf); err == nil {
 			have = have.Union(manifest.ChunkRange(i, 1))
+		} else if !damaged(err) {
+			return have, err
 		}
 	}
-	return have
+	return have, nil
 }
 
 // sortByAge sorts a folder's listing with the oldest file first. The store does not save when each

@@ -16,12 +16,33 @@ const maxAbandoned = 64
 
 // Pin protects slices from eviction until release is called, and marks them as recently used. A
 // slice can be pinned before it is in the store.
-func (s *Store) Pin(hashes ...manifest.Hash) (release func()) {
+func (s *Store) Pin(hashes ...manifest.Hash) (release func()) { return s.hold(s.index.pins, hashes) }
+
+// Rank says how late claimed slices are evicted.
+type Rank int
+
+const (
+	unclaimed Rank = iota - 1
+	// ForTurn is the rank of the slices that a reply has used so far.
+	ForTurn
+	// ForPull is the rank of the slices that the user has asked to have on the disk.
+	ForPull
+	ranks
+)
+
+// Claim is a weaker Pin: the slices are evicted only when nothing of a lower rank is left. So a long
+// task can keep its slices without ever making a chat wait for room.
+func (s *Store) Claim(rank Rank, hashes ...manifest.Hash) (release func()) {
+	return s.hold(s.index.claims[rank], hashes)
+}
+
+// hold adds one to each slice's count until release is called, and marks the slices as recently used.
+func (s *Store) hold(counts map[manifest.Hash]int, hashes []manifest.Hash) (release func()) {
 	hashes = slices.Clone(hashes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, h := range hashes {
-		s.index.pins[h]++
+		counts[h]++
 		if e := s.index.entries[h]; e != nil {
 			s.index.byState[e.state].order.MoveToBack(e.element)
 		}
@@ -30,12 +51,38 @@ func (s *Store) Pin(hashes ...manifest.Hash) (release func()) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for _, h := range hashes {
-			s.index.pins[h]--
-			if s.index.pins[h] == 0 {
-				delete(s.index.pins, h)
+			counts[h]--
+			if counts[h] == 0 {
+				delete(counts, h)
 			}
 		}
 	})
+}
+
+// Evict deletes the store's own copies of those of the slices that are neither pinned nor claimed.
+func (s *Store) Evict(hashes ...manifest.Hash) {
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
+	s.drop(func() (victims []*entry) {
+		for _, h := range hashes {
+			if e := s.index.entries[h]; e != nil && e.state == whole && !s.index.inUse(h) {
+				victims = append(victims, e)
+			}
+		}
+		return victims
+	})
+}
+
+// CapacityBytes returns how many bytes of slices the store could hold, under its cap and on the disk,
+// if it first deleted all that it has.
+func (s *Store) CapacityBytes() int64 {
+	freeBytes, err := s.disk.FreeBytes()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		return s.opts.CapBytes // If the disk turns out to be full, Begin will report that.
+	}
+	return min(s.opts.CapBytes, max(0, s.index.heldBytes()+freeBytes-s.opts.HeadroomBytes))
 }
 
 // Abandon releases the room reserved for an unfinished slice. Its chunks stay on disk until
@@ -126,27 +173,19 @@ func (s *Store) Trim() {
 // for a hard link, which counts against the cap but takes no disk space.
 type room struct{ capBytes, diskBytes int64 }
 
-// makeRoom deletes slices until a new one fits. If it fails, the only slices that it has deleted
-// are some of those that the sibling store still holds. The caller must hold s.namesMu.
+// makeRoom drops enough entries for a new slice to fit. If that many cannot be dropped, it drops none
+// and returns ErrFull. Deleting a file that the sibling store has too is taken to free no disk space.
+// The caller must hold s.namesMu.
 func (s *Store) makeRoom(need room, evict bool) error {
-	for {
-		victims, err := s.evictFor(need, evict)
-		// Deleting a file that the sibling store shares frees no disk space, so in that case
-		// measure the disk and try again.
-		if !slices.ContainsFunc(victims, func(e *entry) bool { return s.SiblingHas(e.slice.Hash) }) {
-			return err
-		}
-	}
-}
-
-// evictFor drops and returns enough entries to make the room needed, assuming that each frees its
-// own size. If that many cannot be dropped, it drops none and returns ErrFull.
-func (s *Store) evictFor(need room, evict bool) (victims []*entry, err error) {
 	freeBytes, err := s.disk.FreeBytes()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	s.drop(func() []*entry {
+	var shared map[manifest.Hash]bool
+	if evict {
+		shared = s.sibling.list()
+	}
+	s.drop(func() (victims []*entry) {
 		var owedBytes int64
 		for e := range s.index.byState[filling].all() {
 			owedBytes += int64(e.slice.Bytes) - e.writtenBytes()
@@ -161,9 +200,18 @@ func (s *Store) evictFor(need room, evict bool) (victims []*entry, err error) {
 			if overCap <= 0 && overDisk <= 0 {
 				break
 			}
+			freedBytes := e.writtenBytes()
+			switch {
+			case e.state == filling:
+				freedBytes = int64(e.slice.Bytes)
+			case e.renamed && shared[e.slice.Hash] && overCap <= 0:
+				continue
+			case e.renamed && shared[e.slice.Hash]:
+				freedBytes = 0
+			}
 			victims = append(victims, e)
 			overCap -= int64(e.slice.Bytes)
-			overDisk -= e.writtenBytes()
+			overDisk -= freedBytes
 		}
 		switch {
 		case overCap > 0:
@@ -176,7 +224,7 @@ func (s *Store) evictFor(need room, evict bool) (victims []*entry, err error) {
 		}
 		return victims
 	})
-	return victims, err
+	return err
 }
 
 // writtenBytes estimates the disk space that a slice's file takes. The file is sparse, so only the

@@ -39,9 +39,12 @@ type sibling struct {
 // succeed. The answer is only a hint, and finding it may mean listing the sibling's folder.
 func (s *Store) SiblingHas(h manifest.Hash) bool { return s.sibling.has(h) }
 
-func (sib *sibling) has(h manifest.Hash) bool {
+func (sib *sibling) has(h manifest.Hash) bool { return sib.list()[h] }
+
+// list returns the finished slices that the sibling store recently held. The set is never changed.
+func (sib *sibling) list() map[manifest.Hash]bool {
 	if sib.dir == "" {
-		return false
+		return nil
 	}
 	sib.mu.Lock()
 	defer sib.mu.Unlock()
@@ -56,7 +59,7 @@ func (sib *sibling) has(h manifest.Hash) bool {
 		}
 		sib.listedAt = time.Now()
 	}
-	return sib.finished[h]
+	return sib.finished
 }
 
 // Adopt adds a slice to this store by making a hard link to the sibling store's file, after
@@ -88,6 +91,9 @@ func (s *Store) addHardLink(theirs File, evict bool) error {
 	defer s.namesMu.Unlock()
 	if s.Has(slice.Hash) {
 		return nil
+	}
+	if err := s.opts.BeforeAdd(slice.Hash); err != nil {
+		return err
 	}
 	name := fileName(slice, true)
 	if err := s.disk.Link(theirs.Path, name); err != nil {

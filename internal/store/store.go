@@ -37,6 +37,8 @@ var (
 	ErrRotten = errors.New("the weights were damaged on this disk")
 	// ErrFull means that there is no room for a slice, either under the store's cap or on the disk.
 	ErrFull = errors.New("there is no room on this disk")
+	// ErrInUse means that slices were not deleted because something has pinned or claimed them.
+	ErrInUse = errors.New("the weights are in use")
 	// ErrClosed means that the store was used after Close.
 	ErrClosed = errors.New("the store of slices has been closed")
 )
@@ -80,6 +82,9 @@ type Options struct {
 	Evict bool
 	// SiblingDir, if it is set, is the folder of the same volunteer's other store. It need not exist.
 	SiblingDir string
+	// BeforeAdd, if it is set, is called before a slice gets a file in the folder, and never twice at
+	// once. If it returns an error, the slice is not stored.
+	BeforeAdd func(manifest.Hash) error
 	// Log receives warnings about damaged or undeletable files. If it is nil, they are discarded.
 	Log *slog.Logger
 }
@@ -106,6 +111,10 @@ type Store struct {
 	mu      sync.Mutex
 	index   index
 	handles handleCache
+	// imports lists the tables of imported slices, oldest first. Changing the list requires namesMu too.
+	imports []*linkTable
+	// copying counts the calls of Copy that are under way for each slice. Its links are not used meanwhile.
+	copying map[manifest.Hash]int
 }
 
 // Open opens or creates the store in dir, and recovers the chunks of slices
@@ -122,12 +131,16 @@ func Open(dir string, opts Options) (*Store, error) {
 func open(d disk, opts Options) (*Store, error) {
 	opts.CapBytes = cmp.Or(opts.CapBytes, math.MaxInt64)
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
+	if opts.BeforeAdd == nil {
+		opts.BeforeAdd = func(manifest.Hash) error { return nil }
+	}
 	s := &Store{
 		opts:    opts,
 		disk:    d,
 		rot:     make(chan struct{}, 1),
 		sibling: sibling{dir: opts.SiblingDir},
 		index:   newIndex(),
+		copying: make(map[manifest.Hash]int),
 	}
 	s.commits = newCommitter(s)
 	s.handles = handleCache{disk: d, mu: &s.mu}
@@ -154,6 +167,9 @@ func (s *Store) Close() error {
 	s.handles.closeAll()
 	return s.disk.Close()
 }
+
+// Dir returns the absolute path of the store's folder.
+func (s *Store) Dir() string { return s.disk.Name() }
 
 // Watch implements Reader.
 func (s *Store) Watch(f func(Event)) (stop func()) { return s.watchers.add(f) }

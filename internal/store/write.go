@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -21,12 +22,12 @@ func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.mu.Lock()
-	have, err = s.index.resume(slice.Hash)
+	have, err = s.index.resume(slice.Hash, !evict)
 	s.mu.Unlock()
 	if errors.Is(err, ErrMissing) {
 		err = s.makeRoom(room{capBytes: int64(slice.Bytes), diskBytes: int64(slice.Bytes)}, evict && s.opts.Evict)
 		if err == nil {
-			err = s.create(hashes)
+			err = s.create(hashes, !evict)
 		}
 	}
 	if diskFull(err) {
@@ -40,10 +41,16 @@ func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 
 // create makes a slice's file. It writes the chunk hashes first, so that after a crash they can
 // show which chunks were written.
-func (s *Store) create(hashes manifest.ChunkHashes) error {
-	e := &entry{slice: hashes.Slice()}
+func (s *Store) create(hashes manifest.ChunkHashes, optional bool) error {
+	e := &entry{slice: hashes.Slice(), optional: optional}
+	if err := s.opts.BeforeAdd(e.slice.Hash); err != nil {
+		return err
+	}
 	name := e.name()
 	f, err := s.disk.Open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+	if errors.Is(err, fs.ErrPermission) && s.disk.Remove(name) == nil { // Another user left an unfinished file.
+		f, err = s.disk.Open(name, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+	}
 	if err != nil {
 		return err
 	}

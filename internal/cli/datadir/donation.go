@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -60,3 +61,8 @@ func (d Dir) SharedBytes() (total units.Bytes) {
 }
 
 func (d Dir) slices(role wire.Role) string { return filepath.Join(d.Node(role), node.SlicesDir) }
+
+// CheckCache returns an error if a limit on the cache is too small for a model that is in it.
+func (d Dir) CheckCache(size units.Bytes) error {
+	return chatter.CheckCache(d.Node(wire.Chatter), d.slices(wire.Chatter), int64(size))
+}

@@ -77,8 +77,7 @@ func (f *feeder) supply(ctx context.Context, need ipc.Need) (located []manifest.
 		// then fetches them again.
 		_ = f.weights.Verify(slice)
 	}
-	group := need.Slices[:min(len(need.Slices), max(f.weights.MaxAsk(), 1))]
-	release, err = f.acquire(ctx, group)
+	group, release, err := engine.AcquireFirst(f.weights, need.Slices, func(group []int) (func(), error) { return f.acquire(ctx, group) })
 	if err != nil {
 		return nil, func() {}, err
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -16,23 +17,33 @@ const (
 	// rereadBytesPerTurn limits how many bytes of seemingly unchanged files are verified again
 	// before a turn ends, so that the user does not wait long for that.
 	rereadBytesPerTurn = 128 << 20
-	// rereadAfter is how long a seemingly unchanged file is trusted after it was verified. After
-	// that it is verified again in the background, between turns.
+	// rereadAfter is how long a seemingly unchanged file is trusted when the engine closes.
 	rereadAfter = 10 * time.Minute
-	// refetchTimeout limits how long a finished turn waits to fetch again the slices that are
-	// neither on the disk nor in the child process's memory.
-	refetchTimeout = 15 * time.Second
+	// firstRetry and maxRetry bound the pause between two tries to save what a turn could not.
+	firstRetry = time.Second
+	maxRetry   = time.Minute
+	// closeTimeout limits how long an engine that is closing verifies files and writes them back. It
+	// leaves the node time to exit within the ten seconds that service managers commonly allow.
+	closeTimeout = 5 * time.Second
 )
+
+var errNoRoom = errors.New("there is no room on this disk")
 
 // A keeper makes sure that a turn could be repeated offline after a restart.
 //
 // The child process computes from copies in its memory, so a turn can succeed although the files of
 // its slices have been evicted or damaged. After each turn the keeper checks those files, and
-// writes back from the child's memory the ones that are gone or damaged.
+// writes back from the child's memory the ones that are gone or damaged. It goes on between turns
+// with those that it has had no time for or could not save, and once more when the engine closes.
 type keeper struct {
 	cache  engine.Cache
 	layout *manifest.Layout
 	log    *slog.Logger
+
+	// kept lists the slices that the last turn needs, and began is when that turn began. Only one
+	// goroutine at a time uses them.
+	kept  []int
+	began time.Time
 
 	mu sync.Mutex
 	// checks holds the latest successful check of each slice's file, indexed by slice.
@@ -69,6 +80,11 @@ func (k *keeper) observe(slice int, read func() error) error {
 	return nil
 }
 
+// verify reads a slice's file, and reports whether it is intact.
+func (k *keeper) verify(slice int) bool {
+	return k.observe(slice, func() error { return k.cache.Verify(slice) }) == nil
+}
+
 func (k *keeper) lastCheck(slice int) check {
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -77,69 +93,115 @@ func (k *keeper) lastCheck(slice int) check {
 
 // finishTurn makes sure that the disk has intact copies of the dense slices and of the slices that
 // a turn used. Verifying them all could take minutes, so it verifies those that look changed, and
-// up to rereadBytesPerTurn of the others. It returns the remaining slices that are due for a check,
-// which the caller should pass to verifyAndRestore in the background.
-func (k *keeper) finishTurn(ctx context.Context, began time.Time, used []int, recall recaller) (left []int) {
+// up to rereadBytesPerTurn of the others. It returns the slices that it has not verified or could not
+// save, which the caller should pass to scrub in the background. An error says why some were not saved.
+func (k *keeper) finishTurn(ctx context.Context, began time.Time, used []int, recall recaller) (left []int, _ error) {
 	if !k.cache.Fits(used) {
 		// The disk cannot hold all of the turn's slices, so check only those that it still has.
 		// Writing back one of the others would just evict another.
 		used = slices.DeleteFunc(slices.Clone(used), func(slice int) bool { return !k.cache.Ready([]int{slice}) })
 	}
-	needed := slices.Concat(k.layout.DenseSlices(), used)
-	defer k.cache.Pin(needed)()
-	slices.SortStableFunc(needed, func(a, b int) int { return k.lastCheck(a).at.Compare(k.lastCheck(b).at) })
+	k.kept = slices.Concat(k.layout.DenseSlices(), used)
+	k.began = began
+	defer k.cache.Pin(k.kept)()
 
-	var now []int
+	now, unchanged := k.due(began)
 	budgetBytes := rereadBytesPerTurn
-	for _, slice := range needed {
-		last := k.lastCheck(slice)
-		modified, err := k.cache.Modified(slice)
-		switch {
-		case err != nil || !modified.Equal(last.modified):
-			now = append(now, slice)
-		case last.at.After(began): // This slice's file has already been read and verified during this turn.
-		case budgetBytes > 0:
-			now = append(now, slice)
-			budgetBytes -= k.layout.SliceBytes(slice)
-		case time.Since(last.at) > rereadAfter:
-			left = append(left, slice)
-		}
+	for len(unchanged) > 0 && budgetBytes > 0 {
+		now = append(now, unchanged[0])
+		budgetBytes -= k.layout.SliceBytes(unchanged[0])
+		unchanged = unchanged[1:]
 	}
-	k.verifyAndRestore(ctx, now, recall)
-	return left
+	lost, err := k.verifyAndRestore(ctx, now, recall)
+	return append(lost, unchanged...), err
 }
 
-// verifyAndRestore verifies the files of some slices, and replaces those that are missing or
-// damaged, from the child's memory or else from the swarm. A failure is only logged, since the
-// reply was right and the slices can be fetched later.
-func (k *keeper) verifyAndRestore(ctx context.Context, all []int, recall recaller) {
-	var lost []int
-	for _, slice := range all {
-		if ctx.Err() != nil {
-			return
-		}
-		if k.observe(slice, func() error { return k.cache.Verify(slice) }) == nil {
-			continue
-		}
-		data, err := recall(ctx, slice)
-		if err != nil || k.cache.Restore(slice, data) != nil {
-			lost = append(lost, slice)
+// due returns the last turn's slices whose files look changed, and the others that have not been
+// verified since the given time. Those that were verified longest ago come first.
+func (k *keeper) due(since time.Time) (changed, unchanged []int) {
+	slices.SortStableFunc(k.kept, func(a, b int) int { return k.lastCheck(a).at.Compare(k.lastCheck(b).at) })
+	for _, slice := range k.kept {
+		last := k.lastCheck(slice)
+		switch modified, err := k.cache.Modified(slice); {
+		case err != nil || !modified.Equal(last.modified):
+			changed = append(changed, slice)
+		case !last.at.After(since):
+			unchanged = append(unchanged, slice)
 		}
 	}
-	if err := k.refetch(ctx, lost); err != nil && !errors.Is(err, context.Canceled) {
+	return changed, unchanged
+}
+
+// scrub verifies and restores slices until they are all intact on the disk, or ctx ends.
+func (k *keeper) scrub(ctx context.Context, left []int, recall recaller) {
+	left = slices.DeleteFunc(left, func(slice int) bool { return ctx.Err() != nil || k.verify(slice) })
+	for pause := firstRetry; len(left) > 0; pause = min(2*pause, maxRetry) {
+		release := k.cache.Pin(k.kept)
+		left, _ = k.verifyAndRestore(ctx, left, recall)
+		release()
+		if len(left) > 0 && !ctxtime.Sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+// close writes back from the child's memory whatever it can of the last turn within closeTimeout.
+func (k *keeper) close(recall recaller) {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	defer k.cache.Pin(k.kept)()
+	since := time.Now().Add(-rereadAfter)
+	if k.began.After(since) {
+		since = k.began
+	}
+	if lost, err := k.restore(ctx, slices.Concat(k.due(since)), recall); len(lost) > 0 {
 		k.log.Warn("some weights that the last reply used could not be saved to disk; after a restart they will have to be fetched again", "err", err)
 	}
 }
 
-func (k *keeper) refetch(ctx context.Context, lost []int) error {
-	ctx, cancel := context.WithTimeout(ctx, refetchTimeout)
-	defer cancel()
-	for group := range engine.Groups(k.cache, lost) {
-		release, err := k.cache.Acquire(ctx, group)
-		if err != nil {
-			return err
-		}
-		release()
+// verifyAndRestore verifies the files of some slices, and replaces those that are missing or
+// damaged, from the child's memory or else from the swarm. It waits for as long as they are
+// arriving. It returns those that it could not save, and the reason.
+func (k *keeper) verifyAndRestore(ctx context.Context, all []int, recall recaller) (lost []int, err error) {
+	lost, err = k.restore(ctx, all, recall)
+	if len(lost) == 0 || errors.Is(err, errNoRoom) {
+		return lost, err
 	}
-	return nil
+	for group := range engine.Groups(k.cache, lost) {
+		if err := k.cache.Refetch(ctx, group); err != nil {
+			return lost, err
+		}
+	}
+	// Another chat may have evicted some of the turn's slices while these were arriving.
+	lost = slices.DeleteFunc(slices.Clone(k.kept), func(slice int) bool { return k.cache.Ready([]int{slice}) })
+	if len(lost) > 0 {
+		return lost, errNoRoom
+	}
+	return nil, nil
+}
+
+// restore is the part of verifyAndRestore that needs no network. If the last turn does not fit on the
+// disk just now it writes nothing, since that would only evict another of the turn's slices.
+func (k *keeper) restore(ctx context.Context, all []int, recall recaller) (lost []int, err error) {
+	fits := sync.OnceValue(func() bool { return k.cache.FitsNow(k.kept) })
+	for _, slice := range all {
+		if ctx.Err() != nil {
+			break
+		}
+		if k.verify(slice) {
+			continue
+		}
+		failure := errNoRoom
+		if fits() {
+			var data []byte
+			if data, failure = recall(ctx, slice); failure == nil {
+				failure = k.cache.Restore(slice, data)
+			}
+		}
+		if failure != nil {
+			lost = append(lost, slice)
+			err = failure
+		}
+	}
+	return lost, err
 }

@@ -1,12 +1,15 @@
 package llama
 
 import (
+	"context"
+	"io/fs"
 	"log/slog"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -45,15 +48,86 @@ func TestATurnWaitsOnlyForChangedFilesAndAShareOfTheOthers(t *testing.T) {
 			t.Helper()
 			time.Sleep(pause)
 			disk.read = nil
-			left := k.finishTurn(t.Context(), time.Now(), []int{1, 2, 3, 4, 5}, nil)
+			left, _ := k.finishTurn(t.Context(), time.Now(), []int{1, 2, 3, 4, 5}, nil)
 			if !slices.Equal(disk.read, wantRead) || !slices.Equal(left, wantLeft) {
 				t.Errorf("the turn read %v and left %v; want %v and %v", disk.read, left, wantRead, wantLeft)
 			}
 		}
 		k.verifyAndRestore(t.Context(), []int{0, 1, 2, 3, 4, 5}, nil)
-		turn(time.Second, []int{0, 1}, nil)
+		turn(time.Second, []int{0, 1}, []int{2, 3, 4, 5})
 		disk.modified[0] = time.Now()
-		turn(time.Second, []int{2, 3, 0}, nil)
+		turn(time.Second, []int{0, 2, 3}, []int{4, 5, 1})
 		turn(2*rereadAfter, []int{4, 5}, []int{1, 0, 2, 3})
 	})
+}
+
+// lossyDisk is a cache that has lost every expert. Each takes a while to fetch.
+type lossyDisk struct {
+	soundDisk
+	present map[int]bool
+	// fullUntil is when the disk has room again.
+	fullUntil time.Time
+}
+
+func (d *lossyDisk) FitsNow([]int) bool   { return !time.Now().Before(d.fullUntil) }
+func (d *lossyDisk) Ready(all []int) bool { return d.present[all[0]] }
+
+func (d *lossyDisk) Verify(slice int) error {
+	if !d.present[slice] {
+		return fs.ErrNotExist
+	}
+	return nil
+}
+
+func (d *lossyDisk) Restore(slice int, _ []byte) error {
+	d.present[slice] = true
+	return nil
+}
+
+func (d *lossyDisk) Refetch(ctx context.Context, all []int) error {
+	if !ctxtime.Sleep(ctx, 10*time.Second) {
+		return ctx.Err()
+	}
+	return d.Restore(all[0], nil)
+}
+
+func TestATurnIsKeptHoweverLongThatTakes(t *testing.T) {
+	stack := gguf.Tensor{Name: "blk.0.ffn_up_exps.weight", Type: gguf.I8, Dims: []int64{8, 1, 5}, Offset: 8}
+	layout, err := manifest.LayOut(gguf.Model{{Header: &gguf.Header{Tensors: []gguf.Tensor{stack}}, Size: 48}}, manifest.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	inMemory := func(context.Context, int) ([]byte, error) { return nil, nil }
+	notInMemory := func(context.Context, int) ([]byte, error) { return nil, fs.ErrNotExist }
+	for name, c := range map[string]struct {
+		recall  recaller
+		fullFor time.Duration
+		later   func(ctx context.Context, k *keeper, left []int)
+	}{
+		"the link is slow": {recall: notInMemory},
+		"room comes back between turns": {inMemory, time.Hour, func(ctx context.Context, k *keeper, left []int) {
+			k.scrub(ctx, left, inMemory)
+		}},
+		"room comes back before the exit": {inMemory, time.Hour, func(_ context.Context, k *keeper, _ []int) {
+			time.Sleep(time.Hour)
+			k.close(inMemory)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				disk := &lossyDisk{present: map[int]bool{0: true}, fullUntil: time.Now().Add(c.fullFor)}
+				k := newKeeper(disk, layout, slog.New(slog.DiscardHandler))
+				left, err := k.finishTurn(t.Context(), time.Now(), []int{1, 2, 3, 4, 5}, c.recall)
+				if (err != nil) != (c.later != nil) {
+					t.Fatalf("the turn ended with the error %v", err)
+				}
+				if c.later != nil {
+					c.later(t.Context(), k, left)
+				}
+				if len(disk.present) != layout.Len() {
+					t.Errorf("the disk has only the slices %v", disk.present)
+				}
+			})
+		})
+	}
 }

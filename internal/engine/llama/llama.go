@@ -113,7 +113,11 @@ func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(engine.
 		e.logits.Store(new(done.Logits))
 		e.cfg.Log.Debug("llama.cpp finished a reply", "logits", done.Logits)
 		if keeper := e.feeder.keeper; keeper != nil {
-			e.startScrub(keeper.finishTurn(ctx, began, done.Used, e.recall))
+			left, err := keeper.finishTurn(ctx, began, done.Used, e.recall)
+			if err != nil {
+				done.Result.NotKept = err.Error()
+			}
+			e.startScrub(left)
 		}
 		return nil
 	})
@@ -134,7 +138,7 @@ func (e *Engine) recall(ctx context.Context, slice int) ([]byte, error) {
 func (e *Engine) startScrub(slices []int) {
 	ctx, cancel := context.WithCancel(e.closed)
 	e.stopScrub = cancel
-	e.scrubbing.Go(func() { e.feeder.keeper.verifyAndRestore(ctx, slices, e.recall) })
+	e.scrubbing.Go(func() { e.feeder.keeper.scrub(ctx, slices, e.recall) })
 }
 
 func (e *Engine) endScrub() {
@@ -227,6 +231,9 @@ func (e *Engine) Close() error {
 	e.busy <- struct{}{}
 	defer func() { <-e.busy }()
 	e.endScrub()
+	if keeper := e.feeder.keeper; keeper != nil && e.child != nil {
+		keeper.close(e.recall)
+	}
 	e.stopChild()
 	return nil
 }

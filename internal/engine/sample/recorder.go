@@ -87,3 +87,9 @@ func (r *Recorder) Restore(int, []byte) error { return nil }
 // Expect returns no absent slices, because all are in the files. The engine therefore never runs
 // ahead to guess which to fetch.
 func (r *Recorder) Expect(context.Context, []int, []int) []int { return nil }
+
+// FitsNow implements engine.Cache.
+func (r *Recorder) FitsNow([]int) bool { return true }
+
+// Refetch implements engine.Cache.
+func (r *Recorder) Refetch(context.Context, []int) error { return nil }

@@ -103,10 +103,12 @@ func (t *turn) pass(ctx context.Context, tokens []token) error {
 			ask = append(ask, picks[i]...)
 		}
 		slices.Sort(ask)
-		for group := range engine.Groups(t.weights, slices.Compact(ask)) {
-			if err := t.hashSlices(ctx, group); err != nil {
+		for left := slices.Compact(ask); len(left) > 0; {
+			hashed, err := t.hashSlices(ctx, left)
+			if err != nil {
 				return err
 			}
+			left = left[hashed:]
 		}
 		for i := range tokens {
 			for _, slice := range picks[i] {
@@ -133,12 +135,12 @@ func (t *turn) route(layer, position int, tok token) (experts []int) {
 	return t.routers[layer].route(tok)
 }
 
-// hashSlices acquires a group of slices, and makes sure that their hashes are in t.digests. It
-// reads each slice only once in a turn.
-func (t *turn) hashSlices(ctx context.Context, group []int) error {
-	release, err := t.acquire(ctx, group)
+// hashSlices acquires the first slices of a list, and makes sure that their hashes are in t.digests.
+// It reads each slice only once in a turn.
+func (t *turn) hashSlices(ctx context.Context, all []int) (hashed int, err error) {
+	group, release, err := engine.AcquireFirst(t.weights, all, func(group []int) (func(), error) { return t.acquire(ctx, group) })
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer release()
 	for _, slice := range group {
@@ -148,17 +150,17 @@ func (t *turn) hashSlices(ctx context.Context, group []int) error {
 		t.alreadyRead[slice] = true
 		if t.digests[slice].Load() != 0 {
 			if err := t.reread(ctx, slice); err != nil {
-				return err
+				return 0, err
 			}
 			continue
 		}
 		data, err := t.read(ctx, slice)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		t.digests[slice].Store(uint64(digest(data)))
 	}
-	return nil
+	return len(group), nil
 }
 
 // acquire acquires a group of slices. If any must be fetched, it first waits out the simulated

@@ -2,11 +2,9 @@ package metadata
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -18,6 +16,11 @@ const (
 	catalogFile    = "catalog.json"
 	manifestSuffix = ".manifest"
 	retiredSuffix  = ".retired"
+	// spareSuffix ends the name of a file that has a second copy of a manifest, and a signed catalogue
+	// that lists it. Nobody serves a retired manifest, so no single damaged file may lose one.
+	spareSuffix = ".spare"
+	// removedSuffix ends the name of an empty file, which says that the user has removed a model's weights.
+	removedSuffix = ".removed"
 )
 
 // A folder saves a Store's state on disk. It remembers which files it has written, so that it
@@ -36,6 +39,10 @@ func manifestFile(h manifest.Hash) string { return h.String() + manifestSuffix }
 
 func retiredFile(h manifest.Hash) string { return h.String() + retiredSuffix }
 
+func spareFile(h manifest.Hash) string { return h.String() + spareSuffix }
+
+func removedFile(h manifest.Hash) string { return h.String() + removedSuffix }
+
 func (f *folder) load(root catalog.Key) (*state, error) {
 	if err := os.MkdirAll(f.dir, 0o755); err != nil {
 		return nil, err
@@ -53,20 +60,34 @@ func (f *folder) load(root catalog.Key) (*state, error) {
 			s.models = append(s.models, m)
 		}
 	}
+	f.recover(s)
+	return s, nil
+}
 
-	// A folder that cannot be listed is treated as having no retired manifests.
-	files, _ := os.ReadDir(f.dir)
+// recover adds to s the manifests in the folder that s lacks, and that the operator can be shown to
+// have signed. It runs at each new catalogue too, since a file that could not be read earlier may be
+// readable now, and a manifest that a damaged catalogue listed can be placed only by the next one.
+func (f *folder) recover(s *state) {
+	files, _ := os.ReadDir(f.dir) // What cannot be listed now stays in the folder for the next try.
 	for _, file := range files {
-		if !strings.HasSuffix(file.Name(), retiredSuffix) {
+		h, suffix := parseName(file.Name())
+		if suffix == "" || s.has(h) || lists(s.catalog, h) {
 			continue
 		}
-		if r, ok := f.loadRetired(file.Name(), s); ok {
+		if r, ok := f.loadRetired(h, s); ok {
 			s.retired = append(s.retired, r)
-			f.saved[file.Name()] = true
 		}
 	}
-	slices.SortFunc(s.retired, func(a, b Retired) int { return cmp.Compare(b.listedIn, a.listedIn) })
-	return s, nil
+	s.sortRetired()
+}
+
+// parseName returns the manifest that a file is about, and the file's suffix, which is empty for any other file.
+func parseName(name string) (h manifest.Hash, suffix string) {
+	suffix = filepath.Ext(name)
+	if h.UnmarshalText([]byte(strings.TrimSuffix(name, suffix))) != nil {
+		return h, ""
+	}
+	return h, suffix
 }
 
 func (f *folder) loadManifest(h manifest.Hash) (*manifest.Manifest, bool) {
@@ -93,6 +114,9 @@ func (f *folder) markDamaged(s *state, m *manifest.Manifest) {
 	}
 	if name := manifestFile(m.Hash()); !bytes.Equal(f.read(name), m.Raw()) {
 		delete(f.saved, name)
+	}
+	if _, ok := f.loadSpare(m.Hash(), s.catalog.Root); !ok {
+		f.remove(spareFile(m.Hash()))
 	}
 	for _, r := range s.retired {
 		if name := retiredFile(r.Hash()); r.Manifest == m && !bytes.Equal(f.read(name), r.record()) {
@@ -122,7 +146,22 @@ func (f *folder) save(s *state) error {
 			return err
 		}
 	}
+	for _, r := range s.withProofs() {
+		if err := f.saveSpare(r); err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// saveSpare writes a manifest's spare file, unless there is one.
+func (f *folder) saveSpare(r Retired) error {
+	name := spareFile(r.Hash())
+	if !f.saved[name] {
+		_, err := os.Stat(filepath.Join(f.dir, name))
+		f.saved[name] = err == nil
+	}
+	return f.writeOnce(name, r.spare)
 }
 
 func (f *folder) writeOnce(name string, data func() []byte) error {
@@ -141,24 +180,16 @@ func (f *folder) write(name string, data []byte) error {
 	return nil
 }
 
-// prune removes the files that s no longer needs, and any temporary files that a crash left behind.
-// It ignores errors, because a file that stays only wastes space.
+// prune removes the retirement records of manifests that are listed again, and any temporary files
+// that a crash left behind. It removes no manifest, since one that s lacks may only have been
+// unreadable. It ignores errors, because a file that stays only wastes space.
 func (f *folder) prune(s *state) {
-	keep := make(map[string]bool)
-	for _, entry := range s.catalog.Models {
-		keep[manifestFile(entry.Manifest)] = true
-	}
-	for _, r := range s.retired {
-		keep[manifestFile(r.Hash())] = true
-		keep[retiredFile(r.Hash())] = true
-	}
 	files, _ := os.ReadDir(f.dir)
 	for _, file := range files {
-		name := file.Name()
-		ours := strings.HasSuffix(name, manifestSuffix) || strings.HasSuffix(name, retiredSuffix)
-		unneeded := ours && !keep[name]
-		if unneeded || strings.HasSuffix(name, durable.TempSuffix) {
-			f.remove(name)
+		h, suffix := parseName(file.Name())
+		listedAgain := suffix == retiredSuffix && lists(s.catalog, h)
+		if listedAgain || strings.HasSuffix(file.Name(), durable.TempSuffix) {
+			f.remove(file.Name())
 		}
 	}
 }

@@ -15,7 +15,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -96,7 +95,9 @@ func (l *Store) Offer(envelope []byte, manifests ...*manifest.Manifest) (changed
 			added = append(added, m)
 		}
 	}
-	return true, l.replace(old.next(c, slices.Clone(envelope), added...))
+	next := old.next(c, slices.Clone(envelope), added...)
+	l.folder.recover(next)
+	return true, l.replace(next)
 }
 
 // Add accepts a manifest, provided that the current catalogue lists it. It keeps a copy of raw.
@@ -132,11 +133,11 @@ func (l *Store) RewriteIfDamaged(m *manifest.Manifest) error {
 // next returns the state that follows s when c is the catalogue, with the added manifests included.
 // Every manifest that c does not list becomes retired.
 func (s *state) next(c catalog.Catalog, envelope []byte, added ...*manifest.Manifest) *state {
-	var all []Retired
-	for _, m := range slices.Concat(s.models, added) {
-		all = append(all, Retired{Manifest: m, Since: time.Now(), envelope: s.envelope, listedIn: s.catalog.Version, listedBy: s.catalog.Key})
+	all := s.withProofs()
+	for _, m := range added {
+		all = append(all, Retired{Manifest: m})
 	}
-	next := &state{catalog: c, envelope: envelope, retired: append(all, s.retired...)}
+	next := &state{catalog: c, envelope: envelope, retired: all}
 	for _, entry := range c.Models {
 		if i := slices.IndexFunc(next.retired, func(r Retired) bool { return r.Hash() == entry.Manifest }); i >= 0 {
 			next.models = append(next.models, next.retired[i].Manifest)

@@ -154,7 +154,7 @@ func TestModelsComeAndGo(t *testing.T) {
 	f.Forget(a.ID())
 	// Forgetting a model that is still listed must do nothing.
 	f.Forget(b.ID())
-	if files, _ := os.ReadDir(f.dir); len(files) != 2 {
+	if files, _ := os.ReadDir(f.dir); len(files) != 3 { // They are the catalogue, and b's manifest and spare file.
 		t.Errorf("with the withdrawn model forgotten, the folder holds %v", files)
 	}
 }

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 	"time"
@@ -54,6 +55,23 @@ func (s *state) all() []*manifest.Manifest {
 	return all
 }
 
+func (s *state) has(h manifest.Hash) bool {
+	return slices.ContainsFunc(s.all(), func(m *manifest.Manifest) bool { return m.Hash() == h })
+}
+
+// withProofs returns every manifest in s, each with a catalogue that lists it. The listed ones come
+// first, as they would be if they were retired now.
+func (s *state) withProofs() (all []Retired) {
+	for _, m := range s.models {
+		all = append(all, Retired{Manifest: m, Since: time.Now(), envelope: s.envelope, listedIn: s.catalog.Version, listedBy: s.catalog.Key})
+	}
+	return append(all, s.retired...)
+}
+
+func (s *state) sortRetired() {
+	slices.SortStableFunc(s.retired, func(a, b Retired) int { return cmp.Compare(b.listedIn, a.listedIn) })
+}
+
 // Forget deletes a retired manifest. It does nothing if the catalogue still lists the manifest.
 func (l *Store) Forget(id manifest.ModelID) {
 	l.mu.Lock()
@@ -63,6 +81,7 @@ func (l *Store) Forget(id manifest.ModelID) {
 	if i < 0 {
 		return
 	}
+	l.folder.remove(spareFile(s.retired[i].Hash()))
 	l.folder.remove(retiredFile(s.retired[i].Hash()))
 	l.folder.remove(manifestFile(s.retired[i].Hash()))
 	s.retired = slices.Delete(slices.Clone(s.retired), i, i+1)
@@ -72,34 +91,68 @@ func (l *Store) Forget(id manifest.ModelID) {
 }
 
 // retirement is the record that is saved beside a retired manifest, in a file that ends in
-// retiredSuffix.
+// retiredSuffix. A spare file has the same form.
 type retirement struct {
 	Manifest manifest.Hash `json:"manifest"`
-	Since    time.Time     `json:"since"`
+	Since    time.Time     `json:"since,omitzero"`
 	Envelope []byte        `json:"envelope"`
+	// Raw is the manifest itself. Only a spare file has it.
+	Raw []byte `json:"raw,omitzero"`
 }
 
 func (r Retired) record() []byte {
 	// The error is ignored, because marshalling this record can fail only for a time after the year
 	// 9999.
-	data, _ := json.Marshal(retirement{r.Hash(), r.Since.UTC(), r.envelope})
+	data, _ := json.Marshal(retirement{Manifest: r.Hash(), Since: r.Since.UTC(), Envelope: r.envelope})
 	return data
 }
 
-// loadRetired loads the retirement record in a file, and its manifest. It accepts them only if the
-// record proves that the operator once listed the manifest, and the catalogue in s no longer does.
-func (f *folder) loadRetired(name string, s *state) (Retired, bool) {
+func (r Retired) spare() []byte {
+	data, _ := json.Marshal(retirement{Manifest: r.Hash(), Envelope: r.envelope, Raw: r.Raw()}) // Bytes can always be marshalled.
+	return data
+}
+
+// loadRetired loads a manifest that the catalogue in s does not list, if a record proves that the
+// operator once listed it. Whichever of the manifest and its record is damaged is taken from the
+// spare file, and is written again at the next save.
+func (f *folder) loadRetired(h manifest.Hash, s *state) (Retired, bool) {
+	r, _, proven := f.loadRecord(retiredFile(h), h, s.catalog.Root)
+	f.saved[retiredFile(h)] = proven
+	m, intact := f.loadManifest(h)
+	if proven && intact {
+		r.Manifest = m
+		return r, true
+	}
+	spare, ok := f.loadSpare(h, s.catalog.Root)
+	if proven {
+		r.Manifest = spare.Manifest
+		return r, ok
+	}
+	// Only a later catalogue that leaves a manifest out shows that it has been retired.
+	return spare, ok && spare.listedIn <= s.catalog.Version
+}
+
+func (f *folder) loadSpare(h manifest.Hash, root catalog.Key) (Retired, bool) {
+	r, raw, proven := f.loadRecord(spareFile(h), h, root)
+	if !proven {
+		return Retired{}, false
+	}
+	m, err := manifest.Parse(raw, h)
+	r.Manifest = m
+	r.Since = time.Now()
+	return r, err == nil
+}
+
+// loadRecord reads a retirement record or a spare file, and reports whether it proves that the
+// operator listed the manifest h. It leaves the result's Manifest nil.
+func (f *folder) loadRecord(name string, h manifest.Hash, root catalog.Key) (r Retired, raw []byte, proven bool) {
 	var record retirement
-	if json.Unmarshal(f.read(name), &record) != nil || name != retiredFile(record.Manifest) {
-		return Retired{}, false
+	if json.Unmarshal(f.read(name), &record) != nil {
+		return Retired{}, nil, false
 	}
-	then, err := catalog.Verify(record.Envelope, s.catalog.Root)
-	onceListed := err == nil && lists(then, record.Manifest)
-	if !onceListed || lists(s.catalog, record.Manifest) {
-		return Retired{}, false
-	}
-	m, ok := f.loadManifest(record.Manifest)
-	return Retired{Manifest: m, Since: record.Since, envelope: record.Envelope, listedIn: then.Version, listedBy: then.Key}, ok
+	then, err := catalog.Verify(record.Envelope, root)
+	r = Retired{Since: record.Since, envelope: record.Envelope, listedIn: then.Version, listedBy: then.Key}
+	return r, record.Raw, err == nil && lists(then, h)
 }
 
 func lists(c catalog.Catalog, h manifest.Hash) bool {

@@ -53,7 +53,12 @@ func (r resolver) reportVersion(m *manifest.Manifest, out Callbacks) {
 	if out.Version != nil {
 		out.Version(version)
 	}
-	switch notice := version.notice(); {
+	r.notify(out, version.notice())
+}
+
+// notify passes a sentence to the caller of a chat, unless it is empty.
+func (r resolver) notify(out Callbacks, notice string) {
+	switch {
 	case notice == "":
 	case out.Notice != nil:
 		out.Notice(notice)

@@ -20,6 +20,7 @@ import (
 func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, out Callbacks) (engine.Result, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
+	c.cfg.Store.Relink()
 	model, m, err := c.resolver.resume(model, req.Messages)
 	continued := m != nil
 	if err == nil && !continued {
@@ -64,7 +65,13 @@ func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifes
 		return reply, err
 	}
 	defer release()
-	c.idle.choose(m)
+	leave, err := model.pager.Admit(ctx)
+	if err != nil {
+		return reply, err
+	}
+	defer leave()
+	c.cfg.Metadata.MarkInUse(m)
+	defer c.idle.use(m)()
 	endTurn := model.pager.Turn()
 	defer endTurn()
 	wait := c.disk.newWait(m, req)
@@ -99,6 +106,9 @@ func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifes
 	if err == nil && !reply.begun {
 		c.resolver.reportVersion(m, out) // The model's version is normally reported with the first piece, but an empty reply has none.
 	}
+	if why := reply.result.NotKept; why != "" && err == nil {
+		c.resolver.notify(out, "Some weights that this reply used could not be saved to disk, so it may not work offline. Kestrel goes on trying while it runs. The reason: "+why)
+	}
 	if err := c.cfg.Metadata.RewriteIfDamaged(m); err != nil {
 		c.cfg.Log.Warn("cannot save this model's manifest, so after a restart the model will run only if a tracker answers",
 			"model", m.Name(), "error", err)
@@ -120,7 +130,7 @@ func (c *Chatter) Pager(ctx context.Context, model string) (*pager.Pager, error)
 }
 
 func (c *Chatter) newPager(m *manifest.Manifest) (*pager.Pager, error) {
-	return pager.New(pager.Config{Manifest: m, Exchange: c.fetcher, Store: c.cfg.Store, Trackers: c.cfg.Trackers, Prefetcher: c.prefetcher, Filler: c.filler})
+	return pager.New(pager.Config{Manifest: m, Exchange: c.fetcher, Store: c.cfg.Store, Trackers: c.cfg.Trackers, Prefetcher: c.prefetcher, Filler: c.filler, Room: c.disk.room})
 }
 
 // load creates the pager and the engine of a model. It fetches no weights.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
@@ -35,7 +36,7 @@ type Config struct {
 	Trackers    *standin.Client
 	Exchange    *exchange.Exchange
 	DownloadCap *exchange.DownloadCap
-	// SiblingMetadata has the catalogue and manifests of a donor in the same process. It is nil if there is no such donor.
+	// SiblingMetadata has the catalogue and manifests of the same owner's donor, which need not be running. It is nil if there are none.
 	SiblingMetadata *metadata.Store
 	// Paused returns the reason why the chatter may not use the network, or nil if it may.
 	Paused func() error
@@ -65,12 +66,15 @@ type Chatter struct {
 
 	models loadedModels
 	waits  waits
+	// refusedCap is the cap that the cache was last found to be over, so that the log warns of each only once.
+	refusedCap atomic.Int64
 }
 
 // New returns a Chatter whose chats and downloads all end when ctx does.
 // The caller must run RunHousekeeping, and call CloseEngines after ctx has ended.
 func New(ctx context.Context, cfg Config) *Chatter {
-	c := &Chatter{cfg: cfg, ctx: ctx, disk: disk{cfg.Store, cfg.DataDir}}
+	c := &Chatter{cfg: cfg, ctx: ctx, disk: disk{cfg.Store, cfg.DataDir, pager.NewRoom(cfg.Store)}}
+	removeUnfinishedExports(cfg.DataDir)
 	c.resolver = resolver{&c.cfg, c.disk, &fingerprints{dir: filepath.Join(cfg.SwarmDir, swarmdir.Replies), private: cfg.Private, log: cfg.Log}}
 	c.fetcher = &fetcher{Exchange: cfg.Exchange, cfg: &c.cfg, disk: c.disk}
 	c.prefetcher = pager.NewPrefetcher(c.fetcher, cfg.Trackers)
@@ -83,7 +87,7 @@ func New(ctx context.Context, cfg Config) *Chatter {
 // It returns when the context given to New has ended, and nothing more is being fetched in the background.
 func (c *Chatter) RunHousekeeping() {
 	var tasks sync.WaitGroup
-	tasks.Go(func() { c.disk.trimCache(c.ctx) })
+	tasks.Go(func() { c.tendCache() })
 	tasks.Go(func() { c.fetcher.recordSpeed(c.ctx) })
 	tasks.Go(func() { c.idle.run(c.ctx) })
 	tasks.Wait()
@@ -101,6 +105,7 @@ func (c *Chatter) within(ctx context.Context) (context.Context, context.CancelFu
 
 // List returns the swarm's models, and how much of each the chatter has.
 func (c *Chatter) List(ctx context.Context) ([]inventory.Model, error) {
+	c.cfg.Store.Relink()
 	return c.cfg.Inventory.List(ctx, c.describe)
 }
 

@@ -2,12 +2,15 @@ package chatter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
+	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
@@ -16,7 +19,8 @@ import (
 type disk struct {
 	store *store.Store
 	// dir is the chatter's data folder, which is on the same disk as the store.
-	dir string
+	dir  string
+	room *pager.Room
 }
 
 // missing returns those of the slices that are not in the chatter's store.
@@ -29,37 +33,68 @@ func (d disk) toDownload(m *manifest.Manifest, indexes []int) []int {
 	return slices.DeleteFunc(d.missing(m, indexes), func(i int) bool { return d.store.SiblingHas(m.Slice(i).Hash) })
 }
 
-// roomBytes returns how many bytes of slices the chatter could hold if it first deleted all that it has.
-func (d disk) roomBytes() int64 {
-	used, capBytes := d.store.Usage()
-	free, err := store.FreeBytes(d.dir)
-	if err != nil {
-		// The disk's free space cannot be measured, so only the cap counts. If the disk turns out to be full, the
-		// store will report that.
-		return capBytes
-	}
-	return min(capBytes, used+max(0, free-d.store.HeadroomBytes()))
-}
-
 // roomFor returns how many bytes of the given slices the chatter could hold. The slices that it can share with
 // the same owner's donor count towards its cap, but need no free space on the disk.
 func (d disk) roomFor(m *manifest.Manifest, indexes []int) int64 {
 	adoptableBytes := bytesOf(m, d.missing(m, indexes)) - bytesOf(m, d.toDownload(m, indexes))
 	_, capBytes := d.store.Usage()
-	roomBytes := d.roomBytes()
+	roomBytes := d.store.CapacityBytes()
 	return roomBytes + min(adoptableBytes, capBytes-roomBytes)
 }
 
-// makeRoom returns an error if the slices do not all fit on the disk together. Otherwise it pins them, so that none is
-// evicted until release is called.
-func (d disk) makeRoom(m *manifest.Manifest, indexes []int) (release func(), err error) {
-	copied := slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return d.store.Linked(m.Slice(i).Hash) })
-	need := bytesOf(m, copied)
-	if room := d.roomFor(m, copied); need > room {
-		return nil, fmt.Errorf("the weights of %s that you asked for take %s, but the disk and the --cache limit leave room for %s; free some space, or raise --cache",
-			m.Name(), units.Bytes(need), units.Bytes(room))
+// reserve returns an error if the slices do not all fit on the disk together, beside those of other pulls. Otherwise it
+// claims them until release is called, so that only a chat that has no other room evicts one.
+func (d disk) reserve(m *manifest.Manifest, indexes []int) (release func(), err error) {
+	need := bytesOf(m, indexes)
+	othersBytes, unreserve := d.room.Reserve(m.ID(), need)
+	room := d.roomFor(m, indexes) - othersBytes
+	needsNoFreeSpace := !slices.ContainsFunc(indexes, func(i int) bool {
+		return !d.store.Has(m.Slice(i).Hash) || d.store.Linked(m.Slice(i).Hash)
+	})
+	if needsNoFreeSpace {
+		_, room = d.store.Usage()
 	}
-	return d.store.Pin(m.HashesOf(indexes)...), nil
+	if need > room {
+		unreserve()
+		return nil, fmt.Errorf("the weights of %s that you asked for take %s, but the disk and the --cache limit leave room for %s; free some space, or raise --cache",
+			m.Name(), units.Bytes(need), units.Bytes(max(room, 0)))
+	}
+	unclaim := d.store.Claim(store.ForPull, m.HashesOf(indexes)...)
+	return func() { unclaim(); unreserve() }, nil
+}
+
+// unlinked returns those of the slices that are not read from an imported file.
+func (d disk) unlinked(m *manifest.Manifest, indexes []int) []int {
+	return slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return d.store.Linked(m.Slice(i).Hash) })
+}
+
+// verify reads those of the slices that the store has, and drops the damaged ones. An error means that one could not
+// be checked.
+func (d disk) verify(ctx context.Context, m *manifest.Manifest, indexes []int) error {
+	for _, i := range indexes {
+		// When one copy of a slice is dropped, the store may turn to another, in an imported file.
+		for hash := m.Slice(i).Hash; d.store.Has(hash); {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			err := d.store.Verify(hash)
+			if store.Inconclusive(err) {
+				return err
+			} else if err == nil {
+				break
+			}
+		}
+	}
+	return nil
+}
+
+// lost is like missing, but first drops the slices whose files have been deleted or cut short. It reads no weights.
+func (d disk) lost(m *manifest.Manifest, indexes []int) []int {
+	d.store.Relink()
+	for _, i := range indexes {
+		_ = d.store.CheckName(m.Slice(i).Hash) // A file that cannot be looked at just now stays in the store.
+	}
+	return d.missing(m, indexes)
 }
 
 func allSlices(m *manifest.Manifest) []int {
@@ -77,13 +112,66 @@ func bytesOf(m *manifest.Manifest, indexes []int) (total int64) {
 	return total
 }
 
-// trimCache deletes slices every half minute while the cache is over its cap, until ctx ends. The cache can be over it
-// because it started so, or because chats were using the slices when the cap was lowered. The first pass is delayed,
-// so that a command that fails because of a mistyped cap deletes nothing. Each pass also frees the disk space of
-// slices that the same owner's donor has too.
-func (d disk) trimCache(ctx context.Context) {
-	for range ctxtime.Tick(ctx, 30*time.Second) {
-		d.store.Trim()
-		d.store.Deduplicate(ctx)
+// tendCache runs every half minute until the node stops. The cache can be over its cap because it started so, or
+// because chats were using the slices when the cap was lowered. Each pass also looks for imported files that have come
+// back, and frees the disk space of slices that the same owner's donor has too.
+func (c *Chatter) tendCache() {
+	for range ctxtime.Tick(c.ctx, 30*time.Second) {
+		c.TrimCache()
+		c.cfg.Store.Relink()
+		c.cfg.Store.Deduplicate(c.ctx)
 	}
+}
+
+// TrimCache deletes slices until the cache is within its cap. It deletes nothing if CheckCache refuses the cap.
+func (c *Chatter) TrimCache() {
+	usedBytes, capBytes := c.cfg.Store.Usage()
+	if usedBytes > capBytes {
+		err := CheckCache(c.cfg.DataDir, c.cfg.Store.Dir(), capBytes)
+		if warned := c.refusedCap.Swap(capBytes) == capBytes; err != nil && !warned {
+			c.cfg.Log.Warn("the cache is over its cap, but nothing is deleted", "error", err)
+		}
+		if err != nil {
+			return
+		}
+	}
+	c.cfg.Store.Trim()
+}
+
+// CheckCache returns an error if a cap is too small for the weights that a chatter has of some model, in any swarm: its
+// dense weights and one expert. Such a cap has probably been mistyped, and would delete nearly everything. The chatter
+// in dataDir, whose store is in slicesDir, need not be running. A cap of zero means no cap.
+func CheckCache(dataDir, slicesDir string, capBytes int64) error {
+	if capBytes == 0 {
+		return nil
+	}
+	files, filesErr := store.Survey(slicesDir)
+	models, modelsErr := swarmdir.InUse(dataDir, "")
+	if err := errors.Join(filesErr, modelsErr); err != nil {
+		return fmt.Errorf("cannot tell whether the weights on this machine fit a cache of %v: %w", units.Bytes(capBytes), err)
+	}
+	cached := make(map[manifest.Hash]int64)
+	for _, f := range files {
+		cached[f.Slice.Hash] = int64(f.Slice.Bytes)
+	}
+	for _, m := range models {
+		var denseBytes, expertBytes int64
+		for i := range m.Len() {
+			if bytes := cached[m.Slice(i).Hash]; i < m.Dense() {
+				denseBytes += bytes
+			} else {
+				expertBytes = max(expertBytes, bytes)
+			}
+		}
+		if minBytes := denseBytes + expertBytes; capBytes < minBytes {
+			return fmt.Errorf("a disk cap of %v is too small for model %q, which is on this machine and needs at least %v; "+
+				"raise it, with a unit such as GB, or first delete the model with `kestrel rm`", units.Bytes(capBytes), m.Name(), units.Bytes(minBytes))
+		}
+	}
+	for _, bytes := range cached {
+		if capBytes < bytes {
+			return fmt.Errorf("a disk cap of %v is too small for the weights on this machine; raise it, with a unit such as GB", units.Bytes(capBytes))
+		}
+	}
+	return nil
 }

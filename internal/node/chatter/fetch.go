@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/popularity"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -65,14 +66,10 @@ func (f *fetcher) Prefetch(model manifest.ModelID, likely []wire.Demand) {
 	}))
 }
 
-// inBatches splits the slices into batches, and calls do for several batches at once. The batches in progress always
-// fit in the store together. Progress counts each slice as awaited until its batch is done.
-func (f *fetcher) inBatches(ctx context.Context, m *manifest.Manifest, indexes []int, do func(context.Context, []int) error) error {
-	largest := 1
-	for _, i := range indexes {
-		largest = max(largest, m.SliceBytes(i))
-	}
-	fit := int(min(f.disk.roomBytes()/int64(largest), pullBatches*pullBatchSlices))
+// inBatches splits the slices into batches, and calls do for several batches at once. The batches in progress together
+// take at most budgetBytes, or else are a single slice. Progress counts each slice as awaited until its batch is done.
+func (f *fetcher) inBatches(ctx context.Context, m *manifest.Manifest, indexes []int, budgetBytes int64, do func(context.Context, []int) error) error {
+	fit := int(min(budgetBytes/largestOf(m, indexes), pullBatches*pullBatchSlices))
 
 	f.pulling.add(len(indexes), bytesOf(m, indexes))
 	group, ctx := errgroup.WithContext(ctx)
@@ -87,6 +84,14 @@ func (f *fetcher) inBatches(ctx context.Context, m *manifest.Manifest, indexes [
 		})
 	}
 	return group.Wait()
+}
+
+func largestOf(m *manifest.Manifest, indexes []int) int64 {
+	largest := 1
+	for _, i := range indexes {
+		largest = max(largest, m.SliceBytes(i))
+	}
+	return int64(largest)
 }
 
 // fetchMissing fetches those of the slices that are not in the store. It asks at a lower priority than a chat does,
@@ -117,10 +122,19 @@ func (f *fetcher) readSlice(ctx context.Context, m *manifest.Manifest, i int, bu
 }
 
 // hotSet returns the indexes of the dense slices and of the experts that the swarm's chatters commonly use. If no
-// tracker answers, it returns only the dense slices, with the error.
+// tracker answers, it returns the error too, and goes by the usage profile that the operator published, if there is one.
 func (f *fetcher) hotSet(ctx context.Context, m *manifest.Manifest) ([]int, error) {
 	hot := m.DenseSlices()
 	demand, err := f.cfg.Trackers.Demand(ctx, m.ID())
+	if err != nil {
+		// A profile that cannot be decoded counts as empty.
+		profile, _ := popularity.Decode(f.cfg.Metadata.Catalog().Profiles[m.Hash()], m.Len())
+		for i, chats := range profile.Uses {
+			if chats > 0 {
+				hot = append(hot, i)
+			}
+		}
+	}
 	for _, d := range demand {
 		if i := int(d.Index); m.Dense() <= i && i < m.Len() {
 			hot = append(hot, i)

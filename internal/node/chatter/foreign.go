@@ -18,6 +18,8 @@ type foreignModel struct {
 	// moved lists, for each published file, those of its tensors that the user's files have too, in the order of their
 	// offsets. It is nil if the user's files have the same layout as the published ones.
 	moved [][]movedTensor
+	// header holds the slices of the published header, if they had to be fetched.
+	header map[int][]byte
 }
 
 // movedTensor says where the user's files have a tensor of a published file.
@@ -32,12 +34,16 @@ func (f *foreignModel) hasPublishedSizes() bool {
 	return slices.EqualFunc(f.files, f.manifest.FileBytes(), func(file *gguf.File, size int64) bool { return file.Size == size })
 }
 
-// hasPublishedHeader reports whether the files have the published sizes, and begin with the published bytes.
+// hasPublishedHeader reports whether the files have the published sizes, and the published headers.
 func (f *foreignModel) hasPublishedHeader() bool {
 	if !f.hasPublishedSizes() {
 		return false
 	}
-	_, err := f.read(0, make([]byte, f.manifest.SliceBytes(0)))
+	_, err := f.manifest.ReadHeaders(func(i int) ([]byte, error) {
+		data := make([]byte, f.manifest.SliceBytes(i))
+		_, err := f.read(i, data)
+		return data, err
+	})
 	return err == nil
 }
 

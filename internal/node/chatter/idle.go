@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,19 +36,23 @@ type idleGoals struct {
 	// Likely is the model whose probably needed slices are being fetched (inventory.GoalLikely), or zero if there is
 	// none.
 	Likely manifest.ModelID `json:"likely,omitzero"`
+	// UsedAt is when the user last selected that model, or chatted with it.
+	UsedAt time.Time `json:"used_at,omitzero"`
 	// Whole is the set of models that the user has asked to download in full (inventory.GoalWhole).
 	Whole map[manifest.ModelID]bool `json:"whole"`
 }
 
 func (g idleGoals) equal(other idleGoals) bool {
-	return g.Likely == other.Likely && maps.Equal(g.Whole, other.Whole)
+	// The time need not be exact, so it is not saved again after every chat.
+	return g.Likely == other.Likely && g.UsedAt.Sub(other.UsedAt).Abs() < time.Minute && maps.Equal(g.Whole, other.Whole)
 }
 
 // idler holds a chatter's goals for fetching in the background, and runs a worker goroutine for each goal.
 type idler struct {
 	chatter *Chatter
-	// saved is the set of goals as it was last written to the disk. Only the method run uses it.
-	saved idleGoals
+	// saving is locked while the goals are written to the disk, and guards saved, which is what was last written.
+	saving sync.Mutex
+	saved  idleGoals
 
 	// changing is locked while the workers are stopped and started again. The workers themselves never lock it.
 	changing sync.Mutex
@@ -56,8 +61,8 @@ type idler struct {
 
 	mu    sync.Mutex
 	goals idleGoals
-	// chosenAt is when the user last selected the model whose likely slices are being fetched in the background.
-	chosenAt time.Time
+	// turns counts the replies that are being written.
+	turns int
 	// active is false until a model is chosen or ResumeIdle is called, so that a short command starts no workers.
 	active bool
 	// halted, unless it is empty, is the reason why the owner's limits forbid fetching in the background.
@@ -78,6 +83,10 @@ func readIdleGoals(dir string) (goals idleGoals) {
 		// in the background.
 		_ = json.Unmarshal(raw, &goals)
 	}
+	if time.Since(goals.UsedAt).Abs() > idleTimeout {
+		goals.Likely = 0
+		goals.UsedAt = time.Time{}
+	}
 	if goals.Whole == nil {
 		goals.Whole = map[manifest.ModelID]bool{}
 	}
@@ -87,16 +96,14 @@ func readIdleGoals(dir string) (goals idleGoals) {
 // HasIdleGoals reports whether the chatter in dir has saved goals for fetching in the background from a swarm. The
 // chatter need not be running.
 func HasIdleGoals(dir string, swarm catalog.Key) bool {
-	return !readIdleGoals(swarmdir.Find(dir, swarm)).equal(idleGoals{})
+	goals := readIdleGoals(swarmdir.Find(dir, swarm))
+	return goals.Likely != 0 || len(goals.Whole) > 0
 }
 
 // ResumeIdle resumes the fetching in the background that the chatter was doing when it last ran. Only a long-running
 // process should call it.
 func (c *Chatter) ResumeIdle() {
-	c.idle.change(func(i *idler) {
-		i.active = true
-		i.chosenAt = time.Now()
-	})
+	c.idle.change(func(i *idler) { i.active = true })
 }
 
 // LimitIdleFetching stops all fetching in idle time if haltReason is not empty, and otherwise lets it go on.
@@ -116,26 +123,54 @@ func (c *Chatter) FetchWhenIdle(ctx context.Context, model string, goal inventor
 	switch goal {
 	case inventory.GoalNone:
 		c.idle.forget(c.resolver.versions(model)...)
+		if err := c.idle.save(); err != nil {
+			return inventory.Model{}, fmt.Errorf("the download has stopped, but will resume after a restart, because that cannot be saved: %w", err)
+		}
 	case inventory.GoalLikely:
 		if err := checkRunnable(m); err != nil {
 			return inventory.Model{}, err
 		}
 		c.idle.choose(m)
 	case inventory.GoalWhole:
-		if err := c.fetcher.canFinish(m); err != nil {
+		if err := c.idle.addWhole(m); err != nil {
 			return inventory.Model{}, err
 		}
-		c.idle.change(func(i *idler) { i.goals.Whole[m.ID()] = true })
 	default:
 		return inventory.Model{}, fmt.Errorf("cannot fetch in the background with the unknown goal %.40q; use %q or %q", goal, inventory.GoalLikely, inventory.GoalWhole)
 	}
 	return c.describe(m), nil
 }
 
-// canFinish returns an error if the rest of a model cannot be fetched, because it is no longer listed or does not fit
-// on the disk.
-func (f *fetcher) canFinish(m *manifest.Manifest) error {
-	switch need := bytesOf(m, f.disk.missing(m, allSlices(m))); {
+// addWhole makes it a goal to fetch all of a model. When it returns nil, that goal will survive a kill.
+func (i *idler) addWhole(m *manifest.Manifest) error {
+	c := i.chatter
+	goals := i.snapshot()
+	var promisedBytes int64
+	for id := range goals.Whole {
+		if other, listed := c.cfg.Metadata.Model(id); listed && id != m.ID() {
+			promisedBytes += bytesOf(other, slices.DeleteFunc(c.disk.missing(other, allSlices(other)), func(n int) bool { return m.Contains(other.Slice(n).Hash) }))
+		}
+	}
+	if err := c.fetcher.canFinish(m, promisedBytes); err != nil {
+		return err
+	}
+	if err := c.saveManifest(m); err != nil {
+		return err
+	}
+	c.cfg.Metadata.MarkInUse(m)
+	i.change(func(i *idler) { i.goals.Whole[m.ID()] = true })
+	err := i.save()
+	if err != nil && !goals.Whole[m.ID()] {
+		i.change(func(i *idler) { delete(i.goals.Whole, m.ID()) })
+		return fmt.Errorf("cannot save the list of models to fetch in the background: %w", err)
+	}
+	return nil
+}
+
+// canFinish returns an error if the rest of a model cannot be fetched, because it is no longer listed, or does not fit
+// on the disk beside what other background downloads have yet to fetch.
+func (f *fetcher) canFinish(m *manifest.Manifest, promisedBytes int64) error {
+	switch need := bytesOf(m, f.disk.lost(m, allSlices(m))); {
 	case need == 0:
 		return nil
 	case !f.cfg.Inventory.Listed(m):
@@ -143,20 +178,36 @@ func (f *fetcher) canFinish(m *manifest.Manifest) error {
 	case !f.cfg.Store.Fits(need):
 		return fmt.Errorf("the rest of %s takes %s, but the disk or the --cache limit has no room for that; delete another model's weights with `kestrel rm`",
 			m.Name(), units.Bytes(need))
+	case !f.cfg.Store.Fits(need + promisedBytes):
+		return fmt.Errorf("the rest of %s takes %s, but the disk or the --cache limit has no room for that beside the %s that other background downloads need; "+
+			"stop one with `kestrel pull --cancel`", m.Name(), units.Bytes(need), units.Bytes(promisedBytes))
 	}
 	return nil
 }
 
 // choose records that the user has chosen m, and starts fetching what its next turn will probably need.
 func (i *idler) choose(m *manifest.Manifest) {
-	i.mu.Lock()
-	i.chosenAt = time.Now()
-	already := i.active && i.goals.Likely == m.ID()
-	i.mu.Unlock()
+	var already bool
+	i.edit(func(i *idler) {
+		i.goals.UsedAt = time.Now()
+		already = i.active && i.goals.Likely == m.ID()
+	})
 	if !already {
 		i.change(func(i *idler) {
 			i.active = true
 			i.goals.Likely = m.ID()
+		})
+	}
+}
+
+// use is like choose, for a turn. The model counts as being in use until end is called.
+func (i *idler) use(m *manifest.Manifest) (end func()) {
+	i.edit(func(i *idler) { i.turns++ })
+	i.choose(m)
+	return func() {
+		i.edit(func(i *idler) {
+			i.turns--
+			i.goals.UsedAt = time.Now()
 		})
 	}
 }
@@ -221,7 +272,7 @@ func (i *idler) edit(edit func(*idler)) {
 func (i *idler) snapshot() idleGoals {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	return idleGoals{i.goals.Likely, maps.Clone(i.goals.Whole)}
+	return idleGoals{i.goals.Likely, i.goals.UsedAt, maps.Clone(i.goals.Whole)}
 }
 
 // run saves the goals whenever they change, so that no chat has to wait for that write. When ctx ends, it stops the
@@ -234,17 +285,26 @@ func (i *idler) run(ctx context.Context) {
 			i.change(func(*idler) {})
 			last = true
 		}
-		goals := i.snapshot()
-		if goals.equal(i.saved) {
-			continue
-		}
-		raw, _ := json.Marshal(goals) // Marshalling the goals cannot fail, since they hold only numbers and booleans.
-		if err := durable.WriteFile(filepath.Join(i.chatter.cfg.SwarmDir, swarmdir.Idle), raw, 0o600); err != nil {
+		if err := i.save(); err != nil {
 			i.chatter.cfg.Log.Warn("cannot save the list of models that are being fetched in the background, so that fetching will not resume after a restart", "error", err)
-			continue
 		}
-		i.saved = goals
 	}
+}
+
+// save writes the goals to the disk, unless they are there already.
+func (i *idler) save() error {
+	i.saving.Lock()
+	defer i.saving.Unlock()
+	goals := i.snapshot()
+	if goals.equal(i.saved) {
+		return nil
+	}
+	raw, _ := json.Marshal(goals) // Marshalling the goals can fail only for a time after the year 9999.
+	if err := durable.WriteFile(filepath.Join(i.chatter.cfg.SwarmDir, swarmdir.Idle), raw, 0o600); err != nil {
+		return err
+	}
+	i.saved = goals
+	return nil
 }
 
 // IdleGoal returns how much of a model the chatter fetches in the background. If that fetching is held up, halted says

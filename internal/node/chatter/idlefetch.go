@@ -3,6 +3,7 @@ package chatter
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,8 +16,7 @@ import (
 const (
 	// idleRetry is how long a worker waits before it tries again to fetch the slices that it could not get.
 	idleRetry = 10 * time.Second
-	// idleTimeout ends the prefetching of a model, once the user has not chosen it and none of its slices has arrived
-	// for this long.
+	// idleTimeout ends the prefetching of a model, once the user has neither chosen it nor chatted with it for this long.
 	idleTimeout = 10 * time.Minute
 )
 
@@ -30,41 +30,55 @@ func (i *idler) fetchLikely(ctx context.Context, id manifest.ModelID) {
 		defer c.prefetcher.Start(id)()
 		defer c.filler.Allow(m)()
 	}
-	lacked := 0
-	gainedAt := time.Now()
-	for listed && c.cfg.Inventory.Listed(m) {
-		lacks := len(c.disk.missing(m, allSlices(m)))
-		if lacks < lacked {
-			gainedAt = time.Now()
-		}
-		lacked = lacks
-		timedOut := time.Since(gainedAt) > idleTimeout && i.sinceChosen() > idleTimeout
-		if lacks == 0 || timedOut {
+	inUse, stop := i.whileInUse(ctx)
+	defer stop()
+	for listed && c.cfg.Inventory.Listed(m) && len(c.disk.missing(m, allSlices(m))) > 0 {
+		c.cfg.Exchange.Discover(id)
+		c.fetcher.fetchIdly(inUse, m, m.DenseSlices())
+		if !ctxtime.Sleep(inUse, idleRetry) {
 			break
 		}
-		c.cfg.Exchange.Discover(id)
-		c.fetcher.fetchIdly(ctx, m, m.DenseSlices())
-		if !ctxtime.Sleep(ctx, idleRetry) {
-			return
-		}
 	}
-	i.edit(func(i *idler) { i.goals.Likely = 0 })
+	if ctx.Err() == nil {
+		i.edit(func(i *idler) { i.goals.Likely = 0 })
+	}
 }
 
-func (i *idler) sinceChosen() time.Duration {
+// whileInUse returns a context that ends when the chosen model has not been used for idleTimeout.
+func (i *idler) whileInUse(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		defer cancel()
+		for left := i.timeLeft(); left > 0 && ctxtime.Sleep(ctx, left); {
+			left = i.timeLeft()
+		}
+	})
+	return ctx, func() { cancel(); watcher.Wait() }
+}
+
+// timeLeft returns for how much longer the chosen model counts as being in use.
+func (i *idler) timeLeft() time.Duration {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	return time.Since(i.chosenAt)
+	if i.turns > 0 {
+		return idleTimeout
+	}
+	return idleTimeout - time.Since(i.goals.UsedAt)
 }
 
 // fetchWhole fetches all of a model, however long that takes. If the operator replaces the model, it stops, and does
-// not fetch the new version.
+// not fetch the new version. A catalogue or a manifest that has been lost does not end the goal.
 func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 	c := i.chatter
-	for m, listed := c.cfg.Metadata.Model(id); listed; listed = c.cfg.Inventory.Listed(m) {
-		c.fetcher.fetchIdly(ctx, m, c.fetcher.byPopularity(ctx, m))
-		if len(c.disk.missing(m, allSlices(m))) == 0 && c.cfg.Store.Sync(ctx) == nil {
-			c.cfg.Log.Info("the whole model is on this machine", "model", m.Name())
+	for {
+		catalog := c.cfg.Metadata.Catalog()
+		entry, listed := catalog.Model(id)
+		if !listed && catalog.Version > 0 {
+			break
+		}
+		if listed && c.finishWhole(ctx, entry.Name, id) {
+			c.cfg.Log.Info("the whole model is on this machine", "model", entry.Name)
 			break
 		}
 		if !ctxtime.Sleep(ctx, idleRetry) {
@@ -72,6 +86,20 @@ func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 		}
 	}
 	i.edit(func(i *idler) { delete(i.goals.Whole, id) })
+}
+
+// finishWhole tries once to fetch the rest of a model, and reports whether all of it has then been verified on the disk.
+func (c *Chatter) finishWhole(ctx context.Context, name string, id manifest.ModelID) bool {
+	m, err := c.resolver.listedManifest(ctx, name)
+	if err != nil || m.ID() != id {
+		return false
+	}
+	all := allSlices(m)
+	c.fetcher.fetchIdly(ctx, m, c.fetcher.byPopularity(ctx, m))
+	if len(c.disk.missing(m, all)) > 0 || c.cfg.Store.Sync(ctx) != nil || c.disk.verify(ctx, m, all) != nil {
+		return false
+	}
+	return len(c.disk.missing(m, all)) == 0 && c.saveManifest(m) == nil
 }
 
 // byPopularity returns the indexes of all of a model's slices, beginning with those that chats commonly use.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -14,6 +16,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
+// A taker puts into the store the slices that the user's files have, and returns their indexes.
+type taker func(context.Context, *foreignModel) (matched []int, err error)
+
 // Import makes the chatter use the weights in a GGUF file that the user already has, without copying them. The chatter
 // then chats from that file and serves it to others, and verifies every read.
 //
@@ -21,47 +26,85 @@ import (
 // The file's header may differ from the published one, for example because its chat template was fixed or it was split
 // into other parts. Tensors are then matched by name, and the published header is fetched.
 func (c *Chatter) Import(ctx context.Context, model, path string) (inventory.Model, error) {
-	return c.importing(ctx, model, path, func(ctx context.Context, from *foreignModel) error {
-		var mu sync.Mutex
-		var links []store.Link
-		err := c.fetcher.eachMatch(ctx, from, func(link store.Link, _ []byte) error {
-			mu.Lock()
-			defer mu.Unlock()
-			links = append(links, link)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-		var paths []string
-		for _, f := range from.files {
-			paths = append(paths, f.Name())
-		}
-		return c.cfg.Store.Link(paths, links)
+	return c.importing(ctx, model, path, c.link)
+}
+
+func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, err error) {
+	m := from.manifest
+	var mu sync.Mutex
+	var links []store.Link
+	matched, err = c.fetcher.eachMatch(ctx, from, allSlices(m), func(link store.Link, _ []byte) error {
+		mu.Lock()
+		defer mu.Unlock()
+		links = append(links, link)
+		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
+	var paths []string
+	for _, f := range from.files {
+		paths = append(paths, f.Name())
+	}
+	if err := c.cfg.Store.Link(paths, links); err != nil {
+		return nil, err
+	}
+	// The model cannot run without the published header, so that is kept from eviction as the file itself is.
+	for i, data := range from.header {
+		if _, found := slices.BinarySearch(matched, i); !found {
+			if err := c.cfg.Store.LinkBytes(m.Slice(i), data); err != nil {
+				return nil, err
+			}
+			c.cfg.Store.Evict(m.Slice(i).Hash)
+		}
+	}
+	return matched, c.saveManifest(m)
 }
 
 // Copy is like Import, but copies the slices, so that the file is not needed afterwards.
 func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model, error) {
-	return c.importing(ctx, model, path, func(ctx context.Context, from *foreignModel) error {
-		release, err := c.disk.makeRoom(from.manifest, allSlices(from.manifest))
-		if err != nil {
-			return err
-		}
-		defer release()
-		return c.fetcher.eachMatch(ctx, from, func(link store.Link, data []byte) error {
-			slice := link.Hashes.Slice()
-			if c.cfg.Store.Linked(slice.Hash) {
-				c.cfg.Store.Remove(slice.Hash)
-			}
-			return c.cfg.Store.Add(slice, data)
-		})
-	})
+	return c.importing(ctx, model, path, c.copy)
 }
 
-// importing does what Import and Copy share: it opens the user's files, finds the model's slices in them, and calls
-// take.
-func (c *Chatter) importing(ctx context.Context, model, path string, take func(context.Context, *foreignModel) error) (inventory.Model, error) {
+func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, err error) {
+	m := from.manifest
+	c.disk.lost(m, allSlices(m))
+	release, err := c.disk.reserve(m, allSlices(m))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	copySlices := func(indexes []int) ([]int, error) {
+		return c.fetcher.eachMatch(ctx, from, indexes, func(link store.Link, data []byte) error {
+			return c.disk.room.Yield(ctx, func() error { return c.cfg.Store.Copy(link.Hashes.Slice(), data) })
+		})
+	}
+	matched, err = copySlices(allSlices(m))
+	if err != nil {
+		return nil, err
+	}
+	// A copy that has been evicted meanwhile may have given way to an earlier import of this very file.
+	notCopied := func() []int {
+		return slices.DeleteFunc(slices.Clone(matched), func(i int) bool {
+			return c.cfg.Store.Has(m.Slice(i).Hash) && !c.cfg.Store.Linked(m.Slice(i).Hash)
+		})
+	}
+	err = c.complete(ctx, m, matched, func([]int) (err error) {
+		if left := notCopied(); len(left) > 0 {
+			_, err = copySlices(left)
+		}
+		return err
+	})
+	if left := notCopied(); err == nil && len(left) > 0 {
+		err = fmt.Errorf("%d slices of %s were evicted while the others were being copied, so keep the file; try again, or raise --cache", len(left), m.Name())
+	}
+	return matched, err
+}
+
+// importing does what Import and Copy share: it opens the user's files, and finds out which version of the model they
+// are. It tries the listed version first. If the files lack some of that, it also tries each retired version whose
+// header they have. It describes the version that they match best.
+func (c *Chatter) importing(ctx context.Context, model, path string, take taker) (inventory.Model, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
 	path, err := filepath.Abs(path)
@@ -73,32 +116,95 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take func(c
 		return inventory.Model{}, err
 	}
 	defer files.Close()
-	m, err := c.resolver.currentManifest(ctx, model)
-	if err != nil {
+
+	c.resolver.copySiblingManifest(model)
+	c.cfg.Inventory.Freshen(ctx)
+	retired := slices.DeleteFunc(c.resolver.versions(model), func(m *manifest.Manifest) bool {
+		from := foreignModel{manifest: m, files: files}
+		return namesVersion(model) || c.cfg.Inventory.Listed(m) || c.cfg.Metadata.Disowned(m.Hash()) || !from.hasPublishedHeader()
+	})
+	var best *manifest.Manifest
+	fewestLacking := math.MaxInt
+	try := func(m *manifest.Manifest) error {
+		lacking, err := c.importVersion(ctx, &foreignModel{manifest: m, files: files}, take)
+		if err == nil && lacking < fewestLacking {
+			best = m
+			fewestLacking = lacking
+		}
+		return err
+	}
+	if _, listed := c.cfg.Metadata.Catalog().Named(model); listed || len(retired) == 0 {
+		var m *manifest.Manifest
+		if m, err = c.resolver.currentManifest(ctx, model); err == nil {
+			err = try(m)
+		}
+	}
+	for _, m := range retired {
+		if fewestLacking == 0 {
+			break
+		}
+		// The files have this version's header, so a failure here says more than the listed version's.
+		if err := try(m); err != nil {
+			return inventory.Model{}, err
+		}
+	}
+	if best == nil {
 		return inventory.Model{}, err
 	}
-	from := &foreignModel{manifest: m, files: files}
+	return c.describe(best), nil
+}
+
+// importVersion takes one version of a model from the user's files, and returns how many of its slices they lack, apart
+// from its header.
+func (c *Chatter) importVersion(ctx context.Context, from *foreignModel, take taker) (lacking int, err error) {
+	m := from.manifest
 	if !from.hasPublishedHeader() {
-		published, err := m.ReadHeaders(func(i int) ([]byte, error) { return c.fetcher.readSlice(ctx, m, i, nil) })
+		header := make(map[int][]byte)
+		published, err := m.ReadHeaders(func(i int) (_ []byte, err error) {
+			header[i], err = c.fetcher.readHeaderSlice(ctx, m, i)
+			return header[i], err
+		})
 		switch {
 		case err == nil:
 			from.matchTensors(published)
+			from.header = header
 		case !from.hasPublishedSizes():
-			return inventory.Model{}, fmt.Errorf("the header of the file %s differs from that of the model %s, so the published header is needed, but it could not be fetched: %w", path, model, err)
+			return 0, fmt.Errorf("the header of the file %s differs from that of the model %s, so the published header is needed, but it could not be fetched: %w",
+				from.files[0].Name(), m.Name(), err)
 		}
 	}
-	if err := take(ctx, from); err != nil {
-		return inventory.Model{}, err
+	matched, err := take(ctx, from)
+	if err != nil {
+		return 0, err
 	}
-	return c.describe(m), c.cfg.Store.Sync(ctx)
+	c.cfg.Metadata.MarkInUse(m)
+	found := slices.AppendSeq(matched, maps.Keys(from.header))
+	slices.Sort(found)
+	// The slices that the files lack count as being here only if their own files are intact.
+	rest := slices.DeleteFunc(allSlices(m), func(i int) bool {
+		_, ok := slices.BinarySearch(found, i)
+		return ok
+	})
+	return len(rest), errors.Join(c.disk.verify(ctx, m, rest), c.cfg.Store.Sync(ctx))
 }
 
-// eachMatch calls take, from several goroutines, for every slice that the user's files have. The data is valid only
-// during the call.
-func (f *fetcher) eachMatch(ctx context.Context, from *foreignModel, take func(link store.Link, data []byte) error) error {
+// readHeaderSlice is like readSlice, but fetches nothing under a cap that is too small for the weights on the disk,
+// since that would evict them all.
+func (f *fetcher) readHeaderSlice(ctx context.Context, m *manifest.Manifest, i int) ([]byte, error) {
+	if usedBytes, capBytes := f.cfg.Store.Usage(); usedBytes > capBytes && !f.cfg.Store.Has(m.Slice(i).Hash) {
+		if err := CheckCache(f.cfg.DataDir, f.cfg.Store.Dir(), capBytes); err != nil {
+			return nil, err
+		}
+	}
+	return f.readSlice(ctx, m, i, nil)
+}
+
+// eachMatch calls take, from several goroutines, for each of the given slices that the user's files have, and returns
+// the indexes of those in order. The data is valid only during the call.
+func (f *fetcher) eachMatch(ctx context.Context, from *foreignModel, indexes []int, take func(link store.Link, data []byte) error) (matched []int, _ error) {
 	m := from.manifest
-	matched := make([]bool, m.Len())
-	err := f.inBatches(ctx, m, allSlices(m), func(_ context.Context, batch []int) error {
+	matches := make([]bool, m.Len())
+	err := f.inBatches(ctx, m, indexes, math.MaxInt64, func(_ context.Context, batch []int) error {
 		var data []byte
 		for _, i := range batch {
 			data = slices.Grow(data[:0], m.SliceBytes(i))[:m.SliceBytes(i)]
@@ -109,15 +215,16 @@ func (f *fetcher) eachMatch(ctx context.Context, from *foreignModel, take func(l
 			if err != nil {
 				return err
 			}
-			matched[i] = true
+			matches[i] = true
 			if err := take(link, data); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	if err == nil && !slices.Contains(matched, true) {
-		return fmt.Errorf("%s is not the file that was published as %s", from.files[0].Name(), m.Name())
+	matched = slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return !matches[i] })
+	if err == nil && len(matched) == 0 {
+		return nil, fmt.Errorf("%s is not the file that was published as %s", from.files[0].Name(), m.Name())
 	}
-	return err
+	return matched, err
 }

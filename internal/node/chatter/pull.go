@@ -1,14 +1,20 @@
 package chatter
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 )
 
+// pullPasses is how many times a pull or a copy goes over the slices, if some keep vanishing before it ends.
+const pullPasses = 4
+
 // Pull downloads a model before any chat needs it. If all is false, it downloads only the dense weights and the
-// experts that most chats use.
+// experts that most chats use. It reads the slices that are here already, and fetches the damaged ones again.
 func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.Model, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
@@ -18,22 +24,67 @@ func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.M
 	}
 	wanted := allSlices(m)
 	if !all {
-		wanted, err = c.fetcher.hotSet(ctx, m)
-		if err != nil {
-			return inventory.Model{}, fmt.Errorf("asking the trackers which experts are popular: %w", err)
-		}
+		// The error is ignored, because a chat fetches whichever popular experts this misses.
+		wanted, _ = c.fetcher.hotSet(ctx, m)
 	}
-	release, err := c.disk.makeRoom(m, wanted)
+	c.disk.lost(m, wanted)
+	release, err := c.disk.reserve(m, c.disk.unlinked(m, wanted))
 	if err != nil {
 		return inventory.Model{}, err
 	}
 	defer release()
+	if err := pager.CheckCap(m, c.cfg.Store); err != nil {
+		return inventory.Model{}, err
+	}
+	c.cfg.Metadata.MarkInUse(m)
 
-	err = c.fetcher.inBatches(ctx, m, c.disk.missing(m, wanted), func(ctx context.Context, batch []int) error {
-		return c.fetcher.fetchMissing(ctx, m, batch)
+	err = c.complete(ctx, m, wanted, func(left []int) error {
+		// Half of the cache is left to chats, since a slice that is on its way cannot be evicted.
+		return c.fetcher.inBatches(ctx, m, left, c.cfg.Store.CapacityBytes()/2, func(ctx context.Context, batch []int) error {
+			if err := c.disk.verify(ctx, m, batch); err != nil {
+				return err
+			}
+			return c.disk.room.Yield(ctx, func() error { return c.fetcher.fetchMissing(ctx, m, batch) })
+		})
 	})
 	if err != nil {
 		return inventory.Model{}, err
 	}
-	return c.describe(m), c.cfg.Store.Sync(ctx)
+	return c.describe(m), nil
+}
+
+// complete calls get for the wanted slices, and again for any that are gone by the time it returns. It returns nil only
+// when all that a restart needs is safely on the disk: the slices, the manifest and the catalogue.
+func (c *Chatter) complete(ctx context.Context, m *manifest.Manifest, wanted []int, get func(left []int) error) error {
+	left := wanted
+	for pass := 1; ; pass++ {
+		if err := get(left); err != nil {
+			_ = c.cfg.Metadata.RewriteIfDamaged(m) // The slices that did come are of use only with the manifest.
+			return err
+		}
+		// A slice that cannot be synced is dropped, so Sync's error matters only if one of the wanted slices is gone.
+		syncErr := c.cfg.Store.Sync(ctx)
+		if err := cmp.Or(context.Cause(ctx), c.ctx.Err()); err != nil {
+			return err
+		}
+		left = c.disk.lost(m, wanted)
+		switch {
+		case len(left) == 0:
+			return c.saveManifest(m)
+		case pass == pullPasses && syncErr != nil:
+			return syncErr
+		case pass == pullPasses:
+			return fmt.Errorf("%d slices of %s were deleted or evicted while the others were being stored; try again, or raise --cache", len(left), m.Name())
+		case pass > 1 && !c.disk.room.AwaitQuiet(ctx): // Chats are taking the room that these slices need.
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// saveManifest makes sure that a model's manifest and the catalogue are intact on the disk.
+func (c *Chatter) saveManifest(m *manifest.Manifest) error {
+	if err := c.cfg.Metadata.RewriteIfDamaged(m); err != nil {
+		return fmt.Errorf("%s will not work offline, because %w", m.Name(), err)
+	}
+	return nil
 }

@@ -156,17 +156,12 @@ func (r resolver) listedManifest(ctx context.Context, model string) (*manifest.M
 	return r.cfg.Trackers.Model(ctx, model)
 }
 
-// copySiblingManifest copies a model's manifest from the donor in the same process, so that the owner can chat offline
-// with a model that only the donor has fetched.
+// copySiblingManifest copies the manifests of every version of a model from the same owner's donor, so that the owner
+// can chat offline with a model that only the donor has fetched.
 func (r resolver) copySiblingManifest(model string) {
-	if r.cfg.SiblingMetadata == nil {
-		return
-	}
-	if m, ok := r.cfg.SiblingMetadata.Named(model); ok {
-		// Errors are ignored. If the catalogue or the manifest that was copied from the donor is rejected, the chatter
-		// fetches them from the swarm instead.
-		_, _ = r.cfg.Metadata.Offer(r.cfg.SiblingMetadata.Envelope())
-		_, _ = r.cfg.Metadata.Add(m.Raw())
+	if name, _, _ := strings.Cut(model, "@"); name != "" && r.cfg.SiblingMetadata != nil {
+		// The error is ignored. What cannot be copied from the donor is fetched from the swarm instead.
+		_ = r.cfg.Metadata.Absorb(r.cfg.SiblingMetadata, name)
 	}
 }
 
@@ -180,7 +175,7 @@ func (r resolver) versions(model string) []*manifest.Manifest {
 
 // canStart reports whether the dense weights of m, which every chat with it needs, are on this machine.
 func (r resolver) canStart(m *manifest.Manifest) bool {
-	return len(r.disk.missing(m, m.DenseSlices())) == 0
+	return len(r.disk.toDownload(m, m.DenseSlices())) == 0
 }
 
 // suggestVersion returns the error of a failed chat with m. If another version of the model is complete on this
@@ -188,7 +183,7 @@ func (r resolver) canStart(m *manifest.Manifest) bool {
 func (r resolver) suggestVersion(m *manifest.Manifest, err error) error {
 	for _, other := range r.cfg.Metadata.Versions(m.Name()) {
 		eligible := other.Hash() != m.Hash() && !r.cfg.Metadata.Disowned(other.Hash())
-		if eligible && len(r.disk.missing(other, allSlices(other))) == 0 {
+		if eligible && len(r.disk.toDownload(other, allSlices(other))) == 0 {
 			return fmt.Errorf("%w; another version of the model is complete on this machine, and you can run it as %s", err, inventory.FullName(other))
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -28,20 +28,19 @@ type Config struct {
 	Trackers *standin.Client
 	// Paused returns the reason why the volunteer may not use the network, or nil if it may.
 	Paused func() error
-	// HasSibling means that the Store has been told where the same owner's other node keeps its slices.
-	HasSibling bool
-	// OtherSwarms reads the manifests of the volunteer's other swarms. It is called at most once.
-	OtherSwarms func() []*manifest.Manifest
+	// OtherSwarms reads the manifests of the volunteer's other swarms. It is not called again once it has succeeded.
+	OtherSwarms func() ([]*manifest.Manifest, error)
 }
 
 // Inventory compares a swarm's models with what is on a volunteer's disk. It is safe for concurrent use.
-type Inventory struct{ cfg Config }
+type Inventory struct {
+	cfg Config
+	// otherSwarms is nil until the other swarms' manifests have been read.
+	otherSwarms atomic.Pointer[[]*manifest.Manifest]
+}
 
 // New returns an Inventory.
-func New(cfg Config) *Inventory {
-	cfg.OtherSwarms = sync.OnceValue(cfg.OtherSwarms)
-	return &Inventory{cfg}
-}
+func New(cfg Config) *Inventory { return &Inventory{cfg: cfg} }
 
 // List returns the catalogue's models, followed by the retired versions that have slices on the disk. It calls
 // describe for each one whose manifest is here. If no tracker answers, it uses the last catalogue that it received.
@@ -124,8 +123,18 @@ func (inv *Inventory) Fate(m *manifest.Manifest) string {
 	return Withdrawn
 }
 
-// OtherSwarms returns the manifests of the volunteer's other swarms, whose slices are in the same store.
-func (inv *Inventory) OtherSwarms() []*manifest.Manifest { return inv.cfg.OtherSwarms() }
+// OfOtherSwarm reports whether a slice may belong to another of the volunteer's swarms, all of which share one store.
+// It returns true while their manifests cannot be read.
+func (inv *Inventory) OfOtherSwarm(slice manifest.Hash) bool {
+	if inv.otherSwarms.Load() == nil {
+		models, err := inv.cfg.OtherSwarms()
+		if err != nil {
+			return true
+		}
+		inv.otherSwarms.Store(&models)
+	}
+	return AnyContains(*inv.otherSwarms.Load(), slice)
+}
 
 // AnyContains reports whether a slice is part of any of the models.
 func AnyContains(models []*manifest.Manifest, slice manifest.Hash) bool {
@@ -135,9 +144,6 @@ func AnyContains(models []*manifest.Manifest, slice manifest.Hash) bool {
 // Adopt takes whichever of the slices the same owner's other node has from that node's disk, and returns those that
 // still have to be downloaded. If evict is true, other slices may be deleted to make room.
 func (inv *Inventory) Adopt(ctx context.Context, refs []manifest.Ref, evict bool) (rest []manifest.Ref) {
-	if !inv.cfg.HasSibling {
-		return refs
-	}
 	models := inv.cfg.Metadata.All() // Retired versions are included, since a donor may still have slices of one.
 	return slices.DeleteFunc(slices.Clone(refs), func(ref manifest.Ref) bool {
 		i := slices.IndexFunc(models, func(m *manifest.Manifest) bool { return m.ID() == ref.Model && int64(ref.Index) < int64(m.Len()) })

@@ -21,7 +21,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -46,7 +45,7 @@ func Claim(nodeDir string, root catalog.Key) string {
 	owner, found := flatOwner(nodeDir, root)
 	if found {
 		// If the move fails, as on a full disk, the files stay in nodeDir and are used there.
-		_ = move(nodeDir, path(nodeDir, owner))
+		_ = move(nodeDir, path(nodeDir, owner), owner)
 	}
 	return Find(nodeDir, root)
 }
@@ -56,50 +55,66 @@ func Claim(nodeDir string, root catalog.Key) string {
 func Find(nodeDir string, root catalog.Key) string {
 	dir := path(nodeDir, root)
 	owner, found := flatOwner(nodeDir, root)
-	notYetMoved := found && owner == root && !exists(filepath.Join(dir, Library))
-	if notYetMoved {
+	library := filepath.Join(dir, Library)
+	if found && owner == root && (!exists(library) || version(filepath.Join(nodeDir, Library), root) > version(library, root)) {
 		return nodeDir
 	}
 	return dir
 }
 
-// Manifests returns the manifests that the node in nodeDir has from one swarm, including those of versions that are no
-// longer listed.
-func Manifests(nodeDir string, root catalog.Key) []*manifest.Manifest {
+// version returns the version of the catalogue that is saved in a library, or zero if there is no intact one.
+func version(library string, root catalog.Key) uint64 {
+	envelope, _ := os.ReadFile(metadata.CatalogPath(library))
+	if c, err := catalog.Verify(envelope, root); err == nil {
+		return c.Version
+	}
+	return 0
+}
+
+// Open returns the catalogue and the manifests that the node in nodeDir has from one swarm, or nil if it has none. The
+// node need not be running, and the caller must only read the result.
+func Open(nodeDir string, root catalog.Key) *metadata.Store {
 	library := filepath.Join(Find(nodeDir, root), Library)
 	if !exists(library) {
 		return nil
 	}
-	store, err := metadata.Open(library, catalog.Invite{Root: root})
-	if err != nil {
-		return nil
-	}
-	return store.All()
+	store, _ := metadata.Open(library, catalog.Invite{Root: root}) // The store is nil after an error.
+	return store
 }
 
-// OtherManifests returns the manifests that the node in nodeDir has of every swarm but one.
-func OtherManifests(nodeDir string, except catalog.Key) (manifests []*manifest.Manifest) {
-	for _, root := range swarms(nodeDir, except) {
-		if root != except {
-			manifests = append(manifests, Manifests(nodeDir, root)...)
-		}
+// Manifests returns the manifests that the node in nodeDir has from one swarm, including those of versions that are no
+// longer listed.
+func Manifests(nodeDir string, root catalog.Key) []*manifest.Manifest {
+	if store := Open(nodeDir, root); store != nil {
+		return store.All()
 	}
-	return manifests
+	return nil
 }
 
-// swarms returns the root keys of the swarms that have files in nodeDir.
-func swarms(nodeDir string, current catalog.Key) (roots []catalog.Key) {
-	entries, _ := os.ReadDir(filepath.Join(nodeDir, swarmsDir)) // The folder is missing if the node has never run.
+// InUse returns what metadata.InUse does for every swarm of the node in nodeDir, except the one whose folder is given.
+// That may be empty.
+func InUse(nodeDir, exceptSwarmDir string) (manifests []*manifest.Manifest, _ error) {
+	entries, err := os.ReadDir(filepath.Join(nodeDir, swarmsDir))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	dirs := []string{nodeDir}
 	for _, entry := range entries {
-		var root catalog.Key
-		if root.UnmarshalText([]byte(entry.Name())) == nil {
-			roots = append(roots, root)
+		if new(catalog.Key).UnmarshalText([]byte(entry.Name())) == nil {
+			dirs = append(dirs, filepath.Join(nodeDir, swarmsDir, entry.Name()))
 		}
 	}
-	if owner, found := flatOwner(nodeDir, current); found && !slices.Contains(roots, owner) {
-		roots = append(roots, owner)
+	for _, dir := range dirs {
+		if dir == exceptSwarmDir {
+			continue
+		}
+		found, err := metadata.InUse(filepath.Join(dir, Library))
+		if err != nil {
+			return nil, err
+		}
+		manifests = append(manifests, found...)
 	}
-	return roots
+	return manifests, nil
 }
 
 // flatOwner returns the swarm whose files an earlier version of Kestrel left directly in nodeDir, if there are any. If
@@ -118,7 +133,7 @@ func flatOwner(nodeDir string, current catalog.Key) (owner catalog.Key, found bo
 
 // move moves a swarm's files to another folder. The subfolder named library has the catalogue, which shows which swarm
 // the files belong to, so it moves last. That lets the next start resume an interrupted move.
-func move(from, to string) error {
+func move(from, to string, root catalog.Key) error {
 	if err := os.MkdirAll(to, 0o700); err != nil {
 		return err
 	}
@@ -127,12 +142,51 @@ func move(from, to string) error {
 	if err := errors.Join(durable.SyncDir(filepath.Dir(to)), durable.SyncDir(from)); err != nil {
 		return err
 	}
-	for _, name := range []string{Peers, Voucher, Idle, Replies, Library} {
-		if err := os.Rename(filepath.Join(from, name), filepath.Join(to, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, name := range []string{Peers, Voucher, Idle, Replies} {
+		err := os.Rename(filepath.Join(from, name), filepath.Join(to, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 	}
+	if exists(filepath.Join(to, Library)) {
+		return merge(filepath.Join(from, Library), filepath.Join(to, Library), root)
+	}
+	if err := os.Rename(filepath.Join(from, Library), filepath.Join(to, Library)); err != nil {
+		return err
+	}
 	return durable.SyncDir(to)
+}
+
+// merge adds one library of a swarm to another, and then removes it. A node has two when its owner has gone back to an
+// earlier version of Kestrel, and has then upgraded again.
+func merge(from, to string, root catalog.Key) error {
+	source, sourceErr := metadata.Open(from, catalog.Invite{Root: root})
+	target, targetErr := metadata.Open(to, catalog.Invite{Root: root})
+	files, listErr := os.ReadDir(from)
+	if err := errors.Join(sourceErr, targetErr, listErr); err != nil {
+		return err
+	}
+	if err := target.Absorb(source, ""); err != nil {
+		return err
+	}
+	// The files that could not be read are kept too.
+	for _, file := range files {
+		if path := filepath.Join(to, file.Name()); !exists(path) {
+			if err := os.Rename(filepath.Join(from, file.Name()), path); err != nil {
+				return err
+			}
+		}
+	}
+	if err := durable.SyncDir(to); err != nil {
+		return err
+	}
+	// The catalogue says which swarm the other files belong to, so it goes last.
+	for _, file := range files {
+		if path := filepath.Join(from, file.Name()); path != metadata.CatalogPath(from) {
+			_ = os.Remove(path) // RemoveAll reports any file that is left.
+		}
+	}
+	return os.RemoveAll(from)
 }
 
 func path(nodeDir string, root catalog.Key) string {

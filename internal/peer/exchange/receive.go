@@ -142,14 +142,15 @@ func (x *Exchange) receiveHashes(m *wire.Hashes) error {
 // begin makes room for a wanted slice, and reports whether that worked.
 func (x *Exchange) begin(ref manifest.Ref, hashes manifest.ChunkHashes) bool {
 	x.mu.Lock()
-	_, hasCaller := x.sched.Wanted(ref)
+	// Only a slice that a chat or a command waits for may evict another. One that is fetched in idle time may not.
+	evict := slices.ContainsFunc(x.waiting[ref], func(f *fetch) bool { return f.class != wire.ClassExtra })
 	inTransit := x.sched.InTransit(ref)
 	x.mu.Unlock()
 
 	var have manifest.ChunkSet
 	var err error
 	if !inTransit {
-		have, err = x.cfg.Store.Begin(hashes, hasCaller)
+		have, err = x.cfg.Store.Begin(hashes, evict)
 	}
 	x.do(func() {
 		wanted, _ := x.sched.Wanted(ref)

@@ -28,7 +28,7 @@ const (
 )
 
 // Shape says where a model's experts are among its slices: they come last, layer after layer.
-// The pages of a lookup table are left out of the fill, since a chat reads very few of them.
+// The pages of a lookup table play no part in the decision, since a chat reads very few of them. A node fetches them last.
 type Shape struct {
 	// FirstExpert is the index of the slice that holds the first expert.
 	FirstExpert int

@@ -1,22 +1,94 @@
 package pager
 
 import (
+	"context"
+	"fmt"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
+
+// A footprint says how much of the store a turn needs. It leaves out the slices that lie in imported files.
+type footprint struct {
+	denseBytes int64
+	// expertBytes is the size of the largest slice that is not dense.
+	expertBytes int64
+}
+
+func footprintOf(m *manifest.Manifest, s *store.Store) (f footprint) {
+	for i := range m.Len() {
+		switch slice := m.Slice(i); {
+		case s.Linked(slice.Hash):
+		case i < m.Dense():
+			f.denseBytes += int64(slice.Bytes)
+		default:
+			f.expertBytes = max(f.expertBytes, int64(slice.Bytes))
+		}
+	}
+	return f
+}
+
+func (f footprint) minBytes() int64 { return f.denseBytes + f.expertBytes }
+
+func (f footprint) check(m *manifest.Manifest, s *store.Store) error {
+	if _, capBytes := s.Usage(); capBytes < f.minBytes() {
+		return fmt.Errorf("a disk cap of %v is too small for model %q, which needs at least %v; raise it",
+			units.Bytes(capBytes), m.Name(), units.Bytes(f.minBytes()))
+	}
+	return nil
+}
+
+// CheckCap returns an error if the store's cap cannot hold a model's dense weights and one expert.
+func CheckCap(m *manifest.Manifest, s *store.Store) error { return footprintOf(m, s).check(m, s) }
+
+// measure works out the model's footprint again, and returns an error if the store's cap is below it.
+func (p *Pager) measure() error {
+	f := footprintOf(p.cfg.Manifest, p.cfg.Store)
+	p.measured.Store(&f)
+	return f.check(p.cfg.Manifest, p.cfg.Store)
+}
+
+func (p *Pager) footprint() footprint { return *p.measured.Load() }
 
 // Fits implements engine.Cache.
 func (p *Pager) Fits(indexes []int) bool {
-	bytes := p.cfg.Manifest.DenseBytes()
-	for _, i := range indexes {
-		bytes += int64(p.cfg.Manifest.SliceBytes(i))
-	}
 	_, capBytes := p.cfg.Store.Usage()
-	return bytes <= capBytes
+	return p.bytesWithDense(indexes) <= capBytes
+}
+
+// FitsNow implements engine.Cache.
+func (p *Pager) FitsNow(indexes []int) bool {
+	room := p.cfg.Room
+	return p.bytesWithDense(indexes)+room.othersBytes(p)+room.reservedBytes(p.cfg.Manifest.ID()) <= p.cfg.Store.CapacityBytes()
+}
+
+// bytesWithDense returns how much of the store the dense slices and the given ones take together.
+func (p *Pager) bytesWithDense(indexes []int) int64 {
+	bytes := p.footprint().denseBytes
+	for _, i := range indexes {
+		if slice := p.cfg.Manifest.Slice(i); i >= p.cfg.Manifest.Dense() && !p.cfg.Store.Linked(slice.Hash) {
+			bytes += int64(slice.Bytes)
+		}
+	}
+	return bytes
 }
 
 // Pin implements engine.Cache.
 func (p *Pager) Pin(indexes []int) (release func()) {
-	return p.cfg.Store.Pin(p.cfg.Manifest.HashesOf(indexes)...)
+	p.claimForTurn(indexes)
+	return p.cfg.Store.Claim(store.ForTurn, p.cfg.Manifest.HashesOf(indexes)...)
+}
+
+// Refetch implements engine.Cache.
+func (p *Pager) Refetch(ctx context.Context, indexes []int) error {
+	release, _, err := p.cfg.Room.attempt(func() error { return p.fetch(ctx, wire.ClassPrefetch, indexes) })
+	if err == nil {
+		release()
+	}
+	return err
 }
 
 // Modified implements engine.Cache.

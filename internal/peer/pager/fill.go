@@ -125,17 +125,34 @@ func (f *Filler) order(state *filling) [][]uint32 {
 	}
 	m := state.manifest
 	groups := state.policy.Order(f.cfg.Prefetcher.counts(m.ID()))
-	var missingBytes int64
-	for i, group := range groups {
-		groups[i] = slices.DeleteFunc(group, func(index uint32) bool { return f.has(m.Slice(int(index)).Hash) })
-		for _, index := range groups[i] {
-			missingBytes += int64(m.SliceBytes(int(index)))
-		}
-	}
-	if missingBytes == 0 || !f.cfg.Store.Fits(missingBytes) {
+	if groups == nil {
 		return nil
 	}
-	return groups
+	// The pages of lookup tables come last, since a chat reads few of them. But without them a new prompt fails offline.
+	var pages []uint32
+	for i := m.Dense(); i < m.FirstExpert(); i++ {
+		pages = append(pages, uint32(i))
+	}
+	var missingBytes int64
+	missing := func(group []uint32) []uint32 {
+		group = slices.DeleteFunc(group, func(index uint32) bool { return f.has(m.Slice(int(index)).Hash) })
+		for _, index := range group {
+			missingBytes += int64(m.SliceBytes(int(index)))
+		}
+		return group
+	}
+	for i, group := range groups {
+		groups[i] = missing(group)
+	}
+	expertBytes := missingBytes
+	pages = missing(pages)
+	switch {
+	case len(pages) > 0 && f.cfg.Store.Fits(missingBytes):
+		return append(groups, pages)
+	case expertBytes > 0 && f.cfg.Store.Fits(expertBytes):
+		return groups
+	}
+	return nil
 }
 
 func (f *Filler) has(slice manifest.Hash) bool {

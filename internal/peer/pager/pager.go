@@ -9,26 +9,15 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
-	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
-	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-const (
-	// crowdedPause is the time between two tries to acquire slices while other chats have pinned all the disk space.
-	crowdedPause = 200 * time.Millisecond
-	// crowdedPatience is how long a chat keeps trying to get disk space that other chats have pinned, before it fails.
-	crowdedPatience = 20 * time.Second
-	// crowdedTries is the fewest times that a chat tries to get disk space that other chats have pinned, even if its time is up,
-	// since the machine may have been asleep.
-	crowdedTries = 4
-	// rereads is how many times one Read fetches a damaged slice again before it gives up on the disk.
-	rereads = 3
-)
+// rereads is how many times one Read fetches a damaged slice again before it gives up on the disk.
+const rereads = 3
 
 // Exchange fetches slices into the store.
 type Exchange interface {
@@ -55,6 +44,8 @@ type Config struct {
 	Trackers   Trackers
 	Prefetcher *Prefetcher
 	Filler     *Filler
+	// Room is shared by all the Pagers of a Store. If it is nil, the Pager has the Store to itself.
+	Room *Room
 }
 
 // Pager implements engine.Cache.
@@ -62,9 +53,8 @@ type Pager struct {
 	cfg Config
 	// expertBytes is the size of the model's largest expert.
 	expertBytes int64
-	maxAsk      int
-	// crowded is a semaphore that lets only one call of Acquire at a time retry for disk space.
-	crowded chan struct{}
+	// measured is the model's footprint as of the start of the latest turn.
+	measured atomic.Pointer[footprint]
 
 	expected expectations
 
@@ -73,6 +63,9 @@ type Pager struct {
 	used []bool
 	// turns counts the replies that are being written.
 	turns int
+	// claimed holds the slices that the running turns have used, and unclaim has the functions that give up those claims.
+	claimed map[int]bool
+	unclaim []func()
 	// stopPrefetch ends the prefetching of the model. It is nil while the model is not being prefetched.
 	stopPrefetch func()
 }
@@ -81,21 +74,29 @@ type Pager struct {
 // weights and one expert.
 func New(cfg Config) (*Pager, error) {
 	m := cfg.Manifest
-	p := &Pager{cfg: cfg, expertBytes: 1, crowded: make(chan struct{}, 1), used: make([]bool, m.Len())}
+	if cfg.Room == nil {
+		cfg.Room = NewRoom(cfg.Store)
+	}
+	p := &Pager{cfg: cfg, expertBytes: 1, used: make([]bool, m.Len()), claimed: make(map[int]bool)}
 	for i := m.Dense(); i < m.Len(); i++ {
 		p.expertBytes = max(p.expertBytes, int64(m.SliceBytes(i)))
 	}
-	_, capBytes := cfg.Store.Usage()
-	if minBytes := m.DenseBytes() + p.expertBytes; capBytes < minBytes {
-		return nil, fmt.Errorf("a disk cap of %v is too small for model %q, which needs at least %v; raise it",
-			units.Bytes(capBytes), m.Name(), units.Bytes(minBytes))
+	if err := p.measure(); err != nil {
+		return nil, err
 	}
-	p.maxAsk = int(min((capBytes-m.DenseBytes())/p.expertBytes, int64(m.Len())))
 	return p, nil
 }
 
-// MaxAsk implements engine.Weights.
-func (p *Pager) MaxAsk() int { return p.maxAsk }
+// MaxAsk implements engine.Weights. The answer follows the cap, the disk's free space and the other models' turns.
+func (p *Pager) MaxAsk() int {
+	all := p.cfg.Manifest.Len()
+	own := p.footprint()
+	if own.expertBytes == 0 {
+		return all
+	}
+	roomBytes := p.cfg.Room.capacityBytes() - p.cfg.Room.othersBytes(p) - own.denseBytes
+	return int(max(1, min(roomBytes/own.expertBytes, int64(all))))
+}
 
 // Ready implements engine.Weights.
 func (p *Pager) Ready(indexes []int) bool {
@@ -105,43 +106,39 @@ func (p *Pager) Ready(indexes []int) bool {
 // Acquire implements engine.Weights.
 func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err error) {
 	p.noteUse(indexes)
-	release, err = p.acquire(ctx, indexes)
-	if !errors.Is(err, store.ErrFull) {
-		return release, err
+	p.claimForTurn(indexes)
+	unpin := p.cfg.Store.Pin(p.cfg.Manifest.HashesOf(indexes)...)
+	if p.Ready(indexes) {
+		return unpin, nil
 	}
+	unpin()
 
-	// Other chats have pinned all the disk space. Calls that each held a part of it could
-	// deadlock, so each releases what it holds, and they retry one at a time.
-	select {
-	case p.crowded <- struct{}{}:
-		defer func() { <-p.crowded }()
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
-	for waited := time.Duration(0); waited < crowdedPatience; {
-		began := time.Now()
-		release, err = p.acquire(ctx, indexes)
-		if !errors.Is(err, store.ErrFull) {
-			return release, err
+	dense := slices.Min(indexes) < p.cfg.Manifest.Dense()
+	letGo, err := p.cfg.Room.take(ctx, !dense && len(indexes) > 1, func() error {
+		unpin = p.cfg.Store.Pin(p.cfg.Manifest.HashesOf(indexes)...)
+		p.startPrefetch()
+		err := p.fetch(ctx, wire.ClassDemand, indexes)
+		if err != nil {
+			unpin()
 		}
-		if !ctxtime.Sleep(ctx, crowdedPause) {
-			return nil, context.Cause(ctx)
-		}
-		waited += min(time.Since(began), crowdedPatience/crowdedTries)
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	return nil, err
+	if dense {
+		letGo() // The dense slices are held for the whole turn, so nobody may wait for them.
+	}
+	return func() { unpin(); letGo() }, nil
 }
 
-func (p *Pager) acquire(ctx context.Context, indexes []int) (release func(), err error) {
-	release = p.Pin(indexes)
-	if missing := p.cfg.Manifest.RefsOf(p.absent(indexes)); len(missing) > 0 {
-		p.startPrefetch()
-		if err := p.cfg.Exchange.Fetch(ctx, wire.ClassDemand, missing...); err != nil {
-			release()
-			return nil, err
-		}
+// fetch fetches those of the slices that are not in the store.
+func (p *Pager) fetch(ctx context.Context, class wire.Class, indexes []int) error {
+	missing := p.cfg.Manifest.RefsOf(p.absent(indexes))
+	if len(missing) == 0 {
+		return nil
 	}
-	return release, nil
+	return p.cfg.Exchange.Fetch(ctx, class, missing...)
 }
 
 // noteUse tells the exchange and the trackers of the slices that the engine uses for the first time, whether or not they had to be fetched.

@@ -1,5 +1,37 @@
 package pager
 
+import (
+	"context"
+
+	"github.com/kestrel-commons/kestrel/internal/store"
+)
+
+// Admit waits until the disk has room for a turn beside those of other models, however long they take. It returns an error if the
+// store's cap is too small for the model. The caller must call leave when the turn is over.
+func (p *Pager) Admit(ctx context.Context) (leave func(), err error) {
+	if err := p.measure(); err != nil {
+		return nil, err
+	}
+	return p.cfg.Room.admit(ctx, p)
+}
+
+// claimForTurn has slices evicted last for as long as a turn is running. So the slices that were only guessed at make way first, and
+// a turn that fits on the disk is all there at its end.
+func (p *Pager) claimForTurn(indexes []int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var first []int
+	for _, i := range indexes {
+		if p.turns > 0 && !p.claimed[i] {
+			p.claimed[i] = true
+			first = append(first, i)
+		}
+	}
+	if len(first) > 0 {
+		p.unclaim = append(p.unclaim, p.cfg.Store.Claim(store.ForTurn, p.cfg.Manifest.HashesOf(first)...))
+	}
+}
+
 // Turn reports that a chat has started on a reply, and the function that it returns reports that the reply is over. From the turn's
 // first missing slice until its end, the model is prefetched, so that the downlink is not idle while the engine computes.
 func (p *Pager) Turn() (end func()) {
@@ -13,7 +45,15 @@ func (p *Pager) Turn() (end func()) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.turns--
-		if p.turns == 0 && p.stopPrefetch != nil {
+		if p.turns > 0 {
+			return
+		}
+		for _, release := range p.unclaim {
+			release()
+		}
+		p.unclaim = nil
+		clear(p.claimed)
+		if p.stopPrefetch != nil {
 			p.stopPrefetch()
 			p.stopPrefetch = nil
 		}

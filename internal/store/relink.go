@@ -1,0 +1,194 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// A slice may have a file of its own and lie in several imported files too. The store reads it from
+// its own file if it has one, and otherwise by the newest link that has not failed.
+
+// linkRetry is how long a link rests after a read that failed without showing that the file had changed.
+const linkRetry = time.Minute
+
+// Relink looks at the imported files again. It stops using those that are gone, and takes up those
+// that have come back or been rewritten. It reads no weights.
+func (s *Store) Relink() {
+	s.mu.Lock()
+	tables := s.imports
+	s.mu.Unlock()
+	for _, table := range tables {
+		// No lock is held while the files are looked at, since a network drive may be slow to answer.
+		now := table.stat(s.disk)
+		s.namesMu.Lock()
+		s.relink(table, now)
+		s.namesMu.Unlock()
+	}
+}
+
+// relink brings the entries of a table's slices into line with what its files now look like. The
+// caller must hold s.namesMu.
+func (s *Store) relink(table *linkTable, now []fs.FileInfo) {
+	s.drop(func() (replaced []*entry) {
+		rewritten := !slices.EqualFunc(table.seen, now, sameVersion)
+		if !rewritten && (now == nil || !table.hasFailures) {
+			return nil
+		}
+		table.seen = now
+		table.hasFailures = false
+		for h, link := range table.byHash {
+			if rewritten || (!link.changed && time.Since(link.failedAt) > linkRetry) {
+				link.failedAt = time.Time{}
+			}
+			table.hasFailures = table.hasFailures || !link.failedAt.IsZero()
+			best := s.bestLinkLocked(h)
+			switch e := s.index.entries[h]; {
+			case e == nil:
+				s.linkLocked(h)
+			case e.link != nil && e.link != best, !e.isWhole() && best != nil:
+				replaced = append(replaced, e)
+			}
+		}
+		return replaced
+	})
+}
+
+// stat describes a table's index file and the user's files, or returns nil if one of them is missing.
+func (t *linkTable) stat(d disk) []fs.FileInfo {
+	index, err := d.Stat(t.name)
+	if err != nil {
+		return nil
+	}
+	infos := []fs.FileInfo{index}
+	for _, path := range t.Paths {
+		info, err := os.Stat(path)
+		if err != nil {
+			return nil
+		}
+		infos = append(infos, info)
+	}
+	return infos
+}
+
+func sameVersion(a, b fs.FileInfo) bool {
+	return a.Size() == b.Size() && a.ModTime().Equal(b.ModTime()) && a.Mode() == b.Mode() && os.SameFile(a, b)
+}
+
+// replaceTables stops using some tables, and begins to use others. The caller must hold s.namesMu.
+func (s *Store) replaceTables(old []*linkTable, added ...*linkTable) {
+	s.mu.Lock()
+	s.imports = slices.DeleteFunc(slices.Concat(s.imports, added), func(t *linkTable) bool { return slices.Contains(old, t) })
+	s.mu.Unlock()
+	for _, table := range added {
+		s.relink(table, table.stat(s.disk))
+	}
+	for _, table := range old {
+		s.relink(table, nil)
+	}
+}
+
+// bestLinkLocked returns the newest usable link of a slice, or nil if there is none.
+func (s *Store) bestLinkLocked(h manifest.Hash) *linkedSlice {
+	if s.copying[h] > 0 {
+		return nil
+	}
+	for _, table := range slices.Backward(s.imports) {
+		if link := table.byHash[h]; link != nil && table.seen != nil && link.failedAt.IsZero() {
+			return link
+		}
+	}
+	return nil
+}
+
+// linkLocked gives a slice that has no entry one that reads from an imported file, and reports
+// whether there is such a file.
+func (s *Store) linkLocked(h manifest.Hash) bool {
+	link := s.bestLinkLocked(h)
+	if link == nil {
+		return false
+	}
+	s.index.setState(&entry{slice: link.Slice, have: allChunks(link.Slice), link: link, renamed: true, durable: true}, linked)
+	s.watchers.announce(Event{h, Stored})
+	return true
+}
+
+// failLinkLocked records that a linked entry could not be read, and returns the entries to drop. If
+// the file is gone, those are all that read from it.
+func (s *Store) failLinkLocked(e *entry, cause error) (failed []*entry) {
+	table := e.link.table
+	if !errors.Is(cause, fs.ErrNotExist) {
+		e.link.failedAt = time.Now()
+		e.link.changed = isAny(cause, manifest.ErrMismatch, io.EOF, io.ErrUnexpectedEOF)
+		table.hasFailures = true
+		return []*entry{e}
+	}
+	table.seen = nil
+	for other := range s.index.byState[linked].all() {
+		if other.link.table == table {
+			failed = append(failed, other)
+		}
+	}
+	return failed
+}
+
+// Copy is like Add, but makes sure that the store has an intact file of its own for the slice, even
+// if that lies in an imported file. If it fails, the imported file is used as before.
+func (s *Store) Copy(slice manifest.Slice, data []byte) error {
+	h := slice.Hash
+	s.namesMu.Lock()
+	s.drop(func() []*entry {
+		s.copying[h]++
+		if e := s.index.entries[h]; e != nil && e.link != nil {
+			return []*entry{e}
+		}
+		return nil
+	})
+	s.namesMu.Unlock()
+	defer s.endCopy(h)
+
+	if err := s.Verify(h); Inconclusive(err) {
+		return err
+	}
+	return s.Add(slice, data)
+}
+
+func (s *Store) endCopy(h manifest.Hash) {
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
+	s.drop(func() []*entry {
+		s.copying[h]--
+		if s.copying[h] == 0 {
+			delete(s.copying, h)
+		}
+		e := s.index.entries[h]
+		if e == nil {
+			s.linkLocked(h)
+		} else if !e.isWhole() && s.bestLinkLocked(h) != nil {
+			return []*entry{e}
+		}
+		return nil
+	})
+}
+
+// warnOfAbsentImports names each import whose files are missing, unless its slices are all here anyway.
+func (s *Store) warnOfAbsentImports() {
+	for _, table := range s.imports {
+		lacking := func(link linkedSlice) bool { return s.index.entries[link.Hash] == nil }
+		if table.seen == nil && slices.ContainsFunc(table.Slices, lacking) {
+			s.opts.Log.Warn("an imported file is missing, so its weights will be fetched instead until it is back", "files", table.Paths)
+		}
+	}
+}
+
+// Knows reports whether the store has a slice, or has imported it from a file that may be away just now.
+func (s *Store) Knows(h manifest.Hash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.index.entries[h] != nil || slices.ContainsFunc(s.imports, func(t *linkTable) bool { return t.byHash[h] != nil })
+}
