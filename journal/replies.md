@@ -16,8 +16,8 @@ No large trained model could be run, so the ground truth is each family's real t
 Three more kinds of test close the circle: a model that recites a script through llama.cpp, with real control tokens; a random model that a grammar forces to call a tool; and an independent validator on whatever
 a schema's grammar allows. Kimi K2, GLM 4.5 and DeepSeek V3.2 and V4.1 are tested on written samples only.
 
-- **Calls that the model chooses to make are not constrained.** A grammar that differs from a model's habits by one line break could make it worse, and we had no way to see that. A call that cannot be read comes back as content.
-- **Calls are read when the reply ends.** Nothing follows them in any family, and no client can use half of one.
+- **Calls that the model chooses to make are not constrained.** A grammar that differs from a model's habits by one line break could make it worse, and we had no way to see that. A call that cannot be read fails the reply, and so does a strict tool's call that breaks its schema.
+- **Calls are read when the reply ends.** No client can use half of one. Text that follows them is content.
 - **A schema that cannot be enforced is refused**, naming the keyword. Ignoring `multipleOf` would be a wrong answer that looks right.
 - **What a template cannot say about tools goes in the system message.** DeepSeek V3's templates never mention the tools, and Mixtral's has no notion of them.
 
@@ -34,7 +34,7 @@ We used to teach every unknown model one way to call tools. Gemma 4, Mistral and
 | **recognise markup by its shape** | A tag that names thinking, a channel or a tool counts if the template has it, or if it is a single token of the vocabulary. LFM2's template never shows its tags, so both are needed |
 
 A request is refused before any computing when the template shows that it invites such markup. Otherwise the reply fails at the first tag. Markup that is not shaped like a tag, such as bare JSON, still passes as content.
-So does reasoning whose opening tag is in the prompt, until its closing tag fails the reply.
+A prompt that ends by opening reasoning with such a tag is refused.
 
 ## How much of a conversation is evaluated again
 

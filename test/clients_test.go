@@ -92,6 +92,7 @@ func (scripted) Chat(_ context.Context, model string, req engine.Request, out ch
 	type message struct {
 		Role, Content, Reasoning string
 		Calls                    []engine.Call
+		Name                     string
 		CallID                   string
 	}
 	seen := struct {

@@ -13,15 +13,20 @@ type Request struct {
 	// chat template is applied to it, and all of the reply is content.
 	Prompt string
 
-	// Tools lists the tools that the model may call. To forbid calls, offer none. To demand a
-	// certain tool, offer only that one and set MustCall.
+	// Tools lists the tools that the model may call. To demand a certain tool, offer only that one
+	// and set MustCall.
 	Tools []Tool
+	// Forbidden lists tools that the model may know from the conversation, but must not call now. It
+	// is not told of them, and the reply fails if it calls one.
+	Forbidden []Tool `json:",omitempty"`
 	// MustCall forces the reply to be a call of one of the Tools.
 	MustCall bool
 	// Schema is a JSON schema that the reply's content must match. For any JSON object, use
 	// {"type": "object"}. The field is omitted when empty, because a nil value would otherwise be
 	// decoded as the text "null".
 	Schema json.RawMessage `json:",omitempty"`
+	// SchemaPurpose tells the model what the reply that matches Schema is for. It may be empty.
+	SchemaPurpose string `json:",omitempty"`
 	// Effort says how much the model should reason before it answers. A model that cannot reason
 	// ignores it.
 	Effort Effort
@@ -48,8 +53,10 @@ type Message struct {
 	Reasoning string `json:"-"`
 	Calls     []Call `json:"-"`
 
-	// CallID, in a message from a tool, is the ID of the call that it answers. If it is empty, such
-	// messages answer the calls in order.
+	// Name is the name of the tool or the participant that wrote the message. It may be empty.
+	Name string `json:"-"`
+	// CallID, in a message from a tool, is the ID of the call that it answers. If it is empty, the
+	// message answers the first open call of the tool that it names, or else the first open call.
 	CallID string `json:"-"`
 }
 
@@ -59,6 +66,8 @@ type Tool struct {
 	Description string
 	// Parameters is the JSON schema of the arguments, and may be empty.
 	Parameters json.RawMessage
+	// Strict means that the reply fails if the arguments of a call do not match Parameters.
+	Strict bool `json:",omitempty"`
 }
 
 // Call is the model's request to run a Tool.

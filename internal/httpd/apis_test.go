@@ -120,7 +120,7 @@ func TestModels(t *testing.T) {
 func TestReply(t *testing.T) {
 	bothWays(t, func(t *testing.T, call caller) {
 		client := officialClient(t, says(nil, "a kestrel", " 🦅", "\n\nhovers"))
-		for limit, reason := range []string{"stop", "length"} {
+		for limit, reason := range map[int]string{-1: "stop", 1: "length"} {
 			params := hello("big")
 			params.MaxCompletionTokens = openai.Int(int64(limit))
 			params.StreamOptions.IncludeUsage = openai.Bool(true)

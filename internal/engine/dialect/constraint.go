@@ -3,7 +3,6 @@ package dialect
 import (
 	"strings"
 
-	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/grammar"
 )
 
@@ -13,8 +12,8 @@ const gap grammar.Expr = `[ \n]{0,4}`
 // constraint returns a grammar that forces the reply to be a tool call, or to match the request's
 // schema. It returns "" if the request demands neither. The reply begins in the section from, and
 // the model is still free to reason first.
-func (t *Template) constraint(req engine.Request, from section) (string, error) {
-	if !req.MustCall && req.Schema == nil {
+func (t *Template) constraint(want demands, from section) (string, error) {
+	if !want.mustCall && want.schema == nil {
 		return "", nil
 	}
 	b := new(grammar.Builder)
@@ -27,63 +26,41 @@ func (t *Template) constraint(req engine.Request, from section) (string, error) 
 	}
 
 	var choices []grammar.Expr
-	if !req.MustCall {
-		content, err := b.Schema(req.Schema)
+	if !want.mustCall {
+		content, err := b.Schema(want.schema)
 		if err != nil {
-			return "", engine.Refuse("the request's JSON schema cannot be used: %v", err)
+			return "", refuseSchema(err)
 		}
 		choices = append(choices, grammar.Sequence(grammar.Literal(t.answer), content, grammar.Literal(t.answerEnd)))
 	}
-	for _, tool := range req.Tools {
+	for _, tool := range want.tools {
 		call, err := t.callGrammar(b, tool)
 		if err != nil {
-			return "", engine.Refuse("the JSON schema for the parameters of the tool %s cannot be used: %v", tool.Name, err)
+			return "", tool.refuse(err)
 		}
 		choices = append(choices, grammar.Sequence(grammar.Literal(t.calls.open), call, grammar.Literal(t.calls.end)))
 	}
 	return b.Finish(grammar.Sequence(reasoning, gap, grammar.OneOf(choices...), grammar.Literal(t.end))), nil
 }
 
-func (d dialect) callGrammar(b *grammar.Builder, tool engine.Tool) (grammar.Expr, error) {
+func (d dialect) callGrammar(b *grammar.Builder, tool tool) (grammar.Expr, error) {
 	slots := map[string]grammar.Expr{"$NAME": grammar.Literal(tool.Name), "$INDEX": "[0-9]{1,4}"}
 	if d.argument == "" {
-		arguments, err := b.Schema(tool.Parameters)
+		arguments, err := b.Schema(tool.schema())
 		slots["$JSON"] = arguments
 		return d.call.grammar(slots), err
 	}
-	properties, err := b.Properties(tool.Parameters)
-	var arguments []grammar.Expr
-	for _, property := range properties {
-		argument := d.argumentGrammar(b, property)
-		if !property.Required {
-			argument = grammar.Optional(argument)
-		}
-		arguments = append(arguments, argument)
-	}
-	slots["$ARGUMENTS"] = grammar.Sequence(arguments...)
-	return d.call.grammar(slots), err
-}
-
-func (d dialect) argumentGrammar(b *grammar.Builder, p grammar.Property) grammar.Expr {
 	before, after, _ := strings.Cut(string(d.argument), "$VALUE")
-	kind := d.isOther
-	value := grammar.Sequence(p.JSON, grammar.Literal(after))
-	switch {
-	case p.Choices != nil:
-		var choices []grammar.Expr
-		for _, choice := range p.Choices {
-			choices = append(choices, grammar.Literal(choice+after))
+	arguments, err := b.Arguments(tool.schema(), after, func(a grammar.Argument) grammar.Expr {
+		typed := func(kind string, value grammar.Expr) grammar.Expr {
+			return grammar.Sequence(pattern(before).grammar(map[string]grammar.Expr{"$KEY": a.Name, "$TYPE": grammar.Literal(kind)}), value)
 		}
-		kind = d.isString
-		value = grammar.OneOf(choices...)
-	case p.IsString:
-		kind = d.isString
-		value = b.Through(after)
-	}
-	slots := map[string]grammar.Expr{"$KEY": grammar.Literal(p.Name), "$TYPE": grammar.Literal(kind)}
-	// Allow a line break before each argument, because some of a family's models write one and some
-	// do not.
-	return grammar.Sequence(`"\n"?`, pattern(before).grammar(slots), value)
+		// Allow a line break before each argument, because some of a family's models write one and some
+		// do not.
+		return grammar.Sequence(`"\n"?`, grammar.OneOf(typed(d.isString, a.Text), typed(d.isOther, a.JSON)))
+	})
+	slots["$ARGUMENTS"] = arguments
+	return d.call.grammar(slots), err
 }
 
 // grammar returns an expression that matches the pattern, given an expression for each of its

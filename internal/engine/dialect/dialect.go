@@ -70,7 +70,7 @@ func dialects() []dialect {
 			answer:    "<|channel|>final<|message|>",
 			calls:     pair{open: "<|channel|>commentary"},
 			call:      " to=functions.$NAME <|constrain|>json<|message|>$JSON",
-			variant:   "to=functions.$NAME$ANY<|message|>$JSON",
+			variant:   "to=functions.$NAME$HEADER<|message|>$JSON",
 			start:     inHeader,
 			marks: []mark{
 				{"<|channel|>analysis<|message|>", inHeader, inReasoning},
@@ -185,6 +185,9 @@ func bareJSON() []mark {
 func sampling(temperature, topP float64, topK int) engine.Sampling {
 	return engine.Sampling{Temperature: engine.Given(temperature), TopP: engine.Given(topP), TopK: engine.Given(topK)}
 }
+
+// isBare reports whether the family writes a tool call as JSON, with no tags around it.
+func (d dialect) isBare() bool { return strings.HasPrefix(string(d.call), "{") }
 
 // allMarks returns the texts at which a reply moves from one section to another, such as from
 // reasoning to content.

@@ -109,7 +109,6 @@ func TestParsing(t *testing.T) {
 		"a call after content": {"<tool_call>", `Sure. <tool_call>{"name":"write","arguments":{"text": "</tool_call>"}}</tool_call>`,
 			engine.Message{Content: "Sure.", Calls: call}},
 		"the name last":     {"<tool_call>", `<tool_call>{"arguments": {"text": "</tool_call>"}, "name": "write"}</tool_call>`, engine.Message{Calls: call}},
-		"a broken call":     {"<tool_call>", `<tool_call>{"name": "write"`, engine.Message{Content: `<tool_call>{"name": "write"`}},
 		"JSON, but no call": {"<|header_start|>", `{"name": "Ada"}`, engine.Message{Content: `{"name": "Ada"}`}},
 		"two answers": {"<|channel|>", "<|channel|>commentary<|message|>First.<|end|><|start|>assistant<|channel|>final <|constrain|>json<|message|>1",
 			engine.Message{Content: "First.\n\n1"}},
@@ -152,14 +151,14 @@ func FuzzParser(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, family uint8, reply string) {
 		d := dialects()[int(family)%len(dialects())]
-		got := parse(newParser(d, "", tools), reply, 1)
-		atOnce := parse(newParser(d, "", tools), reply, len(reply)+1)
+		got := parse(newParser(d, "", toolsOf(tools)), reply, 1)
+		atOnce := parse(newParser(d, "", toolsOf(tools)), reply, len(reply)+1)
 		if !reflect.DeepEqual(got, atOnce) || !utf8.ValidString(got.Content) || !utf8.ValidString(got.Reasoning) {
 			t.Errorf("a byte at a time gave %+q, and at once %+q", got, atOnce)
 		}
 		for _, call := range got.Calls {
-			if !json.Valid([]byte(call.Arguments)) {
-				t.Errorf("the arguments are %q", call.Arguments)
+			if !json.Valid([]byte(call.Arguments)) || toolNamed(toolsOf(tools), call.Name) == nil {
+				t.Errorf("the call is %+v", call)
 			}
 		}
 	})

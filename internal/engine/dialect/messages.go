@@ -13,18 +13,84 @@ import (
 )
 
 // messages returns a conversation in the form that the template expects.
-func (t *Template) messages(req engine.Request) (values []jinja.Value, err error) {
+func (t *Template) messages(req engine.Request) ([]engine.Message, error) {
 	messages, err := pairCalls(withInstructions(req.Messages, t.instructions(req)))
+	if err != nil {
+		return nil, err
+	}
 	if t.oneCall {
-		messages = oneCallEach(messages)
+		messages = t.oneCallEach(messages)
 	}
 	if !t.rendersResults {
 		messages = resultsFromUser(messages)
 	}
-	for _, m := range messages {
-		values = append(values, t.message(m))
+	return t.withNames(req, t.withEverySystemMessage(req, messages)), nil
+}
+
+// probe is text that is put in a conversation to see whether the template renders it.
+const probe = "kestrel-probe-"
+
+// shows reports whether the template renders messages with all of the texts in them.
+func (t *Template) shows(req engine.Request, messages []engine.Message, texts ...string) bool {
+	prompt, err := t.render(req, messages)
+	return err == nil && !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(prompt, text) })
+}
+
+// withEverySystemMessage puts the system messages that the template would drop or refuse into the
+// user's messages. Many templates know only an opening one, and some know none.
+func (t *Template) withEverySystemMessage(req engine.Request, messages []engine.Message) (changed []engine.Message) {
+	marked := slices.Clone(messages)
+	var marks []string
+	for i, m := range messages {
+		if m.Role == "system" && i > 0 {
+			marked[i].Content = fmt.Sprint(probe, i, "-")
+			marks = append(marks, marked[i].Content)
+		}
 	}
-	return values, err
+	keepsLater := marks == nil || t.shows(req, marked, marks...)
+	keepsOpening := messages[0].Role != "system" ||
+		t.shows(req, []engine.Message{{Role: "system", Content: probe}, {Role: "user", Content: "Hello"}}, probe)
+
+	// Some templates insist that the user and the assistant take turns, so a system message that is
+	// moved is joined to the user's messages around it.
+	afterMoved := false
+	for i, m := range messages {
+		moved := m.Role == "system" && ((i == 0 && !keepsOpening) || (i > 0 && !keepsLater))
+		if moved {
+			m = engine.Message{Role: "user", Content: "<system>\n" + m.Content + "\n</system>"}
+		}
+		last := len(changed) - 1
+		followsUser := last >= 0 && changed[last].Role == "user"
+		if m.Role == "user" && followsUser && (moved || afterMoved) {
+			changed[last].Content += "\n\n" + signed(m)
+		} else {
+			changed = append(changed, m)
+		}
+		afterMoved = moved
+	}
+	return changed
+}
+
+// withNames puts the name of each user before their words, if the template has no place for it.
+func (t *Template) withNames(req engine.Request, messages []engine.Message) []engine.Message {
+	isNamedUser := func(m engine.Message) bool { return m.Role == "user" && m.Name != "" }
+	if !slices.ContainsFunc(messages, isNamedUser) || t.shows(req, []engine.Message{{Role: "user", Name: probe, Content: "Hello"}}, probe) {
+		return messages
+	}
+	for i, m := range messages {
+		if isNamedUser(m) {
+			messages[i].Content = signed(m)
+		}
+	}
+	return messages
+}
+
+// signed returns a message's content, after the name of its writer if it has one.
+func signed(m engine.Message) string {
+	if m.Name == "" {
+		return m.Content
+	}
+	return m.Name + ": " + m.Content
 }
 
 // instructions returns paragraphs to add to the system message. They describe the request's tools
@@ -40,6 +106,9 @@ func (t *Template) instructions(req engine.Request) (paragraphs []string) {
 	}
 	if req.Schema != nil && !req.MustCall {
 		paragraphs = append(paragraphs, "Answer with JSON that matches this schema:\n"+string(req.Schema))
+		if req.SchemaPurpose != "" {
+			paragraphs = append(paragraphs, req.SchemaPurpose)
+		}
 	}
 	return paragraphs
 }
@@ -61,46 +130,98 @@ func withInstructions(messages []engine.Message, instructions []string) []engine
 // pairCalls sorts the results of each message's tool calls into the order of the calls, which most
 // templates assume. It also replaces the calls' IDs with numbered ones, in the form that Kimi K2
 // needs, so that a prompt does not depend on the random IDs that clients choose.
-func pairCalls(messages []engine.Message) ([]engine.Message, error) {
+func pairCalls(messages []engine.Message) (paired []engine.Message, _ error) {
 	numbered := 0
-	for i := 0; i < len(messages); i++ {
-		if messages[i].Role == "tool" {
+	for len(messages) > 0 {
+		m := messages[0]
+		if m.Role == "tool" {
 			return nil, engine.Refuse("a message with the role \"tool\" must come right after the assistant's message that called the tool")
 		}
-		calls := slices.Clone(messages[i].Calls)
-		results := messages[i+1:][:0]
-		for len(results) < min(len(calls), len(messages)-i-1) && messages[i+1+len(results)].Role == "tool" {
-			results = results[:len(results)+1]
+		if m.Role != "assistant" && len(m.Calls) > 0 {
+			return nil, engine.Refuse("only the assistant's messages can have tool calls")
 		}
-		place := func(result engine.Message) int {
-			return slices.IndexFunc(calls, func(c engine.Call) bool { return c.ID == result.CallID })
+		end := 1
+		for end < len(messages) && messages[end].Role == "tool" && len(m.Calls) > 0 {
+			end++
 		}
-		slices.SortStableFunc(results, func(a, b engine.Message) int { return place(a) - place(b) })
-		for n := range calls {
-			call := &calls[n]
+		results, err := inOrderOf(m.Calls, messages[1:end])
+		if err != nil {
+			return nil, err
+		}
+		m.Calls = slices.Clone(m.Calls)
+		for n := range m.Calls {
+			call := &m.Calls[n]
 			call.ID = fmt.Sprintf("functions.%s:%d", call.Name, numbered+n)
 			call.Arguments = cmp.Or(strings.TrimSpace(call.Arguments), "{}")
 			if !json.Valid([]byte(call.Arguments)) || call.Arguments[0] != '{' {
 				return nil, engine.Refuse("the arguments in a call of %s are not a JSON object", call.Name)
 			}
-			if n < len(results) {
+			if results != nil {
 				results[n].CallID = call.ID
 			}
 		}
-		messages[i].Calls = calls
-		numbered += len(calls)
-		i += len(results)
+		numbered += len(m.Calls)
+		paired = append(append(paired, m), results...)
+		messages = messages[end:]
 	}
-	return messages, nil
+	return paired, nil
+}
+
+// noResult stands in for the result of a call that was left unanswered, so that the results after it
+// keep their places.
+const noResult = "This call was not answered."
+
+// inOrderOf returns one result for each of the calls, or nil if there are no results at all. A result
+// belongs to the call with its ID, or else to the first open call of the tool that it names.
+func inOrderOf(calls []engine.Call, results []engine.Message) ([]engine.Message, error) {
+	if len(results) == 0 {
+		return nil, nil
+	}
+	ordered := slices.Repeat([]engine.Message{{Role: "tool", Content: noResult}}, len(calls))
+	answered := make([]bool, len(calls))
+	// Some clients make up IDs for their results, but leave the calls without.
+	callsHaveIDs := slices.ContainsFunc(calls, func(c engine.Call) bool { return c.ID != "" })
+	// The results that say the most about their calls choose first.
+	const byID, byName, byPlace = 0, 1, 2
+	way := func(result engine.Message) int {
+		switch {
+		case result.CallID != "" && callsHaveIDs:
+			return byID
+		case result.Name != "":
+			return byName
+		}
+		return byPlace
+	}
+	for _, result := range slices.SortedStableFunc(slices.Values(results), func(a, b engine.Message) int { return way(a) - way(b) }) {
+		at := -1
+		for i, call := range calls {
+			belongs := [...]bool{byID: call.ID == result.CallID, byName: call.Name == result.Name, byPlace: true}
+			if !answered[i] && belongs[way(result)] {
+				at = i
+				break
+			}
+		}
+		if at < 0 {
+			return nil, engine.Refuse("the tool result %.60q answers no open call in the assistant's message before it", cmp.Or(result.CallID, result.Name))
+		}
+		answered[at] = true
+		ordered[at].Content = result.Content
+	}
+	return ordered, nil
 }
 
 // oneCallEach splits every message that has several tool calls into one message for each call,
-// followed by that call's result.
-func oneCallEach(messages []engine.Message) (split []engine.Message) {
+// followed by that call's result. What the assistant said before its calls becomes reasoning, or a
+// message of its own if the family has no reasoning.
+func (d dialect) oneCallEach(messages []engine.Message) (split []engine.Message) {
 	for i := 0; i < len(messages); i++ {
 		m := messages[i]
-		if len(m.Calls) == 0 {
+		switch {
+		case len(m.Calls) == 0:
 			split = append(split, m)
+		case d.think.open == "" && m.Content != "":
+			split = append(split, engine.Message{Role: m.Role, Content: m.Content})
+			m.Content = ""
 		}
 		reasoning := strings.TrimSpace(m.Reasoning + "\n\n" + m.Content)
 		for _, call := range m.Calls {
@@ -140,6 +261,9 @@ func (t *Template) message(m engine.Message) jinja.Value {
 	fields := []any{"role", m.Role, "content", m.Content}
 	if m.Reasoning != "" {
 		fields = append(fields, "reasoning_content", m.Reasoning, "thinking", m.Reasoning)
+	}
+	if m.Name != "" {
+		fields = append(fields, "name", m.Name)
 	}
 	if m.Role == "tool" {
 		fields = append(fields, "tool_call_id", m.CallID)

@@ -18,11 +18,14 @@ const (
 	inHeader
 	inReasoning
 	inContent
-	// inCalls means that the reply has reached its tool calls, which last to its end.
+	// inCalls means that the reply has reached its tool calls, or what may be one. The rest of the
+	// reply is held until it ends.
 	inCalls
 	// inForeignMarkup means that the reply has used markup that the parser cannot interpret, so the
 	// reply fails.
 	inForeignMarkup
+	// inBrokenCall means that the reply has a tool call that cannot be read, so the reply fails.
+	inBrokenCall
 )
 
 // A mark is text that ends one section of a reply and begins another. It has that effect only in
@@ -34,14 +37,23 @@ type mark struct {
 
 // A Parser divides one reply into reasoning, content and calls, as it is generated.
 // What it returns does not depend on how the text is divided into tokens.
+//
+// It loses nothing. Whatever is not markup is in one of the three, or else the reply fails. The one
+// exception is a last call that a limit on tokens has cut in half.
 type Parser struct {
 	dialect dialect
 	marks   []mark
-	tools   []engine.Tool
+	tools   []tool
+	// isJSON means that the content is JSON under a schema, so nothing within it is a call.
+	isJSON bool
 	// verbatim means that the parser keeps the white space at the start and the end of the reply.
 	verbatim bool
 
 	section section
+	// interrupted is the section that the reply was in before it reached inCalls.
+	interrupted section
+	// header is the text so far of the section inHeader.
+	header string
 	// pending is text that has not been returned yet, because it may be the start of a mark or of a
 	// multi-byte character. In the section inCalls, it holds all of that section so far.
 	pending string
@@ -59,7 +71,7 @@ type Parser struct {
 
 // newParser returns a parser for the reply to a prompt. If the prompt ends with a mark, such as
 // <think>, the reply starts in that mark's section.
-func newParser(d dialect, prompt string, tools []engine.Tool) *Parser {
+func newParser(d dialect, prompt string, tools []tool) *Parser {
 	p := &Parser{dialect: d, tools: tools, section: max(d.start, atStart)}
 	prompt = strings.TrimSpace(prompt)
 	for _, m := range d.allMarks() {
@@ -80,10 +92,13 @@ func (p *Parser) Reasoning() bool { return p.section == inReasoning }
 
 // Err returns an error once the reply has markup that cannot be read. The parser then passes on nothing more.
 func (p *Parser) Err() error {
-	if p.section != inForeignMarkup {
-		return nil
+	switch p.section {
+	case inForeignMarkup:
+		return refuseMarkup("this model began to reason or to call a tool in a markup that Kestrel does not know. Try rewording the request")
+	case inBrokenCall:
+		return errBrokenCall
 	}
-	return refuseMarkup("this model began to reason or to call a tool in a markup that Kestrel does not know. Try rewording the request")
+	return nil
 }
 
 // Feed takes the text of the next token, and returns the pieces of the reply that later tokens can
@@ -102,21 +117,18 @@ func (p *Parser) Feed(text string, control bool) []engine.Piece {
 	return p.take()
 }
 
-// Finish returns the remaining pieces of the reply. If the reply was cut short, an incomplete last
-// tool call is dropped. Otherwise, if no tool call can be parsed, the text of the calls is returned
-// as content.
+// Finish returns the remaining pieces of the reply. The caller must check Err afterwards. If the
+// reply was cut short, an incomplete last tool call is dropped.
 func (p *Parser) Finish(cutShort bool) []engine.Piece {
-	if p.section == inCalls {
-		calls := p.dialect.findCalls(strings.ToValidUTF8(p.pending, "\uFFFD"), p.tools)
-		for _, call := range calls {
-			p.pieces = append(p.pieces, engine.Piece{Call: &call})
+	for p.section == inCalls {
+		p.readCalls(cutShort)
+		for p.section != inCalls && p.advance() {
 		}
-		if calls != nil || cutShort {
-			return p.take()
-		}
-		p.enter(inContent)
 	}
 	p.pass(p.pending)
+	if p.section == inHeader {
+		p.endHeader(cutShort)
+	}
 	return p.take()
 }
 
@@ -138,13 +150,22 @@ func (p *Parser) advance() bool {
 		return false
 	}
 	p.pass(p.pending[:at])
-	p.enter(found.to)
-	if found.to != inCalls {
-		// Drop the text that marks the new section. Only the mark that opens tool calls is kept, because the
-		// pattern that parses a call may begin with it.
-		at += len(found.text)
-	}
 	p.pending = p.pending[at:]
+	if found.to == inCalls {
+		// Keep the mark, and the white space before it, since the text may turn out to be no call.
+		p.interrupted = p.section
+		p.section = inCalls
+		return true
+	}
+	p.pending = p.pending[len(found.text):]
+	next := found.to
+	if p.section == inHeader && p.endHeader(false) == inReasoning {
+		next = inReasoning
+	}
+	p.enter(next)
+	if next == inHeader {
+		p.header = found.text
+	}
 	return true
 }
 
@@ -157,6 +178,7 @@ func (p *Parser) firstMark() (at int, found *mark) {
 		for i, m := range p.marks {
 			switch {
 			case m.from&p.section == 0:
+			case m.to == inCalls && p.section == inContent && p.isJSON && (p.begun || trimLeft(p.pending[:at]) != ""):
 			case strings.HasPrefix(rest, m.text):
 				return at, &p.marks[i]
 			case strings.HasPrefix(m.text, rest):
@@ -176,6 +198,10 @@ func (p *Parser) enter(next section) {
 // pass adds text to the current section of the reply. It removes control tokens, and the white
 // space at the start and the end of the section.
 func (p *Parser) pass(text string) {
+	if p.section == inHeader {
+		p.header += text
+		return
+	}
 	for _, control := range p.controls {
 		text = strings.ReplaceAll(text, control, "")
 	}
@@ -188,7 +214,7 @@ func (p *Parser) pass(text string) {
 	case text == "":
 	case p.section == inReasoning:
 		p.pieces = append(p.pieces, engine.Piece{Reasoning: text})
-	case p.section&(inHeader|inForeignMarkup) == 0:
+	case p.Err() == nil:
 		p.pieces = append(p.pieces, engine.Piece{Content: text})
 	}
 }

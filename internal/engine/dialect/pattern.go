@@ -1,7 +1,6 @@
 package dialect
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/json"
 	"regexp"
@@ -11,6 +10,7 @@ import (
 	"unicode"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/grammar"
 )
 
 // A pattern shows how a tool call, or one of its arguments, is written. It is text with slots:
@@ -22,18 +22,31 @@ import (
 //	$KEY        an argument's name
 //	$TYPE       whether its value is a string
 //	$VALUE      its value: a string as it is, and anything else in JSON
-//	$ANY        text that means nothing
+//	$HEADER     the rest of a message's header, which means nothing
 //
 // When a reply is parsed, its white space may differ from the pattern's, except within a value.
 type pattern string
 
 var patternPart = regexp.MustCompile(`\$[A-Z]+|[^$]+`)
 
+// typeWords lists what may stand in a $TYPE slot.
+var typeWords = strings.Fields("true false string number integer boolean object array null")
+
 // parts splits the pattern into its slots, such as $NAME, and the literal texts between them.
 func (p pattern) parts() []string { return patternPart.FindAllString(string(p), -1) }
 
 // opening returns the first word of a pattern, which is the text with which a tool call begins.
 func (p pattern) opening() string { return words(p.parts()[0])[0] }
+
+// closing returns the last word of a pattern, or "" if the pattern ends with a slot.
+func (p pattern) closing() string {
+	parts := p.parts()
+	last := words(parts[len(parts)-1])
+	if last[0][0] == '$' {
+		return ""
+	}
+	return last[len(last)-1]
+}
 
 // words divides text at white space, and between tags.
 func words(text string) []string { return strings.Fields(strings.ReplaceAll(text, "><", "> <")) }
@@ -44,72 +57,31 @@ func (p pattern) write(call engine.Call, index int) string {
 	return strings.NewReplacer("$NAME", call.Name, "$INDEX", strconv.Itoa(index), "$JSON", call.Arguments).Replace(string(p))
 }
 
-// findCalls returns the well-formed calls in text.
-func (d dialect) findCalls(text string, tools []engine.Tool) []engine.Call {
-	for _, p := range []pattern{d.call, d.variant} {
-		if calls := d.findPattern(p, text, tools); calls != nil {
-			return calls
+// readCall reads a call of one of the tools at the start of text, and returns the text after it. The
+// call is nil if there is none that can be read.
+func (d dialect) readCall(text string, tools []tool) (_ *engine.Call, rest string) {
+	for _, read := range []func(*reader) bool{
+		func(r *reader) bool { return r.match(d.call) },
+		func(r *reader) bool { return d.variant != "" && r.match(d.variant) },
+		(*reader).jsonCall,
+	} {
+		r := &reader{dialect: d, tools: tools, rest: text, slots: make(map[string]string)}
+		if read(r) {
+			return &engine.Call{Name: r.tool.Name, Arguments: r.slots["$JSON"]}, r.rest
 		}
 	}
-	return findJSONCalls(text, tools)
-}
-
-func (d dialect) findPattern(p pattern, text string, tools []engine.Tool) (calls []engine.Call) {
-	for p != "" {
-		at := strings.Index(text, p.opening())
-		if at < 0 {
-			break
-		}
-		r := &reader{dialect: d, tools: tools, rest: text[at:], slots: make(map[string]string)}
-		if r.match(p) {
-			calls = append(calls, engine.Call{Name: r.slots["$NAME"], Arguments: r.slots["$JSON"]})
-			text = r.rest
-		} else {
-			text = text[at+1:]
-		}
-	}
-	return calls
-}
-
-// findJSONCalls returns the tool calls in text that are written as JSON objects with a name and
-// arguments, in either order.
-func findJSONCalls(text string, tools []engine.Tool) (calls []engine.Call) {
-	for {
-		at := strings.IndexByte(text, '{')
-		if at < 0 {
-			return calls
-		}
-		var call struct {
-			Name                  string
-			Arguments, Parameters json.RawMessage
-		}
-		d := json.NewDecoder(strings.NewReader(text[at:]))
-		if d.Decode(&call) != nil || toolNamed(tools, call.Name) == nil {
-			return calls
-		}
-		arguments := cmp.Or(string(call.Arguments), string(call.Parameters), "{}")
-		if arguments[0] != '{' {
-			return calls
-		}
-		calls = append(calls, engine.Call{Name: call.Name, Arguments: arguments})
-		text = text[at+int(d.InputOffset()):]
-	}
-}
-
-func toolNamed(tools []engine.Tool, name string) *engine.Tool {
-	if at := slices.IndexFunc(tools, func(t engine.Tool) bool { return t.Name == name }); at >= 0 {
-		return &tools[at]
-	}
-	return nil
+	return nil, text
 }
 
 // A reader parses a tool call at the start of some text by matching it against patterns, and
 // collects the values of their slots.
 type reader struct {
 	dialect
-	tools []engine.Tool
+	tools []tool
 	rest  string
 	slots map[string]string
+	// tool is the tool that is called. It is nil until its name has been read.
+	tool *tool
 }
 
 func (r *reader) match(p pattern) bool {
@@ -118,11 +90,17 @@ func (r *reader) match(p pattern) bool {
 		var ok bool
 		switch next := parts[i+1]; part {
 		case "$NAME":
-			ok = r.word(part, "_-./")
-		case "$INDEX", "$TYPE":
-			ok = r.word(part, "")
-		case "$KEY", "$ANY", "$VALUE":
-			ok = r.until(part, words(next)[0])
+			ok = r.name()
+		case "$INDEX":
+			ok = r.word(part) && strings.Trim(r.slots[part], "0123456789") == ""
+		case "$TYPE":
+			ok = r.word(part) && slices.Contains(typeWords, r.slots[part])
+		case "$KEY":
+			ok = r.until(part, words(next)[0]) && !strings.Contains(r.slots[part], "\n")
+		case "$HEADER":
+			ok = r.until(part, next) && restOfHeader.MatchString(r.slots[part])
+		case "$VALUE":
+			ok = r.value(next)
 		case "$JSON":
 			ok = r.object()
 		case "$ARGUMENTS":
@@ -137,24 +115,78 @@ func (r *reader) match(p pattern) bool {
 	return true
 }
 
-// literal consumes the given text, allowing white space before each of its tags and words.
-func (r *reader) literal(text string) bool {
-	for _, word := range words(text) {
-		rest, ok := strings.CutPrefix(trimLeft(r.rest), word)
-		if !ok {
+// jsonCall consumes a call that is a JSON object with a name and arguments, in either order. Models
+// of many families sometimes write that in place of their own markup.
+func (r *reader) jsonCall() bool {
+	if !r.isBare() {
+		r.literal(r.call.opening())
+	}
+	if !r.object() {
+		return false
+	}
+	// The errors are ignored, because the object is valid JSON.
+	d := json.NewDecoder(strings.NewReader(r.slots["$JSON"]))
+	_, _ = d.Token()
+	arguments := ""
+	for d.More() {
+		key, _ := d.Token()
+		var value json.RawMessage
+		_ = d.Decode(&value)
+		var name string
+		switch {
+		case key == "name" && r.tool == nil && json.Unmarshal(value, &name) == nil:
+			r.tool = toolNamed(r.tools, name)
+			if r.tool == nil {
+				return false
+			}
+		case (key == "arguments" || key == "parameters") && arguments == "" && value[0] == '{':
+			arguments = string(value)
+		case key != "type" || string(value) != `"function"`:
 			return false
 		}
-		r.rest = rest
 	}
-	return true
+	r.slots["$JSON"] = cmp.Or(arguments, "{}")
+	if r.isBare() {
+		return r.tool != nil && arguments != ""
+	}
+	r.literal(r.call.closing())
+	return r.tool != nil
 }
 
-// word consumes a run of letters, digits and the characters in others, and stores it in a slot.
-func (r *reader) word(slot, others string) bool {
+// literal consumes the given text, allowing white space before each of its tags and words.
+func (r *reader) literal(text string) (ok bool) {
+	r.rest, ok = cutWords(r.rest, text)
+	return ok
+}
+
+// cutWords returns text without a prefix, allowing white space before each of the prefix's tags and
+// words. If text does not begin so, it is returned as it is.
+func cutWords(text, prefix string) (rest string, found bool) {
+	rest = text
+	for _, word := range words(prefix) {
+		if rest, found = strings.CutPrefix(trimLeft(rest), word); !found {
+			return text, false
+		}
+	}
+	return rest, true
+}
+
+// name consumes the longest of the tools' names that comes next.
+func (r *reader) name() bool {
 	text := trimLeft(r.rest)
-	r.rest = strings.TrimLeftFunc(text, func(c rune) bool {
-		return unicode.IsLetter(c) || unicode.IsDigit(c) || strings.ContainsRune(others, c)
-	})
+	for i, t := range r.tools {
+		if strings.HasPrefix(text, t.Name) && (r.tool == nil || len(t.Name) > len(r.tool.Name)) {
+			r.tool = &r.tools[i]
+			r.rest = text[len(t.Name):]
+		}
+	}
+	return r.tool != nil
+}
+
+// word consumes a run of letters and digits, and stores it in a slot.
+func (r *reader) word(slot string) bool {
+	text := trimLeft(r.rest)
+	r.rest = strings.TrimLeftFunc(text, func(c rune) bool { return unicode.IsLetter(c) || unicode.IsDigit(c) })
 	r.slots[slot] = text[:len(text)-len(r.rest)]
 	return r.slots[slot] != ""
 }
@@ -167,6 +199,42 @@ func (r *reader) until(slot, end string) bool {
 	}
 	return at >= 0
 }
+
+// value consumes an argument's value, which may itself have the tags of arguments in it. The value
+// ends at the first text end that closes no argument within it, and that is followed by another
+// argument or by the end of the call.
+func (r *reader) value(end string) bool {
+	opening := r.argument.opening()
+	if r.valuesHaveOwnLines() {
+		opening = "\n" + opening
+	}
+	closing := words(end)[0]
+	_, endOfCall, _ := strings.Cut(string(r.call), "$ARGUMENTS")
+	open := 0
+	for at := range len(r.rest) {
+		if strings.HasPrefix(r.rest[at:], opening) {
+			open++
+		}
+		if !strings.HasPrefix(r.rest[at:], closing) {
+			continue
+		}
+		after, closes := cutWords(r.rest[at:], end)
+		_, isLast := cutWords(after, endOfCall)
+		_, hasNext := cutWords(after, r.argument.opening())
+		switch {
+		case !closes:
+		case open > 0:
+			open--
+		case isLast || hasNext:
+			r.slots["$VALUE"] = r.rest[:at]
+			r.rest = r.rest[at:]
+			return true
+		}
+	}
+	return false
+}
+
+func (d dialect) valuesHaveOwnLines() bool { return strings.Contains(string(d.argument), "\n$VALUE\n") }
 
 func (r *reader) object() bool {
 	var raw json.RawMessage
@@ -189,10 +257,10 @@ func (r *reader) arguments() bool {
 		}
 		key := r.slots["$KEY"]
 		value := r.slots["$VALUE"]
-		if strings.Contains(string(r.argument), "\n$VALUE\n") {
+		if r.valuesHaveOwnLines() {
 			value = strings.TrimSuffix(strings.TrimPrefix(value, "\n"), "\n")
 		}
-		members = append(members, quote(key)+": "+r.typed(key, value))
+		members = append(members, grammar.Quote(key)+": "+r.typed(key, value))
 	}
 	r.slots["$JSON"] = "{" + strings.Join(members, ", ") + "}"
 	return true
@@ -201,52 +269,13 @@ func (r *reader) arguments() bool {
 // typed converts an argument's value to JSON. To decide whether a value such as 42 is a number or a
 // string, it uses the $TYPE slot if the dialect has one, and otherwise the tool's schema.
 func (r *reader) typed(key, value string) string {
-	mayBeString := r.slots["$TYPE"] == r.isString
-	mayBeNull := false
 	if r.isString == "" {
-		kinds := kindsOf(toolNamed(r.tools, r.slots["$NAME"]), key)
-		mayBeString = strings.Contains(kinds, `"string"`)
-		mayBeNull = strings.Contains(kinds, `"null"`)
+		return r.tool.schema().ArgumentJSON(key, value)
 	}
-	// Accept Python's True, False and None. Some chat templates print values that way, so their
-	// models write them too.
-	trimmed := strings.TrimSpace(value)
-	trimmed = cmp.Or(map[string]string{"True": "true", "False": "false", "None": "null"}[trimmed], trimmed)
-	mustBeString := mayBeString && (!mayBeNull || trimmed != "null")
-	if json.Valid([]byte(trimmed)) && !mustBeString {
-		return trimmed
+	if other, ok := grammar.Unquoted(value); ok && r.slots["$TYPE"] != r.isString {
+		return other
 	}
-	return quote(value)
-}
-
-// kindsOf returns the JSON text of all the types that a tool allows for an argument.
-func kindsOf(tool *engine.Tool, key string) string {
-	type typed struct{ Type json.RawMessage }
-	var schema struct {
-		Properties map[string]struct {
-			typed
-			AnyOf, OneOf []typed
-		}
-	}
-	if tool != nil {
-		// A schema that cannot be parsed is treated as one that names no types.
-		_ = json.Unmarshal(tool.Parameters, &schema)
-	}
-	property := schema.Properties[key]
-	kinds := string(property.Type)
-	for _, alternative := range slices.Concat(property.AnyOf, property.OneOf) {
-		kinds += string(alternative.Type)
-	}
-	return kinds
-}
-
-func quote(text string) string {
-	var quoted bytes.Buffer
-	e := json.NewEncoder(&quoted)
-	e.SetEscapeHTML(false)
-	// The error is ignored, because encoding a string as JSON cannot fail.
-	_ = e.Encode(text)
-	return strings.TrimSuffix(quoted.String(), "\n")
+	return grammar.Quote(value)
 }
 
 func trimLeft(text string) string { return strings.TrimLeftFunc(text, unicode.IsSpace) }

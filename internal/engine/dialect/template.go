@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/ardanlabs/jinja"
@@ -19,6 +22,7 @@ const chatML = "{% for m in messages %}<|im_start|>{{ m.role }}\n{{ m.content }}
 type Template struct {
 	dialect
 	jinja    *jinja.Template
+	source   string
 	bos, eos string
 
 	// reasons means that the model has markup for reasoning before it answers.
@@ -32,7 +36,7 @@ type Template struct {
 // Compile parses a chat template. bos and eos are the texts of the model's beginning-of-sequence
 // and end-of-sequence tokens.
 func Compile(source, bos, eos string) (*Template, error) {
-	compiled, err := jinja.Compile(cmp.Or(source, chatML))
+	compiled, err := jinja.Compile(asInPython(cmp.Or(source, chatML)))
 	if err != nil {
 		return nil, fmt.Errorf("the model's chat template cannot be read: %w", err)
 	}
@@ -40,7 +44,7 @@ func Compile(source, bos, eos string) (*Template, error) {
 	known := !d.unknown
 	hasCalls := known && strings.Contains(source, "tool_calls")
 	return &Template{
-		dialect: d, jinja: compiled, bos: bos, eos: eos,
+		dialect: d, jinja: compiled, source: source, bos: bos, eos: eos,
 		reasons:        d.start == inHeader || (d.think.end != "" && strings.Contains(source, d.think.end)),
 		rendersTools:   known && strings.Contains(source, "tools"),
 		rendersCalls:   hasCalls && !d.ownCalls,
@@ -60,6 +64,8 @@ type Turn struct {
 	Grammar string
 	// Parser divides the model's reply into reasoning, content and tool calls.
 	Parser *Parser
+
+	demands demands
 }
 
 // Begin renders the prompt for a request, and prepares to parse the reply. Its errors are all
@@ -78,17 +84,25 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 	if err := t.checkMarkup(req); err != nil {
 		return turn, err
 	}
-	variables, err := t.variables(req)
+	messages, err := t.messages(req)
 	if err != nil {
 		return turn, err
 	}
-	turn.Prompt, err = t.jinja.RenderValues(variables)
+	turn.Prompt, err = t.render(req, messages)
 	if err != nil {
 		return turn, engine.Refuse("the model's chat template refuses this conversation: %v", err)
 	}
-	turn.Parser = newParser(t.dialect, turn.Prompt, req.Tools)
-	turn.Grammar, err = t.constraint(req, turn.Parser.section)
-	return turn, err
+	turn.demands = demandsOf(req)
+	turn.Parser = newParser(t.dialect, turn.Prompt, slices.Concat(turn.demands.tools, toolsOf(req.Forbidden)))
+	turn.Parser.isJSON = turn.demands.schema != nil
+	if err := t.checkOpening(turn.Prompt, turn.Parser.section); err != nil {
+		return turn, err
+	}
+	turn.Grammar, err = t.constraint(turn.demands, turn.Parser.section)
+	if err != nil {
+		return turn, err
+	}
+	return turn, turn.demands.prepare()
 }
 
 // checkedTools validates the request's tools and returns them. A tool without parameters is given
@@ -108,21 +122,36 @@ func checkedTools(req engine.Request) (tools []engine.Tool, err error) {
 		if tool.Name == "" || !json.Valid(tool.Parameters) {
 			return nil, engine.Refuse("the tool %q needs a name, and parameters in JSON", tool.Name)
 		}
+		if slices.ContainsFunc(tools, func(other engine.Tool) bool { return other.Name == tool.Name }) {
+			return nil, engine.Refuse("the request has two tools named %.60q", tool.Name)
+		}
 		tools = append(tools, tool)
 	}
 	return tools, nil
 }
 
-// variables returns the variables with which to render the chat template. They are the same as
-// Hugging Face's transformers library passes.
-func (t *Template) variables(req engine.Request) (map[string]jinja.Value, error) {
-	messages, err := t.messages(req)
-	variables := map[string]jinja.Value{
-		"messages":              jinja.NewList(messages),
+// unknownDate is what a template is told when it asks for the date. The clock must not change a
+// prompt, or a reply could be neither compared nor repeated offline on another day.
+const unknownDate = "unknown"
+
+// render runs the chat template on messages, with the tools and the settings of a request. The
+// variables are the same as Hugging Face's transformers library passes.
+func (t *Template) render(req engine.Request, messages []engine.Message) (string, error) {
+	var values []jinja.Value
+	for _, m := range messages {
+		values = append(values, t.message(m))
+	}
+	variables := pythonFunctions()
+	maps.Copy(variables, map[string]jinja.Value{
+		"messages":              jinja.NewList(values),
 		"add_generation_prompt": jinja.NewBool(true),
 		"bos_token":             jinja.NewString(t.bos),
 		"eos_token":             jinja.NewString(t.eos),
-	}
+		"yesterday":             jinja.NewString(unknownDate),
+		"strftime_now": jinja.NewCallable("strftime_now", func([]jinja.Value, map[string]jinja.Value) (jinja.Value, error) {
+			return jinja.NewString(unknownDate), nil
+		}),
+	})
 	if len(req.Tools) > 0 && t.rendersTools {
 		var tools []jinja.Value
 		for _, tool := range req.Tools {
@@ -133,17 +162,27 @@ func (t *Template) variables(req engine.Request) (map[string]jinja.Value, error)
 	}
 	if req.Effort != "" {
 		thinking := jinja.NewBool(req.Effort != engine.EffortNone)
-		effort := req.Effort
-		if effort == engine.EffortNone {
-			// When the user wants no reasoning, ask the template for low effort, because some
-			// models always reason and do not accept "none".
-			effort = engine.EffortLow
-		}
 		variables["enable_thinking"] = thinking
 		variables["thinking"] = thinking
-		variables["reasoning_effort"] = jinja.NewString(string(effort))
+		variables["reasoning_effort"] = jinja.NewString(string(t.nearestEffort(req.Effort)))
 	}
-	return variables, err
+	return t.jinja.RenderValues(variables)
+}
+
+// nearestEffort returns the level of reasoning to ask the template for. Some templates know only a
+// few levels, and take any other for their highest.
+func (t *Template) nearestEffort(effort engine.Effort) engine.Effort {
+	names := func(level engine.Effort) bool {
+		return regexp.MustCompile(`reasoning_effort *(==|in|not in) *(\[[^\]]*)?['"]` + regexp.QuoteMeta(string(level)) + `['"]`).MatchString(t.source)
+	}
+	switch {
+	case effort == engine.EffortNone && !names(engine.EffortNone):
+		// Some models always reason, and do not accept "none".
+		return engine.EffortLow
+	case effort != engine.EffortNone && effort != engine.EffortHigh && !names(effort) && names(engine.EffortHigh):
+		return engine.EffortHigh
+	}
+	return effort
 }
 
 // dict makes a Jinja dictionary from alternating keys and values.
@@ -169,6 +208,12 @@ func fromJSON(text string) jinja.Value {
 
 func nextValue(d *json.Decoder) jinja.Value {
 	token, _ := d.Token()
+	if number, ok := token.(json.Number); ok && !strings.ContainsAny(string(number), ".eE") {
+		if _, err := number.Int64(); err != nil {
+			// The library would round an integer that is this large. A string keeps its digits.
+			return jinja.NewString(string(number))
+		}
+	}
 	if _, nested := token.(json.Delim); !nested {
 		return jinja.FromGoValue(token)
 	}

@@ -56,10 +56,32 @@ func (d dialect) checkMarkup(req engine.Request) error {
 	case len(req.Tools) > 0 && d.foreignCalls:
 		return refuseMarkup("this model calls tools in a markup that Kestrel does not know. Offer it no tools")
 	case wantsReasoning && slices.ContainsFunc(d.foreignTags, reasoningTag.MatchString):
-		return refuseMarkup("this model reasons in a markup that Kestrel does not know. Turn reasoning off")
+		return refuseMarkup(foreignReasoning)
 	}
 	return nil
 }
+
+// lastTag matches a tag at the end of a prompt, with at most one word after it.
+var lastTag = regexp.MustCompile(`(` + markupTag.String() + `)\w*\s*$`)
+
+// closingTag matches the tags that end a section, among those that markupTag has found.
+var closingTag = regexp.MustCompile(`(?i)^./|end|close|stop`)
+
+// checkOpening refuses a prompt that ends by opening the model's reasoning with a tag that the
+// parser does not know, since the reasoning would pass for content.
+func (t *Template) checkOpening(prompt string, begins section) error {
+	const longestTag = 100
+	found := lastTag.FindStringSubmatch(prompt[max(len(prompt)-longestTag, 0):])
+	if found == nil || begins == inReasoning || !strings.Contains(t.source, found[1]) {
+		return nil
+	}
+	if reasoningTag.MatchString(found[0]) && !closingTag.MatchString(found[1]) {
+		return refuseMarkup(foreignReasoning)
+	}
+	return nil
+}
+
+const foreignReasoning = "this model reasons in a markup that Kestrel does not know. Turn reasoning off"
 
 func refuseMarkup(problem string) error {
 	return engine.Refuse("%s, or save the model with `kestrel export MODEL FILE` and run that file with llama.cpp's own llama-server", problem)

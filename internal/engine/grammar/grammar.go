@@ -1,15 +1,17 @@
 // Package grammar writes grammars in GBNF, which llama.cpp uses to restrict what a model
 // may write. Its main work is to turn JSON schemas into such grammars.
 //
-// A schema's grammar allows only JSON that matches the schema, but not all such
-// JSON: properties come in the order in which they are declared, for example. The one
-// exception is oneOf, which is taken to mean anyOf.
+// A grammar cannot say everything that a schema can. It does not keep a value from matching two
+// alternatives of oneOf, for example. So whatever was written under a schema's grammar must still
+// pass Schema.Validate. Nor does a grammar allow every way to write a valid value:
+// docs/reference/engines.md lists what it leaves out.
 package grammar
 
 import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 )
 
@@ -19,8 +21,17 @@ type Expr string
 // Empty matches only the empty string.
 const Empty Expr = `""`
 
-// maxRepeats is the largest count that llama.cpp accepts in a repetition.
-const maxRepeats = 1999
+// never stands for an expression that matches nothing. GBNF cannot say that, so Sequence, OneOf
+// and Optional take it out.
+const never Expr = ""
+
+const (
+	// blockRepeats is the largest count that one repetition is given, since llama.cpp accepts none
+	// of 2,000 or more. Larger counts are made of blocks of this size.
+	blockRepeats = 1000
+	// maxRepeats is the largest count that a grammar keeps track of.
+	maxRepeats = 1000 * blockRepeats
+)
 
 // unbounded, as the maximum count of a repetition, means that there is no limit.
 const unbounded = -1
@@ -43,6 +54,9 @@ func (b *Builder) Finish(root Expr) string {
 // name adds a rule for an expression and returns the rule's name, so that the expression can be
 // used many times but written once.
 func (b *Builder) name(body Expr) Expr {
+	if body == never {
+		return never
+	}
 	b.rules = append(b.rules, body)
 	return ruleName(len(b.rules) - 1)
 }
@@ -72,15 +86,25 @@ func escape(r rune) string {
 }
 
 // Sequence matches its parts one after another.
-func Sequence(parts ...Expr) Expr { return group(parts, " ") }
+func Sequence(parts ...Expr) Expr {
+	switch {
+	case len(parts) == 0:
+		return Empty
+	case slices.Contains(parts, never):
+		return never
+	}
+	return group(parts, " ")
+}
 
-// OneOf matches any one of the choices. There must be at least one.
-func OneOf(choices ...Expr) Expr { return group(choices, " | ") }
+// OneOf matches any one of the choices.
+func OneOf(choices ...Expr) Expr {
+	return group(slices.DeleteFunc(slices.Clone(choices), func(e Expr) bool { return e == never }), " | ")
+}
 
 func group(parts []Expr, separator string) Expr {
 	switch len(parts) {
 	case 0:
-		return Empty
+		return never
 	case 1:
 		return parts[0]
 	}
@@ -92,18 +116,49 @@ func group(parts []Expr, separator string) Expr {
 }
 
 // Optional matches e, or nothing.
-func Optional(e Expr) Expr { return "(" + e + ")?" }
-
-// repeat matches between minCount and maxCount repetitions of e. A maxCount that llama.cpp would
-// refuse is lowered to maxRepeats.
-func (b *Builder) repeat(e Expr, minCount, maxCount int) Expr {
-	switch maxCount {
-	case 0:
+func Optional(e Expr) Expr {
+	if e == never {
 		return Empty
-	case unbounded:
-		return Expr(fmt.Sprintf("%s{%d,}", b.name(e), minCount))
 	}
-	return Expr(fmt.Sprintf("%s{%d,%d}", b.name(e), minCount, max(minCount, min(maxCount, maxRepeats))))
+	return "(" + e + ")?"
+}
+
+// Any matches any number of repetitions of e.
+func (b *Builder) Any(e Expr) Expr { return b.repeat(e, 0, unbounded) }
+
+// repeat matches between minCount and maxCount repetitions of e. A maxCount above maxRepeats is no
+// limit, and a minCount above it cannot be met.
+func (b *Builder) repeat(e Expr, minCount, maxCount int) Expr {
+	switch {
+	case minCount > maxRepeats || (maxCount != unbounded && minCount > maxCount):
+		return never
+	case maxCount == 0 || (e == never && minCount == 0):
+		return Empty
+	case e == never:
+		return never
+	}
+	e = b.name(e)
+	times := func(low, high int) Expr {
+		if high == 0 {
+			return Empty
+		}
+		return b.name(Expr(fmt.Sprintf("%s{%d,%d}", e, low, high)))
+	}
+	block := sync.OnceValue(func() Expr { return times(blockRepeats, blockRepeats) })
+	partOfBlock := sync.OnceValue(func() Expr { return times(0, blockRepeats-1) })
+
+	parts := []Expr{times(minCount%blockRepeats, minCount%blockRepeats)}
+	for range minCount / blockRepeats {
+		parts = append(parts, block())
+	}
+	if maxCount == unbounded || maxCount > maxRepeats {
+		return Sequence(append(parts, e+"*")...)
+	}
+	optional := times(0, (maxCount-minCount)%blockRepeats)
+	for range (maxCount - minCount) / blockRepeats {
+		optional = b.name(OneOf(partOfBlock(), Sequence(block(), optional)))
+	}
+	return Sequence(append(parts, optional)...)
 }
 
 // Through returns an expression that matches any text up to and including the first occurrence of

@@ -6,388 +6,279 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/big"
+	"net/url"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/santhosh-tekuri/jsonschema/v6"
 )
 
-// jsonRules are the rules for generic JSON, which every grammar includes. They limit white space,
-// because a model that is allowed any amount of it sometimes never stops.
-const jsonRules = `ws ::= | " " | "\n" [ \t]{0,20}
-char ::= [^"\\\x00-\x1F] | "\\" (["\\/bfnrt] | "u" [0-9a-fA-F]{4})
-string ::= "\"" char* "\""
-integer ::= "-"? ("0" | [1-9] [0-9]{0,17})
-number ::= integer ("." [0-9]{1,17})? ([eE] [-+]? [0-9]{1,2})?
-boolean ::= "true" | "false"
-member ::= string ":" ws value
-object ::= "{" ws (member ("," ws member)* ws)? "}"
-array ::= "[" ws (value ("," ws value)* ws)? "]"
-value ::= object | array | string | number | boolean | "null"
-`
+// annotations lists the keywords that say nothing about which values are valid.
+var annotations = strings.Fields(`$schema $comment id title description default examples example deprecated readOnly writeOnly
+	contentEncoding contentMediaType contentSchema discriminator nullable propertyOrdering markdownDescription
+	enumNames enumDescriptions externalDocs`)
 
-// unenforceable lists the JSON Schema keywords that this package cannot express in a grammar. A
-// schema that uses one is refused.
-var unenforceable = []string{
-	"not", "if", "multipleOf", "contains", "patternProperties", "dependentRequired", "dependentSchemas",
-	"minProperties", "maxProperties", "$dynamicRef",
+// maxDepth limits how deeply a schema is nested, counting its references.
+const maxDepth = 200
+
+// Schema is a JSON schema that has been read. The grammar, the types of a tool's arguments and the
+// validation all come from it. It is not safe for concurrent use.
+type Schema struct {
+	raw  json.RawMessage
+	root *node
+	// nodes holds the parts of the schema that have been read, by their JSON pointers.
+	nodes map[string]*node
+	// idle lists the JSON pointers of the keywords that are annotations, or null.
+	idle []string
+
+	// library and validator are nil until a value is validated.
+	library   *jsonschema.Compiler
+	validator *jsonschema.Schema
 }
 
-const maxDepth = 64
+// A node is one schema within a Schema, with the keywords that a grammar can express.
+type node struct {
+	pointer string
+	// err says why no grammar can be made for the node. Its other fields are still filled in.
+	err error
+	// impossible means that no value is valid, as for the schema false.
+	impossible bool
+	// restricts means that the node asks more than its types and its constants do.
+	restricts bool
 
-// A schema has the keywords of a JSON schema that affect its grammar.
-type schema struct {
-	Ref                 string `json:"$ref"`
-	Type                types
-	Const               json.RawMessage
-	Enum                []json.RawMessage
-	AnyOf, OneOf, AllOf []json.RawMessage
+	ref                 string
+	allOf, anyOf, oneOf []*node
+	types               []string
+	constants           []json.RawMessage
 
-	Properties           members
-	Required             []string
-	AdditionalProperties json.RawMessage
+	names                []string
+	properties           map[string]*node
+	required             []string
+	additional, keyNames *node
 
-	Items              json.RawMessage
-	PrefixItems        []json.RawMessage
-	MinItems, MaxItems *uint32
-	UniqueItems        bool
+	prefix             []*node
+	items              *node
+	minItems, maxItems *int64
 
-	MinLength, MaxLength *uint32
-	Pattern, Format      string
+	minLength, maxLength *int64
+	pattern, format      string
 
-	Minimum, Maximum                   *float64
-	ExclusiveMinimum, ExclusiveMaximum *float64
+	lows, highs []bound
 }
 
-// Schema returns an expression that matches only JSON that is valid under a schema. It returns an
-// error if the schema has a restriction that a grammar cannot enforce.
-func (b *Builder) Schema(raw json.RawMessage) (Expr, error) {
-	c := &compiler{Builder: b, root: raw, refs: make(map[string]Expr)}
-	return c.value(raw), c.err
-}
-
-// Property describes one property in the schema of an object. It is for callers that write objects
-// in some other syntax than JSON.
-type Property struct {
-	Name     string
-	Required bool
-	// JSON is an expression that matches the property's value, written in JSON.
-	JSON Expr
-	// IsString means that the property's value can only be a string.
-	IsString bool
-	// Choices lists the strings that the value may be, if the schema has an enum.
-	Choices []string
-}
-
-// Properties returns the properties that the schema of an object declares, in order.
-func (b *Builder) Properties(raw json.RawMessage) (properties []Property, err error) {
-	c := &compiler{Builder: b, root: raw, refs: make(map[string]Expr)}
-	object := c.parse(raw)
-	for _, m := range object.Properties {
-		s := c.parse(m.value)
-		p := Property{Name: m.name, Required: slices.Contains(object.Required, m.name), JSON: c.value(m.value)}
-		p.IsString = slices.Equal(s.Type, types{"string"})
-		for _, choice := range s.Enum {
-			var text string
-			if json.Unmarshal(choice, &text) == nil {
-				p.Choices = append(p.Choices, text)
-			}
-		}
-		properties = append(properties, p)
-	}
-	return properties, c.err
-}
-
-// A compiler translates one JSON schema into grammar rules. It keeps the first error that it meets,
-// so callers need to check just once.
-type compiler struct {
-	*Builder
-	root  json.RawMessage
-	refs  map[string]Expr
-	depth int
-	err   error
-}
-
-func (c *compiler) fail(format string, args ...any) Expr {
-	if c.err == nil {
-		c.err = fmt.Errorf(format, args...)
-	}
-	return Empty
-}
-
-func (c *compiler) parse(raw json.RawMessage) (s schema) {
-	if raw == nil || string(raw) == "true" {
-		return s
-	}
-	var keywords map[string]json.RawMessage
-	if json.Unmarshal(raw, &keywords) != nil {
-		c.fail("%.40s is not a JSON object, so it cannot be used as a schema", raw)
-	}
-	if err := json.Unmarshal(raw, &s); err != nil {
-		c.fail("the schema is not valid JSON Schema: %w", err)
-	}
-	for _, keyword := range unenforceable {
-		if keywords[keyword] != nil {
-			c.fail("Kestrel cannot make a reply obey the JSON Schema keyword %s", keyword)
-		}
-	}
+// Parse reads a JSON schema. It does not fail, because even a faulty schema can tell the types of a
+// tool's arguments. Faults are reported when a grammar or a validator is made.
+func Parse(raw json.RawMessage) *Schema {
+	s := &Schema{raw: raw, nodes: make(map[string]*node)}
+	s.root = s.read("", bytes.TrimSpace(raw))
 	return s
 }
 
-func (c *compiler) value(raw json.RawMessage) Expr { return c.valueOfType(raw, nil) }
-
-// valueOfType returns an expression for a schema. If the schema names no types, it inherits outer,
-// the types of the schema of which it is an alternative.
-func (c *compiler) valueOfType(raw json.RawMessage, outer types) Expr {
-	c.depth++
-	defer func() { c.depth-- }()
-	if c.depth > maxDepth || c.err != nil {
-		return c.fail("the schema is nested more than %d levels deep", maxDepth)
+func (s *Schema) read(pointer string, raw json.RawMessage) *node {
+	if n := s.nodes[pointer]; n != nil {
+		return n
 	}
-	s := c.parse(raw)
-	if s.Type == nil {
-		s.Type = outer
-	}
-	alternatives := slices.Concat(s.AnyOf, s.OneOf)
-	combinesSchemas := s.Ref != "" || s.AllOf != nil || alternatives != nil
-	var choices []Expr
+	n := &node{pointer: pointer}
+	s.nodes[pointer] = n
+	keywords, isObject := membersOf(raw)
 	switch {
-	case s.restricts() && combinesSchemas:
-		return c.fail("Kestrel cannot make a reply obey a schema that has other restrictions beside $ref, allOf, anyOf or oneOf")
-	case s.Ref != "":
-		return c.reference(s.Ref)
-	case len(s.AllOf) == 1:
-		return c.valueOfType(s.AllOf[0], s.Type)
-	case s.AllOf != nil:
-		return c.object(c.merge(s.AllOf))
-	case s.Const != nil:
-		return jsonLiteral(s.Const)
-	case s.Enum != nil:
-		for _, choice := range s.Enum {
-			choices = append(choices, jsonLiteral(choice))
-		}
-	case alternatives != nil:
-		for _, alternative := range alternatives {
-			choices = append(choices, c.valueOfType(alternative, s.Type))
-		}
+	case string(raw) == "true":
+	case string(raw) == "false":
+		n.impossible = true
+	case !isObject:
+		n.err = fmt.Errorf("%.40s is not a JSON object, so it cannot be used as a schema", raw)
+	case strings.Count(pointer, "/") > maxDepth:
+		n.err = errTooDeep
 	default:
-		for _, kind := range s.kinds() {
-			choices = append(choices, c.typed(kind, s))
+		for _, keyword := range keywords {
+			n.err = cmp.Or(n.err, s.readKeyword(n, keyword.name, keyword.value))
 		}
 	}
-	if choices == nil {
-		return c.fail("no JSON value can match the schema %.60s", raw)
+	return n
+}
+
+// readKeyword adds one keyword to a node. A keyword that it does not list is an error, so that none
+// is ever ignored.
+func (s *Schema) readKeyword(n *node, keyword string, raw json.RawMessage) (err error) {
+	at := child(n.pointer, keyword)
+	isAbsent := string(raw) == "null" && keyword != "const"
+	if isAbsent || slices.Contains(annotations, keyword) || strings.HasPrefix(keyword, "x-") {
+		s.idle = append(s.idle, at)
+		return nil
 	}
-	return c.name(OneOf(choices...))
-}
-
-// restricts reports whether the schema restricts a value in any way other than by its type.
-func (s schema) restricts() bool {
-	hasStructure := s.Properties != nil || s.Required != nil || s.Items != nil || s.PrefixItems != nil
-	limitsLength := cmp.Or(s.MinItems, s.MaxItems, s.MinLength, s.MaxLength) != nil
-	return hasStructure || limitsLength || s.Pattern != "" || s.isBounded()
-}
-
-func (s schema) isBounded() bool {
-	return cmp.Or(s.Minimum, s.Maximum, s.ExclusiveMinimum, s.ExclusiveMaximum) != nil
-}
-
-// kinds returns the types that a value may have.
-func (s schema) kinds() []string {
-	switch {
-	case s.Type != nil:
-		return s.Type
-	case s.Properties != nil:
-		return []string{"object"}
-	}
-	return []string{"object", "array", "string", "number", "boolean", "null"}
-}
-
-func (c *compiler) typed(kind string, s schema) Expr {
-	switch kind {
-	case "object":
-		return c.object(s)
-	case "array":
-		return c.array(s)
-	case "string":
-		return c.text(s)
-	case "integer", "number":
-		return c.number(kind, s)
-	case "boolean":
-		return "boolean"
-	case "null":
-		return Literal("null")
-	}
-	return c.fail("JSON Schema has no type %.20q", kind)
-}
-
-// reference returns the rule for a $ref. It names the rule before compiling it, since a schema may
-// refer to itself.
-func (c *compiler) reference(ref string) Expr {
-	if c.refs[ref] == "" {
-		at := len(c.rules)
-		c.refs[ref] = c.name(Empty)
-		body := c.value(c.resolve(ref))
-		c.rules[at] = body
-	}
-	return c.refs[ref]
-}
-
-func (c *compiler) resolve(ref string) json.RawMessage {
-	path := strings.Split(ref, "/")
-	at := c.root
-	for _, step := range path[1:] {
-		var object map[string]json.RawMessage
-		// The error is ignored. If this part of the schema is not a JSON object, the map stays
-		// empty, and the reference is reported as leading nowhere.
-		_ = json.Unmarshal(at, &object)
-		at = object[strings.NewReplacer("~1", "/", "~0", "~").Replace(step)]
-	}
-	if path[0] != "#" || at == nil {
-		c.fail("the reference %.80q in $ref names no part of this JSON schema", ref)
-	}
-	return at
-}
-
-// merge combines the schemas of several objects into one that has all of their properties, as allOf
-// requires.
-func (c *compiler) merge(parts []json.RawMessage) (whole schema) {
-	for _, raw := range parts {
-		part := c.parse(raw)
-		if part.Ref != "" {
-			part = c.parse(c.resolve(part.Ref))
+	n.restricts = n.restricts || n.constants != nil || !slices.Contains([]string{"type", "enum", "const"}, keyword)
+	switch keyword {
+	case "$id", "$anchor":
+	case "$defs", "definitions":
+		_, _, err = s.readMap(at, raw)
+	case "$ref":
+		err = json.Unmarshal(raw, &n.ref)
+	case "allOf":
+		n.allOf, err = s.readList(at, raw)
+	case "anyOf":
+		n.anyOf, err = s.readList(at, raw)
+	case "oneOf":
+		n.oneOf, err = s.readList(at, raw)
+	case "not":
+		if inner, isObject := membersOf(raw); !isObject || len(inner) > 0 {
+			return unenforceable(keyword)
 		}
-		if part.Properties == nil || slices.ContainsFunc(part.Properties, func(m member) bool { return whole.Properties.has(m.name) }) {
-			c.fail("Kestrel supports the JSON Schema keyword allOf only for objects that declare different properties")
+		n.impossible = true
+	case "type":
+		if raw[0] == '"' {
+			raw = fmt.Appendf(nil, "[%s]", raw)
 		}
-		whole.Properties = append(whole.Properties, part.Properties...)
-		whole.Required = append(whole.Required, part.Required...)
+		err = json.Unmarshal(raw, &n.types)
+		if i := slices.IndexFunc(n.types, func(t string) bool { return !slices.Contains(allKinds, t) }); i >= 0 {
+			return fmt.Errorf("JSON Schema has no type %.20q", n.types[i])
+		}
+	case "const":
+		n.constants = []json.RawMessage{raw}
+	case "enum":
+		err = json.Unmarshal(raw, &n.constants)
+	case "properties":
+		n.names, n.properties, err = s.readMap(at, raw)
+	case "required":
+		err = json.Unmarshal(raw, &n.required)
+	case "additionalProperties":
+		n.additional = s.read(at, raw)
+	case "propertyNames":
+		n.keyNames = s.read(at, raw)
+	case "prefixItems":
+		n.prefix, err = s.readList(at, raw)
+	case "items", "additionalItems":
+		// Older versions of JSON Schema list a tuple's elements in items, and describe any further
+		// ones in additionalItems.
+		if raw[0] == '[' {
+			n.prefix, err = s.readList(at, raw)
+		} else if keyword == "items" || n.items == nil {
+			n.items = s.read(at, raw)
+		}
+	case "minItems":
+		err = json.Unmarshal(raw, &n.minItems)
+	case "maxItems":
+		err = json.Unmarshal(raw, &n.maxItems)
+	case "uniqueItems":
+		if string(raw) != "false" {
+			return unenforceable(keyword)
+		}
+	case "minLength":
+		err = json.Unmarshal(raw, &n.minLength)
+	case "maxLength":
+		err = json.Unmarshal(raw, &n.maxLength)
+	case "pattern":
+		err = json.Unmarshal(raw, &n.pattern)
+	case "format":
+		err = json.Unmarshal(raw, &n.format)
+	case "minimum", "exclusiveMinimum":
+		n.lows, err = withBound(n.lows, raw, keyword != "minimum")
+	case "maximum", "exclusiveMaximum":
+		n.highs, err = withBound(n.highs, raw, keyword != "maximum")
+	default:
+		return unenforceable(keyword)
 	}
-	return whole
+	if err != nil {
+		return fmt.Errorf("the schema's %s is not valid JSON Schema: %w", keyword, err)
+	}
+	return nil
 }
 
-func (c *compiler) object(s schema) Expr {
-	for _, name := range s.Required {
-		if !s.Properties.has(name) {
-			s.Properties = append(s.Properties, member{name, s.AdditionalProperties})
+func unenforceable(keyword string) error {
+	return fmt.Errorf("the keyword %.40s is not one that Kestrel can make a reply obey", keyword)
+}
+
+func withBound(bounds []bound, raw json.RawMessage, exclusive bool) ([]bound, error) {
+	_, exponent, _ := strings.Cut(strings.ToLower(string(raw)), "e")
+	power, err := strconv.Atoi(cmp.Or(exponent, "0"))
+	if err == nil && max(len(raw), power, -power) <= maxDigits {
+		if value, ok := new(big.Rat).SetString(string(raw)); ok {
+			return append(bounds, bound{value, exclusive}), nil
 		}
 	}
-	if len(s.Properties) == 0 {
-		switch string(s.AdditionalProperties) {
-		case "":
-			return "object"
-		case "false":
-			return Literal("{}")
+	return bounds, fmt.Errorf("it must be a number of at most %d digits", maxDigits)
+}
+
+func (s *Schema) readList(pointer string, raw json.RawMessage) ([]*node, error) {
+	var list []json.RawMessage
+	err := json.Unmarshal(raw, &list)
+	nodes := make([]*node, len(list))
+	for i, item := range list {
+		nodes[i] = s.read(child(pointer, strconv.Itoa(i)), item)
+	}
+	return nodes, err
+}
+
+func (s *Schema) readMap(pointer string, raw json.RawMessage) (names []string, nodes map[string]*node, _ error) {
+	members, isObject := membersOf(raw)
+	if !isObject {
+		return nil, nil, errors.New("it must be an object")
+	}
+	nodes = make(map[string]*node)
+	for _, m := range members {
+		names = append(names, m.name)
+		nodes[m.name] = s.read(child(pointer, m.name), m.value)
+	}
+	return names, nodes, nil
+}
+
+// resolve returns the node that a $ref names, or nil if there is none.
+func (s *Schema) resolve(ref string) *node {
+	pointer, isLocal := strings.CutPrefix(ref, "#")
+	pointer, err := url.PathUnescape(pointer)
+	if !isLocal || err != nil {
+		return nil
+	}
+	if n := s.nodes[pointer]; n != nil || !strings.HasPrefix(pointer, "/") {
+		return n
+	}
+	// The reference leads into a keyword that holds no schemas of its own, such as an extension.
+	at := s.raw
+	for _, step := range steps(pointer) {
+		members, _ := membersOf(at)
+		i := slices.IndexFunc(members, func(m member) bool { return m.name == step })
+		if i < 0 {
+			return nil
 		}
-		return c.list("{", Sequence(`string ":" ws`, c.value(s.AdditionalProperties)), 0, unbounded, "}")
+		at = members[i].value
 	}
-	// Build the rules from the last property to the first. The rule in opening matches the
-	// remaining properties when none has been written yet. The rule in following matches them when
-	// one has, so that each needs a comma before it.
-	opening := Empty
-	following := Empty
-	for _, m := range slices.Backward(s.Properties) {
-		// Marshalling a string cannot fail.
-		key, _ := json.Marshal(m.name)
-		pair := c.name(Sequence(jsonLiteral(key), `":" ws`, c.value(m.value)))
-		first := Sequence(pair, following)
-		later := Sequence(`"," ws`, pair)
-		if !slices.Contains(s.Required, m.name) {
-			first = OneOf(first, opening)
-			later = Optional(later)
-		}
-		opening = c.name(first)
-		following = c.name(Sequence(later, following))
-	}
-	return Sequence(`"{" ws`, opening, `ws "}"`)
+	return s.read(pointer, at)
 }
 
-func (c *compiler) array(s schema) Expr {
-	if s.UniqueItems {
-		return c.fail("Kestrel cannot make a reply obey the JSON Schema keyword uniqueItems")
-	}
-	// Older versions of JSON Schema list the schemas of a tuple's elements in items, instead of
-	// prefixItems.
-	if s.PrefixItems != nil || json.Unmarshal(s.Items, &s.PrefixItems) == nil {
-		parts := []Expr{`"[" ws`}
-		for i, item := range s.PrefixItems {
-			if i > 0 {
-				parts = append(parts, `"," ws`)
-			}
-			parts = append(parts, c.value(item))
-		}
-		return Sequence(append(parts, `ws "]"`)...)
-	}
-	item := Expr("value")
-	if s.Items != nil {
-		item = c.value(s.Items)
-	}
-	return c.list("[", item, count(s.MinItems, 0), count(s.MaxItems, unbounded), "]")
+// child returns the JSON pointer of a member of the value at pointer.
+func child(pointer, name string) string {
+	return pointer + "/" + strings.ReplaceAll(strings.ReplaceAll(name, "~", "~0"), "/", "~1")
 }
 
-// list returns an expression that matches comma-separated items between the brackets open and end.
-func (c *compiler) list(open string, item Expr, minCount, maxCount int, end string) Expr {
-	if maxCount == 0 {
-		return Literal(open + end)
+// steps returns the names of the members through which a JSON pointer leads.
+func steps(pointer string) []string {
+	names := strings.Split(pointer, "/")[1:]
+	for i, name := range names {
+		names[i] = strings.ReplaceAll(strings.ReplaceAll(name, "~1", "/"), "~0", "~")
 	}
-	items := Sequence(item, c.repeat(Sequence(`"," ws`, item), max(minCount-1, 0), max(maxCount-1, unbounded)), "ws")
-	if minCount == 0 {
-		items = Optional(items)
-	}
-	return Sequence(Literal(open), "ws", items, Literal(end))
+	return names
 }
-
-func count(n *uint32, otherwise int) int {
-	if n == nil {
-		return otherwise
-	}
-	return int(*n)
-}
-
-func jsonLiteral(raw json.RawMessage) Expr {
-	var compact bytes.Buffer
-	// The error is ignored. Compacting the JSON cannot fail, because it has already been parsed
-	// once.
-	_ = json.Compact(&compact, raw)
-	return Literal(compact.String())
-}
-
-// types is the value of a schema's "type" keyword. In JSON it may be a single name or a list of
-// names.
-type types []string
-
-func (t *types) UnmarshalJSON(raw []byte) error {
-	if raw[0] != '"' {
-		return json.Unmarshal(raw, (*[]string)(t))
-	}
-	*t = types{""}
-	return json.Unmarshal(raw, &(*t)[0])
-}
-
-// members holds the members of a JSON object, in the order in which they were written.
-type members []member
 
 type member struct {
 	name  string
 	value json.RawMessage
 }
 
-func (ms members) has(name string) bool {
-	return slices.ContainsFunc(ms, func(m member) bool { return m.name == name })
-}
-
-func (ms *members) UnmarshalJSON(raw []byte) error {
+// membersOf returns the members of a JSON object, in the order in which they were written.
+func membersOf(raw json.RawMessage) (members []member, isObject bool) {
 	d := json.NewDecoder(bytes.NewReader(raw))
 	if open, _ := d.Token(); open != json.Delim('{') {
-		return errors.New("the value of properties in a JSON schema must be an object")
+		return nil, false
 	}
 	for d.More() {
-		// The error is ignored. Reading a member's name cannot fail, because the input is valid
-		// JSON.
-		name, _ := d.Token()
-		m := member{name: name.(string)}
-		if err := d.Decode(&m.value); err != nil {
-			return err
+		token, _ := d.Token()
+		name, isName := token.(string)
+		m := member{name: name}
+		if !isName || d.Decode(&m.value) != nil {
+			return nil, false
 		}
-		*ms = append(*ms, m)
+		members = append(members, m)
 	}
-	return nil
+	return members, true
 }

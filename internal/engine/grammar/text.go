@@ -1,86 +1,161 @@
 package grammar
 
 import (
-	"encoding/json"
+	"fmt"
+	"regexp"
 	"regexp/syntax"
 	"slices"
+	"strings"
 	"unicode"
 )
 
 const (
-	datePattern = `\d{4}-(0[1-9]|1[0-2])-(0[1-9]|[12]\d|3[01])`
-	timePattern = `([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d{1,9})?(Z|[+-]([01]\d|2[0-3]):[0-5]\d)`
+	leapYearPattern = `(\d\d(0[48]|[2468][048]|[13579][26])|([02468][048]|[13579][26])00)`
+	datePattern     = `(\d{4}-((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)|` + leapYearPattern + `-02-29)`
+	timePattern     = `([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d+)?(Z|[+-]([01]\d|2[0-3]):[0-5]\d)`
+	octetPattern    = `(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)`
 )
 
 // formatPattern returns a regular expression for a value of the "format" keyword, or "" for a
-// format that is not enforced. JSON Schema allows a format to be treated as only a hint.
+// format that is left to the validation.
 func formatPattern(format string) string {
 	return map[string]string{
 		"date":      datePattern,
 		"time":      timePattern,
 		"date-time": datePattern + "T" + timePattern,
-		"uuid":      `[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}`,
+		"uuid":      `[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}`,
+		"ipv4":      octetPattern + `(\.` + octetPattern + `){3}`,
 	}[format]
 }
 
-// text returns an expression that matches a JSON string within the schema's restrictions.
-func (c *compiler) text(s schema) Expr {
-	limited := s.MinLength != nil || s.MaxLength != nil
-	inside := Expr("char*")
-	switch shape := formatPattern(s.Format); {
-	case shape != "":
-		inside = c.pattern("^" + shape + "$")
-	case s.Pattern != "" && limited:
-		return c.fail("Kestrel cannot make a string obey both a pattern and a limit on its length; remove one from the schema")
-	case s.Pattern != "":
-		inside = c.pattern(s.Pattern)
-	case limited:
-		inside = c.repeat("char", count(s.MinLength, 0), count(s.MaxLength, unbounded))
+// A spelling is a way in which a model writes the characters of a string.
+type spelling int
+
+const (
+	// inJSON is with JSON's escapes.
+	inJSON spelling = iota
+	// bare is with no escapes.
+	bare
+)
+
+func (how spelling) anyChar() Expr {
+	if how == bare {
+		return `[\x00-\U0010FFFF]`
 	}
-	return Sequence(Literal(`"`), inside, Literal(`"`))
+	return "char"
 }
 
-// pattern returns an expression for the text between a JSON string's quotes, such that the regular
-// expression matches somewhere in that text.
-func (c *compiler) pattern(expression string) Expr {
-	re, err := syntax.Parse(expression, syntax.Perl)
+func restrictsText(n *node) bool {
+	return n.minLength != nil || n.maxLength != nil || n.pattern != "" || formatPattern(n.format) != ""
+}
+
+// text returns an expression for the characters of a string. It follows one of the shape's
+// restrictions: a pattern, or else a format, or else the length. The others are left to the
+// validation.
+func (c *compiler) text(s shape, how spelling) Expr {
+	minLength, maxLength := s.counts(func(n *node) (low, high *int64) { return n.minLength, n.maxLength })
+	if maxLength != unbounded && minLength > maxLength {
+		return never
+	}
+	for _, n := range s {
+		if n.pattern != "" {
+			return c.pattern(n.pattern, how)
+		}
+	}
+	for _, n := range s {
+		if format := formatPattern(n.format); format != "" {
+			return c.pattern("^"+format+"$", how)
+		}
+	}
+	return c.repeat(how.anyChar(), minLength, maxLength)
+}
+
+// pattern returns an expression for the strings in which a regular expression matches somewhere.
+func (c *compiler) pattern(expression string, how spelling) Expr {
+	re, err := syntax.Parse(inGoSyntax(expression), syntax.Perl)
 	if err != nil {
-		return c.fail("the schema's pattern is not a regular expression that Kestrel can parse: %w", err)
+		c.note(fmt.Errorf("the schema's pattern is not a regular expression that Kestrel can parse: %w", err))
+		return never
 	}
-	if re.Op != syntax.OpConcat {
-		return c.regexp(re)
+	return c.somewhere(re, how)
+}
+
+// patternToken matches the next part of a regular expression: an escape, a class, the opening of a
+// group that looks ahead or behind, or one character.
+var patternToken = regexp.MustCompile(`(?s)\\.|\[(\\.|[^\]\\])*\]|\(\?<?[=!]|.`)
+
+// codePoint matches an escape, and captures its digits if it is JavaScript's for a code point.
+var codePoint = regexp.MustCompile(`(?s)\\u([0-9a-fA-F]{4})|\\u\{([0-9a-fA-F]+)\}|\\.`)
+
+// inGoSyntax rewrites a JavaScript regular expression as one that Go can parse. It leaves out the
+// groups that look ahead or behind, so the result may match more.
+func inGoSyntax(expression string) string {
+	var kept strings.Builder
+	skipping := 0
+	for _, token := range patternToken.FindAllString(expression, -1) {
+		switch {
+		case strings.HasPrefix(token, "(?") || (token == "(" && skipping > 0):
+			skipping++
+		case token == ")" && skipping > 0:
+			skipping--
+		case skipping == 0:
+			kept.WriteString(token)
+		}
 	}
-	before := Expr("char*")
-	after := Expr("char*")
+	return codePoint.ReplaceAllStringFunc(kept.String(), func(escape string) string {
+		if len(escape) > 2 && escape[1] == 'u' {
+			return codePoint.ReplaceAllString(escape, `\x{$1$2}`)
+		}
+		return escape
+	})
+}
+
+func (c *compiler) somewhere(re *syntax.Regexp, how spelling) Expr {
+	if re.Op == syntax.OpAlternate || re.Op == syntax.OpCapture {
+		var choices []Expr
+		for _, sub := range re.Sub {
+			choices = append(choices, c.somewhere(sub, how))
+		}
+		return OneOf(choices...)
+	}
+	before := how.anyChar() + "*"
+	after := before
 	if hasAnchor(re, syntax.OpBeginText) {
 		before = Empty
 	}
 	if hasAnchor(re, syntax.OpEndText) {
 		after = Empty
 	}
-	return Sequence(before, c.regexp(re), after)
+	return Sequence(before, c.regexp(re, how), after)
 }
 
 func hasAnchor(re *syntax.Regexp, anchor syntax.Op) bool {
 	return re.Op == anchor || slices.ContainsFunc(re.Sub, func(sub *syntax.Regexp) bool { return hasAnchor(sub, anchor) })
 }
 
-func (c *compiler) regexp(re *syntax.Regexp) Expr {
+func (c *compiler) regexp(re *syntax.Regexp, how spelling) Expr {
 	parts := make([]Expr, len(re.Sub))
 	for i, sub := range re.Sub {
-		parts[i] = c.regexp(sub)
+		parts[i] = c.regexp(sub, how)
 	}
 	switch re.Op {
-	case syntax.OpEmptyMatch, syntax.OpBeginText, syntax.OpEndText:
+	case syntax.OpEmptyMatch, syntax.OpBeginText, syntax.OpEndText, syntax.OpWordBoundary, syntax.OpNoWordBoundary:
 		return Empty
 	case syntax.OpLiteral:
-		// Marshalling a string cannot fail.
-		quoted, _ := json.Marshal(string(re.Rune))
-		return Literal(string(quoted[1 : len(quoted)-1]))
+		for _, r := range re.Rune {
+			ranges := []rune{r, r}
+			for other := unicode.SimpleFold(r); other != r && re.Flags&syntax.FoldCase != 0; other = unicode.SimpleFold(other) {
+				ranges = append(ranges, other, other)
+			}
+			parts = append(parts, class(ranges, how))
+		}
+		return Sequence(parts...)
 	case syntax.OpCharClass:
-		return c.class(re.Rune)
-	case syntax.OpAnyChar, syntax.OpAnyCharNotNL:
-		return c.class([]rune{0, unicode.MaxRune})
+		return class(re.Rune, how)
+	case syntax.OpAnyChar:
+		return how.anyChar()
+	case syntax.OpAnyCharNotNL:
+		return class([]rune{0, '\n' - 1, '\n' + 1, '\r' - 1, '\r' + 1, unicode.MaxRune}, how)
 	case syntax.OpCapture, syntax.OpConcat:
 		return Sequence(parts...)
 	case syntax.OpAlternate:
@@ -88,30 +163,47 @@ func (c *compiler) regexp(re *syntax.Regexp) Expr {
 	case syntax.OpQuest:
 		return Optional(parts[0])
 	case syntax.OpStar:
-		return c.repeat(parts[0], 0, unbounded)
+		return c.Any(parts[0])
 	case syntax.OpPlus:
 		return c.repeat(parts[0], 1, unbounded)
 	case syntax.OpRepeat:
 		return c.repeat(parts[0], re.Min, re.Max)
 	}
-	return c.fail("Kestrel does not support %v in a schema's pattern (a regular expression)", re)
+	c.note(fmt.Errorf("a schema's pattern (a regular expression) cannot have %v", re))
+	return never
 }
 
 // class matches one character in any of the ranges, which are given as pairs of first and last
-// characters. It leaves out the characters that JSON would have to escape.
-func (c *compiler) class(ranges []rune) Expr {
-	var class string
+// characters.
+func class(ranges []rune, how spelling) Expr {
+	unescaped := [][2]rune{{0, unicode.MaxRune}}
+	if how == inJSON {
+		unescaped = [][2]rune{{' ', '"' - 1}, {'"' + 1, '\\' - 1}, {'\\' + 1, unicode.MaxRune}}
+	}
+	var plain string
+	var choices []Expr
 	for pair := range slices.Chunk(ranges, 2) {
-		for _, plain := range [][2]rune{{' ', '"' - 1}, {'"' + 1, '\\' - 1}, {'\\' + 1, unicode.MaxRune}} {
-			from := max(pair[0], plain[0])
-			to := min(pair[1], plain[1])
+		for _, allowed := range unescaped {
+			from := max(pair[0], allowed[0])
+			to := min(pair[1], allowed[1])
 			if from <= to {
-				class += escape(from) + "-" + escape(to)
+				plain += escape(from) + "-" + escape(to)
 			}
 		}
+		if how == bare {
+			continue
+		}
+		for _, r := range "\"\\\b\f\n\r\t" {
+			if quoted := Quote(string(r)); pair[0] <= r && r <= pair[1] {
+				choices = append(choices, Literal(quoted[1:len(quoted)-1]))
+			}
+		}
+		if pair[0] <= unicode.MaxASCII+1 && pair[1] == unicode.MaxRune {
+			choices = append(choices, `("\\u" nonascii)`)
+		}
 	}
-	if class == "" {
-		return c.fail("Kestrel does not support a character class in a schema's pattern if JSON must escape every character in it")
+	if plain != "" {
+		choices = append(choices, Expr("["+plain+"]"))
 	}
-	return Expr("[" + class + "]")
+	return OneOf(choices...)
 }

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	maxRequestBytes = 16 << 20
+	// MaxRequestBytes limits the size of a request.
+	MaxRequestBytes = 16 << 20
 	// writeTimeout ends a chat whose client has stopped reading, which releases the slices that the chat holds.
 	writeTimeout = time.Minute
 )
@@ -68,9 +69,9 @@ func (c *Conn) Context() context.Context { return c.Request.Context() }
 // Read decodes the request's body as Unmarshal does.
 func (c *Conn) Read(v any, harmless ...string) error {
 	// The whole body is read first, because Go's HTTP server notices that a client has disconnected only after that.
-	body, err := io.ReadAll(http.MaxBytesReader(c.w, c.Request.Body, maxRequestBytes))
+	body, err := io.ReadAll(http.MaxBytesReader(c.w, c.Request.Body, MaxRequestBytes))
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
-		return Fail(http.StatusRequestEntityTooLarge, "too_large", "the request is too large; the limit is %d bytes", maxRequestBytes)
+		return Fail(http.StatusRequestEntityTooLarge, "too_large", "the request is too large; the limit is %d bytes", MaxRequestBytes)
 	}
 	if err == nil {
 		err = Unmarshal(body, v, harmless...)

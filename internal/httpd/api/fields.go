@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -11,24 +12,65 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
-// Unmarshal decodes a JSON object into the struct that v points at. It rejects a field that the struct lacks, so that no
-// setting is silently ignored. It allows such a field if the field is named in harmless, or if its value turns the feature
-// off.
+// Unmarshal decodes JSON into the value that v points at. At every depth, it rejects a field that the struct lacks, so that no
+// setting is silently ignored. It allows such a field if its value turns the feature off, or if it is harmless: named in the
+// argument harmless, for the outermost object, or in the tag of a Harmless field.
 func Unmarshal(raw []byte, v any, harmless ...string) error {
-	var fields map[string]any
-	if err := json.Unmarshal(raw, &fields); err != nil {
+	var decoded any
+	if err := json.Unmarshal(raw, &decoded); err != nil {
 		return fmt.Errorf("the request is not a JSON object: %w", err)
 	}
-	for _, field := range reflect.VisibleFields(reflect.TypeOf(v).Elem()) {
-		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
-		delete(fields, name)
+	if err := checkFields(decoded, reflect.TypeOf(v).Elem(), harmless); err != nil {
+		return err
 	}
-	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		if !slices.Contains(harmless, name) && !asksForNothing(name, encode(fields[name])) {
+	return json.Unmarshal(raw, v)
+}
+
+// Harmless is the type of a blank field whose tag names the JSON fields that its struct may ignore, because they cannot change
+// a reply:
+//
+//	_ api.Harmless `fields:"id status"`
+type Harmless struct{}
+
+// checkFields returns an error if a decoded JSON value has a field that the type t has no place for. It leaves types that decode
+// themselves to do their own checking.
+func checkFields(value any, t reflect.Type, harmless []string) error {
+	if t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	if reflect.PointerTo(t).Implements(reflect.TypeFor[json.Unmarshaler]()) {
+		return nil
+	}
+	if list, ok := value.([]any); ok && t.Kind() == reflect.Slice {
+		for _, element := range list {
+			if err := checkFields(element, t.Elem(), nil); err != nil {
+				return err
+			}
+		}
+	}
+	object, ok := value.(map[string]any)
+	if !ok || t.Kind() != reflect.Struct {
+		return nil
+	}
+	known := make(map[string]reflect.Type)
+	for _, field := range reflect.VisibleFields(t) {
+		harmless = append(harmless, strings.Fields(field.Tag.Get("fields"))...)
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		if field.IsExported() && !field.Anonymous && name != "-" {
+			known[cmp.Or(name, strings.ToLower(field.Name))] = field.Type
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(object)) {
+		switch {
+		case known[name] != nil:
+			if err := checkFields(object[name], known[name], nil); err != nil {
+				return err
+			}
+		case !slices.Contains(harmless, name) && !asksForNothing(name, encode(object[name])):
 			return fmt.Errorf("the field %.60s is not supported; leave it out of the request", name)
 		}
 	}
-	return json.Unmarshal(raw, v)
+	return nil
 }
 
 // asksForNothing reports whether an unsupported field has a JSON value that turns its feature off. Many clients send such
@@ -38,7 +80,7 @@ func asksForNothing(field, value string) bool {
 		"n": "1", "best_of": "1", "repetition_penalty": "1", "tfs_z": "1",
 		"top_logprobs": "0", "mirostat": "0", "dry_multiplier": "0", "xtc_probability": "0", "dynatemp_range": "0",
 		"logprobs": "false", "echo": "false", "background": "false",
-		"modalities": `["text"]`, "function_call": `"none"`,
+		"modalities": `["text"]`, "function_call": `"none"`, "verbosity": `"medium"`,
 	}
 	return value == off[field] || slices.Contains([]string{"null", "[]", "{}", `""`}, value)
 }
@@ -46,11 +88,16 @@ func asksForNothing(field, value string) bool {
 // Text is a message's text. In JSON it is either a string, or a list of parts that must all be text.
 type Text string
 
+type textPart struct {
+	Type, Text string
+	_          Harmless `fields:"id annotations citations logprobs parsed cache_control prompt_cache_breakpoint"`
+}
+
 func (t *Text) UnmarshalJSON(raw []byte) error {
 	if raw[0] != '[' {
 		return json.Unmarshal(raw, (*string)(t))
 	}
-	var parts []struct{ Type, Text string }
+	var parts []textPart
 	if err := json.Unmarshal(raw, &parts); err != nil {
 		return err
 	}
@@ -60,6 +107,9 @@ func (t *Text) UnmarshalJSON(raw []byte) error {
 			return fmt.Errorf("only text is supported in a message, and not content of type %.20q", part.Type)
 		}
 		texts[i] = part.Text
+	}
+	if err := Unmarshal(raw, &parts); err != nil {
+		return err
 	}
 	*t = Text(strings.Join(texts, "\n"))
 	return nil

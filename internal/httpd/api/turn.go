@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/rand"
+	"maps"
 	mathrand "math/rand/v2"
 	"slices"
 	"strings"
@@ -48,6 +49,7 @@ func (t *Turn) Choose(mode, name string) error {
 	case mode == "required":
 		t.MustCall = true
 	case mode == "none":
+		t.Forbidden = t.Tools
 		t.Tools = nil
 	case mode != "" && mode != "auto":
 		return engine.Refuse("tool_choice %.20q is not supported", mode)
@@ -56,6 +58,33 @@ func (t *Turn) Choose(mode, name string) error {
 		return engine.Refuse("tool_choice names a tool that is not in the request's list of tools")
 	}
 	return nil
+}
+
+// Limit applies the limits on a reply's length that a request gives, by the names of their fields. The lowest holds.
+func (t *Turn) Limit(limits map[string]engine.Optional[int]) error {
+	for _, field := range slices.Sorted(maps.Keys(limits)) {
+		switch limit := limits[field]; {
+		case limit == engine.Given(0):
+			return engine.Refuse("%s must be at least 1, or -1 for no limit", field)
+		case limit.Value > 0 && (t.MaxTokens <= 0 || limit.Value < t.MaxTokens):
+			t.MaxTokens = limit.Value
+		}
+	}
+	return nil
+}
+
+// RefusePrefill returns an error if the last message is the assistant's. A client that sends one expects it to be continued, and
+// the engine would begin another reply instead. An empty one is only a placeholder, and is removed.
+func (t *Turn) RefusePrefill() error {
+	last := len(t.Messages) - 1
+	if last < 0 || t.Messages[last].Role != "assistant" {
+		return nil
+	}
+	if m := t.Messages[last]; m.Content != "" || m.Reasoning != "" || len(m.Calls) > 0 {
+		return engine.Refuse("the last of the messages must not be the assistant's: the engine cannot continue a reply that has been begun")
+	}
+	t.Messages = t.Messages[:last]
+	return t.RefusePrefill()
 }
 
 // request checks the turn, and fills in what a client may leave out.

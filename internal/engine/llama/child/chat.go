@@ -5,6 +5,7 @@ package child
 import (
 	"errors"
 	"runtime/metrics"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -54,7 +55,7 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 		}
 	}
 
-	r := &reply{parent: p, parser: turn.Parser, stopper: engine.NewStopper(req.Stop)}
+	r := &reply{parent: p, turn: turn, stopper: engine.NewStopper(req.Stop)}
 	r.PromptTokens = len(prompt)
 	r.CachedTokens, err = m.read(prompt)
 	if err != nil {
@@ -123,7 +124,7 @@ func (m *model) generate(r *reply, sampler *sampler, limit int) (sum manifest.Ha
 		if r.stopped() {
 			break
 		}
-		if err := r.parser.Err(); err != nil {
+		if err := r.turn.Parser.Err(); err != nil {
 			return sum, err
 		}
 		if r.ReplyTokens == limit {
@@ -142,8 +143,7 @@ func (m *model) generate(r *reply, sampler *sampler, limit int) (sum manifest.Ha
 			return sum, err
 		}
 	}
-	r.finish()
-	return manifest.Hash(digest.Sum(nil)), nil
+	return manifest.Hash(digest.Sum(nil)), r.finish()
 }
 
 // A reply turns the tokens that the model generates into pieces, sends those to the parent process,
@@ -151,50 +151,67 @@ func (m *model) generate(r *reply, sampler *sampler, limit int) (sum manifest.Ha
 type reply struct {
 	engine.Result
 	parent  *parent
-	parser  *dialect.Parser
+	turn    dialect.Turn
 	stopper *engine.Stopper
+	// content is the content that has been sent, and calls are the tool calls, which are held back
+	// until they have been checked.
+	content strings.Builder
+	calls   []engine.Call
 }
 
 func (r *reply) add(text string, control bool) {
 	r.ReplyTokens++
-	if r.parser.Reasoning() {
+	if r.turn.Parser.Reasoning() {
 		r.ReasoningTokens++
 	}
-	for _, piece := range r.parser.Feed(text, control) {
+	for _, piece := range r.turn.Parser.Feed(text, control) {
 		r.send(piece)
 	}
 }
 
-func (r *reply) finish() {
-	var calls []engine.Piece
-	for _, piece := range r.parser.Finish(r.Finish == engine.FinishLength) {
-		if piece.Call != nil {
-			calls = append(calls, piece)
-		} else {
-			r.send(piece)
-		}
+// finish sends the rest of the reply. It fails if the reply cannot be read, or is not what the
+// request demands.
+func (r *reply) finish() error {
+	for _, piece := range r.turn.Parser.Finish(r.Finish == engine.FinishLength) {
+		r.send(piece)
 	}
 	if r.stopped() {
+		// Whatever follows the stop string is no part of the reply, so it need not be readable.
 		r.Finish = engine.FinishStop
 		r.Stop = r.stopper.Found()
-		return
+	} else {
+		if err := r.turn.Parser.Err(); err != nil {
+			return err
+		}
+		r.emit(engine.Piece{Content: r.stopper.Rest()})
 	}
-	r.parent.emit(engine.Piece{Content: r.stopper.Rest()})
-	for _, call := range calls {
-		r.parent.emit(call)
+	if err := r.turn.Check(r.content.String(), r.calls, r.Finish == engine.FinishLength); err != nil {
+		return err
 	}
-	if calls != nil && r.Finish == engine.FinishStop {
+	for _, call := range r.calls {
+		r.emit(engine.Piece{Call: &call})
+	}
+	if r.calls != nil && r.Finish == engine.FinishStop {
 		r.Finish = engine.FinishCalls
 	}
+	return nil
 }
 
 func (r *reply) send(piece engine.Piece) {
-	if r.stopped() {
-		return
-	}
-	if piece.Content != "" {
+	switch {
+	case r.stopped():
+	case piece.Call != nil:
+		r.calls = append(r.calls, *piece.Call)
+	case piece.Content != "":
 		piece.Content, _ = r.stopper.Feed(piece.Content)
+		r.emit(piece)
+	default:
+		r.emit(piece)
 	}
+}
+
+func (r *reply) emit(piece engine.Piece) {
+	r.content.WriteString(piece.Content)
 	r.parent.emit(piece)
 }
 

@@ -29,7 +29,8 @@ type sampler struct {
 }
 
 func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*sampler, error) {
-	if s.Recommended {
+	// A request for a temperature of 0 asks for the likeliest tokens, so it gets no penalty but its own.
+	if s.Recommended && s.Temperature != engine.Given(0.0) {
 		s = withDefaults(s, m.recommended)
 	}
 	if err := s.Check(); err != nil {

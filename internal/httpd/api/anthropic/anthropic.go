@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
@@ -58,23 +59,60 @@ type request struct {
 		Content blocks
 	} `json:"messages"`
 	engine.Sampling
-	MaxTokens int      `json:"max_tokens"`
-	Stop      []string `json:"stop_sequences"`
-	Stream    bool     `json:"stream"`
+	MaxTokens engine.Optional[int] `json:"max_tokens"`
+	Stop      []string             `json:"stop_sequences"`
+	Stream    bool                 `json:"stream"`
 
 	Tools []struct {
 		Type, Name, Description string
 		Schema                  json.RawMessage `json:"input_schema"`
+		Strict                  bool
+		Examples                []json.RawMessage `json:"input_examples"`
+		_                       api.Harmless      `fields:"cache_control defer_loading eager_input_streaming"`
 	} `json:"tools"`
 	ToolChoice struct {
 		Type, Name string
 		OneCall    bool `json:"disable_parallel_tool_use"`
 	} `json:"tool_choice"`
-	Thinking struct{ Type string } `json:"thinking"`
+	Thinking reasoning `json:"thinking"`
 	Output   struct {
 		Effort api.Effort
-		Format struct{ Schema json.RawMessage }
+		Format struct {
+			Type   string
+			Schema json.RawMessage
+		}
 	} `json:"output_config"`
+}
+
+// reasoning is a request's field thinking.
+type reasoning struct {
+	Type         string
+	BudgetTokens int          `json:"budget_tokens"`
+	_            api.Harmless `fields:"display"`
+}
+
+// A budget of tokens for reasoning is a target, which a model can be told only as a level. These are the least budgets for the
+// levels above the lowest.
+const (
+	mediumBudgetTokens = 4096
+	highBudgetTokens   = 16384
+)
+
+// effort returns the level of reasoning, given the one that the request names.
+func (r reasoning) effort(named engine.Effort) (engine.Effort, error) {
+	switch {
+	case r.Type == "disabled":
+		return engine.EffortNone, nil
+	case r.Type != "" && r.Type != "adaptive" && r.Type != "enabled":
+		return "", engine.Refuse("thinking of type %.20q is not supported; use enabled, disabled or adaptive", r.Type)
+	case named != "" || (r.Type != "enabled" && r.BudgetTokens == 0):
+		return named, nil
+	case r.BudgetTokens >= highBudgetTokens:
+		return engine.EffortHigh, nil
+	case r.BudgetTokens > 0 && r.BudgetTokens < mediumBudgetTokens:
+		return engine.EffortLow, nil
+	}
+	return engine.EffortMedium, nil
 }
 
 // blocks is a message's content. In JSON it is a list of blocks, or a string that stands for one block of text.
@@ -84,6 +122,9 @@ type blocks []struct {
 	Input                json.RawMessage
 	CallID               string `json:"tool_use_id"`
 	Content              api.Text
+	IsError              bool `json:"is_error"`
+	// A picture or a document has a source, and is refused for its type.
+	_ api.Harmless `fields:"signature data cache_control citations caller source"`
 }
 
 func (b *blocks) UnmarshalJSON(raw []byte) error {
@@ -91,18 +132,20 @@ func (b *blocks) UnmarshalJSON(raw []byte) error {
 		raw = fmt.Appendf(nil, `[{"type": "text", "text": %s}]`, raw)
 	}
 	type plain blocks
-	return json.Unmarshal(raw, (*plain)(b))
+	return api.Unmarshal(raw, (*plain)(b))
 }
 
 func (r request) turn() (api.Turn, error) {
 	t := api.Turn{Model: r.Model, OneCall: r.ToolChoice.OneCall, Request: engine.Request{
-		Sampling: r.Sampling, MaxTokens: r.MaxTokens, Stop: r.Stop, Schema: r.Output.Format.Schema, Effort: engine.Effort(r.Output.Effort),
+		Sampling: r.Sampling, Stop: r.Stop, Schema: r.Output.Format.Schema,
 	}}
-	switch r.Thinking.Type {
-	case "disabled":
-		t.Effort = engine.EffortNone
-	case "enabled":
-		t.Effort = cmp.Or(t.Effort, engine.EffortMedium)
+	var err error
+	t.Effort, err = r.Thinking.effort(engine.Effort(r.Output.Effort))
+	if err != nil {
+		return t, err
+	}
+	if format := r.Output.Format; format.Type != "" && (format.Type != "json_schema" || format.Schema == nil) {
+		return t, engine.Refuse("the format in output_config must have the type json_schema, and a schema")
 	}
 	if r.System != "" {
 		t.Messages = []engine.Message{{Role: "system", Content: string(r.System)}}
@@ -114,20 +157,21 @@ func (r request) turn() (api.Turn, error) {
 		}
 		t.Messages = append(t.Messages, messages...)
 	}
-	if n := len(t.Messages); n > 0 && t.Messages[n-1].Role == "assistant" {
-		return t, engine.Refuse("the last message must be the user's: the engine cannot continue a reply that has been begun")
-	}
 	for _, tool := range r.Tools {
 		if tool.Type != "" && tool.Type != "custom" {
 			return t, engine.Refuse("tools of type %.30q are not supported", tool.Type)
 		}
-		t.Tools = append(t.Tools, engine.Tool{Name: tool.Name, Description: tool.Description, Parameters: tool.Schema})
+		description := []byte(tool.Description)
+		for _, example := range tool.Examples {
+			description = fmt.Appendf(description, "\nExample input: %s", example)
+		}
+		t.Tools = append(t.Tools, engine.Tool{Name: tool.Name, Description: string(description), Parameters: tool.Schema, Strict: tool.Strict})
 	}
 	mode := r.ToolChoice.Type
 	if mode == "any" {
 		mode = "required"
 	}
-	err := t.Choose(mode, r.ToolChoice.Name)
+	err = cmp.Or(t.Limit(map[string]engine.Optional[int]{"max_tokens": r.MaxTokens}), t.RefusePrefill(), t.Choose(mode, r.ToolChoice.Name))
 	return t, err
 }
 
@@ -135,24 +179,30 @@ func (r request) turn() (api.Turn, error) {
 func (b blocks) messages(role string) ([]engine.Message, error) {
 	var results []engine.Message
 	rest := engine.Message{Role: role}
+	var content, thoughts strings.Builder
 	for _, block := range b {
 		switch block.Type {
 		case "text":
-			if rest.Content != "" {
-				rest.Content += "\n"
+			if content.Len() > 0 {
+				content.WriteString("\n")
 			}
-			rest.Content += block.Text
+			content.WriteString(block.Text)
 		case "thinking":
-			rest.Reasoning += block.Thinking
+			thoughts.WriteString(block.Thinking)
 		case "redacted_thinking": // A block of redacted thinking is encrypted for Anthropic's servers, so it is skipped.
 		case "tool_use":
 			rest.Calls = append(rest.Calls, engine.Call{ID: block.ID, Name: block.Name, Arguments: string(block.Input)})
 		case "tool_result":
+			if block.IsError {
+				block.Content = "The tool failed.\n" + block.Content
+			}
 			results = append(results, engine.Message{Role: "tool", CallID: block.CallID, Content: string(block.Content)})
 		default:
 			return nil, engine.Refuse("only text is supported in a message, and not content of type %.20q", block.Type)
 		}
 	}
+	rest.Content = content.String()
+	rest.Reasoning = thoughts.String()
 	if len(results) > 0 && rest.Content == "" {
 		return results, nil
 	}

@@ -1,6 +1,7 @@
 package ollama
 
 import (
+	"cmp"
 	"encoding/json"
 	"time"
 
@@ -47,40 +48,45 @@ func (s settings) turn() api.Turn {
 }
 
 type message struct {
-	Role     string     `json:"role"`
-	Content  string     `json:"content"`
-	Thinking string     `json:"thinking,omitempty"`
-	Calls    []toolCall `json:"tool_calls,omitempty"`
-	CallID   string     `json:"tool_call_id,omitempty"`
-}
-
-func (m *message) UnmarshalJSON(raw []byte) error {
-	type plain message
-	return api.Unmarshal(raw, (*plain)(m), "tool_name", "name", "id")
+	Role     string       `json:"role"`
+	Content  string       `json:"content"`
+	Thinking string       `json:"thinking,omitempty"`
+	Calls    []toolCall   `json:"tool_calls,omitempty"`
+	CallID   string       `json:"tool_call_id,omitempty"`
+	ToolName string       `json:"tool_name,omitempty"`
+	Name     string       `json:"name,omitempty"`
+	_        api.Harmless `fields:"id"`
 }
 
 type toolCall struct {
-	ID       string   `json:"id"`
-	Function function `json:"function"`
+	ID       string       `json:"id"`
+	Function function     `json:"function"`
+	_        api.Harmless `fields:"type"`
 }
 
 type function struct {
 	Name      string          `json:"name"`
 	Arguments json.RawMessage `json:"arguments"`
+	_         api.Harmless    `fields:"index"`
+}
+
+type tool struct {
+	Function engine.Tool
+	_        api.Harmless `fields:"type"`
 }
 
 func (s server) chat(c *api.Conn) error {
 	var r struct {
 		settings
-		Messages []message                        `json:"messages"`
-		Tools    []struct{ Function engine.Tool } `json:"tools"`
+		Messages []message `json:"messages"`
+		Tools    []tool    `json:"tools"`
 	}
 	if err := c.Read(&r, "keep_alive"); err != nil {
 		return err
 	}
 	t := r.turn()
 	for _, m := range r.Messages {
-		said := engine.Message{Role: m.Role, Content: m.Content, Reasoning: m.Thinking, CallID: m.CallID}
+		said := engine.Message{Role: m.Role, Name: cmp.Or(m.ToolName, m.Name), Content: m.Content, Reasoning: m.Thinking, CallID: m.CallID}
 		for _, call := range m.Calls {
 			said.Calls = append(said.Calls, engine.Call{ID: call.ID, Name: call.Function.Name, Arguments: string(call.Function.Arguments)})
 		}
@@ -89,10 +95,13 @@ func (s server) chat(c *api.Conn) error {
 	for _, tool := range r.Tools {
 		t.Tools = append(t.Tools, tool.Function)
 	}
+	if err := t.RefusePrefill(); err != nil {
+		return err
+	}
 	return s.reply(c, r.target, t, func(m engine.Message) api.Object {
 		said := message{Role: "assistant", Content: m.Content, Thinking: m.Reasoning}
 		for _, call := range m.Calls {
-			said.Calls = append(said.Calls, toolCall{call.ID, function{call.Name, json.RawMessage(call.Arguments)}})
+			said.Calls = append(said.Calls, toolCall{ID: call.ID, Function: function{Name: call.Name, Arguments: json.RawMessage(call.Arguments)}})
 		}
 		return api.Object{"message": said}
 	})
@@ -110,6 +119,8 @@ func (s server) generate(c *api.Conn) error {
 	}
 	t := r.turn()
 	switch user := (engine.Message{Role: "user", Content: r.Prompt}); {
+	case r.Raw && r.System != "":
+		return engine.Refuse("the field system cannot be used with raw, which sends the prompt as it is")
 	case r.Raw || r.Prompt == "":
 		t.Prompt = r.Prompt
 	case r.System != "":

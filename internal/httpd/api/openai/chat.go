@@ -10,11 +10,11 @@ import (
 type chatRequest struct {
 	settings
 	toolbox
-	Messages            []message  `json:"messages"`
-	MaxCompletionTokens int        `json:"max_completion_tokens"`
-	Format              format     `json:"response_format"`
-	Effort              api.Effort `json:"reasoning_effort"`
-	Template            template   `json:"chat_template_kwargs"`
+	Messages            []message            `json:"messages"`
+	MaxCompletionTokens engine.Optional[int] `json:"max_completion_tokens"`
+	Format              format               `json:"response_format"`
+	Effort              api.Effort           `json:"reasoning_effort"`
+	Template            template             `json:"chat_template_kwargs"`
 }
 
 type message struct {
@@ -23,15 +23,16 @@ type message struct {
 	Reasoning        string   `json:"reasoning"`
 	ReasoningContent string   `json:"reasoning_content"`
 	CallID           string   `json:"tool_call_id"`
+	Name             string   `json:"name"`
 	Calls            []struct {
 		ID       string
-		Function struct{ Name, Arguments string }
+		Function struct {
+			Name, Arguments string
+			_               api.Harmless `fields:"parsed_arguments"`
+		}
+		_ api.Harmless `fields:"type index extra_content provider_specific_fields"`
 	} `json:"tool_calls"`
-}
-
-func (m *message) UnmarshalJSON(raw []byte) error {
-	type plain message
-	return api.Unmarshal(raw, (*plain)(m), "id", "name", "refusal", "annotations", "parsed", "cache_control")
+	_ api.Harmless `fields:"id refusal annotations parsed cache_control"`
 }
 
 // template is the field chat_template_kwargs, with which clients of llama-server and vLLM turn reasoning on and off.
@@ -41,27 +42,18 @@ type template struct {
 	Effort         api.Effort `json:"reasoning_effort"`
 }
 
-func (t *template) UnmarshalJSON(raw []byte) error {
-	type plain template
-	return api.Unmarshal(raw, (*plain)(t))
-}
-
-func (r chatRequest) turn() (t api.Turn, err error) {
-	t = r.settings.turn()
-	t.MaxTokens = cmp.Or(r.MaxCompletionTokens, r.MaxTokens)
+func (r chatRequest) turn() (api.Turn, error) {
+	t := r.settings.turn()
 	t.Effort = engine.Effort(cmp.Or(r.Effort, r.Template.Effort, r.Template.EnableThinking, r.Template.Thinking))
 	for _, m := range r.Messages {
-		said := engine.Message{Role: m.Role, Content: string(m.Content), Reasoning: cmp.Or(m.ReasoningContent, m.Reasoning), CallID: m.CallID}
+		said := engine.Message{Role: m.Role, Name: m.Name, Content: string(m.Content), Reasoning: cmp.Or(m.ReasoningContent, m.Reasoning), CallID: m.CallID}
 		for _, call := range m.Calls {
 			said.Calls = append(said.Calls, engine.Call{ID: call.ID, Name: call.Function.Name, Arguments: call.Function.Arguments})
 		}
 		t.Messages = append(t.Messages, said)
 	}
-	t.Schema, err = r.Format.schema()
-	if err != nil {
-		return t, err
-	}
-	err = r.offer(&t)
+	limits := map[string]engine.Optional[int]{"max_tokens": r.MaxTokens, "max_completion_tokens": r.MaxCompletionTokens}
+	err := cmp.Or(t.Limit(limits), t.RefusePrefill(), r.Format.demand(&t), r.offer(&t))
 	return t, err
 }
 

@@ -21,6 +21,9 @@ func (s *server) complete(c *api.Conn) error {
 	}
 	t := r.turn()
 	t.Prompt = r.Prompt[0]
+	if err := t.Limit(map[string]engine.Optional[int]{"max_tokens": r.MaxTokens}); err != nil {
+		return err
+	}
 	answer := newCompletion(c, r.settings, "text_completion")
 	if r.Stream {
 		return c.Stream(s.backend, t, textStream{answer})

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"cmp"
 	"encoding/json"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -17,17 +18,18 @@ func harmless(more ...string) []string {
 type settings struct {
 	Model string `json:"model"`
 	engine.Sampling
-	Seed          *int64      `json:"seed"`
-	Stop          api.Strings `json:"stop"`
-	MaxTokens     int         `json:"max_tokens"`
-	Stream        bool        `json:"stream"`
+	Seed          *int64               `json:"seed"`
+	Stop          api.Strings          `json:"stop"`
+	MaxTokens     engine.Optional[int] `json:"max_tokens"`
+	Stream        bool                 `json:"stream"`
 	StreamOptions struct {
-		IncludeUsage bool `json:"include_usage"`
+		IncludeUsage bool         `json:"include_usage"`
+		_            api.Harmless `fields:"include_obfuscation continuous_usage_stats reasoning_summary_delivery"`
 	} `json:"stream_options"`
 }
 
 func (s settings) turn() api.Turn {
-	return api.Turn{Model: s.Model, Seed: s.Seed, Request: engine.Request{Sampling: s.Sampling, Stop: s.Stop, MaxTokens: s.MaxTokens}}
+	return api.Turn{Model: s.Model, Seed: s.Seed, Request: engine.Request{Sampling: s.Sampling, Stop: s.Stop}}
 }
 
 // toolbox holds the request fields that offer tools to the model.
@@ -51,11 +53,12 @@ func (b toolbox) offer(t *api.Turn) error {
 				return engine.Refuse("tools must be functions with names; remove the tool of type %.20q", member.Type)
 			}
 			f.Name = qualify(namespace, f.Name)
+			f.Strict = f.Strict || member.Strict
 			t.Tools = append(t.Tools, f)
 		}
 	}
 	t.OneCall = !b.Parallel.Or(true)
-	return t.Choose(b.ToolChoice.Type, b.ToolChoice.function().Name)
+	return t.Choose(b.ToolChoice.Type, qualify(b.ToolChoice.Namespace, b.ToolChoice.function().Name))
 }
 
 // qualify returns the name by which the model knows a function, since chat templates have no namespaces.
@@ -86,6 +89,7 @@ type tool struct {
 	engine.Tool
 	// Tools lists the members of a tool whose type is "namespace".
 	Tools []tool
+	_     api.Harmless `fields:"cache_control defer_loading"`
 }
 
 func (t tool) function() engine.Tool {
@@ -96,11 +100,15 @@ func (t tool) function() engine.Tool {
 }
 
 // toolChoice is a request's tool_choice. In JSON it is a tool, or a string such as "auto", which is stored as the type.
-type toolChoice struct{ tool }
+type toolChoice struct {
+	tool
+	Namespace string
+}
 
 func (c *toolChoice) UnmarshalJSON(raw []byte) error {
 	if raw[0] == '{' {
-		return json.Unmarshal(raw, &c.tool)
+		type plain toolChoice
+		return api.Unmarshal(raw, (*plain)(c))
 	}
 	return json.Unmarshal(raw, &c.Type)
 }
@@ -108,21 +116,33 @@ func (c *toolChoice) UnmarshalJSON(raw []byte) error {
 // A format is the form that a reply must take. Chat completions nest its schema under "json_schema", while /v1/responses
 // puts it at the top level.
 type format struct {
-	Type       string
-	Schema     json.RawMessage
-	JSONSchema struct{ Schema json.RawMessage } `json:"json_schema"`
+	Type string
+	namedSchema
+	JSONSchema namedSchema `json:"json_schema"`
 }
 
-func (f format) schema() (json.RawMessage, error) {
+// A namedSchema is a JSON schema with a description of what it is for. Every schema is enforced, whether or not it is strict.
+type namedSchema struct {
+	Schema      json.RawMessage
+	Description string
+	_           api.Harmless `fields:"name strict"`
+}
+
+func (f format) demand(t *api.Turn) error {
 	switch {
+	case f.Type == "" && (f.Schema != nil || f.JSONSchema.Schema != nil):
+		return engine.Refuse("a format with a schema needs the type json_schema")
 	case f.Type == "" || f.Type == "text":
-		return nil, nil
+		return nil
 	case f.Type != "json_schema" && f.Type != "json_object":
-		return nil, engine.Refuse("the format %.20q is not supported; use text, json_object or json_schema", f.Type)
+		return engine.Refuse("the format %.20q is not supported; use text, json_object or json_schema", f.Type)
 	case f.JSONSchema.Schema != nil:
-		return f.JSONSchema.Schema, nil
+		t.Schema = f.JSONSchema.Schema
 	case f.Schema != nil:
-		return f.Schema, nil
+		t.Schema = f.Schema
+	default:
+		t.Schema = json.RawMessage(api.AnyObject)
 	}
-	return json.RawMessage(api.AnyObject), nil
+	t.SchemaPurpose = cmp.Or(f.JSONSchema.Description, f.Description)
+	return nil
 }

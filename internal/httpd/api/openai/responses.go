@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -14,13 +15,16 @@ import (
 type responseRequest struct {
 	settings
 	toolbox
-	Instructions    string                      `json:"instructions"`
-	Input           input                       `json:"input"`
-	Previous        string                      `json:"previous_response_id"`
-	Store           engine.Optional[bool]       `json:"store"`
-	MaxOutputTokens int                         `json:"max_output_tokens"`
-	Text            struct{ Format format }     `json:"text"`
-	Reasoning       struct{ Effort api.Effort } `json:"reasoning"`
+	Instructions    string                  `json:"instructions"`
+	Input           input                   `json:"input"`
+	Previous        string                  `json:"previous_response_id"`
+	Store           engine.Optional[bool]   `json:"store"`
+	MaxOutputTokens engine.Optional[int]    `json:"max_output_tokens"`
+	Text            struct{ Format format } `json:"text"`
+	Reasoning       struct {
+		Effort api.Effort
+		_      api.Harmless `fields:"summary generate_summary"`
+	} `json:"reasoning"`
 }
 
 // input is a request's input. In JSON it is a list of items, or a string that stands for one message from the user.
@@ -28,7 +32,7 @@ type input []item
 
 func (in *input) UnmarshalJSON(raw []byte) error {
 	if raw[0] != '"' {
-		return json.Unmarshal(raw, (*[]item)(in))
+		return api.Unmarshal(raw, (*[]item)(in))
 	}
 	*in = input{{Role: "user"}}
 	return json.Unmarshal(raw, &(*in)[0].Content)
@@ -40,6 +44,17 @@ type item struct {
 	Content, Summary, Output   api.Text
 	CallID                     string `json:"call_id"`
 	Namespace, Name, Arguments string
+	_                          api.Harmless `fields:"status phase encrypted_content parsed_arguments created_by metadata caller"`
+}
+
+// size returns about how many bytes the item would take in a request.
+func (it item) size() int {
+	const markup = 32
+	size := markup + len(it.Content) + len(it.Summary) + len(it.Output)
+	for _, field := range []string{it.Type, it.ID, it.Role, it.CallID, it.Namespace, it.Name, it.Arguments} {
+		size += len(field)
+	}
+	return size
 }
 
 // These are the types of item that a reply can contain.
@@ -48,6 +63,9 @@ const (
 	itemReasoning = "reasoning"
 	itemCall      = "function_call"
 )
+
+// itemReference is the type of an item that stands for a stored one.
+const itemReference = "item_reference"
 
 func (s *server) respond(c *api.Conn) error {
 	var r responseRequest
@@ -75,7 +93,6 @@ func (s *server) respond(c *api.Conn) error {
 
 func (r responseRequest) turn(items []item) (t api.Turn, err error) {
 	t = r.settings.turn()
-	t.MaxTokens = r.MaxOutputTokens
 	t.Effort = engine.Effort(r.Reasoning.Effort)
 	t.Messages, err = messagesOf(items)
 	if err != nil {
@@ -84,34 +101,40 @@ func (r responseRequest) turn(items []item) (t api.Turn, err error) {
 	if r.Instructions != "" {
 		t.Messages = slices.Insert(t.Messages, 0, engine.Message{Role: "system", Content: r.Instructions})
 	}
-	t.Schema, err = r.Text.Format.schema()
-	if err != nil {
-		return t, err
-	}
-	err = r.offer(&t)
+	limits := map[string]engine.Optional[int]{"max_tokens": r.MaxTokens, "max_output_tokens": r.MaxOutputTokens}
+	err = cmp.Or(t.Limit(limits), r.Text.Format.demand(&t), r.offer(&t))
 	return t, err
 }
 
 // messagesOf converts items into chat messages. It joins the items of each of the assistant's turns into one message.
 func messagesOf(items []item) (messages []engine.Message, _ error) {
+	// These hold the text of the assistant's latest turn so far.
+	var content, reasoning strings.Builder
 	assistant := func(p engine.Piece) {
 		if len(messages) == 0 || messages[len(messages)-1].Role != "assistant" {
 			messages = append(messages, engine.Message{Role: "assistant"})
+			content.Reset()
+			reasoning.Reset()
 		}
-		messages[len(messages)-1].Append(p)
+		content.WriteString(p.Content)
+		reasoning.WriteString(p.Reasoning)
+		m := &messages[len(messages)-1]
+		m.Content = content.String()
+		m.Reasoning = reasoning.String()
+		m.Append(engine.Piece{Call: p.Call})
 	}
 	for _, it := range items {
 		switch kind := cmp.Or(it.Type, itemMessage); {
 		case kind == itemMessage && it.Role == "assistant":
 			assistant(engine.Piece{Content: string(it.Content)})
 		case kind == itemMessage:
-			messages = append(messages, engine.Message{Role: it.Role, Content: string(it.Content)})
+			messages = append(messages, engine.Message{Role: it.Role, Name: it.Name, Content: string(it.Content)})
 		case kind == itemReasoning:
 			assistant(engine.Piece{Reasoning: string(cmp.Or(it.Content, it.Summary))})
 		case kind == itemCall:
 			assistant(engine.Piece{Call: &engine.Call{ID: it.CallID, Name: qualify(it.Namespace, it.Name), Arguments: it.Arguments}})
 		case kind == "function_call_output":
-			messages = append(messages, engine.Message{Role: "tool", CallID: it.CallID, Content: string(it.Output)})
+			messages = append(messages, engine.Message{Role: "tool", Name: qualify(it.Namespace, it.Name), CallID: it.CallID, Content: string(it.Output)})
 		default:
 			return nil, engine.Refuse("input of type %.30q is not supported", kind)
 		}
@@ -142,37 +165,54 @@ func (s *store) add(id string, items []item) {
 }
 
 // expand returns a request's whole conversation: that of the previous response, if one is named, followed by the input. It
-// replaces each item_reference with the stored item.
+// replaces each item_reference with the stored item. The whole is held to the limit on the size of a request.
 func (s *store) expand(previous string, in input) (items []item, _ error) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
+	recent := slices.Clone(s.recent)
+	s.mu.Unlock()
 	if previous != "" {
-		i := slices.IndexFunc(s.recent, func(r stored) bool { return r.id == previous })
+		i := slices.IndexFunc(recent, func(r stored) bool { return r.id == previous })
 		if i < 0 {
 			return nil, forgotten(previous)
 		}
-		items = slices.Clone(s.recent[i].items)
+		items = slices.Clone(recent[i].items)
 	}
+	referred := referredTo(in, recent)
 	for _, it := range in {
-		if it.Type == "item_reference" {
-			found, ok := s.item(it.ID)
-			if !ok {
+		if it.Type == itemReference {
+			if referred[it.ID] == nil {
 				return nil, forgotten(it.ID)
 			}
-			it = found
+			it = *referred[it.ID]
 		}
 		items = append(items, it)
+	}
+	size := 0
+	for _, it := range items {
+		if size += it.size(); size > api.MaxRequestBytes {
+			return nil, api.Fail(http.StatusRequestEntityTooLarge, "too_large",
+				"the request is too large with the items that it refers to; the limit is %d bytes", api.MaxRequestBytes)
+		}
 	}
 	return items, nil
 }
 
-func (s *store) item(id string) (item, bool) {
-	for _, r := range slices.Backward(s.recent) {
-		if i := slices.IndexFunc(r.items, func(it item) bool { return it.ID == id }); i >= 0 && id != "" {
-			return r.items[i], true
+// referredTo returns the latest stored item for each id that the input refers to, or nil where there is none.
+func referredTo(in input, recent []stored) map[string]*item {
+	referred := make(map[string]*item)
+	for _, it := range in {
+		if it.Type == itemReference && it.ID != "" {
+			referred[it.ID] = nil
 		}
 	}
-	return item{}, false
+	for _, r := range recent {
+		for i, it := range r.items {
+			if _, wanted := referred[it.ID]; wanted {
+				referred[it.ID] = &r.items[i]
+			}
+		}
+	}
+	return referred
 }
 
 func forgotten(id string) error {

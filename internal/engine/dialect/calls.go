@@ -1,0 +1,145 @@
+package dialect
+
+// This file reads the part of a reply that the parser has held back because it may be tool calls,
+// and the headers that some families put before each section.
+
+import (
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+var errBrokenCall = errors.New("the model wrote a tool call that cannot be read, or called a tool that it was not offered; try again")
+
+const (
+	headerTag  = `<\|\w+\|>`
+	headerWord = `(assistant|analysis|commentary|final|json|code|think|response|tools|message)\b`
+)
+
+var (
+	// headerMarkup matches the tags and words with which a header begins.
+	headerMarkup = regexp.MustCompile(`^(\s*<\|constrain\|>\s*\w+|\s*` + headerTag + `(\s*` + headerWord + `)*)*`)
+	// restOfHeader matches what may follow a tool's name in a header.
+	restOfHeader = regexp.MustCompile(`^(\s+\w+|\s*` + headerTag + `\w*)*\s*$`)
+	// callBody matches what follows the opening tag of a tool call, and not a tag that a sentence
+	// mentions: nothing, a line break, JSON, another opening tag, or a name that runs into one of those.
+	callBody = regexp.MustCompile(`^([ \t]*($|[\r\n{\[]|<$|<[^/])|[\w.:/-]+($|[\r\n{(<]))`)
+	// bareCall matches the opening of a tool call that has no tags, and captures the tool's name.
+	bareCall = regexp.MustCompile(`^\{\s*("type":\s*"function",\s*)?"name":\s*"([^"]*)"\s*,\s*"(parameters|arguments)"`)
+)
+
+// readCalls reads the tool calls with which the pending text begins, and returns to the section
+// that they interrupted. If the text only looks like the opening of a call, it is content.
+func (p *Parser) readCalls(cutShort bool) {
+	d := p.dialect
+	p.pending = strings.Map(func(r rune) rune { return r }, p.pending)
+	p.section = p.interrupted
+	opening := p.marks[slices.IndexFunc(p.marks, func(m mark) bool {
+		return m.to == inCalls && m.from&p.section != 0 && strings.HasPrefix(p.pending, m.text)
+	})].text
+	rest := p.pending
+	if d.calls.end != "" {
+		rest = rest[len(opening):]
+	}
+	calls, rest := d.readRun(rest, p.tools)
+	if calls == nil && !p.looksLikeCall(opening) {
+		p.section = inContent
+		p.pass(opening)
+		p.pending = p.pending[len(opening):]
+		return
+	}
+	if p.section == inHeader {
+		p.endHeader(false)
+	}
+	for _, call := range calls {
+		p.pieces = append(p.pieces, engine.Piece{Call: call})
+	}
+	rest, closed := cutWords(rest, d.calls.end)
+	p.pending = ""
+	switch isWhole := calls != nil && (closed || trimLeft(rest) == ""); {
+	case isWhole && !d.hasStrayTag(rest):
+		p.enter(inContent)
+		if d.start == inHeader {
+			p.enter(inHeader)
+		}
+		p.pending = rest
+	case !isWhole && cutShort && !d.endsACall(rest):
+		p.enter(inContent)
+	default:
+		p.enter(inBrokenCall)
+	}
+}
+
+// readRun reads the calls that follow each other at the start of text, and returns the text after
+// them.
+func (d dialect) readRun(text string, tools []tool) (calls []*engine.Call, rest string) {
+	for next := text; ; {
+		call, after := d.readCall(next, tools)
+		if call == nil {
+			return calls, text
+		}
+		calls = append(calls, call)
+		text = after
+		next = strings.TrimLeft(trimLeft(after), ",;")
+	}
+}
+
+// looksLikeCall reports whether the model meant the pending text, which begins with the opening of a
+// call, to be one.
+func (p *Parser) looksLikeCall(opening string) bool {
+	switch {
+	case p.section == inHeader:
+		return true
+	case p.dialect.isBare():
+		found := bareCall.FindStringSubmatch(p.pending)
+		return found != nil && toolNamed(p.tools, found[2]) != nil
+	}
+	return callBody.MatchString(p.pending[len(opening):])
+}
+
+// endsACall reports whether text has the tag that ends a tool call, and so is not merely incomplete.
+func (d dialect) endsACall(text string) bool {
+	_, last, _ := strings.Cut(string(d.call), "$ARGUMENTS")
+	if last == "" {
+		last = d.call.closing()
+	}
+	return !d.isBare() && last != "" && strings.Contains(text, strings.TrimSpace(last))
+}
+
+// hasStrayTag reports whether the text between a call and the next has a tag from the inside of a
+// call. The call that was read is then only a part of what the model meant.
+func (d dialect) hasStrayTag(text string) bool {
+	next := d.call.opening()
+	if d.calls.end != "" {
+		next = d.calls.open
+	}
+	text, _, _ = strings.Cut(text, next)
+	if d.argument != "" {
+		_, endOfValue, _ := strings.Cut(string(d.argument), "$VALUE")
+		if strings.Contains(text, strings.TrimSpace(endOfValue)) {
+			return true
+		}
+	}
+	return d.endsACall(text)
+}
+
+// endHeader passes on whatever a header has besides markup, as happens when a model leaves out the
+// tag that ends the header. It returns the section that the header announces.
+func (p *Parser) endHeader(cutShort bool) section {
+	markup := headerMarkup.FindString(p.header)
+	text := p.header[len(markup):]
+	p.header = ""
+	announced := inContent
+	if strings.Contains(markup, "<|channel|>analysis") {
+		announced = inReasoning
+	}
+	cutInMarkup := cutShort && (markup != "" || strings.HasPrefix(text, "<")) && len(strings.Fields(text)) == 1
+	if !cutInMarkup {
+		p.enter(announced)
+		p.pass(text)
+	}
+	return announced
+}

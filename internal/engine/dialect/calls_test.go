@@ -1,0 +1,164 @@
+package dialect
+
+import (
+	"encoding/json"
+	"errors"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+// These are the shortest chat templates that belong to each family.
+const (
+	qwen3  = "<tool_call>"
+	qwen35 = "<parameter="
+	glm    = "<arg_key>"
+	gptOSS = "<|channel|>"
+	llama  = "<|header_start|>"
+)
+
+var hello = []engine.Message{{Role: "user", Content: "Hello"}}
+
+func hermes(name, arguments string) string {
+	return pattern(hermesCall).write(engine.Call{Name: name, Arguments: arguments}, 0) + "\n"
+}
+
+func coder(name, key, value string) string {
+	return "<tool_call>\n<function=" + name + ">\n<parameter=" + key + ">\n" + value + "\n</parameter>\n</function>\n</tool_call>\n"
+}
+
+func TestNothingThatAModelWroteIsLostOrChanged(t *testing.T) {
+	offered := append([]engine.Tool{{Name: "fs"}, {Name: "fs:read"}}, tools...)
+	getTime := engine.Call{Name: "get-time", Arguments: "{}"}
+	writes := func(text string) []engine.Call {
+		quoted := strings.NewReplacer("\n", `\n`).Replace(text)
+		return []engine.Call{{Name: "write", Arguments: `{"text": "` + quoted + `"}`}}
+	}
+	same := func(text string) engine.Message { return engine.Message{Content: text} }
+	const (
+		code    = "user = {\"name\": \"Bob\"}\nor {\"name\": \"write\"}"
+		body    = `Post {"name": "Bob", "parameters": {"age": 3}} there.`
+		mention = "Calls go in <tool_call> and </tool_call>, or `<tool_call>`."
+	)
+	example := "Like so:\n" + coder("get-time", "zone", "UTC") + "See?"
+	for name, test := range map[string]struct {
+		template, reply string
+		want            engine.Message
+	}{
+		"text around calls": {qwen3, "First.\n" + hermes("get-time", "{}") + "Careful!\n" + hermes("get-time", "{}") + "Done.",
+			engine.Message{Content: "First.\n\nCareful!\n\nDone.", Calls: []engine.Call{getTime, getTime}}},
+		"a closing tag in a value": {qwen35, coder("write", "text", "<parameter>port</parameter>"), engine.Message{Calls: writes("<parameter>port</parameter>")}},
+		"a call in a value":        {qwen35, coder("write", "text", example), engine.Message{Calls: writes(example)}},
+		"code":                     {llama, code, same(code)},
+		"JSON that names no tool":  {llama, body, same(body)},
+		"a tag in a sentence":      {glm, mention, same(mention)},
+		"a colon in a name": {gptOSS, "<|channel|>commentary to=functions.fs:read json<|message|>{}",
+			engine.Message{Calls: []engine.Call{{Name: "fs:read", Arguments: "{}"}}}},
+		"no header":            {gptOSS, "final words", same("final words")},
+		"an unfinished header": {gptOSS, "<|channel|>analysis Hm, well", engine.Message{Reasoning: "Hm, well"}},
+	} {
+		for _, step := range []int{1, 1000} {
+			p := begin(t, test.template, engine.Request{Messages: hello, Tools: offered}).Parser
+			if got := parse(p, test.reply, step); !reflect.DeepEqual(got, test.want) || p.Err() != nil {
+				t.Errorf("%s: got %+v and %v, want %+v", name, got, p.Err(), test.want)
+			}
+		}
+	}
+}
+
+func TestACallThatCannotBeReadFailsTheReply(t *testing.T) {
+	for name, test := range map[string]struct{ template, reply string }{
+		"an unfinished call":     {qwen3, `<tool_call>{"name": "write"`},
+		"a trailing comma":       {qwen3, hermes("write", `{"text": "a",}`)},
+		"one of two":             {qwen3, hermes("write", "{\"text\": \"a\nb\"}") + hermes("get-time", "{}")},
+		"an argument beside":     {qwen3, `<tool_call>{"name": "write", "text": "a"}</tool_call>`},
+		"a tool not offered":     {qwen3, hermes("write-all", "{}")},
+		"a value left open":      {qwen35, coder("write", "text", "a\n<parameter=name>\nb")},
+		"a value closed twice":   {qwen35, coder("write", "text", "a\n</parameter>\n</function>\n</tool_call>\nb")},
+		"a longer name":          {gptOSS, "<|channel|>commentary to=functions.write:all json<|message|>{}"},
+		"bare JSON that is torn": {llama, `{"name": "write", "parameters": {"text": }}`},
+	} {
+		p := begin(t, test.template, engine.Request{Messages: hello, Tools: tools}).Parser
+		if got := parse(p, test.reply, 1); !errors.Is(p.Err(), errBrokenCall) || got.Content != "" {
+			t.Errorf("%s: got %+v and %v", name, got, p.Err())
+		}
+	}
+}
+
+func TestALimitOnTokensDropsOnlyHalfACall(t *testing.T) {
+	for _, test := range []struct{ template, reply, want string }{
+		{llama, `user = {"name": "Bob", "age`, `user = {"name": "Bob", "age`},
+		{llama, `Now {"name": "write", "parameters": {"te`, "Now"},
+		{qwen35, "Now<tool_call>\n<function=write>\n<parameter=text>\nab", "Now"},
+		{gptOSS, "<|channel|>fin", ""},
+	} {
+		p := begin(t, test.template, engine.Request{Messages: hello, Tools: tools}).Parser
+		var got engine.Message
+		for _, piece := range append(p.Feed(test.reply, false), p.Finish(true)...) {
+			got.Append(piece)
+		}
+		if !reflect.DeepEqual(got, engine.Message{Content: test.want}) || p.Err() != nil {
+			t.Errorf("%q gave %+v and %v", test.reply, got, p.Err())
+		}
+	}
+}
+
+func TestAnArgumentHasTheTypeThatItsSchemaGives(t *testing.T) {
+	const definitions = `"$defs": {"Text": {"type": "string"}, "Cipher": {"enum": ["AES", "None"]}, "All": {"properties": {"v": {"type": "string"}}}}`
+	property := func(schema string) string { return `"properties": {"v": ` + schema + `}` }
+	for _, test := range []struct{ parameters, text, want string }{
+		{property(`{"$ref": "#/$defs/Text"}`), "3.10", `"3.10"`},
+		{property(`{"anyOf": [{"$ref": "#/$defs/Text"}, {"type": "null"}]}`), "90210", `"90210"`},
+		{property(`{"anyOf": [{"$ref": "#/$defs/Text"}, {"type": "null"}]}`), "None", `null`},
+		{property(`{"anyOf": [{"$ref": "#/$defs/Cipher"}, {"type": "null"}]}`), "None", `"None"`},
+		{property(`{"allOf": [{"const": "1"}]}`), "2", `"2"`},
+		{property(`{"type": ["string", "array"]}`), "[1]", `[1]`},
+		{property(`{"type": ["string", "integer"]}`), "3.10", `"3.10"`},
+		{property(`{"type": "string", "madeUp": 1}`), `"a"`, `"\"a\""`},
+		{property(`{}`), "True", `true`},
+		{`"$ref": "#/$defs/All"`, "1", `"1"`},
+		{`"additionalProperties": {"type": "string"}`, "1", `"1"`},
+	} {
+		offered := []engine.Tool{{Name: "f", Parameters: json.RawMessage("{" + test.parameters + ", " + definitions + "}")}}
+		got := parse(begin(t, qwen35, engine.Request{Messages: hello, Tools: offered}).Parser, coder("f", "v", test.text), 1000)
+		if want := `{"v": ` + test.want + `}`; len(got.Calls) != 1 || got.Calls[0].Arguments != want {
+			t.Errorf("%s: got %+v, want %s", test.parameters, got, want)
+		}
+	}
+}
+
+func TestTheJSONOfAStructuredReplyHoldsNoCalls(t *testing.T) {
+	const reply = `{"example": {"name": "write", "parameters": {"text": "a"}}}`
+	req := engine.Request{Messages: hello, Tools: tools, Schema: json.RawMessage(`{}`)}
+	if got := parse(begin(t, llama, req).Parser, reply, 1); got.Content != reply || got.Calls != nil {
+		t.Errorf("got %+v", got)
+	}
+}
+
+// FuzzTheParserLosesNothing puts a letter that no markup has anywhere in a reply. Each one must come
+// out again, unless the reply fails.
+func FuzzTheParserLosesNothing(f *testing.F) {
+	const letter = "ж"
+	for i, d := range dialects() {
+		argument := strings.NewReplacer("$KEY", "text", "$TYPE", d.isString, "$VALUE", "a").Replace(string(d.argument))
+		call := strings.NewReplacer("$NAME", "write", "$INDEX", "1", "$JSON", `{"text": "a"}`, "$ARGUMENTS", argument).Replace(string(d.call))
+		reply := d.think.open + "a" + d.think.end + d.answer + "b" + d.calls.open + call + call + d.calls.end + d.end
+		for at := 0; at <= len(reply); at += 5 {
+			f.Add(uint8(i), reply[:at]+letter+reply[at:])
+		}
+		f.Add(uint8(i), reply+letter)
+	}
+	f.Fuzz(func(t *testing.T, family uint8, reply string) {
+		p := newParser(dialects()[int(family)%len(dialects())], "", toolsOf(tools))
+		got := parse(p, reply, 3)
+		all := got.Reasoning + got.Content
+		for _, call := range got.Calls {
+			all += call.Arguments
+		}
+		if p.Err() == nil && strings.Count(all, letter) < strings.Count(reply, letter) {
+			t.Errorf("%q gave %+q", reply, got)
+		}
+	})
+}

@@ -1,0 +1,128 @@
+package dialect
+
+import (
+	"encoding/json"
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+)
+
+func wantRefused(t *testing.T, source string, req engine.Request, want string) {
+	t.Helper()
+	template, err := Compile(source, "", "")
+	if err == nil {
+		_, err = template.Begin(req)
+	}
+	if _, ok := errors.AsType[*engine.RequestError](err); !ok || !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v, want a refusal with %q", err, want)
+	}
+}
+
+func TestEveryMessageReachesTheModel(t *testing.T) {
+	order := engine.Tool{Name: "order", Parameters: json.RawMessage(`{"type": "object", "properties": {"items": {"type": "string"}}}`)}
+	req := engine.Request{Tools: []engine.Tool{order}, Messages: []engine.Message{
+		{Role: "system", Content: "Be brief."},
+		{Role: "user", Name: "Adelheid", Content: "Hello"},
+		{Role: "assistant", Content: "Greetings"},
+		{Role: "system", Content: "Only read files."},
+		{Role: "user", Content: "Order something."},
+		{Role: "assistant", Content: "I will look.", Calls: []engine.Call{{Name: "order", Arguments: `{"items": "oolong"}`}}},
+		{Role: "tool", Content: "ordered"},
+		{Role: "system", Content: "Now stop."},
+	}}
+	for _, name := range []string{
+		llamatest.TemplateQwen3, llamatest.TemplateQwen3Coder, llamatest.TemplateQwen35, "Qwen3.6-35B-A3B-UD-Q4_K_M", llamatest.TemplateGPTOSS,
+		llamatest.TemplateDeepSeekV3, llamatest.TemplateDeepSeekV31, llamatest.TemplateDeepSeekV4, llamatest.TemplateGLM,
+		llamatest.TemplateKimiK3, llamatest.TemplateLlama3, llamatest.TemplateLlama4, llamatest.TemplateMixtral,
+	} {
+		t.Run(name, func(t *testing.T) {
+			prompt := begin(t, llamatest.Template(t, name), req).Prompt
+			for _, m := range append(req.Messages, engine.Message{Content: "Adelheid"}, engine.Message{Content: "oolong"}) {
+				if !strings.Contains(prompt, m.Content) {
+					t.Errorf("%q is not in:\n%s", m.Content, prompt)
+				}
+			}
+		})
+	}
+}
+
+func TestAResultIsShownAsThatOfItsOwnCall(t *testing.T) {
+	const template = "{# <tool_call> tool_calls #}{% for m in messages[1:] %}{{ m.tool_call_id }}={{ m.content }} {% endfor %}"
+	ask := func(results ...engine.Message) engine.Request {
+		calls := []engine.Call{{ID: "x", Name: "a"}, {ID: "y", Name: "b"}}
+		req := engine.Request{Messages: []engine.Message{{Role: "assistant", Calls: calls}}}
+		for _, result := range results {
+			result.Role = "tool"
+			req.Messages = append(req.Messages, result)
+		}
+		return req
+	}
+	for want, req := range map[string]engine.Request{
+		"functions.a:0=A functions.b:1=B ":                ask(engine.Message{Name: "b", Content: "B"}, engine.Message{Name: "a", Content: "A"}),
+		"functions.a:0=" + noResult + " functions.b:1=B ": ask(engine.Message{CallID: "y", Content: "B"}),
+		"functions.a:0=1 functions.b:1=2 ":                ask(engine.Message{Content: "2"}, engine.Message{CallID: "x", Content: "1"}),
+	} {
+		if got := begin(t, template, req).Prompt; got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+	wantRefused(t, template, ask(engine.Message{CallID: "z"}), "answers no open call")
+	wantRefused(t, template, ask(engine.Message{CallID: "x"}, engine.Message{CallID: "x"}), "answers no open call")
+}
+
+func TestReasoningThatAPromptOpensInUnknownMarkupIsRefused(t *testing.T) {
+	wantRefused(t, chatML+"<thought>\n", engine.Request{Messages: hello}, "kestrel export")
+	begin(t, chatML+"<thought></thought>", engine.Request{Messages: hello})
+}
+
+func TestAPromptIsTheSameAfterMidnight(t *testing.T) {
+	for _, name := range []string{llamatest.TemplateGPTOSS, llamatest.TemplateLlama3, llamatest.TemplateMistralMedium} {
+		source := llamatest.Template(t, name)
+		synctest.Test(t, func(t *testing.T) {
+			today := begin(t, source, engine.Request{Messages: hello}).Prompt
+			time.Sleep(25 * time.Hour)
+			if tomorrow := begin(t, source, engine.Request{Messages: hello}).Prompt; tomorrow != today {
+				t.Errorf("%s: the prompt was\n%s\nand is now\n%s", name, today, tomorrow)
+			}
+		})
+	}
+}
+
+func TestLessEffortIsNeverTakenForMore(t *testing.T) {
+	for _, test := range []struct {
+		template string
+		effort   engine.Effort
+		want     string
+	}{
+		{llamatest.TemplateGLM, engine.EffortLow, "Reasoning Effort: High"},
+		{llamatest.TemplateKimiK3, engine.EffortMedium, "thinking_effort=high"},
+		{llamatest.TemplateKimiK3, engine.EffortLow, "thinking_effort=low"},
+		{llamatest.TemplateGPTOSS, engine.EffortMedium, "Reasoning: medium"},
+		{llamatest.TemplateMistralMedium, engine.EffortNone, `"reasoning_effort": "none"`},
+	} {
+		prompt := begin(t, llamatest.Template(t, test.template), engine.Request{Messages: hello, Effort: test.effort}).Prompt
+		if !strings.Contains(prompt, test.want) {
+			t.Errorf("%q is not in:\n%s", test.want, prompt)
+		}
+	}
+}
+
+func TestTemplatesRenderAsInPython(t *testing.T) {
+	for source, want := range map[string]string{
+		`{% set d = {"a": {"items": 1}} %}{{ d["a"].items() | length }}`:                                       "1",
+		`{{ "a.b.c".split(".", 1)[1] }} {{ " a b".strip().split(" ")[0].split() | length }} {{ "x.items()" }}`: "b.c 1 x.items()",
+		`{{ none | string }} {{ 1234567.5 | string }} {{ [1.0] | tojson }}`:                                    "None 1234567.5 [1.0]",
+		`{{ {"b": "<", "a": [] } | tojson(indent=1) }}`:                                                        "{\n \"b\": \"<\",\n \"a\": []\n}",
+		"{% set x = 0 %}{% for n in [1, 2] %}\n{% if n == 1 %}{% set x = n %}{% endif %}{{ x }}{% endfor %}":   "10",
+		"{% if true %}Level: {{ 1 }}{%- endif %}{{ 2 }}\n3":                                                    "Level: 12\n3",
+	} {
+		if got := begin(t, source, engine.Request{Messages: hello}).Prompt; got != want {
+			t.Errorf("%s gave %q, want %q", source, got, want)
+		}
+	}
+}

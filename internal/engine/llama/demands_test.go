@@ -1,0 +1,85 @@
+package llama_test
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+)
+
+func TestARequiredCallBetweenTagsObeysItsWholeSchema(t *testing.T) {
+	t.Parallel()
+	tool := engine.Tool{Name: "f", Parameters: json.RawMessage(`{"$ref": "#/$defs/all", "$defs": {"all": {
+		"type": "object", "required": ["unit", "code", "short", "kind", "day"],
+		"properties": {
+			"unit": {"anyOf": [{"type": "string", "enum": ["c", "f"]}, {"type": "null"}]},
+			"code": {"type": "string", "pattern": "^[0-9]{3}$"},
+			"short": {"type": "string", "maxLength": 3},
+			"kind": {"type": "string", "const": "refund"},
+			"day": {"type": "string", "format": "date"}}}}}`)}
+	for _, name := range []string{llamatest.TemplateQwen35, llamatest.TemplateGLM, llamatest.TemplateDeepSeekV4, llamatest.TemplateKimiK3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, name)})
+			for seed := range int64(3) {
+				req := wild(ask("Hi"), seed)
+				req.Tools = []engine.Tool{tool}
+				req.MustCall = true
+				got, _ := reply(t, e, req)
+				if len(got.Calls) != 1 {
+					t.Fatalf("got %+v", got)
+				}
+				validate(t, tool.Parameters, got.Calls[0].Arguments)
+			}
+		})
+	}
+}
+
+func TestAReplyThatIsNotWhatWasDemandedFails(t *testing.T) {
+	t.Parallel()
+	e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, llamatest.TemplateQwen3),
+		Says: "<tool_call>¦\n{\"name\": \"weather\", \"arguments\": ¦{\"city\": \"Oslo\", \"days\": 99}}\n¦</tool_call>"})
+	strict := weather
+	strict.Strict = true
+	for want, edit := range map[string]func(*engine.Request){
+		"days/maximum":   func(r *engine.Request) { r.Tools = []engine.Tool{strict} },
+		"forbids":        func(r *engine.Request) { r.Forbidden = []engine.Tool{weather} },
+		"cannot be read": func(r *engine.Request) { r.Tools = []engine.Tool{{Name: "other"}} },
+		"oneOf": func(r *engine.Request) {
+			r.Effort = engine.EffortNone
+			r.Schema = json.RawMessage(`{"oneOf": [{"const": 1}, {"enum": [1]}]}`)
+		},
+		"not complete JSON": func(r *engine.Request) {
+			r.Effort = engine.EffortNone
+			r.Schema = json.RawMessage(`{"const": "abc"}`)
+			r.Stop = []string{"b"}
+		},
+	} {
+		req := ask("Hi")
+		req.MaxTokens = 100
+		edit(&req)
+		_, err := e.Chat(t.Context(), req, func(p engine.Piece) error {
+			if p.Call != nil || strings.Contains(p.Content, "tool_call") {
+				t.Errorf("%s: the client got %+v", want, p)
+			}
+			return nil
+		})
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want an error with %q", err, want)
+		}
+	}
+}
+
+func TestTemperatureZeroTakesNoPenaltyFromTheFile(t *testing.T) {
+	t.Parallel()
+	e := smallEngine(t, llamatest.Model{Metadata: gguf.Metadata{{Key: "general.sampling.penalty_repeat", Value: float32(100)}}})
+	req := ask(question)
+	want := chat(t, e, req).text
+	req.Sampling = engine.Sampling{Recommended: true, Temperature: engine.Given(0.0)}
+	if got := chat(t, e, req).text; got != want {
+		t.Errorf("got %q, and greedy sampling gives %q", got, want)
+	}
+}
