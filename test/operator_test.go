@@ -94,7 +94,9 @@ func TestAForkedCatalogueIsFixed(t *testing.T) {
 	check(t, os.Rename(backup, folder))
 	unaware := newMachine(t)
 	check(t, os.CopyFS(filepath.Join(unaware.data, "operator"), os.DirFS(folder)))
+	s.tracker.kill() // The command would compare with it.
 	unaware.run("withdraw", model)
+	s.startTracker()
 	seeds, trackers := filepath.Join(s.operator.data, "seed", "library", "catalog.json"), filepath.Join(s.operator.data, "tracker", "library", "catalog.json")
 	place := func(from, to string) {
 		envelope, err := os.ReadFile(from)
@@ -104,9 +106,9 @@ func TestAForkedCatalogueIsFixed(t *testing.T) {
 	place(filepath.Join(unaware.data, "operator", "catalog.json"), seeds)
 
 	publish := []string{"publish", second, "--name", "second"}
-	s.operator.begin(publish...).fail("copy " + trackers)
+	s.operator.begin(publish...).fail("behind the swarm", "kestrel catch-up")
 	place(trackers, filepath.Join(folder, "catalog.json"))
-	s.operator.begin(publish...).fail("delete the seed's")
+	s.operator.begin(publish...).fail("behind the swarm", seeds)
 	check(t, os.Remove(seeds))
 	s.operator.run(publish...)
 	s.startSeed()

@@ -177,6 +177,7 @@ func TestTheRootKeyUndoesAStolenSigningKey(t *testing.T) {
 	forged := s.catalog()
 	forge := func(version uint64) error {
 		forged.Version = version
+		forged.Ancestors = nil // A thief can say that a catalogue follows any other.
 		envelope, err := forged.Sign(stolen)
 		check(t, err)
 		return trackerclient.Announce(t.Context(), thief, s.invite.Trackers, envelope, version)

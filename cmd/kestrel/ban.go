@@ -30,7 +30,7 @@ ADDRESS/32. A ban never applies to your own trackers and seeds.`,
 			if err != nil {
 				return err
 			}
-			folder, err := env.dir.OpenOperatorToSign()
+			folder, err := env.dir.OpenOperatorToSign(cmd.Context())
 			if err != nil {
 				return err
 			}
@@ -90,5 +90,9 @@ func parseNetwork(text string) (netip.Prefix, bool) {
 		return network.SubnetOf(addr), true
 	}
 	n, err := netip.ParsePrefix(text)
+	const mappedPrefixBits = 96
+	if n.Addr().Is4In6() && n.Bits() >= mappedPrefixBits { // Peers' addresses are compared in their IPv4 form.
+		n = netip.PrefixFrom(n.Addr().Unmap(), n.Bits()-mappedPrefixBits)
+	}
 	return n.Masked(), err == nil
 }

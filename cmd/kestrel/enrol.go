@@ -31,7 +31,7 @@ kestrel invite --list.`,
 		Example: "  kestrel enrol alice\n  kestrel enrol --remove alice",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			folder, err := env.dir.OpenOperatorToSign()
+			folder, err := env.dir.OpenOperatorToSign(cmd.Context())
 			if err != nil {
 				return err
 			}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -60,7 +62,8 @@ UDP.`,
 					return err
 				}
 				go h.tellOutlook(ctx, env.note)
-				return stayUp(ctx, env, h.tracker, h.page, "The seed listens on port "+strconv.Itoa(int(h.seed.Host().Port()))+". "+howToJoin(folder))
+				advice := cmp.Or(howToList(h.tracker, folder), howToJoin(folder))
+				return stayUp(ctx, env, h.tracker, h.page, "The seed listens on port "+strconv.Itoa(int(h.seed.Host().Port()))+". "+advice)
 			})
 		},
 	}
@@ -95,7 +98,9 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 	}
 
 	h := new(hosted)
-	h.tracker, err = opts.start(ctx, env.nodeConfig(wire.Tracker, invite, log))
+	trackerCfg := env.nodeConfig(wire.Tracker, invite, log)
+	trackerCfg.Listen = cmp.Or(trackerCfg.Listen, hosting.ListenIfUnlisted(env.dir, invite))
+	h.tracker, err = opts.start(ctx, trackerCfg)
 	if err != nil {
 		return err
 	}
@@ -148,6 +153,15 @@ func (h *hosted) tellOutlook(ctx context.Context, note func(string, ...any)) {
 			note("%s", outside.Locate(ctx, t.Addrs[0], h.tracker.Host().Port(), nil).Outlook)
 		}
 	}
+}
+
+// howToList says how to add this machine's tracker to the catalogue. It returns "" if the catalogue lists it.
+func howToList(tracker *node.Tracker, folder *publish.Folder) string {
+	id := tracker.Self().ID
+	if c, err := folder.Catalog(); err != nil || c.IsOperator(id) {
+		return ""
+	}
+	return fmt.Sprintf("This tracker is not on the swarm's list, so nobody uses it. To add it, run: kestrel trackers --add %x@HOST:%d", id[:], tracker.Host().Port())
 }
 
 // howToJoin says how volunteers can join. The text ends up in logs, so it gives only the public invite, and never a named

@@ -24,7 +24,7 @@ delete it from the server.`,
 			if err != nil {
 				return err
 			}
-			folder, err := hosting.InitSwarm(env.dir, []string{addr}, hosting.SeedBeside(addr))
+			folder, err := hosting.InitSwarm(env.dir, []string{addr}, hosting.SeedBeside(addr), false)
 			if err != nil {
 				return err
 			}

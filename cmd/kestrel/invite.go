@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func newInviteCommand(env *environment) *cobra.Command {
@@ -21,6 +23,8 @@ func newInviteCommand(env *environment) *cobra.Command {
 		Long: `An invite is the string that people need to join your swarm. It holds the swarm's public key and the addresses
 of its trackers and seed. Every swarm starts with an invite named "public". If you give each person or group
 an invite with its own name, you can later revoke that invite alone.
+
+To revoke an invite whose name this machine has lost, give its key from --list, or the invite itself.
 
 Revoking an invite locks out everyone who uses it, until they join with another. They keep their data. Anyone
 who has any invite can work out the public one, so revoke that too if the swarm is for invited people only.`,
@@ -62,7 +66,7 @@ func printPublicInvite(env *environment) error {
 }
 
 func makeInvite(ctx context.Context, env *environment, name string) error {
-	folder, err := env.dir.OpenOperatorToSign()
+	folder, err := env.dir.OpenOperatorToSign(ctx)
 	if err != nil {
 		return err
 	}
@@ -75,7 +79,7 @@ func makeInvite(ctx context.Context, env *environment, name string) error {
 }
 
 func revokeInvite(ctx context.Context, env *environment, name string) error {
-	folder, err := env.dir.OpenOperatorToSign()
+	folder, err := env.dir.OpenOperatorToSign(ctx)
 	if err != nil {
 		return err
 	}
@@ -83,6 +87,10 @@ func revokeInvite(ctx context.Context, env *environment, name string) error {
 		return err
 	}
 	announceCatalog(ctx, env, folder)
+	invites, _ := folder.Invites() // An error in reading the catalogue is reported below.
+	if slices.ContainsFunc(invites, func(in publish.InviteState) bool { return in.Nameless && !in.Revoked }) {
+		env.note("Some invites whose names are lost still work. `kestrel invite --list` gives their keys, by which they can be revoked.")
+	}
 	c, err := folder.Catalog()
 	if err == nil && !c.Closed {
 		env.note("Revoked. People who had this invite can still join with the public one, unless you run `kestrel invite --revoke public`.")
@@ -109,6 +117,9 @@ func listInvites(env *environment) error {
 			if in.Enrolled {
 				state += ", enrolled"
 			}
+			if in.Nameless {
+				state += " (its name is lost)"
+			}
 			fmt.Fprintf(w, "%s\t%s\n", in.Name, state)
 		}
 	})
@@ -129,8 +140,8 @@ func reportInvite(env *environment, invite catalog.Invite) error {
 
 // announceCatalog sends the signed catalogue to the trackers at once, for a change that is urgent. If that fails, the change
 // still stands, and the seed passes it on later.
-func announceCatalog(ctx context.Context, env *environment, folder *publish.Folder) {
-	if err := node.Announce(ctx, folder); err != nil {
+func announceCatalog(ctx context.Context, env *environment, folder *publish.Folder, trackers ...wire.Peer) {
+	if err := node.Announce(ctx, folder, trackers...); err != nil {
 		env.note("The change is saved, but has not reached every tracker. While the seed runs, it keeps trying to send it.\n%v", err)
 	}
 }

@@ -11,7 +11,9 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/joined"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/node/limits"
 )
 
 func newJoinCommand(env *environment) *cobra.Command {
@@ -47,11 +49,11 @@ with it. Models from swarms that you joined before stay on the disk, and kestrel
 
 // joinSwarm makes the swarm that env.join names the default for later commands, and returns its models.
 func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model, _ error) {
-	invite, err := env.invite()
+	invite, err := vetInvite(ctx, env)
 	if err != nil {
 		return nil, err
 	}
-	// An invite is saved only once it has worked, so that a stale one cannot displace a good one.
+	// An invite is saved only once it has worked.
 	err = withChatter(ctx, env, func(c control.Chatter) error {
 		models, err = c.List(ctx)
 		if err != nil {
@@ -60,6 +62,26 @@ func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model,
 		return joined.Join(string(env.dir), invite)
 	})
 	return models, err
+}
+
+// vetInvite returns the invite to save for the one that env.join names, and has the rest of the command use it. A stale
+// or forged invite never displaces a good one.
+func vetInvite(ctx context.Context, env *environment) (catalog.Invite, error) {
+	given, err := env.invite()
+	if err != nil {
+		return given, err
+	}
+	// If the count of traffic cannot be read, the limits that do not depend on it still hold.
+	traffic, _ := limits.ReadStatus(env.dir.TrafficFile(), env.node.limits)
+	invite, err := env.dir.VetInvite(ctx, given, traffic.Paused == "")
+	if err != nil {
+		return invite, err
+	}
+	if invite.Ticket.Key() != given.Ticket.Key() {
+		env.note("This machine keeps its own invite to that swarm, which still works, in place of the public one.")
+	}
+	env.join = invite.String()
+	return invite, nil
 }
 
 // followLink joins the swarm of a link that was given to kestrel run. It takes the arguments after the link, and returns

@@ -1,17 +1,21 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func newRotateKeyCommand(env *environment) *cobra.Command {
-	var stolen bool
+	var stolen, stolenFolder, force bool
 	var root rootFlag
 	cmd := &cobra.Command{
 		Use:   "rotate-key",
@@ -20,36 +24,64 @@ func newRotateKeyCommand(env *environment) *cobra.Command {
 key is old, lost or stolen. Existing invites keep working.
 
 With --stolen, the swarm goes back to the catalogue in this data folder, which undoes whatever the thief has
-signed. Any other version of a model that the old key signed then runs only for a user who asks for it as
-MODEL@VERSION.`,
+signed with this key or any earlier one. The trackers stay as the root key last set them. Any other version of
+a model then runs only for a user who asks for it as MODEL@VERSION.
+
+With --stolen-folder, for a thief who has copied the whole data folder, it also gives this machine's tracker
+and seed new keys, removes every other seed, and revokes every named invite. Restart kestrel host afterwards.`,
 		Example: "  kestrel rotate-key --root /media/usb/root.pem\n  kestrel rotate-key --stolen --root /media/usb/root.pem",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			open := env.dir.OpenOperatorToSign
-			rotate := (*publish.Folder).RotateKey
-			if stolen {
-				open = env.dir.OpenOperator
-				rotate = (*publish.Folder).RotateStolenKey
-			}
-			folder, err := open()
+			folder, swarm, err := env.dir.OpenOperatorWithSwarm(cmd.Context())
 			if err != nil {
 				return err
 			}
-			copies := [][]byte{env.dir.CatalogCopy(wire.Tracker), env.dir.CatalogCopy(wire.Seed)}
-			if err := root.explain(rotate(root.of(folder), copies...)); err != nil {
-				return err
+			folder = root.of(folder)
+			switch {
+			case !stolen && !stolenFolder:
+				err = folder.RotateKey()
+			case !force && len(swarm.Collect()) == 0:
+				return errors.New("this machine has never heard from the swarm, which may have a later key that a new one would not overrule; " +
+					"start `kestrel host`, wait until volunteers have connected, and try again, or add --force")
+			case stolenFolder:
+				err = hosting.ReplaceStolenFolder(env.dir, folder)
+			default:
+				err = folder.RotateStolenKey()
 			}
-			announceCatalog(cmd.Context(), env, folder)
-			if stolen {
-				env.note("The thief's changes are undone. If the thief could also write to this machine, check `kestrel list`, `kestrel ban` and `kestrel invite --list`.")
+			if err != nil {
+				return root.explain(err)
+			}
+			if stolenFolder {
+				tellOfNewFolder(cmd.Context(), env, folder, swarm.Trackers())
+			} else {
+				announceCatalog(cmd.Context(), env, folder)
+			}
+			if stolen || stolenFolder {
+				env.note("Each node that hears of the new key goes back to the catalogue in this folder. If the folder was restored, or the thief could write to it, " +
+					"check `kestrel list`, `kestrel ban`, `kestrel seeds` and `kestrel invite --list`.")
 			}
 			return reportOwnInvite(env, folder)
 		},
 	}
-	cmd.Flags().BoolVar(&stolen, "stolen", false, "also undo everything that a thief has signed with the old key")
+	cmd.Flags().BoolVar(&stolen, "stolen", false, "also undo everything that a thief has signed with any earlier key")
+	cmd.Flags().BoolVar(&stolenFolder, "stolen-folder", false, "like --stolen, and also replace this machine's tracker and seed keys, and revoke the named invites")
+	cmd.Flags().BoolVar(&force, "force", false, "replace a stolen key although this machine has never heard from the swarm")
 	root.declare(cmd)
 	env.declareJSON(cmd)
 	return cmd
+}
+
+// tellOfNewFolder sends the catalogue to the trackers that are running, under the keys that they still have, and says what
+// is left to do after the whole data folder was stolen.
+func tellOfNewFolder(ctx context.Context, env *environment, folder *publish.Folder, running []wire.Peer) {
+	if len(running) > 0 {
+		announceCatalog(ctx, env, folder, running...)
+	}
+	env.note("Now restart `kestrel host`, so that the tracker and the seed use their new keys. Then make the named invites and enrolments again. " +
+		"Volunteers who were offline, or used a named invite, need a new one.")
+	if _, err := os.Stat(filepath.Join(env.dir.Operator(), publish.RootFile)); err == nil {
+		env.note("The root key is in the data folder. If the thief has that too, nothing can shut them out, and you must start a new swarm.")
+	}
 }
 
 // rootFlag is the --root flag, which says where the swarm's root key is.

@@ -69,7 +69,11 @@ func installService(env *environment, cmd *cobra.Command) error {
 			return err
 		}
 	}
-	if _, err := env.invite(); err != nil {
+	invite, err := env.invite()
+	if err == nil && env.join != "" {
+		invite, err = vetInvite(cmd.Context(), env)
+	}
+	if err != nil {
 		return err
 	}
 	if err := uninstallService(env); err != nil && !errors.Is(err, autostart.ErrNotInstalled) {
@@ -86,10 +90,6 @@ func installService(env *environment, cmd *cobra.Command) error {
 		return err
 	}
 	if env.join != "" {
-		invite, err := env.invite()
-		if err != nil {
-			return err
-		}
 		if err := joined.Join(string(env.dir), invite); err != nil {
 			return err
 		}

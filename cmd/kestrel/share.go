@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,7 @@ func newShareCommand(env *environment) *cobra.Command {
 		Short: "Share a model with friends, and print one link for them",
 		Long: `Share does everything that is needed to offer a model to friends: it creates a swarm, publishes the model,
 runs the tracker and the seed, and prints a link. The link opens a page from which a friend can download
-Kestrel. The friend then joins and chats with kestrel run LINK.
+Kestrel. The friend then joins and chats with kestrel run LINK. Nobody can join without the link.
 
 The model is a GGUF file, hf:OWNER/REPO:QUANTISATION, or the address of a page on Hugging Face; see kestrel
 publish --help. If you name no model, share offers the models that you shared before.
@@ -65,7 +66,7 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 			return err
 		}
 	}
-	folder, err := env.dir.OpenOperatorToSign()
+	folder, err := env.dir.OpenOperatorToSign(ctx)
 	s.host.newSwarm = errors.Is(err, publish.ErrNoSwarm)
 	switch {
 	case s.host.newSwarm && model == "":
@@ -73,17 +74,21 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 	case err != nil && !s.host.newSwarm:
 		return err
 	}
-	lock, err := node.Lock(env.dir.Node(wire.Tracker))
-	if err != nil {
-		return fmt.Errorf("%w; to add a model to a swarm that is running, use `kestrel publish`", err)
+	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
+		if err := node.CheckFolder(env.dir.Node(role)); errors.Is(err, node.ErrInUse) {
+			return fmt.Errorf("%w; to add a model to a swarm that is running, use `kestrel publish`", err)
+		} else if err != nil {
+			return err
+		}
 	}
 	home := hosting.Home{Dir: env.dir, Note: env.note}
+	wasShared := home.WasShared()
 	given, err := home.GivenAddress(folder, s.address)
-	if err := errors.Join(err, lock.Close()); err != nil {
+	if err != nil {
 		return err
 	}
 	listen, port, err := hosting.FixedListen(env.node.listen, given)
-	if err != nil {
+	if err := cmp.Or(err, hosting.CheckFree(listen)); err != nil {
 		return err
 	}
 	env.node.listen = listen
@@ -91,9 +96,20 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 	router := &outside.Router{Note: env.note, Log: env.quietLog()}
 	defer router.Close()
 	site := outside.Locate(ctx, given, port, router)
-	folder, err = home.SignAddress(ctx, folder, site, given == "")
-	if err != nil {
+	if s.address != hosting.AutoAddress {
+		site = home.KeepIfUnsure(folder, site)
+	}
+	if err := home.SignAddress(ctx, folder, site, given == ""); err != nil {
 		return err
+	}
+	if folder, err = env.dir.OpenOperatorToSign(ctx); err != nil {
+		return err
+	}
+	if _, closed, err := folder.LinkInvite(wasShared); err != nil {
+		return err
+	} else if closed {
+		env.note("Your old link no longer works, because anyone who found this machine's port could work it out. " +
+			"Send your friends the new one. They keep what they have fetched.")
 	}
 	s.host.advertise = site.Seed
 	s.host.shared = true
@@ -123,9 +139,9 @@ func (s *sharer) pack() (release.Offer, error) {
 // announce prints the link, and what the operator should know about it.
 func (s *sharer) announce(ctx context.Context, h *hosted, folder *publish.Folder, site outside.Site) error {
 	env := s.env
-	invite, err := folder.NamedInvite(publish.PublicInvite)
+	invite, err := folder.NamedInvite(publish.ShareInvite)
 	if err != nil {
-		return fmt.Errorf("%w, so there is no public link to share; run `kestrel host` instead, and make invites with `kestrel invite NAME`", err)
+		return err
 	}
 	if err := hosting.AwaitCatalog(ctx, h.tracker, folder); err != nil {
 		return err
@@ -134,6 +150,9 @@ func (s *sharer) announce(ctx context.Context, h *hosted, folder *publish.Folder
 	env.note("\nSend your friends this link. Whoever has it can join.\n")
 	if err := env.report(map[string]string{"link": link, "url": h.page.URL()}, func(w io.Writer) { fmt.Fprintln(w, link) }); err != nil {
 		return err
+	}
+	if !h.tracker.Metadata().Catalog().Closed {
+		env.note("\nThis swarm was made by `kestrel init`, so anyone who finds its port can join too, until you run `kestrel invite --revoke public`.")
 	}
 	env.note("\n%s\n", site.Outlook)
 	if site.Local != "" {

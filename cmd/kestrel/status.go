@@ -24,19 +24,24 @@ func newStatusCommand(env *environment) *cobra.Command {
 		Long: `Status asks a tracker how many copies donors hold of each model's rarest slice. With three copies, a model
 survives the loss of the seed and any two donors, and is ready for you to announce to the public. Until then,
 status says how long that will take, or how much more disk the swarm needs. It also counts the peers, and the
-versions of Kestrel that they run.`,
+versions of Kestrel that they run.
+
+If a swarm is run from this data folder, status shows that one, unless you name another with --join.`,
 		Example: "  kestrel status\n  kestrel status --join INVITE --json",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			invite, err := env.dir.UpdatedInvite(env.join)
+			invite, err := env.dir.OwnInvite(env.join)
 			if err != nil {
 				return err
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), statusTimeout)
 			defer cancel()
-			status, err := node.Status(ctx, invite)
+			status, err := node.Status(ctx, env.dir.WithKnownTrackers(invite))
 			if err != nil {
 				return err
+			}
+			if !env.json {
+				env.note("Swarm %v:\n", invite.Root)
 			}
 			if status.Models == nil {
 				status.Models = []wire.ModelStatus{}

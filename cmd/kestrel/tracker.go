@@ -91,7 +91,7 @@ key.`,
 		Example: "  kestrel tracker --join INVITE",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			invite, err := env.invite()
+			invite, err := env.dir.OwnInvite(env.join)
 			if err != nil {
 				return err
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func newTrackersCommand(env *environment) *cobra.Command {
@@ -22,25 +23,27 @@ Volunteers learn of a change from the trackers that they already know, so add a 
 the last old one. Adding or removing a tracker needs the root key.`,
 		Example: "  kestrel trackers --add ID@second.example.org\n  kestrel trackers --remove ID",
 		Args:    takes(0, 0),
-		RunE: func(*cobra.Command, []string) error {
-			folder, err := env.dir.OpenOperatorToSign()
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			folder, swarm, err := env.dir.OpenOperatorWithSwarm(cmd.Context())
 			if err != nil {
 				return err
+			}
+			if add != "" || remove != "" {
+				err := root.of(folder).ChangeTrackers(func(trackers []wire.Peer) ([]wire.Peer, error) {
+					return hosting.ChangeTrackers(trackers, add, remove)
+				})
+				if err != nil {
+					return root.explain(err)
+				}
+				if swarm.Answered() {
+					announceCatalog(cmd.Context(), env, folder, swarm.Trackers()...)
+				}
 			}
 			c, err := folder.Catalog()
 			if err != nil {
 				return err
 			}
 			trackers := c.Trackers
-			if add != "" || remove != "" {
-				trackers, err = hosting.ChangeTrackers(trackers, add, remove)
-				if err != nil {
-					return err
-				}
-				if err := root.explain(root.of(folder).SetTrackers(trackers)); err != nil {
-					return err
-				}
-			}
 			return env.report(map[string]any{"trackers": trackers}, func(w io.Writer) {
 				for _, t := range trackers {
 					fmt.Fprintf(w, "%x\t%s\n", t.ID[:], strings.Join(t.Addrs, " "))

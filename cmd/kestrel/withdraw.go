@@ -13,8 +13,8 @@ with it keep what they downloaded. Donors keep their copies for a week unless th
 undo a mistake by publishing the file again.`,
 		Example: "  kestrel withdraw qwen3",
 		Args:    takes(1, 1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			folder, err := env.dir.OpenOperatorToSign()
+		RunE: func(cmd *cobra.Command, args []string) error {
+			folder, err := env.dir.OpenOperatorToSign(cmd.Context())
 			if err != nil {
 				return err
 			}

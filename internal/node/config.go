@@ -56,6 +56,9 @@ type Config struct {
 
 	// OperatorDir is the operator's folder (see package publish), which has the models that a seed serves.
 	OperatorDir string
+	// Enlist, if it is not nil, is called once a seed has its folder and its sockets, and before it contacts anyone. It
+	// may sign the seed into the catalogue, which a seed that cannot start must not do.
+	Enlist func() error
 	// NewSwarm tells a tracker that no peer holds any slices yet, so it need not wait for peers to report what they
 	// hold.
 	NewSwarm bool

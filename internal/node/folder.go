@@ -84,9 +84,19 @@ func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
 	return metadata.UpdateInvite(filepath.Join(swarmdir.Find(dir, invite.Root), swarmdir.Library), invite)
 }
 
-// CatalogPath returns the path of the newest catalogue that the tracker or seed in dir has received.
-func CatalogPath(dir string) string {
-	return metadata.CatalogPath(filepath.Join(dir, swarmdir.Library))
+// CatalogPaths returns the files in which the tracker or seed in dir saves its catalogue, and one that conflicts with it.
+func CatalogPaths(dir string) []string {
+	library := filepath.Join(dir, swarmdir.Library)
+	return []string{metadata.CatalogPath(library), metadata.RivalPath(library)}
+}
+
+// CheckFolder returns the error with which a node would refuse dir, because it is in use or of a newer format.
+func CheckFolder(dir string) error {
+	lock, err := Lock(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(markFormat(dir), lock.Close())
 }
 
 // claimSwarmDir returns the folder in which a node keeps what it knows of its swarm. A volunteer may belong to several

@@ -15,9 +15,11 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -30,6 +32,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
+
+// ErrSplit describes a node that has seen two conflicting catalogues.
+var ErrSplit = errors.New("the swarm is split between two catalogues, each with changes that the other lacks; " +
+	"its operator must run `kestrel catch-up`, or `kestrel rotate-key --stolen` if one is a thief's")
 
 // Member is a running node in any role: a *Tracker, *Seed, *Donor or *Chatter.
 type Member interface {
@@ -110,6 +116,8 @@ func (n *Node) open() error {
 	if err != nil {
 		return err
 	}
+	n.shareCatalogWithSibling()
+	n.tasks.Go(n.reportRivals)
 	if n.cfg.UpBytesPerS > 0 {
 		n.relayCap = network.NewCap(newLimiter(n.cfg.UpBytesPerS))
 	}
@@ -125,6 +133,17 @@ func (n *Node) open() error {
 	n.own(n.host)
 	n.enforceAccess()
 	return nil
+}
+
+// reportRivals logs each catalogue that the node refuses because it conflicts with the node's own.
+func (n *Node) reportRivals() {
+	var reported []byte
+	for range n.metadata.Watch(n.ctx) {
+		if rival := n.metadata.Rival(); rival != nil && !bytes.Equal(rival, reported) {
+			reported = rival
+			n.log.Warn(ErrSplit.Error())
+		}
+	}
 }
 
 // forgetRetired deletes the manifest of each version that the catalogue no longer lists, unless keep returns true

@@ -62,13 +62,16 @@ func Peers(ctx context.Context, folder *publish.Folder, within netip.Prefix) (*w
 
 // Announce sends the folder's catalogue to its trackers, which pass it on to every node at once. The error names the
 // trackers that did not get it. A running seed sends the catalogue too, but cannot tell the operator whether that
-// worked.
-func Announce(ctx context.Context, folder *publish.Folder) error {
+// worked. If any trackers are given, it sends the catalogue to those instead.
+func Announce(ctx context.Context, folder *publish.Folder, trackers ...wire.Peer) error {
 	host, c, err := operatorHost(folder)
 	if err != nil {
 		return err
 	}
 	defer host.Close()
+	if len(trackers) > 0 {
+		c.Trackers = WithLocalAddrs(trackers)
+	}
 	envelope, err := folder.Envelope()
 	if err != nil {
 		return err

@@ -27,6 +27,11 @@ func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
 		if err != nil {
 			return nil, err
 		}
+		if cfg.Enlist != nil {
+			if err := cfg.Enlist(); err != nil {
+				return nil, err
+			}
+		}
 		origin := store.NewOrigin()
 		n.own(origin)
 		s := &Seed{Peer: startPeer(n, origin, nil), operator: operator, origin: origin}
@@ -74,9 +79,11 @@ func (s *Seed) watchOperator() {
 	}
 }
 
-// CheckOperator returns an error if the catalogue in the operator's folder cannot be read, or is older than the
-// swarm's.
-func (s *Seed) CheckOperator() error { return s.operator.CheckAgainst(s.metadata.Envelope()) }
+// CheckOperator returns an error if the catalogue in the operator's folder cannot be read, or lacks changes that the
+// swarm's has.
+func (s *Seed) CheckOperator() error {
+	return s.operator.CheckAgainst(s.metadata.Envelope(), s.metadata.Rival())
+}
 
 // LacksRecords reports whether the seed cannot serve a listed model, because what the operator's folder records about
 // the model is damaged or missing.

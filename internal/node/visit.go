@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -41,4 +43,41 @@ func Reach(ctx context.Context, listen string, invite catalog.Invite) (wire.Reac
 func temporaryHost(listen string, ticket catalog.Signer, trackers []wire.Peer) (*network.Host, error) {
 	key := catalog.NewSigner().Private()
 	return network.New(network.Config{Key: key, Ticket: ticket.Private(), Listen: listen, Trackers: trackers, NoRelay: true})
+}
+
+// Heard is what a swarm's trackers have said of its catalogue.
+type Heard struct {
+	// Envelopes holds the signed catalogues that the trackers have. They have not been verified.
+	Envelopes [][]byte
+	// Admitted lists the trackers that admitted the visitor.
+	Admitted []wire.Peer
+	// Denial is why a tracker refused the visitor, if one did.
+	Denial *wire.Denied
+}
+
+// AskCatalogs asks the invite's trackers for their catalogues, all at once, until each has answered or ctx ends. It
+// visits them with the given identity, and with the invite's ticket.
+func AskCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Signer) (heard Heard, _ error) {
+	host, err := network.New(network.Config{Key: identity.Private(), Ticket: invite.Ticket.Private(), NoRelay: true})
+	if err != nil {
+		return heard, err
+	}
+	defer host.Close()
+	var mu sync.Mutex
+	var visits sync.WaitGroup
+	for _, tracker := range invite.Trackers {
+		visits.Go(func() {
+			envelopes, err := trackerclient.Catalogs(ctx, host, tracker)
+			mu.Lock()
+			defer mu.Unlock()
+			heard.Envelopes = append(heard.Envelopes, envelopes...)
+			if denial, denied := errors.AsType[*wire.Denied](err); denied {
+				heard.Denial = denial
+			} else if err == nil {
+				heard.Admitted = append(heard.Admitted, tracker)
+			}
+		})
+	}
+	visits.Wait()
+	return heard, nil
 }

@@ -86,8 +86,14 @@ func (o *Origin) Set(sources ...Source) (err error) {
 	}
 	o.sources = opened
 	o.unopened = unopened
-	// Forget which slices were damaged, because the files may have been replaced.
-	clear(o.rotten)
+	// A damaged slice stays so until it has been verified again. That is tried at once, because the
+	// files may have been replaced.
+	maps.DeleteFunc(o.rotten, func(h manifest.Hash, _ bool) bool {
+		return !slices.ContainsFunc(opened, func(s *openSource) bool { return s.Manifest.Contains(h) })
+	})
+	if o.recheckTimer != nil && o.recheckTimer.Stop() {
+		o.recheckTimer.Reset(0)
+	}
 	for h := range o.heldLocked() {
 		if !before[h] {
 			o.watchers.announce(Event{h, Stored})

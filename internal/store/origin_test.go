@@ -106,6 +106,29 @@ func TestOriginWithdrawsRotUntilTheFileIsRestored(t *testing.T) {
 	})
 }
 
+func TestOriginRemembersRotWhenTheCatalogueChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, samples := newSource(t, 1)
+		elsewhere, _ := newSource(t, 1)
+		o := NewOrigin()
+		defer o.Close()
+		want(t, o.Set(source), nil)
+		x := samples[4]
+		flipByte(t, source.Paths[0], source.Manifest.Extents(4)[2].Offset)
+		_, err := o.ReadChunks(x.Slice, 0, x.Chunks(), nil)
+		want(t, err, ErrRotten)
+
+		want(t, o.Set(source), nil)
+		time.Sleep(time.Second)
+		if o.Has(x.Hash) || o.Damaged() != 1 {
+			t.Error("the damage has been forgotten")
+		}
+		want(t, o.Set(elsewhere), nil)
+		time.Sleep(time.Second)
+		wantReadable(t, o, x)
+	})
+}
+
 // TestOriginCountsAModelWithoutItsFileAsDamaged checks the count of damaged slices that a seed's
 // health check reports.
 func TestOriginCountsAModelWithoutItsFileAsDamaged(t *testing.T) {

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"bytes"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -23,7 +24,7 @@ func (t *Tracker) followMetadata() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	catalog := t.cfg.Metadata.Catalog()
-	state := &wire.State{Ready: t.state.Ready, CatalogVersion: catalog.Version, CatalogConfirmed: t.state.CatalogConfirmed}
+	state := &wire.State{Ready: t.state.Ready, CatalogVersion: catalog.Version, CatalogDigest: catalog.Stamp().Digest, CatalogConfirmed: t.state.CatalogConfirmed}
 	var layouts []index.Layout
 	for _, m := range t.cfg.Metadata.Models() {
 		state.Models = append(state.Models, m.ID())
@@ -66,6 +67,7 @@ func (t *Tracker) confirmCatalog(time.Time) {
 	for seed := range t.index.Seeds() {
 		confirmed = confirmed || t.sessions[seed.ID].version <= t.state.CatalogVersion
 	}
+	confirmed = confirmed && t.cfg.Metadata.Rival() == nil
 	if confirmed != t.state.CatalogConfirmed {
 		state := *t.state
 		state.CatalogConfirmed = confirmed
@@ -76,7 +78,17 @@ func (t *Tracker) confirmCatalog(time.Time) {
 // queueState queues the tracker's state for a peer, after the catalogue if the peer's is older.
 func (s *session) queueState() {
 	s.sendCatalog()
+	s.sendRival()
 	s.out.add(s.tracker.state)
+}
+
+// sendRival passes a catalogue that conflicts with the tracker's on to the operator's seeds and commands, once.
+func (s *session) sendRival() {
+	rival := s.tracker.cfg.Metadata.Rival()
+	if rival != nil && !bytes.Equal(rival, s.rival) && s.tracker.cfg.Metadata.Catalog().IsOperator(s.conn.Remote()) {
+		s.rival = rival
+		s.out.add(&wire.Catalog{Envelope: rival})
+	}
 }
 
 func (s *session) sendCatalog() {
@@ -117,7 +129,13 @@ func (t *Tracker) checkWithSeeds(now time.Time) (answered bool) {
 }
 
 func (t *Tracker) takeCatalog(m *wire.Catalog) error {
+	rival := t.cfg.Metadata.Rival()
 	changed, err := t.cfg.Metadata.Offer(m.Envelope)
+	if !changed && !bytes.Equal(rival, t.cfg.Metadata.Rival()) {
+		t.mu.Lock()
+		t.announce(t.state)
+		t.mu.Unlock()
+	}
 	if changed {
 		t.cfg.Log.Info("received a newer catalogue of models", "version", t.cfg.Metadata.Catalog().Version)
 		t.followMetadata()

@@ -43,7 +43,7 @@ func trackerMessages() []wire.Message {
 	return []wire.Message{
 		&wire.Hello{Self: peer, CatalogVersion: 3, Voucher: wire.Voucher{Tracker: wire.PeerID{2}}},
 		&wire.Voucher{Tracker: wire.PeerID{2}, Signature: [64]byte{3}},
-		&wire.State{Ready: true, CatalogVersion: 3, CatalogConfirmed: true, Models: []manifest.ModelID{1, 2}},
+		&wire.State{Ready: true, CatalogVersion: 3, CatalogConfirmed: true, Models: []manifest.ModelID{1, 2}, CatalogDigest: 1 << 63},
 		&wire.Catalog{Envelope: []byte("{}")},
 		&wire.Report{
 			Vitals:  wire.Vitals{UpBytesPerS: 1, Load: 0.25, Standing: wire.Leaving, Following: true, DiskBytes: 3, FreeBytes: 2},

@@ -1,10 +1,15 @@
 package datadir
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -25,31 +30,105 @@ func (d Dir) OpenOperator() (*publish.Folder, error) {
 	return folder, err
 }
 
-// OpenOperatorToSign opens the operator's folder for a command that changes the catalogue. It fails if this machine's
-// tracker or seed has seen a newer catalogue than the folder has, since the swarm would ignore the change.
-func (d Dir) OpenOperatorToSign() (*publish.Folder, error) {
-	folder, err := d.OpenOperator()
-	if err != nil {
-		return nil, err
-	}
-	// Check the tracker's copy of the catalogue before the seed's. The seed may have taken its copy from the operator's folder,
-	// even though the rest of the swarm ignored that catalogue.
-	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
-		if err := folder.CheckAgainst(d.CatalogCopy(role)); errors.Is(err, publish.ErrBehind) {
-			return nil, fmt.Errorf("%w. If you signed the newer catalogue on another machine, copy %s into %s, "+
-				"and publish again any model that the seed then lacks. "+
-				"If you have already copied a tracker's catalogue there, stop the seed and delete the seed's copy instead. "+
-				"If you did not sign it, the signing key was stolen: run `kestrel rotate-key --stolen`",
-				err, node.CatalogPath(d.Node(role)), d.Operator())
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	return folder, nil
+// OpenOperatorToSign opens the operator's folder for a command that changes the catalogue. Each change is refused if a
+// tracker that answers, or this machine's tracker or seed, has seen changes that the folder lacks.
+func (d Dir) OpenOperatorToSign(ctx context.Context) (*publish.Folder, error) {
+	folder, _, err := d.OpenOperatorWithSwarm(ctx)
+	return folder, err
 }
 
-// CatalogCopy returns the signed catalogue that a node has saved, or nil if that node has never run here.
-func (d Dir) CatalogCopy(role wire.Role) []byte {
-	signed, _ := os.ReadFile(node.CatalogPath(d.Node(role)))
-	return signed
+// OpenOperatorWithSwarm is like OpenOperatorToSign, and also returns what the folder compares itself with.
+func (d Dir) OpenOperatorWithSwarm(ctx context.Context) (*publish.Folder, *Copies, error) {
+	folder, err := d.OpenOperator()
+	if err != nil {
+		return nil, nil, err
+	}
+	copies := &Copies{ctx: ctx, dir: d, folder: folder}
+	return folder.WithCopies(copies.Collect), copies, nil
 }
+
+const (
+	// askTimeout is how long a command waits for the trackers' catalogues. Signing works without them.
+	askTimeout = 3 * time.Second
+	// askAgainAfter is for how long their answers are used, so that a short command asks only once.
+	askAgainAfter = 5 * time.Second
+)
+
+// Copies collects the copies of a swarm's catalogue that its operator's machine can get. It is for one command, whose
+// context it holds.
+type Copies struct {
+	ctx     context.Context
+	dir     Dir
+	folder  *publish.Folder
+	heard   node.Heard
+	askedAt time.Time
+}
+
+// Collect returns the catalogues that this machine's tracker and seed have saved, and those of the trackers that answer.
+func (c *Copies) Collect() (copies []publish.Copy) {
+	for _, path := range slices.Concat(node.CatalogPaths(c.dir.Node(wire.Tracker)), node.CatalogPaths(c.dir.Node(wire.Seed))) {
+		if envelope, err := os.ReadFile(path); err == nil {
+			copies = append(copies, publish.Copy{Envelope: envelope, Path: path})
+		}
+	}
+	if time.Since(c.askedAt) > askAgainAfter {
+		c.ask(copies)
+		c.askedAt = time.Now()
+	}
+	for _, envelope := range c.heard.Envelopes {
+		copies = append(copies, publish.Copy{Envelope: envelope})
+	}
+	return copies
+}
+
+// ask asks the trackers that the folder or any of the saved copies lists.
+func (c *Copies) ask(saved []publish.Copy) {
+	invite, err := c.folder.Invite()
+	if err != nil {
+		return // The command fails by itself if it cannot read the catalogue.
+	}
+	invite.Trackers = slices.Clone(invite.Trackers)
+	for _, copied := range saved {
+		theirs, _ := catalog.Verify(copied.Envelope, invite.Root) // A copy that is not genuine lists no trackers.
+		for _, t := range theirs.Trackers {
+			if theirs.Epoch >= invite.Epoch && !slices.ContainsFunc(invite.Trackers, func(known wire.Peer) bool { return known.ID == t.ID }) {
+				invite.Trackers = append(invite.Trackers, t)
+			}
+		}
+	}
+	invite.Trackers = node.WithLocalAddrs(invite.Trackers)
+	// No ban applies to the signing key. Without that key, the operator's invite may still get in.
+	identity, err := c.folder.Signer()
+	if err != nil {
+		identity = catalog.NewSigner()
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, askTimeout)
+	defer cancel()
+	c.heard, _ = node.AskCatalogs(ctx, invite, identity) // A machine that cannot open a socket hears nothing.
+}
+
+// Answered reports whether any tracker answered when they were last asked.
+func (c *Copies) Answered() bool { return len(c.heard.Admitted) > 0 }
+
+// Trackers returns the trackers that answered when they were last asked.
+func (c *Copies) Trackers() []wire.Peer { return c.heard.Admitted }
+
+// LastSeed returns the id that this machine's seed had when it last ran, or zero if that is not known. The record is kept
+// outside the seed's folder, which may be lost, and outside the operator's, which is copied to other seeds.
+func (d Dir) LastSeed() (id wire.PeerID) {
+	text, _ := os.ReadFile(d.path(lastSeedFile))
+	if id.UnmarshalText(text) != nil {
+		return wire.PeerID{}
+	}
+	return id
+}
+
+// SetLastSeed records what LastSeed returns.
+func (d Dir) SetLastSeed(id wire.PeerID) {
+	if d.LastSeed() != id {
+		// Without the record, a seed that loses its key only leaves its old id in the catalogue.
+		_ = durable.WriteFile(d.path(lastSeedFile), fmt.Appendf(nil, "%x", id[:]), 0o600)
+	}
+}
+
+const lastSeedFile = "last-seed"

@@ -36,6 +36,19 @@ func (d Dir) Invite(named string) (catalog.Invite, error) {
 	return folder.Invite()
 }
 
+// OwnInvite is like Invite, but prefers the swarm that is run from this folder to the one that was joined last. It is for
+// the commands that an operator uses.
+func (d Dir) OwnInvite(named string) (catalog.Invite, error) {
+	folder, err := d.OpenOperator()
+	switch {
+	case named != "" || errors.Is(err, publish.ErrNoSwarm):
+		return d.Invite(named)
+	case err != nil:
+		return catalog.Invite{}, err
+	}
+	return folder.Invite()
+}
+
 // UpdatedInvite is like Invite, but adds any trackers that this machine's nodes have heard of since the invite was made.
 // It is for the commands that query trackers without starting a node.
 func (d Dir) UpdatedInvite(named string) (catalog.Invite, error) {
@@ -43,13 +56,18 @@ func (d Dir) UpdatedInvite(named string) (catalog.Invite, error) {
 	if err != nil {
 		return invite, err
 	}
+	return d.WithKnownTrackers(invite), nil
+}
+
+// WithKnownTrackers returns an invite with the newest list of trackers that this machine's nodes have heard of.
+func (d Dir) WithKnownTrackers(invite catalog.Invite) catalog.Invite {
 	for _, role := range []wire.Role{wire.Chatter, wire.Donor, wire.Tracker} {
 		invite = node.UpdateInvite(d.Node(role), invite)
 	}
 	if d.RunsSwarm() {
 		invite.Trackers = node.WithLocalAddrs(invite.Trackers)
 	}
-	return invite, nil
+	return invite
 }
 
 // Swarm describes a swarm that has been joined, using only what is on this machine.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,12 +15,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/outside"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// autoAddress is the value of --address that has the machine's address discovered at each start.
-const autoAddress = "auto"
+// AutoAddress is the value of --address that has the machine's address discovered at each start.
+const AutoAddress = "auto"
 
 // Home keeps the address of a swarm that kestrel share runs. At a home, that address can change between one run and the next.
 type Home struct {
@@ -35,12 +37,12 @@ func (h Home) autoAddressPath() string { return filepath.Join(h.Dir.Operator(), 
 // GivenAddress returns the tracker's address as the operator has given it: now, in flag, or at an earlier run.
 // It returns "" if the address must be discovered. The folder is nil if there is no swarm yet.
 func (h Home) GivenAddress(folder *publish.Folder, flag string) (string, error) {
-	if flag != "" && flag != autoAddress {
+	if flag != "" && flag != AutoAddress {
 		return WithPort(flag)
 	}
 	_, err := os.Stat(h.autoAddressPath())
 	wasDiscovered := err == nil
-	mustDiscover := wasDiscovered || folder == nil || flag == autoAddress
+	mustDiscover := wasDiscovered || folder == nil || flag == AutoAddress
 	if mustDiscover {
 		return "", nil
 	}
@@ -78,24 +80,69 @@ func FixedListen(flag, given string) (listen string, port uint16, _ error) {
 	return net.JoinHostPort(ip, text), uint16(n), nil
 }
 
+// CheckFree returns the error with which a tracker that listens at listen, or the seed beside it, would refuse to start.
+func CheckFree(listen string) error {
+	for _, addr := range []string{listen, SeedBeside(listen)} {
+		listener, err := net.Listen("tcp", addr)
+		if err != nil {
+			return fmt.Errorf("cannot listen for peers: %w", err)
+		}
+		_ = listener.Close() // It has accepted nothing.
+	}
+	return nil
+}
+
+// WasShared reports whether kestrel share has run on this data folder before.
+func (h Home) WasShared() bool {
+	return slices.ContainsFunc([]string{h.autoAddressPath(), h.Dir.PackedRelease()}, func(path string) bool {
+		_, err := os.Stat(path)
+		return err == nil
+	})
+}
+
+// KeepIfUnsure returns the site that the catalogue gives in place of a discovered one that is only a guess. After a power
+// cut this machine may start before its router, and the swarm has not moved because of that.
+func (h Home) KeepIfUnsure(folder *publish.Folder, site outside.Site) outside.Site {
+	if folder == nil || !site.Guessed {
+		return site
+	}
+	trackers, own, err := h.trackers(folder)
+	if err != nil {
+		return site // SignAddress reports the error.
+	}
+	listed, _ := netip.ParseAddrPort(trackers[own].Addrs[0]) // A discovered address is never a name.
+	guessed, _ := netip.ParseAddrPort(site.Tracker)
+	reachesFurther := network.IsPublic(listed.Addr()) || (guessed.Addr().IsLoopback() && listed.IsValid())
+	if !reachesFurther || listed == guessed {
+		return site
+	}
+	kept := outside.Site{Tracker: listed.String()}
+	if addrs := trackers[own].Addrs; len(addrs) > 1 {
+		kept.Local = addrs[1]
+	}
+	kept.Outlook = "No router has told Kestrel this home's public address, so the link keeps the one that it had, " + listed.Addr().String() + ". " +
+		"Kestrel goes on asking the router to forward the ports. If that address is no longer yours, run `kestrel share --address auto`."
+	return kept
+}
+
 // SignAddress signs the site's addresses into the catalogue, and records whether they were discovered.
-// If folder is nil, it creates the swarm first. It returns the operator's folder.
-func (h Home) SignAddress(ctx context.Context, folder *publish.Folder, site outside.Site, discovered bool) (_ *publish.Folder, err error) {
+// If folder is nil, it creates the swarm first.
+func (h Home) SignAddress(ctx context.Context, folder *publish.Folder, site outside.Site, discovered bool) (err error) {
 	switch {
 	case ctx.Err() != nil: // The command was interrupted before the router could answer, so the discovered addresses may be wrong.
-		return nil, ctx.Err()
+		return ctx.Err()
 	case folder == nil:
-		folder, err = InitSwarm(h.Dir, site.TrackerAddrs(), site.Seed)
+		_, err = InitSwarm(h.Dir, site.TrackerAddrs(), site.Seed, true)
 	default:
 		err = h.moveTracker(folder, site)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if discovered {
-		return folder, os.WriteFile(h.autoAddressPath(), nil, 0o600)
+		return os.WriteFile(h.autoAddressPath(), nil, 0o600)
 	}
-	return folder, os.RemoveAll(h.autoAddressPath())
+	return os.RemoveAll(h.autoAddressPath())
 }
 
 func (h Home) moveTracker(folder *publish.Folder, site outside.Site) error {
@@ -104,8 +151,14 @@ func (h Home) moveTracker(folder *publish.Folder, site outside.Site) error {
 		return err
 	}
 	was := trackers[own].Addrs[0]
-	trackers[own].Addrs = site.TrackerAddrs()
-	err = folder.SetTrackers(trackers)
+	err = folder.ChangeTrackers(func(current []wire.Peer) ([]wire.Peer, error) {
+		for i, t := range current {
+			if t.ID == trackers[own].ID {
+				current[i].Addrs = site.TrackerAddrs()
+			}
+		}
+		return current, nil
+	})
 	switch {
 	case was == site.Tracker && errors.Is(err, publish.ErrNoRoot):
 		return nil // Only the address on the local network has changed, and the swarm works without that one.

@@ -3,6 +3,7 @@ package hosting
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"net"
@@ -17,8 +18,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// InitSwarm makes the operator's folder, with this machine as the swarm's tracker and seed.
-func InitSwarm(dir datadir.Dir, trackerAddrs []string, seedAddr string) (*publish.Folder, error) {
+// InitSwarm makes the operator's folder, with this machine as the swarm's tracker and seed. A closed swarm admits only
+// the holders of named invites.
+func InitSwarm(dir datadir.Dir, trackerAddrs []string, seedAddr string, closed bool) (folder *publish.Folder, _ error) {
 	trackerID, err := node.Identity(dir.Node(wire.Tracker))
 	if err != nil {
 		return nil, err
@@ -27,7 +29,16 @@ func InitSwarm(dir datadir.Dir, trackerAddrs []string, seedAddr string) (*publis
 	if err != nil {
 		return nil, err
 	}
-	return publish.Init(dir.Operator(), []wire.Peer{trackerAt(trackerID, trackerAddrs...)}, []wire.PeerID{seedID}, seedAddr)
+	trackers := []wire.Peer{trackerAt(trackerID, trackerAddrs...)}
+	if closed {
+		folder, err = publish.InitClosed(dir.Operator(), trackers, seedID, seedAddr)
+	} else {
+		folder, err = publish.Init(dir.Operator(), trackers, []wire.PeerID{seedID}, seedAddr)
+	}
+	if err == nil {
+		dir.SetLastSeed(seedID)
+	}
+	return folder, err
 }
 
 // StartTracker starts a tracker. Unless cfg says where to listen, the tracker takes the port that the invite gives for it.
@@ -51,11 +62,28 @@ func StartTracker(ctx context.Context, cfg node.Config, unpaced bool) (*node.Tra
 	return n, err
 }
 
-// StartSeed starts the seed of the swarm that is run from dir, and ignores cfg.Invite. It first signs the seed's id into the
-// catalogue if that lacks it. If advertise is not empty, it signs that in as the seed's address. If cfg.Listen has no port,
-// the seed takes the one that the catalogue gives for it.
+// ListenIfUnlisted returns where a tracker should listen that runs beside this machine's seed, but is not in the invite. That
+// is the port before the seed's, so that the seed keeps the port at which it is listed. It returns "" in any other case.
+func ListenIfUnlisted(dir datadir.Dir, invite catalog.Invite) string {
+	id, err := node.Identity(dir.Node(wire.Tracker))
+	listed := slices.ContainsFunc(invite.Trackers, func(t wire.Peer) bool { return t.ID == id })
+	if err != nil || listed || len(invite.Seeds) == 0 {
+		return ""
+	}
+	own := slices.IndexFunc(invite.Seeds, func(seed wire.Peer) bool { return seed.ID == dir.LastSeed() })
+	_, seedPort, _ := net.SplitHostPort(invite.Seeds[max(own, 0)].Addrs[0]) // A listed address has a port.
+	port, _ := strconv.Atoi(seedPort)
+	return ":" + strconv.Itoa(port-1)
+}
+
+// StartSeed starts the seed of the swarm that is run from dir, and ignores cfg.Invite. Once the seed is sure to run, it
+// signs the seed's id into the catalogue if that lacks it. If advertise is not empty, it signs that in as the seed's
+// address. If cfg.Listen has no port, the seed takes the one that the catalogue gives for it.
 func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise string) (*node.Seed, error) {
-	folder, err := dir.OpenOperator()
+	if checked, err := WithPort(advertise); advertise != "" && (err != nil || checked != advertise) {
+		return nil, fmt.Errorf("--advertise needs a host and a port, such as swarm.example.org:4101, and not %q", advertise)
+	}
+	folder, err := dir.OpenOperatorToSign(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -63,55 +91,55 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	if err != nil {
 		return nil, err
 	}
-	cfg.Invite = c.Invite()
 	id, err := node.Identity(cfg.DataDir)
 	if err != nil {
 		return nil, err
 	}
-	if !slices.Contains(c.Seeds, id) {
-		if c, err = listSeed(folder, c, id); err != nil {
-			return nil, fmt.Errorf("cannot add this seed to the swarm's catalogue: %w", err)
-		}
-	}
-	if advertise != "" && advertise != c.SeedAddrs[id] {
-		if err := advertiseSeed(dir, id, advertise); err != nil {
-			return nil, err
-		}
-	}
+	formerly := formerSeed(dir, c, id)
+	addr := publish.SeedAddress(c, id, formerly, advertise)
+	cfg.Invite = c.Invite()
 	cfg.Hosting.TrackerMayBeLocal = true
-	cfg.Hosting.Advertised = cmp.Or(advertise, c.SeedAddrs[id])
-	cfg.Listen = withSeedPort(cfg.Listen, cfg.Hosting.Advertised)
+	cfg.Hosting.Advertised = addr
+	cfg.Listen = withSeedPort(cfg.Listen, addr)
+	cfg.Enlist = func() error {
+		if !slices.Contains(c.Seeds, id) || addr != c.SeedAddrs[id] {
+			err := folder.ListSeed(id, formerly, advertise)
+			if errors.Is(err, publish.ErrBehind) {
+				// The seed must run, because it is how a restored folder hears from the swarm.
+				cfg.Log.Error("this seed's id and address are not in the catalogue; start it again once the operator's folder has caught up", "error", err)
+				return nil
+			} else if err != nil {
+				return fmt.Errorf("cannot add this seed to the swarm's catalogue: %w", err)
+			}
+		}
+		dir.SetLastSeed(id)
+		return nil
+	}
 	return node.StartSeed(ctx, cfg)
 }
 
-// listSeed signs a new seed's id into the catalogue c, and returns the new catalogue.
-//
-// An id is new when the seed has lost its key, or when the operator's folder has been copied to another machine, and the two look
-// alike. So the new id is given the address of the latest seed. After a lost key, newcomers need that address while no tracker
-// answers. On another machine it is wrong, which costs a failed dial, because a handshake checks the id. A seed behind its tracker's
-// router also gives that address to the tracker, so nobody outside can dial it until the operator has used --advertise.
-func listSeed(folder *publish.Folder, c catalog.Catalog, id wire.PeerID) (catalog.Catalog, error) {
-	var err error
-	if earlier := c.DialableSeeds(); len(earlier) > 0 {
-		err = folder.SetSeedAddress(id, earlier[len(earlier)-1].Addrs[0])
-	} else {
-		err = folder.SetSeeds(append(c.Seeds, id))
+// formerSeed returns the id under which the catalogue lists this machine's seed, if the seed has since lost its key and
+// now has another id. Without a record of that, it is the seed beside this machine's tracker. It is zero if there is none.
+func formerSeed(dir datadir.Dir, c catalog.Catalog, id wire.PeerID) wire.PeerID {
+	if slices.Contains(c.Seeds, id) {
+		return wire.PeerID{}
 	}
+	if last := dir.LastSeed(); slices.Contains(c.Seeds, last) {
+		return last
+	}
+	key, err := node.ReadKey(dir.Node(wire.Tracker))
 	if err != nil {
-		return c, err
+		return wire.PeerID{}
 	}
-	return folder.Catalog()
-}
-
-func advertiseSeed(dir datadir.Dir, id wire.PeerID, addr string) error {
-	if checked, err := WithPort(addr); err != nil || checked != addr {
-		return fmt.Errorf("--advertise needs a host and a port, such as swarm.example.org:4101, and not %q", addr)
+	for _, t := range c.Trackers {
+		isOwn := t.ID == wire.PeerID(key.Public().(ed25519.PublicKey)) && len(t.Addrs) > 0
+		for _, seed := range c.Seeds {
+			if isOwn && c.SeedAddrs[seed] == SeedBeside(t.Addrs[0]) {
+				return seed
+			}
+		}
 	}
-	folder, err := dir.OpenOperatorToSign()
-	if err != nil {
-		return err
-	}
-	return folder.SetSeedAddress(id, addr)
+	return wire.PeerID{}
 }
 
 // AwaitCatalog waits until the seed has passed the folder's catalogue to the tracker, which is where newcomers get it.

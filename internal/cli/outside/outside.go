@@ -28,6 +28,8 @@ type Site struct {
 	// Local is the tracker's address on the home network, and is set only if Tracker is the router's public address. If the
 	// router lacks hairpin NAT, machines in the home can use only Local.
 	Local string
+	// Guessed means that Tracker is this machine's private address only because no router has reported a public one.
+	Guessed bool
 	// Outlook is a message for the operator. It says who can reach the swarm, as far as is known, and how to fix that.
 	Outlook string
 }
@@ -86,6 +88,7 @@ func (f facts) site() Site {
 		s.Tracker = netip.AddrPortFrom(f.router.outer, f.listen.Port()).String()
 	default:
 		s.Tracker = f.listen.String()
+		s.Guessed = f.needsRouter()
 	}
 	host, portText, _ := net.SplitHostPort(s.Tracker)
 	port, _ := strconv.Atoi(portText)

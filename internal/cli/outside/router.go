@@ -43,6 +43,7 @@ func (r *Router) ask(ctx context.Context, port uint16) (answer routerAnswer) {
 	outer, err := portmap.OuterAddress(ctx, anyPublicIP())
 	if err != nil {
 		r.Log.Debug("no router reported its public address by UPnP or NAT-PMP", "err", err)
+		r.keepers.Go(func() { r.watchAddress(ctx, netip.Addr{}, portmap.OuterAddress) })
 		return answer
 	}
 	answer.outer = outer
@@ -88,10 +89,15 @@ func (r *Router) watchAddress(ctx context.Context, known netip.Addr, ask func(co
 	for ctxtime.Sleep(ctx, recheckEvery) {
 		now, err := ask(ctx, anyPublicIP())
 		online := err == nil && network.IsPublic(now)
-		if online && now != known {
+		switch {
+		case !online || now == known:
+			continue
+		case network.IsPublic(known):
 			r.Note("Your home's address has changed from %s to %s. If the link has the old one, start `kestrel share` again, and send out its new link.", known, now)
-			known = now
+		default:
+			r.Note("Your router now gives your home's address as %s. If the link has another, start `kestrel share` again, and send out its new link.", now)
 		}
+		known = now
 	}
 }
 

@@ -57,6 +57,9 @@ func (h health) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 func problemOf(member node.Member) string {
 	switch n := member.(type) {
 	case *node.Tracker:
+		if n.Metadata().Rival() != nil {
+			return node.ErrSplit.Error()
+		}
 		if !n.Tracker().Status().Ready {
 			return "catching up with the swarm: waiting for donors to report what they hold"
 		}

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"context"
 	_ "embed"
 	"fmt"
 	"html/template"
@@ -41,7 +42,7 @@ func (p *publicPage) site() http.Handler {
 	return selfContained(mux)
 }
 
-// Linked is like Public, but serves the page only under a path that has a valid invite, as the link from kestrel share does.
+// Linked is like Public, but serves the page only under a path that has a valid named invite, as the link from kestrel share does.
 // Someone who merely finds the port learns nothing.
 func Linked(n *node.Tracker, offer release.Offer) http.Handler {
 	page := (&publicPage{node: n, offer: offer, amongFriends: true}).site()
@@ -49,17 +50,24 @@ func Linked(n *node.Tracker, offer release.Offer) http.Handler {
 	mux.HandleFunc("/{invite}/", func(w http.ResponseWriter, r *http.Request) {
 		invite, err := catalog.ParseInvite(r.PathValue("invite"))
 		c := n.Metadata().Catalog()
-		ofThisSwarm := err == nil && invite.Root == c.Root
-		if !ofThisSwarm || c.Closed {
+		// Only the ticket is a secret. The rest of an invite is in the catalogue.
+		hasSecret := err == nil && invite.Root == c.Root && slices.Contains(c.Invites, invite.Ticket.Key())
+		if !hasSecret {
 			http.Error(w, "This link is incomplete, or no longer works. Ask the person who sent it for a new one.", http.StatusNotFound)
 			return
 		}
 		// The link is a secret, so the browser must not send it to a site that hosts the downloads.
 		w.Header().Set("Referrer-Policy", "no-referrer")
+		current := c.Invite()
+		current.Ticket = invite.Ticket
+		r = r.WithContext(context.WithValue(r.Context(), linkInviteKey{}, current.String()))
 		http.StripPrefix("/"+r.PathValue("invite"), page).ServeHTTP(w, r)
 	})
 	return mux
 }
+
+// linkInviteKey is the key, in a request's context, of the invite with which the visitor has come.
+type linkInviteKey struct{}
 
 type publicPage struct {
 	node     *node.Tracker
@@ -88,6 +96,9 @@ type visit struct {
 
 func (p *publicPage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	v := visit{swarmSummary: p.recentSummary(), Site: p.offer.Site}
+	if invite, ok := r.Context().Value(linkInviteKey{}).(string); ok {
+		v.Invite = invite
+	}
 	v.ShowsCopies = !p.amongFriends || v.Donors > 0
 	v.Archive, v.Others = p.offer.For(r.UserAgent())
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")

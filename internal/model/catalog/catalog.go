@@ -77,10 +77,17 @@ type Catalog struct {
 	// tracker answers.
 	SeedAddrs map[wire.PeerID]string `json:"seed_addrs,omitempty"`
 
+	// Ancestors names the latest catalogues from which this one was made, the oldest first. See
+	// Follows.
+	Ancestors []Stamp `json:"ancestors,omitempty"`
+
 	// Charter is the decoded content of SealedCharter, which is the charter as the root key signed
 	// it. SetCharter sets both.
 	Charter       `json:"-"`
 	SealedCharter dsse.Envelope `json:"charter"`
+
+	// digest is set by Inspect. See Stamp.
+	digest uint64
 }
 
 // Model is a catalogue's entry for one model. Its sizes let a node list the
@@ -155,7 +162,7 @@ func (c Catalog) Invite() Invite {
 }
 
 // DialableSeeds returns the seeds that have an address, the oldest first. If there are more than MaxDialableSeeds, it returns the
-// newest, since a seed that loses its key leaves its old id behind.
+// newest, which are the likeliest to be alive.
 func (c Catalog) DialableSeeds() (seeds []wire.Peer) {
 	for _, id := range c.Seeds {
 		if addr := c.SeedAddrs[id]; addr != "" {
@@ -188,7 +195,7 @@ func (c Catalog) Sign(s Signer) ([]byte, error) {
 var errTooLong = fmt.Errorf("the catalogue is longer than %d bytes", MaxBytes)
 
 // Verify decodes a signed catalogue, and checks that it was signed by a key that root has
-// appointed. The caller must still refuse a version that is no newer than its own.
+// appointed. The caller must still refuse a catalogue that does not follow its own.
 func Verify(envelope []byte, root Key) (Catalog, error) {
 	c, err := Inspect(envelope)
 	if err != nil {
@@ -223,7 +230,9 @@ func Inspect(envelope []byte) (Catalog, error) {
 	if err := c.check(); err != nil {
 		return Catalog{}, err
 	}
-	return c, nil
+	payload, err := e.DecodeB64Payload()
+	c.digest = digestOf(payload)
+	return c, err
 }
 
 // CheckRewritable returns ErrNewerFormat if a valid signed catalogue has fields that this build
@@ -247,6 +256,8 @@ func (c Catalog) check() error {
 		return fmt.Errorf("a catalogue holds at most %d models", MaxModels)
 	case len(c.Seeds) > MaxSeeds:
 		return fmt.Errorf("a catalogue holds at most %d seeds", MaxSeeds)
+	case len(c.Ancestors) > MaxAncestors:
+		return fmt.Errorf("the catalogue is invalid: it names more than %d ancestors", MaxAncestors)
 	case c.ProfileBytes() > MaxProfileBytes:
 		return errors.New("the catalogue has no room for another usage profile; publish with --no-profile")
 	case c.Version/EpochVersions != c.Epoch:

@@ -43,6 +43,8 @@ func TestNoChangeToAnEnvelopeChangesWhatItSays(t *testing.T) {
 	signer := NewSigner()
 	want := sample(root, signer)
 	envelope := sign(t, want, signer)
+	payload, _ := json.Marshal(want)
+	want.digest = digestOf(payload)
 	if got, err := Verify(envelope, root.Key()); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, %v; want %+v", got, err, want)
 	}

@@ -40,14 +40,24 @@ type Theft struct {
 	// Genuine holds the hashes of the manifests that the operator's own catalogue listed when the
 	// key was replaced.
 	Genuine []manifest.Hash `json:"genuine,omitzero"`
+	// Epoch is that of the charter that declared the theft. Every earlier signing key is suspect too,
+	// since the operator cannot know which of them the thief has.
+	Epoch uint64 `json:"epoch,omitzero"`
 }
 
-// Disowns reports whether a manifest may have been published by a thief, given the key that signed
-// the last catalogue to list it.
-func (c Charter) Disowns(h manifest.Hash, listedBy Key) bool {
+// Disowns reports whether a manifest may have been published by a thief, given the signing key and
+// the version of the last catalogue to list it.
+func (c Charter) Disowns(h manifest.Hash, listedBy Key, listedIn uint64) bool {
 	return slices.ContainsFunc(c.Thefts, func(theft Theft) bool {
-		return theft.Key == listedBy && !slices.Contains(theft.Genuine, h)
+		suspect := theft.Key == listedBy || listedIn/EpochVersions < theft.Epoch
+		return suspect && !slices.Contains(theft.Genuine, h)
 	})
+}
+
+// overrules reports whether a theft has been declared since an epoch. Whatever was signed in that
+// epoch may then be undone.
+func (c Charter) overrules(epoch uint64) bool {
+	return slices.ContainsFunc(c.Thefts, func(theft Theft) bool { return epoch < theft.Epoch })
 }
 
 // SetCharter signs a new charter with the root key, and puts it in the catalogue. It also sets the

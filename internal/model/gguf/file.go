@@ -63,6 +63,8 @@ func openWith(name string, open func(string) (Source, error)) (*File, error) {
 type localFile struct {
 	*os.File
 	opened fs.FileInfo
+	// changedNs is what changeTimeNs returned when the file was opened.
+	changedNs int64
 }
 
 func (f localFile) Size() int64 { return f.opened.Size() }
@@ -73,7 +75,7 @@ func (f localFile) CheckUnchanged() (conclusive bool, err error) {
 		return false, err
 	}
 	replaced := !os.SameFile(now, f.opened)
-	written := now.Size() != f.opened.Size() || !now.ModTime().Equal(f.opened.ModTime())
+	written := now.Size() != f.opened.Size() || !now.ModTime().Equal(f.opened.ModTime()) || changeTimeNs(f.File) != f.changedNs
 	if replaced || written {
 		return true, fmt.Errorf("%s changed while it was being read; is it still being written?", f.Name())
 	}
@@ -93,7 +95,7 @@ func openLocal(path string) (Source, error) {
 		f.Close()
 		return nil, err
 	}
-	return localFile{f, info}, nil
+	return localFile{f, info, changeTimeNs(f)}, nil
 }
 
 // Model holds the open files of one model, in order. The first file has the model's metadata.

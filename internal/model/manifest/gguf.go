@@ -40,18 +40,22 @@ type Options struct {
 	// ChunkBytes defaults to DefaultChunkBytes, doubled until no slice has
 	// more than MaxChunks chunks.
 	ChunkBytes int
+	// FirstLayout cuts the model as the first releases did: the headers and the lookup tables count as
+	// dense weights, and the manifest has no traits.
+	FirstLayout bool
 }
 
 // LayOut decides how a model is cut into slices. It looks only at the files' headers, and reads no
 // weights.
 func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 	var r rules
+	describesHeaders := EngineFor(model) != EngineSynth && !opts.FirstLayout
 	for i, file := range model {
 		r.FileBytes = append(r.FileBytes, file.Size)
 		// Only real models keep their headers in separate slices. A synthetic model's header counts
 		// as dense weights, because its replies depend on the header, and scenarios include the
 		// header in the size of the dense weights.
-		if EngineFor(model) != EngineSynth {
+		if describesHeaders {
 			r.HeaderBytes = append(r.HeaderBytes, min(file.DataOffset, file.Size))
 		}
 		for _, t := range file.Tensors {
@@ -63,7 +67,10 @@ func LayOut(model gguf.Model, opts Options) (*Layout, error) {
 	if r.Experts == 0 {
 		return nil, ErrNoExperts
 	}
-	if EngineFor(model) != EngineSynth {
+	if opts.FirstLayout {
+		r.Tables = nil
+	}
+	if describesHeaders {
 		r.Traits = traitsOf(model)
 	}
 	var largest int64

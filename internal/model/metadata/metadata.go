@@ -36,6 +36,9 @@ var (
 type Store struct {
 	invite  catalog.Invite
 	current atomic.Pointer[state]
+	rival   atomic.Pointer[rival]
+	// trustedEpoch is the epoch of the newest catalogue that has told this node of a stolen key.
+	trustedEpoch atomic.Uint64
 
 	// mu is held while a new state is built and saved.
 	mu     sync.Mutex
@@ -64,11 +67,14 @@ func Open(dir string, invite catalog.Invite) (*Store, error) {
 	}
 	s.replaced = make(chan struct{})
 	l.current.Store(s)
+	l.loadRival(s.catalog)
+	l.loadTheftMark()
+	l.markTheft(s.catalog)
 	return l, nil
 }
 
-// Offer accepts a signed catalogue if it is genuine and newer than the current one. A genuine
-// catalogue that is not newer is ignored without an error, since peers often have old ones.
+// Offer accepts a signed catalogue if it is genuine, and follows the current one. Any other genuine
+// catalogue is ignored without an error, since peers often have old ones; but see Rival.
 //
 // If the catalogue is accepted, so are those of the given manifests that it lists. No reader sees
 // the catalogue without them.
@@ -80,14 +86,19 @@ func (l *Store) Offer(envelope []byte, manifests ...*manifest.Manifest) (changed
 	if err != nil {
 		return false, err
 	}
-	if c.Version <= old.catalog.Version {
-		return false, l.folder.save(old)
+	if c.Conflicts(old.catalog) {
+		return false, l.noteRival(c, envelope)
 	}
 	// Ignore a catalogue whose charter is older than the invite. Its signing key may have been
 	// replaced because it was stolen.
-	if c.Epoch < l.invite.Epoch {
+	if c.Epoch < max(l.invite.Epoch, l.trustedEpoch.Load()) {
 		return false, l.folder.save(old)
 	}
+	if c.Version <= old.catalog.Version {
+		return false, l.folder.save(old)
+	}
+	l.dropRivalBefore(c)
+	defer l.markTheft(c)
 	var added []*manifest.Manifest
 	for _, m := range manifests {
 		known := slices.ContainsFunc(old.all(), func(had *manifest.Manifest) bool { return had.Hash() == m.Hash() })

@@ -27,10 +27,15 @@ type Retired struct {
 }
 
 // Disowned reports whether a retired manifest may have been published by a thief, because the
-// catalogue that listed it was signed with a stolen key.
+// catalogue that listed it was signed with a stolen key. If the node has lost the catalogue that told
+// of the theft, that goes for every manifest of an earlier epoch.
 func (l *Store) Disowned(h manifest.Hash) bool {
 	s := l.current.Load()
-	return slices.ContainsFunc(s.retired, func(r Retired) bool { return r.Hash() == h && s.catalog.Disowns(h, r.listedBy) })
+	trusted := l.trustedEpoch.Load()
+	return slices.ContainsFunc(s.retired, func(r Retired) bool {
+		forgottenTheft := max(s.catalog.Epoch, r.listedIn/catalog.EpochVersions) < trusted
+		return r.Hash() == h && (forgottenTheft || s.catalog.Disowns(h, r.listedBy, r.listedIn))
+	})
 }
 
 // Retired returns the retired manifests, most recently listed first. The caller must not change the

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -15,13 +16,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// These are the names of the two invites that the operator does not name.
+// These are the names of the invites that the operator does not name.
 const (
 	// PublicInvite is the name of the invite that every swarm starts with. It has no ticket.
 	PublicInvite = "public"
 	// OperatorInvite is the name of the invite that the operator's own chatters and donors use. It
 	// is created when the public invite is revoked.
 	OperatorInvite = "operator"
+	// ShareInvite is the name of the invite in the link that kestrel share prints.
+	ShareInvite = "share"
 )
 
 const (
@@ -34,30 +37,22 @@ var ErrRevoked = errors.New("the invite has been revoked")
 
 // Ban shuts some peers and networks out of the swarm.
 func (f *Folder) Ban(peers []wire.PeerID, networks []netip.Prefix) error {
-	return f.update(func(c *catalog.Catalog) error {
-		if i := slices.IndexFunc(peers, c.IsOperator); i >= 0 {
-			return fmt.Errorf("%v is one of your own trackers or seeds, which cannot be banned", peers[i])
+	return f.update(func(d *draft) error {
+		if i := slices.IndexFunc(peers, d.IsOperator); i >= 0 {
+			return fmt.Errorf("%v is one of your own trackers or seeds, which cannot be banned; "+
+				"first remove it with `kestrel trackers --remove` or `kestrel seeds --remove`", peers[i])
 		}
-		c.BannedPeers = union(c.BannedPeers, peers)
-		c.BannedNetworks = union(c.BannedNetworks, networks)
+		d.BannedPeers = union(d.BannedPeers, peers...)
+		d.BannedNetworks = union(d.BannedNetworks, networks...)
 		return nil
 	})
 }
 
 // Lift removes the bans on some peers and networks.
 func (f *Folder) Lift(peers []wire.PeerID, networks []netip.Prefix) error {
-	return f.update(func(c *catalog.Catalog) error {
-		return errors.Join(lift(&c.BannedPeers, peers), lift(&c.BannedNetworks, networks))
+	return f.update(func(d *draft) error {
+		return errors.Join(lift(&d.BannedPeers, peers), lift(&d.BannedNetworks, networks))
 	})
-}
-
-func union[T comparable](list, more []T) []T {
-	for _, item := range more {
-		if !slices.Contains(list, item) {
-			list = append(list, item)
-		}
-	}
-	return list
 }
 
 func lift[T comparable](banned *[]T, items []T) error {
@@ -91,156 +86,255 @@ func (f *Folder) NamedInvite(name string) (catalog.Invite, error) {
 		return catalog.Invite{}, err
 	}
 	invite := c.Invite()
-	if name != PublicInvite {
-		invite.Ticket, err = f.ticket(name)
-		if err != nil {
-			return catalog.Invite{}, err
-		}
-	}
-	key := invite.Ticket.Key()
-	switch {
-	case slices.Contains(c.Revoked, key), name == PublicInvite && c.Closed:
+	if name == PublicInvite && c.Closed {
 		return catalog.Invite{}, fmt.Errorf("cannot use the invite named %q: %w", name, ErrRevoked)
-	case name == PublicInvite, slices.Contains(c.Invites, key):
+	}
+	if name == PublicInvite {
 		return invite, nil
 	}
-	return invite, f.update(func(c *catalog.Catalog) error {
-		c.Invites = union(c.Invites, []catalog.Key{key})
+	if invite.Ticket, err = f.loadTicket(name); err == nil && slices.Contains(c.Invites, invite.Ticket.Key()) {
+		return invite, nil
+	}
+	return f.updateInvite(name, func(*draft, catalog.Key) error { return nil })
+}
+
+// LinkInvite returns the invite named ShareInvite. If there has never been one and closeIfFirst is
+// true, it also revokes the public invite, and reports whether that was still valid.
+func (f *Folder) LinkInvite(closeIfFirst bool) (invite catalog.Invite, closed bool, _ error) {
+	c, err := f.Catalog()
+	if err != nil {
+		return invite, false, err
+	}
+	ticket, _ := f.loadTicket(ShareInvite) // The zero key of a missing ticket is in no list.
+	if slices.Contains(c.Invites, ticket.Key()) {
+		invite = c.Invite()
+		invite.Ticket = ticket
+		return invite, false, nil
+	}
+	first := !slices.Contains(c.Revoked, ticket.Key())
+	invite, err = f.updateInvite(ShareInvite, func(d *draft, _ catalog.Key) error {
+		closed = first && closeIfFirst && !d.Closed
+		if d.Closed || closed {
+			return d.close()
+		}
 		return nil
 	})
+	return invite, closed, err
 }
 
 // Enrol returns the invite with a name, as NamedInvite does, and marks the one donor that uses it
 // as trusted by the operator.
 func (f *Folder) Enrol(name string) (catalog.Invite, error) {
-	if name == PublicInvite || name == OperatorInvite {
+	if name == PublicInvite || isRenewed(name) {
 		return catalog.Invite{}, fmt.Errorf("many machines use the %s invite, so it cannot be enrolled; give each donor an invite with a name of its own", name)
 	}
-	invite, err := f.NamedInvite(name)
-	if err != nil {
-		return catalog.Invite{}, err
-	}
-	return invite, f.update(func(c *catalog.Catalog) error {
-		c.Enrolled = union(c.Enrolled, []catalog.Key{invite.Ticket.Key()})
+	return f.updateInvite(name, func(d *draft, key catalog.Key) error {
+		d.Enrolled = union(d.Enrolled, key)
 		return nil
 	})
+}
+
+// updateInvite lists the invite with a name, makes one more edit in the same catalogue, and returns the invite.
+func (f *Folder) updateInvite(name string, edit func(*draft, catalog.Key) error) (invite catalog.Invite, _ error) {
+	err := f.update(func(d *draft) (err error) {
+		invite = d.Invite()
+		if invite.Ticket, err = d.admit(name); err != nil {
+			return err
+		}
+		return edit(d, invite.Ticket.Key())
+	})
+	return invite, err
 }
 
 // Unenrol stops trusting the donor that uses an enrolled invite. That donor stays in the swarm,
-// unless the invite is also revoked.
+// unless the invite is also revoked. See Revoke for what name may be.
 func (f *Folder) Unenrol(name string) error {
-	ticket, err := loadKey(f.ticketPath(name))
-	if err != nil {
-		return fmt.Errorf("there is no invite named %q: %w", name, err)
-	}
-	return f.update(func(c *catalog.Catalog) error {
-		i := slices.Index(c.Enrolled, ticket.Key())
-		if i < 0 {
-			return fmt.Errorf("the invite named %q is not enrolled", name)
-		}
-		c.Enrolled = slices.Delete(c.Enrolled, i, i+1)
-		return nil
-	})
-}
-
-// Revoke revokes the invite with a name. Everyone who uses it is shut out of the swarm until they
-// get another invite.
-func (f *Folder) Revoke(name string) error {
-	switch name {
-	case OperatorInvite:
-		return f.replaceOperatorInvite()
-	case PublicInvite:
-		if _, err := f.NamedInvite(OperatorInvite); err != nil {
+	return f.update(func(d *draft) error {
+		key, err := d.findInvite(name)
+		if err != nil {
 			return err
 		}
-		return f.update(func(c *catalog.Catalog) error {
-			c.Closed = true
-			return nil
-		})
-	}
-	return f.revokeTicket(name)
-}
-
-func (f *Folder) revokeTicket(name string) error {
-	ticket, err := loadKey(f.ticketPath(name))
-	if err != nil {
-		return fmt.Errorf("there is no invite named %q: %w", name, err)
-	}
-	return f.update(func(c *catalog.Catalog) error {
-		c.Invites = slices.DeleteFunc(c.Invites, func(k catalog.Key) bool { return k == ticket.Key() })
-		c.Revoked = union(c.Revoked, []catalog.Key{ticket.Key()})
+		if !slices.Contains(d.Enrolled, key) {
+			return fmt.Errorf("the invite %v is not enrolled", key)
+		}
+		d.Enrolled = without(d.Enrolled, key)
 		return nil
 	})
 }
 
-// replaceOperatorInvite revokes the operator's invite and makes a new one, because the operator
-// needs one once the public invite has been revoked.
-func (f *Folder) replaceOperatorInvite() error {
-	if err := f.revokeTicket(OperatorInvite); err != nil {
-		return err
-	}
-	if err := os.Remove(f.ticketPath(OperatorInvite)); err != nil {
-		return err
-	}
-	_, err := f.NamedInvite(OperatorInvite)
+// Revoke revokes an invite, given its name, its key as Invites lists it, or its whole text. Everyone
+// who uses it is shut out of the swarm until they get another invite.
+func (f *Folder) Revoke(name string) error {
+	return f.update(func(d *draft) error {
+		if name == PublicInvite {
+			return d.close()
+		}
+		key, err := d.findInvite(name)
+		if err != nil {
+			return err
+		}
+		d.revoke(key)
+		if own, err := f.loadTicket(OperatorInvite); err == nil && own.Key() == key {
+			// The operator needs an invite once the public one has been revoked.
+			_, err = d.admit(OperatorInvite)
+			return err
+		}
+		return nil
+	})
+}
+
+// close revokes the public invite, and gives the operator one to use instead.
+func (d *draft) close() error {
+	d.Closed = true
+	_, err := d.admit(OperatorInvite)
 	return err
+}
+
+func (d *draft) revoke(keys ...catalog.Key) {
+	d.Revoked = union(d.Revoked, keys...)
+	d.Invites = without(d.Invites, keys...)
+}
+
+// revokeAll revokes every named invite, and frees their names.
+func (d *draft) revokeAll() {
+	d.revoke(d.Invites...)
+	for name, key := range d.folder.tickets() {
+		d.revoke(key)
+		if !isRenewed(name) {
+			d.after = append(d.after, func() error { return removeIfThere(d.folder.ticketPath(name)) })
+		}
+	}
+	if d.Closed {
+		// If the operator's ticket is damaged, the swarm is made safe all the same.
+		_ = d.close()
+	}
+}
+
+// isRenewed reports whether a new invite is made under this name once the last has been revoked.
+func isRenewed(name string) bool { return name == OperatorInvite || name == ShareInvite }
+
+// admit lists the invite with a name, and returns its ticket. It makes one if the name has none.
+func (d *draft) admit(name string) (catalog.Signer, error) {
+	f := d.folder
+	ticket, err := f.loadTicket(name)
+	revoked := err == nil && slices.Contains(d.Revoked, ticket.Key())
+	_, namesKey := d.inviteWithKey(name)
+	switch {
+	case namesKey:
+		return ticket, fmt.Errorf("the ticket of invite %s is not in this folder, so the invite can only be revoked; make another under a new name", name)
+	case revoked && !isRenewed(name):
+		return ticket, fmt.Errorf("cannot use the invite named %q: %w", name, ErrRevoked)
+	case revoked:
+		ticket = catalog.NewSigner()
+		// The old ticket is worthless only once the catalogue that revokes it has been saved.
+		d.after = append(d.after, func() error { return f.replaceTicket(name, ticket) })
+	case errors.Is(err, fs.ErrNotExist):
+		ticket = catalog.NewSigner()
+		d.before = append(d.before, func() error { return f.saveTicket(name, ticket) })
+	case err != nil:
+		return ticket, err
+	}
+	d.Invites = union(d.Invites, ticket.Key())
+	return ticket, nil
+}
+
+// findInvite returns the key of a named invite. See Revoke for what text may be.
+func (d *draft) findInvite(text string) (catalog.Key, error) {
+	if key, ok := d.inviteWithKey(text); ok {
+		return key, nil
+	}
+	if !catalog.IsInvite(text) {
+		ticket, err := d.folder.loadTicket(text)
+		if err != nil {
+			return catalog.Key{}, fmt.Errorf("there is no invite named %.80q (`kestrel invite --list` has them all): %w", text, err)
+		}
+		return ticket.Key(), nil
+	}
+	invite, err := catalog.ParseInvite(text)
+	if err == nil && (invite.Root != d.Root || invite.Ticket.Key() == catalog.Key{}) {
+		err = errors.New("that is not a named invite of this swarm")
+	}
+	return invite.Ticket.Key(), err
+}
+
+func (d *draft) inviteWithKey(text string) (catalog.Key, bool) {
+	for _, key := range slices.Concat(d.Invites, d.Revoked) {
+		if key.String() == text {
+			return key, true
+		}
+	}
+	return catalog.Key{}, false
 }
 
 // InviteState says whether an invite still works, and whether it is enrolled.
 type InviteState struct {
+	// Name is the start of the invite's public key if Nameless is true.
 	Name     string `json:"name"`
 	Revoked  bool   `json:"revoked"`
 	Enrolled bool   `json:"enrolled"`
+	// Nameless means that the folder lacks the invite's ticket, as when it was made after the backup
+	// from which the folder was restored.
+	Nameless bool `json:"nameless,omitempty"`
 }
 
-// Invites lists the invites: the public one, and then the others by name.
+// Invites lists the invites: the public one, then the others by name, and then those whose names are lost.
 func (f *Folder) Invites() ([]InviteState, error) {
 	c, err := f.Catalog()
 	if err != nil {
 		return nil, err
 	}
 	states := []InviteState{{Name: PublicInvite, Revoked: c.Closed}}
-	files, err := os.ReadDir(f.path(invitesDir))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	state := func(name string, key catalog.Key) InviteState {
+		return InviteState{Name: name, Revoked: !c.Honours(key), Enrolled: slices.Contains(c.Enrolled, key)}
 	}
-	for _, file := range files {
-		name, ok := strings.CutSuffix(file.Name(), ticketSuffix)
-		if !ok {
-			continue
-		}
-		ticket, err := loadKey(f.ticketPath(name))
-		if err != nil {
-			return nil, fmt.Errorf("reading the key of the invite named %q: %w", name, err)
-		}
-		states = append(states, InviteState{
-			Name:     name,
-			Revoked:  !c.Honours(ticket.Key()),
-			Enrolled: slices.Contains(c.Enrolled, ticket.Key()),
-		})
+	nameless := union(slices.Clone(c.Invites), c.Enrolled...)
+	for name, key := range f.tickets() {
+		states = append(states, state(name, key))
+		nameless = without(nameless, key)
+	}
+	for _, key := range nameless {
+		s := state(key.String(), key)
+		s.Nameless = true
+		states = append(states, s)
 	}
 	return states, nil
 }
 
-// ticket returns the private key of the invite with a name, and creates one if there is none yet.
-func (f *Folder) ticket(name string) (ticket catalog.Signer, err error) {
+// tickets yields the name and the public key of each ticket that can be read, in the order of the names.
+func (f *Folder) tickets() iter.Seq2[string, catalog.Key] {
+	return func(yield func(string, catalog.Key) bool) {
+		files, _ := os.ReadDir(f.path(invitesDir)) // An invite whose ticket cannot be read is known by its key.
+		for _, file := range files {
+			name, isTicket := strings.CutSuffix(file.Name(), ticketSuffix)
+			if ticket, err := f.loadTicket(name); isTicket && err == nil && !yield(name, ticket.Key()) {
+				return
+			}
+		}
+	}
+}
+
+func (f *Folder) loadTicket(name string) (catalog.Signer, error) {
 	// Allow only lower case in an invite's name, because the name becomes a file name, and some
 	// file systems ignore case.
 	if ok, _ := regexp.MatchString(`^[a-z0-9][a-z0-9._-]{0,63}$`, name); !ok {
-		return ticket, fmt.Errorf("%.80q cannot name an invite: use up to 64 lower-case letters, digits and \"._-\"", name)
+		return catalog.Signer{}, fmt.Errorf("%.80q cannot name an invite: use up to 64 lower-case letters, digits and \"._-\"", name)
 	}
+	return loadKey(f.ticketPath(name))
+}
+
+func (f *Folder) saveTicket(name string, ticket catalog.Signer) error {
 	if err := os.MkdirAll(f.path(invitesDir), 0o700); err != nil {
-		return ticket, err
+		return err
 	}
-	err = f.locked(func() error {
-		ticket, err = loadKey(f.ticketPath(name))
-		if !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		ticket = catalog.NewSigner()
-		return saveKey(f.ticketPath(name), ticket)
-	})
-	return ticket, err
+	return saveKey(f.ticketPath(name), ticket)
+}
+
+// replaceTicket saves a ticket in place of one that has been revoked.
+func (f *Folder) replaceTicket(name string, ticket catalog.Signer) error {
+	if err := removeIfThere(f.ticketPath(name)); err != nil {
+		return err
+	}
+	return f.saveTicket(name, ticket)
 }
 
 func (f *Folder) ticketPath(name string) string {

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,10 +10,12 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-const rootFile = "root.pem"
+// RootFile is the name of the root key in the folder.
+const RootFile = "root.pem"
 
 // ErrNoRoot means that an operation needs the root key, and the key's file is missing or holds
 // another key.
@@ -22,26 +25,33 @@ var ErrNoRoot = errors.New("this change needs the root key")
 func (f *Folder) RootPath() string { return f.rootPath }
 
 // WithRoot returns a Folder for the same swarm that reads the root key from the given path.
-func (f *Folder) WithRoot(path string) *Folder { return &Folder{dir: f.dir, rootPath: path} }
+func (f *Folder) WithRoot(path string) *Folder {
+	with := *f
+	with.rootPath = path
+	return &with
+}
 
-// SetTrackers replaces the swarm's trackers. It needs the root key. Nodes learn of the change from
-// a tracker that they already know, so keep an old tracker running until they have.
+// SetTrackers replaces the swarm's trackers, whatever they are. See ChangeTrackers.
 func (f *Folder) SetTrackers(trackers []wire.Peer) error {
-	if len(trackers) == 0 {
-		return errors.New("a swarm needs at least one tracker")
-	}
-	return f.locked(func() error {
-		c, signer, err := f.catalogAndSigner()
+	return f.ChangeTrackers(func([]wire.Peer) ([]wire.Peer, error) { return trackers, nil })
+}
+
+// ChangeTrackers replaces the swarm's trackers with what change makes of them. It needs the root key.
+// Nodes learn of the change from a tracker that they already know, so keep an old tracker running
+// until they have.
+func (f *Folder) ChangeTrackers(change func([]wire.Peer) ([]wire.Peer, error)) error {
+	return f.update(func(d *draft) error {
+		trackers, err := change(d.Trackers)
 		if err != nil {
 			return err
 		}
-		charter := c.Charter
+		if len(trackers) == 0 {
+			return errors.New("a swarm needs at least one tracker")
+		}
+		charter := d.Charter
 		charter.Epoch++
 		charter.Trackers = asTrackers(trackers)
-		if err := f.recharter(&c, charter); err != nil {
-			return err
-		}
-		return f.write(c, signer)
+		return d.recharter(charter)
 	})
 }
 
@@ -53,96 +63,87 @@ func asTrackers(peers []wire.Peer) (trackers []wire.Peer) {
 }
 
 // RotateKey uses the root key to appoint a new signing key, and deletes the old one. It works even
-// if the old key is lost. The new catalogue supersedes everything that the old key has signed or
-// will sign. It also supersedes copies, which are catalogues collected from nodes, and may have
-// later charters than the folder's. Existing invites go on working.
-func (f *Folder) RotateKey(copies ...[]byte) error { return f.rotateKey(false, copies) }
-
-// RotateStolenKey is like RotateKey, and also marks as untrusted every model that the old key has
-// listed, other than those in the folder's catalogue. Nodes then run such a model only for a user
-// who asks for that exact version.
-func (f *Folder) RotateStolenKey(copies ...[]byte) error { return f.rotateKey(true, copies) }
-
-func (f *Folder) rotateKey(stolen bool, copies [][]byte) error {
-	return f.locked(func() error {
-		read := f.catalogToChange
-		if stolen {
-			// Replacing a stolen key skips the usual check that the catalogue has no unknown
-			// fields. Otherwise a thief could prevent the rotation by adding such a field.
-			read = f.Catalog
-		}
-		c, err := read()
-		if err != nil {
-			return err
-		}
-		retired := c.Key
-		next := catalog.NewSigner()
-		charter := nextCharter(c, stolen, copies)
-		charter.Key = next.Key()
-		if err := f.recharter(&c, charter); err != nil {
-			return err
-		}
-		// Save the new key before the catalogue, and delete the old key afterwards, so that a crash
-		// cannot leave a catalogue without its key.
-		if err := saveKey(f.signerPath(next.Key()), next); err != nil {
-			return err
-		}
-		if err := f.write(c, next); err != nil {
-			return err
-		}
-		if err := os.Remove(f.signerPath(retired)); !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		return nil
+// if the old key is lost. Existing invites go on working.
+func (f *Folder) RotateKey() error {
+	return f.update(func(d *draft) error {
+		charter := d.Charter
+		charter.Epoch++
+		return d.recharterWithNewKey(charter)
 	})
 }
 
-// nextCharter returns a charter that supersedes the charters of c and of the copies, and lists
-// every stolen key that any of them lists. If stolen is set, it also lists the signing keys of all
-// those charters as stolen, since the folder may be older than the theft.
-func nextCharter(c catalog.Catalog, stolen bool, copies [][]byte) catalog.Charter {
-	superseded := []catalog.Charter{c.Charter}
-	for _, copied := range copies {
-		if theirs, err := catalog.Verify(copied, c.Root); err == nil && theirs.Epoch > c.Epoch {
-			superseded = append(superseded, theirs.Charter)
-		}
-	}
-
-	next := c.Charter
-	record := func(theft catalog.Theft) {
-		if !slices.ContainsFunc(next.Thefts, func(known catalog.Theft) bool { return known.Key == theft.Key }) {
-			next.Thefts = append(next.Thefts, theft)
-		}
-	}
-	for _, old := range superseded {
-		next.Epoch = max(next.Epoch, old.Epoch+1)
-		for _, theft := range old.Thefts {
-			record(theft)
-		}
-	}
-	if !stolen {
-		return next
-	}
-	for _, old := range superseded {
-		theft := catalog.Theft{Key: old.Key}
-		for _, m := range c.Models {
-			theft.Genuine = append(theft.Genuine, m.Manifest)
-		}
-		record(theft)
-	}
-	return next
+// RotateStolenKey is like RotateKey, but its catalogue overrules everything that any earlier key has
+// signed or will sign. Of the swarm's copies it takes only the charters, which no thief can have made.
+// Nodes then run a model that the folder's catalogue does not list only for a user who asks for that
+// exact version.
+func (f *Folder) RotateStolenKey() error {
+	return f.rotateStolenKey(func(*draft, *catalog.Charter) {})
 }
 
-// recharter signs a charter with the root key, and makes it the charter of c.
-func (f *Folder) recharter(c *catalog.Catalog, charter catalog.Charter) error {
-	root, err := loadKey(f.rootPath)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrNoRoot, err)
+// NodeKeys names the tracker and the seed of one data folder.
+type NodeKeys struct{ Tracker, Seed wire.PeerID }
+
+// RotateStolenFolder is like RotateStolenKey, for a thief who has all of a data folder but the root
+// key. It also puts fresh ids in place of the stolen ones, unlists every other seed, and revokes every
+// named invite.
+func (f *Folder) RotateStolenFolder(stolen, fresh NodeKeys) error {
+	return f.rotateStolenKey(func(d *draft, charter *catalog.Charter) {
+		for i, t := range charter.Trackers {
+			if t.ID == stolen.Tracker {
+				charter.Trackers[i].ID = fresh.Tracker
+			}
+		}
+		addr := SeedAddress(d.Catalog, stolen.Seed, stolen.Seed, "")
+		d.removeSeeds(d.Seeds...)
+		d.addSeed(fresh.Seed, addr)
+		d.revokeAll()
+	})
+}
+
+func (f *Folder) rotateStolenKey(also func(*draft, *catalog.Charter)) error {
+	copies := f.copies()
+	// The usual check that the catalogue has no unknown fields is skipped. Otherwise a thief could
+	// prevent the rotation by adding such a field.
+	anyFields := func([]byte) error { return nil }
+	return f.commit(anyFields, func(d *draft) error {
+		charter := charterAfterTheft(d.parent, copies)
+		also(d, &charter)
+		return d.recharterWithNewKey(charter)
+	})
+}
+
+// charterAfterTheft returns a charter that supersedes those of c and of the copies. It has the
+// trackers of the newest of them and the thefts of all, and declares their signing keys stolen.
+func charterAfterTheft(c catalog.Catalog, copies []Copy) catalog.Charter {
+	charters := []catalog.Charter{c.Charter}
+	newest := c.Charter
+	for _, theirs := range slices.Backward(aheadOf(c, copies)) {
+		charters = append(charters, theirs.Charter)
+		if theirs.Epoch >= newest.Epoch {
+			newest = theirs.Charter
+		}
 	}
-	if root.Key() != c.Root {
-		return fmt.Errorf("%w, but %s holds a different key", ErrNoRoot, f.rootPath)
+	next := catalog.Charter{Epoch: newest.Epoch + 1, Trackers: slices.Clone(newest.Trackers)}
+	var genuine []manifest.Hash
+	for _, m := range c.Models {
+		genuine = append(genuine, m.Manifest)
 	}
-	return c.SetCharter(charter, root)
+	for _, old := range charters {
+		for _, theft := range old.Thefts {
+			if !listsTheft(next, theft.Key) {
+				next.Thefts = append(next.Thefts, theft)
+			}
+		}
+	}
+	// The epoch covers every earlier key. The keys are named too, for nodes that do not know that field.
+	var declared []catalog.Key
+	for _, old := range charters {
+		declared = union(declared, old.Key)
+	}
+	for _, key := range declared {
+		next.Thefts = append(next.Thefts, catalog.Theft{Key: key, Genuine: genuine, Epoch: next.Epoch})
+	}
+	return next
 }
 
 // Signer returns the swarm's signing key. The operator also uses it to prove their identity to
@@ -175,7 +176,11 @@ func loadKey(path string) (catalog.Signer, error) {
 	return catalog.ParseSigner(text)
 }
 
+// saveKey saves a key in a new file, and never writes over another. The caller must hold the folder's lock.
 func saveKey(path string, s catalog.Signer) error {
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("cannot save a new key as %s: %w", path, cmp.Or(err, fs.ErrExist))
+	}
 	text, err := s.PEM()
 	if err != nil {
 		return err

@@ -181,9 +181,9 @@ func TestBadInputChangesNothing(t *testing.T) {
 			t.Errorf("got %v, want one line with %q", err, want)
 		}
 	}
-	// The nine entries are two folders, the catalogue, its lock file, the two keys and the model's
-	// three files.
-	if after := contents(f.dir); !maps.Equal(after, before) || len(after) != 9 {
+	// The eleven entries are three folders, the catalogue and its parent, its lock file, the two keys
+	// and the model's three files.
+	if after := contents(f.dir); !maps.Equal(after, before) || len(after) != 11 {
 		t.Errorf("the folder changed, and has %d entries", len(after))
 	}
 }
@@ -262,7 +262,9 @@ func TestAFolderKnowsWhenItIsBehind(t *testing.T) {
 		"behind":           {f, after(seed(1)), ErrBehind},
 		"behind by a key":  {f, after(rotate), ErrBehind},
 		"forked":           {after(seed(1)), after(seed(2)), ErrBehind},
-		"a retired key's":  {after(rotate), after(seed(1), seed(2)), nil},
+		"a retired key's":  {after(seed(1), seed(2), rotate), after(seed(1), seed(2)), nil},
+		"a stolen key's":   {after((*Folder).RotateStolenKey), after(seed(1), seed(2)), nil},
+		"forked by a key":  {after(rotate), after(seed(1), seed(2)), ErrBehind},
 		"another swarm's":  {f, newFolder(t), nil},
 		"a node with none": {f, &Folder{dir: t.TempDir()}, nil},
 	} {

@@ -4,18 +4,23 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
+	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/popularity"
@@ -53,53 +58,163 @@ func (o Options) profile(ctx context.Context, m *manifest.Manifest) (popularity.
 	return o.Profiler(ctx, m)
 }
 
-// Publish slices a model and lists it in the catalogue, replacing any model with the same name.
+// Publish slices a model and lists it in the catalogue, replacing any model with the same name. It
+// changes nothing until the moment at which it signs, and signs only if the files are still those
+// that it has hashed.
 func (f *Folder) Publish(ctx context.Context, path string, opts Options) (*manifest.Manifest, error) {
-	// Check for the signing key first, so that a missing key is not discovered after an hour of
-	// slicing.
+	if err := f.checkCanSign(); err != nil {
+		return nil, err
+	}
+	s, err := f.slice(ctx, path, opts)
+	if err != nil {
+		return nil, err
+	}
+	defer s.close()
+	profile, err := opts.profile(ctx, s.manifest)
+	if err != nil {
+		return nil, err
+	}
+	return s.manifest, f.update(func(d *draft) error {
+		if _, err := s.files.CheckUnchanged(); cmp.Or(ctx.Err(), err) != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+		d.before = append(d.before, func() error { return f.saveHashes(s) })
+		savePaths := func() error { return f.savePaths(s) }
+		if _, err := os.Stat(f.modelPath(s.manifest.Hash(), filesSuffix)); err == nil {
+			// A running seed may be serving this very model from other files, and must go on doing so
+			// if the catalogue cannot be saved.
+			d.after = append(d.after, savePaths)
+		} else {
+			d.before = append(d.before, savePaths)
+		}
+		d.list(catalog.Entry(s.manifest), s.files[0].Metadata, profile)
+		return nil
+	})
+}
+
+// checkCanSign finds the usual reasons why a change would be refused, so that they are not discovered
+// after an hour of hashing.
+func (f *Folder) checkCanSign() error {
+	if err := f.CheckCurrent(); err != nil {
+		return err
+	}
 	if _, err := f.Signer(); err != nil {
-		return nil, err
+		return err
 	}
-	m, err := f.Slice(ctx, path, opts)
-	if err != nil {
-		return nil, err
-	}
-	profile, err := opts.profile(ctx, m)
-	if err != nil {
-		return nil, err
-	}
-	return m, f.Add(m, profile)
+	return os.MkdirAll(f.path(modelsDir), 0o755)
 }
 
 // Slice hashes a model, given the path of any one of its files, and prepares it for Add. The files
-// must then stay where they are, unchanged, since the seed serves from them.
+// must then stay where they are, unchanged, since the seed serves from them. It is for a caller that
+// has the folder to itself.
 func (f *Folder) Slice(ctx context.Context, path string, opts Options) (*manifest.Manifest, error) {
-	path, err := filepath.Abs(path)
+	s, err := f.slice(ctx, path, opts)
 	if err != nil {
 		return nil, err
 	}
-	model, err := gguf.OpenModel(path)
+	defer s.close()
+	return s.manifest, errors.Join(f.saveHashes(s), f.savePaths(s))
+}
+
+// A slicedModel has been hashed, but has no records in the folder yet.
+type slicedModel struct {
+	manifest *manifest.Manifest
+	files    gguf.Model
+	// chunks is a temporary file with the hashes of the model's chunks.
+	chunks *os.File
+}
+
+func (s *slicedModel) close() {
+	s.files.Close()
+	if s.chunks != nil {
+		durable.Discard(s.chunks)
+	}
+}
+
+func (f *Folder) slice(ctx context.Context, path string, opts Options) (_ *slicedModel, err error) {
+	if path, err = filepath.Abs(path); err != nil {
+		return nil, err
+	}
+	if !utf8.ValidString(path) {
+		return nil, fmt.Errorf("the path %q is not UTF-8, so it cannot be recorded for the seed; rename it, or publish through a symbolic link", path)
+	}
+	s := new(slicedModel)
+	if s.files, err = gguf.OpenModel(path); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			s.close()
+		}
+	}()
+	opts.Name = cmp.Or(opts.Name, defaultName(filepath.Base(s.files[0].Name()), len(s.files)))
+	f.removeAbandonedHashes()
+	if err := f.hash(ctx, s, opts, manifest.Options{ChunkBytes: opts.ChunkBytes}); err != nil {
+		return nil, err
+	}
+	if err := f.keepFirstLayout(ctx, s, opts); err != nil {
+		return nil, err
+	}
+	_, err = s.files.CheckUnchanged()
+	return s, err
+}
+
+const slicingPattern = "slicing.*" + durable.TempSuffix
+
+// hash gives s its manifest and its chunks' hashes.
+func (f *Folder) hash(ctx context.Context, s *slicedModel, opts Options, cut manifest.Options) (err error) {
+	if s.chunks, err = os.CreateTemp(f.path(modelsDir), slicingPattern); err != nil {
+		return err
+	}
+	s.manifest, err = makeManifest(ctx, s.files, opts, cut, reading{min(runtime.GOMAXPROCS(0), maxWorkers), manifest.DefaultChunkBytes}, s.chunks)
+	return err
+}
+
+// removeAbandonedHashes deletes what commands that were killed while they hashed have left. It ignores
+// errors, because a file that stays only wastes space.
+func (f *Folder) removeAbandonedHashes() {
+	const abandonedAfter = 24 * time.Hour
+	files, _ := os.ReadDir(f.path(modelsDir))
+	for _, file := range files {
+		isHashes, _ := filepath.Match(slicingPattern, file.Name())
+		if info, err := file.Info(); isHashes && err == nil && time.Since(info.ModTime()) > abandonedAfter {
+			_ = os.Remove(filepath.Join(f.dir, modelsDir, file.Name()))
+		}
+	}
+}
+
+// keepFirstLayout hashes s again as the first releases cut models, if one of them may have published
+// it under this name. If that gives a version which the name has had, s becomes that version.
+func (f *Folder) keepFirstLayout(ctx context.Context, s *slicedModel, opts Options) error {
+	c, err := f.Catalog()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer model.Close()
-	chunks, err := os.CreateTemp(f.path(modelsDir), "slicing.*"+durable.TempSuffix)
-	if err != nil {
-		return nil, err
+	cut := manifest.Options{ChunkBytes: opts.ChunkBytes, FirstLayout: true}
+	layout, err := manifest.LayOut(s.files, cut)
+	if err != nil || s.manifest.Engine() == manifest.EngineSynth {
+		return nil //nolint:nilerr // A model that cannot be cut in that way never was.
 	}
-	defer durable.Discard(chunks)
-	opts.Name = cmp.Or(opts.Name, defaultName(filepath.Base(model[0].Name()), len(model)))
-	m, err := makeManifest(ctx, model, opts, reading{min(runtime.GOMAXPROCS(0), maxWorkers), manifest.DefaultChunkBytes}, chunks)
-	if err != nil {
-		return nil, err
+	var candidates []manifest.Hash
+	for _, entry := range f.entriesOf(c, opts.Name) {
+		if entry.Manifest == s.manifest.Hash() {
+			break
+		}
+		if entry.Slices == layout.Len() && entry.Bytes == layout.Bytes() && entry.DenseBytes == layout.DenseBytes() {
+			candidates = append(candidates, entry.Manifest)
+		}
 	}
-	if _, err := model.CheckUnchanged(); err != nil {
-		return nil, err
+	if len(candidates) == 0 {
+		return nil
 	}
-	if err := f.saveModel(m, model, chunks); err != nil {
-		return nil, err
+	old := &slicedModel{files: s.files}
+	err = f.hash(ctx, old, opts, cut)
+	if err == nil && slices.Contains(candidates, old.manifest.Hash()) {
+		*s, *old = *old, *s
 	}
-	return m, nil
+	old.files = nil
+	old.close()
+	return err
 }
 
 // reading says how many goroutines read a model's files, and how many bytes each reads at once.
@@ -107,8 +222,8 @@ type reading struct{ workers, bytesAtOnce int }
 
 // makeManifest reads and hashes a whole model, and returns its manifest. If chunks is not nil, it
 // also writes the hash of every chunk there.
-func makeManifest(ctx context.Context, model gguf.Model, opts Options, how reading, chunks io.WriterAt) (*manifest.Manifest, error) {
-	layout, err := manifest.LayOut(model, manifest.Options{ChunkBytes: opts.ChunkBytes})
+func makeManifest(ctx context.Context, model gguf.Model, opts Options, cut manifest.Options, how reading, chunks io.WriterAt) (*manifest.Manifest, error) {
+	layout, err := manifest.LayOut(model, cut)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", model[0].Name(), err)
 	}
@@ -128,26 +243,34 @@ func defaultName(firstFile string, parts int) string {
 	return strings.Join(strings.Fields(name), "-")
 }
 
-func (f *Folder) saveModel(m *manifest.Manifest, model gguf.Model, chunks *os.File) error {
+// saveHashes saves a model's manifest and its chunks' hashes. Both are fixed by the model's hash, so
+// saving them again changes nothing for a seed that is using them.
+func (f *Folder) saveHashes(s *slicedModel) error {
+	// Let everyone read the file, because the seed may run as another user than the operator.
+	if err := s.chunks.Chmod(0o644); err != nil {
+		return err
+	}
+	if err := durable.Commit(s.chunks, f.modelPath(s.manifest.Hash(), chunksSuffix)); err != nil {
+		return err
+	}
+	return f.saveManifest(s.manifest)
+}
+
+func (f *Folder) saveManifest(m *manifest.Manifest) error {
+	return durable.WriteFile(f.modelPath(m.Hash(), manifestSuffix), m.Raw(), 0o644)
+}
+
+// savePaths records where a model's files are.
+func (f *Folder) savePaths(s *slicedModel) error {
 	var paths []string
-	for _, file := range model {
+	for _, file := range s.files {
 		paths = append(paths, file.Name())
 	}
 	list, err := json.MarshalIndent(paths, "", "\t")
 	if err != nil {
 		return err
 	}
-	// Let everyone read the file, because the seed may run as another user than the operator.
-	if err := chunks.Chmod(0o644); err != nil {
-		return err
-	}
-	if err := durable.Commit(chunks, f.modelPath(m.Hash(), chunksSuffix)); err != nil {
-		return err
-	}
-	if err := durable.WriteFile(f.modelPath(m.Hash(), filesSuffix), list, 0o644); err != nil {
-		return err
-	}
-	return durable.WriteFile(f.modelPath(m.Hash(), manifestSuffix), m.Raw(), 0o644)
+	return durable.WriteFile(f.modelPath(s.manifest.Hash(), filesSuffix), list, 0o644)
 }
 
 // hashSlices returns the slices' hashes, and writes their chunks' hashes to out unless that is nil.

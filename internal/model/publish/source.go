@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -21,7 +23,9 @@ const (
 
 	// pollInterval is how often a seed checks the catalogue's file for changes. Polling works on
 	// every system and on network file systems, and it costs little, because only seeds do it.
-	pollInterval  = 250 * time.Millisecond
+	pollInterval = 250 * time.Millisecond
+	// pathsInterval is how often it checks the records of where the models' files are.
+	pathsInterval = 2 * time.Second
 	retryInterval = 10 * time.Second
 )
 
@@ -65,6 +69,10 @@ func (f *Folder) source(entry catalog.Model) (*Source, error) {
 		return &Source{Manifest: m}, nil
 	}
 	s := &Source{Manifest: m, chunksPath: f.modelPath(h, chunksSuffix), offsets: hashOffsets(m.Layout)}
+	// Reading the last slice's hashes shows that their file is there, and is whole.
+	if _, err := s.ChunkHashes(m.Len() - 1); err != nil {
+		return nil, err
+	}
 	list, err := os.ReadFile(f.modelPath(h, filesSuffix))
 	if err != nil {
 		return nil, err
@@ -111,28 +119,36 @@ func (f *Folder) Snapshot() (Snapshot, error) {
 	return s, err
 }
 
-// Follow calls apply with the folder's snapshot, at once and after every change of the catalogue,
-// until ctx ends. If reading the snapshot or applying it fails, Follow logs the error and tries
-// again later.
+// Follow calls apply with the folder's snapshot, at once and after every change of the catalogue or
+// of a model's paths, until ctx ends. If reading the snapshot or applying it fails, Follow logs the
+// error and tries again later.
 func (f *Folder) Follow(ctx context.Context, log *slog.Logger, apply func(Snapshot) error) {
 	var (
-		version uint64
+		s           Snapshot
+		pathsReadAt time.Time
 		// retryAt is when to try again after a failure. It is zero if the last attempt succeeded.
 		retryAt time.Time
+		seen    []byte
 	)
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	for {
 		// If reading the catalogue fails here, it will also fail in Snapshot, which reports the
 		// error.
-		c, _ := f.Catalog()
-		retryDue := !retryAt.IsZero() && time.Now().After(retryAt)
-		if c.Version != version || retryDue {
-			s, err := f.Snapshot()
+		envelope, _ := os.ReadFile(f.path(catalogFile))
+		due := !bytes.Equal(envelope, seen) || (!retryAt.IsZero() && time.Now().After(retryAt))
+		if !due && time.Since(pathsReadAt) >= pathsInterval {
+			pathsReadAt = time.Now()
+			due = slices.ContainsFunc(s.Sources, f.hasMoved)
+		}
+		if due {
+			var err error
+			s, err = f.Snapshot()
+			seen = envelope
 			if s.Envelope != nil {
+				seen = s.Envelope
 				err = errors.Join(err, apply(s))
 			}
-			version = s.Catalog.Version
 			retryAt = time.Time{}
 			if err != nil {
 				log.Error("some published models cannot be served; the seed will keep trying", "error", err)
@@ -145,4 +161,12 @@ func (f *Folder) Follow(ctx context.Context, log *slog.Logger, apply func(Snapsh
 		case <-ticker.C:
 		}
 	}
+}
+
+// hasMoved reports whether the folder now records other paths for a model than s has.
+func (f *Folder) hasMoved(s *Source) bool {
+	var paths []string
+	list, _ := os.ReadFile(f.modelPath(s.Manifest.Hash(), filesSuffix)) // A record that cannot be read names no other paths.
+	isWhole := json.Unmarshal(list, &paths) == nil && len(paths) == len(s.Paths)
+	return isWhole && !slices.Equal(paths, s.Paths)
 }

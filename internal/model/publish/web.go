@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"path"
 
-	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -38,8 +37,7 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 	if err != nil {
 		return catalog.Model{}, err
 	}
-	_, err = f.Signer()
-	if err := cmp.Or(err, catalog.CheckURL(u.String())); err != nil {
+	if err := cmp.Or(f.checkCanSign(), catalog.CheckURL(u.String())); err != nil {
 		return catalog.Model{}, err
 	}
 	model, err := hashWebModel(ctx, u.String(), open, opts)
@@ -62,12 +60,13 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 	if err != nil {
 		return catalog.Model{}, err
 	}
-	if err := durable.WriteFile(f.modelPath(model.manifest.Hash(), manifestSuffix), model.manifest.Raw(), 0o644); err != nil {
-		return catalog.Model{}, err
-	}
 	entry := catalog.Entry(model.manifest)
 	entry.URL = model.firstFileURL
-	return entry, f.add(entry, model.metadata, profile)
+	return entry, f.update(func(d *draft) error {
+		d.before = append(d.before, func() error { return f.saveManifest(model.manifest) })
+		d.list(entry, model.metadata, profile)
+		return ctx.Err()
+	})
 }
 
 // A webModel is the result of reading and hashing a model on a web server once.
@@ -91,13 +90,40 @@ func hashWebModel(ctx context.Context, address string, open func(address string)
 		return webModel{}, err
 	}
 	opts.Name = cmp.Or(opts.Name, defaultName(path.Base(first.Path), len(model)))
-	m, err := makeManifest(ctx, model, opts, reading{maxWorkers, webReadBytes}, nil)
+	m, err := makeManifest(ctx, model, opts, manifest.Options{ChunkBytes: opts.ChunkBytes}, reading{maxWorkers, webReadBytes}, nil)
 	if err != nil {
 		return webModel{}, err
 	}
 	conclusive, err := model.CheckUnchanged()
+	if err == nil && conclusive {
+		err = checkSample(model, m)
+	}
 	if err != nil {
 		return webModel{}, err
 	}
 	return webModel{manifest: m, metadata: model[0].Metadata, firstFileURL: first.String(), knownUnchanged: conclusive}, nil
+}
+
+// checkSample reads some slices again, and returns an error if any has changed. A server makes its
+// ETag of a file's length and time, so it misses a file that is overwritten in place and given its
+// old time.
+func checkSample(model gguf.Model, m *manifest.Manifest) error {
+	const maxSampled = 32
+	const slicesPerSampled = 50
+	buf := make([]byte, m.ChunkBytes()*max(1, webReadBytes/m.ChunkBytes()))
+	// The sample has the first dense slice and the first expert, which were read early.
+	sample := []int{0, m.FirstExpert()}
+	for step, i := max(slicesPerSampled, m.Len()/maxSampled), 0; i < m.Len(); i += step {
+		sample = union(sample, i)
+	}
+	for _, i := range sample {
+		sums, err := hashChunks(model, m.Layout, i, buf)
+		if err != nil {
+			return err
+		}
+		if manifest.Sum(sums) != m.Slice(i).Hash {
+			return fmt.Errorf("%s: the file changed on its server while it was being read", model[0].Name())
+		}
+	}
+	return nil
 }

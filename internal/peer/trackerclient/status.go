@@ -57,7 +57,12 @@ func Status(ctx context.Context, host *network.Host, trackers []wire.Peer) (*wir
 }
 
 // visit sends messages to a tracker without joining the swarm, and returns the tracker's one answer.
-func visit[A wire.Message](ctx context.Context, host *network.Host, tracker wire.Peer, messages ...wire.Message) (none A, _ error) {
+func visit[A wire.Message](ctx context.Context, host *network.Host, tracker wire.Peer, messages ...wire.Message) (A, error) {
+	return visitWith[A](ctx, host, tracker, func(wire.Message) bool { return false }, messages...)
+}
+
+// visitWith is like visit, but first passes each message from the tracker to take, until that returns false.
+func visitWith[A wire.Message](ctx context.Context, host *network.Host, tracker wire.Peer, take func(wire.Message) bool, messages ...wire.Message) (none A, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, visitTimeout)
 	defer cancel()
 	tracker.Role = wire.Tracker
@@ -73,6 +78,9 @@ func visit[A wire.Message](ctx context.Context, host *network.Host, tracker wire
 	r := wire.NewReader(conn)
 	r.Weights = wire.RefuseWeights
 	m, err := r.Read()
+	for err == nil && take(m) {
+		m, err = r.Read()
+	}
 	switch m := m.(type) {
 	case nil:
 		return none, err

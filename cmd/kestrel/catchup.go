@@ -1,0 +1,79 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+)
+
+func newCatchUpCommand(env *environment) *cobra.Command {
+	var dryRun bool
+	var root rootFlag
+	cmd := &cobra.Command{
+		Use:   "catch-up",
+		Short: "Give a restored operator's folder the swarm's newer changes",
+		Long: `Catch-up mends an operator's folder that is behind the swarm, as after a restore from a backup. It takes the
+changes that the trackers and this machine's seed have heard of, and prints them. Start kestrel host first,
+and wait until volunteers have connected.
+
+If you have signed changes in the restored folder meanwhile, catch-up joins them with the swarm's. Where both
+have changed the same model, the swarm's change stays. Joining needs the root key if the swarm's signing key
+is not in the folder.
+
+Kestrel cannot tell your own changes from those of someone who has stolen the signing key. So look at them
+with --dry-run first, and if they are not yours, run kestrel rotate-key --stolen instead.`,
+		Example: "  kestrel catch-up --dry-run\n  kestrel catch-up",
+		Args:    takes(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			folder, swarm, err := env.dir.OpenOperatorWithSwarm(cmd.Context())
+			if err != nil {
+				return err
+			}
+			was, now, err := root.of(folder).CatchUp(dryRun)
+			if err != nil {
+				return root.explain(err)
+			}
+			switch {
+			case now.Version == was.Version && !swarm.Answered():
+				return errors.New("no tracker answers, so nothing shows whether this folder is behind; start `kestrel host`, and wait until volunteers have connected")
+			case now.Version == was.Version:
+				env.note("This folder has every change that the trackers have heard of.")
+			case !dryRun:
+				if _, err := folder.Signer(); err == nil {
+					announceCatalog(cmd.Context(), env, folder)
+				}
+				defer tellWhatIsMissing(env, folder)
+			}
+			changes := append([]string{}, publish.Changes(was, now)...)
+			return env.report(map[string]any{"changes": changes}, func(w io.Writer) {
+				for _, change := range changes {
+					fmt.Fprintln(w, change)
+				}
+			})
+		},
+	}
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "print the changes, and do not take them")
+	root.declare(cmd)
+	env.declareJSON(cmd)
+	return cmd
+}
+
+// tellWhatIsMissing names what the catalogue lists, but the folder has no files for.
+func tellWhatIsMissing(env *environment, folder *publish.Folder) {
+	if _, err := folder.Signer(); err != nil {
+		env.note("The swarm's signing key is not in this folder. Make a new one with `kestrel rotate-key`.")
+	}
+	if _, err := folder.Snapshot(); err != nil {
+		env.note("%v", err)
+	}
+	invites, _ := folder.Invites() // The catalogue has just been read.
+	for _, in := range invites {
+		if in.Nameless && !in.Revoked {
+			env.note("Invite %s still works, but its name is lost. Use that key in place of the name to revoke it.", in.Name)
+		}
+	}
+}

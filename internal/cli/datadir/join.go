@@ -1,0 +1,105 @@
+package datadir
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/joined"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// vetTimeout is how long the trackers have to confirm an invite that would replace another.
+const vetTimeout = 8 * time.Second
+
+// VetInvite returns the invite to save when the user has given one. For a swarm that this machine knows, that is the
+// given one only if a signed catalogue bears it out, since anyone can make up an invite's epoch, addresses and ticket. A
+// named invite that still works is never given up for the public one. If online is false, no tracker is asked.
+func (d Dir) VetInvite(ctx context.Context, given catalog.Invite, online bool) (catalog.Invite, error) {
+	saved, err := joined.Resolve(string(d), given.Root.String())
+	wasJoined := err == nil // Otherwise saved is zero.
+	newest := newestOf(catalog.Catalog{}, given.Root,
+		node.SavedCatalog(d.Node(wire.Chatter), given.Root), node.SavedCatalog(d.Node(wire.Donor), given.Root))
+	if !wasJoined && newest.Version == 0 {
+		return given, nil // Such an invite displaces nothing, and cannot work until a catalogue has borne it out.
+	}
+	isPublic := given.Ticket.Key() == catalog.Key{}
+	if isPublic && saved.Ticket.Key() != (catalog.Key{}) {
+		named := given
+		named.Ticket = saved.Ticket
+		if invite, err := d.confirm(ctx, named, saved, newest, online); !errors.Is(err, errRevoked) {
+			return invite, err
+		}
+	}
+	if given.String() == saved.String() && !isRevoked(newest, given) {
+		return given, nil
+	}
+	return d.confirm(ctx, given, saved, newest, online)
+}
+
+var errRevoked = errors.New("it has been revoked; ask the operator for a new one")
+
+// confirm returns the given invite if the newest catalogue, here or at a tracker, bears it out. It returns the saved
+// invite if that has the same ticket, and no tracker can say whether the given one is newer.
+func (d Dir) confirm(ctx context.Context, given, saved catalog.Invite, newest catalog.Catalog, online bool) (_ catalog.Invite, err error) {
+	var heard node.Heard
+	if online {
+		if heard, err = d.askAbout(ctx, given, newest); err != nil {
+			return given, err
+		}
+		newest = newestOf(newest, given.Root, heard.Envelopes...)
+	}
+	ticket := given.Ticket.Key()
+	answered := len(heard.Admitted) > 0
+	sameTicket := saved.Root == given.Root && saved.Ticket.Key() == ticket
+	knownTicket := sameTicket || ticket == catalog.Key{} || slices.Contains(newest.Invites, ticket)
+	refused := heard.Denial != nil && !answered
+	switch {
+	case isRevoked(newest, given), refused && heard.Denial.Why == wire.Uninvited:
+		err = errRevoked
+	case refused:
+		err = heard.Denial
+	case knownTicket && given.Epoch <= newest.Epoch:
+		return given, nil
+	case answered:
+		err = errors.New("the swarm's catalogue does not bear it out, so it may be forged; ask the operator")
+	case sameTicket:
+		return saved, nil
+	default:
+		err = errors.New("it is new to this machine, and no tracker could be asked about it; try again later")
+	}
+	return given, fmt.Errorf("this machine keeps what it had, and cannot join with this invite: %w", err)
+}
+
+// askAbout visits the trackers with an invite. They are those of the newest catalogue, unless the invite claims to be newer.
+func (d Dir) askAbout(ctx context.Context, invite catalog.Invite, newest catalog.Catalog) (node.Heard, error) {
+	if newest.Version > 0 && newest.Epoch >= invite.Epoch {
+		invite.Trackers = newest.Trackers
+	}
+	if d.RunsSwarm() {
+		invite.Trackers = node.WithLocalAddrs(invite.Trackers)
+	}
+	ctx, cancel := context.WithTimeout(ctx, vetTimeout)
+	defer cancel()
+	return node.AskCatalogs(ctx, invite, catalog.NewSigner())
+}
+
+// isRevoked reports whether a catalogue says that an invite has been revoked, which is never undone.
+func isRevoked(c catalog.Catalog, invite catalog.Invite) bool {
+	ticket := invite.Ticket.Key()
+	return slices.Contains(c.Revoked, ticket) || (ticket == catalog.Key{} && c.Closed)
+}
+
+// newestOf returns the newest of c and of the envelopes that the swarm's operator has signed.
+func newestOf(c catalog.Catalog, root catalog.Key, envelopes ...[]byte) catalog.Catalog {
+	for _, envelope := range envelopes {
+		if other, err := catalog.Verify(envelope, root); err == nil && other.Version > c.Version {
+			c = other
+		}
+	}
+	return c
+}

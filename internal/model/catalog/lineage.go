@@ -1,0 +1,81 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// MaxAncestors is how many earlier catalogues a catalogue names.
+const MaxAncestors = 256
+
+// A Stamp identifies one signed catalogue. A version alone does not, because a folder that was
+// restored from a backup signs the same versions again, with other contents.
+type Stamp struct {
+	Version uint64
+	// Digest is the start of the hash of the signed contents. It tells apart catalogues that differ
+	// by accident, and is no defence against whoever has the signing key.
+	Digest uint64
+}
+
+func digestOf(payload []byte) uint64 {
+	sum := manifest.Sum(payload)
+	return binary.BigEndian.Uint64(sum[:])
+}
+
+// String returns the stamp as VERSION-DIGEST.
+func (s Stamp) String() string { return fmt.Sprintf("%d-%016x", s.Version, s.Digest) }
+
+// MarshalText writes the stamp as String does.
+func (s Stamp) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText parses what String returns.
+func (s *Stamp) UnmarshalText(text []byte) (err error) {
+	version, digest, _ := strings.Cut(string(text), "-")
+	if s.Version, err = strconv.ParseUint(version, 10, 64); err != nil {
+		return err
+	}
+	s.Digest, err = strconv.ParseUint(digest, 16, 64)
+	return err
+}
+
+// Stamp identifies a catalogue that Verify or Inspect has returned.
+func (c Catalog) Stamp() Stamp { return Stamp{c.Version, c.digest} }
+
+// SetParents records that c was made from these catalogues, and so includes their changes.
+func (c *Catalog) SetParents(parents ...Catalog) {
+	var all []Stamp
+	for _, parent := range parents {
+		all = append(append(all, parent.Ancestors...), parent.Stamp())
+	}
+	slices.SortFunc(all, func(a, b Stamp) int {
+		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Digest, b.Digest))
+	})
+	all = slices.Compact(all)
+	// The oldest version is kept with all of its stamps or not at all, or Follows would take one of
+	// them for a stranger.
+	for len(all) > MaxAncestors {
+		oldest := all[0].Version
+		all = slices.DeleteFunc(all, func(s Stamp) bool { return s.Version == oldest })
+	}
+	c.Ancestors = all
+}
+
+// Follows reports whether c may take the place of old without undoing any of the operator's changes.
+// That is so if c is old or descends from it, or if the root key has since declared a theft. It is
+// assumed if old is older than every ancestor that c names.
+func (c Catalog) Follows(old Catalog) bool {
+	if c.Version <= old.Version {
+		return c.Stamp() == old.Stamp()
+	}
+	beyondMemory := len(c.Ancestors) == 0 || old.Version < c.Ancestors[0].Version
+	return beyondMemory || c.overrules(old.Epoch) || slices.Contains(c.Ancestors, old.Stamp())
+}
+
+// Conflicts reports whether each of two catalogues has changes that the other lacks.
+func (c Catalog) Conflicts(other Catalog) bool { return !c.Follows(other) && !other.Follows(c) }

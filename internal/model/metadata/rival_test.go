@@ -1,0 +1,81 @@
+package metadata
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// signAfter is like sign, for a catalogue that names its parents.
+func (f *fixture) signAfter(parents [][]byte, models ...*manifest.Manifest) []byte {
+	var decoded []catalog.Catalog
+	for _, envelope := range parents {
+		c, err := catalog.Inspect(envelope)
+		if err != nil {
+			f.t.Fatal(err)
+		}
+		decoded = append(decoded, c)
+	}
+	f.next.SetParents(decoded...)
+	return f.sign(models...)
+}
+
+func TestACatalogueFromARestoredFolderIsRefusedAndReported(t *testing.T) {
+	f := newFixture(t)
+	backup := f.sign()
+	restored := *f
+	newer := f.signAfter([][]byte{backup}, model(t, "a"))
+	f.offer(newer, true, nil)
+
+	fork := backup
+	for range 2 {
+		fork = restored.signAfter([][]byte{fork}, model(t, "b"))
+		f.offer(fork, false, nil)
+		f.restart()
+		if f.expect(2); !bytes.Equal(f.Rival(), fork) {
+			t.Fatal("the other catalogue is not reported")
+		}
+	}
+	restored.rotate()
+	fork = restored.signAfter([][]byte{fork})
+	f.offer(fork, false, nil)
+
+	f.offer(restored.signAfter([][]byte{fork, newer}), true, nil)
+	if f.Rival() != nil {
+		t.Error("a catalogue that has been joined is still reported")
+	}
+}
+
+func TestANodeMayMissMoreVersionsThanACatalogueNames(t *testing.T) {
+	f := newFixture(t)
+	latest := f.sign()
+	f.offer(latest, true, nil)
+	for range catalog.MaxAncestors + 2 {
+		latest = f.signAfter([][]byte{latest})
+	}
+	f.offer(latest, true, nil)
+}
+
+func TestATheftIsRememberedWithoutTheCatalogue(t *testing.T) {
+	f := newFixture(t)
+	forged := model(t, "a")
+	thiefs := f.sign(forged)
+	f.offer(thiefs, true, nil)
+	f.add(forged, nil)
+	theft := catalog.Theft{Key: f.signer.Key(), Epoch: 1}
+	f.signer = catalog.NewSigner()
+	if err := f.next.SetCharter(catalog.Charter{Epoch: 1, Key: f.signer.Key(), Thefts: []catalog.Theft{theft}}, f.root); err != nil {
+		t.Fatal(err)
+	}
+	f.offer(f.sign(), true, nil)
+
+	os.WriteFile(CatalogPath(f.dir), []byte("rot"), 0o644)
+	f.restart()
+	f.offer(thiefs, false, nil)
+	if !f.Disowned(forged.Hash()) {
+		t.Error("the thief's model is trusted again")
+	}
+}

@@ -1,0 +1,127 @@
+package publish
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+)
+
+const historyDir = "history"
+
+// ErrBehind means that the swarm has changes that the operator's folder lacks. That happens when the
+// folder was restored from a backup, or when somebody else has used the signing key.
+var ErrBehind = errors.New("the operator's folder is behind the swarm, which has changes that the folder lacks")
+
+// A Copy is a signed catalogue that some node has. It need not be genuine.
+type Copy struct {
+	Envelope []byte
+	// Path is the file that holds the copy, or is empty if it came from a tracker.
+	Path string
+}
+
+// WithCopies returns a Folder for the same swarm that calls collect before each change, and compares
+// its catalogue with the copies that it gets.
+func (f *Folder) WithCopies(collect func() []Copy) *Folder {
+	with := *f
+	with.copies = collect
+	return &with
+}
+
+// CheckCurrent returns ErrBehind if a change would be refused because the folder is behind the swarm.
+func (f *Folder) CheckCurrent() error {
+	copies := f.copies()
+	ours, err := f.Catalog()
+	if err != nil {
+		return err
+	}
+	return checkAgainst(ours, copies)
+}
+
+// CheckAgainst returns ErrBehind if some node's copy of the catalogue has changes that the folder's
+// lacks. Nodes that have that copy refuse what the folder signs. A copy that is missing, damaged or
+// from another swarm is ignored.
+func (f *Folder) CheckAgainst(envelopes ...[]byte) error {
+	var copies []Copy
+	for _, envelope := range envelopes {
+		copies = append(copies, Copy{Envelope: envelope})
+	}
+	return f.WithCopies(func() []Copy { return copies }).CheckCurrent()
+}
+
+func checkAgainst(ours catalog.Catalog, copies []Copy) error {
+	ahead := aheadOf(ours, copies)
+	if len(ahead) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w (the swarm has version %d%s). If the changes are yours, as after a restore from a backup, take them with `kestrel catch-up`; "+
+		"its --dry-run shows them. If they are not, the signing key was stolen: run `kestrel rotate-key --stolen`", ErrBehind, ahead[0].Version, ahead[0].where())
+}
+
+// A verifiedCopy is a Copy that the swarm's operator, or a thief of the signing key, has signed.
+type verifiedCopy struct {
+	Copy
+	catalog.Catalog
+}
+
+func (c verifiedCopy) where() string {
+	if c.Path == "" {
+		return ""
+	}
+	return ", in " + c.Path
+}
+
+// aheadOf returns the genuine copies that have changes which ours lacks, the newest first. It leaves
+// out a copy whose changes are all in another.
+func aheadOf(ours catalog.Catalog, copies []Copy) (ahead []verifiedCopy) {
+	var genuine []verifiedCopy
+	for _, copied := range copies {
+		if c, err := catalog.Verify(copied.Envelope, ours.Root); err == nil && !ours.Follows(c) {
+			genuine = append(genuine, verifiedCopy{copied, c})
+		}
+	}
+	slices.SortStableFunc(genuine, func(a, b verifiedCopy) int { return cmp.Compare(b.Version, a.Version) })
+	for _, c := range genuine {
+		if !slices.ContainsFunc(ahead, func(newer verifiedCopy) bool { return newer.Follows(c.Catalog) }) {
+			ahead = append(ahead, c)
+		}
+	}
+	return ahead
+}
+
+// keepHistory saves a catalogue that has just been replaced, and deletes those that are no longer
+// among the ancestors. It ignores errors, because CatchUp can do without the history.
+func (f *Folder) keepHistory(stamp catalog.Stamp, envelope []byte, ancestors []catalog.Stamp) {
+	_ = os.MkdirAll(f.path(historyDir), 0o755)
+	_ = os.WriteFile(f.historyPath(stamp), envelope, 0o644)
+	files, _ := os.ReadDir(f.path(historyDir))
+	for _, file := range files {
+		var old catalog.Stamp
+		if old.UnmarshalText([]byte(file.Name())) == nil && !slices.Contains(ancestors, old) {
+			_ = os.Remove(f.historyPath(old))
+		}
+	}
+}
+
+// commonAncestor returns the newest catalogue in the folder's history from which both a and b
+// descend. It returns an empty catalogue if there is none.
+func (f *Folder) commonAncestor(a, b catalog.Catalog) catalog.Catalog {
+	for _, stamp := range slices.Backward(a.Ancestors) {
+		if !slices.Contains(b.Ancestors, stamp) {
+			continue
+		}
+		envelope, _ := os.ReadFile(f.historyPath(stamp)) // A file that cannot be read fails its verification.
+		if c, err := catalog.Verify(envelope, a.Root); err == nil {
+			return c
+		}
+	}
+	return catalog.Catalog{}
+}
+
+func (f *Folder) historyPath(stamp catalog.Stamp) string {
+	return filepath.Join(f.dir, historyDir, stamp.String())
+}

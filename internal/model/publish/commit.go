@@ -1,0 +1,171 @@
+package publish
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/gofrs/flock"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+)
+
+// errUnchanged is returned by an edit that finds nothing to change. Nothing is signed, and the
+// command succeeds.
+var errUnchanged = errors.New("the catalogue needs no change")
+
+// A draft is the next catalogue, while it is being edited under the folder's lock.
+type draft struct {
+	catalog.Catalog
+	folder *Folder
+	// parent is the folder's current catalogue.
+	parent catalog.Catalog
+	// newSigner is the key that the draft's charter appoints, if that is not the parent's.
+	newSigner catalog.Signer
+	// before holds the writes that the catalogue depends on. They are made once it has been signed,
+	// just before it is saved, and so must do no harm if it never is.
+	before []func() error
+	// after holds the writes that may be made only once the catalogue has been saved.
+	after []func() error
+}
+
+// update edits the catalogue, and signs and saves the result as the next version. It refuses if the
+// folder is behind the swarm.
+func (f *Folder) update(edit func(*draft) error) error {
+	copies := f.copies()
+	return f.commit(catalog.CheckRewritable, func(d *draft) error {
+		if err := checkAgainst(d.parent, copies); err != nil {
+			return err
+		}
+		return edit(d)
+	})
+}
+
+// commit is the only way in which an existing catalogue changes. It reads, checks, signs and saves
+// in one step under the lock. The function accept may refuse the current catalogue's envelope.
+func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) error) error {
+	return f.locked(func() error {
+		envelope, parent, err := f.read()
+		if err != nil {
+			return err
+		}
+		if err := accept(envelope); err != nil {
+			return err
+		}
+		d := &draft{folder: f, parent: parent}
+		// The draft is decoded again, so that it shares no list with its parent.
+		if d.Catalog, err = catalog.Inspect(envelope); err != nil {
+			return err
+		}
+		d.Version++
+		d.SetParents(parent)
+		if err := edit(d); errors.Is(err, errUnchanged) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		signed, err := d.sign()
+		if err != nil {
+			return err
+		}
+		return d.save(signed, envelope)
+	})
+}
+
+func (d *draft) sign() (_ []byte, err error) {
+	if d.Version/catalog.EpochVersions != d.Epoch {
+		return nil, errors.New("this signing key has signed as many changes of the catalogue as one key may; run `kestrel rotate-key` to get a new one")
+	}
+	signer := d.newSigner
+	if signer.Key() != d.Key {
+		if signer, err = d.folder.loadSigner(d.Key); err != nil {
+			return nil, err
+		}
+	}
+	return d.Sign(signer)
+}
+
+// save makes the signed draft the folder's catalogue, in place of the envelope replaced.
+func (d *draft) save(signed, replaced []byte) error {
+	f := d.folder
+	for _, write := range append(d.before, func() error { return f.rememberUnlisted(d.parent, d.Catalog) }) {
+		if err := write(); err != nil {
+			return err
+		}
+	}
+	if err := durable.WriteFile(f.path(catalogFile), signed, 0o644); err != nil {
+		return err
+	}
+	var err error
+	for _, write := range d.after {
+		err = errors.Join(err, write())
+	}
+	f.keepHistory(d.parent.Stamp(), replaced, d.Ancestors)
+	for _, m := range d.parent.Models {
+		if _, still := d.Model(m.ID()); !still {
+			f.forget(m.Manifest)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("the change has been signed, but run the command again, since it could not be finished: %w", err)
+	}
+	return nil
+}
+
+// recharter signs a charter with the root key, and makes it the draft's.
+func (d *draft) recharter(charter catalog.Charter) error {
+	path := d.folder.rootPath
+	root, err := loadKey(path)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNoRoot, err)
+	}
+	if root.Key() != d.Root {
+		return fmt.Errorf("%w, but %s holds a different key", ErrNoRoot, path)
+	}
+	return d.SetCharter(charter, root)
+}
+
+// recharterWithNewKey is like recharter, and has the charter appoint a new signing key.
+func (d *draft) recharterWithNewKey(charter catalog.Charter) error {
+	f := d.folder
+	d.newSigner = catalog.NewSigner()
+	charter.Key = d.newSigner.Key()
+	// The new key is saved before the catalogue, and the old one deleted afterwards, so that a crash
+	// cannot leave a catalogue without its key.
+	d.before = append(d.before, func() error { return saveKey(f.signerPath(charter.Key), d.newSigner) })
+	d.after = append(d.after, func() error { return removeIfThere(f.signerPath(d.parent.Key)) })
+	return d.recharter(charter)
+}
+
+func removeIfThere(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// locked calls do while holding the folder's lock file, so that two processes cannot sign different
+// catalogues with the same version.
+func (f *Folder) locked(do func() error) error {
+	lock := flock.New(f.path(lockFile))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	return errors.Join(do(), lock.Unlock())
+}
+
+func union[T comparable](list []T, more ...T) []T {
+	for _, item := range more {
+		if !slices.Contains(list, item) {
+			list = append(list, item)
+		}
+	}
+	return list
+}
+
+func without[T comparable](list []T, unwanted ...T) []T {
+	return slices.DeleteFunc(slices.Clone(list), func(item T) bool { return slices.Contains(unwanted, item) })
+}

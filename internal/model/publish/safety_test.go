@@ -1,0 +1,340 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"net/http/httptest"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/popularity"
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func check(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// backUp returns a copy of a folder.
+func backUp(t *testing.T, f *Folder) *Folder {
+	dir := t.TempDir()
+	check(t, os.CopyFS(dir, os.DirFS(f.dir)))
+	return must(Open(dir))
+}
+
+// hearing returns f as it is when some nodes have the catalogues of these other folders.
+func hearing(f *Folder, others ...*Folder) *Folder {
+	return f.WithCopies(func() (copies []Copy) {
+		for _, other := range others {
+			copies = append(copies, Copy{Envelope: must(other.Envelope())})
+		}
+		return copies
+	})
+}
+
+// meanwhile returns options that call do while the sample chats would be running.
+func meanwhile(do func() error) Options {
+	return Options{Name: "m", Profiler: func(context.Context, *manifest.Manifest) (popularity.Profile, error) {
+		return popularity.Profile{}, do()
+	}}
+}
+
+func networks(texts ...string) (prefixes []netip.Prefix) {
+	for _, text := range texts {
+		prefixes = append(prefixes, netip.MustParsePrefix(text))
+	}
+	return prefixes
+}
+
+func TestInitNeverWritesOverAKey(t *testing.T) {
+	f := newFolder(t)
+	check(t, os.Remove(f.path(catalogFile)))
+	before := contents(f.dir)
+	_, opening := Open(f.dir)
+	_, again := Init(f.dir, nil, nil)
+	for _, err := range []error{opening, again} {
+		if err == nil || errors.Is(err, ErrNoSwarm) || !strings.Contains(err.Error(), "restore it") {
+			t.Errorf("got %v, want advice on how to restore the catalogue", err)
+		}
+	}
+	if !maps.Equal(contents(f.dir), before) {
+		t.Error("the folder has changed")
+	}
+}
+
+func TestAnInterruptedInitCanBeRepeated(t *testing.T) {
+	f := newFolder(t)
+	check(t, os.Rename(f.path(catalogFile), f.path(unfinishedFile)))
+	check(t, must(Init(f.dir, nil, nil)).RotateKey())
+}
+
+func TestChangesOfTrackersAtOnceLoseNothing(t *testing.T) {
+	f := newFolder(t)
+	var commands sync.WaitGroup
+	for i := range byte(8) {
+		commands.Go(func() {
+			must(0, f.ChangeTrackers(func(trackers []wire.Peer) ([]wire.Peer, error) {
+				return append(trackers, wire.Peer{ID: wire.PeerID{2, i}}), nil
+			}))
+		})
+	}
+	commands.Wait()
+	if trackers := must(f.Catalog()).Trackers; len(trackers) != 9 {
+		t.Errorf("the swarm has %d trackers, want 9", len(trackers))
+	}
+}
+
+func TestAFileReplacedDuringTheSampleChatsIsNotSigned(t *testing.T) {
+	f := newFolder(t)
+	path := tiny(1).Write(t)
+	_, err := f.Publish(t.Context(), path, meanwhile(func() error { return os.Rename(tiny(2).Write(t), path) }))
+	wantRefusal(t, f, err)
+}
+
+func TestAFileOverwrittenWithItsOldTimeIsNotSigned(t *testing.T) {
+	f := newFolder(t)
+	path := tiny(1).Write(t)
+	other := must(os.ReadFile(tiny(2).Write(t)))
+	modified := must(os.Stat(path)).ModTime()
+	time.Sleep(50 * time.Millisecond) // A file system's clock is coarse.
+	_, err := f.Publish(t.Context(), path, Options{Progress: func(done, total int64) {
+		if done == total {
+			must(0, errors.Join(os.WriteFile(path, other, 0o644), os.Chtimes(path, modified, modified)))
+		}
+	}})
+	wantRefusal(t, f, err)
+}
+
+func TestAFileOverwrittenUnderOneStrongTagIsNotSigned(t *testing.T) {
+	files := [2][]byte{must(os.ReadFile(tiny(1).Write(t))), must(os.ReadFile(tiny(2).Write(t)))}
+	origin := &replacingServer{files: files, header: "ETag", values: [2]string{`"a"`, `"a"`}}
+	server := httptest.NewServer(origin)
+	defer server.Close()
+	client := httprange.NewClient(httprange.Config{})
+	defer client.Close()
+	open := func(address string) (gguf.Source, error) { return client.Open(t.Context(), address) }
+	f := newFolder(t)
+	_, err := f.PublishURL(t.Context(), server.URL+"/m.gguf", open, Options{Progress: func(done, total int64) {
+		if done == total {
+			origin.current.Store(1)
+		}
+	}})
+	wantRefusal(t, f, err)
+}
+
+func TestAFailedPublishLeavesTheSeedItsFile(t *testing.T) {
+	f := newFolder(t)
+	must(f.Publish(t.Context(), tiny(1).Write(t), Options{Name: "m"}))
+	before := contents(f.dir)
+	_, err := f.Publish(t.Context(), tiny(1).Write(t), meanwhile(func() error { return context.Canceled }))
+	if err == nil || !maps.Equal(contents(f.dir), before) {
+		t.Errorf("got %v, or the folder has changed", err)
+	}
+}
+
+func TestPublishingBesideAWithdrawalKeepsTheRecords(t *testing.T) {
+	f := newFolder(t)
+	path := tiny(1).Write(t)
+	m := must(f.Publish(t.Context(), path, Options{Name: "m"}))
+	must(f.Publish(t.Context(), path, meanwhile(func() error { return f.Withdraw("m") })))
+	must(must(f.Snapshot()).Sources[0].ChunkHashes(0))
+
+	check(t, os.Remove(f.modelPath(m.Hash(), chunksSuffix)))
+	if _, err := f.Snapshot(); err == nil || !strings.Contains(err.Error(), "published again") {
+		t.Errorf("without the chunks' hashes: %v", err)
+	}
+}
+
+func TestAPathThatCannotBeRecordedIsRefused(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux allows such names")
+	}
+	path := filepath.Join(t.TempDir(), "caf\xe9.gguf")
+	check(t, os.Rename(tiny(1).Write(t), path))
+	if _, err := newFolder(t).Publish(t.Context(), path, Options{Name: "m"}); err == nil || !strings.Contains(err.Error(), "UTF-8") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAFolderWithoutItsEmptySubfolderCanPublish(t *testing.T) {
+	f := newFolder(t)
+	check(t, os.Remove(f.path(modelsDir)))
+	must(f.Publish(t.Context(), tiny(1).Write(t), Options{}))
+}
+
+func TestADescriptionOutlivesAWithdrawal(t *testing.T) {
+	f := newFolder(t)
+	m := must(f.Slice(t.Context(), tiny(1).Write(t), Options{Name: "m"}))
+	add := func(license string) error {
+		return f.add(catalog.Entry(m), gguf.Metadata{{Key: "general.license", Value: license}}, popularity.Profile{})
+	}
+	check(t, add("first"), f.Describe("m", func(a *catalog.About) { a.Description = "mine" }), f.Withdraw("m"))
+	must(f.Slice(t.Context(), tiny(1).Write(t), Options{Name: "m"}))
+	check(t, add("second"))
+	if got := must(f.Catalog()).Models[0].About; got != (catalog.About{Description: "mine", License: "second"}) {
+		t.Errorf("got %+v, want the operator's description and the new file's licence", got)
+	}
+}
+
+func TestAModelOfTheFirstReleasesIsPublishedAgainAsItWas(t *testing.T) {
+	f := newFolder(t)
+	path := tiny(1).Write(t)
+	old := &slicedModel{files: must(gguf.OpenModel(path))}
+	defer old.close()
+	check(t, f.hash(t.Context(), old, Options{Name: "m"}, manifest.Options{FirstLayout: true}))
+	check(t, f.saveHashes(old), f.savePaths(old), f.Add(old.manifest, popularity.Profile{}))
+	for _, when := range []string{"listed", "withdrawn"} {
+		if m := must(f.Publish(t.Context(), path, Options{Name: "m"})); m.Hash() != old.manifest.Hash() {
+			t.Errorf("a %s model has become another version", when)
+		}
+		must(f.Snapshot())
+		check(t, f.Withdraw("m"))
+	}
+}
+
+func TestASeedFollowsAnEditedRecordOfPaths(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFolder(t)
+		m := must(f.Publish(t.Context(), tiny(1).Write(t), Options{}))
+		paths := make(chan string, 2)
+		go f.Follow(t.Context(), slog.New(slog.DiscardHandler), func(s Snapshot) error {
+			paths <- s.Sources[0].Paths[0]
+			return nil
+		})
+		<-paths
+		check(t, os.WriteFile(f.modelPath(m.Hash(), filesSuffix), []byte(`["elsewhere"]`), 0o644))
+		time.Sleep(time.Minute)
+		if len(paths) != 1 || <-paths != "elsewhere" {
+			t.Error("the seed was not told of the new path")
+		}
+	})
+}
+
+func TestAFolderThatFallsBehindWhileItHashesSignsNothing(t *testing.T) {
+	f := newFolder(t)
+	swarm := backUp(t, f)
+	_, err := hearing(f, swarm).Publish(t.Context(), tiny(1).Write(t), meanwhile(func() error { return swarm.Ban(nil, networks("192.0.2.0/24")) }))
+	if !errors.Is(err, ErrBehind) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestCatchingUpKeepsTheChangesOfBothSides(t *testing.T) {
+	publish := func(f *Folder, name string, seed uint64) manifest.Hash {
+		return must(f.Publish(t.Context(), tiny(seed).Write(t), Options{Name: name})).Hash()
+	}
+	for name, also := range map[string]func(swarm, restored *Folder) error{
+		"under one key":             func(_, _ *Folder) error { return nil },
+		"with a key that is lost":   func(swarm, _ *Folder) error { return swarm.RotateKey() },
+		"with a new key of its own": func(_, restored *Folder) error { return restored.RotateKey() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			swarm := newFolder(t)
+			publish(swarm, "withdrawn", 1)
+			publish(swarm, "replaced", 1)
+			check(t, swarm.Ban(nil, networks("10.1.0.0/16")))
+			bob := must(swarm.NamedInvite("bob")).Ticket.Key()
+			restored := backUp(t, swarm)
+			check(t, swarm.Withdraw("withdrawn"), swarm.Ban(nil, networks("10.2.0.0/16")), swarm.Revoke("bob"))
+			replacement := publish(restored, "replaced", 2)
+			check(t, restored.Lift(nil, networks("10.1.0.0/16")), restored.Ban(nil, networks("10.3.0.0/16")), also(swarm, restored))
+
+			restored = hearing(restored, swarm)
+			ours := must(restored.Catalog())
+			if err := restored.Withdraw("replaced"); !errors.Is(err, ErrBehind) {
+				t.Fatalf("before catching up: %v", err)
+			}
+			before := contents(restored.dir)
+			if _, _, err := restored.CatchUp(true); err != nil || !maps.Equal(contents(restored.dir), before) {
+				t.Fatalf("a dry run gave %v, or changed the folder", err)
+			}
+			_, _, err := restored.CatchUp(false)
+			check(t, err)
+			c := must(restored.Catalog())
+			if !c.Follows(ours) || !c.Follows(must(swarm.Catalog())) {
+				t.Error("some nodes would refuse the catalogue")
+			}
+			if len(c.Models) != 1 || c.Models[0].Manifest != replacement {
+				t.Errorf("the models are %v", c.Models)
+			}
+			if !slices.Equal(c.BannedNetworks, networks("10.2.0.0/16", "10.3.0.0/16")) || c.Honours(bob) {
+				t.Errorf("access is %+v", c.Access)
+			}
+			check(t, restored.Withdraw("replaced"))
+		})
+	}
+}
+
+func TestAnInviteWhoseNameIsLostCanBeRevoked(t *testing.T) {
+	swarm := newFolder(t)
+	restored := hearing(backUp(t, swarm), swarm)
+	bob := must(swarm.Enrol("bob"))
+	eve := must(swarm.NamedInvite("eve"))
+	_, _, err := restored.CatchUp(false)
+	check(t, err)
+	if !bytes.Equal(must(restored.Envelope()), must(swarm.Envelope())) {
+		t.Error("a folder that was merely behind has signed something")
+	}
+	name := bob.Ticket.Key().String()
+	if invites := must(restored.Invites()); !slices.Contains(invites, InviteState{Name: name, Enrolled: true, Nameless: true}) {
+		t.Fatalf("the invites are %v", invites)
+	}
+	check(t, restored.Unenrol(name), restored.Revoke(name), restored.Revoke(eve.String()))
+	if c := must(restored.Catalog()); c.Honours(bob.Ticket.Key()) || c.Honours(eve.Ticket.Key()) || c.Enrols() {
+		t.Errorf("access is %+v", c.Access)
+	}
+}
+
+func TestAStolenKeysRotationKeepsTheRootKeysTrackers(t *testing.T) {
+	swarm := newFolder(t)
+	restored := hearing(backUp(t, swarm), swarm)
+	check(t, swarm.SetTrackers([]wire.Peer{{ID: wire.PeerID{7}}}), swarm.Ban(nil, networks("10.0.0.0/8")), restored.RotateStolenKey())
+	c := must(restored.Catalog())
+	if len(c.Trackers) != 1 || c.Trackers[0].ID != (wire.PeerID{7}) || len(c.BannedNetworks) > 0 || !c.Follows(must(swarm.Catalog())) {
+		t.Errorf("the trackers are %v, and the bans %v", c.Trackers, c.BannedNetworks)
+	}
+}
+
+func TestATheftDisownsEveryEarlierKey(t *testing.T) {
+	f := newFolder(t)
+	genuine := must(f.Publish(t.Context(), tiny(1).Write(t), Options{Name: "m"})).Hash()
+	thief := backUp(t, f)
+	forged := must(thief.Publish(t.Context(), tiny(2).Write(t), Options{Name: "m"})).Hash()
+	check(t, f.RotateKey(), f.RotateKey(), f.RotateStolenKey())
+	c := must(f.Catalog())
+	theirs := must(thief.Catalog())
+	if !c.Disowns(forged, theirs.Key, theirs.Version) || c.Disowns(genuine, theirs.Key, theirs.Version) || c.Disowns(forged, c.Key, c.Version) {
+		t.Errorf("the thefts are %+v", c.Thefts)
+	}
+}
+
+func TestASeedsNewIDTakesThePlaceOfItsOldOne(t *testing.T) {
+	f := must(Init(t.TempDir(), nil, []wire.PeerID{{1}, {2}}, "first:1", "second:1"))
+	check(t, f.ListSeed(wire.PeerID{3}, wire.PeerID{1}, ""))
+	if c := must(f.Catalog()); len(c.Seeds) != 2 || c.SeedAddrs[wire.PeerID{3}] != "first:1" || c.IsOperator(wire.PeerID{1}) {
+		t.Errorf("the seeds are %v at %v", c.Seeds, c.SeedAddrs)
+	}
+	// Even seeds that cannot say what they were never fill the list.
+	for i := range byte(catalog.MaxSeeds) {
+		check(t, f.ListSeed(wire.PeerID{4, i}, wire.PeerID{}, ""))
+	}
+	check(t, f.RemoveSeed(wire.PeerID{2}), f.Ban([]wire.PeerID{{2}}, nil))
+}

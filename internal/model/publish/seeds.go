@@ -1,0 +1,96 @@
+package publish
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// SetSeeds replaces the catalogue's list of seeds. A node that claims to be a seed is believed only
+// if it is on that list.
+func (f *Folder) SetSeeds(seeds []wire.PeerID) error {
+	return f.update(func(d *draft) error {
+		d.removeSeeds(without(d.Seeds, seeds...)...)
+		d.Seeds = seeds
+		return nil
+	})
+}
+
+// ListSeed signs a seed into the catalogue, in place of the id formerly, which it had before it lost
+// its key and which may be zero. Invites give the seed's address, so that a newcomer can start while
+// no tracker answers. If addr is empty, the seed keeps the address that it has or formerly had.
+//
+// A seed that has neither was restored without its key or copied to another machine, and the two look
+// alike. It is given the address of the latest seed, which newcomers need in the first case. In the
+// second it costs a failed dial, because a handshake checks the id.
+func (f *Folder) ListSeed(id, formerly wire.PeerID, addr string) error {
+	return f.update(func(d *draft) error {
+		addr = SeedAddress(d.Catalog, id, formerly, addr)
+		d.removeSeeds(id, formerly)
+		if len(d.Seeds) == catalog.MaxSeeds {
+			d.removeSeeds(d.likeliestDeadSeed())
+		}
+		d.addSeed(id, addr)
+		return nil
+	})
+}
+
+// SeedAddress returns the address that ListSeed gives to a seed.
+func SeedAddress(c catalog.Catalog, id, formerly wire.PeerID, addr string) string {
+	others := c.DialableSeeds()
+	switch {
+	case addr != "":
+		return addr
+	case slices.Contains(c.Seeds, id):
+		return c.SeedAddrs[id]
+	case slices.Contains(c.Seeds, formerly):
+		return c.SeedAddrs[formerly]
+	case len(others) > 0:
+		return others[len(others)-1].Addrs[0]
+	}
+	return ""
+}
+
+// RemoveSeed takes a seed off the catalogue. Whoever has its key is then an ordinary peer.
+func (f *Folder) RemoveSeed(id wire.PeerID) error {
+	return f.update(func(d *draft) error {
+		switch {
+		case !slices.Contains(d.Seeds, id):
+			return fmt.Errorf("the swarm has no seed with the id %v", id)
+		case len(d.Seeds) == 1:
+			return fmt.Errorf("%v is the swarm's only seed; start another first, or give this one a new key by deleting seed/identity.key", id)
+		}
+		d.removeSeeds(id)
+		return nil
+	})
+}
+
+func (d *draft) addSeed(id wire.PeerID, addr string) {
+	d.Seeds = union(d.Seeds, id)
+	if addr == "" {
+		return
+	}
+	if d.SeedAddrs == nil {
+		d.SeedAddrs = make(map[wire.PeerID]string)
+	}
+	d.SeedAddrs[id] = addr
+}
+
+func (d *draft) removeSeeds(ids ...wire.PeerID) {
+	d.Seeds = without(d.Seeds, ids...)
+	for _, id := range ids {
+		delete(d.SeedAddrs, id)
+	}
+}
+
+// likeliestDeadSeed returns the oldest seed whose address a later one has taken, or else the oldest of all.
+func (d *draft) likeliestDeadSeed() wire.PeerID {
+	for i, id := range d.Seeds {
+		if slices.ContainsFunc(d.Seeds[i+1:], func(later wire.PeerID) bool { return d.SeedAddrs[later] == d.SeedAddrs[id] }) {
+			return id
+		}
+	}
+	return d.Seeds[0]
+}

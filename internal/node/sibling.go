@@ -1,0 +1,40 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
+)
+
+// SavedCatalog returns the signed catalogue of a swarm that the volunteer in dir has saved, or nil if there is none. It
+// has not been verified.
+func SavedCatalog(dir string, root catalog.Key) []byte {
+	envelope, _ := os.ReadFile(metadata.CatalogPath(filepath.Join(swarmdir.Find(dir, root), swarmdir.Library)))
+	return envelope
+}
+
+// shareCatalogWithSibling makes a machine's donor and chatter one node as far as the catalogue goes: whatever one has
+// heard, so has the other. Errors are ignored, because a catalogue that is refused or cannot be saved comes again from a
+// tracker.
+func (n *Node) shareCatalogWithSibling() {
+	if n.cfg.SiblingDir != "" {
+		_, _ = n.metadata.Offer(SavedCatalog(n.cfg.SiblingDir, n.cfg.Invite.Root))
+	}
+	sibling := n.cfg.siblingMetadata()
+	if sibling == nil {
+		return
+	}
+	_, _ = n.metadata.Offer(sibling.Envelope())
+	pass := func(from, to *metadata.Store) {
+		for c := range from.Watch(n.ctx) {
+			if c.Version > to.Catalog().Version {
+				_, _ = to.Offer(from.Envelope())
+			}
+		}
+	}
+	n.tasks.Go(func() { pass(sibling, n.metadata) })
+	n.tasks.Go(func() { pass(n.metadata, sibling) })
+}

@@ -1,0 +1,203 @@
+//go:build unix
+
+package test
+
+import (
+	"fmt"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// heard returns the catalogue that one of a volunteer's nodes has saved.
+func (s *swarm) heard(m *machine, role wire.Role) catalog.Catalog {
+	c, _ := catalog.Verify(node.SavedCatalog(filepath.Join(m.data, role.String()), s.invite.Root), s.invite.Root)
+	return c
+}
+
+// The whole server is restored from a backup that lacks a ban, and signs before it has heard from the swarm.
+func TestChangesInARestoredFolderUndoNothing(t *testing.T) {
+	t.Parallel()
+	for _, changes := range []int{1, 2} { // The restored folder reaches the swarm's version, or passes it.
+		t.Run(fmt.Sprint(changes), func(t *testing.T) {
+			t.Parallel()
+			s := newSwarm(t)
+			folder, backup := filepath.Join(s.operator.data, "operator"), t.TempDir()
+			check(t, os.CopyFS(backup, os.DirFS(folder)))
+			volunteer := s.volunteer()
+			volunteer.daemon("serve")
+			banned := netip.MustParsePrefix("198.51.100.0/24")
+			s.operator.run("ban", banned.String())
+			hasBan := func() bool { return slices.Contains(s.heard(volunteer, wire.Chatter).BannedNetworks, banned) }
+			eventually(t, "the volunteer has the ban", hasBan)
+
+			s.seed.kill()
+			s.tracker.kill()
+			for _, lost := range []string{"operator", "seed/library", "tracker/library"} {
+				check(t, os.RemoveAll(filepath.Join(s.operator.data, lost)))
+			}
+			check(t, os.CopyFS(folder, os.DirFS(backup)))
+			for i := range changes {
+				s.operator.run("describe", model, "--license", fmt.Sprint("licence ", changes-i))
+			}
+			s.startSeed()
+			s.startTracker()
+			s.awaitSeedHealth("behind the swarm")
+			s.operator.begin("withdraw", model).fail("behind the swarm", "catch-up")
+			if !hasBan() {
+				t.Fatal("the ban has been undone")
+			}
+
+			wantWords(t, s.operator.run("catch-up"), "+ ban of "+banned.String())
+			eventually(t, "the volunteer has both changes", func() bool {
+				return hasBan() && s.heard(volunteer, wire.Chatter).Models[0].License == "licence 1"
+			})
+			s.awaitSeedHealth(`"ok":true`)
+		})
+	}
+}
+
+func TestACommandComparesWithTheTrackersBeforeItSigns(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	elsewhere := newMachine(t)
+	check(t, os.CopyFS(filepath.Join(elsewhere.data, "operator"), os.DirFS(filepath.Join(s.operator.data, "operator"))))
+	s.operator.run("ban", "198.51.100.0/24")
+	s.awaitCatalog()
+	// A tracker that is slow to answer counts as absent, so this uses a command that signs nothing either way.
+	eventually(t, "the other machine has caught up", func() bool {
+		asking := elsewhere.begin("catch-up", "--dry-run")
+		eventually(t, "the command has ended", asking.hasExited)
+		return strings.Contains(asking.stdout.String(), "+ ban of")
+	})
+}
+
+func TestTheThiefOfADataFolderIsLeftNothing(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.operator.run("invite", "--revoke", "public")
+	s.operator.run("invite", "alice")
+	loot := s.catalog()
+	s.operator.run("rotate-key", "--stolen-folder")
+	s.seed.kill()
+	s.tracker.kill()
+	s.startTracker()
+	s.startSeed()
+
+	c := s.catalog()
+	stolenIDs := []wire.PeerID{wire.PeerID(loot.Key), loot.Seeds[0], loot.Trackers[0].ID}
+	if slices.ContainsFunc(stolenIDs, c.IsOperator) || slices.ContainsFunc(loot.Invites, c.Honours) {
+		t.Errorf("a stolen key still works: %+v", c)
+	}
+	alice := strings.TrimSpace(s.operator.run("invite", "alice"))
+	newMachine(t).begin("run", "--join", alice, "--max-tokens", fmt.Sprint(tokens), model, prompt).wantReply(s.want)
+}
+
+func TestASeedThatLosesItsKeyLeavesNoOldID(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.seed.kill()
+	check(t, os.RemoveAll(filepath.Join(s.operator.data, "seed")))
+	s.startSeed()
+	if seeds := s.catalog().Seeds; !slices.Equal(seeds, []wire.PeerID{s.seed.ID}) {
+		t.Errorf("the seeds are %v", seeds)
+	}
+}
+
+func TestARefusedStartSignsNothing(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	before := s.catalog().Version
+	s.operator.begin("seed", "--advertise", "192.0.2.1:4101").fail("in use")
+	s.seed.kill()
+	s.tracker.kill()
+	check(t, os.WriteFile(filepath.Join(s.operator.data, "seed", "format-999"), nil, 0o600))
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	s.operator.begin("share", "--address", addr).fail("newer kestrel")
+	if after := s.catalog().Version; after != before {
+		t.Errorf("the catalogue has gone from version %d to %d", before, after)
+	}
+}
+
+func TestAChatterKnowsWhatItsDonorHasHeard(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	m.run("list")
+	donating := m.daemon("donate", "--disk", "100MB")
+	s.operator.run("describe", model, "--license", "heard by the donor")
+	eventually(t, "the donor has heard", func() bool { return s.heard(m, wire.Donor).Version == s.catalog().Version })
+	donating.kill()
+	wantWords(t, m.run("list", "--offline", "--json"), "heard by the donor")
+}
+
+func TestStatusShowsTheOperatorsOwnSwarm(t *testing.T) {
+	t.Parallel()
+	own, other := newSwarm(t), newSwarm(t)
+	other.operator.run("publish", other.file, "--name", "theirs")
+	other.awaitCatalog()
+	own.operator.run("join", other.invite.String())
+	if status := own.operator.run("status"); strings.Contains(status, "theirs") {
+		t.Errorf("status shows the swarm that was joined:\n%s", status)
+	}
+}
+
+func TestAStaleOrForgedInviteDisplacesNothing(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	named := strings.TrimSpace(s.operator.run("invite", "alice"))
+	revoked := strings.TrimSpace(s.operator.run("invite", "bob"))
+	s.operator.run("invite", "--revoke", "bob")
+	s.awaitCatalog()
+	m := newMachine(t)
+	m.run("join", named)
+	laterEpoch, madeUpTicket := s.invite, s.invite
+	laterEpoch.Epoch = 1000
+	madeUpTicket.Ticket = catalog.NewSigner()
+
+	m.run("join", s.invite.String())
+	for _, invite := range []string{revoked, laterEpoch.String(), madeUpTicket.String()} {
+		joining := m.begin("join", invite)
+		eventually(t, "the command has ended", joining.hasExited)
+	}
+	saved, err := os.ReadFile(filepath.Join(m.data, "invite"))
+	check(t, err)
+	if strings.TrimSpace(string(saved)) != named {
+		t.Errorf("the saved invite is now %s", saved)
+	}
+	m.begin("join", revoked).fail("revoked")
+}
+
+func TestOnlyItsLinkOpensAShare(t *testing.T) {
+	t.Parallel()
+	for _, isOld := range []bool{false, true} {
+		addr, err := loopback.FreeAddr()
+		check(t, err)
+		sharer := newMachine(t)
+		if isOld { // Earlier versions left an open swarm, and this folder.
+			sharer.run("init", addr)
+			check(t, os.Mkdir(filepath.Join(sharer.data, "release"), 0o700))
+		}
+		sharing := sharer.begin("share", generate(t, 1), "--address", addr, "--no-profile", "--releases", t.TempDir())
+		invite, err := catalog.ParseInvite(sharing.firstLine())
+		check(t, err)
+		newMachine(t).run("join", invite.String())
+		invite.Ticket = catalog.Signer{} // The rest is in the catalogue.
+		newMachine(t).begin("join", invite.String()).fail("revoked")
+		response, err := http.Get(invite.Link(addr))
+		wantWords(t, fetch(t, response, err), "404")
+		if told := strings.Contains(sharing.stderr.String(), "old link no longer works"); told != isOld {
+			t.Errorf("share said: %s", sharing.stderr.String())
+		}
+	}
+}
