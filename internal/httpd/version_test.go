@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
@@ -61,5 +63,42 @@ func TestEveryAnswerNamesItsVersion(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// versioned is a Backend with two versions of one model. It records what is pulled.
+type versioned struct {
+	api.Backend
+	fakeChatter
+	pulled string
+}
+
+func (*versioned) List(context.Context) ([]inventory.Model, error) {
+	big := catalog.Model{Name: "big"}
+	return []inventory.Model{{Model: big, Version: "new"}, {Model: big, Version: "old", Retired: inventory.Replaced}}, nil
+}
+
+func (v *versioned) Chatter() (api.Chatter, error) { return v, nil }
+
+func (*versioned) Show(context.Context, string) (inventory.Model, error) {
+	return inventory.Model{Model: catalog.Model{Name: "big"}}, nil
+}
+
+func (v *versioned) Pull(_ context.Context, model string, _ bool) (inventory.Model, error) {
+	v.pulled = model
+	return inventory.Model{}, nil
+}
+
+func TestAVersionCanBeDescribedAndPulled(t *testing.T) {
+	backend := new(versioned)
+	for path, body := range map[string]string{"/api/show": `{"model": "big@old"}`, "/api/pull": `{"model": "big@old", "stream": false}`} {
+		w := httptest.NewRecorder()
+		handler(backend).ServeHTTP(w, httptest.NewRequest(http.MethodPost, path, strings.NewReader(body)))
+		if w.Code != http.StatusOK {
+			t.Errorf("%s: %d %s", path, w.Code, w.Body)
+		}
+	}
+	if backend.pulled != "big@old" {
+		t.Errorf("it pulled %q", backend.pulled)
 	}
 }

@@ -54,7 +54,7 @@ func (h history) check(e event, slack time.Duration) error {
 		return fmt.Errorf("%s was confirmed as the newest %v after it was retired", t.Named.Version, age)
 	}
 	// A chatter that was restarted after its catalogue was read may have come back with an older one.
-	knew := t.Catalog >= retirement.Listing.Catalog && !h.hadFault(e.Node, e.Began, e.Ended)
+	knew := t.Catalog >= retirement.Listing.Catalog && !h.wasRestarted(e)
 	switch {
 	case !knew:
 		return nil
@@ -72,7 +72,7 @@ func (h history) check(e event, slack time.Duration) error {
 func (h history) undisturbed(e event) bool {
 	for _, l := range slices.Backward(h.listings) {
 		if l.Began.Before(e.Ended) {
-			return l.Listing.Version != "" && e.Turn.Catalog >= l.Listing.Catalog && !h.hadFault(e.Node, e.Began, e.Ended)
+			return l.Listing.Version != "" && e.Turn.Catalog >= l.Listing.Catalog && !h.wasRestarted(e)
 		}
 	}
 	return false
@@ -105,6 +105,14 @@ func (h history) hadTracker(e event) bool {
 	calm := func(node string) bool { return !h.hadFault(node, from, e.Ended) }
 	anyTrackerCalm := calm(tracker+"0") || calm(tracker+"1")
 	return e.Turn.Trackers > 0 && calm(e.Node) && calm(theNetwork) && anyTrackerCalm
+}
+
+// wasRestarted reports whether a turn's chatter may have been restarted during it.
+func (h history) wasRestarted(e event) bool {
+	return slices.ContainsFunc(h.faults, func(f event) bool {
+		isRestart := slices.Contains(restarts, f.Fault.Kind) || f.Fault.Kind == upgrade || f.Fault.Kind == powerCut
+		return isRestart && f.Node == e.Node && f.Began.Before(e.Ended) && e.Began.Before(f.Ended)
+	})
 }
 
 // hadFault reports whether a node suffered any fault between two times.

@@ -198,7 +198,7 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 			v.breaks(exact, e, "with a patience of %v, it said after %v: %s", t.Patience, e.took(), t.Error)
 		}
 	case strings.HasPrefix(t.Error, hungUp) && during(upgrade, kill, leave, oldDisk, emptyDisk, rottenDisk, fullRestart, clock, powerCut),
-		during(leave, upgrade) && !says(noHolder):
+		during(leave, upgrade) && says("is shutting down"):
 		v.counts["turns cut short by their chatter's death"]++
 	case says(engineKilled) && during(killEngine):
 		v.counts["turns cut short by their engine's death"]++
