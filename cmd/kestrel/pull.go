@@ -25,6 +25,7 @@ it. Pull reads the weights that are here already, and downloads any damaged ones
 
 With --background, pull returns at once. A running kestrel serve or kestrel donate then downloads the whole
 model whenever your connection is idle, at a lower priority than anyone's chat, and continues after a restart.
+It follows a new version that has mostly the same weights, and stops at any other.
 To see how far it has got, run kestrel list.`,
 		Example:           "  kestrel pull synth\n  kestrel pull --all synth\n  kestrel pull --background synth",
 		Args:              takes(1, 1),

@@ -35,6 +35,7 @@ func startVolunteer(n *Node) (*Volunteer, error) {
 		return nil, err
 	}
 	n.own(slices)
+	n.tasks.Go(func() { slices.Recover(n.ctx) })
 	v := &Volunteer{Peer: startPeer(n, slices, slices), store: slices, trim: slices.Trim}
 	v.inventory = inventory.New(inventory.Config{
 		Metadata: n.metadata, Store: slices, Trackers: v.trackers, Paused: v.Paused,

@@ -77,6 +77,8 @@ func (s *Store) drop(choose func() []*entry) {
 		}
 		if e.link == nil && !e.keepFile {
 			names = append(names, e.name())
+		} else if e.link == nil {
+			s.unread[e.slice.Hash] = &unreadFile{slice: e.slice}
 		}
 		s.index.remove(e)
 		if !s.linkLocked(e.slice.Hash) {
@@ -137,6 +139,9 @@ func (s *Store) Delete(hashes map[manifest.Hash]bool) (freedBytes int64, err err
 		}
 		if e := s.index.entries[h]; e != nil && e.link == nil {
 			own = append(own, e)
+		}
+		if f := s.unread[h]; f != nil {
+			own = append(own, &entry{slice: f.slice, renamed: true})
 		}
 	}
 	s.mu.Unlock()

@@ -49,7 +49,7 @@ type linkTable struct {
 	// name is the name of the index file.
 	name   string
 	byHash map[manifest.Hash]*linkedSlice
-	// seen describes the files as Relink last found them, and is nil if one was missing. Store.mu
+	// seen describes the files as Relink last found them, with nil for a missing one. Store.mu
 	// guards it and hasFailures.
 	seen []fs.FileInfo
 	// hasFailures means that some of the links may have failed.

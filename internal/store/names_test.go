@@ -6,6 +6,8 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -122,4 +124,24 @@ func setOf(x sample) map[manifest.Hash]bool { return map[manifest.Hash]bool{x.Ha
 
 func linkAt(x sample, offset int64) Link {
 	return Link{Hashes: x.hashes, Extents: []manifest.Extent{{Offset: offset, Length: int64(x.Bytes)}}}
+}
+
+func TestAFileCountsAgainOnceItCanBeRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newMemDisk()
+		x := newSample(1)
+		y := newSample(2)
+		s := openMem(t, d, Options{})
+		mustAdd(t, s, x, y)
+		go s.Recover(t.Context())
+		d.fail("open", syscall.EACCES)
+		want(t, s.Check(t.Context()), nil)
+		time.Sleep(time.Minute)
+		d.intercept(nil)
+		if s.Has(y.Hash) || !s.Adopt(x.Slice, false) {
+			t.Error("a slice counted while it could not be read, or was not read again when it was needed")
+		}
+		time.Sleep(2 * time.Minute)
+		wantReadable(t, s, y)
+	})
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -59,24 +58,31 @@ func (s *Store) relink(table *linkTable, now []fs.FileInfo) {
 	})
 }
 
-// stat describes a table's index file and the user's files, or returns nil if one of them is missing.
+// stat describes the user's files, with nil for each that is missing. It returns nil if the table's
+// own index file is missing.
 func (t *linkTable) stat(d disk) []fs.FileInfo {
-	index, err := d.Stat(t.name)
-	if err != nil {
+	if _, err := d.Stat(t.name); err != nil {
 		return nil
 	}
-	infos := []fs.FileInfo{index}
-	for _, path := range t.Paths {
-		info, err := os.Stat(path)
-		if err != nil {
-			return nil
+	infos := make([]fs.FileInfo, len(t.Paths))
+	for i, path := range t.Paths {
+		if info, err := os.Stat(path); err == nil {
+			infos[i] = info
 		}
-		infos = append(infos, info)
 	}
 	return infos
 }
 
+// present reports whether all the files in which a slice lies were there when they were last looked at.
+func (link *linkedSlice) present() bool {
+	seen := link.table.seen
+	return seen != nil && !slices.ContainsFunc(link.Extents, func(e manifest.Extent) bool { return e.File != manifest.Zeros && seen[e.File] == nil })
+}
+
 func sameVersion(a, b fs.FileInfo) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
 	return a.Size() == b.Size() && a.ModTime().Equal(b.ModTime()) && a.Mode() == b.Mode() && os.SameFile(a, b)
 }
 
@@ -99,7 +105,7 @@ func (s *Store) bestLinkLocked(h manifest.Hash) *linkedSlice {
 		return nil
 	}
 	for _, table := range slices.Backward(s.imports) {
-		if link := table.byHash[h]; link != nil && table.seen != nil && link.failedAt.IsZero() {
+		if link := table.byHash[h]; link != nil && link.present() && link.failedAt.IsZero() {
 			return link
 		}
 	}
@@ -124,17 +130,22 @@ func (s *Store) failLinkLocked(e *entry, cause error) (failed []*entry) {
 	table := e.link.table
 	if !errors.Is(cause, fs.ErrNotExist) {
 		e.link.failedAt = time.Now()
-		e.link.changed = isAny(cause, manifest.ErrMismatch, io.EOF, io.ErrUnexpectedEOF)
+		e.link.changed = spoilt(cause)
 		table.hasFailures = true
 		return []*entry{e}
 	}
-	table.seen = nil
+	missing, _ := errors.AsType[*fs.PathError](cause)
+	if missing != nil && table.seen != nil && slices.Contains(table.Paths, missing.Path) {
+		table.seen[slices.Index(table.Paths, missing.Path)] = nil
+	} else {
+		table.seen = nil
+	}
 	for other := range s.index.byState[linked].all() {
-		if other.link.table == table {
+		if other.link.table == table && !other.link.present() {
 			failed = append(failed, other)
 		}
 	}
-	return failed
+	return append(failed, e)
 }
 
 // Copy is like Add, but makes sure that the store has an intact file of its own for the slice, even
@@ -180,7 +191,7 @@ func (s *Store) endCopy(h manifest.Hash) {
 func (s *Store) warnOfAbsentImports() {
 	for _, table := range s.imports {
 		lacking := func(link linkedSlice) bool { return s.index.entries[link.Hash] == nil }
-		if table.seen == nil && slices.ContainsFunc(table.Slices, lacking) {
+		if slices.ContainsFunc(table.Slices, lacking) {
 			s.opts.Log.Warn("an imported file is missing, so its weights will be fetched instead until it is back", "files", table.Paths)
 		}
 	}
@@ -191,4 +202,29 @@ func (s *Store) Knows(h manifest.Hash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.index.entries[h] != nil || slices.ContainsFunc(s.imports, func(t *linkTable) bool { return t.byHash[h] != nil })
+}
+
+// ImportedFrom reports whether a file has been imported, and returns the slices that the store would
+// lose if the file were overwritten.
+func (s *Store) ImportedFrom(path string) (only []manifest.Hash, imported bool) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, false
+	}
+	s.Relink()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	isThis := func(seen fs.FileInfo) bool { return seen != nil && os.SameFile(seen, info) }
+	liesElsewhere := func(h manifest.Hash) bool {
+		return slices.ContainsFunc(s.imports, func(t *linkTable) bool {
+			link := t.byHash[h]
+			return link != nil && link.present() && link.failedAt.IsZero() && !slices.ContainsFunc(t.seen, isThis)
+		})
+	}
+	for e := range s.index.byState[linked].all() {
+		if slices.ContainsFunc(e.link.table.seen, isThis) && !liesElsewhere(e.slice.Hash) {
+			only = append(only, e.slice.Hash)
+		}
+	}
+	return only, slices.ContainsFunc(s.imports, func(t *linkTable) bool { return slices.ContainsFunc(t.seen, isThis) })
 }

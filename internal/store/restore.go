@@ -1,6 +1,7 @@
 package store
 
 import (
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -81,7 +82,7 @@ func intactChunks(d disk, slice manifest.Slice) (have manifest.ChunkSet, err err
 	}
 	defer f.Close()
 	hashes, err := readHashes(f, slice)
-	if damaged(err) {
+	if spoilt(err) {
 		return have, nil
 	} else if err != nil {
 		return have, err
@@ -90,12 +91,15 @@ func intactChunks(d disk, slice manifest.Slice) (have manifest.ChunkSet, err err
 	for i := range slice.Chunks() {
 		if _, err := readChunks(f, hashes, i, 1, buf); err == nil {
 			have = have.Union(manifest.ChunkRange(i, 1))
-		} else if !damaged(err) {
+		} else if !spoilt(err) {
 			return have, err
 		}
 	}
 	return have, nil
 }
+
+// spoilt reports whether a read has shown that a file has the wrong bytes, or too few.
+func spoilt(err error) bool { return isAny(err, manifest.ErrMismatch, io.EOF, io.ErrUnexpectedEOF) }
 
 // sortByAge sorts a folder's listing with the oldest file first. The store does not save when each
 // slice was last used, so after a restart it evicts in the order in which slices arrived.

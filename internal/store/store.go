@@ -115,6 +115,8 @@ type Store struct {
 	imports []*linkTable
 	// copying counts the calls of Copy that are under way for each slice. Its links are not used meanwhile.
 	copying map[manifest.Hash]int
+	// unread holds the files that Recover tries again.
+	unread map[manifest.Hash]*unreadFile
 }
 
 // Open opens or creates the store in dir, and recovers the chunks of slices
@@ -141,6 +143,7 @@ func open(d disk, opts Options) (*Store, error) {
 		sibling: sibling{dir: opts.SiblingDir},
 		index:   newIndex(),
 		copying: make(map[manifest.Hash]int),
+		unread:  make(map[manifest.Hash]*unreadFile),
 	}
 	s.commits = newCommitter(s)
 	s.handles = handleCache{disk: d, mu: &s.mu}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -78,7 +79,16 @@ func (c *Client) Copy(ctx context.Context, model, path string) (inventory.Model,
 }
 
 func (c *Client) Export(ctx context.Context, model, path string) (chatter.Exported, error) {
-	return callWithPath[chatter.Exported](ctx, c, "/export", model, path)
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return chatter.Exported{}, err
+	}
+	probe, err := os.CreateTemp(filepath.Dir(path), ".kestrel-*"+durable.TempSuffix)
+	if err != nil {
+		return chatter.Exported{}, fmt.Errorf("cannot write %s: %w", path, err)
+	}
+	defer durable.Discard(probe)
+	return call[chatter.Exported](ctx, c, "/export", arguments{Model: model, Path: path, Probe: probe.Name()}, chatter.Callbacks{})
 }
 
 func (c *Client) Remove(ctx context.Context, model string) (int64, error) {

@@ -82,6 +82,9 @@ type arguments struct {
 	All  bool
 	Goal inventory.Goal
 	Path string
+	// Probe, unless it is empty, is an empty file that the caller has made beside Path. It shows whether the two processes
+	// see the same folder under that name.
+	Probe string
 
 	Name, Value string
 	Force       bool

@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -195,6 +196,9 @@ func (h handler) call(ctx context.Context, method string, args arguments, out ch
 	case "/copy":
 		return c.Copy(ctx, args.Model, args.Path)
 	case "/export":
+		if err := takeProbe(args.Probe); err != nil {
+			return nil, err
+		}
 		return c.Export(ctx, args.Model, args.Path)
 	case "/remove":
 		return c.Remove(ctx, args.Model)
@@ -204,4 +208,21 @@ func (h handler) call(ctx context.Context, method string, args arguments, out ch
 		return c.Progress(ctx)
 	}
 	return nil, fmt.Errorf("the kestrel that is running on this data folder is another version, which does not know the call %s; restart it with this version", method)
+}
+
+// takeProbe returns an error if this process cannot see a file that its caller has made. A service may have a /tmp of its
+// own, for example, where an exported file would be out of the caller's sight, and be deleted when the service stops.
+func takeProbe(path string) error {
+	if path == "" {
+		return nil
+	}
+	if _, err := os.Stat(path); err != nil {
+		return fmt.Errorf("the kestrel that is running on this data folder would write the file, but it does not see the folder %s as this command does; "+
+			"export into the data folder, or stop that kestrel first", filepath.Dir(path))
+	}
+	// The file is removed at once, since the caller may be killed during a long export.
+	if strings.HasSuffix(path, durable.TempSuffix) {
+		_ = os.Remove(path)
+	}
+	return nil
 }

@@ -6,9 +6,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -37,12 +39,16 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 	if err != nil {
 		return Exported{}, err
 	}
+	paths := partPaths(path, len(m.FileBytes()))
+	overImport, err := c.checkDestinations(m, path, paths)
+	if err != nil {
+		return Exported{}, err
+	}
 	plan, err := c.planExport(m, path)
 	if err != nil {
 		return Exported{}, err
 	}
 
-	paths := partPaths(path, len(m.FileBytes()))
 	temps, forget := recordExport(c.cfg.DataDir, paths)
 	defer forget()
 	var files []*os.File
@@ -64,12 +70,58 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 	if err != nil {
 		return Exported{}, err
 	}
-	for i, f := range files {
-		if err := durable.Commit(f, paths[i]); err != nil {
-			return Exported{}, err
+	if err := commitParts(files, paths); err != nil {
+		return Exported{}, err
+	}
+	if overImport {
+		if _, err := c.Import(ctx, inventory.FullName(m), paths[0]); err != nil {
+			return Exported{}, fmt.Errorf("%s has been written over a file that was imported, but could not be imported in its place: %w", paths[0], err)
 		}
 	}
 	return Exported{c.describe(m), paths}, nil
+}
+
+// commitParts gives an export's files their final names. No program can open the model without its first part, so an old
+// one is removed first and the new one is named last. A kill then never leaves parts of two versions that run together.
+func commitParts(files []*os.File, paths []string) error {
+	for _, f := range files {
+		if err := f.Sync(); err != nil {
+			return err
+		}
+	}
+	if len(files) > 1 {
+		if err := os.Remove(paths[0]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		if err := durable.SyncDir(filepath.Dir(paths[0])); err != nil {
+			return err
+		}
+	}
+	for i, f := range slices.Backward(files) {
+		if err := durable.Commit(f, paths[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkDestinations returns an error if one of an export's names is taken by something that must not be overwritten. It
+// also reports whether the model itself has been imported from one of them.
+func (c *Chatter) checkDestinations(m *manifest.Manifest, named string, paths []string) (overImport bool, _ error) {
+	for _, path := range append([]string{named}, paths...) {
+		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+			return false, fmt.Errorf("%s is not a plain file; give the name of the file to write, such as %s.gguf", path, filepath.Base(m.Name()))
+		}
+	}
+	for _, path := range paths {
+		only, imported := c.cfg.Store.ImportedFrom(path)
+		if slices.ContainsFunc(only, func(h manifest.Hash) bool { return !m.Contains(h) }) {
+			return false, fmt.Errorf("%s has been imported, and has this machine's only copy of another model's or version's weights; "+
+				"export to another name, or first remove that model with `kestrel rm`", path)
+		}
+		overImport = overImport || imported
+	}
+	return overImport, nil
 }
 
 // minExportSlices is how many slices an export fetches at once even if that evicts others, so that a full cache does
@@ -88,9 +140,6 @@ type exportPlan struct {
 // planExport returns an error if the model cannot be written at path, so that the user learns that before a long
 // download, and before anything has been evicted.
 func (c *Chatter) planExport(m *manifest.Manifest, path string) (exportPlan, error) {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return exportPlan{}, fmt.Errorf("%s is not a plain file; give the name of the file to write, such as %s.gguf", path, filepath.Base(m.Name()))
-	}
 	freeBytes, err := store.FreeBytes(filepath.Dir(path))
 	if err != nil {
 		return exportPlan{}, err

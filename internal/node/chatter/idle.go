@@ -158,7 +158,12 @@ func (i *idler) addWhole(m *manifest.Manifest) error {
 		return err
 	}
 	c.cfg.Metadata.MarkInUse(m)
-	i.change(func(i *idler) { i.goals.Whole[m.ID()] = true })
+	i.change(func(i *idler) {
+		for _, version := range c.cfg.Metadata.Versions(m.Name()) {
+			delete(i.goals.Whole, version.ID())
+		}
+		i.goals.Whole[m.ID()] = true
+	})
 	err := i.save()
 	if err != nil && !goals.Whole[m.ID()] {
 		i.change(func(i *idler) { delete(i.goals.Whole, m.ID()) })
@@ -322,6 +327,8 @@ func (c *Chatter) IdleGoal(m *manifest.Manifest) (goal inventory.Goal, halted st
 	fetchingLikely := i.goals.Likely == id && i.active && halted == ""
 	switch {
 	case missingBytes == 0:
+	case i.goals.Whole[id] && !c.cfg.Inventory.Listed(m):
+		return inventory.GoalWhole, c.retiredReason(m)
 	case i.goals.Whole[id] && !i.active:
 		return inventory.GoalWhole, cmp.Or(halted, notRunning)
 	case i.goals.Whole[id] && !c.cfg.Store.Fits(missingBytes):

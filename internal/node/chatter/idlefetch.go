@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -67,25 +68,73 @@ func (i *idler) timeLeft() time.Duration {
 	return idleTimeout - time.Since(i.goals.UsedAt)
 }
 
-// fetchWhole fetches all of a model, however long that takes. If the operator replaces the model, it stops, and does
-// not fetch the new version. A catalogue or a manifest that has been lost does not end the goal.
+// fetchWhole fetches all of a model, however long that takes. If the operator replaces the model with a version that has
+// mostly the same weights, it goes on with that one. Otherwise it waits, in case the version is listed again, and IdleGoal
+// says why. A catalogue or a manifest that has been lost does not end the goal.
 func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 	c := i.chatter
-	for {
+	for warned := false; ; {
+		changed := c.cfg.Metadata.Changed()
 		catalog := c.cfg.Metadata.Catalog()
 		entry, listed := catalog.Model(id)
-		if !listed && catalog.Version > 0 {
-			break
-		}
 		if listed && c.finishWhole(ctx, entry.Name, id) {
 			c.cfg.Log.Info("the whole model is on this machine", "model", entry.Name)
 			break
 		}
-		if !ctxtime.Sleep(ctx, idleRetry) {
+		if !listed && catalog.Version > 0 {
+			all := c.cfg.Metadata.All()
+			at := slices.IndexFunc(all, func(m *manifest.Manifest) bool { return m.ID() == id })
+			if at < 0 || len(c.disk.missing(all[at], allSlices(all[at]))) == 0 {
+				break
+			}
+			if next := c.successor(ctx, all[at]); next != nil {
+				i.edit(func(i *idler) {
+					delete(i.goals.Whole, id)
+					i.goals.Whole[next.ID()] = true
+				})
+				id = next.ID()
+				continue
+			}
+			if !warned && ctx.Err() == nil {
+				warned = true
+				c.cfg.Log.Warn("a download in the background has stopped", "model", inventory.FullName(all[at]), "reason", c.retiredReason(all[at]))
+			}
+		}
+		select {
+		case <-ctx.Done():
 			return
+		case <-changed:
+		case <-time.After(idleRetry):
 		}
 	}
 	i.edit(func(i *idler) { delete(i.goals.Whole, id) })
+}
+
+// successor returns the listed version of a retired model, if most of its weights are the same. A user who has asked for
+// the one has not agreed to download different weights.
+func (c *Chatter) successor(ctx context.Context, old *manifest.Manifest) *manifest.Manifest {
+	if _, replaced := c.cfg.Metadata.Catalog().Named(old.Name()); !replaced {
+		return nil
+	}
+	next, err := c.resolver.listedManifest(ctx, old.Name())
+	if err != nil {
+		return nil
+	}
+	changed := slices.DeleteFunc(allSlices(next), func(i int) bool { return old.Contains(next.Slice(i).Hash) })
+	if 2*bytesOf(next, changed) > next.Bytes() {
+		return nil
+	}
+	c.cfg.Metadata.MarkInUse(next)
+	return next
+}
+
+// retiredReason tells the user why a version that is no longer listed is not being fetched.
+func (c *Chatter) retiredReason(m *manifest.Manifest) string {
+	reason := "the operator has " + c.cfg.Inventory.Fate(m) + " this version"
+	if _, replaced := c.cfg.Metadata.Catalog().Named(m.Name()); replaced {
+		reason += "; to fetch the new one, run `kestrel pull --background " + m.Name() + "`"
+	}
+	return reason
 }
 
 // finishWhole tries once to fetch the rest of a model, and reports whether all of it has then been verified on the disk.
@@ -121,7 +170,7 @@ func (f *fetcher) fetchIdly(ctx context.Context, m *manifest.Manifest, indexes [
 	indexes = f.disk.missing(m, indexes)
 	for batch := range slices.Chunk(indexes, pullBatchSlices) {
 		group.Go(func() error {
-			if ctx.Err() != nil || !f.cfg.Store.Fits(bytesOf(m, f.disk.missing(m, indexes))) {
+			if ctx.Err() != nil || !f.cfg.Inventory.Listed(m) || !f.cfg.Store.Fits(bytesOf(m, f.disk.missing(m, indexes))) {
 				return nil
 			}
 			return f.Fetch(ctx, wire.ClassExtra, m.RefsOf(batch)...)

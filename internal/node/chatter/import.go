@@ -83,6 +83,11 @@ func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, 
 	if err != nil {
 		return nil, err
 	}
+	for i, data := range from.header {
+		if err := c.cfg.Store.Copy(m.Slice(i), data); err != nil {
+			return nil, err
+		}
+	}
 	// A copy that has been evicted meanwhile may have given way to an earlier import of this very file.
 	notCopied := func() []int {
 		return slices.DeleteFunc(slices.Clone(matched), func(i int) bool {
@@ -185,7 +190,7 @@ func (c *Chatter) importVersion(ctx context.Context, from *foreignModel, take ta
 		_, ok := slices.BinarySearch(found, i)
 		return ok
 	})
-	return len(rest), errors.Join(c.disk.verify(ctx, m, rest), c.cfg.Store.Sync(ctx))
+	return len(rest), c.disk.verify(ctx, m, rest)
 }
 
 // readHeaderSlice is like readSlice, but fetches nothing under a cap that is too small for the weights on the disk,

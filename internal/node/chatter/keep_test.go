@@ -522,3 +522,82 @@ func TestImportNoticesAHeaderThatDiffersAfterItsFirstSlice(t *testing.T) {
 		t.Errorf("it has %d of %d slices", m.LocalSlices, m.Slices)
 	}
 }
+
+func TestAnExportOverAnImportedFileLosesNothing(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	u.publishOther("other", 1)
+	mine := split(t, s.File)[0]
+	must(u.Import(t.Context(), u.model, mine))(t)
+	if _, err := u.Export(t.Context(), "other", mine); err == nil {
+		t.Error("another model was written over the only copy")
+	}
+	must(u.Export(t.Context(), u.model, mine))(t)
+	u.wantOffline(u.model, s.File)
+}
+
+func TestAnExportThatFailsAtALaterPartKeepsTheFirst(t *testing.T) {
+	t.Parallel()
+	s := nodetest.Publish(t, split(t, nodetest.New(t).File)[0], publish.Options{ChunkBytes: 500})
+	u := newUser(t, s, node.Config{})
+	prefix := filepath.Join(t.TempDir(), "out")
+	must(0, os.WriteFile(gguf.PartName(prefix, 0, 2), []byte("old"), 0o600))(t)
+	must(0, os.Mkdir(gguf.PartName(prefix, 1, 2), 0o700))(t)
+	_, err := u.Export(t.Context(), u.model, prefix+".gguf")
+	if first := must(os.ReadFile(gguf.PartName(prefix, 0, 2)))(t); err == nil || string(first) != "old" {
+		t.Errorf("the export gave %v, and left a first part of %d bytes", err, len(first))
+	}
+}
+
+func TestTheOtherPartsOfAnImportOutliveOne(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	parts := split(t, s.File)
+	must(u.Import(t.Context(), u.model, parts[0]))(t)
+	must(0, os.Remove(parts[1]))(t)
+	u.restart()
+	if held := u.held(s.Model); held < s.Model.Len()/4 || held == s.Model.Len() {
+		t.Errorf("with one of two parts it has %d of %d slices", held, s.Model.Len())
+	}
+	wantExport(t, u.Chatter, u.model, s.File)
+}
+
+func TestABackgroundPullFollowsOnlyTheSameWeights(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	must(u.FetchWhenIdle(t.Context(), u.model, inventory.GoalWhole))(t)
+	u.publishOther(u.model, 1)
+	u.ResumeIdle()
+	if goal, halted := u.IdleGoal(s.Model); goal != inventory.GoalWhole || !strings.Contains(halted, "replaced") {
+		t.Errorf("with other weights published, the goal is %q, and is halted by %q", goal, halted)
+	}
+	_, file := copyInto(t, "corrected", s.File)
+	data := must(os.ReadFile(file))(t)
+	data[len(data)-1] ^= 1
+	must(0, os.WriteFile(file, data, 0o600))(t)
+	corrected := u.publish(u.model, file)
+	s.Await("the version with the same weights", func() bool { return u.held(corrected) == corrected.Len() })
+}
+
+func TestAPullFetchesAgainWhatVanishesMeanwhile(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	must(u.Pull(t.Context(), u.model, false))(t)
+	early := u.sliceFiles()[0]
+	u.SetLimits(node.Limits{DownBytesPerS: 4000})
+	received := u.Stats().ReceivedBytes
+	done := make(chan error)
+	go func() {
+		_, err := u.Pull(t.Context(), u.model, true)
+		done <- err
+	}()
+	s.Await("the pull", func() bool { return u.Stats().ReceivedBytes > received+2000 })
+	u.Store().Remove(early.Slice.Hash)
+	u.SetLimits(node.Limits{})
+	must(0, <-done)(t)
+	u.wantOffline(u.model, s.File)
+}

@@ -72,7 +72,7 @@ func (inv *Inventory) List(ctx context.Context, describe func(*manifest.Manifest
 		models = append(models, model)
 	}
 	for _, r := range inv.cfg.Metadata.Retired() {
-		if model := describe(r.Manifest); model.LocalSlices > 0 {
+		if model := describe(r.Manifest); model.LocalSlices > 0 || model.IdleGoal == GoalWhole {
 			models = append(models, model)
 		}
 	}

@@ -1,0 +1,13 @@
+# Beside a packaged service, `export` wrote into the service's private folder
+
+**Fixed.**
+
+**Found by** an outside test of the operator's commands.
+
+**How it showed.** It said that it had written `/var/tmp/m.gguf`, and there was no such file.
+
+**Cause.** The running process writes the file, and has a `/var/tmp` of its own.
+
+**Fix.** The command first makes an empty file in the folder. If the running process cannot see that, the export is refused, and the error says to export into the data folder or to stop the service.
+
+**Test.** `TestAnExportIsRefusedIfTheOtherProcessSeesAnotherFolder`.
