@@ -36,3 +36,25 @@ func TestOnlyEnrolledDonorsCount(t *testing.T) {
 	s.await("the stranger counts again", func(status wire.Status) bool { return !status.Enrols && status.Donors == 1 })
 	s.operator.begin("enrol", "public").fail("cannot be enrolled")
 }
+
+func TestSurplusIsKeptUntilTheOperatorSaysWhomToTrust(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	wantWords(t, s.operator.run("status"), "No spare copy", "kestrel enrol --everyone")
+	for _, step := range []struct {
+		args  []string
+		keeps bool
+	}{
+		{[]string{"--everyone"}, false},
+		{[]string{"--everyone", "--remove"}, true},
+		{[]string{"--everyone"}, false},
+		{[]string{"alice"}, false},
+		{[]string{"--remove", "alice"}, true},
+	} {
+		s.operator.run(append([]string{"enrol"}, step.args...)...)
+		s.awaitCatalog()
+		if keeps := s.status().KeepsSurplus; keeps != step.keeps {
+			t.Errorf("after enrol %v, the tracker keeps surplus: %v", step.args, keeps)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -11,15 +12,17 @@ import (
 )
 
 func newEnrolCommand(env *environment) *cobra.Command {
-	var remove bool
+	var remove, everyone bool
 	cmd := &cobra.Command{
-		Use:     "enrol NAME",
+		Use:     "enrol [NAME]",
 		Aliases: []string{"enroll"},
 		Short:   "Mark a donor as trusted, and print the invite that it must join with",
 		Long: `Enrol marks a donor as one that you trust to keep the copies that it claims to keep. It prints the invite of
 that name, creating it if need be, and the donor must join with that invite. Enrol your donors if the swarm's
-invite is public. Otherwise a stranger with no disk can pose as many donors, and the swarm may then delete
-real copies as surplus.
+invite is public, because a stranger with no disk can pose as many donors.
+
+Until you say whom you trust, no donor deletes a spare copy to make room for one that is needed more, and so
+donors keep fewer spare copies. If you trust all who have an invite, say so with --everyone.
 
 Once any donor is enrolled, only enrolled donors count toward the three copies that each slice needs, and only
 their copies allow another donor to delete one. Other donors still store copies and upload them. So enrol at
@@ -28,12 +31,21 @@ least three donors, who together give three times the size of your models.
 Each enrolled invite counts as one donor, however many machines use it. To stop trusting a donor, use
 --remove. If its invite has leaked, run kestrel invite --revoke NAME. To see which invites are enrolled, run
 kestrel invite --list.`,
-		Example: "  kestrel enrol alice\n  kestrel enrol --remove alice",
-		Args:    takes(1, 1),
+		Example: "  kestrel enrol alice\n  kestrel enrol --remove alice\n  kestrel enrol --everyone",
+		Args:    takes(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if everyone == (len(args) == 1) {
+				return errors.New("usage: kestrel enrol NAME, or kestrel enrol --everyone")
+			}
 			folder, err := env.dir.OpenOperatorToSign(cmd.Context())
 			if err != nil {
 				return err
+			}
+			if everyone {
+				if err := folder.TrustEveryone(!remove); err != nil {
+					return err
+				}
+				return announceEnrolment(cmd.Context(), env, folder)
 			}
 			if remove {
 				if err := folder.Unenrol(args[0]); err != nil {
@@ -52,6 +64,7 @@ kestrel invite --list.`,
 		},
 	}
 	cmd.Flags().BoolVar(&remove, "remove", false, "stop trusting this invite's donor; it stays in the swarm, but its copies no longer count")
+	cmd.Flags().BoolVar(&everyone, "everyone", false, "trust every donor, so that spare copies are deleted on any three donors' word; only for a swarm with no strangers")
 	env.declareJSON(cmd)
 	return cmd
 }
@@ -64,8 +77,10 @@ func announceEnrolment(ctx context.Context, env *environment, folder *publish.Fo
 		return err
 	}
 	switch missing := wire.Floor - c.EnrolledInvites(); {
+	case !c.Enrols() && c.TrustsEveryone:
+		env.note("Every donor is trusted now. Anyone with an invite could pose as many donors, and have real copies deleted.")
 	case !c.Enrols():
-		env.note("No donor is enrolled now, so every donor's copies count again.")
+		env.note("No donor is enrolled now, so every donor's copies count again, and no spare copy is deleted to make room.")
 	case missing > 0:
 		env.note("Only the copies of enrolled donors count now. Enrol at least %s, so that each slice can have %d copies.", english.Plural(missing, "more donor", ""), wire.Floor)
 	}

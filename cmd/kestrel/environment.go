@@ -85,6 +85,11 @@ func (env *environment) openVolunteer(ctx context.Context, log *slog.Logger) (*v
 	if err != nil {
 		return nil, nil, err
 	}
+	return env.openVolunteerIn(ctx, invite, log)
+}
+
+// openVolunteerIn is like openVolunteer, for a swarm that need not be the current one.
+func (env *environment) openVolunteerIn(ctx context.Context, invite catalog.Invite, log *slog.Logger) (*volunteer.Process, context.Context, error) {
 	return volunteer.Open(ctx, volunteer.Config{
 		Dir:        env.dir,
 		Invite:     invite,

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -24,8 +25,9 @@ func newLeaveCommand(env *environment) *cobra.Command {
 		Use:   "leave",
 		Short: "Stop donating: pass your copies to other donors, and free the disk",
 		Long: `Leave stops the donor, lets other donors download the slices that would otherwise have too few copies, and
-then deletes the donated slices. If it holds the only known copy of a slice, it keeps that, unless you add
---force. The weights that your own chats have downloaded are not deleted.`,
+then deletes each donated slice once another holder has verified its own copy. It does that in every swarm
+that this machine has donated to. It keeps a slice of which no other copy is found, or that it cannot read,
+unless you add --force. The weights that your own chats have downloaded are not deleted.`,
 		Example: "  kestrel leave",
 		Args:    takes(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runLeave(cmd.Context(), env, force) },
@@ -43,22 +45,35 @@ func runLeave(ctx context.Context, env *environment, force bool) error {
 	if err := stopDonor(ctx, env); err != nil {
 		return err
 	}
-	heldBytes := env.dir.DonatedBytes()
-	freedBytes := heldBytes - env.dir.SharedBytes()
-	if !force && heldBytes > 0 {
-		if err := handOver(ctx, env); err != nil {
+	freedBytes := env.dir.DonatedBytes() - env.dir.SharedBytes()
+	if !force {
+		if err := handOverAll(ctx, env); err != nil {
 			return err
 		}
 	}
+
 	lock, err := env.dir.Lock()
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
-	if err := errors.Join(os.RemoveAll(dir), settings.Save(env.configPath, map[string]string{"disk": ""})); err != nil {
+	if err := env.dir.RemoveDonor(force); err != nil {
+		return err
+	}
+	if err := settings.Save(env.configPath, map[string]string{"disk": ""}); err != nil {
 		return err
 	}
 	env.note("This machine is no longer a donor, and %s of disk is free again. Thank you.", freedBytes)
+	return nil
+}
+
+// handOverAll hands over in each swarm whose slices the donor has, whichever swarm was joined last.
+func handOverAll(ctx context.Context, env *environment) error {
+	for _, invite := range env.dir.DonatedSwarms(env.join) {
+		if err := handOver(ctx, env, invite); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -83,12 +98,13 @@ func stopDonor(ctx context.Context, env *environment) error {
 	return volunteer.StopOther(ctx, env.dir, running)
 }
 
-// handOver runs the donor so that others can copy its slices. It returns when the donor has deleted them all, or can safely
+// handOver runs the donor in one swarm, so that others can copy its slices. It returns when the donor has deleted them all, or can safely
 // delete no more.
-func handOver(ctx context.Context, env *environment) (err error) {
-	// The disk cap is lifted while the donor hands over, so that it deletes nothing merely to make room.
+func handOver(ctx context.Context, env *environment, invite catalog.Invite) (err error) {
+	// The limits on the disk are lifted while the donor hands over, so that it deletes nothing merely to make room.
 	env.node.limits.Disk = math.MaxInt64
-	p, ctx, err := env.openVolunteer(ctx, env.quietLog())
+	env.node.limits.Headroom = 0
+	p, ctx, err := env.openVolunteerIn(ctx, invite, env.quietLog())
 	if err != nil {
 		return err
 	}
@@ -108,11 +124,6 @@ func handOver(ctx context.Context, env *environment) (err error) {
 		usedBytes, _ := donor.Store().Usage()
 		return fmt.Sprintf("Passing copies to other donors: %s sent, %s still here", units.Bytes(sentBytes), units.Bytes(usedBytes))
 	})
-	leftBytes, err := donor.Leave(ctx, env.node.patience)
-	stop()
-	if err == nil && leftBytes > 0 {
-		err = fmt.Errorf("this donor kept %s of weights, because no other copy of them could be found; try again later, or delete them with `kestrel leave --force`",
-			units.Bytes(leftBytes))
-	}
-	return err
+	defer stop()
+	return donor.Leave(ctx, env.node.patience)
 }

@@ -98,6 +98,11 @@ func writeVersions(w io.Writer, versions []wire.VersionCount) {
 
 // writeEnrolment explains which donors' copies are counted, and warns if that puts the models at risk.
 func writeEnrolment(w io.Writer, s *wire.Status) {
+	if s.KeepsSurplus {
+		fmt.Fprintln(w, "No donor is enrolled, so a stranger with no disk could pose as many donors, and be counted above. No spare copy is")
+		fmt.Fprintln(w, "deleted to make room until the operator says whom to trust, with `kestrel enrol NAME` or `kestrel enrol --everyone`.")
+		return
+	}
 	if !s.Enrols {
 		fmt.Fprintln(w, "No donor is enrolled, so anyone with an invite is trusted as a donor. A stranger with no disk could pose as many")
 		fmt.Fprintln(w, "donors, and cause real copies to be deleted. If the invite is public, the operator should use `kestrel enrol`.")
@@ -118,8 +123,10 @@ func writeEnrolment(w io.Writer, s *wire.Status) {
 
 func modelState(s *wire.Status, m wire.ModelStatus) string {
 	switch {
-	case m.MinCopies >= wire.Floor:
+	case m.MinCopies >= wire.Floor && s.Ready:
 		return "ready to announce"
+	case m.MinCopies >= wire.Floor:
+		return "the tracker is catching up"
 	case !s.Ready:
 		short := 0
 		for _, slices := range m.ByCopies[:min(wire.Floor, len(m.ByCopies))] {

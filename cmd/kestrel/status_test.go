@@ -25,3 +25,13 @@ func TestStatusSaysWhatIsNeededAndHowLongItWillTake(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyATrackerThatHasCaughtUpSaysThatAModelIsReady(t *testing.T) {
+	for _, ready := range []bool{false, true} {
+		var out strings.Builder
+		writeStatus(&out, &wire.Status{Ready: ready, Models: []wire.ModelStatus{{Slices: 1, MinCopies: 3, ByCopies: []int{0, 0, 0, 1}}}})
+		if strings.Contains(out.String(), "ready to announce") != ready {
+			t.Errorf("when ready is %v, status says:\n%s", ready, &out)
+		}
+	}
+}

@@ -15,6 +15,10 @@ import (
 // handOverTimeout leaves a donor time to exit within the ten seconds that service managers commonly allow.
 const handOverTimeout = 8 * time.Second
 
+// minHandOverPatience is the least time for which a donor that is leaving waits for other donors to fetch something. One whose
+// order has failed gets the next only after a minute.
+const minHandOverPatience = 90 * time.Second
+
 // leavePoll is how often a donor that is leaving checks its progress.
 const leavePoll = 100 * time.Millisecond
 
@@ -76,31 +80,42 @@ func (d *Donor) Close() error {
 	return d.closeErr
 }
 
-// Leave makes the donor hand its slices over to other donors, and delete each one once there are other copies. It
-// gives up when it has been unable to delete anything for as long as patience, and returns how many bytes are left.
-func (d *Donor) Leave(ctx context.Context, patience time.Duration) (leftBytes int64, _ error) {
+// Leave makes the donor hand the swarm's slices over to other donors, and delete each one once there are other copies. It gives
+// up on the rest when it has been unable to delete anything for as long as patience.
+func (d *Donor) Leave(ctx context.Context, patience time.Duration) error {
 	d.donor.Resign()
 	if d.awaitLeader(ctx, patience) {
-		d.donor.HandOver(ctx)
+		// A tracker may go on expecting copies that are never made, so the hand-over ends if nobody fetches anything.
+		handOver, handedOver := context.WithCancel(ctx)
+		go func() {
+			defer handedOver()
+			d.donor.HandOver(handOver)
+		}()
+		whileChanging(handOver, max(patience, minHandOverPatience), func() (int64, bool) { return d.Stats().SentBytes, true })
+		handedOver()
 	}
-	if ctx.Err() != nil {
-		return 0, context.Cause(ctx)
+	if ctx.Err() == nil {
+		d.donor.Vacate()
 	}
-	// A cap of one byte makes the donor delete all that it may. A cap of zero would mean no cap.
-	const noRoom = 1
-	d.store.SetLimits(noRoom, 0)
+	whileChanging(ctx, patience, func() (int64, bool) {
+		left := d.donor.SlicesToVacate()
+		return int64(left), left > 0
+	})
+	return context.Cause(ctx)
+}
 
-	leftBytes, _ = d.store.Usage()
-	for shrank := time.Now(); leftBytes > 0 && time.Since(shrank) < patience; {
-		if !ctxtime.Sleep(ctx, leavePoll) {
-			return leftBytes, context.Cause(ctx)
-		}
-		if usedBytes, _ := d.store.Usage(); usedBytes < leftBytes {
-			leftBytes = usedBytes
-			shrank = time.Now()
+// whileChanging returns when measure says that there is no more to do, when its figure has stood still for as long as patience, or
+// when ctx ends.
+func whileChanging(ctx context.Context, patience time.Duration, measure func() (figure int64, more bool)) {
+	last, more := measure()
+	for changed := time.Now(); more && time.Since(changed) < patience && ctxtime.Sleep(ctx, leavePoll); {
+		var figure int64
+		figure, more = measure()
+		if figure != last {
+			last = figure
+			changed = time.Now()
 		}
 	}
-	return leftBytes, nil
 }
 
 // awaitLeader waits for as long as patience until a tracker is ready to give orders to donors, and reports whether one

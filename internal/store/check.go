@@ -88,7 +88,7 @@ func (s *Store) Verify(hash manifest.Hash) error {
 		if err := s.CheckName(hash); err != nil {
 			return err
 		}
-		return s.use(hash, allChunks(e.slice), func(h *handle) error { return verify(h.file, h.hashes) })
+		return s.use(e.slice, allChunks(e.slice), func(h *handle) error { return verify(h.file, h.hashes) })
 	}
 	f, err := e.open(s.disk, fileName(e.slice, true), os.O_RDONLY)
 	if err == nil {

@@ -92,6 +92,7 @@ func (c *committer) commit() (err error) {
 	}
 	fail := func(cause error, entries ...*entry) {
 		err = fmt.Errorf("saving a slice: %w", cause)
+		s.noteWriteError(cause)
 		for _, e := range entries {
 			s.discard(e, err)
 		}
@@ -109,6 +110,7 @@ func (c *committer) commit() (err error) {
 	for _, e := range batch {
 		if !e.dropped() {
 			e.durable = true
+			s.writeFailure = writeFailure{}
 			s.watchers.announce(Event{e.slice.Hash, Stored})
 		}
 	}

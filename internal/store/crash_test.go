@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"sync"
@@ -151,7 +152,7 @@ func TestAFileThatCannotBeReadIsGivenUp(t *testing.T) {
 	// This is Linux's EUCLEAN, which has no name on other systems.
 	const unclean = syscall.Errno(117)
 	for cause, wantKept := range map[error]bool{
-		syscall.EIO: false, syscall.EBADMSG: false,
+		io.ErrUnexpectedEOF: false, syscall.EIO: true, syscall.EBADMSG: true,
 		syscall.EACCES: true, syscall.EISDIR: true, unclean: true, errors.New("unheard of"): true,
 	} {
 		d := newMemDisk()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -42,9 +43,15 @@ type file interface {
 // folder implements disk on a real folder. It goes through os.Root because, on Windows, files
 // opened that way can be renamed and deleted while they are being read.
 type folder struct {
-	*os.Root
+	dir          string
 	limiter      ioLimiter
 	parentSynced atomic.Bool
+
+	// mu is held for reading while root is in use, and for writing while it is replaced or closed.
+	mu   sync.RWMutex
+	root *os.Root
+	// identity tells whether dir still names the folder that root has open. It is nil after Close.
+	identity fs.FileInfo
 }
 
 func openFolder(dir string) (*folder, error) {
@@ -55,20 +62,92 @@ func openFolder(dir string) (*folder, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	root, err := os.OpenRoot(dir)
-	if err != nil {
-		return nil, err
-	}
-	return &folder{Root: root, limiter: newIOLimiter()}, nil
+	d := &folder{dir: dir, limiter: newIOLimiter()}
+	return d, d.openRoot()
 }
+
+// openRoot opens the folder that is now at d.dir, in place of any that was open.
+func (d *folder) openRoot() error {
+	root, err := os.OpenRoot(d.dir)
+	if err != nil {
+		return err
+	}
+	identity, err := root.Stat(".")
+	if err != nil {
+		root.Close()
+		return err
+	}
+	if d.root != nil {
+		d.root.Close()
+	}
+	d.root = root
+	d.identity = identity
+	d.parentSynced.Store(false)
+	return nil
+}
+
+// followName opens the folder again if it has been removed, replaced or unmounted. Files in the
+// old one would not be found after a restart, and a removed folder takes no new ones.
+func (d *folder) followName() error {
+	isCurrent := func() bool {
+		named, err := os.Stat(d.dir)
+		return d.identity == nil || (err == nil && os.SameFile(named, d.identity))
+	}
+	d.mu.RLock()
+	current := isCurrent()
+	d.mu.RUnlock()
+	if current {
+		return nil
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if isCurrent() {
+		return nil
+	}
+	if err := os.Mkdir(d.dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return d.openRoot()
+}
+
+func (d *folder) Name() string { return d.dir }
 
 func (d *folder) Open(name string, flag int) (file, error) {
 	defer d.limiter.acquire().release()
-	f, err := d.OpenFile(name, flag, 0o600)
+	if err := d.followName(); err != nil {
+		return nil, err
+	}
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	f, err := d.root.OpenFile(name, flag, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	return limitedFile{f, d.limiter}, nil
+}
+
+func (d *folder) Stat(name string) (fs.FileInfo, error) { return os.Stat(filepath.Join(d.dir, name)) }
+
+func (d *folder) Rename(from, to string) error {
+	if err := d.followName(); err != nil {
+		return err
+	}
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.root.Rename(from, to)
+}
+
+func (d *folder) Remove(name string) error {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.root.Remove(name)
+}
+
+func (d *folder) Close() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.identity = nil
+	return d.root.Close()
 }
 
 func (d *folder) Link(path, name string) error { return os.Link(path, filepath.Join(d.Name(), name)) }
@@ -88,7 +167,12 @@ func (d *folder) Sync() error {
 	return durable.SyncDir(d.Name())
 }
 
-func (d *folder) FreeBytes() (int64, error) { return FreeBytes(d.Name()) }
+func (d *folder) FreeBytes() (int64, error) {
+	if err := d.followName(); err != nil {
+		return 0, err
+	}
+	return FreeBytes(d.dir)
+}
 
 // An ioLimiter is a semaphore that limits the disk reads and writes in progress. Each one that
 // blocks occupies a thread, and a slow disk is no faster when a hundred peers ask it at once.

@@ -3,6 +3,7 @@ package store
 import (
 	"container/list"
 	"errors"
+	"io"
 	"io/fs"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -103,15 +104,15 @@ func (s *Store) unlink(name string) {
 	}
 }
 
-// discard drops an entry whose file is damaged, or could not be saved. It does not delete a
-// finished file that this user may not read, or that failed for an unknown reason. Such a file may
-// be intact, so it is left for its owner to fix. Fetching the slice again replaces it.
+// discard drops an entry whose file is damaged, or could not be saved. It deletes a
+// finished file only if that was read, and was wrong or too short. One that could not be read may
+// be intact, as on a disk that resets, so it is left in place. Fetching the slice again replaces it.
 func (s *Store) discard(e *entry, cause error) {
 	s.opts.Log.Warn("a slice is damaged or could not be saved, so it is dropped; it will be fetched again if it is needed", "slice", e.slice.Hash, "err", cause)
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.drop(func() []*entry {
-		e.keepFile = e.durable && (errors.Is(cause, fs.ErrPermission) || !damaged(cause))
+		e.keepFile = e.durable && !isAny(cause, manifest.ErrMismatch, io.EOF, io.ErrUnexpectedEOF)
 		if e.link != nil {
 			return s.failLinkLocked(e, cause)
 		}
@@ -161,4 +162,17 @@ func (s *Store) Delete(hashes map[manifest.Hash]bool) (freedBytes int64, err err
 		s.drop(func() []*entry { return []*entry{e} })
 	}
 	return freedBytes, nil
+}
+
+// RemoveIf is like Remove, but first calls safe, and reports what that returned. The call comes
+// after any wait for other work on the disk, so safe can check that a deadline has not passed. It
+// must not use the store.
+func (s *Store) RemoveIf(h manifest.Hash, safe func() bool) (removed bool) {
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
+	removed = safe()
+	if removed {
+		s.drop(func() []*entry { return []*entry{s.index.entries[h]} })
+	}
+	return removed
 }

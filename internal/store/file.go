@@ -51,6 +51,12 @@ func plausible(s manifest.Slice) bool {
 	return s.Bytes > 0 && s.ChunkBytes > 0 && s.Chunks() <= manifest.MaxChunks
 }
 
+// sameShape reports whether two slices have the same size, and are cut into the same chunks. A
+// slice's hash does not cover its size, so a false manifest can list a real hash with another one.
+func sameShape(a, b manifest.Slice) bool {
+	return a.Bytes == b.Bytes && min(a.ChunkBytes, a.Bytes) == min(b.ChunkBytes, b.Bytes)
+}
+
 func allChunks(s manifest.Slice) manifest.ChunkSet { return manifest.ChunkRange(0, s.Chunks()) }
 
 func inRange(s manifest.Slice, first, count int) bool {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"container/list"
+	"errors"
 	"iter"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -54,8 +55,11 @@ func (x *index) find(hash manifest.Hash) (*entry, error) {
 }
 
 // resume returns the chunks that a slice already has. If the slice was abandoned, its room is reserved again.
-func (x *index) resume(hash manifest.Hash, optional bool) (manifest.ChunkSet, error) {
-	e, err := x.find(hash)
+func (x *index) resume(slice manifest.Slice, optional bool) (manifest.ChunkSet, error) {
+	e, err := x.find(slice.Hash)
+	if err == nil && !sameShape(e.slice, slice) {
+		err = errors.New("another model lists this slice with a different size")
+	}
 	if err != nil {
 		return manifest.ChunkSet{}, err
 	}

@@ -66,7 +66,14 @@ func NewOrigin() *Origin {
 func (o *Origin) Set(sources ...Source) (err error) {
 	var opened []*openSource
 	unopened := 0
+	nameless := o.followNames()
 	for _, source := range sources {
+		// Files that are open but have lost their names may be the model's last copy.
+		if i := slices.IndexFunc(nameless, source.isOpenAs); i >= 0 {
+			err = errors.Join(err, fmt.Errorf("a file of model %s has been deleted or replaced: %s: %w", source.Manifest.Name(), source.Paths[0], os.ErrNotExist))
+			opened = append(opened, nameless[i])
+			continue
+		}
 		s := &openSource{Source: source}
 		if openErr := s.open(o.limiter); openErr != nil {
 			err = errors.Join(err, fmt.Errorf("the seed cannot open the files of model %s: %w", source.Manifest.Name(), openErr))
@@ -82,7 +89,9 @@ func (o *Origin) Set(sources ...Source) (err error) {
 	defer o.mu.Unlock()
 	before := o.heldLocked()
 	for _, s := range o.sources {
-		s.close()
+		if !slices.Contains(opened, s) {
+			s.close()
+		}
 	}
 	o.sources = opened
 	o.unopened = unopened
@@ -138,12 +147,13 @@ func (o *Origin) List() []manifest.Hash {
 	return slices.Collect(maps.Keys(o.heldLocked()))
 }
 
-// Damaged returns how many slices are not being served, because they failed their verification or
-// their files could not be opened.
+// Damaged returns how many slices have failed their verification, or lie in files that could not be
+// opened, or that have been deleted or replaced since.
 func (o *Origin) Damaged() int {
+	nameless := o.namelessSlices()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.rotten) + o.unopened
+	return len(o.rotten) + o.unopened + nameless
 }
 
 func (o *Origin) heldLocked() map[manifest.Hash]bool {
@@ -160,7 +170,7 @@ func (o *Origin) heldLocked() map[manifest.Hash]bool {
 
 // Hashes implements Reader.
 func (o *Origin) Hashes(slice manifest.Slice) (hashes manifest.ChunkHashes, err error) {
-	err = o.serve(slice.Hash, func(_ io.ReaderAt, found manifest.ChunkHashes) error {
+	err = o.serve(slice, func(_ io.ReaderAt, found manifest.ChunkHashes) error {
 		hashes = found
 		return nil
 	})
@@ -172,7 +182,7 @@ func (o *Origin) ReadChunks(slice manifest.Slice, first, count int, buf []byte) 
 	if !inRange(slice, first, count) {
 		return nil, sliceError(slice.Hash, ErrMissing)
 	}
-	err = o.serve(slice.Hash, func(r io.ReaderAt, hashes manifest.ChunkHashes) (err error) {
+	err = o.serve(slice, func(r io.ReaderAt, hashes manifest.ChunkHashes) (err error) {
 		data, err = readChunks(r, hashes, first, count, buf)
 		return err
 	})
@@ -181,15 +191,23 @@ func (o *Origin) ReadChunks(slice manifest.Slice, first, count int, buf []byte) 
 
 // serve calls read with a slice's bytes and chunk hashes. If the slice proves damaged, the Origin
 // stops offering it.
-func (o *Origin) serve(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkHashes) error) error {
+func (o *Origin) serve(slice manifest.Slice, read func(io.ReaderAt, manifest.ChunkHashes) error) error {
+	h := slice.Hash
 	o.filesMu.RLock()
 	defer o.filesMu.RUnlock()
 	if !o.Has(h) {
 		return sliceError(h, ErrMissing)
 	}
-	err := o.tryEach(h, read)
+	var misdescribed error
+	err := o.tryEach(h, func(r io.ReaderAt, hashes manifest.ChunkHashes) error {
+		if !sameShape(hashes.Slice(), slice) {
+			misdescribed = sliceError(h, ErrMissing)
+			return nil
+		}
+		return read(r, hashes)
+	})
 	if err == nil {
-		return nil
+		return misdescribed
 	}
 	if transient(err) {
 		return sliceError(h, err)
@@ -215,7 +233,7 @@ func (o *Origin) tryEach(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkH
 			var hashes manifest.ChunkHashes
 			hashes, err = o.chunkHashes(s, int(ref.Index))
 			if err == nil {
-				err = read(extentReader[limitedFile]{s.files, s.Manifest.Extents(int(ref.Index))}, hashes)
+				err = read(s.reader(int(ref.Index)), hashes)
 			}
 			if err == nil {
 				return nil

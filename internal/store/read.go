@@ -8,7 +8,7 @@ import (
 
 // Hashes implements Reader.
 func (s *Store) Hashes(slice manifest.Slice) (hashes manifest.ChunkHashes, err error) {
-	err = s.use(slice.Hash, manifest.ChunkSet{}, func(h *handle) error {
+	err = s.use(slice, manifest.ChunkSet{}, func(h *handle) error {
 		hashes = h.hashes
 		return nil
 	})
@@ -21,7 +21,7 @@ func (s *Store) ReadChunks(slice manifest.Slice, first, count int, buf []byte) (
 	if !inRange(slice, first, count) {
 		return nil, sliceError(slice.Hash, ErrMissing)
 	}
-	err = s.use(slice.Hash, manifest.ChunkRange(first, count), func(h *handle) (err error) {
+	err = s.use(slice, manifest.ChunkRange(first, count), func(h *handle) (err error) {
 		data, err = readChunks(h.file, h.hashes, first, count, buf)
 		return err
 	})
@@ -32,7 +32,7 @@ func (s *Store) ReadChunks(slice manifest.Slice, first, count int, buf []byte) (
 // finished file again, so it fails for a file that has been deleted or replaced since it was last
 // opened.
 func (s *Store) Read(slice manifest.Slice, buf []byte) ([]byte, error) {
-	if err := s.reopen(slice.Hash); err != nil {
+	if err := s.Reopen(slice.Hash); err != nil {
 		return nil, err
 	}
 	return s.ReadChunks(slice, 0, slice.Chunks(), buf)
@@ -40,15 +40,15 @@ func (s *Store) Read(slice manifest.Slice, buf []byte) ([]byte, error) {
 
 // use calls f with a slice's open file and chunk hashes. It returns ErrMissing if the store lacks
 // the slice or any of the chunks in need.
-func (s *Store) use(hash manifest.Hash, need manifest.ChunkSet, f func(*handle) error) error {
+func (s *Store) use(slice manifest.Slice, need manifest.ChunkSet, f func(*handle) error) error {
 	s.mu.Lock()
-	e, err := s.index.find(hash)
-	if err == nil && !need.Minus(e.have).Empty() {
+	e, err := s.index.find(slice.Hash)
+	if err == nil && (!sameShape(e.slice, slice) || !need.Minus(e.have).Empty()) {
 		err = ErrMissing
 	}
 	if err != nil {
 		s.mu.Unlock()
-		return sliceError(hash, err)
+		return sliceError(slice.Hash, err)
 	}
 	h := s.handles.borrowLocked(e)
 	s.mu.Unlock()

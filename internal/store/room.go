@@ -126,14 +126,17 @@ func (s *Store) SetObsolete(h manifest.Hash, isObsolete bool) {
 // slice.
 func (s *Store) Fits(bytes int64) bool { return bytes <= s.SpareBytes() }
 
-// SpareBytes returns how many more bytes could be stored without an eviction. It may be negative.
+// SpareBytes returns how many more bytes could be stored without deleting any whole slice, even an
+// obsolete one. It may be negative.
 func (s *Store) SpareBytes() int64 {
-	usedBytes, capBytes := s.Usage()
 	freeBytes, err := s.disk.FreeBytes()
-	if err != nil {
+	if err != nil || s.WriteError() != nil {
 		return -1
 	}
-	return min(capBytes-usedBytes, freeBytes-s.HeadroomBytes())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	keptBytes := s.index.heldBytes() - s.index.byState[abandoned].bytes
+	return min(s.opts.CapBytes-keptBytes, freeBytes-s.opts.HeadroomBytes)
 }
 
 // HeadroomBytes returns how much of the disk the store leaves free.
@@ -153,11 +156,14 @@ func (s *Store) SetLimits(capBytes, headroomBytes int64) {
 
 // Trim deletes slices, in the order in which Begin would evict them, until the store is within its
 // cap or nothing more may be deleted.
-func (s *Store) Trim() {
+func (s *Store) Trim() { s.Free(0) }
+
+// Free is like Trim, but goes on until it has also deleted the given number of bytes.
+func (s *Store) Free(bytes int64) {
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.drop(func() (victims []*entry) {
-		overCap := s.index.heldBytes() - s.opts.CapBytes
+		overCap := max(s.index.heldBytes()-s.opts.CapBytes, bytes)
 		for e := range s.index.evictable(s.opts.Evict) {
 			if overCap <= 0 {
 				break
@@ -186,12 +192,8 @@ func (s *Store) makeRoom(need room, evict bool) error {
 		shared = s.sibling.list()
 	}
 	s.drop(func() (victims []*entry) {
-		var owedBytes int64
-		for e := range s.index.byState[filling].all() {
-			owedBytes += int64(e.slice.Bytes) - e.writtenBytes()
-		}
 		overCap := s.index.heldBytes() + need.capBytes - s.opts.CapBytes
-		overDisk := owedBytes + need.diskBytes + s.opts.HeadroomBytes - freeBytes
+		overDisk := s.index.owedBytes() + need.diskBytes + s.opts.HeadroomBytes - freeBytes
 		if need.diskBytes == 0 {
 			overDisk = 0
 		}

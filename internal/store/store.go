@@ -63,6 +63,11 @@ type Reader interface {
 	// large enough. The slice need not be whole.
 	ReadChunks(s manifest.Slice, first, count int, buf []byte) ([]byte, error)
 
+	// Reopen makes later reads of a slice use the file that has the slice's name now. A file that is
+	// already open can still be read after it has been deleted or replaced, so call Reopen before
+	// telling anyone that the slice is safe here. If the file is gone, Reopen or the next read fails.
+	Reopen(manifest.Hash) error
+
 	// Watch calls f for each later event, in order, until stop is called. No lock is held during
 	// the call, so f may use the Reader. It must not block for long, because other events wait
 	// behind it. An event arrives some time after the change that it reports, and a few may arrive
@@ -117,6 +122,8 @@ type Store struct {
 	copying map[manifest.Hash]int
 	// unread holds the files that Recover tries again.
 	unread map[manifest.Hash]*unreadFile
+	// writeFailure is the latest failure to write to the disk, unless a slice has been saved since.
+	writeFailure writeFailure
 }
 
 // Open opens or creates the store in dir, and recovers the chunks of slices

@@ -21,13 +21,20 @@ func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	}
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
+	s.drop(func() []*entry {
+		if e := s.index.entries[slice.Hash]; e != nil && e.state == abandoned && !sameShape(e.slice, slice) {
+			return []*entry{e}
+		}
+		return nil
+	})
 	s.mu.Lock()
-	have, err = s.index.resume(slice.Hash, !evict)
+	have, err = s.index.resume(slice, !evict)
 	s.mu.Unlock()
 	if errors.Is(err, ErrMissing) {
 		err = s.makeRoom(room{capBytes: int64(slice.Bytes), diskBytes: int64(slice.Bytes)}, evict && s.opts.Evict)
 		if err == nil {
 			err = s.create(hashes, !evict)
+			s.noteWriteError(err)
 		}
 	}
 	if diskFull(err) {
@@ -84,10 +91,11 @@ func (s *Store) Put(run manifest.Run) (isWhole bool, err error) {
 	if alreadyStored {
 		return have == allChunks(slice), nil
 	}
-	err = s.use(slice.Hash, manifest.ChunkSet{}, func(h *handle) error {
+	err = s.use(slice, manifest.ChunkSet{}, func(h *handle) error {
 		offset, _ := slice.Span(run.First(), 1)
 		_, err := h.file.WriteAt(run.Bytes(), int64(offset))
 		isWhole, err = s.record(h.entry, run.Chunks(), err)
+		s.noteWriteError(err)
 		return err
 	})
 	return isWhole, err

@@ -35,6 +35,7 @@ func (t *Tracker) followMetadata() {
 	}
 	t.index.SetSeeds(catalog.Seeds)
 	t.index.SetEnrolment(enrolmentOf(catalog.Access))
+	t.planner.Policy.KeepsSurplus = !catalog.Evicts()
 	t.index.SetModels(layouts...)
 	for _, m := range t.index.Models() {
 		entry, _ := catalog.Model(m.Layout.ID())

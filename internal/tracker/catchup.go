@@ -77,6 +77,9 @@ func (c *catchUp) noteShed(now time.Time, shed, peers int) {
 	}
 }
 
+// overdue reports whether the tracker has just woken from a long pause, and has yet to notice.
+func (c *catchUp) overdue(now time.Time) bool { return now.Sub(c.looked) > longPause }
+
 // mayPlan reports whether the index is complete enough for the tracker to order copies.
 func (c *catchUp) mayPlan(now time.Time) bool { return c.done && !now.Before(c.settled) }
 
@@ -107,7 +110,7 @@ func (c *catchUp) ready(now time.Time, presence int) bool {
 
 	// Half of the donors have gone silent together. It is less likely that they have all died than that the
 	// tracker has been cut off from them.
-	stalled := gap > wire.Silence-wire.Heartbeat
+	stalled := gap > longPause
 	cutOff := most >= fewest && 2*presence < most && now.Sub(c.cutOff) >= cutOffGap
 	if cutOff {
 		c.cutOff = now

@@ -70,10 +70,12 @@ func (t *Tracker) TimeOutAudits(gap time.Duration) int {
 	return len(audits)
 }
 
-// Measure does the part of a tick that follows the models' shortfalls.
+// Measure does the parts of a tick that show the tracker to be running, and that follow the models' shortfalls.
 func (t *Tracker) Measure() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.stallDetector.noteTick(time.Now(), true, false)
+	t.catchUp.looked = time.Now()
 	t.shortfalls.watch(time.Now(), t.state.Ready)
 }
 

@@ -63,8 +63,8 @@ func TestStatusSaysWhenAModelWillBeReady(t *testing.T) {
 		report := func(held []uint32) *wire.Report {
 			return &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping, DiskBytes: m.Bytes()}, News: []wire.News{{Model: m.ID(), Held: held}}}
 		}
-		join(t, tr, 2, vouched(2), report(all))
-		join(t, tr, 3, vouched(3), report(all))
+		first := join(t, tr, 2, vouched(2), report(all))
+		second := join(t, tr, 3, vouched(3), report(all))
 		if status := tr.Status(); status.Lack.Bytes != m.Bytes() || status.Lack.Donors != 1 || status.Models[0].ReadyInS != 0 {
 			t.Errorf("with two donors, status is %+v", status)
 		}
@@ -76,6 +76,8 @@ func TestStatusSaysWhenAModelWillBeReady(t *testing.T) {
 		go tr.Serve(t.Context(), &stream{n: 4, Reader: r})
 		wire.Write(w, vouched(4))
 		for i := range seconds + 1 {
+			wire.Write(first, report(nil))
+			wire.Write(second, report(nil))
 			wire.Write(w, report(all[:i]))
 			synctest.Wait()
 			tr.Measure()

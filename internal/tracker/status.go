@@ -3,6 +3,7 @@ package tracker
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -21,17 +22,21 @@ func (t *Tracker) Status() (status wire.Status) {
 
 func (t *Tracker) status() wire.Status {
 	listed := t.cfg.Metadata.Catalog().Models
-	lack := t.shortfalls.lack(listed, t.state.Ready)
+	now := time.Now()
+	ready := t.state.Ready && !t.catchUp.overdue(now)
+	unheard := t.unheardDonors(now)
+	lack := t.shortfalls.lack(listed, ready)
 	status := wire.Status{
-		Models:         t.shortfalls.modelStatuses(listed, t.state.Ready, lack.Bytes == 0),
+		Models:         t.shortfalls.modelStatuses(listed, unheard, ready, lack.Bytes == 0),
 		Lack:           lack,
 		Peers:          []wire.Census{},
-		Ready:          t.state.Ready,
+		Ready:          ready,
 		CatalogVersion: t.state.CatalogVersion,
 		Networks:       t.index.Counted().Networks(),
 		Orders:         t.index.Tasks(),
 		Versions:       t.versions(),
 		Enrols:         t.index.Enrols(),
+		KeepsSurplus:   t.planner.Policy.KeepsSurplus,
 		Enrolled:       t.cfg.Metadata.Catalog().EnrolledInvites(),
 	}
 	var census [wire.Tracker + 1][wire.ReachSymmetric + 1]int
@@ -49,7 +54,7 @@ func (t *Tracker) status() wire.Status {
 		if p.Active() && p.OnProbation() {
 			status.Newcomers++
 		}
-		if p.Counted() {
+		if p.Counted() && !unheard[p] {
 			status.Donors++
 		}
 		if t.index.Uncounted().Has(p) {
@@ -61,7 +66,7 @@ func (t *Tracker) status() wire.Status {
 		// Until a model is published no donor can pass probation, so every donor's disk is counted.
 		mayCount := p.Active() && (p.Enrolled() || !status.Enrols)
 		awaitsFirstModel := mayCount && len(status.Models) == 0
-		if p.Counted() || awaitsFirstModel {
+		if (p.Counted() && !unheard[p]) || awaitsFirstModel {
 			status.DiskBytes += min(p.DiskBytes, maxBelievedBytes)
 			status.FreeBytes += min(p.FreeBytes, maxBelievedBytes)
 		}
@@ -88,17 +93,18 @@ func (sm *shortfallMonitor) lack(listed []catalog.Model, caughtUp bool) wire.Lac
 	if !caughtUp {
 		return wire.Lack{}
 	}
-	var modelBytes int64
+	// A donor stores a slice once, however many models have it.
+	modelBytes := -sm.index.RepeatedBytes()
 	for _, m := range listed {
 		modelBytes += m.Bytes
 	}
 	return placement.Lack(sm.index, modelBytes)
 }
 
-func (sm *shortfallMonitor) modelStatuses(listed []catalog.Model, caughtUp, enoughDisk bool) []wire.ModelStatus {
+func (sm *shortfallMonitor) modelStatuses(listed []catalog.Model, doubted placement.Doubted, caughtUp, enoughDisk bool) []wire.ModelStatus {
 	models := []wire.ModelStatus{}
 	for _, entry := range listed {
-		status := sm.modelStatus(entry, caughtUp)
+		status := sm.modelStatus(entry, doubted, caughtUp)
 		status.Name = entry.Name
 		hopeful := enoughDisk && status.AtRisk > 0 && status.ByCause[wire.CauseNoSource] == 0
 		if s := sm.byModel[entry.ID()]; s != nil && hopeful {
@@ -109,13 +115,13 @@ func (sm *shortfallMonitor) modelStatuses(listed []catalog.Model, caughtUp, enou
 	return models
 }
 
-func (sm *shortfallMonitor) modelStatus(entry catalog.Model, caughtUp bool) wire.ModelStatus {
+func (sm *shortfallMonitor) modelStatus(entry catalog.Model, doubted placement.Doubted, caughtUp bool) wire.ModelStatus {
 	i := slices.IndexFunc(sm.index.Models(), func(m *index.Model) bool { return m.Layout.ID() == entry.ID() })
 	switch {
 	case i >= 0 && caughtUp:
-		return placement.Diagnose(sm.index, sm.index.Models()[i])
+		return doubted.Diagnose(sm.index, sm.index.Models()[i])
 	case i >= 0:
-		return placement.Count(sm.index, sm.index.Models()[i])
+		return doubted.Count(sm.index, sm.index.Models()[i])
 	}
 	// No peer has yet sent the manifest, so none is known to have any of the model.
 	status := wire.ModelStatus{Slices: entry.Slices, Bytes: entry.Bytes, ByCopies: []int{entry.Slices}}

@@ -102,7 +102,15 @@ func TestSurplusMakesWayForANewModel(t *testing.T) {
 	if err := s.Folder.Withdraw("old"); err != nil {
 		t.Fatal(err)
 	}
-	s.Await("the withdrawn model's room has gone to the other", func() bool { return minOnDisk(fresh, donors) >= 6 })
+	s.Await("the withdrawn model's room counts as free", func() bool {
+		status := s.Trackers[0].Tracker.Status()
+		return len(status.Models) == 1 && status.AtRest && status.FreeBytes >= wire.Floor*old.Bytes()
+	})
+	if least := minOnDisk(old, donors); least < wire.Floor {
+		t.Errorf("the withdrawn model is down to %d copies, though no promised copy needed its room", least)
+	}
+	third := s.Publish("third", 10)
+	s.Await("the withdrawn model's room has gone to one that needs it", func() bool { return minOnDisk(third, donors) >= wire.Floor })
 }
 
 func TestCleanExitHandsOver(t *testing.T) {
@@ -269,5 +277,16 @@ func TestBoasterStopsCounting(t *testing.T) {
 	lists, err := chatter.TrackerClient.Lookup(t.Context(), []manifest.Ref{m.Ref(1)}, wire.ClassDemand)
 	if err != nil || len(lists[0]) != 1 || lists[0][0].ID != s.Seed.ID {
 		t.Errorf("sources are %v, %v; want only the seed", lists, err)
+	}
+}
+
+func TestModelsThatShareSlicesNeedRoomForThemOnlyOnce(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	s.Donors(3, 15)
+	s.Publish("m", 5)
+	s.PublishAs("m", "twin", 5)
+	if lack := s.AwaitRest(s.Trackers[0], 3, 2).Lack; lack.Bytes > 0 {
+		t.Errorf("every donor has every slice, and status says that %+v is lacking", lack)
 	}
 }

@@ -41,6 +41,9 @@ const (
 // KindVoucher is the kind of the message in which a tracker certifies that a donor has passed probation.
 const KindVoucher Kind = 56
 
+// KindVerified is the kind of the message in which a witness says that it has just verified a whole slice.
+const KindVerified Kind = 57
+
 // KindAttach is the kind of the first message that a peer sends to a stand-in.
 const KindAttach Kind = 96
 
@@ -107,6 +110,8 @@ func (k Kind) message() Message {
 		return new(Status)
 	case KindVoucher:
 		return new(Voucher)
+	case KindVerified:
+		return new(Verified)
 	case KindDenied:
 		return new(Denied)
 	case KindGetPeers:

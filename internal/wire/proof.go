@@ -13,6 +13,10 @@ type Challenge struct {
 	Spots []Spot
 	// Keeper means that the peer may answer only if it is a donor that intends to keep the slices.
 	Keeper bool
+	// Whole means that the asker will delete its own copies on the strength of the answer. The peer must read and
+	// verify all of each slice, must not be about to delete it, and says so with a Verified message before the proof.
+	// A Refuse message then ends the answer only if it is Busy.
+	Whole bool
 }
 
 // A Spot is a position in a slice, whose content a challenged peer must prove that it has.
@@ -30,4 +34,18 @@ func (m *Challenge) fields(c *codec) {
 		number(c, &s.Offset)
 	})
 	c.bool(&m.Keeper)
+	if c.ended() {
+		return
+	}
+	c.bool(&m.Whole)
 }
+
+// Verified says that the sender has just read all of a slice from its disk, found it sound, and is keeping it.
+type Verified struct {
+	Ref manifest.Ref
+}
+
+// Kind implements Message.
+func (*Verified) Kind() Kind { return KindVerified }
+
+func (m *Verified) fields(c *codec) { c.ref(&m.Ref) }

@@ -12,7 +12,8 @@ import (
 func samples() []wire.Message {
 	ref := manifest.Ref{Model: 1 << 63, Index: 7}
 	return slices.Concat(exchangeMessages(), trackerMessages(), rendezvousMessages(), []wire.Message{
-		&wire.Challenge{Spots: []wire.Spot{{Ref: ref, Offset: 21_299_999}}, Keeper: true},
+		&wire.Challenge{Spots: []wire.Spot{{Ref: ref, Offset: 21_299_999}}, Keeper: true, Whole: true},
+		&wire.Verified{Ref: ref},
 	})
 }
 
@@ -46,7 +47,7 @@ func trackerMessages() []wire.Message {
 		&wire.State{Ready: true, CatalogVersion: 3, CatalogConfirmed: true, Models: []manifest.ModelID{1, 2}, CatalogDigest: 1 << 63},
 		&wire.Catalog{Envelope: []byte("{}")},
 		&wire.Report{
-			Vitals:  wire.Vitals{UpBytesPerS: 1, Load: 0.25, Standing: wire.Leaving, Following: true, DiskBytes: 3, FreeBytes: 2},
+			Vitals:  wire.Vitals{UpBytesPerS: 1, Load: 0.25, Standing: wire.Leaving, Following: true, DiskBytes: 3, FreeBytes: 2, ObsoleteBytes: 1},
 			Ping:    true,
 			Traffic: []wire.Traffic{{Network: network, SentBytes: 1, ReceivedBytes: 2, WishedBytes: 3}},
 			News:    []wire.News{{Model: 1, Taken: []uint32{1}, Held: []uint32{2, 900}, Dropped: []uint32{3}, Failed: []uint32{4}, Used: []uint32{9, 5}}},

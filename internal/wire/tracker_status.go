@@ -51,6 +51,8 @@ type Status struct {
 
 	// Enrols says that only enrolled donors count. Otherwise any member can become a donor that counts.
 	Enrols bool `json:"enrols"`
+	// KeepsSurplus means that no surplus copy is deleted to make room, because the operator has not said whom to trust.
+	KeepsSurplus bool `json:"keeps_surplus"`
 	// Enrolled is how many enrolled invites there are. Each lets one donor count.
 	Enrolled int `json:"enrolled"`
 	// Uncounted is how many established donors keep copies that do not count.
@@ -193,6 +195,10 @@ func (m *Status) fields(c *codec) {
 		return
 	}
 	list(c, &m.Versions, MaxVersionCounts, (*codec).versionCount)
+	if c.ended() {
+		return
+	}
+	c.bool(&m.KeepsSurplus)
 }
 
 func (c *codec) modelStatus(m *ModelStatus) {

@@ -100,6 +100,9 @@ func found(p *plan.Plan, kit func(id int) string, hosts []string) (string, error
 	if err != nil {
 		return "", err
 	}
+	if err := folder.TrustEveryone(true); err != nil {
+		return "", err
+	}
 	invite, err := folder.Invite()
 	return invite.String(), err
 }

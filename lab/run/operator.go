@@ -70,6 +70,9 @@ func (s *swarm) newOperator(ctx context.Context, shared *site) (*operator, error
 	if err != nil {
 		return nil, err
 	}
+	if err := shared.folder.TrustEveryone(true); err != nil {
+		return nil, err
+	}
 	o.invite, err = shared.folder.Invite()
 	if err != nil {
 		return nil, err

@@ -180,6 +180,9 @@ func (s *swarm) launch() {
 	}
 	s.seed.start("--advertise", s.seed.host.Addr.String()+":4101")
 	s.invite = strings.TrimSpace(s.operate("invite"))
+	if !s.enrol {
+		s.operate("enrol", "--everyone")
+	}
 	for i, m := range slices.Concat(s.donors, s.chatters) {
 		if s.enrol && m.role == donor && m.misbehaviour == "" {
 			m.invite = strings.TrimSpace(s.operate("enrol", m.name))

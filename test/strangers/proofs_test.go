@@ -87,6 +87,7 @@ func TestOneStrangerCannotStopEvictions(t *testing.T) {
 		t.Run(fmt.Sprint("hostile ", hostile), func(t *testing.T) {
 			t.Parallel()
 			s := newSwarm(t)
+			s.trustEveryone(true)
 			old := s.publish("old", 1, small)
 			donors := s.donors(6, int64(old.Len()+8)*small.sliceBytes())
 			s.awaitCopies(old, donors, 5)

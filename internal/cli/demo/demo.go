@@ -11,9 +11,11 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -182,6 +184,14 @@ func (s *Swarm) generate() error {
 func (s *Swarm) publish(ctx context.Context, trackerAddr string) (model catalog.Model, err error) {
 	var made struct{ Invite string }
 	if err := s.do(ctx, &made, "seed", "init", trackerAddr); err != nil {
+		return model, err
+	}
+	// The demo's donors are its own.
+	folder, err := publish.Open(datadir.Dir(s.dir("seed")).Operator())
+	if err != nil {
+		return model, err
+	}
+	if err := folder.TrustEveryone(true); err != nil {
 		return model, err
 	}
 	// The demo publishes without a usage profile, because making one for a large model can take minutes.

@@ -150,7 +150,7 @@ func (p *Process) Status(context.Context) (control.Status, error) {
 }
 
 // Change applies a setting at once, or returns false if the setting needs a restart. An empty value means the default.
-func (p *Process) Change(_ context.Context, name, value string, force bool) (applied bool, _ error) {
+func (p *Process) Change(ctx context.Context, name, value string, force bool) (applied bool, _ error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	flag := p.cfg.Flags.Lookup(name)
@@ -170,7 +170,7 @@ func (p *Process) Change(_ context.Context, name, value string, force bool) (app
 	}
 	p.enforcer.Set(*p.cfg.Limits)
 	if force && p.donor != nil {
-		p.donor.Donor().Force()
+		p.donor.Donor().Force(ctx)
 	}
 	return true, nil
 }

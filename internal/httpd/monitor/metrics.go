@@ -35,7 +35,7 @@ func (s scrape) node(n node.Member) {
 		s.swarm(n.Tracker())
 	case *node.Seed:
 		s.peer(n.Peer)
-		s.add("damaged_slices", "Slices that the seed withholds because its files have changed or are missing.", float64(n.Origin().Damaged()))
+		s.add("damaged_slices", "Slices whose files on the seed have changed or are missing.", float64(n.Origin().Damaged()))
 	case *node.Donor:
 		s.peer(n.Peer)
 		s.store(n.Store())

@@ -87,6 +87,9 @@ func problemOfDonor(n *node.Donor) string {
 	if standing := n.Donor().Stats().Standing; standing != wire.Keeping {
 		return standing.String() + ", so its copies do not count"
 	}
+	if n.Store().WriteError() != nil {
+		return "the disk refuses writes, so this donor takes no new slices"
+	}
 	return ""
 }
 
@@ -101,7 +104,7 @@ func problemOfSeed(n *node.Seed) string {
 	case n.LacksRecords():
 		return "the files with a model's hashes are damaged or missing; publish it again"
 	case n.Origin().Damaged() > 0:
-		return "some slices are damaged; restore the model's files"
+		return "some slices are damaged or missing; restore the model's files"
 	}
 	return ""
 }

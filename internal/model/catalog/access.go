@@ -37,6 +37,9 @@ type Access struct {
 	// Enrolled lists the named invites whose donors the operator trusts. A revoked invite stays on
 	// the list, because an empty list would make the copies of untrusted donors count again.
 	Enrolled []Key `json:"enrolled,omitempty"`
+	// TrustsEveryone means that the operator trusts all who can join not to lie about their copies.
+	// It matters only while no invite is enrolled.
+	TrustsEveryone bool `json:"trusts_everyone,omitempty"`
 }
 
 // bans reports whether a peer is banned, by its id or by its address.
@@ -57,6 +60,11 @@ func (a Access) Honours(ticket Key) bool {
 // Enrols reports whether the swarm uses enrolment. If it does, only enrolled donors count toward a
 // slice's minimum number of copies, and only they can confirm that a copy is safe to delete.
 func (a Access) Enrols() bool { return len(a.Enrolled) > 0 }
+
+// Evicts reports whether donors may delete surplus copies to make room for others. Anyone can pose
+// as many donors and make real copies look like surplus, so the operator must first say whom to
+// trust.
+func (a Access) Evicts() bool { return a.Enrols() || a.TrustsEveryone }
 
 // IsEnrolled reports whether the invite with this ticket is enrolled, and has not been revoked.
 func (a Access) IsEnrolled(ticket Key) bool {

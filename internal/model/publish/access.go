@@ -130,6 +130,7 @@ func (f *Folder) Enrol(name string) (catalog.Invite, error) {
 	}
 	return f.updateInvite(name, func(d *draft, key catalog.Key) error {
 		d.Enrolled = union(d.Enrolled, key)
+		d.TrustsEveryone = false
 		return nil
 	})
 }
@@ -158,6 +159,18 @@ func (f *Folder) Unenrol(name string) error {
 			return fmt.Errorf("the invite %v is not enrolled", key)
 		}
 		d.Enrolled = without(d.Enrolled, key)
+		return nil
+	})
+}
+
+// TrustEveryone says whether any donors' word can have surplus copies deleted, while no invite is
+// enrolled.
+func (f *Folder) TrustEveryone(trust bool) error {
+	return f.update(func(d *draft) error {
+		if trust && d.Enrols() {
+			return errors.New("some donors are enrolled, so only they are trusted; first remove each with `kestrel enrol --remove NAME`")
+		}
+		d.TrustsEveryone = trust
 		return nil
 	})
 }

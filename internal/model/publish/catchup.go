@@ -111,6 +111,9 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c.Revoked = mergeSets(nil, ours.Revoked, theirs.Revoked)
 	c.Invites = without(mergeSets(nil, ours.Invites, theirs.Invites), c.Revoked...)
 	c.Enrolled = mergeSets(base.Enrolled, ours.Enrolled, theirs.Enrolled)
+	if theirs.TrustsEveryone == base.TrustsEveryone {
+		c.TrustsEveryone = ours.TrustsEveryone
+	}
 	c.Seeds = mergeSets(base.Seeds, ours.Seeds, theirs.Seeds)
 	c.SeedAddrs = mergeMaps(base.SeedAddrs, ours.SeedAddrs, theirs.SeedAddrs)
 	maps.DeleteFunc(c.SeedAddrs, func(id wire.PeerID, _ string) bool { return !slices.Contains(c.Seeds, id) })
@@ -204,6 +207,9 @@ func facts(c catalog.Catalog) (lines []string) {
 	}
 	for _, key := range c.Enrolled {
 		say("enrolment of invite %v", key)
+	}
+	if c.TrustsEveryone {
+		say("trust in every donor")
 	}
 	if !c.Closed {
 		say("invite %s", PublicInvite)

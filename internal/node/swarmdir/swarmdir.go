@@ -21,6 +21,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -115,6 +116,22 @@ func InUse(nodeDir, exceptSwarmDir string) (manifests []*manifest.Manifest, _ er
 		manifests = append(manifests, found...)
 	}
 	return manifests, nil
+}
+
+// Swarms returns the root keys of the swarms that have files in nodeDir. Files whose swarm cannot be told are taken to be
+// the current swarm's.
+func Swarms(nodeDir string, current catalog.Key) (roots []catalog.Key) {
+	entries, _ := os.ReadDir(filepath.Join(nodeDir, swarmsDir)) // The folder is missing if the node has never run.
+	for _, entry := range entries {
+		var root catalog.Key
+		if root.UnmarshalText([]byte(entry.Name())) == nil {
+			roots = append(roots, root)
+		}
+	}
+	if owner, found := flatOwner(nodeDir, current); found && !slices.Contains(roots, owner) {
+		roots = append(roots, owner)
+	}
+	return roots
 }
 
 // flatOwner returns the swarm whose files an earlier version of Kestrel left directly in nodeDir, if there are any. If

@@ -1,21 +1,23 @@
 // Package audit lets one node make another show that it has some slices.
 //
 // The examiner names a random byte of each slice. The answer is the kilobyte around that byte, with the hashes that tie it
-// to the manifest, which is under 3 kB in all. Trackers audit peers this way. Before a donor deletes a copy,
-// it examines the other holders in the same way, and those are called its witnesses.
+// to the manifest, which is under 3 kB in all. Trackers audit peers this way.
 //
 // A proof shows that the peer could produce the bytes in time, not that they came from its own disk. It finds slices that are
 // absent, but seldom one that has a few bad bytes. The holder finds those by reading its own disk (package donor).
+//
+// Before a donor deletes a copy, it asks more of other holders, which are called its witnesses. A witness reads and verifies all
+// of that very slice before it gives the proof, and refuses if it is about to delete the slice itself.
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -30,6 +32,9 @@ const maxPathBytes = 4096
 // ErrDisproved reports a peer that lacks a slice, or sent wrong bytes. Other
 // errors say nothing about what the peer has.
 var ErrDisproved = errors.New("the audit shows that the peer does not have the slice")
+
+// errRefused reports a peer that says that it lacks a slice, or will not vouch for it.
+var errRefused = fmt.Errorf("%w", ErrDisproved)
 
 // ExcusedError reports a peer that declined to prove a slice just now, because it
 // is asked too often or has only just dropped the slice. It does not count as a failed audit.
@@ -47,6 +52,8 @@ type Claim struct {
 	Samples []Sample
 	// Keeper means that the peer must also be a donor that intends to keep the slices.
 	Keeper bool
+	// Patience, unless it is zero, is how long the peer may take to accept the connection, and then over each sample.
+	Patience time.Duration
 }
 
 // Sample is a slice that is checked in an audit. The peer must send one randomly chosen piece of it, of LeafBytes.
@@ -57,42 +64,43 @@ type Sample struct {
 
 // Examine returns nil if the peer proves the whole claim.
 func Examine(ctx context.Context, host *network.Host, claim Claim) error {
-	_, err := ExamineWitness(ctx, host, claim)
-	return err
+	return challenge(ctx, host, claim, false, func(_ network.Conn, _ Sample, verdict error) error { return verdict })
 }
 
-// ExamineWitness checks a claim as Examine does, and also returns the key of the named invite that the peer presented in its handshake.
-func ExamineWitness(ctx context.Context, host *network.Host, claim Claim) (invite catalog.Key, _ error) {
+// challenge asks a peer for a proof of each sample, and passes the verdict on each to heard, until that returns an error.
+func challenge(ctx context.Context, host *network.Host, claim Claim, whole bool, heard func(network.Conn, Sample, error) error) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
+	patience := cmp.Or(claim.Patience, Timeout)
+	impatience := time.AfterFunc(patience, cancel)
+	defer impatience.Stop()
 	conn, err := host.Dial(ctx, claim.Peer, network.Proof, network.DialOptions{})
 	if err != nil {
-		return catalog.Key{}, err
+		return err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	return catalog.Key(conn.Ticket()), examine(conn, claim)
-}
 
-func examine(conn network.Conn, claim Claim) error {
-	challenge := &wire.Challenge{Keeper: claim.Keeper}
+	m := &wire.Challenge{Keeper: claim.Keeper, Whole: whole}
 	for _, s := range claim.Samples {
-		challenge.Spots = append(challenge.Spots, wire.Spot{Ref: s.Ref, Offset: rand.IntN(s.Slice.Bytes)})
+		m.Spots = append(m.Spots, wire.Spot{Ref: s.Ref, Offset: rand.IntN(s.Slice.Bytes)})
 	}
-	if err := wire.Write(conn, challenge); err != nil {
+	if err := wire.Write(conn, m); err != nil {
 		return err
 	}
 	r := wire.NewReader(conn)
 	for i, s := range claim.Samples {
-		if err := checkAnswer(r, s, challenge.Spots[i].Offset); err != nil {
+		impatience.Reset(patience)
+		if err := heard(conn, s, checkAnswer(r, s, m.Spots[i].Offset, whole)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// checkAnswer reads the peer's answer for one sample, and returns nil if it is a valid proof.
-func checkAnswer(r *wire.Reader, s Sample, offset int) error {
+// checkAnswer reads the peer's answer for one sample, and returns nil if it is a valid proof. If whole is set, the peer must also
+// say that it has verified all of the slice.
+func checkAnswer(r *wire.Reader, s Sample, offset int, whole bool) error {
 	r.FieldLimit = maxPathBytes
 	r.Weights = func(_ *wire.Chunks, n int) ([]byte, error) {
 		if n > LeafBytes {
@@ -102,26 +110,40 @@ func checkAnswer(r *wire.Reader, s Sample, offset int) error {
 	}
 
 	var p proof
-	for range 2 {
+	verified := false
+	for hashed := false; ; {
 		m, err := r.Read()
 		if err != nil {
 			return err
 		}
 		switch m := m.(type) {
+		case *wire.Verified:
+			if verified || m.Ref != s.Ref {
+				return ErrDisproved
+			}
+			verified = true
 		case *wire.Hashes:
+			if hashed {
+				return ErrDisproved
+			}
+			hashed = true
 			p.path = m.Data
 		case *wire.Chunks:
 			p.leaf = m.Data
 			if !p.proves(s.Slice, offset) {
 				return fmt.Errorf("%w: checking its sample of slice %v: %w", ErrDisproved, s.Ref, manifest.ErrMismatch)
 			}
+			if whole && !verified {
+				return errOldWitness
+			}
 			return nil
 		case *wire.Refuse:
 			if m.Busy {
 				return &ExcusedError{s.Ref}
 			}
+			return errRefused
+		default:
 			return ErrDisproved
 		}
 	}
-	return ErrDisproved
 }

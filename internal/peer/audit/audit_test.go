@@ -30,7 +30,7 @@ func (w weights) prove(offset int) proof {
 }
 
 func (w weights) judge(answer []byte, offset int) error {
-	return checkAnswer(wire.NewReader(bytes.NewReader(answer)), Sample{Slice: w.hashes.Slice()}, offset)
+	return checkAnswer(wire.NewReader(bytes.NewReader(answer)), Sample{Slice: w.hashes.Slice()}, offset, false)
 }
 
 func frames(messages ...wire.Message) (buf []byte) {

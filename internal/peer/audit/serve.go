@@ -21,23 +21,45 @@ const (
 	sampleBurst = 64
 )
 
+// A witness reads whole slices, which has a limit of its own for each subnet. A slice counts as one read for each readBytes that
+// it has, or part of that.
+const (
+	readBytes = 2 << 20
+	readsPerS = 10
+	readBurst = 512
+)
+
+// scanBytes is roughly how much a witness reads at a time.
+const scanBytes = 1 << 20
+
+// Node describes the node that answers challenges.
+type Node struct {
+	// Keeper reports whether it is a donor that intends to keep its slices.
+	Keeper func() bool
+	// Checking reports whether it is a donor that has not yet verified what it found on its disk.
+	Checking func() bool
+	// Deleting reports whether it may be about to delete a slice.
+	Deleting func(manifest.Hash) bool
+	// Dropped reports whether it has lately deleted a slice.
+	Dropped func(manifest.Hash) bool
+}
+
 // prover answers audits, by sending proofs that this node has the slices that were asked about.
 type prover struct {
 	meta     *metadata.Store
 	holdings store.Reader
-	keeper   func() bool
-	checking func() bool
-	dropped  func(manifest.Hash) bool
-	limiter  *network.SubnetLimiter
+	node     Node
+	samples  *network.SubnetLimiter
+	reads    *network.SubnetLimiter
 }
 
-// Serve makes host answer challenges from the slices in holdings. The three functions describe the node:
-//
-//   - keeper reports whether it is a donor that intends to keep its slices;
-//   - checking reports whether it is a donor that has not yet verified what it found on its disk;
-//   - dropped reports whether it has lately deleted a slice.
-func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, keeper, checking func() bool, dropped func(manifest.Hash) bool) {
-	p := &prover{meta, holdings, keeper, checking, dropped, network.NewSubnetLimiter(samplesPerS, sampleBurst)}
+// Serve makes host answer challenges from the slices in holdings.
+func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, node Node) {
+	p := &prover{
+		meta: meta, holdings: holdings, node: node,
+		samples: network.NewSubnetLimiter(samplesPerS, sampleBurst),
+		reads:   network.NewSubnetLimiter(readsPerS, readBurst),
+	}
 	host.Handle(network.Proof, p.serve)
 }
 
@@ -48,7 +70,16 @@ func (p *prover) serve(conn network.Conn) {
 	r.FieldLimit = maxChallengeBytes
 	r.Weights = wire.RefuseWeights
 	m, _ := r.Read()
-	if c, ok := m.(*wire.Challenge); ok && wire.Write(conn, p.answer(conn, c)...) == nil {
+	var err error
+	switch c, ok := m.(*wire.Challenge); {
+	case !ok:
+		return
+	case c.Whole:
+		err = p.testify(conn, c)
+	default:
+		err = wire.Write(conn, p.answer(conn, c)...)
+	}
+	if err == nil {
 		_, _ = r.Read() // Wait for the other end to hang up, since closing first could cut the answer short.
 	}
 }
@@ -58,33 +89,82 @@ func (p *prover) serve(conn network.Conn) {
 func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.Message) {
 	fromTracker := slices.ContainsFunc(p.meta.Trackers(), func(t wire.Peer) bool { return t.ID == from.Remote() })
 	// A donor that is still checking its disk has promised nothing yet, so a tracker must not count a missing slice as a failed audit.
-	unvouched := fromTracker && p.checking()
+	unvouched := fromTracker && p.node.Checking()
 	for _, spot := range c.Spots {
-		if !fromTracker && !p.limiter.Allow(from.Subnet()) {
+		if !fromTracker && !p.samples.Allow(from.Subnet()) {
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})
 		}
 		slice, ok := p.meta.Slice(spot.Ref)
-		held := ok && p.holdings.Durable(slice.Hash)
-		justDropped := ok && !held && p.dropped(slice.Hash)
+		justDropped := ok && !p.holdings.Durable(slice.Hash) && p.node.Dropped(slice.Hash)
 		if fromTracker && justDropped {
 			// This node has just dropped the slice, and the tracker sent its audit before it got the report of that. So the audit
 			// must not count as failed.
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})
 		}
-		notAKeeper := c.Keeper && !p.keeper()
-		holdsSpot := held && spot.Offset < slice.Bytes
-		if !holdsSpot || notAKeeper {
+		// A donor of protocol version 8 or older asks for a keeper, but not for the whole slice, before it deletes a copy.
+		if !ok || (c.Keeper && !p.keeps(c, slice)) {
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched})
 		}
-		made, err := p.read(slice, spot.Offset)
+		proved, err := p.prove(slice, spot)
 		if err != nil {
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched})
 		}
-		messages = append(messages,
-			&wire.Hashes{Ref: spot.Ref, Data: made.path},
-			&wire.Chunks{Ref: spot.Ref, First: spot.Offset / slice.ChunkBytes, Count: 1, Data: made.leaf})
+		messages = append(messages, proved...)
 	}
 	return messages
+}
+
+// testify answers a donor that wants to delete its own copies. Each slice's answer is sent as soon as the slice has been read.
+func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
+	for _, spot := range c.Spots {
+		if !p.reads.Allow(to.Subnet()) {
+			return wire.Write(to, &wire.Refuse{Ref: spot.Ref, Busy: true})
+		}
+		answer := []wire.Message{&wire.Refuse{Ref: spot.Ref}}
+		if slice, ok := p.meta.Slice(spot.Ref); ok && p.keeps(c, slice) {
+			p.reads.Charge(to.Subnet(), (slice.Bytes-1)/readBytes)
+			// The last step is to ask again whether the slice is kept, because its deletion may have begun during the reading.
+			if proved, err := p.prove(slice, spot); err == nil && p.verify(slice) == nil && p.keeps(c, slice) {
+				answer = append([]wire.Message{&wire.Verified{Ref: spot.Ref}}, proved...)
+			}
+		}
+		if err := wire.Write(to, answer...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keeps reports whether the challenger may rely on this node's copy of a slice. A deletion that ends between the checks has made
+// the slice cease to be durable, so that check comes last.
+func (p *prover) keeps(c *wire.Challenge, slice manifest.Slice) bool {
+	qualifies := !c.Keeper || p.node.Keeper()
+	return qualifies && !p.node.Deleting(slice.Hash) && p.holdings.Durable(slice.Hash)
+}
+
+// prove returns the messages that prove one position in a slice, from the file that has the slice's name now.
+func (p *prover) prove(slice manifest.Slice, spot wire.Spot) ([]wire.Message, error) {
+	if !p.holdings.Durable(slice.Hash) || spot.Offset >= slice.Bytes {
+		return nil, store.ErrMissing
+	}
+	if err := p.holdings.Reopen(slice.Hash); err != nil {
+		return nil, err
+	}
+	made, err := p.read(slice, spot.Offset)
+	return []wire.Message{
+		&wire.Hashes{Ref: spot.Ref, Data: made.path},
+		&wire.Chunks{Ref: spot.Ref, First: spot.Offset / slice.ChunkBytes, Count: 1, Data: made.leaf},
+	}, err
+}
+
+// verify reads all of a slice. The holdings check every chunk that is read against its hash.
+func (p *prover) verify(slice manifest.Slice) (err error) {
+	step := max(scanBytes/slice.ChunkBytes, 1)
+	var buf []byte
+	for first := 0; first < slice.Chunks() && err == nil; first += step {
+		buf, err = p.holdings.ReadChunks(slice, first, min(step, slice.Chunks()-first), buf)
+	}
+	return err
 }
 
 // read makes the proof for one position in a slice, from the chunk that is on the disk.

@@ -2,7 +2,7 @@
 //
 // A donor fetches the slices that its tracker assigns. The store and the tracker client make sure that a slice is reported
 // only once it is verified and safely on the disk. Trackers may be wrong, or may disagree, so the donor checks
-// for itself that other copies exist before it deletes a slice.
+// for itself that other copies exist before it deletes a slice. The file witness.go has that rule.
 package donor
 
 import (
@@ -11,6 +11,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
@@ -37,7 +39,7 @@ type Config struct {
 	Log *slog.Logger
 
 	// OfOtherSwarm, if it is set, reports whether a slice was donated to another swarm.
-	// Such a slice is deleted when its disk space is needed, but never just because it is old.
+	// No witness can be found for such a slice here, so it is deleted only if the owner forces that.
 	OfOtherSwarm func(manifest.Hash) bool
 }
 
@@ -51,13 +53,18 @@ type Donor struct {
 	// examine is a lock that is held while other donors prove their copies of a slice that this donor is to delete, so that
 	// deletions take turns.
 	examine sync.Mutex
-	// shedding is held for one round of deleting slices to get under the disk cap.
-	shedding sync.Mutex
+	// removing is held while slices are shed, so that no more are deleted than the owner's limits need.
+	removing sync.Mutex
 	silent   silentWitnesses
 
+	// unwritable limits the warnings that the disk refuses writes.
+	unwritable rate.Sometimes
+
 	stored, evicted, failed atomic.Int64
-	// forced means that the owner wants the disk cap kept even if the swarm's last copies must be deleted.
-	forced atomic.Bool
+	// vacating means that the owner wants all the disk back.
+	vacating atomic.Bool
+	// belowHeadroom means that the donor is deleting slices until the disk has its headroom free again.
+	belowHeadroom atomic.Bool
 
 	mu sync.Mutex
 	// busy holds the slices for which an order is being carried out.
@@ -71,15 +78,27 @@ func New(cfg Config) *Donor {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	cfg.Trackers.SetSpace(cfg.Store.Usage)
-	return &Donor{
+	d := &Donor{
 		cfg:      cfg,
 		started:  time.Now(),
 		verifier: newVerifier(cfg.Store, cfg.Log),
 		released: make(chan struct{}, 1),
 		busy:     make(map[manifest.Ref]bool),
 		stopWork: func() {},
+
+		unwritable: rate.Sometimes{Interval: warnEvery},
 	}
+	cfg.Trackers.SetSpace(d.space)
+	return d
+}
+
+// space returns the room that the donor offers to the trackers. It offers none while its disk refuses writes.
+func (d *Donor) space() store.Space {
+	space := d.cfg.Store.Space()
+	if d.cfg.Store.WriteError() != nil {
+		space.LimitBytes = min(space.LimitBytes, space.UsedBytes)
+	}
+	return space
 }
 
 // Run checks the disk, and then takes orders until ctx ends.
@@ -94,6 +113,7 @@ func (d *Donor) Run(ctx context.Context) error {
 
 	running.Go(func() {
 		d.verifyDisk(work)
+		d.warnOfOtherSwarms()
 		d.verifier.readAllAfterDamage(work)
 	})
 	running.Go(func() { d.followCatalog(ctx) })
@@ -202,6 +222,11 @@ func (d *Donor) fetch(ctx context.Context, class wire.Class, refs []manifest.Ref
 	d.cfg.Trackers.Taking(refs...)
 	if err := d.cfg.Fetcher.Fetch(ctx, class, refs...); err != nil {
 		d.cfg.Log.Debug("could not fetch slices that a tracker assigned", "class", class, "slices", len(refs), "error", err)
+		if err := d.cfg.Store.WriteError(); err != nil {
+			d.unwritable.Do(func() {
+				d.cfg.Log.Warn("this donor takes no new slices, because its disk refuses writes", "error", err)
+			})
+		}
 	}
 	_ = d.cfg.Store.Sync(ctx) // If the sync fails, the slices are not durable, and are reported as failed below.
 	for _, ref := range refs {

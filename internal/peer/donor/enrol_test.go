@@ -26,7 +26,8 @@ func awaitWhole(s *trackertest.Swarm, m *manifest.Manifest, donors []*trackertes
 // impersonateWitness makes a donor vouch for its copies, although it knows that it may not.
 func impersonateWitness(d *trackertest.Node) {
 	never := func() bool { return false }
-	audit.Serve(d.Host, d.Metadata, d.Holdings, func() bool { return true }, never, func(manifest.Hash) bool { return false })
+	none := func(manifest.Hash) bool { return false }
+	audit.Serve(d.Host, d.Metadata, d.Holdings, audit.Node{Keeper: func() bool { return true }, Checking: never, Deleting: none, Dropped: none})
 }
 
 // The tracker is stopped, and the test gives the orders that a hostile one would.
@@ -86,7 +87,7 @@ func TestOnlyAnEnrolledDonorLetsAnotherShedALastCopy(t *testing.T) {
 	impersonateWitness(stranger)
 
 	claim := audit.Claim{Peer: stranger.Host.Self(), Samples: []audit.Sample{{Ref: m.Ref(0), Slice: m.Slice(0)}}, Keeper: true}
-	if donor.ExamineWitness(alice.Donor, t.Context(), claim) == nil {
+	if testimony, err := donor.ExamineWitness(alice.Donor, t.Context(), claim); err == nil || len(testimony.Proved) > 0 {
 		t.Error("a donor that is not enrolled would do as a witness")
 	}
 	stranger.Store.SetLimits(1, 0)

@@ -23,6 +23,7 @@ const (
 // evict deletes a slice if wire.Floor different donors have just proved their copies, and reports whether the slice is gone.
 // Those witnesses must outrank this donor for the slice, so two donors can never each rely on the other's copy. The tracker is not
 // trusted: it only says whom to ask. Where donors are enrolled, this donor checks each witness's invite against the signed catalogue.
+// Where the operator has not said whom to trust, the witnesses may all be one stranger with no disk, so nothing is evicted.
 func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 	d.examine.Lock() // Evictions take turns, because a home router has few connections to spare.
 	yield := sync.OnceFunc(d.examine.Unlock)
@@ -34,6 +35,9 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 
 	self := d.cfg.Host.Self().ID
 	signed := d.cfg.Metadata.Catalog()
+	if !signed.Evicts() {
+		return false
+	}
 	belowAll := !signed.MayWitness(d.cfg.Metadata.Ticket())
 	var claims []audit.Claim
 	for _, w := range e.Witnesses {
@@ -44,7 +48,12 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 			claims = append(claims, audit.Claim{Peer: w, Samples: []audit.Sample{{Ref: e.Ref, Slice: slice}}, Keeper: true})
 		}
 	}
-	if !d.enoughProofs(ctx, signed.Access, claims, yield) {
+	if len(claims) < wire.Floor {
+		return false
+	}
+	defer d.cfg.Trackers.Deleting(slice.Hash)()
+	proofs := d.gatherProofs(ctx, signed.Access, claims, yield)
+	if len(proofs) < wire.Floor {
 		return false
 	}
 	if d.cfg.Metadata.Catalog().Version != signed.Version {
@@ -52,21 +61,20 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 		// its own copy on the strength of this one.
 		return false
 	}
-	d.cfg.Store.Remove(slice.Hash)
-	return true
+	return d.removeOn(slice.Hash, proofs...)
 }
 
-// enoughProofs reports whether three (wire.Floor) of the given donors prove that they have a slice. It examines only that many of
-// these witnesses at once. If some are late, it calls yield, so that other evictions can go on, and examines further witnesses in
+// gatherProofs returns the testimony of up to three (wire.Floor) of the given donors that they have a slice. It examines only that
+// many witnesses at once. If some are late, it calls yield, so that other evictions can go on, and examines further witnesses in
 // their place.
-func (d *Donor) enoughProofs(ctx context.Context, access catalog.Access, claims []audit.Claim, yield func()) bool {
+func (d *Donor) gatherProofs(ctx context.Context, access catalog.Access, claims []audit.Claim, yield func()) (proofs []audit.Testimony) {
 	// All the donors that are asked to prove their copies share one deadline, so that the first proof is still recent when the last
 	// one arrives.
 	ctx, cancel := context.WithTimeout(ctx, audit.Timeout)
 	defer cancel()
 	type verdict struct {
+		audit.Testimony
 		witness wire.PeerID
-		invite  catalog.Key
 		err     error
 	}
 	verdicts := make(chan verdict, len(claims))
@@ -76,16 +84,13 @@ func (d *Donor) enoughProofs(ctx context.Context, access catalog.Access, claims 
 	// to count.
 	invites := make(map[catalog.Key]bool)
 	wanted := wire.Floor
-	for proved := 0; proved < wire.Floor; {
-		if proved+len(pending)+len(claims) < wire.Floor {
-			return false
-		}
-		for ; proved+len(pending) < wanted && len(claims) > 0; claims = claims[1:] {
+	for len(proofs) < wire.Floor && len(proofs)+len(pending)+len(claims) >= wire.Floor {
+		for ; len(proofs)+len(pending) < wanted && len(claims) > 0; claims = claims[1:] {
 			claim := claims[0]
 			pending[claim.Peer.ID] = true
 			go func() {
-				invite, err := audit.ExamineWitness(ctx, d.cfg.Host, claim)
-				verdicts <- verdict{claim.Peer.ID, invite, err}
+				testimony, err := d.examineWitness(ctx, claim)
+				verdicts <- verdict{testimony, claim.Peer.ID, err}
 			}()
 		}
 		select {
@@ -97,21 +102,23 @@ func (d *Donor) enoughProofs(ctx context.Context, access catalog.Access, claims 
 			yield()
 		case v := <-verdicts:
 			delete(pending, v.witness)
-			if v.err != nil {
+			if v.err == nil {
+				d.silent.remove(v.witness)
+			}
+			if len(v.Proved) == 0 {
 				d.cfg.Log.Debug("another donor did not prove that it has a slice that this donor wants to delete", "witness", v.witness, "error", v.err)
 				continue
 			}
-			d.silent.remove(v.witness)
-			hasOwnInvite := access.IsEnrolled(v.invite) && !invites[v.invite]
+			hasOwnInvite := access.IsEnrolled(v.Invite) && !invites[v.Invite]
 			if access.Enrols() && !hasOwnInvite {
 				d.cfg.Log.Debug("another donor's copy cannot justify deleting this donor's, because it has no enrolled invite of its own", "witness", v.witness)
 				continue
 			}
-			invites[v.invite] = true
-			proved++
+			invites[v.Invite] = true
+			proofs = append(proofs, v.Testimony)
 		}
 	}
-	return ctx.Err() == nil // Past the deadline the proofs are too old to rely on. That can happen if this process was paused.
+	return proofs
 }
 
 // silentWitnesses remembers the donors that were asked to prove their copies, and kept this donor waiting. It is safe for

@@ -2,13 +2,17 @@ package donor
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 const (
-	// KeepObsolete is how long a donor keeps the slices of a replaced or withdrawn model, if nothing else needs
+	// KeepObsolete is how long a donor keeps the slices of a replaced or withdrawn model, unless a promised copy needs
 	// their disk space. Within that time an operator can undo a mistake by publishing the model again.
 	KeepObsolete = 7 * 24 * time.Hour
 
@@ -48,16 +52,29 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 		default:
 		}
 		switch {
-		case listed:
+		case listed || d.ofOtherSwarm(hash):
 			d.cfg.Store.SetObsolete(hash, false)
 		case !done:
-		case now.Sub(d.obsoleteSince(hash)) < KeepObsolete || d.ofOtherSwarm(hash):
+		case d.vacating.Load() && d.retired(hash):
+			d.cfg.Store.Remove(hash)
+		case now.Sub(d.obsoleteSince(hash)) < KeepObsolete:
 			d.cfg.Store.SetObsolete(hash, true)
 		default:
 			d.cfg.Store.Remove(hash)
 		}
 	}
 	return done
+}
+
+// unsweptBytes returns the size of the slices that belong to no listed model, and that no sweep has marked as obsolete yet.
+func (d *Donor) unsweptBytes() int64 {
+	return d.cfg.Store.WholeBytes(func(h manifest.Hash) bool { return len(d.cfg.Metadata.Refs(h)) == 0 && !d.ofOtherSwarm(h) })
+}
+
+// retired reports whether a slice is known to belong only to versions that this swarm has replaced or withdrawn.
+func (d *Donor) retired(hash manifest.Hash) bool {
+	wasListed := slices.ContainsFunc(d.cfg.Metadata.Retired(), func(r metadata.Retired) bool { return r.Contains(hash) })
+	return wasListed && len(d.cfg.Metadata.Refs(hash)) == 0 && !d.ofOtherSwarm(hash)
 }
 
 func (d *Donor) ofOtherSwarm(hash manifest.Hash) bool {
@@ -72,4 +89,13 @@ func (d *Donor) obsoleteSince(hash manifest.Hash) time.Time {
 		}
 	}
 	return d.started
+}
+
+// warnOfOtherSwarms tells the owner if slices that were donated to another swarm take up some of the disk.
+func (d *Donor) warnOfOtherSwarms() {
+	bytes := d.cfg.Store.WholeBytes(func(h manifest.Hash) bool { return len(d.cfg.Metadata.Refs(h)) == 0 && d.ofOtherSwarm(h) })
+	if bytes > 0 && d.Stats().Standing != wire.Leaving {
+		d.cfg.Log.Warn("part of the donated disk holds another swarm's slices, which may be its last copies; "+
+			"to pass them on and free that room, run `kestrel leave`, and then donate again", "size", units.Bytes(bytes))
+	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 )
 
@@ -83,5 +84,28 @@ func TestWhatWasDonatedToAnotherSwarmIsNotDeletedForItsAge(t *testing.T) {
 	s.Await("it has swept", func() bool { return donor.Sweep(sweeper, time.Now().Add(2*donor.KeepObsolete)) })
 	if held := d.Store.List(); len(held) != 1 || held[0] != shared {
 		t.Errorf("it holds %v, want only %v", held, shared)
+	}
+}
+
+func TestWhatWasDonatedToAnotherSwarmIsNotDeletedForRoom(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	d := s.Donors(1, 50)[0]
+	old := s.Publish("old", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	withdraw(t, s, d, "old")
+	d.Stop()
+
+	slices, err := store.Open(d.SlicesDir(), store.Options{CapBytes: 1})
+	must(t, err)
+	defer slices.Close()
+	other := s.Donors(1, 1)[0]
+	moved := donor.New(donor.Config{
+		Host: other.Host, Trackers: other.TrackerClient, Metadata: other.Metadata, Store: slices, OfOtherSwarm: old.Contains,
+	})
+	s.Await("it has swept", func() bool { return donor.Sweep(moved, time.Now()) })
+	donor.TrimObsolete(moved)
+	if held := len(slices.List()); held != old.Len() {
+		t.Errorf("it holds %d of the other swarm's %d slices", held, old.Len())
 	}
 }

@@ -18,34 +18,36 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// An owner who lowers the disk cap gets the space back, even if some slices are then left with fewer than wire.Floor copies.
-// The trackers repair those. The donor deletes the slices with the most other copies first, and keeps only the swarm's last copies.
+// An owner who lowers the disk cap, or raises the headroom, gets the space back, even if some slices are then left with fewer than
+// wire.Floor copies. The trackers repair those. The donor deletes the slices with the most other copies first, and keeps only the
+// swarm's last copies.
 //
-// This is called shedding, and it is done in rounds. Each slice to be deleted has a witness, which is another donor or a seed
-// that a tracker lists as its holder. Where donors are enrolled, only an enrolled donor can be a witness.
-//
-//  1. The donor stops being a witness for others.
-//  2. Each witness proves a sample of its slices.
-//  3. A tracker confirms that each witness still holds each slice, and the donor deletes those slices.
-//  4. Once the trackers have had time to hear of the deletions, the donor is a witness again.
-//
-// So two donors cannot each delete a slice on the strength of the other's copy. If their rounds overlap, one is
-// refused at step 2, and if they do not, the later one learns of the deletion at step 3.
+// This is called shedding, and it is done in rounds. Each slice to be deleted needs one witness (witness.go), which is another
+// donor or a seed. Where donors are enrolled, only an enrolled donor can be a witness.
 
 const (
 	capCheckEvery = time.Second
 	// maxShedPause bounds the random pause after each round of deleting slices to get under the disk cap. It keeps two donors that
 	// each need the other to prove a copy from colliding again.
 	maxShedPause = 6 * time.Second
-	// reportWithin is how long it can take for the trackers to hear of a deletion.
-	reportWithin = 2 * time.Second
 	warnEvery    = time.Hour
+	// headroomSlackBytes is how far the disk's free space may fall below the headroom before the donor sheds. A file takes a little
+	// more room than its slice, so with no slack the last slice to fit would be deleted and fetched for ever.
+	headroomSlackBytes = 256 << 10
+	// sweepPatience is how long a donor that is over its cap waits to learn whether some of its slices are obsolete, before it
+	// deletes listed ones in their place. It is longer than a tracker takes to catch up.
+	sweepPatience = 3 * time.Minute
+	// forceLookupTimeout is how long a forced deletion waits for a tracker to say which slices have other copies.
+	forceLookupTimeout = 3 * time.Second
 
+	// witnessTimeout is how long a witness may take to accept a connection, and then over each slice.
 	witnessTimeout  = 8 * time.Second
 	witnessesAtOnce = 16
-	// witnessSamples is how many slices another donor must prove that it has, in each round in which this donor deletes slices on
-	// the strength of its copies. It is small because a volunteer gives only a few proofs a second.
-	witnessSamples = 16
+	// witnessBatchBytes is roughly the most that one challenge asks a witness to read, so that a slow disk can answer in time.
+	witnessBatchBytes = 128 << 20
+	// witnessShare is how many slices are put to one witness before another is chosen. Fewer would need more connections, and more
+	// would leave the reading to a few disks.
+	witnessShare = 8
 	// witnessChances is in how many rounds another donor may fail to prove its copies, before this donor prefers to delete slices
 	// that other donors hold.
 	witnessChances = 2
@@ -58,33 +60,66 @@ type holding struct {
 	witness wire.Peer
 }
 
-// Force lets the donor delete even the swarm's last copies of slices, until it is next within its disk cap.
-func (d *Donor) Force() { d.forced.Store(true) }
-
-// ExcessBytes returns how many bytes the donor stores beyond its disk cap.
+// ExcessBytes returns how many bytes the donor stores beyond its disk cap, or beyond what leaves the headroom free.
 func (d *Donor) ExcessBytes() int64 {
 	usedBytes, capBytes := d.cfg.Store.Usage()
+	switch {
+	case d.vacating.Load():
+		return usedBytes
+	case d.belowHeadroom.Load():
+		return max(usedBytes-capBytes, min(d.cfg.Store.Space().ShortBytes, usedBytes))
+	}
 	return max(usedBytes-capBytes, 0)
 }
 
-// keepWithinCap deletes slices whenever the store is over its disk cap, until ctx ends.
+// Vacate makes the donor delete each slice of the swarm's listed models that has another copy, and those of its retired ones.
+func (d *Donor) Vacate() { d.vacating.Store(true) }
+
+// SlicesToVacate counts the donor's slices of the swarm's models, whether those are listed or retired.
+func (d *Donor) SlicesToVacate() (n int) {
+	for _, hash := range d.cfg.Store.List() {
+		if len(d.cfg.Metadata.Refs(hash)) > 0 || d.retired(hash) {
+			n++
+		}
+	}
+	return n
+}
+
+// Force deletes slices until the donor is within its disk cap, even if they are the swarm's last copies. Those go last.
+func (d *Donor) Force(ctx context.Context) {
+	d.cfg.Store.Trim()
+	ctx, cancel := context.WithTimeout(ctx, forceLookupTimeout)
+	defer cancel()
+	all := d.cfg.Store.List()
+	victims := slices.DeleteFunc(slices.Clone(all), func(h manifest.Hash) bool { return !d.retired(h) })
+	for _, h := range d.bestSuppliedFirst(ctx) {
+		if len(h.holders) > 0 {
+			victims = append(victims, h.Slice.Hash)
+		}
+	}
+	for _, hash := range append(victims, all...) {
+		if usedBytes, capBytes := d.cfg.Store.Usage(); usedBytes > capBytes {
+			d.cfg.Store.Remove(hash)
+		}
+	}
+}
+
+// keepWithinCap deletes slices whenever the donor stores more than its owner allows, until ctx ends.
 func (d *Donor) keepWithinCap(ctx context.Context) {
 	failures := make(map[wire.PeerID]int) // failures counts, for each peer, the rounds in which it has failed to prove its copies.
 	var warned time.Time
 	for {
 		pause := capCheckEvery
-		force := d.forced.Load()
-		d.cfg.Store.Trim()
+		d.trimObsolete()
 		if d.ExcessBytes() > 0 {
 			pause += rand.N(maxShedPause)
-			if stuck := d.shed(ctx, force, failures); stuck && time.Since(warned) > warnEvery {
+			if stuck := d.shed(ctx, failures); stuck && time.Since(warned) > warnEvery {
 				warned = time.Now()
-				d.cfg.Log.Warn("this donor is over its disk cap, because no other copy of the remaining slices can be found; they will be deleted once other donors have them, "+
-					"or at once if you run `kestrel config disk SIZE --force`", "excess", units.Bytes(d.ExcessBytes()))
+				d.cfg.Log.Warn("this donor is over its disk cap or its headroom, because no other copy of the remaining slices can be found; "+
+					"they will be deleted once other donors have them, or at once if you run `kestrel config disk SIZE --force`", "excess", units.Bytes(d.ExcessBytes()))
 			}
 		}
 		if d.ExcessBytes() == 0 {
-			d.forced.CompareAndSwap(force, false)
 			clear(failures)
 			warned = time.Time{}
 		}
@@ -94,56 +129,96 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 	}
 }
 
+// trimObsolete notes whether the disk has less than its headroom free, and deletes obsolete slices that are beyond the owner's limits.
+func (d *Donor) trimObsolete() {
+	if d.vacating.Load() {
+		d.sweep(time.Now())
+		return
+	}
+	shortBytes := d.cfg.Store.Space().ShortBytes
+	if shortBytes <= headroomSlackBytes && !d.belowHeadroom.Load() {
+		shortBytes = 0
+	}
+	d.cfg.Store.Free(shortBytes)
+	d.belowHeadroom.Store(shortBytes > 0)
+}
+
 // shed runs one round of deleting slices to get under the disk cap. It returns true if it found no slice that it could safely delete.
-func (d *Donor) shed(ctx context.Context, force bool, failures map[wire.PeerID]int) (stuck bool) {
-	d.shedding.Lock()
-	defer d.shedding.Unlock()
-	held := d.holdings()
-	_ = d.findHolders(ctx, held) // If no tracker answers, no holders are listed, and so every copy counts as the last.
-	slices.SortStableFunc(held, func(a, b holding) int { return len(b.holders) - len(a.holders) })
-	if force {
-		for _, h := range held {
-			d.removeIfOver(h.Slice.Hash)
-		}
-		for _, hash := range d.cfg.Store.List() { // Any slices that are still in the store at this point belong to no known model.
-			d.removeIfOver(hash)
-		}
+func (d *Donor) shed(ctx context.Context, failures map[wire.PeerID]int) (stuck bool) {
+	excessBytes := d.ExcessBytes()
+	if !d.vacating.Load() && time.Since(d.started) < sweepPatience {
+		excessBytes -= d.unsweptBytes()
+	}
+	if excessBytes <= 0 {
 		return false
 	}
-
-	victims := d.chooseVictims(held, failures)
+	victims := d.chooseVictims(d.bestSuppliedFirst(ctx), excessBytes, failures)
 	if len(victims) == 0 {
 		clear(failures) // Peers that failed to prove their copies get another chance in the next round.
 		return true
 	}
-	d.cfg.Trackers.SetShedding(true)
-	defer d.cfg.Trackers.SetShedding(false)
-	failed := d.examineWitnesses(ctx, victims)
-	for id := range failed {
-		failures[id]++
-	}
-	victims = slices.DeleteFunc(victims, func(h holding) bool { return failed[h.witness.ID] })
-	if len(victims) == 0 || d.findHolders(ctx, victims) != nil {
-		return false
-	}
-	proved := make(map[wire.PeerID]bool)
+	byWitness := make(map[wire.PeerID][]holding)
 	for _, h := range victims {
-		proved[h.witness.ID] = true
+		byWitness[h.witness.ID] = append(byWitness[h.witness.ID], h)
 	}
-	for _, h := range victims {
-		if slices.ContainsFunc(h.holders, func(s wire.Source) bool { return proved[s.ID] }) {
-			d.removeIfOver(h.Slice.Hash)
-		}
+	var (
+		mu        sync.Mutex
+		examining errgroup.Group
+	)
+	examining.SetLimit(witnessesAtOnce)
+	for id, theirs := range byWitness {
+		examining.Go(func() error {
+			if err := d.shedOnto(ctx, theirs); err != nil {
+				d.cfg.Log.Debug("another donor did not prove that it has the slices that this donor wants to delete", "witness", id, "error", err)
+				mu.Lock()
+				defer mu.Unlock()
+				failures[id]++
+			}
+			return nil
+		})
 	}
-	ctxtime.Sleep(ctx, reportWithin)
+	_ = examining.Wait() // No goroutine of the group returns an error.
 	return false
 }
 
-// removeIfOver deletes a slice if the store is still over its cap. It checks for each slice, since the owner may have raised the cap again.
-func (d *Donor) removeIfOver(hash manifest.Hash) {
-	if d.ExcessBytes() > 0 {
-		d.cfg.Store.Remove(hash)
+// shedOnto deletes those of some slices that their witness proves. It returns an error if the witness proves none.
+func (d *Donor) shedOnto(ctx context.Context, victims []holding) error {
+	witness := victims[0].witness
+	claim := audit.Claim{Peer: witness, Keeper: !slices.Contains(d.cfg.Metadata.Catalog().Seeds, witness.ID), Patience: witnessTimeout}
+	proved := 0
+	var err error
+	for len(victims) > 0 && err == nil && d.ExcessBytes() > 0 {
+		claim.Samples = nil
+		for bytes := 0; len(victims) > 0 && len(claim.Samples) < wire.MaxSpots && bytes < witnessBatchBytes; victims = victims[1:] {
+			claim.Samples = append(claim.Samples, victims[0].Sample)
+			bytes += victims[0].Slice.Bytes
+		}
+		var n int
+		n, err = d.shedClaim(ctx, claim)
+		proved += n
 	}
+	if proved > 0 {
+		return nil
+	}
+	return cmp.Or(err, errors.New("it lacks the slices, or is deleting them too"))
+}
+
+// shedClaim deletes the slices of a claim that the witness proves, and returns how many it proved.
+func (d *Donor) shedClaim(ctx context.Context, claim audit.Claim) (proved int, _ error) {
+	var hashes []manifest.Hash
+	for _, s := range claim.Samples {
+		hashes = append(hashes, s.Slice.Hash)
+	}
+	defer d.cfg.Trackers.Deleting(hashes...)()
+	testimony, err := d.examineWitness(ctx, claim)
+	d.removing.Lock()
+	defer d.removing.Unlock()
+	for _, s := range testimony.Proved {
+		if d.ExcessBytes() > 0 { // The owner may have raised the cap again.
+			d.removeOn(s.Slice.Hash, testimony)
+		}
+	}
+	return len(testimony.Proved), err
 }
 
 // holdings returns the donor's slices of the listed models, in random order.
@@ -160,86 +235,46 @@ func (d *Donor) holdings() (held []holding) {
 	return held
 }
 
-func (d *Donor) findHolders(ctx context.Context, held []holding) error {
+// bestSuppliedFirst returns the donor's holdings, beginning with those for which a tracker lists the most other holders.
+func (d *Donor) bestSuppliedFirst(ctx context.Context) []holding {
+	held := d.holdings()
 	refs := make([]manifest.Ref, len(held))
 	for i, h := range held {
 		refs[i] = h.Ref
 	}
-	lists, err := d.cfg.Trackers.Holders(ctx, refs)
+	lists, _ := d.cfg.Trackers.Holders(ctx, refs) // If no tracker answers, no holders are listed, and so every copy counts as the last.
 	for i, list := range lists {
 		held[i].holders = list
 	}
-	return err
+	slices.SortStableFunc(held, func(a, b holding) int { return len(b.holders) - len(a.holders) })
+	return held
 }
 
-// chooseVictims picks enough slices to delete to get under the disk cap. It takes the first ones in held that have a witness, which
-// is another holder that can prove its copy. It prefers the witnesses that have failed least, and then those already chosen, so
-// that few need to be examined.
-func (d *Donor) chooseVictims(held []holding, failures map[wire.PeerID]int) (victims []holding) {
+// chooseVictims picks enough slices to free excessBytes. It takes the first ones in held that have a witness, which is another
+// holder that can prove its copy. It prefers the witnesses that have failed least, and then gives each its share in turn.
+func (d *Donor) chooseVictims(held []holding, excessBytes int64, failures map[wire.PeerID]int) (victims []holding) {
 	// chosen counts, for each other holder, the slices that are to be deleted on the strength of its copies.
 	chosen := make(map[wire.PeerID]int)
-	excessBytes := d.ExcessBytes()
+	usedBytes, capBytes := d.cfg.Store.Usage()
+	onlyForHeadroom := usedBytes <= capBytes && !d.vacating.Load()
 	for _, h := range held {
+		if excessBytes <= 0 {
+			break
+		}
 		candidates := slices.DeleteFunc(slices.Clone(h.holders), func(s wire.Source) bool {
 			return failures[s.ID] >= witnessChances || !d.cfg.Host.Reaches(s.Peer)
 		})
-		if excessBytes <= 0 || len(candidates) == 0 {
+		// A file that the owner's chats use too stays on the disk when the donor deletes it.
+		freesNothing := onlyForHeadroom && d.cfg.Store.FreeableBytes(h.Slice.Hash) == 0
+		if len(candidates) == 0 || freesNothing {
 			continue
 		}
 		h.witness = slices.MinFunc(candidates, func(a, b wire.Source) int {
-			return cmp.Or(failures[a.ID]-failures[b.ID], chosen[b.ID]-chosen[a.ID])
+			return cmp.Or(failures[a.ID]-failures[b.ID], chosen[a.ID]/witnessShare-chosen[b.ID]/witnessShare, chosen[b.ID]-chosen[a.ID])
 		}).Peer
 		chosen[h.witness.ID]++
 		excessBytes -= int64(h.Slice.Bytes)
 		victims = append(victims, h)
 	}
 	return victims
-}
-
-// examineWitnesses asks each of the other holders to prove the scarcest of the slices that this donor is about to delete, and
-// returns the holders that fail.
-func (d *Donor) examineWitnesses(ctx context.Context, victims []holding) (failed map[wire.PeerID]bool) {
-	claims := make(map[wire.PeerID]*audit.Claim)
-	for _, h := range slices.Backward(victims) {
-		id := h.witness.ID
-		if claims[id] == nil {
-			claims[id] = &audit.Claim{Peer: h.witness, Keeper: !slices.Contains(d.cfg.Metadata.Catalog().Seeds, id)}
-		}
-		if len(claims[id].Samples) < witnessSamples {
-			claims[id].Samples = append(claims[id].Samples, h.Sample)
-		}
-	}
-
-	var (
-		mu        sync.Mutex
-		examining errgroup.Group
-	)
-	failed = make(map[wire.PeerID]bool)
-	examining.SetLimit(witnessesAtOnce)
-	for id, claim := range claims {
-		examining.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
-			defer cancel()
-			if err := d.examineWitness(ctx, *claim); err != nil {
-				d.cfg.Log.Debug("another donor did not prove that it has the slices that this donor wants to delete", "witness", id, "error", err)
-				mu.Lock()
-				defer mu.Unlock()
-				failed[id] = true
-			}
-			return nil
-		})
-	}
-	_ = examining.Wait() // No goroutine of the group returns an error.
-	return failed
-}
-
-// examineWitness returns nil if a peer proves that it has the claimed slices, and is a seed or a donor whose copies can justify a
-// deletion.
-func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) error {
-	invite, err := audit.ExamineWitness(ctx, d.cfg.Host, claim)
-	isUnenrolledDonor := claim.Keeper && !d.cfg.Metadata.Catalog().MayWitness(invite)
-	if err == nil && isUnenrolledDonor {
-		return errors.New("the other donor's copy does not count, because the operator has not enrolled that donor")
-	}
-	return err
 }

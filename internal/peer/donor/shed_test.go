@@ -1,10 +1,14 @@
 package donor_test
 
 import (
+	"context"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -22,7 +26,7 @@ func TestTwoDonorsSheddingAtOnceKeepOneCopy(t *testing.T) {
 		d.Store.SetLimits(1, 0)
 		shedding.Go(func() {
 			failures := map[wire.PeerID]int{s.Seed.ID: 9} // The tracker may still list the stopped seed, so it is ruled out as a witness.
-			donor.Shed(d.Donor, t.Context(), false, failures)
+			donor.Shed(d.Donor, t.Context(), failures)
 		})
 	}
 	shedding.Wait()
@@ -31,5 +35,71 @@ func TestTwoDonorsSheddingAtOnceKeepOneCopy(t *testing.T) {
 		if hash := m.Slice(i).Hash; !donors[0].Store.Has(hash) && !donors[1].Store.Has(hash) {
 			t.Errorf("both deleted slice %d", i)
 		}
+	}
+}
+
+func TestADonorThatStartsOverItsCapDeletesAWithdrawnModelFirst(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	d := s.Donors(1, 50)[0]
+	s.Publish("old", 10)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	withdraw(t, s, d, "old")
+	live := s.Publish("live", 5)
+	awaitWhole(s, live, []*trackertest.Node{d})
+	d.Stop()
+
+	// The store has just been opened, and no sweep has marked anything. The tracker client is another node's, and finds the seed.
+	slices, err := store.Open(d.SlicesDir(), store.Options{CapBytes: live.Bytes()})
+	must(t, err)
+	defer slices.Close()
+	other := s.Add(wire.Chatter, 1).Start()
+	s.Await("the tracker lists the seed", func() bool {
+		_, err := other.TrackerClient.Model(t.Context(), "live")
+		lists, _ := other.TrackerClient.Holders(t.Context(), []manifest.Ref{live.Ref(0)})
+		return err == nil && len(lists) > 0 && len(lists[0]) > 0
+	})
+	restarted := donor.New(donor.Config{Host: other.Host, Trackers: other.TrackerClient, Metadata: d.Metadata, Store: slices})
+	donor.Shed(restarted, t.Context(), map[wire.PeerID]int{d.ID: 9})
+	for i := range live.Len() {
+		if !slices.Has(live.Slice(i).Hash) {
+			t.Fatalf("it deleted slice %d of the live model", i)
+		}
+	}
+	restarted.Force(t.Context())
+	if held := len(slices.List()); held != live.Len() || !slices.Has(live.Slice(0).Hash) {
+		t.Errorf("when forced, it kept %d slices, and not just the live model's", held)
+	}
+}
+
+func TestForceEndsWithItsCommand(t *testing.T) {
+	t.Parallel()
+	s, m, donors := full(t, 1)
+	s.Seed.Stop()
+	d := donors[0]
+	d.Store.SetLimits(8*trackertest.SliceBytes, 0)
+	d.Donor.Force(t.Context())
+	d.Store.SetLimits(1, 0)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second) // The timeout ends the wait for a tracker.
+	defer cancel()
+	donor.Shed(d.Donor, ctx, map[wire.PeerID]int{})
+	if held := len(kept(d, m)); held != 8 {
+		t.Errorf("it has %d slices, want 8", held)
+	}
+}
+
+func TestADonorWhoseDiskLacksItsHeadroomOffersNoRoomAndSheds(t *testing.T) {
+	t.Parallel()
+	s, m, donors := full(t, 1)
+	d := donors[0]
+	d.Store.SetLimits(0, 1<<60)
+	if space := donor.Space(d.Donor); space.LimitBytes > space.UsedBytes {
+		t.Errorf("it offers %+v", space)
+	}
+	donor.TrimObsolete(d.Donor)
+	s.Await("it sees the excess", func() bool { return d.Donor.ExcessBytes() == m.Bytes() })
+	donor.ShedOnto(t.Context(), d.Donor, s.Seed.Host.Self())
+	if held := kept(d, m); len(held) > 0 {
+		t.Errorf("it kept slices %v, which the seed has", held)
 	}
 }

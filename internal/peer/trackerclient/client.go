@@ -87,13 +87,14 @@ type Client struct {
 	used     []manifest.Ref
 	isUsed   refSet
 	standing wire.Standing
-	shedding bool
 	voucher  wire.Voucher
-	space    func() (usedBytes, capBytes int64)
+	space    func() store.Space
+	// deleting counts, for each slice, the attempts to delete it that are under way.
+	deleting map[manifest.Hash]int
 	// taken holds the slices that a donor is fetching on a tracker's orders.
 	taken refSet
-	// dropped lists the last few slices that the node has deleted.
-	dropped []manifest.Hash
+	// dropped lists the slices that the node has deleted lately, the oldest first.
+	dropped []drop
 }
 
 // New returns a Client, which does nothing until it is Run.
@@ -115,6 +116,7 @@ func New(cfg Config) *Client {
 		started:   time.Now(),
 		orders:    make(chan *wire.Orders, maxWaitingOrders),
 		book:      openAddressBook(cfg.PeersPath, isSeed),
+		deleting:  make(map[manifest.Hash]int),
 		searches:  searches{byRef: make(map[manifest.Ref]search)},
 		transfers: make(map[wire.PeerID]transfer),
 
@@ -131,7 +133,7 @@ func (c *Client) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer c.holdings.Watch(c.noteEvent)()
-	audit.Serve(c.host, c.metadata, c.holdings, c.keeper, c.checking, c.droppedLately)
+	audit.Serve(c.host, c.metadata, c.holdings, audit.Node{Keeper: c.keeper, Checking: c.checking, Deleting: c.isDeleting, Dropped: c.droppedLately})
 	running.Go(func() {
 		c.book.keepSaved(ctx, func(err error) {
 			c.log.Warn("cannot save the list of known peers, so the next start will need a tracker to find any", "error", err)

@@ -2,8 +2,11 @@ package trackerclient
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -11,8 +14,10 @@ import (
 
 const (
 	maxWaitingOrders = 16
-	// keptDrops is how many deleted slices are remembered, to excuse audits of them. It is more than a donor deletes while one report is on its way.
-	keptDrops = 64
+	// A deleted slice is remembered, to excuse audits of it, for dropMemory. That is as long as an audit may take, which the tracker
+	// may have begun just before the report of the deletion came. At most keptDrops are remembered.
+	dropMemory = audit.Timeout + wire.Silence
+	keptDrops  = 1 << 14
 )
 
 // Orders delivers the orders of the tracker that the node follows.
@@ -34,6 +39,11 @@ func (c *Client) Current() bool {
 }
 
 func (s *session) takeOrders(orders *wire.Orders) {
+	if orders.Recheck {
+		// The audit may have failed because the tracker believes something false, which no check of the disk would correct.
+		s.news.restate = true
+		s.sendSoon()
+	}
 	// A donor follows the orders of only one tracker, its leader. But every tracker audits, so any of them may ask for a check of
 	// the disk.
 	if s != s.client.trackers.leader || s.client.role != wire.Donor {
@@ -60,11 +70,11 @@ func (s *session) decline(orders *wire.Orders) {
 	s.sendSoon()
 }
 
-// SetSpace sets the function that returns the donor's disk usage, which goes into every report.
-func (c *Client) SetSpace(usage func() (usedBytes, capBytes int64)) {
+// SetSpace sets the function that measures the donor's room, which goes into every report.
+func (c *Client) SetSpace(space func() store.Space) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.space = usage
+	c.space = space
 }
 
 // Standing returns the value that was last given to SetStanding, or wire.Checking before that.
@@ -84,11 +94,27 @@ func (c *Client) SetStanding(standing wire.Standing) {
 	}
 }
 
-// SetShedding says whether the donor is deleting slices because other donors have copies of them. While it is, no other donor may rely on its copies.
-func (c *Client) SetShedding(shedding bool) {
+// Deleting says that the donor may delete some slices on the strength of other copies. Until done is called, it is nobody's
+// witness for those slices. It must be called before the first witness is asked.
+func (c *Client) Deleting(hashes ...manifest.Hash) (done func()) {
+	count := func(change int) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		for _, h := range hashes {
+			c.deleting[h] += change
+			if c.deleting[h] == 0 {
+				delete(c.deleting, h)
+			}
+		}
+	}
+	count(1)
+	return func() { count(-1) }
+}
+
+func (c *Client) isDeleting(h manifest.Hash) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.shedding = shedding
+	return c.deleting[h] > 0
 }
 
 func (c *Client) checking() bool { return c.role == wire.Donor && c.Standing() == wire.Checking }
@@ -100,7 +126,7 @@ func (c *Client) keeper() bool {
 	// Where donors are enrolled, one that does not know that it is enrolled may delete its copies at any time, so no other donor
 	// may rely on them.
 	mayWitness := c.metadata.Catalog().MayWitness(c.metadata.Ticket())
-	return c.standing == wire.Keeping && !c.shedding && mayWitness
+	return c.standing == wire.Keeping && mayWitness
 }
 
 // Taking tells all trackers that the node has begun to fetch slices to keep, so
@@ -133,5 +159,19 @@ func (c *Client) Done(ref manifest.Ref, ok bool) {
 func (c *Client) droppedLately(h manifest.Hash) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.Contains(c.dropped, h)
+	return slices.ContainsFunc(c.dropped, func(d drop) bool { return d.slice == h })
+}
+
+// A drop records that a slice has been deleted.
+type drop struct {
+	slice manifest.Hash
+	at    time.Time
+}
+
+// noteDrop remembers a deleted slice, and forgets those that were deleted long before it.
+func (c *Client) noteDrop(h manifest.Hash, now time.Time) {
+	for len(c.dropped) >= keptDrops || (len(c.dropped) > 0 && now.Sub(c.dropped[0].at) > dropMemory) {
+		c.dropped = c.dropped[1:]
+	}
+	c.dropped = append(c.dropped, drop{h, now})
 }

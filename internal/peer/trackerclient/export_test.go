@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -57,4 +58,12 @@ func (c *Client) PingTrackers() { c.redialNow() }
 func FirstChoice(self wire.Peer, trackers []wire.Peer) []wire.Peer {
 	set := linkSet{role: self.Role, all: preferred(self, trackers)}
 	return set.chosen()
+}
+
+// NoteEvent tells a Client that is not running of a change in its store.
+func (c *Client) NoteEvent(e store.Event) { c.noteEvent(e) }
+
+// FailAudit has the tracker of PretendTracker say that the node has failed an audit.
+func (c *Client) FailAudit() {
+	c.trackers.links[0].session.handle(&wire.Orders{Recheck: true}, time.Now())
 }

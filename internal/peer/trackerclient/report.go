@@ -32,6 +32,8 @@ type news struct {
 	// used is how many entries of the list of slices that the engine has used (Client.used) have been reported to the tracker.
 	used    int
 	traffic []wire.Traffic
+	// restate means that the tracker is to be told again which slices the node holds, and which it does not.
+	restate bool
 }
 
 type refSet map[manifest.Ref]struct{}
@@ -50,7 +52,7 @@ func (c *Client) noteEvent(e store.Event) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if e.Kind == store.Dropped {
-		c.dropped = append(c.dropped[max(len(c.dropped)+1-keptDrops, 0):], e.Hash)
+		c.noteDrop(e.Hash, time.Now())
 	}
 	for s := range c.trackers.sessions {
 		s.news.touched.add(refs...)
@@ -118,6 +120,9 @@ func (c *Client) collectTraffic(now time.Time) {
 // time that both ends know a model, the Report lists every slice of it that the node holds.
 func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *wire.Report {
 	c := s.client
+	if s.mayHaveMissedDrops() {
+		s.reported = nil
+	}
 	var fresh []*manifest.Manifest
 	known := make([]manifest.ModelID, 0, len(indexed))
 	for _, id := range indexed {
@@ -129,6 +134,7 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 		}
 	}
 	s.reported = known
+	restated := s.restated(fresh, indexed)
 
 	c.mu.Lock()
 	if len(fresh) > 0 {
@@ -152,11 +158,18 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	// A donor that lacks a model's manifest cannot say which of its slices it has. It takes
 	// no orders meanwhile, because it might be told to fetch slices that it has already.
 	report.Following = report.Following && slices.Equal(known, listed)
+	for _, m := range restated {
+		for i := range m.Len() {
+			pending.touched.add(m.Ref(i))
+		}
+	}
+	fresh = slices.DeleteFunc(fresh, func(m *manifest.Manifest) bool { return slices.Contains(restated, m) })
 	report.News = c.buildNews(known, listed, fresh, pending, used)
 	if space != nil {
-		usedBytes, capBytes := space()
-		report.DiskBytes = capBytes
-		report.FreeBytes = max(capBytes-usedBytes, 0)
+		room := space()
+		report.DiskBytes = room.LimitBytes
+		report.FreeBytes = max(room.LimitBytes-room.UsedBytes, 0)
+		report.ObsoleteBytes = min(room.ObsoleteBytes, report.FreeBytes)
 	}
 	report.UpBytesPerS = s.vitals.UpBytesPerS
 	report.Load = s.vitals.Load
@@ -168,6 +181,35 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	}
 	s.vitals = report.Vitals
 	return report
+}
+
+// mayHaveMissedDrops reports whether the tracker may believe that the node holds slices which it has deleted. No report can name a
+// slice that is deleted while its model is not listed. If the model has been withdrawn and listed again since the last report,
+// which takes two versions of the catalogue, the tracker may never have noticed that it was gone.
+func (s *session) mayHaveMissedDrops() bool {
+	c := s.client
+	version := c.metadata.Catalog().Version
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	mayHaveRelisted := version > s.reportedVersion+1 && c.role != wire.Chatter && len(c.dropped) > 0
+	asked := s.news.restate
+	s.reportedVersion = version
+	s.news.restate = false
+	return asked || mayHaveRelisted
+}
+
+// restated returns those of the models to be reported in full that the tracker has heard about before. The report must also name
+// each of their slices that the node lacks, so that it replaces whatever the tracker believed.
+func (s *session) restated(fresh []*manifest.Manifest, indexed []manifest.ModelID) (again []*manifest.Manifest) {
+	s.everReported = common(s.everReported, indexed)
+	for _, m := range fresh {
+		if slices.Contains(s.everReported, m.ID()) {
+			again = append(again, m)
+		} else {
+			s.everReported = append(s.everReported, m.ID())
+		}
+	}
+	return again
 }
 
 // hasNews reports whether a report would tell a tracker anything new, given the figures about this node that the tracker was last

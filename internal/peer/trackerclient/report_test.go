@@ -2,12 +2,14 @@ package trackerclient_test
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -141,5 +143,46 @@ func TestOnlyAnIdleChatterSkipsHeartbeatsAndNeverTwoInARow(t *testing.T) {
 				t.Errorf("%s sent %v reports at its heartbeats; want %v", c.name, got, c.want)
 			}
 		})
+	}
+}
+
+// A tracker that was paused sees only the newest catalogue, and so keeps all that it knew of a model that went and came back.
+func TestSlicesDeletedWhileTheirModelWasWithdrawnAreReported(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	donor := s.Donors(1, 50)[0]
+	m := s.Publish("m", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	donor.Stop()
+	donor.Gate = make(chan struct{})
+	donor.Start()
+	client := trackerclient.New(trackerclient.Config{Host: donor.Host, Metadata: donor.Metadata, Holdings: donor.Store})
+	say := client.PretendTracker()
+	say([]manifest.ModelID{m.ID()})
+	dropped := func() (indexes []uint32) {
+		for _, message := range say() {
+			if report, ok := message.(*wire.Report); ok && len(report.News) > 0 {
+				indexes = append(indexes, report.News[0].Dropped...)
+			}
+		}
+		return indexes
+	}
+
+	if err := s.Folder.Withdraw("m"); err != nil {
+		t.Fatal(err)
+	}
+	s.Await("the donor has heard of the withdrawal", func() bool { return len(donor.Metadata.Models()) == 0 })
+	donor.Store.Remove(m.Slice(3).Hash)
+	client.NoteEvent(store.Event{Hash: m.Slice(3).Hash, Kind: store.Dropped})
+	s.Publish("m", 5)
+	s.Await("the donor has heard that the model is back", func() bool { return len(donor.Metadata.Models()) == 1 })
+	if got := dropped(); !slices.Equal(got, []uint32{3}) {
+		t.Errorf("it reports the loss of slices %v, want 3", got)
+	}
+
+	donor.Store.Remove(m.Slice(4).Hash)
+	client.FailAudit()
+	if got := dropped(); !slices.Equal(got, []uint32{3, 4}) {
+		t.Errorf("after a failed audit it says that it lacks slices %v, want 3 and 4", got)
 	}
 }

@@ -22,6 +22,9 @@ type Index struct {
 	rng *rand.Rand
 
 	models []*Model
+	// repeatedBytes is what RepeatedBytes returns.
+	repeatedBytes int64
+
 	peers  map[wire.PeerID]*Peer
 	donors []*Peer
 	// volunteers lists all the connected donors and chatters.
@@ -118,7 +121,27 @@ func (x *Index) SetModels(layouts ...Layout) {
 			x.withdraw(m)
 		}
 	}
+	if !slices.Equal(x.models, next) {
+		x.repeatedBytes = repeatedBytes(next)
+	}
 	x.models = next
+}
+
+// RepeatedBytes returns how much of the models' total size is in slices that they list more than once.
+func (x *Index) RepeatedBytes() int64 { return x.repeatedBytes }
+
+func repeatedBytes(models []*Model) (bytes int64) {
+	seen := make(map[manifest.Hash]bool)
+	for _, m := range models {
+		for i := range m.Slices {
+			s := m.Layout.Slice(i)
+			if seen[s.Hash] {
+				bytes += int64(s.Bytes)
+			}
+			seen[s.Hash] = true
+		}
+	}
+	return bytes
 }
 
 func newModel(layout Layout, chatterTable *chatterTable) *Model {

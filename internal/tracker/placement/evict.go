@@ -31,6 +31,9 @@ type spare struct {
 // makeRoom has a donor that could hold s delete a copy that is needed less, and
 // reports whether one will. It tries the cheapest way first.
 func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
+	if r.Policy.KeepsSurplus {
+		return false
+	}
 	if r.promised > 0 {
 		r.promised--
 		return true
@@ -193,7 +196,7 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 // them copy some other slice, which a full donor can then delete.
 func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 	const maxTries = 256
-	v := vacancy{inReserve: level < r.floor}
+	v := vacancy{inReserve: level < r.floor, displaces: level < wire.Floor}
 	copies := max(level+1, r.floor)
 	if r.surplus.noRoom {
 		return false

@@ -35,10 +35,10 @@ func (r *round) survey() {
 	}
 	for _, p := range r.x.Donors() {
 		if r.pool.Has(p) {
-			diskBytes += min(p.DiskBytes-reserveBytes(p), r.catalog.bytes)
+			diskBytes += min(p.DiskBytes-reserveBytes(p), r.catalog.distinctBytes)
 		}
 	}
-	r.affordable = int(diskBytes / max(r.catalog.bytes, 1))
+	r.affordable = int(diskBytes / max(r.catalog.distinctBytes, 1))
 }
 
 // priority reports whether s needs another copy, and how urgently. Priority 0 is the most urgent.
@@ -91,6 +91,8 @@ func heat(s *index.Slice) int {
 type size struct {
 	slices int
 	bytes  int64
+	// distinctBytes counts each slice once, however often the models list it.
+	distinctBytes int64
 }
 
 func sizeOf(x *index.Index) (total size) {
@@ -98,6 +100,7 @@ func sizeOf(x *index.Index) (total size) {
 		total.slices += len(m.Slices)
 		total.bytes += m.Bytes
 	}
+	total.distinctBytes = total.bytes - x.RepeatedBytes()
 	return total
 }
 

@@ -2,7 +2,7 @@
 //
 // Slices with the fewest copies go first, across all models. Copies up to wire.Floor, the promised number, are
 // made as fast as the donors can. Those up to Policy.Headroom yield to every chat, and further ones are made
-// slowly. When disks are full, surplus copies are deleted to make room.
+// slowly. When disks are full, surplus copies are deleted to make room, if the operator allows that.
 //
 // If the operator has enrolled donors, those keep the promised copies. The other donors
 // are planned separately, by the same rules but with no promise.
@@ -32,6 +32,9 @@ type Policy struct {
 	// Unpaced makes all copies as fast as donors can take them, which suits a
 	// swarm that is being filled before anyone chats.
 	Unpaced bool
+	// KeepsSurplus means that no copy may be deleted to make room for another. Surplus copies are then made
+	// only where they leave room for repairs and new models.
+	KeepsSurplus bool
 }
 
 // DefaultPolicy returns the policy that trackers follow.
@@ -297,10 +300,11 @@ func (r *round) order(t *taker, o Order) {
 // three copies, and is being copied or soon will be.
 func Needed(x *index.Index, p *index.Peer) bool {
 	heir := slices.ContainsFunc(x.Donors(), func(d *index.Peer) bool {
-		return d.OnProbation() && (d.Delivered() || len(d.Tasks()) > 0)
+		return d.OnProbation() && d.Active() && (d.Delivered() || len(d.Tasks()) > 0)
 	})
 	for s := range p.Holdings() {
-		awaitsCopy := x.Copies(s) < wire.Floor && (heir || x.Counted().Incoming(s) > 0)
+		couldTake := func(d *index.Peer) bool { return d.Counted() && d.FreeBytes >= s.Bytes() && mayHold(x.Counted(), d, s) }
+		awaitsCopy := x.Copies(s) < wire.Floor && (heir || x.Counted().Incoming(s) > 0 || slices.ContainsFunc(x.Donors(), couldTake))
 		if awaitsCopy {
 			return true
 		}

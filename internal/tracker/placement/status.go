@@ -2,17 +2,37 @@ package placement
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// Doubted is a set of counted donors whose copies are left out of a model's status.
+type Doubted map[*index.Peer]bool
+
+// copies returns how many copies of s count, without those of the doubted donors.
+func (d Doubted) copies(x *index.Index, s *index.Slice) (n int) {
+	if len(d) == 0 || !slices.ContainsFunc(s.Donors(), func(p *index.Peer) bool { return d[p] }) {
+		return x.Copies(s)
+	}
+	inNetwork := make(map[netip.Prefix]int)
+	for _, p := range s.Donors() {
+		addsACopy := inNetwork[p.Network] < index.PerNetwork || x.Counted().Networks() < index.SpreadNetworks
+		if p.Counted() && !d[p] && addsACopy {
+			inNetwork[p.Network]++
+			n++
+		}
+	}
+	return n
+}
+
 // Count returns how many copies the slices of m have.
-func Count(x *index.Index, m *index.Model) wire.ModelStatus {
+func (d Doubted) Count(x *index.Index, m *index.Model) wire.ModelStatus {
 	status := wire.ModelStatus{Slices: len(m.Slices), Bytes: m.Bytes}
 	for i := range m.Slices {
-		copies := x.Copies(&m.Slices[i])
+		copies := d.copies(x, &m.Slices[i])
 		if i == 0 || copies < status.MinCopies {
 			status.MinCopies = copies
 		}
@@ -34,12 +54,12 @@ func MissingBytes(x *index.Index, m *index.Model) (bytes int64) {
 }
 
 // Diagnose is like Count, and also says which slices have fewer copies than promised, and why.
-func Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
-	status := Count(x, m)
+func (d Doubted) Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
+	status := d.Count(x, m)
 	status.ByCause = make([]int, wire.Causes)
 	var counted []*index.Peer
 	for _, p := range x.Donors() {
-		if p.Counted() {
+		if p.Counted() && !d[p] {
 			counted = append(counted, p)
 		}
 	}
@@ -48,11 +68,11 @@ func Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 	var worst [wire.Floor][]wire.Risk
 	for i := range m.Slices {
 		s := &m.Slices[i]
-		copies := x.Copies(s)
+		copies := d.copies(x, s)
 		if copies >= wire.Floor {
 			continue
 		}
-		cause := causeOf(x, s, counted)
+		cause := causeOf(x, s, copies, counted)
 		status.AtRisk++
 		status.ByCause[cause]++
 		if len(worst[copies]) < wire.MaxRisks {
@@ -64,14 +84,17 @@ func Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 	return status
 }
 
+// Diagnose is Doubted.Diagnose with no donor in doubt.
+func Diagnose(x *index.Index, m *index.Model) wire.ModelStatus { return Doubted{}.Diagnose(x, m) }
+
 // causeOf says why s has fewer copies than promised. The donors must be sorted with the most free space first.
-func causeOf(x *index.Index, s *index.Slice, donors []*index.Peer) wire.Cause {
+func causeOf(x *index.Index, s *index.Slice, copies int, donors []*index.Peer) wire.Cause {
 	switch {
 	case s.Volunteers(1) == 0 && !x.Seeded(s):
 		return wire.CauseNoSource
 	case x.Counted().Incoming(s) > 0:
 		return wire.CauseCopying
-	case len(donors) <= x.Copies(s):
+	case len(donors) <= copies:
 		return wire.CauseFewDonors
 	}
 	for _, p := range donors {

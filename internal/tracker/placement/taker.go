@@ -86,13 +86,24 @@ type vacancy struct {
 	onlyDialable bool
 	// inReserve means that the copy may use the disk space that is kept for repairs.
 	inReserve bool
+	// displaces means that the copy may take the place of a withdrawn or replaced model's slices.
+	displaces bool
+	// halfFree means that the copy must leave half of the disk free.
+	halfFree bool
 }
 
 func (t *taker) fits(s *index.Slice, v vacancy) bool {
-	if v.inReserve {
-		return t.roomBytes >= s.Bytes()
+	var keptBytes int64
+	if !v.inReserve {
+		keptBytes = reserveBytes(t.Peer)
 	}
-	return t.roomBytes-reserveBytes(t.Peer) >= s.Bytes()
+	if !v.displaces {
+		keptBytes = max(keptBytes, t.ObsoleteBytes)
+	}
+	if v.halfFree {
+		keptBytes = max(keptBytes, t.DiskBytes/2)
+	}
+	return t.roomBytes-keptBytes >= s.Bytes()
 }
 
 // choose returns a donor for another copy of s. If there is none, full says whether that is
@@ -122,6 +133,9 @@ func (r *round) lostCopy(s *index.Slice) bool {
 // last resort, because they would fill the best donors first, which repairs need most.
 func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDialable bool) (chosen *taker, full bool) {
 	v := vacancy{onlyDialable: onlyDialable, inReserve: level < r.floor && r.pool.PeakCopies(s) >= r.floor}
+	v.displaces = level < wire.Floor
+	// A surplus copy that can never be deleted takes its room for good, so it must leave enough for repairs and new models.
+	v.halfFree = r.Policy.KeepsSurplus && level >= r.floor
 	chosen, full = r.chooseAmong(s, class, v)
 	mayTryReserve := level < r.floor && !v.inReserve
 	if full && mayTryReserve {

@@ -104,7 +104,11 @@ func (r *round) tryOn(p *index.Peer, list *[]*index.Slice) bool {
 	for _, t := range p.Tasks() {
 		roomBytes -= t.Slice.Bytes()
 	}
-	i := slices.IndexFunc(*list, func(s *index.Slice) bool { return s.Bytes() <= roomBytes && !p.Holds(s) && p.Task(s) == nil })
+	i := slices.IndexFunc(*list, func(s *index.Slice) bool {
+		mayDisplace := r.x.Copies(s) < wire.Floor
+		fits := s.Bytes() <= roomBytes-p.ObsoleteBytes || (mayDisplace && s.Bytes() <= roomBytes)
+		return fits && !p.Holds(s) && p.Task(s) == nil
+	})
 	if i < 0 {
 		return false
 	}

@@ -25,12 +25,14 @@ type Swarm struct {
 	Invite   catalog.Invite
 	Trackers []*Node
 	Seed     *Node
+	// Files lists the files that have been published.
+	Files []string
 
 	t testing.TB
 }
 
 // New starts a swarm of a seed and some trackers, which have nothing to catch
-// up with and do not pace copies. Everything stops when the test ends.
+// up with and do not pace copies. Its operator trusts every donor. Everything stops when the test ends.
 func New(t testing.TB, trackers int) *Swarm {
 	t.Helper()
 	s := &Swarm{t: t}
@@ -45,6 +47,7 @@ func New(t testing.TB, trackers int) *Swarm {
 	var err error
 	s.Folder, err = publish.Init(filepath.Join(t.TempDir(), "operator"), peers, []wire.PeerID{s.Seed.ID})
 	s.must(err)
+	s.must(s.Folder.TrustEveryone(true))
 	s.Invite, err = s.Folder.Invite()
 	s.must(err)
 	for _, n := range s.Trackers {
@@ -91,6 +94,12 @@ func (s *Swarm) Enrolled(name string, slices int) *Node {
 // Publish adds a model of two layers, with one dense slice.
 func (s *Swarm) Publish(name string, expertsPerLayer int) *manifest.Manifest {
 	s.t.Helper()
+	return s.PublishAs(name, name, expertsPerLayer)
+}
+
+// PublishAs is like Publish, but lists the model under another name.
+func (s *Swarm) PublishAs(name, listedAs string, expertsPerLayer int) *manifest.Manifest {
+	s.t.Helper()
 	spec := synth.DefaultSpec()
 	spec.Name = name
 	spec.Seed = uint64(manifest.Sum([]byte(name)).ModelID())
@@ -101,7 +110,8 @@ func (s *Swarm) Publish(name string, expertsPerLayer int) *manifest.Manifest {
 	spec.DenseBytes = SliceBytes
 	path := filepath.Join(s.t.TempDir(), name+".gguf")
 	s.must(synth.Generate(path, spec))
-	m, err := s.Folder.Publish(s.t.Context(), path, publish.Options{Name: name, ChunkBytes: SliceBytes / 4})
+	s.Files = append(s.Files, path)
+	m, err := s.Folder.Publish(s.t.Context(), path, publish.Options{Name: listedAs, ChunkBytes: SliceBytes / 4})
 	s.must(err)
 	return m
 }

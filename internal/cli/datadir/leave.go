@@ -1,0 +1,122 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/joined"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// DonatedSwarms returns the invites of the swarms whose slices the donor may have. The argument named selects the current swarm,
+// as it does for Invite. If some slice is in no manifest on the disk, any swarm that the donor has run in may be its owner.
+func (d Dir) DonatedSwarms(named string) (invites []catalog.Invite) {
+	// The errors are ignored. RemoveDonor refuses to delete whatever is not handed over because of them.
+	current, currentErr := d.Invite(named)
+	files, _ := store.Survey(d.slices(wire.Donor))
+	files = slices.DeleteFunc(files, func(f store.File) bool { return !f.Final })
+
+	roots := swarmdir.Swarms(d.Node(wire.Donor), current.Root)
+	if len(roots) == 0 && currentErr == nil {
+		roots = append(roots, current.Root)
+	}
+	unknown := slices.Clone(files)
+	owners := make(map[catalog.Key]bool)
+	for _, root := range roots {
+		manifests := swarmdir.Manifests(d.Node(wire.Donor), root)
+		isTheirs := func(f store.File) bool { return inventory.AnyContains(manifests, f.Slice.Hash) }
+		owners[root] = slices.ContainsFunc(files, isTheirs)
+		unknown = slices.DeleteFunc(unknown, isTheirs)
+	}
+
+	known := append([]catalog.Invite{current}, joined.All(string(d))...)
+	if folder, err := d.OpenOperator(); err == nil {
+		own, _ := folder.Invite()
+		known = append(known, own)
+	}
+	for _, root := range roots {
+		if !owners[root] && len(unknown) == 0 {
+			continue
+		}
+		if i := slices.IndexFunc(known, func(invite catalog.Invite) bool { return invite.Root == root }); i >= 0 {
+			invites = append(invites, known[i])
+			continue
+		}
+		// The donor was given its invite by --join, which saves nothing. Its copy of the catalogue has the public one.
+		signed, _ := os.ReadFile(metadata.CatalogPath(filepath.Join(swarmdir.Find(d.Node(wire.Donor), root), swarmdir.Library)))
+		if c, err := catalog.Verify(signed, root); err == nil {
+			invites = append(invites, c.Invite())
+		}
+	}
+	return invites
+}
+
+// RemoveDonor deletes the donor's folder. Unless force is set, it deletes nothing while a whole slice is left in it, since a donor
+// that is leaving deletes each slice itself once that is safe. The caller must have locked the data folder.
+func (d Dir) RemoveDonor(force bool) error {
+	if force {
+		return os.RemoveAll(d.Node(wire.Donor))
+	}
+	dir := d.slices(wire.Donor)
+	files, err := store.Survey(dir)
+	if _, linkErr := os.Readlink(dir); err == nil && linkErr == nil {
+		_, err = os.Stat(dir) // The folder is a link, perhaps to a disk that is not mounted.
+	}
+	if err != nil {
+		return fmt.Errorf("the donated slices cannot be listed, so they were not passed on: %w; `kestrel leave --force` deletes them anyway", err)
+	}
+	if err := checkNoneLeft(files); err != nil {
+		return err
+	}
+	for _, f := range files {
+		if err := os.Remove(f.Path); err != nil {
+			return err
+		}
+	}
+	entries, err := os.ReadDir(d.Node(wire.Donor))
+	for _, entry := range entries {
+		if entry.Name() != node.SlicesDir {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(d.Node(wire.Donor), entry.Name())))
+		}
+	}
+	// These two folders stay if somebody has put files of their own among the slices.
+	_ = os.Remove(dir)
+	_ = os.Remove(d.Node(wire.Donor))
+	return err
+}
+
+// checkNoneLeft returns an error that says why, if any of a donor's files is a whole slice.
+func checkNoneLeft(files []store.File) error {
+	var keptBytes units.Bytes
+	var unreadable error
+	for _, f := range files {
+		if !f.Final {
+			continue
+		}
+		keptBytes += units.Bytes(f.Slice.Bytes)
+		if opened, err := os.Open(f.Path); err == nil {
+			opened.Close()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			unreadable = err
+		}
+	}
+	switch {
+	case unreadable != nil:
+		return fmt.Errorf("this donor kept %s of weights, because some could not be read and passed on (%w); make them readable and try again, or delete them with `kestrel leave --force`",
+			keptBytes, unreadable)
+	case keptBytes > 0:
+		return fmt.Errorf("this donor kept %s of weights, because no other copy of them could be found; try again later, or delete them with `kestrel leave --force`", keptBytes)
+	}
+	return nil
+}

@@ -1,0 +1,41 @@
+package donor
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+)
+
+// One rule covers every deletion of a listed model's slice, unless the owner forces it. An eviction needs wire.Floor witnesses,
+// and shedding needs one.
+//
+//  1. The donor marks the slice as one that it is deleting. From then on it is nobody's witness for that slice.
+//  2. Each witness opens its file of that very slice by name, verifies all of it, and proves it, unless it has marked the slice too.
+//  3. The donor deletes the slice while those answers are fresh, and only then takes the mark away.
+//
+// So honest donors cannot delete the last copy between them. Whichever of them was the last to mark a slice relied on a holder that
+// had not marked it. Trackers only say whom to ask, and nothing depends on how soon they hear of a deletion.
+
+var errNotEnrolled = errors.New("the other donor's copy does not count, because the operator has not enrolled that donor")
+
+// examineWitness returns what a peer proves of a claim. That is nothing unless the peer is a seed, or a donor whose copies can
+// justify a deletion.
+func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) (audit.Testimony, error) {
+	t, err := audit.ExamineWitness(ctx, d.cfg.Host, claim)
+	isUnenrolledDonor := claim.Keeper && !d.cfg.Metadata.Catalog().MayWitness(t.Invite)
+	if len(t.Proved) > 0 && isUnenrolledDonor {
+		return audit.Testimony{}, errNotEnrolled
+	}
+	return t, err
+}
+
+// removeOn deletes a slice that the witnesses have proved, and reports whether it did. It keeps the slice if any testimony has
+// gone stale, as it does if this process is paused or its disk hangs.
+func (d *Donor) removeOn(hash manifest.Hash, testimonies ...audit.Testimony) bool {
+	return d.cfg.Store.RemoveIf(hash, func() bool {
+		return !slices.ContainsFunc(testimonies, func(t audit.Testimony) bool { return !t.Fresh() })
+	})
+}

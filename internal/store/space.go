@@ -1,0 +1,127 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// After a failed write the store says that it has no room, so that nobody downloads slices only to
+// throw them away. The wait doubles with each failure, until a slice has been saved.
+const (
+	firstWriteWait = 5 * time.Second
+	maxWriteWait   = 10 * time.Minute
+
+	// probeName is the file that the store writes, and at once deletes, to see whether its disk takes writes again.
+	probeName = "probe.tmp"
+)
+
+// Space says how much a store holds, and how much it really has room for.
+type Space struct {
+	// UsedBytes is the size of the slices that Usage counts.
+	UsedBytes int64
+	// ObsoleteBytes is the size of the obsolete slices, which are deleted when their room is needed.
+	ObsoleteBytes int64
+	// LimitBytes is the most that the store can hold, under its cap and with the headroom left free.
+	LimitBytes int64
+	// ShortBytes is how much less than the headroom the disk has free.
+	ShortBytes int64
+}
+
+// Space measures the store's room. If the disk cannot be measured, the store has no room for more.
+func (s *Store) Space() Space {
+	freeBytes, err := s.disk.FreeBytes()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	spareBytes := freeBytes - s.opts.HeadroomBytes - s.index.owedBytes()
+	for e := range s.index.byState[abandoned].all() {
+		spareBytes += e.writtenBytes()
+	}
+	space := Space{
+		UsedBytes:     s.index.byState[whole].bytes + s.index.byState[filling].bytes,
+		ObsoleteBytes: s.index.byState[obsolete].bytes,
+	}
+	space.LimitBytes = min(s.opts.CapBytes, space.UsedBytes)
+	if err == nil {
+		space.LimitBytes = min(s.opts.CapBytes, max(space.UsedBytes+space.ObsoleteBytes+spareBytes, 0))
+		space.ShortBytes = max(s.opts.HeadroomBytes-freeBytes, 0)
+	}
+	return space
+}
+
+// owedBytes returns how much is still to be written of the slices that are being filled.
+func (x *index) owedBytes() (bytes int64) {
+	for e := range x.byState[filling].all() {
+		bytes += int64(e.slice.Bytes) - e.writtenBytes()
+	}
+	return bytes
+}
+
+// A writeFailure records that the disk has refused a write.
+type writeFailure struct {
+	// err is why the write failed. It is nil once the disk has taken a write again.
+	err error
+	// retryAt is when the disk is next tried, and wait is how long after the failure that is.
+	retryAt time.Time
+	wait    time.Duration
+}
+
+// noteWriteError records the result of a write, unless it succeeded or says nothing about the disk.
+func (s *Store) noteWriteError(err error) {
+	if err == nil || overloaded(err) || isAny(err, ErrMissing, os.ErrClosed, os.ErrNotExist) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := &s.writeFailure; f.err == nil {
+		f.err = err
+		f.wait = min(max(2*f.wait, firstWriteWait), maxWriteWait)
+		f.retryAt = time.Now().Add(f.wait)
+	}
+}
+
+// WriteError returns why the disk has lately refused a write, or nil if slices can be stored. While
+// there is such an error, it tries a small write now and then.
+func (s *Store) WriteError() error {
+	s.mu.Lock()
+	failure := s.writeFailure
+	due := failure.err != nil && !time.Now().Before(failure.retryAt)
+	if due {
+		s.writeFailure.retryAt = time.Now().Add(firstWriteWait)
+	}
+	s.mu.Unlock()
+	if !due || s.probe() != nil {
+		return failure.err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.writeFailure.err = nil
+	return nil
+}
+
+func (s *Store) probe() error {
+	f, err := s.disk.Open(probeName, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt([]byte{0}, 0)
+	return errors.Join(err, f.Close(), s.disk.Remove(probeName))
+}
+
+// WholeBytes returns the size of the whole slices that are not obsolete, and that match.
+func (s *Store) WholeBytes(matches func(manifest.Hash) bool) (bytes int64) {
+	var all []manifest.Slice
+	s.mu.Lock()
+	for e := range s.index.byState[whole].all() {
+		all = append(all, e.slice)
+	}
+	s.mu.Unlock()
+	for _, slice := range all {
+		if matches(slice.Hash) {
+			bytes += int64(slice.Bytes)
+		}
+	}
+	return bytes
+}

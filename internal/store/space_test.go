@@ -1,0 +1,125 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestSpaceIsWhatTheDiskReallyHas(t *testing.T) {
+	d := newMemDisk()
+	s := openMem(t, d, Options{CapBytes: 100 * sampleBytes, HeadroomBytes: 5000})
+	mustAdd(t, s, newSample(1), newSample(2), newSample(3))
+	s.SetObsolete(newSample(3).Hash, true)
+	for free, expected := range map[int64]Space{
+		1 << 30: {UsedBytes: 2000, ObsoleteBytes: 1000, LimitBytes: 100_000},
+		5500:    {UsedBytes: 2000, ObsoleteBytes: 1000, LimitBytes: 3500},
+		4000:    {UsedBytes: 2000, ObsoleteBytes: 1000, LimitBytes: 2000, ShortBytes: 1000},
+	} {
+		d.free = free
+		if got := s.Space(); got != expected {
+			t.Errorf("with %d bytes free, the space is %+v, want %+v", free, got, expected)
+		}
+	}
+}
+
+func TestObsoleteSlicesAreNotSpareRoom(t *testing.T) {
+	s := openMem(t, newMemDisk(), Options{CapBytes: sampleBytes})
+	mustAdd(t, s, newSample(1))
+	s.SetObsolete(newSample(1).Hash, true)
+	if s.Fits(sampleBytes) {
+		t.Error("a slice for a neighbour would displace a withdrawn model's")
+	}
+}
+
+func TestADiskThatRefusesWritesHasNoRoomUntilItTakesThemAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newMemDisk()
+		s := openMem(t, d, Options{})
+		d.fail("open", syscall.EROFS)
+		want(t, add(s, newSample(1), 1), syscall.EROFS)
+		time.Sleep(time.Hour)
+		if s.Fits(1) {
+			t.Error("a read-only disk has room")
+		}
+		d.intercept(nil)
+		time.Sleep(firstWriteWait)
+		if !s.Fits(1) || len(d.names) > 0 {
+			t.Errorf("once it is writable, the error is %v, and it has %d files", s.WriteError(), len(d.names))
+		}
+	})
+}
+
+func TestAFolderThatWasRemovedIsMadeAgain(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows does not remove a folder that is open")
+	}
+	dir := filepath.Join(t.TempDir(), "slices")
+	s := openDir(t, dir, Options{})
+	mustAdd(t, s, newSample(1))
+	want(t, os.RemoveAll(dir), nil)
+	mustAdd(t, s, newSample(2))
+	want(t, FileOf(dir, newSample(2).Slice).Verify(), nil)
+	want(t, s.Verify(newSample(1).Hash), ErrRotten)
+}
+
+func TestARealHashWithAnotherSizeIsMissing(t *testing.T) {
+	source, samples := newSource(t, 1)
+	x := samples[len(samples)-1]
+	o := NewOrigin()
+	defer o.Close()
+	want(t, o.Set(source), nil)
+	s := openMem(t, newMemDisk(), Options{})
+	mustAdd(t, s, x)
+
+	for _, r := range []Reader{s, o} {
+		for _, size := range []int{x.Bytes + 1, 4 * x.Bytes} {
+			lie := x.Slice
+			lie.Bytes = size
+			_, err := r.Hashes(lie)
+			want(t, err, ErrMissing)
+			_, err = r.ReadChunks(lie, 0, 1, nil)
+			want(t, err, ErrMissing)
+		}
+		wantReadable(t, r, x)
+	}
+}
+
+func TestOriginServesButDoesNotVouchForADeletedOrReplacedFile(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows does not delete a file that the seed has open")
+	}
+	source, samples := newSource(t, 1)
+	other, _ := newSource(t, 2)
+	backup, _ := newSource(t, 1)
+	x := samples[len(samples)-1]
+	o := NewOrigin()
+	defer o.Close()
+	want(t, o.Set(source), nil)
+	wantDoubted := func(when string) {
+		t.Helper()
+		want(t, o.Reopen(x.Hash), ErrMissing)
+		if o.Damaged() != len(samples) {
+			t.Errorf("%s, %d of %d slices count as damaged", when, o.Damaged(), len(samples))
+		}
+		wantReadable(t, o, x)
+	}
+
+	want(t, os.Remove(source.Paths[0]), nil)
+	wantDoubted("without the file")
+	want(t, o.Set(source), os.ErrNotExist)
+	wantDoubted("after a change of the catalogue")
+	want(t, os.Rename(other.Paths[0], source.Paths[0]), nil)
+	want(t, o.Set(source), os.ErrNotExist)
+	wantDoubted("with another model in its place")
+
+	want(t, os.Rename(backup.Paths[0], source.Paths[0]), nil)
+	want(t, o.Reopen(x.Hash), nil)
+	if o.Damaged() != 0 {
+		t.Errorf("with the file back, %d slices count as damaged", o.Damaged())
+	}
+}

@@ -1,0 +1,57 @@
+//go:build unix
+
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestLeaveHandsOverInTheSwarmThatWasDonatedTo(t *testing.T) {
+	t.Parallel()
+	first := newReadySwarm(t)
+	second := newSwarmOf(t, generate(t, 2))
+	leaver := first.donor(1.1)
+	first.awaitCopies(1, 1)
+	first.seed.kill()
+	leaver.kill()
+	m := second.join(leaver.on)
+
+	m.begin("leave", "--patience", "3s").fail("no other copy", "--force")
+	if held := m.heldBytes(wire.Donor); held != modelBytes {
+		t.Fatalf("it kept %d bytes of the first swarm's only copy", held)
+	}
+	first.donor(1.1)
+	m.run("leave")
+	first.volunteer().beginChat().wantReply(first.want)
+}
+
+func TestLeaveKeepsWhatItCannotReadAndWhatIsNotItsOwn(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	leaver := s.donor(1.1)
+	s.awaitCopies(1, 1)
+	s.seed.kill()
+	leaver.kill()
+	m := leaver.on
+
+	// A link to itself cannot be read even by root.
+	path := m.slices(wire.Donor)[0].Path
+	aside := filepath.Join(filepath.Dir(path), "aside")
+	check(t, os.Rename(path, aside))
+	check(t, os.Symlink(filepath.Base(path), path))
+	heir := s.donor(1.1)
+	m.begin("leave", "--patience", "3s").fail("could not be read", "--force")
+
+	check(t, os.Remove(path))
+	check(t, os.Link(aside, path))
+	m.run("leave")
+	if held := heir.on.heldBytes(wire.Donor); held != modelBytes {
+		t.Errorf("%d of %d bytes were handed on", held, modelBytes)
+	}
+	_, err := os.Stat(aside)
+	check(t, err)
+}
