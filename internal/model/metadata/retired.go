@@ -10,8 +10,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// Retired is a version of a model that the operator has replaced or withdrawn. Peers no longer
-// exchange its slices, but the ones already on this machine can still be used.
+// Retired is a version of a model that the operator has replaced or withdrawn. Its slices get no
+// more copies, but the ones already on this machine can still be used. See Replaced for the others.
 type Retired struct {
 	*manifest.Manifest
 	// Since is when this node learnt that the version was retired.
@@ -36,6 +36,19 @@ func (l *Store) Disowned(h manifest.Hash) bool {
 		forgottenTheft := max(s.catalog.Epoch, r.listedIn/catalog.EpochVersions) < trusted
 		return r.Hash() == h && (forgottenTheft || s.catalog.Disowns(h, r.listedBy, r.listedIn))
 	})
+}
+
+// Replaced returns a retired manifest if the catalogue lists another version under its name, and the
+// operator has not disowned it. A conversation that began with such a version may still fetch its
+// slices from the donors that have them. Nobody fetches a model that has been withdrawn.
+func (l *Store) Replaced(id manifest.ModelID) (*manifest.Manifest, bool) {
+	for _, r := range l.Retired() {
+		if r.ID() == id {
+			_, named := l.Catalog().Named(r.Name())
+			return r.Manifest, named && !l.Disowned(r.Hash())
+		}
+	}
+	return nil, false
 }
 
 // Retired returns the retired manifests, most recently listed first. The caller must not change the

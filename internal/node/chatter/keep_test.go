@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // A user has one chatter, which can be restarted on the same folder.
@@ -600,4 +601,33 @@ func TestAPullFetchesAgainWhatVanishesMeanwhile(t *testing.T) {
 	u.SetLimits(node.Limits{})
 	must(0, <-done)(t)
 	u.wantOffline(u.model, s.File)
+}
+
+func TestAReplacedVersionIsFetchedFromItsDonorsButAWithdrawnOneIsNot(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	donorDir := t.TempDir()
+	// Only a chatter can pull, and its folder has the same layout as a donor's.
+	puller := newUser(t, s, node.Config{DataDir: donorDir})
+	puller.pull(puller.model)
+	puller.Close()
+	donor := s.StartDonor(node.Config{DataDir: donorDir, DiskBytes: 10 * s.Model.Bytes()})
+	u := newUser(t, s, node.Config{})
+	late := newUser(t, s, node.Config{})
+	must(u.Show(t.Context(), u.model))(t)
+	must(late.Show(t.Context(), u.model))(t)
+	s.Await("the donor's copies", func() bool {
+		lists, _ := u.TrackerClient().Holders(t.Context(), s.Model.RefsOf([]int{0, s.Model.Len() - 1}))
+		isDonor := func(source wire.Source) bool { return source.ID == donor.Self().ID }
+		return len(lists) == 2 && slices.ContainsFunc(lists[0], isDonor) && slices.ContainsFunc(lists[1], isDonor)
+	})
+
+	next, _ := u.publishOther(u.model, 1)
+	must(0, u.chat(inventory.FullName(s.Model), "hello"))(t)
+
+	late.awaitListing(next, true)
+	late.withdraw(next)
+	if err := late.chat(inventory.FullName(s.Model), "hello"); err == nil {
+		t.Error("a withdrawn model was fetched")
+	}
 }

@@ -132,6 +132,9 @@ func (x facts) Slices(id manifest.ModelID) int {
 	if x.models[id] == nil {
 		m, ok := x.cfg.Metadata.Model(id)
 		if !ok {
+			m, ok = x.cfg.Metadata.Replaced(id)
+		}
+		if !ok {
 			return 0
 		}
 		x.models[id] = m

@@ -69,7 +69,7 @@ func (x *Exchange) Fetch(ctx context.Context, class wire.Class, refs ...manifest
 
 func (x *Exchange) start(f *fetch, refs []manifest.Ref) {
 	for _, ref := range refs {
-		if int(ref.Index) >= (facts{x}).Slices(ref.Model) {
+		if int(ref.Index) >= (facts{x}).Slices(ref.Model) || x.outOfReach(f, ref) {
 			f.end(withdrawn(ref))
 			return
 		}
@@ -92,7 +92,7 @@ func (x *Exchange) tick(f *fetch) {
 	if len(f.missing) == 0 {
 		return
 	}
-	withdrawnAt := slices.IndexFunc(f.missing, x.unlisted)
+	withdrawnAt := slices.IndexFunc(f.missing, func(ref manifest.Ref) bool { return x.outOfReach(f, ref) })
 	waited := f.patience.sinceBytes
 	switch {
 	case withdrawnAt >= 0:
@@ -106,11 +106,14 @@ func (x *Exchange) tick(f *fetch) {
 	}
 }
 
-// unlisted reports whether a slice's model has left the catalogue, after which
-// nobody will serve it.
-func (x *Exchange) unlisted(ref manifest.Ref) bool {
-	_, listed := x.cfg.Metadata.Model(ref.Model)
-	return !listed
+// outOfReach reports whether a fetch must end because a slice's model has left the catalogue. Donors keep a replaced version for a
+// while, so a chat goes on with one for as long as chunks come. It waits only a quarter of its patience, since no seed backs them up.
+func (x *Exchange) outOfReach(f *fetch, ref manifest.Ref) bool {
+	if _, listed := x.cfg.Metadata.Model(ref.Model); listed {
+		return false
+	}
+	_, replaced := x.cfg.Metadata.Replaced(ref.Model)
+	return !replaced || f.class != wire.ClassDemand || f.patience.sinceBytes >= patienceTicks/4
 }
 
 func withdrawn(ref manifest.Ref) error {

@@ -25,6 +25,8 @@ type Index struct {
 	// repeatedBytes is what RepeatedBytes returns.
 	repeatedBytes int64
 
+	// former lists the models that have most recently left the index, the newest last.
+	former []formerModel
 	peers  map[wire.PeerID]*Peer
 	donors []*Peer
 	// volunteers lists all the connected donors and chatters.
@@ -161,6 +163,7 @@ func newModel(layout Layout, chatterTable *chatterTable) *Model {
 }
 
 func (x *Index) withdraw(m *Model) {
+	x.rememberDonors(m)
 	for _, p := range x.peers {
 		p.inventories = slices.DeleteFunc(p.inventories, func(inv *inventory) bool { return inv.model == m })
 		x.endTasks(p, func(t *Task) bool { return t.Slice.model == m })

@@ -38,7 +38,7 @@ func (x *Index) Lookup(asker *Peer, ref manifest.Ref, now time.Time) []wire.Sour
 func (x *Index) Sources(asker *Peer, ref manifest.Ref, now time.Time) []wire.Source {
 	s := x.Slice(ref)
 	if s == nil {
-		return nil
+		return x.formerDonors(asker, ref)
 	}
 	seeds := x.seedSources(asker, s)
 	d := x.newDraw(asker, x.spareUplink)
@@ -51,7 +51,10 @@ func (x *Index) Sources(asker *Peer, ref manifest.Ref, now time.Time) []wire.Sou
 // seeds, since no other peer's copy can justify deleting one.
 func (x *Index) Keepers(asker *Peer, ref manifest.Ref, now time.Time) []wire.Source {
 	s := x.Slice(ref)
-	if s == nil || !x.Enrols() {
+	if s == nil {
+		return nil
+	}
+	if !x.Enrols() {
 		return x.Sources(asker, ref, now)
 	}
 	keepers := x.seedSources(asker, s)
