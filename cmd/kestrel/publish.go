@@ -8,7 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
+	"github.com/kestrel-commons/kestrel/internal/engine/sample"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -85,12 +87,19 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 	env := p.env
 	status := progress.NewLine(env.stderr)
 	defer status.Clear()
-	profiler, err := p.profile.profiler(where, env.node.engine.llamaConfig(env.quietLog()), status, env.note)
+	cfg := env.node.engine.llamaConfig(env.quietLog())
+	profiler, err := p.profile.profiler(where, cfg, status, env.note)
 	if err != nil {
 		return catalog.Model{}, err
 	}
 	return node.Publish(ctx, folder, where, publish.Options{
 		Name: p.name, ChunkBytes: int(p.chunk), Profiler: profiler,
+		Check: func(ctx context.Context, model gguf.Model) error {
+			if err := sample.Check(ctx, cfg, model); err != nil {
+				return fmt.Errorf("the model is not published, because no volunteer could run it: %w", err)
+			}
+			return nil
+		},
 		Progress: func(done, total int64) {
 			status.Show(fmt.Sprintf("hashing · %s of %s", units.Bytes(done), units.Bytes(total)))
 		},

@@ -47,6 +47,8 @@ func TestFieldsAreHonouredAtEveryDepth(t *testing.T) {
 		{chatPath, `"messages": [{"role": "tool", "name": "f"}]`, namesItsTool},
 		{messagesPath, `"messages": [{"role": "user", "content": [{"type": "tool_result", "content": "404", "is_error": true}]}]`,
 			func(r engine.Request) bool { return r.Messages[0].Content == "The tool failed.\n404" }},
+		{responsesPath, `"tools": [{"type": "namespace", "name": "db", "description": "Bills.", "tools": [{"type": "function", "name": "f"}]}]`,
+			func(r engine.Request) bool { return r.Tools[0].Description == "Bills." }},
 		{responsesPath, `"max_tokens": 2`, func(r engine.Request) bool { return r.MaxTokens == 2 }},
 		{chatPath, `"max_tokens": 2, "max_completion_tokens": 9`, func(r engine.Request) bool { return r.MaxTokens == 2 }},
 		{chatPath, `"tool_choice": "none", "tools": [{"type": "function", "function": {"name": "f"}}]`,
@@ -68,6 +70,7 @@ func TestFieldsAreRefusedAtEveryDepth(t *testing.T) {
 	for _, test := range []struct{ path, fields, want string }{
 		{chatPath, begun, "cannot continue"},
 		{ollamaPath, begun, "cannot continue"},
+		{"/api/generate", `"messages": null, "prompt": "a", "system": "b", "raw": true`, "system"},
 		{chatPath, `"max_tokens": 0`, "max_tokens"},
 		{responsesPath, `"text": {"verbosity": "low"}`, "verbosity"},
 		{responsesPath, `"input": [{"role": "user", "content": [{"type": "input_text", "text": "a", "novelty": 1}]}]`, "novelty"},

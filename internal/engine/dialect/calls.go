@@ -32,7 +32,7 @@ var (
 )
 
 // readCalls reads the tool calls with which the pending text begins, and returns to the section
-// that they interrupted. If the text only looks like the opening of a call, it is content.
+// that they interrupted. If the text only looks like the opening of a call, it stays in that section.
 func (p *Parser) readCalls(cutShort bool) {
 	d := p.dialect
 	p.pending = strings.Map(func(r rune) rune { return r }, p.pending)
@@ -45,8 +45,11 @@ func (p *Parser) readCalls(cutShort bool) {
 		rest = rest[len(opening):]
 	}
 	calls, rest := d.readRun(rest, p.tools)
-	if calls == nil && !p.looksLikeCall(opening) {
-		p.section = inContent
+	isDraft := p.section == inReasoning && cutShort
+	if isDraft || (calls == nil && !p.looksLikeCall(opening)) {
+		if p.section != inReasoning {
+			p.section = inContent
+		}
 		p.pass(opening)
 		p.pending = p.pending[len(opening):]
 		return
@@ -59,7 +62,9 @@ func (p *Parser) readCalls(cutShort bool) {
 	}
 	rest, closed := cutWords(rest, d.calls.end)
 	p.pending = ""
-	switch isWhole := calls != nil && (closed || trimLeft(rest) == ""); {
+	isLast := trimLeft(rest) == ""
+	// Calls that break off the reasoning must end the reply. Otherwise they may be only drafts.
+	switch isWhole := calls != nil && (isLast || (closed && p.interrupted != inReasoning)); {
 	case isWhole && !d.hasStrayTag(rest):
 		p.enter(inContent)
 		if d.start == inHeader {

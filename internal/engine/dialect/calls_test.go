@@ -56,8 +56,10 @@ func TestNothingThatAModelWroteIsLostOrChanged(t *testing.T) {
 		"a tag in a sentence":      {glm, mention, same(mention)},
 		"a colon in a name": {gptOSS, "<|channel|>commentary to=functions.fs:read json<|message|>{}",
 			engine.Message{Calls: []engine.Call{{Name: "fs:read", Arguments: "{}"}}}},
-		"no header":            {gptOSS, "final words", same("final words")},
-		"an unfinished header": {gptOSS, "<|channel|>analysis Hm, well", engine.Message{Reasoning: "Hm, well"}},
+		"a call in open reasoning":   {qwen35, "<think>Hm.\n" + coder("write", "text", "a"), engine.Message{Reasoning: "Hm.", Calls: writes("a")}},
+		"a call in closed reasoning": {qwen35, "<think>" + example + "</think>No.", engine.Message{Reasoning: example, Content: "No."}},
+		"no header":                  {gptOSS, "final words", same("final words")},
+		"an unfinished header":       {gptOSS, "<|channel|>analysis Hm, well", engine.Message{Reasoning: "Hm, well"}},
 	} {
 		for _, step := range []int{1, 1000} {
 			p := begin(t, test.template, engine.Request{Messages: hello, Tools: offered}).Parser
@@ -70,15 +72,16 @@ func TestNothingThatAModelWroteIsLostOrChanged(t *testing.T) {
 
 func TestACallThatCannotBeReadFailsTheReply(t *testing.T) {
 	for name, test := range map[string]struct{ template, reply string }{
-		"an unfinished call":     {qwen3, `<tool_call>{"name": "write"`},
-		"a trailing comma":       {qwen3, hermes("write", `{"text": "a",}`)},
-		"one of two":             {qwen3, hermes("write", "{\"text\": \"a\nb\"}") + hermes("get-time", "{}")},
-		"an argument beside":     {qwen3, `<tool_call>{"name": "write", "text": "a"}</tool_call>`},
-		"a tool not offered":     {qwen3, hermes("write-all", "{}")},
-		"a value left open":      {qwen35, coder("write", "text", "a\n<parameter=name>\nb")},
-		"a value closed twice":   {qwen35, coder("write", "text", "a\n</parameter>\n</function>\n</tool_call>\nb")},
-		"a longer name":          {gptOSS, "<|channel|>commentary to=functions.write:all json<|message|>{}"},
-		"bare JSON that is torn": {llama, `{"name": "write", "parameters": {"text": }}`},
+		"an unfinished call":        {qwen3, `<tool_call>{"name": "write"`},
+		"a trailing comma":          {qwen3, hermes("write", `{"text": "a",}`)},
+		"one of two":                {qwen3, hermes("write", "{\"text\": \"a\nb\"}") + hermes("get-time", "{}")},
+		"an argument beside":        {qwen3, `<tool_call>{"name": "write", "text": "a"}</tool_call>`},
+		"a tool not offered":        {qwen3, hermes("write-all", "{}")},
+		"a value left open":         {qwen35, coder("write", "text", "a\n<parameter=name>\nb")},
+		"a value closed twice":      {qwen35, coder("write", "text", "a\n</parameter>\n</function>\n</tool_call>\nb")},
+		"a draft in open reasoning": {qwen3, "<think>" + hermes("get-time", "{}") + "Or not."},
+		"a longer name":             {gptOSS, "<|channel|>commentary to=functions.write:all json<|message|>{}"},
+		"bare JSON that is torn":    {llama, `{"name": "write", "parameters": {"text": }}`},
 	} {
 		p := begin(t, test.template, engine.Request{Messages: hello, Tools: tools}).Parser
 		if got := parse(p, test.reply, 1); !errors.Is(p.Err(), errBrokenCall) || got.Content != "" {

@@ -202,7 +202,7 @@ func (d dialect) allMarks() []mark {
 	marks := []mark{
 		{d.think.open, atStart, inReasoning},
 		{d.think.end, atStart | inReasoning, inContent},
-		{opener, atStart | inContent, inCalls},
+		{opener, atStart | inReasoning | inContent, inCalls},
 	}
 	for _, tag := range d.foreignTags {
 		marks = append(marks, mark{tag, atStart | inReasoning | inContent, inForeignMarkup})

@@ -126,3 +126,17 @@ func TestTemplatesRenderAsInPython(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierCallsArgumentsAreShownAsTheyWere(t *testing.T) {
+	req := engine.Request{Messages: append(hello[:1:1],
+		engine.Message{Role: "assistant", Calls: []engine.Call{{Name: "f", Arguments: `{"id": 12345678901234567891, "to": null}`}}},
+		engine.Message{Role: "tool", Content: "done"})}
+	for name, want := range map[string]string{
+		llamatest.TemplateQwen3:  `{"id": 12345678901234567891, "to": null}`,
+		llamatest.TemplateQwen35: "\n12345678901234567891\n</parameter>\n<parameter=to>\nNone\n",
+	} {
+		if prompt := begin(t, llamatest.Template(t, name), req).Prompt; !strings.Contains(prompt, want) {
+			t.Errorf("%q is not in:\n%s", want, prompt)
+		}
+	}
+}

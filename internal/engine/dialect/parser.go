@@ -88,7 +88,9 @@ func newParser(d dialect, prompt string, tools []tool) *Parser {
 }
 
 // Reasoning reports whether the model is reasoning at present.
-func (p *Parser) Reasoning() bool { return p.section == inReasoning }
+func (p *Parser) Reasoning() bool {
+	return p.section == inReasoning || (p.section == inCalls && p.interrupted == inReasoning)
+}
 
 // Err returns an error once the reply has markup that cannot be read. The parser then passes on nothing more.
 func (p *Parser) Err() error {
@@ -112,9 +114,30 @@ func (p *Parser) Feed(text string, control bool) []engine.Piece {
 		p.controls = append(p.controls, text)
 	}
 	p.pending += text
-	for p.section != inCalls && p.advance() {
-	}
+	p.advanceAll()
 	return p.take()
+}
+
+// advanceAll turns as much of the pending text into pieces as it can.
+func (p *Parser) advanceAll() {
+	for {
+		if p.section == inCalls {
+			// A call within reasoning is only a draft, if that reasoning is closed afterwards.
+			end := -1
+			if p.interrupted == inReasoning {
+				end = strings.Index(p.pending, p.dialect.think.end)
+			}
+			if end < 0 {
+				return
+			}
+			p.section = inReasoning
+			p.pass(p.pending[:end])
+			p.pending = p.pending[end:]
+		}
+		if !p.advance() {
+			return
+		}
+	}
 }
 
 // Finish returns the remaining pieces of the reply. The caller must check Err afterwards. If the
@@ -122,8 +145,7 @@ func (p *Parser) Feed(text string, control bool) []engine.Piece {
 func (p *Parser) Finish(cutShort bool) []engine.Piece {
 	for p.section == inCalls {
 		p.readCalls(cutShort)
-		for p.section != inCalls && p.advance() {
-		}
+		p.advanceAll()
 	}
 	p.pass(p.pending)
 	if p.section == inHeader {

@@ -166,7 +166,8 @@ func (t *Template) render(req engine.Request, messages []engine.Message) (string
 		variables["thinking"] = thinking
 		variables["reasoning_effort"] = jinja.NewString(string(t.nearestEffort(req.Effort)))
 	}
-	return t.jinja.RenderValues(variables)
+	prompt, err := t.jinja.RenderValues(variables)
+	return strings.ReplaceAll(prompt, numberMark, ""), err
 }
 
 // nearestEffort returns the level of reasoning to ask the template for. Some templates know only a
@@ -211,7 +212,7 @@ func nextValue(d *json.Decoder) jinja.Value {
 	if number, ok := token.(json.Number); ok && !strings.ContainsAny(string(number), ".eE") {
 		if _, err := number.Int64(); err != nil {
 			// The library would round an integer that is this large. A string keeps its digits.
-			return jinja.NewString(string(number))
+			return jinja.NewString(numberMark + string(number))
 		}
 	}
 	if _, nested := token.(json.Delim); !nested {

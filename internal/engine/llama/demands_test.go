@@ -83,3 +83,15 @@ func TestTemperatureZeroTakesNoPenaltyFromTheFile(t *testing.T) {
 		t.Errorf("got %q, and greedy sampling gives %q", got, want)
 	}
 }
+
+func TestAControlTokenCanBeAStopString(t *testing.T) {
+	t.Parallel()
+	e := smallEngine(t, llamatest.Model{Says: "Paris.¦<|user|>¦Now"})
+	for stop, want := range map[string]string{"<|user|>": "Paris.", "<|user|>No": "Paris.", "<|user|>Then": "Paris.Now"} {
+		req := ask("Hi")
+		req.Stop = []string{stop}
+		if got := chat(t, e, req); got.text != want {
+			t.Errorf("with the stop %q, got %q", stop, got.text)
+		}
+	}
+}

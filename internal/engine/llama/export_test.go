@@ -10,3 +10,6 @@ func NewStock(cfg Config, path string) *Engine {
 
 // PlanFor makes the engine plan as if the machine had ramBytes of RAM.
 func (e *Engine) PlanFor(ramBytes int64) { e.load.RAMBytes = ramBytes }
+
+// StallAfter makes the child process end itself after that many heartbeats with no progress.
+func (e *Engine) StallAfter(heartbeats int64) { e.load.StallHeartbeats = heartbeats }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -83,6 +85,40 @@ func Probe(ctx context.Context, cfg Config) (device string, err error) {
 	e := newEngine(cfg, ipc.Load{}, feeder{})
 	err = errors.Join(e.Load(ctx), e.Close())
 	return e.device, err
+}
+
+// failedAssertion matches what llama.cpp prints when it aborts, which is how it refuses some models.
+var failedAssertion = regexp.MustCompile(`\.(c|cpp):\d+: `)
+
+// Check returns an error if llama.cpp refuses a model, or could run it only from a whole file. It needs
+// only the headers of the model's files. If this machine cannot tell, because it has no llama.cpp or
+// that does not know the architecture, Check returns nil.
+func Check(ctx context.Context, cfg Config, files gguf.Model) error {
+	var tensors []gguf.Tensor
+	for _, f := range files {
+		tensors = append(tensors, f.Tensors...)
+	}
+	header, err := gguf.NewHeader(files[0].Metadata, tensors)
+	if err != nil {
+		return err
+	}
+	raw, err := header.MarshalBinary()
+	if err != nil {
+		return err
+	}
+	cfg.CPUOnly = true
+	e := newEngine(cfg, ipc.Load{Header: raw}, feeder{})
+	defer e.Close()
+	e.architecture, _ = header.Metadata.String(gguf.KeyArchitecture)
+	if e.architecture == "" {
+		return nil
+	}
+	err = e.Load(ctx)
+	_, refused := errors.AsType[*engine.RequestError](err)
+	if refused || (errors.Is(err, ErrCrashed) && failedAssertion.MatchString(err.Error())) {
+		return err
+	}
+	return ctx.Err()
 }
 
 func newEngine(cfg Config, load ipc.Load, f feeder) *Engine {

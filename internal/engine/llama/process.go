@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,10 +27,17 @@ const cancelGrace = 5 * time.Second
 // machine is suspended.
 const maxMissedHeartbeats = 15
 
+// killGrace is how long a frozen child process has to die, before it is given up. A thread that waits
+// for a hung disk or driver cannot be killed.
+const killGrace = 30 * time.Second
+
 // A process is one run of the child process, from its start until it exits.
 type process struct {
-	cmd     *exec.Cmd
+	cmd *exec.Cmd
+	// exited is closed when the child has exited, or has been given up. status then says how.
 	exited  chan struct{}
+	status  string
+	ending  sync.Once
 	stderr  firstLine
 	pipes   ipc.Pipes
 	decoder *gob.Decoder
@@ -50,17 +58,31 @@ func start(args []string) (*process, error) {
 		return nil, err
 	}
 	p := &process{cmd: exec.Command(program, args...), exited: make(chan struct{})}
-	if err := p.launch(); err != nil {
+	launched := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		err := p.launch()
+		launched <- err
+		if err == nil {
+			// The error of Wait is ignored, because ProcessState says the same.
+			_ = p.cmd.Wait()
+			p.end(p.cmd.ProcessState.String())
+		}
+	}()
+	if err := <-launched; err != nil {
 		return nil, fmt.Errorf("cannot start llama.cpp's process: %w", err)
 	}
-	go func() {
-		// The error of Wait is ignored, because the method crashed reads the child's exit status
-		// from ProcessState.
-		_ = p.cmd.Wait()
-		close(p.exited)
-	}()
 	go p.watch()
 	return p, nil
+}
+
+// end records how the child process has ended, unless that is already known.
+func (p *process) end(status string) {
+	p.ending.Do(func() {
+		p.status = status
+		close(p.exited)
+	})
 }
 
 func (p *process) launch() error {
@@ -100,6 +122,12 @@ func (p *process) watch() {
 	}
 	_, _ = p.stderr.Write([]byte("llama.cpp's process was killed, because it had stopped responding\n"))
 	_ = p.cmd.Process.Kill()
+	select {
+	case <-p.exited:
+	case <-time.After(killGrace):
+		p.end("it cannot be killed")
+		p.pipes.Close()
+	}
 }
 
 // do sends a command to the child process, and answers the child's requests until the command is
@@ -190,9 +218,9 @@ func (p *process) lost() error {
 // crashed returns an error that describes how the child process exited.
 func (p *process) crashed() error {
 	if line := p.stderr.String(); line != "" {
-		return fmt.Errorf("%w (%v): %s", ErrCrashed, p.cmd.ProcessState, line)
+		return fmt.Errorf("%w (%v): %s", ErrCrashed, p.status, line)
 	}
-	return fmt.Errorf("%w (%v)", ErrCrashed, p.cmd.ProcessState)
+	return fmt.Errorf("%w (%v)", ErrCrashed, p.status)
 }
 
 func (p *process) alive() bool {

@@ -5,6 +5,7 @@ package sample
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,6 +19,14 @@ import (
 // TimeLimit limits the total time of Run's chats. It is needed because a model that is far larger
 // than the RAM takes seconds for each token.
 const TimeLimit = 10 * time.Minute
+
+// Check returns an error if the headers of a model's files show that its engine cannot load it.
+func Check(ctx context.Context, cfg llama.Config, files gguf.Model) error {
+	if err := synth.Check(files[0]); !errors.Is(err, synth.ErrNotSynthetic) {
+		return err
+	}
+	return llama.Check(ctx, cfg, files)
+}
 
 // Run runs the sample chats on the model that m describes, and returns the slices that each chat
 // used. It calls begin before each chat. If a chat fails or TimeLimit passes, it returns the

@@ -2,6 +2,7 @@ package synth
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -54,8 +55,18 @@ func (f *File) index() (err error) {
 		}
 		f.tensors[layer] = append(f.tensors[layer], t)
 	}
+	if parts, _ := f.file.Metadata.Int(gguf.KeySplitCount); parts > 1 {
+		return errors.New("a synthetic model must be in one file, and this one is in parts")
+	}
+	if layer := slices.IndexFunc(f.tensors, func(tensors []gguf.Tensor) bool { return tensors == nil }); layer >= 0 {
+		return fmt.Errorf("the synthetic model has no experts for layer %d", layer)
+	}
 	return nil
 }
+
+// Check returns an error if OpenFile would refuse the model whose first file this is. For a real
+// model, that is ErrNotSynthetic.
+func Check(first *gguf.File) error { return (&File{file: first}).index() }
 
 // Spec returns the description of the model.
 func (f *File) Spec() Spec { return f.spec }

@@ -75,3 +75,20 @@ func TestGenerateRefusesABadSpecAndLeavesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAPartOfAModelIsRefused(t *testing.T) {
+	first := generate(t, smallSpec()).file
+	if err := Check(first); err != nil {
+		t.Fatal(err)
+	}
+	tensors := first.Tensors
+	first.Tensors = tensors[:len(tensors)/2]
+	if Check(first) == nil {
+		t.Error("a model without its last layers passed")
+	}
+	first.Tensors = tensors
+	first.Metadata = append(first.Metadata, gguf.KV{Key: gguf.KeySplitCount, Value: uint16(2)})
+	if Check(first) == nil {
+		t.Error("the first of two parts passed")
+	}
+}

@@ -42,6 +42,9 @@ type Options struct {
 	// Rereading, if set, is called before a model on a web server is read a second time to check
 	// that it has not changed. Progress then starts again from zero.
 	Rereading func()
+	// Check, if set, is given the model before it is hashed. If it returns an error, the model is not
+	// published.
+	Check func(context.Context, gguf.Model) error
 	// Profiler, if set, makes the model's usage profile once the model has been hashed. Publish and
 	// PublishURL call it, but Slice does not.
 	Profiler Profiler
@@ -50,6 +53,13 @@ type Options struct {
 // A Profiler makes the usage profile of a model that is being published. It may return the zero
 // Profile, to publish the model without one.
 type Profiler func(context.Context, *manifest.Manifest) (popularity.Profile, error)
+
+func (o Options) check(ctx context.Context, model gguf.Model) error {
+	if o.Check == nil {
+		return nil
+	}
+	return o.Check(ctx, model)
+}
 
 func (o Options) profile(ctx context.Context, m *manifest.Manifest) (popularity.Profile, error) {
 	if o.Profiler == nil {
@@ -148,6 +158,9 @@ func (f *Folder) slice(ctx context.Context, path string, opts Options) (_ *slice
 		}
 	}()
 	opts.Name = cmp.Or(opts.Name, defaultName(filepath.Base(s.files[0].Name()), len(s.files)))
+	if err := opts.check(ctx, s.files); err != nil {
+		return nil, err
+	}
 	f.removeAbandonedHashes()
 	if err := f.hash(ctx, s, opts, manifest.Options{ChunkBytes: opts.ChunkBytes}); err != nil {
 		return nil, err

@@ -85,6 +85,9 @@ func hashWebModel(ctx context.Context, address string, open func(address string)
 		return webModel{}, err
 	}
 	defer model.Close()
+	if err := opts.check(ctx, model); err != nil {
+		return webModel{}, err
+	}
 	first, err := url.Parse(model[0].Name())
 	if err != nil {
 		return webModel{}, err

@@ -151,15 +151,25 @@ type modelParams struct {
 	devices   **device
 	overrides *override
 	gpuLayers int32
-	modes     [4]int32
+	splitMode int32
+	loadMode  int32
+	modes     [2]int32
 	hooks     [4]uintptr
 	checks    [2]bool
 	// repack is llama.cpp's use_extra_bufts, which lets it rearrange weights for this CPU as it
 	// loads them.
 	repack bool
 	noHost bool
-	rest   [2]bool
+	// noAlloc makes llama.cpp check a model's tensors, but neither allocate nor read them.
+	noAlloc bool
+	loadMTP bool
 }
+
+// loadWithoutMapping is LLAMA_LOAD_MODE_NONE, of the C type enum llama_load_mode.
+const loadWithoutMapping = 0
+
+// usageWeights is GGML_BACKEND_BUFFER_USAGE_WEIGHTS, of the C type enum ggml_backend_buffer_usage.
+const usageWeights = 1
 
 // contextParams mirrors the C type struct llama_context_params.
 type contextParams struct {

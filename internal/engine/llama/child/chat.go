@@ -5,6 +5,7 @@ package child
 import (
 	"errors"
 	"runtime/metrics"
+	"slices"
 	"strings"
 	"time"
 	"unsafe"
@@ -55,7 +56,7 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 		}
 	}
 
-	r := &reply{parent: p, turn: turn, stopper: engine.NewStopper(req.Stop)}
+	r := &reply{parent: p, turn: turn, stops: req.Stop, stopper: engine.NewStopper(req.Stop)}
 	r.PromptTokens = len(prompt)
 	r.CachedTokens, err = m.read(prompt)
 	if err != nil {
@@ -152,7 +153,11 @@ type reply struct {
 	engine.Result
 	parent  *parent
 	turn    dialect.Turn
+	stops   []string
 	stopper *engine.Stopper
+	// shown lists the control tokens that the parser has been told to keep, so that the stopper sees
+	// them. They are removed afterwards.
+	shown []string
 	// content is the content that has been sent, and calls are the tool calls, which are held back
 	// until they have been checked.
 	content strings.Builder
@@ -163,6 +168,13 @@ func (r *reply) add(text string, control bool) {
 	r.ReplyTokens++
 	if r.turn.Parser.Reasoning() {
 		r.ReasoningTokens++
+	}
+	inStop := func(stop string) bool { return strings.Contains(stop, text) }
+	if control && text != "" && slices.ContainsFunc(r.stops, inStop) {
+		control = false
+		if !slices.Contains(r.shown, text) {
+			r.shown = append(r.shown, text)
+		}
 	}
 	for _, piece := range r.turn.Parser.Feed(text, control) {
 		r.send(piece)
@@ -211,6 +223,10 @@ func (r *reply) send(piece engine.Piece) {
 }
 
 func (r *reply) emit(piece engine.Piece) {
+	for _, control := range r.shown {
+		piece.Content = strings.ReplaceAll(piece.Content, control, "")
+		piece.Reasoning = strings.ReplaceAll(piece.Reasoning, control, "")
+	}
 	r.content.WriteString(piece.Content)
 	r.parent.emit(piece)
 }

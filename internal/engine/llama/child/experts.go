@@ -35,6 +35,7 @@ func (s *stack) matrix(slice []byte) []byte { return slice[s.offset:][:s.matrixB
 // experts holds the state that the hooks on the CPU's backend and the GPU's backend share, for
 // loading experts on demand.
 type experts struct {
+	progress  *progress
 	lib       *library
 	layout    *manifest.Layout
 	arena     *arena

@@ -37,6 +37,10 @@ type reader func(buf []byte) error
 func (p *parent) fetch(wanted []int, take func(slice int, read reader) error) error {
 	// failures counts the failed reads of each slice.
 	failures := make(map[int]int)
+	counted := func(slice int, read reader) error {
+		defer p.progress.steps.Add(1)
+		return take(slice, read)
+	}
 	var unreadable []int
 	for len(wanted) > 0 {
 		located := p.remembered(wanted)
@@ -47,7 +51,7 @@ func (p *parent) fetch(wanted []int, take func(slice int, read reader) error) er
 			return errNoSlices
 		}
 		unreadable = nil
-		for n, err := range takeAll(wanted, located, take) {
+		for n, err := range takeAll(wanted, located, counted) {
 			if err == nil {
 				continue
 			}
@@ -78,7 +82,7 @@ func (p *parent) remembered(wanted []int) (located []manifest.Location) {
 // locations for only the first few.
 func (p *parent) ask(wanted, unreadable []int) []manifest.Location {
 	p.send(ipc.Event{Need: &ipc.Need{Slices: wanted, Unreadable: unreadable, Used: p.used.unreported()}})
-	located := (<-p.supplies).Located
+	located := p.supply().Located
 	if p.locations != nil {
 		for n, location := range located {
 			p.locations[wanted[n]] = location
@@ -111,7 +115,7 @@ func (p *parent) expect(needed, guessed []int) (absent []int) {
 		return nil
 	}
 	p.send(ipc.Event{Expect: &ipc.Expect{Needed: needed, Guessed: guessed}})
-	absent = (<-p.supplies).Absent
+	absent = p.supply().Absent
 	p.expecting = len(absent) > 0
 	return absent
 }

@@ -54,6 +54,7 @@ func (g *cpuGate) install(cpu *device) {
 	pass := purego.NewCallback(func(b *backend, whole *graph) uintptr { return g.status(g.pass(b, whole)) })
 	onNewBackend(cpu, func(b *backend) {
 		purego.RegisterFunc(&g.compute, b.graphCompute)
+		g.compute = g.progress.counting(g.compute)
 		b.graphCompute = pass
 	})
 }

@@ -39,6 +39,7 @@ func (g *gpuGate) install(gpu *device) {
 	upload := purego.NewCallback(g.streamer.intercept)
 	onNewBackend(gpu, func(b *backend) {
 		purego.RegisterFunc(&g.compute, b.graphCompute)
+		g.compute = g.progress.counting(g.compute)
 		purego.RegisterFunc(&g.streamer.upload, b.setTensorAsync)
 		b.graphCompute = pass
 		b.setTensorAsync = upload

@@ -42,6 +42,11 @@ type library struct {
 	deviceBufferType, pinnedBufferType func(*device) *bufferType
 	allocate                           func(_ *bufferType, size int64) (buffer uintptr)
 	bufferBase                         func(buffer uintptr) uintptr
+	bufferTypeOf                       func(buffer uintptr) *bufferType
+	allocationBytes                    func(*bufferType, *tensor) int64
+	place                              func(buffer uintptr, t *tensor, address uintptr) int32
+	setUsage                           func(buffer uintptr, usage int32)
+	freeModel                          func(modelHandle)
 	initPoolParams                     func(_ *threadPoolParams, threads int32)
 	parseGGUF                          func(data *byte, size int64, _ ggufParams) uintptr
 	modelDefaults                      func() modelParams
@@ -127,6 +132,11 @@ func (l *library) symbols() map[string]any {
 		"ggml_backend_dev_host_buffer_type": &l.pinnedBufferType,
 		"ggml_backend_buft_alloc_buffer":    &l.allocate,
 		"ggml_backend_buffer_get_base":      &l.bufferBase,
+		"ggml_backend_buffer_get_type":      &l.bufferTypeOf,
+		"ggml_backend_buft_get_alloc_size":  &l.allocationBytes,
+		"ggml_backend_tensor_alloc":         &l.place,
+		"ggml_backend_buffer_set_usage":     &l.setUsage,
+		"llama_model_free":                  &l.freeModel,
 		"ggml_nbytes":                       &l.tensorBytes,
 		"ggml_backend_tensor_set":           &l.tensorSet,
 		"ggml_threadpool_params_init":       &l.initPoolParams,

@@ -31,7 +31,8 @@ type model struct {
 	// gpu is the GPU that the model runs on, or nil if it runs only on the CPU.
 	gpu *device
 
-	used *usage
+	used     *usage
+	progress *progress
 	// cancelled reports whether the parent process has cancelled the current command.
 	cancelled func() bool
 
@@ -60,7 +61,7 @@ type model struct {
 }
 
 func load(cmd ipc.Load, p *parent) (m *model, err error) {
-	m = &model{Load: cmd, used: &p.used, cancelled: p.cancelled}
+	m = &model{Load: cmd, used: &p.used, progress: &p.progress, cancelled: p.cancelled}
 	m.library, err = openLibrary(cmd.Settings.Libraries)
 	if err != nil {
 		return nil, err
@@ -77,6 +78,8 @@ func load(cmd ipc.Load, p *parent) (m *model, err error) {
 		err = m.loadWhole(cmd.File)
 	case cmd.Manifest != nil:
 		err = m.loadPaged(cmd.Manifest, p.fetch)
+	case cmd.Header != nil:
+		return m, m.checkHeader(cmd.Header)
 	default:
 		return m, nil
 	}
@@ -226,6 +229,7 @@ func (m *model) compute(tokens []token) error {
 
 func (m *model) decodeOnce(tokens []token) error {
 	status := m.decode(m.context, batch{count: int32(len(tokens)), tokens: &tokens[0]})
+	m.progress.steps.Add(1)
 	var absent error
 	if m.gpuGate != nil {
 		absent = m.gpuGate.audit()

@@ -21,6 +21,7 @@ func (m *model) loadPaged(raw []byte, fetch fetcher) error {
 	if err != nil {
 		return err
 	}
+	m.progress.byLayer.Store(true)
 	m.dense = &denseStream{layout: published.Layout, fetch: fetch}
 	header, extents, err := m.dense.readHeaders()
 	if err != nil {
@@ -30,7 +31,7 @@ func (m *model) loadPaged(raw []byte, fetch fetcher) error {
 	if err := m.installGates(published.Layout, fetch); err != nil {
 		return err
 	}
-	tensors, err := m.declare(header)
+	tensors, err := m.declare(header, m.params(m.unreadableBuffers()))
 	if err != nil {
 		return err
 	}
@@ -46,6 +47,9 @@ func (m *model) loadPaged(raw []byte, fetch fetcher) error {
 		if err != nil {
 			return fmt.Errorf("cannot load the model's tensor %v: %w", t, err)
 		}
+	}
+	if err := m.judge(header); err != nil {
+		return err
 	}
 	return m.dense.deliver()
 }
@@ -71,7 +75,7 @@ func (m *model) installGates(layout *manifest.Layout, fetch fetcher) error {
 		return err
 	}
 	m.experts = &experts{
-		lib: m.library, layout: layout, arena: arena, used: m.used, cancelled: m.cancelled,
+		lib: m.library, layout: layout, arena: arena, used: m.used, progress: m.progress, cancelled: m.cancelled,
 		mulMatID: m.op("MUL_MAT_ID"), getRows: m.op("GET_ROWS"),
 		stacks: make(map[*tensor]*stack), byAddress: make(map[uintptr]*stack),
 	}
@@ -142,7 +146,11 @@ func (m *model) expect(t *tensor, extent manifest.Extent) error {
 
 // declare has llama.cpp build the model from its header, and returns the model's tensors, which are
 // allocated but not yet filled.
-func (m *model) declare(header *gguf.Header) (tensors []*tensor, err error) {
+func (m *model) declare(header *gguf.Header, params modelParams) (tensors []*tensor, err error) {
+	header, err = withoutUnusedBlocks(header)
+	if err != nil {
+		return nil, err
+	}
 	raw, err := header.MarshalBinary()
 	if err != nil {
 		return nil, err
@@ -155,7 +163,7 @@ func (m *model) declare(header *gguf.Header) (tensors []*tensor, err error) {
 		tensors = append(tensors, t)
 		return 0
 	})
-	m.handle = m.loadFromUser(metadata, collect, 0, m.params(m.unreadableBuffers()))
+	m.handle = m.loadFromUser(metadata, collect, 0, params)
 	if m.handle == 0 {
 		return nil, m.loadFailure("load the model")
 	}
@@ -166,6 +174,9 @@ func (m *model) declare(header *gguf.Header) (tensors []*tensor, err error) {
 		described, ok := header.Tensor(t.String())
 		if !ok {
 			return nil, fmt.Errorf("the model lacks tensor %v, which its architecture needs", t)
+		}
+		if err := m.widenGate(header, t, described); err != nil {
+			return nil, err
 		}
 		if !m.matches(t, described) {
 			return nil, fmt.Errorf("tensor %v has the shape %v, but its architecture needs %v", t, described.Dims, t.dims)

@@ -5,6 +5,7 @@ package child
 import (
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -36,7 +37,7 @@ func Run() error {
 	p := &parent{events: gob.NewEncoder(pipes.Events), supplies: make(chan ipc.Supply, 1)}
 	commands := make(chan ipc.Command, 1)
 	go p.serve(commands)
-	go sendHeartbeats(pipes.Heartbeat)
+	go sendHeartbeats(pipes.Heartbeat, &stallWatch{progress: &p.progress, observe: observe})
 	for decoder := gob.NewDecoder(os.Stdin); ; {
 		var cmd ipc.Command
 		switch err := decoder.Decode(&cmd); {
@@ -54,8 +55,13 @@ func Run() error {
 	}
 }
 
-func sendHeartbeats(pipe io.Writer) {
+// sendHeartbeats tells the parent process that this one runs, and ends this one if it has stalled.
+func sendHeartbeats(pipe io.Writer, watch *stallWatch) {
 	for range time.Tick(ipc.HeartbeatInterval) {
+		if watch.stalled() {
+			fmt.Fprintln(os.Stderr, errStalled)
+			os.Exit(1)
+		}
 		if _, err := pipe.Write([]byte{0}); err != nil {
 			return
 		}
@@ -69,6 +75,7 @@ type parent struct {
 	currentID int64
 	// used records the slices that the current command has used.
 	used        usage
+	progress    progress
 	cancelledID atomic.Int64
 	// locations remembers where on disk each slice was last supplied. It is nil unless the whole
 	// model fits on the disk, because otherwise slices can be evicted.
@@ -95,8 +102,10 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 			var err error
 			p.currentID = cmd.ID
 			p.used.reset()
+			p.progress.busy.Store(true)
 			switch {
 			case cmd.Load != nil:
+				p.progress.patience.Store(cmd.Load.StallHeartbeats)
 				if cmd.Load.FitsDisk {
 					p.locations = make(map[int]manifest.Location)
 				}
@@ -113,6 +122,7 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 			}
 			done.Failure = ipc.FailureOf(err)
 			done.MustExit = errors.Is(err, errRunawayTemplate)
+			p.progress.busy.Store(false)
 			p.send(ipc.Event{Done: &done})
 		}
 	}
@@ -120,7 +130,15 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 
 // send sends an event to the parent process. It ignores errors, because they mean that the parent
 // is gone, and Run then returns.
-func (p *parent) send(event ipc.Event) { _ = p.events.Encode(event) }
+func (p *parent) send(event ipc.Event) {
+	p.progress.whileWaiting(func() { _ = p.events.Encode(event) })
+}
+
+// supply waits for the parent's answer to a Need or an Expect.
+func (p *parent) supply() (answer ipc.Supply) {
+	p.progress.whileWaiting(func() { answer = <-p.supplies })
+	return answer
+}
 
 func (p *parent) emit(piece engine.Piece) {
 	if piece != (engine.Piece{}) {

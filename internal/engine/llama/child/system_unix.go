@@ -4,6 +4,7 @@ package child
 
 import (
 	"fmt"
+	"time"
 	"unsafe"
 
 	"github.com/ebitengine/purego"
@@ -35,6 +36,14 @@ func loadLibrary(path string) (find func(name string) (uintptr, error), err erro
 		return nil, fmt.Errorf("this system cannot load llama.cpp: %w", err)
 	}
 	return func(name string) (uintptr, error) { return purego.Dlsym(handle, name) }, nil
+}
+
+// observe returns this process's activity so far.
+func observe() activity {
+	var used unix.Rusage
+	// The call cannot fail with these arguments.
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &used)
+	return activity{cpu: time.Duration(used.Utime.Nano() + used.Stime.Nano()), pagesRead: used.Majflt, blocked: blockedThreads()}
 }
 
 func goString(text *byte) string { return unix.BytePtrToString(text) }

@@ -4,7 +4,9 @@ package child
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/windows"
 )
@@ -57,6 +59,19 @@ func loadLibrary(path string) (find func(name string) (uintptr, error), err erro
 		}
 		return address, err
 	}, nil
+}
+
+func observe() activity {
+	var created, exited, kernel, user windows.Filetime
+	// The call cannot fail for the current process.
+	_ = windows.GetProcessTimes(windows.CurrentProcess(), &created, &exited, &kernel, &user)
+	ticks := int64(kernel.HighDateTime+user.HighDateTime)<<32 + int64(kernel.LowDateTime) + int64(user.LowDateTime)
+	return activity{cpu: time.Duration(ticks) * 100 * time.Nanosecond, blocked: blockedThreads()}
+}
+
+// allowHoles lets a file have ranges that take no space.
+func allowHoles(f *os.File) error {
+	return windows.DeviceIoControl(windows.Handle(f.Fd()), windows.FSCTL_SET_SPARSE, nil, 0, nil, 0, new(uint32), nil)
 }
 
 func goString(text *byte) string { return windows.BytePtrToString(text) }

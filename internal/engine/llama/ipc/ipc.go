@@ -11,10 +11,11 @@
 // a Supply, but at once, because it only starts fetches.
 //
 // On one more pipe the child writes a byte every HeartbeatInterval, whatever else it is doing. That
-// lets the parent tell a long computation from a frozen process.
+// lets the parent tell a long computation from a frozen process. A child whose computation stalls
+// while the rest of it runs ends itself.
 //
 // The child exits as soon as its standard input closes, so it cannot outlive its parent, even if
-// the parent crashes.
+// the parent crashes. If it is frozen at the time, the operating system ends it.
 package ipc
 
 import (
@@ -45,8 +46,8 @@ type Command struct {
 	LocalLayers []int
 }
 
-// Load is the first command that the child process gets. If neither Manifest nor File is set, the
-// child loads llama.cpp's libraries but no model.
+// Load is the first command that the child process gets. If none of Manifest, File and Header is
+// set, the child loads llama.cpp's libraries but no model.
 type Load struct {
 	Settings Settings
 	// Manifest is the encoded manifest of a model whose slices the parent supplies on demand.
@@ -56,6 +57,12 @@ type Load struct {
 	FitsDisk bool
 	// File is the path of a complete model, which llama.cpp loads in its ordinary way.
 	File string
+	// Header is the GGUF header of a model that is only to be checked. If the model cannot be loaded,
+	// the Load fails with a *engine.RequestError. The child can do nothing else afterwards.
+	Header []byte
+	// StallHeartbeats is how many heartbeats may pass with no progress, before a child that is not
+	// computing ends itself. Zero means a minute's worth. Only tests set it.
+	StallHeartbeats int64
 
 	// Stock loads a File with llama.cpp's own defaults, which repack the weights for this CPU. That
 	// can compute faster on some CPUs and tensor types. It is off because repacking reads every

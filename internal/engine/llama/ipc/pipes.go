@@ -17,7 +17,9 @@ type Pipes struct {
 	Events, Heartbeat *os.File
 }
 
-// Start starts the child process with its pipes, and returns the parent's ends of them.
+// Start starts the child process with its pipes, and returns the parent's ends of them. The
+// caller must stay locked to its thread for as long as the child runs, because Linux kills the child
+// when that thread ends.
 func Start(cmd *exec.Cmd) (ours Pipes, err error) {
 	var theirs Pipes
 	defer func() {
@@ -41,7 +43,7 @@ func Start(cmd *exec.Cmd) (ours Pipes, err error) {
 	// Marshalling a list of numbers cannot fail.
 	list, _ := json.Marshal(numbers)
 	cmd.Env = append(cmd.Environ(), pipesEnv+"="+string(list))
-	return ours, cmd.Start()
+	return ours, startTethered(cmd)
 }
 
 // Inherit is called in the child process, and returns the child's ends of the pipes that Start

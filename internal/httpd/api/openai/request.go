@@ -3,6 +3,7 @@ package openai
 import (
 	"cmp"
 	"encoding/json"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
@@ -53,6 +54,9 @@ func (b toolbox) offer(t *api.Turn) error {
 				return engine.Refuse("tools must be functions with names; remove the tool of type %.20q", member.Type)
 			}
 			f.Name = qualify(namespace, f.Name)
+			if namespace != "" && outer.Description != "" {
+				f.Description = strings.TrimSpace(outer.Description + "\n\n" + f.Description)
+			}
 			f.Strict = f.Strict || member.Strict
 			t.Tools = append(t.Tools, f)
 		}

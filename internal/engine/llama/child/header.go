@@ -1,0 +1,146 @@
+//go:build (linux || darwin || windows) && (amd64 || arm64)
+
+package child
+
+// llama.cpp's ordinary loader needs a model's files, so the engine uses another, which builds a
+// model from its metadata alone. That one checks no shapes, and cannot see which tensors the model
+// has, by which some architectures choose their form. This file makes up for both.
+
+import (
+	"bytes"
+	"fmt"
+	"reflect"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+)
+
+// checkHeader returns a *engine.RequestError if the model with this header cannot be loaded, whether
+// from a whole file or on demand. It needs no weights, and no memory for them.
+func (m *model) checkHeader(raw []byte) error {
+	header, err := gguf.Read(bytes.NewReader(raw))
+	if err != nil {
+		return err
+	}
+	if err := m.judge(header); err != nil {
+		return engine.Refuse("%v", err)
+	}
+	p := m.onCPU()
+	p.overrides = keep(m.library, override{pattern: m.cString("."), to: m.unreadableBuffers()}, override{})
+	if _, err := m.declare(header, p); err != nil {
+		return engine.Refuse("llama.cpp can load it only from a whole file: %v", err)
+	}
+	return nil
+}
+
+// onCPU returns llama.cpp's parameters for loading a model as it is, with no GPU.
+func (l *library) onCPU() modelParams {
+	p := l.modelDefaults()
+	p.devices = keep[*device](l, nil)
+	p.gpuLayers = 0
+	p.repack = false
+	return p
+}
+
+// judge has llama.cpp's ordinary loader check a model's header, by giving it a file with holes in
+// place of the weights, which it does not read.
+func (l *library) judge(header *gguf.Header) error {
+	isAboutParts := func(kv gguf.KV) bool { return strings.HasPrefix(kv.Key, "split.") }
+	whole, err := gguf.NewHeader(slices.DeleteFunc(slices.Clone(header.Metadata), isAboutParts), header.Tensors)
+	if err != nil {
+		return err
+	}
+	raw, err := whole.MarshalBinary()
+	if err != nil {
+		return err
+	}
+	size := whole.DataOffset
+	for _, t := range whole.Tensors {
+		size = max(size, t.Offset+t.Bytes())
+	}
+	path, remove, err := hollowFile(raw, size)
+	if err != nil {
+		// A machine that can make no such file, perhaps because its disk is full, must still be able
+		// to chat. The model was judged when it was published.
+		return nil
+	}
+	defer remove()
+	p := l.onCPU()
+	p.loadMode = loadWithoutMapping
+	p.noAlloc = true
+	handle := l.loadFile(path, p)
+	if handle == 0 {
+		return l.failure("load the model")
+	}
+	l.freeModel(handle)
+	return nil
+}
+
+var blockNumber = regexp.MustCompile(`^blk\.(\d+)\.`)
+
+// withoutUnusedBlocks returns a header without DeepSeek V4's blocks for multi-token prediction. The
+// ordinary loader skips them, but the other would take them for ordinary layers.
+func withoutUnusedBlocks(header *gguf.Header) (*gguf.Header, error) {
+	const (
+		arch      = "deepseek4"
+		keyBlocks = arch + ".block_count"
+		keyUnused = arch + ".nextn_predict_layers"
+	)
+	blocks, _ := header.Metadata.Int(keyBlocks)
+	unused, _ := header.Metadata.Int(keyUnused)
+	used := blocks - unused
+	_, hasUnused := header.Tensor(fmt.Sprintf("blk.%d.nextn.eh_proj.weight", used))
+	if name, _ := header.Metadata.String(gguf.KeyArchitecture); name != arch || unused <= 0 || !hasUnused {
+		return header, nil
+	}
+	var metadata gguf.Metadata
+	for _, kv := range header.Metadata {
+		list := reflect.ValueOf(kv.Value)
+		isForEachBlock := strings.HasPrefix(kv.Key, arch+".") && list.Kind() == reflect.Slice && int64(list.Len()) == blocks
+		switch {
+		case kv.Key == keyUnused:
+			continue
+		case kv.Key == keyBlocks:
+			kv.Value = uint32(used)
+		case isForEachBlock:
+			kv.Value = list.Slice(0, int(used)).Interface()
+		}
+		metadata = append(metadata, kv)
+	}
+	return gguf.NewHeader(metadata, slices.DeleteFunc(slices.Clone(header.Tensors), func(t gguf.Tensor) bool {
+		found := blockNumber.FindStringSubmatch(t.Name)
+		if found == nil {
+			return false
+		}
+		block, err := strconv.ParseInt(found[1], 10, 64)
+		return err == nil && block >= used
+	}))
+}
+
+// widenGate gives an attention gate of Laguna the width that it has in the model's files. The loader
+// always makes one with a row for each head, but Laguna M.1 has a row for each element. The graph
+// goes by the tensor's shape.
+func (l *library) widenGate(header *gguf.Header, t *tensor, described gguf.Tensor) error {
+	arch, _ := header.Metadata.String(gguf.KeyArchitecture)
+	isGate := arch == "laguna" && strings.HasSuffix(described.Name, ".attn_gate.weight")
+	isWider := len(described.Dims) == 2 && described.Dims[0] == t.dims[0] && described.Dims[1] > t.dims[1]
+	if !isGate || !isWider {
+		return nil
+	}
+	kind := l.bufferTypeOf(t.buffer)
+	t.dims[1] = described.Dims[1]
+	t.strides[2] = t.strides[1] * t.dims[1]
+	t.strides[3] = t.strides[2]
+	buffer := l.allocate(kind, l.allocationBytes(kind, t))
+	t.buffer = 0
+	t.data = 0
+	if buffer == 0 || l.place(buffer, t, l.bufferBase(buffer)) != int32(statusSuccess) {
+		return l.failure("allocate the tensor " + described.Name)
+	}
+	l.setUsage(buffer, usageWeights)
+	return nil
+}
