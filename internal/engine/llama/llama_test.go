@@ -144,10 +144,10 @@ func TestSamplingAndStopping(t *testing.T) {
 	if greedy.result.Finish != engine.FinishLength || greedy.result.ReplyTokens != 16 {
 		t.Errorf("a reply at its limit: %+v", greedy.result)
 	}
-	if drawn := sampled(1, 0, -1); drawn == greedy.text || drawn != sampled(1, 0, -1) || drawn == sampled(1, 0, 2) {
+	if drawn := sampled(1, 1, -1); drawn == greedy.text || drawn != sampled(1, 1, -1) || drawn == sampled(1, 1, 2) {
 		t.Error("draws do not follow their seed")
 	}
-	if sampled(1, 1e-6, 1) != greedy.text || sampled(1e-6, 0, 1) != greedy.text {
+	if sampled(1, 1e-6, 1) != greedy.text || sampled(1e-6, 1, 1) != greedy.text {
 		t.Error("the least top-p or temperature is not greedy")
 	}
 

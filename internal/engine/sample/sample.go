@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -24,6 +25,14 @@ const TimeLimit = 10 * time.Minute
 func Check(ctx context.Context, cfg llama.Config, files gguf.Model) error {
 	if err := synth.Check(files[0]); !errors.Is(err, synth.ErrNotSynthetic) {
 		return err
+	}
+	isExperts := func(t gguf.Tensor) bool {
+		_, ok := gguf.ExpertLayer(t.Name)
+		return ok
+	}
+	if !slices.ContainsFunc(files, func(f *gguf.File) bool { return slices.ContainsFunc(f.Tensors, isExperts) }) {
+		// Slicing refuses a model that has no experts, and explains that better.
+		return nil
 	}
 	return llama.Check(ctx, cfg, files)
 }
