@@ -317,18 +317,22 @@ func TestADummyTrackerOnLoopbackOpensNoLocalServer(t *testing.T) {
 func TestOneWrongSliceDoesNotShutOutAWebServer(t *testing.T) {
 	t.Parallel()
 	s := newWebSwarm(t)
-	data := readFile(t, s.file)
-	data[len(data)-sliceBytes/10] ^= 1
 	served := filepath.Join(s.web.root, "tiny.gguf")
-	check(t, os.WriteFile(served, data, 0o600))
-	if reference(t, served, prompt, tokens) != s.want {
-		t.Fatal("the usual prompt needs the slice that was spoilt")
+	const other = "hello"
+	want := reference(t, s.file, other, 1)
+	spoilsOnlyTheUsualChat := func(at int) bool {
+		data := readFile(t, s.file)
+		data[len(data)-at] ^= 1
+		check(t, os.WriteFile(served, data, 0o600))
+		return reference(t, served, prompt, tokens) != s.want && reference(t, served, other, 1) == want
+	}
+	for at := 1000; !spoilsOnlyTheUsualChat(at); {
+		at += sliceBytes / 3
 	}
 	m := s.volunteer()
 	m.daemon("serve", "--patience", "10s", "--no-idle-fetch")
-	for range 4 {
-		m.begin("pull", "--all", model).fail("do not match the manifest")
+	for range 7 {
+		m.beginChat().fail("no reachable holder")
 	}
-	m.run("rm", model)
-	m.beginChat().wantReply(s.want)
+	m.begin("run", "--max-tokens", "1", model, other).wantReply(want)
 }
