@@ -55,3 +55,49 @@ func TestLeaveKeepsWhatItCannotReadAndWhatIsNotItsOwn(t *testing.T) {
 	_, err := os.Stat(aside)
 	check(t, err)
 }
+
+func TestAForcedLeaveDeletesOnlyTheDonorsOwnFiles(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	m := s.donor(1.1).on
+	s.awaitCopies(1, 1)
+	dir := filepath.Join(m.data, "donor")
+	newer := filepath.Join(dir, "format-99")
+	others := []string{filepath.Join(dir, "notes.txt"), filepath.Join(dir, "slices", "wedding.jpg")}
+	for _, path := range append(others, newer) {
+		check(t, os.WriteFile(path, nil, 0o600))
+	}
+	m.begin("leave", "--force").fail("a newer kestrel")
+
+	check(t, os.Remove(newer))
+	m.run("leave", "--force")
+	for _, path := range others {
+		check(t, os.Remove(path))
+	}
+	check(t, os.Remove(filepath.Join(dir, "slices")))
+	check(t, os.Remove(dir))
+}
+
+func TestALeaveThatRefusesLeavesAPausedDonorRunning(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	m := s.donor(1.1).on
+	s.awaitCopies(1, 1)
+	m.run("pause")
+	m.begin("leave").fail("paused", "--force")
+	if m.config().Command != "donate" {
+		t.Error("the donor has been stopped")
+	}
+}
+
+func TestLeaveSaysThatItDeletesAWithdrawnModel(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	m := s.donor(1.1).on
+	s.awaitCopies(1, 1)
+	s.operator.run("withdraw", model)
+	s.awaitCatalog()
+	leave := m.begin("leave")
+	leave.succeed()
+	wantWords(t, leave.stderr.String(), "withdrawn or replaced")
+}

@@ -24,11 +24,12 @@ func TestAnInstalledServiceDonatesByItself(t *testing.T) {
 echo "$1" >> "$0.log"
 `
 	check(t, os.WriteFile(filepath.Join(bin, "systemctl"), []byte(systemctl), 0o700))
-	service := func(args ...string) {
+	begin := func(args ...string) *process {
 		const script = `mount -t tmpfs run /run && mkdir -p /run/systemd/system /etc/systemd/system &&
 			mount --bind "$1" /etc/systemd/system && PATH="$2:$PATH" && shift 2 && exec "$@"`
-		m.spawn(exec.Command("unshare", append([]string{"--mount", "sh", "-c", script, "sh", units, bin, kestrel, "service"}, args...)...)).succeed()
+		return m.spawn(exec.Command("unshare", append([]string{"--mount", "sh", "-c", script, "sh", units, bin, kestrel}, args...)...))
 	}
+	service := func(args ...string) { begin(append([]string{"service"}, args...)...).succeed() }
 	installed := func() []string {
 		paths, err := filepath.Glob(filepath.Join(units, "*.service"))
 		check(t, err)
@@ -53,6 +54,15 @@ echo "$1" >> "$0.log"
 	s.awaitCopies(1, 1)
 	donor.signal(syscall.SIGTERM)
 	donor.succeed()
+
+	// A leave that has to keep the swarm's last copies keeps the service too.
+	s.seed.kill()
+	begin("leave", "--patience", "3s").fail("no other copy")
+	calls, err = os.ReadFile(filepath.Join(bin, "systemctl.log"))
+	check(t, err)
+	if len(installed()) != 1 || !strings.HasSuffix(string(calls), "start\n") {
+		t.Fatalf("after a leave that failed, the units are %v, and systemctl was told to:\n%s", installed(), calls)
+	}
 
 	service("uninstall")
 	if len(installed()) != 0 {

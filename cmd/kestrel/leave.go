@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -27,7 +28,8 @@ func newLeaveCommand(env *environment) *cobra.Command {
 		Long: `Leave stops the donor, lets other donors download the slices that would otherwise have too few copies, and
 then deletes each donated slice once another holder has verified its own copy. It does that in every swarm
 that this machine has donated to. It keeps a slice of which no other copy is found, or that it cannot read,
-unless you add --force. The weights that your own chats have downloaded are not deleted.`,
+unless you add --force. A model that the operator has withdrawn or replaced cannot be passed on, and is
+deleted. The weights that your own chats have downloaded are not deleted.`,
 		Example: "  kestrel leave",
 		Args:    takes(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runLeave(cmd.Context(), env, force) },
@@ -42,22 +44,33 @@ func runLeave(ctx context.Context, env *environment, force bool) error {
 	if _, err := os.Stat(dir); err != nil {
 		return fmt.Errorf("the data folder %s is not a donor's, so there is nothing to leave", env.dir)
 	}
-	if err := stopDonor(ctx, env); err != nil {
+	if err := node.CheckFormat(dir); err != nil {
 		return err
 	}
-	freedBytes := env.dir.DonatedBytes() - env.dir.SharedBytes()
-	if !force {
-		if err := handOverAll(ctx, env); err != nil {
-			return err
-		}
-	}
-
-	lock, err := env.dir.Lock()
+	running, err := findDonor(ctx, env, force)
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
-	if err := env.dir.RemoveDonor(force); err != nil {
+	service := serviceFor(env, "donate")
+	restartService, noService := service.Stop()
+	if running != nil {
+		err = volunteer.StopOther(ctx, env.dir, running)
+	}
+	freedBytes := env.dir.DonatedBytes() - env.dir.SharedBytes()
+	if err == nil {
+		err = vacate(ctx, env, force)
+	}
+	// The copies that are kept may be the swarm's last, so somebody must go on serving them.
+	switch {
+	case err != nil && noService == nil:
+		return errors.Join(err, restartService())
+	case err != nil && running != nil:
+		return fmt.Errorf("%w. The donor has been stopped, so run `kestrel donate` meanwhile", err)
+	case err != nil:
+		return err
+	}
+
+	if err := service.Uninstall(); err != nil && !errors.Is(err, autostart.ErrNotInstalled) {
 		return err
 	}
 	if err := settings.Save(env.configPath, map[string]string{"disk": ""}); err != nil {
@@ -67,35 +80,44 @@ func runLeave(ctx context.Context, env *environment, force bool) error {
 	return nil
 }
 
-// handOverAll hands over in each swarm whose slices the donor has, whichever swarm was joined last.
-func handOverAll(ctx context.Context, env *environment) error {
-	for _, invite := range env.dir.DonatedSwarms(env.join) {
-		if err := handOver(ctx, env, invite); err != nil {
-			return err
-		}
+// findDonor returns the donor that is running on the data folder, or nil. It returns an error if some other command is running
+// there, or if the donor could not hand its copies on.
+func findDonor(ctx context.Context, env *environment, force bool) (*control.Client, error) {
+	running, found := env.findRunning(ctx)
+	if !found {
+		return nil, nil
 	}
-	return nil
+	status, err := running.Status(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case status.Command != "donate":
+		return nil, fmt.Errorf("the data folder %s is %w; stop `kestrel %s` first", env.dir, node.ErrInUse, status.Command)
+	case status.Traffic.Paused != "" && status.DonatedBytes > 0 && !force:
+		return nil, errPausedDonor(status.Traffic.Paused)
+	}
+	return running, nil
 }
 
-// stopDonor stops the donor that is running on the data folder, and uninstalls the service that would start it again.
-func stopDonor(ctx context.Context, env *environment) error {
-	running, found := env.findRunning(ctx)
-	if found {
-		status, err := running.Status(ctx)
-		if err != nil {
-			return err
-		}
-		if status.Command != "donate" {
-			return fmt.Errorf("the data folder %s is %w; stop `kestrel %s` first", env.dir, node.ErrInUse, status.Command)
+func errPausedDonor(reason string) error {
+	return fmt.Errorf("the copies cannot be passed to other donors while %s; `kestrel leave --force` deletes them anyway", reason)
+}
+
+// vacate hands over in each swarm whose slices the donor has, unless force is set, and then deletes the donor's files.
+func vacate(ctx context.Context, env *environment, force bool) error {
+	if !force {
+		for _, invite := range env.dir.DonatedSwarms(env.join) {
+			if err := handOver(ctx, env, invite); err != nil {
+				return err
+			}
 		}
 	}
-	if err := serviceFor(env, "donate").Uninstall(); err != nil && !errors.Is(err, autostart.ErrNotInstalled) {
+	lock, err := env.dir.Lock()
+	if err != nil {
 		return err
 	}
-	if !found {
-		return nil
-	}
-	return volunteer.StopOther(ctx, env.dir, running)
+	defer lock.Close()
+	return env.dir.RemoveDonor(force)
 }
 
 // handOver runs the donor in one swarm, so that others can copy its slices. It returns when the donor has deleted them all, or can safely
@@ -110,7 +132,7 @@ func handOver(ctx context.Context, env *environment, invite catalog.Invite) (err
 	}
 	defer closeInto(&err, p)
 	if paused := p.Traffic().Paused; paused != "" {
-		return fmt.Errorf("the copies cannot be passed to other donors while %s; `kestrel leave --force` deletes them anyway", paused)
+		return errPausedDonor(paused)
 	}
 	donor, err := p.StartDonor(ctx)
 	if err != nil {
@@ -124,6 +146,10 @@ func handOver(ctx context.Context, env *environment, invite catalog.Invite) (err
 		usedBytes, _ := donor.Store().Usage()
 		return fmt.Sprintf("Passing copies to other donors: %s sent, %s still here", units.Bytes(sentBytes), units.Bytes(usedBytes))
 	})
-	defer stop()
-	return donor.Leave(ctx, env.node.patience)
+	err = donor.Leave(ctx, env.node.patience)
+	stop()
+	if deleted := donor.Donor().RetiredDeleted(); deleted > 0 {
+		env.note("Deleted %d slices of models that the operator has withdrawn or replaced, which no donor would take.", deleted)
+	}
+	return err
 }

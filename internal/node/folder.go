@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -26,6 +28,12 @@ const (
 	lockFile  = "lock"
 	portFile  = "port"
 )
+
+// OwnsName reports whether a donor may have made the file or folder with this name in its own folder.
+func OwnsName(name string) bool {
+	own := []string{KeyFile, SlicesDir, lockFile, portFile, linkSpeedFile, webWaitsFile}
+	return slices.Contains(own, name) || swarmdir.OwnsName(name) || strings.HasPrefix(name, formatPrefix) || strings.HasSuffix(name, durable.TempSuffix)
+}
 
 // ErrInUse means that another process has locked the data folder.
 var ErrInUse = errors.New("in use by another kestrel")

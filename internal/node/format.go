@@ -22,9 +22,8 @@ const FolderFormat = 2
 // name survives damage to a file's contents, and an empty file fits on a full disk.
 const formatPrefix = "format-"
 
-// markFormat returns an error if a newer build has used the folder, and otherwise records this build's format in it.
-// The caller must have locked the folder, and must not have changed anything in it yet.
-func markFormat(dir string) error {
+// CheckFormat returns an error if a newer build has used a node's folder.
+func CheckFormat(dir string) error {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return fmt.Errorf("reading the data folder: %w", err)
@@ -37,6 +36,15 @@ func markFormat(dir string) error {
 			return fmt.Errorf("a newer kestrel has used %s, and left it in format %d, but this one reads only up to %d; "+
 				"install the newer kestrel again, or choose another folder with --data", dir, format, FolderFormat)
 		}
+	}
+	return nil
+}
+
+// markFormat returns an error if a newer build has used the folder, and otherwise records this build's format in it.
+// The caller must have locked the folder, and must not have changed anything in it yet.
+func markFormat(dir string) error {
+	if err := CheckFormat(dir); err != nil {
+		return err
 	}
 	// The node can work without the format file, so a failure to write it is ignored. The next start tries again.
 	_ = os.WriteFile(filepath.Join(dir, formatPrefix+strconv.Itoa(FolderFormat)), nil, 0o600)

@@ -86,6 +86,16 @@ func (s Service) Install() (caveat string, _ error) {
 	return caveat, nil
 }
 
+// Stop stops the service, and returns a function that starts it again. It returns ErrNotInstalled if there is no such service.
+func (s Service) Stop() (restart func() error, _ error) {
+	system, err := s.open(nil)
+	if err != nil || !isInstalled(system) {
+		return nil, ErrNotInstalled
+	}
+	_ = system.Stop() // Stop fails if the service is not running, which is fine.
+	return system.Start, nil
+}
+
 // Uninstall stops the service and removes it, or returns ErrNotInstalled.
 func (s Service) Uninstall() error {
 	system, err := s.open(nil)

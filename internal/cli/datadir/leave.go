@@ -62,21 +62,18 @@ func (d Dir) DonatedSwarms(named string) (invites []catalog.Invite) {
 	return invites
 }
 
-// RemoveDonor deletes the donor's folder. Unless force is set, it deletes nothing while a whole slice is left in it, since a donor
-// that is leaving deletes each slice itself once that is safe. The caller must have locked the data folder.
+// RemoveDonor deletes the donor's files, and nobody else's. Unless force is set, it deletes nothing while a whole slice is left,
+// since a donor that is leaving deletes each slice itself once that is safe. The caller must have locked the data folder.
 func (d Dir) RemoveDonor(force bool) error {
-	if force {
-		return os.RemoveAll(d.Node(wire.Donor))
-	}
 	dir := d.slices(wire.Donor)
 	files, err := store.Survey(dir)
-	if _, linkErr := os.Readlink(dir); err == nil && linkErr == nil {
+	if _, linkErr := os.Readlink(dir); err == nil && linkErr == nil && !force {
 		_, err = os.Stat(dir) // The folder is a link, perhaps to a disk that is not mounted.
 	}
 	if err != nil {
-		return fmt.Errorf("the donated slices cannot be listed, so they were not passed on: %w; `kestrel leave --force` deletes them anyway", err)
+		return fmt.Errorf("the donated slices cannot be listed, so they have been kept: %w", err)
 	}
-	if err := checkNoneLeft(files); err != nil {
+	if err := checkNoneLeft(files); err != nil && !force {
 		return err
 	}
 	for _, f := range files {
@@ -86,11 +83,11 @@ func (d Dir) RemoveDonor(force bool) error {
 	}
 	entries, err := os.ReadDir(d.Node(wire.Donor))
 	for _, entry := range entries {
-		if entry.Name() != node.SlicesDir {
+		if entry.Name() != node.SlicesDir && node.OwnsName(entry.Name()) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(d.Node(wire.Donor), entry.Name())))
 		}
 	}
-	// These two folders stay if somebody has put files of their own among the slices.
+	// These two folders stay if somebody has put files of their own in them.
 	_ = os.Remove(dir)
 	_ = os.Remove(d.Node(wire.Donor))
 	return err

@@ -40,6 +40,11 @@ const (
 
 const swarmsDir = "swarms"
 
+// OwnsName reports whether a file or folder with this name, in a node's folder, holds what the node knows of its swarms.
+func OwnsName(name string) bool {
+	return slices.Contains([]string{swarmsDir, Library, Peers, Voucher, Idle}, name)
+}
+
 // Claim returns a swarm's folder. It first moves any files that an earlier version of Kestrel left in nodeDir itself.
 // The caller must have locked nodeDir.
 func Claim(nodeDir string, root catalog.Key) string {

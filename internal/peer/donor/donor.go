@@ -60,7 +60,7 @@ type Donor struct {
 	// unwritable limits the warnings that the disk refuses writes.
 	unwritable rate.Sometimes
 
-	stored, evicted, failed atomic.Int64
+	stored, evicted, failed, retiredDeleted atomic.Int64
 	// vacating means that the owner wants all the disk back.
 	vacating atomic.Bool
 	// belowHeadroom means that the donor is deleting slices until the disk has its headroom free again.

@@ -56,6 +56,7 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 			d.cfg.Store.SetObsolete(hash, false)
 		case !done:
 		case d.vacating.Load() && d.retired(hash):
+			d.retiredDeleted.Add(1)
 			d.cfg.Store.Remove(hash)
 		case now.Sub(d.obsoleteSince(hash)) < KeepObsolete:
 			d.cfg.Store.SetObsolete(hash, true)
@@ -65,6 +66,9 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 	}
 	return done
 }
+
+// RetiredDeleted returns how many slices of retired models the donor has deleted because of Vacate.
+func (d *Donor) RetiredDeleted() int64 { return d.retiredDeleted.Load() }
 
 // unsweptBytes returns the size of the slices that belong to no listed model, and that no sweep has marked as obsolete yet.
 func (d *Donor) unsweptBytes() int64 {

@@ -103,3 +103,13 @@ func TestADonorWhoseDiskLacksItsHeadroomOffersNoRoomAndSheds(t *testing.T) {
 		t.Errorf("it kept slices %v, which the seed has", held)
 	}
 }
+
+func TestAChangeOfLimitsDoesNotEndVacating(t *testing.T) {
+	t.Parallel()
+	_, m, donors := full(t, 1)
+	donors[0].Donor.Vacate()
+	donors[0].Store.SetLimits(0, 0)
+	if excess := donors[0].Donor.ExcessBytes(); excess != m.Bytes() {
+		t.Errorf("it means to delete %d of its %d bytes", excess, m.Bytes())
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -67,7 +68,9 @@ type Client struct {
 	book      *addressBook
 
 	voucherFile string
-	answered    func(netip.AddrPort)
+	// holdersAsked counts the calls of Holders.
+	holdersAsked atomic.Uint64
+	answered     func(netip.AddrPort)
 
 	// mu guards the fields that follow it, and also the state of every link and session.
 	mu       sync.Mutex

@@ -14,6 +14,8 @@ import (
 
 const (
 	maxWaitingOrders = 16
+	// maxRescues is how many slices a donor may be fetching, and still take a repair from a tracker that it does not follow.
+	maxRescues = 128
 	// A deleted slice is remembered, to excuse audits of it, for dropMemory. That is as long as an audit may take, which the tracker
 	// may have begun just before the report of the deletion came. At most keptDrops are remembered.
 	dropMemory = audit.Timeout + wire.Silence
@@ -45,13 +47,23 @@ func (s *session) takeOrders(orders *wire.Orders) {
 		s.sendSoon()
 	}
 	// A donor follows the orders of only one tracker, its leader. But every tracker audits, so any of them may ask for a check of
-	// the disk.
+	// the disk. And any may order repairs, since the leader may be unable or unwilling to.
 	if s != s.client.trackers.leader || s.client.role != wire.Donor {
-		s.decline(orders)
-		orders = &wire.Orders{Recheck: orders.Recheck}
-		if !orders.Recheck {
+		heeded := &wire.Orders{Recheck: orders.Recheck}
+		declined := &wire.Orders{Evict: orders.Evict}
+		for _, a := range orders.Fetch {
+			hasSlot := len(s.client.taken)+len(heeded.Fetch) < maxRescues
+			if a.Class == wire.ClassRepair && s.client.role == wire.Donor && hasSlot {
+				heeded.Fetch = append(heeded.Fetch, a)
+			} else {
+				declined.Fetch = append(declined.Fetch, a)
+			}
+		}
+		s.decline(declined)
+		if !heeded.Recheck && len(heeded.Fetch) == 0 {
 			return
 		}
+		orders = heeded
 	}
 	select {
 	case s.client.orders <- orders:

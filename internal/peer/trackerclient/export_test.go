@@ -63,7 +63,5 @@ func FirstChoice(self wire.Peer, trackers []wire.Peer) []wire.Peer {
 // NoteEvent tells a Client that is not running of a change in its store.
 func (c *Client) NoteEvent(e store.Event) { c.noteEvent(e) }
 
-// FailAudit has the tracker of PretendTracker say that the node has failed an audit.
-func (c *Client) FailAudit() {
-	c.trackers.links[0].session.handle(&wire.Orders{Recheck: true}, time.Now())
-}
+// Order has the tracker of PretendTracker send orders.
+func (c *Client) Order(orders *wire.Orders) { c.trackers.links[0].session.handle(orders, time.Now()) }

@@ -49,11 +49,15 @@ func (c *Client) lookup(ctx context.Context, query *wire.Lookup) ([][]wire.Sourc
 	return found, nil
 }
 
-// Holders returns, for each slice, some of the other donors and seeds that a tracker says have all of it.
+// Holders returns, for each slice, some of the other donors and seeds that a tracker says have all of it. The trackers take
+// turns to be asked, so that one whose answers are false cannot hide the holders for good.
 func (c *Client) Holders(ctx context.Context, refs []manifest.Ref) (lists [][]wire.Source, _ error) {
+	turn := c.holdersAsked.Add(1) - 1
 	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
 		query := &wire.Lookup{Class: wire.ClassExtra, Refs: slices.Clone(batch), Unlisted: true, Keepers: true}
-		found, err := c.sources(ctx, about(batch[0].Model), query, len(batch))
+		subj := about(batch[0].Model)
+		subj.preferred += turn
+		found, err := c.sources(ctx, subj, query, len(batch))
 		if err != nil {
 			return nil, err
 		}

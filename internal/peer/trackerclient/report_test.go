@@ -181,8 +181,25 @@ func TestSlicesDeletedWhileTheirModelWasWithdrawnAreReported(t *testing.T) {
 	}
 
 	donor.Store.Remove(m.Slice(4).Hash)
-	client.FailAudit()
+	client.Order(&wire.Orders{Recheck: true})
 	if got := dropped(); !slices.Equal(got, []uint32{3, 4}) {
 		t.Errorf("after a failed audit it says that it lacks slices %v, want 3 and 4", got)
+	}
+}
+
+func TestADonorTakesOnlyRepairsFromATrackerThatItDoesNotFollow(t *testing.T) {
+	t.Parallel()
+	donor := trackertest.New(t, 1).Donors(1, 50)[0]
+	client := trackerclient.New(trackerclient.Config{Host: donor.Host, Metadata: donor.Metadata, Holdings: donor.Store})
+	client.PretendTracker()(nil)
+	repair := wire.Assignment{Ref: manifest.Ref{Index: 1}, Class: wire.ClassRepair}
+	client.Order(&wire.Orders{Fetch: []wire.Assignment{{Class: wire.ClassExtra}, repair}, Evict: []wire.Eviction{{}}, Release: true})
+	select {
+	case got := <-client.Orders():
+		if want := (&wire.Orders{Fetch: []wire.Assignment{repair}}); !reflect.DeepEqual(got, want) {
+			t.Errorf("it takes %+v, want %+v", got, want)
+		}
+	default:
+		t.Error("it takes no order")
 	}
 }

@@ -89,7 +89,9 @@ type Model struct {
 	// OnWeb means that a web server has the model, so it needs no seed.
 	OnWeb bool
 
-	id manifest.ModelID
+	// web holds what each pool has seen of the model's web server.
+	web [pools]Origin
+	id  manifest.ModelID
 	// chatterTable is the index's table of chatters, which all models share.
 	chatterTable *chatterTable
 	// ballots holds each network's ballots, oldest first.

@@ -3,7 +3,6 @@ package index
 import (
 	"iter"
 	"net/netip"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -19,9 +18,8 @@ type Pool struct {
 	networks map[netip.Prefix]int
 	// clearing counts the tasks, not yet overdue, that free disk space by evicting or moving a copy.
 	clearing int
-	// fromSeed counts the tasks, not yet overdue, that fetch a slice which only a seed had.
-	fromSeed int
-	seedPace meter
+	// seeds is the pool's record of the seeds as an origin.
+	seeds Origin
 }
 
 type poolID int
@@ -96,20 +94,8 @@ func (pool *Pool) Busy(s *Slice) bool {
 	return false
 }
 
-// Work counts the tasks that a pool's donors are carrying out.
-type Work struct {
-	// Clearing counts the tasks that free disk space, by evicting a copy or moving it to another donor.
-	Clearing int
-	// FromSeed counts the tasks that fetch a slice which only a seed had.
-	FromSeed int
-	// SeedPace is how many fetches from the seed finished in about the last second.
-	SeedPace int
-}
-
-// Work returns the counts of the tasks that the pool's donors are carrying out.
-func (pool *Pool) Work(now time.Time) Work {
-	return Work{Clearing: pool.clearing, FromSeed: pool.fromSeed, SeedPace: int(pool.seedPace.read(now))}
-}
+// Clearing counts the pool's tasks that free disk space, by evicting a copy or moving it to another donor.
+func (pool *Pool) Clearing() int { return pool.clearing }
 
 // Invite is the public key of a named invite. It is zero for the public invite.
 type Invite [32]byte

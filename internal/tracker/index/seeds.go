@@ -35,10 +35,15 @@ func (x *Index) seedsOf(s *Slice) iter.Seq[*Peer] {
 	}
 }
 
-// Seeded reports whether a live seed has s, or a web server should.
-func (x *Index) Seeded(s *Slice) bool {
+// OnSeed reports whether a live seed has s.
+func (x *Index) OnSeed(s *Slice) bool {
 	for range x.seedsOf(s) {
 		return true
 	}
-	return s.model.OnWeb
+	return false
+}
+
+// Seeded reports whether a live seed has s, or a web server should, and has not been failing.
+func (x *Index) Seeded(s *Slice) bool {
+	return x.OnSeed(s) || (s.model.OnWeb && !s.model.web[countedPool].Failing())
 }

@@ -34,6 +34,8 @@ type Task struct {
 	Evict bool
 	// FromSeed means that no volunteer had the slice when it was ordered.
 	FromSeed bool
+	// FromWeb means that no seed had it either, so it must come from its model's web server.
+	FromWeb bool
 	// Shift means that the copy is made only so that another donor can delete its own.
 	Shift bool
 	// Trial means that the donor is on probation, so the planner does not count on this copy.
@@ -92,9 +94,6 @@ func (t *Task) tally(change int) {
 	if !t.Evict {
 		t.Slice.sums[pool.id].incoming += int32(change)
 	}
-	if t.FromSeed {
-		pool.fromSeed += change
-	}
 }
 
 // giveUpOn marks t as overdue, so that the planner stops counting on it.
@@ -152,7 +151,9 @@ func (x *Index) finish(p *Peer, s *Slice, now time.Time) {
 	p.pace.mark(now)
 	p.delivered = p.delivered || (t.Trial && p.probation && p.Holds(s))
 	if t.FromSeed {
-		p.pool.seedPace.mark(now)
+		origin := t.Origin()
+		origin.pace.mark(now)
+		origin.failures = 0
 	}
 }
 

@@ -31,7 +31,7 @@ type spare struct {
 // makeRoom has a donor that could hold s delete a copy that is needed less, and
 // reports whether one will. It tries the cheapest way first.
 func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
-	if r.Policy.KeepsSurplus {
+	if r.keepsAll {
 		return false
 	}
 	if r.promised > 0 {

@@ -56,7 +56,11 @@ func (r *round) priority(s *index.Slice) (priority int, wanted bool) {
 	default:
 		wanted = level < r.Policy.Ample
 	}
-	return heats*level + heats - 1 - heat(s), wanted && copies < r.takers.pooled
+	grade := heat(s)
+	if level == 0 && r.lostCopy(s) {
+		grade = heats - 1 // A slice that has lost all its copies must not queue for the seed behind a whole new model.
+	}
+	return heats*level + heats - 1 - grade, wanted && copies < r.takers.pooled
 }
 
 func (p Policy) level(s *index.Slice, copies int) int {

@@ -21,12 +21,17 @@ func (p Policy) slots(pace int) [lanes]int {
 	return [lanes]int{min(repairs+pace, limit), min(extras+pace, limit)}
 }
 
-// seedWindow returns how many slices that only the seed has may be on order at once. The number
-// is small, so that each slice is soon complete and can be passed on.
-func (p Policy) seedWindow(pace int) int {
+// window returns how many slices that only an origin has may be on order from it at once. The number
+// is small, so that each slice is soon complete and can be passed on. A web server that is failing gets
+// one order, to find out when it is back.
+func (p Policy) window(origin *index.Origin, now time.Time) int {
 	const few = 8
 	const unpaced = 512
 	const limit = 2048
+	if origin.Failing() {
+		return 1
+	}
+	pace := origin.Pace(now)
 	if p.Unpaced {
 		return min(unpaced+pace, limit)
 	}

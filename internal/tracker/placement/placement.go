@@ -55,6 +55,7 @@ type Planner struct {
 	countedBudget   budget
 	uncountedBudget budget
 	foreign         foreignWaits
+	neglect         neglect
 
 	// The buffers below are kept between rounds only to save allocations.
 
@@ -95,8 +96,8 @@ type round struct {
 	surplus surplus
 	// affordable is how many copies of every slice the donors' disks have room for.
 	affordable int
-	// seedSlots is how many more slices may be ordered from the seed.
-	seedSlots int
+	// fetching counts, for each origin, the slices that are on order from it.
+	fetching map[*index.Origin]int
 	// promised counts the evictions under way whose disk space has not yet been set aside for some slice's new
 	// copy.
 	promised int
@@ -104,6 +105,10 @@ type round struct {
 	orders []Order
 	// unmet is the lowest level (roughly, number of copies) at which a slice is still waiting for another copy.
 	unmet int
+	// roomless is the lowest level at which a slice has found no room, and cannot just wait on its origin.
+	roomless int
+	// keepsAll means that this round may order no eviction.
+	keepsAll bool
 	// waiting means that some order was put off, and will become possible just by waiting.
 	waiting bool
 	// cramped means that copies are being deleted to make room for others.
@@ -130,35 +135,49 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 	// extras. They are planned second, and use only the seed's capacity that the counted donors leave.
 	uncounted := p.newRound(x, x.Uncounted(), now)
 	uncounted.budget = &p.uncountedBudget
-	uncounted.seedSlots -= x.Counted().Work(now).FromSeed
 	uncounted.orderCopies()
 
-	orders = append(counted.orders, uncounted.orders...)
+	orders = slices.Concat(counted.orders, uncounted.orders, p.rescue(x, now))
 	followed := len(counted.takers.all)+len(uncounted.takers.all) > 0
 	waiting := counted.waiting || uncounted.waiting
 	return orders, followed && idle && !waiting && len(orders) == 0
 }
 
 func (p *Planner) newRound(x *index.Index, pool *index.Pool, now time.Time) *round {
-	work := pool.Work(now)
-	return &round{
+	r := &round{
 		Planner: p, x: x, pool: pool, now: now, catalog: sizeOf(x),
-		seedSlots: p.Policy.seedWindow(work.SeedPace) - work.FromSeed,
-		promised:  work.Clearing,
-		unmet:     p.Policy.Ample,
+		fetching: make(map[*index.Origin]int),
+		promised: pool.Clearing(),
+		unmet:    p.Policy.Ample,
+		roomless: p.Policy.Ample,
+		keepsAll: p.Policy.KeepsSurplus,
 	}
+	for _, donor := range x.Donors() {
+		for _, t := range donor.Tasks() {
+			if t.OccupiesOrigin(now) && (donor.Counted() || pool.Has(donor)) {
+				r.fetching[pool.Origin(t.Slice, t.FromWeb)]++
+			}
+		}
+	}
+	return r
 }
 
 // orderCopies gives orders to the pool's donors, for the neediest slices first.
 func (r *round) orderCopies() {
 	r.budget.refill(r.x, r.pool, r.now)
-	r.enlist()
+	r.enlist(func(p *index.Peer) bool { return p.Following })
 	if len(r.takers.all) == 0 {
 		return
 	}
 	r.survey()
 	for priority := range r.needs {
-		if level := priority / heats; len(r.needs[priority]) > 0 && r.mayGrow(level) {
+		switch level := priority / heats; {
+		case len(r.needs[priority]) == 0:
+		case r.mayGrow(level):
+			r.serve(priority)
+		case level < r.floor && level <= r.roomless:
+			// A slice that has lost a copy is not held back by needier ones that only wait for a source.
+			r.needs[priority] = slices.DeleteFunc(r.needs[priority], func(s *index.Slice) bool { return !r.lostCopy(s) })
 			r.serve(priority)
 		}
 	}
@@ -220,7 +239,7 @@ const (
 	deferred
 	// missed means that no donor can take the slice now.
 	missed
-	// sourceless means that no connected peer has the slice, so it cannot be copied.
+	// sourceless means that no connected peer has the slice, and no web server that works, so it cannot be copied.
 	sourceless
 )
 
@@ -229,11 +248,13 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	underWay := r.underWay(s)
 	volunteers := s.Volunteers(1 + underWay/fanOut)
 	task := index.Task{Slice: s, Class: wire.ClassExtra, FromSeed: volunteers == 0}
-	seedMustWait := underWay > 0 || r.seedSlots <= 0
+	task.FromWeb = task.FromSeed && !r.x.OnSeed(s)
+	origin := r.pool.Origin(s, task.FromWeb)
+	originMustWait := task.FromSeed && (underWay > 0 || r.fetching[origin] >= r.Policy.window(origin, r.now))
 	switch {
-	case task.FromSeed && !r.x.Seeded(s):
+	case task.FromWeb && !s.OnWeb(), originMustWait && origin.Failing():
 		return sourceless
-	case task.FromSeed && seedMustWait:
+	case originMustWait:
 		return deferred
 	case !task.FromSeed && underWay >= fanOut*volunteers:
 		return deferred
@@ -258,11 +279,14 @@ func (r *round) place(s *index.Slice, level int) outcome {
 		}
 		return missed
 	}
+	if taker == nil && !firstCopy {
+		r.roomless = min(r.roomless, level)
+	}
 	if taker == nil && !r.makeRoom(s, task.Class, level) {
 		return missed
 	}
 	if task.FromSeed {
-		r.seedSlots--
+		r.fetching[origin]++
 	}
 	if taker == nil {
 		r.cramped = true

@@ -15,7 +15,7 @@ func (r *round) restoreReserves() {
 	// maxEvictions is the most copies that are deleted in one round of planning to make room for
 	// future repairs.
 	const maxEvictions = 16
-	if r.Policy.KeepsSurplus || r.floor == 0 || r.surplus.maxCopies <= r.floor {
+	if r.keepsAll || r.floor == 0 || r.surplus.maxCopies <= r.floor {
 		return
 	}
 	var spent []*taker

@@ -45,9 +45,10 @@ type takers struct {
 	anyDialable bool
 }
 
-// enlist finds the donors that can be given orders. It skips any that has just failed a
-// task or is late with a repair, so that no slice waits for it.
-func (r *round) enlist() {
+// enlist finds the donors that can be given orders, among those that heed them. It skips any that has just failed a
+// task or is late with a repair, so that no slice waits for it. An origin promises no speed, so a donor is not blamed
+// for being late with a slice that only an origin has.
+func (r *round) enlist(heeds func(*index.Peer) bool) {
 	r.roster = slices.Grow(r.roster[:0], len(r.x.Donors()))
 	r.takers.all = r.roster
 	for _, p := range r.x.Donors() {
@@ -55,14 +56,15 @@ func (r *round) enlist() {
 			continue
 		}
 		r.takers.pooled++
-		if !p.Following {
+		if !heeds(p) {
 			continue
 		}
 		t := taker{Peer: p, roomBytes: p.FreeBytes, slots: r.Policy.slots(p.Pace(r.now))}
 		late := false
 		for _, task := range p.Tasks() {
 			t.slots[lane(task.Class)]--
-			late = late || (task.Overdue && !task.Evict && task.Class == wire.ClassRepair)
+			isRepair := !task.Evict && task.Class == wire.ClassRepair
+			late = late || (task.Overdue && isRepair && !task.FromSeed)
 			if !task.Evict {
 				t.roomBytes -= task.Slice.Bytes()
 			}

@@ -72,20 +72,26 @@ func (r *round) awaitingTrial() []*index.Peer {
 func (r *round) trialSlices(n int) (cheap, costly []*index.Slice) {
 	// The lists have spare entries, because a donor may hold some of the slices already.
 	const spare = 256
-	var byNeed [2][heats * wire.Floor * 2][]*index.Slice
-	for _, m := range r.x.Models() {
+	// Slices that only a web server has come last, and models take turns, because nothing shows that a server is up.
+	var byNeed [3][heats * wire.Floor * 2][]*index.Slice
+	for _, model := range r.rng.Perm(len(r.x.Models())) {
+		m := r.x.Models()[model]
 		start := r.rng.IntN(max(len(m.Slices), 1))
 		for i := range m.Slices {
 			s := &m.Slices[(start+i)%len(m.Slices)]
 			underWay := r.underWay(s) + s.Trials()
 			volunteers := s.Volunteers(1 + underWay/fanOut)
-			if volunteers == 0 && !r.x.Seeded(s) {
+			onlyOnWeb := volunteers == 0 && !r.x.OnSeed(s)
+			if onlyOnWeb && !s.OnWeb() {
 				continue
 			}
 			lists := &byNeed[0]
 			// A new donor's test order must not slow down a repair by fetching from the same holders.
 			beingRepaired := underWay > 0 && r.lostCopy(s)
-			if underWay >= fanOut*volunteers || beingRepaired {
+			switch {
+			case onlyOnWeb:
+				lists = &byNeed[2]
+			case underWay >= fanOut*volunteers || beingRepaired:
 				lists = &byNeed[1]
 			}
 			need := min(heats*(r.x.Copies(s)+underWay)+heats-1-heat(s), len(lists)-1)
@@ -94,7 +100,7 @@ func (r *round) trialSlices(n int) (cheap, costly []*index.Slice) {
 			}
 		}
 	}
-	return slices.Concat(byNeed[0][:]...), slices.Concat(byNeed[1][:]...)
+	return slices.Concat(byNeed[0][:]...), slices.Concat(slices.Concat(byNeed[1][:]...), slices.Concat(byNeed[2][:]...))
 }
 
 // tryOn orders p, a new donor on probation, to fetch the first slice of a list that suits it, and takes that off the
