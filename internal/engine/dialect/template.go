@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -122,8 +123,9 @@ func checkedTools(req engine.Request) (tools []engine.Tool, err error) {
 		if tool.Name == "" || !json.Valid(tool.Parameters) {
 			return nil, engine.Refuse("the tool %q needs a name, and parameters in JSON", tool.Name)
 		}
-		if slices.ContainsFunc(tools, func(other engine.Tool) bool { return other.Name == tool.Name }) {
-			return nil, engine.Refuse("the request has two tools named %.60q", tool.Name)
+		clashes := func(other engine.Tool) bool { return other.Name == tool.Name && !reflect.DeepEqual(other, tool) }
+		if slices.ContainsFunc(tools, clashes) {
+			return nil, engine.Refuse("the request has two different tools named %.60q", tool.Name)
 		}
 		tools = append(tools, tool)
 	}

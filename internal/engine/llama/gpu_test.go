@@ -9,10 +9,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 // onAGPU returns a configuration that uses a real GPU if there is one, and otherwise Vulkan's
@@ -46,6 +48,22 @@ func onAGPU(t *testing.T) (cfg llama.Config, device string, variants []llamatest
 func TestLogitsEqualTheWholeFilesOnAGPU(t *testing.T) {
 	cfg, device, variants := onAGPU(t)
 	checkIdentity(t, cfg, device, variants)
+}
+
+// TestVulkansSoftwareDeviceWorksUnaided shows an open bug. The crash comes from freed memory in one
+// version of Mesa, so the test cannot insist on it.
+func TestVulkansSoftwareDeviceWorksUnaided(t *testing.T) {
+	cfg, _, variants := onAGPU(t)
+	t.Setenv("LD_PRELOAD", "")
+	e := closing(t, llama.NewFile(cfg, variants[0].Write(t)))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for _, prompt := range []string{"Hi", strings.Repeat(question, 10)} {
+		if _, err := try(ctx, e, ask(prompt)); err != nil {
+			knownbug.Shows(t, "9.24-software-vulkan-crashes", err)
+			return
+		}
+	}
 }
 
 // TestLogitsEqualTheWholeFilesPartlyOnAGPU covers a GPU that is too small for all the dense

@@ -8,6 +8,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -23,6 +24,9 @@ const (
 	// passes through the model, a use counts half as much. On recorded chats, anything from 8 to 32
 	// does about equally well.
 	halfLifePasses = 16
+
+	// pressureInterval is how often the arena looks whether other programs are short of memory.
+	pressureInterval = 100 * time.Millisecond
 )
 
 // An arena is the cache of experts in RAM. It reserves address space for every expert, which is at
@@ -40,6 +44,10 @@ type arena struct {
 	// spareBytes returns how much more of the machine's RAM can be used without starving other
 	// programs.
 	spareBytes func() int64
+	// checkedAt is when spareBytes was last asked.
+	checkedAt time.Time
+	// fetching means that the arena is waiting for experts, and holds all those that are in use.
+	fetching bool
 
 	space []byte
 	// starts holds the offset of each slice's place within the reserved address space, followed by
@@ -122,10 +130,13 @@ func (a *arena) ensure(wanted []int) error {
 			a.uses[slice].held = false
 		}
 	}()
-	if len(missing) == 0 {
+	if len(missing) > 0 {
+		return a.bringIn(missing)
+	}
+	if time.Since(a.checkedAt) < pressureInterval {
 		return nil
 	}
-	return a.bringIn(missing)
+	return a.shrinkUnderPressure()
 }
 
 // bringIn fetches experts, which must all be the same size, and reads them into their places. Only
@@ -142,7 +153,9 @@ func (a *arena) bringIn(missing []int) error {
 		preferHugePages(a.place(slice))
 	}
 	if err == nil {
+		a.fetching = true
 		err = a.fetch(missing, a.fill)
+		a.fetching = false
 	}
 	for _, slice := range missing {
 		err = cmp.Or(err, a.protect(slice))
@@ -207,6 +220,7 @@ func (a *arena) makeRoom(incoming []int) (vacated [][]byte, err error) {
 	if len(incoming) > 0 {
 		placeBytes = len(a.place(incoming[0]))
 	}
+	a.checkedAt = time.Now()
 	limit := min(a.budgetBytes, a.filledBytes+a.spareBytes()) - int64(len(incoming)*placeBytes)
 	for a.filledBytes > limit || len(a.residents)+len(incoming) > maxResident {
 		victim, ok := a.leastUsed()

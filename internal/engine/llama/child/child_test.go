@@ -9,10 +9,13 @@ import (
 	"runtime/debug"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 	"unsafe"
 
 	"github.com/ebitengine/purego"
 
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -149,6 +152,38 @@ func TestTheArenaGivesWayToOtherPrograms(t *testing.T) {
 	a.spareBytes = func() int64 { return -1 }
 	a.shrinkUnderPressure()
 	if !bytes.Equal(readable(a), []byte{1, 2}) {
+		t.Errorf("with memory short, experts %v are readable", readable(a))
+	}
+}
+
+func TestTheArenaGivesWayInAReplyThatMissesNothing(t *testing.T) {
+	a := testArena(t, new([][]int))
+	a.ensure([]int{1, 2})
+	a.spareBytes = func() int64 { return -1 }
+	time.Sleep(pressureInterval)
+	a.ensure([]int{2})
+	if !bytes.Equal(readable(a), []byte{2}) {
+		t.Errorf("with memory short, experts %v are readable", readable(a))
+	}
+}
+
+func TestTheArenaGivesWayDuringADownload(t *testing.T) {
+	a := testArena(t, new([][]int))
+	a.budgetBytes = 1 << 30
+	a.ensure([]int{1, 2})
+	p := &parent{model: &model{experts: &experts{arena: a}}}
+	fetch := a.fetch
+	a.fetch = func(ask []int, take func(int, reader) error) error {
+		synctest.Test(t, func(*testing.T) {
+			p.supplies = make(chan ipc.Supply, 1)
+			a.spareBytes = func() int64 { return -1 }
+			time.AfterFunc(time.Minute, func() { p.supplies <- ipc.Supply{} })
+			p.supply()
+		})
+		return fetch(ask, take)
+	}
+	a.ensure([]int{2, 3})
+	if !bytes.Equal(readable(a), []byte{2, 3}) {
 		t.Errorf("with memory short, experts %v are readable", readable(a))
 	}
 }

@@ -30,6 +30,9 @@ func Run() error {
 	signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM)
 	// Limit the stack, because a chat template may recurse for ever.
 	debug.SetMaxStack(64 << 20)
+	// Ask Linux to kill this process first if memory runs out all the same. That costs one chat, and
+	// no other program's work. Other systems have no such file.
+	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
 	pipes, err := ipc.Inherit()
 	if err != nil {
 		return err
@@ -73,6 +76,8 @@ type parent struct {
 	events    *gob.Encoder
 	supplies  chan ipc.Supply
 	currentID int64
+	// model is nil until a Load has finished.
+	model *model
 	// used records the slices that the current command has used.
 	used        usage
 	progress    progress
@@ -88,11 +93,10 @@ type parent struct {
 func (p *parent) serve(commands <-chan ipc.Command) {
 	// Stay on one thread, because ggml's thread pool and GPU drivers keep state for each thread.
 	runtime.LockOSThread()
-	var m *model
 	for idle := time.Tick(time.Second); ; {
 		select {
 		case <-idle:
-			if m != nil && m.experts != nil {
+			if m := p.model; m != nil && m.experts != nil {
 				// An error in giving memory back is ignored, because the next chat will meet it
 				// again and report it.
 				_ = m.experts.arena.shrinkUnderPressure()
@@ -109,16 +113,16 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 				if cmd.Load.FitsDisk {
 					p.locations = make(map[int]manifest.Location)
 				}
-				m, err = load(*cmd.Load, p)
+				p.model, err = load(*cmd.Load, p)
 			case cmd.Recall.Given:
-				done.Recalled, err = m.recall(cmd.Recall.Value)
+				done.Recalled, err = p.model.recall(cmd.Recall.Value)
 			default:
-				done, err = m.chat(cmd, p)
+				done, err = p.model.chat(cmd, p)
 				done.Used = p.used.order
 			}
 			if err == nil {
-				done.Device = m.device()
-				done.ContextTokens = m.contextTokens
+				done.Device = p.model.device()
+				done.ContextTokens = p.model.contextTokens
 			}
 			done.Failure = ipc.FailureOf(err)
 			done.MustExit = errors.Is(err, errRunawayTemplate)
@@ -134,9 +138,22 @@ func (p *parent) send(event ipc.Event) {
 	p.progress.whileWaiting(func() { _ = p.events.Encode(event) })
 }
 
-// supply waits for the parent's answer to a Need or an Expect.
+// supply waits for the parent's answer to a Need or an Expect. A download can take hours, so the
+// experts in RAM give way to other programs meanwhile.
 func (p *parent) supply() (answer ipc.Supply) {
-	p.progress.whileWaiting(func() { answer = <-p.supplies })
+	p.progress.whileWaiting(func() {
+		for ticks := time.Tick(pressureInterval); ; {
+			select {
+			case answer = <-p.supplies:
+				return
+			case <-ticks:
+			}
+			if p.model != nil && p.model.experts != nil && p.model.experts.arena.fetching {
+				// An error in giving memory back is ignored, because the next miss will meet it again.
+				_ = p.model.experts.arena.shrinkUnderPressure()
+			}
+		}
+	})
 	return answer
 }
 

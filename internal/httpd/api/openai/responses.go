@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -47,10 +48,9 @@ type item struct {
 	_                          api.Harmless `fields:"status phase encrypted_content parsed_arguments created_by metadata caller"`
 }
 
-// size returns about how many bytes the item would take in a request.
+// size returns about how many bytes the item takes in memory.
 func (it item) size() int {
-	const markup = 32
-	size := markup + len(it.Content) + len(it.Summary) + len(it.Output)
+	size := int(reflect.TypeFor[item]().Size()) + len(it.Content) + len(it.Summary) + len(it.Output)
 	for _, field := range []string{it.Type, it.ID, it.Role, it.CallID, it.Namespace, it.Name, it.Arguments} {
 		size += len(field)
 	}
