@@ -33,6 +33,19 @@ func TestAChatterWithNoRelayFetchesNothingForOthers(t *testing.T) {
 	})
 }
 
+func TestAChatterWithNoIdleFetchFetchesNothingForOthers(t *testing.T) {
+	t.Parallel()
+	s := newSwarmOfTwoModels(t, generate(t, 1))
+	willing, unwilling := s.helper(s.volunteer()), s.helper(s.volunteer(), "--no-idle-fetch")
+	s.wishAt(unwilling.daemon, downloads)
+	met := s.wishAt(willing.daemon, downloads)
+	watchUntil(t, "the willing one passes slices on", func() bool { return met.got() > 8 }, func() {
+		if stored := unwilling.relayedSlices(); stored > 0 {
+			t.Fatalf("it fetched %d slices for others in spite of --no-idle-fetch", stored)
+		}
+	})
+}
+
 // Neither donor has room for much of the model, so most of what the willing one passes on never touches its disk.
 func TestADonorWithNoRelayFetchesNothingForOthers(t *testing.T) {
 	t.Parallel()

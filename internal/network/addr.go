@@ -1,13 +1,9 @@
 package network
 
 import (
-	"context"
 	"net"
 	"net/netip"
 	"slices"
-	"strconv"
-
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // maxLocalAddrs is how many of its own interface addresses a node advertises to other peers.
@@ -18,32 +14,6 @@ func localhost() netip.Addr { return netip.AddrFrom4([4]byte{127, 0, 0, 1}) }
 func isLocalhost(ip netip.Addr) bool { return ip == localhost() || ip == netip.IPv6Loopback() }
 
 func isPublic6(ip netip.Addr) bool { return ip.Is6() && ip.IsGlobalUnicast() && !ip.IsPrivate() }
-
-// resolve looks up host:port. IPv4 comes first, because a peer is known by the
-// address that it reaches the trackers from, and nearly everybody can dial IPv4.
-func resolve(ctx context.Context, addr string) ([]netip.AddrPort, error) {
-	if ap, err := netip.ParseAddrPort(addr); err == nil {
-		return []netip.AddrPort{ap}, nil
-	}
-	host, service, err := net.SplitHostPort(addr)
-	if err != nil {
-		return nil, err
-	}
-	port, err := strconv.ParseUint(service, 10, 16)
-	if err != nil {
-		return nil, err
-	}
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	if err != nil {
-		return nil, err
-	}
-	var addrs []netip.AddrPort
-	for _, ip := range ips {
-		addrs = append(addrs, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
-	}
-	slices.SortStableFunc(addrs, func(a, b netip.AddrPort) int { return a.Addr().BitLen() - b.Addr().BitLen() })
-	return addrs[:min(len(addrs), wire.MaxAddrs)], nil
-}
 
 // localIPs returns the addresses, other than loopback and link-local ones, that the
 // sockets can be reached at from the same network.

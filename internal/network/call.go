@@ -82,14 +82,21 @@ func (cn *connector) call(ctx context.Context, to wire.PeerID, way wire.Way) (*t
 }
 
 // channelsTo returns the trackers or stand-ins through which a peer can be called, best
-// first. Stand-ins are used only while no tracker answers.
+// first. A stand-in that has not named the peer is used only while no tracker answers.
 func (cn *connector) channelsTo(ctx context.Context, to wire.PeerID) ([]channel, error) {
 	h := cn.host
 	if h.switchboard != nil {
 		return h.switchboard.channelsTo(to)
 	}
-	if channels := h.introducers.channelsTo(to); len(channels) > 0 {
-		return channels, nil
+	named, others := h.introducers.channelsTo(to)
+	h.mu.Lock()
+	prompt, late := cn.trackerChannels()
+	h.mu.Unlock()
+	switch {
+	case len(named) > 0:
+		return append(named, prompt...), nil
+	case len(prompt) == 0 && len(others) > 0:
+		return append(others, late...), nil
 	}
 	return cn.channels(ctx)
 }

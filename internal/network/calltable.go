@@ -13,10 +13,11 @@ import (
 )
 
 const (
-	// failureMemory is how long a failed hole punch is remembered, because it
-	// would fail again between the same two NATs.
-	failureMemory = 30 * time.Minute
-	maxFailures   = 4096
+	// A failed hole punch would fail again between the same two NATs, but it may only have lost some packets. So it
+	// is remembered for minFailureMemory at first, and four times as long after each further failure.
+	minFailureMemory = 30 * time.Second
+	maxFailureMemory = 30 * time.Minute
+	maxFailures      = 4096
 
 	// maxAnswered is the most requests for a connection, forwarded by trackers, that a peer accepts within
 	// dialTimeout.
@@ -32,7 +33,13 @@ type callTable struct {
 	answered recent[uint64]
 	// callers limits how many of the recent incoming calls may come from one subnet.
 	callers  *subnetQuota
-	failures recent[wire.PeerID]
+	failures map[wire.PeerID]failure
+}
+
+// A failure records that the ways through NAT to a peer have failed.
+type failure struct {
+	at     time.Time
+	memory time.Duration
 }
 
 // A call is a request for a connection that this node has sent to a peer through a tracker, and whose answer it
@@ -55,7 +62,7 @@ func newCallTable() *callTable {
 		placed:   make(map[uint64]*call),
 		answered: newRecent[uint64](dialTimeout, maxAnswered),
 		callers:  newSubnetQuota(maxAnswered, usualShare),
-		failures: newRecent[wire.PeerID](failureMemory, maxFailures),
+		failures: make(map[wire.PeerID]failure),
 	}
 }
 
@@ -132,19 +139,35 @@ func (b *callTable) takeUp(token uint64, from netip.Addr) (isNew, room bool) {
 func (b *callTable) rememberFailure(id wire.PeerID) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.failures.add(id)
+	if len(b.failures) >= maxFailures {
+		maps.DeleteFunc(b.failures, func(_ wire.PeerID, f failure) bool { return time.Since(f.at) > f.memory })
+	}
+	last, known := b.failures[id]
+	if time.Since(last.at) > 2*maxFailureMemory {
+		last.memory = 0
+	}
+	if known || len(b.failures) < maxFailures {
+		b.failures[id] = failure{time.Now(), min(max(4*last.memory, minFailureMemory), maxFailureMemory)}
+	}
+}
+
+// forgetFailure notes that a way through NAT to a peer has worked.
+func (b *callTable) forgetFailure(id wire.PeerID) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.failures, id)
 }
 
 func (b *callTable) failedBefore(id wire.PeerID) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.failures.has(id)
+	return time.Since(b.failures[id].at) < b.failures[id].memory
 }
 
 func (b *callTable) forgetFailures() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	clear(b.failures.expiry)
+	clear(b.failures)
 }
 
 // recent is a set of limited size whose members expire after a fixed time.

@@ -34,7 +34,8 @@ func (cn *connector) dialCircuit(ctx context.Context, to wire.PeerID) (*transpor
 	h.mu.Lock()
 	// Iterating over a map has no fixed order, which spreads relayed connections over the trackers.
 	for _, l := range h.links {
-		if relay := l.tracker; l.session != nil && l.session.silentFor() < wire.Silence {
+		if l.session != nil && l.session.silentFor() < wire.Silence {
+			relay := l.session.locate(l.tracker)
 			tries = append(tries, try{relayWait, func(ctx context.Context) (*transport.Stream, error) {
 				return cn.dialThrough(ctx, relay, to)
 			}})

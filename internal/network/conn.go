@@ -83,6 +83,8 @@ type Conn interface {
 	// Observed returns the peer's public address. It is the same as From, unless a test is emulating NAT.
 	Observed() netip.AddrPort
 	OverUDP() bool
+	// Unread returns how far the bytes that have arrived reach beyond those that have been read, or zero if that is unknown.
+	Unread() int64
 }
 
 // conn implements Conn over a transport stream. It counts against the Host's limit on connections until it is closed.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -52,11 +53,17 @@ func (h *Host) Dial(ctx context.Context, to wire.Peer, protocol Protocol, opts D
 	defer cancel()
 	defer context.AfterFunc(h.ctx, cancel)()
 
-	p, path, err := h.connector.connect(ctx, h.introducers.address(to), protocol)
+	to = h.introducers.address(to)
+	r := h.connector.routeTo(to)
+	p, path, err := h.connector.connect(ctx, to, r, protocol)
 	mayRelay := opts.AllowRelay && ctx.Err() == nil
 	if err != nil && mayRelay {
 		path = Relayed
 		p, err = h.connector.dialCircuit(ctx, to.ID)
+		if err != nil && r.failedBefore && ctx.Err() == nil {
+			// Nothing else is left, so the ways that failed earlier are tried afresh. They may only have lost some packets.
+			p, path, err = h.connector.connect(ctx, to, h.connector.fullRouteTo(to), protocol)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot connect to %s %s: %w", to.Role, to.ID, err)
@@ -92,6 +99,8 @@ type connector struct {
 	// grace is the extra time, as a time.Duration, that a round trip may take because this node is short of
 	// CPU. Host.SetGrace sets it.
 	grace atomic.Int64
+	// seeds lists the seeds with their signed addresses.
+	seeds atomic.Pointer[[]wire.Peer]
 }
 
 // A route lists the addresses and the NAT traversal methods that are worth trying for one peer.
@@ -105,6 +114,8 @@ type route struct {
 	unproven []string
 	reverse  bool
 	punch    bool
+	// failedBefore means that some ways have been left out, because they have failed lately.
+	failedBefore bool
 }
 
 // hasGuesses reports whether there are addresses that might work, although the peer is behind NAT.
@@ -114,7 +125,17 @@ func (r route) hopeless() bool {
 	return len(r.direct) == 0 && !r.hasGuesses() && !r.reverse && !r.punch
 }
 
+// routeTo returns the ways to a peer, without those through NAT if they have failed lately.
 func (cn *connector) routeTo(to wire.Peer) route {
+	r := cn.fullRouteTo(to)
+	crossesNAT := r.punch || r.hasGuesses()
+	if crossesNAT && cn.calls.failedBefore(to.ID) {
+		return route{direct: r.direct, reverse: r.reverse, failedBefore: true}
+	}
+	return r
+}
+
+func (cn *connector) fullRouteTo(to wire.Peer) route {
 	h := cn.host
 	h.mu.Lock()
 	self := h.reach.self
@@ -129,10 +150,6 @@ func (cn *connector) routeTo(to wire.Peer) route {
 	if !brokered {
 		r.reverse = false
 		r.punch = false
-	}
-	crossesNAT := r.punch || r.hasGuesses()
-	if crossesNAT && cn.calls.failedBefore(to.ID) {
-		r = route{direct: r.direct, reverse: r.reverse}
 	}
 	return r
 }
@@ -153,7 +170,7 @@ func planRoute(self wire.Peer, public netip.Addr, to wire.Peer) route {
 	}
 	// A peer's first address is its public one, as others see it. The rest are those of its own network
 	// interfaces.
-	sameRouter := ipOf(to.Addrs[0]) == public
+	sameRouter := public.IsValid() && ipOf(to.Addrs[0]) == public
 	// If the peer's public address works, do not risk dialling an address that nobody has seen the peer use.
 	firstWillDo := to.Reach == wire.ReachDialable && !public.Is6()
 	for _, addr := range to.Addrs[1:] {
@@ -161,7 +178,7 @@ func planRoute(self wire.Peer, public netip.Addr, to wire.Peer) route {
 		switch {
 		case sameRouter:
 			r.nearby = append(r.nearby, addr)
-		case !firstWillDo && isDistantIPv6(self, ip):
+		case !firstWillDo && isDistantIPv6(self, public, ip):
 			r.unproven = append(r.unproven, addr)
 		}
 	}
@@ -174,10 +191,14 @@ func planRoute(self wire.Peer, public netip.Addr, to wire.Peer) route {
 
 // isDistantIPv6 reports whether self can reach ip over IPv6, and only by leaving its own network.
 // The machines of a home have public IPv6 addresses too, and its firewall does not guard them from each other.
-func isDistantIPv6(self wire.Peer, ip netip.Addr) bool {
-	haveIPv6 := false
+func isDistantIPv6(self wire.Peer, public, ip netip.Addr) bool {
+	// A node behind a firewall advertises nothing if its public address is its only one.
+	ownIPs := []netip.Addr{public}
 	for _, addr := range self.Addrs {
-		own := ipOf(addr)
+		ownIPs = append(ownIPs, ipOf(addr))
+	}
+	haveIPv6 := false
+	for _, own := range ownIPs {
 		if !isPublic6(own) {
 			continue
 		}
@@ -189,18 +210,24 @@ func isDistantIPv6(self wire.Peer, ip netip.Addr) bool {
 	return haveIPv6 && isPublic6(ip.Unmap())
 }
 
-// ipOf returns the IP address in host:port, or the zero address if there is none.
+// ipOf returns the IP address in host:port, or the zero address if there is none. An address with a zone counts as
+// none, because it is in no prefix, and so would pass every test of whether it is in this node's own network.
 func ipOf(addr string) netip.Addr {
 	ap, _ := netip.ParseAddrPort(addr)
+	if ap.Addr().Zone() != "" {
+		return netip.Addr{}
+	}
 	return ap.Addr()
 }
 
 // connect gets a stream to a peer by the best path without a relay.
-func (cn *connector) connect(ctx context.Context, to wire.Peer, protocol Protocol) (*transport.Stream, Path, error) {
+func (cn *connector) connect(ctx context.Context, to wire.Peer, r route, protocol Protocol) (*transport.Stream, Path, error) {
+	if err := cn.awaitName(ctx, to.ID, r.direct); err != nil && to.Role == wire.Tracker {
+		return nil, 0, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, cn.withGrace(dialTimeout))
 	defer cancel()
 
-	r := cn.routeTo(to)
 	var tries []try
 	var paths []Path
 	add := func(path Path, wait time.Duration, run func(context.Context) (*transport.Stream, error)) {
@@ -216,7 +243,7 @@ func (cn *connector) connect(ctx context.Context, to wire.Peer, protocol Protoco
 		}
 	}
 	if r.hasGuesses() {
-		add(Direct, 0, func(ctx context.Context) (*transport.Stream, error) { return cn.dialGuesses(ctx, to.ID, r) })
+		add(Direct, 0, func(ctx context.Context) (*transport.Stream, error) { return cn.dialGuesses(ctx, to, r) })
 	}
 	if r.reverse {
 		add(Reverse, wait, func(ctx context.Context) (*transport.Stream, error) { return cn.dialReverse(ctx, to.ID) })
@@ -224,29 +251,66 @@ func (cn *connector) connect(ctx context.Context, to wire.Peer, protocol Protoco
 	if r.punch {
 		add(Punched, addrWait, func(ctx context.Context) (*transport.Stream, error) { return cn.punch(ctx, to.ID) })
 	}
+	if signed := cn.signedAddrs(to.ID); len(signed) > 0 && !slices.Equal(signed, r.direct) {
+		add(Direct, fallbackWait, func(ctx context.Context) (*transport.Stream, error) {
+			return cn.dialAddrs(ctx, to.ID, signed, except(r.direct, cn.dialerFor(protocol)))
+		})
+	}
 	p, winner, err := race(ctx, tries...)
 	if err != nil {
 		return nil, 0, err
 	}
+	cn.calls.forgetFailure(to.ID)
 	return p, paths[winner], nil
+}
+
+// awaitName waits for the first lookup of a peer's name, unless the peer is a tracker that may be found without it.
+func (cn *connector) awaitName(ctx context.Context, id wire.PeerID, addrs []string) error {
+	if h := cn.host; !h.hosting.TrackerMayBeLocal || !h.isTracker(id) {
+		return h.resolver.await(ctx, addrs)
+	}
+	return nil
+}
+
+// SetSeeds gives the Host the seeds' addresses as the operator has signed them. Dial tries those too, since a tracker
+// may know a seed only by an address that is of no use to others, such as that of their common machine's loopback.
+func (h *Host) SetSeeds(seeds []wire.Peer) { h.connector.seeds.Store(&seeds) }
+
+func (cn *connector) signedAddrs(id wire.PeerID) []string {
+	if seeds := cn.seeds.Load(); seeds != nil {
+		if i := slices.IndexFunc(*seeds, func(p wire.Peer) bool { return p.ID == id }); i >= 0 {
+			return (*seeds)[i].Addrs
+		}
+	}
+	return nil
+}
+
+// except returns a dialer that leaves out some addresses, which are being dialled already.
+func except(addrs []string, dial dialer) dialer {
+	return func(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
+		if slices.Contains(addrs, addr.String()) {
+			return nil, ErrNoPath
+		}
+		return dial(ctx, id, addr)
+	}
 }
 
 // dialGuesses tries the addresses that might reach a peer behind NAT: either those on this node's LAN, or IPv6
 // ones that only the peer has stated. A route never has both.
-func (cn *connector) dialGuesses(ctx context.Context, id wire.PeerID, r route) (*transport.Stream, error) {
+func (cn *connector) dialGuesses(ctx context.Context, to wire.Peer, r route) (*transport.Stream, error) {
 	limited, cancel := context.WithTimeout(ctx, nearbyTimeout)
 	defer cancel()
 	addrs := r.nearby
 	dial := cn.dialForWeights
 	if len(r.unproven) > 0 {
-		addrs = r.unproven
+		addrs = cn.host.introducers.permitOwnClaims(to, r.unproven)
 		dial = cn.dialQUIC
 	}
-	p, err := cn.dialAddrs(limited, id, addrs, dial)
+	p, err := cn.dialAddrs(limited, to.ID, addrs, dial)
 	onlyWay := !r.punch && !r.reverse
 	failed := err != nil && ctx.Err() == nil
 	if failed && onlyWay {
-		cn.calls.rememberFailure(id)
+		cn.calls.rememberFailure(to.ID)
 	}
 	return p, err
 }
@@ -267,13 +331,13 @@ func (cn *connector) dialAddrs(ctx context.Context, id wire.PeerID, addrs []stri
 	tries := make([]try, len(addrs))
 	for i, addr := range addrs {
 		tries[i] = try{addrWait, func(ctx context.Context) (*transport.Stream, error) {
-			found, err := resolve(ctx, addr)
+			found, err := h.resolver.resolve(ctx, addr)
 			if err != nil {
 				return nil, err
 			}
 			var tries []try
 			for _, addr := range found {
-				tries = append(tries, dial.try(addrWait, id, addr))
+				tries = append(tries, except(addrs[:i], dial).try(addrWait, id, addr))
 			}
 			return first(ctx, tries...)
 		}}

@@ -11,7 +11,8 @@ import (
 // ErrDenied reports a dial to a peer that the operator has banned, or whose invite is revoked.
 var ErrDenied = errors.New("the operator has banned that peer, or revoked its invite")
 
-// A Gate says whether a peer may be in the swarm. It must be quick, and safe for concurrent use.
+// A Gate says whether a peer may be in the swarm. The address is zero for a relayed connection.
+// It must be quick, and safe for concurrent use.
 type Gate func(id wire.PeerID, addr netip.Addr, ticket Ticket) wire.Denial
 
 // SetGate makes the Host refuse the peers that gate denies, whichever end dials, and
@@ -38,7 +39,12 @@ func (h *Host) denial(p *transport.Stream) wire.Denial {
 	if gate == nil {
 		return wire.Admitted
 	}
-	why := (*gate)(p.Remote(), p.From().Addr().Unmap(), p.Ticket())
+	from := p.From().Addr().Unmap()
+	if p.Relay() != (wire.PeerID{}) {
+		// Only the relay knows the address at the far end of a circuit, and it has checked that.
+		from = netip.Addr{}
+	}
+	why := (*gate)(p.Remote(), from, p.Ticket())
 	if why != wire.Admitted && h.isTracker(p.Remote()) {
 		return wire.Admitted
 	}

@@ -2,6 +2,7 @@ package network
 
 import (
 	"errors"
+	"net"
 	"net/netip"
 	"slices"
 	"testing"
@@ -70,4 +71,80 @@ func TestTrafficIsCountedOnceBySubnet(t *testing.T) {
 	if again := a.TakeTraffic(1); slices.ContainsFunc(again, func(t wire.Traffic) bool { return t.ReceivedBytes > 0 }) {
 		t.Errorf("counted again: %+v", again)
 	}
+}
+
+func TestABanOfTheRelaysNetworkDoesNotBreakItsCircuits(t *testing.T) {
+	w := newWorld(t)
+	w.tracker(Config{})
+	hosts := w.peers(cone, cone)
+	hosts[0].connector.calls.rememberFailure(hosts[1].id)
+	hosts[0].SetGate(func(_ wire.PeerID, addr netip.Addr, _ Ticket) wire.Denial {
+		if addr.IsLoopback() {
+			return wire.Banned
+		}
+		return wire.Admitted
+	})
+	dial(t, hosts[0], hosts[1].Self(), Relayed)
+}
+
+func TestStrangersTrafficIsNotCounted(t *testing.T) {
+	keeper, member, stranger := echoHost(t, Config{}), echoHost(t, Config{}), echoHost(t, Config{})
+	keeper.SetGate(func(id wire.PeerID, _ netip.Addr, _ Ticket) wire.Denial {
+		if id == stranger.id {
+			return wire.Uninvited
+		}
+		return wire.Admitted
+	})
+	junk, err := net.Dial("udp", keeper.Self().Addrs[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer junk.Close()
+	for first := range 256 {
+		junk.Write(append([]byte{byte(first)}, make([]byte, 100)...))
+	}
+	over := func(from *Host, dial dialer) error {
+		p, err := dial(t.Context(), keeper.id, keeper.sockets.Addr())
+		if err != nil {
+			t.Fatal(err)
+		}
+		c, err := from.open(p, Exchange, Direct)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return roundTrip(c, 10_000)
+	}
+	if over(stranger, stranger.connector.dialQUIC) == nil || over(stranger, stranger.connector.dialTCP) == nil {
+		t.Fatal("the stranger was served")
+	}
+	if sent, received := keeper.WireBytes(); sent+received != 0 {
+		t.Errorf("%d bytes sent and %d received were counted for strangers", sent, received)
+	}
+	if err := errors.Join(over(member, member.connector.dialQUIC), over(member, member.connector.dialTCP)); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "a member's bytes to be counted", func() bool {
+		sent, received := keeper.WireBytes()
+		return min(sent, received) > 22_000
+	})
+}
+
+func TestAFullHostMakesRoomByClosingAnIdleConnection(t *testing.T) {
+	full, first, second := echoHost(t, Config{MaxConns: 1}), echoHost(t, Config{}), echoHost(t, Config{})
+	dial(t, first, full.Self(), Direct)
+	full.WhenFull(func(netip.Prefix) bool { return true })
+	if err := talks(t, second, full); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSiblingsShareTheLimitOnConnections(t *testing.T) {
+	donor := echoHost(t, Config{MaxConns: 21})
+	chatter := echoHost(t, Config{MaxConns: 21, Sibling: donor})
+	if donor.MaxConns()+chatter.MaxConns() != 21 {
+		t.Errorf("they may have %d and %d connections", donor.MaxConns(), chatter.MaxConns())
+	}
+	chatter.Close()
+	eventually(t, "the donor to have them all again", func() bool { return donor.MaxConns() == 21 })
 }

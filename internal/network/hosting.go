@@ -59,13 +59,17 @@ func (r *reachMonitor) outerReachability(v *wire.Reachability, tracker wire.Peer
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 	defer cancel()
-	// If the DNS lookup fails, it is tried again after the tracker next tests whether this node can be dialled.
-	router, _ := resolve(ctx, tracker.Addrs[0])
+	// If a DNS lookup fails, it is tried again after the tracker next tests whether this node can be dialled.
+	advertised, _ := h.resolver.resolve(ctx, h.hosting.Advertised)
+	if len(advertised) > 0 && IsPublic(advertised[0].Addr()) {
+		return &wire.Reachability{Dialable: h.role == wire.Seed, Addr: advertised[0]}
+	}
+	router, _ := h.resolver.resolve(ctx, tracker.Addrs[0])
 	if len(router) == 0 || !IsPublic(router[0].Addr()) {
 		return nil
 	}
 	outer := &wire.Reachability{Dialable: h.role == wire.Seed, Addr: netip.AddrPortFrom(router[0].Addr(), v.Addr.Port())}
-	if advertised, _ := resolve(ctx, h.hosting.Advertised); len(advertised) > 0 {
+	if len(advertised) > 0 {
 		outer.Addr = advertised[0]
 	}
 	return outer

@@ -114,7 +114,7 @@ func (i *Introducer) mayName(addr netip.AddrPort) bool {
 	ip := addr.Addr().Unmap()
 	own := i.addr.Addr()
 	switch {
-	case addr.Port() == 0:
+	case addr.Port() == 0, addr.Addr().Zone() != "":
 		return false
 	case ip.IsLoopback():
 		return own.IsLoopback()
@@ -253,12 +253,20 @@ func (set *introducers) address(p wire.Peer) wire.Peer {
 	return located
 }
 
-// channelsTo returns the introducers that may be able to put a call through to a peer. If none
-// has named the peer, any of them may still know it.
-func (set *introducers) channelsTo(id wire.PeerID) []channel {
+// permitOwnClaims returns those of the addresses that a peer has stated for itself which may be dialled now, and counts
+// the dials. Nobody has checked them, so they have the quota of a stand-in's, with the peer's subnet as the introducer.
+func (set *introducers) permitOwnClaims(p wire.Peer, addrs []string) []string {
 	set.mu.Lock()
 	defer set.mu.Unlock()
-	var named, others []channel
+	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool {
+		return !set.unproven.add(SubnetOf(ipOf(p.Addrs[0])), p.ID, SubnetOf(ipOf(addr)), time.Now())
+	})
+}
+
+// channelsTo returns the introducers that have named a peer, and the others, which may still know it.
+func (set *introducers) channelsTo(id wire.PeerID) (named, others []channel) {
+	set.mu.Lock()
+	defer set.mu.Unlock()
 	for _, i := range set.all {
 		if _, ok := i.referrals[id]; ok {
 			named = append(named, i)
@@ -266,10 +274,7 @@ func (set *introducers) channelsTo(id wire.PeerID) []channel {
 			others = append(others, i)
 		}
 	}
-	if len(named) > 0 {
-		return named
-	}
-	return others
+	return named, others
 }
 
 // noteConn records that a peer has connected from a subnet. That proves right the addresses that stand-ins gave for it

@@ -23,6 +23,8 @@ const (
 	overTCP
 	// silentOverUDP means that the session has gone silent. The tracker may be paused, or UDP may have been blocked.
 	silentOverUDP
+	// silentOverTCP means that a session over TCP has gone silent. A firewall may have forgotten the connection.
+	silentOverTCP
 )
 
 // ways is the set of methods (ticket, QUIC or TCP) that one attempt to reach a tracker may use.
@@ -48,6 +50,8 @@ func (s linkState) backoff() (_ ways, first, longest time.Duration) {
 		return byTicket, firstSessionWait, longestSessionWait
 	case overTCP:
 		return byQUIC, 2 * time.Second, recheckEvery
+	case silentOverTCP:
+		return byTCP, firstSessionWait, longestSessionWait / 2
 	default:
 		return byTCP, firstHandshakeWait, longestHandshakeWait
 	}
@@ -76,6 +80,10 @@ type redialPolicy struct {
 	handshakes int
 	// untilHandshake is the time left until a full handshake is tried again.
 	untilHandshake time.Duration
+}
+
+func newRedialPolicy() redialPolicy {
+	return redialPolicy{rng: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))}
 }
 
 // next returns how long to wait before the next attempt, and which methods to use. The wait is

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"context"
 	"net/netip"
 
 	"github.com/kestrel-commons/kestrel/internal/network/transport"
@@ -31,7 +32,11 @@ func (h *Host) serve(p *transport.Stream) {
 	if h.hosting.OnCaller != nil && cameUnasked {
 		h.hosting.OnCaller(p.From().Addr(), o.Path)
 	}
-	switch why := h.denial(p); {
+	why := h.denial(p)
+	if why == wire.Admitted {
+		p.Admit()
+	}
+	switch {
 	// Even a banned peer gets a session ticket, because it needs a session in order to be told about
 	// the ban.
 	case o.Protocol == ticketRequest:
@@ -72,10 +77,38 @@ func (h *Host) isTracker(id wire.PeerID) bool {
 	return h.links[id] != nil
 }
 
-// isFull reports whether the Host must refuse a peer for having too many
-// connections. Its own trackers are never refused.
+// isFull reports whether the Host must refuse a peer for having too many connections, even after closing an idle one.
+// Its own trackers are never refused.
 func (h *Host) isFull(caller wire.PeerID, from netip.Addr) bool {
 	h.mu.Lock()
+	full := !h.conns.accepts(from) && h.links[caller] == nil
+	closeIdle := h.closeIdle
+	h.mu.Unlock()
+	return full && (closeIdle == nil || !closeIdle(SubnetOf(from)))
+}
+
+// WhenFull sets the function that the Host calls before it refuses a caller from a subnet. If that closes an idle
+// connection to make room, it returns true, and the caller is accepted.
+func (h *Host) WhenFull(closeIdle func(caller netip.Prefix) bool) {
+	h.mu.Lock()
 	defer h.mu.Unlock()
-	return !h.conns.accepts(from) && h.links[caller] == nil
+	h.closeIdle = closeIdle
+}
+
+// MaxConns returns how many connections the Host may have now. Siblings each have half of the machine's.
+func (h *Host) MaxConns() int { return int(h.maxConns.Load()) }
+
+func (h *Host) setMaxConns(conns int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.conns.capacity = max(conns, 1)
+	h.maxConns.Store(int64(h.conns.capacity))
+}
+
+// shareConns divides the machine's connections between the Host and its sibling, until the Host is closed.
+func (h *Host) shareConns(sibling *Host) {
+	whole := sibling.MaxConns()
+	sibling.setMaxConns(whole / 2)
+	h.setMaxConns(min(h.MaxConns(), whole-whole/2))
+	context.AfterFunc(h.ctx, func() { sibling.setMaxConns(whole) })
 }

@@ -27,6 +27,9 @@ const (
 	// time for five retransmissions. A tracker that was paused drops many datagrams and may
 	// answer over TCP first, though UDP is not blocked.
 	udpGrace = wire.Silence
+	// tcpGrace is how long a silent session over TCP is kept after a new connection has worked. A tracker that was
+	// paused answers on the old one within that time.
+	tcpGrace = 2 * time.Second
 )
 
 // A TrackerUser sends and receives the reports and queries in a TrackerLink's
@@ -69,8 +72,7 @@ type TrackerLink struct {
 
 // LinkTo makes a peer one of the Host's trackers, until the link's Run returns.
 func (h *Host) LinkTo(tracker wire.Peer) *TrackerLink {
-	rng := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	l := &TrackerLink{host: h, tracker: tracker, hurry: make(chan struct{}, 1), policy: redialPolicy{rng: rng}}
+	l := &TrackerLink{host: h, tracker: tracker, hurry: make(chan struct{}, 1), policy: newRedialPolicy()}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.links[tracker.ID] = l
@@ -170,9 +172,14 @@ func (l *TrackerLink) dial(ctx context.Context, use ways) (*transport.Stream, er
 	if h.Paused() {
 		return nil, ErrPaused
 	}
+	tracker, ticket := l.target()
+	if ticket == nil {
+		if err := h.connector.awaitName(ctx, tracker.ID, tracker.Addrs); err != nil {
+			return nil, err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, fallbackWait+dialTimeout)
 	defer cancel()
-	tracker, ticket := l.target()
 	var tries []try
 	if use&byTicket != 0 && ticket != nil {
 		tries = append(tries, try{0, func(ctx context.Context) (*transport.Stream, error) { return l.resume(ctx, tracker.ID, ticket) }})
@@ -261,16 +268,35 @@ func (l *TrackerLink) runSession(ctx context.Context, p *transport.Stream, user 
 	return better, nil
 }
 
-// watch returns a stream to replace the session's: over UDP if the session is on TCP, or over TCP if UDP
+// watch returns a stream to replace the session's: over UDP if the session is on TCP, or over TCP if the session
 // has gone silent. It returns nil when ctx ends. A silent session is kept until TCP is seen to work,
 // because ending it makes the tracker forget this node's reports.
 func (l *TrackerLink) watch(ctx context.Context, s *TrackerSession) (better *transport.Stream) {
 	if !s.overUDP {
-		return l.seekStream(ctx, overTCP, func() bool { return true })
+		seek := func(find func(context.Context) *transport.Stream) try {
+			return try{0, func(ctx context.Context) (*transport.Stream, error) {
+				if p := find(ctx); p != nil {
+					return p, nil
+				}
+				return nil, ctx.Err()
+			}}
+		}
+		// Both searches fail only when ctx has ended.
+		better, _ = first(ctx,
+			seek(func(ctx context.Context) *transport.Stream {
+				return l.seekStream(ctx, overTCP, func() bool { return true })
+			}),
+			seek(func(ctx context.Context) *transport.Stream { return l.seekWhenSilent(ctx, s, silentOverTCP) }))
+		return better
 	}
+	return l.seekWhenSilent(ctx, s, silentOverUDP)
+}
+
+// seekWhenSilent returns a new stream over TCP, once the session has gone silent and stayed so. It returns nil when ctx ends.
+func (l *TrackerLink) seekWhenSilent(ctx context.Context, s *TrackerSession, silent linkState) (better *transport.Stream) {
 	for better == nil && ctx.Err() == nil {
 		s.awaitSilence(ctx)
-		better = l.seekStream(ctx, silentOverUDP, func() bool { return s.silentFor() >= wire.Silence })
+		better = l.seekStream(ctx, silent, func() bool { return s.silentFor() >= wire.Silence })
 	}
 	return better
 }
@@ -283,10 +309,14 @@ func (l *TrackerLink) seekStream(ctx context.Context, now linkState, wanted func
 	}
 	// This search for another transport to the tracker has its own backoff, so that it does not reset the waits
 	// between sessions.
-	policy := redialPolicy{rng: l.policy.rng}
+	policy := newRedialPolicy()
 	for wait, use := policy.next(now); wantedAfter(wait); wait, use = policy.next(now) {
 		p, err := l.dial(ctx, use)
-		if err == nil && !p.OverUDP() {
+		if err == nil && now == silentOverTCP && !wantedAfter(tcpGrace) {
+			p.Abort()
+			return nil
+		}
+		if err == nil && now == silentOverUDP {
 			// This TCP stream to the tracker was opened only to show that TCP works, so close it. The tracker would
 			// close it anyway, while it lay unused for udpGrace.
 			p.Abort()

@@ -125,7 +125,7 @@ func (s *TrackerSession) Read() (wire.Message, error) {
 			h.reach.noteReachability(l, m, s.overUDP)
 		case *wire.Call:
 			tracker, _ := l.target()
-			h.connector.answer(tracker, s, m)
+			h.connector.answer(s.locate(tracker), s, m)
 		case *wire.Reply:
 			h.connector.calls.replied(s.Tracker(), m)
 		case nil:
@@ -134,6 +134,14 @@ func (s *TrackerSession) Read() (wire.Message, error) {
 			return m, nil
 		}
 	}
+}
+
+// locate returns the tracker with the session's own address first, which works whatever has become of its name.
+func (s *TrackerSession) locate(tracker wire.Peer) wire.Peer {
+	own := unmapped(s.conn.From()).String()
+	others := slices.DeleteFunc(slices.Clone(tracker.Addrs), func(addr string) bool { return addr == own })
+	tracker.Addrs = append([]string{own}, others...)
+	return tracker
 }
 
 func (s *TrackerSession) explain(err error) error {
@@ -214,17 +222,8 @@ func (r *reachMonitor) registration() *wire.Register {
 func (cn *connector) channels(ctx context.Context) ([]channel, error) {
 	h := cn.host
 	for {
-		var prompt, late []channel
 		h.mu.Lock()
-		for _, l := range h.links {
-			switch s := l.session; {
-			case s == nil || s.silentFor() >= wire.Silence:
-			case s.silentFor() >= callableFor:
-				late = append(late, s)
-			default:
-				prompt = append(prompt, s)
-			}
-		}
+		prompt, late := cn.trackerChannels()
 		joined := h.joined.next()
 		hopeless := len(h.links) == 0
 		h.mu.Unlock()
@@ -240,6 +239,21 @@ func (cn *connector) channels(ctx context.Context) ([]channel, error) {
 			return nil, errNoTracker
 		}
 	}
+}
+
+// trackerChannels returns the sessions whose trackers have spoken lately, and those that are late but not yet silent.
+// The Host's lock must be held.
+func (cn *connector) trackerChannels() (prompt, late []channel) {
+	for _, l := range cn.host.links {
+		switch s := l.session; {
+		case s == nil || s.silentFor() >= wire.Silence:
+		case s.silentFor() >= callableFor:
+			late = append(late, s)
+		default:
+			prompt = append(prompt, s)
+		}
+	}
+	return prompt, late
 }
 
 // signalsOnly is the TrackerUser of a Host that has nothing to report, and needs its trackers only to be reached.

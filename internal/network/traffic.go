@@ -85,7 +85,8 @@ func (h *Host) TakeTraffic(limit int) (busiest []wire.Traffic) {
 
 func totalBytes(t wire.Traffic) int64 { return t.SentBytes + t.ReceivedBytes + t.WishedBytes }
 
-// WireBytes returns all the bytes that the Host has sent and received, for every protocol and with their headers.
+// WireBytes returns all the bytes that the Host has exchanged with the peers that it has dialled or admitted, for every
+// protocol and with their headers.
 func (h *Host) WireBytes() (sent, received int64) { return h.sockets.WireBytes() }
 
 func (c *conn) Read(b []byte) (int, error) {

@@ -8,14 +8,17 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// enforceAccess makes the host refuse the peers that the catalogue denies, and follows every change of the catalogue.
+// enforceAccess makes the host refuse the peers that the catalogue denies, and gives it the seeds' signed addresses.
+// It follows every change of the catalogue.
 func (n *Node) enforceAccess() {
 	enforced := n.metadata.Catalog()
 	n.host.SetGate(gateOf(enforced))
+	n.host.SetSeeds(n.metadata.Seeds())
 	n.tasks.Go(func() {
 		for c := range n.metadata.Watch(n.ctx) {
 			if c.Version != enforced.Version {
 				n.host.SetGate(gateOf(c))
+				n.host.SetSeeds(n.metadata.Seeds())
 				enforced = c
 			}
 		}

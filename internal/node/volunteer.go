@@ -54,7 +54,8 @@ type Limits struct {
 	DiskBytes, HeadroomBytes int64
 	// UpBytesPerS and DownBytesPerS cap the rates of upload and download. Zero means no cap.
 	UpBytesPerS, DownBytesPerS int64
-	// IdleHalted, unless it is empty, stops a chatter from fetching in the background, and gives the reason.
+	// IdleHalted, unless it is empty, stops a chatter from fetching in the background, and either role from fetching for
+	// other peers. It gives the reason.
 	IdleHalted string
 	// NoFill keeps a chatter from fetching the rest of a model unless its user asks for that.
 	NoFill bool
@@ -70,6 +71,7 @@ func (v *Volunteer) SetLimits(l Limits) {
 	}
 	setRate(v.up, l.UpBytesPerS)
 	v.down.Set(l.DownBytesPerS)
+	v.exchange.HaltHelp(l.IdleHalted != "")
 }
 
 func newLimiter(bytesPerS int64) *rate.Limiter {

@@ -37,14 +37,18 @@ const (
 	newLinkTime = time.Second
 
 	// These constants set the backoff: the wait before a stand-in is dialled again starts at one of these minimums,
-	// and doubles up to maxRedialWait.
+	// and doubles up to maxRedialWait, or for a seed up to maxSeedRedialWait.
 	minSeedRedialWait  = time.Second
 	minDonorRedialWait = 20 * time.Second
 	maxRedialWait      = 2 * time.Minute
+	maxSeedRedialWait  = 30 * time.Second
+	// While a query is waiting, a seed is dialled again after hurriedSeedWait at most, and a donor that could not be
+	// reached after minDonorRedialWait. No backoff must outlast a chat's patience.
+	hurriedSeedWait = 8 * time.Second
 )
 
-// A Client wraps a volunteer's client of the trackers, and sends its queries to stand-ins while no tracker answers.
-// It is safe for concurrent use.
+// A Client wraps a volunteer's client of the trackers, and sends its queries to stand-ins while no tracker answers, or
+// while their answers lead nowhere. It is safe for concurrent use.
 type Client struct {
 	cfg  Config
 	role wire.Role
@@ -55,6 +59,10 @@ type Client struct {
 	lostAt time.Time
 	// askedAt is when the node last made a query.
 	askedAt time.Time
+	// doubtedAt is when the node last found that the trackers answer, but do not lead it to what a chat waits for.
+	doubtedAt time.Time
+	// vain records the slices that trackers have lately been asked about without naming a seed.
+	vain map[manifest.Ref]vainSearch
 	// links lists the connections to stand-ins, oldest first, including those still being dialled.
 	links []*link
 	// backoffs says when each stand-in whose link has ended may be dialled again.
@@ -70,6 +78,13 @@ type Client struct {
 type backoff struct {
 	wait  time.Duration
 	until time.Time
+	// hurriedUntil takes the place of until while a query is waiting.
+	hurriedUntil time.Time
+}
+
+// over reports whether a stand-in may be dialled again.
+func (b backoff) over(now time.Time, hurried bool) bool {
+	return now.After(b.until) || (hurried && now.After(b.hurriedUntil))
 }
 
 // NewClient returns a Client. It leaves running cfg.Trackers to the caller.
@@ -80,6 +95,7 @@ func NewClient(cfg Config) *Client {
 		wake:     make(chan struct{}, 1),
 		lostAt:   time.Now(),
 		backoffs: make(map[wire.PeerID]backoff),
+		vain:     make(map[manifest.Ref]vainSearch),
 		sought:   make(map[manifest.Ref]time.Time),
 	}
 }
@@ -112,7 +128,7 @@ func (c *Client) tend(ctx context.Context, running *sync.WaitGroup) time.Duratio
 	defer c.mu.Unlock()
 	idle := c.role == wire.Chatter && now.Sub(c.askedAt) >= chatterIdleAfter
 	outage := c.noteContact(inTouch, now)
-	needsStandIns := outage && !idle && !c.cfg.Host.Paused()
+	needsStandIns := (outage || now.Sub(c.doubtedAt) < searchFor) && !idle && !c.cfg.Host.Paused()
 	if needsStandIns {
 		for _, p := range c.chooseLinks(now) {
 			l := c.newLink(ctx, p, now)
@@ -130,7 +146,7 @@ func (c *Client) tend(ctx context.Context, running *sync.WaitGroup) time.Duratio
 		clear(c.backoffs)
 	}
 	switch {
-	case idle:
+	case idle && len(c.links) == 0:
 		return 0
 	case inTouch || c.cfg.Host.Paused():
 		return wire.Heartbeat
@@ -180,10 +196,11 @@ func (c *Client) tendSoon() {
 func (c *Client) chooseLinks(now time.Time) (chosen []wire.Peer) {
 	maps.DeleteFunc(c.backoffs, func(_ wire.PeerID, b backoff) bool { return now.Sub(b.until) > maxRedialWait })
 	maps.DeleteFunc(c.sought, func(_ manifest.Ref, at time.Time) bool { return now.Sub(at) > searchFor })
+	hurried := now.Sub(c.askedAt) < searchFor
 	available := func(p wire.Peer) bool {
 		isLinked := slices.ContainsFunc(c.links, func(l *link) bool { return l.peer.ID == p.ID })
 		isChosen := slices.ContainsFunc(chosen, func(other wire.Peer) bool { return other.ID == p.ID })
-		return !isLinked && !isChosen && p.ID != c.cfg.Host.Self().ID && now.After(c.backoffs[p.ID].until)
+		return !isLinked && !isChosen && p.ID != c.cfg.Host.Self().ID && c.backoffs[p.ID].over(now, hurried)
 	}
 	for _, seed := range c.seeds() {
 		if available(seed) {
@@ -281,7 +298,16 @@ func (c *Client) forget(l *link) {
 	if now.Sub(l.began) < maxRedialWait {
 		wait = min(max(wait, 2*c.backoffs[l.peer.ID].wait), maxRedialWait)
 	}
-	c.backoffs[l.peer.ID] = backoff{wait: wait, until: now.Add(wait/2 + rand.N(wait/2))}
+	hurriedWait := wait
+	switch {
+	case l.seed:
+		wait = min(wait, maxSeedRedialWait)
+		hurriedWait = min(wait, hurriedSeedWait)
+	case !l.attached:
+		hurriedWait = minDonorRedialWait
+	}
+	after := func(wait time.Duration) time.Time { return now.Add(wait/2 + rand.N(wait/2)) }
+	c.backoffs[l.peer.ID] = backoff{wait: wait, until: after(wait), hurriedUntil: after(hurriedWait)}
 }
 
 // StandIns returns how many stand-ins the node is attached to.

@@ -31,9 +31,29 @@ const (
 // Lookup returns the sources of each slice, from the trackers or else from stand-ins. If the stand-ins know no holder
 // of a slice, it adds peers that the node remembers, and starts a search among other donors.
 func (c *Client) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Class) ([][]wire.Source, error) {
-	if !c.noteQuestion() {
-		return c.cfg.Trackers.Lookup(ctx, refs, class)
+	if c.noteQuestion() {
+		return c.lookupWithoutTrackers(ctx, refs, class), nil
 	}
+	lists, err := c.cfg.Trackers.Lookup(ctx, refs, class)
+	positions := c.unhelped(refs, lists, class)
+	if len(positions) == 0 {
+		return lists, err
+	}
+	c.doubtTrackers()
+	if err != nil {
+		lists = make([][]wire.Source, len(refs))
+	}
+	var unhelped []manifest.Ref
+	for _, i := range positions {
+		unhelped = append(unhelped, refs[i])
+	}
+	for k, more := range c.lookupWithoutTrackers(ctx, unhelped, class) {
+		lists[positions[k]] = merge(lists[positions[k]], more)
+	}
+	return lists, nil
+}
+
+func (c *Client) lookupWithoutTrackers(ctx context.Context, refs []manifest.Ref, class wire.Class) [][]wire.Source {
 	var all [][]wire.Source
 	for batch := range slices.Chunk(refs, wire.MaxStandInRefs) {
 		query := &wire.Lookup{Class: class, Refs: batch, Unlisted: c.cfg.Private}
@@ -50,7 +70,7 @@ func (c *Client) Lookup(ctx context.Context, refs []manifest.Ref, class wire.Cla
 		}
 		all[i] = merge(list, lastResorts)
 	}
-	return all, nil
+	return all
 }
 
 // hasHolder reports whether some source that this node can reach has the whole slice.
@@ -165,6 +185,17 @@ func (c *Client) Demand(ctx context.Context, model manifest.ModelID) ([]wire.Dem
 
 // Model returns the manifest of a model, from the metadata or from whichever tracker or stand-in sends it first.
 func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, error) {
+	if _, here := c.cfg.Metadata.Named(name); !here {
+		if _, err := c.raceForManifest(ctx, name); err != nil {
+			return nil, err
+		}
+		// A slower tracker may know of a newer version.
+		c.cfg.Trackers.HearOthers(ctx)
+	}
+	return c.raceForManifest(ctx, name)
+}
+
+func (c *Client) raceForManifest(ctx context.Context, name string) (*manifest.Manifest, error) {
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
 	race, finish := context.WithCancelCause(ctx)
@@ -188,15 +219,23 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 func (c *Client) fetchManifest(ctx context.Context, name string) error {
 	const retry = 50 * time.Millisecond
 	var unlistedSince time.Time
+	waitingSince := time.Now()
 	for {
 		if _, ok := c.cfg.Metadata.Named(name); ok {
 			return nil
 		}
 		pause := retry
 		outage := c.noteQuestion()
+		if c.cfg.Trackers.TrackerDelivers() {
+			waitingSince = time.Now()
+		}
+		overdue := time.Since(waitingSince) > noManifestAfter
+		if overdue {
+			c.doubtTrackers()
+		}
 		entry, listed := c.cfg.Metadata.Catalog().Named(name)
 		advisers := c.advisers(entry.ID())
-		canAskStandIn := outage && listed && len(advisers) > 0
+		canAskStandIn := (outage || overdue) && listed && len(advisers) > 0
 		unknownToSeed := outage && !listed && c.seedLink() != nil
 		switch {
 		case c.cfg.Trackers.AwaitsTransfer():

@@ -4,7 +4,7 @@
 // that attach to it: it passes on the catalogue and manifests, says which of them holds what, and puts
 // their calls through NAT. It gives no orders and counts no copies, so repair waits for a tracker.
 //
-// While any tracker is in touch, nobody attaches, and all this costs nothing. When none is, donors and busy
+// While a tracker is in touch, only a chatter whose search leads nowhere attaches (doubt.go). When none is, donors and busy
 // chatters attach to the seeds, which have room for thousands. Donors also attach to two other donors, and so does a chatter
 // that has no seed. If those know no holder of a slice, it moves from donor to donor until one does.
 //

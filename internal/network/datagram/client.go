@@ -99,11 +99,24 @@ func (c *Client) hold(t *Ticket, h *holder) (release func()) {
 	}
 }
 
+// Expects reports whether a datagram names a ticket that is in use, which a stranger cannot know.
+func (c *Client) Expects(packet []byte) bool {
+	if !isReply(packet) {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.holders[ticketID(packet[1:])] != nil
+}
+
+func isReply(packet []byte) bool {
+	return len(packet) >= replyHeaderBytes && (packet[0] == replyMark || packet[0] == retryMark)
+}
+
 // Receive handles a datagram from a tracker, and reports false if it is not of this
 // protocol. It may overwrite a packet that it handles. It does not block.
 func (c *Client) Receive(packet []byte) bool {
-	isOurs := len(packet) >= replyHeaderBytes && (packet[0] == replyMark || packet[0] == retryMark)
-	if !isOurs {
+	if !isReply(packet) {
 		return false
 	}
 	c.mu.Lock()

@@ -38,8 +38,9 @@ type batchingSocket struct {
 	udpSocket
 	meter *wireMeter
 	// take handles a packet of a datagram session, and reports false for any other packet.
-	take    func(packet, control []byte, from netip.AddrPort) bool
-	probed  func(packet []byte, held time.Duration)
+	take func(packet, control []byte, from netip.AddrPort) bool
+	// probed handles a probe, and reports whether it belongs to a connection.
+	probed  func(packet []byte, held time.Duration) bool
 	tracker bool
 	backlog backlogClock
 	muted   muteList
@@ -98,13 +99,13 @@ func (s *batchingSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 	}
 }
 
-// divert counts the bytes of the packet at an index of the last read. If the
-// packet is not to be given to QUIC, it handles it and reports true.
+// divert handles the packet at an index of the last read and reports true, unless it is to be given to QUIC.
 func (s *batchingSocket) divert(packet, control []byte, sender net.Addr, index int) bool {
 	from := addrPortOf(sender)
-	s.meter.receivedUDP(len(packet), from.Addr())
 	if isProbe(packet) {
-		s.probed(packet, s.heldFor(index))
+		if s.probed(packet, s.heldFor(index)) {
+			s.meter.receivedUDP(len(packet), from.Addr())
+		}
 		return true
 	}
 	return s.take(packet, control, from) || s.muted.has(from.Addr())
@@ -150,21 +151,9 @@ func (s *batchingSocket) count(began time.Time, packets, room int) {
 	}
 }
 
-// WriteMsgUDP sends a packet and counts its bytes. QUIC writes through it on every system but Windows.
-func (s *batchingSocket) WriteMsgUDP(b, oob []byte, to *net.UDPAddr) (n, oobn int, err error) {
-	n, oobn, err = s.udpSocket.WriteMsgUDP(b, oob, to)
-	s.meter.sentUDP(n, addrPortOf(to).Addr())
-	return n, oobn, err
-}
-
+// WriteMsgUDPAddrPort sends a packet that is not QUIC's, and counts its bytes. Each quicGuard counts its connection's.
 func (s *batchingSocket) WriteMsgUDPAddrPort(b, oob []byte, to netip.AddrPort) (n, oobn int, err error) {
 	n, oobn, err = s.udpSocket.WriteMsgUDPAddrPort(b, oob, to)
 	s.meter.sentUDP(n, to.Addr())
 	return n, oobn, err
-}
-
-func (s *batchingSocket) WriteTo(b []byte, to net.Addr) (int, error) {
-	n, err := s.udpSocket.WriteTo(b, to)
-	s.meter.sentUDP(n, addrPortOf(to).Addr())
-	return n, err
 }

@@ -84,10 +84,20 @@ func (s *Sockets) acceptSessions(serve func(*Stream)) {
 
 // takeDatagram reports whether a packet belongs to a session with a tracker, and if so deals with it.
 func (s *Sockets) takeDatagram(packet, control []byte, from netip.AddrPort) bool {
-	if server := s.datagramServer.Load(); server != nil {
-		return server.Receive(packet, control, from)
+	server := s.datagramServer.Load()
+	var taken, expected bool
+	if server != nil {
+		taken = server.Receive(packet, control, from)
+		// A tracker has no monthly cap, so it saves itself a second search for each packet's session.
+		expected = taken
+	} else {
+		expected = s.datagramClient.Expects(packet)
+		taken = s.datagramClient.Receive(packet)
 	}
-	return s.datagramClient.Receive(packet)
+	if expected {
+		s.meter.receivedUDP(len(packet), from.Addr())
+	}
+	return taken
 }
 
 // datagramStream wraps a datagram session as a Stream. It calls closed when the stream is closed.

@@ -28,6 +28,7 @@ func (s *Sockets) divertHTTP(p *Stream) (gone bool) {
 		p.Conn = c
 		return false
 	}
+	p.Admit()
 	s.onHTTP(webConn{c, sync.OnceFunc(p.Abort)})
 	return true
 }

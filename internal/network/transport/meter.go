@@ -26,9 +26,45 @@ type wireMeter struct {
 	paused func() bool
 }
 
-// WireBytes returns the bytes that the sockets have sent and received, headers and all.
+// WireBytes returns the bytes that the sockets have exchanged with the peers that this node has dialled or admitted,
+// headers and all. What strangers send is left out, since nothing that the node does can keep it from coming.
 func (s *Sockets) WireBytes() (sent, received int64) {
 	return s.meter.sent.Load(), s.meter.received.Load()
+}
+
+// A connMeter counts one connection's bytes. It keeps them apart until the peer has been admitted, and then adds them
+// to the node's. It is safe for concurrent use.
+type connMeter struct {
+	node     *wireMeter
+	held     wireMeter
+	admitted atomic.Bool
+}
+
+func newConnMeter(node *wireMeter, admitted bool) *connMeter {
+	m := &connMeter{node: node, held: wireMeter{paused: node.paused}}
+	m.admitted.Store(admitted)
+	return m
+}
+
+// current returns the meter that the connection's next bytes go to.
+func (m *connMeter) current() *wireMeter {
+	if m.admitted.Load() {
+		return m.node
+	}
+	return &m.held
+}
+
+func (m *connMeter) admit() {
+	m.admitted.Store(true)
+	m.node.sent.Add(m.held.sent.Swap(0))
+	m.node.received.Add(m.held.received.Swap(0))
+}
+
+// Admit has an incoming stream's bytes, past and future, counted in WireBytes.
+func (p *Stream) Admit() {
+	if p.meter != nil {
+		p.meter.admit()
+	}
 }
 
 func (m *wireMeter) sentUDP(bytes int, to netip.Addr) {
@@ -70,18 +106,18 @@ func ipHeaderBytes(peer netip.Addr) int {
 // A meteredConn is a TCP connection whose bytes are counted.
 type meteredConn struct {
 	net.Conn
-	meter *wireMeter
+	meter *connMeter
 	peer  netip.Addr
 }
 
 func (c meteredConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	c.meter.receivedTCP(n, c.peer)
+	c.meter.current().receivedTCP(n, c.peer)
 	return n, err
 }
 
 func (c meteredConn) Write(b []byte) (int, error) {
 	n, err := c.Conn.Write(b)
-	c.meter.sentTCP(n, c.peer)
+	c.meter.current().sentTCP(n, c.peer)
 	return n, err
 }

@@ -183,13 +183,14 @@ func (pc *Pacer) hear(f *flow, m governor.Probe) {
 	}
 }
 
-func (pc *Pacer) hearOverUDP(addr probeAddr, m governor.Probe) {
+func (pc *Pacer) hearOverUDP(addr probeAddr, m governor.Probe) (known bool) {
 	pc.mu.Lock()
 	f := pc.byAddr[addr]
 	pc.mu.Unlock()
 	if f != nil {
 		pc.hear(f, m)
 	}
+	return f != nil
 }
 
 // untilNext returns the time until the next multiple of a step, on a clock that the whole process shares.

@@ -38,11 +38,12 @@ func (s *Sockets) sendProbe(to netip.AddrPort, token probeToken, m governor.Prob
 func isProbe(packet []byte) bool { return len(packet) == probePacketBytes && packet[0] == probeMark }
 
 // receiveProbe hands a probe to the Pacer, if there is one yet. Held is how long the probe waited in the socket.
-func (s *Sockets) receiveProbe(packet []byte, held time.Duration) {
+// It reports whether the probe belongs to a connection.
+func (s *Sockets) receiveProbe(packet []byte, held time.Duration) bool {
 	pacer := s.pacer.Load()
 	if pacer == nil {
-		return
+		return false
 	}
 	m := governor.DecodeProbe([governor.ProbeBytes]byte(packet[1+probeTokenBytes:]))
-	pacer.hearOverUDP(probeAddr{s, probeToken(packet[1:])}, m.Held(held))
+	return pacer.hearOverUDP(probeAddr{s, probeToken(packet[1:])}, m.Held(held))
 }

@@ -86,12 +86,13 @@ func (s *Sockets) closeQUIC() error { return errors.Join(s.udp.Close(), s.udp.Co
 
 // admitQUIC decides whether to accept a QUIC connection, before its handshake. The context ends with the connection.
 func (s *Sockets) admitQUIC(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
-	leave, ok := s.admission.Admit(addrPortOf(client.RemoteAddr).Addr(), false)
+	ip := addrPortOf(client.RemoteAddr).Addr()
+	leave, ok := s.admission.Admit(ip, false)
 	if !ok {
 		return nil, errors.New("the connection is refused, because this node has too many")
 	}
 	context.AfterFunc(ctx, leave)
-	return withGuard(ctx, s.ctx.Done()), nil
+	return withGuard(ctx, s.ctx.Done(), newConnMeter(&s.meter, false), ip), nil
 }
 
 // IsTurnedAway reports whether a QUIC dial failed because the peer refused the connection.
@@ -120,7 +121,8 @@ func (s *Sockets) acceptQUIC(serve func(*Stream)) {
 
 // DialQUIC connects to the peer id at addr.
 func (s *Sockets) DialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*Stream, error) {
-	raw, err := s.udp.Dial(withGuard(ctx, ctx.Done()), net.UDPAddrFromAddrPort(addr), s.expecting(id), s.quicConfig)
+	guarded := withGuard(ctx, ctx.Done(), newConnMeter(&s.meter, true), addr.Addr())
+	raw, err := s.udp.Dial(guarded, net.UDPAddrFromAddrPort(addr), s.expecting(id), s.quicConfig)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +131,8 @@ func (s *Sockets) DialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrP
 
 // Knock sends addr a one-byte packet, which opens this node's NAT to packets from there.
 func (s *Sockets) Knock(addr netip.AddrPort) error {
-	_, err := s.udp.WriteTo([]byte{0}, net.UDPAddrFromAddrPort(addr))
+	n, err := s.udp.WriteTo([]byte{0}, net.UDPAddrFromAddrPort(addr))
+	s.meter.sentUDP(n, addr.Addr())
 	return err
 }
 
@@ -151,9 +154,10 @@ func (s *Sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSo
 	}
 	return s.adopt(&Stream{
 		Conn:   quicStream{stream, raw, guard},
+		meter:  guard.meter,
 		remote: remote.id,
 		ticket: remote.ticket,
-		quic:   &QUICConn{raw: raw, sockets: s},
+		quic:   &QUICConn{raw: raw, guard: guard, sockets: s},
 		from:   func() netip.AddrPort { return addrPortOf(raw.RemoteAddr()) },
 		finish: stream.Close,
 		// Closing fails only if the connection is closed already.
@@ -164,6 +168,7 @@ func (s *Sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSo
 // A QUICConn is a QUIC connection, which has one stream.
 type QUICConn struct {
 	raw     *quic.Conn
+	guard   *quicGuard
 	sockets *Sockets
 
 	window governedWindow

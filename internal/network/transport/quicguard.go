@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -29,14 +30,17 @@ const (
 	packetsPerRetiredID = 256
 )
 
-// A quicGuard bounds the memory that the peer of one QUIC connection can make the library use.
+// A quicGuard bounds the memory that the peer of one QUIC connection can make the library use. It also meters the
+// connection, since it sees just the packets that are authentic.
 type quicGuard struct {
+	meter *connMeter
+	peer  netip.Addr
 	// stop is closed when nobody waits for the connection's handshake any longer.
 	stop <-chan struct{}
 	// established is closed when the connection's handshake has ended.
 	established chan struct{}
-	// read counts the bytes that have been read from the connection's stream.
-	read atomic.Int64
+	// read counts the bytes that have been read from the connection's stream, and highest is where the furthest frame ends.
+	read, highest atomic.Int64
 	// tripped ends when the peer has gone beyond a limit, which trip reports.
 	tripped context.Context
 	trip    context.CancelFunc
@@ -44,9 +48,8 @@ type quicGuard struct {
 	// Only the QUIC connection's own goroutine uses the fields below, until the guard has tripped.
 
 	cryptoFrames int
-	// frames lists the stream's frames that may be unread, and highest is where the furthest of them ends.
-	frames  []frameSpan
-	highest int64
+	// frames lists the stream's frames that may be unread.
+	frames []frameSpan
 	// retiredDebt is how many packets must arrive to make up for the connection ids that have been retired.
 	retiredDebt int
 }
@@ -56,8 +59,8 @@ type frameSpan struct{ start, end int64 }
 type guardKey struct{}
 
 // withGuard returns a context for a new connection, which carries its guard.
-func withGuard(ctx context.Context, stop <-chan struct{}) context.Context {
-	g := &quicGuard{stop: stop, established: make(chan struct{})}
+func withGuard(ctx context.Context, stop <-chan struct{}, meter *connMeter, peer netip.Addr) context.Context {
+	g := &quicGuard{meter: meter, peer: peer, stop: stop, established: make(chan struct{})}
 	g.tripped, g.trip = context.WithCancel(context.Background())
 	return context.WithValue(ctx, guardKey{}, g)
 }
@@ -75,10 +78,19 @@ func (*quicGuard) SupportsSchemas(string) bool        { return false }
 func (*quicGuard) Close() error                       { return nil }
 
 func (g *quicGuard) RecordEvent(event qlogwriter.Event) {
-	packet, ok := event.(qlog.PacketReceived)
-	if !ok || g.tripped.Err() != nil || g.allows(packet.Frames) {
-		return
+	switch packet := event.(type) {
+	case qlog.PacketSent:
+		g.meter.current().sentUDP(packet.Raw.Length, g.peer)
+	case qlog.PacketReceived:
+		g.meter.current().receivedUDP(packet.Raw.Length, g.peer)
+		if g.tripped.Err() == nil && !g.allows(packet.Frames) {
+			g.end()
+		}
 	}
+}
+
+// end has the connection closed. Only the connection's own goroutine calls it.
+func (g *quicGuard) end() {
 	g.trip()
 	// The library offers no way to close a connection in mid-handshake. So its goroutine is kept here, where it handles
 	// no more packets, until the handshake has timed out.
@@ -114,7 +126,7 @@ func (g *quicGuard) allows(frames []qlog.Frame) bool {
 			}
 		case *qlog.StreamFrame:
 			g.frames = append(g.frames, frameSpan{f.Offset, f.Offset + f.Length})
-			g.highest = max(g.highest, f.Offset+f.Length)
+			g.highest.Store(max(g.highest.Load(), f.Offset+f.Length))
 		case *qlog.RetireConnectionIDFrame:
 			g.retiredDebt += packetsPerRetiredID
 		}
@@ -126,7 +138,7 @@ func (g *quicGuard) retiresTooMany() bool { return g.retiredDebt > maxRetiredIDs
 
 func (g *quicGuard) hasFewUnreadFrames() bool {
 	read := g.read.Load()
-	limit := spareFrames + int(max(0, g.highest-read)/bytesPerFrame)
+	limit := spareFrames + int(max(0, g.highest.Load()-read)/bytesPerFrame)
 	if len(g.frames) <= limit {
 		return true
 	}

@@ -39,7 +39,7 @@ func TestALongCertificateIsRefusedBeforeItIsRead(t *testing.T) {
 		end := func(c net.Conn) *Stream { return &Stream{Conn: c, abort: func() { c.Close() }} }
 		go withLongCertificate(t, uris).Secure(t.Context(), end(b), &id)
 		meter := &wireMeter{paused: func() bool { return false }}
-		_, err := victim.Secure(t.Context(), end(meteredConn{Conn: a, meter: meter}), nil)
+		_, err := victim.Secure(t.Context(), end(meteredConn{Conn: a, meter: newConnMeter(meter, true)}), nil)
 		if read := meter.received.Load(); !errors.Is(err, errLongHandshake) || read > 2*maxHandshakeBytes {
 			t.Errorf("with %d URIs, %d bytes were read, and the handshake gave %v", uris, read, err)
 		}
@@ -115,7 +115,7 @@ func TestTheGuardTellsHonestFramesFromCostlyOnes(t *testing.T) {
 func TestAPeerThatRetiresTooManyIDsIsClosedAndMuted(t *testing.T) {
 	key := newKey()
 	victim, attacker := listen(t, key), listen(t, newKey())
-	raw, err := attacker.udp.Dial(withGuard(t.Context(), nil), net.UDPAddrFromAddrPort(victim.addr), attacker.tls, attacker.quicConfig)
+	raw, err := attacker.udp.Dial(withGuard(t.Context(), nil, newConnMeter(&attacker.meter, true), victim.addr.Addr()), net.UDPAddrFromAddrPort(victim.addr), attacker.tls, attacker.quicConfig)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -124,7 +124,7 @@ func TestAPeerThatRetiresTooManyIDsIsClosedAndMuted(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The library cannot be made to send such frames, so a second guard is shown them.
-	g := guardOf(withGuard(t.Context(), nil))
+	g := guardOf(withGuard(t.Context(), nil, newConnMeter(&victim.meter, false), attacker.addr.Addr()))
 	g.attach(accepted, &victim.socket.muted)
 	g.RecordEvent(qlog.PacketReceived{Frames: slices.Repeat([]qlog.Frame{{Frame: new(qlog.RetireConnectionIDFrame)}}, 375)})
 	<-raw.Context().Done()

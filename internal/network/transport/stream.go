@@ -27,7 +27,9 @@ type Stream struct {
 	quic   *QUICConn
 	tcp    *net.TCPConn
 	relay  wire.PeerID
-	from   func() netip.AddrPort
+	// meter counts the bytes of a stream over TCP or QUIC. It is nil for any other.
+	meter *connMeter
+	from  func() netip.AddrPort
 	// finish half-closes the stream, telling the other end that no more will be sent.
 	finish func() error
 	abort  func()
@@ -63,6 +65,15 @@ func (p *Stream) Datagrams() *datagram.Conn {
 
 // OverUDP reports whether the stream is a QUIC connection or a datagram session.
 func (p *Stream) OverUDP() bool { return p.quic != nil || p.Datagrams() != nil }
+
+// Unread returns how far the bytes that have arrived reach beyond those that have been read, as they do behind a lost
+// packet. It is known only over QUIC, and is otherwise zero.
+func (p *Stream) Unread() int64 {
+	if p.quic == nil {
+		return 0
+	}
+	return max(0, p.quic.guard.highest.Load()-p.quic.guard.read.Load())
+}
 
 // Abort frees everything at once. Unlike Close, it may discard what has been written.
 func (p *Stream) Abort() { p.abort() }

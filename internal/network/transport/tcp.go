@@ -44,7 +44,7 @@ func (s *Sockets) acceptTCP(serve func(*Stream)) {
 			continue
 		}
 		go func() {
-			plain := s.tcpStream(c, leave)
+			plain := s.tcpStream(c, newConnMeter(&s.meter, false), leave)
 			if s.divertHTTP(plain) {
 				return
 			}
@@ -69,19 +69,20 @@ func (s *Sockets) DialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPo
 	if err != nil {
 		return nil, err
 	}
-	return s.Secure(ctx, s.tcpStream(c.(*net.TCPConn), func() {}), &id)
+	return s.Secure(ctx, s.tcpStream(c.(*net.TCPConn), newConnMeter(&s.meter, true), func() {}), &id)
 }
 
 // tcpStream wraps a TCP connection as a Stream that has yet to do its TLS
 // handshake. It calls closed when the socket is closed.
-func (s *Sockets) tcpStream(c *net.TCPConn, closed func()) *Stream {
+func (s *Sockets) tcpStream(c *net.TCPConn, meter *connMeter, closed func()) *Stream {
 	// The connection works without keep-alives, so an error is ignored.
 	_ = c.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: tcpKeepAlive})
 	limitUnsent(c)
 	tolerateLoss(c)
 	from := addrPortOf(c.RemoteAddr())
 	return &Stream{
-		Conn:   meteredConn{rawTCP(c), &s.meter, from.Addr()},
+		Conn:   meteredConn{rawTCP(c), meter, from.Addr()},
+		meter:  meter,
 		tcp:    c,
 		from:   func() netip.AddrPort { return from },
 		finish: c.CloseWrite,

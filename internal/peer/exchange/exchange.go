@@ -11,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,11 +73,10 @@ type Exchange struct {
 	role wire.Role
 	up   *network.Cap
 	// ctx is cancelled when Run ends.
-	ctx  context.Context
-	stop context.CancelFunc
-	work sync.WaitGroup
-	// buffers recycles the *[]byte buffers that chunks are read into.
-	buffers sync.Pool
+	ctx     context.Context
+	stop    context.CancelFunc
+	work    sync.WaitGroup
+	buffers bufferPool
 	// idleWriters hands a link to a writing goroutine that has nothing to do, and idleWriterCount counts those goroutines.
 	idleWriters     chan *link
 	idleWriterCount atomic.Int32
@@ -110,6 +110,10 @@ type Exchange struct {
 	relayCacheQuota *rate.Limiter
 	// diskFullAt is when the store last refused a slice.
 	diskFullAt time.Time
+	// heldUpNotedAt is when the links were last looked at for bytes that are held up behind lost packets.
+	heldUpNotedAt time.Time
+	// helpHalted means that the owner's limits forbid fetching slices for others just now.
+	helpHalted bool
 	// fetchingManifest means that a model's manifest is being fetched because a neighbour wished for its slices.
 	fetchingManifest bool
 }
@@ -132,7 +136,6 @@ func New(cfg Config) *Exchange {
 		cfg:      cfg,
 		role:     cfg.Host.Self().Role,
 		up:       network.NewCap(cfg.Up),
-		buffers:  sync.Pool{New: func() any { return new([]byte) }},
 		links:    map[wire.PeerID]*link{},
 		models:   map[manifest.ModelID]*manifest.Manifest{},
 		likely:   map[manifest.ModelID][]wire.Demand{},
@@ -155,6 +158,10 @@ func New(cfg Config) *Exchange {
 	x.alarm = time.AfterFunc(time.Hour, x.onAlarm)
 	if !cfg.Private {
 		cfg.Host.Handle(network.Exchange, func(conn network.Conn) { x.join(conn, false) })
+		cfg.Host.WhenFull(func(caller netip.Prefix) (dropped bool) {
+			x.do(func() { dropped = x.sched.DropIdle(caller) })
+			return dropped
+		})
 	}
 	return x
 }
@@ -196,7 +203,9 @@ func (x *Exchange) do(events func()) {
 	x.sched.At(time.Now())
 	x.grace = x.sched.Grace()
 	x.cfg.Host.SetGrace(x.grace)
+	x.sched.MaxConns = x.cfg.Host.MaxConns()
 	x.sched.DownloadCap = x.cfg.Down.state(x.cfg.Patience / 3)
+	x.noteHeldUp()
 	events()
 	x.setAlarm(x.sched.Act())
 }

@@ -88,10 +88,12 @@ func (x *Exchange) start(f *fetch, refs []manifest.Ref) {
 // tick ends a fetch whose model has been withdrawn, or whose patience has run out. If a chat's fetch may be stuck behind another
 // chat's, it moves that fetch ahead.
 func (x *Exchange) tick(f *fetch) {
-	exhausted := f.patience.tick()
 	if len(f.missing) == 0 {
 		return
 	}
+	chunkBytes := facts{x}.Slice(f.missing[0]).ChunkBytes
+	excused := f.patience.waitsForCap(x.cfg.Patience/patienceTicks, x.sched.DownloadCap, chunkBytes)
+	exhausted := !excused && f.patience.tick()
 	withdrawnAt := slices.IndexFunc(f.missing, func(ref manifest.Ref) bool { return x.outOfReach(f, ref) })
 	waited := f.patience.sinceBytes
 	switch {

@@ -141,4 +141,14 @@ func (x *Exchange) fetchManifest(id manifest.ModelID) {
 	}
 }
 
-func (x *Exchange) helps() bool { return !x.cfg.NoRelay && !x.cfg.Private && !x.cfg.SeedOnly }
+// HaltHelp stops or resumes fetching slices for others, as the owner's limits on downloads in the background require.
+func (x *Exchange) HaltHelp(halted bool) {
+	x.do(func() {
+		x.helpHalted = halted
+		x.sched.SetNoHelp(!x.helps())
+	})
+}
+
+func (x *Exchange) helps() bool {
+	return !x.cfg.NoRelay && !x.cfg.Private && !x.cfg.SeedOnly && !x.helpHalted
+}

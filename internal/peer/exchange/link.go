@@ -29,13 +29,16 @@ type link struct {
 	// model's manifest when it came. The Exchange's lock guards it.
 	earlyFollow *wire.Follow
 
+	// unread is what conn.Unread last returned. The Exchange's lock guards it.
+	unread int64
+
 	// writeDeadline is the connection's deadline for writes. Only the goroutine that is writing uses it.
 	writeDeadline time.Time
 
 	mu sync.Mutex
-	// messages and batches are the control messages and the chunks that are waiting to be written.
-	messages []wire.Message
-	batches  []batch
+	// control and batches are the control messages and the chunks that are waiting to be written.
+	control controlQueue
+	batches []batch
 	// writing means that a goroutine is writing to the connection.
 	writing bool
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -16,6 +17,9 @@ const (
 	patienceTicks = 30
 	// busyTicks is how long after the last chunk a seed's "busy" still extends a fetch's deadline. By default it is 240 s.
 	busyTicks = 4 * patienceTicks
+	// capChunks is how many chunks' time at the owner's download cap may be spent waiting for that cap, after the last
+	// verified chunk, without counting against a fetch.
+	capChunks = 4
 	// hurryTicks is how long a chat may receive nothing before its slices go ahead of other chats'. By default it is 20 s.
 	hurryTicks = patienceTicks / 3
 	// minWebBytesPerS is the least rate at which a web server is given the time to send a whole slice. It is 1 Mbit/s.
@@ -32,6 +36,8 @@ type patience struct {
 	sinceProgress int
 	// webTicks is how much longer than usual the fetch waits for a slice that a web server is sending.
 	webTicks int
+	// underCap is the time since a verified chunk arrived that did not count, because the download cap held asks back.
+	underCap time.Duration
 }
 
 func (p *patience) chunkCame() { *p = patience{} }
@@ -62,6 +68,17 @@ func (p *patience) seedBusy() {
 	if p.sinceChunk < busyTicks {
 		p.sinceProgress = 0
 	}
+}
+
+// waitsForCap reports whether a tick is not to count, because the owner's download cap keeps the node from asking
+// for more. It adds the tick to those that have been excused.
+func (p *patience) waitsForCap(tick time.Duration, limit schedule.DownloadCap, chunkBytes int) bool {
+	heldBack := limit.BytesPerS > 0 && limit.DebtBytes > limit.BytesPerS*tick.Seconds()
+	if !heldBack || (p.underCap+tick).Seconds() > capChunks*float64(chunkBytes)/limit.BytesPerS {
+		return false
+	}
+	p.underCap += tick
+	return true
 }
 
 // tick counts one tick, and reports whether patience has run out. The first tick after any progress comes early, so one extra is allowed.

@@ -2,8 +2,10 @@ package exchange
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -70,5 +72,26 @@ func TestAWebSliceExtendsPatienceOnce(t *testing.T) {
 	stopped.webSliceComing(sliceTicks)
 	if got := ticksUntilExhausted(&stopped, func() {}); got != patienceTicks+1 {
 		t.Errorf("a server that has gone was given %d ticks", got)
+	}
+}
+
+func TestWaitingForTheOwnersCapDoesNotUseUpPatience(t *testing.T) {
+	const tick = DefaultPatience / patienceTicks
+	for name, tc := range map[string]struct {
+		limit schedule.DownloadCap
+		want  time.Duration
+	}{
+		"no cap":                      {schedule.DownloadCap{}, 0},
+		"a cap that is not in debt":   {schedule.DownloadCap{BytesPerS: 4096}, 0},
+		"a debt that is never repaid": {schedule.DownloadCap{BytesPerS: 4096, DebtBytes: 1 << 18}, capChunks * 64 * time.Second},
+	} {
+		var p patience
+		var excused time.Duration
+		for excused < time.Hour && p.waitsForCap(tick, tc.limit, 1<<18) {
+			excused += tick
+		}
+		if excused != tc.want {
+			t.Errorf("%s: %v did not count, want %v", name, excused, tc.want)
+		}
 	}
 }

@@ -26,17 +26,11 @@ type incoming struct {
 
 // read handles a neighbour's messages until the connection ends. It sets no read deadline, because the scheduler hangs up on a silent neighbour.
 func (l *link) read() {
-	var buf *[]byte
+	frame := chunkFrame{link: l, buffers: &l.x.buffers}
 	r := wire.NewReader(l.conn)
 	r.FieldLimit = wire.MaxPeerFieldBytes
-	r.Weights = func(m *wire.Chunks, n int) ([]byte, error) {
-		if !l.expects(m, n) {
-			return nil, errUnasked
-		}
-		buf = l.x.buffers.Get().(*[]byte)
-		*buf = slices.Grow(*buf, n)
-		return (*buf)[:n], nil
-	}
+	r.Weights = frame.begin
+	r.Progress = frame.advance
 
 	var err error
 	for err == nil {
@@ -49,8 +43,7 @@ func (l *link) read() {
 		case *wire.Hashes:
 			err = l.x.receiveHashes(m)
 		case *wire.Chunks:
-			err = l.receiveChunks(m)
-			l.x.buffers.Put(buf)
+			err = frame.end()
 		default:
 			l.report(func() { l.receiveControl(m) })
 		}
@@ -106,19 +99,20 @@ func (x *Exchange) replayFollows() {
 	}
 }
 
-// expects reports whether a frame with n bytes of weights matches something that was asked for. Only then is memory allocated for it.
-func (l *link) expects(m *wire.Chunks, n int) bool {
+// expects returns the slice of a frame with n bytes of weights, and reports whether it matches
+// something that was asked for. Only then is memory allocated for it.
+func (l *link) expects(m *wire.Chunks, n int) (_ manifest.Slice, ok bool) {
 	l.x.mu.Lock()
 	defer l.x.mu.Unlock()
 	model := l.x.models[m.Ref.Model]
 	sliceExists := model != nil && int(m.Ref.Index) < model.Len()
 	if !sliceExists || !l.x.sched.Owes(l.id, m.Count) {
-		return false
+		return manifest.Slice{}, false
 	}
 	slice := model.Slice(int(m.Ref.Index))
 	_, length := slice.Span(m.First, m.Count)
 	withinSlice := m.Count > 0 && m.First+m.Count <= slice.Chunks()
-	return withinSlice && n == length
+	return slice, withinSlice && n == length
 }
 
 // receiveHashes verifies a wanted slice's chunk hashes, and makes room for the slice.
@@ -181,6 +175,8 @@ func (x *Exchange) openInStore(ref manifest.Ref, hashes manifest.ChunkHashes, ha
 	x.sched.Opened(ref, have)
 	x.recheck(hashes.Slice().Hash)
 }
+
+func (l *link) noteArriving(bytes int) { l.report(func() { l.x.sched.Arriving(l.id, bytes) }) }
 
 func (l *link) receiveChunks(m *wire.Chunks) error {
 	x := l.x

@@ -11,6 +11,8 @@ import (
 const (
 	// maxUnsent is how many messages and batches may wait for one peer before it is assumed to have stopped reading.
 	maxUnsent = 4096
+	// maxUnsentBytes bounds those messages by size too. It allows for announcing a million slices at once.
+	maxUnsentBytes = 1 << 20
 	// writeTimeout is the least time that a write is given. It may get twice as long.
 	writeTimeout = time.Minute
 	// maxIdleWriters is how many writing goroutines are kept for later when they have nothing to send.
@@ -31,12 +33,32 @@ type batch struct {
 	from  chunkReader
 }
 
+// maxBytes returns a bound on the size of the frames that carry the batch.
+func (b *batch) maxBytes() int {
+	const headerBytes = 64
+	bytes := min(b.ask.Chunks.Len()*b.slice.ChunkBytes, b.slice.Bytes) + b.ask.Chunks.Len()*headerBytes
+	if b.ask.Hashes {
+		bytes += headerBytes + b.slice.Chunks()*len(manifest.Hash{})
+	}
+	return bytes
+}
+
+// controlQueue holds the encoded control messages that are waiting to be written to a peer.
+type controlQueue struct {
+	frames []byte
+	count  int
+	// urgent means that there is some message other than a Have.
+	urgent bool
+}
+
 // send queues a control message. It runs under the Exchange's lock.
 func (l *link) send(m wire.Message) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.wakeWriter() {
-		l.messages = append(l.messages, m)
+		l.control.frames = wire.Append(l.control.frames, m)
+		l.control.count++
+		l.control.urgent = l.control.urgent || m.Kind() != wire.KindHave
 	}
 }
 
@@ -51,7 +73,7 @@ func (l *link) upload(b batch) {
 
 // wakeWriter makes sure that a goroutine is writing. If the peer has stopped reading, it hangs up and returns false.
 func (l *link) wakeWriter() bool {
-	if len(l.messages)+len(l.batches) >= maxUnsent {
+	if l.control.count+len(l.batches) >= maxUnsent || len(l.control.frames) >= maxUnsentBytes {
 		l.close()
 		return false
 	}
@@ -89,49 +111,53 @@ func (x *Exchange) write(l *link) {
 //
 // On a paced link a small write skips the pacer's queue, so there every control message is worth a write of its own.
 // On other links a Have message is not, because one more write costs more CPU than the chunks in it do.
-func (l *link) next(paced bool) (messages []wire.Message, b *batch, ok bool) {
+func (l *link) next(paced bool) (frames []byte, b *batch, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	messages = l.messages
-	l.messages = nil
-	urgent := slices.ContainsFunc(messages, func(m wire.Message) bool { return paced || m.Kind() != wire.KindHave })
+	control := l.control
+	l.control = controlQueue{}
+	urgent := control.urgent || (paced && control.count > 0)
 	if len(l.batches) > 0 && !urgent {
 		b = new(l.batches[0])
 		l.batches = slices.Delete(l.batches, 0, 1)
 	}
-	l.writing = len(messages) > 0 || b != nil
-	return messages, b, l.writing
+	l.writing = control.count > 0 || b != nil
+	return control.frames, b, l.writing
 }
 
 // write sends until nothing is waiting. Control messages go first.
 func (l *link) write() {
-	buf := l.x.buffers.Get().(*[]byte)
-	defer l.x.buffers.Put(buf)
 	for {
 		paced := l.x.cfg.Host.Rates().UpBytesPerS > 0
-		messages, b, ok := l.next(paced)
+		frames, b, ok := l.next(paced)
 		if !ok {
 			return
 		}
-		*buf = (*buf)[:0]
-		for _, m := range messages {
-			*buf = wire.Append(*buf, m)
-		}
-		if b != nil {
-			*buf = l.appendBatch(*buf, *b)
-		}
-		if len(*buf) > 0 {
-			l.extendWriteDeadline()
-			if _, err := l.conn.Write(*buf); err != nil {
-				// Close the connection after a failed write. Its reading goroutine then tells the scheduler that the peer is gone.
-				l.close()
-				return
-			}
+		if err := l.writeWith(frames, b); err != nil {
+			// Close the connection after a failed write. Its reading goroutine then tells the scheduler that the peer is gone.
+			l.close()
+			return
 		}
 		if b != nil {
 			l.report(func() { l.x.sched.Written(l.id) })
 		}
 	}
+}
+
+// writeWith writes some frames, and in the same call a batch if there is one.
+func (l *link) writeWith(frames []byte, b *batch) error {
+	if b != nil {
+		bytes := len(frames) + b.maxBytes()
+		buf := l.x.buffers.get(bytes)
+		defer l.x.buffers.put(buf, bytes)
+		frames = l.appendBatch(append(*buf, frames...), *b)
+	}
+	if len(frames) == 0 {
+		return nil
+	}
+	l.extendWriteDeadline()
+	_, err := l.conn.Write(frames)
+	return err
 }
 
 // extendWriteDeadline makes sure that the next write has at least writeTimeout. It seldom moves the deadline, since that is slow.
@@ -158,8 +184,8 @@ func (l *link) appendBatch(frames []byte, b batch) []byte {
 		}
 		frames = wire.Append(frames, &wire.Hashes{Ref: a.Ref, Data: hashes.Bytes()})
 	}
-	buf := l.x.buffers.Get().(*[]byte)
-	defer l.x.buffers.Put(buf)
+	buf := l.x.buffers.get(b.maxBytes())
+	defer l.x.buffers.put(buf, b.maxBytes())
 	for !a.Chunks.Empty() {
 		first, count := a.Chunks.NextRun(0, manifest.MaxChunks)
 		data, err := b.from.ReadChunks(b.slice, first, count, (*buf)[:0])
@@ -175,7 +201,6 @@ func (l *link) appendBatch(frames []byte, b batch) []byte {
 		// sources.
 		m := wire.Chunks{Ref: a.Ref, First: first, Count: count, HeldMs: int(time.Since(b.asked).Milliseconds()), Data: data}
 		frames = wire.Append(frames, &m)
-		*buf = data
 		a.Chunks = a.Chunks.Minus(m.Set())
 	}
 	return frames

@@ -20,6 +20,7 @@ const (
 type downlink struct {
 	*state
 	turn *turn
+	slow *slowLink
 	// recent and moment measure the rate of arriving chunks, over recentS and over momentS.
 	recent, moment rateMeter
 	// peak is the highest rate that the downlink has ever carried for momentS.
@@ -38,8 +39,8 @@ type downlink struct {
 	staleAt instant
 }
 
-func newDownlink(s *state, t *turn) downlink {
-	return downlink{state: s, turn: t, recent: rateMeter{spanS: recentS}, moment: rateMeter{spanS: momentS}, rttS: unknownRTTS}
+func newDownlink(s *state, t *turn, slow *slowLink) downlink {
+	return downlink{state: s, turn: t, slow: slow, recent: rateMeter{spanS: recentS}, moment: rateMeter{spanS: momentS}, rttS: unknownRTTS}
 }
 
 // add records arriving bytes, whose ask was queued for heldS at its source.
@@ -63,7 +64,7 @@ func (l *downlink) potential() float64 { return l.measuredOr(l.UnmeasuredGain * 
 
 // measuredOr returns the rate at which the downlink was seen to be saturated, or the guess if it never was. The owner's cap bounds both.
 func (l *downlink) measuredOr(guess float64) float64 {
-	rate := max(cmp.Or(l.rates.DownCapacityBytesPerS, guess), l.chunkBytes)
+	rate := max(l.slow.bound(cmp.Or(l.rates.DownCapacityBytesPerS, guess)), l.chunkBytes)
 	if l.DownloadCap.BytesPerS > 0 {
 		return min(rate, l.DownloadCap.BytesPerS)
 	}

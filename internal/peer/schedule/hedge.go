@@ -56,6 +56,9 @@ func (h *hedger) overdueAsks() (late []overdue) {
 		awaitedGainS = h.LazyHedgeS
 	}
 	for _, n := range h.neighbours {
+		if d.slow.limited() && d.slow.isSending(n) {
+			continue // This source is as quick as the link lets it be.
+		}
 		queuedBytes := 0.0
 		for _, a := range n.asks {
 			queuedBytes += a.want.bytes(a.chunks)
@@ -132,7 +135,7 @@ func (h *hedger) soonest(w *want, chunks manifest.ChunkSet, byS float64) (best *
 	bestS = byS
 	for _, n := range d.neighbours {
 		stillSilent := n.lostAskAt > n.deliveredAt && d.now.since(n.lostAskAt) < d.StalledS
-		unavailable := stillSilent || len(n.asks) >= maxQueue
+		unavailable := stillSilent || len(n.asks) >= maxQueue || !d.slow.admits(n)
 		noBetter := unavailable || n.nextS >= bestS
 		if noBetter || h.couldTakeOver(n, w, chunks).Empty() {
 			continue

@@ -49,6 +49,9 @@ type source struct {
 	owedSince instant
 	// deliveredAt is when the source's last chunk arrived.
 	deliveredAt instant
+	// partBytes is how much has come of a chunk that is slow to arrive, and arrivingAt is when the last of that did.
+	partBytes  float64
+	arrivingAt instant
 	// lostAskAt is when an ask was last taken away from the source because it was silent.
 	lostAskAt instant
 	// yieldedS is the recent average of how long asks have waited at the source while it served other peers.
@@ -178,6 +181,7 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 		d.takeBackSkipped(n, n.asks[i])
 	}
 	d.link.add(bytes, heldS)
+	n.partBytes = max(0, n.partBytes-bytes)
 	n.moment.add(d.now, bytes)
 	if n.pendingBytes > 0 {
 		d.measureRate(n, bytes)

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"math"
+	"net/netip"
 	"slices"
 )
 
@@ -10,6 +11,9 @@ const (
 	maxBatchChunks = 8
 	// maxBatchBytes bounds the memory that one message of chunks takes.
 	maxBatchBytes = 2 << 20
+	// maxUnwrittenBytes is how much may wait in the transport for one network, before its peers get one chunk at a time.
+	// A batch stays in memory for as long as its receiver reads nothing.
+	maxUnwrittenBytes = 8 << 20
 	// unackedS is how long a neighbour may leave a batch unacknowledged before it is sent no more.
 	unackedS = 2.0
 	// maxUnwritten is how many batches for one neighbour may wait in the transport: the one that is being sent, and the next.
@@ -47,6 +51,8 @@ type uplink struct {
 
 	// unwritten counts the batches, for all neighbours together, that the transport has not taken yet.
 	unwritten int
+	// unwrittenBytes holds the size of those batches, for each network that has any.
+	unwrittenBytes map[netip.Prefix]int
 	// nextSend is when the next batch may be sent even if earlier ones are still unwritten.
 	nextSend instant
 	// clockedRate is the uplink's rate from which the time of the next batch (nextSend) was worked out.
@@ -54,7 +60,10 @@ type uplink struct {
 }
 
 func newUplink(s *state) uplink {
-	return uplink{state: s, recent: rateMeter{spanS: recentS}, busy: rateMeter{spanS: recentS}, toChats: rateMeter{spanS: momentS}}
+	return uplink{
+		state: s, recent: rateMeter{spanS: recentS}, busy: rateMeter{spanS: recentS}, toChats: rateMeter{spanS: momentS},
+		unwrittenBytes: map[netip.Prefix]int{},
+	}
 }
 
 // sentBatch is one batch of chunks that has been sent and not acknowledged.
@@ -126,6 +135,7 @@ func (u *uplink) add(n *neighbour, f sentBatch, stretch float64) {
 	n.unacked = append(n.unacked, f)
 	n.unwritten = append(n.unwritten, f)
 	u.unwritten++
+	u.unwrittenBytes[n.network] += int(f.bytes)
 
 	// The timer that releases batches of chunks makes up for a late wake-up, by at most lateWakeS. Batches that were sent without
 	// waiting for it push its next release into the future, but by at most momentS.
@@ -142,7 +152,7 @@ func (u *uplink) written(n *neighbour) {
 	}
 	f := n.unwritten[0]
 	n.unwritten = slices.Delete(n.unwritten, 0, 1)
-	u.unwritten--
+	u.release(n, f)
 	u.recent.add(u.now, f.bytes)
 	if rate := u.recent.rate(u.now); rate > peakNoise*u.peak {
 		u.peak = rate
@@ -156,8 +166,27 @@ func (u *uplink) written(n *neighbour) {
 
 // forget drops the unwritten batches of a neighbour that has disconnected.
 func (u *uplink) forget(n *neighbour) {
-	u.unwritten -= len(n.unwritten)
+	for _, f := range n.unwritten {
+		u.release(n, f)
+	}
 	n.unwritten = nil
+}
+
+// release stops counting a batch as waiting in the transport.
+func (u *uplink) release(n *neighbour, f sentBatch) {
+	u.unwritten--
+	u.unwrittenBytes[n.network] -= int(f.bytes)
+	if u.unwrittenBytes[n.network] == 0 {
+		delete(u.unwrittenBytes, n.network)
+	}
+}
+
+// batchTo returns how many chunks of a given size to send a neighbour in one message.
+func (u *uplink) batchTo(n *neighbour, chunkBytes float64) int {
+	if u.unwrittenBytes[n.network] >= maxUnwrittenBytes {
+		return 1
+	}
+	return min(u.batchFor(u.rate(), chunkBytes), n.maxBatch)
 }
 
 // load returns the share of the last second or so for which chats' asks had to wait.

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// stuckAfter is how long an awaited slice may be looked up at the usual tracker before another tracker is tried.
+	// stuckAfter is how long a slice may be looked up at the usual tracker before another tracker is tried.
 	// Until then the usual tracker is best, since only it knows who else is fetching the slice.
 	stuckAfter = 10 * time.Second
 	// searchMemory is how long the lookups of a slice are remembered. It is longer than any pause between two lookups of a missing slice.
@@ -54,9 +54,7 @@ func (all *searches) note(query *wire.Lookup, found [][]wire.Source, detour uint
 		all.swept = now
 		maps.DeleteFunc(all.byRef, func(_ manifest.Ref, s search) bool { return s.over(now) })
 	}
-	// Only lookups for a waiting chat or for a repair are ever moved to another tracker. Prefetches and extra copies are queued
-	// behind those, so their slowness says nothing about a tracker.
-	awaited := query.Class == wire.ClassDemand || query.Class == wire.ClassRepair
+	// A slice of any class is looked up again only while it has almost no supply, so every series of lookups counts.
 	for i, ref := range query.Refs {
 		s := all.byRef[ref]
 		if s.over(now) {
@@ -65,10 +63,6 @@ func (all *searches) note(query *wire.Lookup, found [][]wire.Source, detour uint
 		s.last = now
 		s.detour = detour
 		s.foundNone = !slices.ContainsFunc(found[i], func(s wire.Source) bool { return s.Whole })
-		if s.foundNone || awaited {
-			all.byRef[ref] = s
-		} else {
-			delete(all.byRef, ref)
-		}
+		all.byRef[ref] = s
 	}
 }

@@ -21,7 +21,8 @@ func TestWhenALookupLeavesTheUsualTracker(t *testing.T) {
 		"no holder":           {wire.ClassPrefetch, fetcher, []int64{0, 1, 2}, []uint64{0, 1, 2}},
 		"a stuck chat":        {wire.ClassDemand, holder, []int64{0, 1, 8, 16, 24}, []uint64{0, 0, 0, 1, 2}},
 		"a stuck repair":      {wire.ClassRepair, holder, []int64{0, 8, 16}, []uint64{0, 0, 1}},
-		"a patient prefetch":  {wire.ClassPrefetch, holder, []int64{0, 8, 16, 24}, []uint64{0, 0, 0, 0}},
+		"a stuck pull":        {wire.ClassPrefetch, holder, []int64{0, 8, 16, 24}, []uint64{0, 0, 1, 2}},
+		"a stuck first copy":  {wire.ClassExtra, holder, []int64{0, 8, 16}, []uint64{0, 0, 1}},
 		"a search much later": {wire.ClassDemand, holder, []int64{0, 16, 100, 101}, []uint64{0, 1, 0, 0}},
 	} {
 		all := searches{byRef: make(map[manifest.Ref]search)}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -17,6 +18,8 @@ const (
 	// freshFor is how long a tracker's last message is trusted. A tracker answers at least
 	// every second heartbeat, so after a longer silence this node may have been asleep or cut off.
 	freshFor = 2*wire.Heartbeat + overdueAfter
+	// othersPatience is how long a chat waits for the other trackers, once one has spoken.
+	othersPatience = time.Second
 )
 
 // Fresh reports whether the node's catalogue is known to be the newest. That is so if a
@@ -29,11 +32,11 @@ func (c *Client) Fresh() bool {
 // InTouch reports whether any tracker is talking to the node. One that is still catching up
 // cannot confirm the catalogue, but it can find the holders of what the catalogue lists.
 func (c *Client) InTouch() bool {
-	return c.anyState(func(wire.State) bool { return true }) || c.trackerDelivers()
+	return c.anyState(func(wire.State) bool { return true }) || c.TrackerDelivers()
 }
 
-// trackerDelivers reports whether some tracker is in the middle of a long message, behind which its others must wait.
-func (c *Client) trackerDelivers() bool {
+// TrackerDelivers reports whether some tracker is in the middle of a long message, behind which its others must wait.
+func (c *Client) TrackerDelivers() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for s := range c.trackers.sessions {
@@ -63,10 +66,42 @@ func (c *Client) Freshen(ctx context.Context) bool {
 	c.mu.Lock()
 	gaveUp := since(c.gaveUpAt) < freshenGap
 	c.mu.Unlock()
-	if gaveUp {
-		return c.Fresh()
+	if !gaveUp {
+		c.redialUntil(ctx, c.Fresh)
 	}
-	return c.redialUntil(ctx, c.Fresh)
+	c.HearOthers(ctx)
+	return c.Fresh()
+}
+
+// HearOthers gives every tracker a moment to speak, if one has. The first to answer may be cut off from the operator,
+// and so have an old catalogue. A tracker that has failed, or has let such a wait pass lately, is not waited for.
+func (c *Client) HearOthers(ctx context.Context) {
+	const poll = 5 * time.Millisecond
+	began := time.Now()
+	for c.InTouch() && c.awaitsTracker(time.Since(began) >= othersPatience) {
+		if !ctxtime.Sleep(ctx, poll) {
+			return
+		}
+	}
+}
+
+// awaitsTracker reports whether some tracker has yet to speak. If the time is up, it stops waiting for those that have not.
+func (c *Client) awaitsTracker(timeIsUp bool) (awaits bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range c.trackers.links {
+		s := l.session
+		spokeLately := s != nil && s.greeted && since(s.heardAt) < freshFor
+		failing := (l.failure != nil && l.tried) || l.refusal != nil || (s != nil && s.silent)
+		switch {
+		case spokeLately, failing, since(l.missedAt) < freshenGap:
+		case timeIsUp:
+			l.missedAt = time.Now()
+		default:
+			awaits = true
+		}
+	}
+	return awaits
 }
 
 // GetInTouch gives the trackers a moment to answer, even if they have just failed to, and then reports whether any tracker is

@@ -40,13 +40,14 @@ func (c *Client) lookup(ctx context.Context, query *wire.Lookup) ([][]wire.Sourc
 	subj := about(query.Refs[0].Model)
 	subj.preferred += detour
 	found, err := c.sources(ctx, subj, query, len(query.Refs))
+	noted := found
 	if err != nil {
-		return nil, err
+		noted = make([][]wire.Source, len(query.Refs))
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.searches.note(query, found, detour, time.Now())
-	return found, nil
+	c.searches.note(query, noted, detour, time.Now())
+	return found, err
 }
 
 // Holders returns, for each slice, some of the other donors and seeds that a tracker says have all of it. The trackers take

@@ -1,0 +1,144 @@
+package schedule
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func subnet(number byte) netip.Prefix {
+	return netip.PrefixFrom(netip.AddrFrom4([4]byte{11, 0, number, 0}), 24)
+}
+
+func TestNeighboursKeepWithinTheLimitOnConnections(t *testing.T) {
+	l := newLone()
+	l.MaxConns = 4
+	for round := range byte(3) {
+		var sources []wire.Source
+		for i := range byte(10) {
+			sources = append(sources, wire.Source{Peer: wire.Peer{ID: wire.PeerID{2, round, i}}})
+		}
+		l.dialled = nil
+		l.Discovered(sources)
+		if len(l.dialled) == 0 || len(l.dialled) > l.MaxConns {
+			t.Errorf("%d peers were dialled at once", len(l.dialled))
+		}
+		for _, id := range l.dialled {
+			l.Connected(id, subnet(1))
+		}
+		if len(l.neighbours) >= l.MaxConns {
+			t.Errorf("there are %d neighbours", len(l.neighbours))
+		}
+		l.pass(5 * time.Second)
+	}
+	l.MaxConns = 2
+	l.pass(time.Second)
+	if len(l.neighbours) != 1 {
+		t.Errorf("after the limit was lowered, there are %d neighbours", len(l.neighbours))
+	}
+}
+
+func TestOnlyAnIdleNeighbourOfACrowdedNetworkGivesWay(t *testing.T) {
+	l := newLone()
+	campus, idle, busy := subnet(1), wire.PeerID{2}, wire.PeerID{3}
+	l.Connected(idle, campus)
+	l.Connected(busy, campus)
+	if l.DropIdle(campus) {
+		t.Error("a new neighbour gave way")
+	}
+	l.pass(10 * time.Second)
+	l.Receive(busy, &wire.Request{Asks: []wire.Ask{{Chunks: manifest.ChunkRange(0, 1)}}})
+	l.pass(time.Second)
+	if !l.DropIdle(campus) || l.byID[idle] != nil {
+		t.Error("the idle neighbour in the caller's network did not give way")
+	}
+	if l.DropIdle(campus) {
+		t.Error("a busy neighbour gave way, or one from a network that has no more than the caller's")
+	}
+	if !l.DropIdle(subnet(2)) || l.byID[other] != nil {
+		t.Error("nobody gave way to a network that has no neighbour")
+	}
+}
+
+func TestANetworkThatReadsNothingIsSentOneChunkAtATime(t *testing.T) {
+	l := newLone()
+	l.governed = LinkRates{UpAllowedBytesPerS: 1e9, UpCapacityBytesPerS: 1e9}
+	l.pass(time.Second)
+	link := &l.upload.link
+	link.retime()
+	const chunkBytes = manifest.DefaultChunkBytes
+	held := 0
+	for i := range byte(250) {
+		n := &neighbour{network: subnet(1), peer: wire.Peer{ID: wire.PeerID{2, i}}, requester: requester{maxBatch: 8}}
+		chunks := link.batchTo(n, chunkBytes)
+		link.add(n, sentBatch{chunks: chunks, bytes: float64(chunks * chunkBytes)}, 1)
+		held += chunks * chunkBytes
+	}
+	if held > maxUnwrittenBytes+250*chunkBytes {
+		t.Errorf("one network holds %d bytes", held)
+	}
+	if link.batchTo(&neighbour{network: subnet(2), requester: requester{maxBatch: 8}}, chunkBytes) != 8 {
+		t.Error("another network's batches have shrunk")
+	}
+}
+
+// withTwentySenders returns a node whose chat has asked twenty holders, which have together sent it some chunks' worth a
+// second for ten seconds, without finishing one.
+func withTwentySenders(chunksPerS float64) *lone {
+	l := newLone()
+	for i := range byte(20) {
+		id := wire.PeerID{2, i}
+		l.Connected(id, subnet(i))
+		l.Receive(id, &wire.Ping{Reply: true})
+		l.Receive(id, &wire.Have{Whole: []uint32{1, 3}})
+	}
+	l.Want(manifest.Ref{Index: 1}, wire.ClassDemand)
+	l.Want(manifest.Ref{Index: 3}, wire.ClassDemand)
+	for range 10 {
+		l.Carried(l.download.slow.totalBytes + int64(chunksPerS*loneChunkBytes))
+		senders := l.neighbours[1:]
+		for _, n := range l.neighbours {
+			if n.peer.ID != other {
+				l.download.slow.arriving(n, chunksPerS*loneChunkBytes/float64(len(senders)))
+			}
+		}
+		l.pass(time.Second)
+	}
+	return l
+}
+
+func TestASlowLinkIsLeftToAFewSources(t *testing.T) {
+	l := withTwentySenders(0.15)
+	if senders := len(l.neighbours) - 1; senders > 1 {
+		t.Errorf("%d sources share a link that carries a chunk in 7 s", senders)
+	}
+	sender, fresh := wire.PeerID{2, 99}, wire.PeerID{3}
+	for _, id := range []wire.PeerID{sender, fresh} {
+		l.Connected(id, subnet(99))
+		l.Receive(id, &wire.Ping{Reply: true})
+	}
+	l.Receive(fresh, &wire.Have{Whole: []uint32{1, 3, 5}})
+	l.Want(manifest.Ref{Index: 5}, wire.ClassDemand)
+	asked := false
+	for second := 0; second < 2*slowLinkProbeS && !asked; second++ {
+		l.Carried(l.download.slow.totalBytes + 0.15*loneChunkBytes)
+		l.Arriving(sender, 0.15*loneChunkBytes)
+		l.pass(time.Second)
+		asked = l.byID[fresh].askedChunks > 0
+		if asked && second == 0 {
+			t.Error("another source was asked at once")
+		}
+	}
+	if !asked {
+		t.Error("no other source is ever tried")
+	}
+}
+
+func TestSourcesThatOnlyTrickleDoNotMakeTheLinkSeemSlow(t *testing.T) {
+	if l := withTwentySenders(0.001); l.download.slow.limited() {
+		t.Error("only a few sources may be asked")
+	}
+}

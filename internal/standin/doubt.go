@@ -1,0 +1,73 @@
+package standin
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A tracker that answers may still be cut off from the seed and the holders, which this node can reach. So before a chat
+// gives up, it does all that it would do with no tracker.
+const (
+	// noHolderAfter is how long the trackers may know neither a holder of a slice nor a seed, before stand-ins are asked too.
+	noHolderAfter = 5 * time.Second
+	// noSupplyAfter is that time if they name holders but no seed, or if a web server should have the slice. A slice is
+	// looked up again only while it is hardly arriving.
+	noSupplyAfter = 20 * time.Second
+	// noManifestAfter is how long the trackers may leave a manifest unsent, before stand-ins are asked too.
+	noManifestAfter = 10 * time.Second
+)
+
+// A vainSearch is a series of lookups of one slice in which no tracker has named a seed.
+type vainSearch struct{ began, last time.Time }
+
+// unhelped records the trackers' answers to a lookup, and returns the positions of the slices that stand-ins should be
+// asked about too. The lists are nil if no tracker answered.
+func (c *Client) unhelped(refs []manifest.Ref, lists [][]wire.Source, class wire.Class) (positions []int) {
+	if c.role != wire.Chatter || class == wire.ClassExtra {
+		return nil
+	}
+	now := time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.vain, func(_ manifest.Ref, s vainSearch) bool { return now.Sub(s.last) > noSupplyAfter })
+	for i, ref := range refs {
+		var list []wire.Source
+		if lists != nil {
+			list = lists[i]
+		}
+		if slices.ContainsFunc(list, func(s wire.Source) bool { return c.isSeed(s.ID) }) {
+			delete(c.vain, ref)
+			continue
+		}
+		search, known := c.vain[ref]
+		if !known {
+			search.began = now
+		}
+		search.last = now
+		if known || len(c.vain) < wire.MaxLookupRefs {
+			c.vain[ref] = search
+		}
+		limit := noSupplyAfter
+		if entry, _ := c.cfg.Metadata.Catalog().Model(ref.Model); entry.URL == "" && !c.hasHolder(list) {
+			limit = noHolderAfter
+		}
+		if now.Sub(search.began) >= limit {
+			positions = append(positions, i)
+		}
+	}
+	return positions
+}
+
+// doubtTrackers has the node attach to stand-ins for a while, although a tracker answers.
+func (c *Client) doubtTrackers() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.doubtedAt) >= searchFor {
+		c.tendSoon()
+	}
+	c.doubtedAt = time.Now()
+}
