@@ -8,7 +8,7 @@
 
 **Cause.** The Jinja library takes a dictionary's key before its method of the same name. Its newer versions need a newer Go.
 
-**Fix.** A template is rewritten before it is compiled, to call Kestrel's own versions of those methods. The same step mends `split` with a limit, `string`, `tojson`, the trimming of white space, and variables that leaked from one round of a loop to the next. Of 174 prompts from real templates, 39 differed from Python's before and 3 do now: two of a template that does not parse, and one with Gemma's calls, which are refused anyway.
+**Fix.** A template is rewritten before it is compiled, to call Kestrel's own versions of those methods. The same step mends `split` with a limit, `string`, `tojson`, `dict`, the trimming of white space, and variables that leaked from one round of a loop to the next. Of 174 prompts from real templates, 39 differed from Python's before and one does now, with Gemma's calls, which are refused anyway. DeepSeek V4.1's template did not even parse.
 
 **Cost.** Some models' prompts change slightly, so a turn from before the upgrade may need the swarm once more.
 

@@ -119,6 +119,7 @@ func TestTemplatesRenderAsInPython(t *testing.T) {
 		`{{ none | string }} {{ 1234567.5 | string }} {{ [1.0] | tojson }}`:                                    "None 1234567.5 [1.0]",
 		`{{ {"b": "<", "a": [] } | tojson(indent=1) }}`:                                                        "{\n \"b\": \"<\",\n \"a\": []\n}",
 		"{% set x = 0 %}{% for n in [1, 2] %}\n{% if n == 1 %}{% set x = n %}{% endif %}{{ x }}{% endfor %}":   "10",
+		`{% set a = {"x": 1} %}{% set k = "y" %}{{ dict(dict(a, **{k: 2}), z=3) | tojson }}`:                   `{"x": 1, "y": 2, "z": 3}`,
 		"{% if true %}Level: {{ 1 }}{%- endif %}{{ 2 }}\n3":                                                    "Level: 12\n3",
 	} {
 		if got := begin(t, source, engine.Request{Messages: hello}).Prompt; got != want {

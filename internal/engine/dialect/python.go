@@ -6,6 +6,7 @@ package dialect
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"regexp"
 	"slices"
@@ -25,6 +26,7 @@ var (
 	forTag      = regexp.MustCompile(`(?s)^(\{%-?)\s*(for\s(.*?)\sin\b.*?)(-?%\})$`)
 	setTag      = regexp.MustCompile(`^\{%-?\s*set\s+(\w+)\s*(=|-?%\})`)
 	endForTag   = regexp.MustCompile(`^\{%-?\s*endfor\b`)
+	mergeCall   = regexp.MustCompile(`\bdict\(([\w.]+),\s*\*\*`)
 	operand     = regexp.MustCompile(`^[\w"']`)
 )
 
@@ -96,6 +98,7 @@ func resetLoopVariables(tags []string) {
 // withPythonFunctions replaces methods and filters in a tag with pythonFunctions. For example,
 // x.items() becomes python_items(x).
 func withPythonFunctions(tag string) string {
+	tag = mergeCall.ReplaceAllString(tag, "dict($1, ")
 	var tokens []string
 	for _, token := range tagToken.FindAllString(tag, -1) {
 		name := strings.Trim(token, ".|() \t\r\n")
@@ -140,7 +143,7 @@ func startOfOperand(tokens []string) int {
 
 // pythonFunctions returns the variables that a template needs after asInPython.
 func pythonFunctions() map[string]jinja.Value {
-	functions := make(map[string]jinja.Value)
+	functions := map[string]jinja.Value{"dict": jinja.NewCallable("dict", merge)}
 	for name, function := range map[string]func([]jinja.Value, map[string]jinja.Value) (jinja.Value, error){
 		// The library takes a dictionary's key for its method, if one is called "items", say.
 		"items":  eachEntry(func(key, value jinja.Value) jinja.Value { return jinja.NewList([]jinja.Value{key, value}) }),
@@ -164,6 +167,24 @@ func eachEntry(pick func(key, value jinja.Value) jinja.Value) func([]jinja.Value
 		}
 		return jinja.NewList(list), nil
 	}
+}
+
+// merge is Python's dict(a, **b, c=d). The library cannot parse b, ignores a, and orders the rest at
+// random.
+func merge(args []jinja.Value, named map[string]jinja.Value) (jinja.Value, error) {
+	merged := jinja.NewDict()
+	for _, arg := range args {
+		if !arg.IsDict() {
+			return jinja.Undefined(), errors.New("only dictionaries can be merged")
+		}
+		for _, key := range arg.AsDict().Keys {
+			merged.AsDict().Set(key, arg.AsDict().Data[key])
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(named)) {
+		merged.AsDict().Set(key, named[key])
+	}
+	return merged, nil
 }
 
 // split is Python's str.split. The library ignores its limit on the number of splits.

@@ -58,6 +58,10 @@ func start(args []string) (*process, error) {
 		return nil, err
 	}
 	p := &process{cmd: exec.Command(program, args...), exited: make(chan struct{})}
+	if runtime.GOOS == "linux" {
+		// This name still means the running program after its file has been upgraded or deleted.
+		p.cmd.Path = "/proc/self/exe"
+	}
 	launched := make(chan error)
 	go func() {
 		runtime.LockOSThread()

@@ -85,3 +85,22 @@ func TestAFrozenChildDiesWithItsParent(t *testing.T) {
 		}
 	}
 }
+
+func TestAChildStartsAfterTheProgramsFileHasGone(t *testing.T) {
+	const roleEnv = "KESTREL_TEST_DELETES_ITSELF"
+	if os.Getenv(roleEnv) != "" {
+		if err := os.Remove(os.Args[0]); err != nil {
+			t.Fatal(err)
+		}
+		must(llama.Probe(t.Context(), onCPU(t)))
+		return
+	}
+	t.Parallel()
+	// Another process makes the copy. A file that this one wrote could still be open in a child that
+	// another test is starting, and could then not be run.
+	cmd := exec.Command("sh", "-c", `cp "$0" "$1" && exec "$1" "$2"`, os.Args[0], filepath.Join(t.TempDir(), "copy"), "-test.run=^"+t.Name()+"$")
+	cmd.Env = append(os.Environ(), roleEnv+"=1")
+	if output, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+}

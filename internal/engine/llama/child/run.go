@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"sync/atomic"
@@ -33,6 +34,8 @@ func Run() error {
 	// Ask Linux to kill this process first if memory runs out all the same. That costs one chat, and
 	// no other program's work. Other systems have no such file.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
+	// Linux would list this process as "exe", after the name by which it was started.
+	_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0)
 	pipes, err := ipc.Inherit()
 	if err != nil {
 		return err
