@@ -129,6 +129,7 @@ func (r *Room) take(ctx context.Context, divisible bool, try func() error) (rele
 			return release, err
 		case alone && divisible:
 			return nil, tooManyError{err}
+		case !alone && !r.held(): // The other holders have let go meanwhile, so there is no need to pause.
 		case !r.pause(ctx):
 			return nil, context.Cause(ctx)
 		case alone:
@@ -194,6 +195,12 @@ func (r *Room) reservedBytes(except manifest.ModelID) (bytes int64) {
 		}
 	}
 	return bytes
+}
+
+func (r *Room) held() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.holders > 0
 }
 
 func (r *Room) chatting() bool {
