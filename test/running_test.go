@@ -16,7 +16,9 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 )
 
 // These tests are of commands that work through another kestrel, or whose terminal or pipe goes away.
@@ -32,13 +34,19 @@ func TestACommandIsNotAnsweredFromAnotherSwarm(t *testing.T) {
 	m.beginChat("--join", other.invite.String()).wantReply(other.want)
 }
 
-func TestAFlagThatChangesAReplyIsNotIgnored(t *testing.T) {
+func TestASettingThatChangesAReplyIsNotIgnored(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	s := emptySwarm(newMachine(t), addr)
+	s.operator.run("publish", llamatest.Model{Arch: llamatest.Qwen3MoE}.Write(t), "--no-profile", "--name", model)
+	s.awaitCatalog()
 	m := s.volunteer()
-	m.daemon("serve", "--context", "512")
-	m.beginChat("--context", "1024").fail("--context")
-	m.beginChat("--context", "512").wantReply(s.want)
+	m.daemon("serve", "--context", "512", "--threads", "1")
+	m.beginChat("--context", "1024").fail("--context can change a reply")
+	m.env = append(m.env, "KESTREL_CONTEXT=1024")
+	m.beginChat().fail("--context can change a reply")
+	m.beginChat("--context", "512").succeed()
 }
 
 func TestPauseSaysThatItWasNotHeard(t *testing.T) {

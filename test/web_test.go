@@ -300,11 +300,14 @@ func TestADummyTrackerOnLoopbackOpensNoLocalServer(t *testing.T) {
 	s := newWebSwarm(t)
 	member := s.volunteer()
 	member.run("show", model)
+	bystander := s.volunteer().daemon("serve", "--no-idle-fetch")
 	s.tracker.kill()
 	s.web.restart("")
 	// The newcomer gets in through the seed.
 	invite := s.invite
 	invite.Seeds = []wire.Peer{{ID: s.seed.ID, Addrs: []string{fmt.Sprint("127.0.0.1:", s.seed.Port)}}}
+	// A node on the newcomer's machine that is named as a tracker completes a handshake, but is none.
+	s.operator.run("trackers", "--add", fmt.Sprintf("%x@127.0.0.1:%d", bystander.ID[:], bystander.Port))
 	newMachine(t).begin("run", "--join", invite.String(), "--listen", "127.0.0.1:0", "--patience", "20s", model, prompt).
 		fail("no reachable holder", "own network")
 	if requests := s.web.requests(); len(requests) > 0 {

@@ -82,8 +82,8 @@ func isPrivate(ctx context.Context, env *environment) bool {
 	return private || err != nil
 }
 
-// checkRunning returns an error if another process's chatter does not suit this command: it is in another swarm, it lacks
-// the --private or --offline that this command was given, or it would compute another reply than this command's flags ask for.
+// checkRunning returns an error if another process's chatter does not suit this command: it is in another swarm, or it lacks
+// the --private or --offline that this command was given.
 func checkRunning(ctx context.Context, env *environment, running *control.Client) error {
 	// A machine that has joined no swarm has only the one that the running kestrel was given.
 	switch invite, err := env.invite(); {
@@ -106,9 +106,8 @@ func checkRunning(ctx context.Context, env *environment, running *control.Client
 	mine := settings.Given(env.cmd.Flags())
 	ignored := slices.DeleteFunc(slices.Clone(env.typedSettings), func(name string) bool { return mine[name] == status.Settings[name] })
 	for _, name := range []string{"context", "threads", "gpu-layers", "gpu-experts"} {
-		if env.cmd.Name() == "run" && slices.Contains(ignored, name) {
-			return fmt.Errorf("--%s can change a reply, and the kestrel that is running on this data folder has another value for it; "+
-				"leave the flag out, or restart that kestrel with it", name)
+		if mine[name] != "" && mine[name] != status.Settings[name] {
+			env.overruled = name
 		}
 	}
 	if len(ignored) > 0 {

@@ -49,6 +49,9 @@ type environment struct {
 	// typedSettings names the settings that were typed on the command line, as opposed to those from environment variables
 	// or the settings file.
 	typedSettings []string
+	// overruled names a setting of this command that can change llama.cpp's replies, and for which the kestrel that it works
+	// through has another value. It is empty if there is none.
+	overruled string
 
 	stdout, stderr io.Writer
 }

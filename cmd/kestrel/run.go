@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"strings"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/reference"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
@@ -122,6 +124,10 @@ func runModel(ctx context.Context, env *environment, talk *conversation.Conversa
 	}
 	if forecast.Unsupported != "" {
 		return errors.New(forecast.Unsupported)
+	}
+	if env.overruled != "" && forecast.Model.Engine == manifest.EngineLlama {
+		return fmt.Errorf("--%s can change a reply, and the kestrel that is running on this data folder has another value for it; "+
+			"leave that setting out, or restart that kestrel with it", env.overruled)
 	}
 	if err := offerEngine(ctx, env, forecast.Model.Engine); err != nil {
 		return err

@@ -22,9 +22,22 @@ import (
 // These tests speak for a proxy that uses HTTP/1.0, to which the end of the connection is the end of the body.
 
 func TestAStreamThatAShutdownCutsEndsWithAnError(t *testing.T) {
+	if rest, _ := shutDownInMidStream(t, func(ctx context.Context) { <-ctx.Done() }); !strings.Contains(rest, "shutting down") {
+		t.Errorf("the stream ends with %q", rest)
+	}
+}
+
+func TestAStreamWhoseEngineIsSlowToStopIsReset(t *testing.T) {
+	if rest, err := shutDownInMidStream(t, func(context.Context) { <-t.Context().Done() }); err == nil {
+		t.Errorf("the stream ends in order, with %q", rest)
+	}
+}
+
+// shutDownInMidStream closes a server while its engine calls compute after half a reply. It returns the rest of the stream.
+func shutDownInMidStream(t *testing.T, compute func(context.Context)) (string, error) {
 	server, err := endpoint.Listen("127.0.0.1:0", endpoint.Access{}, handler(chatFunc(func(ctx context.Context, _ engine.Request, out chatter.Callbacks) error {
 		out.Piece(engine.Piece{Content: "half a"})
-		<-ctx.Done()
+		compute(ctx)
 		return ctx.Err()
 	})))
 	if err != nil {
@@ -45,9 +58,8 @@ func TestAStreamThatAShutdownCutsEndsWithAnError(t *testing.T) {
 		}
 	}
 	server.Close()
-	if rest, _ := io.ReadAll(stream); !strings.Contains(string(rest), "shutting down") {
-		t.Errorf("the stream ends with %q", rest)
-	}
+	rest, err := io.ReadAll(stream)
+	return string(rest), err
 }
 
 func TestALateFailureIsNotValidJSON(t *testing.T) {

@@ -48,6 +48,7 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 		p.down = sibling.down
 	}
 	p.localTracker.path = filepath.Join(p.swarmDir, localTrackerFile)
+	p.localTracker.invited = p.cfg.Invite.Trackers
 	p.trackerClient = trackerclient.New(trackerclient.Config{
 		Answered: p.localTracker.answeredAt,
 		Host:     p.host, Metadata: p.metadata, Holdings: holdings, Private: p.cfg.Private, Patience: p.cfg.Patience, Log: p.log,

@@ -5,11 +5,13 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/network/httprange"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 const (
@@ -49,14 +51,17 @@ func (p *Peer) permitWebServer(ip netip.Addr) error {
 // It is safe for concurrent use.
 type localTracker struct {
 	path string
+	// invited lists the trackers of the invite. Those that the operator has added since do not count.
+	invited []wire.Peer
 	// met is nil until a tracker has answered this process at such an address.
 	met atomic.Pointer[string]
 }
 
-func (l *localTracker) answeredAt(from netip.AddrPort) {
+func (l *localTracker) answeredAt(id wire.PeerID, from netip.AddrPort) {
+	isInvited := slices.ContainsFunc(l.invited, func(t wire.Peer) bool { return t.ID == id })
 	isPublic := httprange.Beside(nil)(from.Addr()) == nil
 	address := from.String()
-	if !isPublic && address != l.address() {
+	if isInvited && !isPublic && address != l.address() {
 		l.met.Store(&address)
 		_ = durable.WriteFile(l.path, []byte(address), 0o600) // Without the file, a tracker must answer the next process too.
 	}

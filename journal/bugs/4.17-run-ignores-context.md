@@ -8,6 +8,6 @@
 
 **Cause.** The running process has its own settings, and `run` only remarked on that.
 
-**Fix.** `run` refuses a flag that can change a reply, if the running process has another value for it.
+**Fix.** `run` refuses a setting that can change llama.cpp's reply, if the running process has another value for it.
 
-**Test.** `TestAFlagThatChangesAReplyIsNotIgnored`
+**Test.** `TestASettingThatChangesAReplyIsNotIgnored`

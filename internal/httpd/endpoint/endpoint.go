@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -32,6 +33,8 @@ type Server struct {
 	stop context.CancelCauseFunc
 	// grace is how long Close lets them take to tell their clients.
 	grace time.Duration
+	// cutting, unless it is nil, makes connections end with a reset once it is set.
+	cutting *atomic.Bool
 }
 
 // Resolve returns the address that addr, a host and port, names. Without a key, it must be on loopback.
@@ -58,8 +61,10 @@ func Listen(addr string, access Access, handler http.Handler) (*Server, error) {
 		return nil, err
 	}
 	// The server sets no timeout on a whole request, because a chat can take hours.
-	server := serve(resettingListener{listener}, &http.Server{Handler: newGuard(access, handler), ReadHeaderTimeout: readTimeout, IdleTimeout: 2 * time.Minute})
+	cutting := new(atomic.Bool)
+	server := serve(resettingListener{listener, cutting}, &http.Server{Handler: newGuard(access, handler), ReadHeaderTimeout: readTimeout, IdleTimeout: 2 * time.Minute})
 	server.grace = closeGrace
+	server.cutting = cutting
 	return server, nil
 }
 
@@ -100,6 +105,9 @@ func (s *Server) Close() error {
 	defer cancel()
 	if s.http.Shutdown(ctx) == nil {
 		return nil
+	}
+	if s.cutting != nil {
+		s.cutting.Store(true)
 	}
 	return s.http.Close()
 }

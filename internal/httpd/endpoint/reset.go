@@ -8,7 +8,11 @@ import (
 // resettingListener accepts connections that end with a reset, unless this process closes them after writing everything.
 // A proxy that speaks HTTP/1.0, as nginx does by default, takes an orderly close for the end of a response. So without
 // the reset, half a reply would pass for a whole one when this process is killed.
-type resettingListener struct{ *net.TCPListener }
+type resettingListener struct {
+	*net.TCPListener
+	// cutting means that the server is closing connections whose responses have not ended.
+	cutting *atomic.Bool
+}
 
 func (l resettingListener) Accept() (net.Conn, error) {
 	conn, err := l.AcceptTCP()
@@ -16,12 +20,13 @@ func (l resettingListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	_ = conn.SetLinger(0) // This fails only if the client has already gone.
-	return &resettingConn{Conn: conn, tcp: conn}, nil
+	return &resettingConn{Conn: conn, tcp: conn, cutting: l.cutting}, nil
 }
 
 type resettingConn struct {
 	net.Conn
-	tcp *net.TCPConn
+	tcp     *net.TCPConn
+	cutting *atomic.Bool
 	// unwritten is true during a write, and after one that failed.
 	unwritten atomic.Bool
 }
@@ -37,7 +42,7 @@ func (c *resettingConn) Write(p []byte) (int, error) {
 func (c *resettingConn) CloseWrite() error { return c.tcp.CloseWrite() }
 
 func (c *resettingConn) Close() error {
-	if !c.unwritten.Load() {
+	if !c.unwritten.Load() && !c.cutting.Load() {
 		_ = c.tcp.SetLinger(-1) // This fails only if the connection has already ended.
 	}
 	return c.Conn.Close()

@@ -67,6 +67,7 @@ func TestTwoTabsKeepEachOthersReplies(t *testing.T) {
 	second := first.another()
 	second.click("#conversations li button:first-child")
 	second.await(".user", "textContent", "one")
+	second.want(`document.querySelectorAll(".retry").length`, "0") // A Retry would throw away the reply that is on its way.
 	second.text(`document.querySelector("#prompt").value = "two"`)
 	second.click("#send")
 	second.await(".user", "textContent", "two")

@@ -79,13 +79,7 @@ func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifes
 	endWait := c.waits.add(wait)
 	defer endWait()
 
-	// Each fingerprint is recorded before the client has its text, since the client may hang up and go on at any moment.
-	turn := contexts(asked, req.Messages)[len(req.Messages)]
-	remember := func(sync bool, prints ...fingerprint) {
-		if !namesVersion(asked) && len(req.Messages) > 0 {
-			c.resolver.fingerprints.add(inventory.VersionOf(m.Hash()), sync, prints...)
-		}
-	}
+	trail := c.resolver.fingerprints.newTrail(asked, inventory.VersionOf(m.Hash()), req.Messages)
 	reply.message.Role = "assistant"
 	reply.result, err = model.engine.Chat(ctx, req, func(piece engine.Piece) error {
 		model.pager.Token()
@@ -93,15 +87,13 @@ func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifes
 			reply.begun = true
 			endWait()
 			c.resolver.reportVersion(m, out)
-			remember(false, turn.opening(""))
 		}
-		before := reply.message.Content
 		reply.message.Append(piece)
-		remember(false, turn.openings(before, reply.message.Content)...)
+		trail.grow(reply.message.Content)
 		return out.Piece(piece)
 	})
 	if err == nil || reply.begun {
-		remember(true, turn.whole(reply.message)...)
+		trail.end(reply.message, err != nil)
 	}
 	if err == nil && !reply.begun {
 		c.resolver.reportVersion(m, out) // The model's version is normally reported with the first piece, but an empty reply has none.

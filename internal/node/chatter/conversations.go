@@ -18,9 +18,14 @@ import (
 // fingerprint is a short hash of a reply, or of its opening, together with some of the messages before it.
 type fingerprint [8]byte
 
-// maxOpeningBytes is the longest opening of a reply that gets a fingerprint. The others are the powers of two below it,
-// and the empty one, so that a reply is recognised wherever it was stopped.
-const maxOpeningBytes = 64
+// A reply's openings get fingerprints too, so that it is recognised wherever it was stopped. Their lengths are zero and
+// the powers of two.
+const (
+	maxOpeningBytes = 64
+	// minTellingBytes is the shortest opening that a made-up example is unlikely to share with a real reply. Shorter ones
+	// are kept only of a reply that was cut off.
+	minTellingBytes = 16
+)
 
 // lookback is how many of a conversation's latest replies are looked up.
 const lookback = 64
@@ -67,7 +72,12 @@ func (t turnContext) anyHistory(reply fingerprint) fingerprint {
 }
 
 // opening is the fingerprint of a reply that may have been stopped or edited after the given text.
-func (t turnContext) opening(text string) fingerprint { return hashOf("opening", t.history, text) }
+func (t turnContext) opening(text string) fingerprint {
+	if len(text) < minTellingBytes {
+		return hashOf("short opening", t.system, t.history, text)
+	}
+	return hashOf("opening", t.history, text)
+}
 
 // whole returns the fingerprints that a reply leaves at its end.
 func (t turnContext) whole(reply engine.Message) []fingerprint {
@@ -75,16 +85,50 @@ func (t turnContext) whole(reply engine.Message) []fingerprint {
 	return []fingerprint{t.exact(text), t.anySystem(text), t.anyHistory(text)}
 }
 
-// openings returns the fingerprints that a reply leaves as its content grows from one text to a longer one.
-func (t turnContext) openings(before, after string) (prints []fingerprint) {
-	before = strings.TrimLeftFunc(before, unicode.IsSpace)
-	after = strings.TrimLeftFunc(after, unicode.IsSpace)
-	for n := 1; n <= min(len(after), maxOpeningBytes); n *= 2 {
-		if n > len(before) {
-			prints = append(prints, t.opening(after[:n]))
+// A trail records the fingerprints of one reply as it grows. Each is recorded before the client has its text, since the
+// client may hang up and go on at any moment. A nil trail records nothing.
+type trail struct {
+	prints  *fingerprints
+	version string
+	turn    turnContext
+	// next is the length of the next opening to record.
+	next  int
+	short []fingerprint
+}
+
+// newTrail returns the trail of the reply to some messages. A client that names a version needs none.
+func (f *fingerprints) newTrail(model, version string, messages []engine.Message) *trail {
+	if namesVersion(model) || len(messages) == 0 {
+		return nil
+	}
+	return &trail{prints: f, version: version, turn: contexts(model, messages)[len(messages)]}
+}
+
+// grow records the openings of the reply's content so far.
+func (t *trail) grow(content string) {
+	content = strings.TrimLeftFunc(content, unicode.IsSpace)
+	for ; t != nil && t.next <= min(len(content), maxOpeningBytes); t.next = max(2*t.next, 1) {
+		opening := t.turn.opening(content[:t.next])
+		if t.next < minTellingBytes {
+			t.short = append(t.short, opening)
+			t.prints.hold(t, t.short)
+		} else {
+			t.prints.add(t.version, false, opening)
 		}
 	}
-	return prints
+}
+
+// end records the reply, which is whole unless it was cut off.
+func (t *trail) end(reply engine.Message, cutOff bool) {
+	if t == nil {
+		return
+	}
+	prints := t.turn.whole(reply)
+	if cutOff {
+		prints = append(prints, t.short...)
+	}
+	t.prints.add(t.version, true, prints...)
+	t.prints.hold(t, nil)
 }
 
 // longestOpening returns the longest opening of a reply's content that has a fingerprint.
@@ -105,7 +149,10 @@ func clues(model string, messages []engine.Message) []fingerprint {
 		if m.Role == "assistant" && len(weak) < lookback {
 			t := before[i]
 			text := hashMessage(m)
-			strong = append(strong, t.exact(text), t.anySystem(text), t.opening(longestOpening(m.Content)))
+			strong = append(strong, t.exact(text), t.anySystem(text))
+			if mayBeCutOff := len(m.Calls) == 0 && i < len(messages)-1; mayBeCutOff {
+				strong = append(strong, t.opening(longestOpening(m.Content)))
+			}
 			weak = append(weak, t.anyHistory(text))
 		}
 	}

@@ -102,6 +102,8 @@ func TestAConversationIsRecognisedAfterAStopAnEditOrARestart(t *testing.T) {
 		"a trimmed history":   {talk("two", second, "go on"), old},
 		"a new system prompt": {append([]engine.Message{{Role: "system", Content: "It is noon."}}, talk("one", first, "go on")...), old},
 		"the other one":       {talk("one", others, "go on"), newest},
+		"a made-up label":     {talk("one", first[:2], "go on"), newest},
+		"a made-up call":      {[]engine.Message{talk("one")[0], {Role: "assistant", Calls: []engine.Call{{Name: "f", Arguments: "{}"}}}, talk("go on")[0]}, newest},
 		"a made-up example":   {talk("one", "1 is a number", "go on"), newest},
 	}
 	for _, when := range []string{"at first", "after a restart"} {

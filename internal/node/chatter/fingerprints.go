@@ -29,6 +29,21 @@ type fingerprints struct {
 	mu sync.Mutex
 	// byVersion is nil until it is first needed. Its keys are the VERSION of NAME@VERSION.
 	byVersion map[string]*versionPrints
+	// held has fingerprints that count only while their replies are under way.
+	held map[*trail][]fingerprint
+}
+
+// hold replaces the fingerprints that count while a reply is under way.
+func (f *fingerprints) hold(t *trail, prints []fingerprint) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.held == nil {
+		f.held = make(map[*trail][]fingerprint)
+	}
+	f.held[t] = prints
+	if prints == nil {
+		delete(f.held, t)
+	}
 }
 
 // versionPrints holds one version's fingerprints.
@@ -55,6 +70,11 @@ func (f *fingerprints) find(clues []fingerprint) (versions []string) {
 		for version, prints := range f.all() {
 			if prints.has[clue] {
 				versions = append(versions, version)
+			}
+		}
+		for t, prints := range f.held {
+			if slices.Contains(prints, clue) {
+				versions = append(versions, t.version)
 			}
 		}
 		if len(versions) > 0 {

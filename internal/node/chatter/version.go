@@ -55,7 +55,7 @@ func (r resolver) resume(asked string, messages []engine.Message) (model string,
 		return model, nil, nil
 	}
 	return "", nil, fmt.Errorf("%w %.100q: this conversation's version of the model is no longer published or on this machine, "+
-		"and a conversation cannot change versions, so start a new one", trackerclient.ErrUnknownModel, model+"@"+used[0])
+		"and a conversation cannot change versions, so start a new one, or name the version to go on with", trackerclient.ErrUnknownModel, model+"@"+used[0])
 }
 
 // choose returns the version of a model that a new conversation gets, leaving out those in tried. It takes the first

@@ -42,8 +42,8 @@ type Config struct {
 	// Log receives warnings and debugging messages. It may be nil.
 	Log *slog.Logger
 
-	// Answered, if it is not nil, is told the address at which a tracker has answered, at the start of each session.
-	Answered func(netip.AddrPort)
+	// Answered, if it is not nil, is told which tracker has answered as one, and at which address, once in each session.
+	Answered func(wire.PeerID, netip.AddrPort)
 
 	// Forgetful keeps the Client from remembering the peers that trackers name. It saves memory in a load test, which has thousands of Clients in one process.
 	Forgetful bool
@@ -70,7 +70,7 @@ type Client struct {
 	voucherFile string
 	// holdersAsked counts the calls of Holders.
 	holdersAsked atomic.Uint64
-	answered     func(netip.AddrPort)
+	answered     func(wire.PeerID, netip.AddrPort)
 
 	// mu guards the fields that follow it, and also the state of every link and session.
 	mu       sync.Mutex

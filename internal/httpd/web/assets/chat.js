@@ -41,8 +41,8 @@ function show(conversation) {
 }
 
 function open(conversation) {
+  collect(conversation);
   show(conversation);
-  collect(current);
 }
 
 // collect reads the rest of each reply that a conversation still lacks and the node may have, and saves it.
@@ -62,17 +62,18 @@ async function collectReply(id, { replyId, ...unfinished }) {
     if (!conversation) return;
     conversation.turns = conversation.turns.map((saved) => (saved.replyId === replyId ? turn : saved));
     save(conversation);
-    showSaved();
   } catch {
     // The turn stays as it was saved.
   } finally {
     collecting.delete(replyId);
+    conversations.refresh(current, replying?.turn);
+    if (id === current.id) show(current);
   }
 }
 
 // showSaved shows any change that has been saved to the open conversation from elsewhere.
 function showSaved() {
-  if (conversations.refresh(current, replying?.turn)) show(current);
+  if (conversations.refresh(current, replying?.turn)) open(current);
   else showList();
 }
 
@@ -142,7 +143,8 @@ function showTurn(turn, item) {
   const footer = $("footer", item);
   footer.replaceChildren(element("span", notes.join(" · ")));
   if (reply.content && !live) footer.append(copyButton(reply.content));
-  if (turn === current.turns.at(-1) && !replying) footer.append(button("Retry", retry, "retry"));
+  const mayRetry = turn === current.turns.at(-1) && !replying && !collecting.has(turn.replyId);
+  if (mayRetry) footer.append(button("Retry", retry, "retry"));
   return item;
 }
 
