@@ -18,6 +18,7 @@ need python3-libtorrent /usr/bin/python3 -c "import libtorrent"
 need python3-yaml /usr/bin/python3 -c "import yaml"
 need nginx-light command -v nginx
 need npm command -v npm
+need strace command -v strace
 need tmux command -v tmux
 need wine command -v wine
 need zip command -v zip

@@ -69,3 +69,44 @@ echo "$1" >> "$0.log"
 		t.Errorf("%v is still installed", installed())
 	}
 }
+
+// The systemctl of this test says that a unit is running unless the file "broken" is beside it.
+func TestAServiceThatDoesNotStartLeavesTheEarlierOne(t *testing.T) {
+	t.Parallel()
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil && os.Getenv("CI") == "" {
+		t.Skipf("a mount namespace takes root: %v", err)
+	}
+	m := newSwarm(t).volunteer()
+	units, bin := t.TempDir(), t.TempDir()
+	const systemctl = `#!/bin/sh
+[ "$1" = is-active ] && [ -f "/etc/systemd/system/$2" ] && if [ -f "$0.broken" ]; then echo activating; else echo active; fi
+exit 0
+`
+	check(t, os.WriteFile(filepath.Join(bin, "systemctl"), []byte(systemctl), 0o700))
+	service := func(args ...string) *process {
+		const script = `mount -t tmpfs run /run && mkdir -p /run/systemd/system /etc/systemd/system &&
+			mount --bind "$1" /etc/systemd/system && PATH="$2:$PATH" && shift 2 && exec "$@"`
+		return m.spawn(exec.Command("unshare", append([]string{"--mount", "sh", "-c", script, "sh", units, bin, kestrel, "service"}, args...)...))
+	}
+	installed := func() string {
+		paths, err := filepath.Glob(filepath.Join(units, "*.service"))
+		check(t, err)
+		return strings.Join(paths, " ")
+	}
+
+	link := filepath.Join(t.TempDir(), "link")
+	check(t, os.Symlink(m.data, link))
+	service("install", "--data", link, "--max-upload", "1MB/s").succeed()
+	earlier := installed()
+	service("install", "--listen", "4200").fail("host:port")
+	check(t, os.WriteFile(filepath.Join(bin, "systemctl.broken"), nil, 0o600))
+	service("install", "--disk", "10MB", "--max-upload", "2MB/s").fail("exited at once")
+	if installed() != earlier {
+		t.Errorf("the units are %q, want %q", installed(), earlier)
+	}
+	wantWords(t, m.run("config", "max-upload"), "1MB/s")
+	service("uninstall").succeed()
+	if installed() != "" {
+		t.Errorf("%s is still installed", installed())
+	}
+}

@@ -101,6 +101,11 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 			env.note("The kestrel that is running on this data folder keeps its old %s until it is restarted.", name)
 		}
 	}
+	applied, unheardByHost := changeHosting(ctx, env, name, value)
+	unheard = cmp.Or(unheard, unheardByHost)
+	if !applied && unheardByHost == nil {
+		env.note("The tracker or seed that is running on this data folder keeps its old %s until it is restarted.", name)
+	}
 	if err := settings.Save(env.configPath, map[string]string{name: value}); err != nil {
 		return fmt.Errorf("saving %s for the next start: %w", name, err)
 	}
@@ -130,10 +135,10 @@ func volunteerStatus(ctx context.Context, env *environment) (control.Status, err
 	}
 	flags, next := blankSettings()
 	anyKey := func(string) bool { return true } // Every key is accepted, since the settings file was checked when this command started.
-	if err := errors.Join(settings.FromEnvironment(flags), settings.FromFile(flags, env.configPath, anyKey)); err != nil {
+	if err := errors.Join(settings.FromEnvironment(flags), settings.FromFile(flags, env.configPath, anyKey), settings.FromFile(flags, env.defaultsPath, anyKey)); err != nil {
 		return control.Status{}, err
 	}
-	traffic, err := limits.ReadStatus(env.dir.TrafficFile(), next.node.limits)
+	traffic, err := limits.ReadStatus(env.dir.TrafficFile(), next.node.limits, env.dir.OtherTrafficFiles(env.dir.TrafficFile())...)
 	return control.Status{Settings: settings.Given(flags), Traffic: traffic, DonatedBytes: int64(env.dir.DonatedBytes())}, err
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -40,6 +41,12 @@ func declareDonorFlags(env *environment, cmd *cobra.Command) {
 }
 
 func runDonate(ctx context.Context, env *environment) (err error) {
+	if _, err := os.Stat(env.dir.LeftFile()); err == nil && env.diskIsDefault {
+		// The command succeeds, so that the service manager does not start it again and again.
+		env.note("This machine has left the swarm with `kestrel leave`. To donate again, run `kestrel config disk SIZE` on this data folder, and start the service.")
+		return nil
+	}
+	_ = os.Remove(env.dir.LeftFile()) // The mark counts only while no size has been given or saved.
 	if err := checkDisk(env, env.node.limits.Disk); err != nil {
 		return err
 	}

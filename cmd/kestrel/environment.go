@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -34,6 +36,10 @@ import (
 type environment struct {
 	dir        datadir.Dir
 	configPath string
+	// defaultsPath is the value of --defaults, or is empty.
+	defaultsPath string
+	// diskIsDefault means that the size to donate, if any, has come from the file of --defaults.
+	diskIsDefault bool
 	// join is the value of --join. It is empty if the command should use the swarm that was joined last.
 	join    string
 	verbose bool
@@ -69,6 +75,7 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 		Build:         buildVersion(),
 		Log:           log.With("role", role),
 		Listen:        env.node.listen,
+		Paused:        env.node.pausedFor,
 		UpBytesPerS:   int64(env.node.limits.MaxUpload),
 		DownBytesPerS: int64(env.node.limits.MaxDownload),
 		MaxConns:      env.node.maxConnections,
@@ -113,11 +120,16 @@ func (env *environment) findRunning(ctx context.Context) (*control.Client, bool)
 // reachRunning is like findRunning, but returns an error if a kestrel has the data folder and does not answer, as when it
 // is suspended. It waits a moment for one that is starting or stopping. The client is nil if none is running.
 func (env *environment) reachRunning(ctx context.Context) (*control.Client, error) {
+	return reachRunningIn(ctx, string(env.dir))
+}
+
+// reachRunningIn is like reachRunning, for any folder that a process locks.
+func reachRunningIn(ctx context.Context, dir string) (*control.Client, error) {
 	for deadline := time.Now().Add(3 * time.Second); ; {
-		if running, found := env.findRunning(ctx); found {
+		if running, found := control.FindProcess(ctx, dir); found {
 			return running, nil
 		}
-		if !node.InUse(string(env.dir)) {
+		if !node.InUse(dir) {
 			return nil, nil
 		}
 		if time.Now().After(deadline) || !ctxtime.Sleep(ctx, 100*time.Millisecond) {
@@ -205,11 +217,36 @@ func (env *environment) configure(cmd *cobra.Command) error {
 			os.Exit(1)
 		}()
 	}
-	if err := settings.FromFile(cmd.Flags(), env.configPath, func(key string) bool { return isSetting(cmd.Root(), key) }); err != nil {
+	if err := env.readSettingsFiles(cmd); err != nil {
 		return err
 	}
 	if env.node.patience < time.Second || env.node.maxConnections < 0 {
 		return errors.New("--patience must be at least 1s, and --max-connections cannot be negative")
 	}
 	return nil
+}
+
+// readSettingsFiles fills in the settings that are still unset from the settings file, and then from that of --defaults.
+func (env *environment) readSettingsFiles(cmd *cobra.Command) error {
+	flags := cmd.Flags()
+	known := func(key string) bool { return isSetting(cmd.Root(), key) }
+	listenWasGiven := flags.Changed("listen") || flags.Changed("config")
+	if err := settings.FromFile(flags, env.configPath, known); err != nil {
+		return err
+	}
+	// The port that kestrel config has saved is a volunteer's. The operator's nodes keep the ports that are in the invite.
+	isOperators := slices.Contains([]string{"host", "share", "seed", "tracker"}, cmd.Name()) && (env.dir.RunsSwarm() || cmd.Name() == "share")
+	if ip, port, _ := net.SplitHostPort(env.node.listen); isOperators && !listenWasGiven && port != "" {
+		env.note("The port in the saved setting listen is left to your donor and chats. Give --listen to choose this command's.")
+		env.node.listen = net.JoinHostPort(ip, "")
+		flags.Lookup("listen").Changed = false
+	}
+	if env.defaultsPath == "" {
+		return nil
+	}
+	if _, err := os.Stat(env.defaultsPath); err != nil {
+		return err
+	}
+	env.diskIsDefault = !flags.Changed("disk")
+	return settings.FromFile(flags, env.defaultsPath, known)
 }

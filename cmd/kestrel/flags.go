@@ -1,6 +1,8 @@
 package main
 
 import (
+	"fmt"
+	"net"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,7 +22,9 @@ type nodeOptions struct {
 	noRelay        bool
 	wholeLink      bool
 
-	limits    limits.Limits
+	limits limits.Limits
+	// pausedFor is why a tracker or a seed must start paused, or is empty.
+	pausedFor string
 	private   bool
 	patience  time.Duration
 	tokenTime time.Duration
@@ -31,14 +35,18 @@ type nodeOptions struct {
 // declareNetwork declares the flags of every command that starts a node.
 func (o *nodeOptions) declareNetwork(cmd *cobra.Command) {
 	flags := cmd.Flags()
-	flags.StringVar(&o.listen, "listen", "", "listen for peers at this `host:port`, on TCP and UDP; either part may be left out")
+	flags.Var((*listenAddr)(&o.listen), "listen", "listen for peers at this `host:port`, on TCP and UDP; either part may be left out")
 	flags.Var(&o.limits.MaxUpload, "max-upload", "limit the upload speed, such as 5Mbit or 1MB/s")
 	flags.Var(&o.limits.MaxDownload, "max-download", "limit the download speed, such as 50Mbit")
 	flags.IntVar(&o.maxConnections, "max-connections", 0, "limit the number of connections to peers (default 100 for volunteers)")
 	flags.BoolVar(&o.noRelay, "no-relay", false, "do not fetch weights in order to pass them on to other peers")
 	flags.BoolVar(&o.wholeLink, "whole-link", false, "use all your bandwidth, as suits a server, instead of slowing down for other traffic (always on for the seed, except in kestrel share)")
-	settings.Declare(flags, "listen", "max-upload", "max-download", "max-connections", "no-relay", "whole-link")
-	hideZeroDefaults(cmd, "max-upload", "max-download")
+	flags.Var(&o.limits.MonthlyCap, "monthly-cap", "stop all traffic until next month after sending and receiving this much, such as 500GB")
+	flags.Var(&o.limits.QuietHours, "quiet-hours", "stop all traffic in these hours of each day, such as 18:00-23:00")
+	flags.BoolVar(&o.limits.Paused, "paused", false, "stop all traffic until kestrel resume")
+	flags.Lookup("paused").Hidden = true
+	settings.Declare(flags, "listen", "max-upload", "max-download", "monthly-cap", "quiet-hours", "paused", "max-connections", "no-relay", "whole-link")
+	hideZeroDefaults(cmd, "max-upload", "max-download", "monthly-cap")
 }
 
 // declareChatter declares the flags of every command that may start a chatter.
@@ -52,16 +60,12 @@ func (o *nodeOptions) declareChatter(cmd *cobra.Command) {
 	flags.DurationVar(&o.patience, "patience", exchange.DefaultPatience, "give up on a download after this long without any progress")
 	flags.DurationVar(&o.tokenTime, "token-time", 0, "make synthetic (test) models spend this long on each token, as a real model would")
 	flags.Lookup("token-time").Hidden = true
-	flags.Var(&o.limits.MonthlyCap, "monthly-cap", "stop all traffic until next month after sending and receiving this much, such as 500GB")
-	flags.Var(&o.limits.QuietHours, "quiet-hours", "stop all traffic in these hours of each day, such as 18:00-23:00")
-	flags.BoolVar(&o.limits.Paused, "paused", false, "stop all traffic until kestrel resume")
-	flags.Lookup("paused").Hidden = true
 	flags.BoolVar(&o.limits.Offline, "offline", false, "do not use the network at all, and use only the weights on this machine")
 	flags.BoolVar(&o.limits.NoIdleFetch, "no-idle-fetch", false, "fetch weights only while a chat or a pull is waiting for them")
 	flags.BoolVar(&o.limits.NoFill, "no-fill", false, "do not download the rest of a model in the background when your chats have needed most of it")
 	flags.BoolVar(&o.private, "private", false, "do not reveal which weights your chats have used; your chats then upload nothing until those weights are deleted")
-	settings.Declare(flags, "cache", "headroom", "patience", "monthly-cap", "quiet-hours", "paused", "offline", "private", "no-idle-fetch", "no-fill")
-	hideZeroDefaults(cmd, "cache", "monthly-cap")
+	settings.Declare(flags, "cache", "headroom", "patience", "offline", "private", "no-idle-fetch", "no-fill")
+	hideZeroDefaults(cmd, "cache")
 }
 
 // hideZeroDefaults hides the named flags' defaults from the help, which would show "no limit" as a limit of 0 B.
@@ -70,3 +74,18 @@ func hideZeroDefaults(cmd *cobra.Command, names ...string) {
 		cmd.Flags().Lookup(name).DefValue = ""
 	}
 }
+
+// listenAddr is the value of --listen. It refuses what no node could listen at, so that such a value is never saved.
+type listenAddr string
+
+func (a *listenAddr) Set(text string) error {
+	if _, _, err := net.SplitHostPort(text); text != "" && err != nil {
+		return fmt.Errorf("%q is not a host:port, such as :4200 or 192.0.2.1:4200", text)
+	}
+	*a = listenAddr(text)
+	return nil
+}
+
+func (a *listenAddr) String() string { return string(*a) }
+
+func (*listenAddr) Type() string { return "string" }

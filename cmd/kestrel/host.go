@@ -1,14 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"strconv"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -62,8 +61,7 @@ UDP.`,
 					return err
 				}
 				go h.tellOutlook(ctx, env.note)
-				advice := cmp.Or(howToList(h.tracker, folder), howToJoin(folder))
-				return stayUp(ctx, env, h.tracker, h.page, "The seed listens on port "+strconv.Itoa(int(h.seed.Host().Port()))+". "+advice)
+				return stayUp(ctx, env, h.tracker, h.page, "The seed listens on port "+strconv.Itoa(int(h.seed.Host().Port()))+". "+howToJoin(folder))
 			})
 		},
 	}
@@ -85,7 +83,13 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 	if err != nil {
 		return err
 	}
-	offer := opts.openReleases(ctx, env.note, opts.offer)
+	offer := sync.OnceValue(func() release.Offer { return opts.openReleases(ctx, env.note, opts.offer) })
+	if opts.offer != nil && opts.releases == "" {
+		// Packing the program and its engine can take minutes on a slow machine, and only the page has to wait for that.
+		go offer()
+	} else {
+		offer()
+	}
 	witness := outside.NewWitness(ctx, invite.Trackers, env.note)
 	handoff := endpoint.NewHandoff()
 	log := env.daemonLog()
@@ -97,14 +101,24 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 		log = slog.New(slog.NewTextHandler(env.stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	}
 
+	limiter, err := env.limitHosting(wire.Seed, log)
+	if err != nil {
+		return err
+	}
+	defer closeInto(&err, limiter)
+
 	h := new(hosted)
 	trackerCfg := env.nodeConfig(wire.Tracker, invite, log)
-	trackerCfg.Listen = cmp.Or(trackerCfg.Listen, hosting.ListenIfUnlisted(env.dir, invite))
+	trackerCfg.Listen = hosting.WithDefaultPort(trackerCfg.Listen, hosting.PortIfUnlisted(env.dir, invite))
 	h.tracker, err = opts.start(ctx, trackerCfg)
 	if err != nil {
 		return err
 	}
 	defer closeInto(&err, h.tracker)
+	limiter.Add(h.tracker)
+	if !h.tracker.Listed() {
+		env.note("%s", howToList(h.tracker))
+	}
 	ip, _, _ := net.SplitHostPort(env.node.listen) // If --listen names no IP address, ip is empty, which means every interface.
 	seedCfg := env.nodeConfig(wire.Seed, invite, log)
 	seedCfg.Listen = net.JoinHostPort(ip, strconv.Itoa(int(h.tracker.Host().Port())+1))
@@ -114,13 +128,15 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 		return err
 	}
 	defer closeInto(&err, h.seed)
+	limiter.Add(h.seed)
 
 	h.page, err = env.http.listen(trackerHTTP, site(web.Tracker(ctx, h.tracker), monitor.Always(h.tracker, h.seed)))
 	if err != nil {
 		return err
 	}
 	defer h.page.Close()
-	defer handoff.Serve(witnessed(witness, web.Linked(h.tracker, offer))).Close()
+	linked := sync.OnceValue(func() http.Handler { return web.Linked(h.tracker, offer()) })
+	defer handoff.Serve(witnessed(witness, linked)).Close()
 	stop, err := servePublicPage(env, h.tracker, opts.publicAddr, offer)
 	if err != nil {
 		return err
@@ -137,11 +153,11 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 
 // witnessed wraps the page on the tracker's port, so that each visitor is reported to the witness as proof that the port is
 // reachable.
-func witnessed(witness *outside.Witness, page http.Handler) http.Handler {
+func witnessed(witness *outside.Witness, page func() http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		from, _ := netip.ParseAddrPort(r.RemoteAddr) // A TCP socket's address always parses.
 		witness.AtTracker(from.Addr(), network.Direct)
-		page.ServeHTTP(w, r)
+		page().ServeHTTP(w, r)
 	})
 }
 
@@ -153,15 +169,6 @@ func (h *hosted) tellOutlook(ctx context.Context, note func(string, ...any)) {
 			note("%s", outside.Locate(ctx, t.Addrs[0], h.tracker.Host().Port(), nil).Outlook)
 		}
 	}
-}
-
-// howToList says how to add this machine's tracker to the catalogue. It returns "" if the catalogue lists it.
-func howToList(tracker *node.Tracker, folder *publish.Folder) string {
-	id := tracker.Self().ID
-	if c, err := folder.Catalog(); err != nil || c.IsOperator(id) {
-		return ""
-	}
-	return fmt.Sprintf("This tracker is not on the swarm's list, so nobody uses it. To add it, run: kestrel trackers --add %x@HOST:%d", id[:], tracker.Host().Port())
 }
 
 // howToJoin says how volunteers can join. The text ends up in logs, so it gives only the public invite, and never a named

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/joined"
+	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -55,6 +56,15 @@ func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model,
 	}
 	// An invite is saved only once it has worked.
 	err = withChatter(ctx, env, func(c control.Chatter) error {
+		if running, ok := c.(*control.Client); ok {
+			applied, err := running.Change(ctx, volunteer.InviteSetting, invite.String(), false)
+			if err != nil {
+				return err
+			}
+			if !applied {
+				env.note("The kestrel that is running on this data folder keeps its old invite until you restart it.")
+			}
+		}
 		models, err = c.List(ctx)
 		if err != nil {
 			return err
@@ -72,7 +82,7 @@ func vetInvite(ctx context.Context, env *environment) (catalog.Invite, error) {
 		return given, err
 	}
 	// If the count of traffic cannot be read, the limits that do not depend on it still hold.
-	traffic, _ := limits.ReadStatus(env.dir.TrafficFile(), env.node.limits)
+	traffic, _ := limits.ReadStatus(env.dir.TrafficFile(), env.node.limits, env.dir.OtherTrafficFiles(env.dir.TrafficFile())...)
 	invite, err := env.dir.VetInvite(ctx, given, traffic.Paused == "")
 	if err != nil {
 		return invite, err

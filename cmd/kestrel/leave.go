@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
@@ -51,8 +50,10 @@ func runLeave(ctx context.Context, env *environment, force bool) error {
 	if err != nil {
 		return err
 	}
-	service := serviceFor(env, "donate")
-	restartService, noService := service.Stop()
+	var restartService func() error
+	if service, found := installedService(env, "donate"); found {
+		restartService, _ = service.Stop() // It is nil if the service has gone meanwhile.
+	}
 	if running != nil {
 		err = volunteer.StopOther(ctx, env.dir, running)
 	}
@@ -62,7 +63,7 @@ func runLeave(ctx context.Context, env *environment, force bool) error {
 	}
 	// The copies that are kept may be the swarm's last, so somebody must go on serving them.
 	switch {
-	case err != nil && noService == nil:
+	case err != nil && restartService != nil:
 		return errors.Join(err, restartService())
 	case err != nil && running != nil:
 		return fmt.Errorf("%w. The donor has been stopped, so run `kestrel donate` meanwhile", err)
@@ -70,7 +71,7 @@ func runLeave(ctx context.Context, env *environment, force bool) error {
 		return err
 	}
 
-	if err := service.Uninstall(); err != nil && !errors.Is(err, autostart.ErrNotInstalled) {
+	if err := stopDonatingAtBoot(env); err != nil {
 		return err
 	}
 	if err := settings.Save(env.configPath, map[string]string{"disk": ""}); err != nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -53,7 +54,10 @@ func (f *profileFlags) profiler(where string, cfg llama.Config, status *progress
 			status.Show(fmt.Sprintf("finding the most used weights · sample chat %d of %d", chat+1, chats))
 		})
 		status.Clear()
-		// A failure of the sample chats is only a warning, so that a machine that cannot run a model can still publish
+		if errors.Is(err, gguf.ErrMalformed) {
+			return popularity.Profile{}, fmt.Errorf("the model is not published, because nobody could run it: %w", err)
+		}
+		// Any other failure of the sample chats is only a warning, so that a machine that cannot run a model can still publish
 		// it.
 		cannotRun := err != nil && len(chats) == 0
 		if cannotRun && ctx.Err() == nil {

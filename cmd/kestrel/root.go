@@ -45,6 +45,7 @@ saved for every later command (kestrel config max-upload 5Mbit).`,
 	flags := root.PersistentFlags()
 	flags.StringVar((*string)(&env.dir), "data", settings.DefaultDataDir(), "the `folder` for weights, keys and settings")
 	flags.StringVar(&env.configPath, "config", "", "the settings `file` (default config.toml in the data folder)")
+	flags.StringVar(&env.defaultsPath, "defaults", "", "a `file` with the values of the settings that are not saved in the settings file")
 	flags.StringVar(&env.join, "join", "", "use this swarm instead of the one that you joined last; give its `invite`, its link, or its id from kestrel swarms")
 	flags.BoolVarP(&env.verbose, "verbose", "v", false, "log what happens, in detail")
 	flags.BoolVar(&env.tethered, "tethered", false, "exit when standard input ends")

@@ -23,12 +23,21 @@ newcomers can still join.`,
 		Example: "  kestrel seed --max-upload 500Mbit",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if _, err := env.dir.OpenOperator(); err != nil {
+				return err
+			}
+			limiter, err := env.limitHosting(wire.Seed, env.daemonLog())
+			if err != nil {
+				return err
+			}
+			defer closeInto(&err, limiter)
 			cfg := env.nodeConfig(wire.Seed, catalog.Invite{}, env.daemonLog())
 			n, err := hosting.StartSeed(cmd.Context(), env.dir, cfg, advertise)
 			if err != nil {
 				return err
 			}
 			defer closeInto(&err, n)
+			limiter.Add(n)
 			// A seed has no page of its own; the tracker's page shows the swarm.
 			page := http.RedirectHandler("/healthz", http.StatusFound)
 			server, err := env.http.listen(seedHTTP, site(page, monitor.Always(n)))

@@ -2,17 +2,24 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
 	"github.com/kestrel-commons/kestrel/internal/cli/joined"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
@@ -22,7 +29,10 @@ func newServiceCommand(env *environment) *cobra.Command {
 		Short: "Start Kestrel now, and whenever this machine starts",
 		Long: `Install sets up a system service that runs kestrel donate on this data folder, or kestrel serve if no --disk
 is given. It also saves the settings that you give with it. It uses systemd, launchd or Windows's services. On
-Windows, run it as an administrator. On macOS, the service starts at login, or at boot if root installs it.`,
+Windows, run it as an administrator. On macOS, the service starts at login, or at boot if root installs it.
+If the new service does not start, the earlier service and settings are put back.
+
+If root installs it through systemd, the service runs as root, but can write only in its data folder.`,
 		Example: "  kestrel service install --disk 20GB",
 		Args:    takes(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return installService(env, cmd) },
@@ -48,17 +58,19 @@ Windows, run it as an administrator. On macOS, the service starts at login, or a
 
 // serviceFor describes the system service that runs a kestrel command, such as donate, on this data folder.
 func serviceFor(env *environment, command string) autostart.Service {
-	dataDir, _ := filepath.Abs(string(env.dir)) // Abs fails only if the working folder has been deleted.
+	dataDir, _ := gguf.AbsPath(string(env.dir)) // That fails only if a folder on the way is missing.
 	args := []string{command, "--data", dataDir}
+	writable := []string{dataDir}
 	if env.cmd.Flags().Changed("config") {
-		configPath, _ := filepath.Abs(env.configPath)
+		configPath, _ := gguf.AbsPath(env.configPath)
 		args = append(args, "--config", configPath)
+		writable = append(writable, filepath.Dir(configPath))
 	}
 	if chosen := cmp.Or(env.node.engine.dir, os.Getenv(libs.EnvDir)); chosen != "" {
-		engineDir, _ := filepath.Abs(chosen)
+		engineDir, _ := gguf.AbsPath(chosen)
 		args = append(args, "--llama-dir", engineDir)
 	}
-	return autostart.Service{Name: autostart.NameFor(command, dataDir), Args: args}
+	return autostart.Service{Name: autostart.NameFor(command, dataDir), Args: args, Writable: writable}
 }
 
 func installService(env *environment, cmd *cobra.Command) error {
@@ -76,17 +88,15 @@ func installService(env *environment, cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := uninstallService(env); err != nil && !errors.Is(err, autostart.ErrNotInstalled) {
-		return err
-	}
-	if _, running := env.findRunning(cmd.Context()); running {
+	earlier, hadService := installedService(env, "donate", "serve")
+	if _, running := env.findRunning(cmd.Context()); running && !hadService {
 		return fmt.Errorf("the data folder %s is %w; stop that one first", env.dir, node.ErrInUse)
 	}
 
 	// The settings are saved in the file, because the service will see neither this command line nor these environment
-	// variables.
-	given := settings.Given(cmd.LocalNonPersistentFlags())
-	if err := settings.Save(env.configPath, given); err != nil {
+	// variables. That comes first, so that a full disk leaves the earlier service running.
+	earlierSettings, _ := os.ReadFile(env.configPath) // A missing file is the same as an empty one.
+	if err := settings.Save(env.configPath, settings.Given(cmd.LocalNonPersistentFlags())); err != nil {
 		return err
 	}
 	if env.join != "" {
@@ -95,10 +105,18 @@ func installService(env *environment, cmd *cobra.Command) error {
 		}
 	}
 	service := serviceFor(env, command)
-	caveat, err := service.Install()
+	caveat, err := replaceService(cmd.Context(), env, service)
 	if err != nil {
-		return fmt.Errorf("installing the service: %w", err)
+		undoErr := durable.WriteFile(env.configPath, earlierSettings, 0o600)
+		if hadService && !earlier.Installed() {
+			_, installErr := earlier.Install()
+			undoErr = errors.Join(undoErr, installErr)
+		}
+		return errors.Join(fmt.Errorf("the service was not installed: %w", err), undoErr)
 	}
+	record, _ := json.Marshal(service) // Strings can always be encoded.
+	// Without the record, the service is still found by the data folder's path.
+	_ = durable.WriteFile(env.dir.ServiceFile(), record, 0o600)
 	env.note("The service %s now runs `kestrel %s`. `kestrel config` shows how it is doing.", service.Name, command)
 	if caveat != "" {
 		env.note("%s", caveat)
@@ -106,10 +124,72 @@ func installService(env *environment, cmd *cobra.Command) error {
 	return nil
 }
 
-func uninstallService(env *environment) error {
-	err := serviceFor(env, "donate").Uninstall()
-	if errors.Is(err, autostart.ErrNotInstalled) {
-		err = serviceFor(env, "serve").Uninstall()
+// replaceService installs a service in place of the data folder's earlier one, and removes it again if it exits at once.
+func replaceService(ctx context.Context, env *environment, service autostart.Service) (caveat string, err error) {
+	if err := uninstallService(env); err != nil && !errors.Is(err, autostart.ErrNotInstalled) {
+		return "", err
 	}
-	return err
+	if _, running := env.findRunning(ctx); running {
+		return "", fmt.Errorf("the data folder %s is %w; stop that one first", env.dir, node.ErrInUse)
+	}
+	if caveat, err = service.Install(); err != nil {
+		return "", err
+	}
+	// A service that is still running after this long is taken to be starting slowly, as a donor with a large disk does.
+	const startWait = 5 * time.Second
+	for deadline := time.Now().Add(startWait); time.Now().Before(deadline) && ctxtime.Sleep(ctx, 200*time.Millisecond); {
+		if _, answers := env.findRunning(ctx); answers {
+			return caveat, nil
+		}
+	}
+	if service.Running() {
+		return caveat, nil
+	}
+	return "", errors.Join(fmt.Errorf("it exited at once; run `kestrel %s` with the same flags to see why", service.Args[0]), service.Uninstall())
+}
+
+// installedService returns the service that runs one of some commands on the data folder, by whichever path it was named.
+func installedService(env *environment, commands ...string) (autostart.Service, bool) {
+	var recorded autostart.Service
+	record, _ := os.ReadFile(env.dir.ServiceFile()) // Earlier versions left no record.
+	isRecorded := json.Unmarshal(record, &recorded) == nil && len(recorded.Args) > 0 && len(recorded.Writable) > 0
+	// A copy of a data folder has the record too, but not the service.
+	if isRecorded && slices.Contains(commands, recorded.Args[0]) && sameFolder(recorded.Writable[0], string(env.dir)) && recorded.Installed() {
+		return recorded, true
+	}
+	for _, command := range commands {
+		service := serviceFor(env, command)
+		resolved, _ := filepath.EvalSymlinks(service.Writable[0])
+		for _, name := range []string{service.Name, autostart.NameFor(command, resolved)} {
+			if service.Name = name; service.Installed() {
+				return service, true
+			}
+		}
+	}
+	return autostart.Service{}, false
+}
+
+func sameFolder(a, b string) bool {
+	first, firstErr := os.Stat(a)
+	second, secondErr := os.Stat(b)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+func uninstallService(env *environment) error {
+	service, found := installedService(env, "donate", "serve")
+	if !found {
+		return autostart.ErrNotInstalled
+	}
+	return service.Uninstall()
+}
+
+// stopDonatingAtBoot removes the service that runs a donor on the data folder. A packaged unit is not Kestrel's to remove,
+// so it also leaves a mark that keeps such a unit's donor from starting.
+func stopDonatingAtBoot(env *environment) error {
+	// An empty file fits on a full disk. On one that cannot be written at all, no donor stores anything either.
+	_ = os.WriteFile(env.dir.LeftFile(), nil, 0o600)
+	if service, found := installedService(env, "donate"); found {
+		return service.Uninstall()
+	}
+	return nil
 }

@@ -94,6 +94,9 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 	env.node.listen = listen
 
 	router := &outside.Router{Note: env.note, Log: env.quietLog()}
+	if given == "" {
+		router.TrackerPort, router.SeedPort = home.PublicPorts(folder)
+	}
 	defer router.Close()
 	site := outside.Locate(ctx, given, port, router)
 	if s.address != hosting.AutoAddress {
@@ -139,6 +142,10 @@ func (s *sharer) pack() (release.Offer, error) {
 // announce prints the link, and what the operator should know about it.
 func (s *sharer) announce(ctx context.Context, h *hosted, folder *publish.Folder, site outside.Site) error {
 	env := s.env
+	c, err := folder.Catalog()
+	if err != nil {
+		return err
+	}
 	invite, err := folder.NamedInvite(publish.ShareInvite)
 	if err != nil {
 		return err
@@ -151,7 +158,7 @@ func (s *sharer) announce(ctx context.Context, h *hosted, folder *publish.Folder
 	if err := env.report(map[string]string{"link": link, "url": h.page.URL()}, func(w io.Writer) { fmt.Fprintln(w, link) }); err != nil {
 		return err
 	}
-	if !h.tracker.Metadata().Catalog().Closed {
+	if !c.Closed {
 		env.note("\nThis swarm was made by `kestrel init`, so anyone who finds its port can join too, until you run `kestrel invite --revoke public`.")
 	}
 	env.note("\n%s\n", site.Outlook)

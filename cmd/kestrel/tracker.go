@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -68,11 +67,11 @@ func (o *trackerOptions) openReleases(ctx context.Context, note func(string, ...
 }
 
 // servePublicPage serves the swarm's public page at addr until stop is called. It does nothing if addr is empty.
-func servePublicPage(env *environment, n *node.Tracker, addr string, offer release.Offer) (stop func(), err error) {
+func servePublicPage(env *environment, n *node.Tracker, addr string, offer func() release.Offer) (stop func(), err error) {
 	if addr == "" {
 		return func() {}, nil
 	}
-	server, err := endpoint.ListenPublic(addr, web.Public(n, offer))
+	server, err := endpoint.ListenPublic(addr, web.Public(n, offer()))
 	if err != nil {
 		return nil, fmt.Errorf("--public-http: %w", err)
 	}
@@ -98,24 +97,30 @@ key.`,
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(tracker.GCPercent)
 			}
+			limiter, err := env.limitHosting(wire.Tracker, env.daemonLog())
+			if err != nil {
+				return err
+			}
+			defer closeInto(&err, limiter)
 			n, err := opts.start(cmd.Context(), env.nodeConfig(wire.Tracker, invite, env.daemonLog()))
 			if err != nil {
 				return err
 			}
 			defer closeInto(&err, n)
+			limiter.Add(n)
 			server, err := env.http.listen(trackerHTTP, site(web.Tracker(cmd.Context(), n), monitor.Always(n)))
 			if err != nil {
 				return err
 			}
 			defer server.Close()
-			stop, err := servePublicPage(env, n, opts.publicAddr, opts.openReleases(cmd.Context(), env.note, nil))
+			stop, err := servePublicPage(env, n, opts.publicAddr, func() release.Offer { return opts.openReleases(cmd.Context(), env.note, nil) })
 			if err != nil {
 				return err
 			}
 			defer stop()
 			advice := "Ctrl-C stops it."
-			if id := n.Self().ID; !slices.ContainsFunc(n.Metadata().Trackers(), func(t wire.Peer) bool { return t.ID == id }) {
-				advice = fmt.Sprintf("This tracker is not on the swarm's list yet. To add it, the operator must run: kestrel trackers --add %x@HOST:%d", id[:], n.Host().Port())
+			if !n.Listed() {
+				advice = howToList(n)
 			}
 			return stayUp(cmd.Context(), env, n, server, advice)
 		},
@@ -124,4 +129,10 @@ key.`,
 	env.node.declareNetwork(cmd)
 	declareDaemonFlags(env, cmd, trackerHTTP)
 	return cmd
+}
+
+// howToList says how to add a tracker that the catalogue does not list.
+func howToList(n *node.Tracker) string {
+	id := n.Self().ID
+	return fmt.Sprintf("This tracker is not on the swarm's list yet. To add it, the operator must run: kestrel trackers --add %x@HOST:%d", id[:], n.Host().Port())
 }

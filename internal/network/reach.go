@@ -290,7 +290,7 @@ func (r *reachMonitor) watchInterfaces() {
 // mapPort keeps a port mapping open on the router whose public address is given. It is
 // started only once a tracker has found a NAT in the way.
 func (r *reachMonitor) mapPort(outer netip.Addr) {
-	portmap.Keep(r.host.ctx, outer, r.host.Port(), r.setPort, r.host.log)
+	portmap.Keep(r.host.ctx, outer, r.host.Port(), 0, r.setPort, r.host.log)
 }
 
 // setPort records that the router has mapped a port, or has ended the mapping,

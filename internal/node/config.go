@@ -43,7 +43,7 @@ type Config struct {
 	// Private keeps a chatter from telling anyone which slices it has or has used, so it cannot serve them either. The
 	// chatter stays private at later starts too, for as long as HoldsPrivateSlices is true.
 	Private bool
-	// Paused, unless it is empty, starts a donor or a chatter paused, and gives the reason. See Volunteer.SetPaused.
+	// Paused, unless it is empty, starts the node paused, and gives the reason. See Peer.SetPaused.
 	Paused string
 
 	// Patience is how long a chat waits without any progress before it fails. Zero selects exchange.DefaultPatience.

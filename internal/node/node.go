@@ -26,6 +26,8 @@ import (
 	"path/filepath"
 	"sync"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -64,8 +66,10 @@ type Node struct {
 	swarmDir string
 	metadata *metadata.Store
 	host     *network.Host
-	// relayCap limits the rate of a tracker's relayed connections and manifests together. It is nil if there is no limit.
-	relayCap *network.Cap
+	// relayCap limits the rate of a tracker's relayed connections and manifests together, to relayRate. Other roles
+	// have neither unless they start with a limit.
+	relayCap  *network.Cap
+	relayRate *rate.Limiter
 
 	// ctx ends when the node stops, and its cause says why.
 	ctx    context.Context
@@ -118,8 +122,9 @@ func (n *Node) open() error {
 	}
 	n.shareCatalogWithSibling()
 	n.tasks.Go(n.reportRivals)
-	if n.cfg.UpBytesPerS > 0 {
-		n.relayCap = network.NewCap(newLimiter(n.cfg.UpBytesPerS))
+	if n.cfg.UpBytesPerS > 0 || n.role == wire.Tracker {
+		n.relayRate = newLimiter(n.cfg.UpBytesPerS)
+		n.relayCap = network.NewCap(n.relayRate)
 	}
 	n.host, err = listen(n.cfg.DataDir, network.Config{
 		Key: n.key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.role, Listen: n.cfg.Listen,

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/node/linkspeed"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
@@ -127,3 +128,19 @@ func (p *Peer) RelayedBytes() int64 { return p.exchange.Stats().HelpedBytes }
 
 // Traffic returns how many bytes the peer has sent and received since it started, as an internet provider would count them.
 func (p *Peer) Traffic() (sentBytes, receivedBytes int64) { return p.exchange.WireBytes() }
+
+// SetPaused stops all of the peer's traffic at once, or resumes it if the reason is empty. While a chatter is
+// paused, chats work with the slices on the disk, and a chat that needs more fails with the reason.
+func (p *Peer) SetPaused(reason string) {
+	was := *p.paused.Swap(&reason)
+	p.host.SetPaused(reason != "")
+	if was != "" && reason == "" {
+		p.trackerClient.Reconnect()
+	}
+}
+
+// FollowInvite has the peer dial the trackers of a newer invite to its swarm.
+func (p *Peer) FollowInvite(invite catalog.Invite) {
+	p.metadata.FollowInvite(invite)
+	p.trackerClient.Reconnect()
+}

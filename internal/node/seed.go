@@ -42,6 +42,9 @@ func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
 	})
 }
 
+// SetLimits applies a new limit on the rate of upload. A seed downloads and stores nothing.
+func (s *Seed) SetLimits(l Limits) { setRate(s.up, l.UpBytesPerS) }
+
 // Origin returns the slices that the seed serves.
 func (s *Seed) Origin() *store.Origin { return s.origin }
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -32,3 +33,17 @@ func (t *Tracker) Tracker() *tracker.Tracker { return t.tracker }
 
 // RelayedBytes returns how many bytes the tracker has relayed between peers that have no direct path.
 func (t *Tracker) RelayedBytes() int64 { return t.host.RelayedBytes() }
+
+// SetLimits applies a new limit on the rate at which the tracker relays, and sends manifests.
+func (t *Tracker) SetLimits(l Limits) { setRate(t.relayRate, l.UpBytesPerS) }
+
+// SetPaused stops all of the tracker's traffic at once, or resumes it if the reason is empty.
+func (t *Tracker) SetPaused(reason string) { t.host.SetPaused(reason != "") }
+
+// Traffic returns how many bytes the tracker has sent and received since it started.
+func (t *Tracker) Traffic() (sentBytes, receivedBytes int64) { return t.host.WireBytes() }
+
+// Listed reports whether the swarm's peers know of this tracker, as far as it can tell.
+func (t *Tracker) Listed() bool {
+	return slices.ContainsFunc(t.metadata.Trackers(), func(p wire.Peer) bool { return p.ID == t.Self().ID })
+}

@@ -90,13 +90,3 @@ func setRate(limiter *rate.Limiter, bytesPerS int64) {
 	limiter.SetBurst(int(max(bytesPerS/20, 1)))
 	limiter.SetLimit(rate.Limit(bytesPerS))
 }
-
-// SetPaused stops all of the volunteer's traffic at once, or resumes it if the reason is empty. While a chatter is
-// paused, chats work with the slices on the disk, and a chat that needs more fails with the reason.
-func (v *Volunteer) SetPaused(reason string) {
-	was := *v.paused.Swap(&reason)
-	v.host.SetPaused(reason != "")
-	if was != "" && reason == "" {
-		v.trackerClient.Reconnect()
-	}
-}

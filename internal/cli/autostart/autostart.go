@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/kardianos/service"
@@ -21,6 +22,8 @@ var ErrNotInstalled = errors.New("no service is installed for this data folder")
 type Service struct {
 	Name string
 	Args []string
+	// Writable lists the folders in which a service that root installs through systemd may write.
+	Writable []string
 }
 
 // NameFor returns a service's name, which differs between data folders so that each can have its own.
@@ -40,10 +43,45 @@ ExecStart={{Path | cmdEscape}}{{range Arguments}} {{. | cmd}}{{end}}
 RestartSec=10
 TimeoutStopSec=20
 NoNewPrivileges=yes
-
+CONFINEMENT
 [Install]
 WantedBy=default.target
 `
+
+// rootConfinement is what the packaged unit has too, for a service that runs as root. It can still read the folders of
+// other users, where the program and imported models may be, but can write only in its own. It cannot ask systemd for more.
+const rootConfinement = `CapabilityBoundingSet=CAP_DAC_OVERRIDE
+ProtectSystem=strict
+ProtectHome=read-only
+ProtectKernelTunables=yes
+ProtectKernelModules=yes
+ProtectControlGroups=yes
+RestrictAddressFamilies=AF_INET AF_INET6 AF_UNIX AF_NETLINK
+RestrictNamespaces=yes
+InaccessiblePaths=-/run/dbus -/run/systemd/private
+`
+
+// unit returns the template of the service's systemd unit.
+func (s Service) unit(asRoot bool) string {
+	var confinement string
+	if asRoot {
+		confinement = rootConfinement
+		for _, dir := range s.Writable {
+			confinement += `ReadWritePaths="` + strings.NewReplacer(`\`, `\\`, `%`, `%%`, `"`, `\"`).Replace(dir) + "\"\n"
+		}
+	}
+	return strings.Replace(systemdUnit, "CONFINEMENT", confinement, 1)
+}
+
+// escapeForSystemd keeps systemd from expanding anything in the arguments of a command. The template quotes them.
+func escapeForSystemd(args []string) (escaped []string) {
+	for _, arg := range args {
+		escaped = append(escaped, strings.NewReplacer(`\`, `\\`, `%`, `%%`, `$`, `$$`).Replace(arg))
+	}
+	return escaped
+}
+
+func usesSystemd() bool { return strings.Contains(service.Platform(), "systemd") }
 
 func perUser() bool { return runtime.GOOS != "windows" && os.Geteuid() != 0 }
 
@@ -52,12 +90,20 @@ func (s Service) open(program service.Interface) (service.Service, error) {
 	if os.Geteuid() == 0 {
 		user = "root" // Without a user name, the service would have no $HOME, and so would not find llama.cpp.
 	}
+	path, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	if usesSystemd() {
+		s.Args = escapeForSystemd(s.Args)
+		path = strings.NewReplacer(`\`, `\\`, `%`, `%%`).Replace(path)
+	}
 	return service.New(program, &service.Config{
 		Name: s.Name, DisplayName: "Kestrel Commons (" + s.Name + ")", Description: "Kestrel Commons", Arguments: s.Args,
-		UserName: user,
+		UserName: user, Executable: path,
 		Option: service.KeyValue{
 			"UserService":   perUser(),
-			"SystemdScript": systemdUnit,
+			"SystemdScript": s.unit(user != ""),
 			"RunAtLoad":     true,      // RunAtLoad tells macOS's launchd to start the service at once.
 			"OnFailure":     "restart", // OnFailure tells Windows to restart the service if it fails.
 		},
@@ -78,7 +124,7 @@ func (s Service) Install() (caveat string, _ error) {
 	}
 	switch {
 	case !perUser():
-	case !strings.Contains(system.Platform(), "systemd"):
+	case !usesSystemd():
 		caveat = "The service starts when you log in, and not at boot."
 	case exec.Command("loginctl", "enable-linger").Run() != nil:
 		caveat = "The service runs only while you are logged in. To have it start at boot, run `sudo loginctl enable-linger $USER`."
@@ -94,6 +140,31 @@ func (s Service) Stop() (restart func() error, _ error) {
 	}
 	_ = system.Stop() // Stop fails if the service is not running, which is fine.
 	return system.Start, nil
+}
+
+// Installed reports whether the system has the service.
+func (s Service) Installed() bool {
+	system, err := s.open(nil)
+	return err == nil && isInstalled(system)
+}
+
+// Running reports whether the service's process is running now.
+func (s Service) Running() bool {
+	if usesSystemd() {
+		// The service library counts a unit that has failed, and waits to be restarted, as running.
+		args := []string{"is-active", s.Name + ".service"}
+		if perUser() {
+			args = slices.Insert(args, 1, "--user")
+		}
+		state, _ := exec.Command("systemctl", args...).Output() // It fails for any state but this one.
+		return strings.TrimSpace(string(state)) == "active"
+	}
+	system, err := s.open(nil)
+	if err != nil {
+		return false
+	}
+	status, _ := system.Status() // The status is unknown after an error.
+	return status == service.StatusRunning
 }
 
 // Uninstall stops the service and removes it, or returns ErrNotInstalled.

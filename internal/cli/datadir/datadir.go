@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -24,6 +25,21 @@ func (d Dir) Operator() string { return d.path("operator") }
 
 // TrafficFile returns the file that counts the bytes that this machine has sent and received.
 func (d Dir) TrafficFile() string { return d.path("traffic.json") }
+
+// TrafficFileOf is like TrafficFile, for a tracker or a seed, which may run beside a volunteer's process.
+func (d Dir) TrafficFileOf(role wire.Role) string { return filepath.Join(d.Node(role), "traffic.json") }
+
+// OtherTrafficFiles returns all the files that count this machine's traffic, but one.
+func (d Dir) OtherTrafficFiles(except string) []string {
+	all := []string{d.TrafficFile(), d.TrafficFileOf(wire.Tracker), d.TrafficFileOf(wire.Seed)}
+	return slices.DeleteFunc(all, func(path string) bool { return path == except })
+}
+
+// LeftFile returns the file whose existence records that the owner has run kestrel leave, and has not donated since.
+func (d Dir) LeftFile() string { return d.path("left") }
+
+// ServiceFile returns the file that describes the system service which was installed for this folder.
+func (d Dir) ServiceFile() string { return d.path("service.json") }
 
 // HistoryFile returns the file that keeps what the user has typed in conversations.
 func (d Dir) HistoryFile() string { return d.path("history") }

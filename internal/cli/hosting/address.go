@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -34,22 +35,25 @@ func WithPort(addr string) (string, error) {
 }
 
 // SeedBeside returns the address of the seed that runs beside a tracker. The tracker's address must have a port.
-func SeedBeside(trackerAddr string) string {
-	host, port, _ := net.SplitHostPort(trackerAddr)
-	n, _ := strconv.Atoi(port)
-	return net.JoinHostPort(host, strconv.Itoa(n+1))
-}
+func SeedBeside(trackerAddr string) string { return publish.SeedBeside(trackerAddr) }
 
 // withSeedPort returns listen if that has a port. Otherwise it adds the port of the seed's advertised address, or the default one.
 func withSeedPort(listen, advertised string) string {
-	ip, port, err := net.SplitHostPort(listen)
-	// A malformed address is returned as it is. Listening on it will fail, with an error that says why.
-	malformed := err != nil && listen != ""
-	if port != "" || malformed {
-		return listen
-	}
-	_, port, _ = net.SplitHostPort(advertised) // The port is empty if no address is advertised.
-	return net.JoinHostPort(ip, cmp.Or(port, strconv.Itoa(defaultTrackerPort+1)))
+	_, port, _ := net.SplitHostPort(advertised) // The port is empty if no address is advertised.
+	return WithDefaultPort(listen, cmp.Or(port, strconv.Itoa(defaultTrackerPort+1)))
+}
+
+// WithDefaultPort returns an address to listen at, with the given port if it has none.
+func WithDefaultPort(listen, port string) string {
+	ip, given, _ := net.SplitHostPort(listen) // An empty address has neither part.
+	return net.JoinHostPort(ip, cmp.Or(given, port))
+}
+
+// portOf returns the port of a host:port, or zero if it has none.
+func portOf(addr string) uint16 {
+	_, text, _ := net.SplitHostPort(addr)
+	port, _ := strconv.ParseUint(text, 10, 16)
+	return uint16(port)
 }
 
 // ChangeTrackers returns a list of trackers with one added or removed. Exactly one of add, which is ID@HOST[:PORT],

@@ -62,7 +62,8 @@ func (h Home) trackers(folder *publish.Folder) (trackers []wire.Peer, own int, _
 	id, err := node.Identity(h.Dir.Node(wire.Tracker))
 	own = slices.IndexFunc(c.Trackers, func(t wire.Peer) bool { return t.ID == id })
 	if err == nil && own < 0 {
-		err = errors.New("cannot share from this data folder, because its swarm's trackers are on other machines; run `kestrel seed` instead, or start a new swarm in another folder with --data")
+		err = errors.New("cannot share from this data folder, because its tracker is not on the swarm's list; if tracker/identity.key was lost, `kestrel host` says how to add the new one. " +
+			"If the trackers are on other machines, run `kestrel seed` instead, or start a new swarm in another folder with --data")
 	}
 	return c.Trackers, own, err
 }
@@ -100,6 +101,23 @@ func (h Home) WasShared() bool {
 	})
 }
 
+// PublicPorts returns the ports at which the catalogue lists this machine's tracker and seed, if that is at a public
+// address. Otherwise it returns zeros.
+func (h Home) PublicPorts(folder *publish.Folder) (tracker, seed uint16) {
+	if folder == nil {
+		return 0, 0
+	}
+	trackers, own, err := h.trackers(folder)
+	if err != nil {
+		return 0, 0 // SignAddress reports the error.
+	}
+	if listed, _ := netip.ParseAddrPort(trackers[own].Addrs[0]); !network.IsPublic(listed.Addr()) {
+		return 0, 0
+	}
+	c, _ := folder.Catalog() // It has just been read.
+	return portOf(trackers[own].Addrs[0]), portOf(c.SeedAddrs[h.Dir.LastSeed()])
+}
+
 // KeepIfUnsure returns the site that the catalogue gives in place of a discovered one that is only a guess. After a power
 // cut this machine may start before its router, and the swarm has not moved because of that.
 func (h Home) KeepIfUnsure(folder *publish.Folder, site outside.Site) outside.Site {
@@ -110,15 +128,19 @@ func (h Home) KeepIfUnsure(folder *publish.Folder, site outside.Site) outside.Si
 	if err != nil {
 		return site // SignAddress reports the error.
 	}
-	listed, _ := netip.ParseAddrPort(trackers[own].Addrs[0]) // A discovered address is never a name.
+	listed, _ := netip.ParseAddrPort(trackers[own].Addrs[0]) // A name gives the zero value.
 	guessed, _ := netip.ParseAddrPort(site.Tracker)
 	reachesFurther := network.IsPublic(listed.Addr()) || (guessed.Addr().IsLoopback() && listed.IsValid())
-	if !reachesFurther || listed == guessed {
-		return site
-	}
-	kept := outside.Site{Tracker: listed.String()}
+	kept := outside.Site{Tracker: trackers[own].Addrs[0]}
 	if addrs := trackers[own].Addrs; len(addrs) > 1 {
 		kept.Local = addrs[1]
+	}
+	switch {
+	case kept.Tracker == site.Tracker:
+		site.Local = kept.Local
+		return site
+	case !reachesFurther || !guessed.IsValid():
+		return site
 	}
 	kept.Outlook = "No router has told Kestrel this home's public address, so the link keeps the one that it had, " + listed.Addr().String() + ". " +
 		"Kestrel goes on asking the router to forward the ports. If that address is no longer yours, run `kestrel share --address auto`."

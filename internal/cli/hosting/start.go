@@ -1,7 +1,6 @@
 package hosting
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -54,7 +53,7 @@ func StartTracker(ctx context.Context, cfg node.Config, unpaced bool) (*node.Tra
 			_, port, _ = net.SplitHostPort(t.Addrs[0])
 		}
 	}
-	cfg.Listen = cmp.Or(cfg.Listen, ":"+port)
+	cfg.Listen = WithDefaultPort(cfg.Listen, port)
 	n, err := node.StartTracker(ctx, cfg)
 	if err == nil {
 		n.Tracker().SetUnpaced(unpaced)
@@ -62,18 +61,16 @@ func StartTracker(ctx context.Context, cfg node.Config, unpaced bool) (*node.Tra
 	return n, err
 }
 
-// ListenIfUnlisted returns where a tracker should listen that runs beside this machine's seed, but is not in the invite. That
-// is the port before the seed's, so that the seed keeps the port at which it is listed. It returns "" in any other case.
-func ListenIfUnlisted(dir datadir.Dir, invite catalog.Invite) string {
+// PortIfUnlisted returns the port for a tracker that runs beside this machine's seed, but is not in the invite. That is the
+// port before the seed's, so that the seed keeps the one at which it is listed. It returns "" in any other case.
+func PortIfUnlisted(dir datadir.Dir, invite catalog.Invite) string {
 	id, err := node.Identity(dir.Node(wire.Tracker))
 	listed := slices.ContainsFunc(invite.Trackers, func(t wire.Peer) bool { return t.ID == id })
 	if err != nil || listed || len(invite.Seeds) == 0 {
 		return ""
 	}
 	own := slices.IndexFunc(invite.Seeds, func(seed wire.Peer) bool { return seed.ID == dir.LastSeed() })
-	_, seedPort, _ := net.SplitHostPort(invite.Seeds[max(own, 0)].Addrs[0]) // A listed address has a port.
-	port, _ := strconv.Atoi(seedPort)
-	return ":" + strconv.Itoa(port-1)
+	return strconv.Itoa(int(portOf(invite.Seeds[max(own, 0)].Addrs[0])) - 1)
 }
 
 // StartSeed starts the seed of the swarm that is run from dir, and ignores cfg.Invite. Once the seed is sure to run, it
@@ -147,6 +144,9 @@ func AwaitCatalog(ctx context.Context, tracker *node.Tracker, folder *publish.Fo
 	c, err := folder.Catalog()
 	if err != nil {
 		return err
+	}
+	if tracker.Host().Paused() {
+		return nil // The seed passes the catalogue on when the pause ends.
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, time.Minute, errors.New("the seed cannot connect to the tracker on this machine; run again with --verbose to see why"))
 	defer cancel()

@@ -28,7 +28,8 @@ type Site struct {
 	// Local is the tracker's address on the home network, and is set only if Tracker is the router's public address. If the
 	// router lacks hairpin NAT, machines in the home can use only Local.
 	Local string
-	// Guessed means that Tracker is this machine's private address only because no router has reported a public one.
+	// Guessed means that the addresses may be wrong, because no router has reported a public one, or the given name could
+	// not be looked up.
 	Guessed bool
 	// Outlook is a message for the operator. It says who can reach the swarm, as far as is known, and how to fix that.
 	Outlook string
@@ -63,11 +64,19 @@ func Locate(ctx context.Context, given string, port uint16, router *Router) Site
 	if given != "" {
 		f.givenIP = lookUp(ctx, given)
 	}
-	if router != nil && f.needsRouter() {
+	if router != nil && f.mayNeedRouter() {
 		f.router = router.ask(ctx, port)
 	}
 	return f.site()
 }
+
+// mayNeedRouter is like needsRouter, but is also true of a machine at home whose name cannot be looked up just now, as
+// before the line is up.
+func (f facts) mayNeedRouter() bool {
+	return f.needsRouter() || (f.nameIsUnknown() && !network.IsPublic(f.listen.Addr()))
+}
+
+func (f facts) nameIsUnknown() bool { return f.given != "" && !f.givenIP.IsValid() }
 
 func (f facts) needsRouter() bool {
 	if f.given == "" {
@@ -82,6 +91,7 @@ func (f facts) site() Site {
 	routerIsPublic := network.IsPublic(f.router.outer)
 	switch {
 	case f.given != "":
+		s.Guessed = f.nameIsUnknown()
 	case routerIsPublic && f.router.trackerPort != 0:
 		s.Tracker = netip.AddrPortFrom(f.router.outer, f.router.trackerPort).String()
 	case routerIsPublic:
@@ -114,7 +124,7 @@ func (f facts) outlook(host, ports string, forwarded bool) string {
 	forward := fmt.Sprintf("forward %s, for TCP and UDP, to %s (%d and %d)", ports, f.listen.Addr(), f.listen.Port(), f.listen.Port()+1)
 	routerHasOtherAddress := network.IsPublic(outer) && f.given != "" && outer != f.givenIP
 	switch {
-	case f.given != "" && !f.givenIP.IsValid():
+	case f.nameIsUnknown():
 		return cannot + "the name " + host + " has no address, as far as this machine can find."
 	case f.givenIP.IsLoopback():
 		return cannot + host + " works only on this machine."

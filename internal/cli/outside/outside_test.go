@@ -62,3 +62,23 @@ func TestANewAddressIsToldOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAMoveBehindAnotherNATIsTold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		var notes []string
+		r := &Router{Note: func(format string, args ...any) { notes = append(notes, fmt.Sprintf(format, args...)) }}
+		r.watchAddress(ctx, netip.MustParseAddr("203.0.113.5"), func(context.Context, netip.Addr) (netip.Addr, error) { return netip.ParseAddr("100.64.3.4") })
+		if len(notes) != 1 || !strings.Contains(notes[0], "another NAT") {
+			t.Errorf("got %q", notes)
+		}
+	})
+}
+
+func TestANameThatIsNotFoundYetStillGetsItsPorts(t *testing.T) {
+	f := facts{given: "a.example:4100", listen: netip.MustParseAddrPort("192.168.1.2:4100")}
+	if !f.mayNeedRouter() || !f.site().Guessed {
+		t.Error("the router is not asked, or the swarm's addresses are replaced")
+	}
+}

@@ -24,6 +24,8 @@ type Router struct {
 	// Note tells the operator of a change to the router's address, or to what it forwards.
 	Note func(format string, args ...any)
 	Log  *slog.Logger
+	// TrackerPort and SeedPort are the public ports that are in the swarm's link, or zero. The router is asked for them first.
+	TrackerPort, SeedPort uint16
 
 	stop    context.CancelFunc
 	keepers sync.WaitGroup
@@ -38,8 +40,8 @@ type routerAnswer struct {
 
 func (r *Router) ask(ctx context.Context, port uint16) (answer routerAnswer) {
 	ctx, r.stop = context.WithCancel(ctx)
-	tracker := r.keep(ctx, port)
-	seed := r.keep(ctx, port+1)
+	tracker := r.keep(ctx, port, r.TrackerPort)
+	seed := r.keep(ctx, port+1, r.SeedPort)
 	outer, err := portmap.OuterAddress(ctx, anyPublicIP())
 	if err != nil {
 		r.Log.Debug("no router reported its public address by UPnP or NAT-PMP", "err", err)
@@ -63,7 +65,7 @@ func (r *Router) ask(ctx context.Context, port uint16) (answer routerAnswer) {
 
 // keep asks the router to forward a port, and renews that until ctx ends. The channel gets the first public port that the
 // router grants. Later changes are reported to the operator.
-func (r *Router) keep(ctx context.Context, port uint16) <-chan uint16 {
+func (r *Router) keep(ctx context.Context, port, wanted uint16) <-chan uint16 {
 	granted := make(chan uint16, 1)
 	var first uint16
 	changed := func(outer uint16) {
@@ -80,7 +82,7 @@ func (r *Router) keep(ctx context.Context, port uint16) <-chan uint16 {
 			r.Note("Your router now forwards port %d instead of %d. Start `kestrel share` again, and send out its new link.", outer, first)
 		}
 	}
-	r.keepers.Go(func() { portmap.Keep(ctx, anyPublicIP(), port, changed, r.Log) })
+	r.keepers.Go(func() { portmap.Keep(ctx, anyPublicIP(), port, wanted, changed, r.Log) })
 	return granted
 }
 
@@ -88,10 +90,13 @@ func (r *Router) keep(ctx context.Context, port uint16) <-chan uint16 {
 func (r *Router) watchAddress(ctx context.Context, known netip.Addr, ask func(context.Context, netip.Addr) (netip.Addr, error)) {
 	for ctxtime.Sleep(ctx, recheckEvery) {
 		now, err := ask(ctx, anyPublicIP())
-		online := err == nil && network.IsPublic(now)
+		online := err == nil && !now.IsUnspecified()
 		switch {
 		case !online || now == known:
 			continue
+		case !network.IsPublic(now) && network.IsPublic(known):
+			r.Note("Your home's address has changed from %s to %s, which is behind another NAT, so friends cannot reach this swarm. Ask your provider for a public address.", known, now)
+		case !network.IsPublic(now):
 		case network.IsPublic(known):
 			r.Note("Your home's address has changed from %s to %s. If the link has the old one, start `kestrel share` again, and send out its new link.", known, now)
 		default:

@@ -49,10 +49,12 @@ type Process struct {
 	lock     io.Closer
 	stop     context.CancelFunc
 
-	// mu guards donor, and the values behind cfg.Flags and cfg.Limits.
+	// mu guards donor, chatter, cfg.Invite, and the values behind cfg.Flags and cfg.Limits.
 	mu sync.Mutex
 	// donor is nil until a donor has started.
 	donor *node.Donor
+	// chatter is nil until a chatter has started.
+	chatter *node.Chatter
 }
 
 // Open locks the data folder. The context that it returns also ends when another command asks this one to stop.
@@ -61,7 +63,7 @@ func Open(ctx context.Context, cfg Config) (*Process, context.Context, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	enforcer, err := limits.Open(cfg.Dir.TrafficFile(), *cfg.Limits, cfg.Log)
+	enforcer, err := limits.Open(cfg.Dir.TrafficFile(), *cfg.Limits, cfg.Log, cfg.Dir.OtherTrafficFiles(cfg.Dir.TrafficFile())...)
 	if err != nil {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
@@ -97,12 +99,18 @@ func (p *Process) StartChatter(ctx context.Context) (*node.Chatter, error) {
 	p.mu.Lock()
 	cfg := p.cfg.NodeConfig(wire.Chatter)
 	cfg.SiblingDir = p.cfg.Dir.Node(wire.Donor)
+	cfg.Invite = p.cfg.Invite
 	if p.donor != nil {
 		cfg.Sibling = p.donor
 		cfg.Listen = ""
 	}
 	p.mu.Unlock()
-	return p.enforcer.StartChatter(ctx, cfg)
+
+	chatter, err := p.enforcer.StartChatter(ctx, cfg)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.chatter = chatter
+	return chatter, err
 }
 
 // LazyChatter returns a chatter that starts when it is first used, so that a donor whose owner never chats pays nothing
@@ -153,6 +161,9 @@ func (p *Process) Status(context.Context) (control.Status, error) {
 func (p *Process) Change(ctx context.Context, name, value string, force bool) (applied bool, _ error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if name == InviteSetting {
+		return p.useInvite(value)
+	}
 	flag := p.cfg.Flags.Lookup(name)
 	live := []string{"disk", "cache", "headroom", "max-upload", "max-download", "monthly-cap", "quiet-hours", "paused", "no-idle-fetch", "no-fill"}
 	switch {
@@ -173,6 +184,30 @@ func (p *Process) Change(ctx context.Context, name, value string, force bool) (a
 		p.donor.Donor().Force(ctx)
 	}
 	return true, nil
+}
+
+// InviteSetting is the name by which Change takes a new invite to the process's swarm.
+const InviteSetting = "invite"
+
+// useInvite has the nodes follow a new invite's trackers and seeds. It returns false if the invite has another ticket,
+// because a node proves its ticket in every handshake, and so needs a restart to change it. The caller must hold p.mu.
+func (p *Process) useInvite(text string) (applied bool, _ error) {
+	invite, err := catalog.ParseInvite(text)
+	if err != nil || invite.Root != p.cfg.Invite.Root {
+		return false, err
+	}
+	if invite.Epoch > p.cfg.Invite.Epoch {
+		p.cfg.Invite.Epoch = invite.Epoch
+		p.cfg.Invite.Trackers = invite.Trackers
+		p.cfg.Invite.Seeds = invite.Seeds
+		if p.donor != nil {
+			p.donor.FollowInvite(invite)
+		}
+		if p.chatter != nil {
+			p.chatter.FollowInvite(invite)
+		}
+	}
+	return invite.Ticket.Key() == p.cfg.Invite.Ticket.Key(), nil
 }
 
 // Stop ends the context that Open returned.

@@ -12,6 +12,7 @@ import (
 
 	"lukechampine.com/blake3"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
@@ -30,10 +31,10 @@ func Generate(path string, spec Spec) error {
 		return err
 	}
 	defer os.Remove(f.Name())
-	if err := errors.Join(spec.write(f, header), f.Close()); err != nil {
-		return err
+	if err := spec.write(f, header); err != nil {
+		return errors.Join(err, f.Close())
 	}
-	return os.Rename(f.Name(), path)
+	return durable.Commit(f, path)
 }
 
 func (s Spec) write(w io.Writer, header *gguf.Header) error {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
@@ -117,7 +118,7 @@ func (c *Client) Stop(ctx context.Context) error {
 }
 
 func callWithPath[T any](ctx context.Context, c *Client, method, model, path string) (result T, err error) {
-	path, err = filepath.Abs(path) // The other process has a different working folder.
+	path, err = gguf.AbsPath(path) // The other process has a different working folder.
 	if err != nil {
 		return result, err
 	}

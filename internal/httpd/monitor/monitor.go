@@ -57,10 +57,14 @@ func (h health) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 func problemOf(member node.Member) string {
 	switch n := member.(type) {
 	case *node.Tracker:
-		if n.Metadata().Rival() != nil {
+		switch {
+		case n.Host().Paused():
+			return "this node is paused by its owner's settings"
+		case !n.Listed():
+			return "catching up with the swarm, which does not list this tracker; add it with `kestrel trackers --add`"
+		case n.Metadata().Rival() != nil:
 			return node.ErrSplit.Error()
-		}
-		if !n.Tracker().Status().Ready {
+		case !n.Tracker().Status().Ready:
 			return "catching up with the swarm: waiting for donors to report what they hold"
 		}
 	case *node.Seed:

@@ -14,6 +14,8 @@ const (
 	// KeySplitIndex is the key for the file's position among the model's files, counting from zero.
 	KeySplitIndex = "split.no"
 	KeySplitCount = "split.count"
+	// keySplitTensors is the key for the number of tensors in all of the model's files.
+	keySplitTensors = "split.tensors.count"
 )
 
 // Source gives access to the bytes of a file, which may be on a disk or on a web server.
@@ -135,6 +137,23 @@ func OpenModelWith(name string, open func(name string) (Source, error)) (Model, 
 		}
 	}
 	return model, nil
+}
+
+// CheckParts returns an error if the files of a split model overlap, or lack a tensor.
+func (m Model) CheckParts() error {
+	seen := make(map[string]bool)
+	for _, f := range m {
+		for _, t := range f.Tensors {
+			if seen[t.Name] {
+				return malformed("tensor %.80q is in two of them", t.Name)
+			}
+			seen[t.Name] = true
+		}
+	}
+	if want, ok := m[0].Metadata.Int(keySplitTensors); ok && want != int64(len(seen)) {
+		return malformed("they have %d tensors, but should have %d", len(seen), want)
+	}
+	return nil
 }
 
 // CheckUnchanged is like Source.CheckUnchanged, for all of the model's files.

@@ -36,7 +36,9 @@ var (
 type Store struct {
 	invite  catalog.Invite
 	current atomic.Pointer[state]
-	rival   atomic.Pointer[rival]
+	// newest is the invite whose epoch, trackers and seeds count. See FollowInvite.
+	newest atomic.Pointer[catalog.Invite]
+	rival  atomic.Pointer[rival]
 	// trustedEpoch is the epoch of the newest catalogue that has told this node of a stolen key.
 	trustedEpoch atomic.Uint64
 
@@ -67,6 +69,7 @@ func Open(dir string, invite catalog.Invite) (*Store, error) {
 	}
 	s.replaced = make(chan struct{})
 	l.current.Store(s)
+	l.newest.Store(&invite)
 	l.loadRival(s.catalog)
 	l.loadTheftMark()
 	l.markTheft(s.catalog)
@@ -91,7 +94,7 @@ func (l *Store) Offer(envelope []byte, manifests ...*manifest.Manifest) (changed
 	}
 	// Ignore a catalogue whose charter is older than the invite. Its signing key may have been
 	// replaced because it was stolen.
-	if c.Epoch < max(l.invite.Epoch, l.trustedEpoch.Load()) {
+	if c.Epoch < max(l.newest.Load().Epoch, l.trustedEpoch.Load()) {
 		return false, l.folder.save(old)
 	}
 	if c.Version <= old.catalog.Version {
@@ -199,8 +202,8 @@ func (l *Store) Ticket() catalog.Key { return l.invite.Ticket.Key() }
 // invite.
 func (l *Store) Trackers() []wire.Peer {
 	c := l.Catalog()
-	if len(c.Trackers) == 0 || l.invite.Epoch > c.Epoch {
-		return l.invite.Trackers
+	if invite := l.newest.Load(); len(c.Trackers) == 0 || invite.Epoch > c.Epoch {
+		return invite.Trackers
 	}
 	return c.Trackers
 }
@@ -209,10 +212,20 @@ func (l *Store) Trackers() []wire.Peer {
 // than the invite, Seeds returns the invite's seeds.
 func (l *Store) Seeds() []wire.Peer {
 	c := l.Catalog()
-	if len(c.SeedAddrs) == 0 || l.invite.Epoch > c.Epoch {
-		return l.invite.Seeds
+	if invite := l.newest.Load(); len(c.SeedAddrs) == 0 || invite.Epoch > c.Epoch {
+		return invite.Seeds
 	}
 	return c.DialableSeeds()
+}
+
+// FollowInvite has the Store use the epoch, trackers and seeds of a newer invite to its swarm, as if it
+// had been opened with that.
+func (l *Store) FollowInvite(invite catalog.Invite) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.newest.Store(&invite)
+	s := *l.current.Load()
+	_ = l.replace(&s) // This only tells the watchers, and adds nothing that needs saving.
 }
 
 // UpdateInvite returns invite with its trackers replaced by those in the catalogue that is saved in

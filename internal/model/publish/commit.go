@@ -1,10 +1,12 @@
 package publish
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/gofrs/flock"
@@ -97,6 +99,9 @@ func (d *draft) save(signed, replaced []byte) error {
 		}
 	}
 	if err := durable.WriteFile(f.path(catalogFile), signed, 0o644); err != nil {
+		if now, _ := os.ReadFile(f.path(catalogFile)); bytes.Equal(now, signed) {
+			return fmt.Errorf("the change is signed and in effect, but may not survive a power cut; check the disk, and run the command again: %w", err)
+		}
 		return err
 	}
 	var err error
@@ -141,10 +146,13 @@ func (d *draft) recharterWithNewKey(charter catalog.Charter) error {
 }
 
 func removeIfThere(path string) error {
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+	switch err := os.Remove(path); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
 		return err
 	}
-	return nil
+	return durable.SyncDir(filepath.Dir(path))
 }
 
 // locked calls do while holding the folder's lock file, so that two processes cannot sign different

@@ -338,3 +338,35 @@ func TestASeedsNewIDTakesThePlaceOfItsOldOne(t *testing.T) {
 	}
 	check(t, f.RemoveSeed(wire.PeerID{2}), f.Ban([]wire.PeerID{{2}}, nil))
 }
+
+func TestASeedMovesWithTheTrackerBesideIt(t *testing.T) {
+	at := func(addr string) []wire.Peer { return []wire.Peer{{ID: wire.PeerID{9}, Addrs: []string{addr}}} }
+	f := must(Init(t.TempDir(), at("old:4100"), []wire.PeerID{{1}, {2}}, "old:4101", "elsewhere:4101"))
+	check(t, f.SetTrackers(at("new:5100")))
+	if got := must(f.Catalog()).SeedAddrs; !maps.Equal(got, map[wire.PeerID]string{{1}: "new:5101", {2}: "elsewhere:4101"}) {
+		t.Errorf("the seeds are at %v", got)
+	}
+}
+
+func TestPartsThatDoNotBelongTogetherAreRefused(t *testing.T) {
+	model, other := tiny(1), tiny(1)
+	model.Parts = 2
+	other.Parts = 2
+	other.Layers = 2
+	second := func(first string) string { return must(gguf.PartNames(first, 0, 2))[1] }
+	path := model.Write(t)
+	check(t, os.Rename(second(other.Write(t)), second(path)))
+	if _, err := newFolder(t).Publish(t.Context(), path, Options{}); !errors.Is(err, gguf.ErrMalformed) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAPathThroughALinkedFolderNamesTheFileThatTheSystemOpens(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows removes .. by text")
+	}
+	path := tiny(1).Write(t)
+	inner, link := filepath.Join(filepath.Dir(path), "inner"), filepath.Join(t.TempDir(), "link")
+	check(t, os.Mkdir(inner, 0o700), os.Symlink(inner, link))
+	must(newFolder(t).Publish(t.Context(), link+"/../"+filepath.Base(path), Options{}))
+}

@@ -2,7 +2,9 @@ package publish
 
 import (
 	"fmt"
+	"net"
 	"slices"
+	"strconv"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -51,6 +53,28 @@ func SeedAddress(c catalog.Catalog, id, formerly wire.PeerID, addr string) strin
 		return others[len(others)-1].Addrs[0]
 	}
 	return ""
+}
+
+// SeedBeside returns the address of the seed that runs beside a tracker. The tracker's address must have a port.
+func SeedBeside(trackerAddr string) string {
+	host, port, _ := net.SplitHostPort(trackerAddr)
+	n, _ := strconv.Atoi(port)
+	return net.JoinHostPort(host, strconv.Itoa(n+1))
+}
+
+// moveSeedsWith moves each seed that ran beside one of the parent's trackers to where that tracker is now.
+func (d *draft) moveSeedsWith(trackers []wire.Peer) {
+	for _, was := range d.parent.Trackers {
+		i := slices.IndexFunc(trackers, func(t wire.Peer) bool { return t.ID == was.ID })
+		if i < 0 || len(was.Addrs) == 0 || len(trackers[i].Addrs) == 0 {
+			continue
+		}
+		for id, addr := range d.parent.SeedAddrs {
+			if addr == SeedBeside(was.Addrs[0]) {
+				d.SeedAddrs[id] = SeedBeside(trackers[i].Addrs[0])
+			}
+		}
+	}
 }
 
 // RemoveSeed takes a seed off the catalogue. Whoever has its key is then an ordinary peer.

@@ -142,7 +142,7 @@ func (s *slicedModel) close() {
 }
 
 func (f *Folder) slice(ctx context.Context, path string, opts Options) (_ *slicedModel, err error) {
-	if path, err = filepath.Abs(path); err != nil {
+	if path, err = gguf.AbsPath(path); err != nil {
 		return nil, err
 	}
 	if !utf8.ValidString(path) {
@@ -166,6 +166,9 @@ func (f *Folder) slice(ctx context.Context, path string, opts Options) (_ *slice
 		return nil, err
 	}
 	if err := f.keepFirstLayout(ctx, s, opts); err != nil {
+		return nil, err
+	}
+	if err := s.files.Sync(); err != nil {
 		return nil, err
 	}
 	_, err = s.files.CheckUnchanged()
@@ -236,6 +239,9 @@ type reading struct{ workers, bytesAtOnce int }
 // makeManifest reads and hashes a whole model, and returns its manifest. If chunks is not nil, it
 // also writes the hash of every chunk there.
 func makeManifest(ctx context.Context, model gguf.Model, opts Options, cut manifest.Options, how reading, chunks io.WriterAt) (*manifest.Manifest, error) {
+	if err := model.CheckParts(); len(model) > 1 && err != nil {
+		return nil, fmt.Errorf("the %d parts of %s do not belong together: %w", len(model), model[0].Name(), err)
+	}
 	layout, err := manifest.LayOut(model, cut)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", model[0].Name(), err)

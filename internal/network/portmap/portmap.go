@@ -2,6 +2,7 @@
 package portmap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -33,20 +34,21 @@ const (
 type mapping func() (outer uint16, err error)
 
 // Keep keeps a port forwarded to this machine, on the router whose public address is outer, until ctx ends. It
-// calls changed with each public port that it is granted, and with zero when it loses one.
-func Keep(ctx context.Context, outer netip.Addr, port uint16, changed func(uint16), log *slog.Logger) {
-	k := &keeper{port: port, changed: changed}
+// calls changed with each public port that it is granted, and with zero when it loses one. It always asks first for
+// the public port wanted, which others may have been told, or if that is zero for the first one that it is granted.
+func Keep(ctx context.Context, outer netip.Addr, port, wanted uint16, changed func(uint16), log *slog.Logger) {
+	k := &keeper{port: port, wanted: wanted, changed: changed}
 	k.persist(ctx, func() {
-		err := k.keep(ctx, func() (uint16, error) { return mapByNATPMP(ctx, outer, port) })
+		err := k.keep(ctx, func() (uint16, error) { return mapByNATPMP(ctx, outer, port, cmp.Or(k.wanted, port)) })
 		log.Debug("the router is not forwarding a port by NAT-PMP", "err", err)
 		log.Debug("the router is not forwarding a port by UPnP", "err", k.keepByUPnP(ctx))
 	})
 }
 
 type keeper struct {
-	port      uint16
-	changed   func(uint16)
-	retryWait time.Duration
+	port, wanted uint16
+	changed      func(uint16)
+	retryWait    time.Duration
 }
 
 // persist calls try again and again, with exponential backoff, until ctx ends.
@@ -69,6 +71,7 @@ func (k *keeper) keep(ctx context.Context, renew mapping) error {
 			return err
 		}
 		k.retryWait = minRetryWait
+		k.wanted = cmp.Or(k.wanted, outer)
 		if outer != mapped {
 			mapped = outer
 			k.changed(mapped)
@@ -81,27 +84,29 @@ func (k *keeper) keep(ctx context.Context, renew mapping) error {
 func OuterAddress(ctx context.Context, toward netip.Addr) (netip.Addr, error) {
 	told, err := askGateway(ctx, toward, (*natpmp.Client).GetExternalAddress)
 	if err == nil {
-		return netip.AddrFrom4(told.ExternalIPAddress), nil
+		return online(netip.AddrFrom4(told.ExternalIPAddress))
 	}
 	router, err := discoverUPnP(ctx)
 	if err != nil {
 		return netip.Addr{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, upnpRequestTimeout)
-	defer cancel()
-	text, err := router.GetExternalIPAddressCtx(ctx)
-	if err != nil {
-		return netip.Addr{}, err
+	return addressOf(ctx, router)
+}
+
+// online returns a router's WAN address, or an error if that is the one which a router gives while its line is down.
+func online(addr netip.Addr) (netip.Addr, error) {
+	if addr.IsUnspecified() {
+		return netip.Addr{}, errors.New("the router is not connected to the Internet")
 	}
-	return netip.ParseAddr(text)
+	return addr, nil
 }
 
 // mapByNATPMP asks the gateway to forward a port by NAT-PMP, and returns the
 // public port, which may differ from the one asked for.
-func mapByNATPMP(ctx context.Context, outer netip.Addr, port uint16) (uint16, error) {
+func mapByNATPMP(ctx context.Context, outer netip.Addr, port, wanted uint16) (uint16, error) {
 	return askGateway(ctx, outer, func(router *natpmp.Client) (uint16, error) {
 		lifetimeS := int(mappingLifetime.Seconds())
-		granted, err := router.AddPortMapping("tcp", int(port), int(port), lifetimeS)
+		granted, err := router.AddPortMapping("tcp", int(port), int(wanted), lifetimeS)
 		if err != nil {
 			return 0, err
 		}
@@ -149,7 +154,7 @@ func (k *keeper) keepByUPnP(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m := &upnpMapping{router: router, inner: k.port}
+	m := &upnpMapping{router: router, inner: k.port, wanted: k.wanted}
 	defer m.remove()
 	return k.keep(ctx, func() (uint16, error) { return m.renew(ctx) })
 }

@@ -1,10 +1,12 @@
 package portmap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"time"
 
 	igd "github.com/huin/goupnp/dcps/internetgateway2"
@@ -19,6 +21,8 @@ const (
 	// have the port that we ask for first.
 	upnpTries = 4
 
+	// portTaken is the UPnP error code for a public port that is forwarded to another machine.
+	portTaken = 718
 	// onlyPermanentLeases is the UPnP error code of a router that supports only mappings that never expire.
 	onlyPermanentLeases = 725
 )
@@ -37,32 +41,59 @@ type upnpRouter interface {
 func discoverUPnP(ctx context.Context) (upnpRouter, error) {
 	ctx, cancel := context.WithTimeout(ctx, upnpSearchTimeout)
 	defer cancel()
-	for _, search := range []upnpSearch{
+	return firstConnected(ctx,
 		searchBy(igd.NewWANIPConnection1ClientsCtx),
 		searchBy(igd.NewWANIPConnection2ClientsCtx),
-		searchBy(igd.NewWANPPPConnection1ClientsCtx),
-	} {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		if router := search(ctx); router != nil {
-			return router, nil
-		}
-	}
-	return nil, errors.New("no router answered a UPnP search")
+		searchBy(igd.NewWANPPPConnection1ClientsCtx))
 }
 
-// A upnpSearch returns a router with one kind of service, or nil.
-type upnpSearch func(context.Context) upnpRouter
+// firstConnected returns the first service found that has a WAN address, or else the first of all. A DSL router lists an idle
+// service for IP beside the one for PPP that it uses.
+func firstConnected(ctx context.Context, searches ...upnpSearch) (first upnpRouter, _ error) {
+	for _, search := range searches {
+		if ctx.Err() != nil {
+			break
+		}
+		for _, router := range search(ctx) {
+			if _, err := addressOf(ctx, router); err == nil {
+				return router, nil
+			}
+			if first == nil {
+				first = router
+			}
+		}
+	}
+	if first == nil {
+		return nil, cmp.Or(ctx.Err(), errors.New("no router answered a UPnP search"))
+	}
+	return first, nil
+}
+
+func addressOf(ctx context.Context, router upnpRouter) (netip.Addr, error) {
+	ctx, cancel := context.WithTimeout(ctx, upnpRequestTimeout)
+	defer cancel()
+	text, err := router.GetExternalIPAddressCtx(ctx)
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	addr, err := netip.ParseAddr(text)
+	if err != nil {
+		return addr, err
+	}
+	return online(addr)
+}
+
+// A upnpSearch returns the routers that have one kind of service.
+type upnpSearch func(context.Context) []upnpRouter
 
 func searchBy[R upnpRouter](discover func(context.Context) ([]R, []error, error)) upnpSearch {
-	return func(ctx context.Context) upnpRouter {
-		// Errors from single devices are ignored, since a device that answers badly is of no use.
-		routers, _, err := discover(ctx)
-		if err != nil || len(routers) == 0 {
-			return nil
+	return func(ctx context.Context) (found []upnpRouter) {
+		// Errors are ignored, since a device that answers badly is of no use.
+		routers, _, _ := discover(ctx)
+		for _, router := range routers {
+			found = append(found, router)
 		}
-		return routers[0]
+		return found
 	}
 }
 
@@ -70,6 +101,8 @@ func searchBy[R upnpRouter](discover func(context.Context) ([]R, []error, error)
 type upnpMapping struct {
 	router upnpRouter
 	inner  uint16
+	// wanted is the public port that others may have been told, or zero if there is none yet.
+	wanted uint16
 	// outer is the public port that the router has granted, or zero if it has granted none yet.
 	outer uint16
 	// udp means that the router forwards UDP as well as TCP.
@@ -78,26 +111,31 @@ type upnpMapping struct {
 	permanent bool
 }
 
-// renew creates or renews the port forwarding. It asks for the public port that
-// it had, or at first for the same as the local one.
+// renew creates or renews the port forwarding. It asks for the public port that is wanted, or at first for the same as the
+// local one. It gives a wanted port up only while another machine has it.
 func (m *upnpMapping) renew(ctx context.Context) (uint16, error) {
-	outer := m.outer
-	if outer == 0 {
-		outer = m.inner
-	}
+	outer := cmp.Or(m.wanted, m.inner)
 	var err error
 	for range upnpTries {
 		err = m.request(ctx, "TCP", outer)
 		fault, refused := errors.AsType[*soap.SOAPFaultError](err)
 		switch {
 		case err == nil:
+			if outer != m.outer {
+				m.remove()
+			}
 			m.outer = outer
+			m.wanted = cmp.Or(m.wanted, outer)
 			m.udp = m.request(ctx, "UDP", outer) == nil
 			return outer, nil
 		case !refused:
 			return 0, err
 		case fault.Detail.UPnPError.Errorcode == onlyPermanentLeases:
 			m.permanent = true
+		case m.wanted != 0 && fault.Detail.UPnPError.Errorcode != portTaken:
+			// A router refuses everything for a moment while its line redials, so the same port is asked for again.
+		case m.outer != 0 && m.outer != outer:
+			outer = m.outer
 		default:
 			outer = 1<<15 + rand.N[uint16](1<<15)
 		}

@@ -65,3 +65,43 @@ func TestUPnPMapsAFreePortKeepsItAndGivesItBack(t *testing.T) {
 		}
 	}
 }
+
+// moodyRouter refuses its next few requests, as a router does while its line redials, and has a WAN address.
+type moodyRouter struct {
+	pickyRouter
+	refusals int
+	address  string
+}
+
+func (r *moodyRouter) AddPortMappingCtx(ctx context.Context, host string, outer uint16, protocol string,
+	inner uint16, client string, enabled bool, description string, leaseS uint32,
+) error {
+	const actionFailed = 501
+	if r.refusals > 0 {
+		r.refusals--
+		return upnpFault(actionFailed)
+	}
+	return r.pickyRouter.AddPortMappingCtx(ctx, host, outer, protocol, inner, client, enabled, description, leaseS)
+}
+
+func (r *moodyRouter) GetExternalIPAddressCtx(context.Context) (string, error) { return r.address, nil }
+
+func TestUPnPKeepsThePortThatIsInTheLink(t *testing.T) {
+	const inLink = 40_000
+	router := &moodyRouter{pickyRouter: pickyRouter{clients: map[outerPort]string{}}}
+	m := &upnpMapping{router: router, inner: 4100, wanted: inLink}
+	for refusals := range 2 {
+		router.refusals = refusals
+		if outer, err := m.renew(t.Context()); outer != inLink {
+			t.Errorf("after %d refusals: got port %d, error %v", refusals, outer, err)
+		}
+	}
+}
+
+func TestUPnPPassesOverAnIdleService(t *testing.T) {
+	idle, connected := &moodyRouter{address: "0.0.0.0"}, &moodyRouter{address: "203.0.113.7"}
+	finds := func(r upnpRouter) upnpSearch { return func(context.Context) []upnpRouter { return []upnpRouter{r} } }
+	if got, err := firstConnected(t.Context(), finds(idle), finds(connected)); got != connected {
+		t.Errorf("got %v, error %v", got, err)
+	}
+}

@@ -177,7 +177,7 @@ const exportRecordPrefix = "export-"
 func recordExport(dataDir string, paths []string) (temps []string, forget func()) {
 	id := rand.Text()[:10]
 	for _, path := range paths {
-		if absolute, err := filepath.Abs(path); err == nil {
+		if absolute, err := gguf.AbsPath(path); err == nil {
 			path = absolute
 		}
 		temps = append(temps, path+"."+id+durable.TempSuffix)

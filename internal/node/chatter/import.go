@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -112,7 +111,7 @@ func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, 
 func (c *Chatter) importing(ctx context.Context, model, path string, take taker) (inventory.Model, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
-	path, err := filepath.Abs(path)
+	path, err := gguf.AbsPath(path)
 	if err != nil {
 		return inventory.Model{}, err
 	}
@@ -121,6 +120,9 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker)
 		return inventory.Model{}, err
 	}
 	defer files.Close()
+	if err := files.Sync(); err != nil {
+		return inventory.Model{}, err
+	}
 
 	c.resolver.copySiblingManifest(model)
 	c.cfg.Inventory.Freshen(ctx)

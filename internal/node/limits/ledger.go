@@ -79,6 +79,23 @@ func (l *ledger) add(now time.Time, sentBytes, receivedBytes int64) {
 	l.Bytes += sentBytes + receivedBytes
 }
 
+// sumLedgers adds up the counts in some files as they stand now. It skips a file that cannot be read, which stops the
+// process that owns it from starting.
+func sumLedgers(paths []string, now time.Time) (sum ledger) {
+	for _, path := range paths {
+		book, _ := readLedger(path)
+		book.add(now, 0, 0)
+		sum.include(book)
+	}
+	return sum
+}
+
+func (l *ledger) include(other ledger) {
+	l.Bytes += other.Bytes
+	l.SentBytes += other.SentBytes
+	l.ReceivedBytes += other.ReceivedBytes
+}
+
 func (l *ledger) save(path string) error {
 	raw, err := json.Marshal(l)
 	if err != nil {

@@ -81,8 +81,8 @@ func (l Limits) pauseReason(now time.Time, monthBytes int64) string {
 	return ""
 }
 
-// subject is the part of a node.Donor or node.Chatter that an Enforcer uses.
-type subject interface {
+// Subject is the part of a node that an Enforcer uses.
+type Subject interface {
 	SetLimits(node.Limits)
 	SetPaused(reason string)
 	Traffic() (sentBytes, receivedBytes int64)
@@ -90,7 +90,7 @@ type subject interface {
 
 // member is a node that an Enforcer controls.
 type member struct {
-	subject
+	Subject
 	role wire.Role
 	// sentBytes and receivedBytes are how much of the node's traffic has been added to the ledger.
 	sentBytes, receivedBytes int64
@@ -102,6 +102,8 @@ type Enforcer struct {
 	log     *slog.Logger
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	// otherLedgers are the files in which the machine's other processes count their traffic.
+	otherLedgers []string
 	// saved is the ledger as it is on the disk. Only run and Close use it.
 	saved ledger
 
@@ -109,6 +111,8 @@ type Enforcer struct {
 	limits  Limits
 	ledger  ledger
 	members []member
+	// othersBytes is this month's traffic in otherLedgers. It is read only while there is a monthly cap.
+	othersBytes int64
 	// reason says why the nodes are paused, or is empty if they are not.
 	reason string
 	// idleHalted says why the nodes may not fetch in the background, or is empty if they may.
@@ -116,8 +120,8 @@ type Enforcer struct {
 }
 
 // Open starts an Enforcer that keeps its counts in the file at ledgerPath. The caller must have locked the data
-// folder.
-func Open(ledgerPath string, l Limits, log *slog.Logger) (*Enforcer, error) {
+// folder. The counts in otherLedgers are those of the machine's other processes, which share the monthly cap.
+func Open(ledgerPath string, l Limits, log *slog.Logger, otherLedgers ...string) (*Enforcer, error) {
 	book, err := readLedger(ledgerPath)
 	if err != nil && l.MonthlyCap > 0 {
 		// An unreadable count of traffic is an error only if there is a monthly cap. Counting from zero again could
@@ -125,7 +129,7 @@ func Open(ledgerPath string, l Limits, log *slog.Logger) (*Enforcer, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	e := &Enforcer{path: ledgerPath, log: log, stop: stop, saved: book, limits: l, ledger: book}
+	e := &Enforcer{path: ledgerPath, otherLedgers: otherLedgers, log: log, stop: stop, saved: book, limits: l, ledger: book}
 	e.check()
 	e.running.Go(func() { e.run(ctx) })
 	return e, nil
@@ -160,7 +164,7 @@ func (e *Enforcer) run(ctx context.Context) {
 func (e *Enforcer) StartDonor(ctx context.Context, cfg node.Config) (*node.Donor, error) {
 	donor, err := node.StartDonor(ctx, e.limit(cfg, wire.Donor))
 	if err == nil {
-		e.add(donor, wire.Donor)
+		e.Add(donor, wire.Donor)
 	}
 	return donor, err
 }
@@ -169,7 +173,7 @@ func (e *Enforcer) StartDonor(ctx context.Context, cfg node.Config) (*node.Donor
 func (e *Enforcer) StartChatter(ctx context.Context, cfg node.Config) (*node.Chatter, error) {
 	chatter, err := node.StartChatter(ctx, e.limit(cfg, wire.Chatter))
 	if err == nil {
-		e.add(chatter, wire.Chatter)
+		e.Add(chatter, wire.Chatter)
 	}
 	return chatter, err
 }
@@ -178,7 +182,7 @@ func (e *Enforcer) StartChatter(ctx context.Context, cfg node.Config) (*node.Cha
 func (e *Enforcer) limit(cfg node.Config, role wire.Role) node.Config {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	l := e.limits.For(role, e.ledger.Bytes)
+	l := e.limits.For(role, e.monthBytes())
 	cfg.DiskBytes = l.DiskBytes
 	cfg.HeadroomBytes = l.HeadroomBytes
 	cfg.UpBytesPerS = l.UpBytesPerS
@@ -191,12 +195,13 @@ func (e *Enforcer) limit(cfg node.Config, role wire.Role) node.Config {
 	return cfg
 }
 
-func (e *Enforcer) add(s subject, role wire.Role) {
+// Add puts a running node under the limits.
+func (e *Enforcer) Add(s Subject, role wire.Role) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.members = append(e.members, member{subject: s, role: role})
+	e.members = append(e.members, member{Subject: s, role: role})
 	// Apply the owner's limits to the new node again, since they may have changed while it was starting.
-	s.SetLimits(e.limits.For(role, e.ledger.Bytes))
+	s.SetLimits(e.limits.For(role, e.monthBytes()))
 	s.SetPaused(e.reason)
 }
 
@@ -212,9 +217,9 @@ func (e *Enforcer) Set(l Limits) {
 
 // apply passes the current limits to every node. The caller must hold e.mu.
 func (e *Enforcer) apply() {
-	e.idleHalted = e.limits.idleHaltReason(e.ledger.Bytes)
+	e.idleHalted = e.limits.idleHaltReason(e.monthBytes())
 	for _, m := range e.members {
-		m.SetLimits(e.limits.For(m.role, e.ledger.Bytes))
+		m.SetLimits(e.limits.For(m.role, e.monthBytes()))
 	}
 }
 
@@ -224,6 +229,9 @@ func (e *Enforcer) check() (changed bool) {
 	defer e.mu.Unlock()
 	now := time.Now()
 	e.ledger.add(now, 0, 0)
+	if e.limits.MonthlyCap > 0 {
+		e.othersBytes = sumLedgers(e.otherLedgers, now).Bytes
+	}
 	for i := range e.members {
 		m := &e.members[i]
 		sentBytes, receivedBytes := m.Traffic()
@@ -232,10 +240,10 @@ func (e *Enforcer) check() (changed bool) {
 		m.receivedBytes = receivedBytes
 	}
 
-	if e.limits.idleHaltReason(e.ledger.Bytes) != e.idleHalted {
+	if e.limits.idleHaltReason(e.monthBytes()) != e.idleHalted {
 		e.apply()
 	}
-	reason := e.limits.pauseReason(now, e.ledger.Bytes)
+	reason := e.limits.pauseReason(now, e.monthBytes())
 	if reason == e.reason {
 		return false
 	}
@@ -246,6 +254,9 @@ func (e *Enforcer) check() (changed bool) {
 	e.log.Info(cmp.Or(reason, "Kestrel's pause has ended, and it is back in the swarm"))
 	return true
 }
+
+// monthBytes returns the whole machine's traffic in this month. The caller must hold e.mu.
+func (e *Enforcer) monthBytes() int64 { return e.ledger.Bytes + e.othersBytes }
 
 func (e *Enforcer) muchIsUnsaved() bool {
 	e.mu.Lock()
@@ -280,16 +291,17 @@ type Status struct {
 func (e *Enforcer) Status() Status {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.limits.status(e.ledger, time.Now())
+	return e.limits.status(e.ledger, e.otherLedgers, time.Now())
 }
 
 // ReadStatus is like Enforcer.Status, for a data folder on which nothing is running.
-func ReadStatus(ledgerPath string, l Limits) (Status, error) {
+func ReadStatus(ledgerPath string, l Limits, otherLedgers ...string) (Status, error) {
 	book, err := readLedger(ledgerPath)
 	book.add(time.Now(), 0, 0)
-	return l.status(book, time.Now()), err
+	return l.status(book, otherLedgers, time.Now()), err
 }
 
-func (l Limits) status(book ledger, now time.Time) Status {
+func (l Limits) status(book ledger, otherLedgers []string, now time.Time) Status {
+	book.include(sumLedgers(otherLedgers, now))
 	return Status{book.Totals, book.Bytes, int64(l.MonthlyCap), l.pauseReason(now, book.Bytes)}
 }

@@ -32,7 +32,7 @@ func runFor(t *testing.T, d time.Duration, ledgerPath string, l Limits) int64 {
 	}
 	defer e.Close()
 	var s sender
-	e.add(&s, wire.Donor)
+	e.Add(&s, wire.Donor)
 	for range d / time.Second {
 		time.Sleep(time.Second / 2)
 		if !s.paused.Load() {
@@ -131,4 +131,21 @@ func TestQuietHoursFollowTheClock(t *testing.T) {
 			t.Errorf("%q was accepted", text)
 		}
 	}
+}
+
+func TestAMachinesProcessesShareTheMonthlyCap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		seeds := filepath.Join(t.TempDir(), "seed.json")
+		l := Limits{MonthlyCap: 10}
+		runFor(t, time.Minute, seeds, l)
+		e, err := Open(filepath.Join(t.TempDir(), "donor.json"), l, slog.New(slog.DiscardHandler), seeds)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer e.Close()
+		var donor sender
+		if e.Add(&donor, wire.Donor); !donor.paused.Load() {
+			t.Error("the donor has a cap of its own")
+		}
+	})
 }

@@ -1,0 +1,107 @@
+package hosting
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/spf13/pflag"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/limits"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Limiter keeps an operator's tracker and seed within the owner's limits on traffic. It implements control.Process, so
+// that kestrel config and kestrel pause can change those limits.
+type Limiter struct {
+	dir      datadir.Dir
+	log      *slog.Logger
+	enforcer *limits.Enforcer
+	servers  []*control.Server
+
+	// mu guards the values behind flags and limits.
+	mu     sync.Mutex
+	flags  *pflag.FlagSet
+	limits *limits.Limits
+}
+
+// NewLimiter returns a Limiter that counts traffic in the folder of the node with the given role. The flags fill in l.
+func NewLimiter(dir datadir.Dir, role wire.Role, flags *pflag.FlagSet, l *limits.Limits, log *slog.Logger) (*Limiter, error) {
+	// The count belongs to whichever process has the folder.
+	if err := node.CheckFolder(dir.Node(role)); err != nil {
+		return nil, err
+	}
+	own := dir.TrafficFileOf(role)
+	enforcer, err := limits.Open(own, *l, log, dir.OtherTrafficFiles(own)...)
+	return &Limiter{dir: dir, log: log, enforcer: enforcer, flags: flags, limits: l}, err
+}
+
+// Paused returns why the nodes may not use the network, or "" if they may.
+func (l *Limiter) Paused() string { return l.enforcer.Status().Paused }
+
+// A Limited node is a tracker or a seed.
+type Limited interface {
+	limits.Subject
+	node.Member
+}
+
+// Add puts a node that has just started under the limits, and lets other commands reach it through its folder.
+func (l *Limiter) Add(n Limited) {
+	role := n.Self().Role
+	l.enforcer.Add(n, role)
+	server, err := control.Offer(l.dir.Node(role), nil, l, nil)
+	if err != nil {
+		l.log.Warn("cannot open the socket through which other kestrel commands change this one's limits", "error", err)
+	}
+	l.servers = append(l.servers, server)
+}
+
+// Close saves the count of traffic. The caller must have closed the nodes first.
+func (l *Limiter) Close() error {
+	for _, server := range l.servers {
+		server.Close()
+	}
+	l.enforcer.Close()
+	return nil
+}
+
+// Status describes the process to another command.
+func (l *Limiter) Status(context.Context) (control.Status, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return control.Status{Settings: settings.Given(l.flags), Traffic: l.enforcer.Status()}, nil
+}
+
+// Change applies a setting at once, or returns false if the setting needs a restart. An empty value means the default.
+func (l *Limiter) Change(_ context.Context, name, value string, _ bool) (applied bool, _ error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	flag := l.flags.Lookup(name)
+	switch {
+	case flag == nil || name == "listen":
+		return true, nil // The setting is only for volunteers.
+	case !slices.Contains([]string{"max-upload", "max-download", "monthly-cap", "quiet-hours", "paused"}, name):
+		return false, nil
+	}
+	flag.Changed = value != ""
+	if value == "" && name != "quiet-hours" {
+		value = cmp.Or(flag.DefValue, "0")
+	}
+	if err := flag.Value.Set(value); err != nil {
+		return false, err
+	}
+	l.enforcer.Set(*l.limits)
+	return true, nil
+}
+
+// Stop refuses, because no volunteer's command may stop a swarm.
+func (l *Limiter) Stop(context.Context) error {
+	return errors.New("a tracker or a seed is stopped only by its own terminal or service")
+}

@@ -1,0 +1,118 @@
+//go:build unix
+
+package test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+)
+
+// newHost makes a swarm that has the model and is not running yet. It returns the operator, the tracker's address, and a
+// function that has a newcomer chat.
+func newHost(t *testing.T) (operator *machine, addr string, newcomerChats func()) {
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	operator = newMachine(t)
+	invite := strings.TrimSpace(operator.run("init", addr))
+	file := generate(t, 1)
+	operator.run("publish", file, "--name", model, "--no-profile")
+	return operator, addr, func() {
+		t.Helper()
+		newMachine(t).begin("run", "--join", invite, "--max-tokens", fmt.Sprint(tokens), model, prompt).wantReply(reference(t, file, prompt, tokens))
+	}
+}
+
+func health(t *testing.T, d *daemon) string {
+	response, err := http.Get(d.URL + "/healthz")
+	return fetch(t, response, err)
+}
+
+func TestAHostObeysPause(t *testing.T) {
+	t.Parallel()
+	operator, _, newcomerChats := newHost(t)
+	host := operator.daemon("host", "--new-swarm")
+	operator.run("pause")
+	wantWords(t, health(t, host), "tracker: this node is paused", "seed: this node is paused")
+	host.kill()
+	operator.daemon("host", "--new-swarm")
+	operator.begin("status").fail("no tracker")
+	operator.run("resume")
+	newcomerChats()
+
+	changing := operator.begin("config", "no-relay", "true")
+	changing.succeed()
+	wantWords(t, changing.stderr.String(), "until it is restarted")
+}
+
+func TestADonorsSavedPortDoesNotMoveTheHost(t *testing.T) {
+	t.Parallel()
+	operator, addr, _ := newHost(t)
+	other, err := loopback.FreeAddr()
+	check(t, err)
+	operator.run("config", "listen", other)
+	if host := operator.daemon("host"); !strings.HasSuffix(addr, fmt.Sprint(":", host.Port)) {
+		t.Errorf("the tracker of %s listens on port %d", addr, host.Port)
+	}
+}
+
+func TestAHostThatHasLostItsTrackersKeyKeepsItsPorts(t *testing.T) {
+	t.Parallel()
+	operator, _, newcomerChats := newHost(t)
+	check(t, os.RemoveAll(filepath.Join(operator.data, "tracker")))
+	wantWords(t, health(t, operator.daemon("host")), "trackers --add")
+	newcomerChats()
+}
+
+func TestShareDoesNotWaitForItsDownloadToBePacked(t *testing.T) {
+	t.Parallel()
+	operator, _, _ := newHost(t)
+	// The archive is a pipe that nobody reads, so packing never ends.
+	check(t, os.Mkdir(filepath.Join(operator.data, "release"), 0o700))
+	archive := fmt.Sprintf("kestrel-%s-%s.tar.gz", runtime.GOOS, runtime.GOARCH)
+	check(t, syscall.Mkfifo(filepath.Join(operator.data, "release", archive), 0o600))
+	wantWords(t, operator.begin("share").firstLine(), "http://")
+}
+
+func TestARunningNodeFollowsANewInvite(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	friend := s.volunteer()
+	friend.daemon("serve")
+	friend.run("list")
+	moved, err := loopback.FreeAddr()
+	check(t, err)
+	s.seed.kill()
+	s.tracker.kill()
+	s.operator.run("trackers", "--add", fmt.Sprintf("%x@%s", s.tracker.ID[:], moved))
+	s.operator.daemon("host", "--new-swarm")
+	invite := strings.TrimSpace(s.operator.run("invite"))
+	eventually(t, "the tracker has the catalogue", func() bool { return s.operator.begin("join", invite).wait() == 0 })
+	friend.begin("run", "--max-tokens", fmt.Sprint(tokens), invite, model, prompt).wantReply(s.want)
+}
+
+// The packaged unit takes its settings from a file that commands cannot write.
+func TestSavedSettingsComeBeforeAPackagedUnits(t *testing.T) {
+	t.Parallel()
+	unit, err := os.ReadFile("../packaging/kestrel@.service")
+	check(t, err)
+	wantWords(t, string(unit), "--defaults /etc/kestrel/%i.toml")
+	m := newSwarm(t).volunteer()
+	donate := []string{"donate", "--defaults", writeFile(t, []byte("disk = '10MB'\nmax-upload = '1MB/s'\n"))}
+	m.run("config", "max-upload", "2MB/s")
+	donor := m.daemon(donate...)
+	wantWords(t, m.run("config"), "10MB", "2MB/s")
+
+	m.run("leave", "--force")
+	donor.wait()
+	again := m.begin(donate...)
+	again.succeed()
+	wantWords(t, again.stderr.String(), "has left")
+}
