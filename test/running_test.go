@@ -46,7 +46,7 @@ func TestASettingThatChangesAReplyIsNotIgnored(t *testing.T) {
 	m.beginChat("--context", "1024").fail("--context can change a reply")
 	m.env = append(m.env, "KESTREL_CONTEXT=1024")
 	m.beginChat().fail("--context can change a reply")
-	m.beginChat("--context", "512").succeed()
+	m.beginChat("--context", "512", "--gpu-layers", "-1").succeed()
 }
 
 func TestPauseSaysThatItWasNotHeard(t *testing.T) {

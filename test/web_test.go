@@ -7,13 +7,18 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"net"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
@@ -191,11 +196,40 @@ func loopbackCertificate(t *testing.T) (certificate, key string) {
 	return write("CERTIFICATE", lender.Certificate().Raw), write("PRIVATE KEY", keyBytes)
 }
 
+// dripper sends 10 kbit/s over all the responses that share its lock.
+type dripper struct {
+	http.ResponseWriter
+	link *sync.Mutex
+}
+
+func (d dripper) Write(p []byte) (n int, err error) {
+	for part := range slices.Chunk(p, 1000) {
+		d.link.Lock()
+		time.Sleep(time.Duration(len(part)) * time.Second / 1250)
+		d.link.Unlock()
+		if _, err := d.ResponseWriter.Write(part); err != nil {
+			return n, err
+		}
+		n += len(part)
+		http.NewResponseController(d.ResponseWriter).Flush()
+	}
+	return n, nil
+}
+
 // Until a slice is whole, nothing shows that its chunks are not a liar's, who could send them for hours.
 func TestUnverifiedChunksDoNotKeepAChatWaiting(t *testing.T) {
 	t.Parallel()
 	s := newWebSwarm(t)
-	s.web.restart("limit_rate 1250;") // 10 kbit/s
+	s.web.kill()
+	listener, err := net.Listen("tcp", s.web.addr)
+	check(t, err)
+	lies := make([]byte, len(readFile(t, s.file)))
+	var link sync.Mutex
+	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.ServeContent(dripper{w, &link}, r, "tiny.gguf", time.Time{}, bytes.NewReader(lies))
+	})}
+	go server.Serve(listener)
+	defer server.Close()
 	s.volunteer().begin("run", "--patience", "3s", model, prompt).fail("no reachable holder", "no whole slice")
 }
 

@@ -27,7 +27,7 @@ const (
 // are kept only in memory.
 //
 // PUT starts a reply from the body of a chat completion, and streams it. GET streams it again from its start, and DELETE
-// ends it.
+// ends it. With ?whole=1, GET answers 202 at once if the reply has not ended, since a browser has few connections to spare.
 type replies struct {
 	api http.Handler
 
@@ -111,7 +111,19 @@ func (s *replies) follow(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "The reply was cut off, because Kestrel was restarted or this page was away for too long.", http.StatusNotFound)
 		return
 	}
+	if r.FormValue("whole") != "" && !found.isDone() {
+		w.WriteHeader(http.StatusAccepted)
+		return
+	}
 	found.copyTo(r.Context(), w)
+}
+
+// isDone reports whether the reply has ended. Asking counts as reading it, so the reply is kept for longer.
+func (r *reply) isDone() bool {
+	r.addFollowers(0)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.done
 }
 
 func (s *replies) forget(id string) {

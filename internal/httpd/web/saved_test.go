@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -36,8 +37,9 @@ func pageThatReplies(t *testing.T, reply func(model, prompt string, out chatter.
 
 // another opens the same page in another tab of the same browser.
 func (p tab) another() tab {
-	ctx, cancel := chromedp.NewContext(p.ctx)
-	p.t.Cleanup(cancel)
+	ctx, closeTab := chromedp.NewContext(p.ctx)
+	p.t.Cleanup(closeTab)
+	defer time.AfterFunc(time.Minute, closeTab).Stop() // This ends the wait for a page that never loads.
 	other := tab{p.t, ctx}
 	other.do(chromedp.Navigate(p.text("location.href")))
 	return other
@@ -137,4 +139,21 @@ func TestAnAbortedReplyDoesNotEndTheProcess(t *testing.T) {
 	for _, method := range []string{http.MethodPut, http.MethodDelete} {
 		mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(method, "/ui/replies/1", nil))
 	}
+}
+
+func TestTabsThatWaitForRepliesLeaveConnectionsForOthers(t *testing.T) {
+	t.Parallel()
+	page := pageThatReplies(t, func(_, _ string, out chatter.Callbacks) error {
+		out.Piece(engine.Piece{Content: "so far"})
+		<-t.Context().Done()
+		return nil
+	})
+	for range 4 {
+		page.await("#send", "matches(':enabled')", "true")
+		page.text(`document.querySelector("#prompt").value = "hello"`)
+		page.click("#send")
+		page.await("#send", "textContent", "Stop")
+		page = page.another()
+	}
+	page.await("#conversations", "children.length", "4")
 }

@@ -32,6 +32,7 @@ const lookback = 64
 
 // turnContext holds hashes of what came before a reply.
 type turnContext struct {
+	model fingerprint
 	// system covers the system messages, which chat programs may change between turns.
 	system fingerprint
 	// history covers all the other messages, and last covers only the last of them.
@@ -41,7 +42,7 @@ type turnContext struct {
 // contexts returns what came before each message, and lastly what comes before the next reply.
 func contexts(model string, messages []engine.Message) []turnContext {
 	start := hashOf(model)
-	all := []turnContext{{start, start, start}}
+	all := []turnContext{{start, start, start, start}}
 	for i, m := range messages {
 		next := all[i]
 		text := hashMessage(m)
@@ -82,7 +83,15 @@ func (t turnContext) opening(text string) fingerprint {
 // whole returns the fingerprints that a reply leaves at its end.
 func (t turnContext) whole(reply engine.Message) []fingerprint {
 	text := hashMessage(reply)
-	return []fingerprint{t.exact(text), t.anySystem(text), t.anyHistory(text)}
+	return append([]fingerprint{t.exact(text), t.anySystem(text), t.anyHistory(text)}, t.alone(reply)...)
+}
+
+// alone returns the fingerprint of a reply whose question may have been rewritten, unless the reply is too short to tell.
+func (t turnContext) alone(reply engine.Message) []fingerprint {
+	if len(strings.TrimSpace(reply.Content)) < maxOpeningBytes {
+		return nil
+	}
+	return []fingerprint{hashOf("alone", t.model, hashMessage(reply))}
 }
 
 // A trail records the fingerprints of one reply as it grows. Each is recorded before the client has its text, since the
@@ -143,7 +152,7 @@ func longestOpening(content string) string {
 
 // clues returns the fingerprints that a conversation's replies may have left, the most telling first.
 func clues(model string, messages []engine.Message) []fingerprint {
-	var strong, weak []fingerprint
+	var strong, weak, weakest []fingerprint
 	before := contexts(model, messages)
 	for i, m := range slices.Backward(messages) {
 		if m.Role == "assistant" && len(weak) < lookback {
@@ -154,9 +163,10 @@ func clues(model string, messages []engine.Message) []fingerprint {
 				strong = append(strong, t.opening(longestOpening(m.Content)))
 			}
 			weak = append(weak, t.anyHistory(text))
+			weakest = append(weakest, t.alone(m)...)
 		}
 	}
-	return append(strong, weak...)
+	return slices.Concat(strong, weak, weakest)
 }
 
 // hashMessage hashes a message, without what chat programs change: reasoning, the ids of calls, the layout of their

@@ -30,7 +30,7 @@ var errHungUp = errors.New("the client has hung up")
 // answer returns a reply and its version. If stopAfter is positive, the client hangs up after so many pieces.
 func answer(t *testing.T, n *node.Chatter, model string, stopAfter int, messages []engine.Message) (reply, version string) {
 	t.Helper()
-	_, err := n.Chat(t.Context(), model, engine.Request{Messages: messages, MaxTokens: 8}, chatter.Callbacks{
+	_, err := n.Chat(t.Context(), model, engine.Request{Messages: messages, MaxTokens: 16}, chatter.Callbacks{
 		Version: func(v chatter.Version) { version = v.Ref },
 		Piece: func(p engine.Piece) error {
 			reply += p.Content
@@ -100,6 +100,7 @@ func TestAConversationIsRecognisedAfterAStopAnEditOrARestart(t *testing.T) {
 		"stopped in transit":  {talk("stop this", strings.Fields(stopped)[0], "go on"), old},
 		"an edited reply":     {talk("one", first, "two", "something else", "go on"), old},
 		"a trimmed history":   {talk("two", second, "go on"), old},
+		"a reworded question": {talk("1", first, "go on"), old},
 		"a new system prompt": {append([]engine.Message{{Role: "system", Content: "It is noon."}}, talk("one", first, "go on")...), old},
 		"the other one":       {talk("one", others, "go on"), newest},
 		"a made-up label":     {talk("one", first[:2], "go on"), newest},

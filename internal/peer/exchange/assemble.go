@@ -75,7 +75,10 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 			a = &assembly{Assembly: webseed.NewAssembly(l.model.Slice(c.Slice))}
 			x.assemblies[m.Ref] = a
 		}
-		ticks := x.ticksForWebSlice(l.model.SliceBytes(c.Slice))
+		ticks := 0
+		if l.server.mismatches == 0 {
+			ticks = x.ticksForWebSlice(l.model.SliceBytes(c.Slice))
+		}
 		x.extendDeadlines(m.Ref, func(p *patience) { p.webSliceComing(ticks) })
 		a.from = l
 		a.have = a.have.Union(m.Set())

@@ -64,6 +64,15 @@ func (x *Exchange) ticksForWebSlice(bytes int) int {
 	return int(float64(bytes) / bytesPerS / x.cfg.Patience.Seconds() * patienceTicks)
 }
 
+// endWebExtensions takes back the time that fetches were given for a model's web server, once that has sent wrong bytes.
+func (x *Exchange) endWebExtensions(model manifest.ModelID) {
+	for ref := range x.waiting {
+		if ref.Model == model {
+			x.extendDeadlines(ref, func(p *patience) { p.webTicks = 0 })
+		}
+	}
+}
+
 func (p *patience) seedBusy() {
 	if p.sinceChunk < busyTicks {
 		p.sinceProgress = 0

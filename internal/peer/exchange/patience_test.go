@@ -95,3 +95,13 @@ func TestWaitingForTheOwnersCapDoesNotUseUpPatience(t *testing.T) {
 		}
 	}
 }
+
+func TestAWebServerThatHasLiedLosesItsExtension(t *testing.T) {
+	var f fetch
+	x := &Exchange{waiting: map[manifest.Ref][]*fetch{{}: {&f}}}
+	f.patience.webSliceComing(80)
+	x.endWebExtensions(manifest.Ref{}.Model)
+	if got := ticksUntilExhausted(&f.patience, f.patience.unverifiedCame); got != patienceTicks+1 {
+		t.Errorf("the liar was given %d ticks", got)
+	}
+}

@@ -225,6 +225,7 @@ func (l *webLink) Failed(slice int, chunks manifest.ChunkSet, err error) {
 func (l *webLink) sentWrongBytes(ref manifest.Ref, err error) {
 	s := l.server
 	l.x.discardAssemblies(l.model.ID())
+	l.x.endWebExtensions(l.model.ID())
 	if s.link != l {
 		return
 	}

@@ -57,7 +57,9 @@ async function collectReply(id, { replyId, ...unfinished }) {
   const turn = { ...unfinished, content: "", reasoning: "", error: undefined, earlier: undefined };
   collecting.add(replyId);
   try {
-    for await (const chunk of chunks(await ask(`ui/replies/${replyId}`))) absorb(turn, chunk);
+    let response;
+    while ((response = await ask(`ui/replies/${replyId}?whole=1`)).status === 202) await new Promise((go) => setTimeout(go, 1000));
+    for await (const chunk of chunks(response)) absorb(turn, chunk);
     const conversation = conversations.load(id);
     if (!conversation) return;
     conversation.turns = conversation.turns.map((saved) => (saved.replyId === replyId ? turn : saved));
