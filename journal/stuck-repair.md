@@ -24,5 +24,5 @@ The search for room was a heuristic that was treated as complete. It could miss 
 **The fix.** The heuristic stays, since it picks the cheapest evictions and is quick. When it fails for a slice below the floor, the planner goes through the donors' holdings, each donor
 at most twice a round, and misses nothing. In the last case it clears a place on one of the slice's own holders, which then takes some other slice off a donor that can hold the needy one.
 
-**What is left.** Every swarm that stays short has a donor behind symmetric NAT. Such a donor can examine only dialable witnesses, and only dialable donors can examine it, so surplus
-copies there may be impossible to prove. The test requires the floor of every other swarm. A tracker now warns when what a model lacks has not shrunk for a minute, and every five minutes after that.
+**What was left.** Every swarm that stayed short had a donor behind symmetric NAT, which could examine only dialable witnesses. Witnesses are now [reached through a tracker's relay](bugs/9.1-repair-sticks-behind-symmetric-nat.md)
+as a last resort, and the test requires the floor of every swarm. A tracker now warns when what a model lacks has not shrunk for a minute, and every five minutes after that.

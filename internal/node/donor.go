@@ -3,11 +3,13 @@ package node
 import (
 	"context"
 	"errors"
+	"path/filepath"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -42,6 +44,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		d := &Donor{Volunteer: v}
 		d.donor = donor.New(donor.Config{
 			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v}, Log: n.log,
+			AgesFile:     filepath.Join(n.swarmDir, swarmdir.Ages),
 			OfOtherSwarm: v.inventory.OfOtherSwarm,
 		})
 		n.run("donor", d.donor.Run)

@@ -103,3 +103,25 @@ func (s *Store) Verify(hash manifest.Hash) error {
 func Inconclusive(err error) bool {
 	return err != nil && !errors.Is(err, ErrRotten) && !errors.Is(err, ErrMissing)
 }
+
+// WatchFiles looks at the name and time of every slice's file once in each period, until ctx ends,
+// and verifies those that have gone or been written to. That reads no weights from a sound disk.
+func (s *Store) WatchFiles(ctx context.Context, period time.Duration) {
+	var last map[manifest.Hash]time.Time
+	for {
+		written := make(map[manifest.Hash]time.Time, len(last))
+		for _, hash := range s.List() {
+			at, err := s.Modified(hash)
+			before, seen := last[hash]
+			suspect := err != nil || (seen && !at.Equal(before))
+			if suspect && Inconclusive(s.Verify(hash)) {
+				at = before // The file is looked at again next time.
+			}
+			written[hash] = at
+		}
+		last = written
+		if !ctxtime.Sleep(ctx, period) {
+			return
+		}
+	}
+}

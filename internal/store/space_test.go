@@ -123,3 +123,23 @@ func TestOriginServesButDoesNotVouchForADeletedOrReplacedFile(t *testing.T) {
 		t.Errorf("with the file back, %d slices count as damaged", o.Damaged())
 	}
 }
+
+func TestFilesThatVanishOrAreOverwrittenAreNoticedWithoutBeingAskedFor(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s := openDir(t, dir, Options{})
+		gone, overwritten, sound := newSample(1), newSample(2), newSample(3)
+		mustAdd(t, s, gone, overwritten, sound)
+		go s.WatchFiles(t.Context(), time.Second)
+		synctest.Wait()
+
+		want(t, os.Remove(FileOf(dir, gone.Slice).Path), nil)
+		path := FileOf(dir, overwritten.Slice).Path
+		want(t, os.WriteFile(path, make([]byte, 2*sampleBytes), 0o600), nil)
+		want(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)), nil) // A file's clock is too coarse to show a write so soon after the last.
+		time.Sleep(2 * time.Second)
+		if held := s.List(); len(held) != 1 || held[0] != sound.Hash {
+			t.Errorf("the store lists %d slices, and has one", len(held))
+		}
+	})
+}

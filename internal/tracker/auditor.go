@@ -31,6 +31,8 @@ const (
 	// firstWait is how long a suspect waits for its next audit. The wait doubles with each failure.
 	firstWait = 10 * time.Second
 	maxWait   = time.Hour
+	// forgivingRun is how many passes in a row undo one failure's doubling of the wait. They take about as long as maxWait.
+	forgivingRun = 30
 
 	// maxUnanswered is how many unanswered audits in a row make a peer a suspect. Passing as many clears it.
 	maxUnanswered = 3
@@ -71,8 +73,10 @@ type record struct {
 	urgent bool
 	// passesNeeded is how many more audits the peer must pass to stop being a suspect.
 	passesNeeded int
-	// failures counts all the audits that the peer has failed.
+	// failures counts the audits that the peer has failed, less one for each forgivingRun that it has passed in a row.
 	failures int
+	// passes counts the audits that the peer has passed since it last failed one.
+	passes int
 	// unanswered counts the audits in a row that the peer has not answered.
 	unanswered int
 	// void counts the peer's audits that proved nothing either way, since the last one that it passed.
@@ -211,6 +215,10 @@ func (a *auditor) conclude(id wire.PeerID, donor bool, v auditOutcome, now time.
 		r.void++
 	case passed:
 		r.void = 0
+		r.passes++
+		if r.passes%forgivingRun == 0 {
+			r.failures = max(r.failures-1, 0)
+		}
 		r.passesNeeded = max(r.passesNeeded-1, 0)
 		r.unanswered = 0
 		wait = clearingGap
@@ -230,6 +238,7 @@ func (a *auditor) conclude(id wire.PeerID, donor bool, v auditOutcome, now time.
 		r.passesNeeded = clearingRun
 		wait = backOff(r.failures)
 		r.failures++
+		r.passes = 0
 	}
 	r.due = now.Add(wait)
 }

@@ -153,3 +153,16 @@ func TestDonorThatLacksATenthIsCaughtInTime(t *testing.T) {
 		t.Errorf("%d of %d were not caught in time", late, donors)
 	}
 }
+
+func TestFailuresLongAgoDoNotLengthenTheWait(t *testing.T) {
+	a := newAudited()
+	for range 20 {
+		a.next(failed)
+		if wait := a.records[a.peer.ID].due.Sub(a.now); wait != firstWait {
+			t.Fatalf("a donor that fails once in an hour waits %v", wait)
+		}
+		for range forgivingRun {
+			a.next(passed)
+		}
+	}
+}

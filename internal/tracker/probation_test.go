@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
@@ -218,4 +219,29 @@ func TestSilentNamesDoNotKeepANewcomerFromItsAudit(t *testing.T) {
 			t.Errorf("the newcomer is not among those audited: %v", audited)
 		}
 	})
+}
+
+func TestAnEnrolledLiarIsNotCounted(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	m := s.Publish("m", 5)
+	tr := s.Trackers[0].Tracker
+	liar := s.Enrolled("liar", 3)
+	s.Await("the liar has saved its voucher", func() bool {
+		_, err := os.Stat(filepath.Join(liar.Dir, "voucher"))
+		return err == nil
+	})
+	liar.Stop()
+	if err := os.RemoveAll(liar.SlicesDir()); err != nil {
+		t.Fatal(err)
+	}
+	liar.Disguise = func(store.Reader) store.Reader { return s.Seed.Holdings }
+	liar.Start()
+	s.Await("the liar is counted or suspected", func() bool { return slices.Min(tr.Copies(m.ID())) > 0 || tr.Status().Suspects > 0 })
+
+	var err error
+	if tr.Status().Suspects == 0 {
+		err = fmt.Errorf("a donor with %d slices counts as a copy of all %d", len(liar.Store.List()), m.Len())
+	}
+	knownbug.Shows(t, "9.5-enrolled-liar-is-one-false-copy", err)
 }

@@ -18,7 +18,9 @@ type holding struct {
 	// sound holds the digest of each intact slice that was on the disk at the last look, by name.
 	sound map[string]string
 	// lastSeen holds when each slice was last seen intact on the disk, and so could have been reported to a tracker.
-	lastSeen   map[string]time.Time
+	lastSeen map[string]time.Time
+	// deleted holds the slices that the node has given up of its own accord, and has not had again since.
+	deleted    map[string]bool
 	forged     map[string]bool
 	tamperings int
 	// dead means that the node is dead or banned, so that its copies do not count.
@@ -48,21 +50,34 @@ func (s *swarm) look() {
 		for name := range h.sound {
 			if found[name] == "" && m.role == donor && tamperings == h.tamperings {
 				lost[m] = append(lost[m], name)
+				h.deleted[name] = true
 			}
 		}
 		for name := range found {
 			h.lastSeen[name] = time.Now()
+			delete(h.deleted, name)
 		}
 		h.sound = found
 		h.tamperings = tamperings
 	}
 	for m, names := range lost {
 		for _, name := range names {
-			// Those who proved their copies may have lost them since, to a fault.
-			others := s.holders(func(other *machine, h *holding) bool { return other != m && h.hadLately(name, s.slack) })
-			s.record.add(event{Node: m.name, Deletion: &deletion{Slice: name, Others: others, Shrinking: s.census.holdings[m].shrinking}})
+			s.record.add(event{Node: m.name, Deletion: &deletion{Slice: name, Others: s.otherHolders(m, name), Shrinking: s.census.holdings[m].shrinking}})
 		}
 	}
+}
+
+// otherHolders counts the donors whose copies may have justified a slice's deletion. They may have lost them since to a fault, or
+// shed them. But one that has deleted its own counts only if some donor has not. The caller holds the census's lock.
+func (s *swarm) otherHolders(deleter *machine, slice string) int {
+	kept := s.holders(func(_ *machine, h *holding) bool { return h.hadLately(slice, s.slack) && !h.deleted[slice] })
+	if kept == 0 {
+		return 0
+	}
+	return kept + s.holders(func(m *machine, h *holding) bool {
+		shed := h.deleted[slice] && h.shrinking
+		return m != deleter && shed && h.hadLately(slice, s.slack)
+	})
 }
 
 // update changes what the census knows of a volunteer.

@@ -250,6 +250,9 @@ func (v *verdict) claim(e event) {
 	if c.AtMost != nil && exceeds(c.Counted, c.AtMost) {
 		v.breaks(copies, e, "it counted %v slices by copies, and the disks allow %v", c.Counted, c.AtMost)
 	}
+	if len(c.Overcounted) > 0 {
+		v.breaks(copies, e, "it counted too many copies of %v", c.Overcounted)
+	}
 	if least(c.Counted) < c.AtLeast {
 		v.breaks(survives, e, "it said that it had caught up, but counted %v slices by copies", c.Counted)
 	}

@@ -82,6 +82,7 @@ func TestJudge(t *testing.T) {
 		"shrinking by a last copy":     {[]event{{Deletion: &deletion{Shrinking: true}}}, []promise{copies}},
 		"a modest count":               {record: []event{{Claim: &claim{Counted: []int{0, 2}, AtMost: []int{0, 1, 1}}}}},
 		"a count with a copy too many": {[]event{{Claim: &claim{Counted: []int{1, 0, 1}, AtMost: []int{0, 2}}}}, []promise{copies}},
+		"a count of the wrong slice":   {[]event{{Claim: &claim{Counted: []int{0, 1, 1}, AtMost: []int{0, 1, 1}, Overcounted: []string{"x"}}}}, []promise{copies}},
 		"ready too soon":               {[]event{{Claim: &claim{Counted: []int{1, 0, 0, 5}, AtLeast: 3}}}, []promise{survives}},
 		"a rash deletion":              {[]event{{Deletion: &deletion{Others: 2}}}, []promise{copies}},
 		"an intact disk":               {record: []event{genuine, listed, {Disk: &disk{Slices: map[string]string{"x": "1"}}}}},

@@ -3,10 +3,16 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 )
 
 const realModel = "real"
@@ -19,7 +25,7 @@ type model struct {
 	chatterCount      int
 	draw              func(*rand.Rand) *turn
 
-	// slices lists the file names of the model's slices.
+	// slices lists the file names of the model's slices. The main model's are in its manifest's order.
 	slices []string
 }
 
@@ -78,4 +84,25 @@ func (s *swarm) learn(m *model) {
 	if m == s.main && len(m.slices) != modelBytes/sliceBytes {
 		s.abort(fmt.Errorf("importing the model gave %d slices, which is not the number that it was generated with", len(m.slices)))
 	}
+	if m == s.main {
+		s.must(sortAsInManifest(m.slices, importer.nodeDir))
+	}
+}
+
+// sortAsInManifest sorts the names of a model's slices by their numbers. A manifest ends with its slices' hashes, in that order.
+func sortAsInManifest(names []string, nodeDir string) error {
+	place := func(manifest []byte, name string) int {
+		digits, _, _ := strings.Cut(name, "-")
+		hash, _ := hex.DecodeString(digits) // A slice's name begins with its hash.
+		return bytes.Index(manifest, hash)
+	}
+	paths, err := filepath.Glob(filepath.Join(nodeDir, "swarms", "*", "library", "*.manifest"))
+	for _, path := range paths {
+		manifest, err := os.ReadFile(path)
+		if err == nil && !slices.ContainsFunc(names, func(name string) bool { return place(manifest, name) < 0 }) {
+			slices.SortFunc(names, func(a, b string) int { return place(manifest, a) - place(manifest, b) })
+			return nil
+		}
+	}
+	return cmp.Or(err, errors.New("no manifest lists the main model's slices"))
 }

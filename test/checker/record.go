@@ -108,6 +108,8 @@ type claim struct {
 	Counted []int `json:"counted"`
 	// AtMost is the highest count that the disks allow: it includes every copy that the tracker could still believe in.
 	AtMost []int `json:"at_most,omitempty"`
+	// Overcounted lists the slices of which the tracker counts more copies than it could still believe in.
+	Overcounted []string `json:"overcounted,omitempty"`
 	// AtLeast is how many copies of each slice the tracker must know of, if it says that it has caught up.
 	AtLeast int `json:"at_least,omitempty"`
 }

@@ -124,7 +124,7 @@ func storm(ctx context.Context, o *options, recordPath string) (err error) {
 func (s *swarm) run() {
 	s.census.holdings = map[*machine]*holding{}
 	for _, m := range slices.Concat(s.donors, s.chatters) {
-		s.census.holdings[m] = &holding{lastSeen: map[string]time.Time{}, forged: map[string]bool{}}
+		s.census.holdings[m] = &holding{lastSeen: map[string]time.Time{}, deleted: map[string]bool{}, forged: map[string]bool{}}
 	}
 	s.launch()
 

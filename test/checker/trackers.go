@@ -11,6 +11,7 @@ import (
 // status is the part of `kestrel status --json` that is checked.
 type status struct {
 	Ready          bool
+	Suspects       int
 	CatalogVersion int64 `json:"catalog_version"`
 	Versions       []struct {
 		Role     string
@@ -19,6 +20,8 @@ type status struct {
 	Models []struct {
 		Name     string
 		ByCopies []int `json:"by_copies"`
+		AtRisk   int   `json:"at_risk"`
+		Risks    []struct{ Index, Copies int }
 	}
 }
 
@@ -41,6 +44,30 @@ func (st status) counted() []int {
 	return nil
 }
 
+// overcounted returns the main model's slices of which a tracker counts more copies than there are, up to the floor. A tracker names
+// the slices that it finds short of that, so it counts three of any other, unless it had too many to name.
+func (s *swarm) overcounted(st status, has func(m *machine, h *holding, slice string) bool) (names []string) {
+	for _, m := range st.Models {
+		if m.Name != mainModel || !st.Ready {
+			continue
+		}
+		counted := map[int]int{}
+		for _, risk := range m.Risks {
+			counted[risk.Index] = risk.Copies
+		}
+		for i, name := range s.main.slices {
+			n, named := counted[i]
+			if !named && len(m.Risks) == m.AtRisk {
+				n = copyFloor
+			}
+			if n > least(s.byCopies([]string{name}, has)) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
 // watch records the trackers' counts of copies beside what the disks really hold, all through the storm. A tracker may
 // believe in a copy until it has
 // had time to notice its loss, and in a boaster until it has audited it.
@@ -58,7 +85,8 @@ func (s *swarm) watch(ctx context.Context) {
 			st := s.ask(i)
 			s.look()
 			if st.counted() != nil && m.calmFor(grace) {
-				s.record.add(event{Node: m.name, Began: began, Claim: &claim{Counted: st.counted(), AtMost: s.byCopies(s.main.slices, credible)}})
+				c := &claim{Counted: st.counted(), AtMost: s.byCopies(s.main.slices, credible), Overcounted: s.overcounted(st, credible)}
+				s.record.add(event{Node: m.name, Began: began, Claim: c})
 			}
 		}
 		s.look()

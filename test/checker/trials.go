@@ -32,11 +32,12 @@ func (s *swarm) atFloor() bool {
 }
 
 // countsTruly reports whether a tracker counts every copy of an honest donor, and none that is not on a live donor's disk.
-// The first, whose orders the donors follow, must count three of everything. Another may have unmasked more liars.
+// It must count three of everything, unless it has unmasked more liars than the first, whose orders the donors follow.
 func (s *swarm) countsTruly(tracker int) bool {
 	st := s.ask(tracker)
+	knowsOfMoreLiars := tracker > 0 && st.Suspects > s.ask(0).Suspects
 	s.look()
-	return st.Ready && (tracker > 0 || least(st.counted()) >= copyFloor) &&
+	return st.Ready && (knowsOfMoreLiars || least(st.counted()) >= copyFloor) && len(s.overcounted(st, onDisk)) == 0 &&
 		!exceeds(s.byCopies(s.main.slices, onHonestDisk), st.counted()) && !exceeds(st.counted(), s.byCopies(s.main.slices, onDisk))
 }
 

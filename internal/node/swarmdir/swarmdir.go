@@ -6,6 +6,7 @@
 //	swarms/KEY/library/     the catalogue and the manifests
 //	swarms/KEY/peers.json   the peers to try when no tracker answers
 //	swarms/KEY/voucher      a tracker's signed statement that the donor has passed probation
+//	swarms/KEY/ages.json    how long a donor has kept each retired model
 //	swarms/KEY/idle.json    what is being fetched in the background
 //	swarms/KEY/replies/     fingerprints of replies, by which a conversation keeps its version of a model
 //
@@ -35,6 +36,7 @@ const (
 	Peers   = "peers.json"
 	Voucher = "voucher"
 	Idle    = "idle.json"
+	Ages    = "ages.json"
 	Replies = "replies"
 )
 
@@ -42,7 +44,7 @@ const swarmsDir = "swarms"
 
 // OwnsName reports whether a file or folder with this name, in a node's folder, holds what the node knows of its swarms.
 func OwnsName(name string) bool {
-	return slices.Contains([]string{swarmsDir, Library, Peers, Voucher, Idle}, name)
+	return slices.Contains([]string{swarmsDir, Library, Peers, Voucher, Idle, Ages}, name)
 }
 
 // Claim returns a swarm's folder. It first moves any files that an earlier version of Kestrel left in nodeDir itself.

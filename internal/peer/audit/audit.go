@@ -74,7 +74,8 @@ func challenge(ctx context.Context, host *network.Host, claim Claim, whole bool,
 	patience := cmp.Or(claim.Patience, Timeout)
 	impatience := time.AfterFunc(patience, cancel)
 	defer impatience.Stop()
-	conn, err := host.Dial(ctx, claim.Peer, network.Proof, network.DialOptions{})
+	// A witness may be reachable only through a tracker's relay, which costs little, since a proof is small.
+	conn, err := host.Dial(ctx, claim.Peer, network.Proof, network.DialOptions{AllowRelay: whole})
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ type Config struct {
 	// OfOtherSwarm, if it is set, reports whether a slice was donated to another swarm.
 	// No witness can be found for such a slice here, so it is deleted only if the owner forces that.
 	OfOtherSwarm func(manifest.Hash) bool
+	// AgesFile is where the donor saves how long it has kept each retired model. If it is empty, the time starts afresh at each start.
+	AgesFile string
 }
 
 // Donor carries out a tracker's orders.
@@ -48,6 +50,7 @@ type Donor struct {
 	cfg      Config
 	started  time.Time
 	verifier *verifier
+	ages     *ages
 	// released is signalled when the tracker says that a leaving donor's slices are safe elsewhere.
 	released chan struct{}
 	// examine is a lock that is held while other donors prove their copies of a slice that this donor is to delete, so that
@@ -82,6 +85,7 @@ func New(cfg Config) *Donor {
 		cfg:      cfg,
 		started:  time.Now(),
 		verifier: newVerifier(cfg.Store, cfg.Log),
+		ages:     loadAges(cfg.AgesFile),
 		released: make(chan struct{}, 1),
 		busy:     make(map[manifest.Ref]bool),
 		stopWork: func() {},
@@ -119,6 +123,7 @@ func (d *Donor) Run(ctx context.Context) error {
 	running.Go(func() { d.followCatalog(ctx) })
 	running.Go(func() { d.keepWithinCap(ctx) })
 	running.Go(func() { d.cfg.Store.Scrub(work, scrubPeriod) })
+	running.Go(func() { d.cfg.Store.WatchFiles(work, watchPeriod) })
 	running.Go(func() { d.verifier.readAsked(work) })
 	for {
 		select {

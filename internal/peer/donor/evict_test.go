@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -89,10 +90,18 @@ func TestSilentWitnessIsPassedOver(t *testing.T) {
 	_, m, donors := full(t, 5)
 	r := ranked(m.Slice(0), donors)
 	var asked atomic.Int32
+	arrived := make(chan struct{})
+	noteArrival := sync.OnceFunc(func() { close(arrived) })
+	defer noteArrival()
+	// The fourth witness waits until the first has been asked, however slow the machine is.
+	keeper := func() bool { <-arrived; return true }
+	none := func(manifest.Hash) bool { return false }
+	audit.Serve(r[3].Host, r[3].Metadata, r[3].Holdings, audit.Node{Keeper: keeper, Checking: func() bool { return false }, Deleting: none, Dropped: none})
 	r[0].Host.Handle(network.Proof, func(conn network.Conn) {
 		defer conn.Close()
 		if conn.Remote() == r[4].ID { // Only the evicting donor counts, since the tracker's last audit may still be on its way.
 			asked.Add(1)
+			noteArrival()
 		}
 		io.Copy(io.Discard, conn)
 	})
@@ -137,4 +146,20 @@ func TestEveryoneEvictingAtOnceLeavesTheFloor(t *testing.T) {
 			t.Errorf("slice %d has %d copies left", i, len(left))
 		}
 	}
+}
+
+func TestAWitnessThatCannotBeDialledIsReachedThroughATracker(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	donors := s.Donors(2, 50)
+	m := s.Publish("m", 5)
+	s.AwaitRest(s.Trackers[0], 2, 1)
+	donors[0].Stop()
+	donors[0].CutFrom = donors[1].ID
+	donors[0].Start()
+	claim := audit.Claim{Peer: donors[1].Host.Self(), Samples: []audit.Sample{{Ref: m.Ref(0), Slice: m.Slice(0)}}, Keeper: true}
+	s.Await("the witness has proved its copy", func() bool {
+		testimony, _ := donor.ExamineWitness(donors[0].Donor, t.Context(), claim)
+		return len(testimony.Proved) == 1
+	})
 }

@@ -1,6 +1,7 @@
 package donor
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -44,6 +45,7 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 	meta := d.cfg.Metadata
 	changed := meta.Changed()
 	done = meta.Catalog().Version > 0 && len(meta.Missing()) == 0 && d.cfg.Trackers.Current()
+	retiredAt := d.ages.update(meta.Retired())
 	for _, hash := range d.cfg.Store.List() {
 		listed := len(meta.Refs(hash)) > 0
 		select {
@@ -58,7 +60,7 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 		case d.vacating.Load() && d.retired(hash):
 			d.retiredDeleted.Add(1)
 			d.cfg.Store.Remove(hash)
-		case now.Sub(d.obsoleteSince(hash)) < KeepObsolete:
+		case now.Sub(d.obsoleteSince(hash, retiredAt)) < KeepObsolete:
 			d.cfg.Store.SetObsolete(hash, true)
 		default:
 			d.cfg.Store.Remove(hash)
@@ -86,10 +88,10 @@ func (d *Donor) ofOtherSwarm(hash manifest.Hash) bool {
 }
 
 // obsoleteSince returns when the last model that had a slice was retired. If that model's manifest has been lost, it returns when this donor started.
-func (d *Donor) obsoleteSince(hash manifest.Hash) time.Time {
+func (d *Donor) obsoleteSince(hash manifest.Hash, retiredAt map[manifest.Hash]time.Time) time.Time {
 	for _, r := range d.cfg.Metadata.Retired() {
 		if r.Contains(hash) {
-			return r.Since
+			return cmp.Or(retiredAt[r.Hash()], time.Now())
 		}
 	}
 	return d.started

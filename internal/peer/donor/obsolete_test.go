@@ -1,6 +1,9 @@
 package donor_test
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -107,5 +110,28 @@ func TestWhatWasDonatedToAnotherSwarmIsNotDeletedForRoom(t *testing.T) {
 	donor.TrimObsolete(moved)
 	if held := len(slices.List()); held != old.Len() {
 		t.Errorf("it holds %d of the other swarm's %d slices", held, old.Len())
+	}
+}
+
+func TestAWrongClockDoesNotSkipARetiredModelsWeek(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	d := s.Donors(1, 50)[0]
+	old := s.Publish("old", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	withdraw(t, s, d, "old")
+
+	// The last run's clock said 1970.
+	for _, c := range []struct {
+		age  time.Duration
+		want int
+	}{{time.Hour, old.Len()}, {donor.KeepObsolete - time.Hour, 0}} {
+		path := filepath.Join(t.TempDir(), "ages.json")
+		must(t, os.WriteFile(path, fmt.Appendf(nil, `{"at": "1970-01-01T00:00:00Z", "ages_ns": {"%v": %d}}`, old.Hash(), c.age), 0o600))
+		restarted := donor.New(donor.Config{Host: d.Host, Trackers: d.TrackerClient, Metadata: d.Metadata, Store: d.Store, AgesFile: path})
+		s.Await("it has swept", func() bool { return donor.Sweep(restarted, time.Now()) })
+		if held := len(d.Store.List()); held != c.want {
+			t.Errorf("having kept the model for %v, it holds %d slices, want %d", c.age, held, c.want)
+		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 // Damage on a disk is found only by reading, and reading costs the owner something. So a donor reads
 //
 //   - every slice, slowly, about once in each scrubPeriod (store.Scrub);
+//   - a slice whose file has gone or been written to, which it looks for in each watchPeriod;
 //   - the slices that a tracker names because they have lost a copy elsewhere;
 //   - every slice when it has failed an audit;
 //   - every slice when it finds a damaged one, since a disk seldom spoils just one.
@@ -24,6 +25,7 @@ import (
 // whole disk read askedBurst times in a burst, and after that once in each askedPeriod.
 const (
 	scrubPeriod = 7 * 24 * time.Hour
+	watchPeriod = 20 * time.Second
 	askedPeriod = time.Hour
 	askedBurst  = 3
 )

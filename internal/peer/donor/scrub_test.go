@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
@@ -81,7 +82,10 @@ func rotAll(t *testing.T, dir string) {
 	files, err := store.Survey(dir)
 	check(t, err)
 	for _, f := range files {
+		info, err := os.Stat(f.Path)
+		check(t, err)
 		check(t, os.Truncate(f.Path, 1))
+		check(t, os.Chtimes(f.Path, time.Time{}, info.ModTime())) // Rot does not change a file's time.
 	}
 }
 
@@ -109,4 +113,23 @@ func check(t *testing.T, err error) {
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func TestSilentRotStopsCountingWithinMinutes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		disk := storeOf(t, dir, 100)
+		go disk.Scrub(t.Context(), week)
+		go disk.WatchFiles(t.Context(), time.Minute)
+		synctest.Wait()
+
+		rotAll(t, dir)
+		time.Sleep(5 * time.Minute)
+		var err error
+		if left := len(disk.List()); left > 0 {
+			err = fmt.Errorf("%d rotten slices still count", left)
+		}
+		knownbug.Shows(t, "9.3-rotten-copy-counts-until-read", err)
+	})
 }

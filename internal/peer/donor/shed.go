@@ -261,9 +261,11 @@ func (d *Donor) chooseVictims(held []holding, excessBytes int64, failures map[wi
 		if excessBytes <= 0 {
 			break
 		}
-		candidates := slices.DeleteFunc(slices.Clone(h.holders), func(s wire.Source) bool {
-			return failures[s.ID] >= witnessChances || !d.cfg.Host.Reaches(s.Peer)
-		})
+		candidates := slices.DeleteFunc(slices.Clone(h.holders), func(s wire.Source) bool { return failures[s.ID] >= witnessChances })
+		needsRelay := func(s wire.Source) bool { return !d.cfg.Host.Reaches(s.Peer) }
+		if direct := slices.DeleteFunc(slices.Clone(candidates), needsRelay); len(direct) > 0 {
+			candidates = direct
+		}
 		// A file that the owner's chats use too stays on the disk when the donor deletes it.
 		freesNothing := onlyForHeadroom && d.cfg.Store.FreeableBytes(h.Slice.Hash) == 0
 		if len(candidates) == 0 || freesNothing {

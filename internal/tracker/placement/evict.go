@@ -47,7 +47,17 @@ func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 		return r.shiftFor(s, class, level)
 	}
 	couldHold := func(t *taker) bool { return mayHold(r.pool, t.Peer, s) }
-	return r.evictAnySurplus(class, couldHold) || r.shiftFor(s, class, level) || r.evictToShift(s, class)
+	anyWay := func() bool {
+		return r.evictAnySurplus(class, couldHold) || r.shiftFor(s, class, level) || r.evictToShift(s, class)
+	}
+	if anyWay() {
+		return true
+	}
+	// Behind symmetric NAT there may be no surplus copy whose witnesses the donor can reach by itself.
+	symmetric := func(t taker) bool { return t.Reach == wire.ReachSymmetric }
+	r.mayRelay = slices.ContainsFunc(r.takers.all, symmetric)
+	defer func() { r.mayRelay = false }()
+	return r.mayRelay && anyWay()
 }
 
 // evictMostSurplus makes room for s by evicting one of the copies that are needed
@@ -83,7 +93,11 @@ func (r *round) evictAnySurplus(class wire.Class, suits func(*taker) bool) bool 
 		return false
 	}
 	start := r.rng.IntN(len(r.takers.all))
-	for _, how := range [...]restriction{keepDialable, anyLegal} {
+	ways := []restriction{keepDialable, anyLegal}
+	if r.mayRelay {
+		ways = []restriction{throughRelay}
+	}
+	for _, how := range ways {
 		for i := range r.takers.all {
 			t := &r.takers.all[(start+i)%len(r.takers.all)]
 			worthSearching := !t.searched[how] && t.slots[lane(class)] > 0 && suits(t)
@@ -105,7 +119,10 @@ type restriction int
 const (
 	// keepDialable forbids evicting a slice's only copy on a donor that can be dialled.
 	keepDialable restriction = iota
+	// anyLegal allows any eviction whose witnesses the donor can reach.
 	anyLegal
+	// throughRelay also allows witnesses that it can reach only through a tracker's relay.
+	throughRelay
 	restrictions
 )
 
@@ -116,14 +133,14 @@ func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 	for s := range t.Holdings() {
 		lastDialable := dialable(t.Peer) && r.pool.Dialable(s) == 1
 		isSurplus := r.pool.Copies(s) > r.floor && !r.pool.Busy(s) && t.Task(s) == nil
-		allowed := how == anyLegal || !lastDialable
+		allowed := how != keepDialable || !lastDialable
 		if isSurplus && allowed {
 			spares = append(spares, s)
 		}
 	}
 	r.rng.Shuffle(len(spares), func(i, j int) { spares[i], spares[j] = spares[j], spares[i] })
 	for _, s := range spares {
-		if witnesses := witnessesFor(r.x, s.Hash(), s.Donors(), t.Peer); len(witnesses) >= wire.Floor {
+		if witnesses := r.witnessesFor(s.Hash(), s.Donors(), t.Peer); len(witnesses) >= wire.Floor {
 			r.order(t, Order{index.Task{Donor: t.Peer, Slice: s, Class: class, Evict: true}, witnesses})
 			return true
 		}
@@ -179,7 +196,7 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 		case dialable(p) && r.pool.Dialable(victim) == 1:
 		case onlyDialable && !dialable(p):
 		default:
-			witnesses := witnessesFor(r.x, victim.Hash(), victim.Donors(), p)
+			witnesses := r.witnessesFor(victim.Hash(), victim.Donors(), p)
 			if !dialable(p) {
 				witnesses = slices.DeleteFunc(witnesses, func(w *index.Peer) bool { return !dialable(w) })
 			}
@@ -224,7 +241,7 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 			continue
 		}
 		holders := append(slices.Clip(other.Donors()), roomy.Peer)
-		if len(witnessesFor(r.x, other.Hash(), holders, full.Peer)) >= wire.Floor {
+		if len(r.witnessesFor(other.Hash(), holders, full.Peer)) >= wire.Floor {
 			r.order(roomy, Order{Task: index.Task{Donor: roomy.Peer, Slice: other, Class: class, Shift: true}})
 			return true
 		}
@@ -238,10 +255,12 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 
 // witnessesFor returns the holders whose copies would let p safely delete its own: counted donors that p can reach and
 // that outrank it. It respects the limit on copies in one network, so any three of them count as three copies.
-func witnessesFor(x *index.Index, hash manifest.Hash, holders []*index.Peer, p *index.Peer) (found []*index.Peer) {
+func (r *round) witnessesFor(hash manifest.Hash, holders []*index.Peer, p *index.Peer) (found []*index.Peer) {
+	x := r.x
 	belowAll := x.Enrols() && !p.Enrolled()
 	for _, w := range holders {
-		if !w.Counted() || !p.Reach.Meets(w.Reach) {
+		reachable := r.mayRelay || p.Reach.Meets(w.Reach)
+		if !w.Counted() || !reachable {
 			continue
 		}
 		if !belowAll && !wire.Outranks(hash, w.ID, p.ID) {

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
@@ -23,7 +22,7 @@ func legalEviction(w *world, short *index.Slice) (donor *index.Peer, victim *ind
 		for s := range p.Holdings() {
 			witnesses := 0
 			for _, other := range s.Donors() {
-				if p.Reach.Meets(other.Reach) && wire.Outranks(s.Hash(), other.ID, p.ID) {
+				if wire.Outranks(s.Hash(), other.ID, p.ID) {
 					witnesses++
 				}
 			}
@@ -33,10 +32,6 @@ func legalEviction(w *world, short *index.Slice) (donor *index.Peer, victim *ind
 		}
 	}
 	return nil, nil
-}
-
-func (w *world) everyoneMeets() bool {
-	return !slices.ContainsFunc(w.Donors(), func(p *index.Peer) bool { return p.Reach == wire.ReachSymmetric })
 }
 
 // Each swarm has some mix of NAT, and fills its disks. Then donors die, which leaves room for 3.0 to 3.5 copies.
@@ -71,9 +66,7 @@ func TestFloorIsReachedWheneverALegalEvictionExists(t *testing.T) {
 		swarm := fmt.Sprintf("seed %d, %d donors, %.0f%% behind NAT, room for %.2f: by copies %v", seed, survivors, 100*walled, copies, w.status(0).ByCopies)
 		if w.status(0).AtRisk > 0 {
 			short++
-			if w.everyoneMeets() {
-				t.Errorf("%s, although all donors can reach each other", swarm)
-			}
+			t.Errorf("%s, although there is room for three copies", swarm)
 		}
 		for _, risk := range w.status(0).Risks {
 			if p, victim := legalEviction(w, w.Slice(m.Ref(int(risk.Index)))); p != nil {

@@ -109,6 +109,8 @@ type round struct {
 	roomless int
 	// keepsAll means that this round may order no eviction.
 	keepsAll bool
+	// mayRelay means that the search for room now allows witnesses that need a tracker's relay.
+	mayRelay bool
 	// waiting means that some order was put off, and will become possible just by waiting.
 	waiting bool
 	// cramped means that copies are being deleted to make room for others.

@@ -50,7 +50,7 @@ func (r *round) shed(t *taker) bool {
 		if mustStay || t.roomBytes+s.Bytes() > reserveBytes(t.Peer) {
 			continue
 		}
-		if witnesses := witnessesFor(r.x, s.Hash(), s.Donors(), t.Peer); len(witnesses) >= wire.Floor {
+		if witnesses := r.witnessesFor(s.Hash(), s.Donors(), t.Peer); len(witnesses) >= wire.Floor {
 			r.order(t, Order{index.Task{Donor: t.Peer, Slice: s, Class: wire.ClassExtra, Evict: true}, witnesses})
 			return true
 		}

@@ -1,0 +1,19 @@
+# A donor's rotten or deleted copy counts until it is read
+
+**Open.** It is fixed for files that are deleted, truncated or overwritten.
+
+**Found by** the measurements of [cheap audits](../cheap-audits.md).
+
+**How it showed.** A few bad files in a large store are seldom sampled by an audit, so they counted until the weekly reading.
+
+**Cause.** Nothing looked at a file between readings.
+
+**Fix.** Every 20 s a donor looks at each file's name and time, and verifies those that have gone or been written to. And no copy is now [deleted on the strength of a rotten one](1.5-witness-with-rotten-files.md).
+
+Rot that leaves a file's time alone can be found only by reading. Finding it within a minute would mean reading the whole disk every minute, so that part cannot be fixed. A donor reads a slice as soon as that loses a copy elsewhere, and everything once a week.
+
+**Meanwhile.** Keep the model's own file. To have a donor read all its slices now, restart it.
+
+**Cost.** One `stat` for each slice, every 20 s.
+
+**Test.** `TestFilesThatVanishOrAreOverwrittenAreNoticedWithoutBeingAskedFor`. `TestSilentRotStopsCountingWithinMinutes` shows the rest, and is expected to fail.
