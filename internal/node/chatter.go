@@ -26,7 +26,6 @@ func StartChatter(ctx context.Context, cfg Config) (*Chatter, error) {
 			Store: v.store, Inventory: v.inventory, Trackers: v.trackers, Exchange: v.exchange, DownloadCap: v.down,
 			Paused: v.Paused, Private: n.cfg.Private, TokenTime: cfg.TokenTime, Llama: cfg.Llama, Log: n.log,
 		})
-		v.trim = c.TrimCache
 		n.own(closerFunc(c.CloseEngines))
 		n.tasks.Go(c.RunHousekeeping)
 		return &Chatter{v, c}, nil

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -17,26 +18,26 @@ type Volunteer struct {
 	*Peer
 	store     *store.Store
 	inventory *inventory.Inventory
-	// trim deletes slices when the cap has been lowered.
-	trim func()
 }
 
 // startVolunteer opens the store of slices, and starts trading them.
 func startVolunteer(n *Node) (*Volunteer, error) {
-	var beforeAdd func(manifest.Hash) error
-	if n.cfg.Private && n.role == wire.Chatter {
-		beforeAdd = readPublicList(n.cfg.DataDir).strike
+	dir := filepath.Join(n.cfg.DataDir, SlicesDir)
+	opts := store.Options{CapBytes: n.cfg.DiskBytes, HeadroomBytes: n.cfg.HeadroomBytes, SiblingDir: n.cfg.siblingSlicesDir(), Log: n.log}
+	if n.role == wire.Chatter {
+		opts.Evict = true
+		opts.CheckCap = func(capBytes int64) error { return chatter.CheckCache(n.cfg.DataDir, dir, capBytes) }
+		if n.cfg.Private {
+			opts.BeforeAdd = readPublicList(n.cfg.DataDir).strike
+		}
 	}
-	slices, err := store.Open(filepath.Join(n.cfg.DataDir, SlicesDir), store.Options{
-		CapBytes: n.cfg.DiskBytes, HeadroomBytes: n.cfg.HeadroomBytes, Evict: n.role == wire.Chatter,
-		SiblingDir: n.cfg.siblingSlicesDir(), BeforeAdd: beforeAdd, Log: n.log,
-	})
+	slices, err := store.Open(dir, opts)
 	if err != nil {
 		return nil, err
 	}
 	n.own(slices)
 	n.tasks.Go(func() { slices.Recover(n.ctx) })
-	v := &Volunteer{Peer: startPeer(n, slices, slices), store: slices, trim: slices.Trim}
+	v := &Volunteer{Peer: startPeer(n, slices, slices), store: slices}
 	v.inventory = inventory.New(inventory.Config{
 		Metadata: n.metadata, Store: slices, Trackers: v.trackers, Paused: v.Paused,
 		OtherSwarms: func() ([]*manifest.Manifest, error) { return swarmdir.InUse(n.cfg.DataDir, n.swarmDir) },
@@ -67,7 +68,7 @@ func (v *Volunteer) SetLimits(l Limits) {
 	_, oldCap := v.store.Usage()
 	v.store.SetLimits(l.DiskBytes, l.HeadroomBytes)
 	if _, newCap := v.store.Usage(); newCap < oldCap {
-		v.trim()
+		v.store.Trim()
 	}
 	setRate(v.up, l.UpBytesPerS)
 	v.down.Set(l.DownBytesPerS)

@@ -162,6 +162,9 @@ func (s *Store) Trim() { s.Free(0) }
 func (s *Store) Free(bytes int64) {
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
+	if s.checkCap() != nil {
+		return
+	}
 	s.drop(func() (victims []*entry) {
 		overCap := max(s.index.heldBytes()-s.opts.CapBytes, bytes)
 		for e := range s.index.evictable(s.opts.Evict) {
@@ -173,6 +176,21 @@ func (s *Store) Free(bytes int64) {
 		}
 		return victims
 	})
+}
+
+// checkCap returns an error if the store is over a cap that Options.CheckCap refuses, and logs that once
+// for each cap. The caller must hold s.namesMu.
+func (s *Store) checkCap() error {
+	usedBytes, capBytes := s.Usage()
+	if usedBytes <= capBytes || s.opts.CheckCap == nil {
+		return nil
+	}
+	err := s.opts.CheckCap(capBytes)
+	if err != nil && s.refusedCap != capBytes {
+		s.refusedCap = capBytes
+		s.opts.Log.Warn("the cache is over its cap, but nothing is deleted", "error", err)
+	}
+	return err
 }
 
 // room is the space that a new slice needs, under the store's cap and on the disk. The two differ
@@ -189,6 +207,9 @@ func (s *Store) makeRoom(need room, evict bool) error {
 	}
 	var shared map[manifest.Hash]bool
 	if evict {
+		if err := s.checkCap(); err != nil {
+			return err
+		}
 		shared = s.sibling.list()
 	}
 	s.drop(func() (victims []*entry) {

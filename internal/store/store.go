@@ -87,6 +87,9 @@ type Options struct {
 	Evict bool
 	// SiblingDir, if it is set, is the folder of the same volunteer's other store. It need not exist.
 	SiblingDir string
+	// CheckCap, if it is set, is asked before slices are evicted down to a cap that the store is already
+	// over. If it returns an error, nothing is evicted, and whatever needed the room fails with that error.
+	CheckCap func(capBytes int64) error
 	// BeforeAdd, if it is set, is called before a slice gets a file in the folder, and never twice at
 	// once. If it returns an error, the slice is not stored.
 	BeforeAdd func(manifest.Hash) error
@@ -111,6 +114,8 @@ type Store struct {
 	// change together. It is taken before mu. Reads and Put do not take it, and nobody holds it
 	// during a sync.
 	namesMu sync.Mutex
+	// refusedCap is the last cap that Options.CheckCap refused. namesMu guards it.
+	refusedCap int64
 
 	// mu guards the index and the open files. It is never held during I/O.
 	mu      sync.Mutex

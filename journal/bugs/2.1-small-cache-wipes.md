@@ -8,8 +8,8 @@
 
 **Cause.** Only a chat checked the cap. The store was trimmed to any cap.
 
-**Fix.** `chatter.CheckCache` says whether a cap holds the dense weights and one expert of every model that is in the cache. `config` refuses a cap that does not, the cache is never trimmed to one, and a pull or an export checks the cap as a chat does.
+**Fix.** `chatter.CheckCache` says whether a cap holds the dense weights and one expert of every model that is in the cache. `config` refuses a cap that does not, and the store never evicts down to one, even for a smaller model's chat.
 
 **Cost.** To lower the cache below a large model's needs, its owner must first remove that model.
 
-**Test.** `TestACacheThatIsTooSmallDeletesNothing`, `TestConfigRefusesACacheThatIsTooSmallForWhatItHolds`.
+**Test.** `TestACacheThatIsTooSmallDeletesNothing`, `TestASmallerModelDoesNotEvictDownToARefusedCap`, `TestConfigRefusesACacheThatIsTooSmallForWhatItHolds`.

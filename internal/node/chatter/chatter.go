@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
@@ -66,8 +65,6 @@ type Chatter struct {
 
 	models loadedModels
 	waits  waits
-	// refusedCap is the cap that the cache was last found to be over, so that the log warns of each only once.
-	refusedCap atomic.Int64
 }
 
 // New returns a Chatter whose chats and downloads all end when ctx does.

@@ -121,25 +121,10 @@ func bytesOf(m *manifest.Manifest, indexes []int) (total int64) {
 // back, and frees the disk space of slices that the same owner's donor has too.
 func (c *Chatter) tendCache() {
 	for range ctxtime.Tick(c.ctx, 30*time.Second) {
-		c.TrimCache()
+		c.cfg.Store.Trim()
 		c.cfg.Store.Relink()
 		c.cfg.Store.Deduplicate(c.ctx)
 	}
-}
-
-// TrimCache deletes slices until the cache is within its cap. It deletes nothing if CheckCache refuses the cap.
-func (c *Chatter) TrimCache() {
-	usedBytes, capBytes := c.cfg.Store.Usage()
-	if usedBytes > capBytes {
-		err := CheckCache(c.cfg.DataDir, c.cfg.Store.Dir(), capBytes)
-		if warned := c.refusedCap.Swap(capBytes) == capBytes; err != nil && !warned {
-			c.cfg.Log.Warn("the cache is over its cap, but nothing is deleted", "error", err)
-		}
-		if err != nil {
-			return
-		}
-	}
-	c.cfg.Store.Trim()
 }
 
 // CheckCache returns an error if a cap is too small for the weights that a chatter has of some model, in any swarm: its

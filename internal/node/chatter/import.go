@@ -168,7 +168,7 @@ func (c *Chatter) importVersion(ctx context.Context, from *foreignModel, take ta
 	if !from.hasPublishedHeader() {
 		header := make(map[int][]byte)
 		published, err := m.ReadHeaders(func(i int) (_ []byte, err error) {
-			header[i], err = c.fetcher.readHeaderSlice(ctx, m, i)
+			header[i], err = c.fetcher.readSlice(ctx, m, i, nil)
 			return header[i], err
 		})
 		switch {
@@ -193,17 +193,6 @@ func (c *Chatter) importVersion(ctx context.Context, from *foreignModel, take ta
 		return ok
 	})
 	return len(rest), c.disk.verify(ctx, m, rest)
-}
-
-// readHeaderSlice is like readSlice, but fetches nothing under a cap that is too small for the weights on the disk,
-// since that would evict them all.
-func (f *fetcher) readHeaderSlice(ctx context.Context, m *manifest.Manifest, i int) ([]byte, error) {
-	if usedBytes, capBytes := f.cfg.Store.Usage(); usedBytes > capBytes && !f.cfg.Store.Has(m.Slice(i).Hash) {
-		if err := CheckCache(f.cfg.DataDir, f.cfg.Store.Dir(), capBytes); err != nil {
-			return nil, err
-		}
-	}
-	return f.readSlice(ctx, m, i, nil)
 }
 
 // eachMatch calls take, from several goroutines, for each of the given slices that the user's files have, and returns

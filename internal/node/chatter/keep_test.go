@@ -631,3 +631,24 @@ func TestAReplacedVersionIsFetchedFromItsDonorsButAWithdrawnOneIsNot(t *testing.
 		t.Error("a withdrawn model was fetched")
 	}
 }
+
+func TestASmallerModelDoesNotEvictDownToARefusedCap(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	spec := synth.DefaultSpec()
+	spec.Layers = 1
+	spec.Experts = 16
+	spec.SliceBytes = 500
+	spec.DenseBytes = 1000
+	file := filepath.Join(t.TempDir(), "small.gguf")
+	must(0, synth.Generate(file, spec))(t)
+	u.publish("small", file)
+	u.pull(u.model)
+	u.SetLimits(node.Limits{DiskBytes: 3000})
+	if err := u.chat("small", "hello"); err == nil || !strings.Contains(err.Error(), "too small") || u.held(s.Model) < s.Model.Len() {
+		t.Errorf("the chat gave %v, and left %d of the larger model's %d slices", err, u.held(s.Model), s.Model.Len())
+	}
+	must(u.Remove(t.Context(), u.model))(t)
+	must(0, u.chat("small", "hello"))(t)
+}
