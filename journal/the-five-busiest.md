@@ -29,4 +29,5 @@ One such change has an interval of about ±0.04, so only the cost of five beyond
 **A hole that the sponsors had opened.** A requester was judged by its network or its [sponsor](sponsors.md), whichever had taken more. Four networks could all name one sponsor, and claim to be as late without it.
 The sponsor was then the only heavy account, and giving way meant falling back on the same claim. A claim that a requester makes for itself is now always charged to its network (d7e9d2c). The figures for five include that.
 
-**What this does not stop.** Six networks, or four that spread their asks over several false sponsors, can keep some identities outside the curb at every moment. We reasoned that out and did not run it.
+**What this does not stop.** Six networks can keep some identities outside the curb at every moment. We reasoned that out and did not run it.
+So could four that spread their asks over several false sponsors, [until networks were also ranked by themselves](bugs/9.8-four-networks-with-false-sponsors.md).

@@ -3,6 +3,7 @@ package network
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network/governor"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -34,11 +35,17 @@ func TestProbesCrossEveryPath(t *testing.T) {
 				t.Fatalf("over UDP: %v", overUDP)
 			}
 			first := hosts[0].Rates().UpBytesPerS
-			eventually(t, "the uplink's rate to change", func() bool {
-				if err := roundTrip(c, 300_000); err != nil {
+			const bytes = 300_000
+			began, sent := time.Now(), 0
+			eventually(t, "probes to be answered, and the uplink's rate to change", func() bool {
+				if err := roundTrip(c, bytes); err != nil {
 					t.Fatal(err)
 				}
-				return hosts[0].Rates().UpBytesPerS != first
+				sent += bytes
+				// The governor rightly keeps its rate while a starved machine cannot use half of it.
+				starved := time.Since(began) > patience/2 && float64(sent)/time.Since(began).Seconds() < float64(first)/2
+				answered := hosts[0].pacer.Replies() > 0 && hosts[1].pacer.Replies() > 0
+				return answered && (hosts[0].Rates().UpBytesPerS != first || starved)
 			})
 		})
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -37,6 +38,11 @@ func TestNamesThatCallThemselvesSeedsDoNotHideANewManifest(t *testing.T) {
 		conn, self := stranger(t, s.Invite.Trackers[0])
 		self.Role = wire.Seed
 		wire.Write(conn, &wire.Hello{Self: self})
+		go func() {
+			for t.Context().Err() == nil && wire.Write(conn, &wire.Report{}) == nil {
+				ctxtime.Sleep(t.Context(), time.Second)
+			}
+		}()
 		go func() {
 			for r := wire.NewReader(conn); ; {
 				m, err := r.Read()

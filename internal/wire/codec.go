@@ -3,6 +3,9 @@ package wire
 import (
 	"encoding/binary"
 	"math"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -121,6 +124,14 @@ func (c *codec) string(v *string, limit int) {
 		return
 	}
 	c.buf = append(binary.AppendUvarint(c.buf, uint64(len(*v))), *v...)
+}
+
+// label encodes or decodes a name that may be printed. It refuses control characters, which a terminal would obey.
+func (c *codec) label(v *string) {
+	c.string(v, MaxNameBytes)
+	if c.decoding && (!utf8.ValidString(*v) || strings.ContainsFunc(*v, unicode.IsControl)) {
+		c.fail()
+	}
 }
 
 func (c *codec) model(v *manifest.ModelID) { number(c, v) }

@@ -50,6 +50,6 @@ type VersionCount struct {
 
 func (c *codec) versionCount(v *VersionCount) {
 	c.software(&v.Software)
-	c.string(&v.Role, MaxNameBytes)
+	c.label(&v.Role)
 	number(c, &v.Count)
 }

@@ -169,8 +169,8 @@ func (*Status) Kind() Kind { return KindStatus }
 func (m *Status) fields(c *codec) {
 	list(c, &m.Models, MaxModels, (*codec).modelStatus)
 	list(c, &m.Peers, maxCensus, func(c *codec, census *Census) {
-		c.string(&census.Role, MaxNameBytes)
-		c.string(&census.Reach, MaxNameBytes)
+		c.label(&census.Role)
+		c.label(&census.Reach)
 		number(c, &census.Count)
 	})
 	c.bool(&m.Ready)
@@ -202,7 +202,7 @@ func (m *Status) fields(c *codec) {
 }
 
 func (c *codec) modelStatus(m *ModelStatus) {
-	c.string(&m.Name, MaxNameBytes)
+	c.label(&m.Name)
 	number(c, &m.Slices)
 	number(c, &m.MinCopies)
 	number(c, &m.Bytes)

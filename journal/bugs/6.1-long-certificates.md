@@ -12,4 +12,4 @@
 
 **Cost.** A later version cannot have a longer certificate or handshake than that, and still talk to this one.
 
-**Test.** `TestALongCertificateIsRefusedBeforeItIsRead` and `TestALongCertificateIsNeverParsedOverQUIC`.
+**Test.** `TestOneAddressHoldsLittleOfARealServersMemory`, `TestALongCertificateIsRefusedBeforeItIsRead` and `TestALongCertificateIsNeverParsedOverQUIC`.

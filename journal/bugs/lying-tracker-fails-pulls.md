@@ -4,7 +4,7 @@
 
 **Found by** an outside test of the swarm's core.
 
-**How it showed.** They failed with `no reachable holder`, though an honest tracker and the seed were in reach.
+**How it showed.** They failed with `no reachable holder`, though an honest tracker and the seed were in reach. New donors likewise never got their first copies.
 
 **Cause.** Only the lookups of chats and repairs were ever moved to another tracker.
 

@@ -86,6 +86,10 @@ func refuse(w http.ResponseWriter, status int, code, format string, args ...any)
 // by one, so that a new path is closed by default. Paths that change what is on disk, such as Ollama's pull and delete, must
 // stay closed.
 func isChatAPI(urlPath string) bool {
+	// The router would send a path with an escaped ".." in it somewhere else than its clean form.
+	if path.Clean(urlPath) != strings.TrimSuffix(urlPath, "/") {
+		return false
+	}
 	switch urlPath = path.Clean(urlPath); urlPath {
 	case "/v1/models", "/v1/chat/completions", "/v1/completions", "/v1/responses", "/v1/messages",
 		"/api/version", "/api/tags", "/api/ps", "/api/show", "/api/chat", "/api/generate":

@@ -17,6 +17,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/secure-systems-lab/go-securesystemslib/dsse"
 
@@ -266,6 +267,9 @@ func (c Catalog) check() error {
 	for i, m := range c.Models {
 		if err := errors.Join(manifest.CheckName(m.Name), m.Check()); err != nil {
 			return err
+		}
+		if strings.ContainsFunc(m.Engine, unicode.IsControl) {
+			return fmt.Errorf("the catalogue is invalid: the engine of model %q has a control character in its name", m.Name)
 		}
 		if err := CheckURL(m.URL); m.URL != "" && err != nil {
 			return err

@@ -24,6 +24,8 @@ type Pacer struct {
 	// timer fires for the governor's next tick. It is nil until the first tick.
 	timer   *time.Timer
 	ticking bool
+	// replies counts the replies to probes that have arrived.
+	replies int
 }
 
 // A subnetLock lets only one of a subnet's connections wait for the uplink at a time,
@@ -65,6 +67,13 @@ func (pc *Pacer) State() governor.State {
 		return governor.State{}
 	}
 	return pc.governor.State()
+}
+
+// Replies returns how many replies to its probes the governor has had.
+func (pc *Pacer) Replies() int {
+	pc.mu.Lock()
+	defer pc.mu.Unlock()
+	return pc.replies
 }
 
 // now returns the time on the governor's clock. The lock must be held, so that the governor never sees time go back.
@@ -177,6 +186,9 @@ func (pc *Pacer) probe(f *flow) {
 func (pc *Pacer) hear(f *flow, m governor.Probe) {
 	pc.mu.Lock()
 	reply, ok := pc.governor.Hear(pc.now(), f.peer, m)
+	if m.Reply {
+		pc.replies++
+	}
 	pc.mu.Unlock()
 	if ok {
 		f.sendProbe(reply)

@@ -142,3 +142,27 @@ func TestSourcesThatOnlyTrickleDoNotMakeTheLinkSeemSlow(t *testing.T) {
 		t.Error("only a few sources may be asked")
 	}
 }
+
+// Three false sponsors are each busier than any of the four networks, and a fourth is not.
+func TestFalseSponsorsDoNotHideFourNetworksFromTheThrottle(t *testing.T) {
+	l := newLone()
+	u := l.upload
+	ask := []wire.Ask{{Class: wire.ClassDemand, Chunks: manifest.ChunkRange(0, 1)}}
+	l.Receive(other, &wire.Request{Asks: ask})
+	var liars []*neighbour
+	for network := range byte(4) {
+		for sponsor, bytes := range []float64{30, 30, 30, 10} {
+			id := wire.PeerID{2, network, byte(sponsor)}
+			l.Connected(id, subnet(network))
+			l.Receive(id, &wire.Request{Asks: ask, UrgencyMs: 1e6, Sponsor: wire.Sponsor(1 + sponsor)})
+			u.shares.charge(l.byID[id], wire.ClassDemand, bytes)
+			liars = append(liars, l.byID[id])
+		}
+	}
+	limits := u.findThrottle()
+	for _, n := range liars {
+		if urgencyS, throttled := u.throttledClaim(limits, n); urgencyS > limits.maxClaimS && !throttled {
+			t.Errorf("network %v still goes first with sponsor %d", n.network, n.sponsor)
+		}
+	}
+}

@@ -14,6 +14,8 @@ import (
 
 const (
 	maxWaitingOrders = 16
+	// maxDeclined bounds the declined orders that wait to be reported, which pile up only if a tracker reads nothing.
+	maxDeclined = 16 * wire.MaxOrders
 	// maxRescues is how many slices a donor may be fetching, and still take a repair from a tracker that it does not follow.
 	maxRescues = 128
 	// A deleted slice is remembered, to excuse audits of it, for dropMemory. That is as long as an audit may take, which the tracker
@@ -73,6 +75,9 @@ func (s *session) takeOrders(orders *wire.Orders) {
 }
 
 func (s *session) decline(orders *wire.Orders) {
+	if len(s.news.failed) >= maxDeclined {
+		return
+	}
 	for _, a := range orders.Fetch {
 		s.news.failed.add(a.Ref)
 	}
