@@ -27,14 +27,25 @@ func (s *swarm) heard(m *machine, role wire.Role) catalog.Catalog {
 // The whole server is restored from a backup that lacks a ban, and signs before it has heard from the swarm.
 func TestChangesInARestoredFolderUndoNothing(t *testing.T) {
 	t.Parallel()
-	for _, changes := range []int{1, 2} { // The restored folder reaches the swarm's version, or passes it.
-		t.Run(fmt.Sprint(changes), func(t *testing.T) {
+	for name, c := range map[string]struct {
+		changes int
+		closed  bool
+	}{"the swarm's version": {1, false}, "a higher version": {2, false}, "a volunteer whose invite is newer than the backup": {3, true}} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			changes := c.changes
 			s := newSwarm(t)
+			if c.closed {
+				s.operator.run("invite", "--revoke", "public")
+			}
 			folder, backup := filepath.Join(s.operator.data, "operator"), t.TempDir()
 			check(t, os.CopyFS(backup, os.DirFS(folder)))
 			volunteer := s.volunteer()
-			volunteer.daemon("serve")
+			serve := []string{"serve"}
+			if c.closed {
+				serve = append(serve, "--join", strings.TrimSpace(s.operator.run("invite", "alice")))
+			}
+			volunteer.daemon(serve...)
 			banned := netip.MustParsePrefix("198.51.100.0/24")
 			s.operator.run("ban", banned.String())
 			hasBan := func() bool { return slices.Contains(s.heard(volunteer, wire.Chatter).BannedNetworks, banned) }
@@ -85,11 +96,25 @@ func TestTheThiefOfADataFolderIsLeftNothing(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t)
 	s.operator.run("invite", "--revoke", "public")
-	s.operator.run("invite", "alice")
+	member := newMachine(t)
+	member.daemon("serve", "--join", strings.TrimSpace(s.operator.run("invite", "alice")))
+	s.operator.run("trackers", "--add", strings.Repeat("ab", 32)+"@127.0.0.1:1")
 	loot := s.catalog()
-	s.operator.run("rotate-key", "--stolen-folder")
+	eventually(t, "the member is connected", func() bool { return s.heard(member, wire.Chatter).Version == loot.Version })
+	trackerKey := filepath.Join(s.operator.data, "tracker", node.KeyFile)
+	stolenKey, err := os.ReadFile(trackerKey)
+	check(t, err)
+
+	rotating := s.operator.begin("rotate-key", "--stolen-folder")
+	rotating.succeed()
+	wantWords(t, rotating.stderr.String(), "trackers --remove abab")
+	eventually(t, "the member has heard of the theft", func() bool { return len(s.heard(member, wire.Chatter).Thefts) > 0 })
 	s.seed.kill()
 	s.tracker.kill()
+	s.operator.begin("rotate-key", "--stolen-folder").fail("no tracker answers")
+	// This is what the command leaves if it is killed just after it has signed.
+	check(t, os.Rename(trackerKey, filepath.Join(filepath.Dir(trackerKey), "identity.next")))
+	check(t, os.WriteFile(trackerKey, stolenKey, 0o600))
 	s.startTracker()
 	s.startSeed()
 
@@ -155,7 +180,8 @@ func TestStatusShowsTheOperatorsOwnSwarm(t *testing.T) {
 func TestAStaleOrForgedInviteDisplacesNothing(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t)
-	named := strings.TrimSpace(s.operator.run("invite", "alice"))
+	named := strings.TrimSpace(s.operator.run("enrol", "alice"))
+	notEnrolled := strings.TrimSpace(s.operator.run("invite", "friends"))
 	revoked := strings.TrimSpace(s.operator.run("invite", "bob"))
 	s.operator.run("invite", "--revoke", "bob")
 	s.awaitCatalog()
@@ -166,7 +192,7 @@ func TestAStaleOrForgedInviteDisplacesNothing(t *testing.T) {
 	madeUpTicket.Ticket = catalog.NewSigner()
 
 	m.run("join", s.invite.String())
-	for _, invite := range []string{revoked, laterEpoch.String(), madeUpTicket.String()} {
+	for _, invite := range []string{notEnrolled, revoked, laterEpoch.String(), madeUpTicket.String()} {
 		joining := m.begin("join", invite)
 		eventually(t, "the command has ended", joining.hasExited)
 	}
@@ -175,7 +201,11 @@ func TestAStaleOrForgedInviteDisplacesNothing(t *testing.T) {
 	if strings.TrimSpace(string(saved)) != named {
 		t.Errorf("the saved invite is now %s", saved)
 	}
-	m.begin("join", revoked).fail("revoked")
+	other := newMachine(t)
+	other.run("join", notEnrolled)
+	for _, invite := range []string{revoked, madeUpTicket.String()} {
+		other.begin("join", invite).fail("keeps what it had")
+	}
 }
 
 func TestOnlyItsLinkOpensAShare(t *testing.T) {
@@ -200,4 +230,38 @@ func TestOnlyItsLinkOpensAShare(t *testing.T) {
 			t.Errorf("share said: %s", sharing.stderr.String())
 		}
 	}
+}
+
+func TestShareLeavesOpenASwarmThatInitMade(t *testing.T) {
+	t.Parallel()
+	operator, _, _ := newHost(t)
+	folder, backup := filepath.Join(operator.data, "operator"), t.TempDir()
+	check(t, os.CopyFS(backup, os.DirFS(folder)))
+	for range 2 {
+		sharing := operator.begin("share", "--releases", t.TempDir())
+		sharing.firstLine()
+		sharing.kill()
+		operator.run("invite")
+		for _, library := range []string{"tracker/library", "seed/library"} {
+			check(t, os.RemoveAll(filepath.Join(operator.data, library)))
+		}
+		check(t, os.MkdirAll(filepath.Join(operator.data, "release"), 0o700))
+		check(t, os.RemoveAll(folder))
+		check(t, os.CopyFS(folder, os.DirFS(backup)))
+	}
+}
+
+func TestANewAddressIsKeptWhileTheHostIsOff(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	friend := newMachine(t)
+	friend.run("join", s.invite.String())
+	s.seed.kill()
+	s.tracker.kill()
+	moved, err := loopback.FreeAddr()
+	check(t, err)
+	s.operator.run("trackers", "--add", fmt.Sprintf("%x@%s", s.tracker.ID[:], moved))
+	friend.run("join", strings.TrimSpace(s.operator.run("invite")))
+	s.operator.daemon("host", "--new-swarm")
+	friend.beginChat().wantReply(s.want)
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +14,7 @@ import (
 
 func newCatchUpCommand(env *environment) *cobra.Command {
 	var dryRun bool
+	var keep publish.Side
 	var root rootFlag
 	cmd := &cobra.Command{
 		Use:   "catch-up",
@@ -21,8 +24,9 @@ changes that the trackers and this machine's seed have heard of, and prints them
 and wait until volunteers have connected.
 
 If you have signed changes in the restored folder meanwhile, catch-up joins them with the swarm's. Where both
-have changed the same model, the swarm's change stays. Joining needs the root key if the swarm's signing key
-is not in the folder.
+have changed the same model, the swarm's change stays. Joining needs the root key if both have changed the
+trackers or the signing key, or if the swarm's signing key is not in the folder. With --keep, only one side's
+changes stay.
 
 Kestrel cannot tell your own changes from those of someone who has stolen the signing key. So look at them
 with --dry-run first, and if they are not yours, run kestrel rotate-key --stolen instead.`,
@@ -33,30 +37,36 @@ with --dry-run first, and if they are not yours, run kestrel rotate-key --stolen
 			if err != nil {
 				return err
 			}
-			was, now, err := root.of(folder).CatchUp(dryRun)
+			if !slices.Contains([]publish.Side{publish.Both, publish.Mine, publish.Swarms}, keep) {
+				return errors.New("--keep takes both, mine or swarm")
+			}
+			done, err := root.of(folder).CatchUp(keep, dryRun)
 			if err != nil {
 				return root.explain(err)
 			}
 			switch {
-			case now.Version == was.Version && !swarm.Answered():
+			case !done.WasBehind && !swarm.Answered():
 				return errors.New("no tracker answers, so nothing shows whether this folder is behind; start `kestrel host`, and wait until volunteers have connected")
-			case now.Version == was.Version:
-				env.note("This folder has every change that the trackers have heard of.")
+			case !done.WasBehind:
+				env.note("This folder has every change that the trackers have heard of. They hear only from the volunteers who have connected.")
 			case !dryRun:
 				if _, err := folder.Signer(); err == nil {
 					announceCatalog(cmd.Context(), env, folder)
 				}
 				defer tellWhatIsMissing(env, folder)
 			}
-			changes := append([]string{}, publish.Changes(was, now)...)
-			return env.report(map[string]any{"changes": changes}, func(w io.Writer) {
-				for _, change := range changes {
-					fmt.Fprintln(w, change)
+			return env.report(done, func(w io.Writer) {
+				if len(done.Folder) > 0 {
+					fmt.Fprintf(w, "In this folder:\n  %s\n", strings.Join(done.Folder, "\n  "))
+				}
+				if len(done.Swarm) > 0 {
+					fmt.Fprintf(w, "In the swarm:\n  %s\n", strings.Join(done.Swarm, "\n  "))
 				}
 			})
 		},
 	}
-	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "print the changes, and do not take them")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "print the changes, and do not make them")
+	cmd.Flags().StringVar((*string)(&keep), "keep", string(publish.Both), "whose changes to keep: `both`, mine or swarm")
 	root.declare(cmd)
 	env.declareJSON(cmd)
 	return cmd

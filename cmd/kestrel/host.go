@@ -101,7 +101,7 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 		log = slog.New(slog.NewTextHandler(env.stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	}
 
-	limiter, err := env.limitHosting(wire.Seed, log)
+	limiter, err := env.prepareHosting(wire.Seed, log)
 	if err != nil {
 		return err
 	}

@@ -83,12 +83,12 @@ func vetInvite(ctx context.Context, env *environment) (catalog.Invite, error) {
 	}
 	// If the count of traffic cannot be read, the limits that do not depend on it still hold.
 	traffic, _ := limits.ReadStatus(env.dir.TrafficFile(), env.node.limits, env.dir.OtherTrafficFiles(env.dir.TrafficFile())...)
-	invite, err := env.dir.VetInvite(ctx, given, traffic.Paused == "")
+	invite, err := env.dir.VetInvite(ctx, given, env.cmd.Name() == "run", traffic.Paused == "")
 	if err != nil {
 		return invite, err
 	}
 	if invite.Ticket.Key() != given.Ticket.Key() {
-		env.note("This machine keeps its own invite to that swarm, which still works, in place of the public one.")
+		env.note("This machine keeps its own invite to that swarm, which still works, and takes only the addresses from this one.")
 	}
 	env.join = invite.String()
 	return invite, nil

@@ -9,9 +9,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// limitHosting returns what keeps a tracker or a seed within this machine's limits. The role is that of the node in whose
-// folder the traffic is counted.
-func (env *environment) limitHosting(role wire.Role, log *slog.Logger) (*hosting.Limiter, error) {
+// prepareHosting readies the data folder for a tracker or a seed, and returns what keeps them within this machine's limits.
+// The role is that of the node in whose folder the traffic is counted.
+func (env *environment) prepareHosting(role wire.Role, log *slog.Logger) (*hosting.Limiter, error) {
+	if _, err := hosting.FinishReplacingKeys(env.dir); err != nil {
+		return nil, err
+	}
 	limiter, err := hosting.NewLimiter(env.dir, role, env.cmd.Flags(), &env.node.limits, log)
 	if err != nil {
 		return nil, err

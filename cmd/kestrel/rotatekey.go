@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -37,51 +39,83 @@ and seed new keys, removes every other seed, and revokes every named invite. Res
 				return err
 			}
 			folder = root.of(folder)
+			if resumed, err := hosting.FinishReplacingKeys(env.dir); err != nil {
+				return err
+			} else if resumed && stolenFolder {
+				env.note("An earlier run had been interrupted, and is now finished. %s", afterStolenFolder)
+				return reportOwnInvite(env, folder)
+			}
+			copies := swarm.Collect()
 			switch {
 			case !stolen && !stolenFolder:
 				err = folder.RotateKey()
-			case !force && len(swarm.Collect()) == 0:
+			case !force && stolenFolder && !swarm.Answered():
+				return errors.New("no tracker answers, so no volunteer would hear of the new keys, and each would need a new invite; " +
+					"start `kestrel host`, wait until volunteers have connected, and try again, or add --force")
+			case !force && len(copies) == 0:
 				return errors.New("this machine has never heard from the swarm, which may have a later key that a new one would not overrule; " +
 					"start `kestrel host`, wait until volunteers have connected, and try again, or add --force")
-			case stolenFolder:
-				err = hosting.ReplaceStolenFolder(env.dir, folder)
 			default:
 				err = folder.RotateStolenKey()
 			}
 			if err != nil {
 				return root.explain(err)
 			}
+			announceCatalog(cmd.Context(), env, folder)
 			if stolenFolder {
-				tellOfNewFolder(cmd.Context(), env, folder, swarm.Trackers())
-			} else {
-				announceCatalog(cmd.Context(), env, folder)
+				if err := replaceStolenFolder(cmd.Context(), env, folder, swarm.Trackers()); err != nil {
+					return fmt.Errorf("the signing key has been replaced, but run this command again for the rest: %w", err)
+				}
 			}
 			if stolen || stolenFolder {
 				env.note("Each node that hears of the new key goes back to the catalogue in this folder. If the folder was restored, or the thief could write to it, " +
-					"check `kestrel list`, `kestrel ban`, `kestrel seeds` and `kestrel invite --list`.")
+					"check `kestrel list`, `kestrel ban`, `kestrel seeds`, `kestrel trackers` and `kestrel invite --list`.")
 			}
 			return reportOwnInvite(env, folder)
 		},
 	}
 	cmd.Flags().BoolVar(&stolen, "stolen", false, "also undo everything that a thief has signed with any earlier key")
 	cmd.Flags().BoolVar(&stolenFolder, "stolen-folder", false, "like --stolen, and also replace this machine's tracker and seed keys, and revoke the named invites")
-	cmd.Flags().BoolVar(&force, "force", false, "replace a stolen key although this machine has never heard from the swarm")
+	cmd.Flags().BoolVar(&force, "force", false, "replace a stolen key although this machine cannot hear from the swarm")
 	root.declare(cmd)
 	env.declareJSON(cmd)
 	return cmd
 }
 
-// tellOfNewFolder sends the catalogue to the trackers that are running, under the keys that they still have, and says what
-// is left to do after the whole data folder was stolen.
-func tellOfNewFolder(ctx context.Context, env *environment, folder *publish.Folder, running []wire.Peer) {
+const afterStolenFolder = "Now restart `kestrel host`, so that the tracker and the seed use their new keys. Then make the named invites and enrolments again. " +
+	"Volunteers who were offline, or used a named invite, need a new one."
+
+// replaceStolenFolder replaces what a thief has of the data folder besides the signing key, and says what is left to do. It
+// sends the catalogue to the trackers that are running, under the keys that they still have.
+func replaceStolenFolder(ctx context.Context, env *environment, folder *publish.Folder, running []wire.Peer) error {
+	// Volunteers must hear of the theft before their invites are revoked, and of the new keys before the old ones are gone.
+	// One that the thief has banned needs time to redial.
+	const hearingTime = 2 * wire.Heartbeat
+	letThemHear := func(what string) {
+		if len(running) > 0 {
+			env.note("Waiting %v for the volunteers to hear of %s.", hearingTime, what)
+			ctxtime.Sleep(ctx, hearingTime)
+		}
+	}
+	if letThemHear("the theft"); ctx.Err() != nil {
+		return ctx.Err()
+	}
+	others, err := hosting.ReplaceNodesAndInvites(env.dir, folder)
+	if err != nil {
+		return err
+	}
 	if len(running) > 0 {
 		announceCatalog(ctx, env, folder, running...)
 	}
-	env.note("Now restart `kestrel host`, so that the tracker and the seed use their new keys. Then make the named invites and enrolments again. " +
-		"Volunteers who were offline, or used a named invite, need a new one.")
+	letThemHear("the new keys")
+	for _, t := range others {
+		env.note("The tracker at %s is still trusted. If the thief may have its key, run: kestrel trackers --remove %x", strings.Join(t.Addrs, " "), t.ID[:])
+	}
+	env.note("%s", afterStolenFolder)
 	if _, err := os.Stat(filepath.Join(env.dir.Operator(), publish.RootFile)); err == nil {
 		env.note("The root key is in the data folder. If the thief has that too, nothing can shut them out, and you must start a new swarm.")
 	}
+	return nil
 }
 
 // rootFlag is the --root flag, which says where the swarm's root key is.

@@ -26,7 +26,7 @@ newcomers can still join.`,
 			if _, err := env.dir.OpenOperator(); err != nil {
 				return err
 			}
-			limiter, err := env.limitHosting(wire.Seed, env.daemonLog())
+			limiter, err := env.prepareHosting(wire.Seed, env.daemonLog())
 			if err != nil {
 				return err
 			}

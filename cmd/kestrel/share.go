@@ -81,8 +81,11 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 			return err
 		}
 	}
+	if _, err := hosting.FinishReplacingKeys(env.dir); err != nil {
+		return err
+	}
 	home := hosting.Home{Dir: env.dir, Note: env.note}
-	wasShared := home.WasShared()
+	wasShared := home.SharedByEarlierVersion()
 	given, err := home.GivenAddress(folder, s.address)
 	if err != nil {
 		return err
@@ -114,6 +117,7 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 		env.note("Your old link no longer works, because anyone who found this machine's port could work it out. " +
 			"Send your friends the new one. They keep what they have fetched.")
 	}
+	home.NoteSharedByLink()
 	s.host.advertise = site.Seed
 	s.host.shared = true
 	s.host.offer = s.pack

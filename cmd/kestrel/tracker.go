@@ -97,7 +97,7 @@ key.`,
 			if os.Getenv("GOGC") == "" {
 				debug.SetGCPercent(tracker.GCPercent)
 			}
-			limiter, err := env.limitHosting(wire.Tracker, env.daemonLog())
+			limiter, err := env.prepareHosting(wire.Tracker, env.daemonLog())
 			if err != nil {
 				return err
 			}

@@ -49,6 +49,8 @@ func temporaryHost(listen string, ticket catalog.Signer, trackers []wire.Peer) (
 type Heard struct {
 	// Envelopes holds the signed catalogues that the trackers have. They have not been verified.
 	Envelopes [][]byte
+	// Confirmed holds those of the Envelopes that came from a tracker which has caught up with the swarm.
+	Confirmed [][]byte
 	// Admitted lists the trackers that admitted the visitor.
 	Admitted []wire.Peer
 	// Denial is why a tracker refused the visitor, if one did.
@@ -67,10 +69,13 @@ func AskCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Si
 	var visits sync.WaitGroup
 	for _, tracker := range invite.Trackers {
 		visits.Go(func() {
-			envelopes, err := trackerclient.Catalogs(ctx, host, tracker)
+			envelopes, ready, err := trackerclient.Catalogs(ctx, host, tracker)
 			mu.Lock()
 			defer mu.Unlock()
 			heard.Envelopes = append(heard.Envelopes, envelopes...)
+			if ready {
+				heard.Confirmed = append(heard.Confirmed, envelopes...)
+			}
 			if denial, denied := errors.AsType[*wire.Denied](err); denied {
 				heard.Denial = denial
 			} else if err == nil {

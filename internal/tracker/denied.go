@@ -8,8 +8,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// serveDenied tells a peer why it may not be in the swarm, and accepts nothing from it but a newer catalogue. If a
-// stolen signing key was used to ban the operator's seed, that is how the corrected catalogue arrives.
+// serveDenied tells a peer why it may not be in the swarm, and accepts nothing from it but a catalogue. If a
+// stolen signing key was used to ban the operator's seed, that is how the corrected catalogue arrives. It is also how a
+// restored tracker hears from members whose invites it does not know.
 func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.Denial) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
@@ -23,10 +24,10 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 		t.release(conn.Subnet())
 	}()
 
-	version := t.cfg.Metadata.Catalog().Version
+	stamp := t.cfg.Metadata.Catalog().Stamp()
 	// If setting the deadline fails, so does the write that follows.
 	_ = conn.SetDeadline(time.Now().Add(wire.Heartbeat))
-	if wire.Write(conn, &wire.Denied{Why: why, CatalogVersion: version}) != nil {
+	if wire.Write(conn, &wire.Denied{Why: why, CatalogVersion: stamp.Version, CatalogDigest: stamp.Digest}) != nil {
 		return
 	}
 	r := wire.NewReader(&meteredReader{ctx: ctx, r: conn, allowance: allowance})
@@ -61,7 +62,7 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 		case *wire.Register:
 			continue
 		case *wire.Hello:
-			awaited = m.CatalogVersion > version
+			awaited = m.CatalogVersion > 0
 		}
 		if !awaited {
 			return

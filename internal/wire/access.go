@@ -8,7 +8,7 @@ import "net/netip"
 //
 // Version 7 has one session with each tracker, made of datagrams, in place of a rendezvous and a stream for reports.
 // Version 8 adds Request.StarvationMs.
-// Version 9 adds State.CatalogDigest, Challenge.Whole, Verified, Report.ObsoleteBytes and Status.KeepsSurplus.
+// Version 9 adds State.CatalogDigest, Denied.CatalogDigest, Challenge.Whole, Verified, Report.ObsoleteBytes and Status.KeepsSurplus.
 const (
 	Version = 9
 	// OldestVersion is the oldest protocol version that this one can talk to.
@@ -28,10 +28,12 @@ const (
 )
 
 // Denied is the only message that a tracker sends to a peer that is banned, or whose invite is revoked. The peer may
-// still send a newer catalogue, since that could be the one which lets it back in.
+// still send another catalogue, since that could be the one which lets it back in.
 type Denied struct {
 	Why            Denial
 	CatalogVersion uint64
+	// CatalogDigest is as in State.
+	CatalogDigest uint64
 }
 
 // Kind implements Message.
@@ -40,6 +42,10 @@ func (*Denied) Kind() Kind { return KindDenied }
 func (m *Denied) fields(c *codec) {
 	bounded(c, &m.Why, Uninvited)
 	number(c, &m.CatalogVersion)
+	if c.ended() {
+		return
+	}
+	number(c, &m.CatalogDigest)
 }
 
 // Error explains the denial to the user of the peer that was denied.

@@ -10,6 +10,6 @@
 
 **Fix.** Each catalogue names its last 256 ancestors, and a node refuses one that does not descend from its own, unless the root key has declared a theft since. That holds across `trackers` and a plain `rotate-key` too. A command asks the trackers for their catalogues, and compares under the lock. It never adopts one by itself, since that may be a thief's; `kestrel catch-up` does, and if both sides have signed, it joins their changes against their common ancestor, which the folder keeps in `history/`.
 
-**Cost.** The catalogue grows by up to 10 kB, and 0c4d4d6 can read it but refuses to sign it. A command waits up to 3 s for a tracker that does not answer. Nodes of 0c4d4d6 still take the highest version, as does a node that is more than 256 versions behind. A key that was retired by a plain `rotate-key` can still split off a node that has not heard of the new one, and so stop the operator's commands until `rotate-key --stolen`.
+**Cost.** The catalogue grows by up to 10 kB, and 0c4d4d6 can read it but refuses to sign it. A command waits up to 3 s for a tracker that does not answer. Nodes of 0c4d4d6 still take the highest version, as does a node that is more than 256 versions behind. See also [the retired key](retired-key-stops-the-operator.md).
 
 **Test.** `TestACatalogueFromARestoredFolderIsRefusedAndReported`, `TestCatchingUpKeepsTheChangesOfBothSides`, `TestAFolderThatFallsBehindWhileItHashesSignsNothing`, `TestChangesInARestoredFolderUndoNothing`.

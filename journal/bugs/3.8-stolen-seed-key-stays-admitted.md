@@ -8,6 +8,6 @@
 
 **Cause.** The list of seeds only grew, and no ban applies to a listed seed.
 
-**Fix.** `kestrel seeds` lists and removes seeds, and a seed's new id takes the place of its old one. `rotate-key --stolen-folder` replaces the signing key, the tracker's and the seed's keys and every named invite in one catalogue.
+**Fix.** `kestrel seeds` lists and removes seeds, and a seed's new id takes the place of its old one. `rotate-key --stolen-folder` replaces the signing key, the tracker's and the seed's keys and every named invite.
 
 **Test.** `TestTheThiefOfADataFolderIsLeftNothing`, `TestASeedThatLosesItsKeyLeavesNoOldID`.

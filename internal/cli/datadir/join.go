@@ -18,8 +18,9 @@ const vetTimeout = 8 * time.Second
 
 // VetInvite returns the invite to save when the user has given one. For a swarm that this machine knows, that is the
 // given one only if a signed catalogue bears it out, since anyone can make up an invite's epoch, addresses and ticket. A
-// named invite that still works is never given up for the public one. If online is false, no tracker is asked.
-func (d Dir) VetInvite(ctx context.Context, given catalog.Invite, online bool) (catalog.Invite, error) {
+// named invite that still works is never given up for the public one, nor an enrolled one for one that is not, nor any if
+// keepTicket is true. If online is false, no tracker is asked.
+func (d Dir) VetInvite(ctx context.Context, given catalog.Invite, keepTicket, online bool) (catalog.Invite, error) {
 	saved, err := joined.Resolve(string(d), given.Root.String())
 	wasJoined := err == nil // Otherwise saved is zero.
 	newest := newestOf(catalog.Catalog{}, given.Root,
@@ -27,8 +28,16 @@ func (d Dir) VetInvite(ctx context.Context, given catalog.Invite, online bool) (
 	if !wasJoined && newest.Version == 0 {
 		return given, nil // Such an invite displaces nothing, and cannot work until a catalogue has borne it out.
 	}
-	isPublic := given.Ticket.Key() == catalog.Key{}
-	if isPublic && saved.Ticket.Key() != (catalog.Key{}) {
+	ticket := given.Ticket.Key()
+	savedTicket := saved.Ticket.Key()
+	if ticket != savedTicket && online {
+		heard, _ := d.askAbout(ctx, given, newest) // An error comes again below.
+		newest = newestOf(newest, given.Root, heard.Envelopes...)
+		online = len(heard.Admitted) > 0 || heard.Denial != nil
+	}
+	losesEnrolment := newest.IsEnrolled(savedTicket) && !newest.IsEnrolled(ticket)
+	prefersSaved := keepTicket || ticket == catalog.Key{} || losesEnrolment
+	if prefersSaved && savedTicket != ticket && savedTicket != (catalog.Key{}) {
 		named := given
 		named.Ticket = saved.Ticket
 		if invite, err := d.confirm(ctx, named, saved, newest, online); !errors.Is(err, errRevoked) {
@@ -43,8 +52,8 @@ func (d Dir) VetInvite(ctx context.Context, given catalog.Invite, online bool) (
 
 var errRevoked = errors.New("it has been revoked; ask the operator for a new one")
 
-// confirm returns the given invite if the newest catalogue, here or at a tracker, bears it out. It returns the saved
-// invite if that has the same ticket, and no tracker can say whether the given one is newer.
+// confirm returns the given invite if the newest catalogue, here or at a tracker, bears it out. If no tracker can say
+// whether a new address is genuine, it returns the saved invite with that address added.
 func (d Dir) confirm(ctx context.Context, given, saved catalog.Invite, newest catalog.Catalog, online bool) (_ catalog.Invite, err error) {
 	var heard node.Heard
 	if online {
@@ -67,7 +76,8 @@ func (d Dir) confirm(ctx context.Context, given, saved catalog.Invite, newest ca
 		return given, nil
 	case answered:
 		err = errors.New("the swarm's catalogue does not bear it out, so it may be forged; ask the operator")
-	case sameTicket:
+	case sameTicket && slices.EqualFunc(given.Trackers, saved.Trackers, func(a, b wire.Peer) bool { return a.ID == b.ID }):
+		saved.Trackers = catalog.WithAddrsOf(given.Trackers, saved.Trackers)
 		return saved, nil
 	default:
 		err = errors.New("it is new to this machine, and no tracker could be asked about it; try again later")
@@ -78,7 +88,7 @@ func (d Dir) confirm(ctx context.Context, given, saved catalog.Invite, newest ca
 // askAbout visits the trackers with an invite. They are those of the newest catalogue, unless the invite claims to be newer.
 func (d Dir) askAbout(ctx context.Context, invite catalog.Invite, newest catalog.Catalog) (node.Heard, error) {
 	if newest.Version > 0 && newest.Epoch >= invite.Epoch {
-		invite.Trackers = newest.Trackers
+		invite.Trackers = catalog.WithAddrsOf(newest.Trackers, invite.Trackers)
 	}
 	if d.RunsSwarm() {
 		invite.Trackers = node.WithLocalAddrs(invite.Trackers)

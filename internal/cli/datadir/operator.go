@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -76,7 +77,8 @@ func (c *Copies) Collect() (copies []publish.Copy) {
 		c.askedAt = time.Now()
 	}
 	for _, envelope := range c.heard.Envelopes {
-		copies = append(copies, publish.Copy{Envelope: envelope})
+		confirmed := slices.ContainsFunc(c.heard.Confirmed, func(other []byte) bool { return bytes.Equal(other, envelope) })
+		copies = append(copies, publish.Copy{Envelope: envelope, Confirmed: confirmed})
 	}
 	return copies
 }

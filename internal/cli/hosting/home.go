@@ -93,13 +93,22 @@ func CheckFree(listen string) error {
 	return nil
 }
 
-// WasShared reports whether kestrel share has run on this data folder before.
-func (h Home) WasShared() bool {
-	return slices.ContainsFunc([]string{h.autoAddressPath(), h.Dir.PackedRelease()}, func(path string) bool {
+// SharedByEarlierVersion reports whether kestrel share may have given out a link to this swarm that holds no secret.
+func (h Home) SharedByEarlierVersion() bool {
+	exists := func(path string) bool {
 		_, err := os.Stat(path)
 		return err == nil
-	})
+	}
+	return exists(h.autoAddressPath()) || (exists(h.Dir.PackedRelease()) && !exists(h.linkMarkPath()))
 }
+
+// NoteSharedByLink records that the packed release, which is all that an earlier version may have left, is this version's.
+func (h Home) NoteSharedByLink() {
+	// Without the mark, only a restored folder is mistaken for an earlier version's.
+	_ = os.WriteFile(h.linkMarkPath(), nil, 0o600)
+}
+
+func (h Home) linkMarkPath() string { return filepath.Join(string(h.Dir), "shared-by-link") }
 
 // PublicPorts returns the ports at which the catalogue lists this machine's tracker and seed, if that is at a public
 // address. Otherwise it returns zeros.

@@ -2,8 +2,10 @@ package hosting
 
 import (
 	"errors"
-	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -13,34 +15,66 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// ReplaceStolenFolder replaces every key in a data folder that a thief has copied: the signing key, the tracker's and the
-// seed's keys, and the named invites. A tracker or a seed that is running keeps its old key until it is restarted, and so
-// can still pass the change on.
-func ReplaceStolenFolder(dir datadir.Dir, folder *publish.Folder) error {
-	tracker := catalog.NewSigner()
-	seed := catalog.NewSigner()
-	var stolen publish.NodeKeys
+// nextKeyFile holds a node's new key from before the catalogue lists it until it has replaced the old one.
+const nextKeyFile = "identity.next"
+
+// ReplaceNodesAndInvites gives the tracker and the seed of a data folder that a thief has copied new keys, and revokes the
+// named invites. It returns the swarm's other trackers. A node that is running keeps its old key until it is restarted,
+// and so can still pass the change on.
+func ReplaceNodesAndInvites(dir datadir.Dir, folder *publish.Folder) (others []wire.Peer, _ error) {
+	var stolen, fresh publish.NodeKeys
 	var trackerErr, seedErr error
-	stolen.Tracker, trackerErr = node.Identity(dir.Node(wire.Tracker))
-	stolen.Seed, seedErr = node.Identity(dir.Node(wire.Seed))
+	stolen.Tracker, fresh.Tracker, trackerErr = prepareKey(dir.Node(wire.Tracker))
+	stolen.Seed, fresh.Seed, seedErr = prepareKey(dir.Node(wire.Seed))
 	if err := errors.Join(trackerErr, seedErr); err != nil {
-		return err
+		return nil, err
 	}
-	fresh := publish.NodeKeys{Tracker: wire.PeerID(tracker.Key()), Seed: wire.PeerID(seed.Key())}
-	if err := folder.RotateStolenFolder(stolen, fresh); err != nil {
-		return err
+	signErr := folder.ReplaceNodesAndInvites(stolen, fresh)
+	_, finishErr := FinishReplacingKeys(dir)
+	if err := errors.Join(signErr, finishErr); err != nil {
+		return nil, err
 	}
-	if err := errors.Join(replaceKey(dir.Node(wire.Tracker), tracker), replaceKey(dir.Node(wire.Seed), seed)); err != nil {
-		return fmt.Errorf("the thief's keys are worthless now, but the new ones could not be saved: %w. "+
-			"Delete tracker/identity.key and seed/identity.key, start `kestrel host`, and list its tracker with `kestrel trackers --add`", err)
-	}
-	return nil
+	c, err := folder.Catalog()
+	return slices.DeleteFunc(c.Trackers, func(t wire.Peer) bool { return t.ID == fresh.Tracker }), err
 }
 
-func replaceKey(nodeDir string, key catalog.Signer) error {
+// prepareKey saves a new key beside that of the node in nodeDir, and returns both ids.
+func prepareKey(nodeDir string) (current, next wire.PeerID, err error) {
+	if current, err = node.Identity(nodeDir); err != nil {
+		return current, next, err
+	}
+	key := catalog.NewSigner()
 	text, err := key.PEM()
 	if err != nil {
-		return err
+		return current, next, err
 	}
-	return durable.WriteFile(filepath.Join(nodeDir, node.KeyFile), text, 0o600)
+	return current, wire.PeerID(key.Key()), durable.WriteFile(filepath.Join(nodeDir, nextKeyFile), text, 0o600)
+}
+
+// FinishReplacingKeys puts in place each new key that the catalogue lists, and reports whether there was any. Call it before
+// a tracker or a seed starts, in case ReplaceNodesAndInvites was interrupted.
+func FinishReplacingKeys(dir datadir.Dir) (replaced bool, _ error) {
+	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
+		path := filepath.Join(dir.Node(role), nextKeyFile)
+		text, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return replaced, err
+		}
+		folder, err := dir.OpenOperator()
+		if err != nil {
+			return replaced, err
+		}
+		c, err := folder.Catalog()
+		key, _ := catalog.ParseSigner(text) // A damaged key has the zero id, which is not listed.
+		if err == nil && c.IsOperator(wire.PeerID(key.Key())) {
+			replaced = true
+			err = errors.Join(os.Rename(path, filepath.Join(dir.Node(role), node.KeyFile)), durable.SyncDir(dir.Node(role)))
+		}
+		if err != nil {
+			return replaced, err
+		}
+	}
+	return replaced, nil
 }

@@ -196,7 +196,7 @@ func (p *Process) useInvite(text string) (applied bool, _ error) {
 	if err != nil || invite.Root != p.cfg.Invite.Root {
 		return false, err
 	}
-	if invite.Epoch > p.cfg.Invite.Epoch {
+	if text != p.cfg.Invite.String() {
 		p.cfg.Invite.Epoch = invite.Epoch
 		p.cfg.Invite.Trackers = invite.Trackers
 		p.cfg.Invite.Seeds = invite.Seeds

@@ -31,6 +31,9 @@ type Charter struct {
 	// Thefts lists every signing key that has been stolen. Each charter repeats the whole list, for
 	// the nodes that missed earlier charters.
 	Thefts []Theft `json:"thefts,omitzero"`
+	// Settled is the epoch of the last key that was appointed while the swarm was known to have no
+	// change that the operator lacked. Whatever else an earlier key signs is worthless.
+	Settled uint64 `json:"settled,omitzero"`
 }
 
 // A Theft records that a signing key was stolen. A thief can give a catalogue any version, so
@@ -54,10 +57,10 @@ func (c Charter) Disowns(h manifest.Hash, listedBy Key, listedIn uint64) bool {
 	})
 }
 
-// overrules reports whether a theft has been declared since an epoch. Whatever was signed in that
-// epoch may then be undone.
+// overrules reports whether whatever was signed in an epoch may be undone, because a theft has been
+// declared since, or its key has been retired for certain.
 func (c Charter) overrules(epoch uint64) bool {
-	return slices.ContainsFunc(c.Thefts, func(theft Theft) bool { return epoch < theft.Epoch })
+	return epoch < c.Settled || slices.ContainsFunc(c.Thefts, func(theft Theft) bool { return epoch < theft.Epoch })
 }
 
 // SetCharter signs a new charter with the root key, and puts it in the catalogue. It also sets the

@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -158,4 +159,21 @@ func decodeInvite(s cryptobyte.String) (in Invite, ok bool) {
 		in.Seeds = append(in.Seeds, p)
 	}
 	return in, len(in.Seeds) <= MaxDialableSeeds
+}
+
+// WithAddrsOf returns the peers, each with the addresses that others gives for the same id after its
+// own. A wrong address costs only a failed dial, because a handshake checks the id.
+func WithAddrsOf(peers, others []wire.Peer) []wire.Peer {
+	peers = slices.Clone(peers)
+	for i := range peers {
+		p := &peers[i]
+		for _, other := range others {
+			for _, addr := range other.Addrs {
+				if other.ID == p.ID && len(p.Addrs) < wire.MaxAddrs && !slices.Contains(p.Addrs, addr) {
+					p.Addrs = append(slices.Clip(p.Addrs), addr)
+				}
+			}
+		}
+	}
+	return peers
 }

@@ -67,7 +67,7 @@ func (c *Catalog) SetParents(parents ...Catalog) {
 }
 
 // Follows reports whether c may take the place of old without undoing any of the operator's changes.
-// That is so if c is old or descends from it, or if the root key has since declared a theft. It is
+// That is so if c is old or descends from it, or if the root key has overruled old's key. It is
 // assumed if old is older than every ancestor that c names.
 func (c Catalog) Follows(old Catalog) bool {
 	if c.Version <= old.Version {

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
 // When a model is split over several files, each file's metadata has these keys.
@@ -65,7 +67,7 @@ func openWith(name string, open func(string) (Source, error)) (*File, error) {
 type localFile struct {
 	*os.File
 	opened fs.FileInfo
-	// changedNs is what changeTimeNs returned when the file was opened.
+	// changedNs is what durable.ChangeTimeNs returned when the file was opened.
 	changedNs int64
 }
 
@@ -77,7 +79,7 @@ func (f localFile) CheckUnchanged() (conclusive bool, err error) {
 		return false, err
 	}
 	replaced := !os.SameFile(now, f.opened)
-	written := now.Size() != f.opened.Size() || !now.ModTime().Equal(f.opened.ModTime()) || changeTimeNs(f.File) != f.changedNs
+	written := now.Size() != f.opened.Size() || !now.ModTime().Equal(f.opened.ModTime()) || durable.ChangeTimeNs(f.File) != f.changedNs
 	if replaced || written {
 		return true, fmt.Errorf("%s changed while it was being read; is it still being written?", f.Name())
 	}
@@ -97,7 +99,7 @@ func openLocal(path string) (Source, error) {
 		f.Close()
 		return nil, err
 	}
-	return localFile{f, info, changeTimeNs(f)}, nil
+	return localFile{f, info, durable.ChangeTimeNs(f)}, nil
 }
 
 // Model holds the open files of one model, in order. The first file has the model's metadata.

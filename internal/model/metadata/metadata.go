@@ -199,13 +199,14 @@ func (l *Store) Ticket() catalog.Key { return l.invite.Ticket.Key() }
 
 // Trackers returns the trackers that the catalogue lists, or those in the invite if the invite is
 // newer. So a node that was offline while all of its trackers were replaced can rejoin with a new
-// invite.
+// invite. A listed tracker has the invite's addresses too, because a folder that was restored on
+// another machine gives out invites that look no newer.
 func (l *Store) Trackers() []wire.Peer {
 	c := l.Catalog()
 	if invite := l.newest.Load(); len(c.Trackers) == 0 || invite.Epoch > c.Epoch {
 		return invite.Trackers
 	}
-	return c.Trackers
+	return catalog.WithAddrsOf(c.Trackers, l.newest.Load().Trackers)
 }
 
 // Seeds returns the seeds whose addresses are in the catalogue. If it has no addresses, or is older

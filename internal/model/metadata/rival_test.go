@@ -3,10 +3,12 @@ package metadata
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // signAfter is like sign, for a catalogue that names its parents.
@@ -77,5 +79,15 @@ func TestATheftIsRememberedWithoutTheCatalogue(t *testing.T) {
 	f.offer(thiefs, false, nil)
 	if !f.Disowned(forged.Hash()) {
 		t.Error("the thief's model is trusted again")
+	}
+}
+
+func TestAListedTrackerIsAlsoTriedAtTheInvitesAddress(t *testing.T) {
+	f := newFixture(t)
+	f.offer(f.sign(), true, nil)
+	f.invite.Trackers = []wire.Peer{{ID: wire.PeerID{1}, Addrs: []string{"restored:1"}}, {ID: wire.PeerID{2}, Addrs: []string{"unlisted:1"}}}
+	f.restart()
+	if got := f.Trackers(); len(got) != 1 || !slices.Equal(got[0].Addrs, []string{"old:1", "restored:1"}) {
+		t.Errorf("trackers are %v", got)
 	}
 }

@@ -4,14 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 )
-
-const historyDir = "history"
 
 // ErrBehind means that the swarm has changes that the operator's folder lacks. That happens when the
 // folder was restored from a backup, or when somebody else has used the signing key.
@@ -22,6 +18,8 @@ type Copy struct {
 	Envelope []byte
 	// Path is the file that holds the copy, or is empty if it came from a tracker.
 	Path string
+	// Confirmed means that the copy came from a tracker which has caught up with the swarm.
+	Confirmed bool
 }
 
 // WithCopies returns a Folder for the same swarm that calls collect before each change, and compares
@@ -93,35 +91,10 @@ func aheadOf(ours catalog.Catalog, copies []Copy) (ahead []verifiedCopy) {
 	return ahead
 }
 
-// keepHistory saves a catalogue that has just been replaced, and deletes those that are no longer
-// among the ancestors. It ignores errors, because CatchUp can do without the history.
-func (f *Folder) keepHistory(stamp catalog.Stamp, envelope []byte, ancestors []catalog.Stamp) {
-	_ = os.MkdirAll(f.path(historyDir), 0o755)
-	_ = os.WriteFile(f.historyPath(stamp), envelope, 0o644)
-	files, _ := os.ReadDir(f.path(historyDir))
-	for _, file := range files {
-		var old catalog.Stamp
-		if old.UnmarshalText([]byte(file.Name())) == nil && !slices.Contains(ancestors, old) {
-			_ = os.Remove(f.historyPath(old))
-		}
-	}
-}
-
-// commonAncestor returns the newest catalogue in the folder's history from which both a and b
-// descend. It returns an empty catalogue if there is none.
-func (f *Folder) commonAncestor(a, b catalog.Catalog) catalog.Catalog {
-	for _, stamp := range slices.Backward(a.Ancestors) {
-		if !slices.Contains(b.Ancestors, stamp) {
-			continue
-		}
-		envelope, _ := os.ReadFile(f.historyPath(stamp)) // A file that cannot be read fails its verification.
-		if c, err := catalog.Verify(envelope, a.Root); err == nil {
-			return c
-		}
-	}
-	return catalog.Catalog{}
-}
-
-func (f *Folder) historyPath(stamp catalog.Stamp) string {
-	return filepath.Join(f.dir, historyDir, stamp.String())
+// confirms reports whether some tracker that has heard from the swarm has exactly the catalogue c.
+func confirms(copies []Copy, c catalog.Catalog) bool {
+	return slices.ContainsFunc(copies, func(copied Copy) bool {
+		theirs, err := catalog.Verify(copied.Envelope, c.Root)
+		return copied.Confirmed && err == nil && theirs.Stamp() == c.Stamp()
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -12,43 +13,60 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// CatchUp gives the folder the changes that the swarm's copies have and the folder lacks, and returns
-// the catalogue as it was and as it is now. With dryRun it only says what the catalogue would be.
+// A Side says whose changes CatchUp keeps.
+type Side string
+
+// These are the sides that CatchUp can keep.
+const (
+	Both   Side = "both"
+	Mine   Side = "mine"
+	Swarms Side = "swarm"
+)
+
+// ErrMustChoose means that CatchUp cannot safely keep the changes of both sides.
+var ErrMustChoose = errors.New("the two catalogues cannot be joined, so choose one with --keep swarm or --keep mine; --dry-run shows what either would change")
+
+// CaughtUp describes what CatchUp has done, or would do.
+type CaughtUp struct {
+	// Folder and Swarm list how the folder's catalogue and the swarm's change, in one line for each thing
+	// added or removed.
+	Folder []string `json:"folder"`
+	Swarm  []string `json:"swarm"`
+	// WasBehind means that the swarm had changes that the folder lacked.
+	WasBehind bool `json:"was_behind"`
+}
+
+// CatchUp gives the folder the changes that the swarm's copies have and the folder lacks. With dryRun it
+// only says what it would do.
 //
-// If the folder is merely behind, it takes the swarm's catalogue as it is. If it has signed changes of
-// its own since, it signs a catalogue that descends from both, and has the changes of both. That
-// needs the root key if the folder lacks the newest signing key.
-func (f *Folder) CatchUp(dryRun bool) (was, now catalog.Catalog, _ error) {
+// If the folder is merely behind, it takes the swarm's catalogue as it is. Otherwise it signs a
+// catalogue that descends from both, and has the changes that keep selects. That needs the root key if
+// both sides have a new charter, or if the folder lacks the newest signing key.
+func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 	copies := f.copies()
 	err := f.commit(catalog.CheckRewritable, func(d *draft) error {
-		was = d.parent
-		now = d.parent
 		ahead := aheadOf(d.parent, copies)
-		switch {
-		case len(ahead) == 0:
+		if len(ahead) == 0 {
 			return errUnchanged
-		case len(ahead) == 1 && ahead[0].Follows(d.parent):
-			now = ahead[0].Catalog
-			if dryRun {
-				return errUnchanged
-			}
-			return f.adopt(ahead[0], d.parent)
 		}
-		if err := d.join(ahead); err != nil {
+		base, found := f.commonAncestor(d.parent, ahead[0].Catalog, d.restored)
+		merelyBehind := keep != Mine && len(ahead) == 1 && found && base.Stamp() == d.parent.Stamp()
+		if merelyBehind {
+			d.Catalog = ahead[0].Catalog
+		} else if err := d.join(ahead, keep); err != nil {
 			return err
 		}
-		now = d.Catalog
-		if dryRun {
+		done = CaughtUp{Folder: changes(d.parent, d.Catalog), Swarm: changes(ahead[0].Catalog, d.Catalog), WasBehind: true}
+		d.restored = catalog.Stamp{}
+		switch {
+		case dryRun:
 			return errUnchanged
+		case merelyBehind:
+			return f.adopt(ahead[0], d.parent)
 		}
-		if _, err := f.loadSigner(d.Key); err != nil {
-			charter := d.Charter
-			charter.Epoch++
-			return d.recharterWithNewKey(charter)
-		}
-		return nil
+		return d.sealJoinedCharter(ahead)
 	})
-	return was, now, err
+	return done, err
 }
 
 // adopt makes a copy the folder's catalogue. It returns errUnchanged if that works, since nothing is
@@ -60,31 +78,58 @@ func (f *Folder) adopt(newer verifiedCopy, replaced catalog.Catalog) error {
 	if err := durable.WriteFile(f.path(catalogFile), newer.Envelope, 0o644); err != nil {
 		return err
 	}
+	f.noteSaved(catalog.Stamp{})
 	return errUnchanged
 }
 
-// join makes the draft descend from the copies as well as from its parent.
-func (d *draft) join(copies []verifiedCopy) error {
+// join makes the draft descend from the copies as well as from its parent. It leaves the charter
+// unsealed.
+func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	joined := d.parent
 	parents := []catalog.Catalog{d.parent}
-	for _, theirs := range copies {
-		if err := catalog.CheckRewritable(theirs.Envelope); err != nil {
+	for i, theirs := range copies {
+		base, found := d.folder.commonAncestor(d.parent, theirs.Catalog, d.restored)
+		oneMayBeAThiefs := lacksTheft(joined.Charter, theirs.Charter) || lacksTheft(theirs.Charter, joined.Charter)
+		switch {
+		case keep == Mine, keep == Swarms && i > 0:
+			base = theirs.Catalog
+		case keep == Swarms:
+			base = joined
+			base.Epoch = 0
+		case oneMayBeAThiefs:
+			return fmt.Errorf("only one side knows of a stolen key, and the other may be the thief's: %w", ErrMustChoose)
+		case !found:
+			return fmt.Errorf("this folder lacks the catalogue at which it and the swarm parted: %w", ErrMustChoose)
+		}
+		if err := catalog.CheckRewritable(theirs.Envelope); err != nil && keep != Mine {
 			return err
-		}
-		if lacksTheft(joined.Charter, theirs.Charter) && !theirs.Follows(joined) || lacksTheft(theirs.Charter, joined.Charter) {
-			return errors.New("only one of the two catalogues knows of a stolen key, so the other may be the thief's; run `kestrel rotate-key --stolen`")
-		}
-		base := joined
-		if !theirs.Follows(joined) {
-			base = d.folder.commonAncestor(joined, theirs.Catalog)
 		}
 		parents = append(parents, theirs.Catalog)
 		joined = merge(base, joined, theirs.Catalog)
-		joined.SetParents(parents...)
 	}
+	joined.SetParents(parents...)
 	d.Catalog = joined
 	d.Version++
 	return nil
+}
+
+// sealJoinedCharter gives the draft the charter of the side that has the newest, if that says what the
+// draft's does. Otherwise it has the root key sign a new one.
+func (d *draft) sealJoinedCharter(copies []verifiedCopy) error {
+	charter := d.Charter
+	_, noSigner := d.folder.loadSigner(charter.Key)
+	if noSigner != nil || listsTheft(charter, charter.Key) {
+		charter.Epoch++
+		return d.recharterWithNewKey(charter)
+	}
+	for _, side := range append(copies, verifiedCopy{Catalog: d.parent}) {
+		if reflect.DeepEqual(side.Charter, charter) {
+			d.SealedCharter = side.SealedCharter
+			return nil
+		}
+	}
+	charter.Epoch++
+	return d.recharter(charter)
 }
 
 // lacksTheft reports whether other lists a stolen key that c does not.
@@ -96,26 +141,70 @@ func listsTheft(c catalog.Charter, key catalog.Key) bool {
 	return slices.ContainsFunc(c.Thefts, func(theft catalog.Theft) bool { return theft.Key == key })
 }
 
+// mergeCharters returns what ours and theirs have each made of base, with the later of their epochs. If
+// both have appointed a key, it has ours. It keeps every theft.
+func mergeCharters(base, ours, theirs catalog.Charter) catalog.Charter {
+	c := ours
+	c.Epoch = max(ours.Epoch, theirs.Epoch)
+	c.Settled = max(ours.Settled, theirs.Settled)
+	for _, theft := range theirs.Thefts {
+		if !listsTheft(c, theft.Key) {
+			c.Thefts = append(slices.Clip(c.Thefts), theft)
+		}
+	}
+	// A charter that is older than base has changed nothing, whichever ancestors a thief claims for it.
+	if theirs.Epoch < base.Epoch {
+		return c
+	}
+	if ours.Key == base.Key {
+		c.Key = theirs.Key
+	}
+	c.Trackers = mergeTrackers(base.Trackers, ours.Trackers, theirs.Trackers)
+	return c
+}
+
+// mergeTrackers merges lists of trackers. If both sides have moved one, it is where ours says, since a
+// restored folder is where the server is now.
+func mergeTrackers(base, ours, theirs []wire.Peer) (merged []wire.Peer) {
+	addrs := func(trackers []wire.Peer) map[wire.PeerID]string {
+		byID := make(map[wire.PeerID]string)
+		for _, t := range trackers {
+			byID[t.ID] = fmt.Sprintf("%q", t.Addrs)
+		}
+		return byID
+	}
+	kept := mergeMaps(addrs(base), addrs(theirs), addrs(ours))
+	for _, t := range slices.Concat(theirs, ours) {
+		if kept[t.ID] == fmt.Sprintf("%q", t.Addrs) {
+			merged = append(merged, t)
+			delete(kept, t.ID)
+		}
+	}
+	if len(merged) == 0 {
+		return ours // Each side has removed the tracker that the other kept.
+	}
+	return merged
+}
+
 // merge returns a catalogue with the changes that ours and theirs have each made to base. Where both
-// have changed the same thing, theirs wins. It has the later of the two charters.
+// have changed the same model, theirs wins.
 func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c := theirs
-	if ours.Epoch > theirs.Epoch {
-		c.Charter = ours.Charter
-		c.SealedCharter = ours.SealedCharter
-	}
+	c.Charter = mergeCharters(base.Charter, ours.Charter, theirs.Charter)
 	c.Version = max(ours.Version, theirs.Version)
-	c.Closed = ours.Closed || theirs.Closed
+	if theirs.Closed == base.Closed {
+		c.Closed = ours.Closed
+	}
 	c.BannedPeers = mergeSets(base.BannedPeers, ours.BannedPeers, theirs.BannedPeers)
 	c.BannedNetworks = mergeSets(base.BannedNetworks, ours.BannedNetworks, theirs.BannedNetworks)
-	c.Revoked = mergeSets(nil, ours.Revoked, theirs.Revoked)
-	c.Invites = without(mergeSets(nil, ours.Invites, theirs.Invites), c.Revoked...)
+	c.Revoked = mergeSets(base.Revoked, ours.Revoked, theirs.Revoked)
+	c.Invites = without(mergeSets(base.Invites, ours.Invites, theirs.Invites), c.Revoked...)
 	c.Enrolled = mergeSets(base.Enrolled, ours.Enrolled, theirs.Enrolled)
 	if theirs.TrustsEveryone == base.TrustsEveryone {
 		c.TrustsEveryone = ours.TrustsEveryone
 	}
 	c.Seeds = mergeSets(base.Seeds, ours.Seeds, theirs.Seeds)
-	c.SeedAddrs = mergeMaps(base.SeedAddrs, ours.SeedAddrs, theirs.SeedAddrs)
+	c.SeedAddrs = mergeMaps(base.SeedAddrs, theirs.SeedAddrs, ours.SeedAddrs)
 	maps.DeleteFunc(c.SeedAddrs, func(id wire.PeerID, _ string) bool { return !slices.Contains(c.Seeds, id) })
 
 	models := mergeMaps(byName(base), byName(ours), byName(theirs))
@@ -139,7 +228,7 @@ func mergeSets[T comparable](base, ours, theirs []T) []T {
 	return union(without(theirs, removed...), added...)
 }
 
-// mergeMaps merges maps in which the zero value stands for an absent key.
+// mergeMaps merges maps in which the zero value stands for an absent key. Where both have changed a key, theirs wins.
 func mergeMaps[K, V comparable](base, ours, theirs map[K]V) map[K]V {
 	merged := make(map[K]V)
 	for _, from := range []map[K]V{ours, theirs} {
@@ -164,8 +253,9 @@ func byName(c catalog.Catalog) map[string]catalog.Model {
 	return models
 }
 
-// Changes describes how the catalogue now differs from was, in one line for each thing added or removed.
-func Changes(was, now catalog.Catalog) (lines []string) {
+// changes describes how the catalogue now differs from was, in one line for each thing added or removed.
+func changes(was, now catalog.Catalog) []string {
+	lines := []string{}
 	before := facts(was)
 	after := facts(now)
 	for _, fact := range without(before, after...) {

@@ -25,6 +25,10 @@ type draft struct {
 	folder *Folder
 	// parent is the folder's current catalogue.
 	parent catalog.Catalog
+	// restored is the catalogue with which the folder was last restored. See provenance.
+	restored catalog.Stamp
+	// confirmed means that the swarm is known to have the parent, and nothing newer.
+	confirmed bool
 	// newSigner is the key that the draft's charter appoints, if that is not the parent's.
 	newSigner catalog.Signer
 	// before holds the writes that the catalogue depends on. They are made once it has been signed,
@@ -42,6 +46,9 @@ func (f *Folder) update(edit func(*draft) error) error {
 		if err := checkAgainst(d.parent, copies); err != nil {
 			return err
 		}
+		if d.confirmed = confirms(copies, d.parent); d.confirmed {
+			d.restored = catalog.Stamp{}
+		}
 		return edit(d)
 	})
 }
@@ -57,7 +64,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		if err := accept(envelope); err != nil {
 			return err
 		}
-		d := &draft{folder: f, parent: parent}
+		d := &draft{folder: f, parent: parent, restored: f.restoredWith(parent)}
 		// The draft is decoded again, so that it shares no list with its parent.
 		if d.Catalog, err = catalog.Inspect(envelope); err != nil {
 			return err
@@ -104,11 +111,12 @@ func (d *draft) save(signed, replaced []byte) error {
 		}
 		return err
 	}
+	f.noteSaved(d.restored)
+	f.keepHistory(d.parent.Stamp(), replaced, append(d.Ancestors, d.restored))
 	var err error
 	for _, write := range d.after {
 		err = errors.Join(err, write())
 	}
-	f.keepHistory(d.parent.Stamp(), replaced, d.Ancestors)
 	for _, m := range d.parent.Models {
 		if _, still := d.Model(m.ID()); !still {
 			f.forget(m.Manifest)

@@ -65,10 +65,16 @@ func asTrackers(peers []wire.Peer) (trackers []wire.Peer) {
 
 // RotateKey uses the root key to appoint a new signing key, and deletes the old one. It works even
 // if the old key is lost. Existing invites go on working.
+//
+// If a tracker has confirmed the folder's catalogue, whatever the old key signs later is ignored.
+// Otherwise the folder may be an old backup, so nodes that have other changes report a conflict.
 func (f *Folder) RotateKey() error {
 	return f.update(func(d *draft) error {
 		charter := d.Charter
 		charter.Epoch++
+		if d.confirmed {
+			charter.Settled = charter.Epoch
+		}
 		return d.recharterWithNewKey(charter)
 	})
 }
@@ -78,17 +84,27 @@ func (f *Folder) RotateKey() error {
 // Nodes then run a model that the folder's catalogue does not list only for a user who asks for that
 // exact version.
 func (f *Folder) RotateStolenKey() error {
-	return f.rotateStolenKey(func(*draft, *catalog.Charter) {})
+	copies := f.copies()
+	// The usual check that the catalogue has no unknown fields is skipped. Otherwise a thief could
+	// prevent the rotation by adding such a field.
+	anyFields := func([]byte) error { return nil }
+	return f.commit(anyFields, func(d *draft) error {
+		charter := d.charterAfterTheft(copies)
+		d.restored = catalog.Stamp{}
+		return d.recharterWithNewKey(charter)
+	})
 }
 
 // NodeKeys names the tracker and the seed of one data folder.
 type NodeKeys struct{ Tracker, Seed wire.PeerID }
 
-// RotateStolenFolder is like RotateStolenKey, for a thief who has all of a data folder but the root
-// key. It also puts fresh ids in place of the stolen ones, unlists every other seed, and revokes every
-// named invite.
-func (f *Folder) RotateStolenFolder(stolen, fresh NodeKeys) error {
-	return f.rotateStolenKey(func(d *draft, charter *catalog.Charter) {
+// ReplaceNodesAndInvites follows RotateStolenKey if the thief has all of a data folder but the root key.
+// It puts fresh ids in place of the stolen ones, unlists every other seed, and revokes every named
+// invite. It is a change of its own, because a node that it shuts out is not sent it.
+func (f *Folder) ReplaceNodesAndInvites(stolen, fresh NodeKeys) error {
+	return f.update(func(d *draft) error {
+		charter := d.Charter
+		charter.Epoch++
 		for i, t := range charter.Trackers {
 			if t.ID == stolen.Tracker {
 				charter.Trackers[i].ID = fresh.Tracker
@@ -98,43 +114,29 @@ func (f *Folder) RotateStolenFolder(stolen, fresh NodeKeys) error {
 		d.removeSeeds(d.Seeds...)
 		d.addSeed(fresh.Seed, addr)
 		d.revokeAll()
+		return d.recharter(charter)
 	})
 }
 
-func (f *Folder) rotateStolenKey(also func(*draft, *catalog.Charter)) error {
-	copies := f.copies()
-	// The usual check that the catalogue has no unknown fields is skipped. Otherwise a thief could
-	// prevent the rotation by adding such a field.
-	anyFields := func([]byte) error { return nil }
-	return f.commit(anyFields, func(d *draft) error {
-		charter := charterAfterTheft(d.parent, copies)
-		also(d, &charter)
-		return d.recharterWithNewKey(charter)
-	})
-}
-
-// charterAfterTheft returns a charter that supersedes those of c and of the copies. It has the
-// trackers of the newest of them and the thefts of all, and declares their signing keys stolen.
-func charterAfterTheft(c catalog.Catalog, copies []Copy) catalog.Charter {
+// charterAfterTheft returns a charter that supersedes those of the folder and of the copies. It has the
+// changes of trackers and the thefts of all of them, and declares their signing keys stolen.
+func (d *draft) charterAfterTheft(copies []Copy) catalog.Charter {
+	c := d.parent
 	charters := []catalog.Charter{c.Charter}
-	newest := c.Charter
+	next := c.Charter
 	for _, theirs := range slices.Backward(aheadOf(c, copies)) {
 		charters = append(charters, theirs.Charter)
-		if theirs.Epoch >= newest.Epoch {
-			newest = theirs.Charter
+		base, found := d.folder.commonAncestor(c, theirs.Catalog, d.restored)
+		if !found {
+			// The later epoch is then taken for the later charter.
+			base = c
 		}
+		next = mergeCharters(base.Charter, next, theirs.Charter)
 	}
-	next := catalog.Charter{Epoch: newest.Epoch + 1, Trackers: slices.Clone(newest.Trackers)}
+	next.Epoch++
 	var genuine []manifest.Hash
 	for _, m := range c.Models {
 		genuine = append(genuine, m.Manifest)
-	}
-	for _, old := range charters {
-		for _, theft := range old.Thefts {
-			if !listsTheft(next, theft.Key) {
-				next.Thefts = append(next.Thefts, theft)
-			}
-		}
 	}
 	// The epoch covers every earlier key. The keys are named too, for nodes that do not know that field.
 	var declared []catalog.Key

@@ -263,10 +263,10 @@ func TestCatchingUpKeepsTheChangesOfBothSides(t *testing.T) {
 				t.Fatalf("before catching up: %v", err)
 			}
 			before := contents(restored.dir)
-			if _, _, err := restored.CatchUp(true); err != nil || !maps.Equal(contents(restored.dir), before) {
+			if _, err := restored.CatchUp(Both, true); err != nil || !maps.Equal(contents(restored.dir), before) {
 				t.Fatalf("a dry run gave %v, or changed the folder", err)
 			}
-			_, _, err := restored.CatchUp(false)
+			_, err := restored.CatchUp(Both, false)
 			check(t, err)
 			c := must(restored.Catalog())
 			if !c.Follows(ours) || !c.Follows(must(swarm.Catalog())) {
@@ -288,7 +288,7 @@ func TestAnInviteWhoseNameIsLostCanBeRevoked(t *testing.T) {
 	restored := hearing(backUp(t, swarm), swarm)
 	bob := must(swarm.Enrol("bob"))
 	eve := must(swarm.NamedInvite("eve"))
-	_, _, err := restored.CatchUp(false)
+	_, err := restored.CatchUp(Both, false)
 	check(t, err)
 	if !bytes.Equal(must(restored.Envelope()), must(swarm.Envelope())) {
 		t.Error("a folder that was merely behind has signed something")
@@ -369,4 +369,79 @@ func TestAPathThroughALinkedFolderNamesTheFileThatTheSystemOpens(t *testing.T) {
 	inner, link := filepath.Join(filepath.Dir(path), "inner"), filepath.Join(t.TempDir(), "link")
 	check(t, os.Mkdir(inner, 0o700), os.Symlink(inner, link))
 	must(newFolder(t).Publish(t.Context(), link+"/../"+filepath.Base(path), Options{}))
+}
+
+func trackerIDs(c catalog.Catalog) (ids []byte) {
+	for _, t := range c.Trackers {
+		ids = append(ids, t.ID[0])
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func addTracker(f *Folder, id byte) error {
+	return f.ChangeTrackers(func(trackers []wire.Peer) ([]wire.Peer, error) {
+		return append(trackers, wire.Peer{ID: wire.PeerID{id}}), nil
+	})
+}
+
+func TestBothSidesChartersAreJoined(t *testing.T) {
+	for name, mend := range map[string]func(*Folder) error{
+		"catching up":       func(f *Folder) error { _, err := f.CatchUp(Both, false); return err },
+		"declaring a theft": (*Folder).RotateStolenKey,
+	} {
+		for changes := range byte(3) { // The folder's epoch ends below the swarm's, equal to it, or above it.
+			swarm := newFolder(t)
+			retired := must(swarm.Catalog()).Key
+			restored := backUp(t, swarm)
+			check(t, addTracker(swarm, 2), swarm.RotateKey())
+			want := []byte{1, 2}
+			for i := range changes + 1 {
+				check(t, addTracker(restored, 3+i))
+				want = append(want, 3+i)
+			}
+			check(t, mend(hearing(restored, swarm)))
+			if c := must(restored.Catalog()); !slices.Equal(trackerIDs(c), want) || c.Key == retired || !c.Follows(must(swarm.Catalog())) {
+				t.Errorf("%s: the trackers are %v, want %v; the retired key signs: %t", name, trackerIDs(c), want, c.Key == retired)
+			}
+		}
+	}
+}
+
+func TestAFolderCatchesUpWithASwarmThatHasForgottenIt(t *testing.T) {
+	swarm := newFolder(t)
+	check(t, swarm.Ban(nil, networks("10.1.0.0/16")))
+	time.Sleep(50 * time.Millisecond) // A file system's clock is coarse.
+	restored := backUp(t, swarm)
+	check(t, restored.Ban(nil, networks("10.2.0.0/16")), swarm.Lift(nil, networks("10.1.0.0/16")))
+	check(t, swarm.update(func(d *draft) error {
+		d.Ancestors = nil // An earlier version of Kestrel names none.
+		return nil
+	}))
+	lost := backUp(t, restored)
+	check(t, os.RemoveAll(lost.path(historyDir)), lost.Ban(nil, networks("10.3.0.0/16")), os.RemoveAll(lost.path(historyDir)))
+
+	must(hearing(restored, swarm).CatchUp(Both, false))
+	if bans := must(restored.Catalog()).BannedNetworks; !slices.Equal(bans, networks("10.2.0.0/16")) {
+		t.Errorf("the bans are %v", bans)
+	}
+
+	if _, err := hearing(lost, swarm).CatchUp(Both, false); !errors.Is(err, ErrMustChoose) {
+		t.Fatalf("without its history: %v", err)
+	}
+	for keep, want := range map[Side]int{Mine: 3, Swarms: 0} {
+		f := backUp(t, lost)
+		must(hearing(f, swarm).CatchUp(keep, false))
+		if c := must(f.Catalog()); len(c.BannedNetworks) != want || !c.Follows(must(swarm.Catalog())) || !c.Follows(must(lost.Catalog())) {
+			t.Errorf("keeping %s, the bans are %v", keep, c.BannedNetworks)
+		}
+	}
+}
+
+func TestAKeyThatWasRetiredInTouchWithTheSwarmIsPowerless(t *testing.T) {
+	f := newFolder(t)
+	old := backUp(t, f)
+	confirmed := []Copy{{Envelope: must(f.Envelope()), Confirmed: true}}
+	check(t, f.WithCopies(func() []Copy { return confirmed }).RotateKey(), addTracker(f, 2))
+	check(t, old.Ban(nil, networks("10.0.0.0/8")), hearing(f, old).CheckCurrent())
 }

@@ -44,10 +44,12 @@ func refusalIn(failure error) error {
 	return nil
 }
 
-// takeDenial records that the tracker refuses this node. If the node has a newer catalogue, it sends that, since it may lift the refusal.
+// takeDenial records that the tracker refuses this node. If the node has another catalogue, it sends that, since it may lift the refusal.
 func (s *session) takeDenial(m *wire.Denied) {
 	s.client.trackers.noteRefusal(s.link, m)
-	if s.client.metadata.Catalog().Version > m.CatalogVersion && len(s.queue) < maxBacklog {
+	own := s.client.metadata.Catalog().Stamp()
+	mayLift := own.Version > m.CatalogVersion || (own.Version > 0 && m.CatalogDigest != 0 && own.Digest != m.CatalogDigest)
+	if mayLift && len(s.queue) < maxBacklog {
 		s.queue = append(s.queue, &wire.Catalog{Envelope: s.client.metadata.Envelope()})
 		s.sendWithin(0)
 	}

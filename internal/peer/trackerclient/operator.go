@@ -28,18 +28,19 @@ func Peers(ctx context.Context, host *network.Host, trackers []wire.Peer, within
 }
 
 // Catalogs returns the signed catalogues that a tracker has: its own, and for the operator also one that conflicts with it.
-// They have not been verified. The error is a *wire.Denied if the tracker does not admit the host.
-func Catalogs(ctx context.Context, host *network.Host, tracker wire.Peer) (envelopes [][]byte, _ error) {
+// They have not been verified. It also reports whether the tracker has caught up with the swarm.
+// The error is a *wire.Denied if the tracker does not admit the host.
+func Catalogs(ctx context.Context, host *network.Host, tracker wire.Peer) (envelopes [][]byte, ready bool, _ error) {
 	const maxCatalogs = 4
 	hello := &wire.Hello{Self: wire.Peer{ID: host.Self().ID, Role: wire.Chatter}}
-	_, err := visitWith[*wire.State](ctx, host, tracker, func(m wire.Message) bool {
+	state, err := visitWith[*wire.State](ctx, host, tracker, func(m wire.Message) bool {
 		c, ok := m.(*wire.Catalog)
 		if ok {
 			envelopes = append(envelopes, c.Envelope)
 		}
 		return ok && len(envelopes) <= maxCatalogs
 	}, hello)
-	return envelopes, err
+	return envelopes, err == nil && state.Ready, err
 }
 
 // Announce sends a catalogue to all the trackers. Its error names each tracker that does not have that version afterwards.

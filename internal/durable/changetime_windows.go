@@ -1,4 +1,4 @@
-package gguf
+package durable
 
 import (
 	"os"
@@ -7,9 +7,9 @@ import (
 	"golang.org/x/sys/windows"
 )
 
-// changeTimeNs returns when a file was last changed in any way, which copying programs do not put
+// ChangeTimeNs returns when a file was last changed in any way, which copying programs do not put
 // back as they do the time of modification. It returns zero if the system cannot say.
-func changeTimeNs(f *os.File) int64 {
+func ChangeTimeNs(f *os.File) int64 {
 	var info struct {
 		created, read, written, changed windows.Filetime
 		attributes, padding             uint32

@@ -1,6 +1,6 @@
 //go:build unix
 
-package gguf
+package durable
 
 import (
 	"os"
@@ -8,9 +8,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// changeTimeNs returns when a file was last changed in any way. Unlike the time of modification, no
+// ChangeTimeNs returns when a file was last changed in any way. Unlike the time of modification, no
 // program can put it back. It returns zero if the system cannot say.
-func changeTimeNs(f *os.File) int64 {
+func ChangeTimeNs(f *os.File) int64 {
 	var info unix.Stat_t
 	if unix.Fstat(int(f.Fd()), &info) != nil {
 		return 0

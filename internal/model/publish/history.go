@@ -1,0 +1,89 @@
+package publish
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+)
+
+// The history lets CatchUp tell which side of a fork has changed what. Errors in writing it are
+// ignored, because without it CatchUp only has to ask the operator.
+const (
+	historyDir     = "history"
+	provenanceFile = "provenance.json"
+)
+
+// A provenance lets a folder notice that it has been restored or copied.
+type provenance struct {
+	// SavedNs is the time of change that the catalogue's file had when this folder saved it. A copy of
+	// the file has another.
+	SavedNs int64 `json:"saved_ns"`
+	// Restored is the catalogue with which the folder was last restored. It is zero once the swarm is
+	// known to follow the folder.
+	Restored catalog.Stamp `json:"restored,omitzero"`
+}
+
+// restoredWith returns the catalogue that the folder had when it was last restored, given the one that
+// it has now. It returns zero if that is not known, or no longer matters.
+func (f *Folder) restoredWith(current catalog.Catalog) catalog.Stamp {
+	var p provenance
+	text, _ := os.ReadFile(filepath.Join(f.dir, historyDir, provenanceFile))
+	if json.Unmarshal(text, &p) != nil || p.SavedNs != f.catalogChangedNs() {
+		return current.Stamp()
+	}
+	return p.Restored
+}
+
+// noteSaved records that the folder itself has just saved its catalogue.
+func (f *Folder) noteSaved(restored catalog.Stamp) {
+	text, _ := json.Marshal(provenance{f.catalogChangedNs(), restored})
+	_ = os.MkdirAll(f.path(historyDir), 0o755)
+	_ = os.WriteFile(filepath.Join(f.dir, historyDir, provenanceFile), text, 0o644)
+}
+
+func (f *Folder) catalogChangedNs() int64 {
+	file, err := os.Open(f.path(catalogFile))
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	return durable.ChangeTimeNs(file)
+}
+
+// keepHistory saves a catalogue that has just been replaced, and deletes those that are not to be kept.
+func (f *Folder) keepHistory(stamp catalog.Stamp, envelope []byte, keep []catalog.Stamp) {
+	_ = os.WriteFile(f.historyPath(stamp), envelope, 0o644)
+	files, _ := os.ReadDir(f.path(historyDir))
+	for _, file := range files {
+		var old catalog.Stamp
+		if old.UnmarshalText([]byte(file.Name())) == nil && !slices.Contains(keep, old) {
+			_ = os.Remove(f.historyPath(old))
+		}
+	}
+}
+
+// commonAncestor returns the newest catalogue from which both ours and theirs descend, if the folder
+// has it. If theirs does not name its ancestors that far back, it is the one with which the folder was
+// restored.
+func (f *Folder) commonAncestor(ours, theirs catalog.Catalog, restored catalog.Stamp) (catalog.Catalog, bool) {
+	base := restored
+	for _, stamp := range append(slices.Clone(ours.Ancestors), ours.Stamp()) {
+		if slices.Contains(theirs.Ancestors, stamp) {
+			base = stamp
+		}
+	}
+	if base == ours.Stamp() {
+		return ours, slices.Contains(theirs.Ancestors, base) || theirs.Follows(ours)
+	}
+	envelope, _ := os.ReadFile(f.historyPath(base)) // A file that cannot be read fails its verification.
+	c, err := catalog.Verify(envelope, ours.Root)
+	return c, err == nil && theirs.Follows(c)
+}
+
+func (f *Folder) historyPath(stamp catalog.Stamp) string {
+	return filepath.Join(f.dir, historyDir, stamp.String())
+}
