@@ -29,6 +29,6 @@ difference is one chunk. At 600 kbit/s the device and the totals both said 1,388
 - The cap holds on average. A node can be ahead by about a second of the cap plus one chunk, and each chunk comes as fast as the governor lets it.
 - A chunk is charged with the other bytes that came before it, but with no more than twice its own size. Otherwise a stranger could stop a capped node's downloads by sending it junk.
   The totals do count junk, as a provider would, so a stranger can use up a monthly cap.
-- A debt of more than a third of a chat's patience is forgiven, as when the cap is lowered with much on its way. A failed chat is worse than a late cap.
+- When the cap is lowered, a debt of more than 20 s at the new cap is forgiven. No other debt is, and [the wait for it does not count](bugs/7.27-low-download-cap.md) against a chat's patience.
 - Below about 40 kbit/s one chunk takes longer than a chat waits, unless `--patience` is raised.
 - Headers are estimated, since the system does not say how it cuts a write into packets, and what TCP sends twice is not seen. `--max-upload` still caps weights only.

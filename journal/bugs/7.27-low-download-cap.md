@@ -8,6 +8,6 @@
 
 **Cause.** Paying for one chunk under the cap took longer than the chat's patience.
 
-**Fix.** Time in which the cap holds asks back does not count, up to four chunks' time at that cap after each verified chunk. Only chunks that were asked for are charged to the cap, so a stranger's junk cannot prolong the wait.
+**Fix.** Time in which the cap holds asks back does not count, up to four chunks' time at that cap after each verified chunk, or what was owed then if that is more. Only chunks that were asked for are charged to the cap, so a stranger's junk cannot prolong the wait.
 
 **Test.** `TestWaitingForTheOwnersCapDoesNotUseUpPatience`.

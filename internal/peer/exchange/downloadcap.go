@@ -17,18 +17,21 @@ type DownloadCap struct {
 	// debtBytes is how many more bytes had been received than the download cap allowed, at the time paidAt.
 	debtBytes float64
 	paidAt    time.Time
-	// latestBytes is the size of the latest download that was counted against the cap.
-	latestBytes float64
 }
 
-// Set changes the cap. Zero removes it.
+// maxDebtS is the most time that a debt may take to pay when the cap has just been lowered.
+const maxDebtS = 20
+
+// Set changes the cap. Zero removes it. Lowering it writes off a debt that would take over maxDebtS to pay, since those
+// bytes were asked for under the old cap.
 func (c *DownloadCap) Set(bytesPerS int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.repay()
+	lowered := float64(bytesPerS) < c.bytesPerS
 	c.bytesPerS = float64(max(bytesPerS, 0))
-	if c.bytesPerS == 0 {
-		c.debtBytes = 0
+	if lowered {
+		c.debtBytes = min(c.debtBytes, c.bytesPerS*maxDebtS)
 	}
 }
 
@@ -56,19 +59,16 @@ func (c *DownloadCap) charge(bytes int64) {
 	}
 	c.repay()
 	c.debtBytes += float64(bytes)
-	c.latestBytes = float64(bytes)
 }
 
-// state returns what the scheduler needs to enforce the cap. It writes off any debt that would take longer than maxWait to pay,
-// as happens when the cap has just been lowered, because a chat must not time out over bytes that have already arrived.
-func (c *DownloadCap) state(maxWait time.Duration) schedule.DownloadCap {
+// state returns what the scheduler needs to enforce the cap.
+func (c *DownloadCap) state() schedule.DownloadCap {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.bytesPerS == 0 {
 		return schedule.DownloadCap{}
 	}
 	c.repay()
-	c.debtBytes = min(c.debtBytes, max(c.bytesPerS*maxWait.Seconds(), c.latestBytes))
 	return schedule.DownloadCap{BytesPerS: c.bytesPerS, DebtBytes: c.debtBytes}
 }
 

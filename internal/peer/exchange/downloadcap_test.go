@@ -14,12 +14,25 @@ func TestADebtIsRepaidAtTheCapAndNeverOutlastsAChatsPatience(t *testing.T) {
 			c.charge(500)
 		}
 		time.Sleep(2 * time.Second)
-		if debt := c.state(time.Minute).DebtBytes; debt != 3000 {
+		if debt := c.state().DebtBytes; debt != 3000 {
 			t.Errorf("after 2 s, 5000 bytes have left a debt of %v", debt)
 		}
 		c.Set(50)
-		if debt := c.state(20 * time.Second).DebtBytes; debt != 1000 {
+		if debt := c.state().DebtBytes; debt != 1000 {
 			t.Errorf("at a lower cap, the debt is %v", debt)
+		}
+	})
+}
+
+func TestNoDebtIsWrittenOffWhileTheCapStaysTheSame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c DownloadCap
+		c.Set(10)
+		c.charge(500)
+		c.charge(500)
+		c.Set(10)
+		if debt := c.state().DebtBytes; debt != 1000 {
+			t.Errorf("two chunks of 500 bytes have left a debt of %v", debt)
 		}
 	})
 }

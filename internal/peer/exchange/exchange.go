@@ -204,7 +204,7 @@ func (x *Exchange) do(events func()) {
 	x.grace = x.sched.Grace()
 	x.cfg.Host.SetGrace(x.grace)
 	x.sched.MaxConns = x.cfg.Host.MaxConns()
-	x.sched.DownloadCap = x.cfg.Down.state(x.cfg.Patience / 3)
+	x.sched.DownloadCap = x.cfg.Down.state()
 	x.noteHeldUp()
 	events()
 	x.setAlarm(x.sched.Act())

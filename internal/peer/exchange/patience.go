@@ -18,7 +18,7 @@ const (
 	// busyTicks is how long after the last chunk a seed's "busy" still extends a fetch's deadline. By default it is 240 s.
 	busyTicks = 4 * patienceTicks
 	// capChunks is how many chunks' time at the owner's download cap may be spent waiting for that cap, after the last
-	// verified chunk, without counting against a fetch.
+	// verified chunk, without counting against a fetch. More is allowed if more than that was owed at the time.
 	capChunks = 4
 	// hurryTicks is how long a chat may receive nothing before its slices go ahead of other chats'. By default it is 20 s.
 	hurryTicks = patienceTicks / 3
@@ -38,6 +38,8 @@ type patience struct {
 	webTicks int
 	// underCap is the time since a verified chunk arrived that did not count, because the download cap held asks back.
 	underCap time.Duration
+	// owedBytes is the debt to the download cap at the first tick after a verified chunk.
+	owedBytes float64
 }
 
 func (p *patience) chunkCame() { *p = patience{} }
@@ -83,7 +85,10 @@ func (p *patience) seedBusy() {
 // for more. It adds the tick to those that have been excused.
 func (p *patience) waitsForCap(tick time.Duration, limit schedule.DownloadCap, chunkBytes int) bool {
 	heldBack := limit.BytesPerS > 0 && limit.DebtBytes > limit.BytesPerS*tick.Seconds()
-	if !heldBack || (p.underCap+tick).Seconds() > capChunks*float64(chunkBytes)/limit.BytesPerS {
+	if p.sinceChunk == 0 && p.underCap == 0 {
+		p.owedBytes = limit.DebtBytes
+	}
+	if !heldBack || (p.underCap+tick).Seconds() > max(p.owedBytes, capChunks*float64(chunkBytes))/limit.BytesPerS {
 		return false
 	}
 	p.underCap += tick

@@ -83,6 +83,7 @@ func TestWaitingForTheOwnersCapDoesNotUseUpPatience(t *testing.T) {
 	}{
 		"no cap":                      {schedule.DownloadCap{}, 0},
 		"a cap that is not in debt":   {schedule.DownloadCap{BytesPerS: 4096}, 0},
+		"a debt of ten chunks":        {schedule.DownloadCap{BytesPerS: 4096, DebtBytes: 10 << 18}, 10 * 64 * time.Second},
 		"a debt that is never repaid": {schedule.DownloadCap{BytesPerS: 4096, DebtBytes: 1 << 18}, capChunks * 64 * time.Second},
 	} {
 		var p patience
