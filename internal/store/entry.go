@@ -146,9 +146,6 @@ func (s *Store) Delete(hashes map[manifest.Hash]bool) (freedBytes int64, err err
 		}
 	}
 	s.mu.Unlock()
-	if err == nil {
-		err = s.forgetImports(hashes)
-	}
 	if err != nil {
 		return 0, err
 	}
@@ -161,7 +158,8 @@ func (s *Store) Delete(hashes map[manifest.Hash]bool) (freedBytes int64, err err
 		}
 		s.drop(func() []*entry { return []*entry{e} })
 	}
-	return freedBytes, nil
+	// The lists of imports come last, since shortening one needs room on the disk.
+	return freedBytes, s.forgetImports(hashes)
 }
 
 // RemoveIf is like Remove, but first calls safe, and reports what that returned. The call comes

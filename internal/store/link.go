@@ -54,6 +54,8 @@ type linkTable struct {
 	seen []fs.FileInfo
 	// hasFailures means that some of the links may have failed.
 	hasFailures bool
+	// look is the check of the files that is under way, if there is one. Store.mu guards it.
+	look *look
 }
 
 type linkedSlice struct {
@@ -109,10 +111,11 @@ func (s *Store) addTable(table *linkTable, tail []byte) error {
 	if err := s.saveTable(table, tail); err != nil {
 		return err
 	}
+	seen := table.stat(s.disk)
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	repeated := slices.DeleteFunc(slices.Clone(s.imports), func(old *linkTable) bool { return !table.repeats(old) })
-	s.replaceTables(repeated, table)
+	s.replaceTables(repeated, table, seen)
 	for _, old := range repeated {
 		s.unlink(old.name)
 	}
@@ -162,18 +165,24 @@ func (s *Store) forgetImports(hashes map[manifest.Hash]bool) error {
 		if len(kept) == len(old.byHash) {
 			continue
 		}
-		var rest []*linkTable
+		var rest *linkTable
 		if len(kept) > 0 {
 			table, err := s.saveSubset(old, kept)
-			if err != nil {
+			if diskFull(err) {
+				s.opts.Log.Warn("there is no room to shorten a list of imported slices, so all of its slices stay imported", "err", err)
+				continue
+			} else if err != nil {
 				return err
 			}
-			rest = append(rest, table)
+			rest = table
 		}
 		if err := s.disk.Remove(old.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		s.replaceTables([]*linkTable{old}, rest...)
+		s.mu.Lock()
+		seen := slices.Clone(old.seen)
+		s.mu.Unlock()
+		s.replaceTables([]*linkTable{old}, rest, seen)
 	}
 	return nil
 }

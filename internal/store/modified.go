@@ -12,10 +12,6 @@ import (
 // Modified returns when the file of a whole slice was last written. It reads no weights, so it is a cheap
 // way to notice that a file has been deleted, truncated or overwritten. It cannot notice a failing disk.
 func (s *Store) Modified(hash manifest.Hash) (time.Time, error) {
-	// Hold the lock on names, so that the slice's file cannot be renamed between choosing its name and
-	// reading its time.
-	s.namesMu.Lock()
-	defer s.namesMu.Unlock()
 	s.mu.Lock()
 	e, err := s.index.find(hash)
 	if err == nil && !e.isWhole() {
@@ -26,8 +22,12 @@ func (s *Store) Modified(hash manifest.Hash) (time.Time, error) {
 		return time.Time{}, sliceError(hash, err)
 	}
 	if e.link != nil {
-		return latestWrite(os.Stat, e.link.paths()...)
+		return latestWrite(os.Stat, e.link.paths()...) // No lock is held, since the user's drive may not answer.
 	}
+	// Hold the lock on names, so that the slice's file cannot be renamed between choosing its name and
+	// reading its time.
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
 	return latestWrite(s.disk.Stat, e.name())
 }
 

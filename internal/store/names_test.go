@@ -145,3 +145,65 @@ func TestAFileCountsAgainOnceItCanBeRead(t *testing.T) {
 		wantReadable(t, s, y)
 	})
 }
+
+func TestDeleteFreesAFullDiskBeforeItShortensAList(t *testing.T) {
+	d := newMemDisk()
+	x := newSample(1)
+	y := newSample(2)
+	s := openMem(t, d, Options{})
+	mustAdd(t, s, x)
+	want(t, s.Link([]string{"/away"}, []Link{linkAt(x, 0), linkAt(y, sampleBytes)}), nil)
+	d.fail("write", syscall.ENOSPC)
+	if freed, err := s.Delete(setOf(x)); freed != sampleBytes || err != nil {
+		t.Errorf("it freed %d bytes, with the error %v", freed, err)
+	}
+}
+
+func TestADriveThatDoesNotAnswerDelaysRelinkOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &silentDisk{disk: newMemDisk()}
+		s, err := open(d, Options{})
+		want(t, err, nil)
+		defer s.Close()
+		want(t, s.Link([]string{"/away"}, []Link{linkAt(newSample(1), 0)}), nil)
+		d.silence = make(chan struct{})
+		defer close(d.silence)
+		began := time.Now()
+		s.Relink()
+		s.Relink()
+		mustAdd(t, s, newSample(2))
+		if took := time.Since(began); took != lookPatience {
+			t.Errorf("two looks took %v", took)
+		}
+	})
+}
+
+// silentDisk answers no Stat while silence is open.
+type silentDisk struct {
+	disk
+	silence chan struct{}
+}
+
+func (d *silentDisk) Stat(name string) (fs.FileInfo, error) {
+	if d.silence != nil {
+		<-d.silence
+	}
+	return d.disk.Stat(name)
+}
+
+func TestFilesThatTheSiblingSharesAreNoRoomForAPull(t *testing.T) {
+	donor, _, donorDir, _ := siblings(t, 9)
+	shared := newSample(1)
+	mustAdd(t, donor, shared)
+	folder, err := openFolder(t.TempDir())
+	want(t, err, nil)
+	cache, err := open(fullDisk{folder}, Options{SiblingDir: donorDir, Evict: true})
+	want(t, err, nil)
+	defer cache.Close()
+	cache.Adopt(shared.Slice, false)
+	for wanted, wantBytes := range map[bool]int64{true: sampleBytes, false: 0} {
+		if got := cache.CapacityFor(func(manifest.Hash) bool { return wanted }); got != wantBytes {
+			t.Errorf("if the shared slice is wanted (%t), there is room for %d bytes, want %d", wanted, got, wantBytes)
+		}
+	}
+}

@@ -13,22 +13,55 @@ import (
 // A slice may have a file of its own and lie in several imported files too. The store reads it from
 // its own file if it has one, and otherwise by the newest link that has not failed.
 
-// linkRetry is how long a link rests after a read that failed without showing that the file had changed.
-const linkRetry = time.Minute
+const (
+	// linkRetry is how long a link rests after a read that failed without showing that the file had changed.
+	linkRetry = time.Minute
+	// lookPatience is how long Relink waits for a drive to answer. Open waits for firstLookPatience,
+	// which lets a sleeping disk spin up.
+	lookPatience      = 2 * time.Second
+	firstLookPatience = 15 * time.Second
+)
+
+// A look is a goroutine's check of one table's files.
+type look struct {
+	done chan struct{}
+	// overdueAt is when callers stop waiting for it.
+	overdueAt time.Time
+}
 
 // Relink looks at the imported files again. It stops using those that are gone, and takes up those
-// that have come back or been rewritten. It reads no weights.
-func (s *Store) Relink() {
+// that have come back or been rewritten. It reads no weights. A drive that does not answer delays it
+// only once, and its files count as unchanged until it does.
+func (s *Store) Relink() { s.relinkWithin(lookPatience) }
+
+func (s *Store) relinkWithin(patience time.Duration) {
+	var looks []*look
 	s.mu.Lock()
-	tables := s.imports
-	s.mu.Unlock()
-	for _, table := range tables {
-		// No lock is held while the files are looked at, since a network drive may be slow to answer.
-		now := table.stat(s.disk)
-		s.namesMu.Lock()
-		s.relink(table, now)
-		s.namesMu.Unlock()
+	for _, table := range s.imports {
+		if table.look == nil {
+			table.look = &look{make(chan struct{}), time.Now().Add(patience)}
+			go s.lookAt(table)
+		}
+		looks = append(looks, table.look)
 	}
+	s.mu.Unlock()
+	for _, l := range looks {
+		select {
+		case <-l.done:
+		case <-time.After(time.Until(l.overdueAt)):
+		}
+	}
+}
+
+func (s *Store) lookAt(table *linkTable) {
+	now := table.stat(s.disk)
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
+	s.relink(table, now)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(table.look.done)
+	table.look = nil
 }
 
 // relink brings the entries of a table's slices into line with what its files now look like. The
@@ -86,13 +119,17 @@ func sameVersion(a, b fs.FileInfo) bool {
 	return a.Size() == b.Size() && a.ModTime().Equal(b.ModTime()) && a.Mode() == b.Mode() && os.SameFile(a, b)
 }
 
-// replaceTables stops using some tables, and begins to use others. The caller must hold s.namesMu.
-func (s *Store) replaceTables(old []*linkTable, added ...*linkTable) {
+// replaceTables stops using some tables, and begins to use another unless that is nil. The argument seen
+// describes the new table's files. The caller must hold s.namesMu.
+func (s *Store) replaceTables(old []*linkTable, added *linkTable, seen []fs.FileInfo) {
 	s.mu.Lock()
-	s.imports = slices.DeleteFunc(slices.Concat(s.imports, added), func(t *linkTable) bool { return slices.Contains(old, t) })
+	s.imports = slices.DeleteFunc(slices.Clone(s.imports), func(t *linkTable) bool { return slices.Contains(old, t) })
+	if added != nil {
+		s.imports = append(s.imports, added)
+	}
 	s.mu.Unlock()
-	for _, table := range added {
-		s.relink(table, table.stat(s.disk))
+	if added != nil {
+		s.relink(added, seen)
 	}
 	for _, table := range old {
 		s.relink(table, nil)
@@ -189,6 +226,8 @@ func (s *Store) endCopy(h manifest.Hash) {
 
 // warnOfAbsentImports names each import whose files are missing, unless its slices are all here anyway.
 func (s *Store) warnOfAbsentImports() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	for _, table := range s.imports {
 		lacking := func(link linkedSlice) bool { return s.index.entries[link.Hash] == nil }
 		if slices.ContainsFunc(table.Slices, lacking) {

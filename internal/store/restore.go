@@ -44,8 +44,11 @@ func (s *Store) restore() error {
 			s.unlink(name)
 		}
 	}
-	s.Relink()
+	s.relinkWithin(firstLookPatience)
 	s.warnOfAbsentImports()
+	// A drive that is slow to answer may add entries at any moment from here on.
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
 	if len(s.index.entries) > 0 {
 		// Sync the folder before reporting any slice as durable. The previous process may have died
 		// after renaming a file, but before syncing the folder.

@@ -75,14 +75,31 @@ func (s *Store) Evict(hashes ...manifest.Hash) {
 
 // CapacityBytes returns how many bytes of slices the store could hold, under its cap and on the disk,
 // if it first deleted all that it has.
-func (s *Store) CapacityBytes() int64 {
+func (s *Store) CapacityBytes() int64 { return s.capacityBeside(0) }
+
+// CapacityFor is like CapacityBytes, for a task that wants certain slices. It knows that deleting one
+// of the others frees no disk space if the sibling store has it too, and so takes longer.
+func (s *Store) CapacityFor(wanted func(manifest.Hash) bool) int64 {
+	shared := s.sibling.list()
+	var stayingBytes int64
+	s.mu.Lock()
+	for h := range shared {
+		if e := s.index.entries[h]; e != nil && e.link == nil && e.renamed && !wanted(h) {
+			stayingBytes += int64(e.slice.Bytes)
+		}
+	}
+	s.mu.Unlock()
+	return s.capacityBeside(stayingBytes)
+}
+
+func (s *Store) capacityBeside(stayingBytes int64) int64 {
 	freeBytes, err := s.disk.FreeBytes()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
 		return s.opts.CapBytes // If the disk turns out to be full, Begin will report that.
 	}
-	return min(s.opts.CapBytes, max(0, s.index.heldBytes()+freeBytes-s.opts.HeadroomBytes))
+	return min(s.opts.CapBytes, max(0, s.index.heldBytes()-stayingBytes+freeBytes-s.opts.HeadroomBytes))
 }
 
 // Abandon releases the room reserved for an unfinished slice. Its chunks stay on disk until

@@ -10,4 +10,4 @@
 
 **Fix.** All the names are checked before the export begins, and all the parts are synced before any is renamed. The old first part is then removed, and the new one is named last.
 
-**Test.** `TestAnInterruptedExportLeavesNoMixtureOfVersions`, `TestAnExportThatFailsAtALaterPartKeepsTheFirst`.
+**Test.** `TestAnInterruptedExportLeavesNoMixtureOfVersionsAndIsFinishedLater`, `TestAnExportThatFailsAtALaterPartKeepsTheFirst`.

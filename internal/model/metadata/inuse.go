@@ -15,10 +15,12 @@ func (l *Store) MarkRemoved(m *manifest.Manifest) error {
 	return os.WriteFile(filepath.Join(l.folder.dir, removedFile(m.Hash())), nil, 0o600)
 }
 
-// MarkInUse undoes MarkRemoved.
+// MarkInUse undoes MarkRemoved for every version of a model, since the operator may list any of them again.
 func (l *Store) MarkInUse(m *manifest.Manifest) {
-	// The error is ignored. There is usually no such file, and a disk that cannot delete it cannot delete weights either.
-	_ = os.Remove(filepath.Join(l.folder.dir, removedFile(m.Hash())))
+	for _, version := range l.Versions(m.Name()) {
+		// The error is ignored. There is usually no such file, and a disk that cannot delete it cannot delete weights either.
+		_ = os.Remove(filepath.Join(l.folder.dir, removedFile(version.Hash())))
+	}
 }
 
 // Removed reports whether the user has removed a model's weights, and has not used it since.

@@ -71,7 +71,7 @@ type Chatter struct {
 // The caller must run RunHousekeeping, and call CloseEngines after ctx has ended.
 func New(ctx context.Context, cfg Config) *Chatter {
 	c := &Chatter{cfg: cfg, ctx: ctx, disk: disk{cfg.Store, cfg.DataDir, pager.NewRoom(cfg.Store)}}
-	removeUnfinishedExports(cfg.DataDir)
+	settleExports(cfg.DataDir)
 	c.resolver = resolver{&c.cfg, c.disk, &fingerprints{dir: filepath.Join(cfg.SwarmDir, swarmdir.Replies), private: cfg.Private, log: cfg.Log}}
 	c.fetcher = &fetcher{Exchange: cfg.Exchange, cfg: &c.cfg, disk: c.disk}
 	c.prefetcher = pager.NewPrefetcher(c.fetcher, cfg.Trackers)

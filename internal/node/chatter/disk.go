@@ -38,7 +38,7 @@ func (d disk) toDownload(m *manifest.Manifest, indexes []int) []int {
 func (d disk) roomFor(m *manifest.Manifest, indexes []int) int64 {
 	adoptableBytes := bytesOf(m, d.missing(m, indexes)) - bytesOf(m, d.toDownload(m, indexes))
 	_, capBytes := d.store.Usage()
-	roomBytes := d.store.CapacityBytes()
+	roomBytes := d.store.CapacityFor(m.Contains)
 	return roomBytes + min(adoptableBytes, capBytes-roomBytes)
 }
 

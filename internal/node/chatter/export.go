@@ -3,17 +3,14 @@ package chatter
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -34,7 +31,6 @@ type Exported struct {
 func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
-	c.cfg.Store.Relink()
 	m, err := c.resolver.choose(ctx, model)
 	if err != nil {
 		return Exported{}, err
@@ -49,15 +45,15 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 		return Exported{}, err
 	}
 
-	temps, forget := recordExport(c.cfg.DataDir, paths)
-	defer forget()
+	record := recordExport(c.cfg.DataDir, paths)
+	defer record.discardUnlessComplete()
 	var files []*os.File
-	for _, temp := range temps {
+	for _, temp := range record.temps {
 		f, err := os.OpenFile(temp, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
 			return Exported{}, err
 		}
-		defer durable.Discard(f)
+		defer f.Close()
 		_ = f.Chmod(0o644) // Some file systems have no permissions, so a failure is ignored.
 		files = append(files, f)
 	}
@@ -70,7 +66,7 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 	if err != nil {
 		return Exported{}, err
 	}
-	if err := commitParts(files, paths); err != nil {
+	if err := record.commit(files); err != nil {
 		return Exported{}, err
 	}
 	if overImport {
@@ -79,30 +75,6 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 		}
 	}
 	return Exported{c.describe(m), paths}, nil
-}
-
-// commitParts gives an export's files their final names. No program can open the model without its first part, so an old
-// one is removed first and the new one is named last. A kill then never leaves parts of two versions that run together.
-func commitParts(files []*os.File, paths []string) error {
-	for _, f := range files {
-		if err := f.Sync(); err != nil {
-			return err
-		}
-	}
-	if len(files) > 1 {
-		if err := os.Remove(paths[0]); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		if err := durable.SyncDir(filepath.Dir(paths[0])); err != nil {
-			return err
-		}
-	}
-	for i, f := range slices.Backward(files) {
-		if err := durable.Commit(f, paths[i]); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // checkDestinations returns an error if one of an export's names is taken by something that must not be overwritten. It
@@ -167,45 +139,6 @@ func (c *Chatter) planExport(m *manifest.Manifest, path string) (exportPlan, err
 	}
 	budgetBytes = min(budgetBytes, max(spareBytes, minExportSlices*largestOf(m, missing)))
 	return exportPlan{budgetBytes, bytesOf(m, missing) <= spareBytes}, pager.CheckCap(m, s)
-}
-
-// exportRecordPrefix begins the name of a file in the chatter's folder that lists a running export's temporary files.
-const exportRecordPrefix = "export-"
-
-// recordExport chooses a temporary name for each of an export's files, and records those until forget is called. So if
-// the process is killed, the next one can delete the files, which may be as large as the model.
-func recordExport(dataDir string, paths []string) (temps []string, forget func()) {
-	id := rand.Text()[:10]
-	for _, path := range paths {
-		if absolute, err := gguf.AbsPath(path); err == nil {
-			path = absolute
-		}
-		temps = append(temps, path+"."+id+durable.TempSuffix)
-	}
-	record := filepath.Join(dataDir, exportRecordPrefix+id)
-	// The error is ignored, because an export must work from a data folder that is full or read-only.
-	_ = durable.WriteFile(record, []byte(strings.Join(temps, "\x00")), 0o600)
-	return temps, func() { _ = os.Remove(record) }
-}
-
-// removeUnfinishedExports deletes the temporary files that killed exports have left. It ignores errors, because a file
-// that stays only wastes space.
-func removeUnfinishedExports(dataDir string) {
-	entries, _ := os.ReadDir(dataDir)
-	for _, entry := range entries {
-		id, isRecord := strings.CutPrefix(entry.Name(), exportRecordPrefix)
-		if !isRecord {
-			continue
-		}
-		record := filepath.Join(dataDir, entry.Name())
-		temps, _ := os.ReadFile(record)
-		for temp := range strings.SplitSeq(string(temps), "\x00") {
-			if strings.HasSuffix(temp, "."+id+durable.TempSuffix) {
-				_ = os.Remove(temp)
-			}
-		}
-		_ = os.Remove(record)
-	}
 }
 
 // partPaths returns the path of each part of a model that is exported to path.

@@ -1,33 +1,38 @@
 package chatter
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 )
 
-func TestAnInterruptedExportLeavesNoMixtureOfVersions(t *testing.T) {
+func TestAnInterruptedExportLeavesNoMixtureOfVersionsAndIsFinishedLater(t *testing.T) {
+	dataDir := t.TempDir()
 	dir := t.TempDir()
+	paths := []string{filepath.Join(dir, "1"), filepath.Join(dir, "2"), filepath.Join(dir, "3")}
+	record := recordExport(dataDir, paths)
+	// A folder under the second part's name stops the renaming half-way.
+	err := errors.Join(os.WriteFile(paths[0], []byte("old"), 0o600), os.Mkdir(paths[1], 0o700))
 	var files []*os.File
-	var paths []string
-	for _, name := range []string{"1", "2", "3"} {
-		path := filepath.Join(dir, name)
-		f, err := os.Create(path + ".new")
-		if err == nil {
-			err = os.WriteFile(path, []byte("old"), 0o600)
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer f.Close()
+	for _, temp := range record.temps {
+		f, createErr := os.Create(temp)
+		err = errors.Join(err, createErr, os.WriteFile(temp, []byte("new"), 0o600))
 		files = append(files, f)
-		paths = append(paths, path)
 	}
-	paths[1] = filepath.Join(dir, "no such folder", "2")
-	if commitParts(files, paths) == nil {
-		t.Fatal("the second part was renamed")
+	if err != nil || record.commit(files) == nil {
+		t.Fatalf("the second part was renamed, or the set-up failed: %v", err)
 	}
+	record.discardUnlessComplete()
 	if _, err := os.Stat(paths[0]); err == nil {
 		t.Error("there is a first part, so the old and the new parts can be opened together")
+	}
+
+	os.Remove(paths[1])
+	settleExports(dataDir)
+	for _, path := range paths {
+		if data, err := os.ReadFile(path); string(data) != "new" {
+			t.Errorf("after the next start %s has %q, with the error %v", path, data, err)
+		}
 	}
 }

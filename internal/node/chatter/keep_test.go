@@ -153,6 +153,7 @@ func TestARetiredImportOutlivesAStartWithoutItsDrive(t *testing.T) {
 	u.restart()
 	u.publishOther("other", 1)
 	plugIn()
+	must(u.Show(t.Context(), u.model))(t)
 	if err := u.chat(u.model, "hello"); err != nil {
 		t.Errorf("with the drive back: %v", err)
 	}
@@ -307,9 +308,7 @@ func TestTheFilesOfAKilledExportAreDeleted(t *testing.T) {
 
 	// The records of a running export are all that a kill leaves of it in the data folder.
 	killed := t.TempDir()
-	for _, record := range must(filepath.Glob(filepath.Join(u.cfg.DataDir, "export-*")))(t) {
-		must(0, os.Link(record, filepath.Join(killed, filepath.Base(record))))(t)
-	}
+	must(0, os.CopyFS(filepath.Join(killed, "running-exports"), os.DirFS(filepath.Join(u.cfg.DataDir, "running-exports"))))(t)
 	newUser(t, s, node.Config{DataDir: killed})
 	if left := must(os.ReadDir(out))(t); len(left) > 0 {
 		t.Errorf("the next start left %v", left)
@@ -651,4 +650,34 @@ func TestASmallerModelDoesNotEvictDownToARefusedCap(t *testing.T) {
 	}
 	must(u.Remove(t.Context(), u.model))(t)
 	must(0, u.chat("small", "hello"))(t)
+}
+
+func TestAStartLeavesAnExportInTheDataFolderAlone(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{})
+	path := filepath.Join(u.cfg.DataDir, "export-m.gguf")
+	must(u.Export(t.Context(), u.model, path))(t)
+	u.restart()
+	must(os.Stat(path))(t)
+}
+
+func TestPruneKeepsAVersionThatIsListedAgain(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	u.pull(u.model)
+	_, file := copyInto(t, "corrected", s.File)
+	data := must(os.ReadFile(file))(t)
+	data[len(data)-1] ^= 1
+	must(0, os.WriteFile(file, data, 0o600))(t)
+	u.publish(u.model, file)
+	u.pull(u.model)
+	must(u.Prune(t.Context()))(t)
+	u.publish(u.model, s.File)
+	for range 2 {
+		must(u.Prune(t.Context()))(t)
+	}
+	if held := u.held(s.Model); held != s.Model.Len()-1 {
+		t.Errorf("%d of the listed version's %d slices are left", held, s.Model.Len())
+	}
 }

@@ -28,7 +28,13 @@ func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, e
 	if err != nil {
 		return 0, err
 	}
-	return c.remove(removed, slices.DeleteFunc(others, func(m *manifest.Manifest) bool { return !c.isHere(m, removed) }))
+	freedBytes, err = c.remove(removed, slices.DeleteFunc(others, func(m *manifest.Manifest) bool { return !c.isHere(m, removed) }))
+	for _, m := range removed {
+		if err == nil {
+			err = c.cfg.Metadata.MarkRemoved(m)
+		}
+	}
+	return freedBytes, err
 }
 
 // isHere reports whether a model counts as being on this machine. It does unless it has slices that the removed models
@@ -61,11 +67,11 @@ func (c *Chatter) Prune(ctx context.Context) (freedBytes int64, err error) {
 			continue
 		default:
 		}
-		others, err := c.otherModels(listed, nil)
+		others, err := c.otherModels(nil, nil)
 		if err != nil {
 			return 0, err
 		}
-		return c.remove(retired[len(listed):], others)
+		return c.remove(retired[len(listed):], append(others, listed...))
 	}
 }
 
@@ -97,11 +103,6 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 	chatErr := c.models.whileUnloaded(func() {
 		c.idle.forget(removed...)
 		freedBytes, err = c.cfg.Store.Delete(doomed)
-		for _, m := range removed {
-			if err == nil {
-				err = c.cfg.Metadata.MarkRemoved(m)
-			}
-		}
 	})
 	switch {
 	case errors.Is(err, store.ErrInUse):

@@ -66,6 +66,7 @@ func (r resolver) resume(asked string, messages []engine.Message) (model string,
 //  3. the newest version that has been used on this machine, unless a stolen key signed it;
 //  4. the version in the catalogue, once a tracker answers.
 func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.Manifest) (*manifest.Manifest, error) {
+	r.cfg.Store.Relink()
 	r.copySiblingManifest(model)
 	wasTried := func(m *manifest.Manifest) bool {
 		return slices.ContainsFunc(tried, func(t *manifest.Manifest) bool { return t.Hash() == m.Hash() })

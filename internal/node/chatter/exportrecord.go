@@ -1,0 +1,130 @@
+package chatter
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+)
+
+const (
+	// exportsDir is the folder, within the chatter's, that has a record of each running export.
+	exportsDir = "running-exports"
+	// completeSuffix ends the name of a record whose files are whole and synced, and only await their final names.
+	completeSuffix = ".complete"
+	exportIDLength = 10
+)
+
+// An exportRecord lists an export's temporary files, which may be as large as the model. After a kill, the next start
+// deletes them, or gives them their final names if they are complete.
+type exportRecord struct {
+	// path is the record's own file, without completeSuffix. Its name is the id that the temporary files have in theirs.
+	path     string
+	temps    []string
+	complete bool
+}
+
+func (r *exportRecord) tempSuffix() string { return "." + filepath.Base(r.path) + durable.TempSuffix }
+
+// recordExport chooses a temporary name for each of an export's files, and records those. It ignores errors, because an
+// export must work from a data folder that is full or read-only.
+func recordExport(dataDir string, paths []string) *exportRecord {
+	r := &exportRecord{path: filepath.Join(dataDir, exportsDir, rand.Text()[:exportIDLength])}
+	for _, path := range paths {
+		if absolute, err := filepath.Abs(path); err == nil {
+			path = absolute
+		}
+		r.temps = append(r.temps, path+r.tempSuffix())
+	}
+	_ = os.MkdirAll(filepath.Dir(r.path), 0o700)
+	_ = durable.WriteFile(r.path, []byte(strings.Join(r.temps, "\x00")), 0o600)
+	return r
+}
+
+// commit syncs and closes the files, and gives them their final names. From the first rename on they are never deleted,
+// since the files that they replace may be gone.
+func (r *exportRecord) commit(files []*os.File) error {
+	for _, f := range files {
+		if err := errors.Join(f.Sync(), f.Close()); err != nil {
+			return err
+		}
+	}
+	if err := durable.SyncDir(filepath.Dir(r.temps[0])); err != nil {
+		return err
+	}
+	switch err := os.Rename(r.path, r.path+completeSuffix); {
+	case err == nil:
+		_ = durable.SyncDir(filepath.Dir(r.path))
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	}
+	r.complete = true
+	if err := r.finish(); err != nil {
+		return fmt.Errorf("the files are complete, but some still have %s at the end of their names, which the next kestrel to start will try to remove: %w", r.tempSuffix(), err)
+	}
+	return nil
+}
+
+// finish renames those of the files that still have their temporary names. No program can open a model without its first
+// part, so an old one is removed first and the new one is named last. Parts of two versions then never run together.
+func (r *exportRecord) finish() error {
+	dir := filepath.Dir(r.temps[0])
+	final := func(temp string) string { return strings.TrimSuffix(temp, r.tempSuffix()) }
+	if _, err := os.Stat(r.temps[0]); err == nil && len(r.temps) > 1 {
+		if err := os.Remove(final(r.temps[0])); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	for _, temp := range slices.Backward(r.temps) {
+		if err := durable.SyncDir(dir); err != nil {
+			return err
+		}
+		if err := os.Rename(temp, final(temp)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := durable.SyncDir(dir); err != nil {
+		return err
+	}
+	_ = os.Remove(r.path + completeSuffix) // A record that stays names no file any more.
+	return nil
+}
+
+// discardUnlessComplete deletes the temporary files and the record. It ignores errors, because a file that stays only
+// wastes space.
+func (r *exportRecord) discardUnlessComplete() {
+	if r.complete {
+		return
+	}
+	for _, temp := range r.temps {
+		_ = os.Remove(temp)
+	}
+	_ = os.Remove(r.path)
+}
+
+// settleExports finishes or discards the exports that were killed.
+func settleExports(dataDir string) {
+	entries, _ := os.ReadDir(filepath.Join(dataDir, exportsDir)) // The folder is missing if nothing was ever exported.
+	for _, entry := range entries {
+		id, complete := strings.CutSuffix(entry.Name(), completeSuffix)
+		if len(id) != exportIDLength {
+			continue
+		}
+		r := &exportRecord{path: filepath.Join(dataDir, exportsDir, id), complete: complete}
+		text, _ := os.ReadFile(filepath.Join(dataDir, exportsDir, entry.Name()))
+		r.temps = strings.Split(string(text), "\x00")
+		if slices.ContainsFunc(r.temps, func(temp string) bool { return !strings.HasSuffix(temp, r.tempSuffix()) }) {
+			continue
+		}
+		if complete {
+			_ = r.finish() // If this fails, as when the drive is away, the next start tries again.
+		}
+		r.discardUnlessComplete()
+	}
+}
