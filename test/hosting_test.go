@@ -42,9 +42,10 @@ func TestAHostObeysPause(t *testing.T) {
 	operator.run("pause")
 	wantWords(t, health(t, host), "tracker: this node is paused", "seed: this node is paused")
 	host.kill()
-	operator.daemon("host", "--new-swarm")
+	host = operator.daemon("host", "--new-swarm")
 	operator.begin("status").fail("no tracker")
 	operator.run("resume")
+	wantWords(t, health(t, host), "tracker: catching up")
 	newcomerChats()
 
 	changing := operator.begin("config", "no-relay", "true")

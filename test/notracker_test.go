@@ -112,6 +112,14 @@ func TestASeedThatKeepsLosingItsKeyIsNamedInNewInvites(t *testing.T) {
 	newcomer.beginChat().wantReply(s.want)
 }
 
+func TestAnOldInviteOutlivesTheSeedsKey(t *testing.T) {
+	t.Parallel()
+	operator, _, newcomerChats := newHost(t)
+	check(t, os.Remove(filepath.Join(operator.data, "seed", "identity.key")))
+	operator.daemon("seed")
+	newcomerChats()
+}
+
 func TestASeedFromABackupCatchesUpWithNoTracker(t *testing.T) {
 	t.Parallel()
 	s := newReadySwarm(t)

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -92,6 +93,9 @@ func (l *link) dialAndServe() error {
 	defer l.stop()
 	host := l.client.cfg.Host
 	conn, err := host.Dial(l.ctx, l.peer, network.StandIn, network.DialOptions{})
+	if other, ok := errors.AsType[*transport.WrongPeerError](err); ok && l.seed {
+		return errors.Join(err, l.askSuccessor(other.Answered))
+	}
 	if err != nil {
 		return err
 	}
@@ -126,6 +130,37 @@ func (l *link) dialAndServe() error {
 		defer trackers.NoteEnd(l.peer.ID)
 		return l.handle(m)
 	})
+}
+
+// askSuccessor asks the peer that has answered at a seed's address for its catalogue, and for nothing else. If the seed has
+// lost its key, that catalogue lists its new id. The peer need not be trusted, because a catalogue is signed.
+func (l *link) askSuccessor(id wire.PeerID) error {
+	cfg := l.client.cfg
+	ctx, cancel := context.WithTimeout(l.ctx, wire.Silence)
+	defer cancel()
+	successor := wire.Peer{ID: id, Role: wire.Seed, Reach: wire.ReachDialable, Addrs: l.peer.Addrs}
+	conn, err := cfg.Host.Dial(ctx, successor, network.StandIn, network.DialOptions{})
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	if err := wire.Write(conn, &wire.Attach{Role: wire.Chatter, CatalogVersion: cfg.Metadata.Catalog().Version}); err != nil {
+		return err
+	}
+	r := wire.NewReader(conn)
+	r.FieldLimit = maxDonorFieldBytes
+	r.Weights = wire.RefuseWeights
+	for {
+		switch m, err := r.Read(); m := m.(type) {
+		case nil:
+			return err
+		case *wire.Catalog:
+			return takeCatalog(cfg.Metadata, m)
+		case *wire.State: // A newer catalogue would have come first.
+			return nil
+		}
+	}
 }
 
 func (l *link) handle(message wire.Message) error {

@@ -4,7 +4,6 @@ package main
 
 import (
 	"context"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -79,14 +78,11 @@ func (s *swarm) tryNoTrackers() {
 
 // demandChats lets the load run through an outage. Early in it, one chatter loses all but its invite, and must be answered as a newcomer.
 func (s *swarm) demandChats(when string, newcomer *machine) {
-	// An invite names the seed by its identity, which the storm may have wiped. The guide says to hand out a new invite then.
-	invite := strings.TrimSpace(s.operate("invite"))
 	over := time.Now().Add(outageTime(s.patience))
 	sleep(s.life, 2*time.Second)
 	newcomer.duringFault(emptyDisk, func() {
 		newcomer.stop(syscall.SIGKILL)
 		s.must(newcomer.wipe(false))
-		newcomer.invite = invite
 		newcomer.start()
 	})
 	s.await(survives, "a newcomer is answered "+when, defaultPatience+s.slack, func() bool {

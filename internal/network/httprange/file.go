@@ -32,7 +32,7 @@ var (
 	// errCrowded reports a server that has answered "busy" while other requests were under way.
 	errCrowded = fmt.Errorf("%w with this machine's other requests", ErrBusy)
 	errNoTLS   = fmt.Errorf("%w: the https address redirects to plain http, on which anybody could change what is sent", ErrRefused)
-	errSilent  = errors.New("the web server stopped sending in the middle of a download")
+	errSilent  = errors.New("the web server has stopped sending, or has not answered at all")
 )
 
 // File is a file on a web server. It is safe for concurrent use.

@@ -34,7 +34,12 @@ func (c *Client) Open(ctx context.Context, address string) (*Reader, error) {
 	}
 	r := &Reader{ctx: ctx, file: f}
 	err = r.measure()
+	// Each try at a server that accepts and never answers takes long, and nothing is lost yet by giving up.
+	const silentTries = 2
 	for failures := 1; isTemporary(err) && failures < readTries; failures++ {
+		if errors.Is(err, errSilent) && failures >= silentTries {
+			break
+		}
 		if err := r.rest(failures); err != nil {
 			return nil, err
 		}

@@ -1,6 +1,7 @@
 package httprange
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -160,4 +161,23 @@ func TestATranslatedLocalAddressIsLocal(t *testing.T) {
 			t.Errorf("%s: got %v", ip, err)
 		}
 	}
+}
+
+func TestASilentServerIsSoonGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := NewClient(Config{Transport: silentServer{}})
+		defer client.Close()
+		began := time.Now()
+		if _, err := client.Open(t.Context(), "http://silent.example/m.gguf"); !errors.Is(err, errSilent) || time.Since(began) > time.Minute {
+			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+// A silentServer accepts every request, and never answers.
+type silentServer struct{}
+
+func (silentServer) RoundTrip(r *http.Request) (*http.Response, error) {
+	<-r.Context().Done()
+	return nil, context.Cause(r.Context())
 }

@@ -71,13 +71,20 @@ func newTLSConfig(key, ticket ed25519.PrivateKey) (*tls.Config, error) {
 	}, nil
 }
 
+// A WrongPeerError means that another peer has answered than the one that was dialled.
+type WrongPeerError struct{ Answered, Expected wire.PeerID }
+
+func (e *WrongPeerError) Error() string {
+	return fmt.Sprintf("peer %s answered at the address of peer %s", e.Answered, e.Expected)
+}
+
 // expecting returns TLS settings that fail the handshake unless the peer has the given id.
 func (s *Sockets) expecting(id wire.PeerID) *tls.Config {
 	config := s.tls.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		remote, err := certified(state.PeerCertificates)
 		if err == nil && remote.id != id {
-			err = fmt.Errorf("peer %s answered at the address of peer %s", remote.id, id)
+			err = &WrongPeerError{Answered: remote.id, Expected: id}
 		}
 		return err
 	}
