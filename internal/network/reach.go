@@ -290,7 +290,8 @@ func (r *reachMonitor) watchInterfaces() {
 // mapPort keeps a port mapping open on the router whose public address is given. It is
 // started only once a tracker has found a NAT in the way.
 func (r *reachMonitor) mapPort(outer netip.Addr) {
-	portmap.Keep(r.host.ctx, outer, r.host.Port(), 0, r.setPort, r.host.log)
+	h := r.host
+	h.whileUnpaused(func(ctx context.Context) { portmap.Keep(ctx, outer, h.Port(), 0, r.setPort, h.log) })
 }
 
 // setPort records that the router has mapped a port, or has ended the mapping,

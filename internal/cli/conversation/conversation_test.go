@@ -8,10 +8,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/editor"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 func TestConversationKeepsOnlyFinishedTurns(t *testing.T) {
@@ -117,4 +120,15 @@ func TestPlainLinesHonourQuotesAndAreNeverCut(t *testing.T) {
 	if want := []string{"  one\n\ntwo", "three"}; !slices.Equal(asked, want) {
 		t.Errorf("asked %.20q, want %q", asked, want)
 	}
+}
+
+func TestASilentPipeDoesNotHoldUpAPrompt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		silent, writer := io.Pipe()
+		defer writer.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		_, err := (&Conversation{In: silent, Notes: io.Discard}).ReadPiped(ctx)
+		knownbug.Shows(t, "9.16-run-waits-on-a-silent-pipe", err)
+	})
 }
