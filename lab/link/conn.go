@@ -132,7 +132,7 @@ func (c *conn) brokeOpenly() bool {
 	return c.ended || (c.edge.answers(c.route) && c.socketErr != io.EOF) //nolint:errorlint // Read returns it bare
 }
 
-// Write sends whole frames, and returns when little enough of them is queued.
+// Write sends frames, of which those with weights must be whole, and returns when little enough of them is queued.
 func (c *conn) Write(p []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()

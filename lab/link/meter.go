@@ -4,6 +4,9 @@ package link
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -26,13 +29,45 @@ func (s size) cost(scale float64) float64 { return float64(s.weights)*scale + fl
 type meter struct {
 	source bytes.Reader
 	frames *wire.Reader
+	// A frame without weights, such as a manifest, may be written in pieces. If the last write ended within its header,
+	// head holds that much of it. Otherwise left is how many of its bytes are still to come.
+	head []byte
+	left int
+}
+
+// skipControl returns how many bytes at the start of p belong to one frame of a known kind without weights, whole or not.
+func (m *meter) skipControl(p []byte) (n int) {
+	const maxHeaderBytes = 1 + 2*binary.MaxVarintLen32
+	if m.left == 0 {
+		had := len(m.head)
+		m.head = append(m.head, p[:min(len(p), maxHeaderBytes)]...)
+		m.source.Reset(m.head)
+		h, err := wire.ReadHeader(&m.source)
+		kind := wire.Kind(m.head[0])
+		isControl := kind.Known() && kind != wire.KindChunks
+		if isControl && errors.Is(err, io.ErrUnexpectedEOF) {
+			return len(m.head) - had
+		}
+		if isControl && err == nil {
+			m.left = len(m.head) - m.source.Len() - had + h.FieldBytes
+		}
+		m.head = m.head[:0]
+	}
+	n = min(m.left, len(p))
+	m.left -= n
+	return n
 }
 
 // weigh measures the frames at the start of p, up to and including the first that
-// carries weights, and returns how many bytes they are. Whatever is not a whole
-// frame of a known kind counts as weights, so that nothing travels free.
+// carries weights, and returns how many bytes they are. Whatever is not part of a
+// control message, nor a whole frame of chunks, counts as weights, so that nothing travels free.
 func (m *meter) weigh(p []byte) (s size, n int) {
 	for n < len(p) && s.weights == 0 {
+		if control := m.skipControl(p[n:]); control > 0 {
+			s.control += uint32(control)
+			n += control
+			continue
+		}
 		m.source.Reset(p[n:])
 		h, err := wire.ReadHeader(&m.source)
 		length := len(p) - n - m.source.Len() + h.FieldBytes + h.WeightBytes

@@ -3,6 +3,7 @@
 package link
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -27,6 +28,18 @@ func TestWeigh(t *testing.T) {
 	for name, tt := range tests {
 		if got, n := m.weigh(tt.frames); got != tt.want || n != int(got.weights+got.control) {
 			t.Errorf("%s: %d bytes weigh %+v, want %+v", name, n, got, tt.want)
+		}
+	}
+}
+
+func TestAManifestThatIsWrittenInPiecesIsNotWeights(t *testing.T) {
+	frames := wire.Append(wire.Append(nil, &wire.Manifest{Raw: make([]byte, 300)}), &wire.State{})
+	for pieceBytes := 1; pieceBytes < len(frames); pieceBytes++ {
+		var m meter
+		for piece := range slices.Chunk(frames, pieceBytes) {
+			if got, n := m.weigh(piece); got.weights > 0 || n != len(piece) {
+				t.Fatalf("in pieces of %d bytes, %d weigh %+v", pieceBytes, n, got)
+			}
 		}
 	}
 }
