@@ -1,7 +1,7 @@
 # Enrolled donors
 
 **Decision, which stands:** an operator can enrol donors by named invites. From the first enrolment on, each enrolled invite counts as one donor, and nobody else
-counts toward the floor or witnesses a deletion. The other donors are planned as a second pool, with no floor. A swarm that enrols nobody counts every donor, but [evicts nothing](bugs/1.8-strangers-have-copies-evicted.md).
+counts toward the floor or witnesses a deletion. The other donors are planned as a second pool, with no floor. A swarm that enrols nobody counts every donor, but [evicts nothing to make room](bugs/1.8-strangers-have-copies-evicted.md).
 
 ## The problem
 
@@ -59,7 +59,7 @@ With enrolment the new model also reached three real copies in each run, and sta
 
 ## What is left
 
-- Where nobody is enrolled, strangers are still counted, though they can no longer have copies evicted. Status, the guide and SECURITY.md say so.
+- Where nobody is enrolled, strangers are still counted, though they can no longer have earlier copies evicted. Status, the guide and SECURITY.md say so.
 - An enrolled donor that lies, or the thief of its invite, is one false copy of the three.
 - A donor that has not yet received the catalogue goes by its old one, and a hostile tracker can withhold the new.
 - Strangers can still claim copies in the second pool, so that its honest donors are given fewer. That costs speed, and no slice.

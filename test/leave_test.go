@@ -101,3 +101,24 @@ func TestLeaveSaysThatItDeletesAWithdrawnModel(t *testing.T) {
 	leave.succeed()
 	wantWords(t, leave.stderr.String(), "withdrawn or replaced")
 }
+
+func TestLeaveHandsASliceOnInEverySwarmThatListsIt(t *testing.T) {
+	t.Parallel()
+	first := newReadySwarm(t)
+	second := newSwarmOf(t, first.file, "--new-swarm")
+	leaver := first.donor(1.1)
+	first.awaitCopies(1, 1)
+	first.seed.kill()
+	leaver.kill()
+	m := second.join(leaver.on)
+	m.donate(1.1)
+	second.await("the donor has reported", func(status wire.Status) bool { return status.Followers == 1 })
+
+	m.begin("leave", "--patience", "3s").fail("no other copy", "--force")
+	if held := m.heldBytes(wire.Donor); held != modelBytes {
+		t.Fatalf("it kept %d bytes of the first swarm's only copy", held)
+	}
+	first.donor(1.1)
+	m.run("leave")
+	first.volunteer().beginChat().wantReply(first.want)
+}

@@ -14,7 +14,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -107,10 +109,8 @@ func errPausedDonor(reason string) error {
 // vacate hands over in each swarm whose slices the donor has, unless force is set, and then deletes the donor's files.
 func vacate(ctx context.Context, env *environment, force bool) error {
 	if !force {
-		for _, invite := range env.dir.DonatedSwarms(env.join) {
-			if err := handOver(ctx, env, invite); err != nil {
-				return err
-			}
+		if err := handOverAll(ctx, env); err != nil {
+			return err
 		}
 	}
 	lock, err := env.dir.Lock()
@@ -121,23 +121,48 @@ func vacate(ctx context.Context, env *environment, force bool) error {
 	return env.dir.RemoveDonor(force)
 }
 
+// handOverAll hands over in one swarm after another. A slice that several list is deleted by the last, if the others have all been
+// handed it.
+func handOverAll(ctx context.Context, env *environment) error {
+	swarms := env.dir.DonatedSwarms(env.join)
+	var earlier []*node.Donor
+	for current, swarm := range swarms {
+		done := earlier
+		stillNeeded := func(slice manifest.Hash) bool {
+			for i, other := range swarms {
+				handedOn := i < len(done) && done[i].Donor().HandedOn(slice)
+				if i != current && !handedOn && inventory.AnyContains(other.Manifests, slice) {
+					return true
+				}
+			}
+			return false
+		}
+		donor, err := handOver(ctx, env, swarm.Invite, stillNeeded)
+		if err != nil {
+			return err
+		}
+		earlier = append(earlier, donor)
+	}
+	return nil
+}
+
 // handOver runs the donor in one swarm, so that others can copy its slices. It returns when the donor has deleted them all, or can safely
 // delete no more.
-func handOver(ctx context.Context, env *environment, invite catalog.Invite) (err error) {
+func handOver(ctx context.Context, env *environment, invite catalog.Invite, stillNeeded func(manifest.Hash) bool) (donor *node.Donor, err error) {
 	// The limits on the disk are lifted while the donor hands over, so that it deletes nothing merely to make room.
 	env.node.limits.Disk = math.MaxInt64
 	env.node.limits.Headroom = 0
 	p, ctx, err := env.openVolunteerIn(ctx, invite, env.quietLog())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer closeInto(&err, p)
 	if paused := p.Traffic().Paused; paused != "" {
-		return errPausedDonor(paused)
+		return nil, errPausedDonor(paused)
 	}
-	donor, err := p.StartDonor(ctx)
+	donor, err = p.StartDonor(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer closeInto(&err, donor)
 	defer p.OfferControl(nil).Close()
@@ -147,10 +172,10 @@ func handOver(ctx context.Context, env *environment, invite catalog.Invite) (err
 		usedBytes, _ := donor.Store().Usage()
 		return fmt.Sprintf("Passing copies to other donors: %s sent, %s still here", units.Bytes(sentBytes), units.Bytes(usedBytes))
 	})
-	err = donor.Leave(ctx, env.node.patience)
+	err = donor.Leave(ctx, env.node.patience, stillNeeded)
 	stop()
 	if deleted := donor.Donor().RetiredDeleted(); deleted > 0 {
 		env.note("Deleted %d slices of models that the operator has withdrawn or replaced, which no donor would take.", deleted)
 	}
-	return err
+	return donor, err
 }

@@ -84,8 +84,9 @@ func (d *Donor) Close() error {
 }
 
 // Leave makes the donor hand the swarm's slices over to other donors, and delete each one once there are other copies. It gives
-// up on the rest when it has been unable to delete anything for as long as patience.
-func (d *Donor) Leave(ctx context.Context, patience time.Duration) error {
+// up on the rest when it has been unable to delete anything for as long as patience. It keeps the slices that another
+// swarm still needs.
+func (d *Donor) Leave(ctx context.Context, patience time.Duration, stillNeeded func(manifest.Hash) bool) error {
 	d.donor.Resign()
 	if d.awaitLeader(ctx, patience) {
 		// A tracker may go on expecting copies that are never made, so the hand-over ends if nobody fetches anything.
@@ -98,7 +99,7 @@ func (d *Donor) Leave(ctx context.Context, patience time.Duration) error {
 		handedOver()
 	}
 	if ctx.Err() == nil {
-		d.donor.Vacate()
+		d.donor.Vacate(stillNeeded)
 	}
 	whileChanging(ctx, patience, func() (int64, bool) {
 		left := d.donor.SlicesToVacate()

@@ -67,7 +67,8 @@ type Limits struct {
 func (v *Volunteer) SetLimits(l Limits) {
 	_, oldCap := v.store.Usage()
 	v.store.SetLimits(l.DiskBytes, l.HeadroomBytes)
-	if _, newCap := v.store.Usage(); newCap < oldCap {
+	// A donor trims its own store, once it knows that the slices are still obsolete.
+	if _, newCap := v.store.Usage(); newCap < oldCap && v.role != wire.Donor {
 		v.store.Trim()
 	}
 	setRate(v.up, l.UpBytesPerS)

@@ -105,7 +105,7 @@ func Inconclusive(err error) bool {
 }
 
 // WatchFiles looks at the name and time of every slice's file once in each period, until ctx ends,
-// and verifies those that have gone or been written to. That reads no weights from a sound disk.
+// and verifies those that have gone, been written to or come back. That reads no weights from a sound disk.
 func (s *Store) WatchFiles(ctx context.Context, period time.Duration) {
 	var last map[manifest.Hash]time.Time
 	for {
@@ -120,8 +120,33 @@ func (s *Store) WatchFiles(ctx context.Context, period time.Duration) {
 			written[hash] = at
 		}
 		last = written
+		s.takeInStrays(ctx)
 		if !ctxtime.Sleep(ctx, period) {
 			return
+		}
+	}
+}
+
+// takeInStrays verifies the finished files that the index lacks, and adds the sound ones. They appear
+// when a disk that was unmounted for a while comes back.
+func (s *Store) takeInStrays(ctx context.Context) {
+	var strays []manifest.Hash
+	s.namesMu.Lock()
+	listing, _ := s.disk.List() // A folder that cannot be listed is tried again next time.
+	s.mu.Lock()
+	for _, item := range listing {
+		slice, final, ok := parseName(item.Name())
+		known := s.index.entries[slice.Hash] != nil || s.unread[slice.Hash] != nil
+		if ok && final && !known {
+			s.unread[slice.Hash] = &unreadFile{slice: slice}
+			strays = append(strays, slice.Hash)
+		}
+	}
+	s.mu.Unlock()
+	s.namesMu.Unlock()
+	for _, hash := range strays {
+		if ctx.Err() == nil {
+			s.reread(hash)
 		}
 	}
 }

@@ -306,6 +306,11 @@ func (o *Origin) recheckDamaged() {
 type openSource struct {
 	Source
 	files []limitedFile
+
+	// replacing is held while new files at the model's paths are verified. It guards nextToVerify, the
+	// slice that is to be verified next.
+	replacing    sync.Mutex
+	nextToVerify int
 }
 
 // open opens the model's files and closes those that were open before. If any file cannot be

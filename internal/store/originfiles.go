@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -13,8 +14,8 @@ import (
 // open. It does, so that donors can still copy the model. But those bytes vanish when the seed
 // stops, so it counts them as damaged, and lets no donor delete a copy on the strength of them.
 
-// replacementSamples is how many slices of a new file are verified before it takes an open one's place.
-const replacementSamples = 16
+// replacementWait is how long the call that finds a new file waits for it to be verified.
+const replacementWait = time.Second
 
 // Reopen implements Reader.
 func (o *Origin) Reopen(h manifest.Hash) error {
@@ -55,25 +56,48 @@ func (s *openSource) named() bool {
 	return true
 }
 
-// takeReplacement makes s use the files that are now at its paths, if a sample shows that they hold
-// the same model, and reports whether they do.
+// takeReplacement reports whether s now uses the files that are at its paths. It takes new files only
+// once all of them have been verified, which for a large model goes on in the background.
 func (o *Origin) takeReplacement(s *openSource) bool {
+	if !s.replacing.TryLock() {
+		return false
+	}
+	taken := make(chan bool, 1)
+	go func() {
+		ok := o.verifyAndReplace(s)
+		s.replacing.Unlock()
+		taken <- ok
+	}()
+	select {
+	case ok := <-taken:
+		return ok
+	case <-time.After(replacementWait):
+		return false
+	}
+}
+
+func (o *Origin) verifyAndReplace(s *openSource) bool {
 	fresh := &openSource{Source: s.Source}
 	if fresh.open(o.limiter) != nil {
 		return false
 	}
 	defer fresh.close()
-	last := s.Manifest.Len() - 1
-	for sample := range replacementSamples {
-		i := last - sample*last/(replacementSamples-1)
-		hashes, err := o.chunkHashes(s, i)
-		if err != nil || verify(fresh.reader(i), hashes) != nil {
+	served := func() bool {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		return slices.Contains(o.sources, s)
+	}
+	// Begin with the slice that spoilt the last attempt, so that a bad file is not read in full each time.
+	for range s.Manifest.Len() {
+		hashes, err := o.chunkHashes(s, s.nextToVerify)
+		if err != nil || verify(fresh.reader(s.nextToVerify), hashes) != nil || !served() {
 			return false
 		}
+		s.nextToVerify = (s.nextToVerify + 1) % s.Manifest.Len()
 	}
 	o.filesMu.Lock()
 	defer o.filesMu.Unlock()
-	if slices.Contains(o.sources, s) {
+	if served() {
 		s.files, fresh.files = fresh.files, s.files
 	}
 	return true

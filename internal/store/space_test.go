@@ -117,8 +117,18 @@ func TestOriginServesButDoesNotVouchForADeletedOrReplacedFile(t *testing.T) {
 	want(t, o.Set(source), os.ErrNotExist)
 	wantDoubted("with another model in its place")
 
+	for i := range source.Manifest.Len() {
+		data, err := os.ReadFile(backup.Paths[0])
+		want(t, err, nil)
+		data[source.Manifest.Extents(i)[0].Offset] ^= 1
+		want(t, os.WriteFile(source.Paths[0], data, 0o600), nil)
+		wantDoubted("with one bad byte in the new file")
+	}
+
 	want(t, os.Rename(backup.Paths[0], source.Paths[0]), nil)
-	want(t, o.Reopen(x.Hash), nil)
+	for began := time.Now(); o.Reopen(x.Hash) != nil && time.Since(began) < time.Minute; {
+		time.Sleep(10 * time.Millisecond)
+	}
 	if o.Damaged() != 0 {
 		t.Errorf("with the file back, %d slices count as damaged", o.Damaged())
 	}
@@ -141,5 +151,27 @@ func TestFilesThatVanishOrAreOverwrittenAreNoticedWithoutBeingAskedFor(t *testin
 		if held := s.List(); len(held) != 1 || held[0] != sound.Hash {
 			t.Errorf("the store lists %d slices, and has one", len(held))
 		}
+	})
+}
+
+func TestFilesCountAgainWhenTheirFolderComesBack(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows does not rename a folder that is open")
+	}
+	dir := filepath.Join(t.TempDir(), "slices")
+	synctest.Test(t, func(t *testing.T) {
+		s := openDir(t, dir, Options{})
+		mustAdd(t, s, newSample(1))
+		go s.WatchFiles(t.Context(), time.Second)
+		go s.Recover(t.Context())
+		want(t, os.Rename(dir, dir+".away"), nil)
+		time.Sleep(time.Minute + time.Second/2)
+		if s.Has(newSample(1).Hash) {
+			t.Error("a slice counts while its folder is away")
+		}
+		want(t, os.Remove(dir), nil)
+		want(t, os.Rename(dir+".away", dir), nil)
+		time.Sleep(2 * time.Second)
+		wantReadable(t, s, newSample(1))
 	})
 }

@@ -8,6 +8,6 @@
 
 **Cause.** The seed read through its open descriptor, and never looked at the path again.
 
-**Fix.** Before a proof, and for `/healthz`, the seed checks that each path still names the open file. If not, it is no witness and says so. It goes on serving, across a change of the catalogue too, so that donors can still copy the model. It takes up a file that is put back once a sample of it verifies.
+**Fix.** Before a proof, and for `/healthz`, the seed checks that each path still names the open file. If not, it is no witness and says so. It goes on serving, across a change of the catalogue too, so that donors can still copy the model. It takes up a file that is put back once all of it verifies.
 
 **Test.** `TestASeedWhoseFileIsDeletedIsNoWitness` and `TestOriginServesButDoesNotVouchForADeletedOrReplacedFile`.

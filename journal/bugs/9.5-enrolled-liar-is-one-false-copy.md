@@ -8,7 +8,7 @@
 
 **Cause.** A proof shows that a peer can get the bytes, and not that it keeps them. No audit of unsealed copies can tell the difference, so the operator's trust is all that there is.
 
-**Fix.** There is none for the liar. Two related harms are smaller now. A tracker that withholds an enrolment leaves a donor with a catalogue under which it [evicts nothing](1.8-strangers-have-copies-evicted.md), unless the operator had trusted everyone. And a lying tracker's voucher only ends probation: where donors are enrolled, it makes nobody count.
+**Fix.** There is none for the liar. A tracker can still withhold an enrolment from a donor that hears from nobody else. A lying tracker's voucher only ends probation: where donors are enrolled, it makes nobody count.
 
 **Meanwhile.** Enrol only donors whom you trust, and more than three of them. Keep the model's own file.
 

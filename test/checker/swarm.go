@@ -180,7 +180,7 @@ func (s *swarm) launch() {
 	}
 	s.seed.start("--advertise", s.seed.host.Addr.String()+":4101")
 	s.invite = strings.TrimSpace(s.operate("invite"))
-	if !s.enrol {
+	if !s.enrol && s.older == "" {
 		s.operate("enrol", "--everyone")
 	}
 	for i, m := range slices.Concat(s.donors, s.chatters) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/joined"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -19,9 +20,16 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// DonatedSwarms returns the invites of the swarms whose slices the donor may have. The argument named selects the current swarm,
+// A Donation is a swarm that the donor may have slices of.
+type Donation struct {
+	Invite catalog.Invite
+	// Manifests are those that the donor has from that swarm.
+	Manifests []*manifest.Manifest
+}
+
+// DonatedSwarms returns the swarms whose slices the donor may have. The argument named selects the current swarm,
 // as it does for Invite. If some slice is in no manifest on the disk, any swarm that the donor has run in may be its owner.
-func (d Dir) DonatedSwarms(named string) (invites []catalog.Invite) {
+func (d Dir) DonatedSwarms(named string) (donations []Donation) {
 	// The errors are ignored. RemoveDonor refuses to delete whatever is not handed over because of them.
 	current, currentErr := d.Invite(named)
 	files, _ := store.Survey(d.slices(wire.Donor))
@@ -32,10 +40,12 @@ func (d Dir) DonatedSwarms(named string) (invites []catalog.Invite) {
 		roots = append(roots, current.Root)
 	}
 	unknown := slices.Clone(files)
+	listed := make(map[catalog.Key][]*manifest.Manifest)
 	owners := make(map[catalog.Key]bool)
 	for _, root := range roots {
 		manifests := swarmdir.Manifests(d.Node(wire.Donor), root)
 		isTheirs := func(f store.File) bool { return inventory.AnyContains(manifests, f.Slice.Hash) }
+		listed[root] = manifests
 		owners[root] = slices.ContainsFunc(files, isTheirs)
 		unknown = slices.DeleteFunc(unknown, isTheirs)
 	}
@@ -50,16 +60,16 @@ func (d Dir) DonatedSwarms(named string) (invites []catalog.Invite) {
 			continue
 		}
 		if i := slices.IndexFunc(known, func(invite catalog.Invite) bool { return invite.Root == root }); i >= 0 {
-			invites = append(invites, known[i])
+			donations = append(donations, Donation{known[i], listed[root]})
 			continue
 		}
 		// The donor was given its invite by --join, which saves nothing. Its copy of the catalogue has the public one.
 		signed, _ := os.ReadFile(metadata.CatalogPath(filepath.Join(swarmdir.Find(d.Node(wire.Donor), root), swarmdir.Library)))
 		if c, err := catalog.Verify(signed, root); err == nil {
-			invites = append(invites, c.Invite())
+			donations = append(donations, Donation{c.Invite(), listed[root]})
 		}
 	}
-	return invites
+	return donations
 }
 
 // RemoveDonor deletes the donor's files, and nobody else's. Unless force is set, it deletes nothing while a whole slice is left,

@@ -63,9 +63,11 @@ type Donor struct {
 	// unwritable limits the warnings that the disk refuses writes.
 	unwritable rate.Sometimes
 
-	stored, evicted, failed, retiredDeleted atomic.Int64
-	// vacating means that the owner wants all the disk back.
-	vacating atomic.Bool
+	stored, evicted, failed atomic.Int64
+	// vacancy is nil until the owner wants all the disk back.
+	vacancy atomic.Pointer[vacancy]
+	// sweptVersion is the version of the catalogue under which slices were last marked as obsolete.
+	sweptVersion atomic.Uint64
 	// belowHeadroom means that the donor is deleting slices until the disk has its headroom free again.
 	belowHeadroom atomic.Bool
 

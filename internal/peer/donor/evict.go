@@ -23,7 +23,8 @@ const (
 // evict deletes a slice if wire.Floor different donors have just proved their copies, and reports whether the slice is gone.
 // Those witnesses must outrank this donor for the slice, so two donors can never each rely on the other's copy. The tracker is not
 // trusted: it only says whom to ask. Where donors are enrolled, this donor checks each witness's invite against the signed catalogue.
-// Where the operator has not said whom to trust, the witnesses may all be one stranger with no disk, so nothing is evicted.
+// Where the operator has not said whom to trust, the tracker chooses witnesses by seniority instead of rank. The marks of witness.go
+// then keep the floor by themselves.
 func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 	d.examine.Lock() // Evictions take turns, because a home router has few connections to spare.
 	yield := sync.OnceFunc(d.examine.Unlock)
@@ -35,10 +36,10 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 
 	self := d.cfg.Host.Self().ID
 	signed := d.cfg.Metadata.Catalog()
-	if !signed.Evicts() {
+	if d.ofOtherSwarm(slice.Hash) {
 		return false
 	}
-	belowAll := !signed.MayWitness(d.cfg.Metadata.Ticket())
+	belowAll := !signed.Evicts() || !signed.MayWitness(d.cfg.Metadata.Ticket())
 	var claims []audit.Claim
 	for _, w := range e.Witnesses {
 		repeated := slices.ContainsFunc(claims, func(c audit.Claim) bool { return c.Peer.ID == w.ID })

@@ -26,6 +26,6 @@ func ShedOnto(ctx context.Context, d *Donor, witness wire.Peer) {
 		victims[i].witness = witness
 	}
 	if len(victims) > 0 {
-		d.shedOnto(ctx, victims)
+		d.shedOnto(ctx, victims, witnessTimeout)
 	}
 }

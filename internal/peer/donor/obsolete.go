@@ -44,7 +44,8 @@ func (d *Donor) followCatalog(ctx context.Context) {
 func (d *Donor) sweep(now time.Time) (done bool) {
 	meta := d.cfg.Metadata
 	changed := meta.Changed()
-	done = meta.Catalog().Version > 0 && len(meta.Missing()) == 0 && d.cfg.Trackers.Current()
+	version := meta.Catalog().Version
+	done = version > 0 && len(meta.Missing()) == 0 && d.cfg.Trackers.Current()
 	retiredAt := d.ages.update(meta.Retired())
 	for _, hash := range d.cfg.Store.List() {
 		listed := len(meta.Refs(hash)) > 0
@@ -54,33 +55,35 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 		default:
 		}
 		switch {
+		case done && d.vacating() && d.retired(hash):
+			if !d.keptForOtherSwarm(hash) {
+				d.vacancy.Load().retired.Add(1)
+				d.cfg.Store.Remove(hash)
+			}
 		case listed || d.ofOtherSwarm(hash):
 			d.cfg.Store.SetObsolete(hash, false)
 		case !done:
-		case d.vacating.Load() && d.retired(hash):
-			d.retiredDeleted.Add(1)
-			d.cfg.Store.Remove(hash)
 		case now.Sub(d.obsoleteSince(hash, retiredAt)) < KeepObsolete:
 			d.cfg.Store.SetObsolete(hash, true)
 		default:
 			d.cfg.Store.Remove(hash)
 		}
 	}
+	if done {
+		d.sweptVersion.Store(version)
+	}
 	return done
 }
-
-// RetiredDeleted returns how many slices of retired models the donor has deleted because of Vacate.
-func (d *Donor) RetiredDeleted() int64 { return d.retiredDeleted.Load() }
 
 // unsweptBytes returns the size of the slices that belong to no listed model, and that no sweep has marked as obsolete yet.
 func (d *Donor) unsweptBytes() int64 {
 	return d.cfg.Store.WholeBytes(func(h manifest.Hash) bool { return len(d.cfg.Metadata.Refs(h)) == 0 && !d.ofOtherSwarm(h) })
 }
 
-// retired reports whether a slice is known to belong only to versions that this swarm has replaced or withdrawn.
+// retired reports whether a slice is known to belong, in this swarm, only to versions that have been replaced or withdrawn.
 func (d *Donor) retired(hash manifest.Hash) bool {
 	wasListed := slices.ContainsFunc(d.cfg.Metadata.Retired(), func(r metadata.Retired) bool { return r.Contains(hash) })
-	return wasListed && len(d.cfg.Metadata.Refs(hash)) == 0 && !d.ofOtherSwarm(hash)
+	return wasListed && len(d.cfg.Metadata.Refs(hash)) == 0
 }
 
 func (d *Donor) ofOtherSwarm(hash manifest.Hash) bool {
@@ -99,7 +102,7 @@ func (d *Donor) obsoleteSince(hash manifest.Hash, retiredAt map[manifest.Hash]ti
 
 // warnOfOtherSwarms tells the owner if slices that were donated to another swarm take up some of the disk.
 func (d *Donor) warnOfOtherSwarms() {
-	bytes := d.cfg.Store.WholeBytes(func(h manifest.Hash) bool { return len(d.cfg.Metadata.Refs(h)) == 0 && d.ofOtherSwarm(h) })
+	bytes := d.cfg.Store.WholeBytes(d.ofOtherSwarm)
 	if bytes > 0 && d.Stats().Standing != wire.Leaving {
 		d.cfg.Log.Warn("part of the donated disk holds another swarm's slices, which may be its last copies; "+
 			"to pass them on and free that room, run `kestrel leave`, and then donate again", "size", units.Bytes(bytes))

@@ -135,3 +135,22 @@ func TestAWrongClockDoesNotSkipARetiredModelsWeek(t *testing.T) {
 		}
 	}
 }
+
+func TestADonorThatIsOutOfTouchDeletesNoRetiredModelForItsCap(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	d := s.Donors(1, 50)[0]
+	old := s.Publish("old", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	withdraw(t, s, d, "old")
+	d.Host.SetPaused(true)
+	s.Await("it has no tracker", func() bool { return !d.TrackerClient.Led() })
+	d.Store.SetLimits(1, 0)
+	donor.TrimObsolete(d.Donor)
+	if held := len(d.Store.List()); held != old.Len() {
+		t.Errorf("it holds %d of the model's %d slices", held, old.Len())
+	}
+	d.Host.SetPaused(false)
+	d.TrackerClient.Reconnect()
+	s.Await("it is within its cap", func() bool { return len(d.Store.List()) == 0 })
+}

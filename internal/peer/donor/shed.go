@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -41,8 +42,11 @@ const (
 	forceLookupTimeout = 3 * time.Second
 
 	// witnessTimeout is how long a witness may take to accept a connection, and then over each slice.
-	witnessTimeout  = 8 * time.Second
-	witnessesAtOnce = 16
+	witnessTimeout = 8 * time.Second
+	// challengeTimeout ends a challenge while what has been proved is still fresh. A witness that has failed once may take all of
+	// that time over one slice, in case its disk is only slow.
+	challengeTimeout = audit.Timeout - 5*time.Second
+	witnessesAtOnce  = 16
 	// witnessBatchBytes is roughly the most that one challenge asks a witness to read, so that a slow disk can answer in time.
 	witnessBatchBytes = 128 << 20
 	// witnessShare is how many slices are put to one witness before another is chosen. Fewer would need more connections, and more
@@ -64,25 +68,13 @@ type holding struct {
 func (d *Donor) ExcessBytes() int64 {
 	usedBytes, capBytes := d.cfg.Store.Usage()
 	switch {
-	case d.vacating.Load():
+	case d.vacating():
 		return usedBytes
 	case d.belowHeadroom.Load():
-		return max(usedBytes-capBytes, min(d.cfg.Store.Space().ShortBytes, usedBytes))
+		space := d.cfg.Store.Space()
+		return max(usedBytes-capBytes, min(space.ShortBytes-space.ObsoleteBytes, usedBytes), 0)
 	}
 	return max(usedBytes-capBytes, 0)
-}
-
-// Vacate makes the donor delete each slice of the swarm's listed models that has another copy, and those of its retired ones.
-func (d *Donor) Vacate() { d.vacating.Store(true) }
-
-// SlicesToVacate counts the donor's slices of the swarm's models, whether those are listed or retired.
-func (d *Donor) SlicesToVacate() (n int) {
-	for _, hash := range d.cfg.Store.List() {
-		if len(d.cfg.Metadata.Refs(hash)) > 0 || d.retired(hash) {
-			n++
-		}
-	}
-	return n
 }
 
 // Force deletes slices until the donor is within its disk cap, even if they are the swarm's last copies. Those go last.
@@ -91,7 +83,7 @@ func (d *Donor) Force(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, forceLookupTimeout)
 	defer cancel()
 	all := d.cfg.Store.List()
-	victims := slices.DeleteFunc(slices.Clone(all), func(h manifest.Hash) bool { return !d.retired(h) })
+	victims := slices.DeleteFunc(slices.Clone(all), func(h manifest.Hash) bool { return !d.retired(h) || d.ofOtherSwarm(h) })
 	for _, h := range d.bestSuppliedFirst(ctx) {
 		if len(h.holders) > 0 {
 			victims = append(victims, h.Slice.Hash)
@@ -113,7 +105,7 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 		d.trimObsolete()
 		if d.ExcessBytes() > 0 {
 			pause += rand.N(maxShedPause)
-			if stuck := d.shed(ctx, failures); stuck && time.Since(warned) > warnEvery {
+			if stuck := d.shed(ctx, failures); stuck && !d.vacating() && time.Since(warned) > warnEvery {
 				warned = time.Now()
 				d.cfg.Log.Warn("this donor is over its disk cap or its headroom, because no other copy of the remaining slices can be found; "+
 					"they will be deleted once other donors have them, or at once if you run `kestrel config disk SIZE --force`", "excess", units.Bytes(d.ExcessBytes()))
@@ -131,7 +123,7 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 
 // trimObsolete notes whether the disk has less than its headroom free, and deletes obsolete slices that are beyond the owner's limits.
 func (d *Donor) trimObsolete() {
-	if d.vacating.Load() {
+	if d.vacating() {
 		d.sweep(time.Now())
 		return
 	}
@@ -139,14 +131,17 @@ func (d *Donor) trimObsolete() {
 	if shortBytes <= headroomSlackBytes && !d.belowHeadroom.Load() {
 		shortBytes = 0
 	}
-	d.cfg.Store.Free(shortBytes)
+	// A model may have been listed again while this donor was out of touch.
+	if d.cfg.Trackers.Current() && d.sweptVersion.Load() == d.cfg.Metadata.Catalog().Version {
+		d.cfg.Store.Free(shortBytes)
+	}
 	d.belowHeadroom.Store(shortBytes > 0)
 }
 
 // shed runs one round of deleting slices to get under the disk cap. It returns true if it found no slice that it could safely delete.
 func (d *Donor) shed(ctx context.Context, failures map[wire.PeerID]int) (stuck bool) {
 	excessBytes := d.ExcessBytes()
-	if !d.vacating.Load() && time.Since(d.started) < sweepPatience {
+	if !d.vacating() && time.Since(d.started) < sweepPatience {
 		excessBytes -= d.unsweptBytes()
 	}
 	if excessBytes <= 0 {
@@ -166,9 +161,14 @@ func (d *Donor) shed(ctx context.Context, failures map[wire.PeerID]int) (stuck b
 		examining errgroup.Group
 	)
 	examining.SetLimit(witnessesAtOnce)
+	slow := maps.Clone(failures)
 	for id, theirs := range byWitness {
+		patience := witnessTimeout
+		if slow[id] > 0 {
+			patience = challengeTimeout
+		}
 		examining.Go(func() error {
-			if err := d.shedOnto(ctx, theirs); err != nil {
+			if err := d.shedOnto(ctx, theirs, patience); err != nil {
 				d.cfg.Log.Debug("another donor did not prove that it has the slices that this donor wants to delete", "witness", id, "error", err)
 				mu.Lock()
 				defer mu.Unlock()
@@ -182,9 +182,9 @@ func (d *Donor) shed(ctx context.Context, failures map[wire.PeerID]int) (stuck b
 }
 
 // shedOnto deletes those of some slices that their witness proves. It returns an error if the witness proves none.
-func (d *Donor) shedOnto(ctx context.Context, victims []holding) error {
+func (d *Donor) shedOnto(ctx context.Context, victims []holding, patience time.Duration) error {
 	witness := victims[0].witness
-	claim := audit.Claim{Peer: witness, Keeper: !slices.Contains(d.cfg.Metadata.Catalog().Seeds, witness.ID), Patience: witnessTimeout}
+	claim := audit.Claim{Peer: witness, Keeper: !slices.Contains(d.cfg.Metadata.Catalog().Seeds, witness.ID), Patience: patience}
 	proved := 0
 	var err error
 	for len(victims) > 0 && err == nil && d.ExcessBytes() > 0 {
@@ -210,20 +210,26 @@ func (d *Donor) shedClaim(ctx context.Context, claim audit.Claim) (proved int, _
 		hashes = append(hashes, s.Slice.Hash)
 	}
 	defer d.cfg.Trackers.Deleting(hashes...)()
+	ctx, cancel := context.WithTimeout(ctx, challengeTimeout)
+	defer cancel()
 	testimony, err := d.examineWitness(ctx, claim)
 	d.removing.Lock()
 	defer d.removing.Unlock()
 	for _, s := range testimony.Proved {
-		if d.ExcessBytes() > 0 { // The owner may have raised the cap again.
+		if d.ExcessBytes() > 0 && !d.keptForOtherSwarm(s.Slice.Hash) { // The owner may have raised the cap again.
 			d.removeOn(s.Slice.Hash, testimony)
 		}
 	}
 	return len(testimony.Proved), err
 }
 
-// holdings returns the donor's slices of the listed models, in random order.
+// holdings returns the donor's slices of the listed models, in random order. It leaves out those that a witness in this swarm
+// cannot free, because another swarm lists them too.
 func (d *Donor) holdings() (held []holding) {
 	for _, hash := range d.cfg.Store.List() {
+		if d.HandedOn(hash) || (!d.vacating() && d.ofOtherSwarm(hash)) {
+			continue
+		}
 		for _, ref := range d.cfg.Metadata.Refs(hash) {
 			if slice, ok := d.cfg.Metadata.Slice(ref); ok {
 				held = append(held, holding{Sample: audit.Sample{Ref: ref, Slice: slice}})
@@ -256,7 +262,7 @@ func (d *Donor) chooseVictims(held []holding, excessBytes int64, failures map[wi
 	// chosen counts, for each other holder, the slices that are to be deleted on the strength of its copies.
 	chosen := make(map[wire.PeerID]int)
 	usedBytes, capBytes := d.cfg.Store.Usage()
-	onlyForHeadroom := usedBytes <= capBytes && !d.vacating.Load()
+	onlyForHeadroom := usedBytes <= capBytes && !d.vacating()
 	for _, h := range held {
 		if excessBytes <= 0 {
 			break

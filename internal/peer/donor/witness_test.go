@@ -148,20 +148,72 @@ func TestStaleTestimonyDeletesNothing(t *testing.T) {
 	}
 }
 
-func TestNothingIsEvictedUntilTheOperatorSaysWhomToTrust(t *testing.T) {
+// Such evictions ignore the donors' ranks.
+func TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted(t *testing.T) {
 	t.Parallel()
-	s, m, donors := full(t, 4)
-	r := ranked(m.Slice(0), donors)
-	for _, trust := range []bool{false, true} {
-		must(t, s.Folder.TrustEveryone(trust))
-		envelope, err := s.Folder.Envelope()
+	s, m, donors := full(t, 5)
+	must(t, s.Folder.TrustEveryone(false))
+	envelope, err := s.Folder.Envelope()
+	must(t, err)
+	for _, d := range donors {
+		_, err = d.Metadata.Offer(envelope)
 		must(t, err)
-		_, err = r[3].Metadata.Offer(envelope)
-		must(t, err)
-		evict(t, r[3], m.Ref(0), r[:3]...)
-		if deleted := !r[3].Store.Has(m.Slice(0).Hash); deleted != trust {
-			t.Errorf("when trust is %v, deleted is %v", trust, deleted)
+	}
+	for i := range m.Len() {
+		var evicting sync.WaitGroup
+		for _, d := range donors {
+			evicting.Go(func() { evict(t, d, m.Ref(i), donors...) })
 		}
+		evicting.Wait()
+		for _, d := range ranked(m.Slice(i), donors) {
+			evict(t, d, m.Ref(i), donors...)
+		}
+		if left := slices.DeleteFunc(slices.Clone(donors), func(d *trackertest.Node) bool { return !d.Store.Has(m.Slice(i).Hash) }); len(left) != wire.Floor {
+			t.Errorf("slice %d has %d copies left", i, len(left))
+		}
+	}
+}
+
+func TestASliceThatAnotherSwarmListsTooIsNotDeletedOnThisSwarmsWord(t *testing.T) {
+	t.Parallel()
+	s, m, donors := full(t, 2)
+	slice := m.Slice(3)
+	d := donors[0]
+	moved := donor.New(donor.Config{
+		Host: d.Host, Trackers: d.TrackerClient, Metadata: d.Metadata, Store: d.Store,
+		OfOtherSwarm: func(h manifest.Hash) bool { return h == slice.Hash },
+	})
+	d.Store.SetLimits(1, 0)
+	donor.ShedOnto(t.Context(), moved, s.Seed.Host.Self())
+	if got := kept(d, m); !slices.Equal(got, []int{3}) {
+		t.Errorf("under a lower cap it kept slices %v, want 3", got)
+	}
+	moved.Vacate(func(manifest.Hash) bool { return true })
+	donor.ShedOnto(t.Context(), moved, s.Seed.Host.Self())
+	if !d.Store.Has(slice.Hash) || !moved.HandedOn(slice.Hash) || moved.SlicesToVacate() > 0 {
+		t.Error("on leaving, it did not both keep the slice for the other swarm and have done with it in this one")
+	}
+}
+
+// slowDisk takes so long over each slice that eleven cannot be proved within audit.Timeout.
+type slowDisk struct{ store.Reader }
+
+func (d slowDisk) Reopen(h manifest.Hash) error {
+	time.Sleep(audit.Timeout / 10)
+	return d.Reader.Reopen(h)
+}
+
+func TestWhatASlowWitnessHasProvedIsDeletedWhileItIsFresh(t *testing.T) {
+	t.Parallel()
+	_, m, donors := full(t, 2)
+	none := func(manifest.Hash) bool { return false }
+	always := func() bool { return true }
+	w := donors[1]
+	audit.Serve(w.Host, w.Metadata, slowDisk{w.Store}, audit.Node{Keeper: always, Checking: always, Deleting: none, Dropped: none})
+	donors[0].Store.SetLimits(1, 0)
+	donor.ShedOnto(t.Context(), donors[0].Donor, w.Host.Self())
+	if len(kept(donors[0], m)) == m.Len() {
+		t.Error("it deleted nothing")
 	}
 }
 
@@ -232,7 +284,7 @@ func TestHonestDonorsNeverDeleteALastSoundCopy(t *testing.T) {
 			case choice < 3:
 				leavers = append(leavers, d)
 				d.Donor.Resign()
-				d.Donor.Vacate()
+				d.Donor.Vacate(func(manifest.Hash) bool { return false })
 			case choice < 8:
 				act = func() {
 					for i := range m.Len() {

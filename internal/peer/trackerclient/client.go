@@ -92,6 +92,8 @@ type Client struct {
 	standing wire.Standing
 	voucher  wire.Voucher
 	space    func() store.Space
+	// spareBytes is the room for repairs that are ordered by trackers which the donor does not follow.
+	spareBytes int64
 	// deleting counts, for each slice, the attempts to delete it that are under way.
 	deleting map[manifest.Hash]int
 	// taken holds the slices that a donor is fetching on a tracker's orders.

@@ -55,7 +55,7 @@ func (s *session) takeOrders(orders *wire.Orders) {
 		declined := &wire.Orders{Evict: orders.Evict}
 		for _, a := range orders.Fetch {
 			hasSlot := len(s.client.taken)+len(heeded.Fetch) < maxRescues
-			if a.Class == wire.ClassRepair && s.client.role == wire.Donor && hasSlot {
+			if a.Class == wire.ClassRepair && s.client.role == wire.Donor && hasSlot && s.client.takeSpareRoom(a.Ref) {
 				heeded.Fetch = append(heeded.Fetch, a)
 			} else {
 				declined.Fetch = append(declined.Fetch, a)
@@ -72,6 +72,28 @@ func (s *session) takeOrders(orders *wire.Orders) {
 	default:
 		s.decline(orders)
 	}
+}
+
+// takeSpareRoom reports whether a slice fits without displacing a retired model, and if so counts its room as taken. Only the
+// leader's orders may displace one, since another tracker may just be unable to see the slice's copies.
+func (c *Client) takeSpareRoom(ref manifest.Ref) bool {
+	slice, _ := c.metadata.Slice(ref) // The donor refuses a slice that it does not know.
+	if c.spareBytes < int64(slice.Bytes) {
+		return false
+	}
+	c.spareBytes -= int64(slice.Bytes)
+	return true
+}
+
+// noteSpareRoom records the donor's free room that holds no retired model, less what its orders have yet to reserve.
+func (c *Client) noteSpareRoom(bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for ref := range c.taken {
+		slice, _ := c.metadata.Slice(ref)
+		bytes -= int64(slice.Bytes)
+	}
+	c.spareBytes = bytes
 }
 
 func (s *session) decline(orders *wire.Orders) {

@@ -189,11 +189,19 @@ func TestSlicesDeletedWhileTheirModelWasWithdrawnAreReported(t *testing.T) {
 
 func TestADonorTakesOnlyRepairsFromATrackerThatItDoesNotFollow(t *testing.T) {
 	t.Parallel()
-	donor := trackertest.New(t, 1).Donors(1, 50)[0]
+	s := trackertest.New(t, 1)
+	donor := s.Donors(1, 50)[0]
+	m := s.Publish("m", 5)
+	s.Await("the donor has the manifest", func() bool { return len(donor.Metadata.Models()) == 1 })
 	client := trackerclient.New(trackerclient.Config{Host: donor.Host, Metadata: donor.Metadata, Holdings: donor.Store})
+	// There is room for one slice, and for more in place of a withdrawn model.
+	client.SetSpace(func() store.Space {
+		return store.Space{ObsoleteBytes: 9 * trackertest.SliceBytes, LimitBytes: 10 * trackertest.SliceBytes}
+	})
 	client.PretendTracker()(nil)
-	repair := wire.Assignment{Ref: manifest.Ref{Index: 1}, Class: wire.ClassRepair}
-	client.Order(&wire.Orders{Fetch: []wire.Assignment{{Class: wire.ClassExtra}, repair}, Evict: []wire.Eviction{{}}, Release: true})
+	repair := wire.Assignment{Ref: m.Ref(3), Class: wire.ClassRepair}
+	displacing := wire.Assignment{Ref: m.Ref(4), Class: wire.ClassRepair}
+	client.Order(&wire.Orders{Fetch: []wire.Assignment{{Class: wire.ClassExtra}, repair, displacing}, Evict: []wire.Eviction{{}}, Release: true})
 	select {
 	case got := <-client.Orders():
 		if want := (&wire.Orders{Fetch: []wire.Assignment{repair}}); !reflect.DeepEqual(got, want) {

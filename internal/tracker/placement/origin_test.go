@@ -127,3 +127,23 @@ func TestATrackerThatIsNotFollowedOrdersRepairsThatAreNeglected(t *testing.T) {
 		t.Errorf("the slices with 0, 1, 2... copies are %v", status.ByCopies)
 	}
 }
+
+func TestARestartedTrackerThatIsNotFollowedOrdersRepairsButDisplacesNothing(t *testing.T) {
+	for obsoleteBytes, want := range map[int64]int{0: 3, 100 * sliceBytes: 2} {
+		w := newWorld(t, 1)
+		m := w.publish(20)
+		for i, p := range w.donors(3, 100, wire.ReachDialable) {
+			vitals := p.Vitals
+			vitals.Following = false
+			vitals.ObsoleteBytes = obsoleteBytes
+			w.Report(p, &wire.Report{Vitals: vitals}, w.now)
+			if i < 2 {
+				w.tell(p, wire.News{Model: m.Name, Held: m.All()})
+			}
+		}
+		w.runWithout(indextest.Model{}, 40*time.Second)
+		if least := w.status(0).MinCopies; least != want {
+			t.Errorf("with %d bytes of a withdrawn model, the rarest slice has %d copies, want %d", obsoleteBytes, least, want)
+		}
+	}
+}

@@ -32,8 +32,8 @@ type Policy struct {
 	// Unpaced makes all copies as fast as donors can take them, which suits a
 	// swarm that is being filled before anyone chats.
 	Unpaced bool
-	// KeepsSurplus means that no copy may be deleted to make room for another. Surplus copies are then made
-	// only where they leave room for repairs and new models.
+	// KeepsSurplus means that no donor is trusted, so no copy may be deleted just to make room for another. Surplus
+	// copies are then kept to the first half of each disk, which leaves room for repairs and new models.
 	KeepsSurplus bool
 }
 
@@ -56,6 +56,8 @@ type Planner struct {
 	uncountedBudget budget
 	foreign         foreignWaits
 	neglect         neglect
+	// undone is when needless copies were last looked for.
+	undone time.Time
 
 	// The buffers below are kept between rounds only to save allocations.
 
@@ -107,7 +109,9 @@ type round struct {
 	unmet int
 	// roomless is the lowest level at which a slice has found no room, and cannot just wait on its origin.
 	roomless int
-	// keepsAll means that this round may order no eviction.
+	// rescuing means that this round is for donors that follow another tracker, which may see copies that this one does not.
+	rescuing bool
+	// keepsAll means that this round may evict nothing to make room.
 	keepsAll bool
 	// mayRelay means that the search for room now allows witnesses that need a tracker's relay.
 	mayRelay bool
@@ -183,7 +187,11 @@ func (r *round) orderCopies() {
 			r.serve(priority)
 		}
 	}
-	r.restoreReserves()
+	if r.Policy.KeepsSurplus {
+		r.undoNeedlessCopies()
+	} else {
+		r.restoreReserves()
+	}
 }
 
 // mayGrow reports whether the slices at a level, which is roughly their number of copies, may have another copy

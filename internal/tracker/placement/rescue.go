@@ -37,6 +37,7 @@ func (p *Planner) rescue(x *index.Index, now time.Time) []Order {
 	r.floor = wire.Floor
 	r.budget = &p.countedBudget
 	r.keepsAll = true
+	r.rescuing = true
 	r.enlist(func(d *index.Peer) bool {
 		return !d.Following && !slices.ContainsFunc(d.Tasks(), func(t *index.Task) bool { return t.Foreign && !t.Overdue })
 	})
@@ -57,7 +58,7 @@ func (p *Planner) rescue(x *index.Index, now time.Time) []Order {
 	return r.orders
 }
 
-// neglected returns the slices that have lost a copy, that nobody is fetching, and that one of the round's donors could take, the
+// neglected returns the slices that lack a copy, that nobody is fetching, and that one of the round's donors could take, the
 // scarcest first. It also reports whether this tracker's earlier orders to donors that do not follow it are still under way.
 func (r *round) neglected() (neglected []*index.Slice, rescuing bool) {
 	ours := func(t *index.Task) bool { return !t.Foreign }
@@ -65,16 +66,26 @@ func (r *round) neglected() (neglected []*index.Slice, rescuing bool) {
 	if len(r.takers.all) == 0 {
 		return nil, rescuing
 	}
+	fewest := r.floor
 	for _, m := range r.x.Models() {
 		for i := range m.Slices {
 			s := &m.Slices[i]
-			waits := r.lostCopy(s) && r.pool.Incoming(s) == 0 && (s.Volunteers(1) > 0 || r.x.Seeded(s))
-			couldTake := func(t taker) bool { return t.roomBytes >= s.Bytes() && mayHold(r.pool, t.Peer, s) }
+			hasSource := r.pool.Copies(s) < r.floor && (s.Volunteers(1) > 0 || r.x.Seeded(s))
+			if !hasSource {
+				continue
+			}
+			fewest = min(fewest, r.pool.Copies(s)+r.pool.Incoming(s))
+			// A tracker that has been restarted cannot tell which slices have lost a copy.
+			mayHaveLostCopy := s.Volunteers(1) > 0 && (!s.InUse(r.now) || !r.x.Seeded(s))
+			waits := r.pool.Incoming(s) == 0 && (r.lostCopy(s) || mayHaveLostCopy)
+			couldTake := func(t taker) bool { return t.roomBytes-t.ObsoleteBytes >= s.Bytes() && mayHold(r.pool, t.Peer, s) }
 			if waits && slices.ContainsFunc(r.takers.all, couldTake) {
 				neglected = append(neglected, s)
 			}
 		}
 	}
+	// The leader may be keeping the room for needier slices.
+	neglected = slices.DeleteFunc(neglected, func(s *index.Slice) bool { return !r.lostCopy(s) && r.pool.Copies(s) > fewest })
 	slices.SortFunc(neglected, func(a, b *index.Slice) int { return r.pool.Copies(a) - r.pool.Copies(b) })
 	return neglected, rescuing
 }

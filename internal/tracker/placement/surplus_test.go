@@ -1,8 +1,11 @@
 package placement_test
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -23,7 +26,7 @@ func TestWhereNothingIsEvictedSurplusLeavesRoomForRepairsAndNewModels(t *testing
 	for range 300 {
 		orders := w.plan()
 		for _, o := range orders {
-			if o.Evict || o.Shift {
+			if o.Shift || (o.Evict && len(o.Slice.Seniors(o.Donor)) < wire.Floor) {
 				t.Fatalf("it ordered %+v", o.Task)
 			}
 		}
@@ -64,4 +67,69 @@ func TestALeavingDonorStaysWhileItsSlicesWaitForAFreeDonor(t *testing.T) {
 	if !placement.Needed(w.Index, leaver) {
 		t.Error("it is released, though a donor has room for its slices")
 	}
+}
+
+// restart ends a donor's session, lets the swarm repair, and brings the donor back with all that it had.
+func (w *world) restart(p *index.Peer) *index.Peer {
+	news := wire.News{Model: w.models[0].ID()}
+	for s := range p.Holdings() {
+		news.Held = append(news.Held, s.Ref().Index)
+	}
+	w.Leave(p)
+	w.settle()
+	back := w.Join(p.Peer, p.Network)
+	w.Report(back, &wire.Report{Vitals: p.Vitals, News: []wire.News{news}}, w.now)
+	w.settle()
+	return back
+}
+
+func TestWhereNobodyIsTrustedRestartsDoNotFillTheDisksForGood(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner.Policy.KeepsSurplus = true
+	donors := w.donors(8, 102, wire.ReachDialable)
+	w.publish(210)
+	w.settle()
+	for i, p := range donors {
+		donors[i] = w.restart(p)
+	}
+	w.Leave(donors[0])
+	w.settle()
+	if status := w.status(0); status.AtRisk > 0 {
+		t.Errorf("the slices with 0, 1, 2... copies are %v", status.ByCopies)
+	}
+}
+
+func TestWhereNobodyIsTrustedLatecomersGetNoCopyEvicted(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner.Policy.KeepsSurplus = true
+	honest := w.donors(3, 21, wire.ReachDialable)
+	m := w.publish(20)
+	w.settle()
+	for _, stranger := range w.donors(6, 20, wire.ReachDialable) {
+		w.tell(stranger, wire.News{Model: m.Name, Held: m.All()})
+	}
+	w.publish(20)
+	w.settle()
+	for i := range m.Slices {
+		for _, p := range honest {
+			if !p.Holds(w.Slice(m.Ref(i))) {
+				t.Fatalf("a real copy of slice %d was evicted", i)
+			}
+		}
+	}
+}
+
+func TestWhereNobodyIsTrustedOldSurplusMakesWayForARepair(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner.Policy.KeepsSurplus = true
+	m := w.publish(2)
+	for i, p := range w.donors(6, 1, wire.ReachDialable) {
+		w.tell(p, wire.News{Model: m.Name, Held: []uint32{uint32(i / 4)}})
+	}
+	w.settle()
+	var err error
+	if status := w.status(0); status.AtRisk > 0 {
+		err = fmt.Errorf("the slices with 0, 1, 2... copies are %v", status.ByCopies)
+	}
+	knownbug.Shows(t, "untrusted-surplus-blocks-repair", err)
 }

@@ -135,7 +135,7 @@ func (r *round) lostCopy(s *index.Slice) bool {
 // last resort, because they would fill the best donors first, which repairs need most.
 func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDialable bool) (chosen *taker, full bool) {
 	v := vacancy{onlyDialable: onlyDialable, inReserve: level < r.floor && r.pool.PeakCopies(s) >= r.floor}
-	v.displaces = level < wire.Floor
+	v.displaces = level < wire.Floor && !r.rescuing
 	// A surplus copy that can never be deleted takes its room for good, so it must leave enough for repairs and new models.
 	v.halfFree = r.Policy.KeepsSurplus && level >= r.floor
 	chosen, full = r.chooseAmong(s, class, v)

@@ -1,0 +1,15 @@
+# Where nobody was enrolled, restarting the donors filled their disks with fourth copies, and the next death was never repaired
+
+**Fixed.**
+
+**Found by** an outside test of the fixes to copies and repair.
+
+**How it showed.** After eight restarts the disks were 99.6% full. A donor died, and 17 slices stayed at two copies beside 101 with four.
+
+**Cause.** The first fix for [strangers](1.8-strangers-have-copies-evicted.md) evicted nothing at all, but a repair becomes surplus when the donor that it replaced comes back.
+
+**Fix.** The tracker remembers the order in which donors came by each slice. On a disk that is over half full it has a surplus copy deleted, if three donors that had the slice earlier are its witnesses. Strangers gain nothing by that, since they can undo only a copy that their claims could have prevented. [A restarted tracker](untrusted-surplus-blocks-repair.md) has lost that order.
+
+**Cost.** Up to 256 bytes of the tracker's memory for each slice. In a tight swarm, a donor's slices are copied again each time that it is away.
+
+**Test.** `TestWhereNobodyIsTrustedRestartsDoNotFillTheDisksForGood` and `TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted`.

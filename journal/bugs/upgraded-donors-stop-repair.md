@@ -1,0 +1,15 @@
+# When donors upgraded before their tracker, repair stopped for good
+
+**Fixed.**
+
+**Found by** an outside test of the fixes to copies and repair.
+
+**How it showed.** The old tracker filled the disks with surplus, and after two deaths ten slices stayed at two copies.
+
+**Cause.** New donors refused every eviction until the operator had said whom to trust, which the old program cannot say.
+
+**Fix.** Donors no longer refuse. The rule against strangers is the tracker's alone.
+
+**Cost.** Under an old or a lying tracker, strangers can have copies evicted as before, unless donors are enrolled.
+
+**Test.** `TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted`.
