@@ -26,7 +26,9 @@ func startVolunteer(n *Node) (*Volunteer, error) {
 	opts := store.Options{CapBytes: n.cfg.DiskBytes, HeadroomBytes: n.cfg.HeadroomBytes, SiblingDir: n.cfg.siblingSlicesDir(), Log: n.log}
 	if n.role == wire.Chatter {
 		opts.Evict = true
-		opts.CheckCap = func(capBytes int64) error { return chatter.CheckCache(n.cfg.DataDir, dir, capBytes) }
+		opts.CheckCap = func(s *store.Store, capBytes int64) error {
+			return chatter.CheckCache(n.cfg.DataDir, dir, capBytes, s.Imported)
+		}
 		if n.cfg.Private {
 			opts.BeforeAdd = readPublicList(n.cfg.DataDir).strike
 		}

@@ -102,7 +102,8 @@ func (x *index) heldBytes() (bytes int64) {
 }
 
 // evictable yields the entries that may be dropped to make room, starting with the one to drop first.
-func (x *index) evictable(alsoWhole bool) iter.Seq[*entry] {
+// A pin does not protect the copy of a slice that can also be read from an imported file.
+func (x *index) evictable(alsoWhole bool, imported func(manifest.Hash) bool) iter.Seq[*entry] {
 	type step struct {
 		from state
 		// claimed is the highest rank of an entry's claims, or unclaimed.
@@ -120,7 +121,8 @@ func (x *index) evictable(alsoWhole bool) iter.Seq[*entry] {
 		}
 		for _, step := range steps {
 			for e := range x.byState[step.from].all() {
-				protected := x.pins[e.slice.Hash] > 0 || (step.from == filling && !e.optional)
+				pinned := x.pins[e.slice.Hash] > 0 && !imported(e.slice.Hash)
+				protected := pinned || (step.from == filling && !e.optional)
 				if !protected && x.rank(e.slice.Hash) == step.claimed && !yield(e) {
 					return
 				}

@@ -85,14 +85,20 @@ func (link *linkedSlice) paths() (paths []string) {
 // Link adds slices that lie in the user's files, without copying them. The paths must be absolute,
 // and each extent's File is an index into them. The slices are durable when Link returns. If the
 // store already has a whole copy of a slice, it uses that copy for as long as it has it.
-func (s *Store) Link(paths []string, links []Link) error {
+func (s *Store) Link(paths []string, links []Link) error { return s.link(paths, links, true) }
+
+// LinkAhead is like Link, for files that are about to replace others under the same paths. It keeps the
+// earlier imports of those paths, so the slices can be read whether or not the replacement happens.
+func (s *Store) LinkAhead(paths []string, links []Link) error { return s.link(paths, links, false) }
+
+func (s *Store) link(paths []string, links []Link, supersede bool) error {
 	table := &linkTable{Paths: paths}
 	var hashes []byte
 	for _, link := range links {
 		table.Slices = append(table.Slices, linkedSlice{Slice: link.Hashes.Slice(), Extents: link.Extents})
 		hashes = append(hashes, link.Hashes.Bytes()...)
 	}
-	return s.addTable(table, hashes)
+	return s.addTable(table, hashes, supersede)
 }
 
 // LinkBytes keeps a slice as if it were imported: outside the cap, and safe from eviction. It is for
@@ -102,19 +108,19 @@ func (s *Store) LinkBytes(slice manifest.Slice, data []byte) error {
 	if hashes.Slice() != slice {
 		return manifest.ErrMismatch
 	}
-	return s.addTable(&linkTable{Inline: true, Slices: []linkedSlice{{Slice: slice}}}, slices.Concat(hashes.Bytes(), data))
+	return s.addTable(&linkTable{Inline: true, Slices: []linkedSlice{{Slice: slice}}}, slices.Concat(hashes.Bytes(), data), true)
 }
 
-// addTable saves a table and begins to use it, in place of any earlier import of the same slices
-// from the same files.
-func (s *Store) addTable(table *linkTable, tail []byte) error {
+// addTable saves a table and begins to use it. If supersede is true, it takes the place of any
+// earlier import of the same slices from the same files.
+func (s *Store) addTable(table *linkTable, tail []byte, supersede bool) error {
 	if err := s.saveTable(table, tail); err != nil {
 		return err
 	}
 	seen := table.stat(s.disk)
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
-	repeated := slices.DeleteFunc(slices.Clone(s.imports), func(old *linkTable) bool { return !table.repeats(old) })
+	repeated := slices.DeleteFunc(slices.Clone(s.imports), func(old *linkTable) bool { return !supersede || !table.repeats(old) })
 	s.replaceTables(repeated, table, seen)
 	for _, old := range repeated {
 		s.unlink(old.name)

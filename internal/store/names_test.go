@@ -207,3 +207,20 @@ func TestFilesThatTheSiblingSharesAreNoRoomForAPull(t *testing.T) {
 		}
 	}
 }
+
+func TestASliceThatIsLinkedAheadCanBeReadBeforeAndAfterItsFileIsReplaced(t *testing.T) {
+	dir := t.TempDir()
+	x := newSample(1)
+	path := dir + "/mine"
+	want(t, os.WriteFile(path, append([]byte("header"), x.data...), 0o600), nil)
+	s := openDir(t, dir, Options{})
+	want(t, s.Link([]string{path}, []Link{linkAt(x, 6)}), nil)
+	want(t, s.LinkAhead([]string{path}, []Link{linkAt(x, 0)}), nil)
+	for range 2 {
+		s.Close()
+		s = openDir(t, dir, Options{})
+		s.Verify(x.Hash) // This passes over a link that does not fit the file.
+		wantReadable(t, s, x)
+		want(t, os.WriteFile(path, x.data, 0o600), nil)
+	}
+}

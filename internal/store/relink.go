@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -266,4 +267,38 @@ func (s *Store) ImportedFrom(path string) (only []manifest.Hash, imported bool) 
 		}
 	}
 	return only, slices.ContainsFunc(s.imports, func(t *linkTable) bool { return slices.ContainsFunc(t.seen, isThis) })
+}
+
+// Imported reports whether a slice can be read from an imported file, even if the store has a copy of
+// its own too. Evicting that copy costs nothing.
+func (s *Store) Imported(h manifest.Hash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.importedLocked(h)
+}
+
+func (s *Store) importedLocked(h manifest.Hash) bool { return s.bestLinkLocked(h) != nil }
+
+// SurveyImports lists the slices that a store's folder has imported from files that are present,
+// without opening the store. It leaves out whatever cannot be read.
+func SurveyImports(dir string) map[manifest.Hash]bool {
+	imported := make(map[manifest.Hash]bool)
+	d, err := openFolder(dir)
+	if err != nil {
+		return imported
+	}
+	defer d.Close()
+	listing, _ := d.List()
+	for _, item := range listing {
+		if !strings.HasSuffix(item.Name(), indexSuffix) {
+			continue
+		}
+		if table, err := readTable(d, item.Name()); err == nil {
+			table.seen = table.stat(d)
+			for h, link := range table.byHash {
+				imported[h] = imported[h] || link.present()
+			}
+		}
+	}
+	return imported
 }

@@ -184,7 +184,7 @@ func (s *Store) Free(bytes int64) {
 	}
 	s.drop(func() (victims []*entry) {
 		overCap := max(s.index.heldBytes()-s.opts.CapBytes, bytes)
-		for e := range s.index.evictable(s.opts.Evict) {
+		for e := range s.index.evictable(s.opts.Evict, s.importedLocked) {
 			if overCap <= 0 {
 				break
 			}
@@ -202,7 +202,7 @@ func (s *Store) checkCap() error {
 	if usedBytes <= capBytes || s.opts.CheckCap == nil {
 		return nil
 	}
-	err := s.opts.CheckCap(capBytes)
+	err := s.opts.CheckCap(s, capBytes)
 	if err != nil && s.refusedCap != capBytes {
 		s.refusedCap = capBytes
 		s.opts.Log.Warn("the cache is over its cap, but nothing is deleted", "error", err)
@@ -236,7 +236,7 @@ func (s *Store) makeRoom(need room, evict bool) error {
 			overDisk = 0
 		}
 
-		for e := range s.index.evictable(evict) {
+		for e := range s.index.evictable(evict, s.importedLocked) {
 			if overCap <= 0 && overDisk <= 0 {
 				break
 			}

@@ -89,7 +89,7 @@ type Options struct {
 	SiblingDir string
 	// CheckCap, if it is set, is asked before slices are evicted down to a cap that the store is already
 	// over. If it returns an error, nothing is evicted, and whatever needed the room fails with that error.
-	CheckCap func(capBytes int64) error
+	CheckCap func(s *Store, capBytes int64) error
 	// BeforeAdd, if it is set, is called before a slice gets a file in the folder, and never twice at
 	// once. If it returns an error, the slice is not stored.
 	BeforeAdd func(manifest.Hash) error

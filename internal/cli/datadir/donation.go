@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -64,5 +65,11 @@ func (d Dir) slices(role wire.Role) string { return filepath.Join(d.Node(role), 
 
 // CheckCache returns an error if a limit on the cache is too small for a model that is in it.
 func (d Dir) CheckCache(size units.Bytes) error {
-	return chatter.CheckCache(d.Node(wire.Chatter), d.slices(wire.Chatter), int64(size))
+	check := func(imported map[manifest.Hash]bool) error {
+		return chatter.CheckCache(d.Node(wire.Chatter), d.slices(wire.Chatter), int64(size), func(h manifest.Hash) bool { return imported[h] })
+	}
+	if check(nil) == nil {
+		return nil // There is no need to look at imported files, which may be on a slow drive.
+	}
+	return check(store.SurveyImports(d.slices(wire.Chatter)))
 }

@@ -129,8 +129,9 @@ func (c *Chatter) tendCache() {
 
 // CheckCache returns an error if a cap is too small for the weights that a chatter has of some model, in any swarm: its
 // dense weights and one expert. Such a cap has probably been mistyped, and would delete nearly everything. The chatter
-// in dataDir, whose store is in slicesDir, need not be running. A cap of zero means no cap.
-func CheckCache(dataDir, slicesDir string, capBytes int64) error {
+// in dataDir, whose store is in slicesDir, need not be running. A cap of zero means no cap. The slices that are imported too
+// do not count, since deleting their copies loses nothing.
+func CheckCache(dataDir, slicesDir string, capBytes int64, imported func(manifest.Hash) bool) error {
 	if capBytes == 0 {
 		return nil
 	}
@@ -141,7 +142,9 @@ func CheckCache(dataDir, slicesDir string, capBytes int64) error {
 	}
 	cached := make(map[manifest.Hash]int64)
 	for _, f := range files {
-		cached[f.Slice.Hash] = int64(f.Slice.Bytes)
+		if !imported(f.Slice.Hash) {
+			cached[f.Slice.Hash] = int64(f.Slice.Bytes)
+		}
 	}
 	for _, m := range models {
 		var denseBytes, expertBytes int64

@@ -66,15 +66,49 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 	if err != nil {
 		return Exported{}, err
 	}
-	if err := record.commit(files); err != nil {
+	if overImport {
+		err = c.commitOverImport(ctx, m, record, files)
+	} else {
+		err = record.commit(files)
+	}
+	if err != nil {
 		return Exported{}, err
 	}
-	if overImport {
-		if _, err := c.Import(ctx, inventory.FullName(m), paths[0]); err != nil {
-			return Exported{}, fmt.Errorf("%s has been written over a file that was imported, but could not be imported in its place: %w", paths[0], err)
-		}
-	}
 	return Exported{c.describe(m), paths}, nil
+}
+
+// commitOverImport gives an export's files their final names, and imports them in place of the files that had those.
+// The new list of slices is saved first, so that a kill at any moment leaves a list that fits the files.
+func (c *Chatter) commitOverImport(ctx context.Context, m *manifest.Manifest, record *exportRecord, files []*os.File) error {
+	links := make([]store.Link, m.Len())
+	err := c.fetcher.inBatches(ctx, m, allSlices(m), math.MaxInt64, func(_ context.Context, batch []int) error {
+		for _, i := range batch {
+			data := make([]byte, m.SliceBytes(i))
+			if err := manifest.ReadExtents(files, m.Extents(i), 0, data); err != nil {
+				return err
+			}
+			links[i] = store.Link{Hashes: manifest.Cut(data, m.ChunkBytes()), Extents: m.Extents(i)}
+			if links[i].Hashes.Slice() != m.Slice(i) {
+				return fmt.Errorf("the exported file does not read back as it was written: %w", manifest.ErrMismatch)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	var paths []string
+	for _, temp := range record.temps {
+		paths = append(paths, record.final(temp))
+	}
+	if err := c.cfg.Store.LinkAhead(paths, links); err != nil {
+		return err
+	}
+	if err := record.commit(files); err != nil {
+		return err
+	}
+	c.cfg.Metadata.MarkInUse(m)
+	return errors.Join(c.cfg.Store.Link(paths, links), c.saveManifest(m))
 }
 
 // checkDestinations returns an error if one of an export's names is taken by something that must not be overwritten. It

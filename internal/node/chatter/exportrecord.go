@@ -32,6 +32,9 @@ type exportRecord struct {
 
 func (r *exportRecord) tempSuffix() string { return "." + filepath.Base(r.path) + durable.TempSuffix }
 
+// final returns the name that a temporary file is to get.
+func (r *exportRecord) final(temp string) string { return strings.TrimSuffix(temp, r.tempSuffix()) }
+
 // recordExport chooses a temporary name for each of an export's files, and records those. It ignores errors, because an
 // export must work from a data folder that is full or read-only.
 func recordExport(dataDir string, paths []string) *exportRecord {
@@ -75,9 +78,8 @@ func (r *exportRecord) commit(files []*os.File) error {
 // part, so an old one is removed first and the new one is named last. Parts of two versions then never run together.
 func (r *exportRecord) finish() error {
 	dir := filepath.Dir(r.temps[0])
-	final := func(temp string) string { return strings.TrimSuffix(temp, r.tempSuffix()) }
 	if _, err := os.Stat(r.temps[0]); err == nil && len(r.temps) > 1 {
-		if err := os.Remove(final(r.temps[0])); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := os.Remove(r.final(r.temps[0])); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -85,7 +87,7 @@ func (r *exportRecord) finish() error {
 		if err := durable.SyncDir(dir); err != nil {
 			return err
 		}
-		if err := os.Rename(temp, final(temp)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := os.Rename(temp, r.final(temp)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

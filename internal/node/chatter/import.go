@@ -15,6 +15,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
+// errOtherFile means that the user's files have no slice of a version.
+var errOtherFile = errors.New("is not the file that was published")
+
 // A taker puts into the store the slices that the user's files have, and returns their indexes.
 type taker func(context.Context, *foreignModel) (matched []int, err error)
 
@@ -155,7 +158,9 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker)
 			return inventory.Model{}, err
 		}
 	}
-	if best == nil {
+	// A retired version that the files match only in part does not excuse a failure to take the listed one.
+	listedFailed := err != nil && !errors.Is(err, errOtherFile) && fewestLacking > 0
+	if best == nil || listedFailed {
 		return inventory.Model{}, err
 	}
 	return c.describe(best), nil
@@ -220,7 +225,7 @@ func (f *fetcher) eachMatch(ctx context.Context, from *foreignModel, indexes []i
 	})
 	matched = slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return !matches[i] })
 	if err == nil && len(matched) == 0 {
-		return nil, fmt.Errorf("%s is not the file that was published as %s", from.files[0].Name(), m.Name())
+		return nil, fmt.Errorf("%s %w as %s", from.files[0].Name(), errOtherFile, m.Name())
 	}
 	return matched, err
 }

@@ -681,3 +681,33 @@ func TestPruneKeepsAVersionThatIsListedAgain(t *testing.T) {
 		t.Errorf("%d of the listed version's %d slices are left", held, s.Model.Len())
 	}
 }
+
+func TestCachedCopiesOfAnImportDoNotCountAgainstTheCap(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	u.pull(u.model)
+	must(u.Import(t.Context(), u.model, s.File))(t)
+	u.SetLimits(node.Limits{DiskBytes: 1000})
+	must(0, u.chat(u.model, "hello"))(t)
+	if usedBytes, _ := u.Store().Usage(); usedBytes > 1000 {
+		t.Errorf("the cache still has %d bytes", usedBytes)
+	}
+	u.wantOffline(u.model, s.File)
+}
+
+func TestACopyOfTheListedVersionThatFailsDoesNotPassForAnOlderOne(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	u.pull(u.model)
+	_, file := copyInto(t, "tuned", s.File)
+	data := must(os.ReadFile(file))(t)
+	data[len(data)-1] ^= 1
+	must(0, os.WriteFile(file, data, 0o600))(t)
+	u.publish(u.model, file)
+	u.SetPaused("paused")
+	if m, err := u.Copy(t.Context(), u.model, file); err == nil && m.Retired != "" {
+		t.Errorf("the copy succeeded as %s", m.Ref())
+	}
+}

@@ -21,7 +21,7 @@ type footprint struct {
 func footprintOf(m *manifest.Manifest, s *store.Store) (f footprint) {
 	for i := range m.Len() {
 		switch slice := m.Slice(i); {
-		case s.Linked(slice.Hash):
+		case s.Imported(slice.Hash):
 		case i < m.Dense():
 			f.denseBytes += int64(slice.Bytes)
 		default:
@@ -69,7 +69,7 @@ func (p *Pager) FitsNow(indexes []int) bool {
 func (p *Pager) bytesWithDense(indexes []int) int64 {
 	bytes := p.footprint().denseBytes
 	for _, i := range indexes {
-		if slice := p.cfg.Manifest.Slice(i); i >= p.cfg.Manifest.Dense() && !p.cfg.Store.Linked(slice.Hash) {
+		if slice := p.cfg.Manifest.Slice(i); i >= p.cfg.Manifest.Dense() && !p.cfg.Store.Imported(slice.Hash) {
 			bytes += int64(slice.Bytes)
 		}
 	}
