@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	catalogFile    = "catalog.json"
-	manifestSuffix = ".manifest"
-	retiredSuffix  = ".retired"
+	catalogFile = "catalog.json"
+	// spareCatalogFile is a second copy of the catalogue, which is read if the first is damaged.
+	spareCatalogFile = "catalog.spare"
+	manifestSuffix   = ".manifest"
+	retiredSuffix    = ".retired"
 	// spareSuffix ends the name of a file that has a second copy of a manifest, and a signed catalogue
 	// that lists it. Nobody serves a retired manifest, so no single damaged file may lose one.
 	spareSuffix = ".spare"
@@ -50,14 +52,21 @@ func (f *folder) load(root catalog.Key) (*state, error) {
 	f.saved = make(map[string]bool)
 	s := &state{catalog: catalog.Catalog{Charter: catalog.Charter{Root: root}}}
 	envelope := f.read(catalogFile)
+	spare := f.read(spareCatalogFile)
 	if c, err := catalog.Verify(envelope, root); err == nil {
 		s.catalog = c
 		s.envelope = envelope
 		f.version = c.Version
+	} else if c, err := catalog.Verify(spare, root); err == nil && envelope != nil {
+		s.catalog = c
+		s.envelope = spare
 	}
+	f.saved[spareCatalogFile] = bytes.Equal(spare, s.envelope)
 	for _, entry := range s.catalog.Models {
 		if m, ok := f.loadManifest(entry.Manifest); ok {
 			s.models = append(s.models, m)
+		} else if r, ok := f.loadSpare(entry.Manifest, root); ok {
+			s.models = append(s.models, r.Manifest)
 		}
 	}
 	f.recover(s)
@@ -139,6 +148,7 @@ func (f *folder) save(s *state) error {
 			return err
 		}
 		f.version = s.catalog.Version
+		f.remove(spareCatalogFile) // An old copy must never stand in for a newer catalogue.
 		f.prune(s)
 	}
 	for _, m := range s.all() {
@@ -151,7 +161,10 @@ func (f *folder) save(s *state) error {
 			return err
 		}
 	}
-	return nil
+	if s.envelope == nil {
+		return nil
+	}
+	return f.writeOnce(spareCatalogFile, func() []byte { return s.envelope })
 }
 
 // saveSpare writes a manifest's spare file, unless there is one.

@@ -154,7 +154,7 @@ func TestModelsComeAndGo(t *testing.T) {
 	f.Forget(a.ID())
 	// Forgetting a model that is still listed must do nothing.
 	f.Forget(b.ID())
-	if files, _ := os.ReadDir(f.dir); len(files) != 3 { // They are the catalogue, and b's manifest and spare file.
+	if files, _ := os.ReadDir(f.dir); len(files) != 4 { // They are the catalogue and b's manifest, each with its spare file.
 		t.Errorf("with the withdrawn model forgotten, the folder holds %v", files)
 	}
 }
@@ -263,6 +263,11 @@ func TestRottenFilesCountAsAbsent(t *testing.T) {
 		data := f.folder.read(name)
 		data[len(data)/2] ^= 1
 		os.WriteFile(filepath.Join(f.dir, name), data, 0o644)
+		f.restart()
+		f.expect(1, "a")
+
+		os.Remove(filepath.Join(f.dir, spareCatalogFile))
+		os.Remove(filepath.Join(f.dir, spareFile(a.Hash())))
 		f.restart()
 		f.expect(version)
 	}

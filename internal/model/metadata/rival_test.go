@@ -3,6 +3,7 @@ package metadata
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -75,6 +76,7 @@ func TestATheftIsRememberedWithoutTheCatalogue(t *testing.T) {
 	f.offer(f.sign(), true, nil)
 
 	os.WriteFile(CatalogPath(f.dir), []byte("rot"), 0o644)
+	os.Remove(filepath.Join(f.dir, spareCatalogFile))
 	f.restart()
 	f.offer(thiefs, false, nil)
 	if !f.Disowned(forged.Hash()) {

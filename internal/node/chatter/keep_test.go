@@ -397,6 +397,7 @@ func TestARetiredModelOutlivesAnyOneDamagedFile(t *testing.T) {
 			}
 			u.Close()
 			must(0, os.Truncate(u.libraryFiles(pattern)[0], 10))(t)
+			must(0, os.Remove(u.libraryFiles("catalog.spare")[0]))(t)
 			if retiredWhileOff {
 				newUser(t, s, node.Config{}).withdraw(s.Model)
 			}
