@@ -8,6 +8,6 @@
 
 **Cause.** An earlier `rm --withdrawn` had marked that version as removed, so it protected nothing.
 
-**Fix.** `rm --withdrawn` marks nothing, and always keeps what a listed version has. Using a model clears the marks of all its versions.
+**Fix.** `rm --withdrawn` always keeps what a listed version has. Using a model clears the marks of all its versions.
 
 **Test.** `TestPruneKeepsAVersionThatIsListedAgain`.

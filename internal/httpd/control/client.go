@@ -80,7 +80,7 @@ func (c *Client) Copy(ctx context.Context, model, path string) (inventory.Model,
 }
 
 func (c *Client) Export(ctx context.Context, model, path string) (chatter.Exported, error) {
-	path, err := filepath.Abs(path)
+	path, err := gguf.AbsPath(path)
 	if err != nil {
 		return chatter.Exported{}, err
 	}

@@ -35,6 +35,10 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 	if err != nil {
 		return Exported{}, err
 	}
+	path, err = gguf.AbsPath(path)
+	if err != nil {
+		return Exported{}, err
+	}
 	paths := partPaths(path, len(m.FileBytes()))
 	overImport, err := c.checkDestinations(m, path, paths)
 	if err != nil {

@@ -35,14 +35,11 @@ func (r *exportRecord) tempSuffix() string { return "." + filepath.Base(r.path) 
 // final returns the name that a temporary file is to get.
 func (r *exportRecord) final(temp string) string { return strings.TrimSuffix(temp, r.tempSuffix()) }
 
-// recordExport chooses a temporary name for each of an export's files, and records those. It ignores errors, because an
-// export must work from a data folder that is full or read-only.
+// recordExport chooses a temporary name for each of an export's absolute paths, and records those. It ignores errors,
+// because an export must work from a data folder that is full or read-only.
 func recordExport(dataDir string, paths []string) *exportRecord {
 	r := &exportRecord{path: filepath.Join(dataDir, exportsDir, rand.Text()[:exportIDLength])}
 	for _, path := range paths {
-		if absolute, err := filepath.Abs(path); err == nil {
-			path = absolute
-		}
 		r.temps = append(r.temps, path+r.tempSuffix())
 	}
 	_ = os.MkdirAll(filepath.Dir(r.path), 0o700)

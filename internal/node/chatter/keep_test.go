@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -711,4 +712,37 @@ func TestACopyOfTheListedVersionThatFailsDoesNotPassForAnOlderOne(t *testing.T) 
 	if m, err := u.Copy(t.Context(), u.model, file); err == nil && m.Retired != "" {
 		t.Errorf("the copy succeeded as %s", m.Ref())
 	}
+}
+
+func TestPruneFreesWhatTwoSwarmsHaveWithdrawn(t *testing.T) {
+	t.Parallel()
+	cfg := node.Config{DataDir: t.TempDir()}
+	swarms := []*nodetest.Swarm{nodetest.New(t), nodetest.New(t)}
+	for _, s := range swarms {
+		u := newUser(t, s, cfg)
+		u.pull(u.model)
+		u.withdraw(s.Model)
+		u.Close()
+	}
+	for i, want := range []int{swarms[0].Model.Len(), 0} {
+		u := newUser(t, swarms[i], cfg)
+		must(u.Prune(t.Context()))(t)
+		if held := u.held(swarms[i].Model); held != want {
+			t.Errorf("after pruning %d of two swarms, %d slices are left, want %d", i+1, held, want)
+		}
+		u.Close()
+	}
+}
+
+func TestAnExportFollowsALinkedFolderAsTheSystemDoes(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{})
+	drive := t.TempDir()
+	link := filepath.Join(t.TempDir(), "models")
+	must(0, os.Mkdir(filepath.Join(drive, "models"), 0o700))(t)
+	if runtime.GOOS == "windows" || os.Symlink(filepath.Join(drive, "models"), link) != nil {
+		t.Skip("this system does not follow symbolic links in that way")
+	}
+	must(u.Export(t.Context(), u.model, link+"/../out.gguf"))(t)
+	must(os.Stat(filepath.Join(drive, "out.gguf")))(t)
 }

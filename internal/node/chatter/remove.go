@@ -28,13 +28,7 @@ func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, e
 	if err != nil {
 		return 0, err
 	}
-	freedBytes, err = c.remove(removed, slices.DeleteFunc(others, func(m *manifest.Manifest) bool { return !c.isHere(m, removed) }))
-	for _, m := range removed {
-		if err == nil {
-			err = c.cfg.Metadata.MarkRemoved(m)
-		}
-	}
-	return freedBytes, err
+	return c.remove(removed, slices.DeleteFunc(others, func(m *manifest.Manifest) bool { return !c.isHere(m, removed) }))
 }
 
 // isHere reports whether a model counts as being on this machine. It does unless it has slices that the removed models
@@ -71,7 +65,13 @@ func (c *Chatter) Prune(ctx context.Context) (freedBytes int64, err error) {
 		if err != nil {
 			return 0, err
 		}
-		return c.remove(retired[len(listed):], append(others, listed...))
+		retired = retired[len(listed):]
+		// If a retired version was in use, the listed one takes its place, although it may have been removed once.
+		inUse := slices.DeleteFunc(slices.Clone(retired), c.cfg.Metadata.Removed)
+		for _, m := range inUse {
+			c.cfg.Metadata.MarkInUse(m)
+		}
+		return c.remove(retired, append(others, listed...))
 	}
 }
 
@@ -103,6 +103,11 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 	chatErr := c.models.whileUnloaded(func() {
 		c.idle.forget(removed...)
 		freedBytes, err = c.cfg.Store.Delete(doomed)
+		for _, m := range removed {
+			if err == nil {
+				err = c.cfg.Metadata.MarkRemoved(m)
+			}
+		}
 	})
 	switch {
 	case errors.Is(err, store.ErrInUse):
