@@ -196,10 +196,16 @@ func TestASliceThatAnotherSwarmListsTooIsNotDeletedOnThisSwarmsWord(t *testing.T
 }
 
 // slowDisk takes so long over each slice that eleven cannot be proved within audit.Timeout.
-type slowDisk struct{ store.Reader }
+type slowDisk struct {
+	store.Reader
+	testEnded <-chan struct{}
+}
 
 func (d slowDisk) Reopen(h manifest.Hash) error {
-	time.Sleep(audit.Timeout / 10)
+	select {
+	case <-time.After(audit.Timeout / 10):
+	case <-d.testEnded:
+	}
 	return d.Reader.Reopen(h)
 }
 
@@ -209,7 +215,7 @@ func TestWhatASlowWitnessHasProvedIsDeletedWhileItIsFresh(t *testing.T) {
 	none := func(manifest.Hash) bool { return false }
 	always := func() bool { return true }
 	w := donors[1]
-	audit.Serve(w.Host, w.Metadata, slowDisk{w.Store}, audit.Node{Keeper: always, Checking: always, Deleting: none, Dropped: none})
+	audit.Serve(w.Host, w.Metadata, slowDisk{w.Store, t.Context().Done()}, audit.Node{Keeper: always, Checking: always, Deleting: none, Dropped: none})
 	donors[0].Store.SetLimits(1, 0)
 	donor.ShedOnto(t.Context(), donors[0].Donor, w.Host.Self())
 	if len(kept(donors[0], m)) == m.Len() {
