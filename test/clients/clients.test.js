@@ -159,3 +159,10 @@ test("a reply that the client has begun is refused, and not begun again", async 
   const begun = [...messages, { role: "assistant", content: "It" }];
   await assert.rejects(anthropic(scripted).messages.create({ model: "echoes", max_tokens: 9, messages: begun }), { status: 400 });
 });
+
+test("Anthropic's agent loop goes on without a thread", async () => {
+  let runs = 0;
+  const weather = { name: "weather", input_schema: schema, parse: (input) => input, run: () => `Sun ${++runs}` };
+  await anthropic(url).beta.messages.toolRunner({ model: "calls", max_tokens: 500, temperature: 0, messages, tools: [weather], max_iterations: 2 });
+  assert.ok(runs > 0);
+});

@@ -4,6 +4,7 @@ package dialect
 // and the headers that some families put before each section.
 
 import (
+	"encoding/json"
 	"errors"
 	"regexp"
 	"slices"
@@ -16,7 +17,7 @@ var errBrokenCall = errors.New("the model wrote a tool call that cannot be read,
 
 const (
 	headerTag  = `<\|\w+\|>`
-	headerWord = `(assistant|analysis|commentary|final|json|code|think|response|tools|message)\b`
+	headerWord = `(assistant|analysis|commentary|final|json|code|think|response|tools|message|to=user|to=assistant)\b`
 )
 
 var (
@@ -26,7 +27,9 @@ var (
 	restOfHeader = regexp.MustCompile(`^(\s+\w+|\s*` + headerTag + `\w*)*\s*$`)
 	// callBody matches what follows the opening tag of a tool call, and not a tag that a sentence
 	// mentions: nothing, a line break, JSON, another opening tag, or a name that runs into one of those.
-	callBody = regexp.MustCompile(`^([ \t]*($|[\r\n{\[]|<$|<[^/])|[\w.:/-]+($|[\r\n{(<]))`)
+	callBody = regexp.MustCompile(`^([ \t]*($|[\r\n{\[]|<$|<[^/])|\w[\w.:/-]*($|[\r\n{(<]))`)
+	// toPerson matches a recipient in a header that is not a tool.
+	toPerson = regexp.MustCompile(`^to=(user|assistant)[\s<]`)
 	// bareCall matches the opening of a tool call that has no tags, and captures the tool's name.
 	bareCall = regexp.MustCompile(`^\{\s*("type":\s*"function",\s*)?"name":\s*"([^"]*)"\s*,\s*"(parameters|arguments)"`)
 )
@@ -45,9 +48,15 @@ func (p *Parser) readCalls(cutShort bool) {
 		rest = rest[len(opening):]
 	}
 	calls, rest := d.readRun(rest, p.tools)
-	isDraft := p.section == inReasoning && cutShort
+	if calls == nil && p.section == atStart {
+		calls, rest = p.nameAlone(rest)
+	}
+	afterCalls, closed := cutWords(rest, d.calls.end)
+	isLast := trimLeft(afterCalls) == ""
+	reasoningEnds := strings.Contains(p.pending, d.think.end) && (calls == nil || !isLast)
+	isDraft := p.section == inReasoning && (cutShort || reasoningEnds)
 	if isDraft || (calls == nil && !p.looksLikeCall(opening)) {
-		if p.section != inReasoning {
+		if p.section == atStart {
 			p.section = inContent
 		}
 		p.pass(opening)
@@ -60,9 +69,8 @@ func (p *Parser) readCalls(cutShort bool) {
 	for _, call := range calls {
 		p.pieces = append(p.pieces, engine.Piece{Call: call})
 	}
-	rest, closed := cutWords(rest, d.calls.end)
+	rest = afterCalls
 	p.pending = ""
-	isLast := trimLeft(rest) == ""
 	// Calls that break off the reasoning must end the reply. Otherwise they may be only drafts.
 	switch isWhole := calls != nil && (isLast || (closed && p.interrupted != inReasoning)); {
 	case isWhole && !d.hasStrayTag(rest):
@@ -76,6 +84,25 @@ func (p *Parser) readCalls(cutShort bool) {
 	default:
 		p.enter(inBrokenCall)
 	}
+}
+
+// nameAlone reads a reply that is only the name of a tool in JSON, as Llama may call a tool that needs
+// no arguments.
+func (p *Parser) nameAlone(text string) (calls []*engine.Call, rest string) {
+	var object map[string]string
+	if !p.dialect.isBare() || p.isJSON || json.Unmarshal([]byte(text), &object) != nil || len(object) != 1 {
+		return nil, text
+	}
+	if called := toolNamed(p.tools, object["name"]); called == nil || called.schema().Validate("{}") != nil {
+		return nil, text
+	}
+	return []*engine.Call{{Name: object["name"], Arguments: "{}"}}, ""
+}
+
+// endsInACall reports whether text ends in the middle of a tool call.
+func (d dialect) endsInACall(text string) bool {
+	at := strings.LastIndex(text, d.call.opening())
+	return at >= 0 && callBody.MatchString(text[at+len(d.call.opening()):]) && !d.endsACall(text[at:])
 }
 
 // readRun reads the calls that follow each other at the start of text, and returns the text after
@@ -97,7 +124,10 @@ func (d dialect) readRun(text string, tools []tool) (calls []*engine.Call, rest 
 func (p *Parser) looksLikeCall(opening string) bool {
 	switch {
 	case p.section == inHeader:
-		return true
+		return !toPerson.MatchString(p.pending)
+	case p.dialect.variant != "" && p.dialect.calls.open == "" && opening == p.dialect.variant.opening():
+		name, _, found := strings.Cut(p.pending[len(opening):], ">\n")
+		return found && !strings.ContainsAny(name, " \n")
 	case p.dialect.isBare():
 		found := bareCall.FindStringSubmatch(p.pending)
 		return found != nil && toolNamed(p.tools, found[2]) != nil
@@ -140,6 +170,11 @@ func (p *Parser) endHeader(cutShort bool) section {
 	announced := inContent
 	if strings.Contains(markup, "<|channel|>analysis") {
 		announced = inReasoning
+	}
+	if announced == inReasoning && strings.HasPrefix(trimLeft(text), "to=") && !cutShort {
+		// The model calls a tool that was built in when it was trained, such as a browser.
+		p.enter(inBrokenCall)
+		return inBrokenCall
 	}
 	cutInMarkup := cutShort && (markup != "" || strings.HasPrefix(text, "<")) && len(strings.Fields(text)) == 1
 	if !cutInMarkup {

@@ -42,6 +42,7 @@ func TestNothingThatAModelWroteIsLostOrChanged(t *testing.T) {
 		body    = `Post {"name": "Bob", "parameters": {"age": 3}} there.`
 		mention = "Calls go in <tool_call> and </tool_call>, or `<tool_call>`."
 	)
+	indented := "  <parameter=text>\n  a\n  </parameter>\n  <parameter=name>\n  b\n  </parameter>"
 	example := "Like so:\n" + coder("get-time", "zone", "UTC") + "See?"
 	for name, test := range map[string]struct {
 		template, reply string
@@ -58,6 +59,14 @@ func TestNothingThatAModelWroteIsLostOrChanged(t *testing.T) {
 			engine.Message{Calls: []engine.Call{{Name: "fs:read", Arguments: "{}"}}}},
 		"a call in open reasoning":   {qwen35, "<think>Hm.\n" + coder("write", "text", "a"), engine.Message{Reasoning: "Hm.", Calls: writes("a")}},
 		"a call in closed reasoning": {qwen35, "<think>" + example + "</think>No.", engine.Message{Reasoning: example, Content: "No."}},
+		"an indented example":        {qwen35, coder("write", "text", indented), engine.Message{Calls: writes(indented)}},
+		"a tag before a stop":        {qwen3, "It is <tool_call>...</tool_call> or <tool_call>.", same("It is <tool_call>...</tool_call> or <tool_call>.")},
+		"an opening tag in a value":  {glm, "<tool_call>write<arg_key>text</arg_key><arg_value>a <arg_key></arg_value></tool_call>", engine.Message{Calls: writes("a <arg_key>")}},
+		"a message to the user":      {gptOSS, "<|channel|>final to=user<|message|>Hi", same("Hi")},
+		"only a name":                {llama, `{"name": "get-time"}`, engine.Message{Calls: []engine.Call{getTime}}},
+		"no opening tag":             {qwen35, strings.TrimPrefix(coder("write", "text", "a"), "<tool_call>"), engine.Message{Calls: writes("a")}},
+		"reasoning's end in a value": {qwen35, "<think>" + coder("write", "text", "a</think>b"), engine.Message{Calls: writes("a</think>b")}},
+		"half a draft":               {qwen35, "<think><tool_call>\n<function=</think>No.", engine.Message{Reasoning: "<tool_call>\n<function=", Content: "No."}},
 		"no header":                  {gptOSS, "final words", same("final words")},
 		"an unfinished header":       {gptOSS, "<|channel|>analysis Hm, well", engine.Message{Reasoning: "Hm, well"}},
 	} {
@@ -80,6 +89,7 @@ func TestACallThatCannotBeReadFailsTheReply(t *testing.T) {
 		"a value left open":         {qwen35, coder("write", "text", "a\n<parameter=name>\nb")},
 		"a value closed twice":      {qwen35, coder("write", "text", "a\n</parameter>\n</function>\n</tool_call>\nb")},
 		"a draft in open reasoning": {qwen3, "<think>" + hermes("get-time", "{}") + "Or not."},
+		"a key twice":               {qwen3, hermes("write", `{"text": "a", "text": "b"}`)},
 		"a longer name":             {gptOSS, "<|channel|>commentary to=functions.write:all json<|message|>{}"},
 		"bare JSON that is torn":    {llama, `{"name": "write", "parameters": {"text": }}`},
 	} {
@@ -120,6 +130,11 @@ func TestAnArgumentHasTheTypeThatItsSchemaGives(t *testing.T) {
 		{property(`{"type": ["string", "array"]}`), "[1]", `[1]`},
 		{property(`{"type": ["string", "integer"]}`), "3.10", `"3.10"`},
 		{property(`{"type": "string", "madeUp": 1}`), `"a"`, `"\"a\""`},
+		{property(`{"type": "string", "nullable": true}`), "null", `null`},
+		{property(`{"type": "string", "enum": [3.10]}`), "3.10", `"3.10"`},
+		{property(`{"type": "STRING"}`), "3.10", `"3.10"`},
+		{property(`{"$ref": "text"}`) + `, "definitions": {"a": {"$id": "text", "type": "string"}}`, "3.10", `"3.10"`},
+		{`"patternProperties": {"^v": {"type": "string"}}`, "3.10", `"3.10"`},
 		{property(`{}`), "True", `true`},
 		{`"$ref": "#/$defs/All"`, "1", `"1"`},
 		{`"additionalProperties": {"type": "string"}`, "1", `"1"`},
@@ -129,6 +144,23 @@ func TestAnArgumentHasTheTypeThatItsSchemaGives(t *testing.T) {
 		if want := `{"v": ` + test.want + `}`; len(got.Calls) != 1 || got.Calls[0].Arguments != want {
 			t.Errorf("%s: got %+v, want %s", test.parameters, got, want)
 		}
+	}
+}
+
+func TestAnotherArgumentCanTellAnArgumentsType(t *testing.T) {
+	offered := []engine.Tool{{Name: "f", Parameters: json.RawMessage(`{"anyOf": [
+		{"properties": {"v": {"type": "number"}, "of": {"const": "size"}}}, {"properties": {"v": {"type": "string"}, "of": {"const": "version"}}}]}`)}}
+	reply := coder("f", "v", "3.10\n</parameter>\n<parameter=of>\nversion")
+	got := parse(begin(t, qwen35, engine.Request{Messages: hello, Tools: offered}).Parser, reply, 1)
+	if len(got.Calls) != 1 || got.Calls[0].Arguments != `{"v": "3.10", "of": "version"}` {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestACallOfABuiltInToolFailsTheReply(t *testing.T) {
+	p := begin(t, gptOSS, engine.Request{Messages: hello}).Parser
+	if got := parse(p, "<|channel|>analysis to=browser.search code<|message|>{}", 1); p.Err() == nil {
+		t.Errorf("got %+v", got)
 	}
 }
 

@@ -127,6 +127,7 @@ func dialects() []dialect {
 		{ // This entry is the markup for reasoning and tool calls of Qwen3-Coder, and of Qwen3.5 and later.
 			signature: "<parameter=", think: think,
 			call:     "<tool_call>\n<function=$NAME>\n$ARGUMENTS</function>\n</tool_call>",
+			variant:  "<function=$NAME>\n$ARGUMENTS</function>\n</tool_call>",
 			argument: "<parameter=$KEY>\n$VALUE\n</parameter>\n",
 			sampling: sampling(0.6, 0.95, 20),
 		},
@@ -203,6 +204,9 @@ func (d dialect) allMarks() []mark {
 		{d.think.open, atStart, inReasoning},
 		{d.think.end, atStart | inReasoning, inContent},
 		{opener, atStart | inReasoning | inContent, inCalls},
+	}
+	if d.variant != "" && d.calls.open == "" {
+		marks = append(marks, mark{d.variant.opening(), atStart | inReasoning | inContent, inCalls})
 	}
 	for _, tag := range d.foreignTags {
 		marks = append(marks, mark{tag, atStart | inReasoning | inContent, inForeignMarkup})

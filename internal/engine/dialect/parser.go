@@ -113,6 +113,10 @@ func (p *Parser) Feed(text string, control bool) []engine.Piece {
 	if isNewControl {
 		p.controls = append(p.controls, text)
 	}
+	if control && p.section == atStart && p.dialect.isBare() && p.pending == "" {
+		// A token such as <|python_tag|> may come before a call, which is then still at the start.
+		return nil
+	}
 	p.pending += text
 	p.advanceAll()
 	return p.take()
@@ -127,7 +131,7 @@ func (p *Parser) advanceAll() {
 			if p.interrupted == inReasoning {
 				end = strings.Index(p.pending, p.dialect.think.end)
 			}
-			if end < 0 {
+			if end < 0 || p.dialect.endsInACall(p.pending[:end]) {
 				return
 			}
 			p.section = inReasoning
@@ -181,8 +185,10 @@ func (p *Parser) advance() bool {
 	}
 	p.pending = p.pending[len(found.text):]
 	next := found.to
-	if p.section == inHeader && p.endHeader(false) == inReasoning {
-		next = inReasoning
+	if p.section == inHeader {
+		if announced := p.endHeader(false); announced != inContent {
+			next = announced
+		}
 	}
 	p.enter(next)
 	if next == inHeader {

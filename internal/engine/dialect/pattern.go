@@ -66,11 +66,26 @@ func (d dialect) readCall(text string, tools []tool) (_ *engine.Call, rest strin
 		(*reader).jsonCall,
 	} {
 		r := &reader{dialect: d, tools: tools, rest: text, slots: make(map[string]string)}
-		if read(r) {
+		if read(r) && !repeatsAKey(r.slots["$JSON"]) {
 			return &engine.Call{Name: r.tool.Name, Arguments: r.slots["$JSON"]}, r.rest
 		}
 	}
 	return nil, text
+}
+
+// repeatsAKey reports whether a valid JSON object has two members of one name. A client would keep
+// only one of them.
+func repeatsAKey(object string) bool {
+	d := json.NewDecoder(strings.NewReader(object))
+	seen := make(map[json.Token]bool)
+	for _, err := d.Token(); err == nil && d.More(); err = d.Decode(new(json.RawMessage)) {
+		key, _ := d.Token()
+		if seen[key] {
+			return true
+		}
+		seen[key] = true
+	}
+	return false
 }
 
 // A reader parses a tool call at the start of some text by matching it against patterns, and
@@ -203,16 +218,23 @@ func (r *reader) until(slot, end string) bool {
 // value consumes an argument's value, which may itself have the tags of arguments in it. The value
 // ends at the first text end that closes no argument within it, and that is followed by another
 // argument or by the end of the call.
+//
+// Where values have their own lines, only tags that begin a line count, unless the value then has no
+// end.
 func (r *reader) value(end string) bool {
+	return (r.valuesHaveOwnLines() && r.valueUntil(end, true)) || r.valueUntil(end, false)
+}
+
+func (r *reader) valueUntil(end string, onlyLineStarts bool) bool {
 	opening := r.argument.opening()
-	if r.valuesHaveOwnLines() {
-		opening = "\n" + opening
-	}
 	closing := words(end)[0]
 	_, endOfCall, _ := strings.Cut(string(r.call), "$ARGUMENTS")
 	open := 0
 	for at := range len(r.rest) {
-		if strings.HasPrefix(r.rest[at:], opening) {
+		if onlyLineStarts && (at == 0 || r.rest[at-1] != '\n') {
+			continue
+		}
+		if strings.HasPrefix(r.rest[at:], opening) && r.opensArgument(r.rest[at:]) {
 			open++
 		}
 		if !strings.HasPrefix(r.rest[at:], closing) {
@@ -220,7 +242,7 @@ func (r *reader) value(end string) bool {
 		}
 		after, closes := cutWords(r.rest[at:], end)
 		_, isLast := cutWords(after, endOfCall)
-		_, hasNext := cutWords(after, r.argument.opening())
+		_, hasNext := cutWords(after, opening)
 		switch {
 		case !closes:
 		case open > 0:
@@ -232,6 +254,13 @@ func (r *reader) value(end string) bool {
 		}
 	}
 	return false
+}
+
+// opensArgument reports whether text begins with all that comes before an argument's value.
+func (d dialect) opensArgument(text string) bool {
+	before, _, _ := strings.Cut(string(d.argument), "$VALUE")
+	r := &reader{dialect: d, rest: text, slots: make(map[string]string)}
+	return r.match(pattern(before)) && !strings.Contains(r.slots["$KEY"], "<")
 }
 
 func (d dialect) valuesHaveOwnLines() bool { return strings.Contains(string(d.argument), "\n$VALUE\n") }
@@ -250,7 +279,8 @@ func (r *reader) object() bool {
 // arguments consumes any number of a tool call's arguments, and stores them in the $JSON slot as
 // one JSON object.
 func (r *reader) arguments() bool {
-	var members []string
+	var keys, kinds []string
+	texts := make(map[string]string)
 	for strings.HasPrefix(trimLeft(r.rest), r.argument.opening()) {
 		if !r.match(r.argument) {
 			return false
@@ -260,7 +290,13 @@ func (r *reader) arguments() bool {
 		if r.valuesHaveOwnLines() {
 			value = strings.TrimSuffix(strings.TrimPrefix(value, "\n"), "\n")
 		}
-		members = append(members, grammar.Quote(key)+": "+r.typed(key, value))
+		keys = append(keys, key)
+		kinds = append(kinds, r.slots["$TYPE"])
+		texts[key] = value
+	}
+	var members []string
+	for i, key := range keys {
+		members = append(members, grammar.Quote(key)+": "+r.typed(key, kinds[i], texts))
 	}
 	r.slots["$JSON"] = "{" + strings.Join(members, ", ") + "}"
 	return true
@@ -268,14 +304,14 @@ func (r *reader) arguments() bool {
 
 // typed converts an argument's value to JSON. To decide whether a value such as 42 is a number or a
 // string, it uses the $TYPE slot if the dialect has one, and otherwise the tool's schema.
-func (r *reader) typed(key, value string) string {
+func (r *reader) typed(key, kind string, texts map[string]string) string {
 	if r.isString == "" {
-		return r.tool.schema().ArgumentJSON(key, value)
+		return r.tool.schema().ArgumentJSON(key, texts)
 	}
-	if other, ok := grammar.Unquoted(value); ok && r.slots["$TYPE"] != r.isString {
+	if other, ok := grammar.Unquoted(texts[key]); ok && kind != r.isString {
 		return other
 	}
-	return grammar.Quote(value)
+	return grammar.Quote(texts[key])
 }
 
 func trimLeft(text string) string { return strings.TrimLeftFunc(text, unicode.IsSpace) }

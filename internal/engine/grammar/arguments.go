@@ -82,7 +82,7 @@ func (c *compiler) bareStrings(shapes []shape, end string, free Expr) Expr {
 			}
 		case !s.allows("string"):
 		case s.has(restrictsText):
-			choices = append(choices, Sequence(c.text(s, bare), Literal(end)))
+			choices = append(choices, Sequence(c.text(s, spelling{endTag: cmp.Or(strings.TrimSpace(end), "</")}), Literal(end)))
 		default:
 			choices = append(choices, free)
 		}
@@ -91,8 +91,10 @@ func (c *compiler) bareStrings(shapes []shape, end string, free Expr) Expr {
 }
 
 // ArgumentJSON converts an argument's value, as a model wrote it, to JSON. It takes a text such as
-// 42 for a string if that fits the schema of the tool's parameters better than a number does.
-func (s *Schema) ArgumentJSON(name, text string) string {
+// 42 for a string if that fits the schema of the tool's parameters better than a number does. It is
+// given the texts of all the call's arguments, since one may say which alternative the call is of.
+func (s *Schema) ArgumentJSON(name string, texts map[string]string) string {
+	text := texts[name]
 	asString := Quote(text)
 	asOther, isJSON := Unquoted(text)
 	if !isJSON {
@@ -101,12 +103,17 @@ func (s *Schema) ArgumentJSON(name, text string) string {
 	// Errors are ignored, because the rest of a faulty schema may still give the type.
 	e := &expander{schema: s}
 	objects := e.shapes([]*node{s.root})
-	declaring := slices.DeleteFunc(slices.Clone(objects), func(object shape) bool {
-		return !object.has(func(n *node) bool { return n.properties[name] != nil })
+	objects = preferring(objects, func(object shape) bool {
+		for other, text := range texts {
+			shapes := e.shapes(object.property(other))
+			value, isJSON := Unquoted(text)
+			if fit(shapes, []byte(Quote(text))) < rightType && (!isJSON || fit(shapes, []byte(value)) < rightType) {
+				return false
+			}
+		}
+		return true
 	})
-	if len(declaring) > 0 {
-		objects = declaring
-	}
+	objects = preferring(objects, func(object shape) bool { return object.has(func(n *node) bool { return n.properties[name] != nil }) })
 	var shapes []shape
 	for _, object := range objects {
 		shapes = append(shapes, e.shapes(object.property(name))...)
@@ -116,6 +123,16 @@ func (s *Schema) ArgumentJSON(name, text string) string {
 		return asOther
 	}
 	return asString
+}
+
+// preferring returns the shapes that pass a test, or all of them if none does.
+func preferring(shapes []shape, test func(shape) bool) []shape {
+	if len(shapes) > 1 {
+		if passed := slices.DeleteFunc(slices.Clone(shapes), func(s shape) bool { return !test(s) }); len(passed) > 0 {
+			return passed
+		}
+	}
+	return shapes
 }
 
 // Unquoted returns the JSON value that text spells, if it spells one. It accepts Python's True, False
@@ -148,7 +165,7 @@ func fit(shapes []shape, value json.RawMessage) (best int) {
 			best = max(best, rightType)
 		case slices.ContainsFunc(constants, isSame):
 			return listed
-		case slices.ContainsFunc(constants, isSameKind):
+		case slices.ContainsFunc(constants, isSameKind) || s.has(func(n *node) bool { return n.types != nil }):
 			best = max(best, rightTypeButNotListed)
 		}
 	}

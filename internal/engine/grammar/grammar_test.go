@@ -32,8 +32,12 @@ func matcherOf(t *testing.T, schema string) *matcher {
 	if err != nil {
 		t.Fatalf("%s: %v", schema, err)
 	}
+	return matcherFor(b.Finish(root))
+}
+
+func matcherFor(gbnf string) *matcher {
 	m := &matcher{rules: make(map[string]step)}
-	for line := range strings.Lines(b.Finish(root)) {
+	for line := range strings.Lines(gbnf) {
 		name, body, _ := strings.Cut(line, " ::= ")
 		m.tokens = append(gbnfToken.FindAllString(body, -1), ")")
 		m.rules[name] = m.choices()
@@ -187,6 +191,9 @@ func TestEveryKeywordHoldsBesideEveryOther(t *testing.T) {
 	const yes = `{"type": "boolean"}`
 	for schema, texts := range map[string]string{
 		`{"type": "string", "format": "uuid", "pattern": "^1{8}(-1{4}){3}-1{12}$"}`:                                              `"11111111-1111-1111-1111-111111111111" "21111111-1111-1111-1111-111111111111"`,
+		`{"type": "string", "enum": ["a"], "nullable": true}`:                                                                    `null "a" "b"`,
+		`{"allOf": [{"$ref": "#/$defs/a"}], "nullable": true, "$defs": {"a": ` + yes + `}}`:                                      `null true 1`,
+		`{"anyOf": [{"type": "integer"}], "gt": 0, "le": 2}`:                                                                     `0 1 2 3`,
 		`{"type": "string", "format": "date"}`:                                                                                   `"2024-02-29" "2023-02-29" "2023-04-31" "2023-12-31"`,
 		`{"type": "object", "propertyNames": {"enum": ["a", "b"]}, "additionalProperties": ` + yes + `}`:                         `{} {"a":true} {"c":true} {"b":1}`,
 		`{"type": "object", "propertyNames": {"maxLength": 1}, "properties": {"a": true, "bb": true}}`:                           `{"a":1} {"bb":1}`,
@@ -220,6 +227,31 @@ func TestAKeywordThatIsNotUnderstoodIsRefused(t *testing.T) {
 	}
 }
 
+func TestTheTimesThatPydanticAndZodAcceptAreValid(t *testing.T) {
+	for format, texts := range map[string][2]string{
+		"date-time": {"2024-05-01T10:00:00", "2024-02-30T10:00:00"}, "time": {"10:30:00", "25:00:00"}, "duration": {"PT1.5S", "PT"},
+	} {
+		s := Parse(fmt.Appendf(nil, `{"format": %q}`, format))
+		if valid, invalid := s.Validate(Quote(texts[0])), s.Validate(Quote(texts[1])); valid != nil || invalid == nil {
+			t.Errorf("%v gave %v and %v", texts, valid, invalid)
+		}
+	}
+}
+
+func TestARestrictedArgumentEndsAtItsTag(t *testing.T) {
+	for _, restriction := range []string{`"minLength": 1`, `"maxLength": 500`, `"pattern": "^a"`, `"pattern": "^[^x]+$"`} {
+		b := new(Builder)
+		schema := `{"properties": {"s": {"type": "string", ` + restriction + `}, "n": {"type": "integer"}}, "required": ["s", "n"]}`
+		root, err := b.Arguments(Parse([]byte(schema)), "</v>", func(a Argument) Expr { return OneOf(a.Text, a.JSON) })
+		if err != nil {
+			t.Fatal(err)
+		}
+		if m := matcherFor(b.Finish(root)); !m.allows("a <b> << </b></v>1</v>") || m.allows("a</v>no</v>1</v>") {
+			t.Errorf("with %s, the string does not end at its tag", restriction)
+		}
+	}
+}
+
 func TestValidationReadsNoFiles(t *testing.T) {
 	if err := Parse([]byte(`{"$ref": "file:///etc/hostname"}`)).PrepareValidation(); err == nil || !strings.Contains(err.Error(), "no URLLoader") {
 		t.Errorf("got %v", err)
@@ -234,7 +266,7 @@ func FuzzSchema(f *testing.F) {
 			s := Parse([]byte(raw))
 			new(Builder).Schema(s)
 			new(Builder).Arguments(s, "</a>", func(a Argument) Expr { return OneOf(a.Text, a.JSON) })
-			s.ArgumentJSON("a", "1")
+			s.ArgumentJSON("a", map[string]string{"a": "1"})
 			s.Validate(`{"a": [1]}`)
 		}
 	})

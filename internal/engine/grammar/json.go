@@ -145,7 +145,7 @@ func (c *compiler) typed(kind string, s shape) Expr {
 	case "array":
 		return c.array(s)
 	case "string":
-		return Sequence(Literal(`"`), c.text(s, inJSON), Literal(`"`))
+		return Sequence(Literal(`"`), c.text(s, spelling{}), Literal(`"`))
 	case "integer", "number":
 		return c.number(kind, s)
 	case "boolean":

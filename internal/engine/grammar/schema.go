@@ -17,8 +17,11 @@ import (
 
 // annotations lists the keywords that say nothing about which values are valid.
 var annotations = strings.Fields(`$schema $comment id title description default examples example deprecated readOnly writeOnly
-	contentEncoding contentMediaType contentSchema discriminator nullable propertyOrdering markdownDescription
+	contentEncoding contentMediaType contentSchema discriminator propertyOrdering markdownDescription
 	enumNames enumDescriptions externalDocs`)
+
+// pydanticBounds maps the names that pydantic sometimes gives to bounds to those of JSON Schema.
+var pydanticBounds = map[string]string{"ge": "minimum", "gt": "exclusiveMinimum", "le": "maximum", "lt": "exclusiveMaximum"}
 
 // maxDepth limits how deeply a schema is nested, counting its references.
 const maxDepth = 200
@@ -33,6 +36,12 @@ type Schema struct {
 	// idle lists the JSON pointers of the keywords that are annotations, or null.
 	idle []string
 
+	// respelled lists the JSON pointers of the keywords that clients write although JSON Schema has
+	// others for the purpose.
+	respelled []string
+	// named holds the nodes that have an $id or an $anchor, by the $ref that names them.
+	named map[string]*node
+
 	// library and validator are nil until a value is validated.
 	library   *jsonschema.Compiler
 	validator *jsonschema.Schema
@@ -45,6 +54,8 @@ type node struct {
 	err error
 	// impossible means that no value is valid, as for the schema false.
 	impossible bool
+	// nullable means that null is valid, whatever the other keywords say.
+	nullable bool
 	// restricts means that the node asks more than its types and its constants do.
 	restricts bool
 
@@ -57,6 +68,8 @@ type node struct {
 	properties           map[string]*node
 	required             []string
 	additional, keyNames *node
+	// byPattern tells only the types of properties, since a grammar cannot express patternProperties.
+	byPattern map[string]*node
 
 	prefix             []*node
 	items              *node
@@ -71,7 +84,7 @@ type node struct {
 // Parse reads a JSON schema. It does not fail, because even a faulty schema can tell the types of a
 // tool's arguments. Faults are reported when a grammar or a validator is made.
 func Parse(raw json.RawMessage) *Schema {
-	s := &Schema{raw: raw, nodes: make(map[string]*node)}
+	s := &Schema{raw: raw, nodes: make(map[string]*node), named: make(map[string]*node)}
 	s.root = s.read("", bytes.TrimSpace(raw))
 	return s
 }
@@ -109,8 +122,25 @@ func (s *Schema) readKeyword(n *node, keyword string, raw json.RawMessage) (err 
 		return nil
 	}
 	n.restricts = n.restricts || n.constants != nil || !slices.Contains([]string{"type", "enum", "const"}, keyword)
+	if standard, ok := pydanticBounds[keyword]; ok {
+		s.respelled = append(s.respelled, at)
+		keyword = standard
+	}
 	switch keyword {
 	case "$id", "$anchor":
+		var name string
+		err = json.Unmarshal(raw, &name)
+		if keyword == "$anchor" {
+			name = "#" + name
+		}
+		s.named[name] = n
+	case "nullable":
+		if err = json.Unmarshal(raw, &n.nullable); n.nullable {
+			s.respelled = append(s.respelled, at)
+		}
+	case "patternProperties":
+		_, n.byPattern, _ = s.readMap(at, raw)
+		return unenforceable(keyword)
 	case "$defs", "definitions":
 		_, _, err = s.readMap(at, raw)
 	case "$ref":
@@ -132,7 +162,11 @@ func (s *Schema) readKeyword(n *node, keyword string, raw json.RawMessage) (err 
 		}
 		err = json.Unmarshal(raw, &n.types)
 		if i := slices.IndexFunc(n.types, func(t string) bool { return !slices.Contains(allKinds, t) }); i >= 0 {
-			return fmt.Errorf("JSON Schema has no type %.20q", n.types[i])
+			err = fmt.Errorf("JSON Schema has no type %.20q", n.types[i])
+			for i, name := range n.types {
+				n.types[i] = likelyKind(name)
+			}
+			return err
 		}
 	case "const":
 		n.constants = []json.RawMessage{raw}
@@ -185,6 +219,15 @@ func (s *Schema) readKeyword(n *node, keyword string, raw json.RawMessage) (err 
 	return nil
 }
 
+// likelyKind returns the type that is meant by a name such as STRING or str.
+func likelyKind(name string) string {
+	name = strings.ToLower(name)
+	if i := slices.IndexFunc(allKinds, func(kind string) bool { return strings.HasPrefix(kind, name) }); i >= 0 {
+		return allKinds[i]
+	}
+	return cmp.Or(map[string]string{"float": "number", "list": "array", "dict": "object"}[name], name)
+}
+
 func unenforceable(keyword string) error {
 	return fmt.Errorf("the keyword %.40s is not one that Kestrel can make a reply obey", keyword)
 }
@@ -225,6 +268,9 @@ func (s *Schema) readMap(pointer string, raw json.RawMessage) (names []string, n
 
 // resolve returns the node that a $ref names, or nil if there is none.
 func (s *Schema) resolve(ref string) *node {
+	if n := s.named[ref]; n != nil {
+		return n
+	}
 	pointer, isLocal := strings.CutPrefix(ref, "#")
 	pointer, err := url.PathUnescape(pointer)
 	if !isLocal || err != nil {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -78,6 +79,9 @@ func (e *expander) one(n *node, depth int) []shape {
 		}
 		shapes = e.product(shapes, either)
 	}
+	if n.nullable {
+		shapes = append(shapes, shape{{pointer: child(n.pointer, "nullable"), types: []string{"null"}}})
+	}
 	return shapes
 }
 
@@ -131,7 +135,14 @@ func (s shape) gather(pick func(*node) *node) (nodes []*node) {
 
 // property returns the nodes that the value of an object's property must match.
 func (s shape) property(name string) []*node {
-	return s.gather(func(n *node) *node { return cmp.Or(n.properties[name], n.additional) })
+	return s.gather(func(n *node) *node {
+		for _, pattern := range slices.Sorted(maps.Keys(n.byPattern)) {
+			if re, err := compilePattern(pattern); n.properties[name] == nil && err == nil && re.MatchString(name) {
+				return n.byPattern[pattern]
+			}
+		}
+		return cmp.Or(n.properties[name], n.additional)
+	})
 }
 
 // names returns the properties that the shape declares or requires, in order.

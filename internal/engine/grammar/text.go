@@ -7,12 +7,15 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 const (
 	leapYearPattern = `(\d\d(0[48]|[2468][048]|[13579][26])|([02468][048]|[13579][26])00)`
 	datePattern     = `(\d{4}-((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)|` + leapYearPattern + `-02-29)`
-	timePattern     = `([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d+)?(Z|[+-]([01]\d|2[0-3]):[0-5]\d)`
+	clockPattern    = `([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d+)?`
+	zonePattern     = `(Z|[+-]([01]\d|2[0-3]):[0-5]\d)`
+	timePattern     = clockPattern + zonePattern
 	octetPattern    = `(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)`
 )
 
@@ -29,20 +32,38 @@ func formatPattern(format string) string {
 }
 
 // A spelling is a way in which a model writes the characters of a string.
-type spelling int
+type spelling struct {
+	// endTag is the tag that ends a string that is written with no escapes. It is empty for a string
+	// in JSON.
+	endTag string
+	// avoidsTag is set within a repetition that is long enough to match endTag. It must not, or the
+	// grammar could take all the rest of a call for part of the string.
+	avoidsTag bool
+}
 
-const (
-	// inJSON is with JSON's escapes.
-	inJSON spelling = iota
-	// bare is with no escapes.
-	bare
-)
+func (how spelling) isBare() bool { return how.endTag != "" }
+
+// repeated returns the spelling for the inside of a repetition.
+func (how spelling) repeated(maxCount int) spelling {
+	how.avoidsTag = how.avoidsTag || (how.isBare() && (maxCount == unbounded || maxCount >= utf8.RuneCountInString(how.endTag)))
+	return how
+}
 
 func (how spelling) anyChar() Expr {
-	if how == bare {
-		return `[\x00-\U0010FFFF]`
+	if how.isBare() {
+		return class([]rune{0, unicode.MaxRune}, how)
 	}
 	return "char"
+}
+
+// notTheTag matches text that begins as endTag does, up to the first character that differs.
+func (how spelling) notTheTag() Expr {
+	tag := []rune(how.endTag)
+	rest := never
+	for _, r := range slices.Backward(tag[1:]) {
+		rest = OneOf(Expr("[^<"+escape(r)+"]"), Sequence(Literal(string(r)), rest))
+	}
+	return Sequence(`"<"+`, rest)
 }
 
 func restrictsText(n *node) bool {
@@ -67,7 +88,7 @@ func (c *compiler) text(s shape, how spelling) Expr {
 			return c.pattern("^"+format+"$", how)
 		}
 	}
-	return c.repeat(how.anyChar(), minLength, maxLength)
+	return c.repeat(how.repeated(maxLength).anyChar(), minLength, maxLength)
 }
 
 // pattern returns an expression for the strings in which a regular expression matches somewhere.
@@ -118,7 +139,7 @@ func (c *compiler) somewhere(re *syntax.Regexp, how spelling) Expr {
 		}
 		return OneOf(choices...)
 	}
-	before := how.anyChar() + "*"
+	before := how.repeated(unbounded).anyChar() + "*"
 	after := before
 	if hasAnchor(re, syntax.OpBeginText) {
 		before = Empty
@@ -134,6 +155,12 @@ func hasAnchor(re *syntax.Regexp, anchor syntax.Op) bool {
 }
 
 func (c *compiler) regexp(re *syntax.Regexp, how spelling) Expr {
+	switch re.Op {
+	case syntax.OpStar, syntax.OpPlus:
+		how = how.repeated(unbounded)
+	case syntax.OpRepeat:
+		how = how.repeated(re.Max)
+	}
 	parts := make([]Expr, len(re.Sub))
 	for i, sub := range re.Sub {
 		parts[i] = c.regexp(sub, how)
@@ -177,11 +204,18 @@ func (c *compiler) regexp(re *syntax.Regexp, how spelling) Expr {
 // characters.
 func class(ranges []rune, how spelling) Expr {
 	unescaped := [][2]rune{{0, unicode.MaxRune}}
-	if how == inJSON {
+	holds := func(r rune) bool {
+		return slices.ContainsFunc(slices.Collect(slices.Chunk(ranges, 2)), func(pair []rune) bool { return pair[0] <= r && r <= pair[1] })
+	}
+	var choices []Expr
+	if how.avoidsTag && !strings.ContainsFunc(how.endTag, func(r rune) bool { return !holds(r) }) {
+		unescaped = [][2]rune{{0, '<' - 1}, {'<' + 1, unicode.MaxRune}}
+		choices = append(choices, how.notTheTag())
+	}
+	if !how.isBare() {
 		unescaped = [][2]rune{{' ', '"' - 1}, {'"' + 1, '\\' - 1}, {'\\' + 1, unicode.MaxRune}}
 	}
 	var plain string
-	var choices []Expr
 	for pair := range slices.Chunk(ranges, 2) {
 		for _, allowed := range unescaped {
 			from := max(pair[0], allowed[0])
@@ -190,7 +224,7 @@ func class(ranges []rune, how spelling) Expr {
 				plain += escape(from) + "-" + escape(to)
 			}
 		}
-		if how == bare {
+		if how.isBare() {
 			continue
 		}
 		for _, r := range "\"\\\b\f\n\r\t" {

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"reflect"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -22,6 +24,14 @@ const schemaURL = "kestrel:///schema"
 // maxMatchTime limits the search for a pattern that needs backtracking.
 const maxMatchTime = 5 * time.Second
 
+// lenientFormats replace the library's own checks, which follow RFC 3339. pydantic and zod also give
+// these names to times that have no zone, and to any duration of ISO 8601.
+var lenientFormats = map[string]*regexp.Regexp{
+	"time":      regexp.MustCompile(`(?i)^` + clockPattern + zonePattern + `?$`),
+	"date-time": regexp.MustCompile(`(?i)^` + datePattern + "T" + clockPattern + zonePattern + `?$`),
+	"duration":  regexp.MustCompile(`^-?P((\d+([.,]\d+)?[YMWD])+|(\d+[YMWD])*T(\d+([.,]\d+)?[HMS])+)$`),
+}
+
 // PrepareValidation returns an error if no value can be validated, because the schema is not valid
 // JSON Schema.
 func (s *Schema) PrepareValidation() error {
@@ -35,13 +45,30 @@ func (s *Schema) PrepareValidation() error {
 	// Clients are careless with annotations, and write null for a keyword that they leave out. The
 	// library would refuse the schema for that.
 	for _, pointer := range s.idle {
-		remove(document, steps(pointer))
+		object, keyword := holder(document, pointer)
+		delete(object, keyword)
+	}
+	for _, pointer := range s.respelled {
+		object, keyword := holder(document, pointer)
+		if keyword == "nullable" {
+			allowNull(object)
+		} else if object != nil {
+			object[pydanticBounds[keyword]] = object[keyword]
+		}
 	}
 	var firstErr error
 	for _, draft := range []*jsonschema.Draft{jsonschema.Draft2020, jsonschema.Draft2019, jsonschema.Draft7} {
 		s.library = jsonschema.NewCompiler()
 		s.library.DefaultDraft(draft)
 		s.library.AssertFormat()
+		for name, pattern := range lenientFormats {
+			s.library.RegisterFormat(&jsonschema.Format{Name: name, Validate: func(value any) error {
+				if text, isString := value.(string); isString && !pattern.MatchString(text) {
+					return errors.ErrUnsupported
+				}
+				return nil
+			}})
+		}
 		s.library.UseRegexpEngine(compilePattern)
 		// By default the library would read any local file that a $ref names.
 		s.library.UseLoader(nil)
@@ -92,18 +119,46 @@ func (s *Schema) matches(n *node, raw json.RawMessage) (bool, error) {
 	return err == nil && part.Validate(value) == nil, err
 }
 
-// remove deletes the member at the end of a path from a decoded JSON document.
-func remove(document any, path []string) {
-	switch outer := document.(type) {
-	case map[string]any:
-		if len(path) == 1 {
-			delete(outer, path[0])
-		} else {
-			remove(outer[path[0]], path[1:])
+// holder returns the object that has the member at a JSON pointer in a decoded document, and that
+// member's name. The object is nil if there is none.
+func holder(document any, pointer string) (object map[string]any, name string) {
+	path := steps(pointer)
+	for _, step := range path[:len(path)-1] {
+		list, _ := document.([]any)
+		object, _ = document.(map[string]any)
+		document = object[step]
+		if i, err := strconv.Atoi(step); err == nil && i >= 0 && i < len(list) {
+			document = list[i]
 		}
-	case []any:
-		if i, err := strconv.Atoi(path[0]); err == nil && len(path) > 1 && i < len(outer) {
-			remove(outer[i], path[1:])
+	}
+	object, _ = document.(map[string]any)
+	return object, path[len(path)-1]
+}
+
+// allowNull changes a decoded schema so that null matches it too. It moves none of the schemas within,
+// since references may lead to them.
+func allowNull(schema map[string]any) {
+	null := map[string]any{"type": "null"}
+	if name, ok := schema["type"].(string); ok {
+		schema["type"] = []any{name}
+	}
+	if value, ok := schema["const"]; ok {
+		delete(schema, "const")
+		schema["enum"] = []any{value}
+	}
+	if ref, ok := schema["$ref"]; ok && schema["anyOf"] == nil {
+		delete(schema, "$ref")
+		schema["anyOf"] = []any{map[string]any{"$ref": ref}}
+	}
+	for keyword, more := range map[string]any{"type": "null", "enum": nil, "anyOf": null, "oneOf": null} {
+		if list, ok := schema[keyword].([]any); ok && !slices.ContainsFunc(list, func(v any) bool { return reflect.DeepEqual(v, more) }) {
+			schema[keyword] = append(list, more)
+		}
+	}
+	parts, _ := schema["allOf"].([]any)
+	for _, part := range parts {
+		if object, ok := part.(map[string]any); ok {
+			allowNull(object)
 		}
 	}
 }

@@ -20,6 +20,9 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 		if err := c.Read(&r, "metadata", "service_tier", "cache_control", "context_management"); err != nil {
 			return err
 		}
+		if r.Thread != nil {
+			return api.Fail(http.StatusBadRequest, threadRefusal, "the field thread is not supported; send the whole conversation in each request")
+		}
 		t, err := r.turn()
 		if err != nil {
 			return err
@@ -31,6 +34,10 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 		return c.Answer(backend, t, a.whole)
 	}))
 }
+
+// threadRefusal is the error code that tells Anthropic's clients to go on without a thread, which is a conversation that the
+// server keeps.
+const threadRefusal = "thread_unsupported_request"
 
 func formatError(f *api.Failure) any {
 	kind := "api_error"
@@ -48,7 +55,11 @@ func formatError(f *api.Failure) any {
 		// the conversation by themselves.
 		message = fmt.Sprintf("prompt is too long: %d tokens > %d maximum; %s", long.PromptTokens, long.ContextTokens, message)
 	}
-	return api.Object{"type": "error", "error": api.Object{"type": kind, "message": message}}
+	failure := api.Object{"type": kind, "message": message}
+	if f.Code == threadRefusal {
+		failure["details"] = api.Object{"error_code": threadRefusal, "unsupported": []string{}}
+	}
+	return api.Object{"type": "error", "error": failure}
 }
 
 type request struct {
@@ -61,6 +72,7 @@ type request struct {
 	engine.Sampling
 	MaxTokens engine.Optional[int] `json:"max_tokens"`
 	Stop      []string             `json:"stop_sequences"`
+	Thread    map[string]any       `json:"thread"`
 	Stream    bool                 `json:"stream"`
 
 	Tools []struct {
