@@ -156,15 +156,14 @@ func (f *folder) save(s *state) error {
 			return err
 		}
 	}
+	// A restart needs no spare file, so a failure to write one is ignored. The next save tries again.
 	for _, r := range s.withProofs() {
-		if err := f.saveSpare(r); err != nil {
-			return err
-		}
+		_ = f.saveSpare(r)
 	}
-	if s.envelope == nil {
-		return nil
+	if s.envelope != nil {
+		_ = f.writeOnce(spareCatalogFile, func() []byte { return s.envelope })
 	}
-	return f.writeOnce(spareCatalogFile, func() []byte { return s.envelope })
+	return nil
 }
 
 // saveSpare writes a manifest's spare file, unless there is one.

@@ -302,3 +302,9 @@ func TestAFailingDiskOnlyDelaysSaving(t *testing.T) {
 	f.restart()
 	f.expect(1, "a")
 }
+
+func TestASpareFileThatCannotBeWrittenIsNoFailure(t *testing.T) {
+	f := newFixture(t)
+	os.MkdirAll(filepath.Join(f.dir, spareCatalogFile, "in the way"), 0o755)
+	f.offer(f.sign(), true, nil)
+}

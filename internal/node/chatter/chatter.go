@@ -85,6 +85,10 @@ func New(ctx context.Context, cfg Config) *Chatter {
 func (c *Chatter) RunHousekeeping() {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { c.tendCache() })
+	if models := c.cfg.Metadata.All(); len(models) > 0 {
+		// This also gives the folder of an earlier version its spare files. A failure is reported by the next chat or pull.
+		_ = c.cfg.Metadata.RewriteIfDamaged(models[0])
+	}
 	tasks.Go(func() { c.fetcher.recordSpeed(c.ctx) })
 	tasks.Go(func() { c.idle.run(c.ctx) })
 	tasks.Wait()

@@ -75,7 +75,14 @@ func (r *exportRecord) commit(files []*os.File) error {
 // part, so an old one is removed first and the new one is named last. Parts of two versions then never run together.
 func (r *exportRecord) finish() error {
 	dir := filepath.Dir(r.temps[0])
-	if _, err := os.Stat(r.temps[0]); err == nil && len(r.temps) > 1 {
+	_, err := os.Stat(r.temps[0])
+	if err != nil {
+		// The first part has been renamed already, unless its drive is away.
+		if _, err := os.Stat(r.final(r.temps[0])); err != nil {
+			return err
+		}
+	}
+	if err == nil && len(r.temps) > 1 {
 		if err := os.Remove(r.final(r.temps[0])); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

@@ -154,7 +154,6 @@ func TestARetiredImportOutlivesAStartWithoutItsDrive(t *testing.T) {
 	u.restart()
 	u.publishOther("other", 1)
 	plugIn()
-	must(u.Show(t.Context(), u.model))(t)
 	if err := u.chat(u.model, "hello"); err != nil {
 		t.Errorf("with the drive back: %v", err)
 	}
@@ -745,4 +744,33 @@ func TestAnExportFollowsALinkedFolderAsTheSystemDoes(t *testing.T) {
 	}
 	must(u.Export(t.Context(), u.model, link+"/../out.gguf"))(t)
 	must(os.Stat(filepath.Join(drive, "out.gguf")))(t)
+}
+
+func TestShowFindsARetiredImportWhoseDriveIsBack(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	drive, file := copyInto(t, "drive", s.File)
+	must(u.Import(t.Context(), u.model, file))(t)
+	u.withdraw(s.Model)
+	plugIn := unplug(t, drive)
+	u.restart()
+	plugIn()
+	must(u.Show(t.Context(), u.model))(t)
+}
+
+func TestAStartGivesAnOlderFolderItsSpareFiles(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{})
+	u.pull(u.model)
+	u.Close()
+	for _, file := range u.libraryFiles("*.spare") {
+		must(0, os.Remove(file))(t)
+	}
+	u.cfg.Paused = "offline"
+	u.restart()
+	u.Close()
+	if spares := u.libraryFiles("*.spare"); len(spares) != 2 {
+		t.Errorf("the library has the spare files %v", spares)
+	}
 }
