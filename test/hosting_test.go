@@ -79,7 +79,8 @@ func TestShareDoesNotWaitForItsDownloadToBePacked(t *testing.T) {
 	check(t, os.Mkdir(filepath.Join(operator.data, "release"), 0o700))
 	archive := fmt.Sprintf("kestrel-%s-%s.tar.gz", runtime.GOOS, runtime.GOARCH)
 	check(t, syscall.Mkfifo(filepath.Join(operator.data, "release", archive), 0o600))
-	wantWords(t, operator.begin("share").firstLine(), "http://")
+	response, err := http.Get(strings.TrimSpace(operator.begin("share").firstLine()))
+	wantWords(t, fetch(t, response, err), "200 OK", "still being prepared", "kestrel run kestrel2")
 }
 
 func TestARunningNodeFollowsANewInvite(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -83,13 +84,7 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 	if err != nil {
 		return err
 	}
-	offer := sync.OnceValue(func() release.Offer { return opts.openReleases(ctx, env.note, opts.offer) })
-	if opts.offer != nil && opts.releases == "" {
-		// Packing the program and its engine can take minutes on a slow machine, and only the page has to wait for that.
-		go offer()
-	} else {
-		offer()
-	}
+	offer, packed := opts.prepareReleases(ctx, env.note)
 	witness := outside.NewWitness(ctx, invite.Trackers, env.note)
 	handoff := endpoint.NewHandoff()
 	log := env.daemonLog()
@@ -135,8 +130,16 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 		return err
 	}
 	defer h.page.Close()
+	unpacked := web.Linked(h.tracker, release.Offer{Pending: true})
 	linked := sync.OnceValue(func() http.Handler { return web.Linked(h.tracker, offer()) })
-	defer handoff.Serve(witnessed(witness, linked)).Close()
+	defer handoff.Serve(witnessed(witness, func() http.Handler {
+		select {
+		case <-packed:
+			return linked()
+		default:
+			return unpacked
+		}
+	})).Close()
 	stop, err := servePublicPage(env, h.tracker, opts.publicAddr, offer)
 	if err != nil {
 		return err
@@ -149,6 +152,25 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 		go func() { <-n.Done(); cancel() }()
 	}
 	return use(ctx, h)
+}
+
+// prepareReleases returns what gives the archives that the swarm's page offers, and a channel that is closed once that need
+// not wait. Packing this program and its engine can take minutes on a slow machine, so after a few seconds that goes on in
+// the background.
+func (o *hostOptions) prepareReleases(ctx context.Context, note func(string, ...any)) (offer func() release.Offer, ready <-chan struct{}) {
+	const packingWait = 5 * time.Second
+	offer = sync.OnceValue(func() release.Offer { return o.openReleases(ctx, note, o.offer) })
+	done := make(chan struct{})
+	go func() {
+		offer()
+		close(done)
+	}()
+	select {
+	case <-done:
+	case <-ctx.Done():
+	case <-time.After(packingWait):
+	}
+	return offer, done
 }
 
 // witnessed wraps the page on the tracker's port, so that each visitor is reported to the witness as proof that the port is

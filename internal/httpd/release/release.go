@@ -44,6 +44,8 @@ type Archive struct {
 
 // An Offer is the set of archives that a swarm's page offers for download. The zero value has none.
 type Offer struct {
+	// Pending means that there are no archives yet, because one is still being packed.
+	Pending  bool
 	Archives []Archive
 	// Site is the host name of the web server that has the archives. It is empty if the page serves them.
 	Site string

@@ -89,18 +89,23 @@ type visit struct {
 	Archive *release.Archive
 	Others  []release.Archive
 	Site    string
+	// Pending means that the download is still being packed.
+	Pending bool
 	// ShowsCopies says whether the page shows counts of donors and copies. It is false for a swarm among friends that has no
 	// donors.
 	ShowsCopies bool
 }
 
 func (p *publicPage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	v := visit{swarmSummary: p.recentSummary(), Site: p.offer.Site}
+	v := visit{swarmSummary: p.recentSummary(), Site: p.offer.Site, Pending: p.offer.Pending}
 	if invite, ok := r.Context().Value(linkInviteKey{}).(string); ok {
 		v.Invite = invite
 	}
 	v.ShowsCopies = !p.amongFriends || v.Donors > 0
 	v.Archive, v.Others = p.offer.For(r.UserAgent())
+	if v.Pending {
+		w.Header().Set("Refresh", "10")
+	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	_ = p.template.Execute(w, v) // The write fails only if the visitor has disconnected.
 }

@@ -253,6 +253,10 @@ func TestAFolderKnowsWhenItIsBehind(t *testing.T) {
 		return func(f *Folder) error { return f.SetSeeds([]wire.PeerID{{id}}) }
 	}
 	rotate := func(f *Folder) error { return f.RotateKey() }
+	// A rotation that no tracker has confirmed may have been made in an old backup.
+	rotateInTouch := func(f *Folder) error {
+		return f.WithCopies(func() []Copy { return []Copy{{Envelope: must(f.Envelope()), Confirmed: true}} }).RotateKey()
+	}
 	for name, tc := range map[string]struct {
 		folder, swarm *Folder
 		want          error
@@ -262,7 +266,8 @@ func TestAFolderKnowsWhenItIsBehind(t *testing.T) {
 		"behind":           {f, after(seed(1)), ErrBehind},
 		"behind by a key":  {f, after(rotate), ErrBehind},
 		"forked":           {after(seed(1)), after(seed(2)), ErrBehind},
-		"a retired key's":  {after(seed(1), seed(2), rotate), after(seed(1), seed(2)), nil},
+		"a retired key's":  {after(rotateInTouch), after(seed(1), seed(2)), nil},
+		"ahead by a key":   {after(seed(1), seed(2), rotate), after(seed(1), seed(2)), nil},
 		"a stolen key's":   {after((*Folder).RotateStolenKey), after(seed(1), seed(2)), nil},
 		"forked by a key":  {after(rotate), after(seed(1), seed(2)), ErrBehind},
 		"another swarm's":  {f, newFolder(t), nil},
