@@ -26,13 +26,13 @@ const hang = 3 * time.Minute
 type options struct {
 	kestrel, skewed, older, liar, realFile, dir string
 
-	randomSeed               uint64
-	donorCount, chatterCount int
-	turnCount, faultCount    int64
-	lossPercent              float64
-	rest, think              time.Duration
-	limit, slack, patience   time.Duration
-	enrol, thorough          bool
+	randomSeed                   uint64
+	donorCount, chatterCount     int
+	turnCount, faultCount        int64
+	lossPercent                  float64
+	rest, think                  time.Duration
+	limit, slack, patience       time.Duration
+	enrol, trustNobody, thorough bool
 }
 
 func stormVerb(ctx context.Context, args []string) error {
@@ -56,6 +56,7 @@ func stormVerb(ctx context.Context, args []string) error {
 	flags.DurationVar(&o.slack, "slack", 15*time.Second, "extra time allowed on top of each promised time limit, for copying and for a busy machine")
 	flags.DurationVar(&o.patience, "patience", defaultPatience, "how long the last chats, which have no network and are meant to fail, wait for a slice")
 	flags.BoolVar(&o.enrol, "enrol", false, "enrol the honest donors, so that the liars may neither count nor witness a deletion")
+	flags.BoolVar(&o.trustNobody, "trust-nobody", false, "leave the swarm as it is by default, with no donor trusted; without this or --enrol, every donor is trusted")
 	flags.BoolVar(&o.thorough, "thorough", false, "also starve every node, pause every tracker and measure rates, and fail unless every kind of fault and attack was tried; it needs --skewed, --older and --real")
 	flags.Parse(args) //nolint:errcheck // Parse exits if the flags are wrong.
 	if o.kestrel == "" || o.liar == "" || o.dir == "" {

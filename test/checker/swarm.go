@@ -180,7 +180,7 @@ func (s *swarm) launch() {
 	}
 	s.seed.start("--advertise", s.seed.host.Addr.String()+":4101")
 	s.invite = strings.TrimSpace(s.operate("invite"))
-	if !s.enrol && s.older == "" {
+	if s.trustsEveryone() && s.older == "" {
 		s.operate("enrol", "--everyone")
 	}
 	for i, m := range slices.Concat(s.donors, s.chatters) {
@@ -229,3 +229,5 @@ func (s *swarm) publish(model, file string) { s.operate(publishArgs(model, file)
 func publishArgs(model, file string) []string {
 	return []string{"publish", file, "--name", model, "--chunk", strconv.Itoa(sliceBytes / 4)}
 }
+
+func (s *swarm) trustsEveryone() bool { return !s.enrol && !s.trustNobody }

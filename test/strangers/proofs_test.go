@@ -3,7 +3,9 @@
 package strangers
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"testing"
 	"time"
 
@@ -31,7 +33,29 @@ func TestStrangersUseUpOnlyTheirOwnProofs(t *testing.T) {
 	}
 }
 
-// drainProofs has one name ask each holder for proofs, 25 times a second, until the test ends.
+func TestStrangersUseUpOnlyTheirOwnReadings(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.publish("m", 1, shape{2, 30, 2, 1000})
+	claim := audit.Claim{Peer: s.seed.Self()}
+	for i := range wire.MaxSpots {
+		claim.Samples = append(claim.Samples, audit.Sample{Ref: m.Ref(i), Slice: m.Slice(i)})
+	}
+	h := s.stranger("127.9.0.1")
+	s.await("the stranger is refused", func() bool {
+		for range 8 {
+			if _, err := audit.ExamineWitness(t.Context(), h, claim); errors.As(err, new(*audit.ExcusedError)) {
+				return true
+			}
+		}
+		return false
+	})
+	if testimony, err := audit.ExamineWitness(t.Context(), s.stranger("127.8.0.1"), claim); len(testimony.Proved) < wire.MaxSpots {
+		t.Errorf("an honest examiner got %d proofs: %v", len(testimony.Proved), err)
+	}
+}
+
+// drainProofs has one name ask each holder for samples and for whole slices, many times a second, until the test ends.
 func (s *swarm) drainProofs(m *manifest.Manifest, holders []node.Member) {
 	h := s.stranger("127.9.0.1")
 	for _, holder := range holders {
@@ -46,6 +70,18 @@ func (s *swarm) drainProofs(m *manifest.Manifest, holders []node.Member) {
 				if c, err := h.Dial(s.Context(), holder.Self(), network.Proof, network.DialOptions{}); err == nil {
 					wire.Write(c, challenge)
 					first[*wire.Refuse](c)
+					c.Close()
+				}
+			}
+		}()
+		// A witness reads whole slices under another limit, and answers each as it goes.
+		whole := &wire.Challenge{Spots: challenge.Spots, Whole: true}
+		go func() {
+			for ; s.Context().Err() == nil; time.Sleep(40 * time.Millisecond) {
+				if c, err := h.Dial(s.Context(), holder.Self(), network.Proof, network.DialOptions{}); err == nil {
+					wire.Write(c, whole)
+					c.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+					io.Copy(io.Discard, c)
 					c.Close()
 				}
 			}

@@ -123,7 +123,7 @@ func checkNoneLeft(files []store.File) error {
 		return fmt.Errorf("this donor kept %s of weights, because some could not be read and passed on (%w); make them readable and try again, or delete them with `kestrel leave --force`",
 			keptBytes, unreadable)
 	case keptBytes > 0:
-		return fmt.Errorf("this donor kept %s of weights, because no other copy of them could be found; try again later, or delete them with `kestrel leave --force`", keptBytes)
+		return fmt.Errorf("this donor kept %s of weights, because no other copy of them could be found, or its holders run too old a Kestrel to verify it; try again later, or delete them with `kestrel leave --force`", keptBytes)
 	}
 	return nil
 }
