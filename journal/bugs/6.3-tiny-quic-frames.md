@@ -10,6 +10,6 @@
 
 **Fix.** A guard reads each connection's trace of received frames. It closes a connection that has more than 256 unread frames and one for every 400 unread bytes, or more than 256 frames in its handshake. The same attack now costs 4 MB.
 
-**Cost.** The trace takes a few allocations for each QUIC packet.
+**Cost.** The trace takes a few allocations for each QUIC packet, and 3 kB for each connection. `BenchmarkCost` shows no clear change in CPU for a handshake or a short message. Its cost at a gigabit has not been measured.
 
 **Test.** `TestAStreamOfUnreadTinyFramesIsClosed` and `TestTheGuardTellsHonestFramesFromCostlyOnes`.
