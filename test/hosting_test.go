@@ -118,3 +118,18 @@ func TestSavedSettingsComeBeforeAPackagedUnits(t *testing.T) {
 	again.succeed()
 	wantWords(t, again.stderr.String(), "has left")
 }
+
+func TestAPauseWhileShareStartsHolds(t *testing.T) {
+	t.Parallel()
+	operator, _, _ := newHost(t)
+	// The archive is a pipe that nobody reads, which holds the start up for some seconds.
+	check(t, os.Mkdir(filepath.Join(operator.data, "release"), 0o700))
+	archive := fmt.Sprintf("kestrel-%s-%s.tar.gz", runtime.GOOS, runtime.GOARCH)
+	check(t, syscall.Mkfifo(filepath.Join(operator.data, "release", archive), 0o600))
+	sharing := operator.begin("share")
+	eventually(t, "share has read its settings", func() bool { return strings.Contains(sharing.stderr.String(), "old link") })
+	settings := filepath.Join(operator.data, "config.toml")
+	check(t, os.WriteFile(settings, []byte("paused = true\n"), 0o600))
+	sharing.firstLine()
+	operator.begin("status").fail("no tracker")
+}

@@ -76,7 +76,8 @@ func TestAServiceThatDoesNotStartLeavesTheEarlierOne(t *testing.T) {
 	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil && os.Getenv("CI") == "" {
 		t.Skipf("a mount namespace takes root: %v", err)
 	}
-	m := newSwarm(t).volunteer()
+	s := newSwarm(t)
+	m := s.volunteer()
 	units, bin := t.TempDir(), t.TempDir()
 	const systemctl = `#!/bin/sh
 [ "$1" = is-active ] && [ -f "/etc/systemd/system/$2" ] && if [ -f "$0.broken" ]; then echo activating; else echo active; fi
@@ -100,7 +101,12 @@ exit 0
 	earlier := installed()
 	service("install", "--listen", "4200").fail("host:port")
 	check(t, os.WriteFile(filepath.Join(bin, "systemctl.broken"), nil, 0o600))
-	service("install", "--disk", "10MB", "--max-upload", "2MB/s").fail("exited at once")
+	m.run("join", s.invite.String())
+	other := strings.TrimSpace(newMachine(t).run("init", "127.0.0.1:1"))
+	service("install", "--disk", "10MB", "--max-upload", "2MB/s", "--join", other).fail("exited at once")
+	saved, err := os.ReadFile(filepath.Join(m.data, "invite"))
+	check(t, err)
+	wantWords(t, string(saved), s.invite.String())
 	if installed() != earlier {
 		t.Errorf("the units are %q, want %q", installed(), earlier)
 	}

@@ -38,6 +38,8 @@ type environment struct {
 	configPath string
 	// defaultsPath is the value of --defaults, or is empty.
 	defaultsPath string
+	// savedAtStart is what the settings file held when the command began.
+	savedAtStart map[string]string
 	// diskIsDefault means that the size to donate, if any, has come from the file of --defaults.
 	diskIsDefault bool
 	// join is the value of --join. It is empty if the command should use the swarm that was joined last.
@@ -230,6 +232,7 @@ func (env *environment) configure(cmd *cobra.Command) error {
 func (env *environment) readSettingsFiles(cmd *cobra.Command) error {
 	flags := cmd.Flags()
 	known := func(key string) bool { return isSetting(cmd.Root(), key) }
+	env.savedAtStart = env.savedSettings()
 	listenWasGiven := flags.Changed("listen") || flags.Changed("config")
 	if err := settings.FromFile(flags, env.configPath, known); err != nil {
 		return err

@@ -110,7 +110,7 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 		return err
 	}
 	defer closeInto(&err, h.tracker)
-	limiter.Add(h.tracker)
+	env.limit(ctx, limiter, h.tracker)
 	if !h.tracker.Listed() {
 		env.note("%s", howToList(h.tracker))
 	}
@@ -123,7 +123,7 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 		return err
 	}
 	defer closeInto(&err, h.seed)
-	limiter.Add(h.seed)
+	env.limit(ctx, limiter, h.seed)
 
 	h.page, err = env.http.listen(trackerHTTP, site(web.Tracker(ctx, h.tracker), monitor.Always(h.tracker, h.seed)))
 	if err != nil {
@@ -131,7 +131,7 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 	}
 	defer h.page.Close()
 	unpacked := web.Linked(h.tracker, release.Offer{Pending: true})
-	linked := sync.OnceValue(func() http.Handler { return web.Linked(h.tracker, offer()) })
+	linked := sync.OnceValue(func() http.Handler { return untilPaused(h.tracker, web.Linked(h.tracker, offer())) })
 	defer handoff.Serve(witnessed(witness, func() http.Handler {
 		select {
 		case <-packed:

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/http"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -42,4 +45,50 @@ func changeHosting(ctx context.Context, env *environment, name, value string) (a
 		}
 	}
 	return applied, err
+}
+
+// savedSettings returns the volunteer's settings that the settings file holds now.
+func (env *environment) savedSettings() map[string]string {
+	flags, _ := blankSettings()
+	_ = settings.FromFile(flags, env.configPath, func(string) bool { return true }) // A bad file is reported when a command starts.
+	return settings.Given(flags)
+}
+
+// limit puts a node that has just started under the limits. It also applies those that were saved while the command was
+// starting, and could not be told.
+func (env *environment) limit(ctx context.Context, limiter *hosting.Limiter, n hosting.Limited) {
+	limiter.Add(n)
+	saved := env.savedSettings()
+	for _, name := range hosting.LiveSettings() {
+		if saved[name] != env.savedAtStart[name] {
+			_, _ = limiter.Change(ctx, name, saved[name], false) // The value has just been parsed.
+		}
+	}
+}
+
+// A pausableWriter fails once its node is paused, so that a download which has begun stops too.
+type pausableWriter struct {
+	http.ResponseWriter
+	paused func() bool
+}
+
+func (w pausableWriter) Write(p []byte) (int, error) {
+	if w.paused() {
+		return 0, errors.New("this node is paused")
+	}
+	return w.ResponseWriter.Write(p)
+}
+
+// Unwrap lets an http.ResponseController set the deadlines of the underlying writer.
+func (w pausableWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// untilPaused wraps a page so that it sends nothing while the tracker is paused.
+func untilPaused(tracker *node.Tracker, page http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if tracker.Host().Paused() {
+			http.Error(w, "This swarm is paused by its owner.", http.StatusServiceUnavailable)
+			return
+		}
+		page.ServeHTTP(pausableWriter{w, tracker.Host().Paused}, r)
+	})
 }

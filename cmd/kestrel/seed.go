@@ -37,7 +37,7 @@ newcomers can still join.`,
 				return err
 			}
 			defer closeInto(&err, n)
-			limiter.Add(n)
+			env.limit(cmd.Context(), limiter, n)
 			// A seed has no page of its own; the tracker's page shows the swarm.
 			page := http.RedirectHandler("/healthz", http.StatusFound)
 			server, err := env.http.listen(seedHTTP, site(page, monitor.Always(n)))

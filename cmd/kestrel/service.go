@@ -99,6 +99,7 @@ func installService(env *environment, cmd *cobra.Command) error {
 	if err := settings.Save(env.configPath, settings.Given(cmd.LocalNonPersistentFlags())); err != nil {
 		return err
 	}
+	earlierInvite, neverJoined := joined.Default(string(env.dir))
 	if env.join != "" {
 		if err := joined.Join(string(env.dir), invite); err != nil {
 			return err
@@ -108,6 +109,9 @@ func installService(env *environment, cmd *cobra.Command) error {
 	caveat, err := replaceService(cmd.Context(), env, service)
 	if err != nil {
 		undoErr := durable.WriteFile(env.configPath, earlierSettings, 0o600)
+		if env.join != "" && neverJoined == nil {
+			undoErr = errors.Join(undoErr, joined.Join(string(env.dir), earlierInvite))
+		}
 		if hadService && !earlier.Installed() {
 			_, installErr := earlier.Install()
 			undoErr = errors.Join(undoErr, installErr)

@@ -71,7 +71,7 @@ func servePublicPage(env *environment, n *node.Tracker, addr string, offer func(
 	if addr == "" {
 		return func() {}, nil
 	}
-	server, err := endpoint.ListenPublic(addr, web.Public(n, offer()))
+	server, err := endpoint.ListenPublic(addr, untilPaused(n, web.Public(n, offer())))
 	if err != nil {
 		return nil, fmt.Errorf("--public-http: %w", err)
 	}
@@ -107,7 +107,7 @@ key.`,
 				return err
 			}
 			defer closeInto(&err, n)
-			limiter.Add(n)
+			env.limit(cmd.Context(), limiter, n)
 			server, err := env.http.listen(trackerHTTP, site(web.Tracker(cmd.Context(), n), monitor.Always(n)))
 			if err != nil {
 				return err

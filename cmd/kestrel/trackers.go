@@ -28,6 +28,10 @@ the last old one. Adding or removing a tracker needs the root key.`,
 			if err != nil {
 				return err
 			}
+			before, err := folder.Catalog()
+			if err != nil {
+				return err
+			}
 			if add != "" || remove != "" {
 				err := root.of(folder).ChangeTrackers(func(trackers []wire.Peer) ([]wire.Peer, error) {
 					return hosting.ChangeTrackers(trackers, add, remove)
@@ -42,6 +46,11 @@ the last old one. Adding or removing a tracker needs the root key.`,
 			c, err := folder.Catalog()
 			if err != nil {
 				return err
+			}
+			for id, addr := range c.SeedAddrs {
+				if was := before.SeedAddrs[id]; was != "" && was != addr {
+					env.note("The seed beside that tracker is now listed at %s. If the seed has stayed where it was, start it once with `kestrel seed --advertise %s`.", addr, was)
+				}
 			}
 			trackers := c.Trackers
 			return env.report(map[string]any{"trackers": trackers}, func(w io.Writer) {

@@ -8,6 +8,6 @@
 
 **Cause.** The earlier service was removed first, and starting a unit was taken as proof that it runs.
 
-**Fix.** `--listen` is checked where it is set, and the settings are saved first. If the new service exits within five seconds, the earlier service and settings are put back.
+**Fix.** `--listen` is checked where it is set, and the settings are saved first. If the new service exits within five seconds, the earlier service, settings and swarm are put back.
 
 **Test.** `TestAServiceThatDoesNotStartLeavesTheEarlierOne`.

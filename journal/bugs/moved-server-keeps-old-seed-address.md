@@ -8,6 +8,6 @@
 
 **Cause.** `trackers --add` changed only the charter.
 
-**Fix.** A seed that was on the port after a tracker's moves with it, in the same catalogue.
+**Fix.** A seed that was on the port after a tracker's moves with it, in the same catalogue. The command cannot know whether the seed has really moved, so it says what it has done, and how to undo that.
 
 **Test.** `TestASeedMovesWithTheTrackerBesideIt`.

@@ -79,6 +79,11 @@ func (l *Limiter) Status(context.Context) (control.Status, error) {
 	return control.Status{Settings: settings.Given(l.flags), Traffic: l.enforcer.Status()}, nil
 }
 
+// LiveSettings names the settings that a tracker and a seed take without a restart.
+func LiveSettings() []string {
+	return []string{"max-upload", "max-download", "monthly-cap", "quiet-hours", "paused"}
+}
+
 // Change applies a setting at once, or returns false if the setting needs a restart. An empty value means the default.
 func (l *Limiter) Change(_ context.Context, name, value string, _ bool) (applied bool, _ error) {
 	l.mu.Lock()
@@ -87,7 +92,7 @@ func (l *Limiter) Change(_ context.Context, name, value string, _ bool) (applied
 	switch {
 	case flag == nil || name == "listen":
 		return true, nil // The setting is only for volunteers.
-	case !slices.Contains([]string{"max-upload", "max-download", "monthly-cap", "quiet-hours", "paused"}, name):
+	case !slices.Contains(LiveSettings(), name):
 		return false, nil
 	}
 	flag.Changed = value != ""

@@ -91,6 +91,8 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		base, found := d.folder.commonAncestor(d.parent, theirs.Catalog, d.restored)
 		oneMayBeAThiefs := lacksTheft(joined.Charter, theirs.Charter) || lacksTheft(theirs.Charter, joined.Charter)
 		switch {
+		case keep == Mine && lacksTheft(joined.Charter, theirs.Charter):
+			return errors.New("the root key has declared a theft since this folder's catalogue, which may trust the thief's keys; use --keep swarm, and make your changes again")
 		case keep == Mine, keep == Swarms && i > 0:
 			base = theirs.Catalog
 		case keep == Swarms:
@@ -118,7 +120,10 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 func (d *draft) sealJoinedCharter(copies []verifiedCopy) error {
 	charter := d.Charter
 	_, noSigner := d.folder.loadSigner(charter.Key)
-	if noSigner != nil || listsTheft(charter, charter.Key) {
+	mayBeRetired := slices.ContainsFunc(copies, func(c verifiedCopy) bool {
+		return charter.Key == d.parent.Key && c.Key != charter.Key && c.Epoch >= d.parent.Epoch
+	})
+	if noSigner != nil || mayBeRetired || listsTheft(charter, charter.Key) {
 		charter.Epoch++
 		return d.recharterWithNewKey(charter)
 	}

@@ -46,9 +46,8 @@ func (f *Folder) update(edit func(*draft) error) error {
 		if err := checkAgainst(d.parent, copies); err != nil {
 			return err
 		}
-		if d.confirmed = confirms(copies, d.parent); d.confirmed {
-			d.restored = catalog.Stamp{}
-		}
+		// A restored server's tracker is ready as soon as one donor has come, which may be out of date too.
+		d.confirmed = d.restored == catalog.Stamp{} && confirms(copies, d.parent)
 		return edit(d)
 	})
 }

@@ -66,8 +66,8 @@ func asTrackers(peers []wire.Peer) (trackers []wire.Peer) {
 // RotateKey uses the root key to appoint a new signing key, and deletes the old one. It works even
 // if the old key is lost. Existing invites go on working.
 //
-// If a tracker has confirmed the folder's catalogue, whatever the old key signs later is ignored.
-// Otherwise the folder may be an old backup, so nodes that have other changes report a conflict.
+// If the folder has not been restored, and a tracker has confirmed its catalogue, whatever the old key
+// signs later is ignored. Otherwise it may be an old backup, so nodes that have other changes report a conflict.
 func (f *Folder) RotateKey() error {
 	return f.update(func(d *draft) error {
 		charter := d.Charter

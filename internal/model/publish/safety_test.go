@@ -457,3 +457,29 @@ func TestANamedInviteRevealsNoOtherThatWorks(t *testing.T) {
 	}
 	knownbug.Shows(t, "9.23-unsafe-defaults", err)
 }
+
+func TestARestoredFoldersRotationOverrulesNothing(t *testing.T) {
+	swarm := newFolder(t)
+	time.Sleep(50 * time.Millisecond) // A file system's clock is coarse.
+	restored := backUp(t, swarm)
+	outOfDate := restored.WithCopies(func() []Copy { return []Copy{{Envelope: must(restored.Envelope()), Confirmed: true}} })
+	check(t, swarm.Ban(nil, networks("10.0.0.0/8")), addTracker(outOfDate, 2), outOfDate.RotateKey())
+	if must(restored.Catalog()).Follows(must(swarm.Catalog())) {
+		t.Error("nodes would drop the ban")
+	}
+}
+
+func TestKeepingMyChangesRevivesNoKey(t *testing.T) {
+	swarm := newFolder(t)
+	retired := must(swarm.Catalog()).Key
+	restored, another := hearing(backUp(t, swarm), swarm), hearing(backUp(t, swarm), swarm)
+	check(t, swarm.RotateKey())
+	must(restored.CatchUp(Mine, false))
+	if must(restored.Catalog()).Key == retired {
+		t.Error("the retired key signs again")
+	}
+	check(t, swarm.RotateStolenKey())
+	if _, err := another.CatchUp(Mine, false); err == nil {
+		t.Error("a catalogue from before a theft was kept")
+	}
+}

@@ -34,8 +34,8 @@ const (
 type mapping func() (outer uint16, err error)
 
 // Keep keeps a port forwarded to this machine, on the router whose public address is outer, until ctx ends. It
-// calls changed with each public port that it is granted, and with zero when it loses one. It always asks first for
-// the public port wanted, which others may have been told, or if that is zero for the first one that it is granted.
+// calls changed with each public port that it is granted, and with zero when it loses one. It asks first for
+// the public port wanted, unless that is zero, and from then on for the first one that it was granted, which others are told.
 func Keep(ctx context.Context, outer netip.Addr, port, wanted uint16, changed func(uint16), log *slog.Logger) {
 	k := &keeper{port: port, wanted: wanted, changed: changed}
 	k.persist(ctx, func() {
@@ -47,8 +47,10 @@ func Keep(ctx context.Context, outer netip.Addr, port, wanted uint16, changed fu
 
 type keeper struct {
 	port, wanted uint16
-	changed      func(uint16)
-	retryWait    time.Duration
+	// granted means that the router has granted a port, which is then the one that is wanted.
+	granted   bool
+	changed   func(uint16)
+	retryWait time.Duration
 }
 
 // persist calls try again and again, with exponential backoff, until ctx ends.
@@ -71,7 +73,10 @@ func (k *keeper) keep(ctx context.Context, renew mapping) error {
 			return err
 		}
 		k.retryWait = minRetryWait
-		k.wanted = cmp.Or(k.wanted, outer)
+		if !k.granted {
+			k.granted = true
+			k.wanted = outer
+		}
 		if outer != mapped {
 			mapped = outer
 			k.changed(mapped)
@@ -154,7 +159,7 @@ func (k *keeper) keepByUPnP(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m := &upnpMapping{router: router, inner: k.port, wanted: k.wanted}
+	m := &upnpMapping{router: router, inner: k.port, wanted: k.wanted, granted: k.granted}
 	defer m.remove()
 	return k.keep(ctx, func() (uint16, error) { return m.renew(ctx) })
 }

@@ -103,6 +103,8 @@ type upnpMapping struct {
 	inner  uint16
 	// wanted is the public port that others may have been told, or zero if there is none yet.
 	wanted uint16
+	// granted means that the router has granted the wanted port before.
+	granted bool
 	// outer is the public port that the router has granted, or zero if it has granted none yet.
 	outer uint16
 	// udp means that the router forwards UDP as well as TCP.
@@ -116,7 +118,7 @@ type upnpMapping struct {
 func (m *upnpMapping) renew(ctx context.Context) (uint16, error) {
 	outer := cmp.Or(m.wanted, m.inner)
 	var err error
-	for range upnpTries {
+	for try := range upnpTries {
 		err = m.request(ctx, "TCP", outer)
 		fault, refused := errors.AsType[*soap.SOAPFaultError](err)
 		switch {
@@ -125,15 +127,19 @@ func (m *upnpMapping) renew(ctx context.Context) (uint16, error) {
 				m.remove()
 			}
 			m.outer = outer
-			m.wanted = cmp.Or(m.wanted, outer)
+			if !m.granted {
+				m.granted = true
+				m.wanted = outer
+			}
 			m.udp = m.request(ctx, "UDP", outer) == nil
 			return outer, nil
 		case !refused:
 			return 0, err
 		case fault.Detail.UPnPError.Errorcode == onlyPermanentLeases:
 			m.permanent = true
-		case m.wanted != 0 && fault.Detail.UPnPError.Errorcode != portTaken:
+		case (m.granted || (m.wanted != 0 && try == 0)) && fault.Detail.UPnPError.Errorcode != portTaken:
 			// A router refuses everything for a moment while its line redials, so the same port is asked for again.
+			// But some refuse a port that is taken in the same way, so one that was never granted is not insisted on.
 		case m.outer != 0 && m.outer != outer:
 			outer = m.outer
 		default:

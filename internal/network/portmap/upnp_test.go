@@ -105,3 +105,13 @@ func TestUPnPPassesOverAnIdleService(t *testing.T) {
 		t.Errorf("got %v, error %v", got, err)
 	}
 }
+
+func TestUPnPStaysWithThePortThatReplacedTheLinks(t *testing.T) {
+	const inOldLink = 40_000
+	router := &moodyRouter{pickyRouter: pickyRouter{clients: map[outerPort]string{}}, refusals: 2}
+	m := &upnpMapping{router: router, inner: 4100, wanted: inOldLink}
+	first, err := m.renew(t.Context())
+	if again, _ := m.renew(t.Context()); err != nil || again != first {
+		t.Errorf("port %d was renewed as %d, error %v", first, again, err)
+	}
+}
