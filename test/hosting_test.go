@@ -12,7 +12,9 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+	"github.com/kestrel-commons/kestrel/internal/node/limits"
 )
 
 // newHost makes a swarm that has the model and is not running yet. It returns the operator, the tracker's address, and a
@@ -111,6 +113,8 @@ func TestSavedSettingsComeBeforeAPackagedUnits(t *testing.T) {
 	m.run("config", "max-upload", "2MB/s")
 	donor := m.daemon(donate...)
 	wantWords(t, m.run("config"), "10MB", "2MB/s")
+	m.run("config", "--unset", "max-upload")
+	wantWords(t, m.run("config", "max-upload"), "1MB/s")
 
 	m.run("leave", "--force")
 	donor.wait()
@@ -132,4 +136,18 @@ func TestAPauseWhileShareStartsHolds(t *testing.T) {
 	check(t, os.WriteFile(settings, []byte("paused = true\n"), 0o600))
 	sharing.firstLine()
 	operator.begin("status").fail("no tracker")
+}
+
+func TestAHostsOwnChatsDoNotCountAsTraffic(t *testing.T) {
+	t.Parallel()
+	operator, _, _ := newHost(t)
+	operator.daemon("host", "--new-swarm")
+	eventually(t, "the model is pulled", func() bool { return operator.begin("pull", "--all", model).wait() == 0 })
+	var status struct{ Traffic limits.Status }
+	operator.query(&status, "config")
+	var err error
+	if status.Traffic.MonthBytes >= modelBytes {
+		err = fmt.Errorf("%d bytes were counted, and none left the machine", status.Traffic.MonthBytes)
+	}
+	knownbug.Shows(t, "own-traffic-counts-twice", err)
 }

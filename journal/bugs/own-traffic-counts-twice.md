@@ -12,4 +12,4 @@
 
 **Meanwhile** chat on the sharing machine with `kestrel run --file FILE`, or give its chats and donor a data folder of their own and raise the sharer's cap by the model's size.
 
-**Test.** There is none in Go yet.
+**Test.** `TestAHostsOwnChatsDoNotCountAsTraffic`, which is expected to fail.

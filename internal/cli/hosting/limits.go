@@ -1,7 +1,6 @@
 package hosting
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -95,11 +94,7 @@ func (l *Limiter) Change(_ context.Context, name, value string, _ bool) (applied
 	case !slices.Contains(LiveSettings(), name):
 		return false, nil
 	}
-	flag.Changed = value != ""
-	if value == "" && name != "quiet-hours" {
-		value = cmp.Or(flag.DefValue, "0")
-	}
-	if err := flag.Value.Set(value); err != nil {
+	if err := settings.Change(l.flags, flag, value); err != nil {
 		return false, err
 	}
 	l.enforcer.Set(*l.limits)

@@ -123,6 +123,25 @@ func FromFile(flags *pflag.FlagSet, path string, known func(key string) bool) er
 	return nil
 }
 
+// Change gives one of a running command's flags a new value. An empty value means the one that the command would start with
+// if none were saved: that in the file of --defaults, or else the flag's own default.
+func Change(flags *pflag.FlagSet, flag *pflag.Flag, value string) error {
+	if path, _ := flags.GetString("defaults"); value == "" && path != "" {
+		var defaults map[string]any
+		if _, err := toml.DecodeFile(path, &defaults); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		if given, ok := defaults[flag.Name]; ok {
+			value = fmt.Sprint(given)
+		}
+	}
+	flag.Changed = value != ""
+	if value == "" && flag.Name != "quiet-hours" {
+		value = cmp.Or(flag.DefValue, "0")
+	}
+	return flag.Value.Set(value)
+}
+
 // DefaultDataDir returns where this platform keeps a program's large files, or "" if the user has no home.
 func DefaultDataDir() string {
 	home, err := os.UserHomeDir()

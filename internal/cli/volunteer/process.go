@@ -2,7 +2,6 @@
 package volunteer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -172,11 +171,7 @@ func (p *Process) Change(ctx context.Context, name, value string, force bool) (a
 	case name == "disk" && value == "":
 		return false, errors.New("the setting disk cannot be unset while a donor is running; to stop donating and free the disk, run `kestrel leave`")
 	}
-	flag.Changed = value != ""
-	if value == "" && name != "quiet-hours" {
-		value = cmp.Or(flag.DefValue, "0")
-	}
-	if err := flag.Value.Set(value); err != nil {
+	if err := settings.Change(p.cfg.Flags, flag, value); err != nil {
 		return false, err
 	}
 	p.enforcer.Set(*p.cfg.Limits)
