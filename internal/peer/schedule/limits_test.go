@@ -46,19 +46,19 @@ func TestOnlyAnIdleNeighbourOfACrowdedNetworkGivesWay(t *testing.T) {
 	campus, idle, busy := subnet(1), wire.PeerID{2}, wire.PeerID{3}
 	l.Connected(idle, campus)
 	l.Connected(busy, campus)
-	if l.DropIdle(campus) {
+	if l.DropIdle(campus, 2) {
 		t.Error("a new neighbour gave way")
 	}
 	l.pass(10 * time.Second)
 	l.Receive(busy, &wire.Request{Asks: []wire.Ask{{Chunks: manifest.ChunkRange(0, 1)}}})
 	l.pass(time.Second)
-	if !l.DropIdle(campus) || l.byID[idle] != nil {
+	if !l.DropIdle(campus, 2) || l.byID[idle] != nil {
 		t.Error("the idle neighbour in the caller's network did not give way")
 	}
-	if l.DropIdle(campus) {
+	if l.DropIdle(campus, 2) {
 		t.Error("a busy neighbour gave way, or one from a network that has no more than the caller's")
 	}
-	if !l.DropIdle(subnet(2)) || l.byID[other] != nil {
+	if !l.DropIdle(subnet(2), 0) || l.byID[other] != nil {
 		t.Error("nobody gave way to a network that has no neighbour")
 	}
 }
@@ -86,7 +86,7 @@ func TestANetworkThatReadsNothingIsSentOneChunkAtATime(t *testing.T) {
 }
 
 // withTwentySenders returns a node whose chat has asked twenty holders, which have together sent it some chunks' worth a
-// second for ten seconds, without finishing one.
+// second for a while, without finishing one.
 func withTwentySenders(chunksPerS float64) *lone {
 	l := newLone()
 	for i := range byte(20) {
@@ -97,7 +97,7 @@ func withTwentySenders(chunksPerS float64) *lone {
 	}
 	l.Want(manifest.Ref{Index: 1}, wire.ClassDemand)
 	l.Want(manifest.Ref{Index: 3}, wire.ClassDemand)
-	for range 10 {
+	for range int(crowdedS) + 2 {
 		l.Carried(l.download.slow.totalBytes + int64(chunksPerS*loneChunkBytes))
 		senders := l.neighbours[1:]
 		for _, n := range l.neighbours {
@@ -164,5 +164,19 @@ func TestFalseSponsorsDoNotHideFourNetworksFromTheThrottle(t *testing.T) {
 		if urgencyS, throttled := u.throttledClaim(limits, n); urgencyS > limits.maxClaimS && !throttled {
 			t.Errorf("network %v still goes first with sponsor %d", n.network, n.sponsor)
 		}
+	}
+}
+
+func TestSourcesThatAreSlowThemselvesAreAllKept(t *testing.T) {
+	if l := withTwentySenders(0.8); len(l.neighbours) != 21 || l.download.slow.limited() {
+		t.Errorf("%d of 20 sources that each send a chunk in 25 s are left", len(l.neighbours)-1)
+	}
+}
+
+func TestACallerThatHoldsOtherConnectionsDisplacesNoOtherNetwork(t *testing.T) {
+	l := newLone()
+	l.pass(10 * time.Second)
+	if l.DropIdle(subnet(1), 12) {
+		t.Error("a network's only neighbour gave way to a network that has twelve connections")
 	}
 }

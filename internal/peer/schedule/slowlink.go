@@ -9,8 +9,9 @@ import (
 // finishes a chunk before the chat gives up. That shows as many messages that are arriving, and few bytes in all.
 // The node then hangs up on most of those sources, since a message cannot be called back, and asks only a few at a time.
 const (
-	// crowdedS is how long too many sources must have been sending before the node acts.
-	crowdedS = 2.0
+	// crowdedS is how long sources must have been sending, with no chunk from any, before the node acts. Acting sooner
+	// would hang up on sources that are slow themselves, and are all needed.
+	crowdedS = 15.0
 	// slowLinkMemoryS is the time constant with which the highest rate that the link has carried is forgotten.
 	slowLinkMemoryS = 60.0
 	// As many sources are asked as can each deliver a chunk within goodChunkS. The node hangs up on some if each would
@@ -33,8 +34,10 @@ type slowLink struct {
 	totalAt    instant
 	// best is the highest rate at which bytes have come lately. It is topped up to each rate that is higher.
 	best rateMeter
-	// crowdedAt is when more sources were first seen sending than the link has room for, or zero if they are not.
+	// crowdedAt is when a message was first slow to arrive since the last chunk did, or zero if none has been.
 	crowdedAt instant
+	// arrivingAt is when any message was last slow to arrive.
+	arrivingAt instant
 	// limitedUntil is the time until which only a few sources are asked.
 	limitedUntil instant
 	// probedAt is when a source beyond the limit was last asked.
@@ -58,9 +61,19 @@ func (l *slowLink) arriving(n *neighbour, bytes float64) {
 	n.heardAt = l.now
 	n.arrivingAt = l.now
 	n.partBytes += bytes
+	if l.crowdedAt == 0 || l.now.since(l.arrivingAt) > crowdedS {
+		l.crowdedAt = l.now
+	}
+	l.arrivingAt = l.now
 	if l.limited() {
 		l.limitedUntil = l.now.plus(slowLinkLastsS)
 	}
+}
+
+// arrived records whole chunks, some of which may have been counted while they were arriving.
+func (l *slowLink) arrived(n *neighbour, bytes float64) {
+	n.partBytes = max(0, n.partBytes-bytes)
+	l.crowdedAt = 0
 }
 
 func (l *slowLink) limited() bool { return l.now < l.limitedUntil }
@@ -83,7 +96,8 @@ func (l *slowLink) fits(chunkS float64) int {
 	return max(1, int(l.best.rate(l.now)*chunkS/l.chunkBytes))
 }
 
-// review begins the limit if too many sources are sending, and returns those that should be hung up on.
+// review begins the limit if too many sources are sending and none will finish a chunk in time,
+// and returns those that should be hung up on.
 func (l *slowLink) review() (excess []*neighbour) {
 	var senders []*neighbour
 	for _, n := range l.neighbours {
@@ -93,21 +107,15 @@ func (l *slowLink) review() (excess []*neighbour) {
 	}
 	// If not even one chunk could come in time, then it is the sources that send too little, and others should be asked.
 	worthSharing := l.best.rate(l.now)*hopelessChunkS > l.chunkBytes
-	if !worthSharing || len(senders) <= l.fits(goodChunkS) {
-		l.crowdedAt = 0
+	waitedS := l.now.since(l.crowdedAt)
+	crowded := l.crowdedAt != 0 && waitedS >= crowdedS && len(senders) > l.fits(worstChunkS)
+	isOnCourse := func(n *neighbour) bool { return n.partBytes*hopelessChunkS > l.chunkBytes*waitedS }
+	if !worthSharing || !crowded || slices.ContainsFunc(senders, isOnCourse) {
 		return nil
 	}
-	l.crowdedAt = cmp.Or(l.crowdedAt, l.now)
-	if l.now.since(l.crowdedAt) < crowdedS {
-		return nil
-	}
-	if !l.limited() {
-		l.probedAt = l.now
-	}
+	l.crowdedAt = 0
+	l.probedAt = l.now
 	l.limitedUntil = l.now.plus(slowLinkLastsS)
-	if len(senders) <= l.fits(worstChunkS) {
-		return nil
-	}
 	slices.SortStableFunc(senders, func(a, b *neighbour) int { return cmp.Compare(b.partBytes, a.partBytes) })
 	// A sender that has got hardly anything through in order must first repeat all that the flood has lost, which can
 	// take longer than a new connection does.

@@ -181,7 +181,7 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 		d.takeBackSkipped(n, n.asks[i])
 	}
 	d.link.add(bytes, heldS)
-	n.partBytes = max(0, n.partBytes-bytes)
+	d.slow.arrived(n, bytes)
 	n.moment.add(d.now, bytes)
 	if n.pendingBytes > 0 {
 		d.measureRate(n, bytes)

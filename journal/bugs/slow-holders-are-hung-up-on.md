@@ -1,0 +1,15 @@
+# A node with a fast link hung up on holders that were slow themselves
+
+**Fixed.**
+
+**Found by** an outside test of the network's fixes.
+
+**How it showed.** With many holders on slow uplinks, a node kept only a few of them, and downloaded at a small part of their summed rate.
+
+**Cause.** [The rule for slow links](7.9-slow-link-many-sources.md) judged by the rate of each source alone. It could not tell a full downlink from many slow uplinks.
+
+**Fix.** The rule acts only when no source has delivered a chunk for 15 s, and none is on course to finish one within 50 s.
+
+**Cost.** A link that really is slow is recognised after about 17 s, not 5 s.
+
+**Test.** `TestSourcesThatAreSlowThemselvesAreAllKept`.
