@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -133,7 +134,7 @@ func TestStrangersTrafficIsNotCounted(t *testing.T) {
 func TestAFullHostMakesRoomByClosingAnIdleConnection(t *testing.T) {
 	full, first, second := echoHost(t, Config{MaxConns: 1}), echoHost(t, Config{}), echoHost(t, Config{})
 	dial(t, first, full.Self(), Direct)
-	full.WhenFull(func(netip.Prefix) bool { return true })
+	full.WhenFull(func(_ netip.Prefix, conns int) bool { return conns == 1 })
 	if err := talks(t, second, full); err != nil {
 		t.Error(err)
 	}
@@ -147,4 +148,42 @@ func TestSiblingsShareTheLimitOnConnections(t *testing.T) {
 	}
 	chatter.Close()
 	eventually(t, "the donor to have them all again", func() bool { return donor.MaxConns() == 21 })
+}
+
+func TestStrangersTrafficIsNotCountedAtATracker(t *testing.T) {
+	pages := make(chan net.Conn, 1)
+	tracker := echoHost(t, Config{Role: wire.Tracker, Hosting: Hosting{OnHTTP: func(c net.Conn) { pages <- c }}})
+	for _, protocol := range []string{"udp", "tcp"} {
+		junk, err := net.Dial(protocol, tracker.Self().Addrs[0])
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer junk.Close()
+		for first := range 16 {
+			junk.Write(append([]byte{byte(first)}, make([]byte, 500)...))
+		}
+	}
+	page := <-pages
+	defer page.Close()
+	page.Read(make([]byte, 1000))
+	page.Write([]byte("404"))
+	time.Sleep(100 * time.Millisecond)
+	if sent, received := tracker.WireBytes(); sent+received != 0 {
+		t.Errorf("%d bytes sent and %d received were counted for strangers", sent, received)
+	}
+
+	tracker.Handle(Tracker, echo)
+	peer := echoHost(t, Config{})
+	p, err := peer.LinkTo(tracker.Self()).requestTicket(t.Context(), tracker.id, tracker.sockets.Addr())
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, err := peer.open(p, Tracker, Direct)
+	if err != nil || roundTrip(c, 1) != nil || roundTrip(c, 40_000) != nil {
+		t.Fatal("a member was not answered", err)
+	}
+	eventually(t, "a member's session to be counted", func() bool {
+		sent, received := tracker.WireBytes()
+		return min(sent, received) > 40_000
+	})
 }

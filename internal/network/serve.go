@@ -83,13 +83,14 @@ func (h *Host) isFull(caller wire.PeerID, from netip.Addr) bool {
 	h.mu.Lock()
 	full := !h.conns.accepts(from) && h.links[caller] == nil
 	closeIdle := h.closeIdle
+	callerConns := h.conns.bySubnet[SubnetOf(from)]
 	h.mu.Unlock()
-	return full && (closeIdle == nil || !closeIdle(SubnetOf(from)))
+	return full && (closeIdle == nil || !closeIdle(SubnetOf(from), callerConns))
 }
 
 // WhenFull sets the function that the Host calls before it refuses a caller from a subnet. If that closes an idle
 // connection to make room, it returns true, and the caller is accepted.
-func (h *Host) WhenFull(closeIdle func(caller netip.Prefix) bool) {
+func (h *Host) WhenFull(closeIdle func(caller netip.Prefix, callerConns int) bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.closeIdle = closeIdle

@@ -169,7 +169,13 @@ func (t *Tracker) beginManifest(s *session) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s.sendingManifest = time.Since(s.soughtAt) < wire.Lease && len(t.cfg.Metadata.Missing()) > 0
+	s.progressAt = time.Now()
 	return s.sendingManifest
+}
+
+// deliversManifest reports whether a long manifest is arriving from the peer, and has not stalled.
+func (s *session) deliversManifest(now time.Time) bool {
+	return s.sendingManifest && now.Sub(s.progressAt) < wire.Silence
 }
 
 // seekManifests asks for a manifest that the tracker lacks. It asks the seeds that the catalogue names, which should
@@ -188,7 +194,7 @@ func (t *Tracker) seekManifests(now time.Time) {
 	seedDelivers := false
 	for p := range t.index.Seeds() {
 		s := t.sessions[p.ID]
-		seedDelivers = seedDelivers || s.sendingManifest
+		seedDelivers = seedDelivers || s.deliversManifest(now)
 		if !s.owesManifest(now) {
 			ask(s)
 		}
@@ -216,7 +222,7 @@ func (t *Tracker) likelyHolders(now time.Time) (chosen []*session) {
 	// Iterating over a map has no fixed order, so a different peer stands for its subnet each time.
 	for _, s := range t.sessions {
 		switch subnet := s.conn.Subnet(); {
-		case s.sendingManifest:
+		case s.deliversManifest(now):
 			sending[subnet] = true
 		case s.peer.Quiet() || s.owesManifest(now):
 		case s.peer.Role == wire.Donor:

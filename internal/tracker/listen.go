@@ -23,6 +23,7 @@ func (s *session) listen() {
 	r := wire.NewReaderSize(&meteredReader{ctx: s.ctx, r: s.conn, allowance: s.allowance}, bufferBytes)
 	r.Weights = wire.RefuseWeights
 	r.Admit = s.admitFrame
+	r.Progress = s.noteProgress
 	err := s.failure
 	for err == nil {
 		s.out.flushAnswers()

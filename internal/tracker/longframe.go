@@ -48,6 +48,22 @@ func (s *session) admitFrame(h wire.Header) error {
 	return nil
 }
 
+// noteProgress lets a peer that is sending a long frame know that the tracker is alive, since its heartbeats wait behind that
+// frame, and it would otherwise dial again.
+func (s *session) noteProgress(h wire.Header, _ int) error {
+	if h.FieldBytes <= wire.MaxPeerFieldBytes || time.Since(s.progressAt) < wire.Heartbeat/2 {
+		return nil
+	}
+	t := s.tracker
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s.progressAt = time.Now()
+	if s.current {
+		s.out.offer(t.state)
+	}
+	return nil
+}
+
 // endFrame releases whatever admitFrame took, once the frame has been handled or the session has failed.
 func (s *session) endFrame() {
 	if s.hasLongTurn {

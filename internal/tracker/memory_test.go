@@ -65,3 +65,27 @@ func TestNamesThatCallThemselvesSeedsDoNotHideANewManifest(t *testing.T) {
 		t.Errorf("liars were asked %d times before the seed's three manifests came, which took %v", len(asked), time.Since(began))
 	}
 }
+
+func TestAPeerThatIsSendingALongFrameHearsFromTheTracker(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	conn, self := stranger(t, s.Invite.Trackers[0])
+	wire.Write(conn, &wire.Hello{Self: self})
+	conn.Write(append(binary.AppendUvarint([]byte{byte(wire.KindReport)}, 1<<20), 0))
+	go func() {
+		for ctxtime.Sleep(t.Context(), 100*time.Millisecond) {
+			conn.Write([]byte{0})
+		}
+	}()
+	// A tracker's state changes at most three times as it starts.
+	conn.SetReadDeadline(time.Now().Add(time.Minute))
+	for r, states := wire.NewReader(conn), 0; states < 6; {
+		m, err := r.Read()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if m.Kind() == wire.KindState {
+			states++
+		}
+	}
+}

@@ -3,6 +3,7 @@ package tracker
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -31,4 +32,12 @@ func TestRequestsAreNotReadWhileAnswersPileUp(t *testing.T) {
 			t.Error("the next request was not read once the answer had gone")
 		}
 	})
+}
+
+func TestAManifestThatHasStalledDoesNotKeepOthersFromBeingAsked(t *testing.T) {
+	now := time.Now()
+	s := &session{sendingManifest: true, progressAt: now}
+	if !s.deliversManifest(now) || s.deliversManifest(now.Add(wire.Silence)) {
+		t.Error("a manifest does not count as arriving for just as long as bytes come")
+	}
 }

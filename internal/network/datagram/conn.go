@@ -59,6 +59,9 @@ type Conn struct {
 	// pushing means that a tracker has unacknowledged data in flight that answers no request.
 	pushing bool
 
+	// meter, if set, is told the size of each packet that is sent, and of each new and authentic one that arrives.
+	meter func(sentBytes, receivedBytes int)
+
 	parked parking
 	// answering means that the callback of a waiting reader (parked.respond) is running. What it writes is then sent in
 	// the same packet as the acknowledgement.
@@ -158,6 +161,9 @@ func (c *Conn) receive(packet []byte, headerBytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if f, ok := c.open.open(packet, headerBytes); ok {
+		if c.meter != nil && numberOf(packet[:headerBytes]) > c.newest {
+			c.meter(0, len(packet))
+		}
 		c.handle(&f, numberOf(packet[:headerBytes]))
 	}
 }
@@ -244,7 +250,17 @@ func (c *Conn) send(f *frame, now time.Time) {
 	defer p.buffers.Put(buffer)
 	header := binary.BigEndian.AppendUint64(append(buffer[:0], p.prefix...), c.sent)
 	// A packet that cannot be sent is treated as lost, and retransmitted.
-	_, _, _ = p.socket.WriteMsgUDPAddrPort(c.seal.seal(header, f), p.control, p.remote)
+	n, _, _ := p.socket.WriteMsgUDPAddrPort(c.seal.seal(header, f), p.control, p.remote)
+	if c.meter != nil {
+		c.meter(n, 0)
+	}
+}
+
+// SetMeter has the session's packets counted from now on. The function must not block.
+func (c *Conn) SetMeter(meter func(sentBytes, receivedBytes int)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.meter = meter
 }
 
 // awaitsPacket reports whether this end should retransmit if it hears nothing.

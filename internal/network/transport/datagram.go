@@ -67,11 +67,12 @@ func (s *Sockets) acceptSessions(serve func(*Stream)) {
 			return false
 		}
 		if p, err := s.adopt(datagramStream(c, credentials{id: who.Peer, ticket: who.Invite}, leave)); err == nil {
+			p.admit = func() { c.SetMeter(s.meter.udpWith(c.Remote().Addr())) }
 			go serve(p)
 		}
 		return true
 	}
-	sender := newOffloadSender(s.socket, &s.socket.backlog)
+	sender := newOffloadSender(s.socket.udpSocket, &s.socket.backlog)
 	s.loops.Go(func() { sender.run(s.ctx.Done()) })
 	server := datagram.NewServer(sender, s.addr, s.ticketKey, accept)
 	s.datagramServer.Store(server)
@@ -84,20 +85,14 @@ func (s *Sockets) acceptSessions(serve func(*Stream)) {
 
 // takeDatagram reports whether a packet belongs to a session with a tracker, and if so deals with it.
 func (s *Sockets) takeDatagram(packet, control []byte, from netip.AddrPort) bool {
-	server := s.datagramServer.Load()
-	var taken, expected bool
-	if server != nil {
-		taken = server.Receive(packet, control, from)
-		// A tracker has no monthly cap, so it saves itself a second search for each packet's session.
-		expected = taken
-	} else {
-		expected = s.datagramClient.Expects(packet)
-		taken = s.datagramClient.Receive(packet)
+	if server := s.datagramServer.Load(); server != nil {
+		// A tracker's sessions count their own bytes, once their peers have been admitted.
+		return server.Receive(packet, control, from)
 	}
-	if expected {
+	if s.datagramClient.Expects(packet) {
 		s.meter.receivedUDP(len(packet), from.Addr())
 	}
-	return taken
+	return s.datagramClient.Receive(packet)
 }
 
 // datagramStream wraps a datagram session as a Stream. It calls closed when the stream is closed.

@@ -28,8 +28,7 @@ func (s *Sockets) divertHTTP(p *Stream) (gone bool) {
 		p.Conn = c
 		return false
 	}
-	p.Admit()
-	s.onHTTP(webConn{c, sync.OnceFunc(p.Abort)})
+	s.onHTTP(webConn{c, p, sync.OnceFunc(p.Abort)})
 	return true
 }
 
@@ -51,7 +50,19 @@ func (c *replayConn) Read(b []byte) (int, error) {
 // A webConn is an HTTP connection that releases its slot in the Admission when it is closed.
 type webConn struct {
 	net.Conn
-	abort func()
+	stream *Stream
+	abort  func()
+}
+
+// downloadBytes is the size of a write that shows a download. It is more than any refusal, which is all that a stranger gets.
+const downloadBytes = 4 << 10
+
+// Write has the connection's bytes counted as the node's once it carries a download.
+func (c webConn) Write(b []byte) (int, error) {
+	if len(b) >= downloadBytes {
+		c.stream.Admit()
+	}
+	return c.Conn.Write(b)
 }
 
 func (c webConn) Close() error {

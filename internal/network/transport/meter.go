@@ -62,8 +62,8 @@ func (m *connMeter) admit() {
 
 // Admit has an incoming stream's bytes, past and future, counted in WireBytes.
 func (p *Stream) Admit() {
-	if p.meter != nil {
-		p.meter.admit()
+	if p.admit != nil {
+		p.admit()
 	}
 }
 
@@ -73,6 +73,14 @@ func (m *wireMeter) sentUDP(bytes int, to netip.Addr) {
 
 func (m *wireMeter) receivedUDP(bytes int, from netip.Addr) {
 	m.add(&m.received, bytes+packetsFor(bytes)*(ipHeaderBytes(from)+udpHeaderBytes))
+}
+
+// udpWith returns a function that counts datagrams to and from a peer.
+func (m *wireMeter) udpWith(peer netip.Addr) func(sentBytes, receivedBytes int) {
+	return func(sentBytes, receivedBytes int) {
+		m.sentUDP(sentBytes, peer)
+		m.receivedUDP(receivedBytes, peer)
+	}
 }
 
 func (m *wireMeter) sentTCP(bytes int, to netip.Addr) { m.addTCP(&m.sent, &m.received, bytes, to) }

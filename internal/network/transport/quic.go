@@ -154,7 +154,7 @@ func (s *Sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSo
 	}
 	return s.adopt(&Stream{
 		Conn:   quicStream{stream, raw, guard},
-		meter:  guard.meter,
+		admit:  guard.meter.admit,
 		remote: remote.id,
 		ticket: remote.ticket,
 		quic:   &QUICConn{raw: raw, guard: guard, sockets: s},

@@ -27,8 +27,8 @@ type Stream struct {
 	quic   *QUICConn
 	tcp    *net.TCPConn
 	relay  wire.PeerID
-	// meter counts the bytes of a stream over TCP or QUIC. It is nil for any other.
-	meter *connMeter
+	// admit has the stream's bytes counted as the node's. It is nil if they are counted in another way.
+	admit func()
 	from  func() netip.AddrPort
 	// finish half-closes the stream, telling the other end that no more will be sent.
 	finish func() error

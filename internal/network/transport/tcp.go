@@ -82,7 +82,7 @@ func (s *Sockets) tcpStream(c *net.TCPConn, meter *connMeter, closed func()) *St
 	from := addrPortOf(c.RemoteAddr())
 	return &Stream{
 		Conn:   meteredConn{rawTCP(c), meter, from.Addr()},
-		meter:  meter,
+		admit:  meter.admit,
 		tcp:    c,
 		from:   func() netip.AddrPort { return from },
 		finish: c.CloseWrite,

@@ -1,0 +1,15 @@
+# Junk sent to a tracker used up its host's monthly cap
+
+**Fixed.**
+
+**Found by** an outside test of the network's fixes.
+
+**How it showed.** A stranger who had no session sent packets or small web requests to a tracker. They counted against the host's monthly cap.
+
+**Cause.** The meter counted every byte at the tracker's port, before the sender had been let in.
+
+**Fix.** A datagram session counts once it is admitted. A web connection counts once the tracker writes 4 KiB or more to it in one go.
+
+**Cost.** The meter leaves out junk and the smallest web requests, which the host's provider may still count.
+
+**Test.** `TestStrangersTrafficIsNotCountedAtATracker`.
