@@ -133,3 +133,20 @@ func TestWhereNobodyIsTrustedOldSurplusMakesWayForARepair(t *testing.T) {
 	}
 	knownbug.Shows(t, "untrusted-surplus-blocks-repair", err)
 }
+
+func TestALeavingDonorDoesNotWaitForANewDonorThatIsASuspect(t *testing.T) {
+	w := newWorld(t, 1)
+	leaver := w.donors(1, 100, wire.ReachDialable)[0]
+	w.publish(50)
+	w.settle()
+	w.Report(leaver, &wire.Report{Vitals: wire.Vitals{Standing: wire.Leaving}}, w.now)
+	newcomer := w.donors(1, 100, wire.ReachDialable)[0]
+	w.SetProbation(newcomer, true)
+	w.obey(w.plan())
+	for _, suspect := range []bool{false, true} {
+		w.SetSuspect(newcomer, suspect)
+		if needed := placement.Needed(w.Index, leaver); needed == suspect {
+			t.Errorf("when suspect is %v, needed is %v", suspect, needed)
+		}
+	}
+}

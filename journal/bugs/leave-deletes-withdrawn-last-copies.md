@@ -1,6 +1,6 @@
-# `leave` deleted the only copies of a withdrawn model, and did not say so
+# `leave` deletes the only copies of a withdrawn model
 
-**Fixed.**
+**Open.** It no longer does so silently.
 
 **Found by** an outside test of the operator's commands.
 
@@ -10,4 +10,6 @@
 
 **Fix.** `leave` still deletes such a model, by design: the operator has given it up, and donors keep it for a week only while they can spare the room. Refusing would make `leave` fail for a week after every new version. But it now deletes only slices that a saved manifest shows to be retired, under a catalogue that a tracker has confirmed, and it says so, as its help does.
 
-**Test.** `TestLeaveSaysThatItDeletesAWithdrawnModel`.
+**Meanwhile.** An operator should keep a model's file until sure that it will not be published again.
+
+**Test.** `TestLeaveSaysThatItDeletesAWithdrawnModel` covers what it says.
