@@ -1,13 +1,13 @@
-# A seed that was cut off in the middle of a manifest kept others from being asked for it
+# A peer that was cut off in mid-manifest kept a tracker from asking others in its network
 
 **Fixed.**
 
 **Found by** an outside test of the network's fixes.
 
-**How it showed.** A seed's link was cut while it sent a manifest. The download waited for that seed, though others had the manifest.
+**How it showed.** A tracker with an empty disk took 189 s to get a manifest that three donors in the seed's network had.
 
-**Cause.** Nobody else was asked for a manifest that was on its way, however long ago its last bytes had come.
+**Cause.** Nobody else in a network was asked while a manifest was on its way from there, however long ago its last bytes had come.
 
-**Fix.** A manifest that has stalled for 15 s no longer counts as on its way.
+**Fix.** A manifest that has stalled for 15 s no longer counts as on its way. The tracker now has it in 13 s. A stalled sender that is not a seed still keeps its network's turn for long frames until its session ends, so a long manifest from that network must wait.
 
 **Test.** `TestAManifestThatHasStalledDoesNotKeepOthersFromBeingAsked`.

@@ -4,7 +4,7 @@
 
 **Found by** an outside test of the network's fixes.
 
-**How it showed.** A stranger who had no session sent packets or small web requests to a tracker. They counted against the host's monthly cap.
+**How it showed.** A stranger who had no session sent packets or small web requests to a tracker. They counted against the host's monthly cap: 70 MB of junk paused a swarm whose cap was 50 MB.
 
 **Cause.** The meter counted every byte at the tracker's port, before the sender had been let in.
 

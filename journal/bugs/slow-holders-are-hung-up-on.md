@@ -4,7 +4,7 @@
 
 **Found by** an outside test of the network's fixes.
 
-**How it showed.** With many holders on slow uplinks, a node kept only a few of them, and downloaded at a small part of their summed rate.
+**How it showed.** From twelve holders with 160 kbit/s each, a chat got 6 to 7 MB in 100 s, of a possible 24. It now gets 15.6 MB.
 
 **Cause.** [The rule for slow links](7.9-slow-link-many-sources.md) judged by the rate of each source alone. It could not tell a full downlink from many slow uplinks.
 

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-func TestADebtIsRepaidAtTheCapAndNeverOutlastsAChatsPatience(t *testing.T) {
+func TestADebtIsRepaidAtTheCap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var c DownloadCap
 		c.Set(1000)
