@@ -139,6 +139,10 @@ func (m *machine) command(ctx context.Context, program string, args ...string) *
 
 // run runs a verb to its end, and returns its standard output. Its error has what it wrote to standard error.
 func (m *machine) run(ctx context.Context, args ...string) (string, error) {
+	// The operator's commands share a folder with the seed, and an older seed cannot sign what a newer program has written.
+	if m == m.swarm.seed && m.outdated.Load() {
+		return m.runProgram(ctx, m.swarm.older, args...)
+	}
 	return m.runProgram(ctx, m.swarm.kestrel, args...)
 }
 
