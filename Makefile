@@ -16,7 +16,7 @@ FAULTS := 500
 OLDER := 0c5b644
 PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 
-.PHONY: build quick test test-deps fuzz check bench hostile load-test household lint cross docs release clean
+.PHONY: build quick test test-deps known outside fuzz check bench hostile load-test household lint cross docs release clean
 
 build: ## Build kestrel into bin/, and on Linux a kestrel-lab that needs no toolchain for --slow.
 	CGO_ENABLED=0 go build -o bin/ ./cmd/kestrel
@@ -30,6 +30,12 @@ quick: $(GOTESTSUM) ## Run the product's own tests. It needs only Go, and takes 
 # Many packages start whole swarms, so only a few are tested at once.
 test: test-deps $(GOTESTSUM) ## Install what the tests need, and run them with the race detector.
 	$(GO_TEST) -race -count=1 -p 6 -timeout 20m ./...
+
+known: test-deps $(GOTESTSUM) ## Run the scripts that show open bugs, which are expected to fail. Run it as root.
+	$(GO_TEST) -tags outside -count=1 -timeout 20m -run OpenBugs ./test/outside
+
+outside: test-deps $(GOTESTSUM) ## Run every script from outside tests. Run it as root; it takes ten minutes on 16 cores.
+	$(GO_TEST) -tags outside -count=1 -timeout 90m -parallel 8 ./test/outside
 
 fuzz: ## Run every fuzz target for FUZZTIME each. That takes about ten minutes.
 	scripts/fuzz.sh $(FUZZTIME)
