@@ -39,14 +39,16 @@ func TestASettingThatChangesAReplyIsNotIgnored(t *testing.T) {
 	addr, err := loopback.FreeAddr()
 	check(t, err)
 	s := emptySwarm(newMachine(t), addr)
-	s.operator.run("publish", llamatest.Model{Arch: llamatest.Qwen3MoE}.Write(t), "--no-profile", "--name", model)
+	file := llamatest.Model{Arch: llamatest.Qwen3MoE}.Write(t)
+	want := newMachine(t).run("run", "--file", file, "--context", "512", "--threads", "1", "--max-tokens", strconv.Itoa(tokens), prompt)
+	s.operator.run("publish", file, "--no-profile", "--name", model)
 	s.awaitCatalog()
 	m := s.volunteer()
 	m.daemon("serve", "--context", "512", "--threads", "1")
 	m.beginChat("--context", "1024").fail("--context can change a reply")
 	m.env = append(m.env, "KESTREL_CONTEXT=1024")
 	m.beginChat().fail("--context can change a reply")
-	m.beginChat("--context", "512", "--gpu-layers", "-1").succeed()
+	m.beginChat("--context", "512", "--gpu-layers", "-1").wantReply(want)
 }
 
 func TestPauseSaysThatItWasNotHeard(t *testing.T) {

@@ -8,8 +8,8 @@
 
 **Cause.** Whatever came from loopback was taken to come from the owner.
 
-**Fix.** Without a key, a request that removes a model or changes a cap on the disk must come from a socket of the user who runs Kestrel. The check for macOS and Windows has been compiled, but not run.
+**Fix.** Without a key, a request that removes or pulls a model, or changes a limit, must come from a socket of the user who runs Kestrel. The check for macOS and Windows has been compiled, but not run.
 
-**Cost.** Where Kestrel runs as a user of its own, as the packaged unit does, the page needs `--api-key` to change those two caps.
+**Cost.** Where Kestrel runs as a user of its own, as the packaged unit does, the page needs `--api-key` to change a limit.
 
 **Test.** `TestOnlyTheOwnerDeletesWeightsWithoutAKey`

@@ -51,9 +51,9 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// This blocks DNS rebinding: a site that points its own name at loopback counts as same-origin, and only the Host
 		// header reveals it. If there is a key, the site is stopped by not knowing it.
 		refuse(w, http.StatusForbidden, "foreign_host", "this server was reached as %.100q; use localhost instead, or start Kestrel with --api-key", r.Host)
-	case g.key == "" && canDeleteWeights(r) && !fromOwner(r):
-		refuse(w, http.StatusForbidden, "another_user", "only the user who runs this kestrel may delete weights or change a cap on the disk; "+
-			"use `kestrel rm` or `kestrel config` as that user, or start Kestrel with --api-key")
+	case g.key == "" && isOwnersOnly(r) && !fromOwner(r):
+		refuse(w, http.StatusForbidden, "another_user", "only the user who runs this kestrel may delete or pull a model, or change a limit; "+
+			"use the command kestrel as that user, or start Kestrel with --api-key")
 	case !fromAnotherSite(r):
 		g.checkKey(w, r)
 	case g.allowsOrigin(r) && isChatAPI(r.URL.Path):

@@ -7,13 +7,15 @@ import (
 	"path"
 )
 
-// canDeleteWeights reports whether a request removes a model, or changes a cap on the disk.
-func canDeleteWeights(r *http.Request) bool {
+// isOwnersOnly reports whether a request removes or downloads a model, or changes a limit.
+func isOwnersOnly(r *http.Request) bool {
 	switch path.Clean(r.URL.Path) {
-	case "/api/delete":
+	case "/api/delete", "/api/pull":
 		return true
 	case "/ui/limits":
-		return r.FormValue("name") == "cache" || r.FormValue("name") == "disk"
+		return r.Method != http.MethodGet
+	case "/ui/idle":
+		return r.FormValue("goal") != "likely" // The page asks for that much by itself, for any chat.
 	}
 	return false
 }

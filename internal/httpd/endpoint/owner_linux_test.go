@@ -28,6 +28,8 @@ func TestOnlyTheOwnerDeletesWeightsWithoutAKey(t *testing.T) {
 		{owner, "POST /ui/limits?name=cache", "200"},
 		{nobody, "DELETE /api/delete", "403"},
 		{nobody, "POST /ui/limits?name=cache", "403"},
+		{nobody, "POST /ui/limits?name=paused", "403"},
+		{nobody, "POST /api/pull", "403"},
 		{nobody, "POST /api/chat", "200"},
 	} {
 		const script = `exec 3<>"/dev/tcp/$1"; printf '%s HTTP/1.0\r\nHost: localhost\r\n\r\n' "$2" >&3; head -1 <&3`

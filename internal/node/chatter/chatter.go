@@ -72,7 +72,7 @@ type Chatter struct {
 func New(ctx context.Context, cfg Config) *Chatter {
 	c := &Chatter{cfg: cfg, ctx: ctx, disk: disk{cfg.Store, cfg.DataDir, pager.NewRoom(cfg.Store)}}
 	settleExports(cfg.DataDir)
-	c.resolver = resolver{&c.cfg, c.disk, &fingerprints{dir: filepath.Join(cfg.SwarmDir, swarmdir.Replies), private: cfg.Private, log: cfg.Log}}
+	c.resolver = resolver{&c.cfg, c.disk, newFingerprints(filepath.Join(cfg.SwarmDir, swarmdir.Replies), cfg.Private, cfg.Log)}
 	c.fetcher = &fetcher{Exchange: cfg.Exchange, cfg: &c.cfg, disk: c.disk}
 	c.prefetcher = pager.NewPrefetcher(c.fetcher, cfg.Trackers)
 	c.filler = pager.NewFiller(pager.FillerConfig{Exchange: c.fetcher, Prefetcher: c.prefetcher, Store: cfg.Store})
@@ -91,11 +91,16 @@ func (c *Chatter) RunHousekeeping() {
 	}
 	tasks.Go(func() { c.fetcher.recordSpeed(c.ctx) })
 	tasks.Go(func() { c.idle.run(c.ctx) })
+	tasks.Go(func() { c.resolver.fingerprints.keepSaving(c.ctx) })
 	tasks.Wait()
 }
 
 // CloseEngines waits until every chat has returned, and frees the memory of the loaded models. No chat can start afterwards.
-func (c *Chatter) CloseEngines() error { return c.models.close() }
+func (c *Chatter) CloseEngines() error {
+	err := c.models.close()
+	_ = c.resolver.fingerprints.flush() // An earlier failure to save has been logged.
+	return err
+}
 
 // within returns a context that ends when ctx does, or when the node stops.
 func (c *Chatter) within(ctx context.Context) (context.Context, context.CancelFunc) {

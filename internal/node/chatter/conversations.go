@@ -23,7 +23,7 @@ type fingerprint [8]byte
 const (
 	maxOpeningBytes = 64
 	// minTellingBytes is the shortest opening that a made-up example is unlikely to share with a real reply. Shorter ones
-	// are kept only of a reply that was cut off.
+	// are taken back when a reply ends whole.
 	minTellingBytes = 16
 )
 
@@ -120,10 +120,8 @@ func (t *trail) grow(content string) {
 		opening := t.turn.opening(content[:t.next])
 		if t.next < minTellingBytes {
 			t.short = append(t.short, opening)
-			t.prints.hold(t, t.short)
-		} else {
-			t.prints.add(t.version, false, opening)
 		}
+		t.prints.add(t.version, false, opening)
 	}
 }
 
@@ -133,11 +131,12 @@ func (t *trail) end(reply engine.Message, cutOff bool) {
 		return
 	}
 	prints := t.turn.whole(reply)
-	if cutOff {
-		prints = append(prints, t.short...)
+	for _, opening := range t.short {
+		if !cutOff {
+			prints = append(prints, opening.cancellation())
+		}
 	}
 	t.prints.add(t.version, true, prints...)
-	t.prints.hold(t, nil)
 }
 
 // longestOpening returns the longest opening of a reply's content that has a fingerprint.

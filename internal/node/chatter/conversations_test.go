@@ -30,7 +30,12 @@ var errHungUp = errors.New("the client has hung up")
 // answer returns a reply and its version. If stopAfter is positive, the client hangs up after so many pieces.
 func answer(t *testing.T, n *node.Chatter, model string, stopAfter int, messages []engine.Message) (reply, version string) {
 	t.Helper()
-	_, err := n.Chat(t.Context(), model, engine.Request{Messages: messages, MaxTokens: 16}, chatter.Callbacks{
+	// Only a reply to "at length" is long enough to be recognised by itself.
+	tokens := 5
+	if messages[0].Content == "at length" {
+		tokens = 20
+	}
+	_, err := n.Chat(t.Context(), model, engine.Request{Messages: messages, MaxTokens: tokens}, chatter.Callbacks{
 		Version: func(v chatter.Version) { version = v.Ref },
 		Piece: func(p engine.Piece) error {
 			reply += p.Content
@@ -87,6 +92,7 @@ func TestAConversationIsRecognisedAfterAStopAnEditOrARestart(t *testing.T) {
 	first, old := answer(t, n, model, 0, talk("one"))
 	second, _ := answer(t, n, model, 0, talk("one", first, "two"))
 	stopped, _ := answer(t, n, model, 3, talk("stop this"))
+	long, _ := answer(t, n, model, 0, talk("at length"))
 	newest := replaceModel(t, s, n)
 	// Another conversation opens with the same words on the new version.
 	others, _ := answer(t, n, model, 0, talk("one"))
@@ -100,7 +106,7 @@ func TestAConversationIsRecognisedAfterAStopAnEditOrARestart(t *testing.T) {
 		"stopped in transit":  {talk("stop this", strings.Fields(stopped)[0], "go on"), old},
 		"an edited reply":     {talk("one", first, "two", "something else", "go on"), old},
 		"a trimmed history":   {talk("two", second, "go on"), old},
-		"a reworded question": {talk("1", first, "go on"), old},
+		"a reworded question": {talk("reworded", long, "go on"), old},
 		"a new system prompt": {append([]engine.Message{{Role: "system", Content: "It is noon."}}, talk("one", first, "go on")...), old},
 		"the other one":       {talk("one", others, "go on"), newest},
 		"a made-up label":     {talk("one", first[:2], "go on"), newest},

@@ -1,22 +1,29 @@
 package chatter
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
-// maxFingerprints is how many fingerprints each version keeps at least, which is enough for 20,000 replies. A version
+// maxFingerprints is how many fingerprints each version keeps at least, which is enough for 15,000 replies. A version
 // has its own, so chats with a new version never push out those of the one that it replaced.
 const maxFingerprints = 1 << 18
 
-const fingerprintBytes = len(fingerprint{})
+const (
+	fingerprintBytes = len(fingerprint{})
+	saveRetryPause   = 2 * time.Second
+)
 
 // fingerprints remembers which version of a model left each fingerprint. It is safe for concurrent use.
 type fingerprints struct {
@@ -26,139 +33,194 @@ type fingerprints struct {
 	private bool
 	log     *slog.Logger
 
+	// failed wakes keepSaving. It has room for one signal.
+	failed chan struct{}
+
 	mu sync.Mutex
-	// byVersion is nil until it is first needed. Its keys are the VERSION of NAME@VERSION.
+	// byVersion has each version's fingerprints, by the VERSION of NAME@VERSION.
 	byVersion map[string]*versionPrints
-	// held has fingerprints that count only while their replies are under way.
-	held map[*trail][]fingerprint
+	// loaded means that the files have been read. Until then byVersion has only new fingerprints, and no file is written.
+	loaded bool
 }
 
-// hold replaces the fingerprints that count while a reply is under way.
-func (f *fingerprints) hold(t *trail, prints []fingerprint) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.held == nil {
-		f.held = make(map[*trail][]fingerprint)
+func newFingerprints(dir string, private bool, log *slog.Logger) *fingerprints {
+	return &fingerprints{dir: dir, private: private, log: log, failed: make(chan struct{}, 1), byVersion: make(map[string]*versionPrints)}
+}
+
+// cancellation returns the fingerprint that takes p back, once.
+func (p fingerprint) cancellation() fingerprint {
+	for i := range p {
+		p[i] = ^p[i]
 	}
-	f.held[t] = prints
-	if prints == nil {
-		delete(f.held, t)
-	}
+	return p
 }
 
 // versionPrints holds one version's fingerprints.
 type versionPrints struct {
 	ordered []fingerprint
-	has     map[fingerprint]bool
-	// stale means that the version's file must be written afresh, since adding to it would not make it right.
-	stale bool
+	count   map[fingerprint]int32
+	// saved is how many of ordered the version's file has. It is negative if that file must be written afresh.
+	saved int
 }
 
-func newVersionPrints(ordered []fingerprint) *versionPrints {
-	v := &versionPrints{ordered: ordered, has: make(map[fingerprint]bool, len(ordered))}
-	for _, p := range ordered {
-		v.has[p] = true
-	}
+func newVersionPrints(ordered []fingerprint, saved int) *versionPrints {
+	v := &versionPrints{count: make(map[fingerprint]int32, len(ordered)), saved: saved}
+	v.add(ordered)
 	return v
 }
 
-// find returns the versions that left the first of the clues that any version left.
-func (f *fingerprints) find(clues []fingerprint) (versions []string) {
+func (v *versionPrints) add(prints []fingerprint) {
+	v.ordered = append(v.ordered, prints...)
+	for _, p := range prints {
+		if v.count[p.cancellation()] > 0 {
+			v.count[p.cancellation()]--
+		} else {
+			v.count[p]++
+		}
+	}
+}
+
+// find returns the versions that left the first of the clues that any version left. If the files cannot be read, it
+// returns that error beside what it has found without them.
+func (f *fingerprints) find(clues []fingerprint) (versions []string, err error) {
+	if len(clues) == 0 {
+		return nil, nil
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, clue := range clues {
-		for version, prints := range f.all() {
-			if prints.has[clue] {
+	err = f.load()
+	for i := 0; i < len(clues) && len(versions) == 0; i++ {
+		for version, prints := range f.byVersion {
+			if prints.count[clues[i]] > 0 {
 				versions = append(versions, version)
 			}
 		}
-		for t, prints := range f.held {
-			if slices.Contains(prints, clue) {
-				versions = append(versions, t.version)
-			}
-		}
-		if len(versions) > 0 {
-			break
-		}
 	}
 	slices.Sort(versions)
-	return versions
+	return versions, err
 }
 
 // add records that a version left some fingerprints. With sync, they and the earlier ones survive a power cut.
 func (f *fingerprints) add(version string, sync bool, prints ...fingerprint) {
-	if len(prints) == 0 {
-		return
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	v := f.all()[version]
+	v := f.byVersion[version]
 	if v == nil {
-		v = newVersionPrints(nil)
+		v = newVersionPrints(nil, 0)
+		f.byVersion[version] = v
 	}
-	v.ordered = append(v.ordered, prints...)
-	for _, p := range prints {
-		v.has[p] = true
-	}
+	v.add(prints)
 	if len(v.ordered) > maxFingerprints+maxFingerprints/4 {
-		v = newVersionPrints(slices.Clone(v.ordered[len(v.ordered)-maxFingerprints:]))
-		v.stale = true
+		f.byVersion[version] = newVersionPrints(v.ordered[len(v.ordered)-maxFingerprints:], -1)
 	}
-	f.byVersion[version] = v
-	if f.private {
-		return
+	if f.saveAll(sync) != nil {
+		select {
+		case f.failed <- struct{}{}:
+		default:
+		}
 	}
-	err := f.save(version, v, prints, sync)
-	if err != nil && !v.stale {
-		f.log.Warn("cannot record which version of the model gave a reply, so after a restart its conversation may go on with a newer one", "error", err)
-	}
-	v.stale = err != nil
 }
 
-func (f *fingerprints) save(version string, v *versionPrints, added []fingerprint, sync bool) error {
+// keepSaving tries again to save fingerprints that could not be saved, as on a full disk, until ctx ends.
+func (f *fingerprints) keepSaving(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.failed:
+		}
+		err := f.flush()
+		if err != nil {
+			f.log.Warn("cannot yet record which version of the model gave a reply", "error", err)
+		}
+		for err != nil && ctxtime.Sleep(ctx, saveRetryPause) {
+			err = f.flush()
+		}
+	}
+}
+
+func (f *fingerprints) flush() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.saveAll(true)
+}
+
+// saveAll writes what the files lack. The caller must hold f.mu.
+func (f *fingerprints) saveAll(sync bool) error {
+	if f.private || len(f.byVersion) == 0 {
+		return nil
+	}
+	err := f.load()
+	if err != nil {
+		return err
+	}
+	for version, v := range f.byVersion {
+		if v.saved == len(v.ordered) {
+			continue
+		}
+		failure := f.save(version, v, sync)
+		v.saved = len(v.ordered)
+		if failure != nil {
+			v.saved = -1
+		}
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+func (f *fingerprints) save(version string, v *versionPrints, sync bool) error {
 	if err := os.MkdirAll(f.dir, 0o700); err != nil {
 		return err
 	}
 	path := filepath.Join(f.dir, version)
-	if v.stale {
+	if v.saved < 0 {
 		return durable.WriteFile(path, encodePrints(v.ordered), 0o600)
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(encodePrints(added))
+	_, err = file.Write(encodePrints(v.ordered[v.saved:]))
 	if err == nil && sync {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
 }
 
-// all returns every version's fingerprints, and reads them from the disk the first time. The caller must hold f.mu.
-func (f *fingerprints) all() map[string]*versionPrints {
-	if f.byVersion != nil {
-		return f.byVersion
+// load reads every version's file, unless that has been done. The caller must hold f.mu.
+func (f *fingerprints) load() error {
+	if f.loaded {
+		return nil
 	}
-	f.byVersion = make(map[string]*versionPrints)
-	entries, failed := os.ReadDir(f.dir)
+	entries, err := os.ReadDir(f.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	read := make(map[string]*versionPrints)
 	for _, entry := range entries {
 		if filepath.Ext(entry.Name()) == durable.TempSuffix {
 			continue
 		}
 		raw, err := os.ReadFile(filepath.Join(f.dir, entry.Name()))
-		failed = errors.Join(failed, err)
+		if err != nil {
+			return err
+		}
 		var ordered []fingerprint
 		for ; len(raw) >= fingerprintBytes; raw = raw[fingerprintBytes:] {
 			ordered = append(ordered, fingerprint(raw))
 		}
-		v := newVersionPrints(ordered)
-		v.stale = err == nil && len(raw) > 0 // A crash has left part of a fingerprint at the end.
-		f.byVersion[entry.Name()] = v
+		v := newVersionPrints(ordered, len(ordered))
+		if len(raw) > 0 {
+			v.saved = -1 // A crash has left part of a fingerprint at the end.
+		}
+		if added := f.byVersion[entry.Name()]; added != nil {
+			v.add(added.ordered)
+		}
+		read[entry.Name()] = v
 	}
-	if failed != nil && !errors.Is(failed, fs.ErrNotExist) {
-		f.log.Warn("cannot read which versions of models gave earlier replies, so their conversations may go on with newer ones", "error", failed)
-	}
-	return f.byVersion
+	maps.Copy(f.byVersion, read)
+	f.loaded = true
+	return nil
 }
 
 func encodePrints(prints []fingerprint) (raw []byte) {

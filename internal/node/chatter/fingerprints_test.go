@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
@@ -18,7 +20,7 @@ func TestConversationsThatOpenAlikeKeepTheirOwnVersions(t *testing.T) {
 			{Role: "assistant", Calls: []engine.Call{{Name: "weather", Arguments: arguments}}},
 		}
 	}
-	f := &fingerprints{private: true}
+	f := newFingerprints(t.TempDir(), true, nil)
 	byVersion := map[string][]engine.Message{
 		"1": conversation("Help Alice.", `{"city":"Oslo"}`),
 		"2": conversation("Help Alice.", `{"city":"Lima"}`),
@@ -30,7 +32,7 @@ func TestConversationsThatOpenAlikeKeepTheirOwnVersions(t *testing.T) {
 	}
 	byVersion["2"][2].Calls[0].Arguments = `{ "city": "Lima" }`
 	for version, messages := range byVersion {
-		if got := f.find(clues("m", messages)); !slices.Equal(got, []string{version}) {
+		if got, _ := f.find(clues("m", messages)); !slices.Equal(got, []string{version}) {
 			t.Errorf("the conversation with version %s was taken for one with %q", version, got)
 		}
 	}
@@ -38,7 +40,7 @@ func TestConversationsThatOpenAlikeKeepTheirOwnVersions(t *testing.T) {
 
 func TestFingerprintsOutliveOtherVersionsChatsAndATornWrite(t *testing.T) {
 	dir := t.TempDir()
-	open := func() *fingerprints { return &fingerprints{dir: dir, log: slog.New(slog.DiscardHandler)} }
+	open := func() *fingerprints { return newFingerprints(dir, false, slog.New(slog.DiscardHandler)) }
 	before := hashOf("before")
 	after := hashOf("after")
 	if err := os.WriteFile(filepath.Join(dir, "old"), append(before[:], 1, 2, 3), 0o600); err != nil {
@@ -48,11 +50,53 @@ func TestFingerprintsOutliveOtherVersionsChatsAndATornWrite(t *testing.T) {
 	f.add("old", true, after)
 	f.add("new", true, make([]fingerprint, 2*maxFingerprints)...)
 	for _, p := range []fingerprint{before, after} {
-		if got := open().find([]fingerprint{p}); !slices.Equal(got, []string{"old"}) {
+		if got, _ := open().find([]fingerprint{p}); !slices.Equal(got, []string{"old"}) {
 			t.Errorf("found %q", got)
 		}
 	}
 	if info, err := os.Stat(filepath.Join(dir, "new")); err != nil || info.Size() > int64(maxFingerprints*fingerprintBytes) {
 		t.Errorf("the file has grown without a bound: %v, %v", info, err)
 	}
+}
+
+func TestAShortOpeningOutlivesAKillButNotAWholeReply(t *testing.T) {
+	dir := t.TempDir()
+	asked := []engine.Message{{Role: "user", Content: "Is it so?"}}
+	next := append(slices.Clone(asked), engine.Message{Role: "assistant", Content: "Yes"}, engine.Message{Role: "user", Content: "Why?"})
+	trail := newFingerprints(dir, false, nil).newTrail("m", "old", asked)
+	trail.grow("Yes")
+	if got, _ := newFingerprints(dir, false, nil).find(clues("m", next)); len(got) != 1 {
+		t.Errorf("after a kill, found %q", got)
+	}
+	trail.end(engine.Message{Role: "assistant", Content: "Yes, but not always."}, false)
+	if got, _ := newFingerprints(dir, false, nil).find(clues("m", next)); len(got) != 0 {
+		t.Errorf("after a whole reply, found %q", got)
+	}
+}
+
+func TestFingerprintsAreNeitherLostNorForgottenWhileTheirFolderFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		open := func() *fingerprints { return newFingerprints(dir, false, slog.New(slog.DiscardHandler)) }
+		open().add("old", true, hashOf("before"))
+		// A folder among the files cannot be read as one.
+		obstacle := filepath.Join(dir, "obstacle")
+		if err := os.Mkdir(obstacle, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		f := open()
+		go f.keepSaving(t.Context())
+		f.add("old", true, hashOf("meanwhile"))
+		if _, err := f.find([]fingerprint{hashOf("before")}); err == nil {
+			t.Error("what could not be read was taken to be absent")
+		}
+		synctest.Wait()
+		os.Remove(obstacle)
+		time.Sleep(time.Minute)
+		for _, name := range []string{"before", "meanwhile"} {
+			if got, err := open().find([]fingerprint{hashOf(name)}); len(got) != 1 {
+				t.Errorf("%s: found %q (%v)", name, got, err)
+			}
+		}
+	})
 }

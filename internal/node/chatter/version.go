@@ -39,7 +39,11 @@ func (r resolver) resume(asked string, messages []engine.Message) (model string,
 	}
 	used := []string{told}
 	if !isTold {
-		used = r.fingerprints.find(clues(model, messages))
+		var err error
+		used, err = r.fingerprints.find(clues(model, messages))
+		if couldChangeVersion := len(used) == 0 && len(r.versions(model)) > 1; err != nil && couldChangeVersion {
+			return "", nil, fmt.Errorf("cannot tell which version of the model this conversation has used, so name one as NAME@VERSION: %w", err)
+		}
 	}
 	r.copySiblingManifest(model)
 	// If several versions have given these very replies, the newest goes on.

@@ -1,0 +1,15 @@
+# The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU
+
+**Open.**
+
+**Found by** a reading of [the journal](../gpu-speed.md).
+
+**How it showed.** Nothing has failed. Saved conversations have never run on a real GPU either.
+
+**Cause.** No GPU could be had.
+
+**Fix.** None is known to be needed. The same tests pass on Vulkan's software device.
+
+**Meanwhile.** Run that test on your GPU, or give `--gpu-layers 0`.
+
+**Test.** `go test -run GPU ./internal/engine/llama`, on a machine with a GPU.
