@@ -166,3 +166,334 @@ It has been replaced, but what these pages found about swarms still holds.
 - [following-the-front](archive/following-the-front.md): Why the chats behind the first were late.
 - [lending](archive/lending.md): Putting idle chatters' uplinks to use.
 - [tapping-idle-donors](archive/tapping-idle-donors.md): Why an ordinary day was slower than a flash crowd.
+
+## Bugs
+
+Each bug has a page that says who found it, how it showed, what caused it, how it was fixed and which test shows it.
+Those with numbers were known at 0c4d4d6, and the others were found while those were being fixed.
+
+### Open
+
+- [9.2-unexplained-late-repairs](bugs/9.2-unexplained-late-repairs.md): Some repairs on older code were late or never ended, and were not explained.
+- [9.3-rotten-copy-counts-until-read](bugs/9.3-rotten-copy-counts-until-read.md): A donor's rotten or deleted copy counts until it is read.
+- [9.4-crowd-delays-first-copies](bugs/9.4-crowd-delays-first-copies.md): Under a crowd, half of a new model had no donor copy after 400 s.
+- [9.5-enrolled-liar-is-one-false-copy](bugs/9.5-enrolled-liar-is-one-false-copy.md): An enrolled donor that lies is one false copy.
+- [9.10-chats-fail-when-short-of-cpu](bugs/9.10-chats-fail-when-short-of-cpu.md): On a machine that is far short of CPU, a chat can fail although a holder is in reach.
+- [9.11-overloaded-tracker](bugs/9.11-overloaded-tracker.md): An overloaded tracker drops a few peers, and counts dead donors for three minutes.
+- [9.12-rare-slice-with-no-tracker-or-seed](bugs/9.12-rare-slice-with-no-tracker-or-seed.md): With neither a tracker nor a seed, a chat can miss a rare slice whose holder is alive.
+- [9.14-gpu-guard-not-run-again](bugs/9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
+- [9.16-run-waits-on-a-silent-pipe](bugs/9.16-run-waits-on-a-silent-pipe.md): `kestrel run MODEL PROMPT` waits for ever if its standard input is an open pipe that nobody writes to.
+- [9.17-dials-at-third-parties](bugs/9.17-dials-at-third-parties.md): A member can aim a few QUIC handshakes at a third party's IPv6 address, and a lying downloader can fill a router's buffer.
+- [9.18-housemate-behind-a-shallow-buffer](bugs/9.18-housemate-behind-a-shallow-buffer.md): Behind a router with a shallow buffer, a housemate's upload gets less of the link than it should.
+- [9.23-unsafe-defaults](bugs/9.23-unsafe-defaults.md): Some of an operator's defaults trust more than they should.
+- [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
+- [9.24-software-vulkan-crashes](bugs/9.24-software-vulkan-crashes.md): llama.cpp crashes on the software device of Mesa 22's Vulkan driver.
+- [10.8-the-storm-lacks-some-faults](bugs/10.8-the-storm-lacks-some-faults.md): The storm does not yet have several kinds of fault that outside tests have used to find bugs.
+- [leave-deletes-withdrawn-last-copies](bugs/leave-deletes-withdrawn-last-copies.md): `leave` deletes the only copies of a withdrawn model.
+- [other-user-evicts-by-pull](bugs/other-user-evicts-by-pull.md): Without a key, another user of the machine can evict the owner's weights by chatting with another model.
+- [own-traffic-counts-twice](bugs/own-traffic-counts-twice.md): A sharer's own chats count twice against `monthly-cap`.
+- [short-stop-changes-version](bugs/short-stop-changes-version.md): If a client keeps under 16 bytes of a first reply that the node had finished, its conversation counts as new.
+- [strict-tool-fails-valid-call](bugs/strict-tool-fails-valid-call.md): A strict tool's call fails when a letter such as `ë` meets `\w` in a pattern from pydantic.
+- [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
+- [very-slow-holders-deliver-nothing](bugs/very-slow-holders-deliver-nothing.md): A chat gets nothing from holders whose uplinks are very slow, or have just become slow.
+
+### Fixed
+
+- [1.1-leave-after-another-swarm](bugs/1.1-leave-after-another-swarm.md): After a chat in another swarm, `leave` deleted the first swarm's last copies.
+- [1.2-seed-vouches-for-a-deleted-file](bugs/1.2-seed-vouches-for-a-deleted-file.md): A seed whose file was deleted went on vouching for it, so donors deleted the last copies.
+- [1.3-proofs-from-deleted-files](bugs/1.3-proofs-from-deleted-files.md): A donor proved deleted slices from files that it still had open.
+- [1.4-two-donors-shed-the-last-two-copies](bugs/1.4-two-donors-shed-the-last-two-copies.md): Two donors that lowered their caps seconds apart deleted both of the last two copies.
+- [1.5-witness-with-rotten-files](bugs/1.5-witness-with-rotten-files.md): Lowering `disk` deleted the last sound copies of slices that had rotted on the witness.
+- [1.6-leave-deletes-unreadable-copies](bugs/1.6-leave-deletes-unreadable-copies.md): `leave` deleted last copies that it was not allowed to read.
+- [1.7-tracker-counts-deleted-copies](bugs/1.7-tracker-counts-deleted-copies.md): A tracker that slept through a model's replacement and return counted deleted copies, and then suspected every donor for good.
+- [1.8-strangers-have-copies-evicted](bugs/1.8-strangers-have-copies-evicted.md): Where nobody was enrolled, strangers with no disk had real copies deleted.
+- [1.9-restart-sheds-live-copies-first](bugs/1.9-restart-sheds-live-copies-first.md): A donor that started with a lower cap deleted a live model's copies, and kept a withdrawn one's.
+- [1.10-withdrawn-model-displaced-by-surplus](bugs/1.10-withdrawn-model-displaced-by-surplus.md): A withdrawn model's last copies were deleted to make a fifth copy of another.
+- [1.11-paused-tracker-counts-dead-donors](bugs/1.11-paused-tracker-counts-dead-donors.md): After a pause, a tracker counted dead donors, and `status` said "ready to announce".
+- [1.12-status-shows-another-swarm](bugs/1.12-status-shows-another-swarm.md): `kestrel status` told an operator of another swarm's copies.
+- [1.13-any-change-clears-damage-alarm](bugs/1.13-any-change-clears-damage-alarm.md): Any change of the catalogue made the seed forget the damage that it had found.
+- [2.1-small-cache-wipes](bugs/2.1-small-cache-wipes.md): A cache that was refused as too small deleted every cached weight.
+- [2.2-unplugged-import-forgotten](bugs/2.2-unplugged-import-forgotten.md): One command while an imported model's drive was unplugged lost a retired model for good.
+- [2.3-pull-trusts-names](bugs/2.3-pull-trusts-names.md): `pull --all` and `import --copy` reported 100% of an empty or damaged store.
+- [2.4-import-not-kept](bugs/2.4-import-not-kept.md): `import` recorded nothing for slices that were in the cache.
+- [2.5-older-import-erases-newer](bugs/2.5-older-import-erases-newer.md): A start with an old import's file present erased a newer import of the same model.
+- [2.6-export-rm-import-retired](bugs/2.6-export-rm-import-retired.md): Exporting, removing and importing a retired model destroyed it.
+- [2.7-export-evicts-and-fails](bugs/2.7-export-evicts-and-fails.md): `export` ignored the headroom, evicted every other model, and then failed.
+- [2.8-import-copy-skips-room-check](bugs/2.8-import-copy-skips-room-check.md): `import --copy` of a model that was imported in place skipped the check for room.
+- [2.9-background-pulls-evict](bugs/2.9-background-pulls-evict.md): Two background pulls that did not fit together evicted an earlier model.
+- [2.10-prune-deletes-other-swarm](bugs/2.10-prune-deletes-other-swarm.md): `rm --withdrawn` deleted another swarm's models if that swarm's catalogue was damaged.
+- [2.11-damaged-catalogue-loses-old-version](bugs/2.11-damaged-catalogue-loses-old-version.md): Fetching a damaged catalogue again deleted the manifest of a model that had been retired meanwhile.
+- [2.12-pull-manifest-unsaved](bugs/2.12-pull-manifest-unsaved.md): On a disk that had been full, `pull --all` succeeded without saving the manifest.
+- [2.13-second-upgrade-hides-library](bugs/2.13-second-upgrade-hides-library.md): Upgrading again after going back hid every model that a volunteer had got in between.
+- [2.14-stale-invite-displaces](bugs/2.14-stale-invite-displaces.md): `kestrel join` with a revoked invite overwrote the named invite that worked.
+- [2.15-two-tabs-lose-a-reply](bugs/2.15-two-tabs-lose-a-reply.md): With one conversation open in two tabs, a saved reply was overwritten with nothing.
+- [2.16-turn-not-kept](bugs/2.16-turn-not-kept.md): A turn that worked and fitted the cache was not kept for offline use.
+- [2.17-prefetch-evicts-the-turn](bugs/2.17-prefetch-evicts-the-turn.md): A turn lost slices to its own prefetching.
+- [2.18-silent-rot-fails-offline](bugs/2.18-silent-rot-fails-offline.md): Silent rot under a loaded model failed the offline repeat of a large turn.
+- [2.19-donated-model-not-offline](bugs/2.19-donated-model-not-offline.md): A model that the machine held as a donor ran offline only while `donate` was running.
+- [2.20-config-loses-settings](bugs/2.20-config-loses-settings.md): Commands that changed settings at the same moment overwrote each other.
+- [2.21-import-odd-path](bugs/2.21-import-odd-path.md): An import from a path that was not UTF-8 was forgotten.
+- [2.22-closed-tab-loses-reply](bugs/2.22-closed-tab-loses-reply.md): A page that was opened again never picked up the reply that had gone on without it.
+- [2.23-retry-loses-reply](bugs/2.23-retry-loses-reply.md): A Retry that failed left no reply at all.
+- [3.1-init-overwrites-root-key](bugs/3.1-init-overwrites-root-key.md): With the catalogue missing, `share` and `init` wrote over the root key.
+- [3.2-restored-host-forks-silently](bugs/3.2-restored-host-forks-silently.md): A restored host split the swarm between two catalogues of one version, and nothing said so.
+- [3.3-early-change-undoes-a-ban](bugs/3.3-early-change-undoes-a-ban.md): Changes signed in a restored folder undid newer ones.
+- [3.4-stolen-rotation-restores-old-trackers](bugs/3.4-stolen-rotation-restores-old-trackers.md): `rotate-key --stolen` in a restored folder sent the swarm to a tracker that had been removed.
+- [3.5-concurrent-trackers-lose-a-change](bugs/3.5-concurrent-trackers-lose-a-change.md): Two `kestrel trackers` commands at once both succeeded, and one undid the other.
+- [3.6-file-changed-during-sample-chats](bugs/3.6-file-changed-during-sample-chats.md): A file that was replaced during the sample chats was signed all the same.
+- [3.7-mixture-is-signed](bugs/3.7-mixture-is-signed.md): `publish` signed a mixture of two files when one was written over the other and the time was kept.
+- [3.8-stolen-seed-key-stays-admitted](bugs/3.8-stolen-seed-key-stays-admitted.md): Whoever had ever had a seed's key was in the swarm for good.
+- [3.9-restored-folder-cannot-revoke](bugs/3.9-restored-folder-cannot-revoke.md): After a restore, an invite that was made since the backup could never be revoked.
+- [3.10-donor-hears-chatter-does-not](bugs/3.10-donor-hears-chatter-does-not.md): A machine's chatter did not know what its donor had heard.
+- [3.11-theft-misses-earlier-keys](bugs/3.11-theft-misses-earlier-keys.md): `rotate-key --stolen` did not disown what an earlier key had signed.
+- [3.12-damaged-catalogue-forgets-theft](bugs/3.12-damaged-catalogue-forgets-theft.md): One rotten byte in a saved catalogue made a thief's model answer to its bare name again.
+- [3.13-failed-publish-moves-the-seed](bugs/3.13-failed-publish-moves-the-seed.md): A `publish` that failed had already pointed the live model at another file.
+- [3.14-publish-beside-withdraw](bugs/3.14-publish-beside-withdraw.md): `publish` beside a `withdraw` listed a model without its chunks' hashes.
+- [3.15-path-not-utf8](bugs/3.15-path-not-utf8.md): `publish` of a path that is not UTF-8 recorded another path.
+- [3.16-share-before-router](bugs/3.16-share-before-router.md): `share` signed its LAN address over the public one when it started before the router.
+- [3.17-refused-start-has-signed](bugs/3.17-refused-start-has-signed.md): `share` and `seed --advertise` signed a new address, and then refused to run.
+- [3.18-withdraw-forgets-description](bugs/3.18-withdraw-forgets-description.md): `withdraw` and then `publish` lost what `describe` had set.
+- [3.19-seed-list-fills-up](bugs/3.19-seed-list-fills-up.md): Each key that a seed lost left a dead id in the catalogue.
+- [3.20-restore-without-empty-folder](bugs/3.20-restore-without-empty-folder.md): A restored `operator/` without its empty `models/` could publish nothing.
+- [3.21-republishing-changes-the-model](bugs/3.21-republishing-changes-the-model.md): Publishing again a real model that 55b2be3 had published made a new version.
+- [3.22-edited-files-record](bugs/3.22-edited-files-record.md): A running seed did not notice that `models/HASH.files` named a good copy.
+- [4.1-another-swarm-answers](bugs/4.1-another-swarm-answers.md): While `serve --join B` ran, commands meant for swarm A silently acted on B.
+- [4.2-stopped-reply-changes-version](bugs/4.2-stopped-reply-changes-version.md): After a stopped reply, a conversation went on with other weights.
+- [4.3-same-opening-changes-version](bugs/4.3-same-opening-changes-version.md): A conversation moved to other weights when another opened alike.
+- [4.4-restart-changes-version](bugs/4.4-restart-changes-version.md): After `serve` restarted, a conversation went on with new weights.
+- [4.5-paused-node-falls-back](bugs/4.5-paused-node-falls-back.md): On a paused node, a request that the newest version refused was answered by a replaced one.
+- [4.6-forged-link-freezes](bugs/4.6-forged-link-freezes.md): One forged link made a machine ignore every later catalogue.
+- [4.7-temperature-0-not-greedy](bugs/4.7-temperature-0-not-greedy.md): At temperature 0 the API applied a repeat penalty from the model's file.
+- [4.8-broken-model-answers](bugs/4.8-broken-model-answers.md): The swarm answered with a model that llama.cpp's own loader refuses.
+- [4.9-run-hides-cut-off-reply](bugs/4.9-run-hides-cut-off-reply.md): A reply that filled the context ended in mid-sentence with exit status 0.
+- [4.10-stop-sends-no-error](bugs/4.10-stop-sends-no-error.md): When `serve` stopped, half a streamed reply passed for a whole one behind nginx.
+- [4.11-failure-looks-complete](bugs/4.11-failure-looks-complete.md): Behind nginx, an unstreamed chat that failed after 90 s was a well-formed 200.
+- [4.12-typed-marks-are-lost](bugs/4.12-typed-marks-are-lost.md): Typed Hindi, Thai or Persian reached the model with its marks torn off.
+- [4.13-page-drops-text-after-tag](bugs/4.13-page-drops-text-after-tag.md): Once a reply had named a tag such as `<code>`, the page hid later text.
+- [4.14-page-hides-retired-version](bugs/4.14-page-hides-retired-version.md): The chat page did not say that a reply came from a replaced version.
+- [4.15-export-old-version-silently](bugs/4.15-export-old-version-silently.md): `export` wrote a replaced version without saying so.
+- [4.16-date-changes-the-reply](bugs/4.16-date-changes-the-reply.md): The same request got another reply on another day.
+- [4.17-run-ignores-context](bugs/4.17-run-ignores-context.md): Under `serve`, `run --context N` gave another reply than the full file with the same flag.
+- [5.1-required-call-quotes-strings](bugs/5.1-required-call-quotes-strings.md): In a required call, an optional string arrived with a second pair of quotes.
+- [5.2-call-or-text-dropped](bugs/5.2-call-or-text-dropped.md): An unreadable call, and text after a call, vanished if the reply had one readable call.
+- [5.3-strings-become-numbers](bugs/5.3-strings-become-numbers.md): A string argument became a number or null when its type was behind a reference.
+- [5.4-later-system-message](bugs/5.4-later-system-message.md): A system message in the middle of a conversation never reached some models.
+- [5.5-tool-results-mispaired](bugs/5.5-tool-results-mispaired.md): Tool results were paired with calls by position.
+- [5.6-grammar-cuts-values](bugs/5.6-grammar-cuts-values.md): A schema's grammar cut valid values short.
+- [5.7-required-call-ignores-schema](bugs/5.7-required-call-ignores-schema.md): A required call ignored most of its schema in families that write arguments between tags.
+- [5.8-schema-keywords-ignored](bugs/5.8-schema-keywords-ignored.md): Several keywords of JSON Schema were neither enforced nor refused.
+- [5.9-strict-tools-ignored](bugs/5.9-strict-tools-ignored.md): A tool's `strict` was accepted and ignored.
+- [5.10-call-of-unoffered-tool](bugs/5.10-call-of-unoffered-tool.md): The client got a call of a tool that it had not offered.
+- [5.11-content-broken-at-mark](bugs/5.11-content-broken-at-mark.md): Text that only looked like the opening of a call was changed.
+- [5.12-markup-reaches-content](bugs/5.12-markup-reaches-content.md): An unreadable call, and an unknown family's reasoning, reached the client as content.
+- [5.13-oneof-is-anyof](bugs/5.13-oneof-is-anyof.md): A reply could match two alternatives of `oneOf`.
+- [5.14-parameter-named-items](bugs/5.14-parameter-named-items.md): A tool with a parameter named `items` could not be used.
+- [6.1-long-certificates](bugs/6.1-long-certificates.md): Any stranger could run a node out of memory with long TLS certificates.
+- [6.2-no-invite-needed](bugs/6.2-no-invite-needed.md): Somebody who only found the port of `kestrel share` could rebuild its link.
+- [6.3-tiny-quic-frames](bugs/6.3-tiny-quic-frames.md): One-byte QUIC frames cost a node 200 times their window.
+- [6.4-unread-chunks](bugs/6.4-unread-chunks.md): A member who asked for chunks and read nothing held 3 MB of the seed's memory with each connection.
+- [6.5-unread-answers](bugs/6.5-unread-answers.md): A member who read no answers held 45 MB of a tracker's memory with each connection.
+- [6.6-long-frames](bugs/6.6-long-frames.md): A connection to a tracker could hold an unfinished message of 16 MiB.
+- [6.7-retired-connection-ids](bugs/6.7-retired-connection-ids.md): Retired QUIC connection ids held megabytes of the seed's memory for each connection.
+- [6.8-private-slices-advertised](bugs/6.8-private-slices-advertised.md): Slices that a private chat fetched again were advertised at the next start.
+- [6.9-history-while-private](bugs/6.9-history-while-private.md): A private machine wrote what was typed into `history`.
+- [6.10-false-seeds](bugs/6.10-false-seeds.md): Idle names that called themselves seeds kept a tracker from getting a new manifest.
+- [6.11-same-hash-other-size](bugs/6.11-same-hash-other-size.md): A manifest that listed a real slice's hash with another size made its holders panic at an audit.
+- [6.12-ui-reply-crashes-serve](bugs/6.12-ui-reply-crashes-serve.md): One request to `/ui/replies` made `serve` exit with a panic.
+- [6.13-item-references](bugs/6.13-item-references.md): Two requests to `/v1/responses` made `serve` run out of memory.
+- [6.14-web-source-reaches-lan](bugs/6.14-web-source-reaches-lan.md): An operator could have volunteers send requests into their own networks, by naming a tracker on loopback.
+- [6.15-junk-uses-the-monthly-cap](bugs/6.15-junk-uses-the-monthly-cap.md): Junk from a stranger used up a volunteer's monthly cap.
+- [6.16-zones-aim-dials](bugs/6.16-zones-aim-dials.md): A member could aim a volunteer's dials at the volunteer's own IPv6 network.
+- [7.1-manifest-thrown-away](bugs/7.1-manifest-thrown-away.md): A manifest that took over 15 s to arrive was thrown away and asked for again.
+- [7.2-full-disks-report-free-room](bugs/7.2-full-disks-report-free-room.md): Donors whose real disks were full reported their caps as free room.
+- [7.3-new-model-blocks-repair](bugs/7.3-new-model-blocks-repair.md): While a large new model trickled from the seed, no other model was repaired.
+- [7.4-dead-web-server-starves-other-models](bugs/7.4-dead-web-server-starves-other-models.md): One model's dead web server stopped other models from getting copies, and new donors from passing probation.
+- [7.5-hopeless-orders-bar-donors](bugs/7.5-hopeless-orders-bar-donors.md): Orders for slices that nobody could supply barred their donors from all other repair.
+- [7.6-slow-or-dead-name-server](bugs/7.6-slow-or-dead-name-server.md): When the tracker's name resolved slowly or not at all, donors behind NAT failed every audit.
+- [7.7-seed-known-by-loopback](bugs/7.7-seed-known-by-loopback.md): A server that resolved its own name to 127.0.1.1 announced its seed at a loopback address.
+- [7.8-tracker-cut-from-the-holders](bugs/7.8-tracker-cut-from-the-holders.md): While a tracker answered but had lost the holders, a chat failed without trying the seed.
+- [7.9-slow-link-many-sources](bugs/7.9-slow-link-many-sources.md): On a slow link a chat asked many holders at once, and failed while its link was full.
+- [7.10-idle-neighbours-fill-donors](bugs/7.10-idle-neighbours-fill-donors.md): Twenty idle chatters of one network kept everybody else there from every donor.
+- [7.11-silent-tcp-session](bugs/7.11-silent-tcp-session.md): A silent session with a tracker over TCP was never dialled again.
+- [7.12-failed-punch-remembered](bugs/7.12-failed-punch-remembered.md): Four seconds of packet loss cut a chatter off from donors for half an hour.
+- [7.13-seed-backoff-outlasts-patience](bugs/7.13-seed-backoff-outlasts-patience.md): With the tracker down, the wait before redialling the seed outlasted a chat.
+- [7.14-ipv6-only](bugs/7.14-ipv6-only.md): A firewalled node with only one IPv6 address never dialled IPv6.
+- [7.15-web-redirect-sticks](bugs/7.15-web-redirect-sticks.md): One redirect to a maintenance page cut a running node off from a web server until a restart.
+- [7.16-suspended-run-blocks-the-model](bugs/7.16-suspended-run-blocks-the-model.md): A suspended `kestrel run` blocked every other chat with its model.
+- [7.17-two-models-crowd-the-cache](bugs/7.17-two-models-crowd-the-cache.md): Two chats with two models stalled, and failed with `no room on this disk`.
+- [7.18-lowered-cache-fails-loaded-model](bugs/7.18-lowered-cache-fails-loaded-model.md): After the cache was lowered, a loaded model's chats failed.
+- [7.19-stalled-pass-hangs](bugs/7.19-stalled-pass-hangs.md): A chat had neither a reply nor an error when llama.cpp stopped inside a pass.
+- [7.20-sound-model-refused](bugs/7.20-sound-model-refused.md): Laguna M.1, and DeepSeek V4 with its block for multi-token prediction, could not be loaded by any chatter.
+- [7.21-deleted-part-file-fails-chat](bugs/7.21-deleted-part-file-fails-chat.md): A slice whose file was deleted before its sync failed the chat.
+- [7.22-stopped-while-waiting-for-a-manifest](bugs/7.22-stopped-while-waiting-for-a-manifest.md): A first chat that was stopped for a minute failed the moment that it woke.
+- [7.23-listed-version-unknown](bugs/7.23-listed-version-unknown.md): `MODEL@VERSION` from `kestrel list` was unknown until the bare name had been used.
+- [7.24-pull-needs-a-tracker](bugs/7.24-pull-needs-a-tracker.md): With the host down, `pull` failed for want of the popularity counts.
+- [7.25-export-beside-chat-no-room](bugs/7.25-export-beside-chat-no-room.md): `export` through a small cache failed if a chat was going on.
+- [7.26-web-under-cap](bugs/7.26-web-under-cap.md): With only a web server, a cap of 2 Mbit/s failed every chat.
+- [7.27-low-download-cap](bugs/7.27-low-download-cap.md): Under a very low download cap, chats failed beside a healthy seed.
+- [7.28-web-connection-limit](bugs/7.28-web-connection-limit.md): A web server that limits connections starved a node.
+- [7.29-web-short-ranges](bugs/7.29-web-short-ranges.md): A web server that answers a range with a shorter one could not feed a chat.
+- [7.30-removed-folder-never-refills](bugs/7.30-removed-folder-never-refills.md): A donor whose `slices` folder was removed never stored a slice again.
+- [8.1-share-ignores-pause](bugs/8.1-share-ignores-pause.md): On a machine that ran `share` or `host`, `pause` and `config max-upload` did nothing.
+- [8.2-pause-not-heard](bugs/8.2-pause-not-heard.md): `pause` reported success when it could not reach the running node.
+- [8.3-monthly-cap-uncounted](bugs/8.3-monthly-cap-uncounted.md): Traffic was not counted when a command ended by a closed pipe or terminal.
+- [8.4-max-connections](bugs/8.4-max-connections.md): `max-connections` limited only callers.
+- [8.5-no-idle-fetch-relays](bugs/8.5-no-idle-fetch-relays.md): A node with `no-idle-fetch` fetched slices for other people.
+- [8.6-prefetch-outlasts-ten-minutes](bugs/8.6-prefetch-outlasts-ten-minutes.md): Fetching in the background went on long after ten minutes without use.
+- [8.7-raised-headroom-frees-nothing](bugs/8.7-raised-headroom-frees-nothing.md): Raising `headroom` on a running donor freed nothing.
+- [8.8-rm-frees-nothing](bugs/8.8-rm-frees-nothing.md): `rm` could not free a model that two swarms published, and reported bytes that it had not freed.
+- [8.9-import-checks-first-slice-only](bugs/8.9-import-checks-first-slice-only.md): `import` compared only the first slice of the header.
+- [8.10-import-refused-by-cache](bugs/8.10-import-refused-by-cache.md): A model that was imported in place was refused because the cache was small.
+- [8.11-shared-slices-counted-twice](bugs/8.11-shared-slices-counted-twice.md): `status` asked for more disk although every slice had three copies.
+- [8.12-frozen-child-outlives-parent](bugs/8.12-frozen-child-outlives-parent.md): A frozen llama.cpp process outlived its killed parent.
+- [8.13-retry-after-cut](bugs/8.13-retry-after-cut.md): A `Retry-After` was cut to ten minutes, and forgotten by the next command.
+- [8.14-web-over-16-requests](bugs/8.14-web-over-16-requests.md): A machine that donated and pulled made more than 16 requests at a time to a web server.
+- [9.1-repair-sticks-behind-symmetric-nat](bugs/9.1-repair-sticks-behind-symmetric-nat.md): With full disks and a donor behind symmetric NAT, slices stayed below three copies for good.
+- [9.6-service-runs-unconfined](bugs/9.6-service-runs-unconfined.md): `service install` as root ran the node with none of the packaged unit's confinement.
+- [9.7-another-user-deletes-a-model](bugs/9.7-another-user-deletes-a-model.md): Any other user of the machine could delete a model, with no key.
+- [9.8-four-networks-with-false-sponsors](bugs/9.8-four-networks-with-false-sponsors.md): Four networks that named false sponsors could keep some of their names outside the throttle.
+- [9.9-old-invite-after-lost-seed-key](bugs/9.9-old-invite-after-lost-seed-key.md): With no tracker, an old invite was useless once the seed had lost its key.
+- [9.13-replaced-version-needs-a-slice](bugs/9.13-replaced-version-needs-a-slice.md): A conversation on a replaced version failed when it needed a new slice, although donors had that.
+- [9.15-engine-holds-the-ram](bugs/9.15-engine-holds-the-ram.md): The engine kept its memory while another program ran short.
+- [9.16-publish-waits-for-a-silent-server](bugs/9.16-publish-waits-for-a-silent-server.md): `publish URL` took five minutes to refuse a server that never answered.
+- [9.18-paused-node-renews-its-port](bugs/9.18-paused-node-renews-its-port.md): A paused node went on renewing its port mapping with the router.
+- [9.20-another-swarms-copies-dropped-for-room](bugs/9.20-another-swarms-copies-dropped-for-room.md): A donor that moved to another swarm deleted the first swarm's copies for room, with no witness.
+- [9.21-fill-leaves-out-tables](bugs/9.21-fill-leaves-out-tables.md): Fetching the rest of a model left out its lookup table.
+- [9.22-trimmed-history-changes-version](bugs/9.22-trimmed-history-changes-version.md): A conversation lost its version when its history was trimmed or edited, or after 4,096 other replies.
+- [10.1-test-of-strangers-enrolled-its-donors](bugs/10.1-test-of-strangers-enrolled-its-donors.md): The test of diskless strangers had been changed to enrol its donors.
+- [10.3-planner-test-exempts-symmetric-nat](bugs/10.3-planner-test-exempts-symmetric-nat.md): The planner's test exempted swarms with symmetric NAT.
+- [10.5-any-error-excused-in-a-leave](bugs/10.5-any-error-excused-in-a-leave.md): The storm's judge excused almost any error while a chatter was stopped or upgraded.
+- [10.6-checker-excuses-joint-deletions](bugs/10.6-checker-excuses-joint-deletions.md): The storm's checker would have let two donors delete the last two copies together.
+- [10.7-any-fault-excused-a-thiefs-version](bugs/10.7-any-fault-excused-a-thiefs-version.md): Any fault on a chatter turned off the storm's checks on stolen and retired versions.
+- [10.9-checker-compares-histograms](bugs/10.9-checker-compares-histograms.md): The storm's checker compared counts of copies only as histograms, and demanded three only of the first tracker.
+- [11.2-share-waits-for-its-archive](bugs/11.2-share-waits-for-its-archive.md): On a busy machine `share` printed no link for minutes.
+- [11.3-probes-test-on-a-starved-machine](bugs/11.3-probes-test-on-a-starved-machine.md): `TestProbesCrossEveryPath` failed on a starved machine.
+- [11.3-silent-witness-test-fails-when-starved](bugs/11.3-silent-witness-test-fails-when-starved.md): `TestSilentWitnessIsPassedOver` could fail on a starved machine.
+- [background-pull-ends-at-republish](bugs/background-pull-ends-at-republish.md): A background pull ended without a word when the model was published again.
+- [background-pull-forgotten](bugs/background-pull-forgotten.md): A background pull could be forgotten.
+- [ban-near-tracker-breaks-relay](bugs/ban-near-tracker-breaks-relay.md): A ban in the tracker's own network broke every relayed connection.
+- [cached-import-refused-by-cache](bugs/cached-import-refused-by-cache.md): An imported model was still refused for a small cache if it had been used before the import.
+- [call-in-open-reasoning-lost](bugs/call-in-open-reasoning-lost.md): A tool call that a model began without closing its reasoning was lost.
+- [catch-up-loses-tracker-changes](bugs/catch-up-loses-tracker-changes.md): `catch-up` and `rotate-key --stolen` kept one side's whole charter.
+- [catch-up-without-common-ancestor](bugs/catch-up-without-common-ancestor.md): Without a common ancestor, `catch-up` undid the swarm's changes or dropped the folder's.
+- [changed-first-part-hides-all-parts](bugs/changed-first-part-hides-all-parts.md): If the first part of a split model changed on its web server, no other part was fetched.
+- [child-is-another-program](bugs/child-is-another-program.md): After the program's file was replaced or deleted, a running node could not start llama.cpp.
+- [cleared-setting-skips-defaults](bugs/cleared-setting-skips-defaults.md): Clearing a saved limit left the packaged service with none until its restart.
+- [config-ends-leave](bugs/config-ends-leave.md): Changing any limit while `leave` ran made it give up.
+- [cut-off-tracker-displaces-withdrawn-model](bugs/cut-off-tracker-displaces-withdrawn-model.md): A second tracker that had lost sight of some donors had a withdrawn model's last copies deleted.
+- [cut-seed-blocks-manifest](bugs/cut-seed-blocks-manifest.md): A peer that was cut off in mid-manifest kept a tracker from asking others in its network.
+- [damaged-catalogue-runs-old-version](bugs/damaged-catalogue-runs-old-version.md): With one damaged file, an offline chat got the replaced version although the new one was whole.
+- [default-flag-refused](bugs/default-flag-refused.md): Under `serve`, `run` refused a flag that had `serve`'s own default value.
+- [earlier-call-arguments-changed](bugs/earlier-call-arguments-changed.md): The arguments of earlier calls were changed on their way back to the model.
+- [example-in-argument-replaces-another](bugs/example-in-argument-replaces-another.md): Markup that a Qwen3.5 argument quoted replaced another argument.
+- [export-over-import-loses-model](bugs/export-over-import-loses-model.md): Exporting a model over the file that it was imported from left it unusable offline.
+- [export-through-linked-folder](bugs/export-through-linked-folder.md): `export m ../FILE` in a linked folder overwrote a file in another folder.
+- [failed-copy-passes-as-old-version](bugs/failed-copy-passes-as-old-version.md): A failed `import --copy` of a new version exited 0, and reported the old version.
+- [failed-eviction-beside-a-donor](bugs/failed-eviction-beside-a-donor.md): Making room beside a donor could delete slices and still fail.
+- [failed-service-install](bugs/failed-service-install.md): A `service install` that failed left no service, and one with a typo said that it ran.
+- [first-tracker-blocks-repair](bugs/first-tracker-blocks-repair.md): A first tracker that was cut off from the holders, or gave no orders, stopped all repair.
+- [force-outlives-its-command](bugs/force-outlives-its-command.md): `config disk --force` also forced a later, unforced change.
+- [full-disk-loses-conversations-version](bugs/full-disk-loses-conversations-version.md): A conversation that began on a full disk, or whose record once could not be read, went on with other weights.
+- [full-network-evicts-others](bugs/full-network-evicts-others.md): A network that had used up its share of a node's connections got more, and others lost theirs.
+- [harmony-recipient-reaches-content](bugs/harmony-recipient-reaches-content.md): The recipient in a gpt-oss header reached the content.
+- [honest-donors-waits-only-grow](bugs/honest-donors-waits-only-grow.md): An honest donor's wait after a failed audit only ever grew.
+- [hostile-tracker-fills-memory](bugs/hostile-tracker-fills-memory.md): A hostile tracker could fill a peer's memory with orders that were declined, or by listing a model many times.
+- [https-publish-falls-to-http](bugs/https-publish-falls-to-http.md): `publish` followed a redirect from HTTPS to HTTP, and sent the hub's token over it.
+- [hung-drive-stops-other-chats](bugs/hung-drive-stops-other-chats.md): A network drive that stopped answering hung chats with other models.
+- [ignored-request-fields](bugs/ignored-request-fields.md): Some fields of a request were accepted and then ignored.
+- [imported-header-evicted](bugs/imported-header-evicted.md): A model that was imported from a file with another header stopped working offline once the cache filled.
+- [junk-uses-a-hosts-monthly-cap](bugs/junk-uses-a-hosts-monthly-cap.md): Junk sent to a tracker used up its host's monthly cap.
+- [keep-mine-revives-a-key](bugs/keep-mine-revives-a-key.md): `catch-up --keep mine` appointed a retired or stolen signing key again.
+- [killed-export-destroys-first-part](bugs/killed-export-destroys-first-part.md): A killed export of a split model could lose the first part for good.
+- [killed-export-forgets-import](bugs/killed-export-forgets-import.md): An export over an imported file, killed after the rename, left the model unusable offline.
+- [killed-export-leaves-its-file](bugs/killed-export-leaves-its-file.md): A killed `export` left a temporary file as large as the model.
+- [killed-export-mixes-parts](bugs/killed-export-mixes-parts.md): A killed export of a split model left parts of two versions that ran as one model.
+- [leave-deletes-other-files](bugs/leave-deletes-other-files.md): `leave` deleted files that were not the donor's.
+- [leave-ignores-newer-format](bugs/leave-ignores-newer-format.md): `leave` deleted a donor's folder of a newer format.
+- [leave-skips-hand-over-on-eio](bugs/leave-skips-hand-over-on-eio.md): One failed listing of the slices made `leave` delete the last copies with no hand-over.
+- [leave-trusts-another-swarms-witness](bugs/leave-trusts-another-swarms-witness.md): Where two swarms listed the same file, a witness in one let a donor delete the other's last copies.
+- [leave-waits-for-a-suspect](bugs/leave-waits-for-a-suspect.md): `leave` waited for ever while a new donor that had failed its audit was online.
+- [leaving-donor-released-early](bugs/leaving-donor-released-early.md): A leaving donor could be released while its slices still waited for a free donor, or never be released.
+- [list-argument-becomes-string](bugs/list-argument-becomes-string.md): A list for a parameter that may be a list or a string arrived as a string.
+- [lying-tracker-fails-pulls](bugs/lying-tracker-fails-pulls.md): One tracker that named false holders failed `pull` and `export` for good.
+- [lying-tracker-sheds-last-copies](bugs/lying-tracker-sheds-last-copies.md): One lying tracker had `leave` delete last copies, though every donor was honest.
+- [lying-tracker-stops-first-copies](bugs/lying-tracker-stops-first-copies.md): A lying tracker that nobody followed kept a model from getting its first copy.
+- [lying-web-server-outlasts-patience](bugs/lying-web-server-outlasts-patience.md): A web server that had sent a wrong slice kept the extra patience that it had been given.
+- [mapped-ban-bans-nobody](bugs/mapped-ban-bans-nobody.md): A ban written as an IPv4-mapped prefix shut nobody out.
+- [mention-of-tag-fails-reply](bugs/mention-of-tag-fails-reply.md): A reply that only mentioned a tag could fail.
+- [min-length-frees-required-call](bugs/min-length-frees-required-call.md): After a string with a `minLength`, the grammar of a required call enforced nothing.
+- [mismatched-parts-are-published](bugs/mismatched-parts-are-published.md): `publish` signed parts of a split model that did not belong together.
+- [moved-server-keeps-old-seed-address](bugs/moved-server-keeps-old-seed-address.md): After the server's tracker was given a new address, invites still had the seed's old one.
+- [nested-fields-ignored](bugs/nested-fields-ignored.md): The descriptions of a schema and of a namespace never reached the model.
+- [new-address-is-ignored](bugs/new-address-is-ignored.md): A link with a swarm's new address said "Joined" and did nothing.
+- [new-conversation-gets-old-version](bugs/new-conversation-gets-old-version.md): A new conversation with a made-up example was answered by a replaced version.
+- [new-link-ignored-by-running-node](bugs/new-link-ignored-by-running-node.md): `run NEW-LINK` said "Joined" and then failed, on a machine whose node was running.
+- [nullable-is-ignored](bugs/nullable-is-ignored.md): `nullable: true` was ignored.
+- [ollama-pull-takes-another-version](bugs/ollama-pull-takes-another-version.md): Ollama's `pull` of `NAME@VERSION` fetched another version, and reported success.
+- [one-bad-web-byte-fails-other-chats](bugs/one-bad-web-byte-fails-other-chats.md): One wrong slice on a web server failed chats that did not need it.
+- [own-node-vouches-as-local-tracker](bugs/own-node-vouches-as-local-tracker.md): An operator could open a volunteer's own network by naming the volunteer as a tracker on loopback.
+- [packaged-export-vanishes](bugs/packaged-export-vanishes.md): Beside a packaged service, `export` wrote into the service's private folder.
+- [packaged-unit-forgets-settings](bugs/packaged-unit-forgets-settings.md): Under the packaged unit, `pause`, `config` and `leave` were undone at the next start.
+- [passing-eio-deletes-copies](bugs/passing-eio-deletes-copies.md): Two seconds of read errors deleted intact copies.
+- [pause-misses-share](bugs/pause-misses-share.md): `pause` missed a `share` that was starting, and a download from its page.
+- [piped-text-loses-indentation](bugs/piped-text-loses-indentation.md): The first line of piped or pasted text lost its indentation.
+- [plain-call-reaches-content](bugs/plain-call-reaches-content.md): Four plain forms of a call reached the client as content.
+- [power-cut-after-success](bugs/power-cut-after-success.md): A power cut soon after `publish` or `import` lost the model's file.
+- [prune-after-rollback-deletes-model](bugs/prune-after-rollback-deletes-model.md): `rm --withdrawn` deleted a version that the operator had listed again.
+- [prune-frees-nothing-in-two-swarms](bugs/prune-frees-nothing-in-two-swarms.md): `rm --withdrawn` could not free a model that two swarms had both withdrawn.
+- [publish-fails-but-has-signed](bugs/publish-fails-but-has-signed.md): A `publish` whose last sync failed did not say that the model had been replaced.
+- [publish-through-linked-folder](bugs/publish-through-linked-folder.md): In a folder that was entered through a symbolic link, `publish ../m.gguf` signed another file.
+- [pull-all-without-engine](bugs/pull-all-without-engine.md): `pull --all` said nothing of a missing llama.cpp, so no chat then worked offline.
+- [pull-beside-donor-evicts-and-fails](bugs/pull-beside-donor-evicts-and-fails.md): A pull that could not fit beside files shared with the donor evicted other models, and failed.
+- [pull-beside-rm](bugs/pull-beside-rm.md): `pull --all` succeeded with half of a model if `rm` ran meanwhile.
+- [pull-misses-failed-sync](bugs/pull-misses-failed-sync.md): After a passing write error, `pull --all` could succeed with slices missing.
+- [pydantic-bounds-refused](bugs/pydantic-bounds-refused.md): Schemas with pydantic's own names for bounds were refused.
+- [read-error-deletes-a-file](bugs/read-error-deletes-a-file.md): A passing read error deleted a slice's file.
+- [redirected-conversation-cuts-messages](bugs/redirected-conversation-cuts-messages.md): With its output redirected, a conversation cut long lines and split messages of several lines.
+- [refused-leave-takes-last-copies-offline](bugs/refused-leave-takes-last-copies-offline.md): A `leave` that refused had already removed the donor's service, so the copies that it kept were served to nobody.
+- [remounted-drive-stays-uncounted](bugs/remounted-drive-stays-uncounted.md): After a donor's drive was unmounted for a moment, its copies were served to nobody.
+- [restarted-tracker-rescues-nothing](bugs/restarted-tracker-rescues-nothing.md): A second tracker that had been restarted never ordered the repair that the first neglected.
+- [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody was enrolled, restarting the donors filled their disks with fourth copies, and the next death was never repaired.
+- [restored-rotation-settles](bugs/restored-rotation-settles.md): `rotate-key` on a restored server undid newer changes, once one out-of-date donor had connected.
+- [resumed-tracker-skips-catching-up](bugs/resumed-tracker-skips-catching-up.md): After `resume`, a tracker took itself to be up to date.
+- [retired-key-stops-the-operator](bugs/retired-key-stops-the-operator.md): A key that `rotate-key` had retired could stop every command of the operator.
+- [retry-in-second-tab-loses-reply](bugs/retry-in-second-tab-loses-reply.md): A Retry in a second tab threw away the reply that the first was still getting.
+- [rewritten-question-changes-version](bugs/rewritten-question-changes-version.md): A client that rewrites its earlier questions was moved to other weights.
+- [rm-fails-on-full-disk](bugs/rm-fails-on-full-disk.md): On a full disk `rm` freed nothing.
+- [run-ignores-context-variable](bugs/run-ignores-context-variable.md): Under `serve`, `KESTREL_CONTEXT` was silently ignored by `run`.
+- [saved-listen-moves-the-host](bugs/saved-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
+- [seed-swaps-sound-file-for-damaged](bugs/seed-swaps-sound-file-for-damaged.md): A seed closed the last sound copy of a model for a replacement that only a sample had verified.
+- [service-missed-by-other-path](bugs/service-missed-by-other-path.md): `leave` missed the service when the data folder was named through a symbolic link.
+- [service-path-with-percent](bugs/service-path-with-percent.md): `service install` did not escape `%` or `\` for systemd.
+- [share-before-dns](bugs/share-before-dns.md): If its name did not resolve when `share` started, it never asked the router for its ports.
+- [share-closes-a-restored-swarm](bugs/share-closes-a-restored-swarm.md): `share` revoked the public invite of a swarm that `init` had made, after a restore.
+- [share-silent-on-move-behind-nat](bugs/share-silent-on-move-behind-nat.md): `share` did not say when the provider moved the home behind its own NAT.
+- [short-patience-doubles-download-cap](bugs/short-patience-doubles-download-cap.md): With a short `--patience`, a chat downloaded at twice its `max-download`.
+- [shut-out-peers-hide-the-fork](bugs/shut-out-peers-hide-the-fork.md): In a closed swarm, volunteers whose invites were newer than a restored backup could not report the fork.
+- [slow-holders-are-hung-up-on](bugs/slow-holders-are-hung-up-on.md): A node with a fast link hung up on holders that were slow themselves.
+- [slow-stop-ends-stream-in-order](bugs/slow-stop-ends-stream-in-order.md): If the engine was slow to stop, a shutdown still passed half a reply for a whole one.
+- [slow-witness-never-counts](bugs/slow-witness-never-counts.md): A donor never got under its cap if its witness read less than about 4 MB/s.
+- [small-cache-wipes-by-other-model](bugs/small-cache-wipes-by-other-model.md): A cache that was too small for a pulled model still deleted it, at a smaller model's first chat.
+- [split-import-lost-with-one-part](bugs/split-import-lost-with-one-part.md): With one file of an imported model missing, the others were ignored too.
+- [split-synthetic-model-differs](bugs/split-synthetic-model-differs.md): A synthetic model in parts gave one reply from the file and another in the swarm.
+- [stale-obsolete-mark-deletes-last-copies](bugs/stale-obsolete-mark-deletes-last-copies.md): A donor that had missed the undoing of a withdrawal deleted the listed model's last copies.
+- [stale-tracker-confirms-old-model](bugs/stale-tracker-confirms-old-model.md): A tracker that was cut off from the operator had a replaced model answer as the newest.
+- [start-deletes-export-named-files](bugs/start-deletes-export-named-files.md): A start deleted any file in the chatter's folder whose name began with `export-`.
+- [stolen-folder-gaps](bugs/stolen-folder-gaps.md): `rotate-key --stolen-folder` hid the theft from members, and could lose the tracker's new key.
+- [stop-on-special-token-ignored](bugs/stop-on-special-token-ignored.md): A stop string that is a control token was ignored.
+- [string-argument-still-becomes-number](bugs/string-argument-still-becomes-number.md): A string still arrived as a number under five kinds of schema.
+- [tabs-use-up-connections](bugs/tabs-use-up-connections.md): With three tabs waiting for replies, the page did not load in a fourth.
+- [tcp-session-cuts-long-upload](bugs/tcp-session-cuts-long-upload.md): A peer on TCP hung up on its tracker in the middle of a long upload.
+- [template-loses-white-space](bugs/template-loses-white-space.md): Chat templates lost white space.
+- [terminal-escapes](bugs/terminal-escapes.md): A tracker or an operator could send escapes to a volunteer's terminal.
+- [tool-runner-refused](bugs/tool-runner-refused.md): The agent loop of Anthropic's package failed at its first request.
+- [top-p-zero-is-no-limit](bugs/top-p-zero-is-no-limit.md): `run --top-p 0` sampled from every token.
+- [unclean-path-counts-as-chat](bugs/unclean-path-counts-as-chat.md): A path with an escaped `..` counted as a chat API, though the router sent it elsewhere.
+- [unlisted-tracker-moves-the-seed](bugs/unlisted-tracker-moves-the-seed.md): With the tracker's key lost, `host` moved to the default ports and did not say what to do.
+- [unreadable-part-deleted](bugs/unreadable-part-deleted.md): An unfinished slice that could not be opened at a start was deleted.
+- [upgraded-donors-stop-repair](bugs/upgraded-donors-stop-repair.md): When donors upgraded before their tracker, repair stopped for good.
+- [upnp-drops-the-new-links-port](bugs/upnp-drops-the-new-links-port.md): `share` gave up the port of the link that it had just printed, once the old link's port was free.
+- [upnp-idle-service](bugs/upnp-idle-service.md): A router's idle UPnP service hid the one that works.
+- [upnp-port-moves](bugs/upnp-port-moves.md): `share` moved to a random public port at each start, or after one refused renewal.
+- [woken-donor-deletes-on-old-evidence](bugs/woken-donor-deletes-on-old-evidence.md): A donor that woke from a pause went on deleting on old evidence.
+- [wrong-clock-skips-the-week](bugs/wrong-clock-skips-the-week.md): A wrong clock could make a donor delete a withdrawn model at once.

@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""The first tracker is cut off from the holders, but not from the donor that has room. The second, which reaches everybody, has been restarted since
+the third copy was lost. Needs root.
+
+Control: the second tracker is not restarted."""
+import time
+import netlib as lib
+
+
+def script(world, control):
+    host, member = lib.small_swarm(world, m=lib.synthetic(world, "m", "--layers 2 --experts 8"))
+    first, second = lib.add_tracker(world, host, "first"), lib.add_tracker(world, host, "second")
+    time.sleep(3)
+    own = next(t["id"] for t in lib.json.loads(host.do("trackers", "--json", check=True).stdout)["trackers"] if t["id"] not in (first.id, second.id))
+    host.do("trackers", "--remove", own, check=True)
+    time.sleep(3)
+    donors = [member(f"d{i}") for i in range(4)]
+    invite = host.do("invite", check=True).stdout.strip()
+    for d in donors:
+        d.invite = invite
+        d.start("donate", "--disk", "100MB")
+    lib.wait_for("four copies", lambda: lib.least_copies(host) >= 4)
+    host.stop()
+    total, holders, spare = len(lib.slices(donors[0])), donors[:2], donors[3]
+    world.filter(add=[rule for d in holders for rule in ((d, first), (first, d))])
+    time.sleep(15)
+    donors[2].stop()
+    spare.stop()
+    for name in lib.slices(spare):
+        lib.os.remove(f"{spare.dir}/donor/slices/{name}")
+    if not control:
+        second.stop()
+        second.start(*(a for a in second.args if a != "--new-swarm"))
+    time.sleep(12)
+    spare.start()
+    began = time.time()
+    while len(lib.slices(spare)) < total and time.time() - began < 130:
+        time.sleep(1)
+    got = len(lib.slices(spare))
+    return got < total, f"after {time.time() - began:.0f} s the donor with room has {got} of {total} slices; the second tracker's /healthz gives {second.get('/healthz')[0]}"
+
+
+lib.main(script)
