@@ -14,7 +14,7 @@ import (
 
 const (
 	catalogFile = "catalog.json"
-	// spareCatalogFile is a second copy of the catalogue, which is read if the first is damaged.
+	// spareCatalogFile is a second copy of the catalogue, which is read if the first is damaged or lost.
 	spareCatalogFile = "catalog.spare"
 	manifestSuffix   = ".manifest"
 	retiredSuffix    = ".retired"
@@ -57,7 +57,7 @@ func (f *folder) load(root catalog.Key) (*state, error) {
 		s.catalog = c
 		s.envelope = envelope
 		f.version = c.Version
-	} else if c, err := catalog.Verify(spare, root); err == nil && envelope != nil {
+	} else if c, err := catalog.Verify(spare, root); err == nil {
 		s.catalog = c
 		s.envelope = spare
 	}

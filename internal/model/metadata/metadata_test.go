@@ -308,3 +308,11 @@ func TestASpareFileThatCannotBeWrittenIsNoFailure(t *testing.T) {
 	os.MkdirAll(filepath.Join(f.dir, spareCatalogFile, "in the way"), 0o755)
 	f.offer(f.sign(), true, nil)
 }
+
+func TestALostCatalogueIsReadFromItsSpareFile(t *testing.T) {
+	f := newFixture(t)
+	f.offer(f.sign(), true, nil)
+	os.Remove(CatalogPath(f.dir))
+	f.restart()
+	f.expect(1)
+}
