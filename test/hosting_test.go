@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
 )
@@ -145,9 +145,28 @@ func TestAHostsOwnChatsDoNotCountAsTraffic(t *testing.T) {
 	eventually(t, "the model is pulled", func() bool { return operator.begin("pull", "--all", model).wait() == 0 })
 	var status struct{ Traffic limits.Status }
 	operator.query(&status, "config")
-	var err error
 	if status.Traffic.MonthBytes >= modelBytes {
-		err = fmt.Errorf("%d bytes were counted, and none left the machine", status.Traffic.MonthBytes)
+		t.Errorf("%d bytes were counted, and none left the machine", status.Traffic.MonthBytes)
 	}
-	knownbug.Shows(t, "own-traffic-counts-twice", err)
+}
+
+func TestASeedIsListedBesideAMovedTrackerOnlyIfItMovesToo(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	seedAddr := func() string { return s.catalog().SeedAddrs[s.seed.ID] }
+	was := seedAddr()
+	s.seed.kill()
+	s.tracker.kill()
+	moved, err := loopback.FreeAddr()
+	check(t, err)
+	s.operator.run("trackers", "--add", fmt.Sprintf("%x@%s", s.tracker.ID[:], moved))
+	s.startSeed()
+	if seedAddr() != was {
+		t.Errorf("a seed that stayed is listed at %s", seedAddr())
+	}
+	s.seed.kill()
+	s.operator.daemon("host")
+	if want := publish.SeedBeside(moved); seedAddr() != want {
+		t.Errorf("a seed that moved is listed at %s, want %s", seedAddr(), want)
+	}
 }

@@ -206,6 +206,7 @@ func TestAStaleOrForgedInviteDisplacesNothing(t *testing.T) {
 	for _, invite := range []string{revoked, madeUpTicket.String()} {
 		other.begin("join", invite).fail("keeps what it had")
 	}
+	other.begin("join", revoked).fail("revoked")
 }
 
 func TestOnlyItsLinkOpensAShare(t *testing.T) {

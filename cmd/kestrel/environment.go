@@ -87,7 +87,7 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 		Patience:      env.node.patience,
 		TokenTime:     env.node.tokenTime,
 		Llama:         env.node.engine.llamaConfig(log),
-		Hosting:       network.Hosting{TrackerMayBeLocal: env.dir.RunsSwarm()},
+		Hosting:       network.Hosting{TrackerMayBeLocal: env.dir.RunsSwarm(), OnThisMachine: env.dir.HasNode(wire.Seed)},
 	}
 }
 

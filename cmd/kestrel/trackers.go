@@ -28,10 +28,6 @@ the last old one. Adding or removing a tracker needs the root key.`,
 			if err != nil {
 				return err
 			}
-			before, err := folder.Catalog()
-			if err != nil {
-				return err
-			}
 			if add != "" || remove != "" {
 				err := root.of(folder).ChangeTrackers(func(trackers []wire.Peer) ([]wire.Peer, error) {
 					return hosting.ChangeTrackers(trackers, add, remove)
@@ -47,9 +43,9 @@ the last old one. Adding or removing a tracker needs the root key.`,
 			if err != nil {
 				return err
 			}
-			for id, addr := range c.SeedAddrs {
-				if was := before.SeedAddrs[id]; was != "" && was != addr {
-					env.note("The seed beside that tracker is now listed at %s. If the seed has stayed where it was, start it once with `kestrel seed --advertise %s`.", addr, was)
+			for _, addr := range c.SeedAddrs {
+				if _, moved := folder.MovedFromBeside(c, addr); moved && add != "" {
+					env.note("If the seed at %s moves too, hand out the new invite once it has started at its new place. `kestrel seed --advertise` gives it any other address.", addr)
 				}
 			}
 			trackers := c.Trackers

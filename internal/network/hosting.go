@@ -28,6 +28,8 @@ type Hosting struct {
 	OnCaller func(from netip.Addr, path Path)
 	// OnHTTP, if set, takes each TCP connection that does not begin with TLS, so that a web page can share the Host's port.
 	OnHTTP func(net.Conn)
+	// OnThisMachine, if set, reports whether a peer runs on this machine, so that traffic with it costs the owner nothing.
+	OnThisMachine func(wire.PeerID) bool
 }
 
 // WithLocalAddr returns a tracker's addresses, followed by the first one's port at an IP address of this machine.

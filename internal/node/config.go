@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // Config describes a node in any role. DataDir and Invite are required, and a role ignores the fields that are for
@@ -56,6 +57,8 @@ type Config struct {
 
 	// OperatorDir is the operator's folder (see package publish), which has the models that a seed serves.
 	OperatorDir string
+	// BesideTracker is the id of the tracker that runs in the same process as a seed, or zero.
+	BesideTracker wire.PeerID
 	// Enlist, if it is not nil, is called once a seed has its folder and its sockets, and before it contacts anyone. It
 	// may sign the seed into the catalogue, which a seed that cannot start must not do.
 	Enlist func() error

@@ -8,6 +8,6 @@
 
 **Cause.** `trackers --add` changed only the charter.
 
-**Fix.** A seed that was on the port after a tracker's moves with it, in the same catalogue. The command cannot know whether the seed has really moved, so it says what it has done, and how to undo that.
+**Fix.** A seed that was beside a tracker which has moved signs its new address when it starts, if it runs with that tracker or listens at the new place. A first fix moved it in `trackers --add`, which was wrong for a seed that stays.
 
-**Test.** `TestASeedMovesWithTheTrackerBesideIt`.
+**Test.** `TestASeedIsListedBesideAMovedTrackerOnlyIfItMovesToo`.

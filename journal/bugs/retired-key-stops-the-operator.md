@@ -1,6 +1,6 @@
-# A key that `rotate-key` had retired could stop every command of the operator
+# A key that `rotate-key` retired out of touch with the swarm can stop the operator's commands
 
-**Fixed.**
+**Open.**
 
 **Found by** an outside test of the fixes to the operator's commands.
 
@@ -8,6 +8,8 @@
 
 **Cause.** That looks just like a rotation in a restored folder, which must be reported.
 
-**Fix.** If a tracker that has caught up confirms the folder's catalogue when the key is rotated, the charter says so, and the old key is powerless. Otherwise, as in a swarm with no donors, the conflict is still reported, and `catch-up --keep mine` dismisses it without the root key.
+**Fix.** If the folder has not been restored, and a tracker that has caught up confirms its catalogue when the key is rotated, the charter says so, and the old key is powerless. Otherwise, as in a swarm with no donors, the conflict is still reported. Ignoring it there [undid newer changes](restored-rotation-settles.md), which is worse.
 
-**Test.** `TestAKeyThatWasRetiredInTouchWithTheSwarmIsPowerless`.
+**Meanwhile** `kestrel catch-up --keep mine` dismisses such a conflict, and `kestrel rotate-key --stolen` ends the old key for good.
+
+**Test.** `TestAKeyThatWasRetiredInTouchWithTheSwarmIsPowerless` has the part that is fixed, and a script shows the rest.

@@ -3,6 +3,7 @@ package datadir
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -114,6 +115,17 @@ func (c *Copies) Answered() bool { return len(c.heard.Admitted) > 0 }
 
 // Trackers returns the trackers that answered when they were last asked.
 func (c *Copies) Trackers() []wire.Peer { return c.heard.Admitted }
+
+// HasNode returns a function that reports whether an id is that of this folder's node in one of some roles. It reads the keys
+// at each call, since a node makes its key when it first starts.
+func (d Dir) HasNode(roles ...wire.Role) func(wire.PeerID) bool {
+	return func(id wire.PeerID) bool {
+		return slices.ContainsFunc(roles, func(role wire.Role) bool {
+			key, err := node.ReadKey(d.Node(role))
+			return err == nil && wire.PeerID(key.Public().(ed25519.PublicKey)) == id
+		})
+	}
+}
 
 // LastSeed returns the id that this machine's seed had when it last ran, or zero if that is not known. The record is kept
 // outside the seed's folder, which may be lost, and outside the operator's, which is copied to other seeds.

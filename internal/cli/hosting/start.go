@@ -1,6 +1,7 @@
 package hosting
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -93,9 +94,11 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		return nil, err
 	}
 	formerly := formerSeed(dir, c, id)
+	advertise = cmp.Or(advertise, followTracker(folder, c, publish.SeedAddress(c, id, formerly, ""), cfg))
 	addr := publish.SeedAddress(c, id, formerly, advertise)
 	cfg.Invite = c.Invite()
 	cfg.Hosting.TrackerMayBeLocal = true
+	cfg.Hosting.OnThisMachine = dir.HasNode(wire.Chatter, wire.Donor)
 	cfg.Hosting.Advertised = addr
 	cfg.Listen = withSeedPort(cfg.Listen, addr)
 	cfg.Enlist = func() error {
@@ -113,6 +116,26 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		return nil
 	}
 	return node.StartSeed(ctx, cfg)
+}
+
+// followTracker returns the new address of a seed that is listed at addr, beside a tracker which has since moved, if the seed
+// has moved with it. That is so if they run together, or if the seed is to listen at the new address. Otherwise it returns "".
+func followTracker(folder *publish.Folder, c catalog.Catalog, addr string, cfg node.Config) string {
+	tracker, moved := folder.MovedFromBeside(c, addr)
+	if !moved {
+		return ""
+	}
+	beside := SeedBeside(tracker.Addrs[0])
+	host, _, _ := net.SplitHostPort(beside)
+	probe, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+	if err == nil {
+		_ = probe.Close() // It has accepted nothing.
+	}
+	listensThere := err == nil && portOf(withSeedPort(cfg.Listen, beside)) == portOf(beside)
+	if listensThere || cfg.BesideTracker == tracker.ID {
+		return beside
+	}
+	return ""
 }
 
 // formerSeed returns the id under which the catalogue lists this machine's seed, if the seed has since lost its key and

@@ -51,7 +51,6 @@ func (f *Folder) ChangeTrackers(change func([]wire.Peer) ([]wire.Peer, error)) e
 		charter := d.Charter
 		charter.Epoch++
 		charter.Trackers = asTrackers(trackers)
-		d.moveSeedsWith(trackers)
 		return d.recharter(charter)
 	})
 }

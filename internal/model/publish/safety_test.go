@@ -340,15 +340,6 @@ func TestASeedsNewIDTakesThePlaceOfItsOldOne(t *testing.T) {
 	check(t, f.RemoveSeed(wire.PeerID{2}), f.Ban([]wire.PeerID{{2}}, nil))
 }
 
-func TestASeedMovesWithTheTrackerBesideIt(t *testing.T) {
-	at := func(addr string) []wire.Peer { return []wire.Peer{{ID: wire.PeerID{9}, Addrs: []string{addr}}} }
-	f := must(Init(t.TempDir(), at("old:4100"), []wire.PeerID{{1}, {2}}, "old:4101", "elsewhere:4101"))
-	check(t, f.SetTrackers(at("new:5100")))
-	if got := must(f.Catalog()).SeedAddrs; !maps.Equal(got, map[wire.PeerID]string{{1}: "new:5101", {2}: "elsewhere:4101"}) {
-		t.Errorf("the seeds are at %v", got)
-	}
-}
-
 func TestPartsThatDoNotBelongTogetherAreRefused(t *testing.T) {
 	model, other := tiny(1), tiny(1)
 	model.Parts = 2

@@ -3,6 +3,7 @@ package publish
 import (
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 
@@ -62,19 +63,27 @@ func SeedBeside(trackerAddr string) string {
 	return net.JoinHostPort(host, strconv.Itoa(n+1))
 }
 
-// moveSeedsWith moves each seed that ran beside one of the parent's trackers to where that tracker is now.
-func (d *draft) moveSeedsWith(trackers []wire.Peer) {
-	for _, was := range d.parent.Trackers {
-		i := slices.IndexFunc(trackers, func(t wire.Peer) bool { return t.ID == was.ID })
-		if i < 0 || len(was.Addrs) == 0 || len(trackers[i].Addrs) == 0 {
-			continue
+// MovedFromBeside returns the tracker of c that the folder's history has beside a seed's address, if it is no longer there.
+func (f *Folder) MovedFromBeside(c catalog.Catalog, seedAddr string) (wire.Peer, bool) {
+	isBeside := func(t wire.Peer) bool { return len(t.Addrs) > 0 && SeedBeside(t.Addrs[0]) == seedAddr }
+	if slices.ContainsFunc(c.Trackers, isBeside) {
+		return wire.Peer{}, false
+	}
+	epoch := c.Epoch
+	for _, stamp := range slices.Backward(c.Ancestors) {
+		if stamp.Version/catalog.EpochVersions == epoch {
+			continue // The trackers change only with the epoch.
 		}
-		for id, addr := range d.parent.SeedAddrs {
-			if addr == SeedBeside(was.Addrs[0]) {
-				d.SeedAddrs[id] = SeedBeside(trackers[i].Addrs[0])
+		epoch = stamp.Version / catalog.EpochVersions
+		envelope, _ := os.ReadFile(f.historyPath(stamp))
+		old, _ := catalog.Verify(envelope, c.Root) // A file that is missing or damaged lists no trackers.
+		for _, t := range c.Trackers {
+			if len(t.Addrs) > 0 && slices.ContainsFunc(old.Trackers, func(was wire.Peer) bool { return was.ID == t.ID && isBeside(was) }) {
+				return t, true
 			}
 		}
 	}
+	return wire.Peer{}, false
 }
 
 // RemoveSeed takes a seed off the catalogue. Whoever has its key is then an ordinary peer.

@@ -155,6 +155,7 @@ func (s *Sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSo
 	return s.adopt(&Stream{
 		Conn:   quicStream{stream, raw, guard},
 		admit:  guard.meter.admit,
+		meter:  guard.meter,
 		remote: remote.id,
 		ticket: remote.ticket,
 		quic:   &QUICConn{raw: raw, guard: guard, sockets: s},

@@ -23,6 +23,7 @@ import (
 	"github.com/apernet/quic-go"
 
 	"github.com/kestrel-commons/kestrel/internal/network/datagram"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // HandshakeTimeout is how long a peer may take over the TLS handshake, and then again to say what the stream is for.
@@ -44,6 +45,8 @@ type Config struct {
 	Windows ReceiveWindows
 	// OnHTTP, if set, takes each TCP connection that does not begin with TLS.
 	OnHTTP func(net.Conn)
+	// OnThisMachine, if set, reports whether a peer runs on this machine. Streams with such a peer are left out of WireBytes.
+	OnThisMachine func(wire.PeerID) bool
 }
 
 // An Admission decides, before any handshake, whether to let a connection in.
@@ -74,7 +77,9 @@ type Sockets struct {
 	udp        *quic.Transport
 	quic       *quic.Listener
 	meter      wireMeter
-	onHTTP     func(net.Conn)
+	// onThisMachine is Config.OnThisMachine.
+	onThisMachine func(wire.PeerID) bool
+	onHTTP        func(net.Conn)
 
 	ticketKey      []byte
 	datagramClient *datagram.Client
@@ -103,6 +108,7 @@ func Listen(cfg Config) (*Sockets, error) {
 	s.tracker = cfg.Tracker
 	s.meter.paused = cfg.Admission.Paused
 	s.onHTTP = cfg.OnHTTP
+	s.onThisMachine = cfg.OnThisMachine
 	s.tls, err = newTLSConfig(key, cfg.Ticket)
 	if err != nil {
 		return nil, err
@@ -145,6 +151,10 @@ func (s *Sockets) Accept(serve func(*Stream)) {
 
 // adopt registers a stream, so that it is closed when the Sockets are.
 func (s *Sockets) adopt(p *Stream) (*Stream, error) {
+	if p.meter != nil && s.onThisMachine != nil && s.onThisMachine(p.remote) {
+		p.meter.admitted.Store(false)
+		p.admit = nil
+	}
 	free := p.abort
 	p.abort = sync.OnceFunc(func() {
 		free()

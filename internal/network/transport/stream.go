@@ -29,6 +29,8 @@ type Stream struct {
 	relay  wire.PeerID
 	// admit has the stream's bytes counted as the node's. It is nil if they are counted in another way.
 	admit func()
+	// meter counts the bytes of a stream over TCP or QUIC, and is nil for any other.
+	meter *connMeter
 	from  func() netip.AddrPort
 	// finish half-closes the stream, telling the other end that no more will be sent.
 	finish func() error

@@ -83,6 +83,7 @@ func (s *Sockets) tcpStream(c *net.TCPConn, meter *connMeter, closed func()) *St
 	return &Stream{
 		Conn:   meteredConn{rawTCP(c), meter, from.Addr()},
 		admit:  meter.admit,
+		meter:  meter,
 		tcp:    c,
 		from:   func() netip.AddrPort { return from },
 		finish: c.CloseWrite,
