@@ -1,0 +1,131 @@
+# Leads that nobody has followed up
+
+Outside tests and reviews left these suspicions. None has a page in [the journal's bugs](README.md#bugs), and a later fix may have removed some.
+Those that say *seen* happened on the real programs, mostly once. The rest come from reading the code. Show a lead before you fix it, and then give it a page and take it out of this list.
+
+## Copies, repair and leaving
+
+- Slow donors can hold all of the seed's places for first copies, since an overdue order keeps its place for 70 s. With ten donors at 100 kbit/s and three fast ones, only 2 to 5 of 101 slices had a copy after a minute (seen).
+- A slow volunteer that is the source of a slice can still get the donors that wait for it barred from repairs. A slow last holder may also have too many copies ordered from it.
+- A restarted tracker forgets how many copies each slice once had. While chats use the model and the seed is up, its repairs may then be ordered in the lowest class.
+- An order for a slice that the donor is busy with gets no answer of its own. Its task can stay open for ten minutes, and bar the donor for as long.
+- A tracker that donors do not follow never evicts. Behind a first tracker that orders nothing, it has only the last 5% of each full disk for repairs.
+- A listed model whose manifest nobody has may stop donors from clearing out withdrawn models.
+- A donor can prove a copy to another, then learn that it is no longer enrolled, and evict on that other's proof whatever its rank. A tracker that delays the catalogue would widen this race.
+- Witnesses that are reached through a relay may all share the relay's allowance of reading.
+- A donor that was off while a model was published and withdrawn again keeps the model's earlier age, and may delete it before its week is up.
+- In a swarm whose other holders are too old to be witnesses, `leave` says that no other copy could be found, and advises `--force`. It should say that they must upgrade.
+- A slice that is retired in two of a donor's swarms may make `leave` need `--force`. An error in the first swarm, such as a revoked invite, may end `leave` before it tries the others.
+
+## A volunteer's disk
+
+- `import` through `serve` succeeded with less than the whole model in 6 of 219 runs, beside `rm` and `import --copy` (seen). Those commands may have been the cause.
+- `import` needs every part of a split model to be present, and refuses an unfinished download instead of using what it has.
+- The steps in `export --help` fail for a split model, since `import` must be given the name of a part (seen).
+- Finishing a killed export mixes two versions if the user has deleted one of its temporary parts. It also overwrites whatever has been put under those names since.
+- An export may overwrite another model's imported file while that model is also cached, so that a later eviction loses the model.
+- An export through a full cache evicts its batch, even if a pull or a turn that needed those slices has ended meanwhile.
+- An `rm` that is refused because a pull is in progress has already cancelled the background pull. `rm --withdrawn` cancels one that would have followed the new version.
+- `rm b` and then `rm --withdrawn` may free nothing if a withdrawn `a` is the same file.
+- `rm MODEL@OLD` may delete weights that the current version shares, if the current header has not been fetched. After a new chat template, `rm --withdrawn` may likewise leave neither version able to run offline.
+- Three models and exports, in a cache with room for one expert, had turns of up to 18 s (seen). None failed or was wrong.
+- A read error on a saved catalogue or manifest at a start may be taken for the file's absence.
+
+## Versions and conversations
+
+- A withdrawn version counts as replaced once its name is published again, and can then be fetched again.
+- A chat on a replaced version waits only about 15 s for a chunk, so it should fail on links below about 150 kbit/s.
+- A history that matches only the short openings of two versions' replies goes to the newer, as after a stop during reasoning.
+- A made-up example that quotes 64 bytes or more of an old version's reply is answered by that version.
+- `/api/show` gives 404 for `NAME~VERSION`, which `/api/chat` takes (seen).
+
+## The chat page and the terminal
+
+- The page drops a reply that ended with an error while no tab followed it, so the turn stays unfinished with no reason. A turn that it is still collecting is left out of the history of a message that is sent meanwhile.
+- The line editor drops a typed Tab, but keeps a pasted one (seen).
+- After `kestrel config context N`, `run` is refused until `serve` has been restarted.
+
+## Prompts, tool calls and the APIs
+
+- Control tokens in a user's text or a tool's result are read as such, as in llama.cpp, so a fetched web page can forge a system message.
+- A whole prompt is tokenized before its length is checked, and a million line feeds held the engine for over a minute (seen). With the templates of GLM and Laguna, 1,200 messages took 18 s to be refused (seen).
+- `parallel_tool_calls: false` drops the model's second call without a word (seen).
+- Llama's prose that quotes the JSON of a call becomes a call (seen). Text that stands beside an earlier call of Llama 3 may never reach the prompt.
+- A Qwen3.5 argument whose tag is not closed takes in the next argument on its line (seen).
+- An earlier call's integer above 2^63 is shown to DeepSeek V4 and Kimi K3 as a string.
+- A call of a made-up or miscased tool fails with a 503. Agents would rather be given the call and correct the model, since asking again at temperature 0 never helps.
+- Some plausible requests are refused (seen): Anthropic's `allowed_callers`; `index` or `parsed_output` in a text block; `text.verbosity` and `reasoning.context` in `responses`; a null schema; `provider_specific_fields`; two messages of calls before their results; calls and outputs interleaved in `responses`; and the patterns `[^]` and zod's `emoji()`. A call with an `id` inside `<tool_call>` fails its reply.
+- gpt-oss still reasons, at its lowest level, when a request asks for no reasoning.
+- The synthetic engine accepts `logit_bias` and the penalties, but uses only the temperature and the seed.
+- A strict tool's schema whose references make validation take exponential time has not been tried.
+- Over plain HTTP to a LAN address, browsers send no `Sec-Fetch-Site`. So another site's GET with a remembered password is not refused, though that site cannot read the answer.
+
+## The network
+
+- The guard on QUIC closes a connection that has about 192 unread small frames. Many honest requests behind one lost packet, on a long round trip, may reach that.
+- A full stand-in keeps a visitor for 10 s, which is less than a long manifest needs on a slow link.
+- A private chatter sends its lookups to donors that stand in even while a tracker is up, if the seed is down and a slice is slow.
+- A member who shares a network with donors can hold that network's turn for a long frame for three minutes at a time, which delays their large reports.
+- A node believes one tracker's denial while the others are down, so a lying tracker could fail a newcomer at once although the seed stands in.
+- A banned node's `/healthz` says that no tracker answers, and its `leave` that no other copy could be found. Neither names the ban (seen).
+- A tracker that has lost the seed and every donor still confirms its old catalogue to a chatter that can reach no other.
+
+## Web servers
+
+- `publish` refuses a split model whose address has a query, such as `?download=true` (seen twice).
+- The addresses of a hub's pages that have `/raw/`, `/commit/` or `/blame/` lose their file and revision, so another file may be published.
+- A volunteer who sets `HF_ENDPOINT` neither uses that mirror nor sends the token to the signed address.
+- TLS handshakes are not counted, so a server with no keep-alive gave 2.2 Mbit/s under a cap of 2 (seen).
+- From a server that ignores `Range`, 1.2 MB crossed the wire, and 60 kB were counted toward `monthly-cap` (seen).
+- nginx's `limit_req` at five a second with no burst failed a chat with a patience of 8 s (seen). The default patience was not tried.
+
+## Publishing and the seed
+
+- `ban`, `invite`, `enrol` and `rotate-key` also announce a `publish` that was made while the seed was down. Trackers then list a version whose manifest nobody has, and new chats fail until the seed is back (seen in two storms).
+- One hung read of a model's file holds a lock of the seed's, so the next change of the catalogue should stop every model.
+- A seed verifies its damaged slices one after another, so a large file that is put back should take more than the promised minute to be served again.
+- A killed `publish` leaves a temporary file in `operator/models` for good.
+- A seed that has been removed from the catalogue still counts as a seed in `status` until it is banned (seen), and may be able to confirm a tracker's catalogue. So may any member that calls itself a seed, if the catalogue lists none.
+- `describe` dials the trackers although `offline` is set (seen). A host accepts `max-download` and `offline` from `config` without a word, and obeys neither.
+
+## Keys, invites and restores
+
+- A thief could list so many huge manifests that nodes run out of memory at every start, before they hear of the new key. A catalogue near its limit of 1 MiB also has no room for what `rotate-key --stolen` adds, and a full list of 1,024 invites has not been tried.
+- A saved catalogue that is older than the invite is still used, so a new invite alone does not end a thief's models on a machine that has them.
+- `rotate-key --stolen` in a restored folder of a closed swarm denies the invites that were made since the backup, so their users never hear of the theft.
+- A restored server can take its own seed's word for its catalogue. The guard for a machine that has never heard from the swarm likewise passes once `host` has run at all.
+- `catch-up --keep mine` undoes the swarm's revocations, and can reopen a closed swarm. `--keep swarm` does the same to the folder's own.
+- A folder that adopts the swarm's catalogue keeps no history of it, so a later `catch-up` can start from too old an ancestor.
+- `chown`, or a backup by hard links, makes a folder take itself for freshly restored. If it is over 256 changes behind, `catch-up` would then drop its own changes.
+- A killed `invite --revoke operator` can leave a valid invite with no ticket, and a killed `rotate-key` a second signing key in the folder (both seen).
+- Ctrl-C in the first wait of `rotate-key --stolen-folder` says only "interrupted", although the thief's tracker, seed and invites still count (seen).
+- An operator who has joined with the public invite, or by a sharer's old link, is shut out of their own swarm when that is revoked, although the `operator` invite exists (seen).
+- A machine that knows that a link was revoked refuses `run LINK` outright. `run --offline LINK` with a ticket that is new to the machine is refused although the model is on disk (both seen).
+- `run LINK NEW-MODEL` goes by the saved list of models while no tracker answers, and fails, although `run NEW-MODEL` gets the model from the seed.
+
+## Settings and services
+
+- A `join` in `config.toml`, or `KESTREL_JOIN`, outranks a later `kestrel join`, which still says that it has joined.
+- Commands that are run with `sudo` (`config`, `rotate-key`) can leave the settings or the new keys unreadable to the service's user.
+- After `service install` with no `--disk`, `config disk 20GB` says that a restart will apply it, but the unit runs `serve`. `config --unset disk` on a stopped donor leaves a unit that always fails.
+- With `--defaults`, clearing `disk` is refused while the donor runs, although the file of defaults has a size (seen).
+- The unit of `service install` is not ordered after the network, so at a shutdown the network may go before the hand-over.
+- Root's service cannot listen below port 1024, or write through a `donor` folder that is a link to another drive. A `--config` in `/etc` makes all of `/etc` writable to it, and `{{` in a data folder's name breaks its unit.
+
+## Upgrades
+
+- While a `host` of 0c4d4d6 still runs, every `config NAME VALUE` of the new program fails, although the setting is saved (seen).
+- After going back to 0c4d4d6, `share` refuses to start, since the new one has revoked the public invite (seen). The guide to upgrading does not say so.
+- A host that got its port from a saved `listen` moves to the invite's port at the upgrade, which breaks a port forward. Only the list of changes says so.
+- `kestrel tracker` with no `--join`, on a machine that once ran `init` or `share`, may serve another swarm after the upgrade.
+- A tracker of 0c4d4d6 sends no digest of its catalogue, so a new chatter that refuses its higher version reports nothing, and still says `confirmed`.
+- 55b2be3 calls a current invite malformed, instead of asking for an upgrade.
+
+## Not tried from outside
+
+- A hung disk, btrfs and XFS, a real shortage of memory, and a GPU.
+- Long round trips on the real programs, NAT-PMP, and bans over IPv6 or over a circuit.
+- A thief who also has a tracker's key.
+- A real systemd, a service of a user who is not root, and a real hub.
+- The check that `publish` makes of a model, on split models and on most architectures.
+- The outside storm's checker missed one of 22 forged records, a failure for want of a holder while the seed was in reach. So its excuse for that is too wide near a fault or a change of the catalogue.
