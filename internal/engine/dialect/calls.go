@@ -127,7 +127,7 @@ func (p *Parser) looksLikeCall(opening string) bool {
 		return !toPerson.MatchString(p.pending)
 	case p.dialect.variant != "" && p.dialect.calls.open == "" && opening == p.dialect.variant.opening():
 		name, _, found := strings.Cut(p.pending[len(opening):], ">\n")
-		return found && !strings.ContainsAny(name, " \n")
+		return found && (toolNamed(p.tools, name) != nil || (!strings.ContainsAny(name, " \n") && p.dialect.endsACall(p.pending)))
 	case p.dialect.isBare():
 		found := bareCall.FindStringSubmatch(p.pending)
 		return found != nil && toolNamed(p.tools, found[2]) != nil

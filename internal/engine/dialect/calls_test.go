@@ -67,8 +67,11 @@ func TestNothingThatAModelWroteIsLostOrChanged(t *testing.T) {
 		"no opening tag":             {qwen35, strings.TrimPrefix(coder("write", "text", "a"), "<tool_call>"), engine.Message{Calls: writes("a")}},
 		"reasoning's end in a value": {qwen35, "<think>" + coder("write", "text", "a</think>b"), engine.Message{Calls: writes("a</think>b")}},
 		"half a draft":               {qwen35, "<think><tool_call>\n<function=</think>No.", engine.Message{Reasoning: "<tool_call>\n<function=", Content: "No."}},
-		"no header":                  {gptOSS, "final words", same("final words")},
-		"an unfinished header":       {gptOSS, "<|channel|>analysis Hm, well", engine.Message{Reasoning: "Hm, well"}},
+		"indented arguments": {qwen35, "<tool_call>\n<function=write>\n  <parameter=name>a</parameter>\n  <parameter=text>\nb\n</parameter>\n</function>\n</tool_call>",
+			engine.Message{Calls: []engine.Call{{Name: "write", Arguments: `{"name": "a", "text": "b"}`}}}},
+		"an inner tag in code": {qwen35, "<function=main>\nx", same("<function=main>\nx")},
+		"no header":            {gptOSS, "final words", same("final words")},
+		"an unfinished header": {gptOSS, "<|channel|>analysis Hm, well", engine.Message{Reasoning: "Hm, well"}},
 	} {
 		for _, step := range []int{1, 1000} {
 			p := begin(t, test.template, engine.Request{Messages: hello, Tools: offered}).Parser

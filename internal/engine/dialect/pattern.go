@@ -97,6 +97,8 @@ type reader struct {
 	slots map[string]string
 	// tool is the tool that is called. It is nil until its name has been read.
 	tool *tool
+	// beginsLine means that the latest argument began at the start of a line.
+	beginsLine bool
 }
 
 func (r *reader) match(p pattern) bool {
@@ -219,10 +221,11 @@ func (r *reader) until(slot, end string) bool {
 // ends at the first text end that closes no argument within it, and that is followed by another
 // argument or by the end of the call.
 //
-// Where values have their own lines, only tags that begin a line count, unless the value then has no
-// end.
+// If the argument was opened on a line of its own, with no indentation, only tags that begin a line
+// count, unless the value then has no end.
 func (r *reader) value(end string) bool {
-	return (r.valuesHaveOwnLines() && r.valueUntil(end, true)) || r.valueUntil(end, false)
+	onItsOwnLine := r.valuesHaveOwnLines() && r.beginsLine && strings.HasPrefix(r.rest, "\n")
+	return (onItsOwnLine && r.valueUntil(end, true)) || r.valueUntil(end, false)
 }
 
 func (r *reader) valueUntil(end string, onlyLineStarts bool) bool {
@@ -282,6 +285,7 @@ func (r *reader) arguments() bool {
 	var keys, kinds []string
 	texts := make(map[string]string)
 	for strings.HasPrefix(trimLeft(r.rest), r.argument.opening()) {
+		r.beginsLine = strings.HasSuffix(r.rest[:len(r.rest)-len(trimLeft(r.rest))], "\n")
 		if !r.match(r.argument) {
 			return false
 		}

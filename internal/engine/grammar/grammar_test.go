@@ -239,7 +239,7 @@ func TestTheTimesThatPydanticAndZodAcceptAreValid(t *testing.T) {
 }
 
 func TestARestrictedArgumentEndsAtItsTag(t *testing.T) {
-	for _, restriction := range []string{`"minLength": 1`, `"maxLength": 500`, `"pattern": "^a"`, `"pattern": "^[^x]+$"`} {
+	for _, restriction := range []string{`"minLength": 1`, `"minLength": 13`, `"pattern": "^.{13,20}$"`, `"maxLength": 500`, `"pattern": "^a"`, `"pattern": "^[^x]+$"`} {
 		b := new(Builder)
 		schema := `{"properties": {"s": {"type": "string", ` + restriction + `}, "n": {"type": "integer"}}, "required": ["s", "n"]}`
 		root, err := b.Arguments(Parse([]byte(schema)), "</v>", func(a Argument) Expr { return OneOf(a.Text, a.JSON) })

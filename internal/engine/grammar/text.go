@@ -88,7 +88,17 @@ func (c *compiler) text(s shape, how spelling) Expr {
 			return c.pattern("^"+format+"$", how)
 		}
 	}
-	return c.repeat(how.repeated(maxLength).anyChar(), minLength, maxLength)
+	return c.chars(how.repeated(maxLength).anyChar(), minLength, maxLength, how.repeated(maxLength))
+}
+
+// chars matches between minCount and maxCount characters. Where char takes several for one, in order
+// to avoid a tag, it leaves their count to the validation, and so never refuses a valid string.
+func (c *compiler) chars(char Expr, minCount, maxCount int, how spelling) Expr {
+	counted := c.repeat(char, minCount, maxCount)
+	if minCount <= 1 || !how.avoidsTag || !strings.Contains(string(char), string(how.notTheTag())) {
+		return counted
+	}
+	return OneOf(counted, Sequence(c.repeat(char, 0, minCount-1), how.notTheTag(), c.repeat(char, 0, maxCount)))
 }
 
 // pattern returns an expression for the strings in which a regular expression matches somewhere.
@@ -194,7 +204,7 @@ func (c *compiler) regexp(re *syntax.Regexp, how spelling) Expr {
 	case syntax.OpPlus:
 		return c.repeat(parts[0], 1, unbounded)
 	case syntax.OpRepeat:
-		return c.repeat(parts[0], re.Min, re.Max)
+		return c.chars(parts[0], re.Min, re.Max, how)
 	}
 	c.note(fmt.Errorf("a schema's pattern (a regular expression) cannot have %v", re))
 	return never
