@@ -93,6 +93,7 @@ func TestACallThatCannotBeReadFailsTheReply(t *testing.T) {
 		"a value closed twice":      {qwen35, coder("write", "text", "a\n</parameter>\n</function>\n</tool_call>\nb")},
 		"a draft in open reasoning": {qwen3, "<think>" + hermes("get-time", "{}") + "Or not."},
 		"a key twice":               {qwen3, hermes("write", `{"text": "a", "text": "b"}`)},
+		"two readings":              {qwen35, coder("write", "name", "a</parameter><parameter=text>\nb")},
 		"a longer name":             {gptOSS, "<|channel|>commentary to=functions.write:all json<|message|>{}"},
 		"bare JSON that is torn":    {llama, `{"name": "write", "parameters": {"text": }}`},
 	} {

@@ -221,14 +221,27 @@ func (r *reader) until(slot, end string) bool {
 // ends at the first text end that closes no argument within it, and that is followed by another
 // argument or by the end of the call.
 //
-// If the argument was opened on a line of its own, with no indentation, only tags that begin a line
-// count, unless the value then has no end.
+// If the argument was opened on a line of its own, with no indentation, the value is also read with
+// only the tags that begin a line. If the two readings differ, nothing says which the model meant, so
+// the value cannot be read.
 func (r *reader) value(end string) bool {
-	onItsOwnLine := r.valuesHaveOwnLines() && r.beginsLine && strings.HasPrefix(r.rest, "\n")
-	return (onItsOwnLine && r.valueUntil(end, true)) || r.valueUntil(end, false)
+	at := r.endOfValue(end, false)
+	if r.valuesHaveOwnLines() && r.beginsLine && strings.HasPrefix(r.rest, "\n") {
+		byLines := r.endOfValue(end, true)
+		if at >= 0 && byLines >= 0 && at != byLines {
+			return false
+		}
+		at = max(at, byLines)
+	}
+	if at >= 0 {
+		r.slots["$VALUE"] = r.rest[:at]
+		r.rest = r.rest[at:]
+	}
+	return at >= 0
 }
 
-func (r *reader) valueUntil(end string, onlyLineStarts bool) bool {
+// endOfValue returns the offset of the tag that ends the value, or -1 if there is none.
+func (r *reader) endOfValue(end string, onlyLineStarts bool) int {
 	opening := r.argument.opening()
 	closing := words(end)[0]
 	_, endOfCall, _ := strings.Cut(string(r.call), "$ARGUMENTS")
@@ -251,12 +264,10 @@ func (r *reader) valueUntil(end string, onlyLineStarts bool) bool {
 		case open > 0:
 			open--
 		case isLast || hasNext:
-			r.slots["$VALUE"] = r.rest[:at]
-			r.rest = r.rest[at:]
-			return true
+			return at
 		}
 	}
-	return false
+	return -1
 }
 
 // opensArgument reports whether text begins with all that comes before an argument's value.
