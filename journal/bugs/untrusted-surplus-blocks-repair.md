@@ -6,9 +6,9 @@
 
 **How it showed.** The disks are full of fourth and fifth copies, a donor dies, and some slices stay at two. `status` says `no room`.
 
-**Cause.** Until the operator says whom to trust, a copy is deleted only on the word of donors that had the slice before it. A tracker knows that only of the copies that it has seen being made. So surplus stays if it is older than the tracker's last start, or was made by an older Kestrel.
+**Cause.** Until the operator says whom to trust, a copy is deleted only on the word of donors that had the slice before it. A tracker knows that only of the copies that it has seen being made. So surplus stays if it was made under an older Kestrel, or before the tracker was added or lost its disk.
 
-**Fix.** [Needless repairs are undone](restarts-fill-disks-for-good.md) within seconds, so little surplus is left to outlive a tracker. For the rest there is no evidence that tells a real donor from a stranger.
+**Fix.** [Needless repairs are undone](restarts-fill-disks-for-good.md) within seconds, and a tracker [saves what it has seen](forgotten-repairs-fill-disks.md). Donors could keep such a record too, which would outlive a tracker's disk; that has not been tried. Of the copies that an older Kestrel made, nobody has any record.
 
 **Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them. More disk helps too.
 

@@ -3,6 +3,8 @@ package index
 import (
 	"encoding/binary"
 	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // A slice remembers the order in which donors first reported it, across their sessions. A copy may be deleted on the word of donors
@@ -39,6 +41,7 @@ func (s *Slice) noteArrival(p *Peer) {
 		s.arrivals = slices.Delete(s.arrivals, i, i+1)
 	}
 	s.arrivals = append(s.arrivals, arrival{donor: p.shortID(), ordered: p.Task(s) != nil})
+	s.model.arrivalsChanged = true
 }
 
 func (s *Slice) noteDeparture(p *Peer) {
@@ -48,6 +51,7 @@ func (s *Slice) noteDeparture(p *Peer) {
 		s.arrivals[i].away = true
 	default:
 		s.arrivals = slices.Delete(s.arrivals, i, i+1)
+		s.model.arrivalsChanged = true
 	}
 }
 
@@ -63,4 +67,60 @@ func (s *Slice) Seniors(p *Peer) (seniors []*Peer) {
 		}
 	}
 	return seniors
+}
+
+// arrivalBytes is the size of one saved arrival: the donor, and whether its copy was ordered.
+const arrivalBytes = 9
+
+// SaveArrivals returns the order of arrival of every slice's donors, or nil if that has not changed since the last call.
+// Each model's part is its id, its length, and then for each slice a count and that many arrivals.
+func (x *Index) SaveArrivals() (saved []byte) {
+	if !slices.ContainsFunc(x.models, func(m *Model) bool { return m.arrivalsChanged }) {
+		return nil
+	}
+	for _, m := range x.models {
+		m.arrivalsChanged = false
+		var part []byte
+		for i := range m.Slices {
+			part = append(part, byte(len(m.Slices[i].arrivals)))
+			for _, a := range m.Slices[i].arrivals {
+				part = append(binary.BigEndian.AppendUint64(part, a.donor), 0)
+				if a.ordered {
+					part[len(part)-1] = 1
+				}
+			}
+		}
+		saved = binary.BigEndian.AppendUint64(saved, uint64(m.id))
+		saved = binary.BigEndian.AppendUint64(saved, uint64(len(part)))
+		saved = append(saved, part...)
+	}
+	return saved
+}
+
+// RestoreArrivals takes what SaveArrivals returned in an earlier run, for the models that are indexed from now on. An old
+// record is safe, since a copy that it lacks is never deleted for being junior.
+func (x *Index) RestoreArrivals(saved []byte) {
+	const headBytes = 16
+	x.savedArrivals = make(map[manifest.ModelID][]byte)
+	for len(saved) >= headBytes {
+		id := manifest.ModelID(binary.BigEndian.Uint64(saved))
+		length := min(binary.BigEndian.Uint64(saved[8:]), uint64(len(saved)-headBytes))
+		x.savedArrivals[id] = saved[headBytes:][:length]
+		saved = saved[headBytes:][length:]
+	}
+}
+
+func (m *Model) restoreArrivals(part []byte) {
+	for i := 0; i < len(m.Slices) && len(part) > 0; i++ {
+		count := int(part[0])
+		part = part[1:]
+		if count > maxArrivals || count*arrivalBytes > len(part) {
+			return
+		}
+		for item := range slices.Chunk(part[:count*arrivalBytes], arrivalBytes) {
+			a := arrival{donor: binary.BigEndian.Uint64(item), ordered: item[arrivalBytes-1] == 1, away: true}
+			m.Slices[i].arrivals = append(m.Slices[i].arrivals, a)
+		}
+		part = part[count*arrivalBytes:]
+	}
 }

@@ -3,7 +3,8 @@
 //
 // It is pure: the caller supplies the time and the randomness, and does all
 // I/O and locking. Everything in it came from live peers' reports, so a tracker
-// that loses it needs only to hear from them again.
+// that loses it needs only to hear from them again. Only the order in which donors
+// came by each slice (arrival.go) is worth saving.
 package index
 
 import (
@@ -22,6 +23,8 @@ type Index struct {
 	rng *rand.Rand
 
 	models []*Model
+	// savedArrivals holds an earlier run's arrivals for the models that have yet to be indexed.
+	savedArrivals map[manifest.ModelID][]byte
 	// repeatedBytes is what RepeatedBytes returns.
 	repeatedBytes int64
 
@@ -89,6 +92,8 @@ type Model struct {
 	// OnWeb means that a web server has the model, so it needs no seed.
 	OnWeb bool
 
+	// arrivalsChanged means that some slice's arrivals have changed since they were last saved.
+	arrivalsChanged bool
 	// web holds what each pool has seen of the model's web server.
 	web [pools]Origin
 	id  manifest.ModelID
@@ -118,6 +123,8 @@ func (x *Index) SetModels(layouts ...Layout) {
 		next[i] = x.model(layout.ID())
 		if next[i] == nil {
 			next[i] = newModel(layout, &x.chatterTable)
+			next[i].restoreArrivals(x.savedArrivals[layout.ID()])
+			delete(x.savedArrivals, layout.ID())
 		}
 	}
 	for _, m := range x.models {
