@@ -3,6 +3,7 @@ package placement_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
@@ -149,4 +150,36 @@ func TestALeavingDonorDoesNotWaitForANewDonorThatIsASuspect(t *testing.T) {
 			t.Errorf("when suspect is %v, needed is %v", suspect, needed)
 		}
 	}
+}
+
+// The donors join one after another, so the first fill up. After a death the others have room for 3.14 copies.
+func TestWhereNobodyIsTrustedRepairsFitOnNearlyFullDisks(t *testing.T) {
+	const swarms = 300
+	stuck := 0
+	for seed := range uint64(swarms) {
+		w := newWorld(t, seed)
+		w.planner.Policy.KeepsSurplus = true
+		w.planner.Policy.Unpaced = true
+		w.publish(194)
+		var donors []*index.Peer
+		for range 6 {
+			donors = append(donors, w.donors(1, 122, wire.ReachDialable)...)
+			for range seed % 30 {
+				w.obey(w.plan())
+				w.pass(time.Second / 4)
+			}
+		}
+		w.settle()
+		w.Leave(w.seed)
+		w.Leave(donors[0])
+		w.settle()
+		if w.status(0).AtRisk > 0 {
+			stuck++
+		}
+	}
+	var err error
+	if stuck > 0 {
+		err = fmt.Errorf("%d of %d swarms stayed below the floor", stuck, swarms)
+	}
+	knownbug.Shows(t, "untrusted-surplus-blocks-repair", err)
 }
