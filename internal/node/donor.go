@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -41,11 +42,18 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 			return nil, err
 		}
 		n.forgetRetired(func(m *manifest.Manifest) bool { return v.inventory.Describe(m).LocalSlices > 0 })
+		inherited := inheritedSlices(cfg.DataDir, cfg.Invite.Root, func() []manifest.Hash {
+			return slices.DeleteFunc(v.store.List(), func(h manifest.Hash) bool { return !v.inventory.OfOtherSwarm(h) })
+		})
+		ofOtherSwarm := func(h manifest.Hash) bool {
+			fetchedForThisSwarm := len(n.metadata.Refs(h)) > 0 && !inherited[h.String()]
+			return !fetchedForThisSwarm && v.inventory.OfOtherSwarm(h)
+		}
 		d := &Donor{Volunteer: v}
 		d.donor = donor.New(donor.Config{
 			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v}, Log: n.log,
 			AgesFile:     filepath.Join(n.swarmDir, swarmdir.Ages),
-			OfOtherSwarm: v.inventory.OfOtherSwarm,
+			OfOtherSwarm: ofOtherSwarm,
 		})
 		n.run("donor", d.donor.Run)
 		return d, nil

@@ -299,8 +299,8 @@ func TestWhereNobodyIsTrustedARestartedTrackerStillFreesSurplus(t *testing.T) {
 	}
 	tr := s.Trackers[0]
 	s.Await("the tracker trusts nobody", func() bool { return tr.Tracker.Status().KeepsSurplus })
-	donors := s.Donors(4, 50)
-	m := s.Publish("m", 5)
+	donors := s.Donors(4, 200)
+	m := s.Publish("m", 40)
 	s.Await("every donor has every slice", func() bool { return minOnDisk(m, donors) == len(donors) && tr.Tracker.Status().AtRest })
 
 	tr.Stop()
@@ -309,5 +309,6 @@ func TestWhereNobodyIsTrustedARestartedTrackerStillFreesSurplus(t *testing.T) {
 	}
 	tr.NewSwarm = true
 	tr.Start()
+	s.Publish("new", 5)
 	s.Await("a surplus copy has been deleted", func() bool { return minOnDisk(m, donors) == wire.Floor })
 }

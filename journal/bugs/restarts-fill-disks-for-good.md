@@ -8,8 +8,8 @@
 
 **Cause.** The first fix for [strangers](1.8-strangers-have-copies-evicted.md) evicted nothing at all, but a repair becomes surplus when the donor that it replaced comes back.
 
-**Fix.** The tracker remembers the order in which donors came by each slice. On a disk that is over half full it has a surplus copy deleted, if three donors that had the slice earlier are its witnesses. Strangers gain nothing by that, since they can undo only a copy that their claims could have prevented. The tracker [saves that order](forgotten-repairs-fill-disks.md).
+**Fix.** The tracker remembers the order in which donors came by each slice. When a promised copy finds no room, it has a surplus copy deleted from a disk that is over half full, if three donors that had the slice earlier are its witnesses. A stranger can undo only a copy that was made after its claim, and [never the first two](returning-strangers-delete-real-copies.md). The tracker [saves that order](forgotten-repairs-fill-disks.md).
 
-**Cost.** Up to 256 bytes of the tracker's memory for each slice. In a tight swarm, a donor's slices are copied again each time that it is away.
+**Cost.** Up to 256 bytes of the tracker's memory for each slice.
 
 **Test.** `TestWhereNobodyIsTrustedRestartsDoNotFillTheDisksForGood` and `TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted`.

@@ -10,7 +10,7 @@
 
 It also happens with no surplus, if the only room is on donors that already hold the short slice. Moving another copy to them would mean deleting it on a newcomer's word. With room for 3.14 copies, that stopped 24 of 300 drawn swarms, and one run of `TestDeadDonorsSlicesAreCopiedAgain`, whose operator now trusts every donor. Filling the disks more evenly was tried, and left 20.
 
-**Fix.** [Needless repairs are undone](restarts-fill-disks-for-good.md) within seconds, and a tracker [saves what it has seen](forgotten-repairs-fill-disks.md). Donors could keep such a record too, which would outlive a tracker's disk; that has not been tried. Of the copies that an older Kestrel made, nobody has any record.
+**Fix.** [Needless repairs are undone](restarts-fill-disks-for-good.md) when room is needed, and a tracker [saves what it has seen](forgotten-repairs-fill-disks.md). Donors could keep such a record too, which would outlive a tracker's disk; that has not been tried. Of the copies that an older Kestrel made, nobody has any record.
 
 **Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them. More disk helps too.
 

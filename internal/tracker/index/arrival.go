@@ -5,10 +5,11 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // A slice remembers the order in which donors first reported it, across their sessions. A copy may be deleted on the word of donors
-// that had the slice before it, even if nobody is trusted: that only undoes a copy which their claims could have prevented.
+// that had the slice before it, even if nobody is trusted, when a promised copy needs the room.
 
 // maxArrivals bounds the donors that a slice remembers. A further one can neither give up its copy nor be a witness in that way.
 const maxArrivals = 16
@@ -16,7 +17,7 @@ const maxArrivals = 16
 type arrival struct {
 	// donor is the start of the donor's id, which is too long to forge.
 	donor uint64
-	// ordered means that the tracker saw the copy being made. Any other copy may be older than all the rest.
+	// ordered means that the tracker saw the copy being made, beside at least two others. Any other copy may be older than all the rest.
 	ordered bool
 	// away means that the donor's session has ended.
 	away bool
@@ -40,7 +41,9 @@ func (s *Slice) noteArrival(p *Peer) {
 		}
 		s.arrivals = slices.Delete(s.arrivals, i, i+1)
 	}
-	s.arrivals = append(s.arrivals, arrival{donor: p.shortID(), ordered: p.Task(s) != nil})
+	// A copy that was made with fewer than two others in sight is never undone, whoever comes back.
+	undoable := p.Established() && p.Task(s) != nil && p.pool.Copies(s) >= wire.Floor-1
+	s.arrivals = append(s.arrivals, arrival{donor: p.shortID(), ordered: undoable})
 	s.model.arrivalsChanged = true
 }
 

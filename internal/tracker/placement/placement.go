@@ -109,6 +109,8 @@ type round struct {
 	unmet int
 	// roomless is the lowest level at which a slice has found no room, and cannot just wait on its origin.
 	roomless int
+	// lacksRoom means that a slice below the floor has found no room.
+	lacksRoom bool
 	// rescuing means that this round is for donors that follow another tracker, which may see copies that this one does not.
 	rescuing bool
 	// keepsAll means that this round may evict nothing to make room.
@@ -289,6 +291,7 @@ func (r *round) place(s *index.Slice, level int) outcome {
 		}
 		return missed
 	}
+	r.lacksRoom = r.lacksRoom || (taker == nil && level < r.floor)
 	if taker == nil && !firstCopy {
 		r.roomless = min(r.roomless, level)
 	}

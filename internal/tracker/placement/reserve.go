@@ -60,7 +60,8 @@ func (r *round) shed(t *taker) bool {
 	return false
 }
 
-// undoNeedlessCopies frees the second half of each disk where no donor is trusted. A repair becomes surplus when the donor that it
+// undoNeedlessCopies frees room in the second half of each disk, where no donor is trusted and a promised copy needs it.
+// A repair becomes surplus when the donor that it
 // replaced comes back, and would otherwise take its room for good. It is deleted only on the word of donors that had the slice first.
 func (r *round) undoNeedlessCopies() {
 	// every is how often this is done, since it goes over many donors' slices.
@@ -68,7 +69,7 @@ func (r *round) undoNeedlessCopies() {
 	// restAfterRefusal spares a donor whose witnesses cannot prove their copies to it.
 	const restAfterRefusal = 20 * time.Second
 	hasSurplus := r.floor > 0 && r.surplus.maxCopies > r.floor
-	if !hasSurplus || r.backlog || r.now.Sub(r.undone) < every {
+	if !hasSurplus || !r.lacksRoom || r.now.Sub(r.undone) < every {
 		return
 	}
 	r.undone = r.now

@@ -2,11 +2,13 @@ package placement_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -182,4 +184,57 @@ func TestWhereNobodyIsTrustedRepairsFitOnNearlyFullDisks(t *testing.T) {
 		err = fmt.Errorf("%d of %d swarms stayed below the floor", stuck, swarms)
 	}
 	knownbug.Shows(t, "untrusted-surplus-blocks-repair", err)
+}
+
+// visitAndReturn has three strangers claim a model and go, lets three real donors copy it, and brings the strangers back.
+func (w *world) visitAndReturn() (m indextest.Model, honest []*index.Peer) {
+	w.planner.Policy.KeepsSurplus = true
+	m = w.publish(20)
+	all := wire.News{Model: m.Name, Held: m.All()}
+	strangers := w.donors(3, 20, wire.ReachDialable)
+	for _, p := range strangers {
+		w.tell(p, all)
+		w.Leave(p)
+	}
+	honest = w.donors(3, 22, wire.ReachDialable)
+	w.settle()
+	for _, p := range strangers {
+		w.Report(w.Join(p.Peer, p.Network), &wire.Report{Vitals: p.Vitals, News: []wire.News{all}}, w.now)
+	}
+	w.settle()
+	return m, honest
+}
+
+func (w *world) fewestAmong(m indextest.Model, donors []*index.Peer) int {
+	fewest := len(donors)
+	for i := range m.Slices {
+		lacks := func(p *index.Peer) bool { return !p.Holds(w.Slice(m.Ref(i))) }
+		fewest = min(fewest, len(slices.DeleteFunc(slices.Clone(donors), lacks)))
+	}
+	return fewest
+}
+
+func TestStrangersWhoComeBackGetNoCopyEvictedUnlessRoomIsNeededAndNeverTheFirstTwo(t *testing.T) {
+	w := newWorld(t, 1)
+	m, honest := w.visitAndReturn()
+	if fewest := w.fewestAmong(m, honest); fewest < wire.Floor {
+		t.Errorf("with no need of room, a slice is down to %d real copies", fewest)
+	}
+	w.publish(20)
+	w.settle()
+	if fewest := w.fewestAmong(m, honest); fewest < 2 {
+		t.Errorf("a slice is down to %d real copies", fewest)
+	}
+}
+
+func TestStrangersWhoComeBackGetNoThirdCopyEvicted(t *testing.T) {
+	w := newWorld(t, 1)
+	m, honest := w.visitAndReturn()
+	w.publish(20)
+	w.settle()
+	var err error
+	if fewest := w.fewestAmong(m, honest); fewest < wire.Floor {
+		err = fmt.Errorf("a slice is down to %d real copies", fewest)
+	}
+	knownbug.Shows(t, "returning-stranger-undoes-a-third-copy", err)
 }

@@ -1,0 +1,15 @@
+# Where nobody is enrolled, a large donor that joins late can leave repair without room
+
+**Open.**
+
+**Found by** an outside test of the second round of fixes to copies.
+
+**How it showed.** A large donor took a fourth copy of everything, and three of ten small donors died. 26 slices stayed at two copies beside 75 with four, and `status` asked for no more disk.
+
+**Cause.** The only room was on the large donor, which had those slices already. The small donors could have made room only on its word, and [it may be a stranger](untrusted-surplus-blocks-repair.md).
+
+**Fix.** No safe eviction is known for this case. It is a cost of [not deleting copies on strangers' word](1.8-strangers-have-copies-evicted.md); the same swarm was repaired before that fix.
+
+**Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them.
+
+**Test.** The outside test's script, which is expected to fail.
