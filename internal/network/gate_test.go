@@ -166,10 +166,14 @@ func TestStrangersTrafficIsNotCountedAtATracker(t *testing.T) {
 	page := <-pages
 	defer page.Close()
 	page.Read(make([]byte, 1000))
-	page.Write([]byte("404"))
+	page.Write(make([]byte, 12_000)) // A redirect repeats a stranger's path, however long.
 	time.Sleep(100 * time.Millisecond)
 	if sent, received := tracker.WireBytes(); sent+received != 0 {
 		t.Errorf("%d bytes sent and %d received were counted for strangers", sent, received)
+	}
+	page.LocalAddr().(interface{ Admit() }).Admit()
+	if sent, _ := tracker.WireBytes(); sent < 12_000 {
+		t.Errorf("%d bytes were counted for a visitor who has shown the link", sent)
 	}
 
 	tracker.Handle(Tracker, echo)

@@ -8,8 +8,8 @@
 
 **Cause.** The meter counted every byte at the tracker's port, before the sender had been let in.
 
-**Fix.** A datagram session counts once it is admitted. A web connection counts once the tracker writes 4 KiB or more to it in one go.
+**Fix.** A datagram session counts once it is admitted. A web connection counts once [it has shown the link](long-redirect-spends-monthly-cap.md).
 
-**Cost.** The meter leaves out junk and the smallest web requests, which the host's provider may still count.
+**Cost.** The meter leaves out strangers' bytes, which the host's provider may still count.
 
 **Test.** `TestStrangersTrafficIsNotCountedAtATracker`.

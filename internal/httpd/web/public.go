@@ -56,6 +56,10 @@ func Linked(n *node.Tracker, offer release.Offer) http.Handler {
 			http.Error(w, "This link is incomplete, or no longer works. Ask the person who sent it for a new one.", http.StatusNotFound)
 			return
 		}
+		// On a tracker's own port, a visitor's bytes count towards the monthly cap only once it has shown the link.
+		if port, ok := r.Context().Value(http.LocalAddrContextKey).(interface{ Admit() }); ok {
+			port.Admit()
+		}
 		// The link is a secret, so the browser must not send it to a site that hosts the downloads.
 		w.Header().Set("Referrer-Policy", "no-referrer")
 		current := c.Invite()

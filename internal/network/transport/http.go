@@ -54,16 +54,17 @@ type webConn struct {
 	abort  func()
 }
 
-// downloadBytes is the size of a write that shows a download. It is more than any refusal, which is all that a stranger gets.
-const downloadBytes = 4 << 10
+// LocalAddr returns an address that also has the stream's method Admit. It is all of a connection that an HTTP
+// handler can reach, and only the handler knows whether the visitor is a stranger.
+func (c webConn) LocalAddr() net.Addr { return visitedAddr{c.Conn.LocalAddr(), c.stream} }
 
-// Write has the connection's bytes counted as the node's once it carries a download.
-func (c webConn) Write(b []byte) (int, error) {
-	if len(b) >= downloadBytes {
-		c.stream.Admit()
-	}
-	return c.Conn.Write(b)
+type visitedAddr struct {
+	net.Addr
+	stream *Stream
 }
+
+// Admit has the connection's bytes, past and future, counted as the node's.
+func (a visitedAddr) Admit() { a.stream.Admit() }
 
 func (c webConn) Close() error {
 	c.abort()
