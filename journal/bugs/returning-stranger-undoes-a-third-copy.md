@@ -4,7 +4,7 @@
 
 **Found by** an outside test of the second round of fixes to copies. It is what [that bug's fix](returning-strangers-delete-real-copies.md) leaves.
 
-**How it showed.** A stranger claims a model before the real donors have it, goes away, and comes back. When the disks are full and a promised copy needs room, slices go down to two real copies.
+**How it showed.** A stranger is counted beside two real donors, goes away until a third has replaced it, and comes back. When the disks are full and a promised copy needs room, slices go down to two real copies.
 
 **Cause.** A repair is undone when the donor that it replaced comes back, and nothing tells a stranger from such a donor.
 

@@ -43,6 +43,10 @@ func (s *Slice) noteArrival(p *Peer) {
 	}
 	// A copy that was made with fewer than two others in sight is never undone, whoever comes back.
 	undoable := p.Established() && p.Task(s) != nil && p.pool.Copies(s) >= wire.Floor-1
+	if p.Task(s) != nil && !undoable && p.Established() {
+		// The slice is being copied afresh, so the donors that are away lose their seniority.
+		s.arrivals = slices.DeleteFunc(s.arrivals, func(a arrival) bool { return a.away })
+	}
 	s.arrivals = append(s.arrivals, arrival{donor: p.shortID(), ordered: undoable})
 	s.model.arrivalsChanged = true
 }

@@ -214,7 +214,7 @@ func (w *world) fewestAmong(m indextest.Model, donors []*index.Peer) int {
 	return fewest
 }
 
-func TestStrangersWhoComeBackGetNoCopyEvictedUnlessRoomIsNeededAndNeverTheFirstTwo(t *testing.T) {
+func TestStrangersWhoComeBackGetNoCopyEvicted(t *testing.T) {
 	w := newWorld(t, 1)
 	m, honest := w.visitAndReturn()
 	if fewest := w.fewestAmong(m, honest); fewest < wire.Floor {
@@ -222,14 +222,21 @@ func TestStrangersWhoComeBackGetNoCopyEvictedUnlessRoomIsNeededAndNeverTheFirstT
 	}
 	w.publish(20)
 	w.settle()
-	if fewest := w.fewestAmong(m, honest); fewest < 2 {
+	if fewest := w.fewestAmong(m, honest); fewest < wire.Floor {
 		t.Errorf("a slice is down to %d real copies", fewest)
 	}
 }
 
+// The stranger is counted beside two real donors, goes away, and is replaced by a third.
 func TestStrangersWhoComeBackGetNoThirdCopyEvicted(t *testing.T) {
 	w := newWorld(t, 1)
-	m, honest := w.visitAndReturn()
+	w.planner.Policy.KeepsSurplus = true
+	honest := w.donors(2, 22, wire.ReachDialable)
+	stranger := w.donors(1, 22, wire.ReachDialable)[0]
+	m := w.publish(20)
+	w.settle()
+	honest = append(honest, w.donors(1, 22, wire.ReachDialable)...)
+	w.restart(stranger)
 	w.publish(20)
 	w.settle()
 	var err error
