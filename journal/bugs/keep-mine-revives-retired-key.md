@@ -8,6 +8,6 @@
 
 **Cause.** The folder's key was kept with the rest of its catalogue.
 
-**Fix.** It refuses if the swarm has declared a theft that the folder lacks, and makes a new key if the swarm has another of the same or a later epoch.
+**Fix.** It refuses if the swarm has declared a theft that the folder lacks, and makes a new key if the swarm has another.
 
 **Test.** `TestKeepingMyChangesRevivesNoKey`.

@@ -57,12 +57,15 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 			return err
 		}
 		done = CaughtUp{Folder: changes(d.parent, d.Catalog), Swarm: changes(ahead[0].Catalog, d.Catalog), WasBehind: true}
-		d.restored = catalog.Stamp{}
+		if d.restored != (catalog.Stamp{}) {
+			// The volunteers who have connected so far may be out of date too, so the folder still counts as restored.
+			d.restored = ahead[0].Stamp()
+		}
 		switch {
 		case dryRun:
 			return errUnchanged
 		case merelyBehind:
-			return f.adopt(ahead[0], d.parent)
+			return f.adopt(ahead[0], d.parent, d.restored)
 		}
 		return d.sealJoinedCharter(ahead)
 	})
@@ -71,14 +74,14 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 
 // adopt makes a copy the folder's catalogue. It returns errUnchanged if that works, since nothing is
 // left to sign.
-func (f *Folder) adopt(newer verifiedCopy, replaced catalog.Catalog) error {
+func (f *Folder) adopt(newer verifiedCopy, replaced catalog.Catalog, restored catalog.Stamp) error {
 	if err := f.rememberUnlisted(replaced, newer.Catalog); err != nil {
 		return err
 	}
 	if err := durable.WriteFile(f.path(catalogFile), newer.Envelope, 0o644); err != nil {
 		return err
 	}
-	f.noteSaved(catalog.Stamp{})
+	f.noteSaved(restored)
 	return errUnchanged
 }
 
@@ -121,7 +124,7 @@ func (d *draft) sealJoinedCharter(copies []verifiedCopy) error {
 	charter := d.Charter
 	_, noSigner := d.folder.loadSigner(charter.Key)
 	mayBeRetired := slices.ContainsFunc(copies, func(c verifiedCopy) bool {
-		return charter.Key == d.parent.Key && c.Key != charter.Key && c.Epoch >= d.parent.Epoch
+		return charter.Key == d.parent.Key && c.Key != charter.Key
 	})
 	if noSigner != nil || mayBeRetired || listsTheft(charter, charter.Key) {
 		charter.Epoch++

@@ -22,8 +22,8 @@ type provenance struct {
 	// SavedNs is the time of change that the catalogue's file had when this folder saved it. A copy of
 	// the file has another.
 	SavedNs int64 `json:"saved_ns"`
-	// Restored is the catalogue with which the folder was last restored. It is zero once the folder has
-	// caught up with the swarm, or has overruled it.
+	// Restored is the catalogue with which the folder was last restored, or has since caught up. It is
+	// zero once the folder has overruled the swarm by declaring a theft.
 	Restored catalog.Stamp `json:"restored,omitzero"`
 }
 

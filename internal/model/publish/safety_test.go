@@ -453,6 +453,8 @@ func TestARestoredFoldersRotationOverrulesNothing(t *testing.T) {
 	swarm := newFolder(t)
 	time.Sleep(50 * time.Millisecond) // A file system's clock is coarse.
 	restored := backUp(t, swarm)
+	check(t, swarm.Ban(nil, networks("192.0.2.0/24")))
+	must(hearing(restored, swarm).CatchUp(Both, false))
 	outOfDate := restored.WithCopies(func() []Copy { return []Copy{{Envelope: must(restored.Envelope()), Confirmed: true}} })
 	check(t, swarm.Ban(nil, networks("10.0.0.0/8")), addTracker(outOfDate, 2), outOfDate.RotateKey())
 	if must(restored.Catalog()).Follows(must(swarm.Catalog())) {
@@ -464,6 +466,7 @@ func TestKeepingMyChangesRevivesNoKey(t *testing.T) {
 	swarm := newFolder(t)
 	retired := must(swarm.Catalog()).Key
 	restored, another := hearing(backUp(t, swarm), swarm), hearing(backUp(t, swarm), swarm)
+	check(t, addTracker(restored.WithCopies(func() []Copy { return nil }), 2), addTracker(restored.WithCopies(func() []Copy { return nil }), 3))
 	check(t, swarm.RotateKey())
 	must(restored.CatchUp(Mine, false))
 	if must(restored.Catalog()).Key == retired {
