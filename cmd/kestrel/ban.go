@@ -16,9 +16,9 @@ func newBanCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "ban [ID | NETWORK]...",
 		Short: "Ban peers or networks from your swarm, or list the bans",
-		Long: `Ban adds peers or networks to the swarm's signed list of bans. Within seconds, every node disconnects from
-those peers and refuses them, and other donors replace the copies that they held. To see whom to ban, run
-kestrel peers.
+		Long: `Ban adds peers or networks to the swarm's signed list of bans. Within seconds, every node that is in touch
+with an honest tracker disconnects from those peers and refuses them, and other donors replace the copies that
+they held. To see whom to ban, run kestrel peers.
 
 A banned peer can make itself a new id at no cost, so it is usually better to ban its network. A public IP
 address bans the whole network around it (a /24, or a /48 in IPv6). To ban only that address, write

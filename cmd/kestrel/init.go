@@ -15,8 +15,8 @@ volunteers will reach this machine. In your firewall, open PORT (4100 by default
 
 Init makes two keys, in the folder operator/ in the data folder. The signing key signs models and bans. The
 root key, root.pem, can replace the signing key if that is lost or stolen, but nothing can replace the root
-key. Only kestrel rotate-key and kestrel trackers --add or --remove need the root key, so back it up and then
-delete it from the server.`,
+key. Only rotate-key, trackers --add or --remove, catch-up and share need the root key. So unless you use
+share, back it up and then delete it from the server.`,
 		Example: "  kestrel init swarm.example.org",
 		Args:    takes(1, 1),
 		RunE: func(_ *cobra.Command, args []string) error {

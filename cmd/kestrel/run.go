@@ -38,8 +38,8 @@ if the swarm has only one model.
 A new conversation uses the newest version of the model. To use another, write MODEL@VERSION; kestrel list
 shows the versions.
 
-With --file, run uses a complete GGUF file on this machine instead of a swarm, and takes no MODEL. The reply
-is the same, byte for byte.`,
+With --file, run uses a complete GGUF file on this machine instead of a swarm, and takes no MODEL. On one
+machine with the same settings, the reply is the same, byte for byte.`,
 		Example: `  kestrel run synth "Why do kestrels hover?"
   kestrel run synth
   kestrel run http://203.0.113.5:4100/kestrel2…/

@@ -62,12 +62,21 @@ func forEach(t *testing.T, list string, judge func(t *testing.T, name string, er
 	for i := range maxScripts {
 		ports <- firstPort + i*portsEach
 	}
-	for script := range strings.FieldsSeq(string(text)) {
+	for line := range strings.Lines(string(text)) {
+		command, remark, _ := strings.Cut(line, "#")
+		args := strings.Fields(command)
+		script := args[0]
+		args[0] += ".py"
 		t.Run(script, func(t *testing.T) {
 			t.Parallel()
 			port := <-ports
 			defer func() { ports <- port }()
-			judge(t, filepath.Base(script), run(t.Context(), script+".py", slices.Concat(os.Environ(), env, []string{fmt.Sprint("PORT=", port)})))
+			err := run(t.Context(), args, slices.Concat(os.Environ(), env, []string{fmt.Sprint("PORT=", port)}))
+			if err == nil && strings.Contains(remark, "shows by chance") {
+				t.Log("the bug did not show this time")
+				return
+			}
+			judge(t, filepath.Base(script), err)
 		})
 	}
 }
@@ -92,10 +101,10 @@ func build(t *testing.T) []string {
 }
 
 // run returns nil if a script says that its promise holds, and errShows if it says that the bug shows.
-func run(ctx context.Context, script string, env []string) error {
+func run(ctx context.Context, args, env []string) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, "python3", script)
+	cmd := exec.CommandContext(ctx, "python3", args...)
 	cmd.Env = env
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }

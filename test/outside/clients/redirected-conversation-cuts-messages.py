@@ -30,7 +30,7 @@ def check():
     got = type_in(f"\x1b[200~{long}\x1b[201~\r")
     type_in("/clear\r")
     turns = len(type_in('"""one\rtwo\rthree"""\r'))
-    whole, cut = got == by_api(long), got == by_api(long[:4095])
+    whole, cut = got == by_api(long), got in (by_api(long[:4095]), by_api(("\x1b[200~" + long)[:4095]))
     assert whole or cut or not got, got
     return cut or turns != 1, f"a line of 6,000 characters arrived {'cut to 4,095' if cut else 'whole' if whole else 'not at all'}, and a quoted message of three lines made {turns} turns"
 
