@@ -9,3 +9,5 @@
 **Cause.** Not traced. The floor of a sender's governor is 0.6 Mbit/s, so it may be flooding its own link.
 
 **Test.** No Go test. The script of [a related bug](slow-holders-are-hung-up-on.md) shows it with `KBIT=64`, or with `--sudden`.
+
+**Meanwhile.** Raise `--patience`, and keep the seed running.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,8 +38,9 @@ type fingerprints struct {
 	mu sync.Mutex
 	// byVersion has each version's fingerprints, by the VERSION of NAME@VERSION.
 	byVersion map[string]*versionPrints
-	// loaded means that the files have been read. Until then byVersion has only new fingerprints, and no file is written.
-	loaded bool
+	// unread has the versions whose files have yet to be read, and must not be written until then. It is nil until dir has
+	// been listed.
+	unread map[string]bool
 }
 
 func newFingerprints(dir string, private bool, log *slog.Logger) *fingerprints {
@@ -151,11 +151,8 @@ func (f *fingerprints) saveAll(sync bool) error {
 		return nil
 	}
 	err := f.load()
-	if err != nil {
-		return err
-	}
 	for version, v := range f.byVersion {
-		if v.saved == len(v.ordered) {
+		if f.unread == nil || f.unread[version] || v.saved == len(v.ordered) {
 			continue
 		}
 		failure := f.save(version, v, sync)
@@ -187,23 +184,25 @@ func (f *fingerprints) save(version string, v *versionPrints, sync bool) error {
 	return errors.Join(err, file.Close())
 }
 
-// load reads every version's file, unless that has been done. The caller must hold f.mu.
-func (f *fingerprints) load() error {
-	if f.loaded {
-		return nil
-	}
-	entries, err := os.ReadDir(f.dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	read := make(map[string]*versionPrints)
-	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) == durable.TempSuffix {
-			continue
-		}
-		raw, err := os.ReadFile(filepath.Join(f.dir, entry.Name()))
-		if err != nil {
+// load reads the files that have not been read yet. The caller must hold f.mu.
+func (f *fingerprints) load() (failures error) {
+	if f.unread == nil {
+		entries, err := os.ReadDir(f.dir)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
+		}
+		f.unread = make(map[string]bool)
+		for _, entry := range entries {
+			if !entry.IsDir() && filepath.Ext(entry.Name()) != durable.TempSuffix {
+				f.unread[entry.Name()] = true
+			}
+		}
+	}
+	for version := range f.unread {
+		raw, err := os.ReadFile(filepath.Join(f.dir, version))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			failures = errors.Join(failures, err)
+			continue
 		}
 		var ordered []fingerprint
 		for ; len(raw) >= fingerprintBytes; raw = raw[fingerprintBytes:] {
@@ -213,14 +212,13 @@ func (f *fingerprints) load() error {
 		if len(raw) > 0 {
 			v.saved = -1 // A crash has left part of a fingerprint at the end.
 		}
-		if added := f.byVersion[entry.Name()]; added != nil {
+		if added := f.byVersion[version]; added != nil {
 			v.add(added.ordered)
 		}
-		read[entry.Name()] = v
+		f.byVersion[version] = v
+		delete(f.unread, version)
 	}
-	maps.Copy(f.byVersion, read)
-	f.loaded = true
-	return nil
+	return failures
 }
 
 func encodePrints(prints []fingerprint) (raw []byte) {

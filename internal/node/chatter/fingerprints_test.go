@@ -1,6 +1,7 @@
 package chatter
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -79,9 +80,11 @@ func TestFingerprintsAreNeitherLostNorForgottenWhileTheirFolderFails(t *testing.
 		dir := t.TempDir()
 		open := func() *fingerprints { return newFingerprints(dir, false, slog.New(slog.DiscardHandler)) }
 		open().add("old", true, hashOf("before"))
-		// A folder among the files cannot be read as one.
-		obstacle := filepath.Join(dir, "obstacle")
-		if err := os.Mkdir(obstacle, 0o700); err != nil {
+		open().add("other", true, hashOf("other before"))
+		// A link to itself cannot be read.
+		file := filepath.Join(dir, "old")
+		aside := filepath.Join(t.TempDir(), "old")
+		if err := errors.Join(os.Rename(file, aside), os.Symlink(file, file)); err != nil {
 			t.Fatal(err)
 		}
 		f := open()
@@ -90,8 +93,14 @@ func TestFingerprintsAreNeitherLostNorForgottenWhileTheirFolderFails(t *testing.
 		if _, err := f.find([]fingerprint{hashOf("before")}); err == nil {
 			t.Error("what could not be read was taken to be absent")
 		}
+		f.add("other", true, hashOf("other meanwhile"))
+		for _, name := range []string{"other before", "other meanwhile"} {
+			if got, _ := open().find([]fingerprint{hashOf(name)}); len(got) != 1 {
+				t.Errorf("one version's file has hidden or held back another's: %s", name)
+			}
+		}
 		synctest.Wait()
-		os.Remove(obstacle)
+		os.Rename(aside, file)
 		time.Sleep(time.Minute)
 		for _, name := range []string{"before", "meanwhile"} {
 			if got, err := open().find([]fingerprint{hashOf(name)}); len(got) != 1 {

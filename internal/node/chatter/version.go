@@ -41,7 +41,7 @@ func (r resolver) resume(asked string, messages []engine.Message) (model string,
 	if !isTold {
 		var err error
 		used, err = r.fingerprints.find(clues(model, messages))
-		if couldChangeVersion := len(used) == 0 && len(r.versions(model)) > 1; err != nil && couldChangeVersion {
+		if err != nil && len(used) == 0 {
 			return "", nil, fmt.Errorf("cannot tell which version of the model this conversation has used, so name one as NAME@VERSION: %w", err)
 		}
 	}

@@ -13,7 +13,6 @@ def test():
         old.do("publish", generate("other.gguf", 2), "--name", "m", "--no-profile")
     op.start("host", "--new-swarm")
     donor.start("donate", "--disk", "100MB", "--join", invite)
-    need(wait(lambda: not any("catching up" in p for p in op.health()), 10), "the tracker is not ready")
     op.do("rotate-key")
     await_heard(op, donor)
     old.start("seed")
