@@ -171,6 +171,7 @@ It has been replaced, but what these pages found about swarms still holds.
 
 Each bug has a page that says who found it, how it showed, what caused it, how it was fixed and which test shows it.
 Those with numbers were known at 0c4d4d6, and the others were found while those were being fixed.
+[The leads](leads.md) are what outside tests have suspected, and nobody has yet shown.
 
 ### Open
 
@@ -185,13 +186,20 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [9.16-run-waits-on-a-silent-pipe](bugs/9.16-run-waits-on-a-silent-pipe.md): `kestrel run MODEL PROMPT` waits for ever if its standard input is an open pipe that nobody writes to.
 - [9.17-dials-at-third-parties](bugs/9.17-dials-at-third-parties.md): A member can aim a few QUIC handshakes at a third party's IPv6 address, and a lying downloader can fill a router's buffer.
 - [9.18-housemate-behind-a-shallow-buffer](bugs/9.18-housemate-behind-a-shallow-buffer.md): Behind a router with a shallow buffer, a housemate's upload gets less of the link than it should.
+- [9.19-documents-contradict-each-other](bugs/9.19-documents-contradict-each-other.md): Some documents promise flatly what other pages take back.
 - [9.23-unsafe-defaults](bugs/9.23-unsafe-defaults.md): Some of an operator's defaults trust more than they should.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
 - [9.24-software-vulkan-crashes](bugs/9.24-software-vulkan-crashes.md): llama.cpp crashes on the software device of Mesa 22's Vulkan driver.
 - [10.8-the-storm-lacks-some-faults](bugs/10.8-the-storm-lacks-some-faults.md): The storm does not yet have several kinds of fault that outside tests have used to find bugs.
+- [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
 - [leave-deletes-withdrawn-last-copies](bugs/leave-deletes-withdrawn-last-copies.md): `leave` deletes the only copies of a withdrawn model.
+- [moved-folder-never-retires-a-key](bugs/moved-folder-never-retires-a-key.md): In an operator's folder that was upgraded or moved, a key that `rotate-key` retired can still stop all signing.
+- [nearly-full-disks-never-repair](bugs/nearly-full-disks-never-repair.md): Where nobody is enrolled and the disks are nearly full, a dead donor's slices sometimes stay at two copies.
 - [other-user-evicts-by-pull](bugs/other-user-evicts-by-pull.md): Without a key, another user of the machine can evict the owner's weights by chatting with another model.
-- [own-traffic-counts-twice](bugs/own-traffic-counts-twice.md): A sharer's own chats count twice against `monthly-cap`.
+- [paused-share-renews-ports](bugs/paused-share-renews-ports.md): A paused `share` goes on renewing its ports with the router.
+- [retired-key-stops-the-operator](bugs/retired-key-stops-the-operator.md): A key that `rotate-key` retired out of touch with the swarm can stop the operator's commands.
+- [returning-stranger-undoes-a-third-copy](bugs/returning-stranger-undoes-a-third-copy.md): Where nobody is enrolled, a stranger who comes back can have a third real copy deleted.
+- [share-revokes-public-invite-of-init](bugs/share-revokes-public-invite-of-init.md): `share` revokes the public invite of a swarm that `init` made and an earlier version has shared.
 - [short-stop-changes-version](bugs/short-stop-changes-version.md): If a client keeps under 16 bytes of a first reply that the node had finished, its conversation counts as new.
 - [strict-tool-fails-valid-call](bugs/strict-tool-fails-valid-call.md): A strict tool's call fails when a letter such as `ë` meets `\w` in a pattern from pydantic.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
@@ -369,13 +377,15 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [11.2-share-waits-for-its-archive](bugs/11.2-share-waits-for-its-archive.md): On a busy machine `share` printed no link for minutes.
 - [11.3-probes-test-on-a-starved-machine](bugs/11.3-probes-test-on-a-starved-machine.md): `TestProbesCrossEveryPath` failed on a starved machine.
 - [11.3-silent-witness-test-fails-when-starved](bugs/11.3-silent-witness-test-fails-when-starved.md): `TestSilentWitnessIsPassedOver` could fail on a starved machine.
+- [angle-brackets-miscount-length](bugs/angle-brackets-miscount-length.md): In a required call between tags, a valid string with `<` in it could not be ended.
 - [background-pull-ends-at-republish](bugs/background-pull-ends-at-republish.md): A background pull ended without a word when the model was published again.
 - [background-pull-forgotten](bugs/background-pull-forgotten.md): A background pull could be forgotten.
 - [ban-near-tracker-breaks-relay](bugs/ban-near-tracker-breaks-relay.md): A ban in the tracker's own network broke every relayed connection.
 - [cached-import-refused-by-cache](bugs/cached-import-refused-by-cache.md): An imported model was still refused for a small cache if it had been used before the import.
 - [call-in-open-reasoning-lost](bugs/call-in-open-reasoning-lost.md): A tool call that a model began without closing its reasoning was lost.
+- [catch-up-after-upgrade-undoes-changes](bugs/catch-up-after-upgrade-undoes-changes.md): Without a common ancestor, `catch-up` undid the swarm's changes or dropped the folder's.
 - [catch-up-loses-tracker-changes](bugs/catch-up-loses-tracker-changes.md): `catch-up` and `rotate-key --stolen` kept one side's whole charter.
-- [catch-up-without-common-ancestor](bugs/catch-up-without-common-ancestor.md): Without a common ancestor, `catch-up` undid the swarm's changes or dropped the folder's.
+- [catch-up-then-rotation-undoes-changes](bugs/catch-up-then-rotation-undoes-changes.md): After `catch-up` from a partly up-to-date donor, `rotate-key` undid newer changes.
 - [changed-first-part-hides-all-parts](bugs/changed-first-part-hides-all-parts.md): If the first part of a split model changed on its web server, no other part was fetched.
 - [child-is-another-program](bugs/child-is-another-program.md): After the program's file was replaced or deleted, a running node could not start llama.cpp.
 - [cleared-setting-skips-defaults](bugs/cleared-setting-skips-defaults.md): Clearing a saved limit left the packaged service with none until its restart.
@@ -384,15 +394,18 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [cut-seed-blocks-manifest](bugs/cut-seed-blocks-manifest.md): A peer that was cut off in mid-manifest kept a tracker from asking others in its network.
 - [damaged-catalogue-runs-old-version](bugs/damaged-catalogue-runs-old-version.md): With one damaged file, an offline chat got the replaced version although the new one was whole.
 - [default-flag-refused](bugs/default-flag-refused.md): Under `serve`, `run` refused a flag that had `serve`'s own default value.
+- [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
 - [earlier-call-arguments-changed](bugs/earlier-call-arguments-changed.md): The arguments of earlier calls were changed on their way back to the model.
 - [example-in-argument-replaces-another](bugs/example-in-argument-replaces-another.md): Markup that a Qwen3.5 argument quoted replaced another argument.
 - [export-over-import-loses-model](bugs/export-over-import-loses-model.md): Exporting a model over the file that it was imported from left it unusable offline.
 - [export-through-linked-folder](bugs/export-through-linked-folder.md): `export m ../FILE` in a linked folder overwrote a file in another folder.
 - [failed-copy-passes-as-old-version](bugs/failed-copy-passes-as-old-version.md): A failed `import --copy` of a new version exited 0, and reported the old version.
 - [failed-eviction-beside-a-donor](bugs/failed-eviction-beside-a-donor.md): Making room beside a donor could delete slices and still fail.
-- [failed-service-install](bugs/failed-service-install.md): A `service install` that failed left no service, and one with a typo said that it ran.
+- [failed-install-changes-swarm](bugs/failed-install-changes-swarm.md): A failed `service install --join` put the earlier service back in the other swarm.
+- [failed-service-install-removes-the-service](bugs/failed-service-install-removes-the-service.md): A `service install` that failed left no service, and one with a typo said that it ran.
 - [first-tracker-blocks-repair](bugs/first-tracker-blocks-repair.md): A first tracker that was cut off from the holders, or gave no orders, stopped all repair.
 - [force-outlives-its-command](bugs/force-outlives-its-command.md): `config disk --force` also forced a later, unforced change.
+- [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody was enrolled, restarts of donors and the tracker filled the disks with fourth copies.
 - [full-disk-loses-conversations-version](bugs/full-disk-loses-conversations-version.md): A conversation that began on a full disk, or whose record once could not be read, went on with other weights.
 - [full-network-evicts-others](bugs/full-network-evicts-others.md): A network that had used up its share of a node's connections got more, and others lost theirs.
 - [harmony-recipient-reaches-content](bugs/harmony-recipient-reaches-content.md): The recipient in a gpt-oss header reached the content.
@@ -402,8 +415,11 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [hung-drive-stops-other-chats](bugs/hung-drive-stops-other-chats.md): A network drive that stopped answering hung chats with other models.
 - [ignored-request-fields](bugs/ignored-request-fields.md): Some fields of a request were accepted and then ignored.
 - [imported-header-evicted](bugs/imported-header-evicted.md): A model that was imported from a file with another header stopped working offline once the cache filled.
+- [inline-argument-swallows-next](bugs/inline-argument-swallows-next.md): An indented Qwen3.5 argument that closed on its own line swallowed the next.
+- [join-drops-new-link-silently](bugs/join-drops-new-link-silently.md): `join` threw a moved swarm's new link away if the host was off.
 - [junk-uses-a-hosts-monthly-cap](bugs/junk-uses-a-hosts-monthly-cap.md): Junk sent to a tracker used up its host's monthly cap.
-- [keep-mine-revives-a-key](bugs/keep-mine-revives-a-key.md): `catch-up --keep mine` appointed a retired or stolen signing key again.
+- [keep-mine-after-two-moves-revives-key](bugs/keep-mine-after-two-moves-revives-key.md): `catch-up --keep mine` revived a retired key if the folder's epoch had passed the swarm's.
+- [keep-mine-revives-retired-key](bugs/keep-mine-revives-retired-key.md): `catch-up --keep mine` appointed a retired or stolen signing key again.
 - [killed-export-destroys-first-part](bugs/killed-export-destroys-first-part.md): A killed export of a split model could lose the first part for good.
 - [killed-export-forgets-import](bugs/killed-export-forgets-import.md): An export over an imported file, killed after the rename, left the model unusable offline.
 - [killed-export-leaves-its-file](bugs/killed-export-leaves-its-file.md): A killed `export` left a temporary file as large as the model.
@@ -415,6 +431,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [leave-waits-for-a-suspect](bugs/leave-waits-for-a-suspect.md): `leave` waited for ever while a new donor that had failed its audit was online.
 - [leaving-donor-released-early](bugs/leaving-donor-released-early.md): A leaving donor could be released while its slices still waited for a free donor, or never be released.
 - [list-argument-becomes-string](bugs/list-argument-becomes-string.md): A list for a parameter that may be a list or a string arrived as a string.
+- [long-redirect-spends-monthly-cap](bugs/long-redirect-spends-monthly-cap.md): A stranger without the link could use up the monthly cap of a `share` by asking for a long path.
 - [lying-tracker-fails-pulls](bugs/lying-tracker-fails-pulls.md): One tracker that named false holders failed `pull` and `export` for good.
 - [lying-tracker-sheds-last-copies](bugs/lying-tracker-sheds-last-copies.md): One lying tracker had `leave` delete last copies, though every donor was honest.
 - [lying-tracker-stops-first-copies](bugs/lying-tracker-stops-first-copies.md): A lying tracker that nobody followed kept a model from getting its first copy.
@@ -423,19 +440,22 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [mention-of-tag-fails-reply](bugs/mention-of-tag-fails-reply.md): A reply that only mentioned a tag could fail.
 - [min-length-frees-required-call](bugs/min-length-frees-required-call.md): After a string with a `minLength`, the grammar of a required call enforced nothing.
 - [mismatched-parts-are-published](bugs/mismatched-parts-are-published.md): `publish` signed parts of a split model that did not belong together.
+- [moved-donors-never-make-room](bugs/moved-donors-never-make-room.md): Donors that had been in another swarm with the same file refused every eviction.
 - [moved-server-keeps-old-seed-address](bugs/moved-server-keeps-old-seed-address.md): After the server's tracker was given a new address, invites still had the seed's old one.
+- [moved-tracker-takes-seeds-address](bugs/moved-tracker-takes-seeds-address.md): Moving only the tracker signed in a false address for the seed.
 - [nested-fields-ignored](bugs/nested-fields-ignored.md): The descriptions of a schema and of a namespace never reached the model.
-- [new-address-is-ignored](bugs/new-address-is-ignored.md): A link with a swarm's new address said "Joined" and did nothing.
 - [new-conversation-gets-old-version](bugs/new-conversation-gets-old-version.md): A new conversation with a made-up example was answered by a replaced version.
 - [new-link-ignored-by-running-node](bugs/new-link-ignored-by-running-node.md): `run NEW-LINK` said "Joined" and then failed, on a machine whose node was running.
 - [nullable-is-ignored](bugs/nullable-is-ignored.md): `nullable: true` was ignored.
 - [ollama-pull-takes-another-version](bugs/ollama-pull-takes-another-version.md): Ollama's `pull` of `NAME@VERSION` fetched another version, and reported success.
 - [one-bad-web-byte-fails-other-chats](bugs/one-bad-web-byte-fails-other-chats.md): One wrong slice on a web server failed chats that did not need it.
+- [own-chat-spends-monthly-cap](bugs/own-chat-spends-monthly-cap.md): A sharer's own chats counted twice against `monthly-cap`.
 - [own-node-vouches-as-local-tracker](bugs/own-node-vouches-as-local-tracker.md): An operator could open a volunteer's own network by naming the volunteer as a tracker on loopback.
+- [packaged-donor-returns-after-leave](bugs/packaged-donor-returns-after-leave.md): After `leave`, the packaged donor filled the disk again at the next boot.
 - [packaged-export-vanishes](bugs/packaged-export-vanishes.md): Beside a packaged service, `export` wrote into the service's private folder.
 - [packaged-unit-forgets-settings](bugs/packaged-unit-forgets-settings.md): Under the packaged unit, `pause`, `config` and `leave` were undone at the next start.
 - [passing-eio-deletes-copies](bugs/passing-eio-deletes-copies.md): Two seconds of read errors deleted intact copies.
-- [pause-misses-share](bugs/pause-misses-share.md): `pause` missed a `share` that was starting, and a download from its page.
+- [pause-misses-starting-share](bugs/pause-misses-starting-share.md): `pause` missed a `share` that was starting, and a download from its page.
 - [piped-text-loses-indentation](bugs/piped-text-loses-indentation.md): The first line of piped or pasted text lost its indentation.
 - [plain-call-reaches-content](bugs/plain-call-reaches-content.md): Four plain forms of a call reached the client as content.
 - [power-cut-after-success](bugs/power-cut-after-success.md): A power cut soon after `publish` or `import` lost the model's file.
@@ -448,25 +468,27 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [pull-beside-rm](bugs/pull-beside-rm.md): `pull --all` succeeded with half of a model if `rm` ran meanwhile.
 - [pull-misses-failed-sync](bugs/pull-misses-failed-sync.md): After a passing write error, `pull --all` could succeed with slices missing.
 - [pydantic-bounds-refused](bugs/pydantic-bounds-refused.md): Schemas with pydantic's own names for bounds were refused.
+- [quoted-function-tag-fails-reply](bugs/quoted-function-tag-fails-reply.md): An answer that quoted `<function=NAME>` failed.
 - [read-error-deletes-a-file](bugs/read-error-deletes-a-file.md): A passing read error deleted a slice's file.
 - [redirected-conversation-cuts-messages](bugs/redirected-conversation-cuts-messages.md): With its output redirected, a conversation cut long lines and split messages of several lines.
 - [refused-leave-takes-last-copies-offline](bugs/refused-leave-takes-last-copies-offline.md): A `leave` that refused had already removed the donor's service, so the copies that it kept were served to nobody.
 - [remounted-drive-stays-uncounted](bugs/remounted-drive-stays-uncounted.md): After a donor's drive was unmounted for a moment, its copies were served to nobody.
 - [restarted-tracker-rescues-nothing](bugs/restarted-tracker-rescues-nothing.md): A second tracker that had been restarted never ordered the repair that the first neglected.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody was enrolled, restarting the donors filled their disks with fourth copies, and the next death was never repaired.
-- [restored-rotation-settles](bugs/restored-rotation-settles.md): `rotate-key` on a restored server undid newer changes, once one out-of-date donor had connected.
+- [restored-share-strands-friends](bugs/restored-share-strands-friends.md): A link with a swarm's new address said "Joined" and did nothing.
 - [resumed-tracker-skips-catching-up](bugs/resumed-tracker-skips-catching-up.md): After `resume`, a tracker took itself to be up to date.
-- [retired-key-stops-the-operator](bugs/retired-key-stops-the-operator.md): A key that `rotate-key` had retired could stop every command of the operator.
 - [retry-in-second-tab-loses-reply](bugs/retry-in-second-tab-loses-reply.md): A Retry in a second tab threw away the reply that the first was still getting.
+- [returning-strangers-delete-real-copies](bugs/returning-strangers-delete-real-copies.md): Where nobody was enrolled, a stranger who came back had real copies deleted, down to one.
 - [rewritten-question-changes-version](bugs/rewritten-question-changes-version.md): A client that rewrites its earlier questions was moved to other weights.
 - [rm-fails-on-full-disk](bugs/rm-fails-on-full-disk.md): On a full disk `rm` freed nothing.
+- [rotation-after-restore-undoes-changes](bugs/rotation-after-restore-undoes-changes.md): `rotate-key` on a restored server undid newer changes, once one out-of-date donor had connected.
 - [run-ignores-context-variable](bugs/run-ignores-context-variable.md): Under `serve`, `KESTREL_CONTEXT` was silently ignored by `run`.
-- [saved-listen-moves-the-host](bugs/saved-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
 - [seed-swaps-sound-file-for-damaged](bugs/seed-swaps-sound-file-for-damaged.md): A seed closed the last sound copy of a model for a replacement that only a sample had verified.
 - [service-missed-by-other-path](bugs/service-missed-by-other-path.md): `leave` missed the service when the data folder was named through a symbolic link.
 - [service-path-with-percent](bugs/service-path-with-percent.md): `service install` did not escape `%` or `\` for systemd.
-- [share-before-dns](bugs/share-before-dns.md): If its name did not resolve when `share` started, it never asked the router for its ports.
-- [share-closes-a-restored-swarm](bugs/share-closes-a-restored-swarm.md): `share` revoked the public invite of a swarm that `init` had made, after a restore.
+- [share-before-dns-never-asks-router](bugs/share-before-dns-never-asks-router.md): If its name did not resolve when `share` started, it never asked the router for its ports.
+- [share-link-displaces-enrolled-invite](bugs/share-link-displaces-enrolled-invite.md): `run LINK` replaced a donor's enrolled invite with the link's.
+- [share-page-escapes-limits](bugs/share-page-escapes-limits.md): A download from a share's page went on through `pause`.
 - [share-silent-on-move-behind-nat](bugs/share-silent-on-move-behind-nat.md): `share` did not say when the provider moved the home behind its own NAT.
 - [short-patience-doubles-download-cap](bugs/short-patience-doubles-download-cap.md): With a short `--patience`, a chat downloaded at twice its `max-download`.
 - [shut-out-peers-hide-the-fork](bugs/shut-out-peers-hide-the-fork.md): In a closed swarm, volunteers whose invites were newer than a restored backup could not report the fork.
@@ -474,12 +496,16 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [slow-stop-ends-stream-in-order](bugs/slow-stop-ends-stream-in-order.md): If the engine was slow to stop, a shutdown still passed half a reply for a whole one.
 - [slow-witness-never-counts](bugs/slow-witness-never-counts.md): A donor never got under its cap if its witness read less than about 4 MB/s.
 - [small-cache-wipes-by-other-model](bugs/small-cache-wipes-by-other-model.md): A cache that was too small for a pulled model still deleted it, at a smaller model's first chat.
+- [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody was enrolled, a new model was left with one copy after a restart of the tracker.
 - [split-import-lost-with-one-part](bugs/split-import-lost-with-one-part.md): With one file of an imported model missing, the others were ignored too.
 - [split-synthetic-model-differs](bugs/split-synthetic-model-differs.md): A synthetic model in parts gave one reply from the file and another in the swarm.
 - [stale-obsolete-mark-deletes-last-copies](bugs/stale-obsolete-mark-deletes-last-copies.md): A donor that had missed the undoing of a withdrawal deleted the listed model's last copies.
 - [stale-tracker-confirms-old-model](bugs/stale-tracker-confirms-old-model.md): A tracker that was cut off from the operator had a replaced model answer as the newest.
 - [start-deletes-export-named-files](bugs/start-deletes-export-named-files.md): A start deleted any file in the chatter's folder whose name began with `export-`.
-- [stolen-folder-gaps](bugs/stolen-folder-gaps.md): `rotate-key --stolen-folder` hid the theft from members, and could lose the tracker's new key.
+- [stolen-folder-keeps-thiefs-tracker](bugs/stolen-folder-keeps-thiefs-tracker.md): On a replacement machine, `rotate-key --stolen-folder` left the stolen tracker listed without a word.
+- [stolen-folder-leaves-thiefs-model](bugs/stolen-folder-leaves-thiefs-model.md): `rotate-key --stolen-folder` hid the theft from members, and could lose the tracker's new key.
+- [stolen-folder-restart-strands-volunteers](bugs/stolen-folder-restart-strands-volunteers.md): `rotate-key --stolen-folder` said to restart before the volunteers had heard of the new keys.
+- [stolen-folder-signs-before-saving-keys](bugs/stolen-folder-signs-before-saving-keys.md): A killed `rotate-key --stolen-folder` listed a tracker whose key was never saved.
 - [stop-on-special-token-ignored](bugs/stop-on-special-token-ignored.md): A stop string that is a control token was ignored.
 - [string-argument-still-becomes-number](bugs/string-argument-still-becomes-number.md): A string still arrived as a number under five kinds of schema.
 - [tabs-use-up-connections](bugs/tabs-use-up-connections.md): With three tabs waiting for replies, the page did not load in a fourth.
@@ -488,12 +514,16 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [terminal-escapes](bugs/terminal-escapes.md): A tracker or an operator could send escapes to a volunteer's terminal.
 - [tool-runner-refused](bugs/tool-runner-refused.md): The agent loop of Anthropic's package failed at its first request.
 - [top-p-zero-is-no-limit](bugs/top-p-zero-is-no-limit.md): `run --top-p 0` sampled from every token.
+- [unbroken-line-swallows-next](bugs/unbroken-line-swallows-next.md): A Qwen3.5 argument swallowed the next, if both tags followed its value on one line.
 - [unclean-path-counts-as-chat](bugs/unclean-path-counts-as-chat.md): A path with an escaped `..` counted as a chat API, though the router sent it elsewhere.
 - [unlisted-tracker-moves-the-seed](bugs/unlisted-tracker-moves-the-seed.md): With the tracker's key lost, `host` moved to the default ports and did not say what to do.
+- [unreadable-catalogue-runs-old-version](bugs/unreadable-catalogue-runs-old-version.md): With the catalogue missing or unreadable, a replaced version answered offline.
 - [unreadable-part-deleted](bugs/unreadable-part-deleted.md): An unfinished slice that could not be opened at a start was deleted.
+- [unreadable-record-changes-version](bugs/unreadable-record-changes-version.md): One unreadable file of fingerprints hid all the others, and conversations changed version.
 - [upgraded-donors-stop-repair](bugs/upgraded-donors-stop-repair.md): When donors upgraded before their tracker, repair stopped for good.
 - [upnp-drops-the-new-links-port](bugs/upnp-drops-the-new-links-port.md): `share` gave up the port of the link that it had just printed, once the old link's port was free.
-- [upnp-idle-service](bugs/upnp-idle-service.md): A router's idle UPnP service hid the one that works.
-- [upnp-port-moves](bugs/upnp-port-moves.md): `share` moved to a random public port at each start, or after one refused renewal.
+- [upnp-idle-service-hides-the-router](bugs/upnp-idle-service-hides-the-router.md): A router's idle UPnP service hid the one that works.
+- [upnp-link-changes-at-each-start](bugs/upnp-link-changes-at-each-start.md): `share` moved to a random public port at each start, or after one refused renewal.
+- [upnp-one-refusal-moves-the-port](bugs/upnp-one-refusal-moves-the-port.md): One refused renewal moved `share` to a random port.
 - [woken-donor-deletes-on-old-evidence](bugs/woken-donor-deletes-on-old-evidence.md): A donor that woke from a pause went on deleting on old evidence.
 - [wrong-clock-skips-the-week](bugs/wrong-clock-skips-the-week.md): A wrong clock could make a donor delete a withdrawn model at once.

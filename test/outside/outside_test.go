@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
@@ -97,7 +98,11 @@ func build(t *testing.T) []string {
 	if out, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("building: %v\n%s", err, out)
 	}
-	return []string{"KESTREL=" + dir + "/kestrel", "KESTREL_0C4D4D6=" + dir + "/kestrel-last", "KESTREL_SRC=" + source, "PYTHONDONTWRITEBYTECODE=1"}
+	engine, err := libs.Find("")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return []string{libs.EnvDir + "=" + engine, "KESTREL=" + dir + "/kestrel", "KESTREL_0C4D4D6=" + dir + "/kestrel-last", "KESTREL_SRC=" + source, "PYTHONDONTWRITEBYTECODE=1"}
 }
 
 // run returns nil if a script says that its promise holds, and errShows if it says that the bug shows.
