@@ -97,7 +97,7 @@ func withTwentySenders(chunksPerS float64) *lone {
 	}
 	l.Want(manifest.Ref{Index: 1}, wire.ClassDemand)
 	l.Want(manifest.Ref{Index: 3}, wire.ClassDemand)
-	for range int(crowdedS) + 2 {
+	for range 17 {
 		l.Carried(l.download.slow.totalBytes + int64(chunksPerS*loneChunkBytes))
 		senders := l.neighbours[1:]
 		for _, n := range l.neighbours {
