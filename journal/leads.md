@@ -94,9 +94,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A saved catalogue that is older than the invite is still used, so a new invite alone does not end a thief's models on a machine that has them.
 - `rotate-key --stolen` in a restored folder of a closed swarm denies the invites that were made since the backup, so their users never hear of the theft.
 - A restored server can take its own seed's word for its catalogue. The guard for a machine that has never heard from the swarm likewise passes once `host` has run at all.
-- `catch-up --keep mine` undoes the swarm's revocations, and can reopen a closed swarm. `--keep swarm` does the same to the folder's own.
-- A folder that adopts the swarm's catalogue keeps no history of it, so a later `catch-up` can start from too old an ancestor.
-- `chown`, or a backup by hard links, makes a folder take itself for freshly restored. If it is over 256 changes behind, `catch-up` would then drop its own changes.
 - A killed `invite --revoke operator` can leave a valid invite with no ticket, and a killed `rotate-key` a second signing key in the folder (both seen).
 - Ctrl-C in the first wait of `rotate-key --stolen-folder` says only "interrupted", although the thief's tracker, seed and invites still count (seen).
 - An operator who has joined with the public invite, or by a sharer's old link, is shut out of their own swarm when that is revoked, although the `operator` invite exists (seen).

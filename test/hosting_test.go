@@ -155,6 +155,11 @@ func TestASeedIsListedBesideAMovedTrackerOnlyIfItMovesToo(t *testing.T) {
 	s := newSwarm(t)
 	seedAddr := func() string { return s.catalog().SeedAddrs[s.seed.ID] }
 	was := seedAddr()
+	const elsewhere = "192.0.2.1:4101"
+	second := newMachine(t)
+	check(t, os.Symlink(filepath.Join(s.operator.data, "operator"), filepath.Join(second.data, "operator")))
+	otherSeed := second.daemon("seed", "--advertise", elsewhere, "--listen", "127.0.0.1:0")
+	otherSeed.kill()
 	s.seed.kill()
 	s.tracker.kill()
 	moved, err := loopback.FreeAddr()
@@ -168,5 +173,9 @@ func TestASeedIsListedBesideAMovedTrackerOnlyIfItMovesToo(t *testing.T) {
 	s.operator.daemon("host")
 	if want := publish.SeedBeside(moved); seedAddr() != want {
 		t.Errorf("a seed that moved is listed at %s, want %s", seedAddr(), want)
+	}
+	second.daemon("seed", "--listen", "127.0.0.1:0")
+	if got := s.catalog().SeedAddrs[otherSeed.ID]; got != elsewhere {
+		t.Errorf("a seed on another machine is listed at %s", got)
 	}
 }

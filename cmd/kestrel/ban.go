@@ -30,7 +30,7 @@ ADDRESS/32. A ban never applies to your own trackers and seeds.`,
 			if err != nil {
 				return err
 			}
-			folder, err := env.dir.OpenOperatorToSign(cmd.Context())
+			folder, err := env.openToSign(cmd.Context())
 			if err != nil {
 				return err
 			}

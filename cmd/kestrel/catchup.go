@@ -26,18 +26,21 @@ and wait until volunteers have connected.
 If you have signed changes in the restored folder meanwhile, catch-up joins them with the swarm's. Where both
 have changed the same model, the swarm's change stays. Joining needs the root key if both have changed the
 trackers or the signing key, or if the swarm's signing key is not in the folder. With --keep, only one side's
-changes stay.
+changes stay, but an invite that either side has revoked stays revoked.
+
+Changes that were signed with a key which rotate-key has retired are taken only with --keep both or --keep
+swarm. Dismiss them with --keep mine.
 
 Kestrel cannot tell your own changes from those of someone who has stolen the signing key. So look at them
 with --dry-run first, and if they are not yours, run kestrel rotate-key --stolen instead.`,
 		Example: "  kestrel catch-up --dry-run\n  kestrel catch-up",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			folder, swarm, err := env.dir.OpenOperatorWithSwarm(cmd.Context())
+			folder, swarm, err := env.openWithSwarm(cmd.Context())
 			if err != nil {
 				return err
 			}
-			if !slices.Contains([]publish.Side{publish.Both, publish.Mine, publish.Swarms}, keep) {
+			if !slices.Contains([]publish.Side{publish.Unchosen, publish.Both, publish.Mine, publish.Swarms}, keep) {
 				return errors.New("--keep takes both, mine or swarm")
 			}
 			done, err := root.of(folder).CatchUp(keep, dryRun)
@@ -49,6 +52,8 @@ with --dry-run first, and if they are not yours, run kestrel rotate-key --stolen
 				return errors.New("no tracker answers, so nothing shows whether this folder is behind; start `kestrel host`, and wait until volunteers have connected")
 			case !done.WasBehind:
 				env.note("This folder has every change that the trackers have heard of. They hear only from the volunteers who have connected.")
+			case dryRun && done.ByRetiredKey:
+				env.note("A retired key has signed changes that this folder lacks. Take them only if they are yours, with --keep both; otherwise dismiss them with --keep mine.")
 			case !dryRun:
 				if _, err := folder.Signer(); err == nil {
 					announceCatalog(cmd.Context(), env, folder)
@@ -66,7 +71,7 @@ with --dry-run first, and if they are not yours, run kestrel rotate-key --stolen
 		},
 	}
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "print the changes, and do not make them")
-	cmd.Flags().StringVar((*string)(&keep), "keep", string(publish.Both), "whose changes to keep: `both`, mine or swarm")
+	cmd.Flags().StringVar((*string)(&keep), "keep", "", "whose changes to keep: `both`, mine or swarm (default both, without those of a retired key)")
 	root.declare(cmd)
 	env.declareJSON(cmd)
 	return cmd

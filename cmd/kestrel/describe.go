@@ -22,7 +22,7 @@ Until you set them, they are taken from the GGUF file. They are kept when you pu
 			if !changed("description") && !changed("license") {
 				return errors.New("there is nothing to change; give --description, --license or both")
 			}
-			folder, err := env.dir.OpenOperatorToSign(cmd.Context())
+			folder, err := env.openToSign(cmd.Context())
 			if err != nil {
 				return err
 			}

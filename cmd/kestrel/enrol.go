@@ -37,7 +37,7 @@ kestrel invite --list.`,
 			if everyone == (len(args) == 1) {
 				return errors.New("usage: kestrel enrol NAME, or kestrel enrol --everyone")
 			}
-			folder, err := env.dir.OpenOperatorToSign(cmd.Context())
+			folder, err := env.openToSign(cmd.Context())
 			if err != nil {
 				return err
 			}

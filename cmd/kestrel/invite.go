@@ -66,7 +66,7 @@ func printPublicInvite(env *environment) error {
 }
 
 func makeInvite(ctx context.Context, env *environment, name string) error {
-	folder, err := env.dir.OpenOperatorToSign(ctx)
+	folder, err := env.openToSign(ctx)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func makeInvite(ctx context.Context, env *environment, name string) error {
 }
 
 func revokeInvite(ctx context.Context, env *environment, name string) error {
-	folder, err := env.dir.OpenOperatorToSign(ctx)
+	folder, err := env.openToSign(ctx)
 	if err != nil {
 		return err
 	}

@@ -43,7 +43,7 @@ own.`,
   kestrel publish https://example.org/models/qwen3.gguf`,
 		Args: takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			folder, err := env.dir.OpenOperatorToSign(cmd.Context())
+			folder, err := env.openToSign(cmd.Context())
 			if err != nil {
 				return err
 			}

@@ -34,7 +34,7 @@ and seed new keys, removes every other seed, and revokes every named invite. Res
 		Example: "  kestrel rotate-key --root /media/usb/root.pem\n  kestrel rotate-key --stolen --root /media/usb/root.pem",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			folder, swarm, err := env.dir.OpenOperatorWithSwarm(cmd.Context())
+			folder, swarm, err := env.openWithSwarm(cmd.Context())
 			if err != nil {
 				return err
 			}

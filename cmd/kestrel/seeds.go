@@ -19,7 +19,7 @@ ban applies to them. So remove a seed that you no longer run, or whose key someo
 		Example: "  kestrel seeds\n  kestrel seeds --remove ID",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			folder, err := env.dir.OpenOperatorToSign(cmd.Context())
+			folder, err := env.openToSign(cmd.Context())
 			if err != nil {
 				return err
 			}

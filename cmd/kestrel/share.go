@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -66,7 +67,7 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 			return err
 		}
 	}
-	folder, err := env.dir.OpenOperatorToSign(ctx)
+	folder, err := env.openToSign(ctx)
 	s.host.newSwarm = errors.Is(err, publish.ErrNoSwarm)
 	switch {
 	case s.host.newSwarm && model == "":
@@ -85,7 +86,7 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 		return err
 	}
 	home := hosting.Home{Dir: env.dir, Note: env.note}
-	wasShared := home.SharedByEarlierVersion()
+	mustClose := home.MadeByEarlierShare(folder, s.askWhetherInitMadeIt(ctx))
 	given, err := home.GivenAddress(folder, s.address)
 	if err != nil {
 		return err
@@ -108,10 +109,10 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 	if err := home.SignAddress(ctx, folder, site, given == ""); err != nil {
 		return err
 	}
-	if folder, err = env.dir.OpenOperatorToSign(ctx); err != nil {
+	if folder, err = env.openToSign(ctx); err != nil {
 		return err
 	}
-	if _, closed, err := folder.LinkInvite(wasShared); err != nil {
+	if _, closed, err := folder.LinkInvite(mustClose); err != nil {
 		return err
 	} else if closed {
 		env.note("Your old link no longer works, because anyone who found this machine's port could work it out. " +
@@ -122,6 +123,7 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 	s.host.shared = true
 	s.host.offer = s.pack
 	return runHost(ctx, env, s.host, func(ctx context.Context, h *hosted) error {
+		router.FollowPauses(h.tracker.Host().Paused)
 		if model != "" {
 			m, err := s.publisher.publish(ctx, folder, model)
 			if err != nil {
@@ -131,6 +133,19 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 		}
 		return s.announce(ctx, h, folder, site)
 	})
+}
+
+// askWhetherInitMadeIt returns a function that asks the operator whether kestrel init made the swarm. That returns false if
+// there is no terminal.
+func (s *sharer) askWhetherInitMadeIt(ctx context.Context) func() bool {
+	return func() bool {
+		if !s.env.canAsk() {
+			return false
+		}
+		answer, _ := s.env.ask(ctx, "Anyone who finds this machine's port can work out this swarm's public invite, so Kestrel is about to revoke that for good, "+
+			"and to print a new link.\nDid you make the swarm with `kestrel init`, and want it to stay open to everyone? [y/N] ")
+		return strings.HasPrefix(answer, "y")
+	}
 }
 
 // pack makes an archive of this program, and of llama.cpp if that is installed, for the swarm's page to offer.

@@ -24,7 +24,7 @@ the last old one. Adding or removing a tracker needs the root key.`,
 		Example: "  kestrel trackers --add ID@second.example.org\n  kestrel trackers --remove ID",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			folder, swarm, err := env.dir.OpenOperatorWithSwarm(cmd.Context())
+			folder, swarm, err := env.openWithSwarm(cmd.Context())
 			if err != nil {
 				return err
 			}

@@ -14,7 +14,7 @@ undo a mistake by publishing the file again.`,
 		Example: "  kestrel withdraw qwen3",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			folder, err := env.dir.OpenOperatorToSign(cmd.Context())
+			folder, err := env.openToSign(cmd.Context())
 			if err != nil {
 				return err
 			}

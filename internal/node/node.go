@@ -30,13 +30,14 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// ErrSplit describes a node that has seen two conflicting catalogues.
-var ErrSplit = errors.New("the swarm is split between two catalogues, each with changes that the other lacks; " +
+// errSplit describes a node that has seen two conflicting catalogues.
+var errSplit = errors.New("the swarm is split between two catalogues, each with changes that the other lacks; " +
 	"its operator must run `kestrel catch-up`, or `kestrel rotate-key --stolen` if one is a thief's")
 
 // Member is a running node in any role: a *Tracker, *Seed, *Donor or *Chatter.
@@ -140,13 +141,25 @@ func (n *Node) open() error {
 	return nil
 }
 
+// Split returns an error that describes the conflict if the node has seen a catalogue which conflicts with its own.
+func (n *Node) Split() error {
+	switch {
+	case n.metadata.RivalIsRetired():
+		return publish.ErrRetiredKey
+	case n.metadata.Rival() != nil:
+		return errSplit
+	}
+	return nil
+}
+
 // reportRivals logs each catalogue that the node refuses because it conflicts with the node's own.
 func (n *Node) reportRivals() {
 	var reported []byte
 	for range n.metadata.Watch(n.ctx) {
-		if rival := n.metadata.Rival(); rival != nil && !bytes.Equal(rival, reported) {
+		rival := n.metadata.Rival()
+		if err := n.Split(); err != nil && !bytes.Equal(rival, reported) {
 			reported = rival
-			n.log.Warn(ErrSplit.Error())
+			n.log.Warn(err.Error())
 		}
 	}
 }

@@ -68,7 +68,7 @@ func (t *Tracker) confirmCatalog(time.Time) {
 	for seed := range t.index.Seeds() {
 		confirmed = confirmed || t.sessions[seed.ID].version <= t.state.CatalogVersion
 	}
-	confirmed = confirmed && t.cfg.Metadata.Rival() == nil
+	confirmed = confirmed && (t.cfg.Metadata.Rival() == nil || t.cfg.Metadata.RivalIsRetired())
 	if confirmed != t.state.CatalogConfirmed {
 		state := *t.state
 		state.CatalogConfirmed = confirmed

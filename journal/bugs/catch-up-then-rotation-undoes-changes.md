@@ -8,8 +8,6 @@
 
 **Cause.** Catching up cleared the mark that says that the folder was restored.
 
-**Fix.** The mark stays.
-
-**Cost.** A plain rotation in such a folder never overrules the old key. See [the retired key](retired-key-stops-the-operator.md).
+**Fix.** The mark stays, and a plain rotation no longer overrules anything. See [the retired key](retired-key-stops-the-operator.md).
 
 **Test.** `TestARestoredFoldersRotationOverrulesNothing`.

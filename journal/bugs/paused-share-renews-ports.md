@@ -1,15 +1,15 @@
-# A paused `share` goes on renewing its ports with the router
+# A paused `share` went on renewing its ports with the router
 
-**Open.**
+**Fixed.**
 
 **Found by** a second outside test of the fixes to the operator's commands.
 
-**How it showed.** The router got four requests every 30 s during a pause. They stay within the home.
+**How it showed.** The router got four requests every 30 s during a pause, and the ports stayed open to the Internet.
 
 **Cause.** `share` keeps its ports itself, apart from its nodes.
 
-**Fix.** None has been tried. A port that is given up may go to another machine, and the link would then be dead after the pause.
+**Fix.** It gives them up for a pause, and asks for the same ones afterwards. A `share` that starts while it is paused still asks the router once, since it needs the address for its link.
 
-**Meanwhile** stop `share` if the router must hear nothing.
+**Cost.** The router may give a port to another machine during the pause. `share` then says that the link must change.
 
-**Test.** A script shows it.
+**Test.** `TestTheRouterHearsNothingDuringAPause`.

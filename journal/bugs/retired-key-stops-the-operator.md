@@ -1,15 +1,17 @@
-# A key that `rotate-key` retired out of touch with the swarm can stop the operator's commands
+# A key that `rotate-key` had retired could stop the operator's commands
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the fixes to the operator's commands.
 
-**How it showed.** An old copy of `operator/` signed one change, and the tracker reported a split.
+**How it showed.** An old copy of `operator/` signed one change, and the tracker reported a split. `ban` then failed, and `catch-up` would have taken that key's model.
 
-**Cause.** That looks just like a rotation in a restored folder, which must be reported.
+**Cause.** That looks just like a rotation in a restored folder, where the other changes are the operator's own. The first fix tried to tell the two apart, and had the rotation overrule the old key if it seemed safe. A wrong guess [undid newer changes](rotation-after-restore-undoes-changes.md), so the guess had to be so cautious that it seldom applied.
 
-**Fix.** If the folder has not been restored, and a tracker that has caught up confirms its catalogue when the key is rotated, the charter says so, and the old key is powerless. Otherwise, as in a swarm with no donors, or in any folder that has been upgraded, moved or given another owner, the conflict is still reported. Ignoring it there [undid newer changes](rotation-after-restore-undoes-changes.md), which is worse.
+**Fix.** Only `--stolen` undoes anything. A plain rotation records in the charter that the earlier keys are retired. A node that has other changes under such a key keeps them, and the operator is told, but commands go on signing and trackers go on confirming. `catch-up` takes those changes only with `--keep both` or `--keep swarm`, and `--keep mine` dismisses them without the root key. A wrong guess now costs nothing but a warning in place of a refusal.
 
-**Meanwhile** `kestrel catch-up --keep mine`, with the root key, dismisses such a conflict, and `kestrel rotate-key --stolen` ends the old key for good.
+One rotation retires nothing: that of a folder which looks restored, while no tracker that has caught up confirms its catalogue. Other changes are then most likely the operator's, so commands refuse until `catch-up`. There, `--keep mine` with the root key retires the old key.
 
-**Test.** `TestAKeyThatWasRetiredInTouchWithTheSwarmIsPowerless` has the part that is fixed, and a script shows the rest.
+**Cost.** The charter gains `retired_before`, so earlier builds refuse to sign after a rotation. A node that hears a retired key's change before it hears of the rotation stays on that change until the operator has run `catch-up`.
+
+**Test.** `TestARetiredKeyStopsNothingAndARotationUndoesNothing`, `TestKeepingTheSwarmsChangesRevivesNoKey`.

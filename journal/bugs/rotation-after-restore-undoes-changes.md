@@ -8,8 +8,6 @@
 
 **Cause.** The fix for [the retired key](retired-key-stops-the-operator.md) took a ready tracker as proof that the folder was up to date.
 
-**Fix.** A folder that knows that it has been restored never makes that claim, until it has declared a theft. A restored snapshot of a whole disk is not noticed.
-
-**Cost.** A folder that was copied, or upgraded from 0c4d4d6, counts as restored too. A key that it retires can still cause a conflict, which `catch-up --keep mine` dismisses.
+**Fix.** A plain rotation no longer overrules anything, in any folder. So a restored snapshot of a whole disk, which looks like no restore at all, is safe too.
 
 **Test.** `TestARestoredFoldersRotationOverrulesNothing`.

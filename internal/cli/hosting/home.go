@@ -14,9 +14,11 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/outside"
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -93,16 +95,38 @@ func CheckFree(listen string) error {
 	return nil
 }
 
-// SharedByEarlierVersion reports whether kestrel share may have given out a link to this swarm that holds no secret.
-func (h Home) SharedByEarlierVersion() bool {
+// MadeByEarlierShare reports whether the swarm is open only because an earlier version of kestrel share made it, with a link
+// that holds no secret. Such a version left no record of that, so if the folder does not show it, initMadeIt decides.
+func (h Home) MadeByEarlierShare(folder *publish.Folder, initMadeIt func() bool) bool {
 	exists := func(path string) bool {
 		_, err := os.Stat(path)
 		return err == nil
 	}
-	return exists(h.autoAddressPath()) || (exists(h.Dir.PackedRelease()) && !exists(h.linkMarkPath()))
+	wasShared := exists(h.autoAddressPath()) || exists(h.Dir.PackedRelease())
+	if folder == nil || !wasShared || exists(h.linkMarkPath()) {
+		return false
+	}
+	c, _ := folder.Catalog() // The command fails by itself if it cannot read the catalogue.
+	looksLikeInits := !exists(h.autoAddressPath()) && h.publishedBeforeHosting()
+	return !c.Closed && !looksLikeInits && !initMadeIt()
 }
 
-// NoteSharedByLink records that the packed release, which is all that an earlier version may have left, is this version's.
+// publishedBeforeHosting reports whether a model was published after the tracker got its key, and before it first ran. That
+// shows that kestrel init made the swarm, since share starts the tracker first. A copied folder never passes, because a copy
+// makes the tracker's files one after another.
+func (h Home) publishedBeforeHosting() bool {
+	tracker := h.Dir.Node(wire.Tracker)
+	keyMade := durable.BirthTime(filepath.Join(tracker, node.KeyFile))
+	firstRan := durable.BirthTime(filepath.Join(tracker, swarmdir.Library))
+	records := filepath.Join(h.Dir.Operator(), publish.ModelsDir)
+	files, _ := os.ReadDir(records) // A folder that cannot be read shows nothing.
+	return slices.ContainsFunc(files, func(file os.DirEntry) bool {
+		published := durable.BirthTime(filepath.Join(records, file.Name()))
+		return published.After(keyMade) && published.Before(firstRan)
+	})
+}
+
+// NoteSharedByLink records that this version has shared the swarm, so that it is not taken for an earlier version's again.
 func (h Home) NoteSharedByLink() {
 	// Without the mark, only a restored folder is mistaken for an earlier version's.
 	_ = os.WriteFile(h.linkMarkPath(), nil, 0o600)

@@ -1,11 +1,16 @@
 package hosting
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/outside"
+	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
 func TestASilentRouterDoesNotMoveTheSwarm(t *testing.T) {
@@ -28,5 +33,36 @@ func TestASilentRouterDoesNotMoveTheSwarm(t *testing.T) {
 		if c, _ := folder.Catalog(); !slices.Equal(c.Trackers[0].Addrs, step.want) {
 			t.Errorf("after finding %s, the tracker is at %v", step.found.Tracker, c.Trackers[0].Addrs)
 		}
+	}
+}
+
+func TestAnOpenSwarmIsClosedOnlyIfShareMayHaveMadeIt(t *testing.T) {
+	const published, hosted, packed = "operator/models/m", "tracker/library", "release"
+	for name, tc := range map[string]struct {
+		steps        []string
+		answer, want bool
+	}{
+		"made by share":               {[]string{packed, hosted, published}, false, true},
+		"the operator says init":      {[]string{hosted, published, packed}, true, false},
+		"published before it was run": {[]string{published, packed, hosted}, false, false},
+		"never shared":                {[]string{hosted, published}, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			home := Home{Dir: datadir.Dir(t.TempDir())}
+			folder, err := InitSwarm(home.Dir, []string{"203.0.113.1:4100"}, "203.0.113.1:4101", false)
+			for _, step := range tc.steps {
+				time.Sleep(20 * time.Millisecond) // A file system's clock is coarse.
+				err = errors.Join(err, os.Mkdir(filepath.Join(string(home.Dir), step), 0o700))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			if tc.steps[0] == published && durable.BirthTime(string(home.Dir)).IsZero() {
+				t.Skip("this system does not say when a file was created")
+			}
+			if got := home.MadeByEarlierShare(folder, func() bool { return tc.answer }); got != tc.want {
+				t.Errorf("got %t", got)
+			}
+		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,4 +82,30 @@ func TestANameThatIsNotFoundYetStillGetsItsPorts(t *testing.T) {
 	if !f.mayNeedRouter() || !f.site().Guessed {
 		t.Error("the router is not asked, or the swarm's addresses are replaced")
 	}
+}
+
+func TestTheRouterHearsNothingDuringAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var paused, keeping atomic.Bool
+		r := new(Router)
+		r.FollowPauses(paused.Load)
+		go r.whileUnpaused(t.Context(), func(ctx context.Context) {
+			keeping.Store(true)
+			<-ctx.Done()
+			keeping.Store(false)
+		})
+		go r.watchAddress(t.Context(), netip.Addr{}, func(context.Context, netip.Addr) (netip.Addr, error) {
+			if paused.Load() {
+				t.Error("the router was asked for its address")
+			}
+			return netip.Addr{}, nil
+		})
+		for _, pause := range []bool{false, true, false} {
+			paused.Store(pause)
+			time.Sleep(recheckEvery + time.Second)
+			if keeping.Load() == pause {
+				t.Errorf("paused: %t, but keeping the ports: %t", pause, keeping.Load())
+			}
+		}
+	})
 }

@@ -1,10 +1,12 @@
 package outside
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -17,6 +19,8 @@ const (
 	grantTimeout = 8 * time.Second
 	// recheckEvery is how often the router is asked whether its address has changed.
 	recheckEvery = 5 * time.Minute
+	// pauseCheckEvery is how often a Router looks whether the swarm's nodes are paused.
+	pauseCheckEvery = 250 * time.Millisecond
 )
 
 // A Router is the home's NAT router. It keeps forwarding the ports that Locate has asked for, until Close is called.
@@ -29,6 +33,34 @@ type Router struct {
 
 	stop    context.CancelFunc
 	keepers sync.WaitGroup
+	// paused holds the function that FollowPauses was given.
+	paused atomic.Pointer[func() bool]
+}
+
+// FollowPauses has the Router give up its ports, and send nothing, whenever paused returns true. It asks for the same
+// ports afterwards.
+func (r *Router) FollowPauses(paused func() bool) { r.paused.Store(&paused) }
+
+func (r *Router) isPaused() bool {
+	paused := r.paused.Load()
+	return paused != nil && (*paused)()
+}
+
+// whileUnpaused runs a task until ctx ends, but ends it for each pause and starts it again afterwards.
+func (r *Router) whileUnpaused(ctx context.Context, task func(context.Context)) {
+	for ctx.Err() == nil {
+		paused := r.isPaused()
+		taskCtx, cancel := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		if !paused {
+			running.Go(func() { task(taskCtx) })
+		}
+		for r.isPaused() == paused && ctx.Err() == nil {
+			ctxtime.Sleep(ctx, pauseCheckEvery)
+		}
+		cancel()
+		running.Wait()
+	}
 }
 
 // A routerAnswer holds a router's public address, and the public ports that it forwards. A field is zero if the router has
@@ -67,10 +99,13 @@ func (r *Router) ask(ctx context.Context, port uint16) (answer routerAnswer) {
 // router grants. Later changes are reported to the operator.
 func (r *Router) keep(ctx context.Context, port, wanted uint16) <-chan uint16 {
 	granted := make(chan uint16, 1)
-	var first uint16
+	var first, last uint16
 	changed := func(outer uint16) {
+		if ctx.Err() != nil || r.isPaused() || outer == last {
+			return
+		}
+		last = outer
 		switch {
-		case ctx.Err() != nil:
 		case first == 0:
 			first = outer
 			granted <- outer
@@ -82,13 +117,20 @@ func (r *Router) keep(ctx context.Context, port, wanted uint16) <-chan uint16 {
 			r.Note("Your router now forwards port %d instead of %d. Start `kestrel share` again, and send out its new link.", outer, first)
 		}
 	}
-	r.keepers.Go(func() { portmap.Keep(ctx, anyPublicIP(), port, wanted, changed, r.Log) })
+	r.keepers.Go(func() {
+		r.whileUnpaused(ctx, func(ctx context.Context) {
+			portmap.Keep(ctx, anyPublicIP(), port, cmp.Or(first, wanted), changed, r.Log)
+		})
+	})
 	return granted
 }
 
 // watchAddress tells the operator whenever the router's address changes, until ctx ends.
 func (r *Router) watchAddress(ctx context.Context, known netip.Addr, ask func(context.Context, netip.Addr) (netip.Addr, error)) {
 	for ctxtime.Sleep(ctx, recheckEvery) {
+		if r.isPaused() {
+			continue
+		}
 		now, err := ask(ctx, anyPublicIP())
 		online := err == nil && !now.IsUnspecified()
 		switch {

@@ -57,13 +57,13 @@ func (h health) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 func problemOf(member node.Member) string {
 	switch n := member.(type) {
 	case *node.Tracker:
-		switch {
+		switch split := n.Split(); {
 		case n.Host().Paused():
 			return "this node is paused by its owner's settings"
 		case !n.Listed():
 			return "catching up with the swarm, which does not list this tracker; add it with `kestrel trackers --add`"
-		case n.Metadata().Rival() != nil:
-			return node.ErrSplit.Error()
+		case split != nil:
+			return split.Error()
 		case !n.Tracker().Status().Ready:
 			return "catching up with the swarm: waiting for donors to report what they hold"
 		}

@@ -31,10 +31,17 @@ type Charter struct {
 	// Thefts lists every signing key that has been stolen. Each charter repeats the whole list, for
 	// the nodes that missed earlier charters.
 	Thefts []Theft `json:"thefts,omitzero"`
-	// Settled is the epoch of the last key that was appointed while the swarm was known to have no
-	// change that the operator lacked. Whatever else an earlier key signs is worthless.
+	// RetiredBefore says that the signing keys of the epochs before it have been retired. See Retires.
+	RetiredBefore uint64 `json:"retired_before,omitzero"`
+	// Settled says that whatever was signed in the epochs before it may be undone. Only earlier
+	// versions of Kestrel raise it.
 	Settled uint64 `json:"settled,omitzero"`
 }
+
+// Retires reports whether c has retired the signing key of another charter. What such a key signs
+// stops nothing. But it is not undone on the nodes that have it, since it may be the operator's own,
+// from before a restore.
+func (c Charter) Retires(other Charter) bool { return other.Epoch < c.RetiredBefore }
 
 // A Theft records that a signing key was stolen. A thief can give a catalogue any version, so
 // everything that the key has signed is suspect, except for the manifests in Genuine.
@@ -58,7 +65,7 @@ func (c Charter) Disowns(h manifest.Hash, listedBy Key, listedIn uint64) bool {
 }
 
 // overrules reports whether whatever was signed in an epoch may be undone, because a theft has been
-// declared since, or its key has been retired for certain.
+// declared since, or the charter says so.
 func (c Charter) overrules(epoch uint64) bool {
 	return epoch < c.Settled || slices.ContainsFunc(c.Thefts, func(theft Theft) bool { return epoch < theft.Epoch })
 }

@@ -33,6 +33,12 @@ func (l *Store) Rival() []byte {
 	return nil
 }
 
+// RivalIsRetired reports whether there is a Rival, and the current catalogue has retired the key that signed it.
+func (l *Store) RivalIsRetired() bool {
+	r := l.rival.Load()
+	return r != nil && l.Catalog().Retires(r.catalog.Charter)
+}
+
 func (l *Store) loadRival(own catalog.Catalog) {
 	envelope := l.folder.read(rivalFile)
 	if c, err := catalog.Verify(envelope, l.invite.Root); err == nil && c.Conflicts(own) {

@@ -13,6 +13,12 @@ import (
 // folder was restored from a backup, or when somebody else has used the signing key.
 var ErrBehind = errors.New("the operator's folder is behind the swarm, which has changes that the folder lacks")
 
+// ErrRetiredKey means that some node has changes that a retired signing key has signed, and that the
+// operator's folder lacks. It keeps nothing from being signed.
+var ErrRetiredKey = errors.New("some node has changes that were signed with a retired key, and refuses newer catalogues; `kestrel catch-up --dry-run` shows them. " +
+	"If they are the operator's own, as after a restore, take them with `kestrel catch-up --keep both`. " +
+	"If not, dismiss them with `kestrel catch-up --keep mine`, or end that key for good with `kestrel rotate-key --stolen`")
+
 // A Copy is a signed catalogue that some node has. It need not be genuine.
 type Copy struct {
 	Envelope []byte
@@ -27,6 +33,14 @@ type Copy struct {
 func (f *Folder) WithCopies(collect func() []Copy) *Folder {
 	with := *f
 	with.copies = collect
+	return &with
+}
+
+// WithWarnings returns a Folder for the same swarm that calls warn with ErrRetiredKey after a change
+// which some node will refuse.
+func (f *Folder) WithWarnings(warn func(error)) *Folder {
+	with := *f
+	with.warn = warn
 	return &with
 }
 
@@ -52,7 +66,7 @@ func (f *Folder) CheckAgainst(envelopes ...[]byte) error {
 }
 
 func checkAgainst(ours catalog.Catalog, copies []Copy) error {
-	ahead := aheadOf(ours, copies)
+	ahead := withoutRetired(ours, aheadOf(ours, copies))
 	if len(ahead) == 0 {
 		return nil
 	}
@@ -89,6 +103,15 @@ func aheadOf(ours catalog.Catalog, copies []Copy) (ahead []verifiedCopy) {
 		}
 	}
 	return ahead
+}
+
+// withoutRetired returns the copies whose signing keys neither ours nor another copy has retired.
+func withoutRetired(ours catalog.Catalog, copies []verifiedCopy) []verifiedCopy {
+	newest := ours.Charter
+	for _, c := range copies {
+		newest.RetiredBefore = max(newest.RetiredBefore, c.RetiredBefore)
+	}
+	return slices.DeleteFunc(slices.Clone(copies), func(c verifiedCopy) bool { return newest.Retires(c.Charter) })
 }
 
 // confirms reports whether some tracker that has heard from the swarm has exactly the catalogue c.

@@ -18,9 +18,11 @@ type Side string
 
 // These are the sides that CatchUp can keep.
 const (
-	Both   Side = "both"
-	Mine   Side = "mine"
-	Swarms Side = "swarm"
+	// Unchosen is like Both, but leaves out what a retired key has signed.
+	Unchosen Side = ""
+	Both     Side = "both"
+	Mine     Side = "mine"
+	Swarms   Side = "swarm"
 )
 
 // ErrMustChoose means that CatchUp cannot safely keep the changes of both sides.
@@ -34,6 +36,8 @@ type CaughtUp struct {
 	Swarm  []string `json:"swarm"`
 	// WasBehind means that the swarm had changes that the folder lacked.
 	WasBehind bool `json:"was_behind"`
+	// ByRetiredKey means that a retired key has signed some of those changes.
+	ByRetiredKey bool `json:"by_retired_key,omitempty"`
 }
 
 // CatchUp gives the folder the changes that the swarm's copies have and the folder lacks. With dryRun it
@@ -49,6 +53,14 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		if len(ahead) == 0 {
 			return errUnchanged
 		}
+		inForce := withoutRetired(d.parent, ahead)
+		switch {
+		case keep != Unchosen:
+		case len(inForce) > 0:
+			ahead = inForce
+		case !dryRun:
+			return ErrRetiredKey
+		}
 		base, found := f.commonAncestor(d.parent, ahead[0].Catalog, d.restored)
 		merelyBehind := keep != Mine && len(ahead) == 1 && found && base.Stamp() == d.parent.Stamp()
 		if merelyBehind {
@@ -57,6 +69,7 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 			return err
 		}
 		done = CaughtUp{Folder: changes(d.parent, d.Catalog), Swarm: changes(ahead[0].Catalog, d.Catalog), WasBehind: true}
+		done.ByRetiredKey = len(ahead) > len(inForce)
 		if d.restored != (catalog.Stamp{}) {
 			// The volunteers who have connected so far may be out of date too, so the folder still counts as restored.
 			d.restored = ahead[0].Stamp()
@@ -65,23 +78,25 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		case dryRun:
 			return errUnchanged
 		case merelyBehind:
-			return f.adopt(ahead[0], d.parent, d.restored)
+			return d.adopt(ahead[0])
 		}
-		return d.sealJoinedCharter(ahead)
+		return d.sealJoinedCharter(ahead, keep)
 	})
 	return done, err
 }
 
 // adopt makes a copy the folder's catalogue. It returns errUnchanged if that works, since nothing is
 // left to sign.
-func (f *Folder) adopt(newer verifiedCopy, replaced catalog.Catalog, restored catalog.Stamp) error {
-	if err := f.rememberUnlisted(replaced, newer.Catalog); err != nil {
+func (d *draft) adopt(newer verifiedCopy) error {
+	f := d.folder
+	if err := f.rememberUnlisted(d.parent, newer.Catalog); err != nil {
 		return err
 	}
 	if err := durable.WriteFile(f.path(catalogFile), newer.Envelope, 0o644); err != nil {
 		return err
 	}
-	f.noteSaved(restored)
+	f.noteSaved(d.restored)
+	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, newer.Ancestors)
 	return errUnchanged
 }
 
@@ -112,25 +127,40 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		parents = append(parents, theirs.Catalog)
 		joined = merge(base, joined, theirs.Catalog)
 	}
+	// A revocation is never undone, whichever side is kept. A retired key's counts only if its changes are taken.
+	for _, side := range append(withoutRetired(d.parent, copies), verifiedCopy{Catalog: d.parent}) {
+		joined.Closed = joined.Closed || side.Closed
+		joined.Revoked = union(joined.Revoked, side.Revoked...)
+	}
+	joined.Invites = without(joined.Invites, joined.Revoked...)
 	joined.SetParents(parents...)
 	d.Catalog = joined
 	d.Version++
+	if d.Closed {
+		// The operator's own invite may have been the other side's. If its ticket is damaged, the rest is joined all the same.
+		_ = d.close()
+	}
 	return nil
 }
 
 // sealJoinedCharter gives the draft the charter of the side that has the newest, if that says what the
 // draft's does. Otherwise it has the root key sign a new one.
-func (d *draft) sealJoinedCharter(copies []verifiedCopy) error {
+func (d *draft) sealJoinedCharter(copies []verifiedCopy, keep Side) error {
 	charter := d.Charter
 	_, noSigner := d.folder.loadSigner(charter.Key)
-	mayBeRetired := slices.ContainsFunc(copies, func(c verifiedCopy) bool {
-		return charter.Key == d.parent.Key && c.Key != charter.Key
+	sides := append(slices.Clone(copies), verifiedCopy{Catalog: d.parent})
+	// The key stays only if it has not been retired, and every other key has.
+	mayBeRetired := slices.ContainsFunc(sides, func(side verifiedCopy) bool {
+		return charter.Retires(side.Charter) == (side.Key == charter.Key)
 	})
 	if noSigner != nil || mayBeRetired || listsTheft(charter, charter.Key) {
 		charter.Epoch++
+		if keep == Mine {
+			charter.RetiredBefore = charter.Epoch
+		}
 		return d.recharterWithNewKey(charter)
 	}
-	for _, side := range append(copies, verifiedCopy{Catalog: d.parent}) {
+	for _, side := range sides {
 		if reflect.DeepEqual(side.Charter, charter) {
 			d.SealedCharter = side.SealedCharter
 			return nil
@@ -154,6 +184,7 @@ func listsTheft(c catalog.Charter, key catalog.Key) bool {
 func mergeCharters(base, ours, theirs catalog.Charter) catalog.Charter {
 	c := ours
 	c.Epoch = max(ours.Epoch, theirs.Epoch)
+	c.RetiredBefore = max(ours.RetiredBefore, theirs.RetiredBefore)
 	c.Settled = max(ours.Settled, theirs.Settled)
 	for _, theft := range theirs.Thefts {
 		if !listsTheft(c, theft.Key) {

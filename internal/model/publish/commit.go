@@ -25,10 +25,12 @@ type draft struct {
 	folder *Folder
 	// parent is the folder's current catalogue.
 	parent catalog.Catalog
+	// parentEnvelope is the parent as it was signed.
+	parentEnvelope []byte
 	// restored is the catalogue with which the folder was last restored. See provenance.
 	restored catalog.Stamp
-	// confirmed means that the swarm is known to have the parent, and nothing newer.
-	confirmed bool
+	// mayBeBehind means that the folder looks restored, and that no tracker has confirmed the parent.
+	mayBeBehind bool
 	// newSigner is the key that the draft's charter appoints, if that is not the parent's.
 	newSigner catalog.Signer
 	// before holds the writes that the catalogue depends on. They are made once it has been signed,
@@ -42,14 +44,19 @@ type draft struct {
 // folder is behind the swarm.
 func (f *Folder) update(edit func(*draft) error) error {
 	copies := f.copies()
-	return f.commit(catalog.CheckRewritable, func(d *draft) error {
+	var someRefuse bool
+	err := f.commit(catalog.CheckRewritable, func(d *draft) error {
 		if err := checkAgainst(d.parent, copies); err != nil {
 			return err
 		}
-		// A restored server's tracker is ready as soon as one donor has come, which may be out of date too.
-		d.confirmed = d.restored == catalog.Stamp{} && confirms(copies, d.parent)
+		someRefuse = len(aheadOf(d.parent, copies)) > 0
+		d.mayBeBehind = d.restored != catalog.Stamp{} && !confirms(copies, d.parent)
 		return edit(d)
 	})
+	if err == nil && someRefuse {
+		f.warn(ErrRetiredKey)
+	}
+	return err
 }
 
 // commit is the only way in which an existing catalogue changes. It reads, checks, signs and saves
@@ -63,7 +70,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		if err := accept(envelope); err != nil {
 			return err
 		}
-		d := &draft{folder: f, parent: parent, restored: f.restoredWith(parent)}
+		d := &draft{folder: f, parent: parent, parentEnvelope: envelope, restored: f.restoredWith(parent)}
 		// The draft is decoded again, so that it shares no list with its parent.
 		if d.Catalog, err = catalog.Inspect(envelope); err != nil {
 			return err
@@ -79,7 +86,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		if err != nil {
 			return err
 		}
-		return d.save(signed, envelope)
+		return d.save(signed)
 	})
 }
 
@@ -96,8 +103,8 @@ func (d *draft) sign() (_ []byte, err error) {
 	return d.Sign(signer)
 }
 
-// save makes the signed draft the folder's catalogue, in place of the envelope replaced.
-func (d *draft) save(signed, replaced []byte) error {
+// save makes the signed draft the folder's catalogue.
+func (d *draft) save(signed []byte) error {
 	f := d.folder
 	for _, write := range append(d.before, func() error { return f.rememberUnlisted(d.parent, d.Catalog) }) {
 		if err := write(); err != nil {
@@ -111,7 +118,7 @@ func (d *draft) save(signed, replaced []byte) error {
 		return err
 	}
 	f.noteSaved(d.restored)
-	f.keepHistory(d.parent.Stamp(), replaced, append(d.Ancestors, d.restored))
+	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, append(d.Ancestors, d.restored))
 	var err error
 	for _, write := range d.after {
 		err = errors.Join(err, write())

@@ -36,8 +36,10 @@ import (
 const (
 	catalogFile = "catalog.json"
 	lockFile    = "catalog.lock"
-	modelsDir   = "models"
 )
+
+// ModelsDir is the subfolder that has the records of the published models.
+const ModelsDir = "models"
 
 // ErrNoSwarm means that a folder holds no swarm, because Init has not been run in it.
 var ErrNoSwarm = errors.New("no swarm has been set up")
@@ -51,10 +53,12 @@ type Folder struct {
 	dir, rootPath string
 	// copies collects the nodes' copies of the catalogue. See WithCopies.
 	copies func() []Copy
+	// warn reports what the operator should know of a change that has succeeded. See WithWarnings.
+	warn func(error)
 }
 
 func folderAt(dir string) *Folder {
-	return &Folder{dir: dir, rootPath: filepath.Join(dir, RootFile), copies: func() []Copy { return nil }}
+	return &Folder{dir: dir, rootPath: filepath.Join(dir, RootFile), copies: func() []Copy { return nil }, warn: func(error) {}}
 }
 
 // Open opens the folder of an existing swarm.

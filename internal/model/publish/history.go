@@ -28,14 +28,21 @@ type provenance struct {
 }
 
 // restoredWith returns the catalogue that the folder had when it was last restored, given the one that
-// it has now. It returns zero if that is not known, or no longer matters.
+// it has now. It returns zero if the folder has never been restored, or that no longer matters.
 func (f *Folder) restoredWith(current catalog.Catalog) catalog.Stamp {
 	var p provenance
 	text, _ := os.ReadFile(filepath.Join(f.dir, historyDir, provenanceFile))
-	if json.Unmarshal(text, &p) != nil || p.SavedNs != f.catalogChangedNs() {
+	switch {
+	case json.Unmarshal(text, &p) != nil:
+		return current.Stamp()
+	case p.SavedNs == f.catalogChangedNs():
+		return p.Restored
+	case p.Restored == catalog.Stamp{}, p.Restored == current.Stamp():
 		return current.Stamp()
 	}
-	return p.Restored
+	// The folder has signed since an earlier restore. It may have been restored again, or only given
+	// another owner, so the swarm may or may not have those changes. No catalogue has this stamp.
+	return catalog.Stamp{Digest: 1}
 }
 
 // noteSaved records that the folder itself has just saved its catalogue.

@@ -47,7 +47,7 @@ func create(dir string, trackers []wire.Peer, first catalog.Catalog) (*Folder, e
 		return nil, err
 	}
 	f := folderAt(dir)
-	if err := os.MkdirAll(f.path(modelsDir), 0o755); err != nil {
+	if err := os.MkdirAll(f.path(ModelsDir), 0o755); err != nil {
 		return nil, err
 	}
 	err = f.locked(func() error {
@@ -96,7 +96,7 @@ func (f *Folder) unfinishedKeys() (paths []string) {
 // if the folder has nothing else of a swarm either.
 func (f *Folder) explainMissingCatalog() error {
 	unfinished := f.unfinishedKeys()
-	for _, dir := range []string{f.dir, f.path(invitesDir), f.path(modelsDir)} {
+	for _, dir := range []string{f.dir, f.path(invitesDir), f.path(ModelsDir)} {
 		files, _ := os.ReadDir(dir) // Even if a key is overlooked here, saveKey never writes over it.
 		for _, file := range files {
 			path := filepath.Join(dir, file.Name())

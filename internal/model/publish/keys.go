@@ -65,14 +65,15 @@ func asTrackers(peers []wire.Peer) (trackers []wire.Peer) {
 // RotateKey uses the root key to appoint a new signing key, and deletes the old one. It works even
 // if the old key is lost. Existing invites go on working.
 //
-// If the folder has not been restored, and a tracker has confirmed its catalogue, whatever the old key
-// signs later is ignored. Otherwise it may be an old backup, so nodes that have other changes report a conflict.
+// It undoes nothing: a node that has other changes under the old key keeps them, and reports them. They
+// stop the operator's commands only if the folder may be an old backup, in which case they are likely
+// to be the operator's own.
 func (f *Folder) RotateKey() error {
 	return f.update(func(d *draft) error {
 		charter := d.Charter
 		charter.Epoch++
-		if d.confirmed {
-			charter.Settled = charter.Epoch
+		if !d.mayBeBehind {
+			charter.RetiredBefore = charter.Epoch
 		}
 		return d.recharterWithNewKey(charter)
 	})

@@ -177,7 +177,7 @@ func TestAPathThatCannotBeRecordedIsRefused(t *testing.T) {
 
 func TestAFolderWithoutItsEmptySubfolderCanPublish(t *testing.T) {
 	f := newFolder(t)
-	check(t, os.Remove(f.path(modelsDir)))
+	check(t, os.Remove(f.path(ModelsDir)))
 	must(f.Publish(t.Context(), tiny(1).Write(t), Options{}))
 }
 
@@ -475,5 +475,99 @@ func TestKeepingMyChangesRevivesNoKey(t *testing.T) {
 	check(t, swarm.RotateStolenKey())
 	if _, err := another.CatchUp(Mine, false); err == nil {
 		t.Error("a catalogue from before a theft was kept")
+	}
+}
+
+func TestARetiredKeyStopsNothingAndARotationUndoesNothing(t *testing.T) {
+	for name, prepare := range map[string]func(*Folder) *Folder{
+		"with no tracker": func(f *Folder) *Folder { return f },
+		"in a moved folder": func(f *Folder) *Folder {
+			moved := backUp(t, f)
+			return moved.WithCopies(func() []Copy { return []Copy{{Envelope: must(f.Envelope()), Confirmed: true}} })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			original := newFolder(t)
+			bob := must(original.NamedInvite("bob")).Ticket.Key()
+			old, backup := backUp(t, original), backUp(t, original)
+			f := prepare(original)
+			check(t, f.RotateKey(), old.Ban(nil, networks("10.0.0.0/8")), old.Revoke("bob"))
+			var warning error
+			f = hearing(f, old).WithWarnings(func(err error) { warning = err })
+			check(t, f.Ban(nil, networks("192.0.2.0/24")))
+			if !errors.Is(warning, ErrRetiredKey) || must(f.Catalog()).Follows(must(old.Catalog())) {
+				t.Errorf("the warning is %v, or the nodes that have the other changes would drop them", warning)
+			}
+			if _, err := f.CatchUp(Unchosen, false); !errors.Is(err, ErrRetiredKey) {
+				t.Errorf("catching up: %v", err)
+			}
+			must(hearing(backup, old, f).CatchUp(Unchosen, false))
+			if !bytes.Equal(must(backup.Envelope()), must(f.Envelope())) {
+				t.Error("a restored folder has taken the retired key's changes")
+			}
+			for keep, want := range map[Side]int{Both: 2, Mine: 1} {
+				mended := backUp(t, f)
+				check(t, os.Remove(mended.RootPath()))
+				must(hearing(mended, old).CatchUp(keep, false))
+				c := must(mended.Catalog())
+				if len(c.BannedNetworks) != want || c.Honours(bob) != (keep == Mine) || !c.Follows(must(old.Catalog())) {
+					t.Errorf("keeping %s, access is %+v", keep, c.Access)
+				}
+			}
+		})
+	}
+}
+
+func TestKeepingTheSwarmsChangesRevivesNoKey(t *testing.T) {
+	f := newFolder(t)
+	old := backUp(t, f)
+	retired := must(f.Catalog()).Key
+	check(t, f.RotateKey(), old.Ban(nil, networks("10.0.0.0/8")), saveKey(f.signerPath(retired), must(old.Signer())))
+	must(hearing(f, old).CatchUp(Swarms, false))
+	if must(f.Catalog()).Key == retired {
+		t.Error("the retired key signs again")
+	}
+}
+
+func TestCatchingUpUndoesNoRevocation(t *testing.T) {
+	for _, keep := range []Side{Mine, Swarms} {
+		kept := newFolder(t)
+		bob := must(kept.NamedInvite("bob")).Ticket.Key()
+		dropped := backUp(t, kept)
+		check(t, kept.Ban(nil, networks("10.0.0.0/8")), dropped.Revoke("bob"), dropped.Revoke(PublicInvite))
+		f := hearing(kept, dropped)
+		if keep == Swarms {
+			f = hearing(dropped, kept)
+		}
+		must(f.CatchUp(keep, false))
+		own := must(f.Invite()).Ticket.Key()
+		if c := must(f.Catalog()); c.Honours(bob) || !c.Closed || !c.Honours(own) || len(c.BannedNetworks) != 1 {
+			t.Errorf("keeping %s, access is %+v", keep, c.Access)
+		}
+	}
+}
+
+func TestAFolderThatHasCaughtUpCanJoinAnEarlierFork(t *testing.T) {
+	swarm := newFolder(t)
+	restored, fork := backUp(t, swarm), backUp(t, swarm)
+	check(t, swarm.Ban(nil, networks("10.1.0.0/16")), fork.Ban(nil, networks("10.2.0.0/16")))
+	must(hearing(restored, swarm).CatchUp(Both, false))
+	if _, err := hearing(restored, fork).CatchUp(Both, false); err != nil || len(must(restored.Catalog()).BannedNetworks) != 2 {
+		t.Errorf("got %v, or a ban is lost", err)
+	}
+}
+
+func TestARestoredFolderThatIsGivenAnotherOwnerKeepsItsChanges(t *testing.T) {
+	swarm := newFolder(t)
+	time.Sleep(50 * time.Millisecond) // A file system's clock is coarse.
+	restored := backUp(t, swarm)
+	check(t, restored.Ban(nil, networks("10.2.0.0/16")), swarm.Ban(nil, networks("10.1.0.0/16")))
+	check(t, swarm.update(func(d *draft) error {
+		d.Ancestors = nil // The swarm is further ahead than a catalogue remembers.
+		return nil
+	}))
+	time.Sleep(50 * time.Millisecond)
+	if _, err := hearing(backUp(t, restored), swarm).CatchUp(Both, false); !errors.Is(err, ErrMustChoose) {
+		t.Errorf("got %v", err)
 	}
 }

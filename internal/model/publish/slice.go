@@ -111,7 +111,7 @@ func (f *Folder) checkCanSign() error {
 	if _, err := f.Signer(); err != nil {
 		return err
 	}
-	return os.MkdirAll(f.path(modelsDir), 0o755)
+	return os.MkdirAll(f.path(ModelsDir), 0o755)
 }
 
 // Slice hashes a model, given the path of any one of its files, and prepares it for Add. The files
@@ -179,7 +179,7 @@ const slicingPattern = "slicing.*" + durable.TempSuffix
 
 // hash gives s its manifest and its chunks' hashes.
 func (f *Folder) hash(ctx context.Context, s *slicedModel, opts Options, cut manifest.Options) (err error) {
-	if s.chunks, err = os.CreateTemp(f.path(modelsDir), slicingPattern); err != nil {
+	if s.chunks, err = os.CreateTemp(f.path(ModelsDir), slicingPattern); err != nil {
 		return err
 	}
 	s.manifest, err = makeManifest(ctx, s.files, opts, cut, reading{min(runtime.GOMAXPROCS(0), maxWorkers), manifest.DefaultChunkBytes}, s.chunks)
@@ -190,11 +190,11 @@ func (f *Folder) hash(ctx context.Context, s *slicedModel, opts Options, cut man
 // errors, because a file that stays only wastes space.
 func (f *Folder) removeAbandonedHashes() {
 	const abandonedAfter = 24 * time.Hour
-	files, _ := os.ReadDir(f.path(modelsDir))
+	files, _ := os.ReadDir(f.path(ModelsDir))
 	for _, file := range files {
 		isHashes, _ := filepath.Match(slicingPattern, file.Name())
 		if info, err := file.Info(); isHashes && err == nil && time.Since(info.ModTime()) > abandonedAfter {
-			_ = os.Remove(filepath.Join(f.dir, modelsDir, file.Name()))
+			_ = os.Remove(filepath.Join(f.dir, ModelsDir, file.Name()))
 		}
 	}
 }

@@ -92,7 +92,7 @@ func (f *Folder) forget(h manifest.Hash) {
 }
 
 func (f *Folder) modelPath(h manifest.Hash, suffix string) string {
-	return filepath.Join(f.dir, modelsDir, h.String()+suffix)
+	return filepath.Join(f.dir, ModelsDir, h.String()+suffix)
 }
 
 // Snapshot holds one version of the folder's catalogue, and what a seed needs in order to serve its
