@@ -41,7 +41,7 @@ fuzz: ## Run every fuzz target for FUZZTIME each. That takes about ten minutes.
 	scripts/fuzz.sh $(FUZZTIME)
 
 check: export KESTREL_LLAMA_DIR := $(CURDIR)/bin/check/llama
-check: ## Hold the program to its promises through TURNS turns and FAULTS faults. Run it as root, with six cores for each of STORMS; one takes 15 minutes.
+check: ## Hold the program to its promises through TURNS turns and FAULTS faults. Run it as root, with six cores for each of STORMS; one takes 20 minutes.
 	scripts/build-checker.sh bin/check $(OLDER)
 	bin/check/kestrel engine install --if-missing
 	scripts/storms.sh bin/check out/check $(STORMS) $(SEED) $(TURNS) $(FAULTS)

@@ -31,12 +31,19 @@ const (
 	frameAttack = "leave frames unfinished"
 )
 
-// limitLink sets the rate of an attacker's link, in both directions.
+// limitLink sets the rate of a machine's link, in both directions.
 func (m *machine) limitLink(rate string) error {
 	limit := "qdisc replace dev %s root tbf latency 100ms " + rate
 	return errors.Join(
 		m.host.Run("", "tc", strings.Fields(fmt.Sprintf(limit, "eth0"))...),
 		m.swarm.internet.Run("", "tc", strings.Fields(fmt.Sprintf(limit, m.plug))...),
+	)
+}
+
+func (m *machine) unlimitLink() error {
+	return errors.Join(
+		m.host.Run("", "tc", "qdisc", "delete", "dev", "eth0", "root"),
+		m.swarm.internet.Run("", "tc", "qdisc", "delete", "dev", m.plug, "root"),
 	)
 }
 

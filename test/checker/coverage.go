@@ -16,6 +16,7 @@ func (v *verdict) demandCoverage() {
 		"turns right, on llama.cpp, with nobody in reach",
 		"turns right, before the last node was upgraded",
 		"turns refused, with nobody in reach",
+		"turns stopped by their user",
 		"counts of copies",
 		"deletions by donors",
 		"rates measured",
@@ -23,6 +24,7 @@ func (v *verdict) demandCoverage() {
 	for _, kind := range []string{
 		kill, leave, pause, starve, cut, deaf, mute, partition, lossy, oldDisk, emptyDisk, rottenDisk, fullRestart, fullDisk,
 		rot, clock, restartAlone, suspend, throttle, ban, killEngine, upgrade, newKey, webLies,
+		vanish, longOutage, quit, slowRepair, oldBackup,
 	} {
 		wanted = append(wanted, "faults: "+kind)
 	}

@@ -184,6 +184,8 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 		}
 	case t.Error == "":
 		v.rightTurn(e)
+	case t.StoppedAfter > 0 && strings.HasPrefix(t.Error, hungUp) && says(context.DeadlineExceeded.Error()):
+		v.counts["turns stopped by their user"]++
 	case t.Alone && t.Repeat:
 		v.breaks(offline, e, "alone, it could not repeat %q: %s", t.Prompt, t.Error)
 	case t.blamesTheOperator(): // history.check verifies that the model had really changed.
@@ -205,7 +207,7 @@ func (v *verdict) turn(e event, faults []event, slack time.Duration) {
 	case (says("no room") || says("no space")) && during(fullDisk, fullRestart):
 		v.counts["turns refused, on a full disk"]++
 	default:
-		// No fault lasts half as long as a chat's patience, and every slice keeps a holder.
+		// No fault keeps every holder of a slice out of a running chatter's reach for half as long as its patience.
 		v.breaks(survives, e, "%q failed after %v: %s", t.Prompt, e.took().Round(time.Millisecond), t.Error)
 	}
 }

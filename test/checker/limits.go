@@ -67,19 +67,13 @@ func (s *swarm) tryLowerCaps() {
 			m.order("config", "cache", strconv.Itoa(cacheBytes/divisor))
 		}
 	}
-	setShrinking := func(shrinking bool) {
-		s.look()
-		for _, m := range donors {
-			s.census.update(m, func(h *holding) { h.shrinking = shrinking })
-		}
-	}
 	within := func(machines []*machine, capBytes int) bool {
 		return !slices.ContainsFunc(machines, func(m *machine) bool {
 			return m.heldBytes() > capBytes
 		})
 	}
 
-	setShrinking(true)
+	s.setShrinking(donors, true)
 	setCaps(2)
 	s.await(survives, "volunteers are within their halved caps", shrinkTime+s.slack, func() bool {
 		s.look()
@@ -87,5 +81,13 @@ func (s *swarm) tryLowerCaps() {
 	})
 	s.await(copies, "every slice is on three disks after that", noticeDeath+s.slack, s.atFloor)
 	setCaps(1)
-	setShrinking(false)
+	s.setShrinking(donors, false)
+}
+
+// setShrinking tells the census whether these donors' owners want their disks back.
+func (s *swarm) setShrinking(donors []*machine, shrinking bool) {
+	s.look()
+	for _, m := range donors {
+		s.census.update(m, func(h *holding) { h.shrinking = shrinking })
+	}
 }

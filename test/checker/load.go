@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -65,7 +66,7 @@ func (m *machine) chatByCommand(ctx context.Context, t *turn, model string, flag
 func (m *machine) take(t *turn, full *fullCopy, ask func(context.Context, *turn)) {
 	s := m.swarm
 	s.must(full.answer(s.life, t))
-	ctx, cancel := context.WithTimeout(s.life, hang)
+	ctx, cancel := context.WithTimeout(s.life, cmp.Or(t.StoppedAfter, hang))
 	defer cancel()
 	began := time.Now()
 	ask(ctx, t)

@@ -44,6 +44,9 @@ type turn struct {
 	// Seed is the random seed for sampling at a temperature of 1. Zero asks for greedy decoding.
 	Seed int `json:"seed,omitempty"`
 
+	// StoppedAfter is when the user hangs up. It is zero for a user who waits for the whole reply.
+	StoppedAfter time.Duration `json:"stopped_after_ns,omitempty"`
+
 	// Reply is the text that came back, which is incomplete if the turn failed.
 	Reply string `json:"reply"`
 	Error string `json:"error,omitempty"`

@@ -20,6 +20,8 @@ type secondSwarm struct {
 	invite       string
 	// current is the version that the second swarm lists now, and previous is the one that it replaced.
 	current, previous *fullCopy
+	// answered holds the user's turns with the first swarm's model.
+	answered []*turn
 }
 
 // secondModel is how the record names the second swarm's model.
@@ -70,6 +72,7 @@ func (w *secondSwarm) commute(ctx context.Context) {
 		here := s.main.draw(rng)
 		there := &turn{Model: secondModel, Prompt: "which swarm is this", Tokens: 2}
 		w.user.take(here, s.main.full, w.askIn(s.invite))
+		w.answered = append(w.answered, here)
 		w.user.take(there, w.current, w.askForNewest)
 		w.user.unplug(func() {
 			w.user.take(here.repeated(), s.main.full, w.askIn(s.invite))
@@ -111,6 +114,11 @@ func (w *secondSwarm) askIn(invite string) func(context.Context, *turn) {
 		}
 		w.user.chatByCommand(ctx, t, mainModel, flags...)
 	}
+}
+
+// askFor returns a way to ask for another of the second swarm's models.
+func (w *secondSwarm) askFor(model string) func(context.Context, *turn) {
+	return func(ctx context.Context, t *turn) { w.user.chatByCommand(ctx, t, model) }
 }
 
 // askForNewest asks in the second swarm. A chat waits only 2 s for a tracker before it uses the version that it has,

@@ -57,7 +57,7 @@ func stormVerb(ctx context.Context, args []string) error {
 	flags.DurationVar(&o.patience, "patience", defaultPatience, "how long the last chats, which have no network and are meant to fail, wait for a slice")
 	flags.BoolVar(&o.enrol, "enrol", false, "enrol the honest donors, so that the liars may neither count nor witness a deletion")
 	flags.BoolVar(&o.trustNobody, "trust-nobody", false, "leave the swarm as it is by default, with no donor trusted; without this or --enrol, every donor is trusted")
-	flags.BoolVar(&o.thorough, "thorough", false, "also starve every node, pause every tracker and measure rates, and fail unless every kind of fault and attack was tried; it needs --skewed, --older and --real")
+	flags.BoolVar(&o.thorough, "thorough", false, "also run the longer trials, such as starving every node and measuring rates, and fail unless every kind of fault and attack was tried; it needs --skewed, --older and --real")
 	flags.Parse(args) //nolint:errcheck // Parse exits if the flags are wrong.
 	if o.kestrel == "" || o.liar == "" || o.dir == "" {
 		return errors.New("a storm needs --kestrel, --liar and --out")
@@ -138,7 +138,10 @@ func (s *swarm) run() {
 	s.await(copies, "every slice is on three disks at first", hang, s.atFloor)
 	stages := []func(){s.second.launch, s.injectFaults, s.tryRecovery}
 	if s.thorough {
-		stages = append(stages, s.tryStarvation, s.tryPausedTrackers, s.tryRateCaps, s.second.tryRateCaps)
+		stages = append(stages,
+			s.tryStarvation, s.tryPausedTrackers, s.tryRateCaps, s.second.tryRateCaps, s.second.tryLongManifest, s.second.repeatEverything,
+			s.tryStoppedReplies, s.tryVanishingFiles, s.tryLongOutages, s.tryLeavingWithoutTheSeed, s.tryRepairOnSlowLinks, s.tryOldBackup,
+		)
 	}
 	stages = append(stages,
 		s.tryNoTrackers, s.tryRestartedTrackers, s.tryEmptyTracker, s.tryLyingWeb,
