@@ -59,7 +59,7 @@ With enrolment the new model also reached three real copies in each run, and sta
 
 ## What is left
 
-- Where nobody is enrolled, strangers are still counted, though they can no longer have earlier copies evicted. Status, the guide and SECURITY.md say so.
+- Where nobody is enrolled, strangers are still counted, though they can no longer [have copies evicted](whom-to-trust.md). Status, the guide and SECURITY.md say so.
 - An enrolled donor that lies, or the thief of its invite, is one false copy of the three.
 - A donor that has not yet received the catalogue goes by its old one, and a hostile tracker can withhold the new.
 - Strangers can still claim copies in the second pool, so that its honest donors are given fewer. That costs speed, and no slice.

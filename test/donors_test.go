@@ -39,8 +39,6 @@ func (s *swarm) reported() int {
 func TestDeadDonorsSlicesAreCopiedAgain(t *testing.T) {
 	t.Parallel()
 	s := newReadySwarm(t)
-	s.operator.run("enrol", "--everyone") // The survivors' disks are so full that a repair may have to move other copies.
-	s.awaitCatalog()
 	var donors []*daemon
 	for range 6 {
 		donors = append(donors, s.donor(0.63)) // under four copies in all, so that a death is sure to break the floor

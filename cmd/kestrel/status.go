@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -101,6 +102,9 @@ func writeEnrolment(w io.Writer, s *wire.Status) {
 	if s.KeepsSurplus {
 		fmt.Fprintln(w, "No donor is enrolled, so a stranger with no disk could pose as many donors, and be counted above. No spare copy is")
 		fmt.Fprintln(w, "deleted to make room until the operator says whom to trust, with `kestrel enrol NAME` or `kestrel enrol --everyone`.")
+		if slices.ContainsFunc(s.Models, lacksRoom) && slices.ContainsFunc(s.Models, hasSurplus) {
+			fmt.Fprintln(w, "Some slices find no room now, while others have spare copies. Add disk, or say whom to trust.")
+		}
 		return
 	}
 	if !s.Enrols {
@@ -120,6 +124,12 @@ func writeEnrolment(w io.Writer, s *wire.Status) {
 		fmt.Fprintf(w, "Of the donors that do not count, %d use an enrolled invite that another machine is already using. That invite may have leaked.\n", s.SharingInvites)
 	}
 }
+
+func lacksRoom(m wire.ModelStatus) bool {
+	return len(m.ByCause) > int(wire.CauseNoRoom) && m.ByCause[wire.CauseNoRoom] > 0
+}
+
+func hasSurplus(m wire.ModelStatus) bool { return len(m.ByCopies) > wire.Floor+1 }
 
 func modelState(s *wire.Status, m wire.ModelStatus) string {
 	switch {

@@ -27,8 +27,6 @@ const (
 	SlicesDir = "slices"
 	lockFile  = "lock"
 	portFile  = "port"
-	// arrivalsFile is where a tracker saves which donors had each slice first.
-	arrivalsFile = "arrivals"
 )
 
 // OwnsName reports whether a donor may have made the file or folder with this name in its own folder.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"path/filepath"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker"
@@ -20,8 +19,6 @@ func StartTracker(ctx context.Context, cfg Config) (*Tracker, error) {
 	return start(ctx, wire.Tracker, cfg, func(n *Node) (*Tracker, error) {
 		t := &Tracker{Node: n}
 		t.tracker = tracker.New(tracker.Config{
-			ArrivalsFile: filepath.Join(n.cfg.DataDir, arrivalsFile),
-
 			Build: cfg.Build, Host: n.host, Key: n.key, Metadata: n.metadata, NewSwarm: cfg.NewSwarm, Uplink: n.relayCap, Log: n.log,
 		})
 		n.run("tracker", t.tracker.Run)

@@ -61,7 +61,11 @@ func TestStatusSaysWhenAModelWillBeReady(t *testing.T) {
 		tr.Step()
 		all := indextest.Model{Slices: m.Len()}.All()
 		report := func(held []uint32) *wire.Report {
-			return &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping, DiskBytes: m.Bytes()}, News: []wire.News{{Model: m.ID(), Held: held}}}
+			vitals := wire.Vitals{Standing: wire.Keeping, DiskBytes: m.Bytes()}
+			if held != nil {
+				vitals.FreeBytes = m.Bytes() / int64(m.Len()) * int64(m.Len()-len(held))
+			}
+			return &wire.Report{Vitals: vitals, News: []wire.News{{Model: m.ID(), Held: held}}}
 		}
 		first := join(t, tr, 2, vouched(2), report(all))
 		second := join(t, tr, 3, vouched(3), report(all))

@@ -25,7 +25,7 @@ func (t *Tracker) status() wire.Status {
 	now := time.Now()
 	ready := t.state.Ready && !t.catchUp.overdue(now)
 	unheard := t.unheardDonors(now)
-	lack := t.shortfalls.lack(listed, ready)
+	lack := t.shortfalls.lack(t.planner.Policy, listed, ready)
 	status := wire.Status{
 		Models:         t.shortfalls.modelStatuses(listed, unheard, ready, lack.Bytes == 0),
 		Lack:           lack,
@@ -89,7 +89,7 @@ const maxBelievedBytes = 1 << 44
 
 // lack returns the disk space that donors must add for all the listed models to have their promised copies. It takes
 // their sizes from the catalogue, because the index has a model only once its manifest has arrived.
-func (sm *shortfallMonitor) lack(listed []catalog.Model, caughtUp bool) wire.Lack {
+func (sm *shortfallMonitor) lack(policy placement.Policy, listed []catalog.Model, caughtUp bool) wire.Lack {
 	if !caughtUp {
 		return wire.Lack{}
 	}
@@ -98,7 +98,7 @@ func (sm *shortfallMonitor) lack(listed []catalog.Model, caughtUp bool) wire.Lac
 	for _, m := range listed {
 		modelBytes += m.Bytes
 	}
-	return placement.Lack(sm.index, modelBytes)
+	return policy.Lack(sm.index, modelBytes)
 }
 
 func (sm *shortfallMonitor) modelStatuses(listed []catalog.Model, doubted placement.Doubted, caughtUp, enoughDisk bool) []wire.ModelStatus {

@@ -290,25 +290,3 @@ func TestModelsThatShareSlicesNeedRoomForThemOnlyOnce(t *testing.T) {
 		t.Errorf("every donor has every slice, and status says that %+v is lacking", lack)
 	}
 }
-
-func TestWhereNobodyIsTrustedARestartedTrackerStillFreesSurplus(t *testing.T) {
-	t.Parallel()
-	s := trackertest.New(t, 1)
-	if err := s.Folder.TrustEveryone(false); err != nil {
-		t.Fatal(err)
-	}
-	tr := s.Trackers[0]
-	s.Await("the tracker trusts nobody", func() bool { return tr.Tracker.Status().KeepsSurplus })
-	donors := s.Donors(4, 200)
-	m := s.Publish("m", 40)
-	s.Await("every donor has every slice", func() bool { return minOnDisk(m, donors) == len(donors) && tr.Tracker.Status().AtRest })
-
-	tr.Stop()
-	for _, d := range donors {
-		d.Store.SetLimits(m.Bytes(), 0) // The surplus copies now lie in the second halves of the disks.
-	}
-	tr.NewSwarm = true
-	tr.Start()
-	s.Publish("new", 5)
-	s.Await("a surplus copy has been deleted", func() bool { return minOnDisk(m, donors) == wire.Floor })
-}

@@ -8,8 +8,8 @@
 
 **Cause.** The only room was on the large donor, which had those slices already. The small donors could have made room only on its word, and [it may be a stranger](untrusted-surplus-blocks-repair.md).
 
-**Fix.** No safe eviction is known for this case. It is a cost of [not deleting copies on strangers' word](1.8-strangers-have-copies-evicted.md); the same swarm was repaired before that fix.
+**Fix.** [No safe one is possible](../whom-to-trust.md). It is a cost of [not deleting copies on strangers' word](1.8-strangers-have-copies-evicted.md). `status` now asks for the disk that is lacking.
 
-**Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them.
+**Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them. More disk helps too, and `kestrel status` says how much.
 
 **Test.** The outside test's script, which is expected to fail.

@@ -1,15 +1,15 @@
-# Where nobody was enrolled, restarts of donors and the tracker filled the disks with fourth copies
+# Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies
 
-**Fixed.**
+**Open.** A fix was undone, because it lost data.
 
 **Found by** an outside test of the swarm's core.
 
 **How it showed.** After three such restarts, 167 of 210 slices had four copies for good. A donor then died, and nine slices stayed at two.
 
-**Cause.** [Which donors had a slice first](restarts-fill-disks-for-good.md) was only in the tracker's memory, and without that no copy may be deleted.
+**Cause.** It is now the same bug as [that of restarted donors alone](restarts-fill-disks-for-good.md).
 
-**Fix.** Where nobody is trusted, the tracker saves that order in the file `arrivals` whenever it changes, and when it stops. An old or damaged file only keeps more copies.
+**Fix.** The tracker saved which donors had each slice first, so that it could go on undoing repairs. It no longer undoes any, since [that cannot be made safe](../whom-to-trust.md).
 
-**Cost.** The tracker writes nine bytes for each copy, at no more than 100 kB a second.
+**Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them. More disk helps too, and `kestrel status` says how much.
 
-**Test.** `TestWhereNobodyIsTrustedARestartedTrackerStillFreesSurplus`.
+**Test.** The script of this name, which is expected to fail.

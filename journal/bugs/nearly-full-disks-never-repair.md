@@ -1,17 +1,15 @@
-# Where nobody is enrolled and the disks are nearly full, a dead donor's slices sometimes stay at two copies
+# Where nobody was enrolled and the disks were nearly full, a dead donor's slices sometimes stayed at two copies
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the last fixes.
 
 **How it showed.** With room for 3.14 copies, up to 3 of 202 slices had two copies after 45 s, in 2 runs of 16.
 
-**Cause.** Such a repair has to move another copy, which is [no longer done on strangers' word](untrusted-surplus-blocks-repair.md).
+**Cause.** Spare copies, and repairs that could have gone elsewhere, took the last room on the only donors that some other slices could use. Nothing could then be moved, since that is [not done on strangers' word](../whom-to-trust.md).
 
-**Fix.** Filling the disks more evenly was tried, and hardly helped.
+**Fix.** Where nobody is trusted and the donors lack the room for one more copy of everything, no spare copy is made, and the slices with the fewest places to go are repaired first. In 6,000 drawn swarms every repair then fitted. Room that [restarts have filled](restarts-fill-disks-for-good.md) is another matter.
 
-`TestDeadDonorsSlicesAreCopiedAgain` had this set-up, and failed once. It now trusts its donors, so it no longer checks the default. The script keeps the old set-up.
+**Cost.** Such a swarm has fewer fourth copies.
 
-**Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them.
-
-**Test.** `TestWhereNobodyIsTrustedRepairsFitOnNearlyFullDisks` and the script of this name in `test/outside`, which are expected to fail.
+**Test.** `TestWhereNobodyIsTrustedRepairsFitOnNearlyFullDisks`, and `TestDeadDonorsSlicesAreCopiedAgain`, which has the default settings again.

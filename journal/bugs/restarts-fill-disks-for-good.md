@@ -1,15 +1,15 @@
-# Where nobody was enrolled, restarting the donors filled their disks with fourth copies, and the next death was never repaired
+# Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired
 
-**Fixed.**
+**Open.** A fix was undone, because it lost data.
 
 **Found by** an outside test of the fixes to copies and repair.
 
 **How it showed.** After eight restarts the disks were 99.6% full. A donor died, and 17 slices stayed at two copies beside 101 with four.
 
-**Cause.** The first fix for [strangers](1.8-strangers-have-copies-evicted.md) evicted nothing at all, but a repair becomes surplus when the donor that it replaced comes back.
+**Cause.** A repair becomes surplus when the donor that it replaced comes back, and [nothing is evicted on strangers' word](untrusted-surplus-blocks-repair.md).
 
-**Fix.** The tracker remembers the order in which donors came by each slice. When a promised copy finds no room, it has a surplus copy deleted from a disk that is over half full, if three donors that had the slice earlier are its witnesses. A stranger can undo only a copy that was made after its claim, and [never the first two](returning-strangers-delete-real-copies.md). The tracker [saves that order](forgotten-repairs-fill-disks.md).
+**Fix.** Such repairs were undone for a while, on the word of the donors that had the slice first. That let [a stranger have the only real copy deleted](returning-stranger-undoes-a-third-copy.md), and [any other rule would too](../whom-to-trust.md).
 
-**Cost.** Up to 256 bytes of the tracker's memory for each slice.
+**Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them. More disk helps too, and `kestrel status` says how much.
 
-**Test.** `TestWhereNobodyIsTrustedRestartsDoNotFillTheDisksForGood` and `TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted`.
+**Test.** `TestWhereNobodyIsTrustedRestartsDoNotFillTheDisksForGood` and the script of this name, which are expected to fail.

@@ -1,15 +1,15 @@
-# Where nobody is enrolled, a stranger who comes back can have a third real copy deleted
+# Where nobody was enrolled, a stranger who came back could have a third real copy deleted, or the only one
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the second round of fixes to copies. It is what [that bug's fix](returning-strangers-delete-real-copies.md) leaves.
 
-**How it showed.** A stranger is counted beside two real donors, goes away until a third has replaced it, and comes back. When the disks are full and a promised copy needs room, slices go down to two real copies.
+**How it showed.** A stranger was counted beside two real donors, went away until a third had replaced it, and came back. When a promised copy needed room, slices went down to two real copies. With three names, the stranger had the only real copy deleted.
 
-**Cause.** A repair is undone when the donor that it replaced comes back, and nothing tells a stranger from such a donor.
+**Cause.** A repair was undone when the donor that it replaced came back, and nothing tells a stranger from such a donor.
 
-**Fix.** Undoing no repair was tried, and [let restarts fill the disks for good](restarts-fill-disks-for-good.md).
+**Fix.** No repair is undone, and [nothing else is evicted](../whom-to-trust.md), until the operator says whom to trust. The tracker no longer keeps the file `arrivals`, which can be deleted.
 
-**Meanwhile.** Enrol your donors if the invite is public, and keep the model's own file.
+**Cost.** [Restarts can fill the disks](restarts-fill-disks-for-good.md) of such a swarm again.
 
-**Test.** `TestStrangersWhoComeBackGetNoThirdCopyEvicted`, which is expected to fail.
+**Test.** `TestStrangersWhoComeBackGetNoThirdCopyEvicted` and `TestStrangersWhoComeBackGetNoLastCopyEvicted`.

@@ -1,13 +1,15 @@
-# Where nobody was enrolled, a new model was left with one copy after a restart of the tracker
+# Where nobody is enrolled, spare copies can leave a large new model without room
 
-**Fixed.**
+**Open.** A fix was undone, because it lost data.
 
 **Found by** an outside test of the swarm's core.
 
 **How it showed.** 40 slices had one copy, beside 83 of another model with five or six.
 
-**Cause.** The tracker [had forgotten](forgotten-repairs-fill-disks.md) which donors had each slice first, so it could free no spare copy.
+**Cause.** Spare copies may fill half of each disk, and [are not evicted on strangers' word](untrusted-surplus-blocks-repair.md). The new model needed more than the other half.
 
-**Fix.** It saves that, and reads it at its next start.
+**Fix.** They were evicted for a while, on the word of the donors that had the slice first, which [cannot be made safe](../whom-to-trust.md). Making no spare copies would end this case, but they are what saves a model when many donors die at once.
 
-**Test.** `TestWhereNobodyIsTrustedARestartedTrackerStillFreesSurplus`.
+**Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them. More disk helps too, and `kestrel status` says how much.
+
+**Test.** The script of this name, which is expected to fail.

@@ -1,17 +1,15 @@
 # Where nobody is enrolled, repair can wait for room beside surplus copies
 
-**Open.**
+**Open.** No fix is possible that keeps real copies safe from strangers.
 
 **Found by** an outside test of the fixes to copies and repair. It is the cost of [not deleting copies on strangers' word](1.8-strangers-have-copies-evicted.md).
 
 **How it showed.** The disks are full of fourth and fifth copies, a donor dies, and some slices stay at two. `status` says `no room`.
 
-**Cause.** Until the operator says whom to trust, a copy is deleted only on the word of donors that had the slice before it. A tracker knows that only of the copies that it has seen being made. So surplus stays if it was made under an older Kestrel, or before the tracker was added or lost its disk.
+**Cause.** Until the operator says whom to trust, no copy is evicted or moved. Spare copies may have been made by an older Kestrel, [by restarts](restarts-fill-disks-for-good.md), [before a larger model was published](spare-copies-starve-second-model.md), or [on a large donor](big-donor-pins-fourth-copies.md).
 
-It also happens with no surplus, if the only room is on donors that already hold the short slice. Moving another copy to them would mean deleting it on a newcomer's word. With room for 3.14 copies, that stopped 24 of 300 drawn swarms, and one run of `TestDeadDonorsSlicesAreCopiedAgain`, whose operator now trusts every donor. Filling the disks more evenly was tried, and left 20.
+**Fix.** Honest witnesses and a stranger's names can send the very same messages, so [whatever frees the room in one swarm deletes a last real copy in another](../whom-to-trust.md). `status` now counts only the room that a repair can use when it says how much disk is lacking, and names both remedies.
 
-**Fix.** [Needless repairs are undone](restarts-fill-disks-for-good.md) when room is needed, and a tracker [saves what it has seen](forgotten-repairs-fill-disks.md). Donors could keep such a record too, which would outlive a tracker's disk; that has not been tried. Of the copies that an older Kestrel made, nobody has any record.
+**Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them. More disk helps too, and `kestrel status` says how much.
 
-**Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them. More disk helps too.
-
-**Test.** `TestWhereNobodyIsTrustedOldSurplusMakesWayForARepair` and `TestWhereNobodyIsTrustedRepairsFitOnNearlyFullDisks`, which are expected to fail.
+**Test.** `TestWhereNobodyIsTrustedOldSurplusMakesWayForARepair`, which is expected to fail. `TestWhereNobodyIsTrustedAStuckRepairIsReportedAndEitherRemedyEndsIt` checks what `status` says.

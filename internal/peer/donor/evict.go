@@ -23,8 +23,6 @@ const (
 // evict deletes a slice if wire.Floor different donors have just proved their copies, and reports whether the slice is gone.
 // Those witnesses must outrank this donor for the slice, so two donors can never each rely on the other's copy. The tracker is not
 // trusted: it only says whom to ask. Where donors are enrolled, this donor checks each witness's invite against the signed catalogue.
-// Where the operator has not said whom to trust, the tracker chooses witnesses by seniority instead of rank. The marks of witness.go
-// then keep the floor by themselves.
 func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 	d.examine.Lock() // Evictions take turns, because a home router has few connections to spare.
 	yield := sync.OnceFunc(d.examine.Unlock)
@@ -39,7 +37,7 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 	if d.ofOtherSwarm(slice.Hash) {
 		return false
 	}
-	belowAll := !signed.Evicts() || !signed.MayWitness(d.cfg.Metadata.Ticket())
+	belowAll := !signed.MayWitness(d.cfg.Metadata.Ticket())
 	var claims []audit.Claim
 	for _, w := range e.Witnesses {
 		repeated := slices.ContainsFunc(claims, func(c audit.Claim) bool { return c.Peer.ID == w.ID })

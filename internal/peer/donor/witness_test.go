@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
@@ -148,7 +150,7 @@ func TestStaleTestimonyDeletesNothing(t *testing.T) {
 	}
 }
 
-// Such evictions ignore the donors' ranks.
+// A tracker of an older Kestrel orders evictions in such a swarm too.
 func TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted(t *testing.T) {
 	t.Parallel()
 	s, m, donors := full(t, 5)
@@ -172,6 +174,25 @@ func TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted(t *testing.T) 
 			t.Errorf("slice %d has %d copies left", i, len(left))
 		}
 	}
+}
+
+func TestWhereNobodyIsTrustedNoLastCopyIsShedOnAStrangersWord(t *testing.T) {
+	t.Parallel()
+	s, m, donors := full(t, 2)
+	s.Seed.Stop()
+	owner, stranger := donors[0], donors[1]
+	must(t, s.Folder.TrustEveryone(false))
+	envelope, err := s.Folder.Envelope()
+	must(t, err)
+	_, err = owner.Metadata.Offer(envelope)
+	must(t, err)
+
+	owner.Store.SetLimits(1, 0)
+	donor.ShedOnto(t.Context(), owner.Donor, stranger.Host.Self())
+	if lost := m.Len() - len(kept(owner, m)); lost > 0 {
+		err = fmt.Errorf("%d slices are left only with a donor that nobody vouches for", lost)
+	}
+	knownbug.Shows(t, "stranger-witnesses-an-owners-deletion", err)
 }
 
 func TestASliceThatAnotherSwarmListsTooIsNotDeletedOnThisSwarmsWord(t *testing.T) {

@@ -23,8 +23,6 @@ type Index struct {
 	rng *rand.Rand
 
 	models []*Model
-	// savedArrivals holds an earlier run's arrivals for the models that have yet to be indexed.
-	savedArrivals map[manifest.ModelID][]byte
 	// repeatedBytes is what RepeatedBytes returns.
 	repeatedBytes int64
 
@@ -92,8 +90,6 @@ type Model struct {
 	// OnWeb means that a web server has the model, so it needs no seed.
 	OnWeb bool
 
-	// arrivalsChanged means that some slice's arrivals have changed since they were last saved.
-	arrivalsChanged bool
 	// web holds what each pool has seen of the model's web server.
 	web [pools]Origin
 	id  manifest.ModelID
@@ -123,8 +119,6 @@ func (x *Index) SetModels(layouts ...Layout) {
 		next[i] = x.model(layout.ID())
 		if next[i] == nil {
 			next[i] = newModel(layout, &x.chatterTable)
-			next[i].restoreArrivals(x.savedArrivals[layout.ID()])
-			delete(x.savedArrivals, layout.ID())
 		}
 	}
 	for _, m := range x.models {

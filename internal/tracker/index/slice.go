@@ -29,8 +29,6 @@ type Slice struct {
 
 	// donors lists every donor that holds the slice, whether or not its copy counts.
 	donors []*Peer
-	// arrivals lists the donors that have reported the slice, the first to do so first.
-	arrivals []arrival
 	// tasks lists the orders for the slice that are not yet overdue.
 	tasks []*Task
 
@@ -86,7 +84,6 @@ func (s *Slice) addHolder(p *Peer) {
 	}
 	if p.Role == wire.Donor {
 		s.donors = append(s.donors, p)
-		s.noteArrival(p)
 	}
 	if p.Established() {
 		s.count(p, 1)
@@ -101,7 +98,6 @@ func (s *Slice) removeHolder(p *Peer) {
 	switch {
 	case p.Role == wire.Donor:
 		s.donors = swapRemove(s.donors, p)
-		s.noteDeparture(p)
 	case p.Role == wire.Chatter && !p.gone:
 		s.chatters = swapRemove(s.chatters, p.number)
 		s.model.chatterTable.release(p.number)

@@ -254,10 +254,10 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 }
 
 // witnessesFor returns the holders whose copies would let p safely delete its own: counted donors that p can reach and
-// that outrank it, unless the caller has chosen holders by seniority. It respects the limit on copies in one network, so any three of them count as three copies.
+// that outrank it. It respects the limit on copies in one network, so any three of them count as three copies.
 func (r *round) witnessesFor(hash manifest.Hash, holders []*index.Peer, p *index.Peer) (found []*index.Peer) {
 	x := r.x
-	belowAll := r.Policy.KeepsSurplus || (x.Enrols() && !p.Enrolled())
+	belowAll := x.Enrols() && !p.Enrolled()
 	for _, w := range holders {
 		reachable := r.mayRelay || p.Reach.Meets(w.Reach)
 		if !w.Counted() || !reachable {

@@ -10,15 +10,15 @@ import (
 
 // Lack returns the disk space that donors must add before modelBytes of weights can have the
 // promised copies. A donor's disk counts only up to one copy of everything, and a network's only
-// up to index.PerNetwork copies where that limit applies.
-func Lack(x *index.Index, modelBytes int64) (lack wire.Lack) {
+// up to index.PerNetwork copies where that limit applies. Surplus copies count as room only if they can be evicted.
+func (p Policy) Lack(x *index.Index, modelBytes int64) (lack wire.Lack) {
 	var disks []int64
 	inNetwork := make(map[netip.Prefix]int64)
-	for _, p := range x.Donors() {
-		if p.Counted() && p.DiskBytes > 0 {
-			usable := min(p.DiskBytes, modelBytes)
+	for _, d := range x.Donors() {
+		if d.Counted() && d.DiskBytes > 0 {
+			usable := min(d.DiskBytes, modelBytes)
 			disks = append(disks, usable)
-			inNetwork[p.Network] += usable
+			inNetwork[d.Network] += usable
 		}
 	}
 	missing := wire.Floor * modelBytes
@@ -27,6 +27,9 @@ func Lack(x *index.Index, modelBytes int64) (lack wire.Lack) {
 			bytes = min(bytes, index.PerNetwork*modelBytes)
 		}
 		missing -= bytes
+	}
+	if p.KeepsSurplus {
+		missing = max(missing, unplaceableBytes(x))
 	}
 	if missing <= 0 {
 		return wire.Lack{}
@@ -38,4 +41,32 @@ func Lack(x *index.Index, modelBytes int64) (lack wire.Lack) {
 	}
 	lack.Donors = int((missing + lack.DonorBytes - 1) / lack.DonorBytes)
 	return lack
+}
+
+// unplaceableBytes returns how much of the missing copies cannot fit in the room that is free now. A donor's room is of use
+// only for the slices that it lacks.
+func unplaceableBytes(x *index.Index) int64 {
+	var missingBytes, shortBytes int64
+	heldBytes := make(map[*index.Peer]int64)
+	for _, m := range x.Models() {
+		missingBytes += MissingBytes(x, m)
+		for i := range m.Slices {
+			s := &m.Slices[i]
+			if x.Copies(s) >= wire.Floor {
+				continue
+			}
+			shortBytes += s.Bytes()
+			for _, p := range s.Donors() {
+				heldBytes[p] += s.Bytes()
+			}
+		}
+	}
+	// A slice that several models list is stored once.
+	missingBytes -= wire.Floor * x.RepeatedBytes()
+	for _, p := range x.Donors() {
+		if p.Counted() {
+			missingBytes -= min(p.FreeBytes, shortBytes-heldBytes[p])
+		}
+	}
+	return missingBytes
 }

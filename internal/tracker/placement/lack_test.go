@@ -26,7 +26,7 @@ func TestLackIsWhatItTakesToReachTheFloor(t *testing.T) {
 		}
 		w.publish(100)
 		want := wire.Lack{Bytes: int64(c.slices) * sliceBytes, Donors: c.more, DonorBytes: int64(c.each) * sliceBytes}
-		if got := placement.Lack(w.Index, 100*sliceBytes); got != want {
+		if got := placement.DefaultPolicy().Lack(w.Index, 100*sliceBytes); got != want {
 			t.Errorf("%s: the lack is %+v, want %+v", name, got, want)
 		}
 		for added := range c.more + 1 {

@@ -32,8 +32,8 @@ type Policy struct {
 	// Unpaced makes all copies as fast as donors can take them, which suits a
 	// swarm that is being filled before anyone chats.
 	Unpaced bool
-	// KeepsSurplus means that no donor is trusted, so no copy may be deleted just to make room for another. Surplus
-	// copies are then kept to the first half of each disk, which leaves room for repairs and new models.
+	// KeepsSurplus means that no donor is trusted, so no copy is ever deleted to make room for another. Room that is
+	// spent then stays spent, and thrift.go has the rules that save it.
 	KeepsSurplus bool
 }
 
@@ -56,8 +56,6 @@ type Planner struct {
 	uncountedBudget budget
 	foreign         foreignWaits
 	neglect         neglect
-	// undone is when needless copies were last looked for.
-	undone time.Time
 
 	// The buffers below are kept between rounds only to save allocations.
 
@@ -98,6 +96,8 @@ type round struct {
 	surplus surplus
 	// affordable is how many copies of every slice the donors' disks have room for.
 	affordable int
+	// tight means that nothing may be evicted, and that the donors' disks are nearly full.
+	tight bool
 	// fetching counts, for each origin, the slices that are on order from it.
 	fetching map[*index.Origin]int
 	// promised counts the evictions under way whose disk space has not yet been set aside for some slice's new
@@ -109,8 +109,6 @@ type round struct {
 	unmet int
 	// roomless is the lowest level at which a slice has found no room, and cannot just wait on its origin.
 	roomless int
-	// lacksRoom means that a slice below the floor has found no room.
-	lacksRoom bool
 	// rescuing means that this round is for donors that follow another tracker, which may see copies that this one does not.
 	rescuing bool
 	// keepsAll means that this round may evict nothing to make room.
@@ -178,6 +176,7 @@ func (r *round) orderCopies() {
 		return
 	}
 	r.survey()
+	r.tight = r.Policy.KeepsSurplus && r.nearlyFull()
 	for priority := range r.needs {
 		switch level := priority / heats; {
 		case len(r.needs[priority]) == 0:
@@ -189,9 +188,7 @@ func (r *round) orderCopies() {
 			r.serve(priority)
 		}
 	}
-	if r.Policy.KeepsSurplus {
-		r.undoNeedlessCopies()
-	} else {
+	if !r.keepsAll {
 		r.restoreReserves()
 	}
 }
@@ -200,24 +197,30 @@ func (r *round) orderCopies() {
 // now. They get no disk space that a needier slice would have to take back, and no bandwidth while repairs are
 // waiting for it.
 func (r *round) mayGrow(level int) bool {
-	if level >= r.floor && r.backlog {
+	if level >= r.floor && (r.backlog || r.tight) {
 		return false
 	}
 	return level <= r.unmet || (level < r.affordable && !r.cramped)
 }
 
-// serve finds donors for the slices of one priority, in random order.
+// serve finds donors for the slices of one priority, in random order unless room is tight.
 func (r *round) serve(priority int) {
 	level := priority / heats
 	queue := r.needs[priority]
+	if r.tight {
+		r.leastChoiceFirst(queue)
+	}
 	for misses := 0; len(queue) > 0; queue = queue[1:] {
 		roundIsOver := misses == maxMisses || len(r.orders) >= maxOrders
 		if roundIsOver || r.overBudget(level) {
 			r.unmet = min(r.unmet, level)
 			return
 		}
-		i := r.rng.IntN(len(queue))
-		queue[0], queue[i] = queue[i], queue[0]
+		// A sorted queue is kept to only for a while, since the slices at its head may fit nowhere.
+		if !r.tight || misses >= maxMisses/2 {
+			i := r.rng.IntN(len(queue))
+			queue[0], queue[i] = queue[i], queue[0]
+		}
 		s := queue[0]
 
 		switch r.place(s, level) {
@@ -291,7 +294,6 @@ func (r *round) place(s *index.Slice, level int) outcome {
 		}
 		return missed
 	}
-	r.lacksRoom = r.lacksRoom || (taker == nil && level < r.floor)
 	if taker == nil && !firstCopy {
 		r.roomless = min(r.roomless, level)
 	}

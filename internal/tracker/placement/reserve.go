@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"time"
-
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -58,40 +56,4 @@ func (r *round) shed(t *taker) bool {
 		}
 	}
 	return false
-}
-
-// undoNeedlessCopies frees room in the second half of each disk, where no donor is trusted and a promised copy needs it.
-// A repair becomes surplus when the donor that it
-// replaced comes back, and would otherwise take its room for good. It is deleted only on the word of donors that had the slice first.
-func (r *round) undoNeedlessCopies() {
-	// every is how often this is done, since it goes over many donors' slices.
-	const every = time.Second
-	// restAfterRefusal spares a donor whose witnesses cannot prove their copies to it.
-	const restAfterRefusal = 20 * time.Second
-	hasSurplus := r.floor > 0 && r.surplus.maxCopies > r.floor
-	if !hasSurplus || !r.lacksRoom || r.now.Sub(r.undone) < every {
-		return
-	}
-	r.undone = r.now
-	for i := range r.takers.all {
-		t := &r.takers.all[i]
-		excessBytes := t.DiskBytes/2 - t.roomBytes
-		if excessBytes <= 0 || r.now.Sub(t.FailedAt()) < restAfterRefusal {
-			continue
-		}
-		for s := range t.Holdings() {
-			if excessBytes <= 0 || t.slots[lane(wire.ClassRepair)]+t.slots[lane(wire.ClassExtra)] <= 0 {
-				break
-			}
-			isSurplus := r.pool.Copies(s) > r.floor && !r.pool.Busy(s) && t.Task(s) == nil
-			lastDialable := dialable(t.Peer) && r.pool.Dialable(s) == 1
-			if !isSurplus || lastDialable {
-				continue
-			}
-			if witnesses := r.witnessesFor(s.Hash(), s.Seniors(t.Peer), t.Peer); len(witnesses) >= wire.Floor {
-				r.order(t, Order{index.Task{Donor: t.Peer, Slice: s, Class: wire.ClassExtra, Evict: true}, witnesses})
-				excessBytes -= s.Bytes()
-			}
-		}
-	}
 }

@@ -29,7 +29,7 @@ func TestWhereNothingIsEvictedSurplusLeavesRoomForRepairsAndNewModels(t *testing
 	for range 300 {
 		orders := w.plan()
 		for _, o := range orders {
-			if o.Shift || (o.Evict && len(o.Slice.Seniors(o.Donor)) < wire.Floor) {
+			if o.Shift || o.Evict {
 				t.Fatalf("it ordered %+v", o.Task)
 			}
 		}
@@ -95,10 +95,46 @@ func TestWhereNobodyIsTrustedRestartsDoNotFillTheDisksForGood(t *testing.T) {
 	for i, p := range donors {
 		donors[i] = w.restart(p)
 	}
-	w.Leave(donors[0])
+	w.Leave(donors[len(donors)-1]) // The last to be restarted has the most slices with only three copies.
 	w.settle()
+	knownbug.Shows(t, "restarts-fill-disks-for-good", w.shortfall())
+}
+
+// shortfall returns an error if some slice of the first model is below the floor.
+func (w *world) shortfall() error {
 	if status := w.status(0); status.AtRisk > 0 {
-		t.Errorf("the slices with 0, 1, 2... copies are %v", status.ByCopies)
+		return fmt.Errorf("the slices with 0, 1, 2... copies are %v", status.ByCopies)
+	}
+	return nil
+}
+
+// A large donor has a fourth copy of everything, and a small one dies. The large donor's room is of no use to the repair.
+func TestWhereNobodyIsTrustedAStuckRepairIsReportedAndEitherRemedyEndsIt(t *testing.T) {
+	for _, remedy := range []string{"more disk", "trust"} {
+		w := newWorld(t, 1)
+		w.planner.Policy.KeepsSurplus = true
+		small := w.donors(10, 30, wire.ReachDialable)
+		w.publish(100)
+		w.settle()
+		w.donors(1, 1000, wire.ReachDialable)
+		w.settle()
+		for _, p := range small[:3] {
+			w.Leave(p)
+		}
+		w.settle()
+		lack := w.planner.Policy.Lack(w.Index, 100*sliceBytes)
+		if missing := placement.MissingBytes(w.Index, w.Models()[0]); missing == 0 || lack.Bytes != missing {
+			t.Fatalf("%d bytes of copies find no room, and the lack is %+v", missing, lack)
+		}
+		if remedy == "trust" {
+			w.planner.Policy.KeepsSurplus = false
+		} else {
+			w.donors(lack.Donors+1, int(lack.DonorBytes/sliceBytes), wire.ReachDialable)
+		}
+		w.settle()
+		if err := w.shortfall(); err != nil {
+			t.Errorf("with %s, %v", remedy, err)
+		}
 	}
 }
 
@@ -130,11 +166,7 @@ func TestWhereNobodyIsTrustedOldSurplusMakesWayForARepair(t *testing.T) {
 		w.tell(p, wire.News{Model: m.Name, Held: []uint32{uint32(i / 4)}})
 	}
 	w.settle()
-	var err error
-	if status := w.status(0); status.AtRisk > 0 {
-		err = fmt.Errorf("the slices with 0, 1, 2... copies are %v", status.ByCopies)
-	}
-	knownbug.Shows(t, "untrusted-surplus-blocks-repair", err)
+	knownbug.Shows(t, "untrusted-surplus-blocks-repair", w.shortfall())
 }
 
 func TestALeavingDonorDoesNotWaitForANewDonorThatIsASuspect(t *testing.T) {
@@ -156,17 +188,16 @@ func TestALeavingDonorDoesNotWaitForANewDonorThatIsASuspect(t *testing.T) {
 
 // The donors join one after another, so the first fill up. After a death the others have room for 3.14 copies.
 func TestWhereNobodyIsTrustedRepairsFitOnNearlyFullDisks(t *testing.T) {
-	const swarms = 300
 	stuck := 0
-	for seed := range uint64(swarms) {
+	for seed := range uint64(*swarms) {
 		w := newWorld(t, seed)
 		w.planner.Policy.KeepsSurplus = true
-		w.planner.Policy.Unpaced = true
+		w.planner.Policy.Unpaced = seed%2 == 0
 		w.publish(194)
 		var donors []*index.Peer
 		for range 6 {
 			donors = append(donors, w.donors(1, 122, wire.ReachDialable)...)
-			for range seed % 30 {
+			for range seed / 2 % 30 {
 				w.obey(w.plan())
 				w.pass(time.Second / 4)
 			}
@@ -179,11 +210,9 @@ func TestWhereNobodyIsTrustedRepairsFitOnNearlyFullDisks(t *testing.T) {
 			stuck++
 		}
 	}
-	var err error
 	if stuck > 0 {
-		err = fmt.Errorf("%d of %d swarms stayed below the floor", stuck, swarms)
+		t.Errorf("%d of %d swarms stayed below the floor", stuck, *swarms)
 	}
-	knownbug.Shows(t, "untrusted-surplus-blocks-repair", err)
 }
 
 // visitAndReturn has three strangers claim a model and go, lets three real donors copy it, and brings the strangers back.
@@ -239,9 +268,23 @@ func TestStrangersWhoComeBackGetNoThirdCopyEvicted(t *testing.T) {
 	w.restart(stranger)
 	w.publish(20)
 	w.settle()
-	var err error
 	if fewest := w.fewestAmong(m, honest); fewest < wire.Floor {
-		err = fmt.Errorf("a slice is down to %d real copies", fewest)
+		t.Errorf("a slice is down to %d real copies", fewest)
 	}
-	knownbug.Shows(t, "returning-stranger-undoes-a-third-copy", err)
+}
+
+// Three names are counted. One goes away until a real donor has replaced it, and comes back.
+func TestStrangersWhoComeBackGetNoLastCopyEvicted(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner.Policy.KeepsSurplus = true
+	names := w.donors(3, 20, wire.ReachDialable)
+	m := w.publish(20)
+	w.settle()
+	honest := w.donors(1, 22, wire.ReachDialable)
+	w.restart(names[0])
+	w.publish(20)
+	w.settle()
+	if w.fewestAmong(m, honest) == 0 {
+		t.Error("a slice's only real copy was evicted")
+	}
 }

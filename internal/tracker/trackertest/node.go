@@ -99,7 +99,7 @@ func (n *Node) Start() *Node {
 	n.Metadata, err = metadata.Open(filepath.Join(n.Dir, "library"), invite)
 	s.must(err)
 	if n.role == wire.Tracker {
-		n.Tracker = tracker.New(tracker.Config{Host: n.Host, Key: n.key, Metadata: n.Metadata, NewSwarm: n.NewSwarm, ArrivalsFile: filepath.Join(n.Dir, "arrivals")})
+		n.Tracker = tracker.New(tracker.Config{Host: n.Host, Key: n.key, Metadata: n.Metadata, NewSwarm: n.NewSwarm})
 		n.Tracker.SetUnpaced(true)
 		run(n.Tracker.Run)
 		return n

@@ -2,13 +2,13 @@
 """In a swarm with the default settings, eight donors give 3.9 times the model's size. One is off for a while, the tracker is restarted meanwhile,
 and it comes back. That happens three times. Then one donor dies. The other seven still have room for 3.4 copies.
 
-Control: the tracker is not restarted. --everyone: the operator has run `kestrel enrol --everyone`."""
+Control: the operator has run `kestrel enrol --everyone`."""
 from looplib import *
 
 
 def scenario():
     swarm = Swarm(m=generate("m", 4, 50)).start()
-    if "--everyone" in sys.argv:
+    if CONTROL:
         swarm.operator.do("enrol", "--everyone")
     disk = int(3.9 * need(lambda: swarm.model("m").get("bytes"), 30, "the model") / 8)
     donors = [swarm.member(f"d{i}").donate(disk) for i in range(8)]
@@ -19,12 +19,11 @@ def scenario():
     for d in donors[:3]:
         d.kill()
         wait(lambda: min(copies(set(donors) - {d}, names).values()) >= 3, 30)
-        if not CONTROL:
-            swarm.tracker.stop()
-            swarm.tracker.start("tracker", *swarm.tracker.listen)
+        swarm.tracker.stop()
+        swarm.tracker.start("tracker", *swarm.tracker.listen)
         d.donate(disk)
         need(lambda: swarm.status()["ready"], 60, "the tracker to catch up")
-        time.sleep(20 if CONTROL else 5)
+        time.sleep(5)
         say(f"{d.name} is back:", histogram(donors, names))
     time.sleep(15)
     say("before the death:", histogram(donors, names), swarm.brief())
