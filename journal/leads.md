@@ -35,9 +35,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 - A withdrawn version counts as replaced once its name is published again, and can then be fetched again.
 - A chat on a replaced version waits only about 15 s for a chunk, so it should fail on links below about 150 kbit/s.
-- A history that matches only the short openings of two versions' replies goes to the newer, as after a stop during reasoning.
 - A made-up example that quotes 64 bytes or more of an old version's reply is answered by that version.
-- `/api/show` gives 404 for `NAME~VERSION`, which `/api/chat` takes (seen).
 
 ## The chat page and the terminal
 

@@ -102,3 +102,11 @@ func TestAVersionCanBeDescribedAndPulled(t *testing.T) {
 		t.Errorf("it pulled %q", backend.pulled)
 	}
 }
+
+func TestAModelIsFoundByEitherNameOfItsVersion(t *testing.T) {
+	for _, name := range []string{"big@old", "big~old"} {
+		if m, err := api.Find(t.Context(), new(versioned), name); err != nil || m.Version != "old" {
+			t.Errorf("%s: got %+v and %v", name, m, err)
+		}
+	}
+}

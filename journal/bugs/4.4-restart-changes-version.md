@@ -8,7 +8,7 @@
 
 **Cause.** The versions of conversations were kept only in memory.
 
-**Fix.** Fingerprints are appended to a file for each version, and synced at the end of a reply. A private machine saves none, so there only clients that name their version, as ours do, keep it across a restart. A conversation whose version has been deleted fails, and says to start a new one.
+**Fix.** Fingerprints are appended to a file for each version, and synced at the end of a reply. A private machine saves none, so there only clients that name their version, as ours do, keep it across a restart, and [the others are refused](private-restart-changes-version.md). A conversation whose version has been deleted fails, and says to start a new one.
 
 **Cost.** Each reply ends with one sync, and each version takes up to 2.6 MB of disk. Somebody who can read the data folder can confirm a guess at a conversation, unless the machine is private.
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
@@ -49,7 +50,7 @@ func Models(ctx context.Context, backend Backend) ([]inventory.Model, error) {
 	return models, err
 }
 
-// Find returns the model of that name, from among those that Models returns, or the version that NAME@VERSION names.
+// Find returns the model of that name, from among those that Models returns, or the version that NAME@VERSION or NAME~VERSION names.
 func Find(ctx context.Context, backend Backend, name string) (inventory.Model, error) {
 	versions, err := backend.List(ctx)
 	if err != nil {
@@ -57,7 +58,7 @@ func Find(ctx context.Context, backend Backend, name string) (inventory.Model, e
 	}
 	for _, m := range versions {
 		byBareName := m.Name == name && m.Retired != inventory.Disowned
-		if byBareName || m.Name+"@"+m.Version == name {
+		if byBareName || m.Name+"@"+m.Version == strings.Replace(name, "~", "@", 1) {
 			return m, nil
 		}
 	}

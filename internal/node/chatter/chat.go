@@ -21,11 +21,7 @@ func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, ou
 	ctx, cancel := c.within(ctx)
 	defer cancel()
 	c.cfg.Store.Relink()
-	model, m, err := c.resolver.resume(model, req.Messages)
-	continued := m != nil
-	if err == nil && !continued {
-		m, err = c.resolver.choose(ctx, model)
-	}
+	model, m, continued, err := c.resolver.settle(ctx, model, req.Messages)
 	if err != nil {
 		return engine.Result{}, err
 	}

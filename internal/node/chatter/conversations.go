@@ -23,7 +23,7 @@ type fingerprint [8]byte
 const (
 	maxOpeningBytes = 64
 	// minTellingBytes is the shortest opening that a made-up example is unlikely to share with a real reply. Shorter ones
-	// are taken back when a reply ends whole.
+	// are taken back when a reply ends whole, and from then on only cast doubt on a conversation's being new.
 	minTellingBytes = 16
 )
 
@@ -149,23 +149,68 @@ func longestOpening(content string) string {
 	return content[:n]
 }
 
+// A clue is a fingerprint that one of a conversation's replies may have left.
+type clue struct {
+	fingerprint
+	// ofOpening means that the fingerprint covers only the start of the reply, and ofLatest that no later reply follows.
+	ofOpening, ofLatest bool
+}
+
 // clues returns the fingerprints that a conversation's replies may have left, the most telling first.
-func clues(model string, messages []engine.Message) []fingerprint {
-	var strong, weak, weakest []fingerprint
+func clues(model string, messages []engine.Message) []clue {
+	var strong, weak, weakest []clue
 	before := contexts(model, messages)
 	for i, m := range slices.Backward(messages) {
 		if m.Role == "assistant" && len(weak) < lookback {
 			t := before[i]
 			text := hashMessage(m)
-			strong = append(strong, t.exact(text), t.anySystem(text))
+			isLatest := len(weak) == 0
+			whole := func(p fingerprint) clue { return clue{fingerprint: p, ofLatest: isLatest} }
+			strong = append(strong, whole(t.exact(text)), whole(t.anySystem(text)))
 			if mayBeCutOff := len(m.Calls) == 0 && i < len(messages)-1; mayBeCutOff {
-				strong = append(strong, t.opening(longestOpening(m.Content)))
+				strong = append(strong, clue{fingerprint: t.opening(longestOpening(m.Content)), ofOpening: true, ofLatest: isLatest})
 			}
-			weak = append(weak, t.anyHistory(text))
-			weakest = append(weakest, t.alone(m)...)
+			weak = append(weak, whole(t.anyHistory(text)))
+			for _, p := range t.alone(m) {
+				weakest = append(weakest, whole(p))
+			}
 		}
 	}
 	return slices.Concat(strong, weak, weakest)
+}
+
+// recognise returns the versions that have given a conversation's replies. If it cannot tell, it returns instead the
+// suspects: the versions that may have. With neither, the conversation is new. The argument versions lists all of the
+// model's.
+func (f *fingerprints) recognise(clues []clue, versions []string) (used, suspects []string, err error) {
+	pick := func(wanted func(clue) bool) (prints []fingerprint) {
+		for _, c := range clues {
+			if wanted(c) {
+				prints = append(prints, c.fingerprint)
+			}
+		}
+		return prints
+	}
+	// The later searches read the same files as the first, so their errors say nothing new.
+	used, err = f.find(pick(func(clue) bool { return true }))
+	if byWholeReplies, _ := f.find(pick(func(c clue) bool { return !c.ofOpening })); byWholeReplies == nil {
+		// The short opening of a whole reply may be what a client has kept of it, or a made-up example.
+		begun, _ := f.findEver(pick(func(c clue) bool { return c.ofOpening }))
+		if used == nil || len(begun) > 1 {
+			suspects = begun
+		}
+	}
+	if byLatest, _ := f.find(pick(func(c clue) bool { return c.ofLatest })); byLatest == nil && len(clues) > 0 {
+		for _, version := range versions {
+			if !slices.Contains(used, version) && f.unrecorded.forgotten(version) {
+				suspects = append(suspects, version)
+			}
+		}
+	}
+	if suspects != nil {
+		return nil, append(suspects, used...), err
+	}
+	return used, nil, err
 }
 
 // hashMessage hashes a message, without what chat programs change: reasoning, the ids of calls, the layout of their

@@ -109,7 +109,7 @@ func TestAConversationIsRecognisedAfterAStopAnEditOrARestart(t *testing.T) {
 		"a reworded question": {talk("reworded", long, "go on"), old},
 		"a new system prompt": {append([]engine.Message{{Role: "system", Content: "It is noon."}}, talk("one", first, "go on")...), old},
 		"the other one":       {talk("one", others, "go on"), newest},
-		"a made-up label":     {talk("one", first[:2], "go on"), newest},
+		"a made-up label":     {talk("one", "Yes", "go on"), newest},
 		"a made-up call":      {[]engine.Message{talk("one")[0], {Role: "assistant", Calls: []engine.Call{{Name: "f", Arguments: "{}"}}}, talk("go on")[0]}, newest},
 		"a made-up example":   {talk("one", "1 is a number", "go on"), newest},
 	}
@@ -121,6 +121,77 @@ func TestAConversationIsRecognisedAfterAStopAnEditOrARestart(t *testing.T) {
 		}
 		n.Close()
 		n = s.StartChatter(cfg)
+	}
+}
+
+// expectDoubt fails the test unless a conversation is refused with an error that says how to go on with either version.
+func expectDoubt(t *testing.T, n *node.Chatter, model string, messages []engine.Message, versions ...string) error {
+	t.Helper()
+	_, err := n.Chat(t.Context(), model, engine.Request{Messages: messages, MaxTokens: 5}, chatter.Callbacks{Piece: func(engine.Piece) error { return nil }})
+	if _, refused := errors.AsType[*engine.RequestError](err); !refused {
+		t.Fatalf("the chat ended with %v", err)
+	}
+	for _, version := range versions {
+		if !strings.Contains(err.Error(), chatter.Continuing(version)) {
+			t.Errorf("%s is not in the error: %v", version, err)
+		}
+	}
+	return err
+}
+
+func TestAFewBytesOfAWholeReplyGetNeitherVersionUnasked(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	cfg := node.Config{DataDir: t.TempDir()}
+	n := s.StartChatter(cfg)
+	model := s.Model.Name()
+	pullWhole(t, n, model)
+	first, old := answer(t, n, model, 0, talk("one"))
+	// While there is only one version, there is nothing to doubt.
+	answer(t, n, model, 0, talk("one", first[:2], "before"))
+	newest := replaceModel(t, s, n)
+	kept := talk("one", first[:2], "go on")
+	expectDoubt(t, n, model, kept, old, newest)
+	n.Close()
+	n = s.StartChatter(cfg)
+	expectDoubt(t, n, model, kept, old, newest)
+	second, got := answer(t, n, chatter.Continuing(old), 0, kept)
+	if _, next := answer(t, n, model, 0, talk("one", first[:2], "go on", second, "and on")); got != old || next != old {
+		t.Errorf("the conversation named %s once, and went on with %s and %s", old, got, next)
+	}
+}
+
+func TestAPrivateChatterNeverChangesAConversationsVersionAfterARestart(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	cfg := node.Config{DataDir: t.TempDir(), Private: true}
+	n := s.StartChatter(cfg)
+	restart := func() {
+		n.Close()
+		n = s.StartChatter(cfg)
+	}
+	model := s.Model.Name()
+	pullWhole(t, n, model)
+	first, old := answer(t, n, model, 0, talk("one"))
+	restart()
+	second, _ := answer(t, n, model, 0, talk("one", first, "two"))
+	newest := replaceModel(t, s, n)
+	restart()
+	forgotten := talk("one", first, "two", second, "three")
+	err := expectDoubt(t, n, model, forgotten, old, newest)
+
+	fresh, _ := answer(t, n, model, 0, talk("afresh"))
+	if _, got := answer(t, n, model, 0, talk("afresh", fresh, "go on")); got != newest {
+		t.Errorf("a new conversation went on with %s", got)
+	}
+
+	_, file, _ := strings.Cut(err.Error(), "delete the file ")
+	if saved, err := os.ReadFile(file); err != nil || len(saved) > 0 {
+		t.Fatalf("the chatter has saved %q (%v)", saved, err)
+	}
+	os.Remove(file)
+	if _, got := answer(t, n, model, 0, forgotten); got != newest {
+		t.Errorf("once the old version's conversations were over, the reply came from %s", got)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 )
 
 // maxFingerprints is how many fingerprints each version keeps at least, which is enough for 15,000 replies. A version
@@ -30,7 +31,9 @@ type fingerprints struct {
 	dir string
 	// private means that new fingerprints stay in memory, since one could confirm a guess at a conversation.
 	private bool
-	log     *slog.Logger
+	// unrecorded is what is saved instead. Its methods that write need mu.
+	unrecorded *unrecorded
+	log        *slog.Logger
 
 	// failed wakes keepSaving. It has room for one signal.
 	failed chan struct{}
@@ -44,7 +47,10 @@ type fingerprints struct {
 }
 
 func newFingerprints(dir string, private bool, log *slog.Logger) *fingerprints {
-	return &fingerprints{dir: dir, private: private, log: log, failed: make(chan struct{}, 1), byVersion: make(map[string]*versionPrints)}
+	return &fingerprints{
+		dir: dir, private: private, log: log, failed: make(chan struct{}, 1), byVersion: make(map[string]*versionPrints),
+		unrecorded: newUnrecorded(filepath.Join(filepath.Dir(dir), swarmdir.Unrecorded)),
+	}
 }
 
 // cancellation returns the fingerprint that takes p back, once.
@@ -58,7 +64,8 @@ func (p fingerprint) cancellation() fingerprint {
 // versionPrints holds one version's fingerprints.
 type versionPrints struct {
 	ordered []fingerprint
-	count   map[fingerprint]int32
+	// count says how often each fingerprint has been left, and not taken back. One that has been taken back keeps its key.
+	count map[fingerprint]int32
 	// saved is how many of ordered the version's file has. It is negative if that file must be written afresh.
 	saved int
 }
@@ -83,6 +90,15 @@ func (v *versionPrints) add(prints []fingerprint) {
 // find returns the versions that left the first of the clues that any version left. If the files cannot be read, it
 // returns that error beside what it has found without them.
 func (f *fingerprints) find(clues []fingerprint) (versions []string, err error) {
+	return f.search(clues, 1)
+}
+
+// findEver is like find, but also counts the fingerprints that have been taken back.
+func (f *fingerprints) findEver(clues []fingerprint) (versions []string, err error) {
+	return f.search(clues, 0)
+}
+
+func (f *fingerprints) search(clues []fingerprint, minCount int32) (versions []string, err error) {
 	if len(clues) == 0 {
 		return nil, nil
 	}
@@ -91,7 +107,7 @@ func (f *fingerprints) find(clues []fingerprint) (versions []string, err error) 
 	err = f.load()
 	for i := 0; i < len(clues) && len(versions) == 0; i++ {
 		for version, prints := range f.byVersion {
-			if prints.count[clues[i]] > 0 {
+			if count, left := prints.count[clues[i]]; left && count >= minCount {
 				versions = append(versions, version)
 			}
 		}
@@ -110,6 +126,9 @@ func (f *fingerprints) add(version string, sync bool, prints ...fingerprint) {
 		f.byVersion[version] = v
 	}
 	v.add(prints)
+	if f.private {
+		f.unrecorded.due[version] = true
+	}
 	if len(v.ordered) > maxFingerprints+maxFingerprints/4 {
 		f.byVersion[version] = newVersionPrints(v.ordered[len(v.ordered)-maxFingerprints:], -1)
 	}
@@ -147,7 +166,10 @@ func (f *fingerprints) flush() error {
 
 // saveAll writes what the files lack. The caller must hold f.mu.
 func (f *fingerprints) saveAll(sync bool) error {
-	if f.private || len(f.byVersion) == 0 {
+	if f.private {
+		return f.unrecorded.save()
+	}
+	if len(f.byVersion) == 0 {
 		return nil
 	}
 	err := f.load()

@@ -21,7 +21,7 @@ func TestConversationsThatOpenAlikeKeepTheirOwnVersions(t *testing.T) {
 			{Role: "assistant", Calls: []engine.Call{{Name: "weather", Arguments: arguments}}},
 		}
 	}
-	f := newFingerprints(t.TempDir(), true, nil)
+	f := newFingerprints(filepath.Join(t.TempDir(), "replies"), true, nil)
 	byVersion := map[string][]engine.Message{
 		"1": conversation("Help Alice.", `{"city":"Oslo"}`),
 		"2": conversation("Help Alice.", `{"city":"Lima"}`),
@@ -33,7 +33,7 @@ func TestConversationsThatOpenAlikeKeepTheirOwnVersions(t *testing.T) {
 	}
 	byVersion["2"][2].Calls[0].Arguments = `{ "city": "Lima" }`
 	for version, messages := range byVersion {
-		if got, _ := f.find(clues("m", messages)); !slices.Equal(got, []string{version}) {
+		if got, _, _ := f.recognise(clues("m", messages), nil); !slices.Equal(got, []string{version}) {
 			t.Errorf("the conversation with version %s was taken for one with %q", version, got)
 		}
 	}
@@ -66,12 +66,28 @@ func TestAShortOpeningOutlivesAKillButNotAWholeReply(t *testing.T) {
 	next := append(slices.Clone(asked), engine.Message{Role: "assistant", Content: "Yes"}, engine.Message{Role: "user", Content: "Why?"})
 	trail := newFingerprints(dir, false, nil).newTrail("m", "old", asked)
 	trail.grow("Yes")
-	if got, _ := newFingerprints(dir, false, nil).find(clues("m", next)); len(got) != 1 {
+	if got, _, _ := newFingerprints(dir, false, nil).recognise(clues("m", next), nil); len(got) != 1 {
 		t.Errorf("after a kill, found %q", got)
 	}
 	trail.end(engine.Message{Role: "assistant", Content: "Yes, but not always."}, false)
-	if got, _ := newFingerprints(dir, false, nil).find(clues("m", next)); len(got) != 0 {
+	if got, _, _ := newFingerprints(dir, false, nil).recognise(clues("m", next), nil); len(got) != 0 {
 		t.Errorf("after a whole reply, found %q", got)
+	}
+}
+
+func TestAnOpeningThatTwoVersionsShareDecidesNothing(t *testing.T) {
+	f := newFingerprints(t.TempDir(), false, nil)
+	asked := []engine.Message{{Role: "user", Content: "Tell me a story."}}
+	for version, reply := range map[string]string{"old": "Once upon a time there was a hawk.", "new": "Once upon a time a kestrel flew."} {
+		trail := f.newTrail("m", version, asked)
+		trail.grow(reply)
+		trail.end(engine.Message{Role: "assistant", Content: reply}, version == "new")
+	}
+	for kept, wantSuspects := range map[string]bool{"": true, "Once": true, "Once upon a time there": true, "Once upon a time there was a hawk.": false} {
+		next := append(slices.Clone(asked), engine.Message{Role: "assistant", Content: kept}, engine.Message{Role: "user", Content: "Go on."})
+		if used, suspects, _ := f.recognise(clues("m", next), nil); slices.Contains(used, "new") || slices.Contains(suspects, "old") != wantSuspects {
+			t.Errorf("%q was taken for a reply of %q, or perhaps of %q", kept, used, suspects)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -30,36 +31,71 @@ type resolver struct {
 // NAME@VERSION. Unlike ref itself, that name gives way to the listed version if the operator disowns this one.
 func Continuing(ref string) string { return strings.Replace(ref, "@", "~", 1) }
 
-// resume returns the version that a conversation has used so far, or nil if it is to get the one that choose gives.
-// The argument asked is NAME, NAME@VERSION or a name from Continuing, and model is one of the first two.
-func (r resolver) resume(asked string, messages []engine.Message) (model string, _ *manifest.Manifest, _ error) {
+// settle returns the version of a model that is to give a conversation's next reply, and whether the conversation is bound to
+// it. The argument asked is NAME, NAME@VERSION or a name from Continuing, and model is one of the first two.
+func (r resolver) settle(ctx context.Context, asked string, messages []engine.Message) (model string, m *manifest.Manifest, continued bool, err error) {
 	model, told, isTold := strings.Cut(asked, "~")
-	if namesVersion(model) {
-		return model, nil, nil
-	}
-	used := []string{told}
-	if !isTold {
-		var err error
-		used, err = r.fingerprints.find(clues(model, messages))
+	var used, suspects []string
+	r.copySiblingManifest(model)
+	switch {
+	case namesVersion(model):
+	case isTold:
+		used = []string{told}
+	default:
+		var versions []string
+		for _, m := range r.versions(model) {
+			versions = append(versions, inventory.VersionOf(m.Hash()))
+		}
+		used, suspects, err = r.fingerprints.recognise(clues(model, messages), versions)
 		if err != nil && len(used) == 0 {
-			return "", nil, fmt.Errorf("cannot tell which version of the model this conversation has used, so name one as NAME@VERSION: %w", err)
+			return "", nil, false, fmt.Errorf("cannot tell which version of the model this conversation has used, so name one as NAME@VERSION: %w", err)
 		}
 	}
-	r.copySiblingManifest(model)
+	if m, err = r.resume(model, used); m != nil || err != nil {
+		return model, m, true, err
+	}
+	if m, err = r.choose(ctx, model); err != nil {
+		return "", nil, false, err
+	}
+	return model, m, slices.Contains(suspects, inventory.VersionOf(m.Hash())), r.refuseDoubt(m, suspects)
+}
+
+// resume returns the version that goes on with a conversation whose replies came from the versions in used. It returns nil if
+// the conversation is to get the one that choose gives.
+func (r resolver) resume(model string, used []string) (*manifest.Manifest, error) {
 	// If several versions have given these very replies, the newest goes on.
 	for _, m := range r.versions(model) {
 		if slices.Contains(used, inventory.VersionOf(m.Hash())) {
 			if r.cfg.Metadata.Disowned(m.Hash()) {
 				m = nil
 			}
-			return model, m, nil
+			return m, nil
 		}
 	}
 	if len(used) == 0 || slices.ContainsFunc(used, func(version string) bool { return r.lists(model + "@" + version) }) {
-		return model, nil, nil
+		return nil, nil
 	}
-	return "", nil, fmt.Errorf("%w %.100q: this conversation's version of the model is no longer published or on this machine, "+
+	return nil, fmt.Errorf("%w %.100q: this conversation's version of the model is no longer published or on this machine, "+
 		"and a conversation cannot change versions, so start a new one, or name the version to go on with", trackerclient.ErrUnknownModel, model+"@"+used[0])
+}
+
+// refuseDoubt returns an error if a conversation that would get the version m may have begun with another. Either version
+// could then be the wrong one, so only the client can choose.
+func (r resolver) refuseDoubt(m *manifest.Manifest, suspects []string) error {
+	for _, other := range r.versions(m.Name()) {
+		version := inventory.VersionOf(other.Hash())
+		if other.Hash() == m.Hash() || !slices.Contains(suspects, version) || r.cfg.Metadata.Disowned(other.Hash()) {
+			continue
+		}
+		why := "It has kept too little of its replies to tell"
+		if u := r.fingerprints.unrecorded; u.forgotten(version) {
+			why = "A private machine forgets its conversations at a restart; if all of that version's are over, delete the file " + filepath.Join(u.dir, version)
+		}
+		return engine.Refuse("this conversation may have begun with another version of the model, and a conversation cannot change versions. "+
+			"Start a new one, or give the model as %s to go on with that version, or as %s for the current one. %s",
+			Continuing(inventory.FullName(other)), Continuing(inventory.FullName(m)), why)
+	}
+	return nil
 }
 
 // choose returns the version of a model that a new conversation gets, leaving out those in tried. It takes the first

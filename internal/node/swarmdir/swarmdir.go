@@ -9,6 +9,7 @@
 //	swarms/KEY/ages.json    how long a donor has kept each retired model
 //	swarms/KEY/idle.json    what is being fetched in the background
 //	swarms/KEY/replies/     fingerprints of replies, by which a conversation keeps its version of a model
+//	swarms/KEY/unrecorded/  the versions that have given replies in private, which leave no fingerprints
 //
 // Slices are named by their hashes, so all swarms share one store of slices and one cap on its size.
 //
@@ -38,6 +39,8 @@ const (
 	Idle    = "idle.json"
 	Ages    = "ages.json"
 	Replies = "replies"
+
+	Unrecorded = "unrecorded"
 )
 
 const swarmsDir = "swarms"

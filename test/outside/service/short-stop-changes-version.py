@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """B7: the user stops the first reply after one word, though the node had already finished it. After a new version is published, the conversation's next turn
-gets that one. --control keeps 20 bytes of the reply. With --kill, the node is killed after the first word instead, and is started again."""
+gets that one. --control keeps 20 bytes of the reply. With --kill, the node is killed after the first word instead, and is started again.
+A refusal keeps the promise only where the request is ambiguous, and only if it names a model that goes on with the first version."""
 from chatlib import *
 
 
@@ -26,7 +27,10 @@ def check():
         time.sleep(1)  # The user's hand is slower than the node.
     began = event["system_fingerprint"]
     replace(operator, node, "m", generate(2))
-    _, answer = node.chat("m", [question, dict(role="assistant", content=text), dict(role="user", content="No, another.")], max_tokens=4)
+    talk = [question, dict(role="assistant", content=text), dict(role="user", content="No, another.")]
+    status, answer = node.chat("m", talk, max_tokens=4)
+    if status == 400 and not (CONTROL or killing):
+        _, answer = node.chat(re.search(r"as (\S+) to go on with that version", answer["error"]["message"])[1], talk, max_tokens=4)
     return answer["system_fingerprint"] != began, f"the conversation began on {began} with {text!r}, and went on with {answer['system_fingerprint']}"
 
 
