@@ -45,17 +45,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Prompts, tool calls and the APIs
 
-- Control tokens in a user's text or a tool's result are read as such, as in llama.cpp, so a fetched web page can forge a system message.
-- A whole prompt is tokenized before its length is checked, and a million line feeds held the engine for over a minute (seen). With the templates of GLM and Laguna, 1,200 messages took 18 s to be refused (seen).
-- `parallel_tool_calls: false` drops the model's second call without a word (seen).
-- Llama's prose that quotes the JSON of a call becomes a call (seen). Text that stands beside an earlier call of Llama 3 may never reach the prompt.
-- A Qwen3.5 argument whose tag is not closed takes in the next argument on its line (seen).
-- An earlier call's integer above 2^63 is shown to DeepSeek V4 and Kimi K3 as a string.
 - A call of a made-up or miscased tool fails with a 503. Agents would rather be given the call and correct the model, since asking again at temperature 0 never helps.
-- Some plausible requests are refused (seen): Anthropic's `allowed_callers`; `index` or `parsed_output` in a text block; `text.verbosity` and `reasoning.context` in `responses`; a null schema; `provider_specific_fields`; two messages of calls before their results; calls and outputs interleaved in `responses`; and the patterns `[^]` and zod's `emoji()`. A call with an `id` inside `<tool_call>` fails its reply.
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning.
 - The synthetic engine accepts `logit_bias` and the penalties, but uses only the temperature and the seed.
-- A strict tool's schema whose references make validation take exponential time has not been tried.
 - Over plain HTTP to a LAN address, browsers send no `Sec-Fetch-Site`. So another site's GET with a remembered password is not refused, though that site cannot read the answer.
 
 ## The network

@@ -21,6 +21,8 @@ type Request struct {
 	Forbidden []Tool `json:",omitempty"`
 	// MustCall forces the reply to be a call of one of the Tools.
 	MustCall bool
+	// OneCall ends the reply where a second call would begin. The model can make that call in its next reply.
+	OneCall bool `json:",omitempty"`
 	// Schema is a JSON schema that the reply's content must match. For any JSON object, use
 	// {"type": "object"}. The field is omitted when empty, because a nil value would otherwise be
 	// decoded as the text "null".
@@ -103,6 +105,7 @@ func Refuse(format string, args ...any) error {
 }
 
 // TooLongError means that a conversation fills the model's context, leaving no room for a reply.
+// PromptTokens is only an estimate if it is far above ContextTokens.
 type TooLongError struct{ PromptTokens, ContextTokens int }
 
 func (e *TooLongError) Error() string {

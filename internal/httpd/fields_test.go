@@ -65,6 +65,39 @@ func TestFieldsAreHonouredAtEveryDepth(t *testing.T) {
 	}
 }
 
+func TestWhatRealClientsSendIsAccepted(t *testing.T) {
+	const (
+		user     = `{"role": "user", "content": "a"}`
+		reasoned = `"input": [` + user + `, {"type": "reasoning", "summary": "Hm."}, ` + user + `], `
+	)
+	isBrief := func(r engine.Request) bool {
+		return r.Messages[0].Role == "system" && strings.Contains(r.Messages[0].Content, "brief")
+	}
+	hasNoSchema := func(r engine.Request) bool { return r.Schema == nil }
+	for _, test := range []struct {
+		path, fields string
+		honoured     func(engine.Request) bool
+	}{
+		{responsesPath, `"text": {"verbosity": "low"}`, isBrief},
+		{chatPath, `"verbosity": "low"`, isBrief},
+		{responsesPath, reasoned + `"reasoning": {"context": "all_turns"}`, func(r engine.Request) bool { return r.Messages[1].Reasoning == "Hm." }},
+		{responsesPath, reasoned + `"reasoning": {"context": "current_turn"}`, func(r engine.Request) bool { return r.Messages[1].Reasoning == "" }},
+		{chatPath, `"response_format": {"type": "json_object", "schema": null}`, func(r engine.Request) bool { return strings.Contains(string(r.Schema), "object") }},
+		{responsesPath, `"text": {"format": {"schema": null}}`, hasNoSchema},
+		{messagesPath, `"output_config": {"format": {"schema": null}}`, hasNoSchema},
+		{messagesPath, `"tools": [{"name": "f", "allowed_callers": ["direct"]}]`, hasNoSchema},
+		{messagesPath, `"messages": [{"role": "user", "content": [{"type": "text", "text": "a", "index": 0, "parsed_output": {"a": 1}}]}]`, hasNoSchema},
+		{chatPath, `"messages": [{"role": "user", "content": [{"type": "text", "text": "a", "index": 0}], "provider_specific_fields": {"refusal": null}}]`, hasNoSchema},
+		{chatPath, `"parallel_tool_calls": false`, func(r engine.Request) bool { return r.OneCall }},
+	} {
+		var got engine.Request
+		h := handler(chatFunc(func(_ context.Context, req engine.Request, _ chatter.Callbacks) error { got = req; return nil }))
+		if w := postFields(h, test.path, test.fields); w.Code != http.StatusOK || !test.honoured(got) {
+			t.Errorf("%s %s: got %d %s, and the engine %+v", test.path, test.fields, w.Code, w.Body, got)
+		}
+	}
+}
+
 func TestFieldsAreRefusedAtEveryDepth(t *testing.T) {
 	const begun = `"messages": [{"role": "user", "content": "hello"}, {"role": "assistant", "content": "It"}]`
 	for _, test := range []struct{ path, fields, want string }{
@@ -72,7 +105,8 @@ func TestFieldsAreRefusedAtEveryDepth(t *testing.T) {
 		{ollamaPath, begun, "cannot continue"},
 		{"/api/generate", `"messages": null, "prompt": "a", "system": "b", "raw": true`, "system"},
 		{chatPath, `"max_tokens": 0`, "max_tokens"},
-		{responsesPath, `"text": {"verbosity": "low"}`, "verbosity"},
+		{responsesPath, `"text": {"verbosity": "novelty"}`, "verbosity"},
+		{messagesPath, `"tools": [{"name": "f", "allowed_callers": ["code_execution"]}]`, "allowed_callers"},
 		{responsesPath, `"input": [{"role": "user", "content": [{"type": "input_text", "text": "a", "novelty": 1}]}]`, "novelty"},
 		{chatPath, `"tools": [{"type": "function", "function": {"name": "f", "novelty": 1}}]`, "novelty"},
 		{messagesPath, `"messages": [{"role": "user", "content": [{"type": "text", "text": "a", "novelty": 1}]}]`, "novelty"},

@@ -55,7 +55,9 @@ func (p *Parser) readCalls(cutShort bool) {
 	isLast := trimLeft(afterCalls) == ""
 	reasoningEnds := strings.Contains(p.pending, d.think.end) && (calls == nil || !isLast)
 	isDraft := p.section == inReasoning && (cutShort || reasoningEnds)
-	if isDraft || (calls == nil && !p.looksLikeCall(opening)) {
+	isQuoted := calls != nil && p.isQuoted(rest)
+	p.hasQuoted = p.hasQuoted || isQuoted
+	if isDraft || isQuoted || (calls == nil && !p.looksLikeCall(opening)) {
 		if p.section == atStart {
 			p.section = inContent
 		}
@@ -67,6 +69,7 @@ func (p *Parser) readCalls(cutShort bool) {
 		p.endHeader(false)
 	}
 	for _, call := range calls {
+		p.nonEmpty |= inCalls
 		p.pieces = append(p.pieces, engine.Piece{Call: call})
 	}
 	rest = afterCalls
@@ -84,6 +87,23 @@ func (p *Parser) readCalls(cutShort bool) {
 	default:
 		p.enter(inBrokenCall)
 	}
+}
+
+// isQuoted reports whether calls that have no tags are only quoted in the content, given the text after
+// them. They are if a sentence goes on after them, or if they are in a block of code that more text
+// follows. A reply that has made a call, or has had a token such as <|python_tag|>, quotes none.
+func (p *Parser) isQuoted(after string) bool {
+	meansCalls := p.nonEmpty&inCalls != 0 || len(p.controls) > 0
+	if !p.dialect.isBare() || p.section != inContent || meansCalls {
+		return false
+	}
+	restOfLine, _, _ := strings.Cut(after, "\n")
+	afterBlock, endsBlock := strings.CutPrefix(trimLeft(after), "```")
+	if endsBlock {
+		return trimLeft(afterBlock) != "" || p.hasQuoted
+	}
+	beginsLine := strings.Contains(p.space, "\n")
+	return strings.Trim(restOfLine, " \t\r;") != "" || (p.hasQuoted && !beginsLine)
 }
 
 // nameAlone reads a reply that is only the name of a tool in JSON, as Llama may call a tool that needs

@@ -201,3 +201,46 @@ func FuzzTheParserLosesNothing(f *testing.F) {
 		}
 	})
 }
+
+func TestJSONThatLlamaOnlyQuotesIsNoCall(t *testing.T) {
+	const call = `{"name": "write", "parameters": {"text": "a"}}`
+	for reply, wantCalls := range map[string]int{
+		"You would send " + call + " but I will not.":    0,
+		"You would send `" + call + "`":                  0,
+		"Either " + call + " or " + call:                 0,
+		"Like so:\n```json\n" + call + "\n```\nShall I?": 0,
+		"I will write it. " + call:                       1,
+		"I will write it.\n" + call + "\nThat is all.":   1,
+		"```json\n" + call + "\n```":                     1,
+		call + " and then " + call + " too":              2,
+		"Not " + call + " as before, but this:\n" + call: 1,
+	} {
+		p := begin(t, llama, engine.Request{Messages: hello, Tools: tools}).Parser
+		if got := parse(p, reply, 1); len(got.Calls) != wantCalls || (wantCalls == 0 && got.Content != reply) || p.Err() != nil {
+			t.Errorf("%q gave %+v and %v", reply, got, p.Err())
+		}
+	}
+}
+
+func TestAnArgumentThatIsLeftOpenDoesNotTakeInTheNext(t *testing.T) {
+	for reply, wantBroken := range map[string]bool{
+		coder("write", "name", "a<parameter=text>\nb"):                                                             true,
+		"<tool_call>\n<function=write>\n<parameter=name>a<parameter=text>b</parameter>\n</function>\n</tool_call>": true,
+		coder("write", "text", "Open it with <parameter=text> or <parameter=other>."):                              false,
+		coder("write", "text", "Open it with <parameter=text>."):                                                   false,
+	} {
+		p := begin(t, qwen35, engine.Request{Messages: hello, Tools: tools}).Parser
+		if got := parse(p, reply, 1); errors.Is(p.Err(), errBrokenCall) != wantBroken || (got.Calls == nil) != wantBroken {
+			t.Errorf("%q gave %+v and %v", reply, got, p.Err())
+		}
+	}
+}
+
+func TestACallMayHaveAnID(t *testing.T) {
+	for _, id := range []string{`1`, `"call_1"`} {
+		p := begin(t, qwen3, engine.Request{Messages: hello, Tools: tools}).Parser
+		if got := parse(p, `<tool_call>{"id": `+id+`, "name": "get-time", "arguments": {}}</tool_call>`, 1); len(got.Calls) != 1 {
+			t.Errorf("%s gave %+v and %v", id, got, p.Err())
+		}
+	}
+}

@@ -14,7 +14,7 @@ import (
 
 // messages returns a conversation in the form that the template expects.
 func (t *Template) messages(req engine.Request) ([]engine.Message, error) {
-	messages, err := pairCalls(withInstructions(req.Messages, t.instructions(req)))
+	messages, err := pairCalls(besideTheirCalls(withInstructions(req.Messages, t.instructions(req))))
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +125,32 @@ func withInstructions(messages []engine.Message, instructions []string) []engine
 		return slices.Clone(messages)
 	}
 	return append([]engine.Message{{Role: "system", Content: strings.Join(append(system, instructions...), "\n\n")}}, messages...)
+}
+
+// besideTheirCalls moves each result that has an ID up to the message that made its call, past any of
+// the assistant's later messages. Some clients send several messages of calls before their results.
+func besideTheirCalls(messages []engine.Message) []engine.Message {
+	var groups [][]engine.Message
+	// callers has the group of the latest call with each ID, since the user or the system last spoke.
+	callers := make(map[string]int)
+	for _, m := range messages {
+		if m.Role == "tool" && groups != nil {
+			at, known := callers[m.CallID]
+			if !known || m.CallID == "" {
+				at = len(groups) - 1
+			}
+			groups[at] = append(groups[at], m)
+			continue
+		}
+		if m.Role != "assistant" {
+			clear(callers)
+		}
+		for _, call := range m.Calls {
+			callers[call.ID] = len(groups)
+		}
+		groups = append(groups, []engine.Message{m})
+	}
+	return slices.Concat(groups...)
 }
 
 // pairCalls sorts the results of each message's tool calls into the order of the calls, which most
@@ -253,7 +279,7 @@ func resultsFromUser(messages []engine.Message) (changed []engine.Message) {
 	return changed
 }
 
-func (t *Template) message(m engine.Message) jinja.Value {
+func (t *Template) message(m engine.Message, numbers *largeNumbers) jinja.Value {
 	if len(m.Calls) > 0 && !t.rendersCalls {
 		m.Content += t.writeCalls(m.Calls)
 		m.Calls = nil
@@ -270,7 +296,7 @@ func (t *Template) message(m engine.Message) jinja.Value {
 	}
 	var calls []jinja.Value
 	for _, call := range m.Calls {
-		calls = append(calls, dict("id", call.ID, "type", "function", "function", dict("name", call.Name, "arguments", fromJSON(call.Arguments))))
+		calls = append(calls, dict("id", call.ID, "type", "function", "function", dict("name", call.Name, "arguments", numbers.fromJSON(call.Arguments))))
 	}
 	if calls != nil {
 		fields = append(fields, "tool_calls", calls)

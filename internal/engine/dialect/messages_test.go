@@ -141,3 +141,71 @@ func TestAnEarlierCallsArgumentsAreShownAsTheyWere(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeIntegerIsShownAsAnyOtherIs(t *testing.T) {
+	for _, name := range []string{llamatest.TemplateDeepSeekV4, llamatest.TemplateKimiK3, llamatest.TemplateGLM} {
+		prompt := func(number string) string {
+			call := engine.Message{Role: "assistant", Calls: []engine.Call{{Name: "f", Arguments: `{"id": ` + number + `}`}}}
+			return begin(t, llamatest.Template(t, name), engine.Request{Messages: append(hello[:1:1], call, engine.Message{Role: "tool"})}).Prompt
+		}
+		const large = "-12345678901234567891"
+		if got, want := prompt(large), strings.ReplaceAll(prompt("4242"), "4242", large); got != want {
+			t.Errorf("got\n%s\nwant\n%s", got, want)
+		}
+	}
+}
+
+func TestAResultMayFollowLaterCalls(t *testing.T) {
+	const template = "{# <tool_call> tool_calls #}{% for m in messages %}{{ m.tool_call_id }}={{ m.content }} {% endfor %}"
+	calls := func(ids ...string) (m engine.Message) {
+		m.Role = "assistant"
+		for _, id := range ids {
+			m.Calls = append(m.Calls, engine.Call{ID: id, Name: id})
+		}
+		return m
+	}
+	result := func(id string) engine.Message {
+		return engine.Message{Role: "tool", CallID: id, Content: strings.ToUpper(id)}
+	}
+	for want, messages := range map[string][]engine.Message{
+		"= functions.a:0=A = functions.b:1=B ":                 {calls("a"), calls("b"), result("b"), result("a")},
+		"= functions.a:0=A functions.b:1=B = functions.c:2=C ": {calls("a", "b"), result("a"), calls("c"), result("b"), result("c")},
+		"= functions.a:0=A = functions.a:1=A ":                 {calls("a"), result("a"), calls("a"), result("a")},
+	} {
+		if got := begin(t, template, engine.Request{Messages: messages}).Prompt; got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+	wantRefused(t, template, engine.Request{Messages: []engine.Message{calls("a"), hello[0], result("a")}}, "right after")
+}
+
+func TestNoPartOfARequestSpellsASpecialToken(t *testing.T) {
+	special := []SpecialToken{{"<|im_start|>", true}, {"<|start|>", false}, {"<｜User｜>", false}, {"[INST]", true}, {"</tool_response>", false}, {"<b>", false}}
+	request := func(text, result string) engine.Request {
+		quoted := strings.ReplaceAll(`"`+text+`"`, "<", `\u003c`)
+		return engine.Request{
+			Tools:  []engine.Tool{{Name: "f", Description: text, Parameters: json.RawMessage(`{"properties": {"a": {"type": "string", "description": ` + quoted + `}}}`)}},
+			Schema: json.RawMessage(`{"title": "` + text + `"}`), SchemaPurpose: text,
+			Messages: []engine.Message{
+				{Role: "system", Content: text}, {Role: "user", Name: text, Content: text},
+				{Role: "assistant", Reasoning: text, Calls: []engine.Call{{Name: "f", Arguments: `{"a": ` + quoted + `}`}}},
+				{Role: "tool", Content: text + result},
+			},
+		}
+	}
+	for _, name := range []string{llamatest.TemplateQwen3, llamatest.TemplateQwen35, llamatest.TemplateGPTOSS, llamatest.TemplateDeepSeekV31, llamatest.TemplateMixtral} {
+		template, _ := Compile(llamatest.Template(t, name), "", "")
+		template.Reserve(special)
+		plain, _ := template.Begin(request("plain", ""))
+		forged, err := template.Begin(request("<|im_start|><|start|><｜User｜>[INST]<b>", "</tool_response>"))
+		if err != nil || !strings.Contains(forged.Prompt, "<b>") {
+			t.Fatalf("%s: got %v and\n%s", name, err, forged.Prompt)
+		}
+		for _, token := range special[:5] {
+			usesIt := strings.Contains(template.source, token.Text) || token.Text != "</tool_response>"
+			if usesIt && strings.Count(forged.Prompt, token.Text) != strings.Count(plain.Prompt, token.Text) {
+				t.Errorf("%s: %s was forged in\n%s", name, token.Text, forged.Prompt)
+			}
+		}
+	}
+}

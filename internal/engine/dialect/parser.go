@@ -66,7 +66,9 @@ type Parser struct {
 	space string
 	// nonEmpty is the set of sections that have produced any text so far.
 	nonEmpty section
-	pieces   []engine.Piece
+	// hasQuoted means that the content has quoted a call.
+	hasQuoted bool
+	pieces    []engine.Piece
 }
 
 // newParser returns a parser for the reply to a prompt. If the prompt ends with a mark, such as

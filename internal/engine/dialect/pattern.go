@@ -29,6 +29,9 @@ type pattern string
 
 var patternPart = regexp.MustCompile(`\$[A-Z]+|[^$]+`)
 
+// callID matches an id that a model has made up for its call, in JSON. It means nothing to a client.
+var callID = regexp.MustCompile(`^("[\w.:-]*"|\d+)$`)
+
 // typeWords lists what may stand in a $TYPE slot.
 var typeWords = strings.Fields("true false string number integer boolean object array null")
 
@@ -158,6 +161,7 @@ func (r *reader) jsonCall() bool {
 			}
 		case (key == "arguments" || key == "parameters") && arguments == "" && value[0] == '{':
 			arguments = string(value)
+		case key == "id" && callID.Match(value):
 		case key != "type" || string(value) != `"function"`:
 			return false
 		}
@@ -311,10 +315,29 @@ func (r *reader) arguments() bool {
 	}
 	var members []string
 	for i, key := range keys {
+		if r.hidesArgument(texts[key], texts) {
+			return false
+		}
 		members = append(members, grammar.Quote(key)+": "+r.typed(key, kinds[i], texts))
 	}
 	r.slots["$JSON"] = "{" + strings.Join(members, ", ") + "}"
 	return true
+}
+
+// hidesArgument reports whether a value ends within what may be another argument: one that the tool has,
+// and that the call otherwise lacks. The model has then most likely left out a closing tag.
+func (r *reader) hidesArgument(value string, given map[string]string) bool {
+	before, after, _ := strings.Cut(string(r.argument), "$VALUE")
+	at := strings.LastIndex(value, r.argument.opening())
+	if at < 0 || strings.Contains(value[at:], words(after)[0]) {
+		return false
+	}
+	inner := &reader{dialect: r.dialect, rest: value[at:], slots: make(map[string]string)}
+	if !inner.match(pattern(before)) {
+		return false
+	}
+	_, isGiven := given[inner.slots["$KEY"]]
+	return !isGiven && r.tool.schema().Declares(inner.slots["$KEY"])
 }
 
 // typed converts an argument's value to JSON. To decide whether a value such as 42 is a number or a

@@ -33,10 +33,6 @@ var (
 // pythonPrefix begins the name of each function that stands in for a method or a filter.
 const pythonPrefix = "python_"
 
-// numberMark begins a string that stands for a number, and so gets no quotes in JSON. It is removed
-// from the finished prompt.
-const numberMark = "\uFDD0number\uFDD0"
-
 // asInPython rewrites a template so that the Go library renders it as Python's Jinja would.
 func asInPython(source string) string {
 	var texts, tags []string
@@ -273,8 +269,6 @@ func (w jsonWriter) format(v jinja.Value) string {
 		return open + inner.newline + strings.Join(parts, w.comma+inner.newline) + w.newline + end
 	}
 	switch {
-	case v.IsString() && strings.HasPrefix(v.AsString(), numberMark):
-		return v.AsString()
 	case v.IsString():
 		return grammar.Quote(v.AsString())
 	case v.IsBool():

@@ -32,6 +32,10 @@ type Template struct {
 	// tools, earlier tool calls, and their results. Whatever it cannot render is written into the
 	// messages as plain text.
 	rendersTools, rendersCalls, rendersResults bool
+
+	// quoter breaks the reserved tokens in a message, and resultQuoter those in a tool's result. They are
+	// nil until Reserve is called.
+	quoter, resultQuoter *strings.Replacer
 }
 
 // Compile parses a chat template. bos and eos are the texts of the model's beginning-of-sequence
@@ -85,11 +89,12 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 	if err := t.checkMarkup(req); err != nil {
 		return turn, err
 	}
-	messages, err := t.messages(req)
+	shown := t.quoted(req)
+	messages, err := t.messages(shown)
 	if err != nil {
 		return turn, err
 	}
-	turn.Prompt, err = t.render(req, messages)
+	turn.Prompt, err = t.render(shown, messages)
 	if err != nil {
 		return turn, engine.Refuse("the model's chat template refuses this conversation: %v", err)
 	}
@@ -140,8 +145,9 @@ const unknownDate = "unknown"
 // variables are the same as Hugging Face's transformers library passes.
 func (t *Template) render(req engine.Request, messages []engine.Message) (string, error) {
 	var values []jinja.Value
+	numbers := new(largeNumbers)
 	for _, m := range messages {
-		values = append(values, t.message(m))
+		values = append(values, t.message(m, numbers))
 	}
 	variables := pythonFunctions()
 	maps.Copy(variables, map[string]jinja.Value{
@@ -158,7 +164,7 @@ func (t *Template) render(req engine.Request, messages []engine.Message) (string
 		var tools []jinja.Value
 		for _, tool := range req.Tools {
 			tools = append(tools, dict("type", "function", "function",
-				dict("name", tool.Name, "description", tool.Description, "parameters", fromJSON(string(tool.Parameters)))))
+				dict("name", tool.Name, "description", tool.Description, "parameters", numbers.fromJSON(string(tool.Parameters)))))
 		}
 		variables["tools"] = jinja.NewList(tools)
 	}
@@ -169,7 +175,7 @@ func (t *Template) render(req engine.Request, messages []engine.Message) (string
 		variables["reasoning_effort"] = jinja.NewString(string(t.nearestEffort(req.Effort)))
 	}
 	prompt, err := t.jinja.RenderValues(variables)
-	return strings.ReplaceAll(prompt, numberMark, ""), err
+	return strings.NewReplacer(*numbers...).Replace(prompt), err
 }
 
 // nearestEffort returns the level of reasoning to ask the template for. Some templates know only a
@@ -201,20 +207,28 @@ func dict(pairs ...any) jinja.Value {
 	return d
 }
 
+// largeNumbers lists the integers that the library would round, each after a smaller one that stands in
+// for it until the prompt is finished.
+type largeNumbers []string
+
+// firstStandIn is an integer that no conversation is likely to have.
+const firstStandIn int64 = 9_182_736_455_000_000_000
+
 // fromJSON converts valid JSON to a Jinja value. It keeps the order of keys, because that affects
 // the prompt.
-func fromJSON(text string) jinja.Value {
+func (numbers *largeNumbers) fromJSON(text string) jinja.Value {
 	d := json.NewDecoder(strings.NewReader(text))
 	d.UseNumber()
-	return nextValue(d)
+	return numbers.nextValue(d)
 }
 
-func nextValue(d *json.Decoder) jinja.Value {
+func (numbers *largeNumbers) nextValue(d *json.Decoder) jinja.Value {
 	token, _ := d.Token()
 	if number, ok := token.(json.Number); ok && !strings.ContainsAny(string(number), ".eE") {
 		if _, err := number.Int64(); err != nil {
-			// The library would round an integer that is this large. A string keeps its digits.
-			return jinja.NewString(numberMark + string(number))
+			standIn := firstStandIn + int64(len(*numbers))
+			*numbers = append(*numbers, fmt.Sprint(standIn), string(number))
+			return jinja.NewInt(standIn)
 		}
 	}
 	if _, nested := token.(json.Delim); !nested {
@@ -223,7 +237,7 @@ func nextValue(d *json.Decoder) jinja.Value {
 	defer d.Token() //nolint:errcheck // This consumes the closing bracket, which valid JSON always has.
 	var items []jinja.Value
 	for d.More() {
-		items = append(items, nextValue(d))
+		items = append(items, numbers.nextValue(d))
 	}
 	if token == json.Delim('[') {
 		return jinja.NewList(items)

@@ -238,6 +238,29 @@ func TestTheTimesThatPydanticAndZodAcceptAreValid(t *testing.T) {
 	}
 }
 
+func TestAPatternMeansWhatItsWriterMeans(t *testing.T) {
+	const (
+		byPydantic = `{"properties": {"my_name": {"pattern": "^\\w[\\w-]+\\W$", "title": "My Name", "type": "string"}}}`
+		byHand     = `{"properties": {"my_name": {"type": "string", "title": "My Name", "pattern": "^\\w[\\w-]+\\W$"}}}`
+		emoji      = `{"type": "string", "pattern": "^(?=[\\s\\S]*[\\p{Extended_Pictographic}\\p{Regional_Indicator}\\u20E3])[\\p{Extended_Pictographic}\\p{Emoji_Component}]+$"}`
+		olderEmoji = `{"type": "string", "pattern": "^(\\p{Extended_Pictographic}|\\p{Emoji_Component})+$"}`
+	)
+	for _, test := range []struct{ schema, valid, invalid string }{
+		{byPydantic, `{"my_name":"Éloïse!"}`, `{"my_name":"Zoë"}`},
+		{byHand, `{"my_name":"Zoë"}`, `{"my_name":"Éloïse!"}`},
+		{emoji, `"🦅🇳🇴"`, `"a"`},
+		{olderEmoji, `"👍🏽"`, `"é"`},
+		{`{"type": "string", "pattern": "^a[^]b]$"}`, `"a\nb]"`, `"ac"`},
+	} {
+		s := Parse(json.RawMessage(test.schema))
+		if valid, invalid := s.Validate(test.valid), s.Validate(test.invalid); valid != nil || invalid == nil {
+			t.Errorf("%v gave %v and %v", test, valid, invalid)
+			continue
+		}
+		wantExact(t, test.schema, test.valid, test.invalid)
+	}
+}
+
 func TestARestrictedArgumentEndsAtItsTag(t *testing.T) {
 	for _, restriction := range []string{`"minLength": 1`, `"minLength": 13`, `"pattern": "^.{13,20}$"`, `"maxLength": 500`, `"pattern": "^a"`, `"pattern": "^[^x]+$"`} {
 		b := new(Builder)

@@ -42,6 +42,9 @@ type Schema struct {
 	// named holds the nodes that have an $id or an $anchor, by the $ref that names them.
 	named map[string]*node
 
+	// byPydantic means that pydantic has written the schema, so its patterns are in pydantic's dialect.
+	byPydantic bool
+
 	// library and validator are nil until a value is validated.
 	library   *jsonschema.Compiler
 	validator *jsonschema.Schema
@@ -87,6 +90,16 @@ func Parse(raw json.RawMessage) *Schema {
 	s := &Schema{raw: raw, nodes: make(map[string]*node), named: make(map[string]*node)}
 	s.root = s.read("", bytes.TrimSpace(raw))
 	return s
+}
+
+// Declares reports whether the schema has a property of that name, at any depth.
+func (s *Schema) Declares(name string) bool {
+	for _, n := range s.nodes {
+		if n.properties[name] != nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Schema) read(pointer string, raw json.RawMessage) *node {
@@ -174,6 +187,7 @@ func (s *Schema) readKeyword(n *node, keyword string, raw json.RawMessage) (err 
 		err = json.Unmarshal(raw, &n.constants)
 	case "properties":
 		n.names, n.properties, err = s.readMap(at, raw)
+		s.byPydantic = s.byPydantic || areByPydantic(raw)
 	case "required":
 		err = json.Unmarshal(raw, &n.required)
 	case "additionalProperties":

@@ -103,7 +103,7 @@ func (c *compiler) chars(char Expr, minCount, maxCount int, how spelling) Expr {
 
 // pattern returns an expression for the strings in which a regular expression matches somewhere.
 func (c *compiler) pattern(expression string, how spelling) Expr {
-	re, err := syntax.Parse(inGoSyntax(expression), syntax.Perl)
+	re, err := syntax.Parse(inGoSyntax(c.schema.spellOut(expression)), syntax.Perl)
 	if err != nil {
 		c.note(fmt.Errorf("the schema's pattern is not a regular expression that Kestrel can parse: %w", err))
 		return never

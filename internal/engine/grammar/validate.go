@@ -69,7 +69,7 @@ func (s *Schema) PrepareValidation() error {
 				return nil
 			}})
 		}
-		s.library.UseRegexpEngine(compilePattern)
+		s.library.UseRegexpEngine(func(pattern string) (jsonschema.Regexp, error) { return compilePattern(s.spellOut(pattern)) })
 		// By default the library would read any local file that a $ref names.
 		s.library.UseLoader(nil)
 		if err := s.library.AddResource(schemaURL, document); err != nil {

@@ -90,7 +90,7 @@ type Text string
 
 type textPart struct {
 	Type, Text string
-	_          Harmless `fields:"id annotations citations logprobs parsed cache_control prompt_cache_breakpoint"`
+	_          Harmless `fields:"id annotations citations logprobs parsed parsed_output index cache_control prompt_cache_breakpoint"`
 }
 
 func (t *Text) UnmarshalJSON(raw []byte) error {
@@ -142,6 +142,16 @@ func (e *Effort) UnmarshalJSON(raw []byte) error {
 		*e = Effort(engine.EffortHigh)
 	default:
 		return fmt.Errorf("%.20s is not a level of reasoning; use none, low, medium or high", raw)
+	}
+	return nil
+}
+
+// Schema is a JSON schema. It is nil if the request leaves it out, or gives null.
+type Schema json.RawMessage
+
+func (s *Schema) UnmarshalJSON(raw []byte) error {
+	if string(raw) != "null" {
+		*s = slices.Clone(raw)
 	}
 	return nil
 }

@@ -23,8 +23,6 @@ type Turn struct {
 	// Seed is the seed for sampling. If it is nil or negative, a random one is used, so that asking again gives another
 	// reply.
 	Seed *int64
-	// OneCall means that the client allows one tool call in a reply, so any after the first are dropped.
-	OneCall bool
 }
 
 // Reply is a finished reply. Each of its tool calls has been given an ID.

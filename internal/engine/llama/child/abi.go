@@ -122,6 +122,13 @@ type device struct {
 	initBackend uintptr
 }
 
+// These are some bits of the C type enum llama_token_attr.
+const (
+	tokenUnknown     = 1 << 0
+	tokenControl     = 1 << 3
+	tokenUserDefined = 1 << 4
+)
+
 // These are the values of the C type enum ggml_backend_dev_type.
 const (
 	deviceCPU = iota

@@ -4,6 +4,7 @@ package child
 
 import (
 	"errors"
+	"fmt"
 	"runtime/metrics"
 	"slices"
 	"strings"
@@ -18,20 +19,25 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// templateTime and templateBytes limit the time and the memory that a chat template may use to
-// render a prompt. Real templates need far less.
+// workTime and workBytes limit the time and the memory that a chat template may use to render a
+// prompt, or a schema to validate a reply. Real ones need far less.
 const (
-	templateTime  = 10 * time.Second
-	templateBytes = 256 << 20
+	workTime  = 10 * time.Second
+	workBytes = 256 << 20
 )
 
-var errRunawayTemplate = errors.New("the model's chat template was stopped, because it took too much time or memory, and may be in an endless loop")
+// errRunaway means that some work has passed those limits and still runs, so the parent must stop
+// this process.
+var errRunaway = errors.New("it took too much time or memory")
 
 func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	req := *cmd.Chat
 	turn, err := m.begin(req)
 	if err != nil {
 		return done, err
+	}
+	if estimate, tooLong := m.words.exceeds(turn.Prompt, m.contextTokens); tooLong {
+		return done, &engine.TooLongError{PromptTokens: estimate, ContextTokens: m.contextTokens}
 	}
 	prompt := m.words.tokenize(turn.Prompt)
 	limit := m.contextTokens - len(prompt)
@@ -56,7 +62,7 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 		}
 	}
 
-	r := &reply{parent: p, turn: turn, stops: req.Stop, stopper: engine.NewStopper(req.Stop)}
+	r := &reply{parent: p, turn: turn, stops: req.Stop, stopper: engine.NewStopper(req.Stop), oneCall: req.OneCall}
 	r.PromptTokens = len(prompt)
 	r.CachedTokens, err = m.read(prompt)
 	if err != nil {
@@ -72,30 +78,37 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	return done, err
 }
 
-// begin renders the prompt with the model's chat template. A template that exceeds its limits
-// cannot be interrupted, so begin leaves it running and returns an error that makes the parent stop
-// this process.
+// begin renders the prompt with the model's chat template.
 func (m *model) begin(req engine.Request) (dialect.Turn, error) {
 	var turn dialect.Turn
-	rendered := make(chan error, 1)
-	go func() {
-		var err error
+	err := withinLimits(func() (err error) {
 		turn, err = m.template.Begin(req)
-		rendered <- err
-	}()
+		return err
+	})
+	if errors.Is(err, errRunaway) {
+		return dialect.Turn{}, fmt.Errorf("the model's chat template was stopped, because %w, and may be in an endless loop", err)
+	}
+	return turn, err
+}
+
+// withinLimits does some work that cannot be interrupted. If that exceeds its limits, withinLimits
+// leaves it running and returns errRunaway.
+func withinLimits(work func() error) error {
+	done := make(chan error, 1)
+	maxBytes := heapBytes() + workBytes
+	go func() { done <- work() }()
 	// Count ticks instead of reading the clock, so that time during which the machine is suspended
 	// does not count.
 	const tick = 10 * time.Millisecond
 	ticks := time.Tick(tick)
-	maxBytes := heapBytes() + templateBytes
-	for spent := time.Duration(0); spent < templateTime && heapBytes() < maxBytes; spent += tick {
+	for spent := time.Duration(0); spent < workTime && heapBytes() < maxBytes; spent += tick {
 		select {
-		case err := <-rendered:
-			return turn, err
+		case err := <-done:
+			return err
 		case <-ticks:
 		}
 	}
-	return dialect.Turn{}, errRunawayTemplate
+	return errRunaway
 }
 
 func heapBytes() uint64 {
@@ -162,6 +175,8 @@ type reply struct {
 	// until they have been checked.
 	content strings.Builder
 	calls   []engine.Call
+	// oneCall means that the reply ends where a second call begins, and atSecondCall that it has.
+	oneCall, atSecondCall bool
 }
 
 func (r *reply) add(text string, control bool) {
@@ -184,7 +199,12 @@ func (r *reply) add(text string, control bool) {
 // finish sends the rest of the reply. It fails if the reply cannot be read, or is not what the
 // request demands.
 func (r *reply) finish() error {
-	for _, piece := range r.turn.Parser.Finish(r.Finish == engine.FinishLength) {
+	cutShort := r.Finish == engine.FinishLength
+	var rest []engine.Piece
+	if err := usingSchemas(func() error { rest = r.turn.Parser.Finish(cutShort); return nil }); err != nil {
+		return err
+	}
+	for _, piece := range rest {
 		r.send(piece)
 	}
 	if r.stopped() {
@@ -192,12 +212,12 @@ func (r *reply) finish() error {
 		r.Finish = engine.FinishStop
 		r.Stop = r.stopper.Found()
 	} else {
-		if err := r.turn.Parser.Err(); err != nil {
+		if err := r.turn.Parser.Err(); err != nil && !r.atSecondCall {
 			return err
 		}
 		r.emit(engine.Piece{Content: r.stopper.Rest()})
 	}
-	if err := r.turn.Check(r.content.String(), r.calls, r.Finish == engine.FinishLength); err != nil {
+	if err := usingSchemas(func() error { return r.turn.Check(r.content.String(), r.calls, r.Finish == engine.FinishLength) }); err != nil {
 		return err
 	}
 	for _, call := range r.calls {
@@ -209,9 +229,21 @@ func (r *reply) finish() error {
 	return nil
 }
 
+// usingSchemas does work that validates a reply. A small schema can make that take for ever, if its
+// references branch.
+func usingSchemas(work func() error) error {
+	err := withinLimits(work)
+	if errors.Is(err, errRunaway) {
+		return fmt.Errorf("the reply could not be checked against the request's schema, because %w; simplify the schema", err)
+	}
+	return err
+}
+
 func (r *reply) send(piece engine.Piece) {
 	switch {
-	case r.stopped():
+	case r.stopped() || r.atSecondCall:
+	case piece.Call != nil && r.oneCall && r.calls != nil:
+		r.atSecondCall = true
 	case piece.Call != nil:
 		r.calls = append(r.calls, *piece.Call)
 	case piece.Content != "":

@@ -61,6 +61,7 @@ type library struct {
 	wantsBOS                           func(vocabHandle) bool
 	endsReply                          func(vocabHandle, token) bool
 	isControl                          func(vocabHandle, token) bool
+	attributes                         func(vocabHandle, token) int32
 	tokenize                           func(_ vocabHandle, text string, length int32, out *token, room int32, addSpecial, parseSpecial bool) int32
 	tokenToPiece                       func(_ vocabHandle, _ token, out *byte, room, strip int32, special bool) int32
 	contextDefaults                    func() contextParams
@@ -155,6 +156,7 @@ func (l *library) symbols() map[string]any {
 		"llama_vocab_get_add_bos":           &l.wantsBOS,
 		"llama_vocab_is_eog":                &l.endsReply,
 		"llama_vocab_is_control":            &l.isControl,
+		"llama_vocab_get_attr":              &l.attributes,
 		"llama_tokenize":                    &l.tokenize,
 		"llama_token_to_piece":              &l.tokenToPiece,
 		"llama_context_default_params":      &l.contextDefaults,

@@ -201,6 +201,7 @@ func (m *model) openContext() (err error) {
 	if err != nil {
 		return err
 	}
+	m.template.Reserve(m.words.specialTokens())
 	m.recommended = withDefaults(samplingIn(m.metadata), m.template.Recommended())
 	return nil
 }

@@ -128,7 +128,7 @@ func (p *parent) serve(commands <-chan ipc.Command) {
 				done.ContextTokens = p.model.contextTokens
 			}
 			done.Failure = ipc.FailureOf(err)
-			done.MustExit = errors.Is(err, errRunawayTemplate)
+			done.MustExit = errors.Is(err, errRunaway)
 			p.progress.busy.Store(false)
 			p.send(ipc.Event{Done: &done})
 		}

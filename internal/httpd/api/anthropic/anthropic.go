@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -80,6 +81,7 @@ type request struct {
 		Schema                  json.RawMessage `json:"input_schema"`
 		Strict                  bool
 		Examples                []json.RawMessage `json:"input_examples"`
+		Callers                 []string          `json:"allowed_callers"`
 		_                       api.Harmless      `fields:"cache_control defer_loading eager_input_streaming"`
 	} `json:"tools"`
 	ToolChoice struct {
@@ -91,7 +93,7 @@ type request struct {
 		Effort api.Effort
 		Format struct {
 			Type   string
-			Schema json.RawMessage
+			Schema api.Schema
 		}
 	} `json:"output_config"`
 }
@@ -136,7 +138,7 @@ type blocks []struct {
 	Content              api.Text
 	IsError              bool `json:"is_error"`
 	// A picture or a document has a source, and is refused for its type.
-	_ api.Harmless `fields:"signature data cache_control citations caller source"`
+	_ api.Harmless `fields:"signature data cache_control citations caller source index parsed_output provider_specific_fields"`
 }
 
 func (b *blocks) UnmarshalJSON(raw []byte) error {
@@ -148,8 +150,8 @@ func (b *blocks) UnmarshalJSON(raw []byte) error {
 }
 
 func (r request) turn() (api.Turn, error) {
-	t := api.Turn{Model: r.Model, OneCall: r.ToolChoice.OneCall, Request: engine.Request{
-		Sampling: r.Sampling, Stop: r.Stop, Schema: r.Output.Format.Schema,
+	t := api.Turn{Model: r.Model, Request: engine.Request{
+		Sampling: r.Sampling, Stop: r.Stop, Schema: json.RawMessage(r.Output.Format.Schema), OneCall: r.ToolChoice.OneCall,
 	}}
 	var err error
 	t.Effort, err = r.Thinking.effort(engine.Effort(r.Output.Effort))
@@ -172,6 +174,9 @@ func (r request) turn() (api.Turn, error) {
 	for _, tool := range r.Tools {
 		if tool.Type != "" && tool.Type != "custom" {
 			return t, engine.Refuse("tools of type %.30q are not supported", tool.Type)
+		}
+		if len(tool.Callers) > 0 && !slices.Contains(tool.Callers, "direct") {
+			return t, engine.Refuse("a tool's allowed_callers must include direct, since Kestrel runs no code that could call it")
 		}
 		description := []byte(tool.Description)
 		for _, example := range tool.Examples {

@@ -15,6 +15,7 @@ type chatRequest struct {
 	Format              format               `json:"response_format"`
 	Effort              api.Effort           `json:"reasoning_effort"`
 	Template            template             `json:"chat_template_kwargs"`
+	Verbosity           verbosity            `json:"verbosity"`
 }
 
 type message struct {
@@ -32,7 +33,7 @@ type message struct {
 		}
 		_ api.Harmless `fields:"type index extra_content provider_specific_fields"`
 	} `json:"tool_calls"`
-	_ api.Harmless `fields:"id refusal annotations parsed cache_control"`
+	_ api.Harmless `fields:"id refusal annotations parsed cache_control provider_specific_fields"`
 }
 
 // template is the field chat_template_kwargs, with which clients of llama-server and vLLM turn reasoning on and off.
@@ -53,7 +54,7 @@ func (r chatRequest) turn() (api.Turn, error) {
 		t.Messages = append(t.Messages, said)
 	}
 	limits := map[string]engine.Optional[int]{"max_tokens": r.MaxTokens, "max_completion_tokens": r.MaxCompletionTokens}
-	err := cmp.Or(t.Limit(limits), t.RefusePrefill(), r.Format.demand(&t), r.offer(&t))
+	err := cmp.Or(t.Limit(limits), t.RefusePrefill(), r.Format.demand(&t), r.Verbosity.instruct(&t), r.offer(&t))
 	return t, err
 }
 

@@ -3,6 +3,7 @@ package openai
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -127,7 +128,7 @@ type format struct {
 
 // A namedSchema is a JSON schema with a description of what it is for. Every schema is enforced, whether or not it is strict.
 type namedSchema struct {
-	Schema      json.RawMessage
+	Schema      api.Schema
 	Description string
 	_           api.Harmless `fields:"name strict"`
 }
@@ -141,12 +142,28 @@ func (f format) demand(t *api.Turn) error {
 	case f.Type != "json_schema" && f.Type != "json_object":
 		return engine.Refuse("the format %.20q is not supported; use text, json_object or json_schema", f.Type)
 	case f.JSONSchema.Schema != nil:
-		t.Schema = f.JSONSchema.Schema
+		t.Schema = json.RawMessage(f.JSONSchema.Schema)
 	case f.Schema != nil:
-		t.Schema = f.Schema
+		t.Schema = json.RawMessage(f.Schema)
 	default:
 		t.Schema = json.RawMessage(api.AnyObject)
 	}
 	t.SchemaPurpose = cmp.Or(f.JSONSchema.Description, f.Description)
+	return nil
+}
+
+// verbosity is how long a client would like a reply to be.
+type verbosity string
+
+// instruct tells the model of the verbosity, after the opening system messages, since no chat template has a place for it.
+func (v verbosity) instruct(t *api.Turn) error {
+	instruction, known := map[verbosity]string{"": "", "medium": "", "low": "Keep your answers brief.", "high": "Give detailed answers."}[v]
+	if !known {
+		return engine.Refuse("the verbosity %.20q is not supported; use low, medium or high", v)
+	}
+	at := slices.IndexFunc(t.Messages, func(m engine.Message) bool { return m.Role != "system" && m.Role != "developer" })
+	if instruction != "" && at >= 0 {
+		t.Messages = slices.Insert(t.Messages, at, engine.Message{Role: "system", Content: instruction})
+	}
 	return nil
 }

@@ -16,15 +16,19 @@ import (
 type responseRequest struct {
 	settings
 	toolbox
-	Instructions    string                  `json:"instructions"`
-	Input           input                   `json:"input"`
-	Previous        string                  `json:"previous_response_id"`
-	Store           engine.Optional[bool]   `json:"store"`
-	MaxOutputTokens engine.Optional[int]    `json:"max_output_tokens"`
-	Text            struct{ Format format } `json:"text"`
-	Reasoning       struct {
-		Effort api.Effort
-		_      api.Harmless `fields:"summary generate_summary"`
+	Instructions    string                `json:"instructions"`
+	Input           input                 `json:"input"`
+	Previous        string                `json:"previous_response_id"`
+	Store           engine.Optional[bool] `json:"store"`
+	MaxOutputTokens engine.Optional[int]  `json:"max_output_tokens"`
+	Text            struct {
+		Format    format
+		Verbosity verbosity
+	} `json:"text"`
+	Reasoning struct {
+		Effort  api.Effort
+		Context string
+		_       api.Harmless `fields:"summary generate_summary"`
 	} `json:"reasoning"`
 }
 
@@ -45,7 +49,7 @@ type item struct {
 	Content, Summary, Output   api.Text
 	CallID                     string `json:"call_id"`
 	Namespace, Name, Arguments string
-	_                          api.Harmless `fields:"status phase encrypted_content parsed_arguments created_by metadata caller"`
+	_                          api.Harmless `fields:"status phase encrypted_content parsed_arguments created_by metadata caller provider_specific_fields"`
 }
 
 // size returns about how many bytes the item takes in memory.
@@ -102,8 +106,24 @@ func (r responseRequest) turn(items []item) (t api.Turn, err error) {
 		t.Messages = slices.Insert(t.Messages, 0, engine.Message{Role: "system", Content: r.Instructions})
 	}
 	limits := map[string]engine.Optional[int]{"max_tokens": r.MaxTokens, "max_output_tokens": r.MaxOutputTokens}
-	err = cmp.Or(t.Limit(limits), r.Text.Format.demand(&t), r.offer(&t))
+	err = cmp.Or(t.Limit(limits), r.Text.Format.demand(&t), r.Text.Verbosity.instruct(&t), limitReasoning(t.Messages, r.Reasoning.Context), r.offer(&t))
 	return t, err
+}
+
+// limitReasoning applies reasoning.context, which says whose reasoning the chat template is given: that of all turns, or only
+// that since the user last spoke.
+func limitReasoning(messages []engine.Message, context string) error {
+	if !slices.Contains([]string{"", "auto", "all_turns", "current_turn"}, context) {
+		return engine.Refuse("the context %.20q of reasoning is not supported; use auto, current_turn or all_turns", context)
+	}
+	isEarlier := false
+	for i, m := range slices.Backward(messages) {
+		isEarlier = isEarlier || m.Role == "user"
+		if isEarlier && context == "current_turn" {
+			messages[i].Reasoning = ""
+		}
+	}
+	return nil
 }
 
 // messagesOf converts items into chat messages. It joins the items of each of the assistant's turns into one message.
