@@ -62,6 +62,10 @@ func (c *Client) unhelped(refs []manifest.Ref, lists [][]wire.Source, class wire
 	return positions
 }
 
+// asksDonors reports whether donors that stand in may be told which slices the node seeks. While a tracker answers, a private
+// node tells only the seeds, since any stranger can be a donor.
+func (c *Client) asksDonors() bool { return !c.cfg.Private || !c.cfg.Trackers.InTouch() }
+
 // doubtTrackers has the node attach to stand-ins for a while, although a tracker answers.
 func (c *Client) doubtTrackers() {
 	c.mu.Lock()

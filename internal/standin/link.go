@@ -301,6 +301,9 @@ func (l *link) takeSeedsWord(lists [][]wire.Source) {
 
 // lookup returns the stand-in's sources of each slice, or nil. A holder among them ends any search for that slice.
 func (l *link) lookup(ctx context.Context, query *wire.Lookup) [][]wire.Source {
+	if !l.seed && !l.client.asksDonors() {
+		return nil
+	}
 	lists, err := l.sources(ctx, query, len(query.Refs))
 	if err != nil {
 		return nil

@@ -64,7 +64,9 @@ func (c *Client) lookupWithoutTrackers(ctx context.Context, refs []manifest.Ref,
 		if c.hasHolder(list) {
 			continue
 		}
-		c.seek(refs[i])
+		if c.asksDonors() {
+			c.seek(refs[i])
+		}
 		if lastResorts == nil {
 			lastResorts = c.lastResorts()
 		}
@@ -206,6 +208,9 @@ func (c *Client) raceForManifest(ctx context.Context, name string) (*manifest.Ma
 	if err == nil {
 		return m, nil
 	}
+	if _, denied := errors.AsType[*wire.Denied](err); denied {
+		c.awaitSeedsVerdict(race)
+	}
 	if m, ok := c.cfg.Metadata.Named(name); ok {
 		return m, nil
 	}
@@ -213,6 +218,20 @@ func (c *Client) raceForManifest(ctx context.Context, name string) (*manifest.Ma
 		return nil, cause
 	}
 	return nil, err
+}
+
+// awaitSeedsVerdict waits while a seed may still admit a node that the trackers deny, or is sending it a manifest. Those
+// trackers may be lying, but a seed has the operator's own catalogue.
+func (c *Client) awaitSeedsVerdict(ctx context.Context) {
+	const poll = 50 * time.Millisecond
+	for began := time.Now(); ; {
+		seed := c.seedLink()
+		mayAdmit := (seed != nil || c.hasUntriedSeed()) && time.Since(began) < manifestTimeout
+		delivers := seed != nil && c.cfg.Trackers.Delivers(seed.peer.ID)
+		if worthWaiting := mayAdmit || delivers; !worthWaiting || !ctxtime.Sleep(ctx, poll) {
+			return
+		}
+	}
 }
 
 // fetchManifest returns once the metadata has a model's manifest, the seed has denied that there is one, or ctx ends.

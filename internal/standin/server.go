@@ -18,7 +18,7 @@ import (
 
 const (
 	// visitTime is how long a peer may stay connected to a stand-in that is full. It is enough to
-	// get a manifest, find some holders, and hear of other stand-ins.
+	// find some holders, and hear of other stand-ins. It starts again after the first manifest, which may take longer.
 	visitTime = 10 * time.Second
 	// dialBackTimeout bounds a seed's test of whether a member can be dialled. It allows for one lost SYN.
 	dialBackTimeout = 2 * time.Second
@@ -70,6 +70,9 @@ type member struct {
 	*stream
 	// sentVersion is the version of the newest catalogue that the member has. Only the member's own goroutine uses it.
 	sentVersion uint64
+	// visit hangs up on a visitor. It is nil for a member that may stay, and once a manifest has extended the visit.
+	// Only the member's own goroutine uses it.
+	visit *time.Timer
 
 	// The Server's lock guards the fields below.
 
@@ -118,7 +121,7 @@ func (s *Server) serve(ctx context.Context, conn network.Conn) {
 		}
 		answers, err := s.handle(ctx, m, message)
 		if len(answers) > 0 {
-			s.capacity.traffic.Charge(conn.Subnet(), m.write(answers...))
+			s.capacity.traffic.Charge(conn.Subnet(), m.answer(answers))
 		}
 		return err
 	})
@@ -192,7 +195,7 @@ func (s *Server) admit(ctx context.Context, m *member, attach *wire.Attach) ([]w
 	}
 	m.visitor = s.staying >= slots
 	if m.visitor {
-		time.AfterFunc(visitTime, func() { _ = m.conn.Close() })
+		m.beginVisit()
 	} else {
 		s.staying++
 	}
@@ -281,6 +284,19 @@ func (s *Server) briefing(m *member) (messages []wire.Message) {
 		state.Models = append(state.Models, model.Layout.ID())
 	}
 	return append(messages, state)
+}
+
+func (m *member) beginVisit() { m.visit = time.AfterFunc(visitTime, func() { _ = m.conn.Close() }) }
+
+// answer sends the member some messages, and returns their size.
+func (m *member) answer(messages []wire.Message) (bytes int) {
+	manifest, _ := messages[0].(*wire.Manifest)
+	if hasManifest := manifest != nil && len(manifest.Raw) > 0; hasManifest && m.visit != nil {
+		m.visit.Stop()
+		defer m.visit.Reset(visitTime)
+		m.visit = nil
+	}
+	return m.write(messages...)
 }
 
 // dialAddr returns the address at which the member expects to accept dials. The member states

@@ -146,3 +146,65 @@ func TestOneSubnetCannotFillOrDrainADonorThatStandsIn(t *testing.T) {
 		t.Error("a peer from another subnet was turned away")
 	}
 }
+
+// The tracker answers, but knows no holder, so the chatter also turns to a stranger that it remembers as a donor.
+func TestAPrivateChatterAsksNoDonorWhileATrackerAnswers(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.publish("m", 1, small)
+	var attached, asked [2]atomic.Bool
+	var chatters []*node.Chatter
+	for i, private := range []bool{false, true} {
+		chatter := s.startChatter(node.Config{Private: private})
+		must(chatter.TrackerClient().Model(s.Context(), "m"))
+		spy := s.stranger("127.9.0.1")
+		spy.Handle(network.StandIn, func(conn network.Conn) {
+			defer conn.Close()
+			state := &wire.State{Models: []manifest.ModelID{m.ID()}}
+			wire.Write(conn, state)
+			for r := wire.NewReader(conn); ; {
+				switch query, _ := r.Read(); query := query.(type) {
+				case nil:
+					return
+				case *wire.Report:
+					wire.Write(conn, state)
+				case *wire.FindNeighbours:
+					attached[i].Store(true)
+					wire.Write(conn, &wire.Sources{Lists: [][]wire.Source{nil}})
+				case *wire.Lookup:
+					// On a starved machine the tracker may seem to be gone for a while.
+					asked[i].CompareAndSwap(false, chatter.TrackerClient().InTouch())
+					wire.Write(conn, &wire.Sources{Lists: make([][]wire.Source, len(query.Refs))})
+				}
+			}
+		})
+		chatter.TrackerClient().Remember([][]wire.Source{{{Peer: as(spy, wire.Donor)}}})
+		chatters = append(chatters, chatter)
+	}
+	s.seed.Close()
+	for i, chatter := range chatters {
+		go chatter.Exchange().Fetch(s.Context(), wire.ClassDemand, m.Ref(1+i))
+	}
+	s.await("both have attached, and the one that is not private has asked", func() bool { return asked[0].Load() && attached[1].Load() })
+	if within(10*time.Second, asked[1].Load) {
+		t.Error("the private chatter told a stranger which slice it seeks")
+	}
+}
+
+func TestATrackersDenialDoesNotFailANewcomerWhomTheSeedAdmits(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.publish("m", 1, small)
+	s.await("the seed can be dialled", func() bool { return s.seed.Self().Reach == wire.ReachDialable })
+	s.tracker.Host().Handle(network.Tracker, func(conn network.Conn) {
+		defer conn.Close()
+		wire.Write(conn, &wire.Denied{Why: wire.Banned})
+	})
+	invite := s.invite
+	invite.Seeds = []wire.Peer{s.seed.Self()}
+	chatter := s.startChatter(node.Config{Invite: invite})
+	s.await("the tracker has denied the newcomer", func() bool { return chatter.ShutOut() != "" })
+	if reply, _, err := chat(chatter, "m", "hello"); err != nil || reply != s.want("hello") {
+		t.Errorf("the reply is %q, with error %v", reply, err)
+	}
+}
