@@ -71,6 +71,19 @@ func TestABannedChatterIsToldWhyAsItWaits(t *testing.T) {
 	tty.await("has banned this machine, or its network · still trying")
 }
 
+func TestABannedDonorIsToldWhyItCannotLeave(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	m := s.volunteerAt("127.9.0.1")
+	m.donate(2)
+	s.awaitCopies(1, 1)
+	s.operator.run("ban", "127.9.0.1")
+	s.awaitCopies(0, 0)
+	leave := m.begin("leave", "--patience", "5s")
+	leave.fail("kept")
+	wantWords(t, leave.stderr.String(), "has banned this machine")
+}
+
 func TestTheOperatorFindsAndBansANetwork(t *testing.T) {
 	t.Parallel()
 	s := newReadySwarm(t)

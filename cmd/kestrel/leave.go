@@ -174,6 +174,9 @@ func handOver(ctx context.Context, env *environment, invite catalog.Invite, stil
 	})
 	err = donor.Leave(ctx, env.node.patience, stillNeeded)
 	stop()
+	if refusal := donor.ShutOut(); refusal != "" {
+		env.note("No copies could be passed on, because the trackers refuse this donor: %s.", refusal)
+	}
 	if deleted := donor.Donor().RetiredDeleted(); deleted > 0 {
 		env.note("Deleted %d slices of models that the operator has withdrawn or replaced, which no donor would take.", deleted)
 	}

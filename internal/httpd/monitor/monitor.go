@@ -82,7 +82,7 @@ func problemOfPeer(n *node.Peer) string {
 	case n.Paused() != nil:
 		return "this node is paused by its owner's settings"
 	case n.TrackerClient().Connected() == 0:
-		return "no tracker answers"
+		return cmp.Or(n.ShutOut(), "no tracker answers")
 	}
 	return ""
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func get(path string, nodes ...node.Member) (status int, body string) {
@@ -59,4 +60,16 @@ func TestEveryRoleIsMonitored(t *testing.T) {
 	await("/healthz", http.StatusServiceUnavailable, "chatter: no tracker answers", chatter)
 	restarted := swarm.StartTracker(node.Config{})
 	await("/healthz", http.StatusServiceUnavailable, "tracker: catching up", restarted)
+}
+
+func TestABannedNodeSaysSo(t *testing.T) {
+	swarm := nodetest.New(t)
+	chatter := swarm.StartChatter(node.Config{})
+	if err := swarm.Operator.Ban([]wire.PeerID{chatter.Self().ID}, nil); err != nil {
+		t.Fatal(err)
+	}
+	swarm.Await("/healthz to name the ban", func() bool {
+		status, body := get("/healthz", chatter)
+		return status == http.StatusServiceUnavailable && strings.Contains(body, "has banned this machine")
+	})
 }
