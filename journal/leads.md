@@ -52,12 +52,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## The network
 
-- The guard on QUIC closes a connection that has about 192 unread small frames. Many honest requests behind one lost packet, on a long round trip, may reach that.
-- A full stand-in keeps a visitor for 10 s, which is less than a long manifest needs on a slow link.
-- A private chatter sends its lookups to donors that stand in even while a tracker is up, if the seed is down and a slice is slow.
 - A member who shares a network with donors can hold that network's turn for a long frame for three minutes at a time, which delays their large reports.
-- A node believes one tracker's denial while the others are down, so a lying tracker could fail a newcomer at once although the seed stands in.
-- A banned node's `/healthz` says that no tracker answers, and its `leave` that no other copy could be found. Neither names the ban (seen).
 - A tracker that has lost the seed and every donor still confirms its old catalogue to a chatter that can reach no other.
 
 ## Web servers

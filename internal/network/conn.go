@@ -83,7 +83,7 @@ type Conn interface {
 	// Observed returns the peer's public address. It is the same as From, unless a test is emulating NAT.
 	Observed() netip.AddrPort
 	OverUDP() bool
-	// Unread returns how far the bytes that have arrived reach beyond those that have been read, or zero if that is unknown.
+	// Unread returns about how many bytes have arrived and have not been read, or zero if that is unknown.
 	Unread() int64
 }
 

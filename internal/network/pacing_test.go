@@ -3,13 +3,12 @@ package network
 import (
 	"net/netip"
 	"testing"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network/governor"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A governor's rate grows only when its probes are answered, so growth shows that they are.
+// A governor steers only when its probes are answered, and the replies are believable.
 func TestProbesCrossEveryPath(t *testing.T) {
 	tests := map[string]struct {
 		nat   wire.Reach
@@ -34,18 +33,11 @@ func TestProbesCrossEveryPath(t *testing.T) {
 			if overUDP := c.(*conn).OverUDP(); tt.path != Relayed && overUDP == tt.noUDP {
 				t.Fatalf("over UDP: %v", overUDP)
 			}
-			first := hosts[0].Rates().UpBytesPerS
-			const bytes = 300_000
-			began, sent := time.Now(), 0
-			eventually(t, "probes to be answered, and the uplink's rate to change", func() bool {
-				if err := roundTrip(c, bytes); err != nil {
+			eventually(t, "the governors at both ends to steer by their probes", func() bool {
+				if err := roundTrip(c, 300_000); err != nil {
 					t.Fatal(err)
 				}
-				sent += bytes
-				// The governor rightly keeps its rate while a starved machine cannot use half of it.
-				starved := time.Since(began) > patience/2 && float64(sent)/time.Since(began).Seconds() < float64(first)/2
-				answered := hosts[0].pacer.Replies() > 0 && hosts[1].pacer.Replies() > 0
-				return answered && (hosts[0].Rates().UpBytesPerS != first || starved)
+				return hosts[0].pacer.State().Steered && hosts[1].pacer.State().Steered
 			})
 		})
 	}

@@ -44,3 +44,11 @@ func Vet(p wire.Peer, seen netip.Prefix) wire.Peer {
 	}
 	return p
 }
+
+// SubnetOfPeer returns the subnet of a vetted peer's public address. All peers that have no such address count as one subnet.
+func SubnetOfPeer(p wire.Peer) netip.Prefix {
+	if len(p.Addrs) == 0 {
+		return netip.Prefix{}
+	}
+	return SubnetOf(ipOf(p.Addrs[0]))
+}

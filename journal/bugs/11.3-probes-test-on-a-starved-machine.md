@@ -8,6 +8,6 @@
 
 **Cause.** The test took a change of rate as its only sign that probes were answered. The governor rightly keeps its rate while the node cannot use half of it.
 
-**Fix.** The test now counts the replies at both ends. It still demands a change of rate, unless the node has used less than half of its rate for 15 s.
+**Fix.** The test now demands that the governors at both ends have worked out both of their rates from replies to probes. That does not depend on the machine's speed, so nothing is excused.
 
 **Test.** `TestProbesCrossEveryPath`.

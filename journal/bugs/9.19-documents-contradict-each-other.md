@@ -22,7 +22,7 @@ a chat with no holder ends in an error, and a ban or a new key reaches only the 
 
 The system also does less than the project set out to do, and the pages say so:
 
-- Nothing bounds how long a slice takes, where the aim is seconds. Only a wait with no progress is bounded, and [very slow holders deliver nothing](very-slow-holders-deliver-nothing.md).
+- Nothing bounds how long a slice takes, where the aim is seconds. Only a wait with no progress is bounded.
 - A verified slice [can rot unnoticed](2.18-silent-rot-fails-offline.md) and fail an offline chat. After going back to 55b2be3, a volunteer needs a tracker once.
 - A tracker answers lookups while it catches up, and gives orders after two minutes whether or not it has. A replaced version can answer, and says so, while no tracker is in reach.
 - Where nobody is enrolled, a stranger can be counted for copies that it does not have, and can be the one witness of a donor that leaves or lowers its cap. [An enrolled liar](9.5-enrolled-liar-is-one-false-copy.md) is one false copy.

@@ -8,8 +8,8 @@
 
 **Cause.** [The rule for slow links](7.9-slow-link-many-sources.md) judged by the rate of each source alone. It could not tell a full downlink from many slow uplinks.
 
-**Fix.** The rule acts only when no source has delivered a chunk for 15 s, and none is on course to finish one within 50 s.
+**Fix.** The rule acts only when no source has delivered a chunk for 8 s, and none is on course to finish one within 45 s.
 
-**Cost.** A link that really is slow is recognised after about 17 s, not 5 s.
+**Cost.** A link that really is slow is recognised after about 10 s, not 5 s.
 
 **Test.** `TestSourcesThatAreSlowThemselvesAreAllKept`.

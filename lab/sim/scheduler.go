@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"net/netip"
+
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -152,6 +154,8 @@ func (f facts) Slice(ref manifest.Ref) manifest.Slice { return f.node.w.slice(re
 func (f facts) Has(ref manifest.Ref) bool             { return f.node.disk.has(ref) }
 func (f facts) IsSeed(id wire.PeerID) bool            { return f.node.w.host(id).Role == scenario.Seed }
 func (f facts) Reaches(p wire.Peer) bool              { return f.node.reaches(p) }
+
+func (f facts) NetworkOf(p wire.Peer) netip.Prefix { return f.node.w.host(p.ID).network() }
 
 func (f facts) Layer(ref manifest.Ref) int { return f.node.w.models[ref.Model].Layer(int(ref.Index)) }
 

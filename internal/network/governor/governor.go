@@ -79,6 +79,10 @@ type Governor struct {
 	allowance float64
 	lastTick  time.Duration
 	lastBusy  time.Duration
+	// crawlUntil is how long the node may still be sending over a path that is slower than its lowest rate.
+	crawlUntil time.Duration
+	// probedAt is when Tick last returned the peers that were due a probe.
+	probedAt time.Duration
 }
 
 // A Peer is the governor's state for one connection.
@@ -225,6 +229,10 @@ func (g *Governor) Tick(now time.Duration) (due []*Peer) {
 	}
 	g.allowance = shareOut(g.down.rate*g.dips.share(now), g.peers)
 
+	if g.sparesProbes(now) && now-g.probedAt < spareProbeEvery {
+		return nil
+	}
+	g.probedAt = now
 	due = g.reflectors.next(now, g.peers)
 	for _, p := range g.peers {
 		isDue := p.server == nil && g.needsProbe(now, p)
@@ -271,6 +279,8 @@ type State struct {
 	// UpCapacityBytesPerS and DownCapacityBytesPerS are the rates at which each
 	// direction has been seen to saturate, or zero if it has not.
 	UpCapacityBytesPerS, DownCapacityBytesPerS float64
+	// Steered means that both rates have been worked out from the delays that replies to probes have shown.
+	Steered bool
 }
 
 // State returns the governor's current rates and estimates.
@@ -278,6 +288,7 @@ func (g *Governor) State() State {
 	return State{
 		UpBytesPerS: g.up.rate, DownBytesPerS: g.down.rate,
 		UpCapacityBytesPerS: g.up.measuredCapacity(), DownCapacityBytesPerS: g.down.measuredCapacity(),
+		Steered: len(g.up.readings) > 0 && len(g.down.readings) > 0,
 	}
 }
 

@@ -1,6 +1,7 @@
 package governor
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -78,5 +79,30 @@ func TestProbesSeeTheQueueThatBurstsMake(t *testing.T) {
 	w.run(10 * s)
 	if queueMs := home.up.waitMs(0.5); queueMs > 11.5 {
 		t.Errorf("the queue is %.1f ms, and its target is 10", queueMs)
+	}
+}
+
+func TestProbesLeaveACrawlingUplinkToTheWeights(t *testing.T) {
+	for _, downloading := range []bool{false, true} {
+		t.Run(fmt.Sprint("downloading=", downloading), func(t *testing.T) {
+			w := newWorld(t)
+			home := w.node(Polite, 20, 20)
+			ends := w.peers(home, 6, 200, 200)
+			if downloading {
+				download(ends)
+			}
+			probes := 0
+			home.lie = func(*Probe) { probes++ }
+			for range 10 {
+				home.NoteCrawl(w.now)
+				for _, n := range w.nodes {
+					n.Wake(w.now)
+				}
+				w.run(s)
+			}
+			if spared := probes < 200; spared == downloading {
+				t.Errorf("it sent %d probes and replies in 10 s", probes)
+			}
+		})
 	}
 }

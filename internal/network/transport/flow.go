@@ -64,6 +64,9 @@ func (f *flow) report(now time.Duration) {
 	g.Received(f.peer, f.newlyReceived())
 	if f.quic != nil {
 		g.SetPackets(now, f.peer, f.quic.window.packets())
+		if f.quic.window.crawl.applies() && now-f.wroteAt < maxSendTime {
+			g.NoteCrawl(now)
+		}
 	}
 	// Read TCP's acknowledgements only from a connection that has sent something lately. Each reading costs a system call, which
 	// thousands of idle connections are not worth.

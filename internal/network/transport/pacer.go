@@ -24,8 +24,6 @@ type Pacer struct {
 	// timer fires for the governor's next tick. It is nil until the first tick.
 	timer   *time.Timer
 	ticking bool
-	// replies counts the replies to probes that have arrived.
-	replies int
 }
 
 // A subnetLock lets only one of a subnet's connections wait for the uplink at a time,
@@ -69,13 +67,6 @@ func (pc *Pacer) State() governor.State {
 	return pc.governor.State()
 }
 
-// Replies returns how many replies to its probes the governor has had.
-func (pc *Pacer) Replies() int {
-	pc.mu.Lock()
-	defer pc.mu.Unlock()
-	return pc.replies
-}
-
 // now returns the time on the governor's clock. The lock must be held, so that the governor never sees time go back.
 func (pc *Pacer) now() time.Duration { return time.Since(pc.epoch) }
 
@@ -98,6 +89,7 @@ func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
 	switch {
 	case p.quic != nil:
 		f.acks = &p.quic.window
+		p.quic.guard.paced.Store(p.quic)
 		handshake = p.quic.raw.ConnectionStats().MinRTT
 	case p.tcp != nil:
 		f.acks = newTCPAcks(p.tcp)
@@ -186,9 +178,6 @@ func (pc *Pacer) probe(f *flow) {
 func (pc *Pacer) hear(f *flow, m governor.Probe) {
 	pc.mu.Lock()
 	reply, ok := pc.governor.Hear(pc.now(), f.peer, m)
-	if m.Reply {
-		pc.replies++
-	}
 	pc.mu.Unlock()
 	if ok {
 		f.sendProbe(reply)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/apernet/quic-go"
@@ -173,6 +174,8 @@ type QUICConn struct {
 	sockets *Sockets
 
 	window governedWindow
+	// installing guards governedAt.
+	installing sync.Mutex
 	// governedAt is the peer's address when window was last installed as the congestion control.
 	governedAt netip.AddrPort
 }
@@ -190,6 +193,13 @@ func (c *QUICConn) payloadReceived() int64 {
 // regardless of packet loss. Only the writer calls it.
 func (c *QUICConn) follow(bytesPerS float64) {
 	c.window.bytesPerS.Store(int64(bytesPerS))
+	c.installWindow()
+}
+
+// installWindow makes the governed window the connection's congestion control, unless it is already.
+func (c *QUICConn) installWindow() {
+	c.installing.Lock()
+	defer c.installing.Unlock()
 	// QUIC goes back to its own congestion control when the peer moves.
 	if addr := addrPortOf(c.raw.RemoteAddr()); addr != c.governedAt {
 		c.governedAt = addr

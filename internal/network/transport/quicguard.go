@@ -23,6 +23,10 @@ const (
 	// A stream may have spareFrames unread frames, and one more for every bytesPerFrame unread bytes.
 	spareFrames   = 256
 	bytesPerFrame = 400
+	// The library keeps a whole packet's buffer for a frame of minBufferedBytes or more. A shorter one, such as a request,
+	// takes so much less memory that shortPerFrame of them count as one frame.
+	minBufferedBytes = 128
+	shortPerFrame    = 5
 
 	// A peer may retire maxRetiredIDs connection ids in a burst, and then one for every packetsPerRetiredID packets.
 	// The library retires one for every 10,000 packets, and one for each change of address.
@@ -30,7 +34,7 @@ const (
 	packetsPerRetiredID = 256
 )
 
-// A quicGuard bounds the memory that the peer of one QUIC connection can make the library use. It also meters the
+// A quicGuard bounds the memory that the peer of one QUIC connection can make the library use. It also meters and times the
 // connection, since it sees just the packets that are authentic.
 type quicGuard struct {
 	meter *connMeter
@@ -41,20 +45,35 @@ type quicGuard struct {
 	established chan struct{}
 	// read counts the bytes that have been read from the connection's stream, and highest is where the furthest frame ends.
 	read, highest atomic.Int64
+	// arrived counts the bytes of the stream's frames. It includes those that have come twice since all was last read.
+	arrived atomic.Int64
 	// tripped ends when the peer has gone beyond a limit, which trip reports.
 	tripped context.Context
 	trip    context.CancelFunc
+	// paced is the connection, once the governor controls it.
+	paced atomic.Pointer[QUICConn]
 
 	// Only the QUIC connection's own goroutine uses the fields below, until the guard has tripped.
 
+	timer        packetTimer
 	cryptoFrames int
 	// frames lists the stream's frames that may be unread.
 	frames []frameSpan
+	// framesWeight is the sum of those frames' weights.
+	framesWeight int
 	// retiredDebt is how many packets must arrive to make up for the connection ids that have been retired.
 	retiredDebt int
 }
 
 type frameSpan struct{ start, end int64 }
+
+// weight returns the memory that a frame holds, in units of one short frame's.
+func (f frameSpan) weight() int {
+	if f.end-f.start < minBufferedBytes {
+		return 1
+	}
+	return shortPerFrame
+}
 
 type guardKey struct{}
 
@@ -81,8 +100,13 @@ func (g *quicGuard) RecordEvent(event qlogwriter.Event) {
 	switch packet := event.(type) {
 	case qlog.PacketSent:
 		g.meter.current().sentUDP(packet.Raw.Length, g.peer)
+		g.timer.sent(packet)
 	case qlog.PacketReceived:
 		g.meter.current().receivedUDP(packet.Raw.Length, g.peer)
+		roundTrip := g.timer.received(packet.Frames)
+		if conn := g.paced.Load(); conn != nil {
+			conn.noteRoundTrip(roundTrip)
+		}
 		if g.tripped.Err() == nil && !g.allows(packet.Frames) {
 			g.end()
 		}
@@ -125,8 +149,7 @@ func (g *quicGuard) allows(frames []qlog.Frame) bool {
 				return false
 			}
 		case *qlog.StreamFrame:
-			g.frames = append(g.frames, frameSpan{f.Offset, f.Offset + f.Length})
-			g.highest.Store(max(g.highest.Load(), f.Offset+f.Length))
+			g.noteStreamFrame(frameSpan{f.Offset, f.Offset + f.Length})
 		case *qlog.RetireConnectionIDFrame:
 			g.retiredDebt += packetsPerRetiredID
 		}
@@ -134,18 +157,37 @@ func (g *quicGuard) allows(frames []qlog.Frame) bool {
 	return !g.retiresTooMany() && g.hasFewUnreadFrames()
 }
 
+func (g *quicGuard) noteStreamFrame(f frameSpan) {
+	g.frames = append(g.frames, f)
+	g.framesWeight += f.weight()
+	if read := g.read.Load(); read >= g.highest.Load() {
+		g.arrived.Store(read)
+	}
+	g.arrived.Add(f.end - f.start)
+	g.highest.Store(max(g.highest.Load(), f.end))
+}
+
+// unread returns about how many of the stream's bytes have arrived, and have not been read.
+func (g *quicGuard) unread() int64 {
+	return max(0, min(g.arrived.Load(), g.highest.Load())-g.read.Load())
+}
+
 func (g *quicGuard) retiresTooMany() bool { return g.retiredDebt > maxRetiredIDs*packetsPerRetiredID }
 
 func (g *quicGuard) hasFewUnreadFrames() bool {
 	read := g.read.Load()
-	limit := spareFrames + int(max(0, g.highest.Load()-read)/bytesPerFrame)
-	if len(g.frames) <= limit {
+	limit := shortPerFrame * (spareFrames + int(max(0, g.highest.Load()-read)/bytesPerFrame))
+	if g.framesWeight <= limit {
 		return true
 	}
 	// Forget the frames that have been read, and those that came twice.
 	g.frames = slices.DeleteFunc(g.frames, func(f frameSpan) bool { return f.end <= read })
 	slices.SortFunc(g.frames, func(a, b frameSpan) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(a.end, b.end)) })
 	g.frames = slices.Compact(g.frames)
+	g.framesWeight = 0
+	for _, f := range g.frames {
+		g.framesWeight += f.weight()
+	}
 	// A quarter of the limit must be free again, so that a peer cannot have the list sorted for every packet.
-	return len(g.frames) <= limit*3/4
+	return g.framesWeight <= limit*3/4
 }

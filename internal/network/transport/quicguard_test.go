@@ -95,11 +95,16 @@ func TestTheGuardTellsHonestFramesFromCostlyOnes(t *testing.T) {
 		"full frames behind a gap":  {func(_ *quicGuard, i int) any { return stream(1+1200*i, 1200) }, true},
 		"each frame four times":     {func(_ *quicGuard, i int) any { return stream(1+1200*(i/4), 1200) }, true},
 		"tiny frames that are read": {func(g *quicGuard, i int) any { g.read.Store(int64(i)); return stream(i, 1) }, true},
-		"tiny frames behind a gap":  {func(_ *quicGuard, i int) any { return stream(1+i, 1) }, false},
-		"frames that overlap":       {func(_ *quicGuard, i int) any { return stream(1+i, 1200) }, false},
-		"tiny handshake frames":     {func(_ *quicGuard, i int) any { return &qlog.CryptoFrame{Offset: int64(i % 1000), Length: 1} }, false},
-		"ids retired now and then":  {retireEvery(1000), true},
-		"ids retired all the time":  {retireEvery(10), false},
+		"requests behind a gap": {func(g *quicGuard, i int) any {
+			g.read.Store(int64(i / 1000 * 1000 * 50)) // The gap is filled after each thousand.
+			return stream(50*i, 50)
+		}, true},
+		"short buffered frames behind a gap": {func(_ *quicGuard, i int) any { return stream(1+128*i, 128) }, false},
+		"tiny frames behind a gap":           {func(_ *quicGuard, i int) any { return stream(1+i, 1) }, false},
+		"frames that overlap":                {func(_ *quicGuard, i int) any { return stream(1+i, 1200) }, false},
+		"tiny handshake frames":              {func(_ *quicGuard, i int) any { return &qlog.CryptoFrame{Offset: int64(i % 1000), Length: 1} }, false},
+		"ids retired now and then":           {retireEvery(1000), true},
+		"ids retired all the time":           {retireEvery(10), false},
 	} {
 		g := new(quicGuard)
 		allowed := true
@@ -133,5 +138,17 @@ func TestAPeerThatRetiresTooManyIDsIsClosedAndMuted(t *testing.T) {
 	defer cancel()
 	if _, err := attacker.DialQUIC(ctx, idOf(key), victim.addr); err == nil {
 		t.Error("the same address got in again at once")
+	}
+}
+
+func TestOnlyBytesThatHaveArrivedCountAsUnread(t *testing.T) {
+	g := new(quicGuard)
+	for _, f := range []frameSpan{{0, 1000}, {0, 1000}} {
+		g.noteStreamFrame(f)
+	}
+	g.read.Store(1000)
+	g.noteStreamFrame(frameSpan{90_000, 91_000})
+	if unread := g.unread(); unread != 1000 {
+		t.Errorf("with one frame behind a long gap, %d bytes count as unread", unread)
 	}
 }

@@ -68,13 +68,13 @@ func (p *Stream) Datagrams() *datagram.Conn {
 // OverUDP reports whether the stream is a QUIC connection or a datagram session.
 func (p *Stream) OverUDP() bool { return p.quic != nil || p.Datagrams() != nil }
 
-// Unread returns how far the bytes that have arrived reach beyond those that have been read, as they do behind a lost
+// Unread returns about how many bytes have arrived and have not been read, such as those behind a lost
 // packet. It is known only over QUIC, and is otherwise zero.
 func (p *Stream) Unread() int64 {
 	if p.quic == nil {
 		return 0
 	}
-	return max(0, p.quic.guard.highest.Load()-p.quic.guard.read.Load())
+	return p.quic.guard.unread()
 }
 
 // Abort frees everything at once. Unlike Close, it may discard what has been written.

@@ -32,7 +32,7 @@ const (
 
 // A governedWindow replaces QUIC's congestion control on a connection whose rate the governor sets. It
 // ignores loss and delay, which the governor handles. Its window is twice what the governor's rate
-// needs, so it limits sending only when acknowledgements stop.
+// needs, so it limits sending only when acknowledgements stop, or the path is too slow for the governor (crawl.go).
 //
 // It must never run without the governor, which alone keeps it from flooding a link.
 type governedWindow struct {
@@ -43,6 +43,7 @@ type governedWindow struct {
 	ackedBytes atomic.Int64
 	// minRoundTrip is the shortest round trip measured since takeAcks was last called, or zero.
 	minRoundTrip atomic.Int64
+	crawl        crawlLimit
 
 	// Only the QUIC connection's own goroutine uses the fields below.
 	rtt congestion.RTTStatsProvider
@@ -70,11 +71,16 @@ func (w *governedWindow) takeAcks() (bytes int, roundTrip time.Duration) {
 
 // The methods below implement congestion.CongestionControl.
 
-func (w *governedWindow) SetRTTStatsProvider(rtt congestion.RTTStatsProvider) { w.rtt = rtt }
+func (w *governedWindow) SetRTTStatsProvider(rtt congestion.RTTStatsProvider) {
+	// A connection always passes the same one, and may be using it just now.
+	if w.rtt == nil {
+		w.rtt = rtt
+	}
+}
 
 func (w *governedWindow) GetCongestionWindow() congestion.ByteCount {
 	span := w.rtt.MinRTT() + w.rtt.SmoothedRTT() + ackSlack
-	return max(minWindowBytes, congestion.ByteCount(float64(w.bytesPerS.Load())*span.Seconds()))
+	return w.crawl.bound(max(minWindowBytes, congestion.ByteCount(float64(w.bytesPerS.Load())*span.Seconds())))
 }
 
 func (w *governedWindow) CanSend(inFlight congestion.ByteCount) bool {
@@ -90,6 +96,7 @@ func (w *governedWindow) OnPacketSent(
 	if !elicitsAck {
 		return
 	}
+	w.crawl.sent(number)
 	ceiling := max(ceilingRatio*float64(w.bytesPerS.Load()), minCeilingBytesPerS)
 	timeFor := func(bytes congestion.ByteCount) time.Duration {
 		return time.Duration(float64(bytes) / ceiling * float64(time.Second))
@@ -108,11 +115,13 @@ func (w *governedWindow) OnCongestionEvent(_ congestion.PacketNumber, lostBytes,
 	if lostBytes > 0 {
 		w.sent.Add(1)
 		w.lost.Add(1)
+		w.crawl.lost(lostBytes)
 	}
 }
 
 func (w *governedWindow) OnPacketAcked(number congestion.PacketNumber, bytes, _ congestion.ByteCount, now monotime.Time) {
 	w.sent.Add(1)
+	w.crawl.acked(now, number, bytes)
 	w.ackedBytes.Add(max(0, int64(bytes)-packetOverhead))
 	// If a timed packet was lost, a later packet's acknowledgement is used
 	// instead. That can only overstate the round trip.

@@ -89,7 +89,7 @@ func (x *Exchange) noteHeldUp() {
 	for _, l := range x.links {
 		unread := l.conn.Unread()
 		if unread > minUnreadBytes && unread != l.unread {
-			x.sched.Arriving(l.id, 0)
+			x.sched.HeldUp(l.id, unread)
 		}
 		l.unread = unread
 	}

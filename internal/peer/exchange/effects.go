@@ -3,6 +3,7 @@ package exchange
 import (
 	"cmp"
 	"context"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -102,6 +103,8 @@ type facts struct{ *Exchange }
 func (x facts) Self() wire.Peer           { return x.cfg.Host.Self() }
 func (x facts) Reaches(p wire.Peer) bool  { return x.cfg.Host.Reaches(p) }
 func (x facts) Has(ref manifest.Ref) bool { return x.cfg.Reader.Has(x.Slice(ref).Hash) }
+
+func (facts) NetworkOf(p wire.Peer) netip.Prefix { return network.SubnetOfPeer(p) }
 
 // Rates returns the rates that the governor has measured. If the owner's cap on uploads is lower than the uplink, it reports the cap as the uplink.
 func (x facts) Rates() schedule.LinkRates {

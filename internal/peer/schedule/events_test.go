@@ -19,6 +19,7 @@ type lone struct {
 	uploaded uint64
 	hungUp   bool
 	dialled  []wire.PeerID
+	lookedUp []manifest.Ref
 	sent     []wire.Message
 }
 
@@ -45,18 +46,27 @@ func (w loneWorld) Upload(_ wire.PeerID, a wire.Ask, _ int) { w.uploaded += uint
 func (w loneWorld) Send(_ wire.PeerID, m wire.Message)      { w.sent = append(w.sent, m) }
 func (w loneWorld) Rates() LinkRates                        { return w.governed }
 func (w loneWorld) Dial(p wire.Peer, _ bool)                { w.dialled = append(w.dialled, p.ID) }
-func (w loneWorld) HangUp(wire.PeerID)                      { w.hungUp = true }
+func (w loneWorld) Lookup(refs []manifest.Ref, _ wire.Class) {
+	w.lookedUp = append(w.lookedUp, refs...)
+}
+func (w loneWorld) HangUp(wire.PeerID) { w.hungUp = true }
 
-func (loneWorld) Lookup([]manifest.Ref, wire.Class) {}
-func (loneWorld) Forget(manifest.Ref)               {}
-func (loneWorld) Discover(manifest.ModelID, int)    {}
-func (loneWorld) Self() wire.Peer                   { return wire.Peer{Role: wire.Donor} }
-func (loneWorld) Slices(manifest.ModelID) int       { return 64 }
-func (loneWorld) Has(ref manifest.Ref) bool         { return ref.Index%2 == 0 }
-func (loneWorld) Layer(ref manifest.Ref) int        { return int(ref.Index / 8) }
-func (loneWorld) Fits(int64) bool                   { return true }
-func (loneWorld) IsSeed(wire.PeerID) bool           { return false }
-func (loneWorld) Reaches(wire.Peer) bool            { return true }
+func (loneWorld) Forget(manifest.Ref)            {}
+func (loneWorld) Discover(manifest.ModelID, int) {}
+func (loneWorld) Self() wire.Peer                { return wire.Peer{Role: wire.Donor} }
+func (loneWorld) Slices(manifest.ModelID) int    { return 64 }
+func (loneWorld) Has(ref manifest.Ref) bool      { return ref.Index%2 == 0 }
+func (loneWorld) Layer(ref manifest.Ref) int     { return int(ref.Index / 8) }
+func (loneWorld) Fits(int64) bool                { return true }
+func (loneWorld) IsSeed(wire.PeerID) bool        { return false }
+func (loneWorld) Reaches(wire.Peer) bool         { return true }
+
+func (loneWorld) NetworkOf(p wire.Peer) netip.Prefix {
+	if len(p.Addrs) == 0 {
+		return netip.Prefix{}
+	}
+	return netip.PrefixFrom(netip.MustParseAddrPort(p.Addrs[0]).Addr(), 24).Masked()
+}
 
 func (loneWorld) Slice(manifest.Ref) manifest.Slice {
 	return manifest.Slice{Bytes: loneChunks * loneChunkBytes, ChunkBytes: loneChunkBytes}

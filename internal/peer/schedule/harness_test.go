@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -271,9 +272,11 @@ func (n *node) Discover(_ manifest.ModelID, most int) {
 
 // The methods that follow implement schedule.Facts.
 
-func (n *node) Self() wire.Peer          { return n.self }
-func (n *node) Layer(r manifest.Ref) int { return int(r.Index / layerSlices) }
-func (n *node) Fits(int64) bool          { return !n.noRoom }
+func (n *node) Self() wire.Peer                  { return n.self }
+func (n *node) Layer(r manifest.Ref) int         { return int(r.Index / layerSlices) }
+func (n *node) Fits(int64) bool                  { return !n.noRoom }
+func (n *node) NetworkOf(wire.Peer) netip.Prefix { return netip.Prefix{} }
+
 func (n *node) Reaches(p wire.Peer) bool { return n.self.Reach.Meets(p.Reach) }
 
 func (n *node) Rates() schedule.LinkRates {

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
@@ -98,4 +99,30 @@ func TestOnePauseIsNoOverload(t *testing.T) {
 	if grace := l.Grace(); grace != 0 {
 		t.Errorf("after a pause it allows %v more for a round trip", grace)
 	}
+}
+
+// The false holders claim to be fastest, and hang up as soon as they are connected.
+func TestALateNodeDialsEachNetworkInTurn(t *testing.T) {
+	const falseNetworks = 4
+	holders := make([]wire.Source, 16)
+	for i := range holders {
+		addr := fmt.Sprintf("11.0.%d.%d:1", i%falseNetworks, i)
+		holders[i] = wire.Source{Peer: wire.Peer{ID: wire.PeerID{3, byte(i)}, Addrs: []string{addr}}, Whole: true, UpBytesPerS: 1 << 40}
+	}
+	honest := wire.Source{Peer: wire.Peer{ID: wire.PeerID{4}, Addrs: []string{"11.0.99.1:1"}}, Whole: true, UpBytesPerS: 1, Load: 1}
+	l := newLone()
+	ref := manifest.Ref{Index: 1}
+	l.Want(ref, wire.ClassDemand)
+	l.runLate(time.Second, veryLate)
+	for range falseNetworks + 1 {
+		l.dialled = nil
+		l.Found([]manifest.Ref{ref}, [][]wire.Source{append(holders, honest)})
+		l.runLate(4*time.Second, veryLate)
+		if l.dialled[0] == honest.ID {
+			return
+		}
+		l.Connected(l.dialled[0], netip.Prefix{})
+		l.Disconnected(l.dialled[0])
+	}
+	t.Error("four networks of false holders keep it from the real one")
 }

@@ -86,7 +86,7 @@ func TestANetworkThatReadsNothingIsSentOneChunkAtATime(t *testing.T) {
 }
 
 // withTwentySenders returns a node whose chat has asked twenty holders, which have together sent it some chunks' worth a
-// second for a while, without finishing one.
+// second for ten seconds, without finishing one.
 func withTwentySenders(chunksPerS float64) *lone {
 	l := newLone()
 	for i := range byte(20) {
@@ -97,7 +97,7 @@ func withTwentySenders(chunksPerS float64) *lone {
 	}
 	l.Want(manifest.Ref{Index: 1}, wire.ClassDemand)
 	l.Want(manifest.Ref{Index: 3}, wire.ClassDemand)
-	for range 17 {
+	for range 10 {
 		l.Carried(l.download.slow.totalBytes + int64(chunksPerS*loneChunkBytes))
 		senders := l.neighbours[1:]
 		for _, n := range l.neighbours {
@@ -178,5 +178,58 @@ func TestACallerThatHoldsOtherConnectionsDisplacesNoOtherNetwork(t *testing.T) {
 	l.pass(10 * time.Second)
 	if l.DropIdle(subnet(1), 12) {
 		t.Error("a network's only neighbour gave way to a network that has twelve connections")
+	}
+}
+
+func TestASourceWhoseBytesWaitBehindLostPacketsIsKeptUntilItsChunkIsOverdue(t *testing.T) {
+	l := withTwentySenders(0)
+	l.download.slow.crowdedAt = 0
+	const bytesPerS = loneChunkBytes / 33
+	for second := range int64(50) {
+		if kept := len(l.neighbours) == 21; second <= 44 && !kept {
+			t.Fatalf("after %d s, sources that each send a chunk in 33 s are hung up on", second)
+		}
+		l.Carried(l.download.slow.totalBytes + 20*bytesPerS)
+		for _, n := range l.neighbours {
+			l.HeldUp(n.peer.ID, (second+1)*bytesPerS)
+		}
+		l.pass(time.Second)
+	}
+	if !l.download.slow.limited() {
+		t.Error("sources that get nothing through in order are kept until the chat gives up")
+	}
+}
+
+// A series of lookups moves from the usual tracker to others, which a slice that only waits its turn must not cause.
+func TestASliceThatIsOnlyQueuedIsLookedUpOnce(t *testing.T) {
+	for _, class := range []wire.Class{wire.ClassPrefetch, wire.ClassExtra} {
+		l := newLone()
+		queued := manifest.Ref{Index: 63}
+		l.Receive(other, &wire.Ping{Reply: true})
+		var all []uint32
+		for index := uint32(1); index <= queued.Index; index += 2 {
+			all = append(all, index)
+			l.Want(manifest.Ref{Index: index}, class)
+		}
+		l.Receive(other, &wire.Have{Whole: all})
+		source := l.byID[other]
+		lookups := 0
+		for range 30 * 5 {
+			l.pass(time.Second / 5)
+			for _, ref := range l.lookedUp {
+				l.Found([]manifest.Ref{ref}, [][]wire.Source{{{Peer: source.peer, Whole: true}}})
+				if ref == queued {
+					lookups++
+				}
+			}
+			l.lookedUp = nil
+			if len(source.asks) > 0 {
+				a := source.asks[0]
+				l.Arrived(other, a.want.ref, takeChunks(a.chunks, 0, 1), 0, true)
+			}
+		}
+		if waits := l.download.wants.byRef[queued].have.Empty(); !waits || lookups > 1 {
+			t.Errorf("a slice of class %v was looked up %d times in 30 s; it is still queued: %v", class, lookups, waits)
+		}
 	}
 }

@@ -212,9 +212,12 @@ func (f *finder) dialOrigin(w *want) {
 // dials them all, because the best may be dead or lying, and every lookup would name the same ones again.
 func (f *finder) dialCandidates(w *want, shortfall float64, starved bool) {
 	candidates := w.search.candidates
-	if w.lastResort && f.cpu.overloaded() {
-		// An overloaded node dials one peer at a time, which must not always be the same one.
-		f.Rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	if f.cpu.overloaded() {
+		// An overloaded node dials one peer at a time, which must not always be the same one, nor one of a liar's many names.
+		if w.lastResort {
+			f.Rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+		}
+		f.mesh.putUntriedNetworksFirst(candidates)
 	}
 	dialsAll := w.lastResort && w.class != wire.ClassExtra
 	for _, p := range candidates {

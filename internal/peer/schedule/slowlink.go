@@ -9,9 +9,8 @@ import (
 // finishes a chunk before the chat gives up. That shows as many messages that are arriving, and few bytes in all.
 // The node then hangs up on most of those sources, since a message cannot be called back, and asks only a few at a time.
 const (
-	// crowdedS is how long sources must have been sending, with no chunk from any, before the node acts. Acting sooner
-	// would hang up on sources that are slow themselves, and are all needed.
-	crowdedS = 15.0
+	// crowdedS is how long sources must have been sending, with no chunk from any, before the node judges their rates.
+	crowdedS = 8.0
 	// slowLinkMemoryS is the time constant with which the highest rate that the link has carried is forgotten.
 	slowLinkMemoryS = 60.0
 	// As many sources are asked as can each deliver a chunk within goodChunkS. The node hangs up on some if each would
@@ -20,6 +19,9 @@ const (
 	worstChunkS = 12.0
 	// hopelessChunkS is a time for one chunk, with the link to itself, in which a chat would all but have given up.
 	hopelessChunkS = 50.0
+	// onCourseS is the time within which one source must be set to finish a chunk, for all to be left alone. They may be
+	// slow themselves, and all needed. It leaves a chat time for another try.
+	onCourseS = 45.0
 	// slowLinkProbeS is how often one more source is tried, because it may be the sources that are slow, and on purpose.
 	slowLinkProbeS = 15.0
 	// slowLinkLastsS is how long the limit on sources stays after the last message that was slow to arrive.
@@ -61,6 +63,7 @@ func (l *slowLink) arriving(n *neighbour, bytes float64) {
 	n.heardAt = l.now
 	n.arrivingAt = l.now
 	n.partBytes += bytes
+	n.gotBytes = max(n.gotBytes, n.partBytes)
 	if l.crowdedAt == 0 || l.now.since(l.arrivingAt) > crowdedS {
 		l.crowdedAt = l.now
 	}
@@ -70,9 +73,16 @@ func (l *slowLink) arriving(n *neighbour, bytes float64) {
 	}
 }
 
+// heldUp records that a source's bytes keep coming, though this many of them wait behind a lost packet.
+func (l *slowLink) heldUp(n *neighbour, bytes float64) {
+	l.arriving(n, 0)
+	n.gotBytes = max(n.gotBytes, n.partBytes+bytes)
+}
+
 // arrived records whole chunks, some of which may have been counted while they were arriving.
 func (l *slowLink) arrived(n *neighbour, bytes float64) {
 	n.partBytes = max(0, n.partBytes-bytes)
+	n.gotBytes = n.partBytes
 	l.crowdedAt = 0
 }
 
@@ -109,7 +119,7 @@ func (l *slowLink) review() (excess []*neighbour) {
 	worthSharing := l.best.rate(l.now)*hopelessChunkS > l.chunkBytes
 	waitedS := l.now.since(l.crowdedAt)
 	crowded := l.crowdedAt != 0 && waitedS >= crowdedS && len(senders) > l.fits(worstChunkS)
-	isOnCourse := func(n *neighbour) bool { return n.partBytes*hopelessChunkS > l.chunkBytes*waitedS }
+	isOnCourse := func(n *neighbour) bool { return min(n.gotBytes, l.chunkBytes)*onCourseS > l.chunkBytes*waitedS }
 	if !worthSharing || !crowded || slices.ContainsFunc(senders, isOnCourse) {
 		return nil
 	}

@@ -52,6 +52,8 @@ type source struct {
 	// partBytes is how much has come of a chunk that is slow to arrive, and arrivingAt is when the last of that did.
 	partBytes  float64
 	arrivingAt instant
+	// gotBytes is like partBytes, but includes what waits behind lost packets.
+	gotBytes float64
 	// lostAskAt is when an ask was last taken away from the source because it was silent.
 	lostAskAt instant
 	// yieldedS is the recent average of how long asks have waited at the source while it served other peers.

@@ -108,7 +108,7 @@ func (b *addressBook) best() []contact {
 	members := make(map[group]int)
 	turn := make(map[wire.PeerID]int)
 	for _, c := range all {
-		g := group{b.rank(c.Peer), subnetOf(c.Peer)}
+		g := group{b.rank(c.Peer), network.SubnetOfPeer(c.Peer)}
 		members[g]++
 		turn[c.ID] = members[g]
 	}
@@ -116,14 +116,6 @@ func (b *addressBook) best() []contact {
 		return cmp.Or(b.rank(x.Peer)-b.rank(y.Peer), turn[x.ID]-turn[y.ID])
 	})
 	return all[:min(len(all), bookPeers)]
-}
-
-func subnetOf(p wire.Peer) netip.Prefix {
-	if len(p.Addrs) == 0 {
-		return netip.Prefix{}
-	}
-	addr, _ := netip.ParseAddrPort(p.Addrs[0]) // All addresses that cannot be parsed count as one subnet.
-	return network.SubnetOf(addr.Addr())
 }
 
 // sources returns the remembered peers in the form of a tracker's answer, with the seeds last. Only the seeds are marked as having
