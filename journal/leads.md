@@ -14,8 +14,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A donor can prove a copy to another, then learn that it is no longer enrolled, and evict on that other's proof whatever its rank. A tracker that delays the catalogue would widen this race.
 - Witnesses that are reached through a relay may all share the relay's allowance of reading.
 - A donor that was off while a model was published and withdrawn again keeps the model's earlier age, and may delete it before its week is up.
-- In a swarm whose other holders are too old to be witnesses, `leave` says that no other copy could be found, and advises `--force`. It should say that they must upgrade.
-- A slice that is retired in two of a donor's swarms may make `leave` need `--force`. An error in the first swarm, such as a revoked invite, may end `leave` before it tries the others.
 
 ## A volunteer's disk
 

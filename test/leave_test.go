@@ -90,16 +90,49 @@ func TestALeaveThatRefusesLeavesAPausedDonorRunning(t *testing.T) {
 	}
 }
 
-func TestLeaveSaysThatItDeletesAWithdrawnModel(t *testing.T) {
+func TestLeaveKeepsTheLastCopiesOfAWithdrawnModel(t *testing.T) {
 	t.Parallel()
 	s := newReadySwarm(t)
-	m := s.donor(1.1).on
-	s.awaitCopies(1, 1)
+	first, last := s.donor(1.1).on, s.donor(1.1).on
+	s.awaitCopies(2, 2)
 	s.operator.run("withdraw", model)
 	s.awaitCatalog()
-	leave := m.begin("leave")
+	first.run("leave")
+
+	leave := last.begin("leave", "--patience", "5s")
+	leave.fail("no other copy", "--force")
+	wantWords(t, leave.stderr.String(), "has withdrawn")
+	if held := last.heldBytes(wire.Donor); held != modelBytes {
+		t.Errorf("it kept %d bytes of the only copy", held)
+	}
+}
+
+func TestLeaveSaysThatItDeletesAReplacedVersion(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	d := s.donor(1.1)
+	s.awaitCopies(1, 1)
+	d.kill()
+	s.operator.run("publish", generate(t, 2), "--name", model)
+	s.awaitCatalog()
+	leave := d.on.begin("leave")
 	leave.succeed()
 	wantWords(t, leave.stderr.String(), "withdrawn or replaced")
+}
+
+// A tracker that has just been restarted names the seed as a witness, but has nothing copied yet.
+func TestLeaveDeletesNothingBeforeATrackerHasHadItCopied(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	leaver := s.donor(1.1)
+	s.awaitCopies(1, 1)
+	leaver.kill()
+	s.tracker.kill()
+	s.startTracker()
+	leaver.on.begin("leave", "--patience", "8s").fail("no tracker is ready", "--force")
+	if held := leaver.on.heldBytes(wire.Donor); held != modelBytes {
+		t.Errorf("it kept %d bytes of the only donated copy", held)
+	}
 }
 
 func TestLeaveHandsASliceOnInEverySwarmThatListsIt(t *testing.T) {

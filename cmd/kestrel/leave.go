@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,8 +30,8 @@ func newLeaveCommand(env *environment) *cobra.Command {
 		Long: `Leave stops the donor, lets other donors download the slices that would otherwise have too few copies, and
 then deletes each donated slice once another holder has verified its own copy. It does that in every swarm
 that this machine has donated to. It keeps a slice of which no other copy is found, or that it cannot read,
-unless you add --force. A model that the operator has withdrawn or replaced cannot be passed on, and is
-deleted. The weights that your own chats have downloaded are not deleted.`,
+unless you add --force. That goes for a withdrawn model too, for a week. An old version of a model that is
+still listed is deleted at once. The weights that your own chats have downloaded are not deleted.`,
 		Example: "  kestrel leave",
 		Args:    takes(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runLeave(cmd.Context(), env, force) },
@@ -122,15 +123,15 @@ func vacate(ctx context.Context, env *environment, force bool) error {
 }
 
 // handOverAll hands over in one swarm after another. A slice that several list is deleted by the last, if the others have all been
-// handed it.
-func handOverAll(ctx context.Context, env *environment) error {
+// handed it. A failure in one swarm does not keep the donor from handing over in the others.
+func handOverAll(ctx context.Context, env *environment) (firstErr error) {
 	swarms := env.dir.DonatedSwarms(env.join)
 	var earlier []*node.Donor
 	for current, swarm := range swarms {
 		done := earlier
 		stillNeeded := func(slice manifest.Hash) bool {
 			for i, other := range swarms {
-				handedOn := i < len(done) && done[i].Donor().HandedOn(slice)
+				handedOn := i < len(done) && done[i] != nil && done[i].Donor().HandedOn(slice)
 				if i != current && !handedOn && inventory.AnyContains(other.Manifests, slice) {
 					return true
 				}
@@ -138,12 +139,13 @@ func handOverAll(ctx context.Context, env *environment) error {
 			return false
 		}
 		donor, err := handOver(ctx, env, swarm.Invite, stillNeeded)
-		if err != nil {
-			return err
+		firstErr = cmp.Or(firstErr, err)
+		if ctx.Err() != nil {
+			break
 		}
 		earlier = append(earlier, donor)
 	}
-	return nil
+	return firstErr
 }
 
 // handOver runs the donor in one swarm, so that others can copy its slices. It returns when the donor has deleted them all, or can safely
@@ -178,7 +180,10 @@ func handOver(ctx context.Context, env *environment, invite catalog.Invite, stil
 		env.note("No copies could be passed on, because the trackers refuse this donor: %s.", refusal)
 	}
 	if deleted := donor.Donor().RetiredDeleted(); deleted > 0 {
-		env.note("Deleted %d slices of models that the operator has withdrawn or replaced, which no donor would take.", deleted)
+		env.note("Deleted %d slices of old versions of models, which the operator has withdrawn or replaced.", deleted)
+	}
+	if kept := donor.Donor().WithdrawnKept(); kept > 0 {
+		env.note("Kept %d slices of a model that the operator has withdrawn, which may be its last copies. They are kept for a week, in case that was a mistake.", kept)
 	}
 	return donor, err
 }

@@ -25,6 +25,9 @@ const minHandOverPatience = 90 * time.Second
 // leavePoll is how often a donor that is leaving checks its progress.
 const leavePoll = 100 * time.Millisecond
 
+var errNoTracker = errors.New("this donor kept its weights, because no tracker is ready to have them copied, and no other copy may exist; " +
+	"try again later, or delete them with `kestrel leave --force`")
+
 // Donor is a node that keeps the slices that the trackers ask it to keep, and serves them to chatters.
 type Donor struct {
 	*Volunteer
@@ -96,24 +99,34 @@ func (d *Donor) Close() error {
 // swarm still needs.
 func (d *Donor) Leave(ctx context.Context, patience time.Duration, stillNeeded func(manifest.Hash) bool) error {
 	d.donor.Resign()
-	if d.awaitLeader(ctx, patience) {
-		// A tracker may go on expecting copies that are never made, so the hand-over ends if nobody fetches anything.
-		handOver, handedOver := context.WithCancel(ctx)
-		go func() {
-			defer handedOver()
-			d.donor.HandOver(handOver)
-		}()
-		whileChanging(handOver, max(patience, minHandOverPatience), func() (int64, bool) { return d.Stats().SentBytes, true })
-		handedOver()
+	if !d.handOver(ctx, patience) {
+		if ctx.Err() == nil && d.donor.SlicesToVacate() > 0 {
+			return errNoTracker
+		}
+		return context.Cause(ctx)
 	}
-	if ctx.Err() == nil {
-		d.donor.Vacate(stillNeeded)
-	}
+	d.donor.Vacate(stillNeeded)
 	whileChanging(ctx, patience, func() (int64, bool) {
 		left := d.donor.SlicesToVacate()
 		return int64(left), left > 0
 	})
 	return context.Cause(ctx)
+}
+
+// handOver reports whether other donors have fetched all that they are going to. If the tracker is lost meanwhile, it waits for
+// as long as patience for one to give orders again.
+func (d *Donor) handOver(ctx context.Context, patience time.Duration) (done bool) {
+	for !done && ctx.Err() == nil && d.awaitLeader(ctx, patience) {
+		// A tracker may go on expecting copies that are never made, so the hand-over also ends if nobody fetches anything.
+		fetching, stop := context.WithCancel(ctx)
+		go func() {
+			defer stop()
+			whileChanging(fetching, max(patience, minHandOverPatience), func() (int64, bool) { return d.Stats().SentBytes, true })
+		}()
+		done = d.donor.HandOver(fetching) || fetching.Err() != nil
+		stop()
+	}
+	return done && ctx.Err() == nil
 }
 
 // whileChanging returns when measure says that there is no more to do, when its figure has stood still for as long as patience, or

@@ -1,6 +1,6 @@
-# `leave` deletes the only copies of a withdrawn model
+# `leave` deleted the only copies of a withdrawn model
 
-**Open.** It no longer does so silently.
+**Fixed.**
 
 **Found by** an outside test of the operator's commands.
 
@@ -8,8 +8,10 @@
 
 **Cause.** A withdrawn model has no holders at any tracker and no takers, so it cannot be handed on, and it was deleted like free room.
 
-**Fix.** `leave` still deletes such a model, by design: the operator has given it up, and donors keep it for a week only while they can spare the room. Refusing would make `leave` fail for a week after every new version. But it now deletes only slices that a saved manifest shows to be retired, under a catalogue that a tracker has confirmed, and it says so, as its help does.
+**Fix.** For its week, `leave` deletes a withdrawn model's slice only on a witness's proof, as it does a listed one's. The tracker names the donors that had the slice when the model was withdrawn. What nobody proves is kept, and `leave` says so.
 
-**Meanwhile.** An operator should keep a model's file until sure that it will not be published again.
+An old version of a model that is still listed is deleted with no witness, and `leave` says that too. Donors give its room to the new version, so its last copies are common, and `leave` would fail for a week after every update.
 
-**Test.** `TestLeaveSaysThatItDeletesAWithdrawnModel` covers what it says.
+**Cost.** For a week after a withdrawal, `leave` needs `--force` if the donor has a last copy, if every tracker has been restarted since, or if the other holders run an older Kestrel.
+
+**Test.** `TestLeaveKeepsTheLastCopiesOfAWithdrawnModel` and `TestLeaveSaysThatItDeletesAReplacedVersion`.

@@ -51,6 +51,29 @@ func (l *Store) Replaced(id manifest.ModelID) (*manifest.Manifest, bool) {
 	return nil, false
 }
 
+// Withdrawn returns the retired manifests whose names the catalogue no longer lists, except those that the operator has disowned.
+func (l *Store) Withdrawn() (withdrawn []*manifest.Manifest) {
+	for _, r := range l.Retired() {
+		if _, named := l.Catalog().Named(r.Name()); !named && !l.Disowned(r.Hash()) {
+			withdrawn = append(withdrawn, r.Manifest)
+		}
+	}
+	return withdrawn
+}
+
+// KeptSlice is like Slice, but also knows the slices of the withdrawn models, which donors keep for a while.
+func (l *Store) KeptSlice(ref manifest.Ref) (manifest.Slice, bool) {
+	if slice, ok := l.Slice(ref); ok {
+		return slice, true
+	}
+	for _, m := range l.Withdrawn() {
+		if m.ID() == ref.Model && ref.Index < uint32(m.Len()) {
+			return m.Slice(int(ref.Index)), true
+		}
+	}
+	return manifest.Slice{}, false
+}
+
 // Retired returns the retired manifests, most recently listed first. The caller must not change the
 // list.
 func (l *Store) Retired() []Retired { return l.current.Load().retired }

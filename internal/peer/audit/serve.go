@@ -121,7 +121,7 @@ func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
 			return wire.Write(to, &wire.Refuse{Ref: spot.Ref, Busy: true})
 		}
 		answer := []wire.Message{&wire.Refuse{Ref: spot.Ref}}
-		if slice, ok := p.meta.Slice(spot.Ref); ok && p.keeps(c, slice) {
+		if slice, ok := p.meta.KeptSlice(spot.Ref); ok && p.keeps(c, slice) {
 			p.reads.Charge(to.Subnet(), (slice.Bytes-1)/readBytes)
 			// The last step is to ask again whether the slice is kept, because its deletion may have begun during the reading.
 			if proved, err := p.prove(slice, spot); err == nil && p.verify(slice) == nil && p.keeps(c, slice) {

@@ -256,18 +256,20 @@ func (d *Donor) Resign() {
 }
 
 // HandOver prepares for a clean exit. The trackers stop counting this node's copies, and have other donors fetch the slices that
-// would be left with too few, the scarcest first, while this node still serves them. It returns when that is done, or when ctx ends.
-func (d *Donor) HandOver(ctx context.Context) {
+// would be left with too few, the scarcest first, while this node still serves them. It returns true when that is done, and false
+// when ctx ends or no tracker is giving orders.
+func (d *Donor) HandOver(ctx context.Context) (done bool) {
 	d.Resign()
 	for d.cfg.Trackers.Led() {
 		select {
 		case <-ctx.Done():
-			return
+			return false
 		case <-d.released:
-			return
+			return true
 		case <-time.After(time.Second / 4):
 		}
 	}
+	return false
 }
 
 // Stats counts a donor's work since it started.

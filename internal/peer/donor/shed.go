@@ -223,15 +223,19 @@ func (d *Donor) shedClaim(ctx context.Context, claim audit.Claim) (proved int, _
 	return len(testimony.Proved), err
 }
 
-// holdings returns the donor's slices of the listed models, in random order. It leaves out those that a witness in this swarm
-// cannot free, because another swarm lists them too.
+// holdings returns the donor's slices of the listed models, and of the withdrawn ones too if it is vacating, in random order. It
+// leaves out those that a witness in this swarm cannot free, because another swarm lists them too.
 func (d *Donor) holdings() (held []holding) {
 	for _, hash := range d.cfg.Store.List() {
 		if d.HandedOn(hash) || (!d.vacating() && d.ofOtherSwarm(hash)) {
 			continue
 		}
-		for _, ref := range d.cfg.Metadata.Refs(hash) {
-			if slice, ok := d.cfg.Metadata.Slice(ref); ok {
+		refs := d.cfg.Metadata.Refs(hash)
+		if d.vacating() {
+			refs = append(refs, d.withdrawnRefs(hash)...)
+		}
+		for _, ref := range refs {
+			if slice, ok := d.cfg.Metadata.KeptSlice(ref); ok {
 				held = append(held, holding{Sample: audit.Sample{Ref: ref, Slice: slice}})
 				break
 			}

@@ -17,8 +17,8 @@ type vacancy struct {
 	retired atomic.Int64
 }
 
-// Vacate makes the donor delete each slice of the swarm's listed models that has another copy, and those of its retired ones. It
-// keeps those for which stillNeeded returns true, because another swarm has yet to be handed them.
+// Vacate makes the donor delete each slice of the swarm's listed and withdrawn models that has another copy, and those of its
+// replaced versions. It keeps those for which stillNeeded returns true, because another swarm has yet to be handed them.
 func (d *Donor) Vacate(stillNeeded func(manifest.Hash) bool) {
 	d.vacancy.Store(&vacancy{stillNeeded: stillNeeded})
 }
@@ -57,7 +57,17 @@ func (d *Donor) SlicesToVacate() (n int) {
 	return n
 }
 
-// RetiredDeleted returns how many slices of retired models the donor has deleted because of Vacate.
+// WithdrawnKept counts the donor's slices that belong only to withdrawn models, and have not been handed on.
+func (d *Donor) WithdrawnKept() (n int) {
+	for _, hash := range d.cfg.Store.List() {
+		if d.retired(hash) && len(d.withdrawnRefs(hash)) > 0 && !d.HandedOn(hash) {
+			n++
+		}
+	}
+	return n
+}
+
+// RetiredDeleted returns how many slices of retired models the donor has deleted with no witness, because of Vacate.
 func (d *Donor) RetiredDeleted() int64 {
 	if v := d.vacancy.Load(); v != nil {
 		return v.retired.Load()
