@@ -51,7 +51,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## The network
 
 - A member who shares a network with donors can hold that network's turn for a long frame for three minutes at a time, which delays their large reports.
-- A tracker that has lost the seed and every donor still confirms its old catalogue to a chatter that can reach no other.
 
 ## Web servers
 
@@ -64,22 +63,17 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Publishing and the seed
 
-- `ban`, `invite`, `enrol` and `rotate-key` also announce a `publish` that was made while the seed was down. Trackers then list a version whose manifest nobody has, and new chats fail until the seed is back (seen in two storms).
-- One hung read of a model's file holds a lock of the seed's, so the next change of the catalogue should stop every model.
 - A seed verifies its damaged slices one after another, so a large file that is put back should take more than the promised minute to be served again.
 - A killed `publish` leaves a temporary file in `operator/models` for good.
-- A seed that has been removed from the catalogue still counts as a seed in `status` until it is banned (seen), and may be able to confirm a tracker's catalogue. So may any member that calls itself a seed, if the catalogue lists none.
 - `describe` dials the trackers although `offline` is set (seen). A host accepts `max-download` and `offline` from `config` without a word, and obeys neither.
 
 ## Keys, invites and restores
 
-- A thief could list so many huge manifests that nodes run out of memory at every start, before they hear of the new key. A catalogue near its limit of 1 MiB also has no room for what `rotate-key --stolen` adds, and a full list of 1,024 invites has not been tried.
+- A thief could list so many huge manifests that nodes run out of memory at every start, before they hear of the new key. A catalogue near its limit of 1 MiB also has no room for what `rotate-key --stolen` adds.
 - A saved catalogue that is older than the invite is still used, so a new invite alone does not end a thief's models on a machine that has them.
 - `rotate-key --stolen` in a restored folder of a closed swarm denies the invites that were made since the backup, so their users never hear of the theft.
 - A restored server can take its own seed's word for its catalogue. The guard for a machine that has never heard from the swarm likewise passes once `host` has run at all.
 - A killed `invite --revoke operator` can leave a valid invite with no ticket, and a killed `rotate-key` a second signing key in the folder (both seen).
-- Ctrl-C in the first wait of `rotate-key --stolen-folder` says only "interrupted", although the thief's tracker, seed and invites still count (seen).
-- An operator who has joined with the public invite, or by a sharer's old link, is shut out of their own swarm when that is revoked, although the `operator` invite exists (seen).
 - A machine that knows that a link was revoked refuses `run LINK` outright. `run --offline LINK` with a ticket that is new to the machine is refused although the model is on disk (both seen).
 - `run LINK NEW-MODEL` goes by the saved list of models while no tracker answers, and fails, although `run NEW-MODEL` gets the model from the seed.
 
@@ -94,11 +88,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Upgrades
 
-- While a `host` of 0c4d4d6 still runs, every `config NAME VALUE` of the new program fails, although the setting is saved (seen).
-- After going back to 0c4d4d6, `share` refuses to start, since the new one has revoked the public invite (seen). The guide to upgrading does not say so.
-- A host that got its port from a saved `listen` moves to the invite's port at the upgrade, which breaks a port forward. Only the list of changes says so.
-- `kestrel tracker` with no `--join`, on a machine that once ran `init` or `share`, may serve another swarm after the upgrade.
-- A tracker of 0c4d4d6 sends no digest of its catalogue, so a new chatter that refuses its higher version reports nothing, and still says `confirmed`.
 - 55b2be3 calls a current invite malformed, instead of asking for an upgrade.
 
 ## Not tried from outside

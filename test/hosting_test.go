@@ -5,6 +5,7 @@ package test
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -14,7 +15,9 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // newHost makes a swarm that has the model and is not running yet. It returns the operator, the tracker's address, and a
@@ -178,4 +181,94 @@ func TestASeedIsListedBesideAMovedTrackerOnlyIfItMovesToo(t *testing.T) {
 	if got := s.catalog().SeedAddrs[otherSeed.ID]; got != elsewhere {
 		t.Errorf("a seed on another machine is listed at %s", got)
 	}
+}
+
+func TestPublishRefusesPlainHTTPFromAfar(t *testing.T) {
+	t.Parallel()
+	operator, _, _ := newHost(t)
+	file := generate(t, 2)
+	// A proxy hides where the server is.
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, file) }))
+	defer proxy.Close()
+	operator.env = append(operator.env, "HTTP_PROXY="+proxy.URL, "NO_PROXY=localhost")
+	const address = "http://models.example/m.gguf"
+	operator.begin("publish", address).fail("--trust-http")
+	operator.run("publish", address, "--trust-http")
+}
+
+func TestASharesPageServesNoStrangerAndNoBannedNetwork(t *testing.T) {
+	t.Parallel()
+	operator, addr, _ := newHost(t)
+	link := operator.begin("share", "--releases", t.TempDir()).firstLine()
+	client := &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	defer client.CloseIdleConnections()
+	get := func(address string) (status int) {
+		response, err := client.Get(address)
+		check(t, err)
+		response.Body.Close()
+		return response.StatusCode
+	}
+	for address, want := range map[string]int{
+		link: http.StatusOK, strings.TrimSuffix(link, "/"): http.StatusTemporaryRedirect,
+		"http://" + addr + "/word": http.StatusNotFound, "http://" + addr + "//word/": http.StatusNotFound,
+	} {
+		if got := get(address); got != want {
+			t.Errorf("%s gave %d, want %d", address, got, want)
+		}
+	}
+	operator.run("ban", "127.0.0.0/8")
+	if got := get(link); got != http.StatusNotFound {
+		t.Errorf("a banned visitor got %d", got)
+	}
+}
+
+func TestAnOperatorWhoJoinedIsNotShutOutOfTheirOwnSwarm(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.operator.run("join", s.invite.String())
+	s.operator.run("invite", "--revoke", "public")
+	s.operator.beginChat().wantReply(s.want)
+}
+
+func TestATrackerStaysInTheSwarmThatItHasServed(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	helper, _, _ := newHost(t)
+	helper.run("join", s.invite.String())
+	library := filepath.Join(helper.data, "tracker", "library")
+	check(t, os.MkdirAll(library, 0o700))
+	check(t, os.WriteFile(filepath.Join(library, "catalog.json"), s.envelope(), 0o600))
+	wantWords(t, health(t, helper.daemon("tracker", "--listen", "127.0.0.1:0")), "does not list this tracker")
+}
+
+func TestAVolunteersSettingNeedsNoAnswerFromAHost(t *testing.T) {
+	t.Parallel()
+	operator := newMachine(t)
+	lock, err := node.Lock(filepath.Join(operator.data, "tracker")) // A host of an earlier version has no socket.
+	check(t, err)
+	defer lock.Close()
+	operator.run("config", "cache", "5GB")
+	operator.begin("config", "max-upload", "5Mbit").fail("not applied")
+}
+
+func TestARemovedSeedIsNotCountedAsOne(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	second := newMachine(t)
+	check(t, os.Symlink(filepath.Join(s.operator.data, "operator"), filepath.Join(second.data, "operator")))
+	removed := second.daemon("seed", "--listen", "127.0.0.1:0")
+	awaitSeeds := func(want int) {
+		s.await(fmt.Sprint(want, " seeds are counted"), func(status wire.Status) bool {
+			seeds := 0
+			for _, peers := range status.Peers {
+				if peers.Role == wire.Seed.String() {
+					seeds += peers.Count
+				}
+			}
+			return seeds == want
+		})
+	}
+	awaitSeeds(2)
+	s.operator.run("seeds", "--remove", fmt.Sprintf("%x", removed.ID[:]))
+	awaitSeeds(1)
 }

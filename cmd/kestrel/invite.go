@@ -11,8 +11,6 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
-	"github.com/kestrel-commons/kestrel/internal/node"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func newInviteCommand(env *environment) *cobra.Command {
@@ -136,12 +134,4 @@ func reportOwnInvite(env *environment, folder *publish.Folder) error {
 
 func reportInvite(env *environment, invite catalog.Invite) error {
 	return env.report(map[string]string{"invite": invite.String()}, func(w io.Writer) { fmt.Fprintln(w, invite) })
-}
-
-// announceCatalog sends the signed catalogue to the trackers at once, for a change that is urgent. If that fails, the change
-// still stands, and the seed passes it on later.
-func announceCatalog(ctx context.Context, env *environment, folder *publish.Folder, trackers ...wire.Peer) {
-	if err := node.Announce(ctx, folder, trackers...); err != nil {
-		env.note("The change is saved, but has not reached every tracker. While the seed runs, it keeps trying to send it.\n%v", err)
-	}
 }

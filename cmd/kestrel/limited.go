@@ -33,6 +33,10 @@ func (env *environment) prepareHosting(role wire.Role, log *slog.Logger) (*hosti
 // that has taken effect without a restart, as it has if neither is running.
 func changeHosting(ctx context.Context, env *environment, name, value string) (applied bool, err error) {
 	applied = true
+	// They are not told of a setting that only volunteers have, since one of an earlier version cannot answer.
+	if host, _, _ := env.cmd.Root().Find([]string{"host"}); host.Flags().Lookup(name) == nil {
+		return true, nil
+	}
 	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
 		running, unheard := reachRunningIn(ctx, env.dir.Node(role))
 		if running != nil {

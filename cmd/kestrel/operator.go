@@ -2,9 +2,12 @@ package main
 
 import (
 	"context"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // openToSign opens the operator's folder for a command that changes the catalogue, and prints the folder's warnings.
@@ -20,4 +23,23 @@ func (env *environment) openWithSwarm(ctx context.Context) (*publish.Folder, *da
 		return nil, nil, err
 	}
 	return folder.WithWarnings(func(err error) { env.note("The change is signed, but %v.", err) }), swarm, nil
+}
+
+// announceCatalog sends the signed catalogue to the trackers at once, for a change that is urgent. If that fails, the change
+// still stands, and the seed passes it on later.
+func announceCatalog(ctx context.Context, env *environment, folder *publish.Folder, trackers ...wire.Peer) {
+	envelope, err := folder.Envelope()
+	if err == nil && !node.InUse(env.dir.Node(wire.Seed)) {
+		// If no interim catalogue can be signed, the urgent change goes out with the rest.
+		if interim, heldBack, err := folder.Interim(); err == nil && heldBack != nil {
+			envelope = interim
+			env.note("The seed is not running, so the swarm keeps the earlier version of %s until it is.", strings.Join(heldBack, " and "))
+		}
+	}
+	if err == nil {
+		err = node.Announce(ctx, folder, envelope, trackers...)
+	}
+	if err != nil {
+		env.note("The change is saved, but has not reached every tracker. While the seed runs, it keeps trying to send it.\n%v", err)
+	}
 }

@@ -32,7 +32,7 @@ with a URL.
 
 Given a URL, publish reads the model once from that web server, without saving it, and signs the URL too.
 Volunteers then download from that server whatever they cannot get from each other, and the seed uploads no
-weights.
+weights. Plain HTTP is refused, unless the server is on this machine's own network or you give --trust-http.
 
 For a model on Hugging Face, give hf:OWNER/REPO:QUANTISATION, hf:OWNER/REPO/FILE, or the address of its page.
 The default quantisation is Q4_K_M. Publish uses the repository's current commit; write REPO@REVISION for
@@ -67,10 +67,11 @@ own.`,
 
 // A publisher holds the flags that say how a model is published.
 type publisher struct {
-	env     *environment
-	name    string
-	chunk   units.Bytes
-	profile profileFlags
+	env       *environment
+	name      string
+	chunk     units.Bytes
+	profile   profileFlags
+	trustHTTP bool
 }
 
 func (p *publisher) declare(env *environment, cmd *cobra.Command) {
@@ -78,6 +79,7 @@ func (p *publisher) declare(env *environment, cmd *cobra.Command) {
 	cmd.Flags().StringVar(&p.name, "name", "", "what users will call the model (default from the file's name)")
 	cmd.Flags().Var(&p.chunk, "chunk", "the size of each chunk, which is the unit that peers request and verify (default 256KiB)")
 	hideZeroDefaults(cmd, "chunk")
+	cmd.Flags().BoolVar(&p.trustHTTP, "trust-http", false, "sign a model that comes over plain HTTP from outside this machine's own network")
 	p.profile.declare(cmd)
 	env.node.engine.declare(cmd)
 }
@@ -93,7 +95,7 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 		return catalog.Model{}, err
 	}
 	return node.Publish(ctx, folder, where, publish.Options{
-		Name: p.name, ChunkBytes: int(p.chunk), Profiler: profiler,
+		Name: p.name, ChunkBytes: int(p.chunk), Profiler: profiler, TrustHTTP: p.trustHTTP,
 		Check: func(ctx context.Context, model gguf.Model) error {
 			if err := sample.Check(ctx, cfg, model); err != nil {
 				return fmt.Errorf("the model is not published, because no volunteer could run it: %w", err)

@@ -98,6 +98,7 @@ func replaceStolenFolder(ctx context.Context, env *environment, folder *publish.
 		}
 	}
 	if letThemHear("the theft"); ctx.Err() != nil {
+		env.note("Only the signing key has been replaced. The stolen tracker, seed and invites still count, so run this command again.")
 		return ctx.Err()
 	}
 	others, err := hosting.ReplaceNodesAndInvites(env.dir, folder)

@@ -62,7 +62,7 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 	env := s.env
 	// Every quick check is made before anything changes in the swarm or the router.
 	if model != "" {
-		model, err = node.LocateModel(ctx, model)
+		model, err = node.LocateModel(ctx, model, s.publisher.trustHTTP)
 		if err != nil {
 			return err
 		}

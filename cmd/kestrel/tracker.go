@@ -90,7 +90,7 @@ key.`,
 		Example: "  kestrel tracker --join INVITE",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			invite, err := env.dir.OwnInvite(env.join)
+			invite, err := env.dir.TrackerInvite(env.join)
 			if err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net/netip"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -13,11 +14,33 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// ErrPlainHTTP means that a model was not read, because anybody on the way from its server could have changed it.
+var ErrPlainHTTP = fmt.Errorf("%w: the model would come over plain HTTP from outside this machine's own network, so anybody on the way could choose what you sign; "+
+	"use an https address, or give --trust-http if you trust the path", httprange.ErrRefused)
+
+// refuseFar returns ErrPlainHTTP unless an address is in this machine's own network.
+func refuseFar(ip netip.Addr) error {
+	if !ip.IsValid() || httprange.Beside(nil)(ip) == nil {
+		return ErrPlainHTTP
+	}
+	return nil
+}
+
+// publishingClient returns a client for reading a model that has no hashes yet. If trustHTTP is true, it reads over plain
+// HTTP from anywhere.
+func publishingClient(trustHTTP bool) *httprange.Client {
+	cfg := httprange.Config{Hub: httprange.HubFromEnvironment(), KeepTLS: true, PermitPlain: refuseFar}
+	if trustHTTP {
+		cfg.PermitPlain = nil
+	}
+	return httprange.NewClient(cfg)
+}
+
 // LocateModel checks that there is a model at a path, a web address or an `hf:` name. It returns the path, or a web
 // address that will go on pointing at the same file.
-func LocateModel(ctx context.Context, where string) (string, error) {
+func LocateModel(ctx context.Context, where string, trustHTTP bool) (string, error) {
 	if httprange.IsRemote(where) {
-		client := httprange.NewClient(httprange.Config{Hub: httprange.HubFromEnvironment(), KeepTLS: true})
+		client := publishingClient(trustHTTP)
 		defer client.Close()
 		return client.Locate(ctx, where)
 	}
@@ -38,7 +61,7 @@ func Publish(ctx context.Context, folder *publish.Folder, where string, opts pub
 		}
 		return catalog.Entry(m), nil
 	}
-	client := httprange.NewClient(httprange.Config{Hub: httprange.HubFromEnvironment(), KeepTLS: true})
+	client := publishingClient(opts.TrustHTTP)
 	defer client.Close()
 	address, err := client.Locate(ctx, where)
 	if err != nil {
@@ -60,10 +83,10 @@ func Peers(ctx context.Context, folder *publish.Folder, within netip.Prefix) (*w
 	return trackerclient.Peers(ctx, host, c.Trackers, within)
 }
 
-// Announce sends the folder's catalogue to its trackers, which pass it on to every node at once. The error names the
+// Announce sends a signed catalogue to the folder's trackers, which pass it on to every node at once. The error names the
 // trackers that did not get it. A running seed sends the catalogue too, but cannot tell the operator whether that
 // worked. If any trackers are given, it sends the catalogue to those instead.
-func Announce(ctx context.Context, folder *publish.Folder, trackers ...wire.Peer) error {
+func Announce(ctx context.Context, folder *publish.Folder, envelope []byte, trackers ...wire.Peer) error {
 	host, c, err := operatorHost(folder)
 	if err != nil {
 		return err
@@ -72,11 +95,11 @@ func Announce(ctx context.Context, folder *publish.Folder, trackers ...wire.Peer
 	if len(trackers) > 0 {
 		c.Trackers = WithLocalAddrs(trackers)
 	}
-	envelope, err := folder.Envelope()
+	signed, err := catalog.Inspect(envelope)
 	if err != nil {
 		return err
 	}
-	return trackerclient.Announce(ctx, host, c.Trackers, envelope, c.Version)
+	return trackerclient.Announce(ctx, host, c.Trackers, envelope, signed.Version)
 }
 
 // operatorHost returns a host that uses the catalogue's signing key as its identity, so that trackers recognise the

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -34,20 +33,14 @@ type Source struct {
 // which it never writes, and verifies them as a Store does.
 type Origin struct {
 	watchers watchers
-	limiter  ioLimiter
 
-	// filesMu is held for reading while the models' files are read, and for writing while they are
-	// replaced.
-	filesMu sync.RWMutex
-
+	// mu is never held while a file is touched, since one model's drive may hang while the others work.
 	mu sync.Mutex
-	// sources are the models being served. Changing them requires filesMu as well as mu.
-	sources []*openSource
-	rotten  map[manifest.Hash]bool
-	// unopened counts the slices of the models whose files could not be opened by the last call of
-	// Set.
-	unopened int
-	hashes   map[manifest.Hash]manifest.ChunkHashes
+	// sources are the models being served, and unopened are those whose files the last call of Set
+	// could not open. Both lists are replaced, and never changed.
+	sources, unopened []*openSource
+	rotten            map[manifest.Hash]bool
+	hashes            map[manifest.Hash]manifest.ChunkHashes
 	// recheckTimer runs recheckDamaged. It is nil while no recheck is scheduled.
 	recheckTimer *time.Timer
 }
@@ -55,44 +48,57 @@ type Origin struct {
 // NewOrigin returns an Origin that holds nothing yet.
 func NewOrigin() *Origin {
 	return &Origin{
-		limiter: newIOLimiter(),
-		rotten:  make(map[manifest.Hash]bool),
-		hashes:  make(map[manifest.Hash]manifest.ChunkHashes),
+		rotten: make(map[manifest.Hash]bool),
+		hashes: make(map[manifest.Hash]manifest.ChunkHashes),
 	}
 }
 
 // Set replaces the models that are served, and tells the watchers which slices came and went. If
 // some models cannot be opened, it serves the others and also returns an error.
-func (o *Origin) Set(sources ...Source) (err error) {
-	var opened []*openSource
-	unopened := 0
-	nameless := o.followNames()
+func (o *Origin) Set(sources ...Source) error {
+	o.mu.Lock()
+	known := slices.Concat(o.sources, o.unopened)
+	o.mu.Unlock()
+	var all []*openSource
 	for _, source := range sources {
-		// Files that are open but have lost their names may be the model's last copy.
-		if i := slices.IndexFunc(nameless, source.isOpenAs); i >= 0 {
-			err = errors.Join(err, fmt.Errorf("a file of model %s has been deleted or replaced: %s: %w", source.Manifest.Name(), source.Paths[0], os.ErrNotExist))
-			opened = append(opened, nameless[i])
-			continue
+		if i := slices.IndexFunc(known, source.isOpenAs); i >= 0 {
+			all = append(all, known[i])
+			known = slices.Delete(known, i, i+1)
+		} else {
+			all = append(all, &openSource{Source: source, limiter: newIOLimiter()})
 		}
-		s := &openSource{Source: source}
-		if openErr := s.open(o.limiter); openErr != nil {
-			err = errors.Join(err, fmt.Errorf("the seed cannot open the files of model %s: %w", source.Manifest.Name(), openErr))
-			unopened += source.Manifest.Len()
-			continue
-		}
-		opened = append(opened, s)
 	}
+	err := errors.Join(forEach(all, func(s *openSource) error {
+		// Files that are open stay in use even if they have lost their names, since they may be the model's last copy.
+		if s.isOpen() {
+			return o.checkNames(s)
+		}
+		if err := s.unlessHung(s.open); err != nil {
+			return fmt.Errorf("the seed cannot open the files of model %s: %w", s.Manifest.Name(), err)
+		}
+		return nil
+	})...)
+	o.replaceSources(all)
+	forEach(known, func(s *openSource) error {
+		s.close()
+		return nil
+	})
+	return err
+}
 
-	o.filesMu.Lock()
-	defer o.filesMu.Unlock()
+// replaceSources serves those of the models whose files are open.
+func (o *Origin) replaceSources(all []*openSource) {
+	var opened, unopened []*openSource
+	for _, s := range all {
+		if s.isOpen() {
+			opened = append(opened, s)
+		} else {
+			unopened = append(unopened, s)
+		}
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	before := o.heldLocked()
-	for _, s := range o.sources {
-		if !slices.Contains(opened, s) {
-			s.close()
-		}
-	}
 	o.sources = opened
 	o.unopened = unopened
 	// A damaged slice stays so until it has been verified again. That is tried at once, because the
@@ -112,7 +118,13 @@ func (o *Origin) Set(sources ...Source) (err error) {
 	for h := range before {
 		o.watchers.announce(Event{h, Dropped})
 	}
-	return err
+}
+
+// served returns the models that are being served. The caller must not change the list.
+func (o *Origin) served() []*openSource {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.sources
 }
 
 // Close closes the files.
@@ -134,6 +146,10 @@ func (o *Origin) Watch(f func(Event)) (stop func()) { return o.watchers.add(f) }
 func (o *Origin) Has(h manifest.Hash) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	return o.holdsLocked(h)
+}
+
+func (o *Origin) holdsLocked(h manifest.Hash) bool {
 	return !o.rotten[h] && slices.ContainsFunc(o.sources, func(s *openSource) bool { return s.Manifest.Contains(h) })
 }
 
@@ -148,12 +164,15 @@ func (o *Origin) List() []manifest.Hash {
 }
 
 // Damaged returns how many slices have failed their verification, or lie in files that could not be
-// opened, or that have been deleted or replaced since.
+// opened, that have been deleted or replaced since, or whose drive does not answer.
 func (o *Origin) Damaged() int {
-	nameless := o.namelessSlices()
+	damaged := o.namelessSlices()
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return len(o.rotten) + o.unopened + nameless
+	for _, s := range o.unopened {
+		damaged += s.Manifest.Len()
+	}
+	return damaged + len(o.rotten)
 }
 
 func (o *Origin) heldLocked() map[manifest.Hash]bool {
@@ -193,8 +212,6 @@ func (o *Origin) ReadChunks(slice manifest.Slice, first, count int, buf []byte) 
 // stops offering it.
 func (o *Origin) serve(slice manifest.Slice, read func(io.ReaderAt, manifest.ChunkHashes) error) error {
 	h := slice.Hash
-	o.filesMu.RLock()
-	defer o.filesMu.RUnlock()
 	if !o.Has(h) {
 		return sliceError(h, ErrMissing)
 	}
@@ -214,6 +231,9 @@ func (o *Origin) serve(slice manifest.Slice, read func(io.ReaderAt, manifest.Chu
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if !o.holdsLocked(h) && !o.rotten[h] {
+		return sliceError(h, ErrMissing) // Its model has been withdrawn meanwhile.
+	}
 	if !o.rotten[h] {
 		o.rotten[h] = true
 		o.watchers.announce(Event{h, Dropped})
@@ -225,15 +245,14 @@ func (o *Origin) serve(slice manifest.Slice, read func(io.ReaderAt, manifest.Chu
 }
 
 // tryEach calls read for each place where a slice lies in the models' files, until a call succeeds.
-// The caller must hold o.filesMu.
 func (o *Origin) tryEach(h manifest.Hash, read func(io.ReaderAt, manifest.ChunkHashes) error) error {
 	err := ErrMissing
-	for _, s := range o.sources {
+	for _, s := range o.served() {
 		for ref := range s.Manifest.Places(h) {
 			var hashes manifest.ChunkHashes
 			hashes, err = o.chunkHashes(s, int(ref.Index))
 			if err == nil {
-				err = read(s.reader(int(ref.Index)), hashes)
+				err = s.readSlice(int(ref.Index), func(r io.ReaderAt) error { return read(r, hashes) })
 			}
 			if err == nil {
 				return nil
@@ -252,9 +271,9 @@ func (o *Origin) chunkHashes(s *openSource, slice int) (manifest.ChunkHashes, er
 	if ok {
 		return hashes, nil
 	}
-	o.limiter.acquire()
+	s.limiter.acquire()
 	hashes, err := s.ChunkHashes(slice)
-	o.limiter.release()
+	s.limiter.release()
 	if err != nil {
 		return hashes, err
 	}
@@ -271,20 +290,18 @@ func (o *Origin) chunkHashes(s *openSource, slice int) (manifest.ChunkHashes, er
 
 // recheckDamaged reads each damaged slice again, and resumes serving those that are now intact.
 func (o *Origin) recheckDamaged() {
-	// Open the files again, because a restored file may be a new file under the old name.
-	o.filesMu.Lock()
-	for _, s := range o.sources {
-		// If the model's files cannot be opened again, the ones that are already open stay in use
-		// until the next recheck.
-		_ = s.open(o.limiter)
-	}
-	o.filesMu.Unlock()
-
 	o.mu.Lock()
 	rotten := slices.Collect(maps.Keys(o.rotten))
 	o.mu.Unlock()
+	// Open the damaged models' files again, because a restored file may be a new file under the old name.
+	// If that fails, the ones that are already open stay in use until the next recheck.
+	forEach(o.served(), func(s *openSource) error {
+		if !slices.ContainsFunc(rotten, s.Manifest.Contains) {
+			return nil
+		}
+		return s.unlessHung(s.open)
+	})
 	for _, h := range rotten {
-		o.filesMu.RLock()
 		err := o.tryEach(h, verify)
 		o.mu.Lock()
 		if err == nil && o.rotten[h] {
@@ -292,7 +309,6 @@ func (o *Origin) recheckDamaged() {
 			o.watchers.announce(Event{h, Stored})
 		}
 		o.mu.Unlock()
-		o.filesMu.RUnlock()
 	}
 
 	o.mu.Lock()
@@ -300,38 +316,6 @@ func (o *Origin) recheckDamaged() {
 	o.recheckTimer = nil
 	if len(o.rotten) > 0 {
 		o.recheckTimer = time.AfterFunc(recheckInterval, o.recheckDamaged)
-	}
-}
-
-type openSource struct {
-	Source
-	files []limitedFile
-
-	// replacing is held while new files at the model's paths are verified. It guards nextToVerify, the
-	// slice that is to be verified next.
-	replacing    sync.Mutex
-	nextToVerify int
-}
-
-// open opens the model's files and closes those that were open before. If any file cannot be
-// opened, it changes nothing.
-func (s *openSource) open(l ioLimiter) error {
-	var fresh openSource
-	defer fresh.close()
-	for _, path := range s.Paths {
-		f, err := os.Open(path)
-		if err != nil {
-			return err
-		}
-		fresh.files = append(fresh.files, limitedFile{f, l})
-	}
-	s.files, fresh.files = fresh.files, s.files
-	return nil
-}
-
-func (s *openSource) close() {
-	for _, f := range s.files {
-		f.Close()
 	}
 }
 

@@ -196,3 +196,20 @@ func TestOriginDoesNotListEveryPlaceOfASlice(t *testing.T) {
 		t.Errorf("a slice in one place takes %g allocations, and one in %d places %g", one, len(equal), many)
 	}
 }
+
+func TestOriginKeepsASoundFileOpenWhileAnotherModelIsDamaged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		damaged, damagedSamples := newSource(t, 1)
+		sound, samples := newSource(t, 2)
+		other, _ := newSource(t, 3)
+		o := NewOrigin()
+		defer o.Close()
+		want(t, o.Set(damaged, sound), nil)
+		want(t, os.Truncate(damaged.Paths[0], 10), nil)
+		_, err := o.ReadChunks(damagedSamples[4].Slice, 0, 1, nil)
+		want(t, err, ErrRotten)
+		want(t, os.Rename(other.Paths[0], sound.Paths[0]), nil)
+		time.Sleep(2 * recheckInterval)
+		wantReadable(t, o, samples[4])
+	})
+}

@@ -1,10 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
-	"io"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -19,41 +18,50 @@ const replacementWait = time.Second
 
 // Reopen implements Reader.
 func (o *Origin) Reopen(h manifest.Hash) error {
-	for _, s := range o.followNames() {
-		if s.Manifest.Contains(h) {
-			return sliceError(h, fmt.Errorf("%w: a file of model %s has been deleted or replaced", ErrMissing, s.Manifest.Name()))
+	for _, s := range o.served() {
+		if !s.Manifest.Contains(h) {
+			continue
+		}
+		if err := o.checkNames(s); err != nil {
+			return sliceError(h, fmt.Errorf("%w: %s", ErrMissing, err.Error()))
 		}
 	}
 	return nil
 }
 
-// namelessSlices counts the slices of the models whose open files have been deleted or replaced.
+// namelessSlices counts the slices of the models whose open files are not known to have their names still.
 func (o *Origin) namelessSlices() (n int) {
-	for _, s := range o.followNames() {
-		n += s.Manifest.Len()
+	sources := o.served()
+	for i, err := range forEach(sources, o.checkNames) {
+		if err != nil {
+			n += sources[i].Manifest.Len()
+		}
 	}
 	return n
 }
 
-// followNames opens the new files of any model whose files have been replaced by good copies. It
-// returns the models whose open files still have no name.
-func (o *Origin) followNames() (nameless []*openSource) {
-	o.filesMu.RLock()
-	stale := slices.DeleteFunc(slices.Clone(o.sources), (*openSource).named)
-	o.filesMu.RUnlock()
-	return slices.DeleteFunc(stale, o.takeReplacement)
+// checkNames returns an error unless each of a model's paths names the file that is open. If the files have
+// been replaced by good copies, it opens those.
+func (o *Origin) checkNames(s *openSource) error {
+	switch err := s.unlessHung(func() error { return s.use(s.checkNamed) }); {
+	case errors.Is(err, errHung):
+		return fmt.Errorf("the seed cannot check the files of model %s: %s: %w", s.Manifest.Name(), s.Paths[0], err)
+	case err != nil && !o.takeReplacement(s):
+		return fmt.Errorf("a file of model %s has been deleted or replaced: %s: %w", s.Manifest.Name(), s.Paths[0], os.ErrNotExist)
+	}
+	return nil
 }
 
-// named reports whether each of the model's paths still names the file that is open.
-func (s *openSource) named() bool {
-	for i, f := range s.files {
+// checkNamed returns an error unless each of the model's paths names the file that is given for it.
+func (s *openSource) checkNamed(files []limitedFile) error {
+	for i, f := range files {
 		opened, openedErr := f.Stat()
 		named, namedErr := os.Stat(s.Paths[i])
 		if openedErr != nil || namedErr != nil || !os.SameFile(opened, named) {
-			return false
+			return os.ErrNotExist
 		}
 	}
-	return true
+	return nil
 }
 
 // takeReplacement reports whether s now uses the files that are at its paths. It takes new files only
@@ -77,38 +85,20 @@ func (o *Origin) takeReplacement(s *openSource) bool {
 }
 
 func (o *Origin) verifyAndReplace(s *openSource) bool {
-	fresh := &openSource{Source: s.Source}
-	if fresh.open(o.limiter) != nil {
+	fresh, err := s.openPaths()
+	if err != nil {
 		return false
-	}
-	defer fresh.close()
-	served := func() bool {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		return slices.Contains(o.sources, s)
 	}
 	// Begin with the slice that spoilt the last attempt, so that a bad file is not read in full each time.
 	for range s.Manifest.Len() {
 		hashes, err := o.chunkHashes(s, s.nextToVerify)
-		if err != nil || verify(fresh.reader(s.nextToVerify), hashes) != nil || !served() {
+		r := extentReader[limitedFile]{fresh.parts, s.Manifest.Extents(s.nextToVerify)}
+		if err != nil || verify(r, hashes) != nil || !s.isOpen() {
+			fresh.close()
 			return false
 		}
 		s.nextToVerify = (s.nextToVerify + 1) % s.Manifest.Len()
 	}
-	o.filesMu.Lock()
-	defer o.filesMu.Unlock()
-	if served() {
-		s.files, fresh.files = fresh.files, s.files
-	}
+	s.take(fresh)
 	return true
-}
-
-// reader returns the bytes of the model's slice with the given index.
-func (s *openSource) reader(slice int) io.ReaderAt {
-	return extentReader[limitedFile]{s.files, s.Manifest.Extents(slice)}
-}
-
-// isOpenAs reports whether s has this source's files open.
-func (source Source) isOpenAs(s *openSource) bool {
-	return s.Manifest.Hash() == source.Manifest.Hash() && slices.Equal(s.Paths, source.Paths)
 }

@@ -62,9 +62,14 @@ func enrolmentOf(access catalog.Access) index.Enrolment {
 }
 
 // confirmCatalog tells the peers when the tracker becomes sure that its catalogue is the newest, or stops being sure. A
-// tracker may have restarted with an old disk, so it is sure only once it has heard from a seed or from the whole swarm.
-func (t *Tracker) confirmCatalog(time.Time) {
-	confirmed := t.state.Ready
+// tracker may have restarted with an old disk, so it is sure only once it has heard from a seed or from the whole swarm. One that
+// has since lost its seeds and all its donors may be cut off from the operator.
+func (t *Tracker) confirmCatalog(now time.Time) {
+	if t.hadDonorAt.IsZero() || slices.ContainsFunc(t.index.Donors(), func(p *index.Peer) bool { return !p.Quiet() }) {
+		t.hadDonorAt = now
+	}
+	// A donor that only reconnects is not lost.
+	confirmed := t.state.Ready && now.Sub(t.hadDonorAt) < wire.Heartbeat
 	for seed := range t.index.Seeds() {
 		confirmed = confirmed || t.sessions[seed.ID].version <= t.state.CatalogVersion
 	}

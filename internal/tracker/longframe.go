@@ -45,12 +45,22 @@ func (s *session) admitFrame(h wire.Header) error {
 	if !s.hasLongTurn {
 		return ctx.Err()
 	}
-	return nil
+	s.longTurnEnds = deadline
+	return s.extendLongTurn()
+}
+
+// extendLongTurn gives a peer that has its subnet's turn time for more bytes. If it stalls, its session ends, so that others get the turn.
+func (s *session) extendLongTurn() error {
+	return s.conn.SetReadDeadline(time.Now().Add(min(wire.Silence, time.Until(s.longTurnEnds))))
 }
 
 // noteProgress lets a peer that is sending a long frame know that the tracker is alive, since its heartbeats wait behind that
 // frame, and it would otherwise dial again.
 func (s *session) noteProgress(h wire.Header, _ int) error {
+	if s.hasLongTurn {
+		// If setting the deadline fails, so does the read that follows.
+		_ = s.extendLongTurn()
+	}
 	if h.FieldBytes <= wire.MaxPeerFieldBytes || time.Since(s.progressAt) < wire.Heartbeat/2 {
 		return nil
 	}

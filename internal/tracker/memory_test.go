@@ -89,3 +89,28 @@ func TestAPeerThatIsSendingALongFrameHearsFromTheTracker(t *testing.T) {
 		}
 	}
 }
+
+func TestALongFrameThatStallsGivesUpItsTurn(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	conn, _ := stranger(t, s.Invite.Trackers[0])
+	conn.Write(append(binary.AppendUvarint([]byte{byte(wire.KindReport)}, 1<<20), 0, 0))
+	conn.SetReadDeadline(time.Now().Add(wire.Lease / 2))
+	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the tracker still waits for the frame")
+	}
+}
+
+func TestATrackerThatHasLostItsSeedAndDonorsConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	s.Publish("model", 5)
+	donor := s.Donors(1, 1)[0]
+	watcher := s.Add(wire.Chatter, 0).Start()
+	s.Await("the catalogue is confirmed", watcher.TrackerClient.Fresh)
+	s.Seed.Stop()
+	donor.Stop()
+	s.Await("it is no longer confirmed", func() bool { return watcher.TrackerClient.InTouch() && !watcher.TrackerClient.Fresh() })
+	donor.Start()
+	s.Await("it is confirmed again", watcher.TrackerClient.Fresh)
+}

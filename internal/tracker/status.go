@@ -39,12 +39,16 @@ func (t *Tracker) status() wire.Status {
 		KeepsSurplus:   t.planner.Policy.KeepsSurplus,
 		Enrolled:       t.cfg.Metadata.Catalog().EnrolledInvites(),
 	}
+	seeds := slices.Collect(t.index.Seeds())
 	var census [wire.Tracker + 1][wire.ReachSymmetric + 1]int
 	for p := range t.index.Peers() {
 		if p.Quiet() {
 			continue
 		}
-		census[p.Role][p.Reach]++
+		// A peer is a seed only if the catalogue says so.
+		if p.Role != wire.Seed || slices.Contains(seeds, p) {
+			census[p.Role][p.Reach]++
+		}
 		if p.Suspect() {
 			status.Suspects++
 		}

@@ -8,6 +8,6 @@
 
 **Cause.** Nobody else in a network was asked while a manifest was on its way from there, however long ago its last bytes had come.
 
-**Fix.** A manifest that has stalled for 15 s no longer counts as on its way. The tracker now has it in 13 s. A stalled sender that is not a seed still keeps its network's turn for long frames until its session ends, so a long manifest from that network must wait.
+**Fix.** A manifest that has stalled for 15 s no longer counts as on its way. The tracker now has it in 13 s. A sender that has its network's turn for long frames loses its session after the same 15 s without a byte, which frees the turn.
 
-**Test.** `TestAManifestThatHasStalledDoesNotKeepOthersFromBeingAsked`.
+**Test.** `TestAManifestThatHasStalledDoesNotKeepOthersFromBeingAsked`, `TestALongFrameThatStallsGivesUpItsTurn`.

@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
 
@@ -25,7 +26,7 @@ func (d Dir) Invite(named string) (catalog.Invite, error) {
 		return joined.Resolve(string(d), named)
 	}
 	if saved, err := joined.Default(string(d)); !errors.Is(err, fs.ErrNotExist) {
-		return saved, err
+		return d.ownIfRevoked(saved), err
 	}
 	folder, err := d.OpenOperator()
 	if errors.Is(err, publish.ErrNoSwarm) {
@@ -34,6 +35,34 @@ func (d Dir) Invite(named string) (catalog.Invite, error) {
 		return catalog.Invite{}, err
 	}
 	return folder.Invite()
+}
+
+// ownIfRevoked returns the operator's own invite in place of a revoked one to the swarm that is run from this folder.
+func (d Dir) ownIfRevoked(saved catalog.Invite) catalog.Invite {
+	folder, err := d.OpenOperator()
+	if err != nil {
+		return saved
+	}
+	c, _ := folder.Catalog() // It has just been read.
+	own, err := folder.Invite()
+	if err != nil || c.Root != saved.Root || c.Honours(saved.Ticket.Key()) || !c.Honours(own.Ticket.Key()) {
+		return saved
+	}
+	return own
+}
+
+// TrackerInvite is like OwnInvite, but a tracker that has served a swarm which this folder has joined stays in that swarm.
+func (d Dir) TrackerInvite(named string) (catalog.Invite, error) {
+	own, err := d.OwnInvite(named)
+	if named != "" || err != nil {
+		return own, err
+	}
+	envelope, _ := os.ReadFile(node.CatalogPaths(d.Node(wire.Tracker))[0])
+	served, _ := catalog.Inspect(envelope) // A tracker that has no catalogue has served no swarm.
+	if invite, err := joined.Resolve(string(d), served.Root.String()); err == nil && served.Root != own.Root && d.RunsSwarm() {
+		return invite, nil
+	}
+	return own, nil
 }
 
 // OwnInvite is like Invite, but prefers the swarm that is run from this folder to the one that was joined last. It is for

@@ -3,10 +3,13 @@ package web
 import (
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 	"html/template"
 	"net/http"
+	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,7 +32,15 @@ const publicLifetime = 2 * time.Second
 // Public returns the page that a tracker shows to anyone: the models, the swarm's health, and how to get Kestrel and join.
 // It has no script, no volunteer's address or id, and no invite but the public one.
 func Public(n *node.Tracker, offer release.Offer) http.Handler {
-	return (&publicPage{node: n, offer: offer}).site()
+	page := (&publicPage{node: n, offer: offer}).site()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		welcome := func() bool { return !isBanned(n.Metadata().Catalog(), r) }
+		if !welcome() {
+			http.Error(w, "The operator has banned your network from this swarm.", http.StatusForbidden)
+			return
+		}
+		page.ServeHTTP(guardedWriter{w, welcome}, r)
+	})
 }
 
 func (p *publicPage) site() http.Handler {
@@ -46,13 +57,18 @@ func (p *publicPage) site() http.Handler {
 // Someone who merely finds the port learns nothing.
 func Linked(n *node.Tracker, offer release.Offer) http.Handler {
 	page := (&publicPage{node: n, offer: offer, amongFriends: true}).site()
-	mux := http.NewServeMux()
-	mux.HandleFunc("/{invite}/", func(w http.ResponseWriter, r *http.Request) {
-		invite, err := catalog.ParseInvite(r.PathValue("invite"))
-		c := n.Metadata().Catalog()
-		// Only the ticket is a secret. The rest of an invite is in the catalogue.
-		hasSecret := err == nil && invite.Root == c.Root && slices.Contains(c.Invites, invite.Ticket.Key())
-		if !hasSecret {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		text, _, hasSlash := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+		invite, err := catalog.ParseInvite(text)
+		welcome := func() bool {
+			c := n.Metadata().Catalog()
+			// Only the ticket is a secret. The rest of an invite is in the catalogue.
+			hasSecret := err == nil && invite.Root == c.Root && slices.Contains(c.Invites, invite.Ticket.Key())
+			return hasSecret && !isBanned(c, r)
+		}
+		if !welcome() {
+			// A stranger gets one short answer, and nothing that repeats its request, as a redirect would.
+			w.Header().Set("Connection", "close")
 			http.Error(w, "This link is incomplete, or no longer works. Ask the person who sent it for a new one.", http.StatusNotFound)
 			return
 		}
@@ -62,13 +78,38 @@ func Linked(n *node.Tracker, offer release.Offer) http.Handler {
 		}
 		// The link is a secret, so the browser must not send it to a site that hosts the downloads.
 		w.Header().Set("Referrer-Policy", "no-referrer")
-		current := c.Invite()
+		if !hasSlash {
+			http.Redirect(w, r, "/"+invite.String()+"/", http.StatusTemporaryRedirect)
+			return
+		}
+		current := n.Metadata().Catalog().Invite()
 		current.Ticket = invite.Ticket
 		r = r.WithContext(context.WithValue(r.Context(), linkInviteKey{}, current.String()))
-		http.StripPrefix("/"+r.PathValue("invite"), page).ServeHTTP(w, r)
+		http.StripPrefix("/"+text, page).ServeHTTP(guardedWriter{w, welcome}, r)
 	})
-	return mux
 }
+
+// isBanned reports whether the catalogue bans the network from which a request has come.
+func isBanned(c catalog.Catalog, r *http.Request) bool {
+	from, _ := netip.ParseAddrPort(r.RemoteAddr) // A TCP socket's address always parses.
+	return slices.ContainsFunc(c.BannedNetworks, func(n netip.Prefix) bool { return n.Contains(from.Addr().Unmap().WithZone("")) })
+}
+
+// A guardedWriter fails once its visitor is no longer welcome, so that a download which has begun stops too.
+type guardedWriter struct {
+	http.ResponseWriter
+	welcome func() bool
+}
+
+func (w guardedWriter) Write(p []byte) (int, error) {
+	if !w.welcome() {
+		return 0, errors.New("the operator has shut this visitor out")
+	}
+	return w.ResponseWriter.Write(p)
+}
+
+// Unwrap lets an http.ResponseController set the deadlines of the underlying writer.
+func (w guardedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // linkInviteKey is the key, in a request's context, of the invite with which the visitor has come.
 type linkInviteKey struct{}

@@ -112,7 +112,7 @@ func (a Access) check() error {
 	case len(a.BannedPeers) > MaxBans || len(a.BannedNetworks) > MaxBans:
 		return fmt.Errorf("at most %d peers and as many networks can be banned; lift some bans, or ban a wider network", MaxBans)
 	case len(a.Invites)+len(a.Revoked) > MaxInvites || len(a.Enrolled) > MaxInvites:
-		return fmt.Errorf("a swarm has at most %d named invites", MaxInvites)
+		return fmt.Errorf("a swarm has at most %d named invites; those that have been revoked count too, until `kestrel invite --revoke public` has closed the swarm", MaxInvites)
 	case slices.Contains(slices.Concat(a.Invites, a.Revoked, a.Enrolled), Key{}):
 		return errors.New("the catalogue lists a named invite whose key is empty")
 	}

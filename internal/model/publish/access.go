@@ -208,6 +208,31 @@ func (d *draft) revoke(keys ...catalog.Key) {
 	d.Invites = without(d.Invites, keys...)
 }
 
+// forgetOldRevocations makes room in a full list of invites. A closed swarm refuses every invite that it does not
+// list as valid, so it need not remember those that were revoked longest ago.
+func (d *draft) forgetOldRevocations() {
+	excess := len(d.Invites) + len(d.Revoked) - catalog.MaxInvites
+	if !d.Closed || excess <= 0 {
+		return
+	}
+	var forgotten []catalog.Key
+	for _, key := range d.Revoked {
+		// With no enrolled invite on the list, every donor would count.
+		isLastEnrolled := len(d.Enrolled) == 1 && d.Enrolled[0] == key
+		if len(forgotten) < excess && !isLastEnrolled {
+			forgotten = append(forgotten, key)
+			d.Enrolled = without(d.Enrolled, key)
+		}
+	}
+	d.Revoked = without(d.Revoked, forgotten...)
+	for name, key := range d.folder.tickets() {
+		// A ticket that stayed would be listed again when its name is next used.
+		if slices.Contains(forgotten, key) {
+			d.before = append(d.before, func() error { return removeIfThere(d.folder.ticketPath(name)) })
+		}
+	}
+}
+
 // revokeAll revokes every named invite, and frees their names.
 func (d *draft) revokeAll() {
 	d.revoke(d.Invites...)

@@ -82,6 +82,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		} else if err != nil {
 			return err
 		}
+		d.forgetOldRevocations()
 		signed, err := d.sign()
 		if err != nil {
 			return err

@@ -571,3 +571,48 @@ func TestARestoredFolderThatIsGivenAnotherOwnerKeepsItsChanges(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestRevokedInvitesNeverFillAClosedSwarmsList(t *testing.T) {
+	f := newFolder(t)
+	first := must(f.Enrol("first")).Ticket.Key()
+	check(t, f.Revoke("first"), f.update(func(d *draft) error {
+		for i := range catalog.MaxInvites - 1 {
+			d.revoke(catalog.Key{1, byte(i), byte(i >> 8)})
+		}
+		return nil
+	}))
+	check(t, f.Revoke(PublicInvite))
+	if !must(f.Catalog()).Enrols() {
+		t.Error("every donor counts again")
+	}
+	second := must(f.Enrol("second")).Ticket.Key()
+	must(f.NamedInvite("first"))
+	if c := must(f.Catalog()); c.Honours(first) || !c.IsEnrolled(second) {
+		t.Error("the revoked invite works, or the new one does not")
+	}
+}
+
+func TestABanGoesOutWithoutAModelThatWaitsForTheSeed(t *testing.T) {
+	f := newFolder(t)
+	served := must(f.Publish(t.Context(), tiny(1).Write(t), Options{Name: "m"})).Hash()
+	tracker := backUp(t, f)
+	waiting := must(f.Publish(t.Context(), tiny(2).Write(t), Options{Name: "m"})).Hash()
+	f = hearing(f, tracker)
+	for i, network := range []string{"10.1.0.0/16", "10.2.0.0/16"} {
+		check(t, f.Ban(nil, networks(network)))
+		envelope, _, err := f.Interim()
+		check(t, err)
+		interim, own := must(catalog.Inspect(envelope)), must(f.Snapshot()).Catalog
+		if interim.Models[0].Manifest != served || len(interim.BannedNetworks) != i+1 || !interim.Follows(must(tracker.Catalog())) {
+			t.Errorf("the trackers are sent %+v", interim)
+		}
+		if own.Models[0].Manifest != waiting || !own.Follows(interim) {
+			t.Errorf("the seed will send %+v", own)
+		}
+		check(t, os.WriteFile(tracker.path(catalogFile), envelope, 0o644))
+	}
+	check(t, f.RotateStolenKey())
+	if _, heldBack, err := f.Interim(); err != nil || heldBack != nil {
+		t.Errorf("after a theft, got %v, and the swarm keeps its %v", err, heldBack)
+	}
+}

@@ -37,6 +37,8 @@ type Options struct {
 	Name string
 	// ChunkBytes sets the size of a chunk, as manifest.Options describes.
 	ChunkBytes int
+	// TrustHTTP allows a model to be read over plain HTTP from outside this machine's own network.
+	TrustHTTP bool
 	// Progress, if set, is called after each slice, never concurrently.
 	Progress func(doneBytes, totalBytes int64)
 	// Rereading, if set, is called before a model on a web server is read a second time to check

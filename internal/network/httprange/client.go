@@ -11,6 +11,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/netip"
 	"net/url"
 	"sync"
@@ -41,6 +42,9 @@ type Config struct {
 	Silence time.Duration
 	// KeepTLS refuses a redirect from https to http. It is for a caller that has no hashes to check the bytes against.
 	KeepTLS bool
+	// PermitPlain, if set, is called with the IP address that has answered a request over plain HTTP, and may refuse the
+	// answer. The address is zero if a proxy hides it.
+	PermitPlain func(netip.Addr) error
 	// WaitFiles keep the waits that servers have asked for from one process to the next. The Client reads them all, and
 	// writes the first.
 	WaitFiles []string
@@ -123,9 +127,31 @@ func (c *Client) send(ctx context.Context, method string, u *url.URL, byteRange 
 	if c.cfg.Hub.Token != "" && c.cfg.Hub.serves(u) {
 		req.Header.Set("Authorization", "Bearer "+c.cfg.Hub.Token)
 	}
-	resp, err := c.cfg.Transport.RoundTrip(req)
+	resp, err := c.roundTrip(req)
 	if err != nil && !errors.Is(err, ErrForbidden) {
 		err = cmp.Or(context.Cause(ctx), err)
 	}
 	return resp, err
+}
+
+// roundTrip sends a request, and returns the answer unless PermitPlain refuses it.
+func (c *Client) roundTrip(req *http.Request) (*http.Response, error) {
+	if c.cfg.PermitPlain == nil || req.URL.Scheme == "https" {
+		return c.cfg.Transport.RoundTrip(req)
+	}
+	var server netip.AddrPort
+	if proxy, _ := http.ProxyFromEnvironment(req); proxy == nil { // A bad setting of the proxy fails the request.
+		req = req.WithContext(httptrace.WithClientTrace(req.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+			server, _ = netip.ParseAddrPort(got.Conn.RemoteAddr().String()) // A TCP socket's address always parses.
+		}}))
+	}
+	resp, err := c.cfg.Transport.RoundTrip(req)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.cfg.PermitPlain(server.Addr()); err != nil {
+		resp.Body.Close()
+		return nil, err
+	}
+	return resp, nil
 }

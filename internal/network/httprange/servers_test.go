@@ -181,3 +181,18 @@ func (silentServer) RoundTrip(r *http.Request) (*http.Response, error) {
 	<-r.Context().Done()
 	return nil, context.Cause(r.Context())
 }
+
+func TestAnAnswerOverPlainHTTPMayBeRefusedByItsAddress(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	errFar := fmt.Errorf("%w: too far", ErrRefused)
+	var asked netip.Addr
+	client := NewClient(Config{PermitPlain: func(ip netip.Addr) error {
+		asked = ip
+		return errFar
+	}})
+	defer client.Close()
+	if _, err := client.Open(t.Context(), server.URL); !errors.Is(err, errFar) || !asked.IsLoopback() {
+		t.Errorf("got %v, after asking about %v", err, asked)
+	}
+}

@@ -23,10 +23,13 @@ const (
 )
 
 // Fresh reports whether the node's catalogue is known to be the newest. That is so if a
-// tracker which has spoken lately has confirmed its own catalogue, and the node's is not older.
+// tracker which has spoken lately has confirmed its own catalogue, and the node has that very one.
 func (c *Client) Fresh() bool {
-	version := c.metadata.Catalog().Version
-	return c.anyState(func(state wire.State) bool { return state.CatalogConfirmed && state.CatalogVersion >= version })
+	own := c.metadata.Catalog().Stamp()
+	return c.anyState(func(state wire.State) bool {
+		sameDigest := state.CatalogDigest == own.Digest || state.CatalogDigest == 0 // A tracker of protocol 8 sends none.
+		return state.CatalogConfirmed && state.CatalogVersion == own.Version && sameDigest
+	})
 }
 
 // InTouch reports whether any tracker is talking to the node. One that is still catching up

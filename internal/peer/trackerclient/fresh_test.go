@@ -33,3 +33,12 @@ func TestTheFirstTrackerToAnswerDoesNotSettleTheCatalogue(t *testing.T) {
 		freshen(0, "it is not waited for again")
 	})
 }
+
+func TestATrackerWhoseCatalogueWasRefusedConfirmsNothing(t *testing.T) {
+	client, sessions := withSessions(t, 1)
+	sessions[0].noteHeard(time.Now())
+	sessions[0].handle(&wire.State{CatalogConfirmed: true, CatalogVersion: 7}, time.Now())
+	if client.Fresh() {
+		t.Error("the node's catalogue counts as the newest")
+	}
+}

@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-**Found by** a reading of the code, in an outside test of the operator's commands.
+**Found by** an outside test of the operator's commands.
 
 **How it showed.** An invite that the dropped side had revoked worked again, and so did the public one.
 

@@ -1,0 +1,72 @@
+package publish
+
+import (
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+)
+
+// Interim returns the catalogue to send to the trackers while no seed is running. It is the folder's own, unless
+// that has replaced a model since the trackers last heard, since nobody could get the new version.
+//
+// Interim then signs a catalogue that has every other change, but the trackers' versions of those models, and
+// returns their names too. The folder's catalogue is signed again to descend from it, and waits for the seed.
+func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
+	copies := f.copies()
+	err := f.commit(catalog.CheckRewritable, func(d *draft) error {
+		envelope = d.parentEnvelope
+		theirs := newestAtTrackers(copies, d.Root)
+		if !slices.Contains(d.parent.Ancestors, theirs.Stamp()) || lacksTheft(theirs.Charter, d.Charter) {
+			return errUnchanged
+		}
+		interim := d.Catalog
+		interim.Models = slices.Clone(d.Models)
+		for i, m := range d.Models {
+			if served, ok := theirs.Named(m.Name); ok && !anyLists(copies, d.Root, m) {
+				interim.Models[i] = served
+				heldBack = append(heldBack, m.Name)
+			}
+		}
+		if heldBack == nil {
+			return errUnchanged
+		}
+		interim.Profiles = theirs.Profiles
+		signer, err := f.loadSigner(d.Key)
+		if err != nil {
+			return err
+		}
+		if envelope, err = interim.Sign(signer); err != nil {
+			return err
+		}
+		if interim, err = catalog.Inspect(envelope); err != nil {
+			return err
+		}
+		d.SetParents(interim)
+		d.Version++
+		d.after = append(d.after, func() error {
+			f.keepHistory(interim.Stamp(), envelope, append(slices.Clone(d.Ancestors), d.restored))
+			return nil
+		})
+		return nil
+	})
+	return envelope, heldBack, err
+}
+
+// anyLists reports whether some genuine copy lists a version of a model, which the swarm may then have.
+func anyLists(copies []Copy, root catalog.Key, m catalog.Model) bool {
+	return slices.ContainsFunc(copies, func(copied Copy) bool {
+		c, _ := catalog.Verify(copied.Envelope, root) // A copy that is not genuine lists nothing.
+		_, listed := c.Model(m.ID())
+		return listed
+	})
+}
+
+// newestAtTrackers returns the newest genuine catalogue that a tracker has sent, or zero if there is none.
+func newestAtTrackers(copies []Copy, root catalog.Key) (newest catalog.Catalog) {
+	for _, copied := range copies {
+		if c, err := catalog.Verify(copied.Envelope, root); err == nil && copied.Path == "" && c.Version > newest.Version {
+			newest = c
+		}
+	}
+	return newest
+}
