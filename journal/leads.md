@@ -17,17 +17,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## A volunteer's disk
 
-- `import` through `serve` succeeded with less than the whole model in 6 of 219 runs, beside `rm` and `import --copy` (seen). Those commands may have been the cause.
-- `import` needs every part of a split model to be present, and refuses an unfinished download instead of using what it has.
-- The steps in `export --help` fail for a split model, since `import` must be given the name of a part (seen).
-- Finishing a killed export mixes two versions if the user has deleted one of its temporary parts. It also overwrites whatever has been put under those names since.
-- An export may overwrite another model's imported file while that model is also cached, so that a later eviction loses the model.
-- An export through a full cache evicts its batch, even if a pull or a turn that needed those slices has ended meanwhile.
-- An `rm` that is refused because a pull is in progress has already cancelled the background pull. `rm --withdrawn` cancels one that would have followed the new version.
-- `rm b` and then `rm --withdrawn` may free nothing if a withdrawn `a` is the same file.
-- `rm MODEL@OLD` may delete weights that the current version shares, if the current header has not been fetched. After a new chat template, `rm --withdrawn` may likewise leave neither version able to run offline.
 - Three models and exports, in a cache with room for one expert, had turns of up to 18 s (seen). None failed or was wrong.
-- A read error on a saved catalogue or manifest at a start may be taken for the file's absence.
 
 ## Versions and conversations
 

@@ -4,6 +4,7 @@ package test
 
 import (
 	"maps"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -176,4 +178,23 @@ func TestRunUsesTheDonorOnItsFolder(t *testing.T) {
 
 	donor.signal(syscall.SIGTERM)
 	donor.succeed()
+}
+
+func TestADonorTakesNoCopiesWhileItMayNotFetchInTheBackground(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	lastFifth := s.volunteer()
+	used := `{"month":"` + time.Now().Format("2006-01") + `","bytes":900000000}`
+	check(t, os.WriteFile(datadir.Dir(lastFifth.data).TrafficFile(), []byte(used), 0o600))
+	lastFifth.donate(1.1, "--monthly-cap", "1GB")
+	noIdleFetch := s.volunteer()
+	noIdleFetch.donate(1.1, "--no-idle-fetch")
+	s.donor(1.1)
+	s.awaitCopies(1, 1) // A newcomer that has no room counts only after ten minutes.
+	if taken := len(lastFifth.files(wire.Donor)) + len(noIdleFetch.files(wire.Donor)); taken > 0 {
+		t.Errorf("the two took %d slices", taken)
+	}
+	lastFifth.run("config", "monthly-cap", "2GB")
+	noIdleFetch.run("config", "no-idle-fetch", "false")
+	s.awaitCopies(3, 3)
 }

@@ -26,12 +26,17 @@ import (
 func TestACommandIsNotAnsweredFromAnotherSwarm(t *testing.T) {
 	t.Parallel()
 	other := newSwarmOf(t, generate(t, 2))
-	m := newMachine(t)
-	m.run("join", newSwarm(t).invite.String())
-	m.daemon("serve", "--join", other.invite.String())
-	m.beginChat().fail("different swarm")
-	m.begin("rm", model).fail("different swarm")
-	m.beginChat("--join", other.invite.String()).wantReply(other.want)
+	own := newSwarm(t)
+	byCommand := newMachine(t)
+	byCommand.run("join", own.invite.String())
+	byVariable := newMachine(t)
+	byVariable.env = append(byVariable.env, "KESTREL_JOIN="+own.invite.String())
+	for _, m := range []*machine{byCommand, byVariable} {
+		m.daemon("serve", "--join", other.invite.String())
+		m.beginChat().fail("different swarm")
+		m.begin("rm", model).fail("different swarm")
+		m.beginChat("--join", other.invite.String()).wantReply(other.want)
+	}
 }
 
 func TestASettingThatChangesAReplyIsNotIgnored(t *testing.T) {

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -114,5 +115,27 @@ exit 0
 	service("uninstall").succeed()
 	if installed() != "" {
 		t.Errorf("%s is still installed", installed())
+	}
+}
+
+// The packaged unit gives its service a /tmp of its own, and lets it write only in its data folder.
+func TestExportWorksBesideAConfinedService(t *testing.T) {
+	t.Parallel()
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil && os.Getenv("CI") == "" {
+		t.Skipf("a mount namespace takes root: %v", err)
+	}
+	s := newSwarm(t)
+	m := s.volunteer()
+	hidden, readOnly := t.TempDir(), t.TempDir()
+	const script = `mount -t tmpfs private "$1" && mount --bind "$2" "$2" && mount -o remount,bind,ro "$2" && exec "$3" serve`
+	m.spawn(exec.Command("unshare", "--mount", "sh", "-c", script, "sh", hidden, readOnly, kestrel)).firstLine()
+	want, err := os.ReadFile(s.file)
+	check(t, err)
+	for _, dir := range []string{hidden, readOnly} {
+		m.run("export", model, filepath.Join(dir, "out.gguf"))
+		got, err := os.ReadFile(filepath.Join(dir, "out.gguf"))
+		if left, _ := os.ReadDir(dir); !bytes.Equal(got, want) || len(left) != 1 {
+			t.Errorf("the export has %d of %d bytes (%v), and left %v", len(got), len(want), err, left)
+		}
 	}
 }

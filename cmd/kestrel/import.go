@@ -15,7 +15,8 @@ func newImportCommand(env *environment) *cobra.Command {
 		Long: `Import lets Kestrel use a model's weights from FILE, instead of downloading them. It reads them from the file
 each time, so leave the file in place, or add --copy. Every read is checked, and any part that is damaged or
 missing is downloaded instead. The file's header may differ from the published one. For a model in several
-parts, name any one of them. FILE may also be a replaced or withdrawn version that this machine has used.
+parts, name any one of them, or the FILE that you gave to kestrel export. FILE may also be a replaced or
+withdrawn version that this machine has used.
 
 While kestrel serve runs, other volunteers can download the model from this machine.`,
 		Example:           "  kestrel import synth ~/Downloads/synth.gguf",
@@ -36,6 +37,9 @@ While kestrel serve runs, other volunteers can download the model from this mach
 				}
 				if m.Retired != "" {
 					env.note("This is version %s, which the operator has %s.", m.Ref(), m.Retired)
+				}
+				if m.LocalSlices < m.Slices {
+					env.note("The file lacks some of the model. `kestrel pull --all %s` downloads the rest.", m.Ref())
 				}
 				if !copies {
 					env.note("Kestrel now reads from %s, so leave it in place.", args[1])

@@ -14,9 +14,11 @@ import (
 func newRmCommand(env *environment) *cobra.Command {
 	var withdrawn bool
 	cmd := &cobra.Command{
-		Use:     "rm MODEL | --withdrawn",
-		Short:   "Delete the weights that your chats with a model have fetched",
-		Long:    "Rm deletes a model's weights from your cache. Copies that you keep as a donor stay, and so does a file that you imported.",
+		Use:   "rm MODEL | --withdrawn",
+		Short: "Delete the weights that your chats with a model have fetched",
+		Long: `Rm deletes a model's weights from your cache. Copies that you keep as a donor stay, and so does a file that
+you imported. Removing a replaced version keeps the weights that the current version shares with it. If that is
+most of them, rm also downloads the current version's header, so that you can still chat offline.`,
 		Example: "  kestrel rm synth\n  kestrel rm --withdrawn",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if withdrawn {

@@ -75,6 +75,12 @@ func (f donorFetcher) Fetch(ctx context.Context, class wire.Class, refs ...manif
 	return f.exchange.Fetch(ctx, class, refs...)
 }
 
+// SetLimits is like Volunteer.SetLimits, and also stops or resumes the taking of new copies.
+func (d *Donor) SetLimits(l Limits) {
+	d.Volunteer.SetLimits(l)
+	d.donor.Halt(l.IdleHalted)
+}
+
 // Donor returns the part of the node that fetches and deletes slices on the trackers' orders.
 func (d *Donor) Donor() *donor.Donor { return d.donor }
 

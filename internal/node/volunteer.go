@@ -57,8 +57,8 @@ type Limits struct {
 	DiskBytes, HeadroomBytes int64
 	// UpBytesPerS and DownBytesPerS cap the rates of upload and download. Zero means no cap.
 	UpBytesPerS, DownBytesPerS int64
-	// IdleHalted, unless it is empty, stops a chatter from fetching in the background, and either role from fetching for
-	// other peers. It gives the reason.
+	// IdleHalted, unless it is empty, stops a chatter from fetching in the background, a donor from taking new copies,
+	// and either from fetching for other peers. It gives the reason.
 	IdleHalted string
 	// NoFill keeps a chatter from fetching the rest of a model unless its user asks for that.
 	NoFill bool

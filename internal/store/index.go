@@ -17,6 +17,8 @@ type index struct {
 	pins map[manifest.Hash]int
 	// claims counts, for each rank and slice, the calls of Claim that have not been released.
 	claims [ranks]map[manifest.Hash]int
+	// passing holds the slices that are to be evicted when a call of PassThrough ends.
+	passing map[manifest.Hash]bool
 	// closed means that the store has been closed, so find fails.
 	closed bool
 }
@@ -26,6 +28,7 @@ func newIndex() index {
 		entries: make(map[manifest.Hash]*entry),
 		pins:    make(map[manifest.Hash]int),
 		claims:  [ranks]map[manifest.Hash]int{{}, {}},
+		passing: make(map[manifest.Hash]bool),
 	}
 }
 

@@ -190,6 +190,8 @@ func (s *Store) failLinkLocked(e *entry, cause error) (failed []*entry) {
 // if that lies in an imported file. If it fails, the imported file is used as before.
 func (s *Store) Copy(slice manifest.Slice, data []byte) error {
 	h := slice.Hash
+	s.copies.RLock()
+	defer s.copies.RUnlock()
 	s.namesMu.Lock()
 	s.drop(func() []*entry {
 		s.copying[h]++
@@ -205,6 +207,27 @@ func (s *Store) Copy(slice manifest.Slice, data []byte) error {
 		return err
 	}
 	return s.Add(slice, data)
+}
+
+// HasOrIsCopying is like Has, but is also true while Copy is replacing a slice's link with a file.
+func (s *Store) HasOrIsCopying(h manifest.Hash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := s.index.entries[h]
+	return (e != nil && e.isWhole()) || s.copying[h] > 0
+}
+
+// awaitCopy reports whether the store has a slice, once any call of Copy for it has ended.
+func (s *Store) awaitCopy(h manifest.Hash) bool {
+	if !s.HasOrIsCopying(h) {
+		return false
+	}
+	if s.Has(h) {
+		return true
+	}
+	s.copies.Lock()
+	defer s.copies.Unlock()
+	return s.Has(h)
 }
 
 func (s *Store) endCopy(h manifest.Hash) {
@@ -244,8 +267,8 @@ func (s *Store) Knows(h manifest.Hash) bool {
 	return s.index.entries[h] != nil || slices.ContainsFunc(s.imports, func(t *linkTable) bool { return t.byHash[h] != nil })
 }
 
-// ImportedFrom reports whether a file has been imported, and returns the slices that the store would
-// lose if the file were overwritten.
+// ImportedFrom reports whether a file has been imported, and returns the slices that no other
+// imported file has. A copy in the store does not count, since it may be evicted.
 func (s *Store) ImportedFrom(path string) (only []manifest.Hash, imported bool) {
 	info, err := os.Stat(path)
 	if err != nil {
@@ -261,12 +284,18 @@ func (s *Store) ImportedFrom(path string) (only []manifest.Hash, imported bool) 
 			return link != nil && link.present() && link.failedAt.IsZero() && !slices.ContainsFunc(t.seen, isThis)
 		})
 	}
-	for e := range s.index.byState[linked].all() {
-		if slices.ContainsFunc(e.link.table.seen, isThis) && !liesElsewhere(e.slice.Hash) {
-			only = append(only, e.slice.Hash)
+	for _, table := range s.imports {
+		if !slices.ContainsFunc(table.seen, isThis) {
+			continue
+		}
+		imported = true
+		for h, link := range table.byHash {
+			if link.present() && !link.changed && !liesElsewhere(h) {
+				only = append(only, h)
+			}
 		}
 	}
-	return only, slices.ContainsFunc(s.imports, func(t *linkTable) bool { return slices.ContainsFunc(t.seen, isThis) })
+	return only, imported
 }
 
 // Imported reports whether a slice can be read from an imported file, even if the store has a copy of

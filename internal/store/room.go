@@ -33,7 +33,31 @@ const (
 // Claim is a weaker Pin: the slices are evicted only when nothing of a lower rank is left. So a long
 // task can keep its slices without ever making a chat wait for room.
 func (s *Store) Claim(rank Rank, hashes ...manifest.Hash) (release func()) {
-	return s.hold(s.index.claims[rank], hashes)
+	release = s.hold(s.index.claims[rank], hashes)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, h := range hashes {
+		delete(s.index.passing, h)
+	}
+	return release
+}
+
+// PassThrough is for a task that is about to fetch slices which it needs only for a moment. The function
+// that it returns evicts them again, except those that are in use then, or that anybody has claimed meanwhile.
+func (s *Store) PassThrough(hashes ...manifest.Hash) (evict func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, h := range hashes {
+		if s.index.rank(h) == unclaimed {
+			s.index.passing[h] = true
+		}
+	}
+	return func() {
+		s.evictIf(hashes, func(h manifest.Hash) bool {
+			defer delete(s.index.passing, h)
+			return s.index.passing[h]
+		})
+	}
 }
 
 // hold adds one to each slice's count until release is called, and marks the slices as recently used.
@@ -61,11 +85,16 @@ func (s *Store) hold(counts map[manifest.Hash]int, hashes []manifest.Hash) (rele
 
 // Evict deletes the store's own copies of those of the slices that are neither pinned nor claimed.
 func (s *Store) Evict(hashes ...manifest.Hash) {
+	s.evictIf(hashes, func(manifest.Hash) bool { return true })
+}
+
+// evictIf is like Evict, for the slices that chosen returns true for. It calls that while holding s.mu.
+func (s *Store) evictIf(hashes []manifest.Hash, chosen func(manifest.Hash) bool) {
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.drop(func() (victims []*entry) {
 		for _, h := range hashes {
-			if e := s.index.entries[h]; e != nil && e.state == whole && !s.index.inUse(h) {
+			if e := s.index.entries[h]; chosen(h) && e != nil && e.state == whole && !s.index.inUse(h) {
 				victims = append(victims, e)
 			}
 		}
@@ -214,10 +243,39 @@ func (s *Store) checkCap() error {
 // for a hard link, which counts against the cap but takes no disk space.
 type room struct{ capBytes, diskBytes int64 }
 
+// MakeRoom evicts as Begin would for all the wanted slices, but leaves alone the whole slices for which
+// spared returns true. The caller can then store the wanted ones without evicting. The function spared
+// must not use the store.
+func (s *Store) MakeRoom(wanted []manifest.Slice, spared func(manifest.Hash) bool) error {
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
+	shared := s.sibling.list()
+	var need room
+	s.mu.Lock()
+	for _, slice := range wanted {
+		if s.index.entries[slice.Hash] != nil {
+			continue
+		}
+		need.capBytes += int64(slice.Bytes)
+		if !shared[slice.Hash] {
+			need.diskBytes += int64(slice.Bytes)
+		}
+	}
+	s.mu.Unlock()
+	if need.capBytes == 0 {
+		return nil
+	}
+	return s.makeRoomSparing(need, s.opts.Evict, spared)
+}
+
 // makeRoom drops enough entries for a new slice to fit. If that many cannot be dropped, it drops none
 // and returns ErrFull. Deleting a file that the sibling store has too is taken to free no disk space.
 // The caller must hold s.namesMu.
 func (s *Store) makeRoom(need room, evict bool) error {
+	return s.makeRoomSparing(need, evict, func(manifest.Hash) bool { return false })
+}
+
+func (s *Store) makeRoomSparing(need room, evict bool, spared func(manifest.Hash) bool) error {
 	freeBytes, err := s.disk.FreeBytes()
 	if err != nil {
 		return err
@@ -242,6 +300,8 @@ func (s *Store) makeRoom(need room, evict bool) error {
 			}
 			freedBytes := e.writtenBytes()
 			switch {
+			case e.state == whole && spared(e.slice.Hash) && !s.importedLocked(e.slice.Hash):
+				continue
 			case e.state == filling:
 				freedBytes = int64(e.slice.Bytes)
 			case e.renamed && shared[e.slice.Hash] && overCap <= 0:

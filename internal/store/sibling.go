@@ -65,9 +65,9 @@ func (sib *sibling) list() map[manifest.Hash]bool {
 // Adopt adds a slice to this store by making a hard link to the sibling store's file, after
 // verifying every byte of it. On a disk without hard links, it copies the file. It reports whether
 // the slice is now whole in this store. It may evict other slices, as Begin does. A file of this
-// store's own that could not be read earlier is tried first.
+// store's own that could not be read earlier is tried first, and a running Copy is waited for.
 func (s *Store) Adopt(slice manifest.Slice, evict bool) bool {
-	if s.Has(slice.Hash) || s.reread(slice.Hash) {
+	if s.awaitCopy(slice.Hash) || s.reread(slice.Hash) {
 		return true
 	}
 	theirs := FileOf(s.opts.SiblingDir, slice)

@@ -110,6 +110,9 @@ type Store struct {
 	// returns it.
 	rot chan struct{}
 
+	// copies is held for reading by each call of Copy, so that taking it waits for them. It is taken before namesMu.
+	copies sync.RWMutex
+
 	// namesMu is held while files are created, renamed or deleted, so that the index and the folder
 	// change together. It is taken before mu. Reads and Put do not take it, and nobody holds it
 	// during a sync.

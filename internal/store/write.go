@@ -104,6 +104,14 @@ func (s *Store) Put(run manifest.Run) (isWhole bool, err error) {
 // Add verifies the bytes of a whole slice and stores them, unless the slice is here already. It may evict others.
 func (s *Store) Add(slice manifest.Slice, data []byte) error { return s.add(slice, data, true) }
 
+// AddSparing is like Add, but evicts as MakeRoom does.
+func (s *Store) AddSparing(slice manifest.Slice, data []byte, spared func(manifest.Hash) bool) error {
+	if err := s.MakeRoom([]manifest.Slice{slice}, spared); err != nil {
+		return err
+	}
+	return s.add(slice, data, false)
+}
+
 func (s *Store) add(slice manifest.Slice, data []byte, evict bool) error {
 	hashes := manifest.Cut(data, slice.ChunkBytes)
 	if hashes.Slice() != slice {

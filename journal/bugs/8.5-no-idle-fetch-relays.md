@@ -8,8 +8,8 @@
 
 **Cause.** The setting reached only the chatter's own fetching, and not the part that grants neighbours' wishes.
 
-**Fix.** Whatever stops fetching in the background stops that too, at once, and the neighbours are told. So the last fifth of `monthly-cap` is not spent on relaying either. A donor still fetches the copies that it is assigned.
+**Fix.** Whatever stops fetching in the background stops that too, at once, and the neighbours are told. So the last fifth of `monthly-cap` is not spent on relaying either. A donor also takes no new copies then, and goes on serving those that it has.
 
-**Cost.** Such a node no longer relays for peers behind NAT.
+**Cost.** Such a node no longer relays for peers behind NAT, and such a donor takes no part in repairs. It logs that.
 
-**Test.** `TestAChatterWithNoIdleFetchFetchesNothingForOthers`.
+**Test.** `TestAChatterWithNoIdleFetchFetchesNothingForOthers`, `TestADonorTakesNoCopiesWhileItMayNotFetchInTheBackground`.

@@ -8,6 +8,8 @@
 
 **Cause.** The running process writes the file, and has a `/var/tmp` of its own.
 
-**Fix.** The command first makes an empty file in the folder. If the running process cannot see that, the export is refused, and the error says to export into the data folder or to stop the service.
+**Fix.** The command first makes an empty file in the folder. If the running process cannot see that, or cannot write beside it, it sends the model to the command, which writes the files.
 
-**Test.** `TestAnExportIsRefusedIfTheOtherProcessSeesAnotherFolder`.
+**Cost.** If such a command is killed with `kill -9`, its temporary file stays. A service of an earlier version still refuses.
+
+**Test.** `TestExportWorksBesideAConfinedService`, `TestAnExportIsRefusedIfTheOtherProcessSeesAnotherFolder`.

@@ -17,13 +17,17 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // pingTimeout keeps a command from hanging when the other process is suspended.
 const pingTimeout = 3 * time.Second
 
 // Client calls another kestrel process on the same data folder. It implements Process and Chatter.
-type Client struct{ at endpoint }
+type Client struct {
+	at      endpoint
+	dataDir string
+}
 
 // Find returns a client for the process that is running on dataDir, if there is one, it answers, and it offers a chatter.
 func Find(ctx context.Context, dataDir string) (*Client, bool) {
@@ -33,7 +37,7 @@ func Find(ctx context.Context, dataDir string) (*Client, bool) {
 
 // FindProcess is like Find, but also returns a process that offers no chatter.
 func FindProcess(ctx context.Context, dataDir string) (*Client, bool) {
-	c := new(Client)
+	c := &Client{dataDir: dataDir}
 	raw, err := os.ReadFile(filepath.Join(dataDir, fileName))
 	if err != nil || json.Unmarshal(raw, &c.at) != nil {
 		return nil, false
@@ -89,7 +93,30 @@ func (c *Client) Export(ctx context.Context, model, path string) (chatter.Export
 		return chatter.Exported{}, fmt.Errorf("cannot write %s: %w", path, err)
 	}
 	defer durable.Discard(probe)
-	return call[chatter.Exported](ctx, c, "/export", arguments{Model: model, Path: path, Probe: probe.Name()}, chatter.Callbacks{})
+	// A process of an earlier version does not know this call, and is left to write the files or to refuse.
+	writes, err := call[bool](ctx, c, "/writes", arguments{Probe: probe.Name()}, chatter.Callbacks{})
+	if writes || err != nil {
+		return call[chatter.Exported](ctx, c, "/export", arguments{Model: model, Path: path, Probe: probe.Name()}, chatter.Callbacks{})
+	}
+	durable.Discard(probe)
+	to, err := chatter.MeasureDestination(path, filepath.Join(c.dataDir, wire.Chatter.String()))
+	if err != nil {
+		return chatter.Exported{}, err
+	}
+	return chatter.ReceiveExport(func(sink chatter.ExportSink) (chatter.Exported, error) { return c.StreamExport(ctx, model, to, sink) })
+}
+
+func (c *Client) StreamExport(ctx context.Context, model string, to chatter.Destination, sink chatter.ExportSink) (chatter.Exported, error) {
+	return callWithLines[chatter.Exported](ctx, c, "/stream-export", arguments{Model: model, Destination: to}, func(l line) error {
+		if l.Exported != nil {
+			return sink.Write(*l.Exported)
+		}
+		var paths []string
+		for _, path := range l.Paths {
+			paths = append(paths, string(path))
+		}
+		return sink.Begin(paths)
+	})
 }
 
 func (c *Client) Remove(ctx context.Context, model string) (int64, error) {
@@ -125,7 +152,28 @@ func callWithPath[T any](ctx context.Context, c *Client, method, model, path str
 	return call[T](ctx, c, method, arguments{Model: model, Path: path}, chatter.Callbacks{})
 }
 
-func call[T any](ctx context.Context, c *Client, method string, args arguments, out chatter.Callbacks) (result T, err error) {
+func call[T any](ctx context.Context, c *Client, method string, args arguments, out chatter.Callbacks) (T, error) {
+	return callWithLines[T](ctx, c, method, args, func(l line) error {
+		switch {
+		case l.Version != nil:
+			out.Version(*l.Version)
+		case l.Notice != "":
+			if out.Notice != nil {
+				out.Notice(l.Notice)
+			}
+		case out.Piece != nil:
+			var piece engine.Piece
+			if err := gob.NewDecoder(bytes.NewReader(l.Piece)).Decode(&piece); err != nil {
+				return lost(err)
+			}
+			return out.Piece(piece)
+		}
+		return nil
+	})
+}
+
+// callWithLines makes a call, and passes each line of the response but the last to take.
+func callWithLines[T any](ctx context.Context, c *Client, method string, args arguments, take func(line) error) (result T, err error) {
 	var body bytes.Buffer
 	if err := gob.NewEncoder(&body).Encode(args); err != nil {
 		return result, err
@@ -154,20 +202,9 @@ func call[T any](ctx context.Context, c *Client, method string, args arguments, 
 		case l.Result != nil:
 			err := json.Unmarshal(l.Result, &result)
 			return result, err
-		case l.Version != nil:
-			out.Version(*l.Version)
-		case l.Notice != "":
-			if out.Notice != nil {
-				out.Notice(l.Notice)
-			}
-		case out.Piece != nil:
-			var piece engine.Piece
-			if err := gob.NewDecoder(bytes.NewReader(l.Piece)).Decode(&piece); err != nil {
-				return result, lost(err)
-			}
-			if err := out.Piece(piece); err != nil {
-				return result, err
-			}
+		}
+		if err := take(l); err != nil {
+			return result, err
 		}
 	}
 }

@@ -27,6 +27,7 @@ type Chatter interface {
 	Import(ctx context.Context, model, path string) (inventory.Model, error)
 	Copy(ctx context.Context, model, path string) (inventory.Model, error)
 	Export(ctx context.Context, model, path string) (chatter.Exported, error)
+	StreamExport(ctx context.Context, model string, to chatter.Destination, sink chatter.ExportSink) (chatter.Exported, error)
 	Remove(ctx context.Context, model string) (freedBytes int64, err error)
 	Prune(ctx context.Context) (freedBytes int64, err error)
 	Progress(ctx context.Context) (chatter.Progress, error)
@@ -85,6 +86,8 @@ type arguments struct {
 	// Probe, unless it is empty, is an empty file that the caller has made beside Path. It shows whether the two processes
 	// see the same folder under that name.
 	Probe string
+	// Destination is where the caller will write a model that it is sent.
+	Destination chatter.Destination
 
 	Name, Value string
 	Force       bool
@@ -96,6 +99,9 @@ type line struct {
 	Piece []byte `json:"piece,omitzero"`
 	// Version says which version of the model is answering.
 	Version *chatter.Version `json:"version,omitzero"`
+	// Paths names the files of an export, and comes before the first Exported. They are bytes, since a name need not be UTF-8.
+	Paths    [][]byte             `json:"paths,omitzero"`
+	Exported *chatter.ExportPiece `json:"exported,omitzero"`
 	// Notice is a remark for the user about the reply.
 	Notice string          `json:"notice,omitzero"`
 	Result json.RawMessage `json:"result,omitzero"`

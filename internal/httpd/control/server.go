@@ -137,7 +137,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		return http.NewResponseController(w).Flush()
 	}
-	result, err := h.call(r.Context(), r.URL.Path, args, chatter.Callbacks{
+	result, err := h.call(r.Context(), r.URL.Path, args, send, chatter.Callbacks{
 		Version: func(version chatter.Version) { _ = send(line{Version: &version}) },
 		Notice:  func(notice string) { _ = send(line{Notice: notice}) },
 		Piece: func(piece engine.Piece) error {
@@ -158,7 +158,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = send(last) // The write fails only if the caller has disconnected.
 }
 
-func (h handler) call(ctx context.Context, method string, args arguments, out chatter.Callbacks) (any, error) {
+func (h handler) call(ctx context.Context, method string, args arguments, send lineSink, out chatter.Callbacks) (any, error) {
 	switch method {
 	case "/ping":
 		return true, nil
@@ -166,6 +166,8 @@ func (h handler) call(ctx context.Context, method string, args arguments, out ch
 		return h.process.Status(ctx)
 	case "/change":
 		return h.process.Change(ctx, args.Name, args.Value, args.Force)
+	case "/writes":
+		return canWriteBeside(args.Probe), nil
 	case "/stop":
 		return true, h.process.Stop(ctx)
 	}
@@ -200,6 +202,8 @@ func (h handler) call(ctx context.Context, method string, args arguments, out ch
 			return nil, err
 		}
 		return c.Export(ctx, args.Model, args.Path)
+	case "/stream-export":
+		return c.StreamExport(ctx, args.Model, args.Destination, send)
 	case "/remove":
 		return c.Remove(ctx, args.Model)
 	case "/prune":
@@ -208,6 +212,31 @@ func (h handler) call(ctx context.Context, method string, args arguments, out ch
 		return c.Progress(ctx)
 	}
 	return nil, fmt.Errorf("the kestrel that is running on this data folder is another version, which does not know the call %s; restart it with this version", method)
+}
+
+// A lineSink sends one line of a response. It implements chatter.ExportSink.
+type lineSink func(line) error
+
+func (send lineSink) Begin(paths []string) error {
+	var l line
+	for _, path := range paths {
+		l.Paths = append(l.Paths, []byte(path))
+	}
+	return send(l)
+}
+
+func (send lineSink) Write(piece chatter.ExportPiece) error { return send(line{Exported: &piece}) }
+
+// canWriteBeside reports whether this process sees a file that its caller has made, and can make one in the same folder.
+func canWriteBeside(probe string) bool {
+	if _, err := os.Stat(probe); err != nil {
+		return false
+	}
+	own, err := os.CreateTemp(filepath.Dir(probe), ".kestrel-*"+durable.TempSuffix)
+	if err == nil {
+		durable.Discard(own)
+	}
+	return err == nil
 }
 
 // takeProbe returns an error if this process cannot see a file that its caller has made. A service may have a /tmp of its

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api/openai"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 )
 
 // Access says who may use an endpoint, besides programs on this machine and the endpoint's own pages.
@@ -46,6 +47,9 @@ func newGuard(access Access, next http.Handler) guard {
 
 func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
+	if g.key == "" && r.Method == http.MethodPost && !fromOwner(r) {
+		r = r.WithContext(chatter.AsGuest(r.Context()))
+	}
 	switch {
 	case g.key == "" && !namesLoopback(r.Host):
 		// This blocks DNS rebinding: a site that points its own name at loopback counts as same-origin, and only the Host

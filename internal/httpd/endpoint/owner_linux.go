@@ -12,6 +12,17 @@ import (
 
 // ownsSocket reports whether the TCP socket between two addresses belongs to this user.
 func ownsSocket(from, to netip.AddrPort) bool {
+	// The kernel can leave a socket out of its table while others are opened and closed.
+	const tries = 5
+	for range tries {
+		if owned, found := findSocket(from, to); found {
+			return owned
+		}
+	}
+	return false
+}
+
+func findSocket(from, to netip.AddrPort) (owned, found bool) {
 	const localColumn, remoteColumn, userColumn = 1, 2, 7
 	mapped := func(a netip.AddrPort) []byte { raw := a.Addr().As16(); return raw[:] }
 	plain := func(a netip.AddrPort) []byte { return a.Addr().Unmap().AsSlice() }
@@ -24,11 +35,11 @@ func ownsSocket(from, to netip.AddrPort) bool {
 			if len(columns) > userColumn+2 && columns[localColumn] == local && columns[remoteColumn] == remote {
 				// A socket that its program has closed is listed as root's, with no inode.
 				isOpen := columns[userColumn+2] != "0"
-				return isOpen && columns[userColumn] == strconv.Itoa(os.Geteuid())
+				return isOpen && columns[userColumn] == strconv.Itoa(os.Geteuid()), true
 			}
 		}
 	}
-	return false
+	return false, false
 }
 
 // procAddress formats an address as the kernel's tables of sockets do.

@@ -7,13 +7,19 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 )
 
 func TestOnlyTheOwnerDeletesWeightsWithoutAKey(t *testing.T) {
 	if os.Geteuid() != 0 && os.Getenv("CI") == "" {
 		t.Skip("only root can act as another user")
 	}
-	server, err := Listen("127.0.0.1:0", Access{}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	server, err := Listen("127.0.0.1:0", Access{}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if chatter.IsGuest(r.Context()) {
+			w.WriteHeader(http.StatusAccepted)
+		}
+	}))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -30,7 +36,8 @@ func TestOnlyTheOwnerDeletesWeightsWithoutAKey(t *testing.T) {
 		{nobody, "POST /ui/limits?name=cache", "403"},
 		{nobody, "POST /ui/limits?name=paused", "403"},
 		{nobody, "POST /api/pull", "403"},
-		{nobody, "POST /api/chat", "200"},
+		{owner, "POST /api/chat", "200"},
+		{nobody, "POST /api/chat", "202"}, // It is let in, as a guest.
 	} {
 		const script = `exec 3<>"/dev/tcp/$1"; printf '%s HTTP/1.0\r\nHost: localhost\r\n\r\n' "$2" >&3; head -1 <&3`
 		address := strings.Replace(strings.TrimPrefix(server.URL(), "http://"), ":", "/", 1)

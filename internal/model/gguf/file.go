@@ -32,8 +32,8 @@ type Source interface {
 	CheckUnchanged() (conclusive bool, err error)
 }
 
-// File is an open GGUF file, whose header has been read and whose length has been checked to cover
-// all of its tensors.
+// File is an open GGUF file, whose header has been read. Unless it comes from OpenWhatThereIs, its
+// length has been checked to cover all of its tensors.
 type File struct {
 	Source
 	*Header
@@ -48,15 +48,23 @@ const headerReadBytes = 1 << 20
 func Open(path string) (*File, error) { return openWith(path, openLocal) }
 
 func openWith(name string, open func(string) (Source, error)) (*File, error) {
+	f, err := openUnfinished(name, open)
+	if err == nil && f.Size < f.End() {
+		f.Close()
+		return nil, fmt.Errorf("%s: %w", name,
+			malformed("the file has only %d of the %d bytes that its header describes; is its download unfinished?", f.Size, f.End()))
+	}
+	return f, err
+}
+
+// openUnfinished opens a file that may end before its tensors do.
+func openUnfinished(name string, open func(string) (Source, error)) (*File, error) {
 	source, err := open(name)
 	if err != nil {
 		return nil, err
 	}
 	size := source.Size()
 	h, err := Read(bufio.NewReaderSize(io.NewSectionReader(source, 0, size), int(min(size/16, headerReadBytes))))
-	if err == nil && size < h.End() {
-		err = malformed("the file has only %d of the %d bytes that its header describes; is its download unfinished?", size, h.End())
-	}
 	if err != nil {
 		source.Close()
 		return nil, fmt.Errorf("%s: %w", name, err)

@@ -2,7 +2,9 @@ package metadata
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,8 +53,14 @@ func (f *folder) load(root catalog.Key) (*state, error) {
 	}
 	f.saved = make(map[string]bool)
 	s := &state{catalog: catalog.Catalog{Charter: catalog.Charter{Root: root}}}
-	envelope := f.read(catalogFile)
-	spare := f.read(spareCatalogFile)
+	envelope, firstErr := os.ReadFile(filepath.Join(f.dir, catalogFile))
+	spare, spareErr := os.ReadFile(filepath.Join(f.dir, spareCatalogFile))
+	// Two files that both cannot be read are probably intact. A node that went on without them would accept an older
+	// catalogue, and save that over them.
+	unreadable := func(err error) bool { return err != nil && !errors.Is(err, fs.ErrNotExist) }
+	if unreadable(firstErr) && unreadable(spareErr) {
+		return nil, fmt.Errorf("%w; if that lasts, delete %s and %s, which can be fetched again", firstErr, catalogFile, spareCatalogFile)
+	}
 	if c, err := catalog.Verify(envelope, root); err == nil {
 		s.catalog = c
 		s.envelope = envelope

@@ -61,12 +61,15 @@ func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifes
 		return reply, err
 	}
 	defer release()
+	ctx, err = c.beginUse(ctx, m)
+	if err != nil {
+		return reply, err
+	}
 	leave, err := model.pager.Admit(ctx)
 	if err != nil {
 		return reply, err
 	}
 	defer leave()
-	c.cfg.Metadata.MarkInUse(m)
 	defer c.idle.use(m)()
 	endTurn := model.pager.Turn()
 	defer endTurn()

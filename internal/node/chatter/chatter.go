@@ -62,6 +62,7 @@ type Chatter struct {
 	prefetcher *pager.Prefetcher
 	filler     *pager.Filler
 	idle       *idler
+	owned      *ownedModels
 
 	models loadedModels
 	waits  waits
@@ -71,7 +72,8 @@ type Chatter struct {
 // The caller must run RunHousekeeping, and call CloseEngines after ctx has ended.
 func New(ctx context.Context, cfg Config) *Chatter {
 	c := &Chatter{cfg: cfg, ctx: ctx, disk: disk{cfg.Store, cfg.DataDir, pager.NewRoom(cfg.Store)}}
-	settleExports(cfg.DataDir)
+	settleExports(cfg.DataDir, cfg.Log)
+	c.owned = newOwnedModels(&c.cfg)
 	c.resolver = resolver{&c.cfg, c.disk, newFingerprints(filepath.Join(cfg.SwarmDir, swarmdir.Replies), cfg.Private, cfg.Log)}
 	c.fetcher = &fetcher{Exchange: cfg.Exchange, cfg: &c.cfg, disk: c.disk}
 	c.prefetcher = pager.NewPrefetcher(c.fetcher, cfg.Trackers)

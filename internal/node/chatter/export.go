@@ -44,30 +44,23 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 	if err != nil {
 		return Exported{}, err
 	}
-	plan, err := c.planExport(m, path)
+	to, err := MeasureDestination(path, c.cfg.Store.Dir())
+	if err != nil {
+		return Exported{}, err
+	}
+	plan, err := c.planExport(m, to)
 	if err != nil {
 		return Exported{}, err
 	}
 
 	record := recordExport(c.cfg.DataDir, paths)
 	defer record.discardUnlessComplete()
-	var files []*os.File
-	for _, temp := range record.temps {
-		f, err := os.OpenFile(temp, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
-			return Exported{}, err
-		}
-		defer f.Close()
-		_ = f.Chmod(0o644) // Some file systems have no permissions, so a failure is ignored.
-		files = append(files, f)
-	}
-	err = c.fetcher.inBatches(ctx, m, allSlices(m), plan.budgetBytes, func(ctx context.Context, batch []int) error {
-		if fetched := c.disk.missing(m, batch); !plan.keepFetched {
-			defer c.cfg.Store.Evict(m.HashesOf(fetched)...)
-		}
-		return c.fetcher.exportBatch(ctx, m, batch, files)
-	})
+	files, err := record.create()
+	defer closeAll(files)
 	if err != nil {
+		return Exported{}, err
+	}
+	if err := c.writeModel(ctx, m, plan, func(p ExportPiece) error { return p.writeTo(files) }); err != nil {
 		return Exported{}, err
 	}
 	if overImport {
@@ -79,6 +72,16 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 		return Exported{}, err
 	}
 	return Exported{c.describe(m), paths}, nil
+}
+
+// writeModel passes every byte of a model's files to write, which it calls from several goroutines.
+func (c *Chatter) writeModel(ctx context.Context, m *manifest.Manifest, plan exportPlan, write func(ExportPiece) error) error {
+	return c.fetcher.inBatches(ctx, m, allSlices(m), plan.budgetBytes, func(ctx context.Context, batch []int) error {
+		if !plan.keepFetched {
+			defer c.cfg.Store.PassThrough(m.HashesOf(c.disk.missing(m, batch))...)()
+		}
+		return c.fetcher.exportBatch(ctx, m, batch, write)
+	})
 }
 
 // commitOverImport gives an export's files their final names, and imports them in place of the files that had those.
@@ -111,17 +114,15 @@ func (c *Chatter) commitOverImport(ctx context.Context, m *manifest.Manifest, re
 	if err := record.commit(files); err != nil {
 		return err
 	}
-	c.cfg.Metadata.MarkInUse(m)
+	c.markOwned(m)
 	return errors.Join(c.cfg.Store.Link(paths, links), c.saveManifest(m))
 }
 
 // checkDestinations returns an error if one of an export's names is taken by something that must not be overwritten. It
 // also reports whether the model itself has been imported from one of them.
 func (c *Chatter) checkDestinations(m *manifest.Manifest, named string, paths []string) (overImport bool, _ error) {
-	for _, path := range append([]string{named}, paths...) {
-		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-			return false, fmt.Errorf("%s is not a plain file; give the name of the file to write, such as %s.gguf", path, filepath.Base(m.Name()))
-		}
+	if err := checkPlainFiles(append([]string{named}, paths...)); err != nil {
+		return false, err
 	}
 	for _, path := range paths {
 		only, imported := c.cfg.Store.ImportedFrom(path)
@@ -132,6 +133,30 @@ func (c *Chatter) checkDestinations(m *manifest.Manifest, named string, paths []
 		overImport = overImport || imported
 	}
 	return overImport, nil
+}
+
+func checkPlainFiles(paths []string) error {
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+			return fmt.Errorf("%s is not a plain file; give the name of the file to write, such as model.gguf", path)
+		}
+	}
+	return nil
+}
+
+// Destination describes the place to which a model is exported.
+type Destination struct {
+	// Path is absolute.
+	Path      string
+	FreeBytes int64
+	// SharesDisk means that the chatter's cache is on the same disk.
+	SharesDisk bool
+}
+
+// MeasureDestination looks at the disk of an export to path, from a chatter whose cache is in cacheDir.
+func MeasureDestination(path, cacheDir string) (Destination, error) {
+	freeBytes, err := store.FreeBytes(filepath.Dir(path))
+	return Destination{path, freeBytes, store.SameDisk(filepath.Dir(path), cacheDir)}, err
 }
 
 // minExportSlices is how many slices an export fetches at once even if that evicts others, so that a full cache does
@@ -147,19 +172,16 @@ type exportPlan struct {
 	keepFetched bool
 }
 
-// planExport returns an error if the model cannot be written at path, so that the user learns that before a long
+// planExport returns an error if the model cannot be written to a place, so that the user learns that before a long
 // download, and before anything has been evicted.
-func (c *Chatter) planExport(m *manifest.Manifest, path string) (exportPlan, error) {
-	freeBytes, err := store.FreeBytes(filepath.Dir(path))
-	if err != nil {
-		return exportPlan{}, err
-	}
+func (c *Chatter) planExport(m *manifest.Manifest, to Destination) (exportPlan, error) {
+	freeBytes := to.FreeBytes
 	s := c.cfg.Store
 	missing := c.disk.lost(m, allSlices(m))
 	needBytes := m.Bytes()
 	spareBytes := s.SpareBytes()
 	budgetBytes := s.CapacityBytes() / 2 // The other half is left to chats.
-	if store.SameDisk(filepath.Dir(path), s.Dir()) {
+	if to.SharesDisk {
 		// The files take the free space that the cache would use, and must leave the headroom free as it does.
 		freeBytes = max(0, freeBytes-s.HeadroomBytes())
 		spareBytes = min(spareBytes, freeBytes-needBytes)
@@ -170,7 +192,7 @@ func (c *Chatter) planExport(m *manifest.Manifest, path string) (exportPlan, err
 	}
 	if freeBytes < needBytes {
 		return exportPlan{}, fmt.Errorf("exporting %s takes %s, but the disk that holds %s has room for only %s, beside any --headroom that is kept free there",
-			m.Name(), units.Bytes(needBytes), path, units.Bytes(freeBytes))
+			m.Name(), units.Bytes(needBytes), to.Path, units.Bytes(freeBytes))
 	}
 	if len(missing) == 0 {
 		return exportPlan{budgetBytes: math.MaxInt64, keepFetched: true}, nil
@@ -194,24 +216,24 @@ func partPaths(path string, parts int) []string {
 
 // exportBatch fetches some slices, and writes each to its place in the model's files. If chats have left no room for
 // all of them, it takes them one at a time.
-func (f *fetcher) exportBatch(ctx context.Context, m *manifest.Manifest, batch []int, files []*os.File) error {
+func (f *fetcher) exportBatch(ctx context.Context, m *manifest.Manifest, batch []int, write func(ExportPiece) error) error {
 	var together error
 	err := f.disk.room.Yield(ctx, func() error {
-		together = f.writeSlices(ctx, m, batch, files)
+		together = f.writeSlices(ctx, m, batch, write)
 		return nil
 	})
 	if err != nil || !errors.Is(together, store.ErrFull) {
 		return cmp.Or(err, together)
 	}
 	for _, i := range batch {
-		if err := f.disk.room.Yield(ctx, func() error { return f.writeSlices(ctx, m, []int{i}, files) }); err != nil {
+		if err := f.disk.room.Yield(ctx, func() error { return f.writeSlices(ctx, m, []int{i}, write) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (f *fetcher) writeSlices(ctx context.Context, m *manifest.Manifest, batch []int, files []*os.File) (err error) {
+func (f *fetcher) writeSlices(ctx context.Context, m *manifest.Manifest, batch []int, write func(ExportPiece) error) (err error) {
 	defer f.cfg.Store.Pin(m.HashesOf(batch)...)()
 	if err := f.fetchMissing(ctx, m, batch); err != nil {
 		return err
@@ -224,7 +246,7 @@ func (f *fetcher) writeSlices(ctx context.Context, m *manifest.Manifest, batch [
 		}
 		rest := data
 		for _, e := range m.Extents(i) {
-			if _, err := files[e.File].WriteAt(rest[:e.Length], e.Offset); err != nil {
+			if err := write(ExportPiece{e.File, e.Offset, rest[:e.Length]}); err != nil {
 				return err
 			}
 			rest = rest[e.Length:]

@@ -2,9 +2,11 @@ package chatter
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -18,6 +20,8 @@ const (
 	exportsDir = "running-exports"
 	// completeSuffix ends the name of a record whose files are whole and synced, and only await their final names.
 	completeSuffix = ".complete"
+	// stampsSuffix ends the name of a file beside a complete record, which has a partStamps for each part.
+	stampsSuffix   = ".stamps"
 	exportIDLength = 10
 )
 
@@ -30,21 +34,98 @@ type exportRecord struct {
 	complete bool
 }
 
+// partStamps tells a part's new file, and the old one that it is to replace, from any that the user puts there later.
+type partStamps struct{ New, Old string }
+
+// stampOf describes the file at path. It returns "" if there is none.
+func stampOf(path string) string {
+	info, err := os.Stat(path)
+	if err != nil {
+		return ""
+	}
+	return fmt.Sprint(info.Size(), info.ModTime().UnixNano())
+}
+
+func (r *exportRecord) saveStamps() {
+	var stamps []partStamps
+	for _, temp := range r.temps {
+		stamps = append(stamps, partStamps{New: stampOf(temp), Old: stampOf(r.final(temp))})
+	}
+	raw, _ := json.Marshal(stamps)                         // Strings can always be encoded.
+	_ = durable.WriteFile(r.path+stampsSuffix, raw, 0o600) // Errors are ignored, as in recordExport.
+}
+
+// disturbed reports whether files have been deleted or replaced since the export was killed, so that finishing it would
+// mix two versions or overwrite something of the user's. It is false if no temporary file can be seen.
+func (r *exportRecord) disturbed() bool {
+	if stampOf(r.temps[0]) == "" {
+		// The first part is renamed last, so any other that is left can no longer be of use.
+		return slices.ContainsFunc(r.temps, func(temp string) bool { return stampOf(temp) != "" })
+	}
+	var stamps []partStamps
+	raw, _ := os.ReadFile(r.path + stampsSuffix)
+	if json.Unmarshal(raw, &stamps) != nil || len(stamps) != len(r.temps) {
+		return false // Earlier versions saved no stamps.
+	}
+	for i, temp := range r.temps {
+		waiting := stampOf(temp)
+		named := stampOf(r.final(temp))
+		renamed := waiting == "" && named == stamps[i].New
+		mayBeRenamed := waiting == stamps[i].New && (named == "" || named == stamps[i].Old)
+		if !renamed && !mayBeRenamed {
+			return true
+		}
+	}
+	return false
+}
+
+// forget deletes the record. It ignores errors, because a record that stays is settled again.
+func (r *exportRecord) forget() {
+	for _, suffix := range []string{"", completeSuffix, stampsSuffix} {
+		_ = os.Remove(r.path + suffix)
+	}
+}
+
 func (r *exportRecord) tempSuffix() string { return "." + filepath.Base(r.path) + durable.TempSuffix }
 
 // final returns the name that a temporary file is to get.
 func (r *exportRecord) final(temp string) string { return strings.TrimSuffix(temp, r.tempSuffix()) }
 
-// recordExport chooses a temporary name for each of an export's absolute paths, and records those. It ignores errors,
-// because an export must work from a data folder that is full or read-only.
-func recordExport(dataDir string, paths []string) *exportRecord {
-	r := &exportRecord{path: filepath.Join(dataDir, exportsDir, rand.Text()[:exportIDLength])}
+// newExportRecord returns a record that belongs in dir, and has not been saved.
+func newExportRecord(dir string, paths []string) *exportRecord {
+	r := &exportRecord{path: filepath.Join(dir, rand.Text()[:exportIDLength])}
 	for _, path := range paths {
 		r.temps = append(r.temps, path+r.tempSuffix())
 	}
+	return r
+}
+
+// recordExport chooses a temporary name for each of an export's absolute paths, and records those. It ignores errors,
+// because an export must work from a data folder that is full or read-only.
+func recordExport(dataDir string, paths []string) *exportRecord {
+	r := newExportRecord(filepath.Join(dataDir, exportsDir), paths)
 	_ = os.MkdirAll(filepath.Dir(r.path), 0o700)
 	_ = durable.WriteFile(r.path, []byte(strings.Join(r.temps, "\x00")), 0o600)
 	return r
+}
+
+// create makes the temporary files. The caller must close those that it returns, even after an error.
+func (r *exportRecord) create() (files []*os.File, _ error) {
+	for _, temp := range r.temps {
+		f, err := os.OpenFile(temp, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return files, err
+		}
+		_ = f.Chmod(0o644) // Some file systems have no permissions, so a failure is ignored.
+		files = append(files, f)
+	}
+	return files, nil
+}
+
+func closeAll(files []*os.File) {
+	for _, f := range files {
+		f.Close()
+	}
 }
 
 // commit syncs and closes the files, and gives them their final names. From the first rename on they are never deleted,
@@ -58,6 +139,7 @@ func (r *exportRecord) commit(files []*os.File) error {
 	if err := durable.SyncDir(filepath.Dir(r.temps[0])); err != nil {
 		return err
 	}
+	r.saveStamps()
 	switch err := os.Rename(r.path, r.path+completeSuffix); {
 	case err == nil:
 		_ = durable.SyncDir(filepath.Dir(r.path))
@@ -98,7 +180,7 @@ func (r *exportRecord) finish() error {
 	if err := durable.SyncDir(dir); err != nil {
 		return err
 	}
-	_ = os.Remove(r.path + completeSuffix) // A record that stays names no file any more.
+	r.forget()
 	return nil
 }
 
@@ -111,11 +193,11 @@ func (r *exportRecord) discardUnlessComplete() {
 	for _, temp := range r.temps {
 		_ = os.Remove(temp)
 	}
-	_ = os.Remove(r.path)
+	r.forget()
 }
 
 // settleExports finishes or discards the exports that were killed.
-func settleExports(dataDir string) {
+func settleExports(dataDir string, log *slog.Logger) {
 	entries, _ := os.ReadDir(filepath.Join(dataDir, exportsDir)) // The folder is missing if nothing was ever exported.
 	for _, entry := range entries {
 		id, complete := strings.CutSuffix(entry.Name(), completeSuffix)
@@ -128,7 +210,10 @@ func settleExports(dataDir string) {
 		if slices.ContainsFunc(r.temps, func(temp string) bool { return !strings.HasSuffix(temp, r.tempSuffix()) }) {
 			continue
 		}
-		if complete {
+		if complete && r.disturbed() {
+			log.Warn("an export that was killed is not finished, because its files have changed since; export again, and delete what is left of these", "files", r.temps)
+			r.forget()
+		} else if complete {
 			_ = r.finish() // If this fails, as when the drive is away, the next start tries again.
 		}
 		r.discardUnlessComplete()

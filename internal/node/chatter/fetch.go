@@ -40,6 +40,27 @@ type fetcher struct {
 func (f *fetcher) Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error {
 	// A slice that is fetched in the background must not evict another.
 	evict := class != wire.ClassExtra
+	if spared := pager.SparedBy(ctx); spared != nil && evict {
+		if err := f.cfg.Store.MakeRoom(f.slicesOf(refs), spared); err != nil {
+			return err
+		}
+		evict = false
+	}
+	return f.fetch(ctx, class, evict, refs)
+}
+
+func (f *fetcher) slicesOf(refs []manifest.Ref) (found []manifest.Slice) {
+	for _, m := range f.cfg.Metadata.All() {
+		for _, ref := range refs {
+			if ref.Model == m.ID() {
+				found = append(found, m.Slice(int(ref.Index)))
+			}
+		}
+	}
+	return found
+}
+
+func (f *fetcher) fetch(ctx context.Context, class wire.Class, evict bool, refs []manifest.Ref) error {
 	refs = f.cfg.Inventory.Adopt(ctx, refs, evict)
 	if len(refs) == 0 {
 		return nil
@@ -47,7 +68,11 @@ func (f *fetcher) Fetch(ctx context.Context, class wire.Class, refs ...manifest.
 	if paused := f.cfg.Paused(); paused != nil {
 		return fmt.Errorf("%w of the weights that this machine lacks: %w", exchange.ErrNoHolder, paused)
 	}
-	err := f.Exchange.Fetch(ctx, class, refs...)
+	download := f.cfg.Exchange.FetchWithoutEvicting
+	if evict {
+		download = f.cfg.Exchange.Fetch
+	}
+	err := download(ctx, class, refs...)
 	if _, noHolder := errors.AsType[*exchange.NoHolderError](err); !noHolder {
 		return err
 	}

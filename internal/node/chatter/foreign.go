@@ -66,12 +66,18 @@ func (f *foreignModel) matchTensors(published []*gguf.Header) {
 	}
 }
 
-// read reads slice i into data, and returns where in the user's files it is. If the bytes have the wrong hash, it
-// returns manifest.ErrMismatch.
+// read reads slice i into data, and returns where in the user's files it is. If the bytes are missing or have the
+// wrong hash, it returns manifest.ErrMismatch.
 func (f *foreignModel) read(i int, data []byte) (store.Link, error) {
 	var link store.Link
 	for _, e := range f.manifest.Extents(i) {
 		link.Extents = append(link.Extents, f.translate(e)...)
+	}
+	beyondEnd := func(e manifest.Extent) bool {
+		return e.File != manifest.Zeros && e.Offset+e.Length > f.files[e.File].Size
+	}
+	if slices.ContainsFunc(link.Extents, beyondEnd) {
+		return link, manifest.ErrMismatch
 	}
 	if err := manifest.ReadExtents(f.files, link.Extents, 0, data); err != nil {
 		return link, err

@@ -47,6 +47,14 @@ func (g idleGoals) equal(other idleGoals) bool {
 	return g.Likely == other.Likely && g.UsedAt.Sub(other.UsedAt).Abs() < time.Minute && maps.Equal(g.Whole, other.Whole)
 }
 
+// follow moves the goal of fetching all of a version, if there is one, to the version that has replaced it.
+func (g idleGoals) follow(old, next manifest.ModelID) {
+	if g.Whole[old] {
+		delete(g.Whole, old)
+		g.Whole[next] = true
+	}
+}
+
 // idler holds a chatter's goals for fetching in the background, and runs a worker goroutine for each goal.
 type idler struct {
 	chatter *Chatter
@@ -157,7 +165,7 @@ func (i *idler) addWhole(m *manifest.Manifest) error {
 	if err := c.saveManifest(m); err != nil {
 		return err
 	}
-	c.cfg.Metadata.MarkInUse(m)
+	c.markOwned(m)
 	i.change(func(i *idler) {
 		for _, version := range c.cfg.Metadata.Versions(m.Name()) {
 			delete(i.goals.Whole, version.ID())
@@ -219,7 +227,19 @@ func (i *idler) use(m *manifest.Manifest) (end func()) {
 
 // forget drops the goals for the given models, and returns when their workers have stopped.
 func (i *idler) forget(models ...*manifest.Manifest) {
-	i.change(func(i *idler) {
+	_ = i.forgetAfter(func() error { return nil }, models)
+}
+
+// forgetAfter calls f while the workers are stopped, and drops the goals for the given models if that succeeds.
+func (i *idler) forgetAfter(f func() error, models []*manifest.Manifest) error {
+	i.changing.Lock()
+	defer i.changing.Unlock()
+	i.stop()
+	defer i.startWorkers()
+	if err := f(); err != nil {
+		return err
+	}
+	i.edit(func(i *idler) {
 		for _, m := range models {
 			delete(i.goals.Whole, m.ID())
 			if i.goals.Likely == m.ID() {
@@ -227,6 +247,7 @@ func (i *idler) forget(models ...*manifest.Manifest) {
 			}
 		}
 	})
+	return nil
 }
 
 // halt stops all fetching in the background and records the reason. An empty reason lets the fetching go on.
@@ -245,7 +266,11 @@ func (i *idler) change(edit func(*idler)) {
 	defer i.changing.Unlock()
 	i.stop()
 	i.edit(edit)
+	i.startWorkers()
+}
 
+// startWorkers starts a worker for each goal. The caller must hold i.changing, and have stopped the earlier ones.
+func (i *idler) startWorkers() {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	ctx, cancel := context.WithCancel(i.chatter.ctx)

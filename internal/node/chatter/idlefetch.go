@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -88,10 +89,8 @@ func (i *idler) fetchWhole(ctx context.Context, id manifest.ModelID) {
 				break
 			}
 			if next := c.successor(ctx, all[at]); next != nil {
-				i.edit(func(i *idler) {
-					delete(i.goals.Whole, id)
-					i.goals.Whole[next.ID()] = true
-				})
+				c.markOwned(next)
+				i.edit(func(i *idler) { i.goals.follow(id, next.ID()) })
 				id = next.ID()
 				continue
 			}
@@ -117,15 +116,16 @@ func (c *Chatter) successor(ctx context.Context, old *manifest.Manifest) *manife
 		return nil
 	}
 	next, err := c.resolver.listedManifest(ctx, old.Name())
-	if err != nil {
+	if err != nil || !mostlySame(old, next) {
 		return nil
 	}
-	changed := slices.DeleteFunc(allSlices(next), func(i int) bool { return old.Contains(next.Slice(i).Hash) })
-	if 2*bytesOf(next, changed) > next.Bytes() {
-		return nil
-	}
-	c.cfg.Metadata.MarkInUse(next)
 	return next
+}
+
+// mostlySame reports whether an old version has at least half of the next one's weights.
+func mostlySame(old, next *manifest.Manifest) bool {
+	changed := slices.DeleteFunc(allSlices(next), func(i int) bool { return old.Contains(next.Slice(i).Hash) })
+	return 2*bytesOf(next, changed) <= next.Bytes()
 }
 
 // retiredReason tells the user why a version that is no longer listed is not being fetched.
@@ -145,7 +145,11 @@ func (c *Chatter) finishWhole(ctx context.Context, name string, id manifest.Mode
 	}
 	all := allSlices(m)
 	c.fetcher.fetchIdly(ctx, m, c.fetcher.byPopularity(ctx, m))
-	if len(c.disk.missing(m, all)) > 0 || c.cfg.Store.Sync(ctx) != nil || c.disk.verify(ctx, m, all) != nil {
+	if len(c.disk.missing(m, all)) > 0 {
+		return false
+	}
+	c.cfg.Store.Claim(store.ForPull, m.HashesOf(all)...)() // An export must now leave the slices that it has fetched.
+	if c.cfg.Store.Sync(ctx) != nil || c.disk.verify(ctx, m, all) != nil {
 		return false
 	}
 	return len(c.disk.missing(m, all)) == 0 && c.saveManifest(m) == nil

@@ -57,7 +57,9 @@ func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, 
 			if err := c.cfg.Store.LinkBytes(m.Slice(i), data); err != nil {
 				return nil, err
 			}
-			c.cfg.Store.Evict(m.Slice(i).Hash)
+			if hash := m.Slice(i).Hash; !c.cfg.Store.Linked(hash) {
+				c.cfg.Store.Remove(hash)
+			}
 		}
 	}
 	return matched, c.saveManifest(m)
@@ -118,7 +120,7 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker)
 	if err != nil {
 		return inventory.Model{}, err
 	}
-	files, err := gguf.OpenModel(path)
+	files, err := gguf.OpenWhatThereIs(path)
 	if err != nil {
 		return inventory.Model{}, err
 	}
@@ -135,7 +137,15 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker)
 	})
 	var best *manifest.Manifest
 	fewestLacking := math.MaxInt
+	var releases []func()
+	defer func() {
+		for _, release := range releases {
+			release()
+		}
+	}()
 	try := func(m *manifest.Manifest) error {
+		// The claim keeps the slices from being removed before the result describes them.
+		releases = append(releases, c.cfg.Store.Claim(store.ForTurn, m.HashesOf(allSlices(m))...))
 		lacking, err := c.importVersion(ctx, &foreignModel{manifest: m, files: files}, take)
 		if err == nil && lacking < fewestLacking {
 			best = m
@@ -181,7 +191,7 @@ func (c *Chatter) importVersion(ctx context.Context, from *foreignModel, take ta
 			from.matchTensors(published)
 			from.header = header
 		case !from.hasPublishedSizes():
-			return 0, fmt.Errorf("the header of the file %s differs from that of the model %s, so the published header is needed, but it could not be fetched: %w",
+			return 0, fmt.Errorf("the file %s is incomplete, or its header differs from that of the model %s, so the published header is needed, but it could not be fetched: %w",
 				from.files[0].Name(), m.Name(), err)
 		}
 	}
@@ -189,7 +199,7 @@ func (c *Chatter) importVersion(ctx context.Context, from *foreignModel, take ta
 	if err != nil {
 		return 0, err
 	}
-	c.cfg.Metadata.MarkInUse(m)
+	c.markOwned(m)
 	found := slices.AppendSeq(matched, maps.Keys(from.header))
 	slices.Sort(found)
 	// The slices that the files lack count as being here only if their own files are intact.

@@ -624,6 +624,9 @@ func TestAReplacedVersionIsFetchedFromItsDonorsButAWithdrawnOneIsNot(t *testing.
 
 	next, _ := u.publishOther(u.model, 1)
 	must(0, u.chat(inventory.FullName(s.Model), "hello"))(t)
+	// An engine fetches a slice again if its file is lost before the turn ends.
+	u.Store().Remove(s.Model.Slice(0).Hash)
+	must(0, must(u.Pager(t.Context(), inventory.FullName(s.Model)))(t).Refetch(t.Context(), []int{0}))(t)
 
 	late.awaitListing(next, true)
 	late.withdraw(next)

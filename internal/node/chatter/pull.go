@@ -36,7 +36,7 @@ func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.M
 	if err := pager.CheckCap(m, c.cfg.Store); err != nil {
 		return inventory.Model{}, err
 	}
-	c.cfg.Metadata.MarkInUse(m)
+	c.markOwned(m)
 
 	err = c.complete(ctx, m, wanted, func(left []int) error {
 		// Half of the cache is left to chats, since a slice that is on its way cannot be evicted.

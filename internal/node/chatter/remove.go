@@ -5,18 +5,24 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // A slice is deleted only because a manifest that the user is removing names it, and never because no manifest does:
 // that manifest may merely be unreadable. The manifests themselves stay, so that a file can be imported later.
 
+// replacementTimeout is how long Remove waits for the manifest of the version that has replaced the one to remove.
+const replacementTimeout = 5 * time.Second
+
 // Remove deletes the slices of every version of a model, or of one version if model is NAME@VERSION. It keeps the
-// slices that another model or version on this machine has too, even one of another swarm.
+// slices that another model or version on this machine has too, even one of another swarm, and those that the
+// listed version shares with a replaced one.
 func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, err error) {
 	if len(c.resolver.versions(model)) == 0 {
 		if _, err := c.resolver.choose(ctx, model); err != nil {
@@ -28,7 +34,28 @@ func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, e
 	if err != nil {
 		return 0, err
 	}
-	return c.remove(removed, slices.DeleteFunc(others, func(m *manifest.Manifest) bool { return !c.isHere(m, removed) }))
+	kept := slices.DeleteFunc(others, func(m *manifest.Manifest) bool { return !c.isHere(m, removed) })
+	if namesVersion(model) {
+		return c.removeRetired(ctx, removed, append(kept, c.replacements(ctx, removed)...))
+	}
+	return c.remove(removed, kept)
+}
+
+// replacements returns the listed versions that have taken the place of some removed ones, and that the user has not
+// removed too. It leaves out one whose manifest cannot be had at once, so that weights can be deleted offline.
+func (c *Chatter) replacements(ctx context.Context, removed []*manifest.Manifest) (listed []*manifest.Manifest) {
+	ctx, cancel := context.WithTimeout(ctx, replacementTimeout)
+	defer cancel()
+	for _, old := range removed {
+		if c.cfg.Inventory.Fate(old) == inventory.Withdrawn || c.cfg.Inventory.Listed(old) {
+			continue
+		}
+		next, err := c.resolver.listedManifest(ctx, old.Name())
+		if err == nil && (!c.cfg.Metadata.Removed(old) || !c.cfg.Metadata.Removed(next)) {
+			listed = append(listed, next)
+		}
+	}
+	return listed
 }
 
 // isHere reports whether a model counts as being on this machine. It does unless it has slices that the removed models
@@ -71,8 +98,58 @@ func (c *Chatter) Prune(ctx context.Context) (freedBytes int64, err error) {
 		for _, m := range inUse {
 			c.cfg.Metadata.MarkInUse(m)
 		}
-		return c.remove(retired, append(others, listed...))
+		listed = slices.DeleteFunc(slices.Clone(listed), c.cfg.Metadata.Removed)
+		return c.removeRetired(ctx, retired, append(others, listed...))
 	}
+}
+
+// removeRetired is like remove, but first lets each removed version hand over to a kept one that has mostly the same
+// weights. That one takes over a download in the background. It also gets its header, which is all that it lacks after
+// a change of the chat template, so that the machine can still chat offline.
+func (c *Chatter) removeRetired(ctx context.Context, removed, kept []*manifest.Manifest) (freedBytes int64, err error) {
+	var heirs []*manifest.Manifest
+	for _, old := range removed {
+		next, here := c.cfg.Metadata.Named(old.Name())
+		if !here || !slices.ContainsFunc(kept, isVersion(next)) || c.cfg.Metadata.Removed(old) || !mostlySame(old, next) {
+			continue
+		}
+		c.idle.change(func(i *idler) { i.goals.follow(old.ID(), next.ID()) })
+		if len(c.disk.missing(old, old.DenseSlices())) == 0 {
+			c.markOwned(next)
+			heirs = append(heirs, next)
+		}
+	}
+	// On a full disk the headers fit only once the old ones are gone.
+	headerErr := c.fetchHeaders(ctx, heirs)
+	if headerErr != nil && !errors.Is(headerErr, store.ErrFull) {
+		return 0, fmt.Errorf("nothing was deleted, because no version would then run offline; try again, or remove every version with `kestrel rm MODEL`: %w", headerErr)
+	}
+	freedBytes, err = c.remove(removed, kept)
+	if err == nil && headerErr != nil {
+		if err := c.fetchHeaders(ctx, heirs); err != nil {
+			return freedBytes, fmt.Errorf("the old weights are deleted, but the new version will not run offline until you pull it: %w", err)
+		}
+	}
+	return freedBytes, err
+}
+
+// fetchHeaders stores the slices that hold some models' headers, and evicts nothing for them.
+func (c *Chatter) fetchHeaders(ctx context.Context, models []*manifest.Manifest) error {
+	for _, m := range models {
+		_, err := m.ReadHeaders(func(i int) ([]byte, error) {
+			if err := c.fetcher.fetch(ctx, wire.ClassDemand, false, m.RefsOf([]int{i})); err != nil {
+				return nil, err
+			}
+			return c.fetcher.readSlice(ctx, m, i, nil)
+		})
+		if err == nil {
+			err = c.cfg.Store.Sync(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // otherModels returns the models whose weights the user has not removed: those among this swarm's, and those of other
@@ -101,10 +178,13 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 		}
 	}
 	chatErr := c.models.whileUnloaded(func() {
-		c.idle.forget(removed...)
-		freedBytes, err = c.cfg.Store.Delete(doomed)
+		err = c.idle.forgetAfter(func() (err error) {
+			freedBytes, err = c.cfg.Store.Delete(doomed)
+			return err
+		}, removed)
 		for _, m := range removed {
 			if err == nil {
+				c.owned.remove(m)
 				err = c.cfg.Metadata.MarkRemoved(m)
 			}
 		}

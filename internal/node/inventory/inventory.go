@@ -90,7 +90,7 @@ func (inv *Inventory) Describe(m *manifest.Manifest) Model {
 		model.Retired = inv.Fate(m)
 	}
 	for i := range m.Len() {
-		if slice := m.Slice(i); inv.cfg.Store.Has(slice.Hash) {
+		if slice := m.Slice(i); inv.cfg.Store.HasOrIsCopying(slice.Hash) {
 			model.LocalSlices++
 			model.LocalBytes += int64(slice.Bytes)
 		}

@@ -71,6 +71,9 @@ type Donor struct {
 	// belowHeadroom means that the donor is deleting slices until the disk has its headroom free again.
 	belowHeadroom atomic.Bool
 
+	// halted means that the owner's limits forbid fetching new copies just now.
+	halted atomic.Bool
+
 	mu sync.Mutex
 	// busy holds the slices for which an order is being carried out.
 	busy     map[manifest.Ref]bool
@@ -98,13 +101,20 @@ func New(cfg Config) *Donor {
 	return d
 }
 
-// space returns the room that the donor offers to the trackers. It offers none while its disk refuses writes.
+// space returns the room that the donor offers to the trackers. It offers none while it is halted, or its disk refuses writes.
 func (d *Donor) space() store.Space {
 	space := d.cfg.Store.Space()
-	if d.cfg.Store.WriteError() != nil {
+	if d.halted.Load() || d.cfg.Store.WriteError() != nil {
 		space.LimitBytes = min(space.LimitBytes, space.UsedBytes)
 	}
 	return space
+}
+
+// Halt keeps the donor from taking new copies, unless the reason is empty. It goes on serving those that it has.
+func (d *Donor) Halt(reason string) {
+	if was := d.halted.Swap(reason != ""); !was && reason != "" {
+		d.cfg.Log.Warn("this donor takes no new copies, because " + reason)
+	}
 }
 
 // Run checks the disk, and then takes orders until ctx ends.
@@ -153,6 +163,8 @@ func (d *Donor) carryOut(ctx context.Context, orders *wire.Orders, running *sync
 	for _, a := range orders.Fetch {
 		if d.keeps(a.Ref) { // The donor already has the slice. The tracker sent this order before it got the report of that.
 			d.cfg.Trackers.Done(a.Ref, true)
+		} else if d.halted.Load() {
+			d.cfg.Trackers.Done(a.Ref, false)
 		} else if d.claim(a.Ref) {
 			class := max(a.Class, wire.ClassRepair) // A tracker must not be able to give copies a chat's priority.
 			batches[class] = append(batches[class], a.Ref)
@@ -164,7 +176,9 @@ func (d *Donor) carryOut(ctx context.Context, orders *wire.Orders, running *sync
 		}
 	}
 	for _, e := range orders.Evict {
-		if d.claim(e.Ref) {
+		if d.halted.Load() { // The room would be for a copy that the donor will not take.
+			d.cfg.Trackers.Done(e.Ref, false)
+		} else if d.claim(e.Ref) {
 			running.Go(func() { d.finish(e.Ref, d.evict(ctx, e), &d.evicted) })
 		}
 	}

@@ -36,7 +36,9 @@ func describe(m *manifest.Manifest, ref manifest.Ref) string {
 
 // fetch is one call of Fetch.
 type fetch struct {
-	class    wire.Class
+	class wire.Class
+	// evicts means that other slices may be deleted to make room for these.
+	evicts   bool
 	missing  []manifest.Ref
 	patience patience
 	// done receives the outcome. Only the first outcome counts.
@@ -47,7 +49,16 @@ type fetch struct {
 // its download. After Patience without a verified chunk of any of them, it returns a *NoHolderError.
 // A seed that answers "busy" can make that up to five times as long.
 func (x *Exchange) Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error {
-	f := &fetch{class: class, done: make(chan error, 1)}
+	return x.await(ctx, &fetch{class: class, evicts: class != wire.ClassExtra}, refs)
+}
+
+// FetchWithoutEvicting is like Fetch, but returns store.ErrFull instead of deleting another slice. So does Fetch in ClassExtra.
+func (x *Exchange) FetchWithoutEvicting(ctx context.Context, class wire.Class, refs ...manifest.Ref) error {
+	return x.await(ctx, &fetch{class: class}, refs)
+}
+
+func (x *Exchange) await(ctx context.Context, f *fetch, refs []manifest.Ref) error {
+	f.done = make(chan error, 1)
 	x.do(func() { x.start(f, refs) })
 	defer x.do(func() { x.release(f) })
 

@@ -137,7 +137,7 @@ func (x *Exchange) receiveHashes(m *wire.Hashes) error {
 func (x *Exchange) begin(ref manifest.Ref, hashes manifest.ChunkHashes) bool {
 	x.mu.Lock()
 	// Only a slice that a chat or a command waits for may evict another. One that is fetched in idle time may not.
-	evict := slices.ContainsFunc(x.waiting[ref], func(f *fetch) bool { return f.class != wire.ClassExtra })
+	evict := slices.ContainsFunc(x.waiting[ref], func(f *fetch) bool { return f.evicts })
 	inTransit := x.sched.InTransit(ref)
 	x.mu.Unlock()
 

@@ -56,13 +56,14 @@ func (p *Pager) footprint() footprint { return *p.measured.Load() }
 // Fits implements engine.Cache.
 func (p *Pager) Fits(indexes []int) bool {
 	_, capBytes := p.cfg.Store.Usage()
-	return p.bytesWithDense(indexes) <= capBytes
+	return p.bytesWithDense(indexes)+p.sparedBytes(p.lastSpared()) <= capBytes
 }
 
 // FitsNow implements engine.Cache.
 func (p *Pager) FitsNow(indexes []int) bool {
 	room := p.cfg.Room
-	return p.bytesWithDense(indexes)+room.othersBytes(p)+room.reservedBytes(p.cfg.Manifest.ID()) <= p.cfg.Store.CapacityBytes()
+	takenBytes := room.othersBytes(p) + room.reservedBytes(p.cfg.Manifest.ID()) + p.sparedBytes(p.lastSpared())
+	return p.bytesWithDense(indexes)+takenBytes <= p.cfg.Store.CapacityBytes()
 }
 
 // bytesWithDense returns how much of the store the dense slices and the given ones take together.
@@ -82,9 +83,10 @@ func (p *Pager) Pin(indexes []int) (release func()) {
 	return p.cfg.Store.Claim(store.ForTurn, p.cfg.Manifest.HashesOf(indexes)...)
 }
 
-// Refetch implements engine.Cache.
+// Refetch implements engine.Cache. It asks as a chat does, since only a chat may fetch a version that has been replaced.
 func (p *Pager) Refetch(ctx context.Context, indexes []int) error {
-	release, _, err := p.cfg.Room.attempt(func() error { return p.fetch(ctx, wire.ClassPrefetch, indexes) })
+	ctx = Sparing(ctx, p.lastSpared())
+	release, _, err := p.cfg.Room.attempt(func() error { return p.fetch(ctx, wire.ClassDemand, indexes) })
 	if err == nil {
 		release()
 	}
@@ -103,5 +105,8 @@ func (p *Pager) Verify(index int) error {
 
 // Restore implements engine.Cache.
 func (p *Pager) Restore(index int, data []byte) error {
+	if spared := p.lastSpared(); spared != nil {
+		return p.cfg.Store.AddSparing(p.cfg.Manifest.Slice(index), data, spared)
+	}
 	return p.cfg.Store.Add(p.cfg.Manifest.Slice(index), data)
 }

@@ -55,6 +55,8 @@ type Pager struct {
 	expertBytes int64
 	// measured is the model's footprint as of the start of the latest turn.
 	measured atomic.Pointer[footprint]
+	// spared holds the Spared that lastSpared returns.
+	spared atomic.Value
 
 	expected expectations
 
@@ -105,6 +107,7 @@ func (p *Pager) Ready(indexes []int) bool {
 
 // Acquire implements engine.Weights.
 func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err error) {
+	p.spared.Store(SparedBy(ctx))
 	p.noteUse(indexes)
 	p.claimForTurn(indexes)
 	unpin := p.cfg.Store.Pin(p.cfg.Manifest.HashesOf(indexes)...)

@@ -12,6 +12,9 @@ func (p *Pager) Admit(ctx context.Context) (leave func(), err error) {
 	if err := p.measure(); err != nil {
 		return nil, err
 	}
+	if err := p.checkRoomBeside(SparedBy(ctx)); err != nil {
+		return nil, err
+	}
 	return p.cfg.Room.admit(ctx, p)
 }
 

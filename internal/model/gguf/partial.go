@@ -1,0 +1,71 @@
+package gguf
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+// OpenWhatThereIs is like OpenModel, for a caller that checks every byte that it reads. It accepts files whose download
+// is unfinished. A part that is missing, or has no whole header, counts as an empty file with no tensors. The path may
+// also be the name that the parts have in common, as in FILE.gguf for FILE-00001-of-00002.gguf.
+func OpenWhatThereIs(path string) (Model, error) {
+	given, err := openUnfinished(path, openLocal)
+	if first := firstPartOf(path); errors.Is(err, fs.ErrNotExist) && first != "" {
+		given, err = openUnfinished(first, openLocal)
+	}
+	if err != nil {
+		return nil, err
+	}
+	index, count := given.split()
+	if count <= 1 {
+		return Model{given}, nil
+	}
+	given.Close()
+	names, err := PartNames(given.Name(), index, count)
+	if err != nil {
+		return nil, err
+	}
+	var model Model
+	for _, name := range names {
+		part, err := openUnfinished(name, openLocal)
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrMalformed) {
+			part = &File{Source: absentPart(name), Header: new(Header)}
+		} else if err != nil {
+			model.Close()
+			return nil, err
+		}
+		model = append(model, part)
+	}
+	return model, nil
+}
+
+// firstPartOf returns the first part of the split model that is named after path, or "" unless there is exactly one.
+func firstPartOf(path string) (first string) {
+	dir, name := filepath.Split(strings.TrimSuffix(path, ".gguf"))
+	isFirst := regexp.MustCompile(`^-00001-of-\d{5}\.gguf$`)
+	entries, _ := os.ReadDir(filepath.Clean(dir)) // The caller reports that path itself is missing.
+	for _, entry := range entries {
+		if rest, ok := strings.CutPrefix(entry.Name(), name); !ok || !isFirst.MatchString(rest) {
+			continue
+		}
+		if first != "" {
+			return ""
+		}
+		first = dir + entry.Name()
+	}
+	return first
+}
+
+// An absentPart is the Source of a part that has nothing to read. Its value is the part's path.
+type absentPart string
+
+func (absentPart) ReadAt([]byte, int64) (int, error)            { return 0, io.EOF }
+func (absentPart) Close() error                                 { return nil }
+func (p absentPart) Name() string                               { return string(p) }
+func (absentPart) Size() int64                                  { return 0 }
+func (absentPart) CheckUnchanged() (conclusive bool, err error) { return false, nil }

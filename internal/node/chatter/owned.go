@@ -1,0 +1,126 @@
+package chatter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
+	"github.com/kestrel-commons/kestrel/internal/peer/pager"
+)
+
+// Every user of the machine may chat, but the cache belongs to the owner, who is the user that runs the chatter. A model
+// is the owner's once the owner has chatted with it, pulled it or imported it. A guest's chat with one model evicts
+// nothing of the owner's other models.
+
+// ownedDir is the folder, within the chatter's, that has an empty file for each of the owner's models in any swarm.
+const ownedDir = "owned"
+
+type guestKey struct{}
+
+// AsGuest returns the context for a chat that does not come from the owner.
+func AsGuest(ctx context.Context) context.Context { return context.WithValue(ctx, guestKey{}, true) }
+
+// IsGuest reports whether a context comes from AsGuest.
+func IsGuest(ctx context.Context) bool { return ctx.Value(guestKey{}) != nil }
+
+// ownedModels knows which models are the owner's. It is safe for concurrent use.
+type ownedModels struct {
+	dataDir string
+
+	mu sync.Mutex
+	// models has the owner's models that have been used since the start, and the others too once loaded is true.
+	models []*manifest.Manifest
+	loaded bool
+}
+
+// newOwnedModels takes the models that an earlier version of Kestrel left in the folder to be the owner's.
+func newOwnedModels(cfg *Config) *ownedModels {
+	o := &ownedModels{dataDir: cfg.DataDir}
+	if os.Mkdir(filepath.Join(cfg.DataDir, ownedDir), 0o700) != nil {
+		return o
+	}
+	models, _ := swarmdir.InUse(cfg.DataDir, "") // A model that is missed becomes the owner's at its next use.
+	for _, m := range models {
+		if cfg.Store.Knows(m.Slice(0).Hash) {
+			o.add(m)
+		}
+	}
+	return o
+}
+
+func (o *ownedModels) path(m *manifest.Manifest) string {
+	return filepath.Join(o.dataDir, ownedDir, m.Hash().String())
+}
+
+func (o *ownedModels) add(m *manifest.Manifest) {
+	_ = os.WriteFile(o.path(m), nil, 0o600) // If this fails, the next use of the model tries again.
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !slices.ContainsFunc(o.models, isVersion(m)) {
+		o.models = append(o.models, m)
+	}
+}
+
+func (o *ownedModels) remove(m *manifest.Manifest) {
+	_ = os.Remove(o.path(m)) // A file that stays only protects weights that guests fetch later.
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.models = slices.DeleteFunc(o.models, isVersion(m))
+}
+
+// sparedFrom returns the slices that a guest's chat with m must not evict.
+func (o *ownedModels) sparedFrom(m *manifest.Manifest) (pager.Spared, error) {
+	if err := o.load(); err != nil {
+		return nil, fmt.Errorf("cannot tell which models belong to the user who runs this kestrel: %w", err)
+	}
+	return func(slice manifest.Hash) bool {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		return slices.ContainsFunc(o.models, func(owned *manifest.Manifest) bool { return owned.Hash() != m.Hash() && owned.Contains(slice) })
+	}, nil
+}
+
+func (o *ownedModels) load() error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.loaded {
+		return nil
+	}
+	models, err := swarmdir.InUse(o.dataDir, "")
+	for _, m := range models {
+		_, markErr := os.Stat(o.path(m))
+		if !errors.Is(markErr, fs.ErrNotExist) && !slices.ContainsFunc(o.models, isVersion(m)) {
+			o.models = append(o.models, m)
+		}
+	}
+	o.loaded = err == nil
+	return err
+}
+
+func isVersion(m *manifest.Manifest) func(*manifest.Manifest) bool {
+	return func(other *manifest.Manifest) bool { return other.Hash() == m.Hash() }
+}
+
+// markOwned records that the owner wants a model's weights.
+func (c *Chatter) markOwned(m *manifest.Manifest) {
+	c.cfg.Metadata.MarkInUse(m)
+	c.owned.add(m)
+}
+
+// beginUse records that a chat is about to use a model, and returns the context for its downloads.
+func (c *Chatter) beginUse(ctx context.Context, m *manifest.Manifest) (context.Context, error) {
+	if !IsGuest(ctx) {
+		c.markOwned(m)
+		return ctx, nil
+	}
+	c.cfg.Metadata.MarkInUse(m)
+	spared, err := c.owned.sparedFrom(m)
+	return pager.Sparing(ctx, spared), err
+}

@@ -1,0 +1,87 @@
+package chatter_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/peer/pager"
+)
+
+func (u *user) guestChat(model string) error {
+	request := engine.Request{Messages: []engine.Message{{Role: "user", Content: longPrompt()}}, MaxTokens: 4}
+	_, err := u.Chat(chatter.AsGuest(u.t.Context()), model, request, chatter.Callbacks{Piece: func(engine.Piece) error { return nil }})
+	return err
+}
+
+func TestAGuestsChatEvictsNothingOfTheOwners(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]func(u *user){
+		"at once":         func(*user) {},
+		"after a restart": (*user).restart,
+		"in the folder of an earlier version": func(u *user) {
+			must(0, os.RemoveAll(filepath.Join(u.cfg.DataDir, "owned")))(u.t)
+			u.restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := nodetest.New(t)
+			u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() + 4000 + 3*2000})
+			u.publishOther("second", 1)
+			u.publishOther("third", 2)
+			u.pull(u.model)
+			then(u)
+			must(0, u.guestChat("second"))(t)
+			must(0, u.guestChat("third"))(t)
+			u.wantOffline(u.model, s.File)
+		})
+	}
+}
+
+func TestAGuestIsToldIfTheOwnersModelsLeaveNoRoom(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes()})
+	u.publishOther("other", 1)
+	u.pull(u.model)
+	if err := u.guestChat("other"); err == nil || !strings.Contains(err.Error(), "--api-key") {
+		t.Errorf("the chat gave %v", err)
+	}
+	must(0, u.guestChat(u.model))(t)
+	must(0, u.chat("other", "hello"))(t)
+}
+
+// A packaged service runs as a user of its own, so all of its chats are guests'.
+func TestGuestsShareACacheThatTheOwnerDoesNotUse(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{DiskBytes: 4000 + 2*2000})
+	u.publishOther("other", 1)
+	must(0, u.guestChat(u.model))(t)
+	u.restart()
+	must(0, u.guestChat("other"))(t)
+}
+
+// An engine saves a turn's slices again after the turn, when its context has gone.
+func TestSavingAGuestsTurnAgainEvictsNothingOfTheOwners(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() + 4000 + 2000})
+	other, _ := u.publishOther("other", 1)
+	u.pull(u.model)
+	p := must(u.Pager(t.Context(), "other"))(t)
+	ctx := pager.Sparing(t.Context(), s.Model.Contains)
+	must(p.Acquire(ctx, other.DenseSlices()))(t)()
+	last := other.Len() - 1
+	must(0, p.Refetch(t.Context(), []int{last}))(t)
+	data := must(p.Read(ctx, last, nil))(t)
+	must(0, p.Refetch(t.Context(), []int{last - 1}))(t)
+	must(0, p.Refetch(t.Context(), []int{last - 2}))(t)
+	must(0, p.Restore(last, data))(t)
+	u.wantOffline(u.model, s.File)
+}

@@ -1,0 +1,92 @@
+package chatter_test
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/store"
+)
+
+// publishNewHeader replaces the swarm's first model with a version that differs only in its header.
+func (u *user) publishNewHeader() (m *manifest.Manifest, file string) {
+	_, file = copyInto(u.t, "new", u.swarm.File)
+	opened := must(gguf.Open(file))(u.t)
+	name, _ := opened.Metadata.String("general.name")
+	opened.Close()
+	data := must(os.ReadFile(file))(u.t)
+	key := bytes.Index(data, []byte("general.name"))
+	data[key+bytes.Index(data[key:], []byte(name))] ^= 1
+	must(0, os.WriteFile(file, data, 0o600))(u.t)
+	return u.publish(u.model, file), file
+}
+
+func TestRemovingAReplacedVersionLeavesTheListedOneRunning(t *testing.T) {
+	t.Parallel()
+	for name, remove := range map[string]func(u *user){
+		"by its name": func(u *user) { must(u.Remove(u.t.Context(), inventory.FullName(u.swarm.Model)))(u.t) },
+		"by pruning":  func(u *user) { must(u.Prune(u.t.Context()))(u.t) },
+		"from a full cache": func(u *user) {
+			u.SetLimits(node.Limits{DiskBytes: u.swarm.Model.Bytes()})
+			must(u.Prune(u.t.Context()))(u.t)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := nodetest.New(t)
+			u := newUser(t, s, node.Config{})
+			u.pull(u.model)
+			_, file := u.publishNewHeader()
+			remove(u)
+			if u.held(s.Model) == s.Model.Len() {
+				t.Error("the old header is still here")
+			}
+			u.wantOffline(u.model, file)
+		})
+	}
+}
+
+func TestPruneFreesWhatOnlyARemovedModelShares(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	u.publish("twin", s.File)
+	u.pull(u.model)
+	u.pull("twin")
+	u.withdraw(s.Model)
+	must(u.Remove(t.Context(), "twin"))(t)
+	must(u.Prune(t.Context()))(t)
+	if held := u.held(s.Model); held > 0 {
+		t.Errorf("%d slices are left", held)
+	}
+}
+
+func TestARefusedRemovalLeavesTheBackgroundPull(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	must(u.FetchWhenIdle(t.Context(), u.model, inventory.GoalWhole))(t)
+	defer u.Store().Claim(store.ForPull, s.Model.Slice(0).Hash)()
+	if _, err := u.Remove(t.Context(), u.model); err == nil {
+		t.Error("the slices of a running pull were deleted")
+	}
+	if goal, _ := u.IdleGoal(s.Model); goal != inventory.GoalWhole {
+		t.Errorf("the goal is now %q", goal)
+	}
+}
+
+func TestPruneLetsABackgroundPullFollowTheNewVersion(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{})
+	must(u.FetchWhenIdle(t.Context(), u.model, inventory.GoalWhole))(t)
+	next, _ := u.publishNewHeader()
+	must(u.Prune(t.Context()))(t)
+	if goal, _ := u.IdleGoal(next); goal != inventory.GoalWhole {
+		t.Errorf("the new version's goal is %q", goal)
+	}
+}
