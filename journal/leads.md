@@ -42,15 +42,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 - A member who shares a network with donors can hold that network's turn for a long frame for three minutes at a time, which delays their large reports.
 
-## Web servers
-
-- `publish` refuses a split model whose address has a query, such as `?download=true` (seen twice).
-- The addresses of a hub's pages that have `/raw/`, `/commit/` or `/blame/` lose their file and revision, so another file may be published.
-- A volunteer who sets `HF_ENDPOINT` neither uses that mirror nor sends the token to the signed address.
-- TLS handshakes are not counted, so a server with no keep-alive gave 2.2 Mbit/s under a cap of 2 (seen).
-- From a server that ignores `Range`, 1.2 MB crossed the wire, and 60 kB were counted toward `monthly-cap` (seen).
-- nginx's `limit_req` at five a second with no burst failed a chat with a patience of 8 s (seen). The default patience was not tried.
-
 ## Publishing and the seed
 
 - A seed verifies its damaged slices one after another, so a large file that is put back should take more than the promised minute to be served again.
@@ -66,15 +57,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A killed `invite --revoke operator` can leave a valid invite with no ticket, and a killed `rotate-key` a second signing key in the folder (both seen).
 - A machine that knows that a link was revoked refuses `run LINK` outright. `run --offline LINK` with a ticket that is new to the machine is refused although the model is on disk (both seen).
 - `run LINK NEW-MODEL` goes by the saved list of models while no tracker answers, and fails, although `run NEW-MODEL` gets the model from the seed.
-
-## Settings and services
-
-- A `join` in `config.toml`, or `KESTREL_JOIN`, outranks a later `kestrel join`, which still says that it has joined.
-- Commands that are run with `sudo` (`config`, `rotate-key`) can leave the settings or the new keys unreadable to the service's user.
-- After `service install` with no `--disk`, `config disk 20GB` says that a restart will apply it, but the unit runs `serve`. `config --unset disk` on a stopped donor leaves a unit that always fails.
-- With `--defaults`, clearing `disk` is refused while the donor runs, although the file of defaults has a size (seen).
-- The unit of `service install` is not ordered after the network, so at a shutdown the network may go before the hand-over.
-- Root's service cannot listen below port 1024, or write through a `donor` folder that is a link to another drive. A `--config` in `/etc` makes all of `/etc` writable to it, and `{{` in a data folder's name breaks its unit.
 
 ## Upgrades
 

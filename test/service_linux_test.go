@@ -38,7 +38,11 @@ echo "$1" >> "$0.log"
 	}
 
 	service("install")
+	config := begin("config", "disk", share(1.1))
+	config.succeed()
+	wantWords(t, config.stderr.String(), "donates nothing")
 	service("install", "--disk", share(1.1), "--llama-dir", "/opt/llama")
+	begin("config", "--unset", "disk").fail("kestrel leave")
 	if len(installed()) != 1 {
 		t.Fatalf("the units are %v", installed())
 	}
@@ -137,5 +141,31 @@ func TestExportWorksBesideAConfinedService(t *testing.T) {
 		if left, _ := os.ReadDir(dir); !bytes.Equal(got, want) || len(left) != 1 {
 			t.Errorf("the export has %d of %d bytes (%v), and left %v", len(got), len(want), err, left)
 		}
+	}
+}
+
+func TestRootsUnitAllowsWhatTheServiceNeedsAndNoMore(t *testing.T) {
+	t.Parallel()
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil && os.Getenv("CI") == "" {
+		t.Skipf("a mount namespace takes root: %v", err)
+	}
+	m := newSwarm(t).volunteer()
+	m.data = filepath.Join(m.data, "a{{b}}")
+	units, bin, drive := t.TempDir(), t.TempDir(), t.TempDir()
+	check(t, os.WriteFile(filepath.Join(bin, "systemctl"), []byte("#!/bin/sh\n"+`[ "$1" = is-active ] && [ -f "/etc/systemd/system/$2" ] && echo active; exit 0`), 0o700))
+	config := writeSettings(t, "")
+	check(t, os.WriteFile(filepath.Join(filepath.Dir(config), "passwd"), nil, 0o600))
+	check(t, os.Mkdir(m.data, 0o700))
+	check(t, os.Symlink(drive, filepath.Join(m.data, "donor")))
+	const script = `mount -t tmpfs run /run && mkdir -p /run/systemd/system /etc/systemd/system &&
+		mount --bind "$1" /etc/systemd/system && PATH="$2:$PATH" && exec "$3" service install --disk 10MB --config "$4"`
+	m.spawn(exec.Command("unshare", "--mount", "sh", "-c", script, "sh", units, bin, kestrel, config)).succeed()
+
+	paths, err := filepath.Glob(filepath.Join(units, "*.service"))
+	check(t, err)
+	unit := string(readFile(t, paths[0]))
+	wantWords(t, unit, "After=network-online.target", "CAP_NET_BIND_SERVICE", `ReadWritePaths="`+m.data+`"`, `ReadWritePaths="`+drive+`"`)
+	if strings.Contains(unit, `ReadWritePaths="`+filepath.Dir(config)+`"`) {
+		t.Errorf("the service may change its neighbours' settings:\n%s", unit)
 	}
 }

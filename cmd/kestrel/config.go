@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,6 +17,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
 	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func newConfigCommand(env *environment) *cobra.Command {
@@ -92,27 +95,93 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	if force && running == nil {
 		return cmp.Or(unheard, errors.New("--force needs a donor that is running; start `kestrel donate`, and try again"))
 	}
+	command, files := env.settingsUsers(ctx, running)
+	if name == "disk" && value == "" && command == "donate" && running == nil {
+		return errors.New("the setting disk cannot be unset while a service donates from this data folder; to stop donating and free the disk, run `kestrel leave`")
+	}
+	applied := true
 	if running != nil {
-		applied, err := running.Change(ctx, name, value, force)
-		if err != nil {
+		if applied, err = running.Change(ctx, name, value, force); err != nil {
 			return err
 		}
-		if !applied {
-			env.note("The kestrel that is running on this data folder keeps its old %s until it is restarted.", name)
-		}
+	}
+	switch {
+	case setsDisk && command == "serve":
+		env.note("This data folder is used by `kestrel serve`, which donates nothing. To donate, run `kestrel donate` in its place, or `kestrel service install` again.")
+	case !applied && name != "disk":
+		env.note("The kestrel that is running on this data folder keeps its old %s until it is restarted.", name)
 	}
 	applied, unheardByHost := changeHosting(ctx, env, name, value)
 	unheard = cmp.Or(unheard, unheardByHost)
 	if !applied && unheardByHost == nil {
 		env.note("The tracker or seed that is running on this data folder keeps its old %s until it is restarted.", name)
 	}
-	if err := settings.Save(env.configPath, map[string]string{name: value}); err != nil {
+	if err := env.saveSetting(files, name, value); err != nil {
 		return fmt.Errorf("saving %s for the next start: %w", name, err)
 	}
 	if unheard != nil {
 		return fmt.Errorf("the setting %s is saved but not applied, because %w; run this command again, or restart that kestrel", name, unheard)
 	}
 	return nil
+}
+
+// settingsUsers returns the volunteer's command that is running on the data folder, or else that its service runs, or "".
+// It also returns the settings files of this command, of that one, and of any tracker or seed that is running there.
+func (env *environment) settingsUsers(ctx context.Context, running *control.Client) (command string, files []string) {
+	files = []string{env.configPath}
+	use := func(path string) {
+		if path != "" && !filepath.IsAbs(path) {
+			return // An earlier version gives the path as it was typed.
+		}
+		if path = cmp.Or(path, env.folderConfigPath()); !slices.ContainsFunc(files, sameFileAs(path)) {
+			files = append(files, path)
+		}
+	}
+	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
+		if host, found := control.FindProcess(ctx, env.dir.Node(role)); found {
+			if status, err := host.Status(ctx); err == nil {
+				use(status.Settings["config"])
+			}
+		}
+	}
+	if running != nil {
+		status, err := running.Status(ctx)
+		if err == nil {
+			use(status.Settings["config"])
+		}
+		return status.Command, files
+	}
+	if service, found := recordedService(env); found {
+		if i := slices.Index(service.Args, "--config"); i >= 0 {
+			use(service.Args[i+1])
+		}
+		return service.Args[0], files
+	}
+	return "", files
+}
+
+// saveSetting saves a setting in each of some files. A pause goes in the data folder's own file, and out of the others.
+func (env *environment) saveSetting(files []string, name, value string) (err error) {
+	if name == "paused" {
+		err = settings.Save(env.folderConfigPath(), map[string]string{name: value})
+		files = slices.DeleteFunc(files, sameFileAs(env.folderConfigPath()))
+		value = ""
+	}
+	for _, path := range files {
+		if settings.Saved(path, name) == "" && value == "" {
+			continue
+		}
+		saveErr := settings.Save(path, map[string]string{name: value})
+		if saveErr == nil && path != env.configPath && name != "paused" {
+			env.note("Saved %s in %s too, which another kestrel on this data folder uses.", name, path)
+		}
+		err = errors.Join(err, saveErr)
+	}
+	return err
+}
+
+func sameFileAs(path string) func(other string) bool {
+	return func(other string) bool { return other == path || sameFile(path, other) }
 }
 
 // saveTypedSettings saves the settings that are on the command line, so that every later command uses them.
@@ -135,7 +204,7 @@ func volunteerStatus(ctx context.Context, env *environment) (control.Status, err
 	}
 	flags, next := blankSettings()
 	anyKey := func(string) bool { return true } // Every key is accepted, since the settings file was checked when this command started.
-	if err := errors.Join(settings.FromEnvironment(flags), settings.FromFile(flags, env.configPath, anyKey), settings.FromFile(flags, env.defaultsPath, anyKey)); err != nil {
+	if err := errors.Join(settings.FromEnvironment(flags), env.readSaved(flags, anyKey), settings.FromFile(flags, env.defaultsPath, anyKey)); err != nil {
 		return control.Status{}, err
 	}
 	traffic, err := limits.ReadStatus(env.dir.TrafficFile(), next.node.limits, env.dir.OtherTrafficFiles(env.dir.TrafficFile())...)

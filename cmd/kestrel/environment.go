@@ -27,6 +27,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -208,9 +209,11 @@ func (env *environment) configure(cmd *cobra.Command) error {
 		return errors.New("this user has no home folder, so say where to keep data with --data")
 	}
 	if !cmd.Flags().Changed("config") {
-		env.configPath = filepath.Join(string(env.dir), settings.FileName)
+		env.configPath = env.folderConfigPath()
 	} else if _, err := os.Stat(env.configPath); err != nil {
 		return err
+	} else if path, err := gguf.AbsPath(env.configPath); err == nil {
+		_ = cmd.Flags().Set("config", path) // Other commands save settings in this file, and have other working folders.
 	}
 	if env.tethered {
 		// The demo holds the other end of standard input, so its nodes exit even if the demo is killed.
@@ -228,13 +231,30 @@ func (env *environment) configure(cmd *cobra.Command) error {
 	return nil
 }
 
+// folderConfigPath returns the settings file that commands use unless they are given --config.
+func (env *environment) folderConfigPath() string {
+	return filepath.Join(string(env.dir), settings.FileName)
+}
+
+// readSaved fills in the settings that are still unset from the settings file. A pause holds for the whole data folder,
+// so it is kept in that folder's own file, whichever file the command uses.
+func (env *environment) readSaved(flags *pflag.FlagSet, known func(key string) bool) error {
+	paused := settings.Saved(env.folderConfigPath(), "paused")
+	if paused != "" && flags.Lookup("paused") != nil && !flags.Changed("paused") {
+		if err := flags.Set("paused", paused); err != nil {
+			return fmt.Errorf("%s: %w", env.folderConfigPath(), err)
+		}
+	}
+	return settings.FromFile(flags, env.configPath, known)
+}
+
 // readSettingsFiles fills in the settings that are still unset from the settings file, and then from that of --defaults.
 func (env *environment) readSettingsFiles(cmd *cobra.Command) error {
 	flags := cmd.Flags()
 	known := func(key string) bool { return isSetting(cmd.Root(), key) }
 	env.savedAtStart = env.savedSettings()
 	listenWasGiven := flags.Changed("listen") || flags.Changed("config")
-	if err := settings.FromFile(flags, env.configPath, known); err != nil {
+	if err := env.readSaved(flags, known); err != nil {
 		return err
 	}
 	// The port that kestrel config has saved is a volunteer's. The operator's nodes keep the ports that are in the invite.

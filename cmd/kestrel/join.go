@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/joined"
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -69,9 +70,33 @@ func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model,
 		if err != nil {
 			return err
 		}
-		return joined.Join(string(env.dir), invite)
+		return saveJoined(env, invite)
 	})
+	if given, resolveErr := joined.Resolve(string(env.dir), os.Getenv(joinVariable)); err == nil && resolveErr == nil && !sameAccess(given, invite) {
+		env.note("The variable %s names another swarm or invite, which later commands will use instead until you unset it.", joinVariable)
+	}
 	return models, err
+}
+
+const joinVariable = "KESTREL_JOIN"
+
+func sameAccess(a, b catalog.Invite) bool {
+	return a.Root == b.Root && a.Ticket.Key() == b.Ticket.Key()
+}
+
+// saveJoined makes an invite the one that later commands use. An invite in the settings file would outrank it, and so is replaced.
+func saveJoined(env *environment, invite catalog.Invite) error {
+	if err := joined.Join(string(env.dir), invite); err != nil {
+		return err
+	}
+	saved := settings.Saved(env.configPath, "join")
+	if named, err := joined.Resolve(string(env.dir), saved); saved == "" || (err == nil && named.String() == invite.String()) {
+		return nil
+	}
+	if err := settings.Save(env.configPath, map[string]string{"join": invite.String()}); err != nil {
+		return fmt.Errorf("later commands will go on using the setting join in %s, which cannot be changed: %w", env.configPath, err)
+	}
+	return nil
 }
 
 // vetInvite returns the invite to save for the one that env.join names, and has the rest of the command use it. A stale

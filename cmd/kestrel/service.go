@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func newServiceCommand(env *environment) *cobra.Command {
@@ -32,7 +34,8 @@ is given. It also saves the settings that you give with it. It uses systemd, lau
 Windows, run it as an administrator. On macOS, the service starts at login, or at boot if root installs it.
 If the new service does not start, the earlier service and settings are put back.
 
-If root installs it through systemd, the service runs as root, but can write only in its data folder.`,
+If root installs it through systemd, the service runs as root, but can write only in its data folder, on
+any drive to which you have linked its weights by then, and in the folder of --config if that has nothing else.`,
 		Example: "  kestrel service install --disk 20GB",
 		Args:    takes(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return installService(env, cmd) },
@@ -64,13 +67,33 @@ func serviceFor(env *environment, command string) autostart.Service {
 	if env.cmd.Flags().Changed("config") {
 		configPath, _ := gguf.AbsPath(env.configPath)
 		args = append(args, "--config", configPath)
-		writable = append(writable, filepath.Dir(configPath))
+		if dir := filepath.Dir(configPath); holdsOnlySettings(dir) {
+			writable = append(writable, dir)
+		}
+	}
+	// The owner may have moved the weights to another drive, and left a link in their place.
+	for _, role := range []wire.Role{wire.Donor, wire.Chatter} {
+		for _, dir := range []string{filepath.Join(dataDir, role.String()), filepath.Join(dataDir, role.String(), node.SlicesDir)} {
+			info, statErr := os.Lstat(dir)
+			if target, err := filepath.EvalSymlinks(dir); err == nil && statErr == nil && info.Mode()&os.ModeSymlink != 0 {
+				writable = append(writable, target)
+			}
+		}
 	}
 	if chosen := cmp.Or(env.node.engine.dir, os.Getenv(libs.EnvDir)); chosen != "" {
 		engineDir, _ := gguf.AbsPath(chosen)
 		args = append(args, "--llama-dir", engineDir)
 	}
 	return autostart.Service{Name: autostart.NameFor(command, dataDir), Args: args, Writable: writable}
+}
+
+// holdsOnlySettings reports whether a folder is Kestrel's alone, so that a service may be let write in it. Its page then can
+// save a changed limit.
+func holdsOnlySettings(dir string) bool {
+	entries, err := os.ReadDir(dir)
+	return err == nil && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		return entry.IsDir() || !strings.Contains(entry.Name(), ".toml")
+	})
 }
 
 func installService(env *environment, cmd *cobra.Command) error {
@@ -101,7 +124,7 @@ func installService(env *environment, cmd *cobra.Command) error {
 	}
 	earlierInvite, neverJoined := joined.Default(string(env.dir))
 	if env.join != "" {
-		if err := joined.Join(string(env.dir), invite); err != nil {
+		if err := saveJoined(env, invite); err != nil {
 			return err
 		}
 	}
@@ -154,11 +177,7 @@ func replaceService(ctx context.Context, env *environment, service autostart.Ser
 
 // installedService returns the service that runs one of some commands on the data folder, by whichever path it was named.
 func installedService(env *environment, commands ...string) (autostart.Service, bool) {
-	var recorded autostart.Service
-	record, _ := os.ReadFile(env.dir.ServiceFile()) // Earlier versions left no record.
-	isRecorded := json.Unmarshal(record, &recorded) == nil && len(recorded.Args) > 0 && len(recorded.Writable) > 0
-	// A copy of a data folder has the record too, but not the service.
-	if isRecorded && slices.Contains(commands, recorded.Args[0]) && sameFolder(recorded.Writable[0], string(env.dir)) && recorded.Installed() {
+	if recorded, found := recordedService(env); found && slices.Contains(commands, recorded.Args[0]) {
 		return recorded, true
 	}
 	for _, command := range commands {
@@ -173,7 +192,15 @@ func installedService(env *environment, commands ...string) (autostart.Service, 
 	return autostart.Service{}, false
 }
 
-func sameFolder(a, b string) bool {
+// recordedService returns the service that was last installed for the data folder, if the system still has it.
+func recordedService(env *environment) (recorded autostart.Service, found bool) {
+	record, _ := os.ReadFile(env.dir.ServiceFile()) // Earlier versions left no record.
+	isRecorded := json.Unmarshal(record, &recorded) == nil && len(recorded.Args) > 0 && len(recorded.Writable) > 0
+	// A copy of a data folder has the record too, but not the service.
+	return recorded, isRecorded && sameFile(recorded.Writable[0], string(env.dir)) && recorded.Installed()
+}
+
+func sameFile(a, b string) bool {
 	first, firstErr := os.Stat(a)
 	second, secondErr := os.Stat(b)
 	return firstErr == nil && secondErr == nil && os.SameFile(first, second)

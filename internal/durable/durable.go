@@ -34,6 +34,7 @@ func WriteFile(path string, data []byte, perm fs.FileMode) error {
 // Commit closes a temporary file and makes it the file at path, which must be
 // in the same folder. If that fails it removes the temporary file.
 func Commit(temp *os.File, path string) error {
+	inheritOwner(temp, path)
 	err := errors.Join(temp.Sync(), temp.Close())
 	if err == nil {
 		err = os.Rename(temp.Name(), path)
@@ -43,6 +44,26 @@ func Commit(temp *os.File, path string) error {
 		return err
 	}
 	return SyncDir(filepath.Dir(path))
+}
+
+// Mkdir makes a folder, unless it exists. As with WriteFile, what root makes goes to the owner of the folder above.
+func Mkdir(dir string, perm fs.FileMode) error {
+	err := os.Mkdir(dir, perm)
+	if err == nil {
+		inheritFolderOwner(dir)
+	} else if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}
+
+// CreateEmpty makes a file for a lock, unless it exists, and gives it an owner as WriteFile does. It leaves any error for
+// whoever takes the lock to report.
+func CreateEmpty(path string) {
+	if f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+		inheritOwner(f, path)
+		f.Close()
+	}
 }
 
 // Discard closes and removes a temporary file. It ignores errors, because a file that is left

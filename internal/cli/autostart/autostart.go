@@ -35,6 +35,8 @@ func NameFor(command, dataDir string) string {
 // so it would never start.
 const systemdUnit = `[Unit]
 Description={{Description}}
+Wants=network-online.target
+After=network-online.target
 
 [Service]
 ExecStart={{Path | cmdEscape}}{{range Arguments}} {{. | cmd}}{{end}}
@@ -51,6 +53,7 @@ WantedBy=default.target
 // rootConfinement is what the packaged unit has too, for a service that runs as root. It can still read the folders of
 // other users, where the program and imported models may be, but can write only in its own. It cannot ask systemd for more.
 const rootConfinement = `CapabilityBoundingSet=CAP_DAC_OVERRIDE
+CapabilityBoundingSet=CAP_NET_BIND_SERVICE
 ProtectSystem=strict
 ProtectHome=read-only
 ProtectKernelTunables=yes
@@ -61,13 +64,16 @@ RestrictNamespaces=yes
 InaccessiblePaths=-/run/dbus -/run/systemd/private
 `
 
+// literalBrace stands for "{" in the template, which has no quoting. The empty condition keeps it apart from a second one.
+const literalBrace = `{ {{- if UserName}}{{end}}`
+
 // unit returns the template of the service's systemd unit.
 func (s Service) unit(asRoot bool) string {
 	var confinement string
 	if asRoot {
 		confinement = rootConfinement
 		for _, dir := range s.Writable {
-			confinement += `ReadWritePaths="` + strings.NewReplacer(`\`, `\\`, `%`, `%%`, `"`, `\"`).Replace(dir) + "\"\n"
+			confinement += `ReadWritePaths="` + strings.NewReplacer(`\`, `\\`, `%`, `%%`, `"`, `\"`, `{`, literalBrace).Replace(dir) + "\"\n"
 		}
 	}
 	return strings.Replace(systemdUnit, "CONFINEMENT", confinement, 1)

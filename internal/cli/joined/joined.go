@@ -7,7 +7,6 @@ package joined
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -61,7 +60,7 @@ func Resolve(dataDir, text string) (catalog.Invite, error) {
 
 // Join makes a swarm the default. The previous default stays on the list of joined swarms.
 func Join(dataDir string, invite catalog.Invite) error {
-	if err := os.Mkdir(filepath.Join(dataDir, allDir), 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	if err := durable.Mkdir(filepath.Join(dataDir, allDir), 0o700); err != nil {
 		return err
 	}
 	remembered := []catalog.Invite{invite}

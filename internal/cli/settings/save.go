@@ -23,6 +23,7 @@ func Save(path string, values map[string]string) error {
 		return err
 	}
 	// The lock keeps two commands from each writing the file without the other's change.
+	durable.CreateEmpty(path + ".lock")
 	lock := flock.New(path + ".lock")
 	if err := lock.Lock(); err != nil {
 		return err

@@ -123,6 +123,15 @@ func FromFile(flags *pflag.FlagSet, path string, known func(key string) bool) er
 	return nil
 }
 
+// Saved returns the value that the file at path has for a setting. It returns "" if there is none, or if the file cannot be read.
+func Saved(path, name string) string {
+	var values map[string]any
+	if _, err := toml.DecodeFile(path, &values); err != nil || values[name] == nil {
+		return ""
+	}
+	return fmt.Sprint(values[name])
+}
+
 // Change gives one of a running command's flags a new value. An empty value means the one that the command would start with
 // if none were saved: that in the file of --defaults, or else the flag's own default.
 func Change(flags *pflag.FlagSet, flag *pflag.Flag, value string) error {

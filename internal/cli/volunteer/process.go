@@ -165,10 +165,11 @@ func (p *Process) Change(ctx context.Context, name, value string, force bool) (a
 	}
 	flag := p.cfg.Flags.Lookup(name)
 	live := []string{"disk", "cache", "headroom", "max-upload", "max-download", "monthly-cap", "quiet-hours", "paused", "no-idle-fetch", "no-fill"}
+	defaultsPath, _ := p.cfg.Flags.GetString("defaults") // The path is empty for a command that lacks the flag.
 	switch {
 	case flag == nil || !slices.Contains(live, name):
 		return false, nil
-	case name == "disk" && value == "":
+	case name == "disk" && value == "" && settings.Saved(defaultsPath, name) == "":
 		return false, errors.New("the setting disk cannot be unset while a donor is running; to stop donating and free the disk, run `kestrel leave`")
 	}
 	if err := settings.Change(p.cfg.Flags, flag, value); err != nil {

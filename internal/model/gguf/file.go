@@ -193,19 +193,24 @@ func PartName(prefix string, index, count int) string {
 }
 
 // PartNames returns the names of all count files of a split model, given the name and the index of
-// one of them.
+// one of them. If that is a web address with a query, each part's address has the same query.
 func PartNames(name string, index, count int) ([]string, error) {
 	if count == 1 {
 		return []string{name}, nil
 	}
 	prefix, ok := strings.CutSuffix(name, PartName("", index, count))
+	var query string
+	if at := strings.IndexAny(name, "?#"); !ok && at >= 0 && strings.Contains(name[:at], "://") {
+		query = name[at:]
+		prefix, ok = strings.CutSuffix(name[:at], PartName("", index, count))
+	}
 	if !ok || count > maxEntries {
 		return nil, fmt.Errorf("%s is one of %d parts, so its name must end in %s for the others to be found",
 			name, count, PartName("", index, count))
 	}
 	names := make([]string, count)
 	for i := range names {
-		names[i] = PartName(prefix, i, count)
+		names[i] = PartName(prefix, i, count) + query
 	}
 	return names, nil
 }

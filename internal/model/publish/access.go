@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -361,7 +362,7 @@ func (f *Folder) loadTicket(name string) (catalog.Signer, error) {
 }
 
 func (f *Folder) saveTicket(name string, ticket catalog.Signer) error {
-	if err := os.MkdirAll(f.path(invitesDir), 0o700); err != nil {
+	if err := durable.Mkdir(f.path(invitesDir), 0o700); err != nil {
 		return err
 	}
 	return saveKey(f.ticketPath(name), ticket)

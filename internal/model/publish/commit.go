@@ -173,6 +173,7 @@ func removeIfThere(path string) error {
 // locked calls do while holding the folder's lock file, so that two processes cannot sign different
 // catalogues with the same version.
 func (f *Folder) locked(do func() error) error {
+	durable.CreateEmpty(f.path(lockFile))
 	lock := flock.New(f.path(lockFile))
 	if err := lock.Lock(); err != nil {
 		return err

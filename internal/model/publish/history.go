@@ -48,7 +48,7 @@ func (f *Folder) restoredWith(current catalog.Catalog) catalog.Stamp {
 // noteSaved records that the folder itself has just saved its catalogue.
 func (f *Folder) noteSaved(restored catalog.Stamp) {
 	text, _ := json.Marshal(provenance{f.catalogChangedNs(), restored})
-	_ = os.MkdirAll(f.path(historyDir), 0o755)
+	_ = durable.Mkdir(f.path(historyDir), 0o755)
 	_ = os.WriteFile(filepath.Join(f.dir, historyDir, provenanceFile), text, 0o644)
 }
 

@@ -56,6 +56,7 @@ type Config struct {
 type Client struct {
 	cfg       Config
 	transport *http.Transport
+	overhead  overhead
 
 	mu sync.Mutex
 	// files has each File by its address, and servers has the slots of each host that those addresses name.
@@ -71,7 +72,6 @@ func NewClient(cfg Config) *Client {
 	}
 	dialer := new(net.Dialer)
 	transport := &http.Transport{
-		DialContext:            dialer.DialContext,
 		Protocols:              new(http.Protocols),
 		DisableCompression:     true,
 		MaxIdleConnsPerHost:    MaxRequests,
@@ -96,6 +96,7 @@ func NewClient(cfg Config) *Client {
 		cfg.Transport = transport
 	}
 	c := &Client{cfg: cfg, transport: transport, files: map[string]*File{}, servers: map[string]*slots{}}
+	transport.DialContext = c.overhead.dialWith(dialer)
 	c.loadWaits()
 	return c
 }

@@ -39,10 +39,14 @@ var (
 type File struct {
 	client  *Client
 	address *url.URL
+	// mirror is where the user's own mirror has the file. It is nil if there is none.
+	mirror *url.URL
 	// slots is shared by all the files whose addresses name the same server.
 	slots *slots
 	// locating is a lock that lets only one request at a time follow the redirects from address.
 	locating chan struct{}
+	// mirrorFailed means that the mirror has not had the file, so the next try begins at address. The lock locating guards it.
+	mirrorFailed bool
 
 	mu sync.Mutex
 	// location is where the last redirects led. It is nil until a request has succeeded, and after one has failed.
@@ -64,7 +68,7 @@ func (c *Client) File(address string) (*File, error) {
 		c.servers[u.Host] = newSlots()
 	}
 	if c.files[address] == nil {
-		c.files[address] = &File{client: c, address: u, slots: c.servers[u.Host], locating: make(chan struct{}, 1)}
+		c.files[address] = &File{client: c, address: u, mirror: c.cfg.Hub.mirrorOf(u), slots: c.servers[u.Host], locating: make(chan struct{}, 1)}
 	}
 	return c.files[address], nil
 }
@@ -245,7 +249,32 @@ func (f *File) request(ctx context.Context, byteRange string) (*http.Response, e
 		return f.follow(ctx, location, byteRange)
 	}
 	defer func() { <-f.locating }()
-	return f.follow(ctx, f.address, byteRange)
+	return f.locate(ctx, byteRange)
+}
+
+// locate follows the redirects from the start. If the user has a mirror, it tries that and the signed address in turn,
+// beginning with the one that did not fail last. The caller must hold f.locating.
+func (f *File) locate(ctx context.Context, byteRange string) (*http.Response, error) {
+	if f.mirror == nil {
+		return f.follow(ctx, f.address, byteRange)
+	}
+	var failures error
+	for range 2 {
+		start := f.mirror
+		if f.mirrorFailed {
+			start = f.address
+		}
+		resp, err := f.follow(ctx, start, byteRange)
+		if err == nil || errors.Is(err, ErrBusy) || errors.Is(err, context.Canceled) {
+			return resp, err
+		}
+		f.mirrorFailed = !f.mirrorFailed
+		failures = errors.Join(failures, err)
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	return nil, failures
 }
 
 func (f *File) lastLocation() *url.URL {
@@ -287,7 +316,7 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 func (f *File) found(start, location *url.URL) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if start == f.address || start != location {
+	if start == f.address || start == f.mirror || start != location {
 		f.location = location
 	}
 	f.busyWait /= 2
@@ -350,6 +379,7 @@ func (b *body) Read(p []byte) (int, error) {
 	defer b.watchdog.Stop()
 	n, err := b.from.Read(p[:min(int64(len(p)), b.left)])
 	b.left -= int64(n)
+	b.file.client.overhead.receivedBytes.Add(-int64(n))
 	switch {
 	case err == nil || b.left == 0:
 		return n, nil

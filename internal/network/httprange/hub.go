@@ -53,6 +53,16 @@ func (h Hub) fileAt(u *url.URL) (parts []string, ok bool) {
 	return parts, ok && u.Path == path.Clean(u.Path) && len(parts) == 5 && parts[0] != "api" && parts[2] == "resolve"
 }
 
+// mirrorOf returns where the user's mirror has a file that is on Hugging Face, or nil if there is no such mirror or file.
+func (h Hub) mirrorOf(u *url.URL) *url.URL {
+	parts, onHub := Hub{}.fileAt(u)
+	if !onHub || h.endpoint() == defaultEndpoint {
+		return nil
+	}
+	mirror, _ := url.Parse(h.endpoint() + "/" + strings.Join(parts, "/")) // The result is nil after an error.
+	return mirror
+}
+
 // IsRemote reports whether a name is a URL or a model on the hub, and not a path on this machine.
 func IsRemote(name string) bool {
 	return strings.HasPrefix(name, HubPrefix) || strings.HasPrefix(name, "http://") || strings.HasPrefix(name, "https://")

@@ -29,6 +29,8 @@ type hubName struct {
 	// path is a file in the repository, or a folder to choose one from. It may be empty.
 	path         string
 	quantisation string
+	// otherPage means that the address is that of a page which shows no file, folder or commit, such as a discussion.
+	otherPage bool
 }
 
 // parseName parses an `hf:` name or the address of a page on the hub. It reports
@@ -50,23 +52,27 @@ func (h Hub) parsePage(address string) (n hubName, ok bool) {
 	if err != nil || h.serves(u) {
 		return n, false
 	}
-	rest, ok := strings.CutPrefix(u.Scheme+"://"+u.Host+u.Path, h.endpoint()+"/")
+	rest, ok := strings.CutPrefix(u.Scheme+"://"+u.Host+u.EscapedPath(), h.endpoint()+"/")
 	if !ok && !slices.Contains([]string{"huggingface.co", "hf.co"}, strings.TrimPrefix(u.Host, "www.")) {
 		return n, false
 	}
 	if !ok {
 		// The address is on huggingface.co but the user has set a mirror, so the same path is used there.
-		rest = u.Path
+		rest = u.EscapedPath()
 	}
 	parts := append(strings.SplitN(strings.Trim(rest, "/"), "/", 5), "", "", "", "")
 	if parts[0] == "datasets" || parts[0] == "spaces" {
 		return n, false
 	}
-	repo, quantisation, _ := strings.Cut(parts[1], ":")
+	repo, quantisation, _ := strings.Cut(strings.Replace(parts[1], "%3A", ":", 1), ":")
 	n = hubName{repo: path.Join(parts[0], repo), revision: "main", path: u.Query().Get("show_file_info"), quantisation: quantisation}
-	if slices.Contains([]string{"tree", "blob", "resolve"}, parts[2]) {
+	if slices.Contains([]string{"tree", "blob", "resolve", "raw", "blame", "commit", "commits"}, parts[2]) {
+		// The revision stays escaped, since it may have slashes of its own, as refs/pr/1 does.
 		n.revision = cmp.Or(parts[3], n.revision)
-		n.path = cmp.Or(n.path, parts[4])
+		file, _ := url.PathUnescape(parts[4]) // The address has been parsed, so its escapes are sound.
+		n.path = cmp.Or(n.path, file)
+	} else {
+		n.otherPage = parts[2] != ""
 	}
 	return n, true
 }
@@ -75,6 +81,9 @@ func (h Hub) parsePage(address string) (n hubName, ok bool) {
 func (c *Client) fileAddress(ctx context.Context, n hubName) (string, error) {
 	if !strings.Contains(n.repo, "/") {
 		return "", fmt.Errorf("that is not the name of a model; write %sOWNER/REPO:%s, or %[1]sOWNER/REPO/FILE.gguf", HubPrefix, usualQuantisation)
+	}
+	if n.otherPage {
+		return "", fmt.Errorf("that page does not say which file to take; give the address of the file's own page, or write %s%s:%s", HubPrefix, n.repo, usualQuantisation)
 	}
 	if path.Ext(n.path) != ".gguf" {
 		files, err := c.listFiles(ctx, n)

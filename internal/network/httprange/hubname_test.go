@@ -31,7 +31,7 @@ func TestNamesAndPagesOnTheHub(t *testing.T) {
 		json.NewEncoder(w).Encode(map[string]any{"siblings": siblings})
 	})
 	mux.HandleFunc("HEAD /me/{repo}/resolve/{revision}/", func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("X-Repo-Commit", map[string]string{"main": "aa", "v2": "bb"}[r.PathValue("revision")])
+		w.Header().Set("X-Repo-Commit", map[string]string{"main": "aa", "v2": "bb", "refs/pr/1": "cc"}[r.PathValue("revision")])
 	})
 	hub := httptest.NewServer(mux)
 	defer hub.Close()
@@ -55,6 +55,12 @@ func TestNamesAndPagesOnTheHub(t *testing.T) {
 		"https://huggingface.co/me/many?show_file_info=M-Q4_K.gguf":            "/me/many/resolve/aa/M-Q4_K.gguf",
 		"https://huggingface.co/me/many/resolve/main/M.f16.gguf?download=true": "/me/many/resolve/aa/M.f16.gguf",
 		"https://example.org/me/many":                                          "https://example.org/me/many",
+
+		"https://huggingface.co/me/many/raw/v2/M-Q4_K.gguf":   "/me/many/resolve/bb/M-Q4_K.gguf",
+		"https://huggingface.co/me/many/blame/v2/M-Q4_K.gguf": "/me/many/resolve/bb/M-Q4_K.gguf",
+		"https://huggingface.co/me/many/commit/v2":            "/me/many/resolve/bb/M-Q4_K_M.gguf",
+		"https://huggingface.co/me/many/tree/refs%2Fpr%2F1":   "/me/many/resolve/cc/M-Q4_K_M.gguf",
+		"https://huggingface.co/me/many/discussions/1":        "which file to take",
 
 		"hf:me/many:Q2_K": `"hf:me/many/M-Q4_K.gguf"`,
 		"hf:me/sizes":     "2 of the repository's models have the quantisation Q4_K_M",

@@ -196,3 +196,51 @@ func TestAnAnswerOverPlainHTTPMayBeRefusedByItsAddress(t *testing.T) {
 		t.Errorf("got %v, after asking about %v", err, asked)
 	}
 }
+
+func TestAVolunteersMirrorIsTriedBeforeTheHub(t *testing.T) {
+	for _, mirrorHasIt := range []bool{true, false} {
+		var asked []string
+		cfg := Config{Hub: Hub{Endpoint: "https://mirror.example", Token: "secret"}}
+		f := fileAt(cfg, "https://huggingface.co/me/repo/resolve/aa/m.gguf", func(w http.ResponseWriter, r *http.Request) {
+			asked = append(asked, r.URL.Host+" "+r.Header.Get("Authorization"))
+			if r.URL.Host == "mirror.example" && !mirrorHasIt {
+				http.NotFound(w, r)
+				return
+			}
+			serveContents(w, r)
+		})
+		want := "[mirror.example Bearer secret mirror.example Bearer secret]"
+		if !mirrorHasIt {
+			want = "[mirror.example Bearer secret huggingface.co  huggingface.co ]"
+		}
+		_, first := read(t, f)
+		_, second := read(t, f)
+		if first != nil || second != nil || fmt.Sprint(asked) != want {
+			t.Errorf("it asked %q, and got %v and %v", asked, first, second)
+		}
+	}
+}
+
+func TestRequestsAreSpacedForAServerThatAllowsNoBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var last time.Time
+		f := fileAt(Config{}, "https://example.org/m", func(w http.ResponseWriter, r *http.Request) {
+			if time.Since(last) < time.Second/5 {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			last = time.Now()
+			serveContents(w, r)
+		})
+		// Without a gap, the second of two requests in a row never succeeds.
+		failures := 0
+		for range 50 {
+			if _, err := read(t, f); err != nil {
+				failures++
+			}
+		}
+		if failures > 5 {
+			t.Errorf("%d of 50 requests failed", failures)
+		}
+	})
+}

@@ -3,8 +3,11 @@ package httprange
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
 
 const (
@@ -12,6 +15,12 @@ const (
 	allSlots = 720720
 	// answersPerSlot is how many answers a server must give before it is sent one more request at a time.
 	answersPerSlot = 8
+	// A server that refuses a lone request less than maxGap after an answer probably limits how often it is asked. Requests
+	// to it then begin at least firstGap apart, and twice that after each further such refusal.
+	firstGap = 125 * time.Millisecond
+	maxGap   = time.Second
+	// gapDecay is how many answers it takes for the time between requests to fall to about a third.
+	gapDecay = 32
 )
 
 // slots bounds the requests that are under way to one server, and lowers that bound for a server that refuses some of
@@ -24,6 +33,11 @@ type slots struct {
 	taken int
 	// answers counts the server's answers since the limit last changed.
 	answers int
+	// gap is the least time between the starts of two requests, and nextAt is when the next may start.
+	gap    time.Duration
+	nextAt time.Time
+	// answeredAt is when the server last answered with a range.
+	answeredAt time.Time
 }
 
 func newSlots() *slots { return &slots{free: semaphore.NewWeighted(allSlots), limit: MaxRequests} }
@@ -40,8 +54,25 @@ func (s *slots) take(ctx context.Context) (release func(), _ error) {
 	if s.free.Acquire(ctx, share) != nil {
 		return nil, context.Cause(ctx)
 	}
+	for wait := s.claimStart(); wait > 0; wait = s.claimStart() {
+		if !ctxtime.Sleep(ctx, wait) {
+			s.free.Release(share)
+			return nil, context.Cause(ctx)
+		}
+	}
 	s.count(1)
 	return sync.OnceFunc(func() { s.count(-1); s.free.Release(share) }), nil
+}
+
+// claimStart returns how long a request must still wait for the gap to pass. If it need not, the next gap begins.
+func (s *slots) claimStart() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wait := time.Until(s.nextAt)
+	if wait <= 0 {
+		s.nextAt = time.Now().Add(s.gap)
+	}
+	return wait
 }
 
 func (s *slots) count(requests int) {
@@ -53,6 +84,8 @@ func (s *slots) count(requests int) {
 func (s *slots) answered() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.answeredAt = time.Now()
+	s.gap -= s.gap / gapDecay
 	if s.answers++; s.answers == answersPerSlot {
 		s.answers = 0
 		s.limit = min(s.limit+1, MaxRequests)
@@ -67,6 +100,8 @@ func (s *slots) refused() (crowded bool) {
 	if s.taken > 1 {
 		s.answers = 0
 		s.limit = max(min(s.limit, s.taken)-1, 1)
+	} else if time.Since(s.answeredAt) < maxGap {
+		s.gap = min(max(2*s.gap, firstGap), maxGap)
 	}
 	return s.taken > 1
 }

@@ -103,13 +103,33 @@ func (m *overheadMeter) cost(chunkBytes, totalBytes int64) int64 {
 // countReceived adds weights from a peer or a web server to the statistics, and charges them to the download cap.
 func (x *Exchange) countReceived(bytes int) {
 	x.receivedBytes.Add(int64(bytes))
-	_, total := x.WireBytes()
+	_, total := x.packetBytes()
 	x.cfg.Down.charge(x.overhead.cost(int64(bytes), total))
+	x.countWebOverhead()
+}
+
+// countWebOverhead counts and charges what web servers have cost beside weights. The nodes of one machine share their web
+// client and their cap, so it does not matter which of them does that.
+func (x *Exchange) countWebOverhead() {
+	if x.cfg.Web == nil {
+		return
+	}
+	sent, received := x.cfg.Web.TakeOverhead()
+	x.webOverheadSent.Add(sent)
+	x.webOverheadReceived.Add(received)
+	x.cfg.Down.charge(received)
 }
 
 // WireBytes returns all the bytes that the node has sent and received, headers included.
 func (x *Exchange) WireBytes() (sent, received int64) {
-	// The Host does not count traffic with web servers, so its overhead is estimated from what TCP and TLS usually add.
+	x.countWebOverhead()
+	sent, received = x.packetBytes()
+	return sent + x.webOverheadSent.Load(), received + x.webOverheadReceived.Load()
+}
+
+// packetBytes is like WireBytes, but leaves out what countWebOverhead counts.
+func (x *Exchange) packetBytes() (sent, received int64) {
+	// The Host does not count traffic with web servers, so the headers of its packets are estimated.
 	const webHeaderShare = 0.04
 	const webAckShare = 0.02
 	sent, received = x.cfg.Host.WireBytes()

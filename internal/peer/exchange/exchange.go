@@ -83,6 +83,8 @@ type Exchange struct {
 
 	sentBytes, receivedBytes, webBytes atomic.Int64
 	overhead                           overheadMeter
+	// webOverheadSent and webOverheadReceived count the traffic with web servers that is not weights.
+	webOverheadSent, webOverheadReceived atomic.Int64
 
 	// mu guards the scheduler and all the fields that follow it.
 	mu    sync.Mutex

@@ -82,6 +82,8 @@ type queue struct {
 	maxRequests   int
 	inFlightBytes int64
 	pace          pace
+	// wastedBytes counts what had arrived of the chunks that have failed.
+	wastedBytes int
 }
 
 func newQueue(layout *manifest.Layout) queue {
@@ -214,6 +216,7 @@ func (q *queue) end(rest request) map[int]manifest.ChunkSet {
 		q.inFlightBytes -= p.Length
 		if c := p.chunk; q.chunks[c.chunkID] == c {
 			q.forget(c)
+			q.wastedBytes += c.bytes - c.missing
 			failed[c.slice] = failed[c.slice].Union(manifest.ChunkRange(c.number, 1))
 		}
 	}

@@ -198,7 +198,11 @@ func (s *Session) fetch(ctx context.Context, r request) {
 		ctxtime.Sleep(ctx, failurePause)
 	}
 	var failed map[int]manifest.ChunkSet
-	s.change(func() { failed = s.queue.end(rest) })
+	s.change(func() {
+		failed = s.queue.end(rest)
+		s.server.files[0].Waste(s.queue.wastedBytes)
+		s.queue.wastedBytes = 0
+	})
 	for slice, chunks := range failed {
 		s.receiver.Failed(slice, chunks, err)
 	}
@@ -212,7 +216,8 @@ func (s *Session) read(ctx context.Context, r request) (rest request, err error)
 	}
 	defer body.Close()
 	for i, p := range r {
-		if _, err := io.ReadFull(body, p.buffer()); err != nil {
+		if n, err := io.ReadFull(body, p.buffer()); err != nil {
+			s.server.files[p.File].Waste(n)
 			return r[i:], fmt.Errorf("reading weights from the web server: %w", err)
 		}
 		if s.pacer != nil {

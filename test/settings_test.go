@@ -1,0 +1,96 @@
+//go:build unix
+
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+func writeSettings(t *testing.T, text string) (path string) {
+	path = filepath.Join(t.TempDir(), "own.toml")
+	check(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+func TestAPauseAndALimitOutliveAServeThatHasItsOwnSettingsFile(t *testing.T) {
+	t.Parallel()
+	m := newSwarm(t).volunteer()
+	own := writeSettings(t, "")
+	serve := m.daemon("serve", "--config", own)
+	m.run("config", "max-upload", "1MB/s")
+	serve.signal(syscall.SIGTERM)
+	serve.succeed()
+	m.run("pause")
+
+	serve = m.daemon("serve", "--config", own)
+	wantWords(t, m.run("config"), "1MB/s", "is paused")
+	m.run("resume")
+	serve.kill()
+	m.daemon("serve", "--config", own)
+	if settings := m.run("config"); strings.Contains(settings, "is paused") {
+		t.Errorf("after resume and a restart:\n%s", settings)
+	}
+}
+
+func TestJoinOutranksASavedInviteAndWarnsOfTheVariable(t *testing.T) {
+	t.Parallel()
+	first := newSwarm(t)
+	second := newSwarmOf(t, generate(t, 2))
+	m := newMachine(t)
+	check(t, os.WriteFile(filepath.Join(m.data, "config.toml"), []byte(`join = "`+first.invite.String()+`"`), 0o600))
+	m.run("join", second.invite.String())
+	m.beginChat().wantReply(second.want)
+
+	join := first.volunteer().begin("join", second.invite.String())
+	join.succeed()
+	wantWords(t, join.stderr.String(), "KESTREL_JOIN")
+}
+
+func TestConfigDiskSaysWhatItDoes(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	m.daemon("serve")
+	config := m.begin("config", "disk", "20MB")
+	config.succeed()
+	wantWords(t, config.stderr.String(), "donates nothing")
+
+	m = s.volunteer()
+	m.daemon("donate", "--defaults", writeSettings(t, `disk = "10MB"`))
+	m.run("config", "disk", "20MB")
+	m.run("config", "--unset", "disk")
+	wantWords(t, m.run("config", "disk"), "10MB")
+}
+
+func TestCommandsThatRootRunsLeaveTheFolderToItsOwner(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 && os.Getenv("CI") == "" {
+		t.Skip("only root can write in another user's folder")
+	}
+	const nobody = 65534
+	s := newSwarm(t)
+	eachFile := func(do func(path string, uid uint32)) {
+		for _, pattern := range []string{".", "config.toml*", "operator", "operator/*", "operator/invites/*"} {
+			paths, err := filepath.Glob(filepath.Join(s.operator.data, pattern))
+			check(t, err)
+			for _, path := range paths {
+				if info, err := os.Stat(path); err == nil {
+					do(path, info.Sys().(*syscall.Stat_t).Uid)
+				}
+			}
+		}
+	}
+	eachFile(func(path string, _ uint32) { check(t, os.Chown(path, nobody, nobody)) })
+	s.operator.run("config", "max-upload", "100MB/s")
+	s.operator.run("invite", "friend")
+	s.operator.run("rotate-key")
+	eachFile(func(path string, uid uint32) {
+		if uid != nobody {
+			t.Errorf("%s now belongs to user %d", path, uid)
+		}
+	})
+}
