@@ -41,12 +41,23 @@ func (f *fetcher) Fetch(ctx context.Context, class wire.Class, refs ...manifest.
 	// A slice that is fetched in the background must not evict another.
 	evict := class != wire.ClassExtra
 	if spared := pager.SparedBy(ctx); spared != nil && evict {
+		return f.fetchSparing(ctx, class, spared, refs)
+	}
+	return f.fetch(ctx, class, evict, refs)
+}
+
+// fetchSparing makes room for the slices before it fetches them, and again if another download has taken that room.
+func (f *fetcher) fetchSparing(ctx context.Context, class wire.Class, spared pager.Spared, refs []manifest.Ref) (err error) {
+	const tries = 16
+	for range tries {
 		if err := f.cfg.Store.MakeRoom(f.slicesOf(refs), spared); err != nil {
 			return err
 		}
-		evict = false
+		if err = f.fetch(ctx, class, false, refs); !errors.Is(err, store.ErrFull) {
+			break
+		}
 	}
-	return f.fetch(ctx, class, evict, refs)
+	return err
 }
 
 func (f *fetcher) slicesOf(refs []manifest.Ref) (found []manifest.Slice) {
