@@ -293,6 +293,7 @@ func (c *Client) Freshen(ctx context.Context) bool {
 	fresh := c.cfg.Trackers.Freshen(ctx)
 	if !fresh {
 		c.awaitSeed(ctx)
+		c.cfg.Trackers.HearOthers(ctx)
 	}
 	return fresh
 }

@@ -78,6 +78,7 @@ func (c *Client) Freshen(ctx context.Context) bool {
 
 // HearOthers gives every tracker a moment to speak, if one has. The first to answer may be cut off from the operator,
 // and so have an old catalogue. A tracker that has failed, or has let such a wait pass lately, is not waited for.
+// If a catalogue has begun to arrive, HearOthers also waits for the rest of that.
 func (c *Client) HearOthers(ctx context.Context) {
 	const poll = 5 * time.Millisecond
 	began := time.Now()
@@ -85,6 +86,9 @@ func (c *Client) HearOthers(ctx context.Context) {
 		if !ctxtime.Sleep(ctx, poll) {
 			return
 		}
+	}
+	if c.awaitCatalog(ctx) {
+		c.redialUntil(ctx, c.Fresh) // The tracker's confirmation follows its catalogue.
 	}
 }
 

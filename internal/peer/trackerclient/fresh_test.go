@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -41,4 +42,36 @@ func TestATrackerWhoseCatalogueWasRefusedConfirmsNothing(t *testing.T) {
 	if client.Fresh() {
 		t.Error("the node's catalogue counts as the newest")
 	}
+}
+
+func TestACatalogueThatIsOnItsWayIsWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, sessions := withSessions(t, 2)
+		sessions[1].handle(&wire.State{CatalogConfirmed: true}, time.Now())
+		// send has the first tracker send a part of a catalogue each second, while the second confirms the old one.
+		send := func(seconds int) {
+			for s := 1; s <= seconds && t.Context().Err() == nil; s++ {
+				sessions[1].noteHeard(time.Now())
+				client.NoteProgress(sessions[0].link.tracker, wire.Header{Kind: wire.KindCatalog}, s*10_000)
+				ctxtime.Sleep(t.Context(), time.Second)
+			}
+			client.NoteEnd(sessions[0].link.tracker)
+		}
+		freshen := func(want time.Duration, why string) {
+			t.Helper()
+			synctest.Wait()
+			began := time.Now()
+			client.Freshen(t.Context())
+			if (time.Since(began) - want).Abs() > 2*othersPatience {
+				t.Errorf("%s: it waited %v", why, time.Since(began))
+			}
+		}
+		go send(20)
+		freshen(20*time.Second, "a slow catalogue is waited for")
+
+		time.Sleep(time.Hour)
+		go send(1000)
+		freshen(defaultPatience, "an endless one is waited for only as long as a chat waits")
+		freshen(0, "the next chat does not wait for it")
+	})
 }

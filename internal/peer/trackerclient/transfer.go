@@ -3,6 +3,7 @@ package trackerclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -113,6 +114,51 @@ func (c *Client) awaitsTransfer(now time.Time) (awaits bool) {
 		awaits = true
 	}
 	return awaits && now.After(c.waryUntil)
+}
+
+// awaitCatalog waits for the catalogues that are on their way from trackers or seeds, since those send one only if it differs from
+// the node's. It reports whether a newer one has come. The wait is bounded, and so is how often it is made in vain, because
+// a tracker may be trickling rubbish.
+func (c *Client) awaitCatalog(ctx context.Context) (changed bool) {
+	const poll = 20 * time.Millisecond
+	had := c.metadata.Catalog().Stamp()
+	sources := c.catalogSources()
+	deadline := time.Now().Add(max(c.patience, defaultPatience))
+	for awaited := sources; len(awaited) > 0 && time.Now().Before(deadline); {
+		if !ctxtime.Sleep(ctx, poll) {
+			return false
+		}
+		if c.metadata.Catalog().Stamp() != had {
+			return true
+		}
+		still := c.catalogSources()
+		awaited = slices.DeleteFunc(slices.Clone(awaited), func(id wire.PeerID) bool { return !slices.Contains(still, id) })
+	}
+	changed = c.metadata.Catalog().Stamp() != had
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, id := range sources {
+		if l := c.trackers.linkTo(id); l != nil && !changed {
+			l.waitedInVainAt = time.Now()
+		}
+	}
+	return changed
+}
+
+// catalogSources returns the trackers and seeds whose catalogues are on their way, and are worth waiting for.
+func (c *Client) catalogSources() (sources []wire.PeerID) {
+	seeds := c.metadata.Catalog().Seeds
+	now := time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, t := range c.transfers {
+		l := c.trackers.linkTo(id)
+		believed := slices.Contains(seeds, id) || (l != nil && now.Sub(l.waitedInVainAt) > freshenGap)
+		if believed && t.kind == wire.KindCatalog && t.moving(now) {
+			sources = append(sources, id)
+		}
+	}
+	return sources
 }
 
 // withPatience returns a context that ends when the wait for a model's manifest is over. Time in which a transfer is
