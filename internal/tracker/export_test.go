@@ -50,6 +50,9 @@ func (t *Tracker) Step() {
 	}
 }
 
+// SetOverloaded has the tracker believe that it is dropping messages.
+func (t *Tracker) SetOverloaded() { t.noteLoad(network.Load{Overloaded: true}) }
+
 // BeginAudits does a tick's work, and returns whom it audits. The audits never end.
 func (t *Tracker) BeginAudits() (audited []wire.PeerID) {
 	for _, a := range t.step() {

@@ -97,3 +97,23 @@ func TestATrackerThatOftenStandsStillNoticesDeadDonors(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOverloadedTrackerTellsDeadDonorsFromUnheardOnes(t *testing.T) {
+	meta, m := published(t)
+	synctest.Test(t, func(t *testing.T) {
+		tr, donors := threeDonors(t, meta, m)
+		runFor(tr, wire.Silence, donors)
+		tr.SetOverloaded()
+		// The live donors get a report through ever more seldom, and the first donor has died.
+		for _, gap := range []time.Duration{5, 10, 20, 20, 20} {
+			runFor(tr, gap*time.Second, nil)
+			if copies := tr.Copies(m.ID())[0]; copies < 2 {
+				t.Fatalf("after a silence of %d s, the planner counts %d copies, and two donors are alive", gap, copies)
+			}
+			runFor(tr, time.Second, donors[1:])
+		}
+		if copies := tr.Copies(m.ID())[0]; copies != 2 {
+			t.Errorf("the planner counts %d copies, 80 s after one of three donors died", copies)
+		}
+	})
+}

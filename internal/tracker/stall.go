@@ -24,7 +24,13 @@ type stallDetector struct {
 	pauses []pause
 	// unsteady is the time of the latest tick at which the tracker was stalled or still catching up.
 	unsteady time.Time
+	// longestGaps holds the longest silence that an established donor has ended since gapsSince, and in the gapMemory before.
+	longestGaps [2]time.Duration
+	gapsSince   time.Time
 }
+
+// gapMemory is the least time for which the longest silence of a live donor is remembered.
+const gapMemory = time.Minute
 
 // A pause is the time between two ticks that were too far apart.
 type pause struct{ from, to time.Time }
@@ -39,6 +45,10 @@ func (p *stallDetector) noteTick(now time.Time, caughtUp, overloaded bool) (stal
 		p.pauses = append(p.pauses[max(len(p.pauses)+1-maxPauses, 0):], pause{p.last, now})
 	}
 	p.last = now
+	if now.Sub(p.gapsSince) > gapMemory {
+		p.longestGaps = [2]time.Duration{0, p.longestGaps[0]}
+		p.gapsSince = now
+	}
 	if overloaded {
 		p.overloaded = now
 	}
@@ -53,13 +63,22 @@ func (p *stallDetector) steadySince(then, now time.Time) bool {
 	return p.unsteady.Before(then) && !p.overdue(now)
 }
 
+// noteGap records that an established donor has been heard from, after a silence of some length.
+func (p *stallDetector) noteGap(gap time.Duration) { p.longestGaps[0] = max(p.longestGaps[0], gap) }
+
+// deadlySilence returns how long a donor must be silent to count as dead while the tracker is dropping messages. The more
+// it drops, the longer live donors go unheard, so their silences are the measure.
+func (p *stallDetector) deadlySilence() time.Duration {
+	return wire.Silence + 2*max(p.longestGaps[0], p.longestGaps[1])
+}
+
 // listeningSince returns the latest time since which the tracker has been running for d in all. It returns false if there is no
-// such time, or if the tracker has been overloaded since then, and so may have dropped messages.
+// such time.
 func (p *stallDetector) listeningSince(d time.Duration, now time.Time) (since time.Time, ok bool) {
 	since = now.Add(-d)
 	for _, pause := range slices.Backward(p.pauses) {
 		if !pause.to.After(since) {
-			return since, p.overloaded.Before(since) && !p.overdue(now)
+			return since, !p.overdue(now)
 		}
 		// After a long pause the peers have stopped counting on the tracker, and need all of d to come back.
 		if pause.to.Sub(pause.from) > longPause {

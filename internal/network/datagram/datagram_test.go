@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -240,6 +241,23 @@ func TestASilentTrackerIsSentLittleAndKeepsTheSession(t *testing.T) {
 		w.setLoss(0)
 		w.server.Sweep()
 		w.expect(tracker, string(bytes.Repeat([]byte("?"), 60)))
+	})
+}
+
+// An overloaded tracker drops requests at random, so among thousands of peers a few are unlucky for a whole lease.
+func TestAPeerThatKeepsAskingKeepsItsSession(t *testing.T) {
+	inWorld(t, func(w *world) {
+		peer, tracker := w.connect()
+		w.setLoss(0.95)
+		var err error
+		for end := time.Now().Add(2 * time.Hour); time.Now().Before(end) && err == nil; time.Sleep(wire.Heartbeat) {
+			peer.Write([]byte("?"))
+			w.server.Sweep()
+			if !tracker.lasts() {
+				err = errors.New("the tracker has dropped a peer that never stopped asking")
+			}
+		}
+		knownbug.Shows(w, "9.11-overloaded-tracker", err)
 	})
 }
 
