@@ -4,6 +4,7 @@ package child
 
 import (
 	"errors"
+	"os"
 	"runtime"
 
 	"github.com/shirou/gopsutil/v4/mem"
@@ -68,12 +69,12 @@ func (l *library) machineWith(gpu *device) machine {
 	return m
 }
 
-// spareRAMBytes returns how much more RAM this process can take while leaving 5% of the machine's
+// spareRAMBytes returns how much more RAM this process can take while leaving 5% of the machine's, and of its container's,
 // free. It is negative if less than that is free already.
 func spareRAMBytes() int64 {
 	ram, err := mem.VirtualMemory()
 	if err != nil {
 		return 1 << 60
 	}
-	return int64(ram.Available) - int64(ram.Total)/20
+	return min(int64(ram.Available)-int64(ram.Total)/20, spareInControlGroups(os.DirFS("/")))
 }
