@@ -2,11 +2,14 @@ package standin
 
 import (
 	"crypto/ed25519"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
@@ -65,4 +68,56 @@ func TestTrackersThatNameNoSeedAreNotBelievedForLong(t *testing.T) {
 			time.Sleep(8 * time.Second)
 		}
 	})
+}
+
+// searchAmong returns how many donors a search asks in a chat's patience. Each answers at once, and suggests as many others as it may.
+func searchAmong(t *testing.T, donors int) int {
+	cfg, _ := withSeed(t)
+	donor := func(number int) wire.Source {
+		return wire.Source{Peer: wire.Peer{ID: wire.PeerID{2, byte(number >> 8), byte(number)}, Role: wire.Donor, Reach: wire.ReachDialable}}
+	}
+	cfg.Trackers.Remember([][]wire.Source{{donor(0)}})
+	asked := make(map[wire.PeerID]bool)
+	synctest.Test(t, func(t *testing.T) {
+		c := NewClient(cfg)
+		random := rand.New(rand.NewPCG(1, 2))
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(tendEvery) {
+			c.seek(manifest.Ref{})
+			for _, p := range c.chooseLinks(time.Now()) {
+				l := c.newLink(t.Context(), p, time.Now())
+				if l.seed {
+					continue
+				}
+				asked[p.ID] = true
+				l.attached = true
+				l.attachedAt = time.Now()
+				l.explored = true
+				for range maxCandidates {
+					l.candidates = append(l.candidates, donor(random.IntN(donors)))
+				}
+			}
+			for _, l := range slices.Clone(c.links) {
+				if l.ctx.Err() != nil {
+					c.forget(l)
+				}
+			}
+		}
+	})
+	return len(asked)
+}
+
+func TestASearchMovesOnAsSoonAsADonorHasAnswered(t *testing.T) {
+	if asked := searchAmong(t, 600); asked < 300 {
+		t.Errorf("a chat asks %d of 600 donors before it gives up", asked)
+	}
+}
+
+func TestASearchWithoutTrackersOrSeedCoversThousandsOfDonors(t *testing.T) {
+	const donors = 5000
+	var err error
+	// What a donor holds is known to itself, and to the stand-ins that it has attached to.
+	if covered := searchAmong(t, donors) * (1 + anchorLinks); covered < donors {
+		err = fmt.Errorf("a chat hears about %d of %d donors at most before it gives up", covered, donors)
+	}
+	knownbug.Shows(t, "9.12-rare-slice-with-no-tracker-or-seed", err)
 }

@@ -45,6 +45,8 @@ type link struct {
 	attached bool
 	// attachedAt is when the stand-in first sent its state.
 	attachedAt time.Time
+	// explored means that the stand-in has been asked for the slices that are sought, and has suggested other stand-ins.
+	explored bool
 	// late means that the stand-in has let a query time out, and has sent nothing since.
 	late bool
 	// usefulAt is when the stand-in last answered a lookup with a reachable holder of a slice.
@@ -78,7 +80,8 @@ func (l *link) answers() bool { return l.attached && !l.late }
 
 // isSpent reports whether a stand-in has had time to name a holder, and has named none recently. The lock must be held.
 func (l *link) isSpent(now time.Time) bool {
-	return l.attached && now.Sub(l.attachedAt) > newLinkTime && now.Sub(l.usefulAt) > searchFor
+	hadItsChance := l.explored || now.Sub(l.attachedAt) > newLinkTime
+	return l.attached && hadItsChance && now.Sub(l.usefulAt) > searchFor
 }
 
 func (l *link) run() {
@@ -208,6 +211,7 @@ func (l *link) explore() {
 		if lists, err := l.sources(l.ctx, &wire.FindNeighbours{Count: maxCandidates}, 1); err == nil {
 			c.mu.Lock()
 			l.candidates = lists[0][:min(len(lists[0]), maxCandidates)]
+			l.explored = true
 			c.mu.Unlock()
 		}
 		if !ctxtime.Sleep(l.ctx, candidatesLast) {

@@ -8,8 +8,8 @@
 
 **Cause.** Trackers forgot who had the version, and nodes fetched only listed versions.
 
-**Fix.** A tracker remembers some donors of each slice of the last four versions that have left its index, and a chat fetches a replaced version from them. A withdrawn or disowned version is still never fetched. The turn still fails if the donors have given the room to other slices, or if every tracker has restarted since, and no neighbour has the slice.
+**Fix.** A tracker remembers some donors of each slice of the last four versions that have left its index, and a chat fetches a replaced version from them. A withdrawn or disowned version is still never fetched. If every tracker has restarted since, the chat asks the donors of the version's successor, 10 to 40 at a time, so in a large swarm it can still miss a rare slice. The turn also fails if the donors have given the room to other slices.
 
 **Cost.** A chat whose replaced version nobody has now waits a quarter of its patience, 15 s by default, before it fails. A tracker keeps about 2 MB for each such version of 15,000 slices.
 
-**Test.** `TestAReplacedVersionIsFetchedFromItsDonorsButAWithdrawnOneIsNot`.
+**Test.** `TestAReplacedVersionIsFetchedFromItsDonorsButAWithdrawnOneIsNot` and `TestAReplacedVersionIsFoundAfterTheTrackerHasRestarted`.

@@ -1,10 +1,13 @@
 package governor
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 const s = time.Second
@@ -192,6 +195,18 @@ func TestAHousematesUploadGrowsUnhinderedInAShallowBuffer(t *testing.T) {
 	if got := housemate.mbitIn(4 * s); got < 17.5 {
 		t.Errorf("after ten seconds, the housemate gets %.1f Mbit/s of 20", got)
 	}
+}
+
+func TestAHousemateWhoBeginsWithTheNodeGetsTheLinkAtOnce(t *testing.T) {
+	w := newWorld(t)
+	home := w.node(Polite, 100, 20)
+	home.up.buffer = 10 * ms
+	upload(w.peers(home, 8, 200, 200))
+	var err error
+	if got := w.tcpUpload(home).mbitIn(20 * s); got < 16 {
+		err = fmt.Errorf("in its first 20 s the housemate gets %.1f Mbit/s of 20", got)
+	}
+	knownbug.Shows(t, "9.18-housemate-behind-a-shallow-buffer", err)
 }
 
 // Wi-Fi stops for a moment whenever it scans for other networks.

@@ -33,6 +33,8 @@ type node struct {
 	drift float64
 	// dropsAcks is the fraction of the packets that the node receives but does not acknowledge.
 	dropsAcks float64
+	// feignedRoundTrip is the least time after a packet was sent at which the node's acknowledgement of it arrives.
+	feignedRoundTrip time.Duration
 	// lie, if set, alters each probe that the node sends.
 	lie    func(*Probe)
 	ends   []*end
@@ -204,7 +206,7 @@ func (w *world) sendPacket(e *end, bytes int) {
 			return
 		}
 		queues := e.other.node.up.wait(w.now) + e.node.down.wait(w.now)
-		w.at(w.now+e.node.delay+e.other.node.delay+queues, func() {
+		w.at(max(w.now+e.node.delay+e.other.node.delay+queues, sent+e.other.node.feignedRoundTrip), func() {
 			e.packets.Sent++
 			e.node.Acknowledged(w.clock(e.node), e.Peer, bytes, w.now-sent)
 		})

@@ -635,6 +635,26 @@ func TestAReplacedVersionIsFetchedFromItsDonorsButAWithdrawnOneIsNot(t *testing.
 	}
 }
 
+func TestAReplacedVersionIsFoundAfterTheTrackerHasRestarted(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	donor := s.StartDonor(node.Config{DiskBytes: 10 * s.Model.Bytes()})
+	u := newUser(t, s, node.Config{})
+	must(u.Show(t.Context(), u.model))(t)
+	s.Await("the donor's copies", func() bool { return len(donor.Store().List()) == s.Model.Len() })
+	next, _ := u.publishOther(u.model, 1)
+
+	s.RestartTracker()
+	// Another user asks, since u would remember the donor.
+	other := newUser(t, s, node.Config{})
+	s.Await("the new tracker to know the donor", func() bool {
+		neighbours, _ := other.TrackerClient().Neighbours(t.Context(), next.ID(), 8)
+		return slices.ContainsFunc(neighbours, func(p wire.Source) bool { return p.ID == donor.Self().ID })
+	})
+	u.restart()
+	must(0, u.chat(inventory.FullName(s.Model), "hello"))(t)
+}
+
 func TestASmallerModelDoesNotEvictDownToARefusedCap(t *testing.T) {
 	t.Parallel()
 	s := nodetest.New(t)

@@ -28,6 +28,8 @@ type Swarm struct {
 
 	t      testing.TB
 	invite catalog.Invite
+	// trackerConfig is what the first tracker was started with.
+	trackerConfig node.Config
 }
 
 // New starts a swarm with a small synthetic model. It lasts as long as the test.
@@ -64,7 +66,8 @@ func Publish(t testing.TB, file string, opts publish.Options, adjustSeed ...func
 	s.Model, err = folder.Publish(t.Context(), s.File, opts)
 	s.must(err)
 
-	s.Tracker = s.StartTracker(node.Config{DataDir: trackerDir, Listen: tracker.Addrs[0], NewSwarm: true})
+	s.trackerConfig = node.Config{DataDir: trackerDir, Listen: tracker.Addrs[0], NewSwarm: true}
+	s.Tracker = s.StartTracker(s.trackerConfig)
 	seed := node.Config{DataDir: seedDir, OperatorDir: operatorDir}
 	for _, adjust := range adjustSeed {
 		adjust(&seed)
@@ -77,6 +80,13 @@ func Publish(t testing.TB, file string, opts publish.Options, adjustSeed ...func
 func (s *Swarm) StartTracker(cfg node.Config) *node.Tracker {
 	s.t.Helper()
 	return start(s, node.StartTracker, cfg)
+}
+
+// RestartTracker stops the first tracker, and starts it again on the same folder and address.
+func (s *Swarm) RestartTracker() {
+	s.t.Helper()
+	s.must(s.Tracker.Close())
+	s.Tracker = s.StartTracker(s.trackerConfig)
 }
 
 // StartDonor adds a donor. It fills in the invite, and the folder and the address unless cfg has them.

@@ -81,6 +81,12 @@ func (x effects) Lookup(refs []manifest.Ref, class wire.Class) {
 }
 
 func (x effects) Discover(model manifest.ModelID, n int) {
+	// A tracker that has restarted knows nothing of a replaced version. The donors of its successor may still have it.
+	if replaced, ok := x.cfg.Metadata.Replaced(model); ok {
+		if current, listed := x.cfg.Metadata.Catalog().Named(replaced.Name()); listed {
+			model = current.ID()
+		}
+	}
 	x.background(lookupTimeout, func(ctx context.Context) {
 		if sources, err := x.cfg.Trackers.Neighbours(ctx, model, n); err == nil {
 			x.do(func() { x.sched.Discovered(sources) })

@@ -233,3 +233,23 @@ func TestASliceThatIsOnlyQueuedIsLookedUpOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestANetworkThatGoesOnReadingNothingIsSentNoMore(t *testing.T) {
+	l := newLone()
+	l.pass(time.Second)
+	link := &l.upload.link
+	link.retime()
+	held := 0
+	for range 1024 {
+		if n := (&neighbour{network: subnet(1)}); !l.upload.backedUp(n) {
+			link.add(n, sentBatch{chunks: 1, bytes: manifest.DefaultChunkBytes}, 1)
+			held += manifest.DefaultChunkBytes
+		}
+	}
+	if held > 32<<20 {
+		t.Errorf("one network holds %d bytes", held)
+	}
+	if l.upload.backedUp(&neighbour{network: subnet(2)}) {
+		t.Error("another network is sent nothing either")
+	}
+}

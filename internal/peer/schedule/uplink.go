@@ -14,6 +14,8 @@ const (
 	// maxUnwrittenBytes is how much may wait in the transport for one network, before its peers get one chunk at a time.
 	// A batch stays in memory for as long as its receiver reads nothing.
 	maxUnwrittenBytes = 8 << 20
+	// maxHeldBytes is how much may wait for one network before its peers get nothing more.
+	maxHeldBytes = 32 << 20
 	// unackedS is how long a neighbour may leave a batch unacknowledged before it is sent no more.
 	unackedS = 2.0
 	// maxUnwritten is how many batches for one neighbour may wait in the transport: the one that is being sent, and the next.
