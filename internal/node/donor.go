@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -45,16 +44,14 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 			return nil, err
 		}
 		n.forgetRetired(func(m *manifest.Manifest) bool { return v.inventory.Describe(m).LocalSlices > 0 })
-		inherited := inheritedSlices(cfg.DataDir, cfg.Invite.Root, func() []manifest.Hash {
-			return slices.DeleteFunc(v.store.List(), func(h manifest.Hash) bool { return !v.inventory.OfOtherSwarm(h) })
-		})
+		fetched := openFetched(cfg.DataDir, cfg.Invite.Root, v.store.Modified)
 		ofOtherSwarm := func(h manifest.Hash) bool {
-			fetchedForThisSwarm := len(n.metadata.Refs(h)) > 0 && !inherited[h.String()]
+			fetchedForThisSwarm := fetched.has(h) && len(n.metadata.Refs(h)) > 0
 			return !fetchedForThisSwarm && v.inventory.OfOtherSwarm(h)
 		}
 		d := &Donor{Volunteer: v}
 		d.donor = donor.New(donor.Config{
-			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v}, Log: n.log,
+			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v, fetched}, Log: n.log,
 			AgesFile:     filepath.Join(n.swarmDir, swarmdir.Ages),
 			OfOtherSwarm: ofOtherSwarm,
 		})
@@ -64,11 +61,23 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 }
 
 // donorFetcher fetches slices for a donor. It looks in the cache of the same owner's chatter before it downloads.
-type donorFetcher struct{ *Volunteer }
+type donorFetcher struct {
+	*Volunteer
+	fetched *fetchedRecord
+}
 
 // Fetch takes nothing from a private chatter's cache, because a tracker that saw a slice appear without a download
 // would learn that the owner's chats have used it.
 func (f donorFetcher) Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error {
+	var shared []manifest.Hash
+	for _, ref := range refs {
+		if slice, ok := f.metadata.Slice(ref); ok && !f.store.Has(slice.Hash) && f.inventory.OfOtherSwarm(slice.Hash) {
+			shared = append(shared, slice.Hash)
+		}
+	}
+	if len(shared) > 0 {
+		defer f.record(ctx, shared)
+	}
 	if f.cfg.SiblingDir != "" && !mayBePrivate(f.cfg.SiblingDir) {
 		refs = f.inventory.Adopt(ctx, refs, false)
 	}
@@ -79,6 +88,14 @@ func (f donorFetcher) Fetch(ctx context.Context, class wire.Class, refs ...manif
 func (d *Donor) SetLimits(l Limits) {
 	d.Volunteer.SetLimits(l)
 	d.donor.Halt(l.IdleHalted)
+}
+
+// record notes those of some slices that have arrived as this swarm's.
+func (f donorFetcher) record(ctx context.Context, shared []manifest.Hash) {
+	_ = f.store.Sync(ctx) // A file that is finished after this has another time, and so is only kept for longer.
+	for _, hash := range shared {
+		f.fetched.add(hash)
+	}
 }
 
 // Donor returns the part of the node that fetches and deletes slices on the trackers' orders.

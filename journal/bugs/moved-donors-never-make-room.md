@@ -8,8 +8,8 @@
 
 **Cause.** [The other swarm's slices](leave-trusts-another-swarms-witness.md) were taken to be all that its manifest listed, even those that were fetched for this swarm.
 
-**Fix.** A donor records which slices it had when it moved, in the file `inherited`, and protects only those.
+**Fix.** A donor [records which slices it has fetched](late-drive-loses-other-swarms-copies.md) since it moved, and protects only the others.
 
 **Cost.** It still refuses to evict those, and the tracker is not told. If the earlier swarm is gone, `leave` needs `--force`.
 
-**Test.** `TestADonorInheritsOnlyWhatItHadWhenItMoved`.
+**Test.** `TestOnlyTheVeryFilesThatADonorFetchedAreItsPresentSwarms`.
