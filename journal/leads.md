@@ -5,14 +5,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Copies, repair and leaving
 
-- Slow donors can hold all of the seed's places for first copies, since an overdue order keeps its place for 70 s. With ten donors at 100 kbit/s and three fast ones, only 2 to 5 of 101 slices had a copy after a minute (seen).
-- A slow volunteer that is the source of a slice can still get the donors that wait for it barred from repairs. A slow last holder may also have too many copies ordered from it.
-- A restarted tracker forgets how many copies each slice once had. While chats use the model and the seed is up, its repairs may then be ordered in the lowest class.
-- An order for a slice that the donor is busy with gets no answer of its own. Its task can stay open for ten minutes, and bar the donor for as long.
 - A tracker that donors do not follow never evicts. Behind a first tracker that orders nothing, it has only the last 5% of each full disk for repairs.
 - A listed model whose manifest nobody has may stop donors from clearing out withdrawn models.
-- A donor can prove a copy to another, then learn that it is no longer enrolled, and evict on that other's proof whatever its rank. A tracker that delays the catalogue would widen this race.
-- Witnesses that are reached through a relay may all share the relay's allowance of reading.
 - A donor that was off while a model was published and withdrawn again keeps the model's earlier age, and may delete it before its week is up.
 
 ## A volunteer's disk

@@ -2,11 +2,16 @@ package node
 
 import (
 	"context"
+	"time"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
+
+// trackerDiskPatience is how long a tracker waits for its disk. It saves a catalogue or a manifest on the session of the peer that
+// sent it, and does not hear that peer's heartbeats meanwhile.
+const trackerDiskPatience = 5 * time.Second
 
 // Tracker is a node that tells peers who holds which slices, and tells donors which slices to keep.
 type Tracker struct {
@@ -17,6 +22,7 @@ type Tracker struct {
 // StartTracker starts a tracker.
 func StartTracker(ctx context.Context, cfg Config) (*Tracker, error) {
 	return start(ctx, wire.Tracker, cfg, func(n *Node) (*Tracker, error) {
+		n.metadata.SetDiskPatience(trackerDiskPatience)
 		t := &Tracker{Node: n}
 		t.tracker = tracker.New(tracker.Config{
 			Build: cfg.Build, Host: n.host, Key: n.key, Metadata: n.metadata, NewSwarm: cfg.NewSwarm, Uplink: n.relayCap, Log: n.log,

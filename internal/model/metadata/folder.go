@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -34,6 +35,11 @@ type folder struct {
 	version uint64
 	// saved holds the names of the files, other than the catalogue, that are known to be on disk.
 	saved map[string]bool
+
+	// patience is how long one operation on the disk may take, or zero for no limit.
+	patience time.Duration
+	// lastEnded is closed when the latest such operation has ended.
+	lastEnded chan struct{}
 }
 
 // CatalogPath returns the file in which the Store in dir saves its catalogue.
@@ -85,8 +91,7 @@ func (f *folder) load(root catalog.Key) (*state, error) {
 // have signed. It runs at each new catalogue too, since a file that could not be read earlier may be
 // readable now, and a manifest that a damaged catalogue listed can be placed only by the next one.
 func (f *folder) recover(s *state) {
-	files, _ := os.ReadDir(f.dir) // What cannot be listed now stays in the folder for the next try.
-	for _, file := range files {
+	for _, file := range f.list() { // What cannot be listed now stays in the folder for the next try.
 		h, suffix := parseName(file.Name())
 		if suffix == "" || s.has(h) || lists(s.catalog, h) {
 			continue
@@ -119,8 +124,14 @@ func (f *folder) loadManifest(h manifest.Hash) (*manifest.Manifest, bool) {
 // read returns a file's contents. It ignores errors, because the caller verifies the bytes, and
 // that fails for a file that could not be read.
 func (f *folder) read(name string) []byte {
-	data, _ := os.ReadFile(filepath.Join(f.dir, name))
+	data, _ := onDisk(f, func() ([]byte, error) { return os.ReadFile(filepath.Join(f.dir, name)) })
 	return data
+}
+
+// list returns those of the folder's files that can be listed.
+func (f *folder) list() []os.DirEntry {
+	files, _ := onDisk(f, func() ([]os.DirEntry, error) { return os.ReadDir(f.dir) })
+	return files
 }
 
 // markDamaged compares the files that a restart needs to find m with what they should hold. It
@@ -178,7 +189,7 @@ func (f *folder) save(s *state) error {
 func (f *folder) saveSpare(r Retired) error {
 	name := spareFile(r.Hash())
 	if !f.saved[name] {
-		_, err := os.Stat(filepath.Join(f.dir, name))
+		_, err := onDisk(f, func() (os.FileInfo, error) { return os.Stat(filepath.Join(f.dir, name)) })
 		f.saved[name] = err == nil
 	}
 	return f.writeOnce(name, r.spare)
@@ -194,7 +205,7 @@ func (f *folder) writeOnce(name string, data func() []byte) error {
 }
 
 func (f *folder) write(name string, data []byte) error {
-	if err := durable.WriteFile(filepath.Join(f.dir, name), data, 0o644); err != nil {
+	if err := f.change(func() error { return durable.WriteFile(filepath.Join(f.dir, name), data, 0o644) }); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotSaved, err)
 	}
 	return nil
@@ -204,8 +215,7 @@ func (f *folder) write(name string, data []byte) error {
 // that a crash left behind. It removes no manifest, since one that s lacks may only have been
 // unreadable. It ignores errors, because a file that stays only wastes space.
 func (f *folder) prune(s *state) {
-	files, _ := os.ReadDir(f.dir)
-	for _, file := range files {
+	for _, file := range f.list() {
 		h, suffix := parseName(file.Name())
 		listedAgain := suffix == retiredSuffix && lists(s.catalog, h)
 		if listedAgain || strings.HasSuffix(file.Name(), durable.TempSuffix) {
@@ -216,5 +226,5 @@ func (f *folder) prune(s *state) {
 
 func (f *folder) remove(name string) {
 	delete(f.saved, name)
-	_ = os.Remove(filepath.Join(f.dir, name))
+	_ = f.change(func() error { return os.Remove(filepath.Join(f.dir, name)) })
 }

@@ -91,8 +91,8 @@ func (l *Store) markTheft(c catalog.Catalog) {
 		return filepath.Join(l.folder.dir, l.theftMarkPrefix()+strconv.FormatUint(epoch, 10))
 	}
 	// If the file cannot be made, the next catalogue or the next start tries again.
-	if os.WriteFile(name(c.Epoch), nil, 0o644) == nil {
+	if l.folder.change(func() error { return os.WriteFile(name(c.Epoch), nil, 0o644) }) == nil {
 		l.trustedEpoch.Store(c.Epoch)
-		_ = os.Remove(name(marked)) // An older mark that stays does no harm.
+		_ = l.folder.change(func() error { return os.Remove(name(marked)) }) // An older mark that stays does no harm.
 	}
 }

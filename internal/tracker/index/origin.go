@@ -32,13 +32,34 @@ func (pool *Pool) Origin(s *Slice, web bool) *Origin {
 func (t *Task) Origin() *Origin { return t.Donor.pool.Origin(t.Slice, t.FromWeb) }
 
 // OccupiesOrigin reports whether t is a fetch from an origin that may still be under way. That includes an overdue repair, since
-// ordering more from an origin that is slow would only take up more donors.
-func (t *Task) OccupiesOrigin(now time.Time) bool {
-	return t.FromSeed && now.Sub(t.began) < originPatience
+// ordering more from an origin that is slow would only take up more donors. But if the seeds are idle, it is the donor that is slow.
+func (x *Index) OccupiesOrigin(t *Task, now time.Time) bool {
+	age := now.Sub(t.began)
+	if !t.FromSeed || age >= originPatience {
+		return false
+	}
+	return t.FromWeb || age < idleSeedPatience || !x.seedsIdle()
 }
 
-// originPatience is a little longer than a donor takes to give up on an origin that sends nothing.
-const originPatience = Patience + 10*time.Second
+const (
+	// originPatience is a little longer than a donor takes to give up on an origin that sends nothing.
+	originPatience = Patience + 10*time.Second
+	// idleSeedPatience is how long a fetch keeps its place at seeds that are idle. It lets them report the load that it brings.
+	idleSeedPatience = 6 * time.Second
+	// idleSeedLoad is the share of its uplink in use below which a seed is idle.
+	idleSeedLoad = 0.5
+)
+
+// seedsIdle reports whether there are seeds, and each is using little of its uplink.
+func (x *Index) seedsIdle() (idle bool) {
+	for p := range x.Seeds() {
+		if p.Load >= idleSeedLoad {
+			return false
+		}
+		idle = true
+	}
+	return idle
+}
 
 // OnWeb reports whether a web server should have s.
 func (s *Slice) OnWeb() bool { return s.model.OnWeb }

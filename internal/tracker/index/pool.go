@@ -75,6 +75,18 @@ func (pool *Pool) Dialable(s *Slice) int { return int(s.sums[pool.id].dialable) 
 // PeakCopies returns the most copies of s that the pool has had at once.
 func (pool *Pool) PeakCopies(s *Slice) int { return int(s.sums[pool.id].peak) }
 
+// AssumeFloorWasReached is for a tracker that has just started, and so cannot tell a slice that has lost copies from a new one. It
+// takes every slice that has a copy to have had its promised number, since repairing a new slice in haste costs little.
+func (pool *Pool) AssumeFloorWasReached(models []*Model) {
+	for _, m := range models {
+		for i := range m.Slices {
+			if sums := &m.Slices[i].sums[pool.id]; sums.peak > 0 {
+				sums.peak = max(sums.peak, wire.Floor)
+			}
+		}
+	}
+}
+
 // Tasks yields the pool's tasks for s that are not overdue.
 func (pool *Pool) Tasks(s *Slice) iter.Seq[*Task] {
 	return func(yield func(*Task) bool) {

@@ -2,6 +2,8 @@ package index
 
 import (
 	"math"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -22,6 +24,18 @@ const (
 	// Patience is how long an order may take before it is overdue, if it is neither a repair nor an eviction.
 	Patience     = 60 * time.Second
 	taskLifetime = 10 * time.Minute
+	// evictLifetime is when an order to delete a slice is forgotten. A donor that is still busy with the slice never answers it.
+	evictLifetime = time.Minute
+)
+
+// These constants say how much longer a repair may take while its slice's holders have full uplinks.
+const (
+	// fullLoad is the share of its uplink in use at which a holder is full.
+	fullLoad = 0.8
+	// repairShare is the share of a full uplink that repairs are promised.
+	repairShare = 0.25
+	// maxSendingTime is a little less than a donor spends on one order.
+	maxSendingTime = 4 * time.Minute
 )
 
 // A Task is an order that a donor is carrying out. The planner expects it to be
@@ -45,6 +59,8 @@ type Task struct {
 
 	Overdue bool
 	began   time.Time
+	// sending is how much longer than usual a repair may take, because its holders are slow.
+	sending time.Duration
 }
 
 // Tasks returns what p has been told to do. The caller must not change the list.
@@ -165,18 +181,61 @@ func (s *Slice) repairPatience() time.Duration {
 }
 
 func (x *Index) ageTasks(now time.Time) {
+	owed := sync.OnceValue(x.owedBytes)
 	for _, p := range x.donors {
 		x.endTasks(p, func(t *Task) bool {
 			age := now.Sub(t.began)
-			lateRepair := t.Class == wire.ClassRepair && age >= t.Slice.repairPatience()
-			lateEviction := t.Evict && age >= EvictPatience
-			overdue := age >= Patience || lateRepair || lateEviction
-			if overdue {
+			patience := Patience
+			switch {
+			case t.Evict:
+				patience = EvictPatience
+			case t.Class == wire.ClassRepair:
+				patience = t.Slice.repairPatience()
+				if age >= patience && !t.Overdue && !t.Trial {
+					t.sending = max(t.sending, x.sendingTime(t.Slice, owed()))
+				}
+			}
+			if age >= patience+t.sending {
 				t.giveUpOn()
 			}
-			return age >= taskLifetime
+			return age >= taskLifetime || (t.Evict && age >= evictLifetime)
 		})
 	}
+}
+
+// owedBytes returns how much each donor has to send for the repairs that are on order, if a slice's holders share the work.
+func (x *Index) owedBytes() map[*Peer]int64 {
+	owed := make(map[*Peer]int64)
+	for _, p := range x.donors {
+		for _, t := range p.tasks {
+			if t.Class != wire.ClassRepair || t.Evict {
+				continue
+			}
+			for _, holder := range t.Slice.donors {
+				owed[holder] += t.Slice.bytes / int64(len(t.Slice.donors))
+			}
+		}
+	}
+	return owed
+}
+
+// sendingTime returns how long a repair of s may have to wait for its holders, which is no time at all unless every one has a full
+// uplink. A second order would then only draw on the same uplinks. The quickest holder decides, so that a liar cannot prolong it.
+func (x *Index) sendingTime(s *Slice, owedBytes map[*Peer]int64) time.Duration {
+	var waitsS []float64
+	for _, p := range s.donors {
+		switch {
+		case !p.serves():
+		case p.Load < fullLoad || p.UpBytesPerS <= 0:
+			return 0
+		default:
+			waitsS = append(waitsS, float64(owedBytes[p])/(repairShare*float64(p.UpBytesPerS)))
+		}
+	}
+	if len(waitsS) == 0 {
+		return 0
+	}
+	return time.Duration(min(slices.Min(waitsS), maxSendingTime.Seconds()) * float64(time.Second))
 }
 
 // A meter is an exponentially decaying count of events, which reads about the number in the last second.

@@ -147,3 +147,39 @@ func TestARestartedTrackerThatIsNotFollowedOrdersRepairsButDisplacesNothing(t *t
 		}
 	}
 }
+
+func TestSlowDonorsDoNotKeepTheOthersFromAnIdleSeed(t *testing.T) {
+	for load, busy := range map[float64]bool{0.05: false, 1: true} {
+		w := newWorld(t, 1)
+		w.Report(w.seed, &wire.Report{Vitals: wire.Vitals{Load: load}}, w.now)
+		slow := w.donors(10, 200, wire.ReachDialable)
+		w.publish(100)
+		if orders := w.plan(); len(orders) != 8 {
+			t.Fatalf("the slow donors got %d orders", len(orders))
+		}
+		w.donors(3, 200, wire.ReachDialable)
+		for range 4 * 50 {
+			w.obey(slices.DeleteFunc(w.plan(), func(o placement.Order) bool { return slices.Contains(slow, o.Donor) }))
+			w.pass(time.Second / 4)
+		}
+		// The slow donors may have two first copies each in hand.
+		switch none := w.status(0).ByCopies[0]; {
+		case busy && none < 100:
+			t.Errorf("%d more first copies were ordered from a seed that is busy", 100-none)
+		case !busy && none > 2*len(slow):
+			t.Errorf("%d slices have no copy, though the seed is idle", none)
+		}
+	}
+}
+
+func TestARestartedTrackerRepairsAModelThatChatsAreUsing(t *testing.T) {
+	w := newWorld(t, 1)
+	m := w.publish(1)
+	for _, p := range w.donors(3, 10, wire.ReachDialable)[:2] {
+		w.tell(p, wire.News{Model: m.Name, Held: m.All()})
+	}
+	w.tell(w.join(wire.Chatter, wire.ReachDialable, 1), wire.News{Model: m.Name, Used: m.All()})
+	if orders := w.plan(); len(orders) != 1 || orders[0].Class != wire.ClassRepair {
+		t.Errorf("the orders are %+v; want one repair", orders)
+	}
+}

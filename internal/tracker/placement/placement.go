@@ -56,6 +56,8 @@ type Planner struct {
 	uncountedBudget budget
 	foreign         foreignWaits
 	neglect         neglect
+	// began means that Plan has been called.
+	began bool
 
 	// The buffers below are kept between rounds only to save allocations.
 
@@ -129,6 +131,10 @@ type round struct {
 func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bool) {
 	idle := x.Tasks() == 0
 
+	if !p.began {
+		p.began = true
+		x.Counted().AssumeFloorWasReached(x.Models())
+	}
 	p.foreign.forget(now)
 	counted := p.newRound(x, x.Counted(), now)
 	counted.floor = wire.Floor
@@ -160,7 +166,7 @@ func (p *Planner) newRound(x *index.Index, pool *index.Pool, now time.Time) *rou
 	}
 	for _, donor := range x.Donors() {
 		for _, t := range donor.Tasks() {
-			if t.OccupiesOrigin(now) && (donor.Counted() || pool.Has(donor)) {
+			if x.OccupiesOrigin(t, now) && (donor.Counted() || pool.Has(donor)) {
 				r.fetching[pool.Origin(t.Slice, t.FromWeb)]++
 			}
 		}

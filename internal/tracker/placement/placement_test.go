@@ -174,6 +174,50 @@ func TestLazyDonorDelaysARepairOnlySoLong(t *testing.T) {
 	}
 }
 
+func TestARepairThatWaitsForFullUplinksIsNotOrderedTwice(t *testing.T) {
+	for _, c := range []struct {
+		loads [2]float64
+		again time.Duration
+	}{
+		{[2]float64{1, 1}, 109 * time.Second},
+		{[2]float64{1, 0.1}, 9 * time.Second},
+	} {
+		w := newWorld(t, 1)
+		w.planner.Policy = placement.Policy{Headroom: 3, Ample: 3}
+		donors := w.donors(3, 10, dialable)
+		w.publish(1)
+		w.settle()
+		w.donors(2, 10, dialable)
+		w.Leave(w.seed)
+		w.Leave(donors[2])
+		for i, load := range c.loads {
+			vitals := donors[i].Vitals
+			vitals.Load = load
+			vitals.UpBytesPerS = sliceBytes / 50 // Half a slice takes 100 s at a quarter of that.
+			w.Report(donors[i], &wire.Report{Vitals: vitals}, w.now)
+		}
+		began := w.now
+		for w.plan(); len(w.plan()) == 0 && w.now.Sub(began) < time.Hour; {
+			w.pass(time.Second)
+		}
+		if took := w.now.Sub(began); took != c.again {
+			t.Errorf("with loads of %v, the repair was ordered again after %v, want %v", c.loads, took, c.again)
+		}
+	}
+}
+
+func TestAnEvictionThatIsNeverAnsweredIsForgotten(t *testing.T) {
+	w := newWorld(t, 1)
+	donor := w.donors(1, 10, dialable)[0]
+	m := w.publish(1)
+	w.settle()
+	w.Begin(index.Task{Donor: donor, Slice: w.Slice(m.Ref(0)), Class: wire.ClassRepair, Evict: true}, w.now)
+	w.pass(time.Minute)
+	if len(donor.Tasks()) > 0 {
+		t.Error("it still takes one of the donor's places for repairs")
+	}
+}
+
 func TestARepairIsOrderedAgainAtOnceWhenItsDonorIsFoundOut(t *testing.T) {
 	for name, findOut := range map[string]func(*world, placement.Order){
 		"it is paused": func(w *world, o placement.Order) { w.SetQuiet(o.Donor) },
