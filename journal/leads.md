@@ -21,8 +21,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## The chat page and the terminal
 
-- The page drops a reply that ended with an error while no tab followed it, so the turn stays unfinished with no reason. A turn that it is still collecting is left out of the history of a message that is sent meanwhile.
-- The line editor drops a typed Tab, but keeps a pasted one (seen).
 - After `kestrel config context N`, `run` is refused until `serve` has been restarted.
 
 ## Prompts, tool calls and the APIs

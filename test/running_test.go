@@ -127,6 +127,15 @@ func TestTypedMarksStayWithTheirLetters(t *testing.T) {
 	}
 }
 
+func TestATypedTabReachesTheModel(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	tty := s.volunteer().terminal("run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
+	tty.await(">>>")
+	tty.press("one", "Tab", "two", "Enter")
+	tty.await(reference(t, s.file, "one\ttwo", tokens) + " >>>")
+}
+
 func TestAPrivateMachineKeepsNoHistory(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t)

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 )
 
@@ -32,6 +33,11 @@ func (m *machine) terminalWith(line string, args ...string) terminal {
 		if m.t.Failed() {
 			screen, _ := exec.Command("tmux", "-S", tty.socket, "capture-pane", "-p", "-S", "-").Output()
 			m.t.Logf("the screen:\n%s", screen)
+		}
+		// A command that is only hung up on goes on writing to its folder, which the test is about to delete.
+		pane, _ := exec.Command("tmux", "-S", tty.socket, "display-message", "-p", "#{pane_pid}").Output()
+		if group, err := strconv.Atoi(strings.TrimSpace(string(pane))); err == nil && group > 1 {
+			syscall.Kill(-group, syscall.SIGKILL)
 		}
 		exec.Command("tmux", "-S", tty.socket, "kill-server").Run()
 		os.RemoveAll(dir)

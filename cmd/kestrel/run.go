@@ -32,6 +32,9 @@ func newRunCommand(env *environment) *cobra.Command {
 prompt. In a terminal, with no prompt and no piped text, it starts a conversation. What you type in a
 conversation is saved in the file "history" in the data folder, unless this machine is private.
 
+If there is a prompt, and standard input is a pipe from which nothing comes for a minute, run fails. It goes on
+waiting with --wait-for-input, and on Linux if it sees that another command is piped to it.
+
 Given a swarm's link or invite, run first joins that swarm, as kestrel join does. You can then leave MODEL out
 if the swarm has only one model.
 
@@ -63,6 +66,8 @@ machine with the same settings, the reply is the same, byte for byte.`,
 			if err := takes(1, math.MaxInt)(cmd, args); err != nil && file == "" {
 				return err
 			}
+			onlyNamesAModel := len(args) == 0 || (file == "" && len(args) == 1)
+			talk.WaitForInput = talk.WaitForInput || onlyNamesAModel
 			// Standard input is read before the data folder is locked, since it may be piped from another kestrel run that
 			// uses the same folder.
 			piped, err := talk.ReadPiped(cmd.Context())
@@ -96,6 +101,7 @@ machine with the same settings, the reply is the same, byte for byte.`,
 	flags := cmd.Flags()
 	flags.StringVar(&file, "file", "", "run this full local `GGUF` file, without any swarm")
 	flags.StringVar(&system, "system", "", "the system `message`")
+	flags.BoolVar(&talk.WaitForInput, "wait-for-input", false, "wait for piped text even if none has come after a minute")
 	flags.IntVar(&talk.Request.MaxTokens, "max-tokens", 0, "end each reply after this many tokens")
 	flags.Float64Var(&talk.Request.Sampling.Temperature.Value, "temperature", 0, "sample at this temperature (default 0, or in a conversation what the model recommends)")
 	flags.Float64Var(&talk.Request.Sampling.TopP.Value, "top-p", 0, "sample only from the likeliest tokens whose probabilities add up to this, from 0 to 1")

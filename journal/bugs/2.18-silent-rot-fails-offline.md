@@ -8,8 +8,8 @@
 
 **Cause.** A turn read 128 MB of its files again, and the others only if they had not been read for ten minutes.
 
-**Fix.** All of a turn's other files are read as soon as it is over, and a clean exit goes on with that for up to 5 s. Rot that this reading has not reached by the exit, or that comes after it, is still found only by the next turn or by `pull --all`.
+**Fix.** All of a turn's other files are read as soon as it is over. If another turn interrupts that, it is finished afterwards. When the model is unloaded or the process exits cleanly, the files of all its turns are read once more, the last turn's first, for up to 5 s. Damage is written back from memory. What is left is rot that no reading has reached when the process is killed, or when those 5 s are up. Only reading a file shows that it has rotted, and a service manager allows no longer.
 
-**Cost.** After each turn the disk reads all the weights that the turn used. The next turn stops that.
+**Cost.** After each turn the disk reads all the weights that the turn used. An exit, even that of a single `kestrel run`, takes as long as reading them again, up to 5 s.
 
-**Test.** `TestATurnWaitsOnlyForChangedFilesAndAShareOfTheOthers`.
+**Test.** `TestATurnWaitsOnlyForChangedFilesAndAShareOfTheOthers` and `TestSilentRotIsMendedForEveryTurnAndUpToTheExit`

@@ -1,15 +1,15 @@
-# `kestrel run MODEL PROMPT` waits for ever if its standard input is an open pipe that nobody writes to
+# `kestrel run MODEL PROMPT` waited for ever if its standard input was an open pipe that nobody wrote to
 
-**Open.**
+**Fixed.**
 
 **Found by** a reading of the code.
 
-**How it showed.** A script that leaves a pipe open gets no reply. After 3 s the command says what it is waiting for.
+**How it showed.** A script that left a pipe open got neither a reply nor an error.
 
 **Cause.** Piped text is part of the prompt, so it is read to its end.
 
-**Fix.** None. A silent pipe cannot be told from one whose writer is slow, such as another `kestrel run`, and giving up on that would answer a prompt without its text.
+**Fix.** If there is a prompt and nothing has come for a minute, the command fails, and says to redirect its input or to add `--wait-for-input`. It does not answer, since the writer may only be slow, and the reply would then be to half a prompt. On Linux it goes on waiting if a command that is not one of its own ancestors has the pipe open for writing, as in a shell's pipeline.
 
-**Meanwhile.** Add `</dev/null` to the command.
+**Cost.** A writer that is silent for its first minute now needs `--wait-for-input`, if it is the calling program, another user's command, or behind a named pipe or a socket, and on macOS and Windows.
 
-**Test.** `TestASilentPipeDoesNotHoldUpAPrompt`, which is expected to fail.
+**Test.** `TestASilentPipeIsNeitherAwaitedForEverNorTakenForEmpty` and `TestAPipelineIsToldFromAPipeThatWasLeftOpen`

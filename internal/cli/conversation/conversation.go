@@ -8,11 +8,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
-	"syscall"
-	"time"
 	"unicode"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/editor"
@@ -29,6 +26,8 @@ type Conversation struct {
 	Request engine.Request
 
 	In io.Reader
+	// WaitForInput means that piped text is waited for however long it takes to begin.
+	WaitForInput bool
 	// Out gets the replies, and nothing else.
 	Out io.Writer
 	// Notes gets hints, errors and the model's reasoning.
@@ -52,26 +51,6 @@ func (c *Conversation) Version() string { return c.version }
 
 // Answering notes which version of the model is giving the reply that is in progress.
 func (c *Conversation) Answering(version string) { c.answering = version }
-
-// ReadPiped returns all the text that is piped to standard input, or "" if standard input is a terminal.
-func (c *Conversation) ReadPiped(ctx context.Context) (string, error) {
-	if progress.IsTerminal(c.In) {
-		return "", nil
-	}
-	const quietFor = 3 * time.Second
-	hint := time.AfterFunc(quietFor, func() {
-		fmt.Fprintln(c.Notes, "Waiting for standard input to end, since it is added to the prompt. If you have no input to give, redirect it from", os.DevNull+".")
-	})
-	defer hint.Stop()
-	text, err := interrupt.Read(ctx, func() ([]byte, error) { return io.ReadAll(c.In) })
-	if errors.Is(err, syscall.EBADF) { // Under nohup, standard input is open for writing only, which means no input.
-		err = nil
-	}
-	if err != nil {
-		return "", fmt.Errorf("reading standard input: %w", err)
-	}
-	return trim(string(text)), nil
-}
 
 // trim removes the blank lines before a message, and the white space after it. The indentation of its first line stays.
 func trim(text string) string {

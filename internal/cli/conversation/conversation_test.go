@@ -14,7 +14,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/editor"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 func TestConversationKeepsOnlyFinishedTurns(t *testing.T) {
@@ -122,13 +121,31 @@ func TestPlainLinesHonourQuotesAndAreNeverCut(t *testing.T) {
 	}
 }
 
-func TestASilentPipeDoesNotHoldUpAPrompt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		silent, writer := io.Pipe()
-		defer writer.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		defer cancel()
-		_, err := (&Conversation{In: silent, Notes: io.Discard}).ReadPiped(ctx)
-		knownbug.Shows(t, "9.16-run-waits-on-a-silent-pipe", err)
-	})
+func TestASilentPipeIsNeitherAwaitedForEverNorTakenForEmpty(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstAfter   time.Duration
+		waitForInput bool
+		want         string
+		wantErr      error
+	}{
+		"silent":           {time.Hour, false, "", errSilentInput},
+		"slow to begin":    {time.Hour, true, "one two", nil},
+		"only slow to end": {maxSilence - time.Second, false, "one two", nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			in, writer := io.Pipe()
+			go func() {
+				time.Sleep(test.firstAfter)
+				io.WriteString(writer, "one ")
+				time.Sleep(time.Hour)
+				io.WriteString(writer, "two")
+				writer.Close()
+			}()
+			got, err := (&Conversation{In: in, Notes: io.Discard, WaitForInput: test.waitForInput}).ReadPiped(t.Context())
+			if got != test.want || !errors.Is(err, test.wantErr) {
+				t.Errorf("%s: got %q and %v", name, got, err)
+			}
+			time.Sleep(3 * time.Hour)
+		})
+	}
 }

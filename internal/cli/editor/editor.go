@@ -90,6 +90,10 @@ func newShell(historyPath string) *readline.Shell {
 	} {
 		_ = shell.Config.Set(name, value) // Set only writes to a map, and cannot fail.
 	}
+	// There is nothing to complete, so the editor would drop a Tab.
+	for _, keymap := range []string{"emacs", "vi-insert"} {
+		_ = shell.Config.Bind(keymap, "\t", "tab-insert", false) // Bind only writes to a map, and cannot fail.
+	}
 	if historyPath != "" {
 		history, _ := readline.NewHistoryFromFile(historyPath) // If the file does not exist yet, the history is empty.
 		shell.History.Add("messages", history)

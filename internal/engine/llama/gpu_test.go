@@ -9,12 +9,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 // onAGPU returns a configuration that uses a real GPU if there is one, and otherwise Vulkan's
@@ -33,6 +31,7 @@ func onAGPU(t *testing.T) (cfg llama.Config, device string, variants []llamatest
 	cfg.GPULayers = 99
 	if _, err := llama.Probe(t.Context(), cfg); err != nil {
 		t.Setenv("GGML_VK_VISIBLE_DEVICES", "0")
+		cfg.SoftwareGPU = true
 		shim := filepath.Join(t.TempDir(), "keepbuffers.so")
 		if output, err := exec.Command("cc", "-shared", "-fPIC", "-o", shim, "testdata/keepbuffers.c").CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, output)
@@ -50,18 +49,12 @@ func TestLogitsEqualTheWholeFilesOnAGPU(t *testing.T) {
 	checkIdentity(t, cfg, device, variants)
 }
 
-// TestVulkansSoftwareDeviceWorksUnaided shows an open bug. The crash comes from freed memory in one
-// version of Mesa, so the test cannot insist on it.
-func TestVulkansSoftwareDeviceWorksUnaided(t *testing.T) {
-	cfg, _, variants := onAGPU(t)
-	t.Setenv("LD_PRELOAD", "")
-	e := closing(t, llama.NewFile(cfg, variants[0].Write(t)))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	for _, prompt := range []string{"Hi", strings.Repeat(question, 10)} {
-		if _, err := try(ctx, e, ask(prompt)); err != nil {
-			knownbug.Shows(t, "9.24-software-vulkan-crashes", err)
-			return
+func TestASoftwareDeviceIsNeverChosen(t *testing.T) {
+	cfg, _, _ := onAGPU(t)
+	cfg.SoftwareGPU = false
+	for _, cfg.GPULayers = range []int{0, 99} {
+		if device, _ := llama.Probe(t.Context(), cfg); strings.Contains(device, "llvmpipe") {
+			t.Errorf("for %d layers it chose %s", cfg.GPULayers, device)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -17,8 +18,6 @@ const (
 	// rereadBytesPerTurn limits how many bytes of seemingly unchanged files are verified again
 	// before a turn ends, so that the user does not wait long for that.
 	rereadBytesPerTurn = 128 << 20
-	// rereadAfter is how long a seemingly unchanged file is trusted when the engine closes.
-	rereadAfter = 10 * time.Minute
 	// firstRetry and maxRetry bound the pause between two tries to save what a turn could not.
 	firstRetry = time.Second
 	maxRetry   = time.Minute
@@ -40,10 +39,10 @@ type keeper struct {
 	layout *manifest.Layout
 	log    *slog.Logger
 
-	// kept lists the slices that the last turn needs, and began is when that turn began. Only one
-	// goroutine at a time uses them.
-	kept  []int
-	began time.Time
+	// kept lists the slices that the last turn needs. neededAt says, for every slice that a turn has
+	// needed, when the latest such turn began. Only one goroutine at a time uses them.
+	kept     []int
+	neededAt map[int]time.Time
 
 	mu sync.Mutex
 	// checks holds the latest successful check of each slice's file, indexed by slice.
@@ -62,7 +61,7 @@ type check struct {
 type recaller func(ctx context.Context, slice int) ([]byte, error)
 
 func newKeeper(cache engine.Cache, layout *manifest.Layout, log *slog.Logger) *keeper {
-	return &keeper{cache: cache, layout: layout, log: log, checks: make([]check, layout.Len())}
+	return &keeper{cache: cache, layout: layout, log: log, checks: make([]check, layout.Len()), neededAt: make(map[int]time.Time)}
 }
 
 // observe calls read, which must verify a slice's file. If that succeeds, it records when the file
@@ -102,7 +101,9 @@ func (k *keeper) finishTurn(ctx context.Context, began time.Time, used []int, re
 		used = slices.DeleteFunc(slices.Clone(used), func(slice int) bool { return !k.cache.Ready([]int{slice}) })
 	}
 	k.kept = slices.Concat(k.layout.DenseSlices(), used)
-	k.began = began
+	for _, slice := range k.kept {
+		k.neededAt[slice] = began
+	}
 	defer k.cache.Pin(k.kept)()
 
 	now, unchanged := k.due(began)
@@ -119,7 +120,7 @@ func (k *keeper) finishTurn(ctx context.Context, began time.Time, used []int, re
 // due returns the last turn's slices whose files look changed, and the others that have not been
 // verified since the given time. Those that were verified longest ago come first.
 func (k *keeper) due(since time.Time) (changed, unchanged []int) {
-	slices.SortStableFunc(k.kept, func(a, b int) int { return k.lastCheck(a).at.Compare(k.lastCheck(b).at) })
+	k.sortByLastCheck(k.kept)
 	for _, slice := range k.kept {
 		last := k.lastCheck(slice)
 		switch modified, err := k.cache.Modified(slice); {
@@ -132,7 +133,35 @@ func (k *keeper) due(since time.Time) (changed, unchanged []int) {
 	return changed, unchanged
 }
 
-// scrub verifies and restores slices until they are all intact on the disk, or ctx ends.
+// ofEarlierTurns returns the slices that only earlier turns have needed. Those that were verified
+// longest ago come first.
+func (k *keeper) ofEarlierTurns() []int {
+	earlier := maps.Clone(k.neededAt)
+	for _, slice := range k.kept {
+		delete(earlier, slice)
+	}
+	all := slices.Sorted(maps.Keys(earlier))
+	k.sortByLastCheck(all)
+	return all
+}
+
+func (k *keeper) sortByLastCheck(all []int) {
+	slices.SortStableFunc(all, func(a, b int) int { return k.lastCheck(a).at.Compare(k.lastCheck(b).at) })
+}
+
+// restoreEarlier writes back the damaged files among some of the earlier turns' slices, if the child
+// still has them in memory. It leaves out those that have been evicted, since the room is needed.
+func (k *keeper) restoreEarlier(ctx context.Context, earlier []int, recall recaller) {
+	defer k.cache.Pin(k.kept)()
+	for _, slice := range earlier {
+		if ctx.Err() == nil && k.cache.Ready([]int{slice}) {
+			_, _ = k.restore(ctx, []int{slice}, recall) // A chat that needs a lost slice fetches it again.
+		}
+	}
+}
+
+// scrub verifies and restores slices until they are all intact on the disk, or ctx ends. It then
+// finishes the reading that earlier turns had left, and that a later turn interrupted.
 func (k *keeper) scrub(ctx context.Context, left []int, recall recaller) {
 	left = slices.DeleteFunc(left, func(slice int) bool { return ctx.Err() != nil || k.verify(slice) })
 	for pause := firstRetry; len(left) > 0; pause = min(2*pause, maxRetry) {
@@ -143,20 +172,20 @@ func (k *keeper) scrub(ctx context.Context, left []int, recall recaller) {
 			return
 		}
 	}
+	wasRead := func(slice int) bool { return k.lastCheck(slice).at.After(k.neededAt[slice]) }
+	k.restoreEarlier(ctx, slices.DeleteFunc(k.ofEarlierTurns(), wasRead), recall)
 }
 
-// close writes back from the child's memory whatever it can of the last turn within closeTimeout.
+// close reads the files of the last turn again, and then those of the earlier ones, for up to
+// closeTimeout. It writes back from the child's memory whatever it can of those that are damaged.
 func (k *keeper) close(recall recaller) {
 	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
 	defer cancel()
 	defer k.cache.Pin(k.kept)()
-	since := time.Now().Add(-rereadAfter)
-	if k.began.After(since) {
-		since = k.began
-	}
-	if lost, err := k.restore(ctx, slices.Concat(k.due(since)), recall); len(lost) > 0 {
+	if lost, err := k.restore(ctx, slices.Concat(k.due(time.Now())), recall); len(lost) > 0 {
 		k.log.Warn("some weights that the last reply used could not be saved to disk; after a restart they will have to be fetched again", "err", err)
 	}
+	k.restoreEarlier(ctx, k.ofEarlierTurns(), recall)
 }
 
 // verifyAndRestore verifies the files of some slices, and replaces those that are missing or

@@ -57,7 +57,7 @@ func TestATurnWaitsOnlyForChangedFilesAndAShareOfTheOthers(t *testing.T) {
 		turn(time.Second, []int{0, 1}, []int{2, 3, 4, 5})
 		disk.modified[0] = time.Now()
 		turn(time.Second, []int{0, 2, 3}, []int{4, 5, 1})
-		turn(2*rereadAfter, []int{4, 5}, []int{1, 0, 2, 3})
+		turn(20*time.Minute, []int{4, 5}, []int{1, 0, 2, 3})
 	})
 }
 
@@ -130,4 +130,60 @@ func TestATurnIsKeptHoweverLongThatTakes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// rottingDisk is a cache that has every slice, some of them with damage that shows only when they are read.
+type rottingDisk struct {
+	soundDisk
+	rotten map[int]bool
+}
+
+func (d *rottingDisk) FitsNow([]int) bool { return true }
+func (d *rottingDisk) Ready([]int) bool   { return true }
+
+func (d *rottingDisk) Verify(slice int) error {
+	if d.rotten[slice] {
+		return fs.ErrInvalid
+	}
+	return nil
+}
+
+func (d *rottingDisk) Restore(slice int, _ []byte) error {
+	delete(d.rotten, slice)
+	return nil
+}
+
+func TestSilentRotIsMendedForEveryTurnAndUpToTheExit(t *testing.T) {
+	const expertBytes = rereadBytesPerTurn / 2
+	stack := gguf.Tensor{Name: "blk.0.ffn_up_exps.weight", Type: gguf.I8, Dims: []int64{expertBytes, 1, 5}, Offset: expertBytes}
+	layout, err := manifest.LayOut(gguf.Model{{Header: &gguf.Header{Tensors: []gguf.Tensor{stack}}, Size: 6 * expertBytes}}, manifest.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	inMemory := func(context.Context, int) ([]byte, error) { return nil, nil }
+	synctest.Test(t, func(t *testing.T) {
+		disk := &rottingDisk{rotten: make(map[int]bool)}
+		k := newKeeper(disk, layout, slog.New(slog.DiscardHandler))
+		turn := func(used ...int) []int {
+			time.Sleep(time.Second)
+			began := time.Now()
+			time.Sleep(time.Second)
+			left, _ := k.finishTurn(t.Context(), began, used, inMemory)
+			return left
+		}
+		k.verifyAndRestore(t.Context(), []int{0, 1, 2, 3, 4, 5}, nil)
+		disk.rotten[4] = true
+		// The second turn comes before the first one's files have been read.
+		turn(1, 2, 3, 4)
+		k.scrub(t.Context(), turn(5), inMemory)
+		if len(disk.rotten) > 0 {
+			t.Errorf("between turns, it left %v rotten", disk.rotten)
+		}
+
+		disk.rotten = map[int]bool{0: true, 1: true, 5: true}
+		k.close(inMemory)
+		if len(disk.rotten) > 0 {
+			t.Errorf("at the exit, it left %v rotten", disk.rotten)
+		}
+	})
 }

@@ -93,6 +93,50 @@ func TestAReplyIsTakenUpByThePageThatIsOpenedNext(t *testing.T) {
 	page.awaitSaved("chat 1 began and ended")
 }
 
+func TestAReplyThatFailsWhileNoTabFollowsItSaysWhy(t *testing.T) {
+	t.Parallel()
+	for _, begun := range []string{"", "so far"} {
+		asked := make(chan struct{})
+		fail := make(chan struct{})
+		page := pageThatReplies(t, func(_, _ string, out chatter.Callbacks) error {
+			if begun != "" {
+				out.Piece(engine.Piece{Content: begun})
+			}
+			close(asked)
+			select {
+			case <-fail:
+			case <-t.Context().Done():
+			}
+			return errors.New("no reachable holder")
+		})
+		page.say("hello")
+		<-asked
+		url := page.text("location.href")
+		page.text(`String(sessionStorage.removeItem("replying"))`)
+		page.do(chromedp.Navigate(url + "healthz"))
+		close(fail)
+		page.do(chromedp.Navigate(url))
+		page.await("#messages .error", "textContent", "no reachable holder")
+		page.awaitSaved(begun)
+	}
+}
+
+func TestAMessageWaitsForTheReplyBeforeIt(t *testing.T) {
+	t.Parallel()
+	chatter := &scripted{goOn: make(chan struct{})}
+	first := pageWith(t, chatter)
+	first.say("wait")
+	first.await(".assistant", "textContent", "chat 1 began")
+	second := first.another()
+	second.click("#conversations li button:first-child")
+	second.await(".user", "textContent", "wait")
+	second.text(`document.querySelector("#prompt").value = "two"`)
+	second.click("#send")
+	second.await(".user", "textContent", "two")
+	chatter.goOn <- struct{}{}
+	second.awaitSaved("chat 1 began and ended|chat 2 (wait, chat 1 began and ended, two)")
+}
+
 func TestAFailedRetryKeepsTheSavedReply(t *testing.T) {
 	t.Parallel()
 	var chats atomic.Int32

@@ -5,6 +5,7 @@ package child
 import (
 	"errors"
 	"os"
+	"regexp"
 	"runtime"
 
 	"github.com/shirou/gopsutil/v4/mem"
@@ -12,18 +13,21 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 )
 
+// softwareDevice matches the names of the Vulkan devices that compute on the CPU.
+var softwareDevice = regexp.MustCompile(`(?i)llvmpipe|lavapipe|swiftshader`)
+
 // chooseGPU returns the GPU to use, or nil.
 func (l *library) chooseGPU(settings ipc.Settings) (*device, error) {
 	if settings.CPUOnly {
 		return nil, nil
 	}
-	gpu := l.best(deviceGPU)
+	gpu := l.best(deviceGPU, settings)
 	if gpu != nil || settings.GPULayers == 0 {
 		return gpu, nil
 	}
 	// An integrated GPU is used only if the user asks for GPU layers, because it is seldom faster
 	// than the CPU. See ipc.Settings.GPULayers.
-	gpu = l.best(deviceIntegratedGPU)
+	gpu = l.best(deviceIntegratedGPU, settings)
 	if gpu == nil {
 		return nil, errors.New("--gpu-layers asks for a GPU, but llama.cpp finds none; is its Vulkan driver installed?")
 	}
@@ -33,7 +37,7 @@ func (l *library) chooseGPU(settings ipc.Settings) (*device, error) {
 // best returns the device of a given kind that has the most memory, or nil if there is none. It
 // prefers CUDA devices: Vulkan lists NVIDIA's cards too, but a user who has installed CUDA wants it
 // to be used.
-func (l *library) best(kind int32) (best *device) {
+func (l *library) best(kind int32, settings ipc.Settings) (best *device) {
 	rank := func(d *device) int64 {
 		if l.registryName(l.deviceRegistry(d)) == "CUDA" {
 			return 1<<60 + l.totalMemory(d)
@@ -42,7 +46,9 @@ func (l *library) best(kind int32) (best *device) {
 	}
 	for i := range l.deviceCount() {
 		d := l.deviceAt(i)
-		if l.deviceType(d) != kind {
+		// llama.cpp calls a software device a GPU, if GGML_VK_VISIBLE_DEVICES names it.
+		isSoftware := softwareDevice.MatchString(l.deviceName(d))
+		if l.deviceType(d) != kind || (isSoftware && !settings.SoftwareGPU) {
 			continue
 		}
 		if best == nil || rank(d) > rank(best) {

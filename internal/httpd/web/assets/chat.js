@@ -14,8 +14,8 @@ let replying = null;
 let current = null;
 // unsaved has the conversations that did not fit in the browser's storage, by their ids.
 const unsaved = new Map();
-// collecting has the ids of the replies that are being read in the background.
-const collecting = new Set();
+// collecting has a promise for each reply that is being read in the background, by the reply's id.
+const collecting = new Map();
 
 const readSettings = () => Object.fromEntries(new FormData($("#settings form")));
 const changed = () => events.dispatchEvent(new Event("change"));
@@ -49,28 +49,48 @@ function open(conversation) {
 // Another tab may be reading the same reply, so this one neither shows it as it comes nor can stop it.
 function collect(conversation) {
   for (const turn of conversation.turns) {
-    if (turn.replyId && turn.replyId !== replying?.turn.replyId && !collecting.has(turn.replyId)) collectReply(conversation.id, turn);
+    if (turn.replyId && turn.replyId !== replying?.turn.replyId && !collecting.has(turn.replyId)) {
+      collecting.set(turn.replyId, collectReply(conversation.id, turn));
+    }
   }
 }
 
 async function collectReply(id, { replyId, ...unfinished }) {
-  const turn = { ...unfinished, content: "", reasoning: "", error: undefined, earlier: undefined };
-  collecting.add(replyId);
+  const turn = { ...unfinished, content: "", reasoning: "", error: undefined };
   try {
-    let response;
-    while ((response = await ask(`ui/replies/${replyId}?whole=1`)).status === 202) await new Promise((go) => setTimeout(go, 1000));
-    for await (const chunk of chunks(response)) absorb(turn, chunk);
+    try {
+      let response;
+      while ((response = await ask(`ui/replies/${replyId}?whole=1`)).status === 202) await new Promise((go) => setTimeout(go, 1000));
+      for await (const chunk of chunks(response)) absorb(turn, chunk);
+      delete turn.earlier;
+    } catch (error) {
+      // The turn stays as it was saved if the connection has broken, or if the node lacks the reply, which another tab may have.
+      if (error instanceof TypeError || error.status === 404) return;
+      Object.assign(turn, { error: error.message, cutShort: false });
+    }
     const conversation = conversations.load(id);
     if (!conversation) return;
     conversation.turns = conversation.turns.map((saved) => (saved.replyId === replyId ? turn : saved));
     save(conversation);
-  } catch {
-    // The turn stays as it was saved.
   } finally {
     collecting.delete(replyId);
     conversations.refresh(current, replying?.turn);
     if (id === current.id) show(current);
   }
+}
+
+// requestFor returns the request for a turn's reply. It first waits for any earlier reply that is still under way, which the
+// model must see too. It throws if signal is aborted meanwhile.
+async function requestFor(conversation, turn, signal) {
+  const upToTurn = () => conversation.turns.slice(0, conversation.turns.indexOf(turn) + 1);
+  collect(conversation);
+  const awaited = upToTurn().map(({ replyId }) => collecting.get(replyId)).filter(Boolean);
+  if (awaited.length > 0) {
+    await Promise.race([Promise.all(awaited), new Promise((go) => signal.addEventListener("abort", go))]);
+    signal.throwIfAborted();
+    conversations.refresh(conversation, turn);
+  }
+  return JSON.stringify(conversations.request({ ...conversation, turns: upToTurn() }));
 }
 
 // showSaved shows any change that has been saved to the open conversation from elsewhere.
@@ -188,7 +208,7 @@ function absorb(turn, { choices: [choice], timings, kestrel }) {
 
 function converse(turn) {
   current.turns.push({ ...turn, content: "", reasoning: "", cutShort: true, replyId: conversations.newId() });
-  follow(current, { method: "PUT", body: JSON.stringify(conversations.request(current)) });
+  follow(current, "PUT");
 }
 
 function retry() {
@@ -198,21 +218,22 @@ function retry() {
 }
 
 // follow streams the reply to a conversation's last turn, from its start. The node keeps computing a reply while the page
-// reloads, so request is either a PUT that starts the reply, or a GET that resumes it.
-async function follow(conversation, request) {
+// reloads, so method is either a PUT that starts the reply, or a GET that resumes it.
+async function follow(conversation, method) {
   const turn = conversation.turns.at(-1);
   const controller = new AbortController();
   const path = `ui/replies/${turn.replyId}`;
   replying = { conversation, turn, controller };
   sessionStorage.setItem("replying", turn.replyId);
   delete turn.error;
-  if (request.method === "PUT") save(conversation);
+  if (method === "PUT") save(conversation);
   showConversation();
   changed();
   let frame = 0;
   let mayGoOn = false;
   try {
-    const response = await ask(path, { ...request, signal: controller.signal });
+    const body = method === "PUT" ? await requestFor(conversation, turn, controller.signal) : undefined;
+    const response = await ask(path, { method, body, signal: controller.signal });
     Object.assign(turn, { content: "", reasoning: "", cutShort: true });
     for await (const chunk of chunks(response)) {
       absorb(turn, chunk);
@@ -279,7 +300,7 @@ const reopened = conversations.load(sessionStorage.getItem("open"));
 if (reopened) show(reopened);
 else openNew();
 const unfinished = conversations.all().find(({ turns }) => turns.at(-1).replyId === (sessionStorage.getItem("replying") ?? ""));
-if (unfinished) follow(unfinished.id === current.id ? current : unfinished, { method: "GET" });
+if (unfinished) follow(unfinished.id === current.id ? current : unfinished, "GET");
 
 // The node keeps a reply for only two minutes after its page has closed, so this page collects any without being asked.
 conversations.all().forEach(collect);

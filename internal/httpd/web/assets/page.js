@@ -40,7 +40,7 @@ $("#theme").onclick = () => {
   showTheme();
 };
 
-// ask is like fetch, but throws an Error with the node's message if the response is not a success.
+// ask is like fetch, but throws an Error with the node's message and status if the response is not a success.
 export async function ask(path, options) {
   // The URL is built from location.origin, which omits any password in the page's address. Fetch rejects a URL that
   // has one.
@@ -48,7 +48,7 @@ export async function ask(path, options) {
   if (response.ok) return response;
   const body = await response.text();
   const isJSON = response.headers.get("Content-Type") === "application/json";
-  throw new Error(isJSON ? JSON.parse(body).error.message : body);
+  throw Object.assign(new Error(isJSON ? JSON.parse(body).error.message : body), { status: response.status });
 }
 
 export const get = async (path) => (await ask(path)).json();
