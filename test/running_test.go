@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -134,6 +135,36 @@ func TestATypedTabReachesTheModel(t *testing.T) {
 	tty.await(">>>")
 	tty.press("one", "Tab", "two", "Enter")
 	tty.await(reference(t, s.file, "one\ttwo", tokens) + " >>>")
+}
+
+func TestAPastedDocstringIsSentAsItIs(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	tty := s.volunteer().terminal("run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
+	tty.await(">>>")
+	for _, last := range []string{"import os", `USAGE = """Run it."""`} {
+		module := `"""A module."""` + "\n" + last
+		tty.paste(module)
+		tty.await(last)
+		tty.press("Enter")
+		tty.await(reference(t, s.file, module, tokens) + " >>>")
+		tty.press("/clear", "Enter")
+		tty.await("/clear >>>")
+	}
+}
+
+func TestADonorsAPIListsAWithdrawnModelThatItsOwnerHas(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	m.run("pull", "--all", model)
+	s.operator.run("withdraw", model)
+	s.awaitCatalog()
+	m.run("list")
+	response, err := http.Get(m.donate(1).URL + "/v1/models")
+	if body := fetch(t, response, err); !strings.Contains(body, `"id":"`+model+`"`) {
+		t.Errorf("the models are %s", body)
+	}
 }
 
 func TestAPrivateMachineKeepsNoHistory(t *testing.T) {

@@ -2,9 +2,11 @@ package httpd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -127,5 +129,18 @@ func TestReferencesCannotMakeARequestLargerThanItsLimit(t *testing.T) {
 		if w := postFields(h, responsesPath, `"input": [`+input+`{"role": "user", "content": "hello"}]`); w.Code != want {
 			t.Errorf("%d references got %d %s", references, w.Code, w.Body)
 		}
+	}
+}
+
+func TestAResponseThatWasCutOffCanBeReferredTo(t *testing.T) {
+	var got engine.Request
+	h := handler(chatFunc(func(_ context.Context, req engine.Request, out chatter.Callbacks) error {
+		got = req
+		return errors.Join(out.Piece(engine.Piece{Content: "so far"}), context.Canceled)
+	}))
+	id := regexp.MustCompile(`msg_\w+`).FindString(postFields(h, responsesPath, `"stream": true`).Body.String())
+	w := postFields(h, responsesPath, `"input": [{"type": "item_reference", "id": "`+id+`"}, {"role": "user", "content": "Go on."}]`)
+	if got.Messages[0].Content != "so far" {
+		t.Errorf("got %d %s", w.Code, w.Body)
 	}
 }

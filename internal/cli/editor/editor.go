@@ -58,6 +58,8 @@ func New(historyPath string) Editor {
 		return Plain(os.Stdin, os.Stderr)
 	}
 	shell := newShell(historyPath)
+	opensWithDocstring := watchDocstrings(shell)
+	shell.AcceptMultiline = func(line []rune) bool { return opensWithDocstring(string(line)) || isComplete(string(line)) }
 	return Editor{
 		Read: func() (string, error) {
 			text, err := shell.Readline()
@@ -67,7 +69,10 @@ func New(historyPath string) Editor {
 				}
 				return "", nil
 			}
-			return unquote(text), err
+			if !opensWithDocstring(text) {
+				text = unquote(text)
+			}
+			return text, err
 		},
 		Close: func() {
 			fmt.Print(stopBracketing)
@@ -82,7 +87,6 @@ func newShell(historyPath string) *readline.Shell {
 	readWholeCharacters()
 	shell.Prompt.Primary(func() string { return prompt })
 	shell.Prompt.Secondary(func() string { return "... " })
-	shell.AcceptMultiline = func(line []rune) bool { return isComplete(string(line)) }
 	for name, value := range map[string]bool{
 		"enable-bracketed-paste": true,
 		"convert-meta":           false, // If convert-meta were on, letters outside ASCII would be taken for editing commands.
@@ -99,6 +103,22 @@ func newShell(historyPath string) *readline.Shell {
 		shell.History.Add("messages", history)
 	}
 	return shell
+}
+
+// watchDocstrings returns a function that reports whether a message opens with text in quotes that was pasted, as a module of
+// Python does. Those quotes are part of the message, and no marker.
+func watchDocstrings(shell *readline.Shell) (opensWithDocstring func(message string) bool) {
+	var docstring string
+	paste := shell.Keymap.Commands()["bracketed-paste-begin"]
+	shell.Keymap.Register(map[string]func(){"bracketed-paste-begin": func() {
+		isAtStart := shell.Cursor().Pos() == 0
+		paste()
+		rest, quoted := strings.CutPrefix(string(*shell.Line()), quotes)
+		if within, _, closed := strings.Cut(rest, quotes); isAtStart && quoted && closed {
+			docstring = quotes + within + quotes
+		}
+	}})
+	return func(message string) bool { return docstring != "" && strings.HasPrefix(message, docstring) }
 }
 
 // isComplete reports whether a message has no quotes that are still open.

@@ -3,23 +3,40 @@ package volunteer
 import (
 	"context"
 	"log/slog"
+	"path/filepath"
+	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Backend returns what the chat APIs need of this process. Listing the models uses a node that is already running.
-// Any other request calls chatter, which a donor answers by starting its chatter.
+// Backend returns what the chat APIs need of this process. Listing the models uses a node that is already running,
+// if that knows them all. Any other request calls chatter, which a donor answers by starting its chatter.
 func (p *Process) Backend(running monitor.Nodes, chatter func() (*node.Chatter, error)) api.Backend {
-	return backend{running, chatter, p.cfg.Log}
+	return backend{running, chatter, p.cfg.Log, p.chattersModels}
 }
 
 type backend struct {
 	running monitor.Nodes
 	chatter func() (*node.Chatter, error)
 	log     *slog.Logger
+	// chattersModels reads the manifests of the models that the chatter has used, without starting it.
+	chattersModels func() []*manifest.Manifest
+}
+
+func (p *Process) chattersModels() []*manifest.Manifest {
+	p.mu.Lock()
+	root := p.cfg.Invite.Root
+	p.mu.Unlock()
+	// If the manifests cannot be read, the chatter could not list them either.
+	models, _ := metadata.InUse(filepath.Join(swarmdir.Find(p.cfg.Dir.Node(wire.Chatter), root), swarmdir.Library))
+	return models
 }
 
 // lister is the part of a donor or a chatter that lists the swarm's models.
@@ -29,7 +46,21 @@ type lister interface {
 
 func (b backend) List(ctx context.Context) ([]inventory.Model, error) {
 	nodes := b.running()
-	return nodes[len(nodes)-1].(lister).List(ctx) // The last node is the chatter, if one has started.
+	last := nodes[len(nodes)-1] // The last node is the chatter, if one has started.
+	models, err := last.(lister).List(ctx)
+	if _, isChatter := last.(*node.Chatter); isChatter || err != nil {
+		return models, err
+	}
+	// A donor does not know of a replaced or withdrawn version that only its owner has.
+	isUnlisted := func(m *manifest.Manifest) bool {
+		return !slices.ContainsFunc(models, func(listed inventory.Model) bool { return listed.Manifest == m.Hash() })
+	}
+	if slices.ContainsFunc(b.chattersModels(), isUnlisted) {
+		if chatter, err := b.chatter(); err == nil {
+			return chatter.List(ctx)
+		}
+	}
+	return models, nil
 }
 
 func (b backend) Chatter() (api.Chatter, error) { return b.chatter() }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/grammar"
 )
 
 // These are the shortest chat templates that belong to each family.
@@ -242,5 +243,16 @@ func TestACallMayHaveAnID(t *testing.T) {
 		if got := parse(p, `<tool_call>{"id": `+id+`, "name": "get-time", "arguments": {}}</tool_call>`, 1); len(got.Calls) != 1 {
 			t.Errorf("%s gave %+v and %v", id, got, p.Err())
 		}
+	}
+}
+
+func TestKimisEntitiesInAnArgumentsNameAreUndone(t *testing.T) {
+	offered := []engine.Tool{{Name: "f", Parameters: json.RawMessage(`{"properties": {"R&D \"now\"": {"type": "string"}}}`)}}
+	const key = "R&amp;D &quot;now&quot;"
+	turn := begin(t, "<|open|>", engine.Request{Messages: hello, Tools: offered, MustCall: true})
+	got := parse(turn.Parser, `<|open|>tools<|sep|><|open|>call tool="f" index="1"<|sep|><|open|>argument key="`+key+
+		`" type="string"<|sep|>a<|close|>argument<|sep|><|close|>call<|sep|><|close|>tools<|sep|>`, 1)
+	if len(got.Calls) != 1 || got.Calls[0].Arguments != `{"R&D \"now\"": "a"}` || !strings.Contains(turn.Grammar, string(grammar.Literal(key))) {
+		t.Errorf("got %+v under the grammar\n%s", got, turn.Grammar)
 	}
 }

@@ -52,6 +52,9 @@ func (d dialect) callGrammar(b *grammar.Builder, tool tool) (grammar.Expr, error
 	}
 	before, after, _ := strings.Cut(string(d.argument), "$VALUE")
 	arguments, err := b.Arguments(tool.schema(), after, func(a grammar.Argument) grammar.Expr {
+		if d.escapesKeys && a.Declared != "" {
+			a.Name = grammar.Literal(strings.NewReplacer("&", "&amp;", `"`, "&quot;").Replace(a.Declared))
+		}
 		typed := func(kind string, value grammar.Expr) grammar.Expr {
 			return grammar.Sequence(pattern(before).grammar(map[string]grammar.Expr{"$KEY": a.Name, "$TYPE": grammar.Literal(kind)}), value)
 		}

@@ -30,6 +30,8 @@ type dialect struct {
 	// isString is the text in an argument's $TYPE slot when its value is a string, and isOther is
 	// the text for any other value.
 	isString, isOther string
+	// escapesKeys means that an argument's name has entities in place of & and ", as in XML.
+	escapesKeys bool
 
 	// start is the section in which a reply begins, and marks lists the texts that move it to
 	// another section. They are set only for families whose markup cannot be derived from think and
@@ -86,7 +88,7 @@ func dialects() []dialect {
 			calls:     pair{"<|close|>response<|sep|><|open|>tools<|sep|>", "<|close|>tools<|sep|>"},
 			call:      `<|open|>call tool="$NAME" index="$INDEX"<|sep|>$ARGUMENTS<|close|>call<|sep|>`,
 			argument:  `<|open|>argument key="$KEY" type="$TYPE"<|sep|>$VALUE<|close|>argument<|sep|>`,
-			isString:  "string", isOther: "object",
+			isString:  "string", isOther: "object", escapesKeys: true,
 			answerEnd: "<|close|>response<|sep|>", end: "<|close|>message<|sep|>",
 			start: inHeader,
 			marks: []mark{

@@ -209,3 +209,17 @@ func TestNoPartOfARequestSpellsASpecialToken(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierReplyThatMentionsAThinkTagIsShownWhole(t *testing.T) {
+	const said = "Split it at </think>, and not at <think> or later."
+	for _, name := range []string{llamatest.TemplateQwen3, llamatest.TemplateQwen35, llamatest.TemplateGLM, llamatest.TemplateDeepSeekV31, "NVIDIA-Nemotron-3-Super"} {
+		template, _ := Compile(llamatest.Template(t, name), "", "")
+		template.Reserve(nil)
+		for _, content := range []string{said, "<think>Ponder.</think>" + said} {
+			turn, err := template.Begin(engine.Request{Messages: append(hello[:1:1], engine.Message{Role: "assistant", Content: content}, hello[0])})
+			if prompt := strings.ReplaceAll(turn.Prompt, Break, ""); err != nil || !strings.Contains(prompt, said) || strings.Contains(prompt, "Ponder") {
+				t.Errorf("%s: got %v and\n%s", name, err, prompt)
+			}
+		}
+	}
+}

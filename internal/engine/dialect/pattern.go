@@ -305,6 +305,9 @@ func (r *reader) arguments() bool {
 			return false
 		}
 		key := r.slots["$KEY"]
+		if r.escapesKeys {
+			key = strings.NewReplacer("&amp;", "&", "&quot;", `"`).Replace(key)
+		}
 		value := r.slots["$VALUE"]
 		if r.valuesHaveOwnLines() {
 			value = strings.TrimSuffix(strings.TrimPrefix(value, "\n"), "\n")

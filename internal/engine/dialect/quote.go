@@ -71,6 +71,9 @@ func (t *Template) quoted(req engine.Request) engine.Request {
 		} else {
 			m.Content = quote(m.Content)
 		}
+		if m.Role == "assistant" {
+			m.Content = withoutStrayThinkTags(*m)
+		}
 		m.Reasoning = quote(m.Reasoning)
 		m.Name = quote(m.Name)
 		m.Calls = slices.Clone(m.Calls)
@@ -90,6 +93,16 @@ func (t *Template) quoted(req engine.Request) engine.Request {
 	}
 	req.SchemaPurpose = quote(req.SchemaPurpose)
 	return req
+}
+
+// withoutStrayThinkTags returns the content of an earlier reply, in which the tags of reasoning are broken
+// unless they enclose its opening. Templates would take all before a stray closing tag for reasoning, and drop it.
+func withoutStrayThinkTags(m engine.Message) string {
+	start := 0
+	if end := strings.Index(m.Content, "</think>"); end >= 0 && m.Reasoning == "" && strings.HasPrefix(trimLeft(m.Content), "<think>") {
+		start = end + len("</think>")
+	}
+	return m.Content[:start] + strings.NewReplacer("<think>", "<"+Break+"think>", "</think>", "<"+Break+"/think>").Replace(m.Content[start:])
 }
 
 // quotedJSON breaks the reserved tokens in the strings of some JSON, however those are escaped.

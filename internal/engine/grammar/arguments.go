@@ -15,6 +15,8 @@ import (
 type Argument struct {
 	// Name matches the argument's name.
 	Name Expr
+	// Declared is that name, if the tool declares it.
+	Declared string
 	// Text matches a string as it is, and JSON matches any other value. Both go on to match the text
 	// that ends a value.
 	Text, JSON Expr
@@ -34,7 +36,9 @@ func (b *Builder) Arguments(s *Schema, end string, write func(Argument) Expr) (E
 		for _, name := range names {
 			argument := never
 			if c.isAllowedName(object, name) {
-				argument = write(c.argument(Literal(name), object.property(name), end))
+				declared := c.argument(Literal(name), object.property(name), end)
+				declared.Declared = name
+				argument = write(declared)
 			}
 			if !required[name] {
 				argument = Optional(argument)

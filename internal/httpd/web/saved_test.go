@@ -137,6 +137,17 @@ func TestAMessageWaitsForTheReplyBeforeIt(t *testing.T) {
 	second.awaitSaved("chat 1 began and ended|chat 2 (wait, chat 1 began and ended, two)")
 }
 
+func TestThePageKeepsTheIndentationOfAMessage(t *testing.T) {
+	t.Parallel()
+	page := pageThatReplies(t, func(_, prompt string, out chatter.Callbacks) error {
+		return out.Piece(engine.Piece{Content: fmt.Sprintf("%q", prompt)})
+	})
+	page.await("#send", "matches(':enabled')", "true")
+	page.text(`document.querySelector("#prompt").value = " \n  if a:\n    b \n"`)
+	page.click("#send")
+	page.awaitSaved(`"  if a:\n    b"`)
+}
+
 func TestAFailedRetryKeepsTheSavedReply(t *testing.T) {
 	t.Parallel()
 	var chats atomic.Int32

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"strings"
 	"unicode"
 
@@ -26,9 +25,6 @@ const (
 	// are taken back when a reply ends whole, and from then on only cast doubt on a conversation's being new.
 	minTellingBytes = 16
 )
-
-// lookback is how many of a conversation's latest replies are looked up.
-const lookback = 64
 
 // turnContext holds hashes of what came before a reply.
 type turnContext struct {
@@ -88,7 +84,11 @@ func (t turnContext) whole(reply engine.Message) []fingerprint {
 
 // alone returns the fingerprint of a reply whose question may have been rewritten, unless the reply is too short to tell.
 func (t turnContext) alone(reply engine.Message) []fingerprint {
-	if len(strings.TrimSpace(reply.Content)) < maxOpeningBytes {
+	size := len(strings.TrimSpace(reply.Content))
+	for _, call := range reply.Calls {
+		size += len(call.Name) + len(canonicalArguments(call))
+	}
+	if size < maxOpeningBytes {
 		return nil
 	}
 	return []fingerprint{hashOf("alone", t.model, hashMessage(reply))}
@@ -149,81 +149,21 @@ func longestOpening(content string) string {
 	return content[:n]
 }
 
-// A clue is a fingerprint that one of a conversation's replies may have left.
-type clue struct {
-	fingerprint
-	// ofOpening means that the fingerprint covers only the start of the reply, and ofLatest that no later reply follows.
-	ofOpening, ofLatest bool
-}
-
-// clues returns the fingerprints that a conversation's replies may have left, the most telling first.
-func clues(model string, messages []engine.Message) []clue {
-	var strong, weak, weakest []clue
-	before := contexts(model, messages)
-	for i, m := range slices.Backward(messages) {
-		if m.Role == "assistant" && len(weak) < lookback {
-			t := before[i]
-			text := hashMessage(m)
-			isLatest := len(weak) == 0
-			whole := func(p fingerprint) clue { return clue{fingerprint: p, ofLatest: isLatest} }
-			strong = append(strong, whole(t.exact(text)), whole(t.anySystem(text)))
-			if mayBeCutOff := len(m.Calls) == 0 && i < len(messages)-1; mayBeCutOff {
-				strong = append(strong, clue{fingerprint: t.opening(longestOpening(m.Content)), ofOpening: true, ofLatest: isLatest})
-			}
-			weak = append(weak, whole(t.anyHistory(text)))
-			for _, p := range t.alone(m) {
-				weakest = append(weakest, whole(p))
-			}
-		}
-	}
-	return slices.Concat(strong, weak, weakest)
-}
-
-// recognise returns the versions that have given a conversation's replies. If it cannot tell, it returns instead the
-// suspects: the versions that may have. With neither, the conversation is new. The argument versions lists all of the
-// model's.
-func (f *fingerprints) recognise(clues []clue, versions []string) (used, suspects []string, err error) {
-	pick := func(wanted func(clue) bool) (prints []fingerprint) {
-		for _, c := range clues {
-			if wanted(c) {
-				prints = append(prints, c.fingerprint)
-			}
-		}
-		return prints
-	}
-	// The later searches read the same files as the first, so their errors say nothing new.
-	used, err = f.find(pick(func(clue) bool { return true }))
-	if byWholeReplies, _ := f.find(pick(func(c clue) bool { return !c.ofOpening })); byWholeReplies == nil {
-		// The short opening of a whole reply may be what a client has kept of it, or a made-up example.
-		begun, _ := f.findEver(pick(func(c clue) bool { return c.ofOpening }))
-		if used == nil || len(begun) > 1 {
-			suspects = begun
-		}
-	}
-	if byLatest, _ := f.find(pick(func(c clue) bool { return c.ofLatest })); byLatest == nil && len(clues) > 0 {
-		for _, version := range versions {
-			if !slices.Contains(used, version) && f.unrecorded.forgotten(version) {
-				suspects = append(suspects, version)
-			}
-		}
-	}
-	if suspects != nil {
-		return nil, append(suspects, used...), err
-	}
-	return used, nil, err
-}
-
 // hashMessage hashes a message, without what chat programs change: reasoning, the ids of calls, the layout of their
 // arguments, and white space around a text.
 func hashMessage(m engine.Message) fingerprint {
 	sum := hashOf(m.Role, strings.TrimSpace(m.Content))
 	for _, call := range m.Calls {
-		var arguments any
-		_ = json.Unmarshal([]byte(call.Arguments), &arguments) // Arguments that are not JSON count as none.
-		canonical, _ := json.Marshal(arguments)                // What was decoded from JSON can be encoded.
-		sum = hashOf(sum, call.Name, canonical)
+		sum = hashOf(sum, call.Name, canonicalArguments(call))
 	}
 	return sum
+}
+
+func canonicalArguments(call engine.Call) []byte {
+	var arguments any
+	_ = json.Unmarshal([]byte(call.Arguments), &arguments) // Arguments that are not JSON count as none.
+	canonical, _ := json.Marshal(arguments)                // What was decoded from JSON can be encoded.
+	return canonical
 }
 
 func hashOf(parts ...any) fingerprint {

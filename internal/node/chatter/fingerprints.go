@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -87,33 +88,40 @@ func (v *versionPrints) add(prints []fingerprint) {
 	}
 }
 
-// find returns the versions that left the first of the clues that any version left. If the files cannot be read, it
-// returns that error beside what it has found without them.
-func (f *fingerprints) find(clues []fingerprint) (versions []string, err error) {
-	return f.search(clues, 1)
+// A match says which versions have left a fingerprint.
+type match struct {
+	versions []string
+	// ever also has those that have taken it back.
+	ever []string
 }
 
-// findEver is like find, but also counts the fingerprints that have been taken back.
-func (f *fingerprints) findEver(clues []fingerprint) (versions []string, err error) {
-	return f.search(clues, 0)
-}
-
-func (f *fingerprints) search(clues []fingerprint, minCount int32) (versions []string, err error) {
-	if len(clues) == 0 {
-		return nil, nil
+// look returns a match for each of the fingerprints. It also returns those of the given versions whose files cannot be read,
+// and then an error.
+func (f *fingerprints) look(prints []fingerprint, versions []string) (matches []match, unread []string, err error) {
+	if len(prints) == 0 {
+		return nil, nil, nil
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	err = f.load()
-	for i := 0; i < len(clues) && len(versions) == 0; i++ {
-		for version, prints := range f.byVersion {
-			if count, left := prints.count[clues[i]]; left && count >= minCount {
-				versions = append(versions, version)
+	matches = make([]match, len(prints))
+	for _, version := range slices.Sorted(maps.Keys(f.byVersion)) {
+		for i, p := range prints {
+			count, left := f.byVersion[version].count[p]
+			if count > 0 {
+				matches[i].versions = append(matches[i].versions, version)
+			}
+			if left {
+				matches[i].ever = append(matches[i].ever, version)
 			}
 		}
 	}
-	slices.Sort(versions)
-	return versions, err
+	for _, version := range versions {
+		if f.unread == nil || f.unread[version] {
+			unread = append(unread, version)
+		}
+	}
+	return matches, unread, err
 }
 
 // add records that a version left some fingerprints. With sync, they and the earlier ones survive a power cut.

@@ -6,12 +6,68 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
+
+// find returns the versions that have left a fingerprint.
+func (f *fingerprints) find(prints []fingerprint) ([]string, error) {
+	matches, _, err := f.look(prints, nil)
+	return matches[0].versions, err
+}
+
+func TestTheVersionThatKnowsMostOfAConversationGoesOn(t *testing.T) {
+	f := newFingerprints(t.TempDir(), false, nil)
+	user := func(text string) engine.Message { return engine.Message{Role: "user", Content: text} }
+	// converse has a version give the replies, which follow their questions.
+	converse := func(version string, before []engine.Message, texts ...string) []engine.Message {
+		messages := slices.Clone(before)
+		for pair := range slices.Chunk(texts, 2) {
+			messages = append(messages, user(pair[0]))
+			reply := engine.Message{Role: "assistant", Content: pair[1]}
+			f.newTrail("m", version, messages).end(reply, false)
+			messages = append(messages, reply)
+		}
+		return messages
+	}
+	old := converse("old", nil, "Kestrels?", "They hover.", "Hi", "Hello!", "Owls?", "They hoot.", "Thanks!", "You're welcome!")
+	converse("new", nil, "Hi", "Hello!", "Peru?", "Lima.", "Thanks!", "You're welcome!")
+	call := engine.Message{Role: "assistant", Calls: []engine.Call{{Name: "search", Arguments: `{"for": "` + strings.Repeat("a", maxOpeningBytes) + `"}`}}}
+	f.newTrail("m", "old", []engine.Message{user("At noon: search.")}).end(call, false)
+	for name, c := range map[string]struct {
+		messages []engine.Message
+		want     string
+	}{
+		"a window that ends in a common exchange":     {old[4:], "old"},
+		"a window that begins with a common exchange": {old[2:6], "old"},
+		"a conversation that was moved on purpose":    {converse("new", old, "Geese?", "They honk."), "new"},
+		"a long call after a rewritten question":      {[]engine.Message{user("At one: search."), call}, "old"},
+	} {
+		if got := f.recognise(clues("m", append(slices.Clone(c.messages), user("Go on."))), nil); !slices.Equal(got.used, []string{c.want}) {
+			t.Errorf("%s: got %+v, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestAnUnreadableFileCastsDoubtOnlyOnItsOwnVersion(t *testing.T) {
+	dir := t.TempDir()
+	// A link to itself cannot be read.
+	if err := os.Symlink(filepath.Join(dir, "a1"), filepath.Join(dir, "a1")); err != nil {
+		t.Fatal(err)
+	}
+	f := newFingerprints(dir, false, nil)
+	example := []engine.Message{{Role: "user", Content: "cat"}, {Role: "assistant", Content: "chat"}, {Role: "user", Content: "dog"}}
+	if got := f.recognise(clues("b", example), []string{"b1"}); got.suspects != nil {
+		t.Errorf("for another model, got %+v", got)
+	}
+	if got := f.recognise(clues("a", example), []string{"a2", "a1"}); !slices.Equal(got.suspects, []string{"a1"}) || got.readErr == nil {
+		t.Errorf("for its own model, got %+v", got)
+	}
+}
 
 func TestConversationsThatOpenAlikeKeepTheirOwnVersions(t *testing.T) {
 	conversation := func(system, arguments string) []engine.Message {
@@ -33,7 +89,7 @@ func TestConversationsThatOpenAlikeKeepTheirOwnVersions(t *testing.T) {
 	}
 	byVersion["2"][2].Calls[0].Arguments = `{ "city": "Lima" }`
 	for version, messages := range byVersion {
-		if got, _, _ := f.recognise(clues("m", messages), nil); !slices.Equal(got, []string{version}) {
+		if got := f.recognise(clues("m", messages), nil).used; !slices.Equal(got, []string{version}) {
 			t.Errorf("the conversation with version %s was taken for one with %q", version, got)
 		}
 	}
@@ -66,11 +122,11 @@ func TestAShortOpeningOutlivesAKillButNotAWholeReply(t *testing.T) {
 	next := append(slices.Clone(asked), engine.Message{Role: "assistant", Content: "Yes"}, engine.Message{Role: "user", Content: "Why?"})
 	trail := newFingerprints(dir, false, nil).newTrail("m", "old", asked)
 	trail.grow("Yes")
-	if got, _, _ := newFingerprints(dir, false, nil).recognise(clues("m", next), nil); len(got) != 1 {
+	if got := newFingerprints(dir, false, nil).recognise(clues("m", next), nil).used; len(got) != 1 {
 		t.Errorf("after a kill, found %q", got)
 	}
 	trail.end(engine.Message{Role: "assistant", Content: "Yes, but not always."}, false)
-	if got, _, _ := newFingerprints(dir, false, nil).recognise(clues("m", next), nil); len(got) != 0 {
+	if got := newFingerprints(dir, false, nil).recognise(clues("m", next), nil).used; len(got) != 0 {
 		t.Errorf("after a whole reply, found %q", got)
 	}
 }
@@ -85,8 +141,8 @@ func TestAnOpeningThatTwoVersionsShareDecidesNothing(t *testing.T) {
 	}
 	for kept, wantSuspects := range map[string]bool{"": true, "Once": true, "Once upon a time there": true, "Once upon a time there was a hawk.": false} {
 		next := append(slices.Clone(asked), engine.Message{Role: "assistant", Content: kept}, engine.Message{Role: "user", Content: "Go on."})
-		if used, suspects, _ := f.recognise(clues("m", next), nil); slices.Contains(used, "new") || slices.Contains(suspects, "old") != wantSuspects {
-			t.Errorf("%q was taken for a reply of %q, or perhaps of %q", kept, used, suspects)
+		if got := f.recognise(clues("m", next), nil); slices.Contains(got.used, "new") || slices.Contains(got.suspects, "old") != wantSuspects {
+			t.Errorf("%q gave %+v", kept, got)
 		}
 	}
 }

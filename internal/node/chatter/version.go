@@ -35,29 +35,26 @@ func Continuing(ref string) string { return strings.Replace(ref, "@", "~", 1) }
 // it. The argument asked is NAME, NAME@VERSION or a name from Continuing, and model is one of the first two.
 func (r resolver) settle(ctx context.Context, asked string, messages []engine.Message) (model string, m *manifest.Manifest, continued bool, err error) {
 	model, told, isTold := strings.Cut(asked, "~")
-	var used, suspects []string
+	var found verdict
 	r.copySiblingManifest(model)
 	switch {
 	case namesVersion(model):
 	case isTold:
-		used = []string{told}
+		found.used = []string{told}
 	default:
 		var versions []string
 		for _, m := range r.versions(model) {
 			versions = append(versions, inventory.VersionOf(m.Hash()))
 		}
-		used, suspects, err = r.fingerprints.recognise(clues(model, messages), versions)
-		if err != nil && len(used) == 0 {
-			return "", nil, false, fmt.Errorf("cannot tell which version of the model this conversation has used, so name one as NAME@VERSION: %w", err)
-		}
+		found = r.fingerprints.recognise(clues(model, messages), versions)
 	}
-	if m, err = r.resume(model, used); m != nil || err != nil {
+	if m, err = r.resume(model, found.used); m != nil || err != nil {
 		return model, m, true, err
 	}
 	if m, err = r.choose(ctx, model); err != nil {
 		return "", nil, false, err
 	}
-	return model, m, slices.Contains(suspects, inventory.VersionOf(m.Hash())), r.refuseDoubt(m, suspects)
+	return model, m, slices.Contains(found.suspects, inventory.VersionOf(m.Hash())), r.refuseDoubt(m, found)
 }
 
 // resume returns the version that goes on with a conversation whose replies came from the versions in used. It returns nil if
@@ -81,11 +78,14 @@ func (r resolver) resume(model string, used []string) (*manifest.Manifest, error
 
 // refuseDoubt returns an error if a conversation that would get the version m may have begun with another. Either version
 // could then be the wrong one, so only the client can choose.
-func (r resolver) refuseDoubt(m *manifest.Manifest, suspects []string) error {
+func (r resolver) refuseDoubt(m *manifest.Manifest, found verdict) error {
 	for _, other := range r.versions(m.Name()) {
 		version := inventory.VersionOf(other.Hash())
-		if other.Hash() == m.Hash() || !slices.Contains(suspects, version) || r.cfg.Metadata.Disowned(other.Hash()) {
+		if other.Hash() == m.Hash() || !slices.Contains(found.suspects, version) || r.cfg.Metadata.Disowned(other.Hash()) {
 			continue
+		}
+		if slices.Contains(found.unread, version) {
+			return fmt.Errorf("cannot tell which version of the model this conversation has used, so name one as NAME@VERSION: %w", found.readErr)
 		}
 		why := "It has kept too little of its replies to tell"
 		if u := r.fingerprints.unrecorded; u.forgotten(version) {

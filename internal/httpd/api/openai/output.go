@@ -76,6 +76,8 @@ func (r *response) End(reply api.Reply) {
 
 // Fail sends both "error" and "response.failed", since clients differ in which of the two they look for.
 func (r *response) Fail(f *api.Failure) {
+	// The client has the ids of a reply that it has stopped, or that has failed, and may refer to them.
+	r.keep(r.id, r.output)
 	event := Error(f).(api.Object)
 	event["code"] = f.Code
 	event["message"] = f.Error()

@@ -261,7 +261,8 @@ async function follow(conversation, method) {
 
 $("#compose").onsubmit = (event) => {
   event.preventDefault();
-  const prompt = $("#prompt").value.trim();
+  // The indentation of the first line stays, since it matters in code.
+  const prompt = $("#prompt").value.trimEnd().replace(/^\s*\n/, "");
   if (replying) {
     replying.controller.abort();
   } else if (prompt) {

@@ -1,0 +1,130 @@
+package chatter
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+// lookback is how many of a conversation's latest replies are looked up.
+const lookback = 64
+
+// A clue is a fingerprint that one of a conversation's replies may have left.
+type clue struct {
+	fingerprint
+	// age is how many of the conversation's replies come after that one.
+	age int
+	// ofHistory means that the fingerprint covers all the messages before the reply, and so the earlier replies too.
+	ofHistory bool
+	// ofOpening means that the fingerprint covers only the start of the reply.
+	ofOpening bool
+}
+
+// clues returns the fingerprints that a conversation's replies may have left, the most telling first.
+func clues(model string, messages []engine.Message) []clue {
+	var strong, weak, weakest []clue
+	before := contexts(model, messages)
+	for i, m := range slices.Backward(messages) {
+		if m.Role == "assistant" && len(weak) < lookback {
+			t := before[i]
+			text := hashMessage(m)
+			age := len(weak)
+			strong = append(strong, clue{fingerprint: t.exact(text), age: age, ofHistory: true}, clue{fingerprint: t.anySystem(text), age: age, ofHistory: true})
+			if mayBeCutOff := len(m.Calls) == 0 && i < len(messages)-1; mayBeCutOff {
+				strong = append(strong, clue{fingerprint: t.opening(longestOpening(m.Content)), age: age, ofHistory: true, ofOpening: true})
+			}
+			weak = append(weak, clue{fingerprint: t.anyHistory(text), age: age})
+			for _, p := range t.alone(m) {
+				weakest = append(weakest, clue{fingerprint: p, age: age})
+			}
+		}
+	}
+	return slices.Concat(strong, weak, weakest)
+}
+
+// A verdict says which versions of a model a conversation has used. If it names none, the conversation is new.
+type verdict struct {
+	// used lists the versions that have given the conversation's replies.
+	used []string
+	// suspects lists those that may have, if that cannot be told.
+	suspects []string
+	// unread lists the suspects whose fingerprints cannot be read, and readErr says why.
+	unread  []string
+	readErr error
+}
+
+// recognise judges a conversation by its clues. The argument versions lists all of the model's.
+func (f *fingerprints) recognise(clues []clue, versions []string) (v verdict) {
+	prints := make([]fingerprint, len(clues))
+	for i, c := range clues {
+		prints[i] = c.fingerprint
+	}
+	matches, unread, err := f.look(prints, versions)
+	v.used = bestExplaining(clues, matches)
+
+	var hasWholeReply, hasLatest bool
+	var begun []string
+	for i, c := range clues {
+		isFound := matches[i].versions != nil
+		hasWholeReply = hasWholeReply || (isFound && !c.ofOpening)
+		hasLatest = hasLatest || (isFound && c.age == 0)
+		if c.ofOpening && begun == nil {
+			begun = matches[i].ever
+		}
+	}
+	// The short opening of a whole reply may be what a client has kept of it, or a made-up example.
+	if !hasWholeReply && (v.used == nil || len(begun) > 1) {
+		v.suspects = begun
+	}
+	for _, version := range versions {
+		if clues != nil && !hasLatest && !slices.Contains(v.used, version) && f.unrecorded.forgotten(version) {
+			v.suspects = append(v.suspects, version)
+		}
+	}
+	if v.used == nil {
+		v.suspects = append(v.suspects, unread...)
+		v.unread = unread
+		v.readErr = err
+	}
+	if v.suspects != nil {
+		v.suspects = append(v.suspects, v.used...)
+		v.used = nil
+	}
+	return v
+}
+
+// bestExplaining returns the versions that know the most of a conversation's replies, since a common exchange such as a
+// greeting may be known to any. Among equals, it returns those that have the most telling clues.
+func bestExplaining(clues []clue, matches []match) (best []string) {
+	replies := 0
+	for _, c := range clues {
+		replies = max(replies, c.age+1)
+	}
+	known := make(map[string]map[int]bool)
+	for i, c := range clues {
+		for _, version := range matches[i].versions {
+			if known[version] == nil {
+				known[version] = make(map[int]bool)
+			}
+			known[version][c.age] = true
+			for age := c.age; c.ofHistory && age < replies; age++ {
+				known[version][age] = true
+			}
+		}
+	}
+	for _, version := range slices.Sorted(maps.Keys(known)) {
+		switch {
+		case best == nil || len(known[version]) > len(known[best[0]]):
+			best = []string{version}
+		case len(known[version]) == len(known[best[0]]):
+			best = append(best, version)
+		}
+	}
+	for _, m := range matches {
+		if narrowed := slices.DeleteFunc(slices.Clone(best), func(version string) bool { return !slices.Contains(m.versions, version) }); len(narrowed) > 0 {
+			best = narrowed
+		}
+	}
+	return best
+}
