@@ -8,6 +8,6 @@
 
 **Cause.** The fix for two tabs lets a later attempt win, and the second tab offered Retry for a turn that was under way.
 
-**Fix.** A turn has no Retry while its reply is being collected.
+**Fix.** A turn has no Retry while its reply is being collected. A tab saves its turn before it asks for the reply, so one that the node does not know is looked for again for 3 s, and for as long as an earlier one is under way.
 
-**Test.** `TestTwoTabsKeepEachOthersReplies`
+**Test.** `TestTwoTabsKeepEachOthersReplies` and `TestAReplyThatIsAboutToBeAskedForHasNoRetryInAnotherTab`

@@ -137,6 +137,24 @@ func TestAMessageWaitsForTheReplyBeforeIt(t *testing.T) {
 	second.awaitSaved("chat 1 began and ended|chat 2 (wait, chat 1 began and ended, two)")
 }
 
+func TestAReplyThatIsAboutToBeAskedForHasNoRetryInAnotherTab(t *testing.T) {
+	t.Parallel()
+	page := scriptedPage(t)
+	page.await("#send", "matches(':enabled')", "true")
+	// The page notes how many Retry buttons it has whenever it asks for the reply, which another tab has yet to start.
+	page.text(`window.retries = [];
+		window.fetch = ((real) => (url, options) => {
+			if (String(url).includes("whole=1")) retries.push(document.querySelectorAll(".retry").length);
+			return real(url, options);
+		})(fetch);
+		localStorage["conversation c"] = JSON.stringify({ id: "c", settings: {}, savedAt: 1,
+			turns: [{ id: "t", prompt: "hello", content: "", reasoning: "", cutShort: true, replyId: "r" }] });
+		dispatchEvent(new Event("storage"));
+		String(document.querySelector("#conversations li button").click())`)
+	page.await(".retry", "textContent", "Retry")
+	page.want("retries", "0,0,0,0")
+}
+
 func TestThePageKeepsTheIndentationOfAMessage(t *testing.T) {
 	t.Parallel()
 	page := pageThatReplies(t, func(_, prompt string, out chatter.Callbacks) error {

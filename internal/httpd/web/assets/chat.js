@@ -16,6 +16,8 @@ let current = null;
 const unsaved = new Map();
 // collecting has a promise for each reply that is being read in the background, by the reply's id.
 const collecting = new Map();
+// lost has the ids of the replies that the node has turned out not to have.
+const lost = new Set();
 
 const readSettings = () => Object.fromEntries(new FormData($("#settings form")));
 const changed = () => events.dispatchEvent(new Event("change"));
@@ -49,8 +51,31 @@ function open(conversation) {
 // Another tab may be reading the same reply, so this one neither shows it as it comes nor can stop it.
 function collect(conversation) {
   for (const turn of conversation.turns) {
-    if (turn.replyId && turn.replyId !== replying?.turn.replyId && !collecting.has(turn.replyId)) {
-      collecting.set(turn.replyId, collectReply(conversation.id, turn));
+    if (turn.replyId && !isUnderWay(turn) && !lost.has(turn.replyId)) collecting.set(turn.replyId, collectReply(conversation.id, turn));
+  }
+}
+
+const isUnderWay = ({ replyId }) => Boolean(replyId) && (replyId === replying?.turn.replyId || collecting.has(replyId));
+
+// wholeReply waits for a reply to end, and returns the response that has it. It returns null if the node does not have it, or if
+// another tab has saved it meanwhile.
+async function wholeReply(id, replyId) {
+  // A tab saves a turn before it asks for the reply, and asks only once the replies before that have ended.
+  const maxMisses = 3;
+  for (let misses = 0; ; await new Promise((go) => setTimeout(go, 1000))) {
+    try {
+      const response = await ask(`ui/replies/${replyId}?whole=1`);
+      if (response.status !== 202) return response;
+    } catch (error) {
+      if (error.status !== 404) throw error;
+      const turns = conversations.load(id)?.turns ?? [];
+      const at = turns.findIndex((turn) => turn.replyId === replyId);
+      if (at < 0) return null;
+      misses = turns.slice(0, at).some(isUnderWay) ? 0 : misses + 1;
+      if (misses > maxMisses) {
+        lost.add(replyId);
+        return null;
+      }
     }
   }
 }
@@ -59,13 +84,13 @@ async function collectReply(id, { replyId, ...unfinished }) {
   const turn = { ...unfinished, content: "", reasoning: "", error: undefined };
   try {
     try {
-      let response;
-      while ((response = await ask(`ui/replies/${replyId}?whole=1`)).status === 202) await new Promise((go) => setTimeout(go, 1000));
+      const response = await wholeReply(id, replyId);
+      if (!response) return;
       for await (const chunk of chunks(response)) absorb(turn, chunk);
       delete turn.earlier;
     } catch (error) {
-      // The turn stays as it was saved if the connection has broken, or if the node lacks the reply, which another tab may have.
-      if (error instanceof TypeError || error.status === 404) return;
+      // The turn stays as it was saved if the connection has broken.
+      if (error instanceof TypeError) return;
       Object.assign(turn, { error: error.message, cutShort: false });
     }
     const conversation = conversations.load(id);
