@@ -256,7 +256,7 @@ func TestARemovedSeedIsNotCountedAsOne(t *testing.T) {
 	s := newSwarm(t)
 	second := newMachine(t)
 	check(t, os.Symlink(filepath.Join(s.operator.data, "operator"), filepath.Join(second.data, "operator")))
-	removed := second.daemon("seed", "--listen", "127.0.0.1:0")
+	second.daemon("seed", "--listen", "127.0.0.1:0")
 	awaitSeeds := func(want int) {
 		s.await(fmt.Sprint(want, " seeds are counted"), func(status wire.Status) bool {
 			seeds := 0
@@ -269,6 +269,9 @@ func TestARemovedSeedIsNotCountedAsOne(t *testing.T) {
 		})
 	}
 	awaitSeeds(2)
-	s.operator.run("seeds", "--remove", fmt.Sprintf("%x", removed.ID[:]))
+	// Unlike kestrel seeds, this does not ban the seed too, and so it stays connected.
+	folder, err := publish.Open(filepath.Join(s.operator.data, "operator"))
+	check(t, err)
+	check(t, folder.SetSeeds([]wire.PeerID{s.seed.ID}))
 	awaitSeeds(1)
 }

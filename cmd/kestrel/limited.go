@@ -18,6 +18,13 @@ func (env *environment) prepareHosting(role wire.Role, log *slog.Logger) (*hosti
 	if _, err := hosting.FinishReplacingKeys(env.dir); err != nil {
 		return nil, err
 	}
+	replaced, err := hosting.ReplaceBannedKeys(env.dir)
+	for _, whose := range replaced {
+		env.note("The catalogue bans the key that this machine's %s had, which may have been stolen, so it gets a new one.", whose)
+	}
+	if err != nil {
+		return nil, err
+	}
 	limiter, err := hosting.NewLimiter(env.dir, role, env.cmd.Flags(), &env.node.limits, log)
 	if err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -46,6 +47,7 @@ and seed new keys, removes every other seed, and revokes every named invite. Res
 				return reportOwnInvite(env, folder)
 			}
 			copies := swarm.Collect()
+			before, _ := folder.Catalog() // It has just been read.
 			switch {
 			case !stolen && !stolenFolder:
 				err = folder.RotateKey()
@@ -62,6 +64,9 @@ and seed new keys, removes every other seed, and revokes every named invite. Res
 				return root.explain(err)
 			}
 			announceCatalog(cmd.Context(), env, folder)
+			if after, err := folder.Catalog(); err == nil && !reflect.DeepEqual(after.Trackers, before.Trackers) {
+				env.note("The swarm had changes of trackers that this folder lacked, and they have been kept. Check `kestrel trackers`.")
+			}
 			if stolenFolder {
 				if err := replaceStolenFolder(cmd.Context(), env, folder, swarm.Trackers()); err != nil {
 					return fmt.Errorf("the signing key has been replaced, but run this command again for the rest: %w", err)
@@ -82,7 +87,7 @@ and seed new keys, removes every other seed, and revokes every named invite. Res
 	return cmd
 }
 
-const afterStolenFolder = "Now restart `kestrel host`, so that the tracker and the seed use their new keys. Then make the named invites and enrolments again. " +
+const afterStolenFolder = "Now restart `kestrel host`, so that the tracker and the seed use their new keys. Then make the named invites and enrolments again, and a new backup that has the two new identity.key files. " +
 	"Volunteers who were offline, or used a named invite, need a new one."
 
 // replaceStolenFolder replaces what a thief has of the data folder besides the signing key, and says what is left to do. It

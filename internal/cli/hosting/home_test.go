@@ -11,6 +11,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/outside"
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func TestASilentRouterDoesNotMoveTheSwarm(t *testing.T) {
@@ -64,5 +66,28 @@ func TestAnOpenSwarmIsClosedOnlyIfShareMayHaveMadeIt(t *testing.T) {
 				t.Errorf("got %t", got)
 			}
 		})
+	}
+}
+
+func TestAStolenKeyThatABackupBringsBackIsNotUsed(t *testing.T) {
+	dir, backup := datadir.Dir(t.TempDir()), t.TempDir()
+	folder, err := InitSwarm(dir, []string{"203.0.113.1:4100"}, "203.0.113.1:4101", true)
+	if err := errors.Join(err, os.CopyFS(backup, os.DirFS(string(dir)))); err != nil {
+		t.Fatal(err)
+	}
+	stolen, _ := folder.Catalog()
+	_, err = ReplaceNodesAndInvites(dir, folder)
+	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
+		err = errors.Join(err, os.Rename(filepath.Join(datadir.Dir(backup).Node(role), node.KeyFile), filepath.Join(dir.Node(role), node.KeyFile)))
+	}
+	_, replaceErr := ReplaceBannedKeys(dir)
+	if err := errors.Join(err, replaceErr); err != nil {
+		t.Fatal(err)
+	}
+	if isOwn := dir.HasNode(wire.Tracker, wire.Seed); isOwn(stolen.Seeds[0]) || isOwn(stolen.Trackers[0].ID) {
+		t.Error("a node would start with the stolen key")
+	}
+	if folder.SetTrackers(stolen.Trackers) == nil {
+		t.Error("the stolen tracker can be listed again")
 	}
 }

@@ -18,6 +18,9 @@ import (
 // nextKeyFile holds a node's new key from before the catalogue lists it until it has replaced the old one.
 const nextKeyFile = "identity.next"
 
+// bannedKeyFile holds a node's last key that the catalogue has banned.
+const bannedKeyFile = "identity.banned"
+
 // ReplaceNodesAndInvites gives the tracker and the seed of a data folder that a thief has copied new keys, and revokes the
 // named invites. It returns the swarm's other trackers. A node that is running keeps its old key until it is restarted,
 // and so can still pass the change on.
@@ -75,6 +78,27 @@ func FinishReplacingKeys(dir datadir.Dir) (replaced bool, _ error) {
 		if err != nil {
 			return replaced, err
 		}
+	}
+	return replaced, nil
+}
+
+// ReplaceBannedKeys sets aside the key of the data folder's tracker or seed if the catalogue bans it, so that the node makes
+// another. A backup may have brought back a key that was replaced as stolen. It returns the roles whose keys it has set aside.
+func ReplaceBannedKeys(dir datadir.Dir) (replaced []wire.Role, _ error) {
+	folder, err := dir.OpenOperator()
+	if err != nil {
+		return nil, nil //nolint:nilerr // A tracker needs no operator's folder, and a seed fails by itself.
+	}
+	c, _ := folder.Catalog() // It has just been read.
+	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
+		isOwn := dir.HasNode(role)
+		if !slices.ContainsFunc(c.BannedPeers, func(id wire.PeerID) bool { return !c.IsOperator(id) && isOwn(id) }) {
+			continue
+		}
+		if err := os.Rename(filepath.Join(dir.Node(role), node.KeyFile), filepath.Join(dir.Node(role), bannedKeyFile)); err != nil {
+			return replaced, err
+		}
+		replaced = append(replaced, role)
 	}
 	return replaced, nil
 }

@@ -50,9 +50,15 @@ func (c Catalog) Stamp() Stamp { return Stamp{c.Version, c.digest} }
 // SetParents records that c was made from these catalogues, and so includes their changes.
 func (c *Catalog) SetParents(parents ...Catalog) {
 	var all []Stamp
+	// horizon is the version from which on every parent names its ancestors. A list that went further back would
+	// have gaps, and Follows would take the catalogues in them for strangers.
+	var horizon uint64
 	for _, parent := range parents {
-		all = append(append(all, parent.Ancestors...), parent.Stamp())
+		line := append(slices.Clone(parent.Ancestors), parent.Stamp())
+		horizon = max(horizon, line[0].Version)
+		all = append(all, line...)
 	}
+	all = slices.DeleteFunc(all, func(s Stamp) bool { return s.Version < horizon })
 	slices.SortFunc(all, func(a, b Stamp) int {
 		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Digest, b.Digest))
 	})

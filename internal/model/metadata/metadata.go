@@ -39,7 +39,7 @@ type Store struct {
 	// newest is the invite whose epoch, trackers and seeds count. See FollowInvite.
 	newest atomic.Pointer[catalog.Invite]
 	rival  atomic.Pointer[rival]
-	// trustedEpoch is the epoch of the newest catalogue that has told this node of a stolen key.
+	// trustedEpoch is the epoch in which the latest theft that this node has heard of was declared.
 	trustedEpoch atomic.Uint64
 
 	// mu is held while a new state is built and saved.
@@ -67,11 +67,16 @@ func Open(dir string, invite catalog.Invite) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the folder that holds the swarm's list of models: %w", err)
 	}
+	l.loadTheftMark()
+	if s.catalog.Epoch < l.trustedEpoch.Load() {
+		// The node has heard of a theft, but could not save the catalogue that told of it. This one may be the thief's.
+		s = s.next(catalog.Catalog{Charter: catalog.Charter{Root: invite.Root}}, nil)
+		l.folder.version = 0
+	}
 	s.replaced = make(chan struct{})
 	l.current.Store(s)
 	l.newest.Store(&invite)
 	l.loadRival(s.catalog)
-	l.loadTheftMark()
 	l.markTheft(s.catalog)
 	return l, nil
 }

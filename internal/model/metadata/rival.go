@@ -81,18 +81,25 @@ func (l *Store) loadTheftMark() {
 	}
 }
 
-// markTheft records the epoch of c, if c tells of a stolen key.
+// markTheft records the epoch of the latest theft that c tells of.
 func (l *Store) markTheft(c catalog.Catalog) {
 	marked := l.trustedEpoch.Load()
-	if len(c.Thefts) == 0 || c.Epoch <= marked {
+	var declared uint64
+	for _, theft := range c.Thefts {
+		declared = max(declared, theft.Epoch)
+	}
+	if declared == 0 && len(c.Thefts) > 0 {
+		declared = c.Epoch // Earlier versions of Kestrel did not say when.
+	}
+	if declared <= marked {
 		return
 	}
 	name := func(epoch uint64) string {
 		return filepath.Join(l.folder.dir, l.theftMarkPrefix()+strconv.FormatUint(epoch, 10))
 	}
 	// If the file cannot be made, the next catalogue or the next start tries again.
-	if l.folder.change(func() error { return os.WriteFile(name(c.Epoch), nil, 0o644) }) == nil {
-		l.trustedEpoch.Store(c.Epoch)
+	if l.folder.change(func() error { return os.WriteFile(name(declared), nil, 0o644) }) == nil {
+		l.trustedEpoch.Store(declared)
 		_ = l.folder.change(func() error { return os.Remove(name(marked)) }) // An older mark that stays does no harm.
 	}
 }

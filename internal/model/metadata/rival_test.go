@@ -93,3 +93,29 @@ func TestAListedTrackerIsAlsoTriedAtTheInvitesAddress(t *testing.T) {
 		t.Errorf("trackers are %v", got)
 	}
 }
+
+func TestATheftIsRememberedThoughItsCatalogueWasNotSaved(t *testing.T) {
+	f := newFixture(t)
+	forged := model(t, "a")
+	f.offer(f.sign(forged), true, nil)
+	f.add(forged, nil)
+	thefts := []catalog.Theft{{Key: f.signer.Key(), Epoch: 1}}
+	f.signer = catalog.NewSigner()
+	for epoch := uint64(1); epoch <= 2; epoch++ {
+		saved := f.Envelope()
+		if err := f.next.SetCharter(catalog.Charter{Epoch: epoch, Key: f.signer.Key(), Thefts: thefts}, f.root); err != nil {
+			t.Fatal(err)
+		}
+		newer := f.sign()
+		f.offer(newer, true, nil)
+		os.WriteFile(CatalogPath(f.dir), saved, 0o644)
+		f.restart()
+		if _, listed := f.Named("a"); listed || !f.Disowned(forged.Hash()) {
+			t.Errorf("in epoch %d, the thief's model is trusted again", epoch)
+		}
+		if kept := f.Envelope() != nil; kept != (epoch == 2) {
+			t.Errorf("in epoch %d, the saved catalogue is kept: %t", epoch, kept)
+		}
+		f.offer(newer, true, nil)
+	}
+}

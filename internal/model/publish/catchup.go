@@ -120,6 +120,8 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 			return fmt.Errorf("only one side knows of a stolen key, and the other may be the thief's: %w", ErrMustChoose)
 		case !found:
 			return fmt.Errorf("this folder lacks the catalogue at which it and the swarm parted: %w", ErrMustChoose)
+		case d.folder.mayHaveHad(d.parent, theirs.Charter):
+			base.Charter = theirs.Charter
 		}
 		if err := catalog.CheckRewritable(theirs.Envelope); err != nil && keep != Mine {
 			return err

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -86,9 +87,30 @@ func (f *Folder) commonAncestor(ours, theirs catalog.Catalog, restored catalog.S
 	if base == ours.Stamp() {
 		return ours, slices.Contains(theirs.Ancestors, base) || theirs.Follows(ours)
 	}
-	envelope, _ := os.ReadFile(f.historyPath(base)) // A file that cannot be read fails its verification.
+	c, found := f.earlier(ours, base)
+	return c, found && theirs.Follows(c)
+}
+
+// earlier returns ours, or a catalogue from the history, by its stamp.
+func (f *Folder) earlier(ours catalog.Catalog, stamp catalog.Stamp) (catalog.Catalog, bool) {
+	if stamp == ours.Stamp() {
+		return ours, true
+	}
+	envelope, _ := os.ReadFile(f.historyPath(stamp)) // A file that cannot be read fails its verification.
 	c, err := catalog.Verify(envelope, ours.Root)
-	return c, err == nil && theirs.Follows(c)
+	return c, err == nil
+}
+
+// mayHaveHad reports whether ours, or one of its ancestors, may have had a charter. Such a charter brings nothing
+// new, whichever ancestors a thief of its signing key claims for it.
+func (f *Folder) mayHaveHad(ours catalog.Catalog, charter catalog.Charter) bool {
+	return slices.ContainsFunc(append(slices.Clone(ours.Ancestors), ours.Stamp()), func(stamp catalog.Stamp) bool {
+		if stamp.Version/catalog.EpochVersions != charter.Epoch {
+			return false
+		}
+		c, found := f.earlier(ours, stamp)
+		return !found || reflect.DeepEqual(c.Charter, charter)
+	})
 }
 
 func (f *Folder) historyPath(stamp catalog.Stamp) string {

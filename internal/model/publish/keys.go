@@ -45,6 +45,11 @@ func (f *Folder) ChangeTrackers(change func([]wire.Peer) ([]wire.Peer, error)) e
 		if err != nil {
 			return err
 		}
+		for _, t := range trackers {
+			if !d.IsOperator(t.ID) && slices.Contains(d.BannedPeers, t.ID) {
+				return fmt.Errorf("tracker %v is banned, perhaps because its key was stolen; give it a new key by deleting tracker/identity.key, or lift the ban", t.ID)
+			}
+		}
 		if len(trackers) == 0 {
 			return errors.New("a swarm needs at least one tracker")
 		}
@@ -99,7 +104,7 @@ func (f *Folder) RotateStolenKey() error {
 type NodeKeys struct{ Tracker, Seed wire.PeerID }
 
 // ReplaceNodesAndInvites follows RotateStolenKey if the thief has all of a data folder but the root key.
-// It puts fresh ids in place of the stolen ones, unlists every other seed, and revokes every named
+// It bans the stolen ids and puts fresh ones in their place, unlists every other seed, and revokes every named
 // invite. It is a change of its own, because a node that it shuts out is not sent it.
 func (f *Folder) ReplaceNodesAndInvites(stolen, fresh NodeKeys) error {
 	return f.update(func(d *draft) error {
@@ -114,6 +119,7 @@ func (f *Folder) ReplaceNodesAndInvites(stolen, fresh NodeKeys) error {
 		d.removeSeeds(d.Seeds...)
 		d.addSeed(fresh.Seed, addr)
 		d.revokeAll()
+		d.banStolen(stolen.Tracker, stolen.Seed)
 		return d.recharter(charter)
 	})
 }
@@ -130,6 +136,13 @@ func (d *draft) charterAfterTheft(copies []Copy) catalog.Charter {
 		if !found {
 			// The later epoch is then taken for the later charter.
 			base = c
+		}
+		// A thief may claim any ancestors. But what the folder was restored with is older than the swarm's changes.
+		if backup, found := d.folder.earlier(c, d.restored); found && backup.Version > base.Version {
+			base = backup
+		}
+		if d.folder.mayHaveHad(c, theirs.Charter) {
+			base = theirs.Catalog
 		}
 		next = mergeCharters(base.Charter, next, theirs.Charter)
 	}

@@ -616,3 +616,44 @@ func TestABanGoesOutWithoutAModelThatWaitsForTheSeed(t *testing.T) {
 		t.Errorf("after a theft, got %v, and the swarm keeps its %v", err, heldBack)
 	}
 }
+
+func TestAJoinedCatalogueFollowsTheVersionsThatNoSideNames(t *testing.T) {
+	swarm := newFolder(t)
+	time.Sleep(50 * time.Millisecond) // A file system's clock is coarse.
+	restored := backUp(t, swarm)
+	check(t, swarm.Ban(nil, networks("10.1.0.0/16")))
+	between := must(swarm.Catalog())
+	check(t, restored.Ban(nil, networks("10.2.0.0/16")), swarm.update(func(d *draft) error {
+		d.Ancestors = nil // An earlier version of Kestrel names none.
+		return nil
+	}))
+	must(hearing(restored, swarm).CatchUp(Both, false))
+	if !must(restored.Catalog()).Follows(between) {
+		t.Error("a node that has been away would refuse the catalogue")
+	}
+}
+
+func TestAThiefsAncestorsBringNoTrackerBack(t *testing.T) {
+	// forge returns a copy of a folder that has signed a catalogue which claims to descend only from the first.
+	forge := func(f *Folder) *Folder {
+		thief := backUp(t, f)
+		check(t, thief.update(func(d *draft) error {
+			d.Ancestors = d.Ancestors[:1]
+			return nil
+		}))
+		return thief
+	}
+	f := newFolder(t)
+	check(t, addTracker(f, 2))
+	time.Sleep(50 * time.Millisecond) // A file system's clock is coarse.
+	restored, early := backUp(t, f), forge(f)
+	check(t, f.SetTrackers([]wire.Peer{{ID: wire.PeerID{1}}}))
+	late, joining := forge(f), backUp(t, f)
+	check(t, hearing(f, early).RotateStolenKey(), hearing(restored, late).RotateStolenKey())
+	must(hearing(joining, early).CatchUp(Both, false))
+	for name, mended := range map[string]*Folder{"the original": f, "a restored": restored, "a joined": joining} {
+		if ids := trackerIDs(must(mended.Catalog())); !slices.Equal(ids, []byte{1}) {
+			t.Errorf("in %s folder, the trackers are %v", name, ids)
+		}
+	}
+}

@@ -86,7 +86,7 @@ func (f *Folder) MovedFromBeside(c catalog.Catalog, seedAddr string) (wire.Peer,
 	return wire.Peer{}, false
 }
 
-// RemoveSeed takes a seed off the catalogue. Whoever has its key is then an ordinary peer.
+// RemoveSeed takes a seed off the catalogue, and bans its id.
 func (f *Folder) RemoveSeed(id wire.PeerID) error {
 	return f.update(func(d *draft) error {
 		switch {
@@ -96,8 +96,16 @@ func (f *Folder) RemoveSeed(id wire.PeerID) error {
 			return fmt.Errorf("%v is the swarm's only seed; start another first, or give this one a new key by deleting seed/identity.key", id)
 		}
 		d.removeSeeds(id)
+		d.banStolen(id)
 		return nil
 	})
+}
+
+// banStolen bans the ids of nodes whose keys others may have, as far as there is room. A node that is later started
+// with such a key, as from a backup, then knows to make another.
+func (d *draft) banStolen(ids ...wire.PeerID) {
+	banned := union(d.BannedPeers, ids...)
+	d.BannedPeers = banned[:min(len(banned), catalog.MaxBans)]
 }
 
 func (d *draft) addSeed(id wire.PeerID, addr string) {
