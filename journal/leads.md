@@ -11,7 +11,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## A volunteer's disk
 
-- Three models and exports, in a cache with room for one expert, had turns of up to 18 s (seen). None failed or was wrong.
+- Three models and exports, in a cache with room for one expert, had turns of up to 18 s (seen). None failed or was wrong. In a repeat with turns of 14 s, no single download took over 0.7 s, so the time probably goes in the retries by which a chat and the exports share that room.
 
 ## Versions and conversations
 

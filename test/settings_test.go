@@ -5,9 +5,12 @@ package test
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func writeSettings(t *testing.T, text string) (path string) {
@@ -44,6 +47,10 @@ func TestJoinOutranksASavedInviteAndWarnsOfTheVariable(t *testing.T) {
 	check(t, os.WriteFile(filepath.Join(m.data, "config.toml"), []byte(`join = "`+first.invite.String()+`"`), 0o600))
 	m.run("join", second.invite.String())
 	m.beginChat().wantReply(second.want)
+
+	m = newMachine(t)
+	m.run("join", second.invite.String())
+	m.beginChat("--defaults", writeSettings(t, `join = "`+first.invite.String()+`"`)).wantReply(second.want)
 
 	join := first.volunteer().begin("join", second.invite.String())
 	join.succeed()
@@ -93,4 +100,24 @@ func TestCommandsThatRootRunsLeaveTheFolderToItsOwner(t *testing.T) {
 			t.Errorf("%s now belongs to user %d", path, uid)
 		}
 	})
+}
+
+func TestALoweredCacheIsTrimmedWithoutAChat(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	for _, donates := range []bool{false, true} {
+		m := s.volunteer()
+		m.run("pull", "--all", model)
+		if donates {
+			m.donate(0.1)
+		}
+		m.run("config", "cache", strconv.Itoa(modelBytes/2))
+		held := 0
+		for _, f := range m.files(wire.Chatter) {
+			held += f.Slice.Bytes
+		}
+		if held == 0 || held > modelBytes/2 {
+			t.Errorf("the cache has %d bytes under a cap of %d (a donor runs: %v)", held, modelBytes/2, donates)
+		}
+	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -99,8 +100,12 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	if name == "disk" && value == "" && command == "donate" && running == nil {
 		return errors.New("the setting disk cannot be unset while a service donates from this data folder; to stop donating and free the disk, run `kestrel leave`")
 	}
+	overCache := name == "cache" && env.dir.OverCache(checked.node.limits.Cache)
 	applied := true
 	if running != nil {
+		if overCache {
+			_, _ = running.Progress(ctx) // Any such call makes a donor start its chatter, which then takes the new cap.
+		}
 		if applied, err = running.Change(ctx, name, value, force); err != nil {
 			return err
 		}
@@ -118,6 +123,11 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	}
 	if err := env.saveSetting(files, name, value); err != nil {
 		return fmt.Errorf("saving %s for the next start: %w", name, err)
+	}
+	if overCache && running == nil && unheard == nil {
+		if err := node.TrimCache(env.dir.Node(wire.Chatter), int64(checked.node.limits.Cache)); err != nil {
+			return fmt.Errorf("the setting cache is saved, but no weights have been deleted yet: %w", err)
+		}
 	}
 	if unheard != nil {
 		return fmt.Errorf("the setting %s is saved but not applied, because %w; run this command again, or restart that kestrel", name, unheard)

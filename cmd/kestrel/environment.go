@@ -21,6 +21,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
+	"github.com/kestrel-commons/kestrel/internal/cli/joined"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
@@ -271,5 +272,17 @@ func (env *environment) readSettingsFiles(cmd *cobra.Command) error {
 		return err
 	}
 	env.diskIsDefault = !flags.Changed("disk")
-	return settings.FromFile(flags, env.defaultsPath, known)
+	joinWasGiven := flags.Changed("join")
+	if err := settings.FromFile(flags, env.defaultsPath, known); err != nil {
+		return err
+	}
+	// What kestrel join has saved comes before a default, as any saved setting does.
+	if saved, err := joined.Default(string(env.dir)); err == nil && !joinWasGiven && env.join != "" {
+		if given, err := env.invite(); err != nil || !sameAccess(given, saved) {
+			env.note("The setting join in %s is not used, because `kestrel join` has saved another invite in this data folder.", env.defaultsPath)
+			env.join = ""
+			flags.Lookup("join").Changed = false
+		}
+	}
+	return nil
 }

@@ -27,6 +27,8 @@ const (
 	SlicesDir = "slices"
 	lockFile  = "lock"
 	portFile  = "port"
+	// lastUsedFile is where a chatter saves the order in which its slices were used.
+	lastUsedFile = "last-used"
 )
 
 // OwnsName reports whether a donor may have made the file or folder with this name in its own folder.
@@ -44,6 +46,7 @@ func Lock(dir string) (io.Closer, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("cannot create the data folder: %w", err)
 	}
+	durable.CreateEmpty(filepath.Join(dir, lockFile))
 	lock := flock.New(filepath.Join(dir, lockFile))
 	locked, err := lock.TryLock()
 	for tries := 0; !locked && err == nil && tries < 5; tries++ {

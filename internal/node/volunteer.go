@@ -25,11 +25,9 @@ func startVolunteer(n *Node) (*Volunteer, error) {
 	dir := filepath.Join(n.cfg.DataDir, SlicesDir)
 	opts := store.Options{CapBytes: n.cfg.DiskBytes, HeadroomBytes: n.cfg.HeadroomBytes, SiblingDir: n.cfg.siblingSlicesDir(), Log: n.log}
 	if n.role == wire.Chatter {
-		opts.Evict = true
-		opts.CheckCap = func(s *store.Store, capBytes int64) error {
-			return chatter.CheckCache(n.cfg.DataDir, dir, capBytes, s.Imported)
-		}
+		opts = asCache(opts, n.cfg.DataDir)
 		if n.cfg.Private {
+			opts.OrderFile = "" // The order would show which experts the latest chats have used.
 			opts.BeforeAdd = readPublicList(n.cfg.DataDir).strike
 		}
 	}
@@ -45,6 +43,34 @@ func startVolunteer(n *Node) (*Volunteer, error) {
 		OtherSwarms: func() ([]*manifest.Manifest, error) { return swarmdir.InUse(n.cfg.DataDir, n.swarmDir) },
 	})
 	return v, nil
+}
+
+// asCache adds to some options what makes a store the cache of the chatter in dataDir.
+func asCache(opts store.Options, dataDir string) store.Options {
+	opts.Evict = true
+	opts.OrderFile = filepath.Join(dataDir, lastUsedFile)
+	opts.CheckCap = func(s *store.Store, capBytes int64) error {
+		return chatter.CheckCache(dataDir, s.Dir(), capBytes, s.Imported)
+	}
+	return opts
+}
+
+// TrimCache brings the cache of the chatter in dataDir within a cap. It fails if that chatter is running.
+func TrimCache(dataDir string, capBytes int64) error {
+	lock, err := Lock(dataDir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := CheckFormat(dataDir); err != nil {
+		return err
+	}
+	cache, err := store.Open(filepath.Join(dataDir, SlicesDir), asCache(store.Options{CapBytes: capBytes}, dataDir))
+	if err != nil {
+		return err
+	}
+	cache.Trim()
+	return cache.Close()
 }
 
 // Store returns the slices that the volunteer keeps.

@@ -36,6 +36,8 @@ func (s *Store) restore() error {
 			s.index.setState(&entry{slice: slice, have: allChunks(slice), renamed: true, durable: true}, whole)
 		}
 	}
+	keys, _ := os.ReadFile(s.opts.OrderFile)
+	s.index.restoreOrder(keys)
 	for _, item := range listing {
 		switch name := item.Name(); {
 		case strings.HasSuffix(name, indexSuffix):
@@ -104,8 +106,8 @@ func intactChunks(d disk, slice manifest.Slice) (have manifest.ChunkSet, err err
 // spoilt reports whether a read has shown that a file has the wrong bytes, or too few.
 func spoilt(err error) bool { return isAny(err, manifest.ErrMismatch, io.EOF, io.ErrUnexpectedEOF) }
 
-// sortByAge sorts a folder's listing with the oldest file first. The store does not save when each
-// slice was last used, so after a restart it evicts in the order in which slices arrived.
+// sortByAge sorts a folder's listing with the oldest file first. That stands in for the order of use
+// of the slices that Options.OrderFile does not list.
 func sortByAge(listing []fs.DirEntry) {
 	written := make(map[string]time.Time, len(listing))
 	for _, item := range listing {

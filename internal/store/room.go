@@ -65,6 +65,7 @@ func (s *Store) hold(counts map[manifest.Hash]int, hashes []manifest.Hash) (rele
 	hashes = slices.Clone(hashes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.orderChanged = true
 	for _, h := range hashes {
 		counts[h]++
 		if e := s.index.entries[h]; e != nil {
@@ -200,6 +201,14 @@ func (s *Store) SetLimits(capBytes, headroomBytes int64) {
 	s.opts.HeadroomBytes = headroomBytes
 }
 
+// SetFloor lets the store grow to the given size even if its cap is lower. It is for the room that was promised to running
+// tasks before the cap was lowered.
+func (s *Store) SetFloor(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.floorBytes = bytes
+}
+
 // Trim deletes slices, in the order in which Begin would evict them, until the store is within its
 // cap or nothing more may be deleted.
 func (s *Store) Trim() { s.Free(0) }
@@ -288,7 +297,7 @@ func (s *Store) makeRoomSparing(need room, evict bool, spared func(manifest.Hash
 		shared = s.sibling.list()
 	}
 	s.drop(func() (victims []*entry) {
-		overCap := s.index.heldBytes() + need.capBytes - s.opts.CapBytes
+		overCap := s.index.heldBytes() + need.capBytes - max(s.opts.CapBytes, s.floorBytes)
 		overDisk := s.index.owedBytes() + need.diskBytes + s.opts.HeadroomBytes - freeBytes
 		if need.diskBytes == 0 {
 			overDisk = 0

@@ -85,6 +85,8 @@ type Options struct {
 	// Evict lets Begin make room by dropping the least recently used slices that are not pinned. A
 	// chatter's cache turns it on. A donor leaves it off, because the swarm counts on its copies.
 	Evict bool
+	// OrderFile, if it is set, is where the order in which slices were used is kept from one run to the next.
+	OrderFile string
 	// SiblingDir, if it is set, is the folder of the same volunteer's other store. It need not exist.
 	SiblingDir string
 	// CheckCap, if it is set, is asked before slices are evicted down to a cap that the store is already
@@ -120,6 +122,9 @@ type Store struct {
 	// refusedCap is the last cap that Options.CheckCap refused. namesMu guards it.
 	refusedCap int64
 
+	// savingOrder is held while Options.OrderFile is written.
+	savingOrder sync.Mutex
+
 	// mu guards the index and the open files. It is never held during I/O.
 	mu      sync.Mutex
 	index   index
@@ -130,6 +135,10 @@ type Store struct {
 	copying map[manifest.Hash]int
 	// unread holds the files that Recover tries again.
 	unread map[manifest.Hash]*unreadFile
+	// orderChanged means that a slice has been used since SaveOrder was last called.
+	orderChanged bool
+	// floorBytes is what SetFloor was last given.
+	floorBytes int64
 	// writeFailure is the latest failure to write to the disk, unless a slice has been saved since.
 	writeFailure writeFailure
 }
@@ -182,6 +191,7 @@ func (s *Store) Close() error {
 	}
 	close(s.commits.stop)
 	<-s.commits.stopped
+	s.SaveOrder()
 	s.handles.closeAll()
 	return s.disk.Close()
 }

@@ -5,6 +5,7 @@ package units
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -28,6 +29,10 @@ func (*Bytes) Type() string { return "size" }
 
 // Set parses s into b.
 func (b *Bytes) Set(s string) error {
+	// The parser deletes every comma, and so would take 2,5GB for 25 GB.
+	if strings.Contains(s, ",") && !regexp.MustCompile(`^\s*[1-9]\d{0,2}(,\d{3})+([^\d,][^,]*)?$`).MatchString(s) {
+		return fmt.Errorf("%q is not a size; write a fraction with a point, as in 2.5GB", s)
+	}
 	n, err := humanize.ParseBytes(s)
 	if err != nil || n > math.MaxInt64 {
 		return fmt.Errorf("%q is not a size such as 500MB or 20GB", s)

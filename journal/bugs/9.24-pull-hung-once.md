@@ -10,4 +10,6 @@
 
 **What was tried.** The test ran 24 times, three at once, on one core beside four busy loops, and passed each time. About 150 pulls also ended beside chats, exports, copies and removals in small caches.
 
+`TestAPullEndsHoweverItsProcessesAreStalled` repeats that pull while its three processes are stopped at random, for up to 4 s at a time, and prints the goroutines if it hangs. It passed 450 times on one crowded core, in 13 s at most. But it also passed 600 times on 0c4d4d6, so it does not show that the cause has gone.
+
 **Meanwhile.** If a pull makes no progress for several minutes, stop it and run it again. It resumes where it stopped.

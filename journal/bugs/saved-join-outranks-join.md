@@ -2,12 +2,12 @@
 
 **Fixed.**
 
-**Found by** reading the code.
+**Found by** reading the code, and by an outside test of the operator's commands.
 
-**How it showed.** Later commands went on using the first swarm. So they did with `KESTREL_JOIN` set.
+**How it showed.** Later commands went on using the first swarm. So they did with `KESTREL_JOIN` set, and a packaged donor with `join` in its file of defaults stayed on a revoked invite.
 
-**Cause.** The command saved its invite in a file that ranks below both.
+**Cause.** The command saved its invite in a file that ranks below all three.
 
-**Fix.** It replaces the setting too. It cannot change a variable, and so says that later commands will follow that until it is unset.
+**Fix.** It replaces the setting too, and its invite comes before one in the defaults, which a node then says at its start. It cannot change a variable, and so says that later commands will follow that until it is unset.
 
 **Test.** `TestJoinOutranksASavedInviteAndWarnsOfTheVariable`.

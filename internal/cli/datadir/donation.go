@@ -63,6 +63,16 @@ func (d Dir) SharedBytes() (total units.Bytes) {
 
 func (d Dir) slices(role wire.Role) string { return filepath.Join(d.Node(role), node.SlicesDir) }
 
+// OverCache reports whether the chatter's slices take more than a limit on the cache, of which zero means none.
+func (d Dir) OverCache(size units.Bytes) bool {
+	files, _ := store.Survey(d.slices(wire.Chatter)) // A folder that cannot be listed cannot be trimmed either.
+	var held units.Bytes
+	for _, f := range files {
+		held += units.Bytes(f.Slice.Bytes)
+	}
+	return size > 0 && held > size
+}
+
 // CheckCache returns an error if a limit on the cache is too small for a model that is in it.
 func (d Dir) CheckCache(size units.Bytes) error {
 	check := func(imported map[manifest.Hash]bool) error {

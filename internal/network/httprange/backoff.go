@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	// minWait and maxWait bound the backoff from a busy server that gives no Retry-After. It gets minWait at first,
-	// and twice as long each time.
-	minWait = time.Second / 2
+	// minWait and maxBackoff bound the backoff from a busy server that gives no Retry-After. It gets minWait at first,
+	// and twice as long each time. A longer wait could outlast a chat's patience after the server is back.
+	minWait    = time.Second / 2
+	maxBackoff = 8 * time.Second
+	// maxWait is the longest Retry-After that a request waits out.
 	maxWait = 10 * time.Minute
 	// maxRetryAfter is the longest Retry-After that is obeyed, so that one wrong header cannot shut a server out for good.
 	maxRetryAfter = 24 * time.Hour
@@ -29,7 +31,7 @@ func (f *File) backOff(asked time.Duration) time.Duration {
 	now := time.Now()
 	// The backoff doubles only once for requests that were refused together.
 	if now.After(f.busyUntil) {
-		f.busyWait = min(max(2*f.busyWait, minWait), maxWait)
+		f.busyWait = min(max(2*f.busyWait, minWait), maxBackoff)
 	}
 	if until := now.Add(min(cmp.Or(asked, f.busyWait), maxRetryAfter)); until.After(f.busyUntil) {
 		f.busyUntil = until

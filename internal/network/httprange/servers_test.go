@@ -244,3 +244,22 @@ func TestRequestsAreSpacedForAServerThatAllowsNoBurst(t *testing.T) {
 		}
 	})
 }
+
+func TestAServerThatWasBusyForLongIsSoonAskedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		back := time.Now().Add(5 * time.Minute)
+		f := fileAt(Config{}, "https://example.org/m", func(w http.ResponseWriter, r *http.Request) {
+			if time.Now().Before(back) {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			serveContents(w, r)
+		})
+		for _, err := read(t, f); err != nil; {
+			_, err = read(t, f)
+		}
+		if late := time.Since(back); late > 10*time.Second {
+			t.Errorf("it was asked %v after it came back", late)
+		}
+	})
+}

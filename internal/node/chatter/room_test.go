@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -92,4 +93,35 @@ func TestPullNeedsNoTrackerForThePopularExperts(t *testing.T) {
 	s.Tracker.Close()
 	u.restart()
 	must(u.Pull(t.Context(), u.model, false))(t)
+}
+
+func TestTwoChatsEndAlthoughTheCacheIsLoweredUnderThem(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{})
+	u.publishOther("other", 1)
+	// The first chat holds its dense weights until the second has ended.
+	must(0, u.duringReply(func() error {
+		lower := sync.OnceFunc(func() { u.SetLimits(node.Limits{DiskBytes: 4000 + 2000}) })
+		request := engine.Request{Messages: []engine.Message{{Role: "user", Content: "hello"}}, MaxTokens: 3}
+		_, err := u.Chat(t.Context(), "other", request, chatter.Callbacks{Piece: func(engine.Piece) error {
+			lower()
+			return nil
+		}})
+		return err
+	}))(t)
+}
+
+func TestTheOrderOfUseOutlivesARestart(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: 2 * s.Model.Bytes()})
+	u.publishOther("unused", 1)
+	u.publishOther("new", 2)
+	u.pull(u.model)
+	u.pull("unused")
+	must(0, u.chat(u.model, "hello"))(t)
+	u.restart()
+	u.pull("new")
+	u.SetPaused("offline")
+	must(0, u.chat(u.model, "hello"))(t)
 }

@@ -75,12 +75,24 @@ func (r *Room) admit(ctx context.Context, p *Pager) (leave func(), err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.turns[p]++
+	r.keepPromises()
 	return r.releaser(func() {
 		r.turns[p]--
 		if r.turns[p] == 0 {
 			delete(r.turns, p)
 		}
+		r.keepPromises()
 	}), nil
+}
+
+// keepPromises lets the admitted turns have the least room that they need even if the cap is lowered under them. Otherwise
+// each would wait for the others' dense weights. The caller must hold r.mu.
+func (r *Room) keepPromises() {
+	var bytes int64
+	for p := range r.turns {
+		bytes += p.footprint().minBytes()
+	}
+	r.store.SetFloor(bytes)
 }
 
 // capacityBytes returns how many bytes of slices the store can have at once. On a disk that has less than its headroom
