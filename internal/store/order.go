@@ -15,7 +15,7 @@ const orderKeyBytes = 8
 
 func orderKey(h manifest.Hash) string { return string(h[:orderKeyBytes]) }
 
-// SaveOrder saves the order in which the slices were last used, if any has been used since the last call.
+// SaveOrder saves the order in which the slices were last used, if any has been claimed since the last call.
 func (s *Store) SaveOrder() {
 	s.savingOrder.Lock()
 	defer s.savingOrder.Unlock()

@@ -16,7 +16,9 @@ const maxAbandoned = 64
 
 // Pin protects slices from eviction until release is called, and marks them as recently used. A
 // slice can be pinned before it is in the store.
-func (s *Store) Pin(hashes ...manifest.Hash) (release func()) { return s.hold(s.index.pins, hashes) }
+func (s *Store) Pin(hashes ...manifest.Hash) (release func()) {
+	return s.hold(s.index.pins, hashes, true)
+}
 
 // Rank says how late claimed slices are evicted.
 type Rank int
@@ -33,13 +35,19 @@ const (
 // Claim is a weaker Pin: the slices are evicted only when nothing of a lower rank is left. So a long
 // task can keep its slices without ever making a chat wait for room.
 func (s *Store) Claim(rank Rank, hashes ...manifest.Hash) (release func()) {
-	release = s.hold(s.index.claims[rank], hashes)
+	release = s.hold(s.index.claims[rank], hashes, true)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.orderChanged = true
 	for _, h := range hashes {
 		delete(s.index.passing, h)
 	}
 	return release
+}
+
+// Guard is like Claim at the rank ForTurn, but does not count as a use of the slices.
+func (s *Store) Guard(hashes ...manifest.Hash) (release func()) {
+	return s.hold(s.index.claims[ForTurn], hashes, false)
 }
 
 // PassThrough is for a task that is about to fetch slices which it needs only for a moment. The function
@@ -60,15 +68,14 @@ func (s *Store) PassThrough(hashes ...manifest.Hash) (evict func()) {
 	}
 }
 
-// hold adds one to each slice's count until release is called, and marks the slices as recently used.
-func (s *Store) hold(counts map[manifest.Hash]int, hashes []manifest.Hash) (release func()) {
+// hold adds one to each slice's count until release is called, and marks the slices as recently used if used is true.
+func (s *Store) hold(counts map[manifest.Hash]int, hashes []manifest.Hash, used bool) (release func()) {
 	hashes = slices.Clone(hashes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.orderChanged = true
 	for _, h := range hashes {
 		counts[h]++
-		if e := s.index.entries[h]; e != nil {
+		if e := s.index.entries[h]; e != nil && used {
 			s.index.byState[e.state].order.MoveToBack(e.element)
 		}
 	}

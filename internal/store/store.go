@@ -135,7 +135,7 @@ type Store struct {
 	copying map[manifest.Hash]int
 	// unread holds the files that Recover tries again.
 	unread map[manifest.Hash]*unreadFile
-	// orderChanged means that a slice has been used since SaveOrder was last called.
+	// orderChanged means that a slice has been claimed since SaveOrder was last called.
 	orderChanged bool
 	// floorBytes is what SetFloor was last given.
 	floorBytes int64

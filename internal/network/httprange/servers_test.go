@@ -249,6 +249,7 @@ func TestAServerThatWasBusyForLongIsSoonAskedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		back := time.Now().Add(5 * time.Minute)
 		f := fileAt(Config{}, "https://example.org/m", func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(time.Millisecond)
 			if time.Now().Before(back) {
 				w.WriteHeader(http.StatusServiceUnavailable)
 				return

@@ -144,8 +144,8 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker)
 		}
 	}()
 	try := func(m *manifest.Manifest) error {
-		// The claim keeps the slices from being removed before the result describes them.
-		releases = append(releases, c.cfg.Store.Claim(store.ForTurn, m.HashesOf(allSlices(m))...))
+		// Keep the slices from being removed before the result describes them.
+		releases = append(releases, c.cfg.Store.Guard(m.HashesOf(allSlices(m))...))
 		lacking, err := c.importVersion(ctx, &foreignModel{manifest: m, files: files}, take)
 		if err == nil && lacking < fewestLacking {
 			best = m
