@@ -275,3 +275,16 @@ func TestARemovedSeedIsNotCountedAsOne(t *testing.T) {
 	check(t, folder.SetSeeds([]wire.PeerID{s.seed.ID}))
 	awaitSeeds(1)
 }
+
+func TestAnInterruptedRemedyForAStolenFolderSaysWhatIsLeft(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	rotating := s.operator.begin("rotate-key", "--stolen-folder")
+	eventually(t, "the command waits", func() bool { return strings.Contains(rotating.stderr.String(), "Waiting") })
+	rotating.signal(syscall.SIGINT)
+	rotating.wait()
+	// On a starved machine the first wait may have ended, and the command then finishes.
+	if said := rotating.stderr.String(); !strings.Contains(said, "run this command again") && !strings.Contains(said, "Now restart") {
+		t.Errorf("it said: %s", said)
+	}
+}

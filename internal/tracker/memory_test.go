@@ -104,13 +104,12 @@ func TestALongFrameThatStallsGivesUpItsTurn(t *testing.T) {
 func TestATrackerThatHasLostItsSeedAndDonorsConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 1)
-	s.Publish("model", 5)
 	donor := s.Donors(1, 1)[0]
 	watcher := s.Add(wire.Chatter, 0).Start()
 	s.Await("the catalogue is confirmed", watcher.TrackerClient.Fresh)
 	s.Seed.Stop()
 	donor.Stop()
-	s.Await("it is no longer confirmed", func() bool { return watcher.TrackerClient.InTouch() && !watcher.TrackerClient.Fresh() })
+	s.Await("it is no longer confirmed", func() bool { return !watcher.TrackerClient.Fresh() && watcher.TrackerClient.InTouch() })
 	donor.Start()
 	s.Await("it is confirmed again", watcher.TrackerClient.Fresh)
 }

@@ -6,9 +6,12 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"time"
+
+	"github.com/gofrs/flock"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -146,3 +149,12 @@ func (d Dir) SetLastSeed(id wire.PeerID) {
 }
 
 const lastSeedFile = "last-seed"
+
+// LockToInit waits until no other command is making a swarm in the data folder, and keeps others from that until the result is closed.
+func (d Dir) LockToInit() (io.Closer, error) {
+	if err := d.Create(); err != nil {
+		return nil, fmt.Errorf("cannot create the data folder: %w", err)
+	}
+	lock := flock.New(d.path("init.lock"))
+	return lock, lock.Lock()
+}

@@ -91,3 +91,28 @@ func TestAStolenKeyThatABackupBringsBackIsNotUsed(t *testing.T) {
 		t.Error("the stolen tracker can be listed again")
 	}
 }
+
+func TestANewSwarmHasNoneOfAnEarlierOnesKeys(t *testing.T) {
+	dir := datadir.Dir(t.TempDir())
+	var ids []wire.PeerID
+	for range 3 {
+		folder, err := InitSwarm(dir, []string{"203.0.113.1:4100"}, "203.0.113.1:4101", false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c, _ := folder.Catalog()
+		if slices.ContainsFunc(ids, c.IsOperator) {
+			t.Error("an earlier swarm's key is listed")
+		}
+		ids = append(ids, c.Seeds[0], c.Trackers[0].ID)
+		if _, err := InitSwarm(dir, nil, "", false); err == nil || !dir.HasNode(wire.Seed)(c.Seeds[0]) {
+			t.Errorf("a second init gave %v, or has replaced a key", err)
+		}
+		if err := os.RemoveAll(dir.Operator()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if aside, _ := filepath.Glob(filepath.Join(string(dir), "*", "identity.old-*")); len(aside) != 4 {
+		t.Errorf("the keys that were set aside are %v", aside)
+	}
+}

@@ -21,6 +21,16 @@ import (
 // InitSwarm makes the operator's folder, with this machine as the swarm's tracker and seed. A closed swarm admits only
 // the holders of named invites.
 func InitSwarm(dir datadir.Dir, trackerAddrs []string, seedAddr string, closed bool) (folder *publish.Folder, _ error) {
+	lock, err := dir.LockToInit()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	if _, err := dir.OpenOperator(); errors.Is(err, publish.ErrNoSwarm) {
+		if err := replaceEarlierSwarmsKeys(dir); err != nil {
+			return nil, err
+		}
+	}
 	trackerID, err := node.Identity(dir.Node(wire.Tracker))
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package hosting
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,9 +18,6 @@ import (
 
 // nextKeyFile holds a node's new key from before the catalogue lists it until it has replaced the old one.
 const nextKeyFile = "identity.next"
-
-// bannedKeyFile holds a node's last key that the catalogue has banned.
-const bannedKeyFile = "identity.banned"
 
 // ReplaceNodesAndInvites gives the tracker and the seed of a data folder that a thief has copied new keys, and revokes the
 // named invites. It returns the swarm's other trackers. A node that is running keeps its old key until it is restarted,
@@ -95,10 +93,47 @@ func ReplaceBannedKeys(dir datadir.Dir) (replaced []wire.Role, _ error) {
 		if !slices.ContainsFunc(c.BannedPeers, func(id wire.PeerID) bool { return !c.IsOperator(id) && isOwn(id) }) {
 			continue
 		}
-		if err := os.Rename(filepath.Join(dir.Node(role), node.KeyFile), filepath.Join(dir.Node(role), bannedKeyFile)); err != nil {
+		if err := setKeyAside(dir.Node(role)); err != nil {
 			return replaced, err
 		}
 		replaced = append(replaced, role)
 	}
 	return replaced, nil
+}
+
+// replaceEarlierSwarmsKeys sets aside the keys of a tracker and a seed that were made for an earlier swarm in this data folder.
+// A new swarm is the remedy for a stolen root key, and whoever has that may have these too.
+func replaceEarlierSwarmsKeys(dir datadir.Dir) error {
+	if _, err := node.ReadKey(dir.Node(wire.Seed)); err != nil {
+		return nil //nolint:nilerr // Only an operator's folder has a seed. A damaged key is reported when it is needed.
+	}
+	roles := []wire.Role{wire.Seed}
+	envelope, _ := os.ReadFile(node.CatalogPaths(dir.Node(wire.Tracker))[0])
+	served, _ := catalog.Inspect(envelope) // A tracker that has no catalogue has served no swarm.
+	if helpsAnother := served.Version > 0 && !slices.ContainsFunc(served.Seeds, dir.HasNode(wire.Seed)); !helpsAnother {
+		roles = []wire.Role{wire.Tracker, wire.Seed}
+	}
+	for _, role := range roles {
+		if err := node.CheckFolder(dir.Node(role)); err != nil {
+			return err
+		}
+	}
+	for _, role := range roles {
+		if err := setKeyAside(dir.Node(role)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// setKeyAside renames a node's key to identity.old-N, so that the node makes another. No key is written over.
+func setKeyAside(nodeDir string) error {
+	for n := 1; ; n++ {
+		aside := filepath.Join(nodeDir, fmt.Sprint("identity.old-", n))
+		if _, err := os.Lstat(aside); errors.Is(err, fs.ErrNotExist) {
+			return os.Rename(filepath.Join(nodeDir, node.KeyFile), aside)
+		} else if err != nil {
+			return err
+		}
+	}
 }

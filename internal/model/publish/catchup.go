@@ -80,7 +80,16 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		case merelyBehind:
 			return d.adopt(ahead[0])
 		}
-		return d.sealJoinedCharter(ahead, keep)
+		if err := d.sealJoinedCharter(ahead, keep); err != nil {
+			return err
+		}
+		// Sealing may have appointed a new key.
+		done.Folder = changes(d.parent, d.Catalog)
+		done.Swarm = changes(ahead[0].Catalog, d.Catalog)
+		for _, joined := range ahead {
+			d.keepInHistory(joined.Stamp(), joined.Envelope)
+		}
+		return nil
 	})
 	return done, err
 }

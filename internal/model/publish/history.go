@@ -74,6 +74,14 @@ func (f *Folder) keepHistory(stamp catalog.Stamp, envelope []byte, keep []catalo
 	}
 }
 
+// keepInHistory has another of the draft's ancestors saved with its parent, since some nodes may have gone on from it.
+func (d *draft) keepInHistory(stamp catalog.Stamp, envelope []byte) {
+	d.after = append(d.after, func() error {
+		d.folder.keepHistory(stamp, envelope, append(slices.Clone(d.Ancestors), d.restored))
+		return nil
+	})
+}
+
 // commonAncestor returns the newest catalogue from which both ours and theirs descend, if the folder
 // has it. If theirs does not name its ancestors that far back, it is the one with which the folder was
 // restored.

@@ -43,10 +43,7 @@ func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
 		}
 		d.SetParents(interim)
 		d.Version++
-		d.after = append(d.after, func() error {
-			f.keepHistory(interim.Stamp(), envelope, append(slices.Clone(d.Ancestors), d.restored))
-			return nil
-		})
+		d.keepInHistory(interim.Stamp(), envelope)
 		return nil
 	})
 	return envelope, heldBack, err

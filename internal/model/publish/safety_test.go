@@ -657,3 +657,17 @@ func TestAThiefsAncestorsBringNoTrackerBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatHasJoinedASideCanJoinItsLaterChanges(t *testing.T) {
+	swarm := newFolder(t)
+	restored := backUp(t, swarm)
+	check(t, restored.Ban(nil, networks("10.1.0.0/16")))
+	for _, network := range []string{"10.2.0.0/16", "10.3.0.0/16"} {
+		check(t, swarm.Ban(nil, networks(network)))
+		_, err := hearing(restored, swarm).CatchUp(Both, false)
+		check(t, err)
+	}
+	if bans := must(restored.Catalog()).BannedNetworks; len(bans) != 3 {
+		t.Errorf("the bans are %v", bans)
+	}
+}
