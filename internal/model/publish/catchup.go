@@ -62,7 +62,8 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 			return ErrRetiredKey
 		}
 		base, found := f.commonAncestor(d.parent, ahead[0].Catalog, d.restored)
-		merelyBehind := keep != Mine && len(ahead) == 1 && found && base.Stamp() == d.parent.Stamp()
+		descends := found && base.Stamp() == d.parent.Stamp() && ahead[0].Version > d.parent.Version
+		merelyBehind := keep != Mine && len(ahead) == 1 && descends
 		if merelyBehind {
 			d.Catalog = ahead[0].Catalog
 		} else if err := d.join(ahead, keep); err != nil {

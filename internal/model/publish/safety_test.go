@@ -671,3 +671,18 @@ func TestAFolderThatHasJoinedASideCanJoinItsLaterChanges(t *testing.T) {
 		t.Errorf("the bans are %v", bans)
 	}
 }
+
+func TestAnOlderCatalogueCannotClaimToBeNewer(t *testing.T) {
+	f := newFolder(t)
+	thief := backUp(t, f)
+	check(t, addTracker(f, 2))
+	ours := must(f.Catalog())
+	check(t, thief.update(func(d *draft) error {
+		d.Ancestors = append(d.Ancestors, ours.Stamp())
+		return nil
+	}))
+	must(hearing(f, thief).CatchUp(Both, false))
+	if c := must(f.Catalog()); !c.Follows(ours) || len(c.Trackers) != 2 {
+		t.Errorf("the folder has gone back to version %d", c.Version)
+	}
+}
