@@ -21,6 +21,11 @@ func (t *Template) messages(req engine.Request) ([]engine.Message, error) {
 	if t.oneCall {
 		messages = t.oneCallEach(messages)
 	}
+	// Llama's templates put the tools in the first message, which they take for the user's whatever it is.
+	first := slices.IndexFunc(messages, func(m engine.Message) bool { return m.Role != "system" })
+	if t.isBare() && len(req.Tools) > 0 && first >= 0 && messages[first].Role != "user" {
+		messages = slices.Insert(messages, first, engine.Message{Role: "user"})
+	}
 	if !t.rendersResults {
 		messages = resultsFromUser(messages)
 	}

@@ -223,3 +223,14 @@ func TestAnEarlierReplyThatMentionsAThinkTagIsShownWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestLlamaIsShownACallThatOpensATrimmedHistory(t *testing.T) {
+	req := engine.Request{Tools: tools, Messages: []engine.Message{
+		{Role: "assistant", Calls: []engine.Call{{Name: "write", Arguments: `{"text": "oolong"}`}}}, {Role: "tool", Content: "written"},
+	}}
+	for _, name := range []string{llamatest.TemplateLlama3, llamatest.TemplateLlama4} {
+		if prompt := begin(t, llamatest.Template(t, name), req).Prompt; !strings.Contains(prompt, "oolong") {
+			t.Errorf("the call is not in:\n%s", prompt)
+		}
+	}
+}

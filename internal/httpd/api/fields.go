@@ -82,6 +82,9 @@ func asksForNothing(field, value string) bool {
 		"logprobs": "false", "echo": "false", "background": "false",
 		"modalities": `["text"]`, "function_call": `"none"`, "verbosity": `"medium"`,
 	}
+	if field == "web_search_options" { // Even an empty object turns the search on.
+		return value == "null"
+	}
 	return value == off[field] || slices.Contains([]string{"null", "[]", "{}", `""`}, value)
 }
 

@@ -143,9 +143,13 @@ func messagesOf(items []item) (messages []engine.Message, _ error) {
 		m.Reasoning = reasoning.String()
 		m.Append(engine.Piece{Call: p.Call})
 	}
-	for _, it := range items {
+	for i, it := range items {
 		switch kind := cmp.Or(it.Type, itemMessage); {
 		case kind == itemMessage && it.Role == "assistant":
+			// The parts of one reply have reasoning between them, so messages that touch are separate ones.
+			if i > 0 && items[i-1].Role == "assistant" && items[i-1].Content != "" && it.Content != "" {
+				assistant(engine.Piece{Content: "\n\n"})
+			}
 			assistant(engine.Piece{Content: string(it.Content)})
 		case kind == itemMessage:
 			messages = append(messages, engine.Message{Role: it.Role, Name: it.Name, Content: string(it.Content)})
