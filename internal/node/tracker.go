@@ -2,8 +2,8 @@ package node
 
 import (
 	"context"
-	"time"
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"

@@ -5,7 +5,6 @@ package strangers
 import (
 	"errors"
 	"fmt"
-	"io"
 	"testing"
 	"time"
 
@@ -55,9 +54,10 @@ func TestStrangersUseUpOnlyTheirOwnReadings(t *testing.T) {
 	}
 }
 
-// drainProofs has one name ask each holder for samples and for whole slices, many times a second, until the test ends.
+// drainProofs has one network ask each holder for samples and for whole slices, many times a second, until the test ends.
 func (s *swarm) drainProofs(m *manifest.Manifest, holders []node.Member) {
 	h := s.stranger("127.9.0.1")
+	reader := s.stranger("127.9.0.2") // An address may open only so many connections a second.
 	for _, holder := range holders {
 		challenge := new(wire.Challenge)
 		for i := 0; len(challenge.Spots) < wire.MaxSpots; i++ {
@@ -74,18 +74,35 @@ func (s *swarm) drainProofs(m *manifest.Manifest, holders []node.Member) {
 				}
 			}
 		}()
-		// A witness reads whole slices under another limit, and answers each as it goes.
+		// A witness reads whole slices under another limit. An honest donor needs only one turn for each slice, so the stranger
+		// asks on several connections at once, to take every turn as soon as it comes.
 		whole := &wire.Challenge{Spots: challenge.Spots, Whole: true}
-		go func() {
-			for ; s.Context().Err() == nil; time.Sleep(40 * time.Millisecond) {
-				if c, err := h.Dial(s.Context(), holder.Self(), network.Proof, network.DialOptions{}); err == nil {
-					wire.Write(c, whole)
-					c.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
-					io.Copy(io.Discard, c)
-					c.Close()
+		for range 4 {
+			go func() {
+				for ; s.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+					if c, err := reader.Dial(s.Context(), holder.Self(), network.Proof, network.DialOptions{}); err == nil {
+						wire.Write(c, whole)
+						awaitRefusal(c)
+						c.Close()
+					}
 				}
-			}
-		}()
+			}()
+		}
+	}
+}
+
+// awaitRefusal reads a witness's proofs until it refuses one, or has sent them all.
+func awaitRefusal(c network.Conn) {
+	c.SetReadDeadline(time.Now().Add(5 * time.Second))
+	r := wire.NewReader(c)
+	r.Weights = func(_ *wire.Chunks, n int) ([]byte, error) { return make([]byte, n), nil }
+	for proved := 0; proved < wire.MaxSpots; {
+		switch m, _ := r.Read(); m.(type) {
+		case nil, *wire.Refuse:
+			return
+		case *wire.Chunks:
+			proved++
+		}
 	}
 }
 
