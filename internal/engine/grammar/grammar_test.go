@@ -250,7 +250,10 @@ func TestAPatternMeansWhatItsWriterMeans(t *testing.T) {
 		{byHand, `{"my_name":"Zoë"}`, `{"my_name":"Éloïse!"}`},
 		{emoji, `"🦅🇳🇴"`, `"a"`},
 		{olderEmoji, `"👍🏽"`, `"é"`},
-		{`{"type": "string", "pattern": "^a[^]b]$"}`, `"a\nb]"`, `"ac"`},
+		{`{"type": "string", "pattern": "^a[^][b-c]$"}`, `"a\nb"`, `"ac"`},
+		{`{"type": "string", "pattern": "^\\[[^]]+\\]$"}`, `"[note]"`, `"[x]]"`},
+		{`{"type": "string", "pattern": "^[^][]+$"}`, `"abc"`, `"a["`},
+		{`{"properties": {"v": {"pattern": "^[]\\w][[:digit:]\\w][^\\W_]$", "title": "V", "type": "string"}}}`, `{"v":"]ëë"}`, `{"v":"]ë_"}`},
 	} {
 		s := Parse(json.RawMessage(test.schema))
 		if valid, invalid := s.Validate(test.valid), s.Validate(test.invalid); valid != nil || invalid == nil {

@@ -5,9 +5,12 @@ package grammar
 
 import (
 	"cmp"
+	"fmt"
 	"regexp"
+	"regexp/syntax"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // These are the members of classes of characters. The properties of emoji are those of Unicode 17.
@@ -37,30 +40,64 @@ const (
 		"\U0001F947-\U0001F9FF\U0001FA58-\U0001FA5F\U0001FA6E-\U0001FAFF\U0001FC00-\U0001FFFD"
 )
 
-var classEscape = regexp.MustCompile(`(?s)\\p\{\w+\}|\\.`)
-
-var patternPart = regexp.MustCompile(`(?s)\[(\\.|[^\]\\])*\]|` + classEscape.String())
+var (
+	classEscape = regexp.MustCompile(`(?s)\\p\{\w+\}|\\.`)
+	// patternPart matches the part with which a pattern begins: a class, an escape, or one character. As in
+	// most dialects, a class may begin with a closing bracket.
+	patternPart = regexp.MustCompile(`(?s)^(\[\^?\]?(\[:\^?\w+:\]|\\.|[^\]\\])*\]|` + classEscape.String() + `|.)`)
+	// bracketClass matches the start of a pattern such as [^]] or [^][], which would make no sense in JavaScript.
+	bracketClass = regexp.MustCompile(`(?s)^\[\^\](\\.|[^\[\]\\])*\[?\]`)
+)
 
 // spellOut returns a pattern that means the same as one of the schema's, in plainer terms.
 func (s *Schema) spellOut(pattern string) string {
-	members := map[string]string{
-		`\p{Regional_Indicator}`: regionalIndicator, `\p{Emoji_Component}`: emojiComponent, `\p{Extended_Pictographic}`: extendedPictographic,
-	}
-	if s.byPydantic {
-		// JSON Schema's patterns are JavaScript's, in which \w is only ASCII.
-		members[`\w`] = unicodeWord
-	}
-	return patternPart.ReplaceAllStringFunc(pattern, func(part string) string {
-		switch {
-		case part == "[^]":
-			return `[\s\S]`
-		case members[part] != "":
-			return "[" + members[part] + "]"
-		case part == `\W` && s.byPydantic:
-			return "[^" + unicodeWord + "]"
+	var plain strings.Builder
+	for pattern != "" {
+		if strings.HasPrefix(pattern, "[^]") && !s.byPydantic && !bracketClass.MatchString(pattern) {
+			// In JavaScript this is any character.
+			pattern = `[\s\S]` + pattern[len("[^]"):]
 		}
-		return classEscape.ReplaceAllStringFunc(part, func(escape string) string { return cmp.Or(members[escape], escape) })
-	})
+		part := patternPart.FindString(pattern)
+		pattern = pattern[len(part):]
+		if members := s.membersOfEscape(part); members != "" {
+			part = "[" + members + "]"
+		} else if part[0] == '[' {
+			part = classEscape.ReplaceAllStringFunc(part, func(escape string) string { return cmp.Or(s.membersOfEscape(escape), escape) })
+		}
+		plain.WriteString(part)
+	}
+	return plain.String()
+}
+
+// membersOfEscape returns what an escape stands for within a class, or "" if it needs no rewriting.
+func (s *Schema) membersOfEscape(escape string) string {
+	// JSON Schema's patterns are JavaScript's, in which \w is only ASCII.
+	switch {
+	case escape == `\w` && s.byPydantic:
+		return unicodeWord
+	case escape == `\W` && s.byPydantic:
+		return outsideWords()
+	}
+	return map[string]string{
+		`\p{Regional_Indicator}`: regionalIndicator, `\p{Emoji_Component}`: emojiComponent, `\p{Extended_Pictographic}`: extendedPictographic,
+	}[escape]
+}
+
+// outsideWords returns the ranges of the characters that are not in unicodeWord, as the members of a class.
+func outsideWords() string {
+	class, _ := syntax.Parse("[^"+unicodeWord+"]", syntax.Perl) // The class is valid.
+	var members strings.Builder
+	for i, r := range class.Rune {
+		if i%2 == 1 {
+			members.WriteByte('-')
+		}
+		if r < utf8.RuneSelf {
+			fmt.Fprintf(&members, `\x%02X`, r)
+		} else {
+			members.WriteRune(r)
+		}
+	}
+	return members.String()
 }
 
 // areByPydantic reports whether pydantic has written the value of the keyword "properties". It gives each
