@@ -75,16 +75,16 @@ func (t *Template) quoted(req engine.Request) engine.Request {
 			m.Content = withoutStrayThinkTags(*m)
 		}
 		m.Reasoning = quote(m.Reasoning)
-		m.Name = quote(m.Name)
+		m.Name = t.quotedName(m.Name)
 		m.Calls = slices.Clone(m.Calls)
 		for n, call := range m.Calls {
-			m.Calls[n].Name = quote(call.Name)
+			m.Calls[n].Name = t.quotedName(call.Name)
 			m.Calls[n].Arguments = t.quotedJSON(call.Arguments)
 		}
 	}
 	req.Tools = slices.Clone(req.Tools)
 	for i, tool := range req.Tools {
-		req.Tools[i].Name = quote(tool.Name)
+		req.Tools[i].Name = t.quotedName(tool.Name)
 		req.Tools[i].Description = quote(tool.Description)
 		req.Tools[i].Parameters = json.RawMessage(t.quotedJSON(string(tool.Parameters)))
 	}
@@ -105,12 +105,18 @@ func withoutStrayThinkTags(m engine.Message) string {
 	return m.Content[:start] + strings.NewReplacer("<think>", "<"+Break+"think>", "</think>", "<"+Break+"/think>").Replace(m.Content[start:])
 }
 
+// quotedName breaks the reserved tokens in a text that a template may put within a tag, as in
+// <parameter=NAME>. The tag's own last character could otherwise complete one.
+func (t *Template) quotedName(name string) string {
+	return strings.TrimSuffix(t.quoter.Replace(name+">"), ">")
+}
+
 // quotedJSON breaks the reserved tokens in the strings of some JSON, however those are escaped.
 func (t *Template) quotedJSON(text string) string {
 	return jsonString.ReplaceAllStringFunc(text, func(literal string) string {
 		var decoded string
 		_ = json.Unmarshal([]byte(literal), &decoded) // JSON that is not valid is refused later.
-		if broken := t.quoter.Replace(decoded); broken != decoded {
+		if broken := t.quotedName(decoded); broken != decoded {
 			return grammar.Quote(broken)
 		}
 		return literal
