@@ -22,7 +22,10 @@ func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
 		interim := d.Catalog
 		interim.Models = slices.Clone(d.Models)
 		for i, m := range d.Models {
-			if served, ok := theirs.Named(m.Name); ok && !anyLists(copies, d.Root, m) {
+			served, _ := theirs.Named(m.Name)
+			// A version that this folder has never listed is one that CatchUp has dismissed.
+			wasOurs := slices.ContainsFunc(f.entriesOf(d.parent, m.Name), func(entry catalog.Model) bool { return entry.Manifest == served.Manifest })
+			if wasOurs && !anyLists(copies, d.Root, m) {
 				interim.Models[i] = served
 				heldBack = append(heldBack, m.Name)
 			}

@@ -686,3 +686,15 @@ func TestAnOlderCatalogueCannotClaimToBeNewer(t *testing.T) {
 		t.Errorf("the folder has gone back to version %d", c.Version)
 	}
 }
+
+func TestADismissedModelIsNotKeptWhileTheSeedIsDown(t *testing.T) {
+	f := newFolder(t)
+	must(f.Publish(t.Context(), tiny(1).Write(t), Options{Name: "m"}))
+	other := backUp(t, f)
+	must(other.Publish(t.Context(), tiny(2).Write(t), Options{Name: "m"}))
+	f = hearing(f, other)
+	must(f.CatchUp(Mine, false))
+	if _, heldBack, err := f.Interim(); err != nil || heldBack != nil {
+		t.Errorf("got %v, and the swarm keeps its %v", err, heldBack)
+	}
+}
