@@ -16,7 +16,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## Versions and conversations
 
 - A withdrawn version counts as replaced once its name is published again, and can then be fetched again.
-- A chat on a replaced version waits only about 15 s for a chunk, so it should fail on links below about 150 kbit/s.
 - A streamed Anthropic reply of text, thinking and more text comes back with one more line feed, so only its opening is recognised.
 - A made-up example that quotes 64 bytes or more of an old version's reply is answered by that version.
 

@@ -13,7 +13,7 @@ const progressEvery = time.Second
 // A chunkReceiver is the part of a link that a chunkFrame reports to.
 type chunkReceiver interface {
 	expects(m *wire.Chunks, bytes int) (manifest.Slice, bool)
-	noteArriving(bytes int)
+	noteArriving(ref manifest.Ref, bytes int)
 	receiveChunks(*wire.Chunks) error
 }
 
@@ -49,7 +49,7 @@ func (f *chunkFrame) advance(h wire.Header, arrivedBytes int) error {
 		return nil
 	}
 	arrivedBytes -= h.FieldBytes
-	f.link.noteArriving(arrivedBytes - f.reportedBytes)
+	f.link.noteArriving(f.rest.Ref, arrivedBytes-f.reportedBytes)
 	f.reportedBytes = arrivedBytes
 	f.reportedAt = time.Now()
 

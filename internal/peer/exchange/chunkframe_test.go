@@ -23,7 +23,7 @@ func (*chunkLog) expects(*wire.Chunks, int) (manifest.Slice, bool) {
 	return manifest.Slice{ChunkBytes: 4}, true
 }
 
-func (l *chunkLog) noteArriving(int) { l.reports++ }
+func (l *chunkLog) noteArriving(manifest.Ref, int) { l.reports++ }
 
 func (l *chunkLog) receiveChunks(m *wire.Chunks) error {
 	l.passed = append(l.passed, fmt.Sprintf("%d+%d %s", m.First, m.Count, m.Data))

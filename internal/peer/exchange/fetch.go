@@ -120,13 +120,13 @@ func (x *Exchange) tick(f *fetch) {
 }
 
 // outOfReach reports whether a fetch must end because a slice's model has left the catalogue. Donors keep a replaced version for a
-// while, so a chat goes on with one for as long as chunks come. It waits only a quarter of its patience, since no seed backs them up.
+// while, so a chat goes on with one for as long as chunks come. No seed backs them up, so it soon gives up if none begins to.
 func (x *Exchange) outOfReach(f *fetch, ref manifest.Ref) bool {
 	if _, listed := x.cfg.Metadata.Model(ref.Model); listed {
 		return false
 	}
 	_, replaced := x.cfg.Metadata.Replaced(ref.Model)
-	return !replaced || f.class != wire.ClassDemand || f.patience.sinceBytes >= patienceTicks/4
+	return !replaced || f.class != wire.ClassDemand || f.patience.seemsUnheld()
 }
 
 func withdrawn(ref manifest.Ref) error {

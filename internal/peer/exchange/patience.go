@@ -34,6 +34,8 @@ type patience struct {
 	sinceChunk int
 	// sinceProgress counts the ticks since a verified chunk arrived, or a seed's "busy" extended the deadline.
 	sinceProgress int
+	// chunkBegun means that a part of a chunk has come from a peer since the last whole one.
+	chunkBegun bool
 	// webTicks is how much longer than usual the fetch waits for a slice that a web server is sending.
 	webTicks int
 	// underCap is the time since a verified chunk arrived that did not count, because the download cap held asks back.
@@ -43,6 +45,11 @@ type patience struct {
 }
 
 func (p *patience) chunkCame() { *p = patience{} }
+
+func (p *patience) chunkComing() { p.chunkBegun = true }
+
+// seemsUnheld reports whether nobody has so much as begun to send a chunk, for a quarter of the fetch's patience.
+func (p *patience) seemsUnheld() bool { return !p.chunkBegun && p.sinceBytes >= patienceTicks/4 }
 
 // unverifiedCame notes bytes from a web server that cannot be verified yet. They do not reset the deadline, since a server could
 // send wrong bytes for hours. But they show that the fetch is not stuck, and moving its other slices ahead would only keep this one

@@ -106,3 +106,18 @@ func TestAWebServerThatHasLiedLosesItsExtension(t *testing.T) {
 		t.Errorf("the liar was given %d ticks", got)
 	}
 }
+
+func TestAReplacedVersionGetsTheWholePatienceOnceAChunkHasBegun(t *testing.T) {
+	var unheld, slow patience
+	slow.chunkComing()
+	for range patienceTicks / 2 {
+		unheld.tick()
+		slow.tick()
+	}
+	if !unheld.seemsUnheld() || slow.seemsUnheld() {
+		t.Errorf("a slice seems to have no holder: %v when nothing has come, and %v when a chunk is arriving", unheld.seemsUnheld(), slow.seemsUnheld())
+	}
+	if got := ticksUntilExhausted(&slow, slow.chunkComing); got > patienceTicks/2+1 {
+		t.Errorf("a chunk that never ends was given %d more ticks", got)
+	}
+}

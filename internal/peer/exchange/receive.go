@@ -176,7 +176,12 @@ func (x *Exchange) openInStore(ref manifest.Ref, hashes manifest.ChunkHashes, ha
 	x.recheck(hashes.Slice().Hash)
 }
 
-func (l *link) noteArriving(bytes int) { l.report(func() { l.x.sched.Arriving(l.id, bytes) }) }
+func (l *link) noteArriving(ref manifest.Ref, bytes int) {
+	l.report(func() {
+		l.x.sched.Arriving(l.id, bytes)
+		l.x.extendDeadlines(ref, (*patience).chunkComing)
+	})
+}
 
 func (l *link) receiveChunks(m *wire.Chunks) error {
 	x := l.x
