@@ -82,7 +82,7 @@ Where the CPU only just suffices, nothing is lost. Side by side at a lag of 25 m
 
 ## What is left
 
-- A newcomer's first dials leave before it has measured anything, and their time-outs are fixed when they begin.
+- A newcomer's first dials leave before it has measured anything. [Their time-outs now stretch by themselves](bugs/11.1-attack-test-fails-when-starved.md), but only threefold.
 - An overloaded node says that it is busy, but still accepts every caller. A mob is limited by [other means](hostile-members.md).
 - We did not run `launch-night` short of CPU.
 

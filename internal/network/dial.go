@@ -225,7 +225,7 @@ func (cn *connector) connect(ctx context.Context, to wire.Peer, r route, protoco
 	if err := cn.awaitName(ctx, to.ID, r.direct); err != nil && to.Role == wire.Tracker {
 		return nil, 0, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, cn.withGrace(dialTimeout))
+	ctx, cancel := withRunningTimeout(ctx, cn.withGrace(dialTimeout))
 	defer cancel()
 
 	var tries []try

@@ -51,19 +51,20 @@ func race(ctx context.Context, tries ...try) (*transport.Stream, int, error) {
 	}
 
 	var errs []error
-	var due <-chan time.Time
+	var due <-chan struct{}
 	startNext := true
 	for started := 0; len(errs) < len(tries); {
 		if startNext && started < len(tries) {
 			go start(started)
 			started++
 			if started < len(tries) {
-				due = time.After(tries[started].wait)
+				due = afterRunning(ctx, tries[started].wait)
 			}
 		}
 		select {
 		case <-due:
-			startNext = true
+			due = nil
+			startNext = ctx.Err() == nil
 		case r := <-results:
 			if r.err == nil {
 				return r.stream, r.index, nil

@@ -178,7 +178,7 @@ func (l *TrackerLink) dial(ctx context.Context, use ways) (*transport.Stream, er
 			return nil, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, fallbackWait+dialTimeout)
+	ctx, cancel := withRunningTimeout(ctx, fallbackWait+dialTimeout)
 	defer cancel()
 	var tries []try
 	if use&byTicket != 0 && ticket != nil {

@@ -1,15 +1,15 @@
-# On a machine that is far short of CPU, a chat can fail although a holder is in reach
+# On a machine so short of CPU that a handshake takes over ten seconds, a chat fails although a holder is in reach
 
 **Open.**
 
 **Found by** runs of the lab and of the whole suite on machines with many times more work than cores.
 
-**How it showed.** With ten times more work than cores no turn ended, and `TestPromisesHoldUnderAttack` once gave up waiting for copies. With that test's six settled cases under the race detector, and 24 busy loops on its four cores, every case got its copies. But one chat of the six failed with `no reachable holder`, among false donors.
+**How it showed.** Some 180 nodes ran under the race detector on about a fifth of a core. Their chats failed after a minute with `no tracker can be reached`.
 
-**Cause.** It is not proved. A node that is short of CPU dials one peer at a time, and gives each dial up to 10 s, so a few false holders can use up a chat's patience.
+**Cause.** Each end gives a handshake only so long, and the dialler then begins again, so none is ever finished.
 
-**Fix.** A stuck chat was allowed eight dials at once. None of 12 cases then failed, but first chats still took up to 80 s. That is too little to outweigh the rule against storms of handshakes, which [keeps a starved swarm from collapsing](../late-work.md), so the change was taken back.
+**What was tried.** [Two fixes](11.1-attack-test-fails-when-starved.md) let the same nodes work on about twice that CPU. The end that is dialled still allows 10 s, since a longer time would let strangers hold its places for longer.
 
-**Meanwhile,** raise `--patience` on such a machine, or give it less other work.
+**Meanwhile,** give the machine less other work.
 
-**Test.** There is none that shows it reliably.
+**Test.** `TestAPeerWhoseHandshakeIsVerySlowCanBeReached` shows it.
