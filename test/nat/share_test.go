@@ -118,7 +118,7 @@ func fromHuggingFace(s *swarm) {
 
 	router := s.router(netns.Cone)
 	offerNATPMP(s.t, router)
-	link := s.terminal(s.behind(router)).begin("HF_ENDPOINT=http://" + at.Addr.String() + " kestrel share hf:me/big-GGUF:Q8_0").link()
+	link := s.terminal(s.behind(router)).begin("HF_ENDPOINT=http://" + at.Addr.String() + " kestrel share hf:me/big-GGUF:Q8_0 --trust-http").link()
 	friend := s.terminal(s.symmetric())
 	friend.chats("kestrel run " + link)
 	if shown := friend.run("kestrel show big-q8_0"); !strings.Contains(shown, commit) {
