@@ -10,6 +10,6 @@
 
 **Fix.** If there is a prompt and nothing has come for a minute, the command fails, and says to redirect its input or to add `--wait-for-input`. It does not answer, since the writer may only be slow, and the reply would then be to half a prompt. On Linux it goes on waiting if a command that is not one of its own ancestors has the pipe open for writing, as in a shell's pipeline.
 
-**Cost.** A writer that is silent for its first minute now needs `--wait-for-input`, if it is the calling program, another user's command, or behind a named pipe or a socket, and on macOS and Windows.
+**Cost.** A writer that is silent for its first minute now needs `--wait-for-input`, if it is the calling program, another user's command, or behind a socket, and on macOS and Windows.
 
 **Test.** `TestASilentPipeIsNeitherAwaitedForEverNorTakenForEmpty` and `TestAPipelineIsToldFromAPipeThatWasLeftOpen`

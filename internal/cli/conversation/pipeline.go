@@ -23,13 +23,14 @@ func isFedByACommand(in io.Reader) bool {
 	for pid := strconv.Itoa(os.Getpid()); pid != "" && !ancestors[pid]; pid = procField("/proc/"+pid+"/status", "PPid") {
 		ancestors[pid] = true
 	}
+	name, _ := os.Readlink("/proc/self/fd/" + strconv.Itoa(int(file.Fd())))
 	descriptors, _ := filepath.Glob("/proc/[0-9]*/fd/*") // The pattern is valid.
 	for _, path := range descriptors {
 		if ancestors[strings.Split(path, "/")[2]] {
 			continue
 		}
 		// The link is read first, since following one that leads to a file on a dead disk could hang.
-		if target, _ := os.Readlink(path); !strings.HasPrefix(target, "pipe:") {
+		if target, _ := os.Readlink(path); target != name {
 			continue
 		}
 		other, err := os.Stat(path)

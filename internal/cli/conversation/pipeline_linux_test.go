@@ -1,8 +1,11 @@
 package conversation
 
 import (
+	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -11,6 +14,22 @@ func TestAPipelineIsToldFromAPipeThatWasLeftOpen(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	wantPipelineFound(t, in, out)
+}
+
+func TestACommandMayWriteThroughANamedPipe(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pipe")
+	made := syscall.Mkfifo(path, 0o600)
+	in, inErr := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	out, outErr := os.OpenFile(path, os.O_WRONLY, 0)
+	if err := errors.Join(made, inErr, outErr); err != nil {
+		t.Fatal(err)
+	}
+	wantPipelineFound(t, in, out)
+}
+
+func wantPipelineFound(t *testing.T, in, out *os.File) {
+	t.Helper()
 	defer in.Close()
 	defer out.Close()
 	writer := exec.Command("sleep", "600")

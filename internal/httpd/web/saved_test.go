@@ -133,6 +133,8 @@ func TestAMessageWaitsForTheReplyBeforeIt(t *testing.T) {
 	second.text(`document.querySelector("#prompt").value = "two"`)
 	second.click("#send")
 	second.await(".user", "textContent", "two")
+	second.do(chromedp.Reload())
+	second.await(".user", "textContent", "two")
 	chatter.goOn <- struct{}{}
 	second.awaitSaved("chat 1 began and ended|chat 2 (wait, chat 1 began and ended, two)")
 }
@@ -153,6 +155,20 @@ func TestAReplyThatIsAboutToBeAskedForHasNoRetryInAnotherTab(t *testing.T) {
 		String(document.querySelector("#conversations li button").click())`)
 	page.await(".retry", "textContent", "Retry")
 	page.want("retries", "0,0,0,0")
+}
+
+func TestAProxysErrorLeavesTheSavedWordsOfAReply(t *testing.T) {
+	t.Parallel()
+	page := scriptedPage(t)
+	page.await("#send", "matches(':enabled')", "true")
+	page.text(`window.fetch = ((real) => async (url, options) =>
+			String(url).includes("whole=1") ? new Response("Bad Gateway", { status: 502 }) : real(url, options))(fetch);
+		localStorage["conversation c"] = JSON.stringify({ id: "c", settings: {}, savedAt: 1,
+			turns: [{ id: "t", prompt: "hello", content: "so far", reasoning: "", cutShort: true, replyId: "r" }] });
+		dispatchEvent(new Event("storage"));
+		String(document.querySelector("#conversations li button").click())`)
+	page.await(".retry", "textContent", "Retry")
+	page.want(savedReplies, "so far")
 }
 
 func TestThePageKeepsTheIndentationOfAMessage(t *testing.T) {

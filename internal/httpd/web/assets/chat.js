@@ -89,8 +89,10 @@ async function collectReply(id, { replyId, ...unfinished }) {
       for await (const chunk of chunks(response)) absorb(turn, chunk);
       delete turn.earlier;
     } catch (error) {
-      // The turn stays as it was saved if the connection has broken.
-      if (error instanceof TypeError) return;
+      // The turn stays as it was saved unless the error is the reply's own, and not that of a connection, a proxy or a password.
+      const isFromNode = error.status === undefined || (error.isJSON && ![401, 403].includes(error.status));
+      const losesText = turn.content.length < unfinished.content.length || turn.reasoning.length < unfinished.reasoning.length;
+      if (error instanceof TypeError || !isFromNode || losesText) return;
       Object.assign(turn, { error: error.message, cutShort: false });
     }
     const conversation = conversations.load(id);
@@ -111,10 +113,16 @@ async function requestFor(conversation, turn, signal) {
   collect(conversation);
   const awaited = upToTurn().map(({ replyId }) => collecting.get(replyId)).filter(Boolean);
   if (awaited.length > 0) {
+    turn.waiting = true;
+    save(conversation);
     await Promise.race([Promise.all(awaited), new Promise((go) => signal.addEventListener("abort", go))]);
-    signal.throwIfAborted();
     conversations.refresh(conversation, turn);
   }
+  if (turn.waiting) {
+    delete turn.waiting;
+    save(conversation);
+  }
+  signal.throwIfAborted();
   return JSON.stringify(conversations.request({ ...conversation, turns: upToTurn() }));
 }
 
@@ -326,7 +334,7 @@ const reopened = conversations.load(sessionStorage.getItem("open"));
 if (reopened) show(reopened);
 else openNew();
 const unfinished = conversations.all().find(({ turns }) => turns.at(-1).replyId === (sessionStorage.getItem("replying") ?? ""));
-if (unfinished) follow(unfinished.id === current.id ? current : unfinished, "GET");
+if (unfinished) follow(unfinished.id === current.id ? current : unfinished, unfinished.turns.at(-1).waiting ? "PUT" : "GET");
 
 // The node keeps a reply for only two minutes after its page has closed, so this page collects any without being asked.
 conversations.all().forEach(collect);

@@ -2,8 +2,8 @@
 // merges it with what is stored, so that two tabs do not overwrite each other's turns.
 //
 // A conversation is { id, model, settings, turns, savedAt }, and a turn is
-// { id, attempt, prompt, content, reasoning, tokens, tokensPerS, cutShort, error, version, replyId, earlier }.
-// A turn has a replyId until its reply has ended.
+// { id, attempt, prompt, content, reasoning, tokens, tokensPerS, cutShort, error, version, replyId, waiting, earlier }.
+// A turn has a replyId until its reply has ended. It is waiting while an earlier reply keeps its own from being asked for.
 // Each Retry is a new attempt, which keeps the turn as it was in earlier until it has a whole reply of its own.
 
 const prefix = "conversation ";

@@ -48,7 +48,7 @@ export async function ask(path, options) {
   if (response.ok) return response;
   const body = await response.text();
   const isJSON = response.headers.get("Content-Type") === "application/json";
-  throw Object.assign(new Error(isJSON ? JSON.parse(body).error.message : body), { status: response.status });
+  throw Object.assign(new Error(isJSON ? JSON.parse(body).error.message : body), { status: response.status, isJSON });
 }
 
 export const get = async (path) => (await ask(path)).json();
