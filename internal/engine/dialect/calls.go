@@ -28,6 +28,8 @@ var (
 	// callBody matches what follows the opening tag of a tool call, and not a tag that a sentence
 	// mentions: nothing, a line break, JSON, another opening tag, or a name that runs into one of those.
 	callBody = regexp.MustCompile(`^([ \t]*($|[\r\n{\[]|<$|<[^/])|\w[\w.:/-]*($|[\r\n{(<]))`)
+	// endOfCalls matches what may follow calls that have no tags on their line, and is no part of a sentence.
+	endOfCalls = regexp.MustCompile(`^([\s,;\]]|</\w+>)*$`)
 	// toPerson matches a recipient in a header that is not a tool.
 	toPerson = regexp.MustCompile(`^to=(user|assistant)[\s<]`)
 	// bareCall matches the opening of a tool call that has no tags, and captures the tool's name.
@@ -85,6 +87,7 @@ func (p *Parser) readCalls(cutShort bool) {
 	case !isWhole && cutShort && !d.endsACall(rest):
 		p.enter(inContent)
 	default:
+		p.brokeInLaterCall = p.nonEmpty&inCalls != 0 && (calls == nil || strings.HasPrefix(trimLeft(rest), d.call.opening()))
 		p.enter(inBrokenCall)
 	}
 }
@@ -103,7 +106,7 @@ func (p *Parser) isQuoted(after string) bool {
 		return trimLeft(afterBlock) != "" || p.hasQuoted
 	}
 	beginsLine := strings.Contains(p.space, "\n")
-	return strings.Trim(restOfLine, " \t\r;") != "" || (p.hasQuoted && !beginsLine)
+	return !endOfCalls.MatchString(restOfLine) || (p.hasQuoted && !beginsLine)
 }
 
 // nameAlone reads a reply that is only the name of a tool in JSON, as Llama may call a tool that needs

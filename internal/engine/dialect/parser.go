@@ -66,6 +66,8 @@ type Parser struct {
 	space string
 	// nonEmpty is the set of sections that have produced any text so far.
 	nonEmpty section
+	// brokeInLaterCall means that the call that cannot be read comes after a whole one.
+	brokeInLaterCall bool
 	// hasQuoted means that the content has quoted a call.
 	hasQuoted bool
 	pieces    []engine.Piece
@@ -104,6 +106,9 @@ func (p *Parser) Err() error {
 	}
 	return nil
 }
+
+// BrokeInLaterCall reports whether the parser's error is in a call that follows a whole one.
+func (p *Parser) BrokeInLaterCall() bool { return p.brokeInLaterCall }
 
 // Feed takes the text of the next token, and returns the pieces of the reply that later tokens can
 // no longer change.

@@ -158,3 +158,17 @@ func TestAValidationThatNeverEndsIsStopped(t *testing.T) {
 	req.Tools[0].Strict = false
 	chat(t, e, req)
 }
+
+func TestAReplyOfOneCallFailsOnlyIfThatCallIsBroken(t *testing.T) {
+	t.Parallel()
+	const call = `<tool_call>{"name": "weather", "arguments": {}}</tool_call>¦`
+	for says, wantErr := range map[string]bool{call + `<tool_call>{"name": "other"}</tool_call>`: false, call + `more"}}</tool_call>`: true} {
+		req := ask("Hi")
+		req.Tools = []engine.Tool{weather}
+		req.OneCall = true
+		e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, llamatest.TemplateQwen3), Says: says})
+		if got, err := try(t.Context(), e, req); (err != nil) != wantErr || (err == nil && got.result.Finish != engine.FinishCalls) {
+			t.Errorf("%s gave %+v and %v", says, got, err)
+		}
+	}
+}

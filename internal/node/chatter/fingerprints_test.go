@@ -36,6 +36,10 @@ func TestTheVersionThatKnowsMostOfAConversationGoesOn(t *testing.T) {
 	}
 	old := converse("old", nil, "Kestrels?", "They hover.", "Hi", "Hello!", "Owls?", "They hoot.", "Thanks!", "You're welcome!")
 	converse("new", nil, "Hi", "Hello!", "Peru?", "Lima.", "Thanks!", "You're welcome!")
+	greeted := append(converse("old", nil, "Hi", "Hello!"), user("A story?"))
+	story := f.newTrail("m", "old", greeted)
+	story.grow("Once upon a time")
+	story.end(engine.Message{Role: "assistant", Content: "Once upon a time"}, false)
 	call := engine.Message{Role: "assistant", Calls: []engine.Call{{Name: "search", Arguments: `{"for": "` + strings.Repeat("a", maxOpeningBytes) + `"}`}}}
 	f.newTrail("m", "old", []engine.Message{user("At noon: search.")}).end(call, false)
 	for name, c := range map[string]struct {
@@ -45,6 +49,7 @@ func TestTheVersionThatKnowsMostOfAConversationGoesOn(t *testing.T) {
 		"a window that ends in a common exchange":     {old[4:], "old"},
 		"a window that begins with a common exchange": {old[2:6], "old"},
 		"a conversation that was moved on purpose":    {converse("new", old, "Geese?", "They honk."), "new"},
+		"a common exchange and a short opening":       {append(greeted, engine.Message{Role: "assistant", Content: "Once"}), "old"},
 		"a long call after a rewritten question":      {[]engine.Message{user("At one: search."), call}, "old"},
 	} {
 		if got := f.recognise(clues("m", append(slices.Clone(c.messages), user("Go on."))), nil); !slices.Equal(got.used, []string{c.want}) {

@@ -63,19 +63,31 @@ func (f *fingerprints) recognise(clues []clue, versions []string) (v verdict) {
 	matches, unread, err := f.look(prints, versions)
 	v.used = bestExplaining(clues, matches)
 
-	var hasWholeReply, hasLatest bool
+	// wholeAge is the age of the latest reply that is known whole, and begunAge that of the latest whose opening has ever been given.
+	wholeAge := lookback
+	begunAge := lookback
 	var begun []string
+	hasLatest := false
 	for i, c := range clues {
 		isFound := matches[i].versions != nil
-		hasWholeReply = hasWholeReply || (isFound && !c.ofOpening)
 		hasLatest = hasLatest || (isFound && c.age == 0)
-		if c.ofOpening && begun == nil {
+		if isFound && !c.ofOpening {
+			wholeAge = min(wholeAge, c.age)
+		}
+		if c.ofOpening && begun == nil && matches[i].ever != nil {
 			begun = matches[i].ever
+			begunAge = c.age
 		}
 	}
-	// The short opening of a whole reply may be what a client has kept of it, or a made-up example.
-	if !hasWholeReply && (v.used == nil || len(begun) > 1) {
-		v.suspects = begun
+	// The short opening of a whole reply may be what a client has kept of it, or a made-up example. So it can only choose among
+	// the versions that other clues point to.
+	if begunAge < wholeAge {
+		both := slices.DeleteFunc(slices.Clone(v.used), func(version string) bool { return !slices.Contains(begun, version) })
+		if len(both) == 1 && (wholeAge < lookback || len(begun) == 1) {
+			v.used = both
+		} else {
+			v.suspects = begun
+		}
 	}
 	for _, version := range versions {
 		if clues != nil && !hasLatest && !slices.Contains(v.used, version) && f.unrecorded.forgotten(version) {

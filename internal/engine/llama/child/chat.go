@@ -212,7 +212,8 @@ func (r *reply) finish() error {
 		r.Finish = engine.FinishStop
 		r.Stop = r.stopper.Found()
 	} else {
-		if err := r.turn.Parser.Err(); err != nil && !r.atSecondCall {
+		endedEarlier := r.atSecondCall || (r.oneCall && r.turn.Parser.BrokeInLaterCall())
+		if err := r.turn.Parser.Err(); err != nil && !endedEarlier {
 			return err
 		}
 		r.emit(engine.Piece{Content: r.stopper.Rest()})
