@@ -10,6 +10,4 @@
 
 **Fix.** A new swarm gets new ones, and the old ones are kept as `identity.old-N`. A tracker that is helping another operator's swarm keeps its key.
 
-**Cost.** Someone who starts a new swarm by mistake must put those two files back, as well as `operator/`.
-
 **Test.** `TestANewSwarmHasNoneOfAnEarlierOnesKeys`.

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/outside"
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -114,5 +115,26 @@ func TestANewSwarmHasNoneOfAnEarlierOnesKeys(t *testing.T) {
 	}
 	if aside, _ := filepath.Glob(filepath.Join(string(dir), "*", "identity.old-*")); len(aside) != 4 {
 		t.Errorf("the keys that were set aside are %v", aside)
+	}
+}
+
+func TestASwarmThatWasOnlyAwayKeepsItsNodesKeys(t *testing.T) {
+	dir, away := datadir.Dir(t.TempDir()), filepath.Join(t.TempDir(), "operator")
+	initSwarm := func() error {
+		_, err := InitSwarm(dir, []string{"203.0.113.1:4100"}, "203.0.113.1:4101", false)
+		return err
+	}
+	if err := errors.Join(initSwarm(), os.Rename(dir.Operator(), away)); err != nil {
+		t.Fatal(err)
+	}
+	folder, _ := publish.Open(away)
+	c, _ := folder.Catalog()
+	hasItsKeys := func() bool { return dir.HasNode(wire.Tracker)(c.Trackers[0].ID) && dir.HasNode(wire.Seed)(c.Seeds[0]) }
+	if os.Symlink(filepath.Join(away, "nowhere"), dir.Operator()) == nil && (initSwarm() == nil || !hasItsKeys()) {
+		t.Error("with the folder's drive away, a swarm was made or a key replaced")
+	}
+	err := errors.Join(os.RemoveAll(dir.Operator()), initSwarm(), os.RemoveAll(dir.Operator()), os.Rename(away, dir.Operator()))
+	if _, finishErr := FinishReplacingKeys(dir); err != nil || finishErr != nil || !hasItsKeys() {
+		t.Errorf("got %v and %v, or the keys are not back", err, finishErr)
 	}
 }

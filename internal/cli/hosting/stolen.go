@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -18,6 +19,9 @@ import (
 
 // nextKeyFile holds a node's new key from before the catalogue lists it until it has replaced the old one.
 const nextKeyFile = "identity.next"
+
+// oldKeyPrefix begins the name of a key that has been set aside.
+const oldKeyPrefix = "identity.old-"
 
 // ReplaceNodesAndInvites gives the tracker and the seed of a data folder that a thief has copied new keys, and revokes the
 // named invites. It returns the swarm's other trackers. A node that is running keeps its old key until it is restarted,
@@ -55,6 +59,9 @@ func prepareKey(nodeDir string) (current, next wire.PeerID, err error) {
 // FinishReplacingKeys puts in place each new key that the catalogue lists, and reports whether there was any. Call it before
 // a tracker or a seed starts, in case ReplaceNodesAndInvites was interrupted.
 func FinishReplacingKeys(dir datadir.Dir) (replaced bool, _ error) {
+	if err := takeBackListedKeys(dir); err != nil {
+		return false, err
+	}
 	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
 		path := filepath.Join(dir.Node(role), nextKeyFile)
 		text, err := os.ReadFile(path)
@@ -118,6 +125,10 @@ func replaceEarlierSwarmsKeys(dir datadir.Dir) error {
 			return err
 		}
 	}
+	// This fails if the folder is a link to a drive that is away, and so may have a swarm after all.
+	if err := os.MkdirAll(dir.Operator(), 0o755); err != nil {
+		return fmt.Errorf("cannot make the operator's folder; if it is a link, check that its drive is there: %w", err)
+	}
 	for _, role := range roles {
 		if err := setKeyAside(dir.Node(role)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -129,11 +140,43 @@ func replaceEarlierSwarmsKeys(dir datadir.Dir) error {
 // setKeyAside renames a node's key to identity.old-N, so that the node makes another. No key is written over.
 func setKeyAside(nodeDir string) error {
 	for n := 1; ; n++ {
-		aside := filepath.Join(nodeDir, fmt.Sprint("identity.old-", n))
+		aside := filepath.Join(nodeDir, fmt.Sprint(oldKeyPrefix, n))
 		if _, err := os.Lstat(aside); errors.Is(err, fs.ErrNotExist) {
 			return os.Rename(filepath.Join(nodeDir, node.KeyFile), aside)
 		} else if err != nil {
 			return err
 		}
 	}
+}
+
+// takeBackListedKeys gives the tracker or the seed a key that was set aside, if the catalogue lists that one and not its own.
+// The operator's folder may only have been away when a new swarm was made.
+func takeBackListedKeys(dir datadir.Dir) error {
+	folder, err := dir.OpenOperator()
+	if err != nil {
+		return nil //nolint:nilerr // A tracker needs no operator's folder, and a seed fails by itself.
+	}
+	c, _ := folder.Catalog() // It has just been read.
+	isListed := func(path string) bool {
+		text, _ := os.ReadFile(path)
+		key, err := catalog.ParseSigner(text)
+		return err == nil && c.IsOperator(wire.PeerID(key.Key()))
+	}
+	for _, nodeDir := range []string{dir.Node(wire.Tracker), dir.Node(wire.Seed)} {
+		own := filepath.Join(nodeDir, node.KeyFile)
+		files, _ := os.ReadDir(nodeDir) // A node that has never run has no folder.
+		for _, file := range files {
+			aside := filepath.Join(nodeDir, file.Name())
+			if !strings.HasPrefix(file.Name(), oldKeyPrefix) || isListed(own) || !isListed(aside) {
+				continue
+			}
+			if err := setKeyAside(nodeDir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+			if err := os.Rename(aside, own); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
