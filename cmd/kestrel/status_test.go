@@ -15,6 +15,10 @@ func TestStatusSaysWhatIsNeededAndHowLongItWillTake(t *testing.T) {
 		"needs at least 120 GB more: 6 more donors with 20 GB each": {
 			Ready: true, Models: []wire.ModelStatus{short}, Lack: wire.Lack{Bytes: 120e9, Donors: 6, DonorBytes: 20e9},
 		},
+		"while others have spare copies. Add disk, or say whom to trust": {
+			Ready: true, KeepsSurplus: true,
+			Models: []wire.ModelStatus{{Slices: 2, ByCopies: []int{0, 0, 1, 0, 1}, AtRisk: 1, ByCause: []int{wire.CauseNoRoom: 1}}},
+		},
 		"ready in about 13 minutes; 7 slices short of 3 copies (copying: 7)": {Ready: true, Models: []wire.ModelStatus{soon}},
 		"catching up; 7 slices look short of 3 copies so far":                {Models: []wire.ModelStatus{short}},
 	} {

@@ -153,15 +153,16 @@ func (d *Donor) handOver(ctx context.Context, patience time.Duration) (done bool
 }
 
 // whileChanging returns when measure says that there is no more to do, when its figure has stood still for as long as patience, or
-// when ctx ends.
+// when ctx ends. It counts polls instead of reading the clock, so that time for which the process was stopped does not count.
 func whileChanging(ctx context.Context, patience time.Duration, measure func() (figure int64, more bool)) {
 	last, more := measure()
-	for changed := time.Now(); more && time.Since(changed) < patience && ctxtime.Sleep(ctx, leavePoll); {
+	for still := time.Duration(0); more && still < patience && ctxtime.Sleep(ctx, leavePoll); {
 		var figure int64
 		figure, more = measure()
+		still += leavePoll
 		if figure != last {
 			last = figure
-			changed = time.Now()
+			still = 0
 		}
 	}
 }

@@ -12,4 +12,4 @@
 
 **Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them. More disk helps too, and `kestrel status` says how much.
 
-**Test.** `TestWhereNobodyIsTrustedOldSurplusMakesWayForARepair`, which is expected to fail. `TestWhereNobodyIsTrustedAStuckRepairIsReportedAndEitherRemedyEndsIt` checks what `status` says.
+**Test.** `TestWhereNobodyIsTrustedOldSurplusMakesWayForARepair`, which is expected to fail, as is the last check of the slow `TestDisklessNamesDoNotDeleteRealCopiesWhereNobodyIsEnrolled`. `TestWhereNobodyIsTrustedAStuckRepairIsReportedAndEitherRemedyEndsIt` checks what `status` says.

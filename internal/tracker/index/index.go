@@ -127,7 +127,7 @@ func (x *Index) SetModels(layouts ...Layout) {
 		}
 	}
 	if !slices.Equal(x.models, next) {
-		x.repeatedBytes = repeatedBytes(next)
+		x.repeatedBytes = findTwins(next)
 	}
 	x.models = next
 }
@@ -135,18 +135,27 @@ func (x *Index) SetModels(layouts ...Layout) {
 // RepeatedBytes returns how much of the models' total size is in slices that they list more than once.
 func (x *Index) RepeatedBytes() int64 { return x.repeatedBytes }
 
-func repeatedBytes(models []*Model) (bytes int64) {
-	seen := make(map[manifest.Hash]bool)
+// findTwins links the slices that have the same hash, and returns the size of all but the first of each.
+func findTwins(models []*Model) (repeatedBytes int64) {
+	first := make(map[manifest.Hash]*Slice)
 	for _, m := range models {
 		for i := range m.Slices {
-			s := m.Layout.Slice(i)
-			if seen[s.Hash] {
-				bytes += int64(s.Bytes)
+			s := &m.Slices[i]
+			s.twins = nil
+			hash := s.Hash()
+			earlier := first[hash]
+			if earlier == nil {
+				first[hash] = s
+				continue
 			}
-			seen[s.Hash] = true
+			if earlier.twins == nil {
+				earlier.twins = new(twins)
+			}
+			s.twins = earlier.twins
+			repeatedBytes += s.bytes
 		}
 	}
-	return bytes
+	return repeatedBytes
 }
 
 func newModel(layout Layout, chatterTable *chatterTable) *Model {

@@ -69,6 +69,20 @@ func (pool *Pool) Copies(s *Slice) int {
 // Incoming returns the number of copies of s that are on their way to the pool, and not overdue.
 func (pool *Pool) Incoming(s *Slice) int { return int(s.sums[pool.id].incoming) }
 
+// TwinIncoming reports whether copies of another slice with the same hash as s are on their way to the pool.
+func (pool *Pool) TwinIncoming(s *Slice) bool {
+	if s.twins == nil {
+		return false
+	}
+	twin := s.twins.ordered[pool.id]
+	if twin == nil || twin == s {
+		return false
+	}
+	// A new model's copies wait behind chats, which is too slow for a slice that may need repair.
+	tooSlow := pool.PeakCopies(twin) < wire.Floor && pool.PeakCopies(s) >= wire.Floor
+	return pool.Incoming(twin) > 0 && !tooSlow
+}
+
 // Dialable returns the number of the pool's copies of s that are on donors which can be dialled.
 func (pool *Pool) Dialable(s *Slice) int { return int(s.sums[pool.id].dialable) }
 

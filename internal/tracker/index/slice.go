@@ -26,6 +26,8 @@ type Slice struct {
 	index uint32
 	bytes int64
 	model *Model
+	// twins is nil unless the models list the same bytes elsewhere too.
+	twins *twins
 
 	// donors lists every donor that holds the slice, whether or not its copy counts.
 	donors []*Peer
@@ -38,6 +40,12 @@ type Slice struct {
 	departed int
 
 	fetchers []fetcher
+}
+
+// twins is shared by the slices that have one hash. A donor stores those once, so a copy of one is a copy of all.
+type twins struct {
+	// ordered is the one that this tracker last told a donor of each pool to fetch.
+	ordered [pools]*Slice
 }
 
 // Ref returns the slice's name on the wire.

@@ -94,6 +94,9 @@ func (x *Index) Begin(task Task, now time.Time) {
 	if !t.Trial {
 		t.Slice.tasks = append(t.Slice.tasks, t)
 	}
+	if ownFetch := !t.Trial && !t.Evict && !t.Foreign; ownFetch && t.Slice.twins != nil {
+		t.Slice.twins.ordered[t.Donor.pool.id] = t.Slice
+	}
 	x.tasks++
 	t.tally(1)
 }

@@ -181,8 +181,8 @@ func (r *round) orderCopies() {
 	if len(r.takers.all) == 0 {
 		return
 	}
-	r.survey()
 	r.tight = r.Policy.KeepsSurplus && r.nearlyFull()
+	r.survey()
 	for priority := range r.needs {
 		switch level := priority / heats; {
 		case len(r.needs[priority]) == 0:
@@ -203,7 +203,7 @@ func (r *round) orderCopies() {
 // now. They get no disk space that a needier slice would have to take back, and no bandwidth while repairs are
 // waiting for it.
 func (r *round) mayGrow(level int) bool {
-	if level >= r.floor && (r.backlog || r.tight) {
+	if level >= r.floor && r.backlog {
 		return false
 	}
 	return level <= r.unmet || (level < r.affordable && !r.cramped)
@@ -275,7 +275,7 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	switch {
 	case task.FromWeb && !s.OnWeb(), originMustWait && origin.Failing():
 		return sourceless
-	case originMustWait:
+	case originMustWait, r.pool.TwinIncoming(s):
 		return deferred
 	case !task.FromSeed && underWay >= fanOut*volunteers:
 		return deferred
@@ -342,13 +342,22 @@ func (r *round) order(t *taker, o Order) {
 }
 
 // Needed reports whether a donor that is leaving should stay a little, because one of its slices has fewer than
-// three copies, and is being copied or soon will be.
+// three copies, and is being copied or soon will be. A donor that has fallen silent, or is still reading its disk,
+// may soon take it. Nothing is decided while p itself is silent, since it may be the tracker that is cut off.
 func Needed(x *index.Index, p *index.Peer) bool {
+	if p.Quiet() {
+		return true
+	}
 	heir := slices.ContainsFunc(x.Donors(), func(d *index.Peer) bool {
 		return d.OnProbation() && d.Active() && (d.Delivered() || len(d.Tasks()) > 0)
 	})
+	expected := func(d *index.Peer) bool {
+		away := d.Quiet() || d.Standing == wire.Checking
+		mayCount := !d.Suspect() && d.Standing != wire.Leaving && (d.Enrolled() || !x.Enrols())
+		return d.Counted() || (away && mayCount)
+	}
 	for s := range p.Holdings() {
-		couldTake := func(d *index.Peer) bool { return d.Counted() && d.FreeBytes >= s.Bytes() && mayHold(x.Counted(), d, s) }
+		couldTake := func(d *index.Peer) bool { return expected(d) && d.FreeBytes >= s.Bytes() && mayHold(x.Counted(), d, s) }
 		awaitsCopy := x.Copies(s) < wire.Floor && (heir || x.Counted().Incoming(s) > 0 || slices.ContainsFunc(x.Donors(), couldTake))
 		if awaitsCopy {
 			return true

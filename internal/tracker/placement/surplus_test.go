@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/knownbug"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
@@ -286,5 +287,68 @@ func TestStrangersWhoComeBackGetNoLastCopyEvicted(t *testing.T) {
 	w.settle()
 	if w.fewestAmong(m, honest) == 0 {
 		t.Error("a slice's only real copy was evicted")
+	}
+}
+
+func TestALeavingDonorStaysThroughAnOutage(t *testing.T) {
+	w := newWorld(t, 1)
+	leaver := w.donors(1, 100, wire.ReachDialable)[0]
+	w.publish(50)
+	w.settle()
+	leaving := &wire.Report{Vitals: wire.Vitals{Standing: wire.Leaving}}
+	w.Report(leaver, leaving, w.now)
+	if w.SetQuiet(leaver); !placement.Needed(w.Index, leaver) {
+		t.Error("it is released while the tracker hears from nobody")
+	}
+	heir := w.donors(1, 100, wire.ReachDialable)[0]
+	w.SetQuiet(heir)
+	if w.Report(leaver, leaving, w.now); !placement.Needed(w.Index, leaver) {
+		t.Error("it is released while its heir is silent")
+	}
+	if w.Leave(heir); placement.Needed(w.Index, leaver) {
+		t.Error("it is needed after its heir's session has ended")
+	}
+}
+
+func TestOnNearlyFullDisksSlicesStillGetADialableCopy(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner.Policy.KeepsSurplus = true
+	w.donors(3, 100, wire.ReachSymmetric)
+	w.publish(100)
+	w.settle()
+	dialable := w.donors(1, 60, wire.ReachDialable)[0]
+	hidden := w.donors(1, 30, wire.ReachSymmetric)[0]
+	w.settle()
+	if dialable.Claims() != 30 || hidden.Claims() != 0 {
+		t.Errorf("the donor that can be dialled has %d spare copies, and the other %d; want 30 and 0", dialable.Claims(), hidden.Claims())
+	}
+}
+
+// A twin is a model with the same slices as another.
+type twin struct {
+	indextest.Model
+	of indextest.Model
+}
+
+func (m twin) Slice(i int) manifest.Slice { return m.of.Slice(i) }
+
+func TestASliceThatTwoModelsListIsNotOrderedForEach(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner.Policy = placement.Policy{Headroom: 3, Ample: 3}
+	donors := w.donors(12, 100, wire.ReachDialable)
+	first := w.publish(50)
+	second := twin{indextest.Model{Name: 2, Slices: 50, SliceBytes: sliceBytes}, first}
+	w.SetModels(first, second)
+	w.tell(w.seed, wire.News{Model: second.Name, Held: second.All()})
+	for range 200 {
+		for _, o := range w.plan() {
+			held := []uint32{o.Slice.Ref().Index}
+			news := []wire.News{{Model: first.Name, Held: held}, {Model: second.Name, Held: held}}
+			w.Report(o.Donor, &wire.Report{Vitals: o.Donor.Vitals, News: news}, w.now)
+		}
+		w.pass(time.Second)
+	}
+	if byCopies := w.status(1).ByCopies; !slices.Equal(byCopies, []int{0, 0, 0, 50}) {
+		t.Errorf("on %d donors, the slices with 0, 1, 2... copies are %v", len(donors), byCopies)
 	}
 }
