@@ -71,9 +71,15 @@ func (s *replies) begin(w http.ResponseWriter, r *http.Request) {
 	ctx, stop := context.WithCancel(context.WithoutCancel(r.Context()))
 	id := r.PathValue("id")
 	begun := &reply{header: make(http.Header), stop: stop, changed: make(chan struct{})}
-	if !s.add(id, begun) {
+	switch kept := s.add(id, begun); kept {
+	case begun:
+	case nil:
 		stop()
 		http.Error(w, "Too many replies are under way. Try again in two minutes.", http.StatusServiceUnavailable)
+		return
+	default: // A copy of the page's tab has asked for this reply already.
+		stop()
+		kept.copyTo(r.Context(), w)
 		return
 	}
 	// Making the request cannot fail, since its method and its URL are constants.
@@ -92,15 +98,16 @@ func (s *replies) begin(w http.ResponseWriter, r *http.Request) {
 	begun.copyTo(r.Context(), w)
 }
 
-func (s *replies) add(id string, r *reply) bool {
+// add keeps r, unless another reply has its id or there is no room. It returns the reply that then has the id, if any.
+func (s *replies) add(id string, r *reply) *reply {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.byID) >= maxReplies || s.byID[id] != nil {
-		return false
+		return s.byID[id]
 	}
 	s.byID[id] = r
 	r.expiry = time.AfterFunc(unwatchedLife, func() { s.forget(id) })
-	return true
+	return r
 }
 
 func (s *replies) follow(w http.ResponseWriter, r *http.Request) {

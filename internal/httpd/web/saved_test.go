@@ -222,6 +222,20 @@ func TestTextAfterTheNameOfATagIsShown(t *testing.T) {
 	page.want(`document.querySelector(".assistant").textContent.trim()`, reply+"\n[1]: Smith2020")
 }
 
+func TestAReplyThatIsAskedForTwiceIsComputedOnce(t *testing.T) {
+	var chats atomic.Int32
+	mux := http.NewServeMux()
+	Controls{API: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "chat ", chats.Add(1)) })}.Mount(mux)
+	defer mux.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(http.MethodDelete, "/ui/replies/1", nil))
+	for range 2 {
+		w := httptest.NewRecorder()
+		mux.ServeHTTP(w, httptest.NewRequest(http.MethodPut, "/ui/replies/1", nil))
+		if w.Body.String() != "chat 1" {
+			t.Errorf("got %d %s", w.Code, w.Body)
+		}
+	}
+}
+
 func TestAnAbortedReplyDoesNotEndTheProcess(t *testing.T) {
 	mux := http.NewServeMux()
 	Controls{API: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })}.Mount(mux)
