@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/release"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/limits"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -101,6 +102,9 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 	if given == "" {
 		router.TrackerPort, router.SeedPort = home.PublicPorts(folder)
 	}
+	// A swarm that has an address keeps it while it is paused. If the count of traffic cannot be read, the start fails below.
+	traffic, _ := limits.ReadStatus(env.dir.TrafficFile(), env.node.limits, env.dir.OtherTrafficFiles(env.dir.TrafficFile())...)
+	router.FollowPauses(func() bool { return traffic.Paused != "" && !s.host.newSwarm && s.address != hosting.AutoAddress })
 	defer router.Close()
 	site := outside.Locate(ctx, given, port, router)
 	if s.address != hosting.AutoAddress {

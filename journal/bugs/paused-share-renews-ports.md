@@ -8,7 +8,7 @@
 
 **Cause.** `share` keeps its ports itself, apart from its nodes.
 
-**Fix.** It gives them up for a pause, and asks for the same ones afterwards. A `share` that starts while it is paused still asks the router once, since it needs the address for its link.
+**Fix.** It gives them up for a pause, and asks for the same ones afterwards.
 
 **Cost.** The router may give a port to another machine during the pause. `share` then says that the link must change.
 

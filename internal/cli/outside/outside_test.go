@@ -3,6 +3,7 @@ package outside
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"strings"
 	"sync/atomic"
@@ -108,4 +109,15 @@ func TestTheRouterHearsNothingDuringAPause(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestARouterIsNotAskedAtAPausedStart(t *testing.T) {
+	var log strings.Builder
+	r := &Router{Log: slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug}))}
+	r.FollowPauses(func() bool { return true })
+	answer := r.ask(t.Context(), 4100)
+	r.Close()
+	if answer != (routerAnswer{}) || log.Len() > 0 {
+		t.Errorf("the router answered %v, and the log has %q", answer, log.String())
+	}
 }

@@ -74,6 +74,10 @@ func (r *Router) ask(ctx context.Context, port uint16) (answer routerAnswer) {
 	ctx, r.stop = context.WithCancel(ctx)
 	tracker := r.keep(ctx, port, r.TrackerPort)
 	seed := r.keep(ctx, port+1, r.SeedPort)
+	if r.isPaused() {
+		r.keepers.Go(func() { r.watchAddress(ctx, netip.Addr{}, portmap.OuterAddress) })
+		return answer
+	}
 	outer, err := portmap.OuterAddress(ctx, anyPublicIP())
 	if err != nil {
 		r.Log.Debug("no router reported its public address by UPnP or NAT-PMP", "err", err)
@@ -100,6 +104,11 @@ func (r *Router) ask(ctx context.Context, port uint16) (answer routerAnswer) {
 func (r *Router) keep(ctx context.Context, port, wanted uint16) <-chan uint16 {
 	granted := make(chan uint16, 1)
 	var first, last uint16
+	if r.isPaused() {
+		// The link keeps the port that it has, so any other must be reported.
+		first = wanted
+		last = wanted
+	}
 	changed := func(outer uint16) {
 		if ctx.Err() != nil || r.isPaused() || outer == last {
 			return
