@@ -3,10 +3,12 @@
 package test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -118,6 +120,11 @@ func TestLeaveSaysThatItDeletesAReplacedVersion(t *testing.T) {
 	leave := d.on.begin("leave")
 	leave.succeed()
 	wantWords(t, leave.stderr.String(), "withdrawn or replaced")
+	var err error
+	if d.on.heldBytes(wire.Donor) < modelBytes {
+		err = errors.New("the only copy of the old version was deleted within its week")
+	}
+	knownbug.Shows(t, "leave-deletes-replaced-last-copies", err)
 }
 
 // A tracker that has just been restarted names the seed as a witness, but has nothing copied yet.
