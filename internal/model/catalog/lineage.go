@@ -54,7 +54,9 @@ func (c *Catalog) SetParents(parents ...Catalog) {
 	// have gaps, and Follows would take the catalogues in them for strangers.
 	var horizon uint64
 	for _, parent := range parents {
-		line := append(slices.Clone(parent.Ancestors), parent.Stamp())
+		// No true ancestor has so high a version, and a false one would push every later stamp off the list.
+		line := slices.DeleteFunc(slices.Clone(parent.Ancestors), func(s Stamp) bool { return s.Version >= parent.Version })
+		line = append(line, parent.Stamp())
 		horizon = max(horizon, line[0].Version)
 		all = append(all, line...)
 	}

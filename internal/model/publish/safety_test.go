@@ -698,3 +698,18 @@ func TestADismissedModelIsNotKeptWhileTheSeedIsDown(t *testing.T) {
 		t.Errorf("got %v, and the swarm keeps its %v", err, heldBack)
 	}
 }
+
+func TestADismissedCataloguesFalseAncestorsHideNoLaterFork(t *testing.T) {
+	f := newFolder(t)
+	old := backUp(t, f)
+	check(t, f.RotateKey(), old.update(func(d *draft) error {
+		d.Ancestors = []catalog.Stamp{{Version: 1 << 60}}
+		return nil
+	}))
+	must(hearing(f, old).CatchUp(Mine, false))
+	restored := backUp(t, f)
+	check(t, f.Ban(nil, networks("10.1.0.0/16")), restored.Ban(nil, networks("10.2.0.0/16")), restored.Ban(nil, networks("10.3.0.0/16")))
+	if must(restored.Catalog()).Follows(must(f.Catalog())) {
+		t.Error("nodes would drop a ban")
+	}
+}
