@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -25,6 +26,13 @@ const (
 
 // fileCheckTime is how long a donor may take to notice that a file has gone or been written to.
 const fileCheckTime = 20 * time.Second
+
+// demand records whether something that may take no time is so.
+func (s *swarm) demand(p promise, what string, holds bool) {
+	if s.life.Err() == nil {
+		s.record.add(event{Node: "the swarm", Wait: &wait{Promise: p, Until: what, Met: holds}})
+	}
+}
 
 // awaitRepair waits until every slice is on three disks, and the tracker that donors follow counts just what is there.
 func (s *swarm) awaitRepair(after string, bound time.Duration) {
@@ -98,7 +106,10 @@ func (s *swarm) tryLeavingWithoutTheSeed() {
 	s.seed.duringFault(kill, func() {
 		s.seed.stop(syscall.SIGKILL)
 		s.setShrinking(leavers, true)
-		together(leavers, quit, (*machine).quit, func() { s.awaitRepair("three donors left", noticeDeath+s.slack) })
+		together(leavers, quit, (*machine).quit, func() {
+			s.demand(copies, "every slice is on three disks when three donors have left", s.atFloor())
+			s.awaitRepair("they left", noticeDeath+s.slack)
+		})
 		s.setShrinking(leavers, false)
 		s.awaitRepair("they came back", noticeDeath+s.slack)
 		s.tryLowerCaps()
@@ -112,7 +123,7 @@ func (m *machine) quit(last func()) {
 	m.process.exitExpected.Store(true)
 	m.order("leave")
 	m.stop(syscall.SIGKILL)
-	s.await(survives, m.name+" has its disk back", time.Second, func() bool { return m.heldBytes() == 0 })
+	s.demand(survives, m.name+" has its disk back", m.heldBytes() == 0)
 	last()
 	m.start()
 }
@@ -179,7 +190,7 @@ func (s *swarm) tryOldBackup() {
 		s.must(os.CopyFS(folder, os.DirFS(backup)))
 		s.seed.start()
 		_, err := s.seed.run(s.life, "withdraw", sideModel)
-		s.await(survives, "a restored folder refuses to sign", time.Second, func() bool { return err != nil })
+		s.demand(survives, "a restored folder refuses to sign", err != nil && strings.Contains(err.Error(), "kestrel catch-up"))
 		s.operate("catch-up")
 		s.publish(sideModel, side.file)
 		s.seed.stop(syscall.SIGTERM)
@@ -218,10 +229,7 @@ func (w *secondSwarm) tryLongManifest() {
 	w.server.order("publish", full.file, "--name", longModel)
 	w.awaitCatalog()
 	s.must(w.user.limitLink("rate 160kbit burst 16kb"))
-	s.await(survives, "a model with a long manifest answers on a slow link", hang, func() bool {
-		w.user.take(&turn{Model: longModel, Prompt: "hello", Tokens: 2}, full, w.askFor(longModel))
-		return true
-	})
+	w.user.take(&turn{Model: longModel, Prompt: "hello", Tokens: 2}, full, w.askFor(longModel))
 	s.must(w.user.unlimitLink())
 }
 
