@@ -33,11 +33,19 @@ func TestProbesCrossEveryPath(t *testing.T) {
 			if overUDP := c.(*conn).OverUDP(); tt.path != Relayed && overUDP == tt.noUDP {
 				t.Fatalf("over UDP: %v", overUDP)
 			}
-			eventually(t, "the governors at both ends to steer by their probes", func() bool {
-				if err := roundTrip(c, 300_000); err != nil {
+			const bytes = 300_000
+			var sent int64
+			// The governor counts at its ticks, so it may lack the latest bytes.
+			governs := func(h *Host) bool {
+				state := h.pacer.State()
+				return state.Steered && state.SentBytes >= max(bytes, sent-bytes)
+			}
+			eventually(t, "the governors at both ends to count what is sent, and to steer by their probes", func() bool {
+				if err := roundTrip(c, bytes); err != nil {
 					t.Fatal(err)
 				}
-				return hosts[0].pacer.State().Steered && hosts[1].pacer.State().Steered
+				sent += bytes
+				return governs(hosts[0]) && governs(hosts[1])
 			})
 		})
 	}

@@ -8,6 +8,6 @@
 
 **Cause.** The test took a change of rate as its only sign that probes were answered. The governor rightly keeps its rate while the node cannot use half of it.
 
-**Fix.** The test now demands that the governors at both ends have worked out both of their rates from replies to probes. That does not depend on the machine's speed, so nothing is excused.
+**Fix.** The test now demands that the governors at both ends have counted the bytes that were sent, and have worked out both of their rates from replies to probes. That does not depend on the machine's speed, so nothing is excused.
 
 **Test.** `TestProbesCrossEveryPath`.

@@ -281,6 +281,8 @@ type State struct {
 	UpCapacityBytesPerS, DownCapacityBytesPerS float64
 	// Steered means that both rates have been worked out from the delays that replies to probes have shown.
 	Steered bool
+	// SentBytes counts what had been charged to the uplink's rate by the last tick.
+	SentBytes int64
 }
 
 // State returns the governor's current rates and estimates.
@@ -288,7 +290,8 @@ func (g *Governor) State() State {
 	return State{
 		UpBytesPerS: g.up.rate, DownBytesPerS: g.down.rate,
 		UpCapacityBytesPerS: g.up.measuredCapacity(), DownCapacityBytesPerS: g.down.measuredCapacity(),
-		Steered: len(g.up.readings) > 0 && len(g.down.readings) > 0,
+		Steered:   len(g.up.readings) > 0 && len(g.down.readings) > 0,
+		SentBytes: int64(g.up.bytesBy(g.lastTick)),
 	}
 }
 
