@@ -15,7 +15,7 @@ func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
 	copies := f.copies()
 	err := f.commit(catalog.CheckRewritable, func(d *draft) error {
 		envelope = d.parentEnvelope
-		theirs := newestAtTrackers(copies, d.Root)
+		theirs := newestOf(copies, d.Root)
 		if !slices.Contains(d.parent.Ancestors, theirs.Stamp()) || lacksTheft(theirs.Charter, d.Charter) {
 			return errUnchanged
 		}
@@ -61,10 +61,11 @@ func anyLists(copies []Copy, root catalog.Key, m catalog.Model) bool {
 	})
 }
 
-// newestAtTrackers returns the newest genuine catalogue that a tracker has sent, or zero if there is none.
-func newestAtTrackers(copies []Copy, root catalog.Key) (newest catalog.Catalog) {
+// newestOf returns the newest genuine copy, or zero if there is none. One that this machine's nodes have saved stands
+// in for a tracker that is slow to answer.
+func newestOf(copies []Copy, root catalog.Key) (newest catalog.Catalog) {
 	for _, copied := range copies {
-		if c, err := catalog.Verify(copied.Envelope, root); err == nil && copied.Path == "" && c.Version > newest.Version {
+		if c, err := catalog.Verify(copied.Envelope, root); err == nil && c.Version > newest.Version {
 			newest = c
 		}
 	}

@@ -713,3 +713,13 @@ func TestADismissedCataloguesFalseAncestorsHideNoLaterFork(t *testing.T) {
 		t.Error("nodes would drop a ban")
 	}
 }
+
+func TestAWaitingModelIsHeldBackThoughNoTrackerAnswers(t *testing.T) {
+	f := newFolder(t)
+	must(f.Publish(t.Context(), tiny(1).Write(t), Options{Name: "m"}))
+	saved := []Copy{{Envelope: must(f.Envelope()), Path: "seed/library/catalog.json"}}
+	must(f.Publish(t.Context(), tiny(2).Write(t), Options{Name: "m"}))
+	if _, heldBack, err := f.WithCopies(func() []Copy { return saved }).Interim(); err != nil || heldBack == nil {
+		t.Errorf("got %v, or nothing is held back", err)
+	}
+}
