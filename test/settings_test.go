@@ -121,3 +121,21 @@ func TestALoweredCacheIsTrimmedWithoutAChat(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyLimitsAreSavedInAHostsOwnSettingsFile(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	own := writeSettings(t, "")
+	s.seed.kill()
+	s.operator.daemon("seed", "--listen", "127.0.0.1:0", "--config", own)
+	s.operator.run("config", "listen", "127.0.0.1:4321")
+	s.operator.run("config", "max-upload", "100MB/s")
+	if saved := string(readFile(t, own)); strings.Contains(saved, "listen") || !strings.Contains(saved, "100MB/s") {
+		t.Errorf("the seed's file has %q", saved)
+	}
+}
+
+func TestConfigRefusesWhatNoCommandCouldStartWith(t *testing.T) {
+	t.Parallel()
+	newMachine(t).begin("config", "patience", "0s").fail("at least 1s")
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -80,6 +81,9 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	if err == nil && value != "" {
 		err = flag.Value.Set(value)
 	}
+	if err == nil {
+		err = checked.node.check()
+	}
 	setsDisk := name == "disk" && value != ""
 	if err == nil && setsDisk {
 		err = checkDisk(env, checked.node.limits.Disk)
@@ -96,7 +100,7 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	if force && running == nil {
 		return cmp.Or(unheard, errors.New("--force needs a donor that is running; start `kestrel donate`, and try again"))
 	}
-	command, files := env.settingsUsers(ctx, running)
+	command, files := env.settingsUsers(ctx, running, name)
 	if name == "disk" && value == "" && command == "donate" && running == nil {
 		return errors.New("the setting disk cannot be unset while a service donates from this data folder; to stop donating and free the disk, run `kestrel leave`")
 	}
@@ -136,8 +140,9 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 }
 
 // settingsUsers returns the volunteer's command that is running on the data folder, or else that its service runs, or "".
-// It also returns the settings files of this command, of that one, and of any tracker or seed that is running there.
-func (env *environment) settingsUsers(ctx context.Context, running *control.Client) (command string, files []string) {
+// It also returns the settings files of this command, of that one, and of any tracker or seed that is running there and
+// takes the named limit. The other settings, such as listen, mean something else to those two.
+func (env *environment) settingsUsers(ctx context.Context, running *control.Client, name string) (command string, files []string) {
 	files = []string{env.configPath}
 	use := func(path string) {
 		if path != "" && !filepath.IsAbs(path) {
@@ -147,7 +152,11 @@ func (env *environment) settingsUsers(ctx context.Context, running *control.Clie
 			files = append(files, path)
 		}
 	}
+	isLimit := slices.Contains(append(hosting.LiveSettings(), "max-connections", "whole-link"), name)
 	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
+		if !isLimit {
+			break
+		}
 		if host, found := control.FindProcess(ctx, env.dir.Node(role)); found {
 			if status, err := host.Status(ctx); err == nil {
 				use(status.Settings["config"])

@@ -226,10 +226,7 @@ func (env *environment) configure(cmd *cobra.Command) error {
 	if err := env.readSettingsFiles(cmd); err != nil {
 		return err
 	}
-	if env.node.patience < time.Second || env.node.maxConnections < 0 {
-		return errors.New("--patience must be at least 1s, and --max-connections cannot be negative")
-	}
-	return nil
+	return env.node.check()
 }
 
 // folderConfigPath returns the settings file that commands use unless they are given --config.

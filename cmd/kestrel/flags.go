@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"time"
@@ -66,6 +67,14 @@ func (o *nodeOptions) declareChatter(cmd *cobra.Command) {
 	flags.BoolVar(&o.private, "private", false, "do not reveal which weights your chats have used; your chats then upload nothing until those weights are deleted")
 	settings.Declare(flags, "cache", "headroom", "patience", "offline", "private", "no-idle-fetch", "no-fill")
 	hideZeroDefaults(cmd, "cache")
+}
+
+// check refuses the values that can be parsed, but that no node can use.
+func (o *nodeOptions) check() error {
+	if o.patience < time.Second || o.maxConnections < 0 {
+		return errors.New("--patience must be at least 1s, and --max-connections cannot be negative")
+	}
+	return nil
 }
 
 // hideZeroDefaults hides the named flags' defaults from the help, which would show "no limit" as a limit of 0 B.

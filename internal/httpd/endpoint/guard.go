@@ -47,7 +47,8 @@ func newGuard(access Access, next http.Handler) guard {
 
 func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	if g.key == "" && r.Method == http.MethodPost && !fromOwner(r) {
+	mayChat := r.Method != http.MethodGet && r.Method != http.MethodHead
+	if g.key == "" && mayChat && !fromOwner(r) {
 		r = r.WithContext(chatter.AsGuest(r.Context()))
 	}
 	switch {

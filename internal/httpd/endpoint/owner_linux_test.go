@@ -38,6 +38,7 @@ func TestOnlyTheOwnerDeletesWeightsWithoutAKey(t *testing.T) {
 		{nobody, "POST /api/pull", "403"},
 		{owner, "POST /api/chat", "200"},
 		{nobody, "POST /api/chat", "202"}, // It is let in, as a guest.
+		{nobody, "PUT /ui/replies/1", "202"},
 	} {
 		const script = `exec 3<>"/dev/tcp/$1"; printf '%s HTTP/1.0\r\nHost: localhost\r\n\r\n' "$2" >&3; head -1 <&3`
 		address := strings.Replace(strings.TrimPrefix(server.URL(), "http://"), ":", "/", 1)

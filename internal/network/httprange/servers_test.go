@@ -239,7 +239,7 @@ func TestRequestsAreSpacedForAServerThatAllowsNoBurst(t *testing.T) {
 				failures++
 			}
 		}
-		if failures > 5 {
+		if failures > 15 {
 			t.Errorf("%d of 50 requests failed", failures)
 		}
 	})
@@ -261,6 +261,26 @@ func TestAServerThatWasBusyForLongIsSoonAskedAgain(t *testing.T) {
 		}
 		if late := time.Since(back); late > 10*time.Second {
 			t.Errorf("it was asked %v after it came back", late)
+		}
+	})
+}
+
+func TestRequestsAreNotSpacedForAServerThatFailsNowAndThen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		requests := 0
+		f := fileAt(Config{}, "https://example.org/m", func(w http.ResponseWriter, r *http.Request) {
+			if requests++; requests%10 == 0 {
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			serveContents(w, r)
+		})
+		began := time.Now()
+		for range 100 {
+			read(t, f)
+		}
+		if took := time.Since(began); took > 10*minWait {
+			t.Errorf("100 requests, of which 10 failed, took %v", took)
 		}
 	})
 }

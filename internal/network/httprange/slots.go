@@ -15,10 +15,11 @@ const (
 	allSlots = 720720
 	// answersPerSlot is how many answers a server must give before it is sent one more request at a time.
 	answersPerSlot = 8
-	// A server that refuses a lone request less than maxGap after an answer probably limits how often it is asked. Requests
-	// to it then begin at least firstGap apart, and twice that after each further such refusal.
-	firstGap = 125 * time.Millisecond
-	maxGap   = time.Second
+	// A server that refuses every other request, tellingRefusals times in a row, probably limits how often it is asked.
+	// Requests to it then begin at least firstGap apart, and twice that after each further such refusal, up to maxGap.
+	tellingRefusals = 3
+	firstGap        = 125 * time.Millisecond
+	maxGap          = time.Second
 	// gapDecay is how many answers it takes for the time between requests to fall to about a third.
 	gapDecay = 32
 )
@@ -38,6 +39,9 @@ type slots struct {
 	nextAt time.Time
 	// answeredAt is when the server last answered with a range.
 	answeredAt time.Time
+	// refusals counts the latest lone requests that were refused soon after an answer, with no two answers between them.
+	// sinceRefusal counts the answers since the last of those.
+	refusals, sinceRefusal int
 }
 
 func newSlots() *slots { return &slots{free: semaphore.NewWeighted(allSlots), limit: MaxRequests} }
@@ -86,6 +90,9 @@ func (s *slots) answered() {
 	defer s.mu.Unlock()
 	s.answeredAt = time.Now()
 	s.gap -= s.gap / gapDecay
+	if s.sinceRefusal++; s.sinceRefusal > 1 {
+		s.refusals = 0
+	}
 	if s.answers++; s.answers == answersPerSlot {
 		s.answers = 0
 		s.limit = min(s.limit+1, MaxRequests)
@@ -100,8 +107,11 @@ func (s *slots) refused() (crowded bool) {
 	if s.taken > 1 {
 		s.answers = 0
 		s.limit = max(min(s.limit, s.taken)-1, 1)
-	} else if time.Since(s.answeredAt) < maxGap {
-		s.gap = min(max(2*s.gap, firstGap), maxGap)
+	} else if s.sinceRefusal > 0 && time.Since(s.answeredAt) < maxGap {
+		s.sinceRefusal = 0
+		if s.refusals++; s.refusals >= tellingRefusals {
+			s.gap = min(max(2*s.gap, firstGap), maxGap)
+		}
 	}
 	return s.taken > 1
 }

@@ -75,7 +75,8 @@ func (o *ownedModels) remove(m *manifest.Manifest) {
 	o.models = slices.DeleteFunc(o.models, isVersion(m))
 }
 
-// sparedFrom returns the slices that a guest's chat with m must not evict.
+// sparedFrom returns the slices that a guest's chat with m must not evict. Those that m shares with another version of
+// itself count as m's own.
 func (o *ownedModels) sparedFrom(m *manifest.Manifest) (pager.Spared, error) {
 	if err := o.load(); err != nil {
 		return nil, fmt.Errorf("cannot tell which models belong to the user who runs this kestrel: %w", err)
@@ -83,7 +84,10 @@ func (o *ownedModels) sparedFrom(m *manifest.Manifest) (pager.Spared, error) {
 	return func(slice manifest.Hash) bool {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		return slices.ContainsFunc(o.models, func(owned *manifest.Manifest) bool { return owned.Hash() != m.Hash() && owned.Contains(slice) })
+		return slices.ContainsFunc(o.models, func(owned *manifest.Manifest) bool {
+			sharedByChats := owned.Name() == m.Name() && m.Contains(slice)
+			return owned.Contains(slice) && !sharedByChats
+		})
 	}, nil
 }
 

@@ -85,3 +85,18 @@ func TestSavingAGuestsTurnAgainEvictsNothingOfTheOwners(t *testing.T) {
 	must(0, p.Restore(last, data))(t)
 	u.wantOffline(u.model, s.File)
 }
+
+func TestAGuestSharesTheWeightsThatANewVersionHasKept(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() / 4})
+	must(0, u.chat(u.model, longPrompt()))(t)
+	u.publishNewHeader()
+	must(0, u.guestChat(u.model))(t)
+
+	// Under another name the same weights are another model's.
+	u.publish("twin", s.File)
+	if err := u.guestChat("twin"); err == nil || !strings.Contains(err.Error(), "--api-key") {
+		t.Errorf("the chat gave %v", err)
+	}
+}

@@ -18,10 +18,15 @@ type footprint struct {
 	expertBytes int64
 }
 
-func footprintOf(m *manifest.Manifest, s *store.Store) (f footprint) {
+func footprintOf(m *manifest.Manifest, s *store.Store) footprint {
+	return footprintWithout(m, s.Imported)
+}
+
+// footprintWithout returns the footprint of a model of which some slices need no room.
+func footprintWithout(m *manifest.Manifest, needsNoRoom func(manifest.Hash) bool) (f footprint) {
 	for i := range m.Len() {
 		switch slice := m.Slice(i); {
-		case s.Imported(slice.Hash):
+		case needsNoRoom(slice.Hash):
 		case i < m.Dense():
 			f.denseBytes += int64(slice.Bytes)
 		default:

@@ -31,7 +31,7 @@ func (p *Pager) lastSpared() Spared {
 	return spared
 }
 
-// sparedBytes returns how much of the store is closed to a chat with this model.
+// sparedBytes returns how much of the store is closed to a chat with this model, apart from that model's own slices.
 func (p *Pager) sparedBytes(spared Spared) int64 {
 	if spared == nil {
 		return 0
@@ -43,11 +43,15 @@ func (p *Pager) sparedBytes(spared Spared) int64 {
 
 // checkRoomBeside returns an error if the model cannot run without evicting a spared slice.
 func (p *Pager) checkRoomBeside(spared Spared) error {
-	sparedBytes := p.sparedBytes(spared)
-	minBytes := p.footprint().minBytes()
+	if spared == nil {
+		return nil
+	}
+	s := p.cfg.Store
+	sparedBytes := s.WholeBytes(func(h manifest.Hash) bool { return spared(h) && !s.Imported(h) })
+	minBytes := footprintWithout(p.cfg.Manifest, func(h manifest.Hash) bool { return s.Imported(h) || (spared(h) && s.Has(h)) }).minBytes()
 	if sparedBytes == 0 || minBytes == 0 || sparedBytes+minBytes <= p.cfg.Room.capacityBytes() {
 		return nil
 	}
 	return fmt.Errorf("%w for model %q beside the models of the user who runs this kestrel, which another user's chat may not evict; "+
-		"that user can raise --cache, remove a model with `kestrel rm`, or start Kestrel with --api-key", store.ErrFull, p.cfg.Manifest.Name())
+		"that user can raise --cache, remove a model or an old version with `kestrel rm`, or start Kestrel with --api-key", store.ErrFull, p.cfg.Manifest.Name())
 }

@@ -4,10 +4,10 @@
 
 **Found by** an outside test of web servers.
 
-**How it showed.** With a patience of 8 s the chat got `no reachable holder`, although the server answered twice a second.
+**How it showed.** With a patience of 8 s the chat got `no reachable holder`, although the server answered twice a second. With the default patience, a pull of 60 MB was still running after 150 s.
 
 **Cause.** After each wait two requests left together. The server took the first, and refused the one that the chat needed.
 
-**Fix.** A lone request that is refused soon after an answer makes the node space its requests out. The gap shrinks again with each answer.
+**Fix.** A server that refuses every other request makes the node space its requests out. The gap shrinks again with each answer.
 
 **Test.** `TestRequestsAreSpacedForAServerThatAllowsNoBurst`. The chat that first showed it now succeeds against nginx.
