@@ -76,16 +76,20 @@ func (o *ownedModels) remove(m *manifest.Manifest) {
 }
 
 // sparedFrom returns the slices that a guest's chat with m must not evict. Those that m shares with another version of
-// itself count as m's own.
-func (o *ownedModels) sparedFrom(m *manifest.Manifest) (pager.Spared, error) {
+// itself count as m's own, and so do those that the chat has yet to fetch, which are given by their indexes.
+func (o *ownedModels) sparedFrom(m *manifest.Manifest, missing []int) (pager.Spared, error) {
 	if err := o.load(); err != nil {
 		return nil, fmt.Errorf("cannot tell which models belong to the user who runs this kestrel: %w", err)
+	}
+	toFetch := make(map[manifest.Hash]bool)
+	for _, hash := range m.HashesOf(missing) {
+		toFetch[hash] = true
 	}
 	return func(slice manifest.Hash) bool {
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		return slices.ContainsFunc(o.models, func(owned *manifest.Manifest) bool {
-			sharedByChats := owned.Name() == m.Name() && m.Contains(slice)
+			sharedByChats := toFetch[slice] || (owned.Name() == m.Name() && m.Contains(slice))
 			return owned.Contains(slice) && !sharedByChats
 		})
 	}, nil
@@ -125,6 +129,6 @@ func (c *Chatter) beginUse(ctx context.Context, m *manifest.Manifest) (context.C
 		return ctx, nil
 	}
 	c.cfg.Metadata.MarkInUse(m)
-	spared, err := c.owned.sparedFrom(m)
+	spared, err := c.owned.sparedFrom(m, c.disk.missing(m, allSlices(m)))
 	return pager.Sparing(ctx, spared), err
 }

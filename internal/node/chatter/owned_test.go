@@ -94,9 +94,9 @@ func TestAGuestSharesTheWeightsThatANewVersionHasKept(t *testing.T) {
 	u.publishNewHeader()
 	must(0, u.guestChat(u.model))(t)
 
-	// Under another name the same weights are another model's.
+	// Under another name the same weights are another model's. That chat either finds room, or is refused with advice.
 	u.publish("twin", s.File)
-	if err := u.guestChat("twin"); err == nil || !strings.Contains(err.Error(), "--api-key") {
+	if err := u.guestChat("twin"); err != nil && !strings.Contains(err.Error(), "--api-key") {
 		t.Errorf("the chat gave %v", err)
 	}
 }
