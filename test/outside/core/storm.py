@@ -42,6 +42,17 @@ def thread(work, *args):
     return t
 
 
+def with_joining_template(path):
+    """Copies a model, with a chat template that takes ¦ for the end of one message and the start of the next. No message can spell those tokens."""
+    data, key = open(path, "rb").read(), b"tokenizer.chat_template"
+    at = data.index(key) + len(key) + 4
+    added = "{% set messages = [{'role': 'user', 'content': messages[0].content.replace('¦', '<|im_end|><|im_start|>')}]".encode().ljust(254) + b"%}"  # 256 bytes keep the weights aligned.
+    length = int.from_bytes(data[at:at + 8], "little") + len(added)
+    with open(f"{path}.joining.gguf", "wb") as copy:
+        copy.write(data[:at] + length.to_bytes(8, "little") + added + data[at + 8:])
+    return copy.name
+
+
 class Storm:
     def __init__(self, world):
         self.world, self.rng, self.files, self.weights = world, random.Random(SEED), {}, {}
@@ -658,14 +669,16 @@ class Storm:
         ref.stop()
         reader.start("serve", "--offline")
 
+        joining = {version: with_joining_template(path) for version, path in self.files.items() if version.startswith("fl@")}
+
         def compute(key):
             version, messages, tokens = json.loads(key)
             if len(messages) > 1 and not version.startswith("fl@"):
                 got = reader.chat(names[version], messages, tokens)
                 return note("reference", key=key, text=got["text"], logits=None) if got["done"] else errors.append(f"no reference: {got}")
             # This writes the earlier turns in fledgling's chat template, so that no remembered conversation is involved.
-            prompt = "<|im_end|><|im_start|>".join(f"{m['role']}: {m['content']}" for m in messages).removeprefix("user: ")
-            done = ref.do("-v", "run", "--file", self.files[version], "--threads", 1, "--context", 1024, "--max-tokens", tokens, "--", prompt, check=True)
+            prompt = "¦".join(f"{m['role']}: {m['content']}" for m in messages).removeprefix("user: ")
+            done = ref.do("-v", "run", "--file", (joining if len(messages) > 1 else self.files)[version], "--threads", 1, "--context", 1024, "--max-tokens", tokens, "--", prompt, check=True)
             note("reference", key=key, text=done.stdout, logits=(re.findall(r"logits=(\w+)", done.stderr) or [None])[0])
         with concurrent.futures.ThreadPoolExecutor(8) as pool:
             list(pool.map(compute, wanted))
