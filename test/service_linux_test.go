@@ -136,6 +136,7 @@ func TestExportWorksBesideAConfinedService(t *testing.T) {
 	want, err := os.ReadFile(s.file)
 	check(t, err)
 	for _, dir := range []string{hidden, readOnly} {
+		check(t, os.WriteFile(filepath.Join(dir, "out.gguf.receiving.tmp"), []byte("what a killed export has left"), 0o600))
 		m.run("export", model, filepath.Join(dir, "out.gguf"))
 		got, err := os.ReadFile(filepath.Join(dir, "out.gguf"))
 		if left, _ := os.ReadDir(dir); !bytes.Equal(got, want) || len(left) != 1 {

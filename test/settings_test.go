@@ -52,6 +52,19 @@ func TestJoinOutranksASavedInviteAndWarnsOfTheVariable(t *testing.T) {
 	m.run("join", second.invite.String())
 	m.beginChat("--defaults", writeSettings(t, `join = "`+first.invite.String()+`"`)).wantReply(second.want)
 
+	// An earlier version left no mark, and its saved invite came after the defaults.
+	check(t, os.Remove(filepath.Join(m.data, "invite-chosen")))
+	m.beginChat("--defaults", writeSettings(t, `join = "`+first.invite.String()+`"`)).wantReply(first.want)
+
+	m = newMachine(t)
+	own := writeSettings(t, `join = "`+first.invite.String()+`"`)
+	m.daemon("serve", "--config", own)
+	named := strings.TrimSpace(first.operator.run("invite", "friend"))
+	m.run("join", named)
+	if saved := string(readFile(t, own)); strings.Contains(saved, first.invite.String()) {
+		t.Errorf("the running node's file still has %q", saved)
+	}
+
 	join := first.volunteer().begin("join", second.invite.String())
 	join.succeed()
 	wantWords(t, join.stderr.String(), "KESTREL_JOIN")
@@ -81,7 +94,7 @@ func TestCommandsThatRootRunsLeaveTheFolderToItsOwner(t *testing.T) {
 	const nobody = 65534
 	s := newSwarm(t)
 	eachFile := func(do func(path string, uid uint32)) {
-		for _, pattern := range []string{".", "config.toml*", "operator", "operator/*", "operator/invites/*"} {
+		for _, pattern := range []string{".", "config.toml*", "operator", "operator/*", "operator/invites/*", "chatter", "chatter/*", "chatter/*/*"} {
 			paths, err := filepath.Glob(filepath.Join(s.operator.data, pattern))
 			check(t, err)
 			for _, path := range paths {
@@ -95,6 +108,7 @@ func TestCommandsThatRootRunsLeaveTheFolderToItsOwner(t *testing.T) {
 	s.operator.run("config", "max-upload", "100MB/s")
 	s.operator.run("invite", "friend")
 	s.operator.run("rotate-key")
+	s.operator.run("pull", model)
 	eachFile(func(path string, uid uint32) {
 		if uid != nobody {
 			t.Errorf("%s now belongs to user %d", path, uid)

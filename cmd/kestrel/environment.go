@@ -274,7 +274,8 @@ func (env *environment) readSettingsFiles(cmd *cobra.Command) error {
 		return err
 	}
 	// What kestrel join has saved comes before a default, as any saved setting does.
-	if saved, err := joined.Default(string(env.dir)); err == nil && !joinWasGiven && env.join != "" {
+	fromDefaults := !joinWasGiven && env.join != ""
+	if saved, err := joined.Default(string(env.dir)); err == nil && fromDefaults && joined.Chosen(string(env.dir)) {
 		if given, err := env.invite(); err != nil || !sameAccess(given, saved) {
 			env.note("The setting join in %s is not used, because `kestrel join` has saved another invite in this data folder.", env.defaultsPath)
 			env.join = ""

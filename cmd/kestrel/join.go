@@ -55,6 +55,11 @@ func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model,
 	if err != nil {
 		return nil, err
 	}
+	other, found := env.findRunning(ctx)
+	if !found {
+		other = nil
+	}
+	_, files := env.settingsUsers(ctx, other, "join")
 	// An invite is saved only once it has worked.
 	err = withChatter(ctx, env, func(c control.Chatter) error {
 		if running, ok := c.(*control.Client); ok {
@@ -70,7 +75,7 @@ func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model,
 		if err != nil {
 			return err
 		}
-		return saveJoined(env, invite)
+		return saveJoined(env, invite, files)
 	})
 	if given, resolveErr := joined.Resolve(string(env.dir), os.Getenv(joinVariable)); err == nil && resolveErr == nil && !sameAccess(given, invite) {
 		env.note("The variable %s names another swarm or invite, which later commands will use instead until you unset it.", joinVariable)
@@ -84,19 +89,22 @@ func sameAccess(a, b catalog.Invite) bool {
 	return a.Root == b.Root && a.Ticket.Key() == b.Ticket.Key()
 }
 
-// saveJoined makes an invite the one that later commands use. An invite in the settings file would outrank it, and so is replaced.
-func saveJoined(env *environment, invite catalog.Invite) error {
+// saveJoined makes an invite the one that later commands use. An invite in one of the settings files would outrank it, and
+// so is replaced.
+func saveJoined(env *environment, invite catalog.Invite, files []string) error {
 	if err := joined.Join(string(env.dir), invite); err != nil {
 		return err
 	}
-	saved := settings.Saved(env.configPath, "join")
-	if named, err := joined.Resolve(string(env.dir), saved); saved == "" || (err == nil && named.String() == invite.String()) {
-		return nil
+	for _, path := range files {
+		saved := settings.Saved(path, "join")
+		if named, err := joined.Resolve(string(env.dir), saved); saved == "" || (err == nil && named.String() == invite.String()) {
+			continue
+		}
+		if err := settings.Save(path, map[string]string{"join": invite.String()}); err != nil {
+			return fmt.Errorf("the setting join in %s outranks this invite, and cannot be changed: %w", path, err)
+		}
 	}
-	if err := settings.Save(env.configPath, map[string]string{"join": invite.String()}); err != nil {
-		return fmt.Errorf("later commands will go on using the setting join in %s, which cannot be changed: %w", env.configPath, err)
-	}
-	return nil
+	return joined.MarkChosen(string(env.dir))
 }
 
 // vetInvite returns the invite to save for the one that env.join names, and has the rest of the command use it. A stale

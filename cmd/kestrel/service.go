@@ -124,7 +124,7 @@ func installService(env *environment, cmd *cobra.Command) error {
 	}
 	earlierInvite, neverJoined := joined.Default(string(env.dir))
 	if env.join != "" {
-		if err := saveJoined(env, invite); err != nil {
+		if err := saveJoined(env, invite, []string{env.configPath}); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@
 package durable
 
 import (
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -37,4 +38,37 @@ func inheritFolderOwner(dir string) {
 		inheritOwner(d, dir)
 		d.Close()
 	}
+}
+
+// GiveToOwnerAbove gives a folder, and whatever root owns in it, to the user who owns the folder above. It does nothing unless
+// root calls it, and stops if root lacks the right. It leaves links alone, since they may lead to files that are not Kestrel's.
+func GiveToOwnerAbove(dir string) {
+	above, err := os.OpenRoot(filepath.Dir(dir))
+	if err != nil {
+		return
+	}
+	defer above.Close()
+	info, err := above.Stat(".")
+	if err != nil || os.Geteuid() != 0 || info.Sys().(*syscall.Stat_t).Uid == 0 {
+		return
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	_ = fs.WalkDir(above.FS(), filepath.Base(dir), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || (!entry.IsDir() && !entry.Type().IsRegular()) {
+			return err
+		}
+		f, err := above.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		info, err := f.Stat()
+		if err != nil {
+			return err
+		}
+		if stat := info.Sys().(*syscall.Stat_t); stat.Uid != 0 || (!info.IsDir() && stat.Nlink > 1) {
+			return nil
+		}
+		return f.Chown(int(owner.Uid), int(owner.Gid))
+	})
 }

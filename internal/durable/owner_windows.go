@@ -7,3 +7,6 @@ import "os"
 func inheritOwner(*os.File, string) {}
 
 func inheritFolderOwner(string) {}
+
+// GiveToOwnerAbove does nothing on Windows.
+func GiveToOwnerAbove(string) {}

@@ -10,6 +10,6 @@
 
 **Fix.** The command first makes an empty file in the folder. If the running process cannot see that, or cannot write beside it, it sends the model to the command, which writes the files.
 
-**Cost.** If such a command is killed with `kill -9`, its temporary file stays. A service of an earlier version still refuses.
+**Cost.** If such a command is killed with `kill -9`, its temporary file stays until the export is repeated. A service of an earlier version still refuses.
 
 **Test.** `TestExportWorksBesideAConfinedService`, `TestAnExportIsRefusedIfTheOtherProcessSeesAnotherFolder`.

@@ -18,6 +18,8 @@ import (
 const (
 	defaultFile = "invite"
 	allDir      = "joined"
+	// chosenFile is an empty file that MarkChosen makes.
+	chosenFile = "invite-chosen"
 )
 
 // Default returns the invite that was joined last. The error wraps fs.ErrNotExist if there has been none.
@@ -73,6 +75,18 @@ func Join(dataDir string, invite catalog.Invite) error {
 		}
 	}
 	return write(filepath.Join(dataDir, defaultFile), invite)
+}
+
+// MarkChosen records that the default swarm has been joined by a version of Kestrel in which that comes before an invite in
+// a service's file of defaults. In an earlier one it did not, so a folder without the mark may have a stale invite.
+func MarkChosen(dataDir string) error {
+	return durable.WriteFile(filepath.Join(dataDir, chosenFile), nil, 0o600)
+}
+
+// Chosen reports whether MarkChosen has been called.
+func Chosen(dataDir string) bool {
+	_, err := os.Stat(filepath.Join(dataDir, chosenFile))
+	return err == nil
 }
 
 func read(path string) (catalog.Invite, error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/maxprocs"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -75,6 +76,9 @@ func Open(ctx context.Context, cfg Config) (*Process, context.Context, error) {
 func (p *Process) Close() error {
 	p.stop()
 	p.enforcer.Close()
+	// A command that was run with sudo must not lock the folder's owner out of it.
+	durable.GiveToOwnerAbove(p.cfg.Dir.Node(wire.Chatter))
+	durable.GiveToOwnerAbove(p.cfg.Dir.Node(wire.Donor))
 	return p.lock.Close()
 }
 

@@ -99,11 +99,13 @@ func (c *Client) Export(ctx context.Context, model, path string) (chatter.Export
 		return call[chatter.Exported](ctx, c, "/export", arguments{Model: model, Path: path, Probe: probe.Name()}, chatter.Callbacks{})
 	}
 	durable.Discard(probe)
-	to, err := chatter.MeasureDestination(path, filepath.Join(c.dataDir, wire.Chatter.String()))
-	if err != nil {
-		return chatter.Exported{}, err
-	}
-	return chatter.ReceiveExport(func(sink chatter.ExportSink) (chatter.Exported, error) { return c.StreamExport(ctx, model, to, sink) })
+	return chatter.ReceiveExport(path, func(sink chatter.ExportSink) (chatter.Exported, error) {
+		to, err := chatter.MeasureDestination(path, filepath.Join(c.dataDir, wire.Chatter.String()))
+		if err != nil {
+			return chatter.Exported{}, err
+		}
+		return c.StreamExport(ctx, model, to, sink)
+	})
 }
 
 func (c *Client) StreamExport(ctx context.Context, model string, to chatter.Destination, sink chatter.ExportSink) (chatter.Exported, error) {

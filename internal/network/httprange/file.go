@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -45,13 +46,15 @@ type File struct {
 	slots *slots
 	// locating is a lock that lets only one request at a time follow the redirects from address.
 	locating chan struct{}
-	// mirrorFailed means that the mirror has not had the file, so the next try begins at address. The lock locating guards it.
-	mirrorFailed bool
+	// mirrorFailed means that requests begin at address, because the mirror has failed since address last did.
+	mirrorFailed atomic.Bool
 
 	mu sync.Mutex
 	// location is where the last redirects led. It is nil until a request has succeeded, and after one has failed.
 	location  *url.URL
 	busyUntil time.Time
+	// mirrorBusyUntil is kept apart, so that a busy mirror does not hold up requests to the signed address.
+	mirrorBusyUntil time.Time
 	// busyWait is the current backoff, which is used when the server gives no Retry-After.
 	busyWait time.Duration
 }
@@ -261,20 +264,35 @@ func (f *File) locate(ctx context.Context, byteRange string) (*http.Response, er
 	var failures error
 	for range 2 {
 		start := f.mirror
-		if f.mirrorFailed {
+		if f.mirrorIsBusy() {
+			f.mirrorFailed.Store(true)
+		}
+		if f.mirrorFailed.Load() {
 			start = f.address
 		}
 		resp, err := f.follow(ctx, start, byteRange)
 		if err == nil || errors.Is(err, ErrBusy) || errors.Is(err, context.Canceled) {
 			return resp, err
 		}
-		f.mirrorFailed = !f.mirrorFailed
+		f.mirrorFailed.Store(start == f.mirror)
 		failures = errors.Join(failures, err)
 		if ctx.Err() != nil {
 			break
 		}
 	}
 	return nil, failures
+}
+
+func (f *File) mirrorIsBusy() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Now().Before(f.mirrorBusyUntil)
+}
+
+// SentWrongBytes is like ForgetRedirect, and also turns from the user's mirror to the signed address, or back.
+func (f *File) SentWrongBytes() {
+	f.mirrorFailed.Store(!f.mirrorFailed.Load())
+	f.ForgetRedirect()
 }
 
 func (f *File) lastLocation() *url.URL {
@@ -325,6 +343,12 @@ func (f *File) found(start, location *url.URL) {
 // explain turns an answer without the file's bytes into an error.
 func (f *File) explain(u *url.URL, resp *http.Response) error {
 	if code := resp.StatusCode; code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
+		if f.mirror != nil && !f.mirrorFailed.Load() {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			f.mirrorBusyUntil = time.Now().Add(min(cmp.Or(retryAfter(resp.Header), minWait), maxRetryAfter))
+			return fmt.Errorf("the mirror %s is busy (%s)", f.mirror.Host, status(code))
+		}
 		if f.slots.refused() && retryAfter(resp.Header) == 0 {
 			return errCrowded
 		}

@@ -284,3 +284,24 @@ func TestRequestsAreNotSpacedForAServerThatFailsNowAndThen(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyOrWrongMirrorGivesWayToTheHub(t *testing.T) {
+	for _, busy := range []bool{true, false} {
+		var last string
+		f := fileAt(Config{Hub: Hub{Endpoint: "https://mirror.example"}}, "https://huggingface.co/me/repo/resolve/aa/m.gguf", func(w http.ResponseWriter, r *http.Request) {
+			if last = r.URL.Host; last == "mirror.example" && busy {
+				w.Header().Set("Retry-After", "3600")
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			serveContents(w, r)
+		})
+		if !busy {
+			read(t, f)
+			f.SentWrongBytes()
+		}
+		if _, err := read(t, f); err != nil || last != "huggingface.co" {
+			t.Errorf("it last asked %s, and got %v", last, err)
+		}
+	}
+}

@@ -91,9 +91,9 @@ func (r *exportRecord) tempSuffix() string { return "." + filepath.Base(r.path) 
 // final returns the name that a temporary file is to get.
 func (r *exportRecord) final(temp string) string { return strings.TrimSuffix(temp, r.tempSuffix()) }
 
-// newExportRecord returns a record that belongs in dir, and has not been saved.
-func newExportRecord(dir string, paths []string) *exportRecord {
-	r := &exportRecord{path: filepath.Join(dir, rand.Text()[:exportIDLength])}
+// newExportRecord returns a record that belongs at recordPath, and has not been saved.
+func newExportRecord(recordPath string, paths []string) *exportRecord {
+	r := &exportRecord{path: recordPath}
 	for _, path := range paths {
 		r.temps = append(r.temps, path+r.tempSuffix())
 	}
@@ -103,7 +103,7 @@ func newExportRecord(dir string, paths []string) *exportRecord {
 // recordExport chooses a temporary name for each of an export's absolute paths, and records those. It ignores errors,
 // because an export must work from a data folder that is full or read-only.
 func recordExport(dataDir string, paths []string) *exportRecord {
-	r := newExportRecord(filepath.Join(dataDir, exportsDir), paths)
+	r := newExportRecord(filepath.Join(dataDir, exportsDir, rand.Text()[:exportIDLength]), paths)
 	_ = os.MkdirAll(filepath.Dir(r.path), 0o700)
 	_ = durable.WriteFile(r.path, []byte(strings.Join(r.temps, "\x00")), 0o600)
 	return r
@@ -148,7 +148,7 @@ func (r *exportRecord) commit(files []*os.File) error {
 	}
 	r.complete = true
 	if err := r.finish(); err != nil {
-		return fmt.Errorf("the files are complete, but some still have %s at the end of their names, which the next kestrel to start will try to remove: %w", r.tempSuffix(), err)
+		return fmt.Errorf("the files are complete, but some still have %s at the end of their names, which you may remove: %w", r.tempSuffix(), err)
 	}
 	return nil
 }

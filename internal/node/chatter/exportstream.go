@@ -5,7 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strings"
 	"sync"
+
+	"github.com/gofrs/flock"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
 // A service may be unable to write in the folder that its user names, or may see another folder under that name. It then
@@ -66,8 +72,20 @@ func (c *Chatter) StreamExport(ctx context.Context, model string, to Destination
 	return Exported{c.describe(m), paths}, err
 }
 
-// ReceiveExport calls stream with a sink that writes files, and gives those their final names if stream succeeds.
-func ReceiveExport(stream func(ExportSink) (Exported, error)) (Exported, error) {
+// receivingID is in the name of each temporary file of ReceiveExport, so that the next one finds those of one that was killed.
+const receivingID = "receiving"
+
+// ReceiveExport calls stream with a sink that writes the files of an export to path, and gives those their final names if
+// stream succeeds. It first deletes what a killed export to that path has left.
+func ReceiveExport(path string, stream func(ExportSink) (Exported, error)) (Exported, error) {
+	lock := flock.New(path + "." + receivingID + ".lock")
+	if locked, err := lock.TryLock(); err == nil && !locked {
+		return Exported{}, fmt.Errorf("another export to %s is in progress", path)
+	} else if err == nil { // On a file system without locks, the files are left, and make the export fail by their names.
+		defer lock.Close()
+		defer os.Remove(lock.Path())
+		removeLeftovers(path)
+	}
 	sink := new(fileSink)
 	defer sink.close()
 	exported, err := stream(sink)
@@ -75,6 +93,18 @@ func ReceiveExport(stream func(ExportSink) (Exported, error)) (Exported, error) 
 		return Exported{}, err
 	}
 	return exported, sink.record.commit(sink.files)
+}
+
+func removeLeftovers(path string) {
+	dir, name := filepath.Split(path)
+	stem := regexp.QuoteMeta(strings.TrimSuffix(name, ".gguf"))
+	leftover, err := regexp.Compile(`^` + stem + `(-\d{5}-of-\d{5})?(\.gguf)?` + regexp.QuoteMeta("."+receivingID+durable.TempSuffix) + `$`)
+	entries, _ := os.ReadDir(dir) // A file that is left makes the export fail by its name.
+	for _, entry := range entries {
+		if err == nil && leftover.MatchString(entry.Name()) {
+			_ = os.Remove(filepath.Join(dir, entry.Name()))
+		}
+	}
 }
 
 type fileSink struct {
@@ -87,8 +117,9 @@ func (s *fileSink) Begin(paths []string) (err error) {
 		return err
 	}
 	// The chatter could not settle a record of these files, so the record's folder is one that does not exist.
-	s.record = newExportRecord(filepath.Join(filepath.Dir(paths[0]), exportsDir+".none"), paths)
+	s.record = newExportRecord(filepath.Join(filepath.Dir(paths[0]), exportsDir+".none", receivingID), paths)
 	s.files, err = s.record.create()
+	s.record.temps = s.record.temps[:len(s.files)] // After a failure, the others are not this export's to delete.
 	return err
 }
 

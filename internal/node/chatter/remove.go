@@ -29,6 +29,9 @@ func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, e
 			return 0, err
 		}
 	}
+	if namesVersion(model) {
+		c.cfg.Inventory.Freshen(ctx) // The version may have been replaced since this machine last heard.
+	}
 	removed := c.resolver.versions(model)
 	others, err := c.otherModels(c.cfg.Metadata.All(), removed)
 	if err != nil {
@@ -121,8 +124,8 @@ func (c *Chatter) removeRetired(ctx context.Context, removed, kept []*manifest.M
 	}
 	// On a full disk the headers fit only once the old ones are gone.
 	headerErr := c.fetchHeaders(ctx, heirs)
-	if headerErr != nil && !errors.Is(headerErr, store.ErrFull) {
-		return 0, fmt.Errorf("nothing was deleted, because no version would then run offline; try again, or remove every version with `kestrel rm MODEL`: %w", headerErr)
+	if headerErr != nil && (!errors.Is(headerErr, store.ErrFull) || !c.makesRoomFor(heirs, removed, kept)) {
+		return 0, fmt.Errorf("nothing was deleted, because no version would then run offline; try again with the network and more room, or remove every version with `kestrel rm MODEL`: %w", headerErr)
 	}
 	freedBytes, err = c.remove(removed, kept)
 	if err == nil && headerErr != nil {
@@ -131,6 +134,17 @@ func (c *Chatter) removeRetired(ctx context.Context, removed, kept []*manifest.M
 		}
 	}
 	return freedBytes, err
+}
+
+// makesRoomFor reports whether a removal leaves room for the dense slices that some models lack.
+func (c *Chatter) makesRoomFor(models, removed, kept []*manifest.Manifest) bool {
+	roomBytes := max(c.cfg.Store.SpareBytes(), 0) + c.cfg.Store.WholeBytes(func(h manifest.Hash) bool {
+		return inventory.AnyContains(removed, h) && !inventory.AnyContains(kept, h)
+	})
+	for _, m := range models {
+		roomBytes -= bytesOf(m, c.disk.missing(m, m.DenseSlices()))
+	}
+	return roomBytes >= 0
 }
 
 // fetchHeaders stores the slices that hold some models' headers, and evicts nothing for them.

@@ -2,7 +2,10 @@ package chatter_test
 
 import (
 	"bytes"
+	"io"
 	"os"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
@@ -89,4 +92,39 @@ func TestPruneLetsABackgroundPullFollowTheNewVersion(t *testing.T) {
 	if goal, _ := u.IdleGoal(next); goal != inventory.GoalWhole {
 		t.Errorf("the new version's goal is %q", goal)
 	}
+}
+
+func TestRemovingAVersionFirstHearsOfItsReplacement(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	u.pull(u.model)
+	u.Close()
+	_, file := newUser(t, s, node.Config{}).publishNewHeader()
+	u.restart()
+	must(u.Remove(t.Context(), inventory.FullName(s.Model)))(t)
+	u.wantOffline(u.model, file)
+}
+
+func TestAReplacedVersionStaysIfTheNewHeaderWouldNotFit(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes()})
+	u.pull(u.model)
+	from := must(gguf.Open(s.File))(t)
+	defer from.Close()
+	metadata := append(slices.Clone(from.Metadata), gguf.KV{Key: "general.description", Value: strings.Repeat("x", 3000)})
+	var longer bytes.Buffer
+	must(0, gguf.Write(&longer, must(gguf.NewHeader(metadata, slices.Clone(from.Tensors)))(t), func(tensor gguf.Tensor, w io.Writer) error {
+		old, _ := from.Tensor(tensor.Name)
+		_, err := io.Copy(w, io.NewSectionReader(from, old.Offset, old.Bytes()))
+		return err
+	}))(t)
+	_, file := copyInto(t, "longer", s.File)
+	must(0, os.WriteFile(file, longer.Bytes(), 0o600))(t)
+	u.publish(u.model, file)
+	if _, err := u.Prune(t.Context()); err == nil {
+		t.Error("the old version was removed")
+	}
+	u.wantOffline(inventory.FullName(s.Model), s.File)
 }

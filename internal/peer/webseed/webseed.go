@@ -74,7 +74,7 @@ func NewServer(client *httprange.Client, m *manifest.Manifest, address string) (
 // ForgetRedirects makes the next requests follow the redirects from the start, after the server has sent wrong bytes.
 func (s *Server) ForgetRedirects() {
 	for _, f := range s.files {
-		f.ForgetRedirect()
+		f.SentWrongBytes()
 	}
 }
 
@@ -114,7 +114,7 @@ func (s *Server) get(ctx context.Context, e manifest.Extent) (*httprange.Range, 
 	}
 	if want := s.fileBytes[e.File]; r.FileBytes != want {
 		r.Close()
-		s.files[e.File].ForgetRedirect()
+		s.files[e.File].SentWrongBytes()
 		return nil, fmt.Errorf("%w: it has %d bytes, but the one that was published had %d", errOtherFile, r.FileBytes, want)
 	}
 	return r, nil
