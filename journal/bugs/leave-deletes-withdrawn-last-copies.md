@@ -12,6 +12,6 @@
 
 An old version of a model that is still listed [is still deleted with no witness](leave-deletes-replaced-last-copies.md).
 
-**Cost.** For a week after a withdrawal, `leave` needs `--force` if the donor has a last copy, if every tracker has been restarted since, or if the other holders run an older Kestrel.
+**Cost.** For a week after a withdrawal, `leave` needs `--force` if the donor has a last copy, if every tracker of a large swarm has been restarted since, or if the other holders run an older Kestrel.
 
 **Test.** `TestLeaveKeepsTheLastCopiesOfAWithdrawnModel` and `TestLeaveSaysThatItDeletesAReplacedVersion`.

@@ -12,22 +12,29 @@ import (
 const (
 	// keptFormerModels is how many of the models that have left the index are remembered.
 	keptFormerModels = 4
-	// keptFormerDonors is how many donors are remembered for each of their slices.
-	keptFormerDonors = 4
+	// maxFormerDonors is how many donors are remembered for each of their slices. It is more than placement ever gives one.
+	maxFormerDonors = 64
 )
 
 type formerModel struct {
 	id manifest.ModelID
-	// donors lists, for each slice, some of the donors that had it.
-	donors [][]wire.PeerID
+	// ids lists the donors that were connected.
+	ids []wire.PeerID
+	// donors lists, for each slice, the donors that had it, by their positions in ids.
+	donors [][]uint32
 }
 
 func (x *Index) rememberDonors(m *Model) {
-	former := formerModel{id: m.id, donors: make([][]wire.PeerID, len(m.Slices))}
+	former := formerModel{id: m.id, donors: make([][]uint32, len(m.Slices))}
+	positions := make(map[*Peer]uint32, len(x.donors))
+	for i, p := range x.donors {
+		former.ids = append(former.ids, p.ID)
+		positions[p] = uint32(i)
+	}
 	for i := range m.Slices {
 		for _, p := range m.Slices[i].donors {
-			if p.serves() && len(former.donors[i]) < keptFormerDonors {
-				former.donors[i] = append(former.donors[i], p.ID)
+			if !p.suspect && len(former.donors[i]) < maxFormerDonors {
+				former.donors[i] = append(former.donors[i], positions[p])
 			}
 		}
 	}
@@ -41,11 +48,29 @@ func (x *Index) formerDonors(asker *Peer, ref manifest.Ref) (sources []wire.Sour
 		if former.id != ref.Model || int64(ref.Index) >= int64(len(former.donors)) {
 			continue
 		}
-		for _, id := range former.donors[ref.Index] {
-			if p := x.peers[id]; p != nil && p != asker && p.serves() {
+		for _, position := range former.donors[ref.Index] {
+			p := x.peers[former.ids[position]]
+			usable := p != nil && p != asker && p.serves()
+			if usable && len(sources) < wire.MaxSources {
 				sources = append(sources, p.source(true))
 			}
 		}
 	}
 	return sources
+}
+
+// possibleKeepers returns the counted donors that may have a slice of a model that is not in the index. If none is known to, as
+// after a restart, it guesses, since a donor that lacks the slice just refuses to prove it.
+func (x *Index) possibleKeepers(asker *Peer, ref manifest.Ref) []wire.Source {
+	keepers := slices.DeleteFunc(x.formerDonors(asker, ref), func(s wire.Source) bool { return !x.peers[s.ID].Counted() })
+	if len(keepers) > 0 || len(x.donors) == 0 {
+		return keepers
+	}
+	start := x.rng.IntN(len(x.donors))
+	for i := range min(len(x.donors), wire.MaxSources) {
+		if p := x.donors[(start+i)%len(x.donors)]; p != asker && p.Counted() {
+			keepers = append(keepers, p.source(true))
+		}
+	}
+	return keepers
 }

@@ -35,8 +35,12 @@ func (x *Index) seedsOf(s *Slice) iter.Seq[*Peer] {
 	}
 }
 
-// OnSeed reports whether a live seed has s.
+// OnSeed reports whether donors can fetch s from a live seed. They ask no seed for a model that is on the web, even if one has the
+// slice as part of another model.
 func (x *Index) OnSeed(s *Slice) bool {
+	if s.model.OnWeb {
+		return false
+	}
 	for range x.seedsOf(s) {
 		return true
 	}

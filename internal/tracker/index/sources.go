@@ -52,7 +52,7 @@ func (x *Index) Sources(asker *Peer, ref manifest.Ref, now time.Time) []wire.Sou
 func (x *Index) Keepers(asker *Peer, ref manifest.Ref, now time.Time) []wire.Source {
 	s := x.Slice(ref)
 	if s == nil {
-		return slices.DeleteFunc(x.formerDonors(asker, ref), func(source wire.Source) bool { return !x.peers[source.ID].Counted() })
+		return x.possibleKeepers(asker, ref)
 	}
 	if !x.Enrols() {
 		return x.Sources(asker, ref, now)

@@ -94,7 +94,9 @@ func (x *Index) Begin(task Task, now time.Time) {
 	if !t.Trial {
 		t.Slice.tasks = append(t.Slice.tasks, t)
 	}
-	if ownFetch := !t.Trial && !t.Evict && !t.Foreign; ownFetch && t.Slice.twins != nil {
+	// Nothing waits for a web server, which may be down, or for what a donor says that another tracker has ordered.
+	reliable := !t.FromWeb && !t.Foreign && !t.Trial
+	if reliable && !t.Evict && t.Slice.twins != nil {
 		t.Slice.twins.ordered[t.Donor.pool.id] = t.Slice
 	}
 	x.tasks++

@@ -352,3 +352,25 @@ func TestASliceThatTwoModelsListIsNotOrderedForEach(t *testing.T) {
 		t.Errorf("on %d donors, the slices with 0, 1, 2... copies are %v", len(donors), byCopies)
 	}
 }
+
+func TestADeadWebServerHoldsBackNoModelThatSharesItsSlices(t *testing.T) {
+	w := newWorld(t, 1)
+	w.donors(8, 500, wire.ReachDialable)
+	dead := w.publish(200) // The seed has its slices, as part of the other model.
+	tuned := twin{indextest.Model{Name: 2, Slices: 200, SliceBytes: sliceBytes}, dead}
+	w.SetModels(dead, tuned)
+	w.Models()[0].OnWeb = true
+	w.tell(w.seed, wire.News{Model: tuned.Name, Held: tuned.All()})
+	for _, o := range w.plan() {
+		if onWeb := o.Slice.Ref().Model == dead.Name; o.FromWeb != onWeb {
+			t.Fatalf("an order for the model on the web takes a place at the seed: %+v", o.Task)
+		}
+		if !o.FromWeb {
+			w.obey([]placement.Order{o})
+		}
+	}
+	w.runWithout(dead, 50*time.Second)
+	if byCopies := w.status(1).ByCopies; byCopies[0] > 0 {
+		t.Errorf("the seed's model's slices with 0, 1, 2... copies are %v", byCopies)
+	}
+}

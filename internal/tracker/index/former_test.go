@@ -1,0 +1,32 @@
+package index_test
+
+import (
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestEveryHolderOfAWithdrawnModelCanBeNamedAsAWitness(t *testing.T) {
+	for _, remembered := range []bool{true, false} {
+		w := newWorld(1)
+		if !remembered {
+			w.SetModels()
+		}
+		var donors []*index.Peer
+		for i := range 7 {
+			p := w.Join(indextest.Peer(i+1, wire.Donor, wire.ReachDialable), indextest.Network(i))
+			news := []wire.News{{Model: w.model.Name, Held: w.model.All()}}
+			w.Report(p, &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping}, News: news}, w.now)
+			donors = append(donors, p)
+		}
+		w.SetModels()
+		for _, p := range donors[:5] {
+			w.Leave(p)
+		}
+		if keepers := w.Keepers(donors[5], w.model.Ref(0), w.now); len(keepers) != 1 || keepers[0].ID != donors[6].ID {
+			t.Errorf("when the holders are remembered: %v, it names %v", remembered, keepers)
+		}
+	}
+}
