@@ -25,10 +25,13 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 - A withdrawn version counts as replaced once its name is published again, and can then be fetched again.
 - A streamed Anthropic reply of text, thinking and more text comes back with one more line feed, so only its opening is recognised.
+- `kestrel run NAME~VERSION` says that the model is unknown, although the APIs take that name (seen).
+- On a private machine that has restarted since a replacement, a new conversation that opens with a made-up greeting is refused, and the advice to start a new one does not help.
 - A made-up example that quotes 64 bytes or more of an old version's reply is answered by that version.
 
 ## The chat page and the terminal
 
+- A message that waits for an earlier reply is never asked if its tab is closed. The next page offers Retry.
 - A conversation that is deleted in one tab comes back if another tab is replying in it.
 - After `kestrel config context N`, `run` is refused until `serve` has been restarted.
 
@@ -38,6 +41,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - gpt-oss's template drops the text beside an earlier call once a later answer exists, and is shown `""` for an enum's null, where Python shows `"None"`.
 - With Qwen3.5 and GLM, a string that has an unclosed tag of an argument can take in the next call, if that has a stray closing tag. Of 5,000 random calls with such strings, 22 were misread.
 - `item_reference` finds the ids that another client has chosen for its input.
+- In a pattern of pydantic's, `\b` is still only ASCII (seen). A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's.
+- Llama's JSON list of calls leaves its brackets in the content (seen).
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning.
 - The synthetic engine accepts `logit_bias` and the penalties, but uses only the temperature and the seed.
 - Over plain HTTP to a LAN address, browsers send no `Sec-Fetch-Site`. So another site's GET with a remembered password is not refused, though that site cannot read the answer.

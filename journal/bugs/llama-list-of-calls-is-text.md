@@ -8,6 +8,6 @@
 
 **Cause.** That fix took even a closing bracket for a sentence that goes on.
 
-**Fix.** A bracket, a comma or a closing tag after a call is no sentence. A full stop still is, since running a call that was only quoted is the worse mistake.
+**Fix.** A bracket, a comma or a closing tag such as `</function_call>` after a call is no sentence. A full stop still is, since running a call that was only quoted is the worse mistake.
 
 **Test.** `TestJSONThatLlamaOnlyQuotesIsNoCall`

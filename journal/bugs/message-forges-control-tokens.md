@@ -12,4 +12,4 @@
 
 **Cost.** A client that writes control tokens on purpose must send a bare prompt, which is left as it is. The code point U+FDD1, which Unicode reserves for a program's own use, is dropped from every prompt.
 
-**Test.** `TestNoPartOfARequestSpellsASpecialToken` and `TestAMessageCannotSpellAControlToken`
+**Test.** `TestNoPartOfARequestSpellsASpecialToken`, `TestAResultCannotSpellDeepSeeksMarkup` and `TestAMessageCannotSpellAControlToken`

@@ -29,7 +29,7 @@ var (
 	// mentions: nothing, a line break, JSON, another opening tag, or a name that runs into one of those.
 	callBody = regexp.MustCompile(`^([ \t]*($|[\r\n{\[]|<$|<[^/])|\w[\w.:/-]*($|[\r\n{(<]))`)
 	// endOfCalls matches what may follow calls that have no tags on their line, and is no part of a sentence.
-	endOfCalls = regexp.MustCompile(`^([\s,;\]]|</\w+>)*$`)
+	endOfCalls = regexp.MustCompile(`^([\s,;\]]|</\w*(call|tool|function)\w*>)*$`)
 	// toPerson matches a recipient in a header that is not a tool.
 	toPerson = regexp.MustCompile(`^to=(user|assistant)[\s<]`)
 	// bareCall matches the opening of a tool call that has no tags, and captures the tool's name.

@@ -212,6 +212,7 @@ func TestJSONThatLlamaOnlyQuotesIsNoCall(t *testing.T) {
 		"Like so:\n```json\n" + call + "\n```\nShall I?": 0,
 		"[" + call + ", " + call + "]":                   2,
 		"<function_call>" + call + "</function_call>":    1,
+		"Send <code>" + call + "</code>":                 0,
 		"You would send " + call + ".":                   0,
 		"I will write it. " + call:                       1,
 		"I will write it.\n" + call + "\nThat is all.":   1,

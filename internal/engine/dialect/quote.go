@@ -49,7 +49,8 @@ func (t *Template) Reserve(tokens []SpecialToken) {
 		if marksMessages {
 			inAny = append(inAny, broken...)
 		}
-		if marksMessages || (token.Text[0] == '<' && strings.Contains(t.source, token.Text)) {
+		isTag := strings.ContainsAny(token.Text, "<｜")
+		if marksMessages || (isTag && strings.Contains(t.source, token.Text)) {
 			inResults = append(inResults, broken...)
 		}
 	}

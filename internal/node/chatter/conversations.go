@@ -41,7 +41,7 @@ func contexts(model string, messages []engine.Message) []turnContext {
 	all := []turnContext{{start, start, start, start}}
 	for i, m := range messages {
 		next := all[i]
-		text := hashMessage(m)
+		text := hashMessage(withoutInlineReasoning(m))
 		if m.Role == "system" {
 			next.system = hashOf(next.system, text)
 		} else {
@@ -130,7 +130,7 @@ func (t *trail) end(reply engine.Message, cutOff bool) {
 	if t == nil {
 		return
 	}
-	prints := t.turn.whole(reply)
+	prints := t.turn.whole(withoutInlineReasoning(reply))
 	for _, opening := range t.short {
 		if !cutOff {
 			prints = append(prints, opening.cancellation())
@@ -147,6 +147,15 @@ func longestOpening(content string) string {
 		n /= 2
 	}
 	return content[:n]
+}
+
+// withoutInlineReasoning returns a reply without the reasoning that some clients put at the start of its content.
+func withoutInlineReasoning(m engine.Message) engine.Message {
+	_, content, closed := strings.Cut(m.Content, "</think>")
+	if m.Role == "assistant" && closed && strings.HasPrefix(strings.TrimSpace(m.Content), "<think>") {
+		m.Content = content
+	}
+	return m
 }
 
 // hashMessage hashes a message, without what chat programs change: reasoning, the ids of calls, the layout of their

@@ -50,6 +50,7 @@ func TestTheVersionThatKnowsMostOfAConversationGoesOn(t *testing.T) {
 		"a window that begins with a common exchange": {old[2:6], "old"},
 		"a conversation that was moved on purpose":    {converse("new", old, "Geese?", "They honk."), "new"},
 		"a common exchange and a short opening":       {append(greeted, engine.Message{Role: "assistant", Content: "Once"}), "old"},
+		"reasoning within the content":                {[]engine.Message{old[0], {Role: "assistant", Content: "<think>Hm.</think>\n" + old[1].Content}}, "old"},
 		"a long call after a rewritten question":      {[]engine.Message{user("At one: search."), call}, "old"},
 	} {
 		if got := f.recognise(clues("m", append(slices.Clone(c.messages), user("Go on."))), nil); !slices.Equal(got.used, []string{c.want}) {

@@ -27,6 +27,7 @@ func clues(model string, messages []engine.Message) []clue {
 	before := contexts(model, messages)
 	for i, m := range slices.Backward(messages) {
 		if m.Role == "assistant" && len(weak) < lookback {
+			m = withoutInlineReasoning(m)
 			t := before[i]
 			text := hashMessage(m)
 			age := len(weak)
