@@ -10,6 +10,6 @@
 
 **Fix.** The node first waits for the seed, which has the operator's own catalogue.
 
-**Cost.** A newcomer that really is banned is told about a second later, or up to five if the seed is down.
+**Cost.** A newcomer that really is banned, or whose invite is revoked, is told about a second later, or up to five if the seed is down.
 
 **Test.** `TestATrackersDenialDoesNotFailANewcomerWhomTheSeedAdmits`.

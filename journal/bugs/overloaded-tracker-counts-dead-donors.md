@@ -10,6 +10,6 @@
 
 **Fix.** It now measures how long live donors go unheard. One that has been silent for twice the longest such gap of the last minute or two, and 15 s more, stops counting. Under a mild overload that is about 30 s. Under a very heavy one it is still the end of the lease.
 
-**Cost.** A live donor that is unlucky for that long has its slices copied needlessly.
+**Cost.** A live donor that is unlucky for that long has its slices copied needlessly. One donor that returns from a long silence, as a laptop does, brings the old wait back for up to two minutes.
 
 **Test.** `TestAnOverloadedTrackerTellsDeadDonorsFromUnheardOnes`.
