@@ -28,7 +28,7 @@ var (
 	// callBody matches what follows the opening tag of a tool call, and not a tag that a sentence
 	// mentions: nothing, a line break, JSON, another opening tag, or a name that runs into one of those.
 	callBody = regexp.MustCompile(`^([ \t]*($|[\r\n{\[]|<$|<[^/])|\w[\w.:/-]*($|[\r\n{(<]))`)
-	// endOfCalls matches what may follow calls that have no tags on their line, and is no part of a sentence.
+	// endOfCalls matches what may end a reply after calls that have no tags, and is no part of a sentence.
 	endOfCalls = regexp.MustCompile(`^([\s,;\]]|</\w*(call|tool|function)\w*>)*$`)
 	// toPerson matches a recipient in a header that is not a tool.
 	toPerson = regexp.MustCompile(`^to=(user|assistant)[\s<]`)
@@ -106,7 +106,8 @@ func (p *Parser) isQuoted(after string) bool {
 		return trimLeft(afterBlock) != "" || p.hasQuoted
 	}
 	beginsLine := strings.Contains(p.space, "\n")
-	return !endOfCalls.MatchString(restOfLine) || (p.hasQuoted && !beginsLine)
+	lineGoesOn := strings.Trim(restOfLine, " \t\r;") != "" && !endOfCalls.MatchString(after)
+	return lineGoesOn || (p.hasQuoted && !beginsLine)
 }
 
 // nameAlone reads a reply that is only the name of a tool in JSON, as Llama may call a tool that needs

@@ -213,6 +213,8 @@ func TestJSONThatLlamaOnlyQuotesIsNoCall(t *testing.T) {
 		"[" + call + ", " + call + "]":                   2,
 		"<function_call>" + call + "</function_call>":    1,
 		"Send <code>" + call + "</code>":                 0,
+		"It would be [" + call + "]\nShall I?":           0,
+		"It would be " + call + ",\nshall I?":            0,
 		"You would send " + call + ".":                   0,
 		"I will write it. " + call:                       1,
 		"I will write it.\n" + call + "\nThat is all.":   1,

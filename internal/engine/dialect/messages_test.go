@@ -254,3 +254,13 @@ func TestAResultCannotSpellDeepSeeksMarkup(t *testing.T) {
 		t.Errorf("got %v and\n%s", err, turn.Prompt)
 	}
 }
+
+func TestAKeyOfASchemaDoesNotBecomeASpecialToken(t *testing.T) {
+	template, _ := Compile(llamatest.Template(t, "NVIDIA-Nemotron-3-Super"), "", "")
+	template.Reserve([]SpecialToken{{"<|forged|>", true}})
+	offered := []engine.Tool{{Name: "f", Parameters: json.RawMessage(`{"properties": {"v": {"type": "string", "|forged|": ""}}}`)}}
+	turn, err := template.Begin(engine.Request{Messages: hello, Tools: offered})
+	if err != nil || strings.Contains(turn.Prompt, "<|forged|>") || !strings.Contains(turn.Prompt, "|forged|") {
+		t.Errorf("got %v and\n%s", err, turn.Prompt)
+	}
+}

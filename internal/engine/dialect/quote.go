@@ -107,9 +107,10 @@ func withoutStrayThinkTags(m engine.Message) string {
 }
 
 // quotedName breaks the reserved tokens in a text that a template may put within a tag, as in
-// <parameter=NAME>. The tag's own last character could otherwise complete one.
+// <parameter=NAME> or <NAME>. The tag's own brackets could otherwise complete one.
 func (t *Template) quotedName(name string) string {
-	return strings.TrimSuffix(t.quoter.Replace(name+">"), ">")
+	enclosed := t.quoter.Replace("<" + name + ">")
+	return enclosed[1 : len(enclosed)-1]
 }
 
 // quotedJSON breaks the reserved tokens in the strings of some JSON, however those are escaped.
