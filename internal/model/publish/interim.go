@@ -34,6 +34,17 @@ func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
 			return errUnchanged
 		}
 		interim.Profiles = theirs.Profiles
+		// The interim catalogue must not claim to include a replacement, or a restored folder that has one would give it up.
+		interim.Ancestors = slices.DeleteFunc(slices.Clone(d.Ancestors), func(stamp catalog.Stamp) bool {
+			if stamp == theirs.Stamp() || slices.Contains(theirs.Ancestors, stamp) {
+				return false
+			}
+			unheard, _ := f.earlier(d.parent, stamp) // A catalogue that the history lacks lists nothing.
+			return slices.ContainsFunc(unheard.Models, func(m catalog.Model) bool {
+				_, kept := interim.Model(m.ID())
+				return slices.Contains(heldBack, m.Name) && !kept
+			})
+		})
 		signer, err := f.loadSigner(d.Key)
 		if err != nil {
 			return err
@@ -44,7 +55,7 @@ func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
 		if interim, err = catalog.Inspect(envelope); err != nil {
 			return err
 		}
-		d.SetParents(interim)
+		d.SetParents(d.parent, interim)
 		d.Version++
 		d.keepInHistory(interim.Stamp(), envelope)
 		return nil

@@ -723,3 +723,24 @@ func TestAWaitingModelIsHeldBackThoughNoTrackerAnswers(t *testing.T) {
 		t.Errorf("got %v, or nothing is held back", err)
 	}
 }
+
+func TestARestoredFolderKeepsAPublishThatWasHeldBack(t *testing.T) {
+	f := newFolder(t)
+	must(f.Publish(t.Context(), tiny(1).Write(t), Options{Name: "m"}))
+	tracker := backUp(t, f)
+	waiting := must(f.Publish(t.Context(), tiny(2).Write(t), Options{Name: "m"})).Hash()
+	f = hearing(f, tracker)
+	var backups []*Folder
+	for _, network := range []string{"10.1.0.0/16", "10.2.0.0/16"} {
+		backups = append(backups, backUp(t, f))
+		check(t, f.Ban(nil, networks(network)))
+		envelope, _, err := f.Interim()
+		check(t, err, os.WriteFile(tracker.path(catalogFile), envelope, 0o644))
+	}
+	for i, restored := range backups {
+		must(hearing(restored, tracker).CatchUp(Unchosen, false))
+		if c := must(restored.Snapshot()).Catalog; c.Models[0].Manifest != waiting || len(c.BannedNetworks) != 2 {
+			t.Errorf("backup %d lists %v, and bans %v", i, c.Models, c.BannedNetworks)
+		}
+	}
+}
