@@ -19,6 +19,12 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Under chats and a changing cache, one `pull --all` of 469 succeeded and reported less than the whole model, which may have been an ordinary eviction as it ended. Another, in a cache that barely held the model, failed because chats kept evicting its slices (both seen).
 - A damaged slice is fetched again without waiting for room, so rot under a crowded cache may fail a chat at once with `no room`.
 - Two exports to one disk each check the headroom alone.
+- `rm --withdrawn` of a version that differs in an expert leaves no version that repeats the last turn offline, since only the new header is fetched. After `rm MODEL@OLD`, `list` still shows the old version, with the weights that it shares (both seen).
+- When an owner's and another user's turns with one model overlap, saving the owner's turn again may be held to the other user's room.
+- A rate with a decimal comma that an earlier version saved stops `donate`, with a message that does not mention the comma. `2,500GB` is still taken for 2,500 GB (both seen).
+- `config --config OTHER cache SIZE` with nothing running trims the data folder's cache, although that folder's own settings have no cap (seen).
+- Root's unit should fail to start if a linked drive that it names has gone. Root's command gives a node's folder that was root's before, with its key, to the owner of the data folder.
+- Two wrong answers at once may turn a node from its mirror to the signed address and straight back.
 - With `offline` saved, `status` still sends packets. It and `doctor` also do while Kestrel is paused or at its monthly cap (seen).
 
 ## Versions and conversations

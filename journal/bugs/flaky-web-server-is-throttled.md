@@ -10,6 +10,6 @@
 
 **Fix.** The gap grows only when every other request is refused, three times in a row.
 
-**Cost.** A server that does allow no burst refuses three requests, and not one, before the gap grows.
+**Cost.** A server that does allow no burst refuses three requests, and not one, before the gap grows. In `TestRequestsAreSpacedForAServerThatAllowsNoBurst`, 11 of 50 requests are now refused, where at most 5 were, and 43 are with no gap at all.
 
 **Test.** `TestRequestsAreNotSpacedForAServerThatFailsNowAndThen`.

@@ -239,7 +239,7 @@ func TestRequestsAreSpacedForAServerThatAllowsNoBurst(t *testing.T) {
 				failures++
 			}
 		}
-		if failures > 15 {
+		if failures > 11 {
 			t.Errorf("%d of 50 requests failed", failures)
 		}
 	})

@@ -77,7 +77,8 @@ func (o *ownedModels) remove(m *manifest.Manifest) {
 
 // sparedFrom returns the slices that a guest's chat with m must not evict. Those that m shares with another version of
 // itself count as m's own, and so do those that the chat has yet to fetch, which are given by their indexes.
-func (o *ownedModels) sparedFrom(m *manifest.Manifest, missing []int) (pager.Spared, error) {
+// Nothing is spared for the sake of the versions in givingWay.
+func (o *ownedModels) sparedFrom(m *manifest.Manifest, missing []int, givingWay []*manifest.Manifest) (pager.Spared, error) {
 	if err := o.load(); err != nil {
 		return nil, fmt.Errorf("cannot tell which models belong to the user who runs this kestrel: %w", err)
 	}
@@ -90,7 +91,7 @@ func (o *ownedModels) sparedFrom(m *manifest.Manifest, missing []int) (pager.Spa
 		defer o.mu.Unlock()
 		return slices.ContainsFunc(o.models, func(owned *manifest.Manifest) bool {
 			sharedByChats := toFetch[slice] || (owned.Name() == m.Name() && m.Contains(slice))
-			return owned.Contains(slice) && !sharedByChats
+			return owned.Contains(slice) && !sharedByChats && !slices.ContainsFunc(givingWay, isVersion(owned))
 		})
 	}, nil
 }
@@ -129,6 +130,11 @@ func (c *Chatter) beginUse(ctx context.Context, m *manifest.Manifest) (context.C
 		return ctx, nil
 	}
 	c.cfg.Metadata.MarkInUse(m)
-	spared, err := c.owned.sparedFrom(m, c.disk.missing(m, allSlices(m)))
+	// What chats have left of a model's replaced versions makes way for this one. Only a version that is here in full is kept.
+	givingWay := slices.DeleteFunc(c.cfg.Metadata.Versions(m.Name()), func(version *manifest.Manifest) bool {
+		isWhole := len(c.disk.missing(version, allSlices(version))) == 0
+		return isWhole || c.cfg.Inventory.Listed(version)
+	})
+	spared, err := c.owned.sparedFrom(m, c.disk.missing(m, allSlices(m)), givingWay)
 	return pager.Sparing(ctx, spared), err
 }

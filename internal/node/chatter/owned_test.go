@@ -100,3 +100,20 @@ func TestAGuestSharesTheWeightsThatANewVersionHasKept(t *testing.T) {
 		t.Errorf("the chat gave %v", err)
 	}
 }
+
+func TestAReplacedVersionMakesWayForAGuestUnlessItIsWhole(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	chatted := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() / 4})
+	must(0, chatted.chat(chatted.model, longPrompt()))(t)
+	pulled := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() + 4000 + 3*2000})
+	pulled.pull(pulled.model)
+	next, _ := chatted.publishOther(chatted.model, 1)
+	pulled.awaitListing(next, true)
+
+	must(0, chatted.guestChat(chatted.model))(t)
+	must(0, pulled.guestChat(pulled.model))(t)
+	if held := pulled.held(s.Model); held != s.Model.Len() {
+		t.Errorf("%d of the pulled version's %d slices are left", held, s.Model.Len())
+	}
+}
