@@ -15,8 +15,9 @@ import (
 
 const (
 	namesFile = "names.json"
-	// maxUnlisted is how many replaced or withdrawn entries are remembered for each name.
-	maxUnlisted = 8
+	// maxUnlisted is how many replaced or withdrawn entries are remembered for each name. Interim needs
+	// that of any catalogue which is still among the ancestors.
+	maxUnlisted = catalog.MaxAncestors
 )
 
 // A nameRecord holds what the catalogue does not say about one model's name, and publishing under that

@@ -744,3 +744,15 @@ func TestARestoredFolderKeepsAPublishThatWasHeldBack(t *testing.T) {
 		}
 	}
 }
+
+func TestAModelIsHeldBackAfterManyPublishes(t *testing.T) {
+	f := newFolder(t)
+	must(f.Publish(t.Context(), tiny(1).Write(t), Options{Name: "m"}))
+	tracker := backUp(t, f)
+	for i := range uint64(10) {
+		must(f.Publish(t.Context(), tiny(2+i).Write(t), Options{Name: "m"}))
+	}
+	if _, heldBack, err := hearing(f, tracker).Interim(); err != nil || heldBack == nil {
+		t.Errorf("got %v, or nothing is held back", err)
+	}
+}
