@@ -8,6 +8,6 @@
 
 **Cause.** The [interim catalogue](invite-announces-unserved-model.md) named the one with the new version among its ancestors, so it seemed to have put the old one back on purpose.
 
-**Fix.** It leaves out the ancestors whose versions it holds back, so `catch-up` joins the two.
+**Fix.** It names the versions that it holds back, and `catch-up` keeps the folder's if it is one of those.
 
 **Test.** `TestARestoredFolderKeepsAPublishThatWasHeldBack`.

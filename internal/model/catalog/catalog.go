@@ -82,6 +82,10 @@ type Catalog struct {
 	// Follows.
 	Ancestors []Stamp `json:"ancestors,omitempty"`
 
+	// HeldBack names versions of models that the operator has published, but that this catalogue leaves
+	// out because no seed is running. Only an operator's folder that is catching up reads it.
+	HeldBack []manifest.Hash `json:"held_back,omitempty"`
+
 	// Charter is the decoded content of SealedCharter, which is the charter as the root key signed
 	// it. SetCharter sets both.
 	Charter       `json:"-"`

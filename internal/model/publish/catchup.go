@@ -63,7 +63,8 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		}
 		base, found := f.commonAncestor(d.parent, ahead[0].Catalog, d.restored)
 		descends := found && base.Stamp() == d.parent.Stamp() && ahead[0].Version > d.parent.Version
-		merelyBehind := keep != Mine && len(ahead) == 1 && descends
+		released := releaseHeldBack(d.parent, ahead)
+		merelyBehind := keep != Mine && len(ahead) == 1 && descends && !released
 		if merelyBehind {
 			d.Catalog = ahead[0].Catalog
 		} else if err := d.join(ahead, keep); err != nil {

@@ -83,6 +83,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 			return err
 		}
 		d.forgetOldRevocations()
+		d.HeldBack = nil // The folder's own catalogue is never an interim one.
 		signed, err := d.sign()
 		if err != nil {
 			return err

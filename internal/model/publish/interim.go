@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // Interim returns the catalogue to send to the trackers while no seed is running. It is the folder's own, unless
@@ -34,17 +35,7 @@ func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
 			return errUnchanged
 		}
 		interim.Profiles = theirs.Profiles
-		// The interim catalogue must not claim to include a replacement, or a restored folder that has one would give it up.
-		interim.Ancestors = slices.DeleteFunc(slices.Clone(d.Ancestors), func(stamp catalog.Stamp) bool {
-			if stamp == theirs.Stamp() || slices.Contains(theirs.Ancestors, stamp) {
-				return false
-			}
-			unheard, _ := f.earlier(d.parent, stamp) // A catalogue that the history lacks lists nothing.
-			return slices.ContainsFunc(unheard.Models, func(m catalog.Model) bool {
-				_, kept := interim.Model(m.ID())
-				return slices.Contains(heldBack, m.Name) && !kept
-			})
-		})
+		interim.HeldBack = f.waitingVersions(d.parent, theirs, heldBack)
 		signer, err := f.loadSigner(d.Key)
 		if err != nil {
 			return err
@@ -55,12 +46,45 @@ func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
 		if interim, err = catalog.Inspect(envelope); err != nil {
 			return err
 		}
-		d.SetParents(d.parent, interim)
+		d.SetParents(interim)
 		d.Version++
 		d.keepInHistory(interim.Stamp(), envelope)
 		return nil
 	})
 	return envelope, heldBack, err
+}
+
+// waitingVersions returns the versions that the named models have had in ours and its ancestors, and that theirs has yet to
+// hear of.
+func (f *Folder) waitingVersions(ours, theirs catalog.Catalog, names []string) []manifest.Hash {
+	waiting := slices.Clone(theirs.HeldBack)
+	for _, stamp := range append(slices.Clone(ours.Ancestors), ours.Stamp()) {
+		if stamp.Version <= theirs.Version {
+			continue
+		}
+		unheard, _ := f.earlier(ours, stamp) // A catalogue that the history lacks lists nothing.
+		for _, m := range unheard.Models {
+			if _, heard := theirs.Model(m.ID()); !heard && slices.Contains(names, m.Name) {
+				waiting = union(waiting, m.Manifest)
+			}
+		}
+	}
+	return waiting
+}
+
+// releaseHeldBack gives interim copies the versions that they hold back and that ours lists, so that catching up does not undo
+// those. It reports whether there was any.
+func releaseHeldBack(ours catalog.Catalog, copies []verifiedCopy) (released bool) {
+	for i := range copies {
+		theirs := &copies[i]
+		for j, m := range theirs.Models {
+			if own, ok := ours.Named(m.Name); ok && slices.Contains(theirs.HeldBack, own.Manifest) {
+				theirs.Models[j] = own
+				released = true
+			}
+		}
+	}
+	return released
 }
 
 // anyLists reports whether some genuine copy lists a version of a model, which the swarm may then have.

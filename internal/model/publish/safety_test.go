@@ -756,3 +756,19 @@ func TestAModelIsHeldBackAfterManyPublishes(t *testing.T) {
 		t.Errorf("got %v, or nothing is held back", err)
 	}
 }
+
+func TestAWithdrawalBesideAWaitingPublishOutlivesARestore(t *testing.T) {
+	f := newFolder(t)
+	must(f.Publish(t.Context(), tiny(1).Write(t), Options{Name: "m"}))
+	tracker := backUp(t, f)
+	waiting := must(f.Publish(t.Context(), tiny(2).Write(t), Options{Name: "m"})).Hash()
+	must(f.Publish(t.Context(), tiny(3).Write(t), Options{Name: "n"}))
+	restored := backUp(t, f)
+	check(t, f.Withdraw("n"))
+	envelope, _, err := hearing(f, tracker).Interim()
+	check(t, err, os.WriteFile(tracker.path(catalogFile), envelope, 0o644))
+	must(hearing(restored, tracker).CatchUp(Unchosen, false))
+	if models := must(restored.Catalog()).Models; len(models) != 1 || models[0].Manifest != waiting {
+		t.Errorf("the models are %v", models)
+	}
+}
