@@ -5,7 +5,10 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Copies, repair and leaving
 
-- `leave` is released at once if no other donor has a session at that instant, as when its one heir is rebooting. It then deletes on the seed's word (seen).
+- A moved donor that fetches a slice again after a passing read error records it as this swarm's, though it may be the other swarm's last copy.
+- A donor that has room and never finishes reading its disk keeps a leaver waiting for as long as anybody downloads from the leaver.
+- Every `leave` of a small idle donor takes 9 s (seen). It seems to wait 8 s at the end, for a second release that never comes.
+- `leave` is released at once if no other donor has a session when it begins, as when its one heir is rebooting. It then deletes on the seed's word (seen).
 - A leaver may be released early among full disks, since the tracker looks only for free room, and not for surplus that could be evicted.
 - `leave` while a bind-mounted `slices` drive is absent may report success, and delete the donor's manifests and key.
 - A donor or chatter whose disk hangs saves a new catalogue on its session's reader, and may then fall silent to its tracker.

@@ -374,3 +374,30 @@ func TestADeadWebServerHoldsBackNoModelThatSharesItsSlices(t *testing.T) {
 		t.Errorf("the seed's model's slices with 0, 1, 2... copies are %v", byCopies)
 	}
 }
+
+func TestALeavingDonorWaitsAMinuteForAnHeirThatHasGone(t *testing.T) {
+	for _, heirGoes := range []bool{false, true} {
+		w := newWorld(t, 1)
+		leaver := w.donors(1, 100, wire.ReachDialable)[0]
+		w.publish(50)
+		w.settle()
+		heir := w.donors(1, 100, wire.ReachDialable)[0]
+		w.Report(leaver, &wire.Report{Vitals: wire.Vitals{Standing: wire.Leaving}}, w.now)
+		var handover placement.Handover
+		if handover.Done(w.Index, leaver, w.now) {
+			t.Fatal("it is released before its heir has anything")
+		}
+		began := w.now
+		if heirGoes {
+			w.Leave(heir)
+		} else {
+			w.settle()
+		}
+		if done := handover.Done(w.Index, leaver, began.Add(59*time.Second)); done == heirGoes {
+			t.Errorf("when its heir has gone: %v, it is released: %v", heirGoes, done)
+		}
+		if !handover.Done(w.Index, leaver, began.Add(time.Minute)) {
+			t.Error("it is not released after a minute")
+		}
+	}
+}
