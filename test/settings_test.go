@@ -61,7 +61,7 @@ func TestJoinOutranksASavedInviteAndWarnsOfTheVariable(t *testing.T) {
 	m.daemon("serve", "--config", own)
 	named := strings.TrimSpace(first.operator.run("invite", "friend"))
 	m.run("join", named)
-	if saved := string(readFile(t, own)); strings.Contains(saved, first.invite.String()) {
+	if saved := string(readFile(t, own)); strings.Contains(saved, "join") {
 		t.Errorf("the running node's file still has %q", saved)
 	}
 

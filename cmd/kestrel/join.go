@@ -90,7 +90,7 @@ func sameAccess(a, b catalog.Invite) bool {
 }
 
 // saveJoined makes an invite the one that later commands use. An invite in one of the settings files would outrank it, and
-// so is replaced.
+// so is removed. The new one may be a secret, and so does not go in a file that others may read.
 func saveJoined(env *environment, invite catalog.Invite, files []string) error {
 	if err := joined.Join(string(env.dir), invite); err != nil {
 		return err
@@ -100,9 +100,10 @@ func saveJoined(env *environment, invite catalog.Invite, files []string) error {
 		if named, err := joined.Resolve(string(env.dir), saved); saved == "" || (err == nil && named.String() == invite.String()) {
 			continue
 		}
-		if err := settings.Save(path, map[string]string{"join": invite.String()}); err != nil {
+		if err := settings.Save(path, map[string]string{"join": ""}); err != nil {
 			return fmt.Errorf("the setting join in %s outranks this invite, and cannot be changed: %w", path, err)
 		}
+		env.note("Removed the setting join from %s, since it would outrank this invite.", path)
 	}
 	return joined.MarkChosen(string(env.dir))
 }

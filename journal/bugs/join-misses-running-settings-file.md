@@ -6,7 +6,7 @@
 
 **How it showed.** After the restart that it advised, the donor was still shut out.
 
-**Cause.** The command replaced the setting only in its own settings file.
+**Cause.** The command changed the setting only in its own settings file.
 
 **Fix.** It also does in that of the running node, or of the folder's service.
 

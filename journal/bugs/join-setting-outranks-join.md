@@ -8,6 +8,6 @@
 
 **Cause.** The command saved its invite in a file that ranks below all three.
 
-**Fix.** It replaces the setting too, and its invite comes before one in the defaults, which a node then says at its start. It cannot change a variable, and so says that later commands will follow that until it is unset.
+**Fix.** It removes the setting, and its invite comes before one in the defaults, which a node then says at its start. It cannot change a variable, and so says that later commands will follow that until it is unset.
 
 **Test.** `TestJoinOutranksASavedInviteAndWarnsOfTheVariable`.

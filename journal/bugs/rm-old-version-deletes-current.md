@@ -10,6 +10,6 @@
 
 **Fix.** Both commands keep what the listed version shares. If that is most of it, they first fetch its header, and delete nothing if they cannot.
 
-**Cost.** Such a removal needs a holder of the header. `rm MODEL` still works offline. `rm MODEL@OLD` waits up to 5 s for the new manifest, and without it deletes all of the old version.
+**Cost.** Such a removal needs a holder of the header. `rm MODEL` still works offline.
 
 **Test.** `TestRemovingAReplacedVersionLeavesTheListedOneRunning`.

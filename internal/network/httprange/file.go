@@ -55,6 +55,8 @@ type File struct {
 	busyUntil time.Time
 	// mirrorBusyUntil is kept apart, so that a busy mirror does not hold up requests to the signed address.
 	mirrorBusyUntil time.Time
+	// mirrorBusySince is when the mirror first refused a request since the last answer, or is zero.
+	mirrorBusySince time.Time
 	// busyWait is the current backoff, which is used when the server gives no Retry-After.
 	busyWait time.Duration
 }
@@ -283,6 +285,23 @@ func (f *File) locate(ctx context.Context, byteRange string) (*http.Response, er
 	return nil, failures
 }
 
+// givesUpOnMirror notes that the mirror is busy, and reports whether to try the signed address. That may be blocked, so a
+// mirror that only limits requests is waited for like any other server.
+func (f *File) givesUpOnMirror(asked time.Duration) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := time.Now()
+	if f.mirrorBusySince.IsZero() {
+		f.mirrorBusySince = now
+	}
+	if now.Sub(f.mirrorBusySince)+asked <= maxBackoff {
+		return false
+	}
+	f.mirrorBusySince = time.Time{}
+	f.mirrorBusyUntil = now.Add(min(cmp.Or(asked, minWait), maxRetryAfter))
+	return true
+}
+
 func (f *File) mirrorIsBusy() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -338,15 +357,13 @@ func (f *File) found(start, location *url.URL) {
 		f.location = location
 	}
 	f.busyWait /= 2
+	f.mirrorBusySince = time.Time{}
 }
 
 // explain turns an answer without the file's bytes into an error.
 func (f *File) explain(u *url.URL, resp *http.Response) error {
 	if code := resp.StatusCode; code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
-		if f.mirror != nil && !f.mirrorFailed.Load() {
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			f.mirrorBusyUntil = time.Now().Add(min(cmp.Or(retryAfter(resp.Header), minWait), maxRetryAfter))
+		if f.mirror != nil && !f.mirrorFailed.Load() && f.givesUpOnMirror(retryAfter(resp.Header)) {
 			return fmt.Errorf("the mirror %s is busy (%s)", f.mirror.Host, status(code))
 		}
 		if f.slots.refused() && retryAfter(resp.Header) == 0 {

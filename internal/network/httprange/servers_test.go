@@ -305,3 +305,26 @@ func TestABusyOrWrongMirrorGivesWayToTheHub(t *testing.T) {
 		}
 	}
 }
+
+func TestAMirrorIsLeftOnlyIfItStaysBusy(t *testing.T) {
+	for refusals, wantHub := range map[int]bool{2: false, 1000: true} {
+		synctest.Test(t, func(t *testing.T) {
+			askedHub := false
+			f := fileAt(Config{Hub: Hub{Endpoint: "https://mirror.example"}}, "https://huggingface.co/me/repo/resolve/aa/m.gguf", func(w http.ResponseWriter, r *http.Request) {
+				askedHub = askedHub || r.URL.Host == "huggingface.co"
+				if refusals--; refusals >= 0 && !askedHub {
+					w.WriteHeader(http.StatusTooManyRequests)
+					return
+				}
+				serveContents(w, r)
+			})
+			began := time.Now()
+			for _, err := read(t, f); err != nil; {
+				_, err = read(t, f)
+			}
+			if took := time.Since(began); askedHub != wantHub || took > 2*maxBackoff {
+				t.Errorf("after %v, it had asked the hub: %v", took, askedHub)
+			}
+		})
+	}
+}

@@ -40,7 +40,8 @@ type ownedModels struct {
 	loaded bool
 }
 
-// newOwnedModels takes the models that an earlier version of Kestrel left in the folder to be the owner's.
+// newOwnedModels takes the models that an earlier version of Kestrel left in the folder in full to be the owner's. The
+// others may have been fetched by anybody's chats.
 func newOwnedModels(cfg *Config) *ownedModels {
 	o := &ownedModels{dataDir: cfg.DataDir}
 	if os.Mkdir(filepath.Join(cfg.DataDir, ownedDir), 0o700) != nil {
@@ -48,7 +49,7 @@ func newOwnedModels(cfg *Config) *ownedModels {
 	}
 	models, _ := swarmdir.InUse(cfg.DataDir, "") // A model that is missed becomes the owner's at its next use.
 	for _, m := range models {
-		if cfg.Store.Knows(m.Slice(0).Hash) {
+		if !slices.ContainsFunc(allSlices(m), func(i int) bool { return !cfg.Store.Knows(m.Slice(i).Hash) }) {
 			o.add(m)
 		}
 	}
@@ -75,8 +76,8 @@ func (o *ownedModels) remove(m *manifest.Manifest) {
 	o.models = slices.DeleteFunc(o.models, isVersion(m))
 }
 
-// sparedFrom returns the slices that a guest's chat with m must not evict. Those that m shares with another version of
-// itself count as m's own, and so do those that the chat has yet to fetch, which are given by their indexes.
+// sparedFrom returns the slices that a guest's chat with m must not evict. It may always evict again those that
+// it has yet to fetch, which are given by their indexes.
 // Nothing is spared for the sake of the versions in givingWay.
 func (o *ownedModels) sparedFrom(m *manifest.Manifest, missing []int, givingWay []*manifest.Manifest) (pager.Spared, error) {
 	if err := o.load(); err != nil {
@@ -90,7 +91,7 @@ func (o *ownedModels) sparedFrom(m *manifest.Manifest, missing []int, givingWay 
 		o.mu.Lock()
 		defer o.mu.Unlock()
 		return slices.ContainsFunc(o.models, func(owned *manifest.Manifest) bool {
-			sharedByChats := toFetch[slice] || (owned.Name() == m.Name() && m.Contains(slice))
+			sharedByChats := toFetch[slice] || owned.Hash() == m.Hash()
 			return owned.Contains(slice) && !sharedByChats && !slices.ContainsFunc(givingWay, isVersion(owned))
 		})
 	}, nil

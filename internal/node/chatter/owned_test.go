@@ -117,3 +117,31 @@ func TestAReplacedVersionMakesWayForAGuestUnlessItIsWhole(t *testing.T) {
 		t.Errorf("%d of the pulled version's %d slices are left", held, s.Model.Len())
 	}
 }
+
+func TestAGuestSparesWhatAPulledVersionSharesWithTheNewOne(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() + 4000 + 3*2000})
+	u.pull(u.model)
+	_, file := copyInto(t, "tuned", s.File)
+	data := must(os.ReadFile(file))(t)
+	for i := len(data) / 2; i < len(data); i++ {
+		data[i] ^= 1
+	}
+	must(0, os.WriteFile(file, data, 0o600))(t)
+	u.publish(u.model, file)
+	must(0, u.guestChat(u.model))(t)
+	if held := u.held(s.Model); held != s.Model.Len() {
+		t.Errorf("%d of the pulled version's %d slices are left", held, s.Model.Len())
+	}
+}
+
+func TestAnUpgradeLeavesAPartlyCachedModelToGuests(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{DiskBytes: 4000 + 2*2000})
+	u.publishOther("other", 1)
+	must(0, u.chat(u.model, longPrompt()))(t)
+	must(0, os.RemoveAll(filepath.Join(u.cfg.DataDir, "owned")))(t)
+	u.restart()
+	must(0, u.guestChat("other"))(t)
+}

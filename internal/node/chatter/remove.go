@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -16,9 +15,6 @@ import (
 
 // A slice is deleted only because a manifest that the user is removing names it, and never because no manifest does:
 // that manifest may merely be unreadable. The manifests themselves stay, so that a file can be imported later.
-
-// replacementTimeout is how long Remove waits for the manifest of the version that has replaced the one to remove.
-const replacementTimeout = 5 * time.Second
 
 // Remove deletes the slices of every version of a model, or of one version if model is NAME@VERSION. It keeps the
 // slices that another model or version on this machine has too, even one of another swarm, and those that the
@@ -39,26 +35,31 @@ func (c *Chatter) Remove(ctx context.Context, model string) (freedBytes int64, e
 	}
 	kept := slices.DeleteFunc(others, func(m *manifest.Manifest) bool { return !c.isHere(m, removed) })
 	if namesVersion(model) {
-		return c.removeRetired(ctx, removed, append(kept, c.replacements(ctx, removed)...))
+		listed, err := c.replacements(ctx, removed)
+		if err != nil {
+			return 0, err
+		}
+		return c.removeRetired(ctx, removed, append(kept, listed...))
 	}
 	return c.remove(removed, kept)
 }
 
 // replacements returns the listed versions that have taken the place of some removed ones, and that the user has not
-// removed too. It leaves out one whose manifest cannot be had at once, so that weights can be deleted offline.
-func (c *Chatter) replacements(ctx context.Context, removed []*manifest.Manifest) (listed []*manifest.Manifest) {
-	ctx, cancel := context.WithTimeout(ctx, replacementTimeout)
-	defer cancel()
+// removed too. It fetches their manifests if need be.
+func (c *Chatter) replacements(ctx context.Context, removed []*manifest.Manifest) (listed []*manifest.Manifest, _ error) {
 	for _, old := range removed {
-		if c.cfg.Inventory.Fate(old) == inventory.Withdrawn || c.cfg.Inventory.Listed(old) {
+		if _, named := c.cfg.Metadata.Catalog().Named(old.Name()); !named || c.cfg.Inventory.Listed(old) {
 			continue
 		}
 		next, err := c.resolver.listedManifest(ctx, old.Name())
-		if err == nil && (!c.cfg.Metadata.Removed(old) || !c.cfg.Metadata.Removed(next)) {
+		if err != nil {
+			return nil, fmt.Errorf("nothing was deleted, because the current version may share these weights; try again, or remove every version with `kestrel rm %s`: %w", old.Name(), err)
+		}
+		if !c.cfg.Metadata.Removed(old) || !c.cfg.Metadata.Removed(next) {
 			listed = append(listed, next)
 		}
 	}
-	return listed
+	return listed, nil
 }
 
 // isHere reports whether a model counts as being on this machine. It does unless it has slices that the removed models

@@ -128,3 +128,21 @@ func TestAReplacedVersionStaysIfTheNewHeaderWouldNotFit(t *testing.T) {
 	}
 	u.wantOffline(inventory.FullName(s.Model), s.File)
 }
+
+func TestAReplacedVersionStaysWhileTheNewManifestCannotBeHad(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	u.pull(u.model)
+	next, _ := u.publishNewHeader()
+	u.Close()
+	for _, file := range u.libraryFiles(next.Hash().String() + ".*") {
+		must(0, os.Remove(file))(t)
+	}
+	u.cfg.Paused = "offline"
+	u.restart()
+	if _, err := u.Remove(t.Context(), inventory.FullName(s.Model)); err == nil || u.held(s.Model) < s.Model.Len() {
+		t.Errorf("the removal gave %v, and left %d slices", err, u.held(s.Model))
+	}
+	must(u.Remove(t.Context(), u.model))(t)
+}
