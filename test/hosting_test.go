@@ -288,3 +288,13 @@ func TestAnInterruptedRemedyForAStolenFolderSaysWhatIsLeft(t *testing.T) {
 		t.Errorf("it said: %s", said)
 	}
 }
+
+func TestABanDoesNotAnnounceAModelThatWaitsForAFrozenSeed(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.seed.signal(syscall.SIGSTOP)
+	s.operator.run("publish", generate(t, 2), "--name", model, "--no-profile")
+	banning := s.operator.begin("ban", "198.51.100.0/24")
+	banning.succeed()
+	wantWords(t, banning.stderr.String(), "keeps the earlier version")
+}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -29,11 +30,11 @@ func (env *environment) openWithSwarm(ctx context.Context) (*publish.Folder, *da
 // still stands, and the seed passes it on later.
 func announceCatalog(ctx context.Context, env *environment, folder *publish.Folder, trackers ...wire.Peer) {
 	envelope, err := folder.Envelope()
-	if err == nil && !node.InUse(env.dir.Node(wire.Seed)) {
+	if err == nil && !hosting.SeedKeepsUp(ctx, env.dir, folder) {
 		// If no interim catalogue can be signed, the urgent change goes out with the rest.
 		if interim, heldBack, err := folder.Interim(); err == nil && heldBack != nil {
 			envelope = interim
-			env.note("The seed is not running, so the swarm keeps the earlier version of %s until it is.", strings.Join(heldBack, " and "))
+			env.note("The seed is not running or does not respond, so the swarm keeps the earlier version of %s until it is back.", strings.Join(heldBack, " and "))
 		}
 	}
 	if err == nil {

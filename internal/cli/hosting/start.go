@@ -7,11 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -189,4 +191,25 @@ func AwaitCatalog(ctx context.Context, tracker *node.Tracker, folder *publish.Fo
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// SeedKeepsUp reports whether this machine's seed is running, and has taken up every model in the folder's catalogue. It
+// gives the seed a few seconds for that, since one that hangs still has its folder locked.
+func SeedKeepsUp(ctx context.Context, dir datadir.Dir, folder *publish.Folder) bool {
+	const patience = 6 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	c, _ := folder.Catalog() // The command fails by itself if it cannot read the catalogue.
+	for node.InUse(dir.Node(wire.Seed)) {
+		envelope, _ := os.ReadFile(node.CatalogPaths(dir.Node(wire.Seed))[0])
+		served, _ := catalog.Verify(envelope, c.Root) // A seed that has saved no catalogue serves nothing yet.
+		lacksOne := slices.ContainsFunc(c.Models, func(m catalog.Model) bool {
+			_, listed := served.Model(m.ID())
+			return !listed
+		})
+		if !lacksOne || !ctxtime.Sleep(ctx, 50*time.Millisecond) {
+			return !lacksOne
+		}
+	}
+	return false
 }
