@@ -1,6 +1,6 @@
-# On nearly full disks, where nobody was enrolled, no slice got a copy on the one donor that could be dialled
+# On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled
 
-**Fixed.**
+**Open.** A fix was undone, because it stopped repairs.
 
 **Found by** an outside test of the fixes to copies.
 
@@ -8,6 +8,8 @@
 
 **Cause.** [The fix for nearly full disks](nearly-full-disks-never-repair.md) stopped every copy beyond the third.
 
-**Fix.** A slice that has no copy on a donor that can be dialled still gets one, in the first half of such a donor's disk.
+**Fix.** Making such copies all the same was tried, and [took the room that a repair needed](dialable-spares-take-repair-room.md). Three copies come first.
 
-**Test.** `TestOnNearlyFullDisksSlicesStillGetADialableCopy`.
+**Meanwhile.** Add disk, or enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them.
+
+**Test.** `TestOnNearlyFullDisksSlicesStillGetADialableCopy`, which is expected to fail.

@@ -50,8 +50,6 @@ func (r *round) priority(s *index.Slice) (priority int, wanted bool) {
 	case r.lostCopy(s):
 		// While s is being repaired, extra copies would compete with the repair for its holders' uplinks.
 		wanted = level < r.floor
-	case r.tight && level >= r.floor:
-		wanted = level < r.Policy.Ample && lacksDialable()
 	case level >= r.Policy.Headroom && lacksDialable():
 		level = r.Policy.Headroom - 1
 		wanted = copies <= r.Policy.Hot

@@ -203,7 +203,7 @@ func (r *round) orderCopies() {
 // now. They get no disk space that a needier slice would have to take back, and no bandwidth while repairs are
 // waiting for it.
 func (r *round) mayGrow(level int) bool {
-	if level >= r.floor && r.backlog {
+	if level >= r.floor && (r.backlog || r.tight) {
 		return false
 	}
 	return level <= r.unmet || (level < r.affordable && !r.cramped)

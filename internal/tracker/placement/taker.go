@@ -118,8 +118,7 @@ func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *tak
 	wantDialable := r.takers.anyDialable && r.lostCopy(s) && r.pool.Dialable(s) < r.pool.Copies(s)
 	if needDialable || wantDialable {
 		chosen, full = r.chooseRoom(s, class, level, true)
-		hasEnough := r.pool.Copies(s)+r.pool.Incoming(s) >= r.Policy.Ample || (r.tight && level >= r.floor)
-		noOtherWillDo := needDialable && (!full || hasEnough)
+		noOtherWillDo := needDialable && (!full || r.pool.Copies(s)+r.pool.Incoming(s) >= r.Policy.Ample)
 		if chosen != nil || noOtherWillDo {
 			return chosen, full
 		}

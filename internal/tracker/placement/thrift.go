@@ -8,8 +8,8 @@ import (
 )
 
 // Where no donor is trusted, any witness may be a stranger with no disk, so no copy is evicted or moved. A copy that is put in the
-// wrong place then stays there. So surplus copies fill only half of each disk. Once the disks are nearly full, the only one
-// that is made is a slice's first on a donor that can be dialled, and the slices that have the least choice are served first.
+// wrong place then stays there. So surplus copies fill only half of each disk, none is made once the disks are nearly full,
+// and the last of the room goes first to the slices that have the least choice.
 
 // nearlyFull reports whether the pool lacks the room for one more copy of everything.
 func (r *round) nearlyFull() bool {
