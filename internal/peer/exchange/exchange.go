@@ -110,6 +110,8 @@ type Exchange struct {
 
 	// relayCacheQuota limits how many slices a chatter stores on its disk for neighbours.
 	relayCacheQuota *rate.Limiter
+	// unlistedChunkAt is when a chunk last came of a model that had left the catalogue.
+	unlistedChunkAt time.Time
 	// diskFullAt is when the store last refused a slice.
 	diskFullAt time.Time
 	// heldUpNotedAt is when the links were last looked at for bytes that are held up behind lost packets.

@@ -126,7 +126,8 @@ func (x *Exchange) outOfReach(f *fetch, ref manifest.Ref) bool {
 		return false
 	}
 	_, replaced := x.cfg.Metadata.Replaced(ref.Model)
-	return !replaced || f.class != wire.ClassDemand || f.patience.seemsUnheld()
+	deliveredLately := time.Since(x.unlistedChunkAt) < x.cfg.Patience
+	return !replaced || f.class != wire.ClassDemand || f.patience.seemsUnheld(deliveredLately)
 }
 
 func withdrawn(ref manifest.Ref) error {

@@ -49,7 +49,10 @@ func (p *patience) chunkCame() { *p = patience{} }
 func (p *patience) chunkComing() { p.chunkBegun = true }
 
 // seemsUnheld reports whether nobody has so much as begun to send a chunk, for a quarter of the fetch's patience.
-func (p *patience) seemsUnheld() bool { return !p.chunkBegun && p.sinceBytes >= patienceTicks/4 }
+// That proves nothing while donors have lately delivered other slices, since a slow one may still be sending an earlier chunk.
+func (p *patience) seemsUnheld(deliveredLately bool) bool {
+	return !deliveredLately && !p.chunkBegun && p.sinceBytes >= patienceTicks/4
+}
 
 // unverifiedCame notes bytes from a web server that cannot be verified yet. They do not reset the deadline, since a server could
 // send wrong bytes for hours. But they show that the fetch is not stuck, and moving its other slices ahead would only keep this one

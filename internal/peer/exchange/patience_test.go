@@ -114,10 +114,20 @@ func TestAReplacedVersionGetsTheWholePatienceOnceAChunkHasBegun(t *testing.T) {
 		unheld.tick()
 		slow.tick()
 	}
-	if !unheld.seemsUnheld() || slow.seemsUnheld() {
-		t.Errorf("a slice seems to have no holder: %v when nothing has come, and %v when a chunk is arriving", unheld.seemsUnheld(), slow.seemsUnheld())
+	if !unheld.seemsUnheld(false) || slow.seemsUnheld(false) {
+		t.Errorf("a slice seems to have no holder: %v when nothing has come, and %v when a chunk is arriving", unheld.seemsUnheld(false), slow.seemsUnheld(false))
 	}
 	if got := ticksUntilExhausted(&slow, slow.chunkComing); got > patienceTicks/2+1 {
 		t.Errorf("a chunk that never ends was given %d more ticks", got)
+	}
+}
+
+func TestAReplacedVersionIsNotGivenUpWhileDonorsHaveLatelyDeliveredIt(t *testing.T) {
+	var p patience
+	for range patienceTicks / 2 {
+		p.tick()
+	}
+	if p.seemsUnheld(true) {
+		t.Error("the next layer's slice seems to have no holder")
 	}
 }

@@ -243,6 +243,9 @@ func (x *Exchange) recordChunks(m *wire.Chunks, in *incoming) (kept bool) {
 	if kept && !m.Set().Minus(in.have).Empty() {
 		in.have = in.have.Union(m.Set())
 		x.extendDeadlines(m.Ref, (*patience).chunkCame)
+		if _, listed := x.cfg.Metadata.Model(m.Ref.Model); !listed {
+			x.unlistedChunkAt = time.Now()
+		}
 		if subnet, ok := x.sched.FetchedFor(m.Ref); ok {
 			x.cfg.Host.CountWished(subnet, len(m.Data))
 		}
