@@ -61,6 +61,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [stuck-repair](stuck-repair.md): Repair that stuck beside surplus copies.
 - [established-donors](established-donors.md): Which donors count.
 - [enrolled-donors](enrolled-donors.md): The operator vouches for the donors that keep the floor.
+- [whom-to-trust](whom-to-trust.md): Why no spare copy is deleted until the operator says whom to trust.
 - [cheap-audits](cheap-audits.md): Cheap audits, and finding rot.
 
 ## Trust and abuse
@@ -175,35 +176,28 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 
 ### Open
 
-- [9.2-unexplained-late-repairs](bugs/9.2-unexplained-late-repairs.md): Some repairs on older code were late or never ended, and were not explained.
 - [9.3-rotten-copy-counts-until-read](bugs/9.3-rotten-copy-counts-until-read.md): A donor's rotten or deleted copy counts until it is read.
 - [9.4-crowd-delays-first-copies](bugs/9.4-crowd-delays-first-copies.md): Under a crowd, half of a new model had no donor copy after 400 s.
 - [9.5-enrolled-liar-is-one-false-copy](bugs/9.5-enrolled-liar-is-one-false-copy.md): An enrolled donor that lies is one false copy.
-- [9.10-chats-fail-when-short-of-cpu](bugs/9.10-chats-fail-when-short-of-cpu.md): On a machine that is far short of CPU, a chat can fail although a holder is in reach.
-- [9.11-overloaded-tracker](bugs/9.11-overloaded-tracker.md): An overloaded tracker drops a few peers, and counts dead donors for three minutes.
-- [9.12-rare-slice-with-no-tracker-or-seed](bugs/9.12-rare-slice-with-no-tracker-or-seed.md): With neither a tracker nor a seed, a chat can miss a rare slice whose holder is alive.
+- [9.10-chats-fail-when-short-of-cpu](bugs/9.10-chats-fail-when-short-of-cpu.md): On a machine so short of CPU that a handshake takes over ten seconds, a chat fails although a holder is in reach.
+- [9.11-overloaded-tracker](bugs/9.11-overloaded-tracker.md): An overloaded tracker drops a few peers, and the restart of one tracker among busy ones fails lookups.
+- [9.12-rare-slice-with-no-tracker-or-seed](bugs/9.12-rare-slice-with-no-tracker-or-seed.md): With neither a tracker nor a seed, a chat in a swarm of thousands can miss a rare slice whose holder is alive.
 - [9.14-gpu-guard-not-run-again](bugs/9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
-- [9.16-run-waits-on-a-silent-pipe](bugs/9.16-run-waits-on-a-silent-pipe.md): `kestrel run MODEL PROMPT` waits for ever if its standard input is an open pipe that nobody writes to.
 - [9.17-dials-at-third-parties](bugs/9.17-dials-at-third-parties.md): A member can aim a few QUIC handshakes at a third party's IPv6 address, and a lying downloader can fill a router's buffer.
 - [9.18-housemate-behind-a-shallow-buffer](bugs/9.18-housemate-behind-a-shallow-buffer.md): Behind a router with a shallow buffer, a housemate's upload gets less of the link than it should.
 - [9.19-documents-contradict-each-other](bugs/9.19-documents-contradict-each-other.md): Some documents promise flatly what other pages take back.
 - [9.23-unsafe-defaults](bugs/9.23-unsafe-defaults.md): Some of an operator's defaults trust more than they should.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
-- [9.24-software-vulkan-crashes](bugs/9.24-software-vulkan-crashes.md): llama.cpp crashes on the software device of Mesa 22's Vulkan driver.
-- [10.8-the-storm-lacks-some-faults](bugs/10.8-the-storm-lacks-some-faults.md): The storm does not yet have several kinds of fault that outside tests have used to find bugs.
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
-- [leave-deletes-withdrawn-last-copies](bugs/leave-deletes-withdrawn-last-copies.md): `leave` deletes the only copies of a withdrawn model.
-- [moved-folder-never-retires-a-key](bugs/moved-folder-never-retires-a-key.md): In an operator's folder that was upgraded or moved, a key that `rotate-key` retired can still stop all signing.
-- [nearly-full-disks-never-repair](bugs/nearly-full-disks-never-repair.md): Where nobody is enrolled and the disks are nearly full, a dead donor's slices sometimes stay at two copies.
-- [other-user-evicts-by-pull](bugs/other-user-evicts-by-pull.md): Without a key, another user of the machine can evict the owner's weights by chatting with another model.
-- [paused-share-renews-ports](bugs/paused-share-renews-ports.md): A paused `share` goes on renewing its ports with the router.
-- [retired-key-stops-the-operator](bugs/retired-key-stops-the-operator.md): A key that `rotate-key` retired out of touch with the swarm can stop the operator's commands.
-- [returning-stranger-undoes-a-third-copy](bugs/returning-stranger-undoes-a-third-copy.md): Where nobody is enrolled, a stranger who comes back can have a third real copy deleted.
-- [share-revokes-public-invite-of-init](bugs/share-revokes-public-invite-of-init.md): `share` revokes the public invite of a swarm that `init` made and an earlier version has shared.
-- [short-stop-changes-version](bugs/short-stop-changes-version.md): If a client keeps under 16 bytes of a first reply that the node had finished, its conversation counts as new.
-- [strict-tool-fails-valid-call](bugs/strict-tool-fails-valid-call.md): A strict tool's call fails when a letter such as `ë` meets `\w` in a pattern from pydantic.
+- [bursty-web-server-stalls-pull](bugs/bursty-web-server-stalls-pull.md): A web server that limits its rate but allows a small burst stalls a pull.
+- [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
+- [leave-deletes-replaced-last-copies](bugs/leave-deletes-replaced-last-copies.md): `leave` deletes the only copies of a version that the operator has just replaced.
+- [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
+- [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
+- [stranger-witnesses-an-owners-deletion](bugs/stranger-witnesses-an-owners-deletion.md): Where nobody is enrolled and the seed is away, `leave` or a lower `disk` can delete a last copy on a stranger's word.
+- [suddenly-slow-holder-delivers-nothing](bugs/suddenly-slow-holder-delivers-nothing.md): A chat can fail when its only holder's uplink has just become very slow, behind a short queue.
+- [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
-- [very-slow-holders-deliver-nothing](bugs/very-slow-holders-deliver-nothing.md): A chat gets nothing from holders whose uplinks are very slow, or have just become slow.
 
 ### Fixed
 
@@ -357,6 +351,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [8.13-retry-after-cut](bugs/8.13-retry-after-cut.md): A `Retry-After` was cut to ten minutes, and forgotten by the next command.
 - [8.14-web-over-16-requests](bugs/8.14-web-over-16-requests.md): A machine that donated and pulled made more than 16 requests at a time to a web server.
 - [9.1-repair-sticks-behind-symmetric-nat](bugs/9.1-repair-sticks-behind-symmetric-nat.md): With full disks and a donor behind symmetric NAT, slices stayed below three copies for good.
+- [9.2-unexplained-late-repairs](bugs/9.2-unexplained-late-repairs.md): Some repairs on older code were late or never ended, and were not explained.
 - [9.6-service-runs-unconfined](bugs/9.6-service-runs-unconfined.md): `service install` as root ran the node with none of the packaged unit's confinement.
 - [9.7-another-user-deletes-a-model](bugs/9.7-another-user-deletes-a-model.md): Any other user of the machine could delete a model, with no key.
 - [9.8-four-networks-with-false-sponsors](bugs/9.8-four-networks-with-false-sponsors.md): Four networks that named false sponsors could keep some of their names outside the throttle.
@@ -364,103 +359,193 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [9.13-replaced-version-needs-a-slice](bugs/9.13-replaced-version-needs-a-slice.md): A conversation on a replaced version failed when it needed a new slice, although donors had that.
 - [9.15-engine-holds-the-ram](bugs/9.15-engine-holds-the-ram.md): The engine kept its memory while another program ran short.
 - [9.16-publish-waits-for-a-silent-server](bugs/9.16-publish-waits-for-a-silent-server.md): `publish URL` took five minutes to refuse a server that never answered.
+- [9.16-run-waits-on-a-silent-pipe](bugs/9.16-run-waits-on-a-silent-pipe.md): `kestrel run MODEL PROMPT` waited for ever if its standard input was an open pipe that nobody wrote to.
 - [9.18-paused-node-renews-its-port](bugs/9.18-paused-node-renews-its-port.md): A paused node went on renewing its port mapping with the router.
 - [9.20-another-swarms-copies-dropped-for-room](bugs/9.20-another-swarms-copies-dropped-for-room.md): A donor that moved to another swarm deleted the first swarm's copies for room, with no witness.
 - [9.21-fill-leaves-out-tables](bugs/9.21-fill-leaves-out-tables.md): Fetching the rest of a model left out its lookup table.
 - [9.22-trimmed-history-changes-version](bugs/9.22-trimmed-history-changes-version.md): A conversation lost its version when its history was trimmed or edited, or after 4,096 other replies.
+- [9.24-software-vulkan-crashes](bugs/9.24-software-vulkan-crashes.md): llama.cpp crashed on the software device of Mesa 22's Vulkan driver.
 - [10.1-test-of-strangers-enrolled-its-donors](bugs/10.1-test-of-strangers-enrolled-its-donors.md): The test of diskless strangers had been changed to enrol its donors.
 - [10.3-planner-test-exempts-symmetric-nat](bugs/10.3-planner-test-exempts-symmetric-nat.md): The planner's test exempted swarms with symmetric NAT.
 - [10.5-any-error-excused-in-a-leave](bugs/10.5-any-error-excused-in-a-leave.md): The storm's judge excused almost any error while a chatter was stopped or upgraded.
 - [10.6-checker-excuses-joint-deletions](bugs/10.6-checker-excuses-joint-deletions.md): The storm's checker would have let two donors delete the last two copies together.
 - [10.7-any-fault-excused-a-thiefs-version](bugs/10.7-any-fault-excused-a-thiefs-version.md): Any fault on a chatter turned off the storm's checks on stolen and retired versions.
+- [10.8-the-storm-lacks-some-faults](bugs/10.8-the-storm-lacks-some-faults.md): The storm lacked several kinds of fault that outside tests had used to find bugs.
 - [10.9-checker-compares-histograms](bugs/10.9-checker-compares-histograms.md): The storm's checker compared counts of copies only as histograms, and demanded three only of the first tracker.
+- [11.1-attack-test-fails-when-starved](bugs/11.1-attack-test-fails-when-starved.md): `TestPromisesHoldUnderAttack` failed on a machine with several times more work than cores.
 - [11.2-share-waits-for-its-archive](bugs/11.2-share-waits-for-its-archive.md): On a busy machine `share` printed no link for minutes.
 - [11.3-probes-test-on-a-starved-machine](bugs/11.3-probes-test-on-a-starved-machine.md): `TestProbesCrossEveryPath` failed on a starved machine.
 - [11.3-silent-witness-test-fails-when-starved](bugs/11.3-silent-witness-test-fails-when-starved.md): `TestSilentWitnessIsPassedOver` could fail on a starved machine.
 - [angle-brackets-miscount-length](bugs/angle-brackets-miscount-length.md): In a required call between tags, a valid string with `<` in it could not be ended.
+- [argument-name-forges-a-message](bugs/argument-name-forges-a-message.md): The name of an earlier call's argument could still forge a system message.
 - [background-pull-ends-at-republish](bugs/background-pull-ends-at-republish.md): A background pull ended without a word when the model was published again.
 - [background-pull-forgotten](bugs/background-pull-forgotten.md): A background pull could be forgotten.
+- [bad-mirror-hides-signed-address](bugs/bad-mirror-hides-signed-address.md): A volunteer's mirror that was busy, or sent wrong bytes, failed every chat.
 - [ban-near-tracker-breaks-relay](bugs/ban-near-tracker-breaks-relay.md): A ban in the tracker's own network broke every relayed connection.
+- [banned-friend-spends-monthly-cap](bugs/banned-friend-spends-monthly-cap.md): The page of a `share` served a banned network, which could use up the monthly cap.
+- [banned-node-hides-the-ban](bugs/banned-node-hides-the-ban.md): A banned node's `/healthz` and `leave` did not name the ban.
+- [branching-schema-holds-the-engine](bugs/branching-schema-holds-the-engine.md): A strict tool whose references branch held the engine while its call was validated.
+- [broken-second-call-fails-one-call](bugs/broken-second-call-fails-one-call.md): With `parallel_tool_calls: false`, a broken second call failed the sound first one.
+- [busy-mirror-is-left-for-a-blocked-hub](bugs/busy-mirror-is-left-for-a-blocked-hub.md): Where Hugging Face is blocked, each refusal by the mirror cost 20 s, and a mirror that limits its rate failed every chat.
 - [cached-import-refused-by-cache](bugs/cached-import-refused-by-cache.md): An imported model was still refused for a small cache if it had been used before the import.
 - [call-in-open-reasoning-lost](bugs/call-in-open-reasoning-lost.md): A tool call that a model began without closing its reasoning was lost.
+- [catch-up-adopts-older-catalogue](bugs/catch-up-adopts-older-catalogue.md): `catch-up` could take the folder back to an older charter.
 - [catch-up-after-upgrade-undoes-changes](bugs/catch-up-after-upgrade-undoes-changes.md): Without a common ancestor, `catch-up` undid the swarm's changes or dropped the folder's.
+- [catch-up-forgets-where-it-parted](bugs/catch-up-forgets-where-it-parted.md): `catch-up` could lose track of where a folder and the swarm had parted, and then drop the folder's own changes.
 - [catch-up-loses-tracker-changes](bugs/catch-up-loses-tracker-changes.md): `catch-up` and `rotate-key --stolen` kept one side's whole charter.
+- [catch-up-reopens-closed-swarm](bugs/catch-up-reopens-closed-swarm.md): `catch-up --keep mine` or `--keep swarm` brought revoked invites back, and could open a closed swarm.
+- [catch-up-revives-withdrawn-model](bugs/catch-up-revives-withdrawn-model.md): After a restore, `catch-up` listed again a model that had been withdrawn while another's `publish` was waiting for the seed.
 - [catch-up-then-rotation-undoes-changes](bugs/catch-up-then-rotation-undoes-changes.md): After `catch-up` from a partly up-to-date donor, `rotate-key` undid newer changes.
 - [changed-first-part-hides-all-parts](bugs/changed-first-part-hides-all-parts.md): If the first part of a split model changed on its web server, no other part was fetched.
 - [child-is-another-program](bugs/child-is-another-program.md): After the program's file was replaced or deleted, a running node could not start llama.cpp.
 - [cleared-setting-skips-defaults](bugs/cleared-setting-skips-defaults.md): Clearing a saved limit left the packaged service with none until its restart.
+- [common-exchange-changes-version](bugs/common-exchange-changes-version.md): A trimmed conversation moved to other weights if it began or ended with a common exchange.
+- [config-disk-misleads](bugs/config-disk-misleads.md): `config disk` promised what a restart would not do, broke a stopped donor's service, and refused to go back to a default.
 - [config-ends-leave](bugs/config-ends-leave.md): Changing any limit while `leave` ran made it give up.
+- [config-saves-unusable-value](bugs/config-saves-unusable-value.md): `config patience 0s` was saved, and every later command failed.
 - [cut-off-tracker-displaces-withdrawn-model](bugs/cut-off-tracker-displaces-withdrawn-model.md): A second tracker that had lost sight of some donors had a withdrawn model's last copies deleted.
 - [cut-seed-blocks-manifest](bugs/cut-seed-blocks-manifest.md): A peer that was cut off in mid-manifest kept a tracker from asking others in its network.
 - [damaged-catalogue-runs-old-version](bugs/damaged-catalogue-runs-old-version.md): With one damaged file, an offline chat got the replaced version although the new one was whole.
+- [dead-web-server-holds-shared-slices](bugs/dead-web-server-holds-shared-slices.md): One model's dead web server kept donors from copying another model that shared its slices.
+- [decimal-comma-multiplies-limit](bugs/decimal-comma-multiplies-limit.md): A limit with a decimal comma was taken as ten or a hundred times as much.
 - [default-flag-refused](bugs/default-flag-refused.md): Under `serve`, `run` refused a flag that had `serve`'s own default value.
+- [dialable-spares-take-repair-room](bugs/dialable-spares-take-repair-room.md): On nearly full disks, fourth copies on a donor that could be dialled took the room that a repair needed.
+- [dismissed-catalogue-erases-lineage](bugs/dismissed-catalogue-erases-lineage.md): Dismissing a retired key's catalogue could erase the list of ancestors for good, so that a later restore undid changes.
+- [donor-hides-own-models](bugs/donor-hides-own-models.md): Under `donate`, the APIs hid a withdrawn model that the owner had pulled.
+- [donor-ignores-lowered-cache](bugs/donor-ignores-lowered-cache.md): Under `donate`, or with nothing running, a lowered `cache` deleted nothing.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
+- [dropped-call-changes-version](bugs/dropped-call-changes-version.md): With `parallel_tool_calls: false`, an unchanged conversation moved to other weights.
 - [earlier-call-arguments-changed](bugs/earlier-call-arguments-changed.md): The arguments of earlier calls were changed on their way back to the model.
+- [escaped-key-reaches-client](bugs/escaped-key-reaches-client.md): Kimi K3's parameter `R&D` reached the client as `R&amp;D`.
 - [example-in-argument-replaces-another](bugs/example-in-argument-replaces-another.md): Markup that a Qwen3.5 argument quoted replaced another argument.
+- [export-evicts-what-a-pull-fetched](bugs/export-evicts-what-a-pull-fetched.md): An export through a full cache evicted slices that a finished pull needed.
 - [export-over-import-loses-model](bugs/export-over-import-loses-model.md): Exporting a model over the file that it was imported from left it unusable offline.
+- [export-overwrites-cached-import](bugs/export-overwrites-cached-import.md): An export could overwrite another model's imported file while that model was also cached.
 - [export-through-linked-folder](bugs/export-through-linked-folder.md): `export m ../FILE` in a linked folder overwrote a file in another folder.
 - [failed-copy-passes-as-old-version](bugs/failed-copy-passes-as-old-version.md): A failed `import --copy` of a new version exited 0, and reported the old version.
 - [failed-eviction-beside-a-donor](bugs/failed-eviction-beside-a-donor.md): Making room beside a donor could delete slices and still fail.
 - [failed-install-changes-swarm](bugs/failed-install-changes-swarm.md): A failed `service install --join` put the earlier service back in the other swarm.
 - [failed-service-install-removes-the-service](bugs/failed-service-install-removes-the-service.md): A `service install` that failed left no service, and one with a typo said that it ran.
 - [first-tracker-blocks-repair](bugs/first-tracker-blocks-repair.md): A first tracker that was cut off from the holders, or gave no orders, stopped all repair.
+- [flaky-web-server-is-throttled](bugs/flaky-web-server-is-throttled.md): A web server that failed one request in ten made the node throttle itself.
 - [force-outlives-its-command](bugs/force-outlives-its-command.md): `config disk --force` also forced a later, unforced change.
-- [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody was enrolled, restarts of donors and the tracker filled the disks with fourth copies.
+- [frozen-leave-skips-hand-over](bugs/frozen-leave-skips-hand-over.md): A `leave` that was stopped for 90 s gave up handing on as soon as it was continued.
+- [frozen-seed-gets-unserved-model-announced](bugs/frozen-seed-gets-unserved-model-announced.md): While the seed hung, `ban` announced a waiting `publish`, and new chats failed.
+- [full-disk-forgets-theft](bugs/full-disk-forgets-theft.md): A volunteer who heard of a theft while its disk was full ran the thief's model by its bare name afterwards.
 - [full-disk-loses-conversations-version](bugs/full-disk-loses-conversations-version.md): A conversation that began on a full disk, or whose record once could not be read, went on with other weights.
+- [full-invite-list](bugs/full-invite-list.md): Revoked invites used up a swarm's 1,024 places for good.
 - [full-network-evicts-others](bugs/full-network-evicts-others.md): A network that had used up its share of a node's connections got more, and others lost theirs.
+- [full-stand-in-cuts-manifest](bugs/full-stand-in-cuts-manifest.md): A full stand-in hung up on a visitor in the middle of a manifest.
+- [guest-evicts-a-pulled-version](bugs/guest-evicts-a-pulled-version.md): Another user's chat with a new version evicted slices of the version that the owner had pulled in full.
+- [guest-evicts-through-the-page](bugs/guest-evicts-through-the-page.md): Another user who chatted on the chat page counted as the owner, and evicted the owner's model.
+- [guest-is-shut-out-by-an-old-version](bugs/guest-is-shut-out-by-an-old-version.md): After a new header, another user's chats with a model failed for lack of room.
 - [harmony-recipient-reaches-content](bugs/harmony-recipient-reaches-content.md): The recipient in a gpt-oss header reached the content.
+- [heir-restart-skips-hand-over](bugs/heir-restart-skips-hand-over.md): `leave` stopped handing on if the donors that were taking its slices were restarted cleanly, or paused.
 - [honest-donors-waits-only-grow](bugs/honest-donors-waits-only-grow.md): An honest donor's wait after a failed audit only ever grew.
 - [hostile-tracker-fills-memory](bugs/hostile-tracker-fills-memory.md): A hostile tracker could fill a peer's memory with orders that were declined, or by listing a model many times.
 - [https-publish-falls-to-http](bugs/https-publish-falls-to-http.md): `publish` followed a redirect from HTTPS to HTTP, and sent the hub's token over it.
+- [hub-page-publishes-another-file](bugs/hub-page-publishes-another-file.md): The address of some of a hub's pages published another file than the one named.
+- [hung-disk-stops-the-tracker](bugs/hung-disk-stops-the-tracker.md): A tracker whose disk hung lost every donor at the next publish.
+- [hung-drive-freezes-the-seed](bugs/hung-drive-freezes-the-seed.md): With one model on a drive that hung, the seed passed on no change of the catalogue.
 - [hung-drive-stops-other-chats](bugs/hung-drive-stops-other-chats.md): A network drive that stopped answering hung chats with other models.
+- [hung-file-stops-the-seed](bugs/hung-file-stops-the-seed.md): One model's file on a drive that hung stopped the seed from serving every other model.
 - [ignored-request-fields](bugs/ignored-request-fields.md): Some fields of a request were accepted and then ignored.
+- [import-beside-copy-reports-less](bugs/import-beside-copy-reports-less.md): Beside `import --copy` or `rm`, an import reported less than the whole model.
+- [import-refuses-unfinished-download](bugs/import-refuses-unfinished-download.md): `import` refused an unfinished download, and the name that `export` had been given for a split model.
 - [imported-header-evicted](bugs/imported-header-evicted.md): A model that was imported from a file with another header stopped working offline once the cache filled.
 - [inline-argument-swallows-next](bugs/inline-argument-swallows-next.md): An indented Qwen3.5 argument that closed on its own line swallowed the next.
+- [inline-reasoning-changes-version](bugs/inline-reasoning-changes-version.md): A client that sent reasoning back within the content was moved to other weights.
+- [installed-unit-too-tight-and-too-loose](bugs/installed-unit-too-tight-and-too-loose.md): The unit of `service install` could lose its network before the hand-over, and confined root wrongly.
+- [interim-keeps-dismissed-model](bugs/interim-keeps-dismissed-model.md): While the seed was stopped, `catch-up --keep mine` signed the model that it had just dismissed.
+- [invite-announces-unserved-model](bugs/invite-announces-unserved-model.md): While the seed was down, `invite` or `ban` announced a waiting `publish`, and new chats failed.
 - [join-drops-new-link-silently](bugs/join-drops-new-link-silently.md): `join` threw a moved swarm's new link away if the host was off.
+- [join-leaves-a-secret-invite-readable](bugs/join-leaves-a-secret-invite-readable.md): `kestrel join` copied a named invite into a running node's settings file, which others could read.
+- [join-misses-running-settings-file](bugs/join-misses-running-settings-file.md): `kestrel join` left a revoked invite in the file of a donor that ran with `--config`.
+- [join-setting-outranks-join](bugs/join-setting-outranks-join.md): A `join` in the settings file outranked a later `kestrel join`, which still said that it had joined.
 - [junk-uses-a-hosts-monthly-cap](bugs/junk-uses-a-hosts-monthly-cap.md): Junk sent to a tracker used up its host's monthly cap.
 - [keep-mine-after-two-moves-revives-key](bugs/keep-mine-after-two-moves-revives-key.md): `catch-up --keep mine` revived a retired key if the folder's epoch had passed the swarm's.
 - [keep-mine-revives-retired-key](bugs/keep-mine-revives-retired-key.md): `catch-up --keep mine` appointed a retired or stolen signing key again.
 - [killed-export-destroys-first-part](bugs/killed-export-destroys-first-part.md): A killed export of a split model could lose the first part for good.
+- [killed-export-finished-blindly](bugs/killed-export-finished-blindly.md): Finishing a killed export could mix two versions, or overwrite a newer file.
 - [killed-export-forgets-import](bugs/killed-export-forgets-import.md): An export over an imported file, killed after the rename, left the model unusable offline.
 - [killed-export-leaves-its-file](bugs/killed-export-leaves-its-file.md): A killed `export` left a temporary file as large as the model.
 - [killed-export-mixes-parts](bugs/killed-export-mixes-parts.md): A killed export of a split model left parts of two versions that ran as one model.
+- [killed-export-through-a-service-leaves-its-file](bugs/killed-export-through-a-service-leaves-its-file.md): A killed export beside a confined service left its temporary file for good.
+- [large-integer-shown-as-a-string](bugs/large-integer-shown-as-a-string.md): An earlier call's integer above 2^63 was shown to DeepSeek V4 and Kimi K3 as a string.
+- [late-drive-loses-other-swarms-copies](bugs/late-drive-loses-other-swarms-copies.md): A donor whose drive was not mounted at its first start in a second swarm later deleted the first swarm's last copies.
 - [leave-deletes-other-files](bugs/leave-deletes-other-files.md): `leave` deleted files that were not the donor's.
+- [leave-deletes-withdrawn-last-copies](bugs/leave-deletes-withdrawn-last-copies.md): `leave` deleted the only copies of a withdrawn model.
 - [leave-ignores-newer-format](bugs/leave-ignores-newer-format.md): `leave` deleted a donor's folder of a newer format.
 - [leave-skips-hand-over-on-eio](bugs/leave-skips-hand-over-on-eio.md): One failed listing of the slices made `leave` delete the last copies with no hand-over.
 - [leave-trusts-another-swarms-witness](bugs/leave-trusts-another-swarms-witness.md): Where two swarms listed the same file, a witness in one let a donor delete the other's last copies.
 - [leave-waits-for-a-suspect](bugs/leave-waits-for-a-suspect.md): `leave` waited for ever while a new donor that had failed its audit was online.
 - [leaving-donor-released-early](bugs/leaving-donor-released-early.md): A leaving donor could be released while its slices still waited for a free donor, or never be released.
 - [list-argument-becomes-string](bugs/list-argument-becomes-string.md): A list for a parameter that may be a list or a string arrived as a string.
+- [llama-drops-an-opening-call](bugs/llama-drops-an-opening-call.md): Llama was not shown a call that opened a trimmed history.
+- [llama-list-of-calls-is-text](bugs/llama-list-of-calls-is-text.md): Llama's JSON list of calls was passed on as text.
+- [long-call-changes-version](bugs/long-call-changes-version.md): A reply that was only a tool call was not recognised once its question was rewritten.
+- [long-catalogue-runs-old-version](bugs/long-catalogue-runs-old-version.md): On a slow link a long catalogue never arrived, and every new chat was answered by the replaced version.
+- [long-prompt-holds-the-engine](bugs/long-prompt-holds-the-engine.md): A prompt that was far too long held the engine for minutes before it was refused.
 - [long-redirect-spends-monthly-cap](bugs/long-redirect-spends-monthly-cap.md): A stranger without the link could use up the monthly cap of a `share` by asking for a long path.
+- [lowered-cache-deadlocks-two-chats](bugs/lowered-cache-deadlocks-two-chats.md): Lowering the cache under two chats stalled both for 20 s, and failed one.
 - [lying-tracker-fails-pulls](bugs/lying-tracker-fails-pulls.md): One tracker that named false holders failed `pull` and `export` for good.
 - [lying-tracker-sheds-last-copies](bugs/lying-tracker-sheds-last-copies.md): One lying tracker had `leave` delete last copies, though every donor was honest.
 - [lying-tracker-stops-first-copies](bugs/lying-tracker-stops-first-copies.md): A lying tracker that nobody followed kept a model from getting its first copy.
 - [lying-web-server-outlasts-patience](bugs/lying-web-server-outlasts-patience.md): A web server that had sent a wrong slice kept the extra patience that it had been given.
 - [mapped-ban-bans-nobody](bugs/mapped-ban-bans-nobody.md): A ban written as an IPv4-mapped prefix shut nobody out.
 - [mention-of-tag-fails-reply](bugs/mention-of-tag-fails-reply.md): A reply that only mentioned a tag could fail.
+- [message-forges-control-tokens](bugs/message-forges-control-tokens.md): A user's text or a tool's result could forge a system message.
 - [min-length-frees-required-call](bugs/min-length-frees-required-call.md): After a string with a `minLength`, the grammar of a required call enforced nothing.
 - [mismatched-parts-are-published](bugs/mismatched-parts-are-published.md): `publish` signed parts of a split model that did not belong together.
 - [moved-donors-never-make-room](bugs/moved-donors-never-make-room.md): Donors that had been in another swarm with the same file refused every eviction.
+- [moved-folder-never-retires-a-key](bugs/moved-folder-never-retires-a-key.md): In an operator's folder that was upgraded or moved, a key that `rotate-key` had retired could still stop all signing.
 - [moved-server-keeps-old-seed-address](bugs/moved-server-keeps-old-seed-address.md): After the server's tracker was given a new address, invites still had the seed's old one.
 - [moved-tracker-takes-seeds-address](bugs/moved-tracker-takes-seeds-address.md): Moving only the tracker signed in a false address for the seed.
+- [nearly-full-disks-never-repair](bugs/nearly-full-disks-never-repair.md): Where nobody was enrolled and the disks were nearly full, a dead donor's slices sometimes stayed at two copies.
 - [nested-fields-ignored](bugs/nested-fields-ignored.md): The descriptions of a schema and of a namespace never reached the model.
 - [new-conversation-gets-old-version](bugs/new-conversation-gets-old-version.md): A new conversation with a made-up example was answered by a replaced version.
 - [new-link-ignored-by-running-node](bugs/new-link-ignored-by-running-node.md): `run NEW-LINK` said "Joined" and then failed, on a machine whose node was running.
+- [new-swarm-keeps-stolen-keys](bugs/new-swarm-keeps-stolen-keys.md): The new swarm that an operator started after the theft of the root key had the stolen tracker and seed keys.
+- [ninth-publish-releases-unserved-model](bugs/ninth-publish-releases-unserved-model.md): After nine publishes of one name with the seed down, `ban` announced a version that nobody could serve.
 - [nullable-is-ignored](bugs/nullable-is-ignored.md): `nullable: true` was ignored.
+- [old-catalogue-conflicts-after-join](bugs/old-catalogue-conflicts-after-join.md): After `catch-up` had joined a backup from before an upgrade, a returning volunteer refused the swarm's catalogue.
+- [old-host-fails-every-setting](bugs/old-host-fails-every-setting.md): While a `host` of an earlier version ran, every `config NAME VALUE` failed.
 - [ollama-pull-takes-another-version](bugs/ollama-pull-takes-another-version.md): Ollama's `pull` of `NAME@VERSION` fetched another version, and reported success.
 - [one-bad-web-byte-fails-other-chats](bugs/one-bad-web-byte-fails-other-chats.md): One wrong slice on a web server failed chats that did not need it.
+- [one-call-keeps-later-text](bugs/one-call-keeps-later-text.md): With `parallel_tool_calls: false`, the model's second call was dropped, and the text after it was kept.
+- [one-trackers-denial-fails-newcomer](bugs/one-trackers-denial-fails-newcomer.md): A tracker that lied about a ban could fail a newcomer at once, although the seed would have served it.
+- [open-argument-takes-in-the-next](bugs/open-argument-takes-in-the-next.md): A Qwen3.5 argument whose tag was not closed took in the next argument.
+- [operator-shut-out-of-own-swarm](bugs/operator-shut-out-of-own-swarm.md): An operator who had joined their own swarm was shut out of it when that invite was revoked.
+- [other-user-evicts-by-pull](bugs/other-user-evicts-by-pull.md): Without a key, another user of the machine could evict the owner's weights by chatting with another model.
+- [outage-skips-hand-over](bugs/outage-skips-hand-over.md): `leave` stopped handing on if the tracker or the other donors were off the network for 17 s.
+- [overloaded-tracker-counts-dead-donors](bugs/overloaded-tracker-counts-dead-donors.md): An overloaded tracker did not replace a dead donor's copies for three minutes.
 - [own-chat-spends-monthly-cap](bugs/own-chat-spends-monthly-cap.md): A sharer's own chats counted twice against `monthly-cap`.
 - [own-node-vouches-as-local-tracker](bugs/own-node-vouches-as-local-tracker.md): An operator could open a volunteer's own network by naming the volunteer as a tracker on loopback.
 - [packaged-donor-returns-after-leave](bugs/packaged-donor-returns-after-leave.md): After `leave`, the packaged donor filled the disk again at the next boot.
 - [packaged-export-vanishes](bugs/packaged-export-vanishes.md): Beside a packaged service, `export` wrote into the service's private folder.
 - [packaged-unit-forgets-settings](bugs/packaged-unit-forgets-settings.md): Under the packaged unit, `pause`, `config` and `leave` were undone at the next start.
+- [page-drops-a-failed-reply](bugs/page-drops-a-failed-reply.md): The page dropped a reply that failed while no tab followed it.
+- [page-duplicated-tab-ends-a-waiting-reply](bugs/page-duplicated-tab-ends-a-waiting-reply.md): Duplicating a tab whose message was waiting made one tab end the other's reply.
+- [page-erases-words-on-a-proxy-error](bugs/page-erases-words-on-a-proxy-error.md): Behind nginx, a restart of Kestrel made the page erase the saved words of an unfinished reply.
+- [page-leaves-out-a-turn-under-way](bugs/page-leaves-out-a-turn-under-way.md): The page left a turn that was still under way out of the history of the next message.
+- [page-loses-indentation](bugs/page-loses-indentation.md): The chat page stripped the indentation of a message's first line.
+- [page-reload-drops-a-waiting-message](bugs/page-reload-drops-a-waiting-message.md): A message that waited for an earlier reply was never asked if the page was reloaded.
 - [passing-eio-deletes-copies](bugs/passing-eio-deletes-copies.md): Two seconds of read errors deleted intact copies.
+- [pasted-docstring-is-not-sent](bugs/pasted-docstring-is-not-sent.md): A pasted Python module that began with a docstring was not sent, or lost its quotes.
+- [pattern-with-bracket-is-misread](bugs/pattern-with-bracket-is-misread.md): A pattern such as `^\[[^]]+\]$` forced replies that broke it, and failed valid calls.
 - [pause-misses-starting-share](bugs/pause-misses-starting-share.md): `pause` missed a `share` that was starting, and a download from its page.
+- [pause-saved-in-the-wrong-file](bugs/pause-saved-in-the-wrong-file.md): `pause` and `config` saved to a file that `serve --config FILE` never reads.
+- [paused-share-opens-ports-at-start](bugs/paused-share-opens-ports-at-start.md): A paused `share` that was started again opened its ports on the router, and only then closed them.
+- [paused-share-renews-ports](bugs/paused-share-renews-ports.md): A paused `share` went on renewing its ports with the router.
 - [piped-text-loses-indentation](bugs/piped-text-loses-indentation.md): The first line of piped or pasted text lost its indentation.
 - [plain-call-reaches-content](bugs/plain-call-reaches-content.md): Four plain forms of a call reached the client as content.
+- [plausible-requests-refused](bugs/plausible-requests-refused.md): Some requests that real clients send were refused.
 - [power-cut-after-success](bugs/power-cut-after-success.md): A power cut soon after `publish` or `import` lost the model's file.
+- [private-lookups-reach-donors](bugs/private-lookups-reach-donors.md): A private chatter told donors which slices it sought, although a tracker answered.
+- [private-restart-changes-version](bugs/private-restart-changes-version.md): On a private machine, a conversation went on with new weights after a restart.
 - [prune-after-rollback-deletes-model](bugs/prune-after-rollback-deletes-model.md): `rm --withdrawn` deleted a version that the operator had listed again.
 - [prune-frees-nothing-in-two-swarms](bugs/prune-frees-nothing-in-two-swarms.md): `rm --withdrawn` could not free a model that two swarms had both withdrawn.
+- [prune-keeps-removed-twin](bugs/prune-keeps-removed-twin.md): `rm b` and then `rm --withdrawn` freed nothing if a withdrawn `a` was the same file.
 - [publish-fails-but-has-signed](bugs/publish-fails-but-has-signed.md): A `publish` whose last sync failed did not say that the model had been replaced.
 - [publish-through-linked-folder](bugs/publish-through-linked-folder.md): In a folder that was entered through a symbolic link, `publish ../m.gguf` signed another file.
 - [pull-all-without-engine](bugs/pull-all-without-engine.md): `pull --all` said nothing of a missing llama.cpp, so no chat then worked offline.
@@ -468,62 +553,120 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [pull-beside-rm](bugs/pull-beside-rm.md): `pull --all` succeeded with half of a model if `rm` ran meanwhile.
 - [pull-misses-failed-sync](bugs/pull-misses-failed-sync.md): After a passing write error, `pull --all` could succeed with slices missing.
 - [pydantic-bounds-refused](bugs/pydantic-bounds-refused.md): Schemas with pydantic's own names for bounds were refused.
+- [quic-guard-closes-honest-connections](bugs/quic-guard-closes-honest-connections.md): The guard on QUIC could close an honest connection that had many requests behind one lost packet.
+- [quoted-call-in-a-tag-is-made](bugs/quoted-call-in-a-tag-is-made.md): A call that Llama only quoted was made again, if a tag, a bracket or a comma ended its line.
 - [quoted-function-tag-fails-reply](bugs/quoted-function-tag-fails-reply.md): An answer that quoted `<function=NAME>` failed.
+- [quoted-json-becomes-a-call](bugs/quoted-json-becomes-a-call.md): Llama's prose that quoted the JSON of a call became a call.
+- [rate-limited-web-server-stalls-pull](bugs/rate-limited-web-server-stalls-pull.md): A web server that allows five requests a second and no burst failed a chat.
 - [read-error-deletes-a-file](bugs/read-error-deletes-a-file.md): A passing read error deleted a slice's file.
+- [recheck-swaps-another-models-file](bugs/recheck-swaps-another-models-file.md): A damaged slice in one model made the seed give up another model's sound file.
 - [redirected-conversation-cuts-messages](bugs/redirected-conversation-cuts-messages.md): With its output redirected, a conversation cut long lines and split messages of several lines.
+- [refused-catalogue-counts-as-confirmed](bugs/refused-catalogue-counts-as-confirmed.md): A chatter that had refused a tracker's catalogue still called its own confirmed.
+- [refused-init-replaces-node-keys](bugs/refused-init-replaces-node-keys.md): A `share` or `init` that failed, because `operator/` was on a drive that was away, replaced the tracker's and the seed's keys.
 - [refused-leave-takes-last-copies-offline](bugs/refused-leave-takes-last-copies-offline.md): A `leave` that refused had already removed the donor's service, so the copies that it kept were served to nobody.
+- [refused-rm-ends-background-pull](bugs/refused-rm-ends-background-pull.md): `rm` cancelled a background pull although it was refused, and `rm --withdrawn` one that would have followed the new version.
 - [remounted-drive-stays-uncounted](bugs/remounted-drive-stays-uncounted.md): After a donor's drive was unmounted for a moment, its copies were served to nobody.
+- [removed-seed-is-counted](bugs/removed-seed-is-counted.md): `status` counted a seed that had been removed from the catalogue.
+- [replaced-turn-not-kept](bugs/replaced-turn-not-kept.md): A turn on a replaced version could not fetch its lost weights again, although donors had them.
+- [replaced-version-fails-on-a-slow-link](bugs/replaced-version-fails-on-a-slow-link.md): A conversation on a replaced version failed on a link that needs over 15 s for a chunk.
+- [replaced-version-gives-up-between-chunks](bugs/replaced-version-gives-up-between-chunks.md): A conversation on a replaced version gave up on a slow donor when it moved on to the next layer.
+- [replacement-shuts-out-the-page](bugs/replacement-shuts-out-the-page.md): After the operator replaced a model, another user's chats were refused for good if the cache was full.
+- [responses-joins-two-messages](bugs/responses-joins-two-messages.md): `responses` ran two messages of the assistant together.
+- [restart-forgets-last-use](bugs/restart-forgets-last-use.md): After a restart the cache evicted the model that was used last, and kept one that was never used.
+- [restart-skips-hand-over](bugs/restart-skips-hand-over.md): If the tracker was restarted or paused during `leave`, the donor stopped handing on, and deleted its copies.
+- [restart-starves-repair](bugs/restart-starves-repair.md): Donors that died while the tracker restarted were repaired in the lowest class, if chats were busy.
 - [restarted-tracker-rescues-nothing](bugs/restarted-tracker-rescues-nothing.md): A second tracker that had been restarted never ordered the repair that the first neglected.
-- [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody was enrolled, restarting the donors filled their disks with fourth copies, and the next death was never repaired.
+- [restore-drops-waiting-publish](bugs/restore-drops-waiting-publish.md): After a restore, `catch-up` undid a `publish` that had been waiting for the seed.
+- [restore-revives-stolen-seed-key](bugs/restore-revives-stolen-seed-key.md): After `rotate-key --stolen-folder`, a restore signed the stolen seed key back into the catalogue.
 - [restored-share-strands-friends](bugs/restored-share-strands-friends.md): A link with a swarm's new address said "Joined" and did nothing.
 - [resumed-tracker-skips-catching-up](bugs/resumed-tracker-skips-catching-up.md): After `resume`, a tracker took itself to be up to date.
+- [retired-key-stops-the-operator](bugs/retired-key-stops-the-operator.md): A key that `rotate-key` had retired could stop the operator's commands.
 - [retry-in-second-tab-loses-reply](bugs/retry-in-second-tab-loses-reply.md): A Retry in a second tab threw away the reply that the first was still getting.
+- [returning-stranger-undoes-a-third-copy](bugs/returning-stranger-undoes-a-third-copy.md): Where nobody was enrolled, a stranger who came back could have a third real copy deleted, or the only one.
 - [returning-strangers-delete-real-copies](bugs/returning-strangers-delete-real-copies.md): Where nobody was enrolled, a stranger who came back had real copies deleted, down to one.
 - [rewritten-question-changes-version](bugs/rewritten-question-changes-version.md): A client that rewrites its earlier questions was moved to other weights.
 - [rm-fails-on-full-disk](bugs/rm-fails-on-full-disk.md): On a full disk `rm` freed nothing.
+- [rm-old-version-deletes-current](bugs/rm-old-version-deletes-current.md): After a new chat template, removing the old version left no version that ran offline.
+- [rm-on-a-slow-link-deletes-current](bugs/rm-on-a-slow-link-deletes-current.md): On a slow link, `rm MODEL@OLD` still deleted the current version's weights.
+- [rm-with-a-stale-catalogue-deletes-current](bugs/rm-with-a-stale-catalogue-deletes-current.md): `rm MODEL@OLD` still deleted the current version's weights if it was the first command since the replacement.
+- [rm-with-full-cache-leaves-nothing-offline](bugs/rm-with-full-cache-leaves-nothing-offline.md): With a full cache, `rm MODEL@OLD` deleted the old header and could not store a longer new one.
 - [rotation-after-restore-undoes-changes](bugs/rotation-after-restore-undoes-changes.md): `rotate-key` on a restored server undid newer changes, once one out-of-date donor had connected.
 - [run-ignores-context-variable](bugs/run-ignores-context-variable.md): Under `serve`, `KESTREL_CONTEXT` was silently ignored by `run`.
+- [schema-key-forges-a-message](bugs/schema-key-forges-a-message.md): A key in a tool's schema could still forge a message.
+- [second-catch-up-must-drop-changes](bugs/second-catch-up-must-drop-changes.md): After `catch-up` had joined a partly up-to-date donor's changes, the next one could not join the rest.
 - [seed-swaps-sound-file-for-damaged](bugs/seed-swaps-sound-file-for-damaged.md): A seed closed the last sound copy of a model for a replacement that only a sample had verified.
 - [service-missed-by-other-path](bugs/service-missed-by-other-path.md): `leave` missed the service when the data folder was named through a symbolic link.
 - [service-path-with-percent](bugs/service-path-with-percent.md): `service install` did not escape `%` or `\` for systemd.
 - [share-before-dns-never-asks-router](bugs/share-before-dns-never-asks-router.md): If its name did not resolve when `share` started, it never asked the router for its ports.
 - [share-link-displaces-enrolled-invite](bugs/share-link-displaces-enrolled-invite.md): `run LINK` replaced a donor's enrolled invite with the link's.
 - [share-page-escapes-limits](bugs/share-page-escapes-limits.md): A download from a share's page went on through `pause`.
+- [share-revokes-public-invite-of-init](bugs/share-revokes-public-invite-of-init.md): `share` revoked the public invite of a swarm that `init` had made and an earlier version had shared.
 - [share-silent-on-move-behind-nat](bugs/share-silent-on-move-behind-nat.md): `share` did not say when the provider moved the home behind its own NAT.
+- [shared-slices-are-ordered-twice](bugs/shared-slices-are-ordered-twice.md): A slice that two models shared was ordered once for each.
 - [short-patience-doubles-download-cap](bugs/short-patience-doubles-download-cap.md): With a short `--patience`, a chat downloaded at twice its `max-download`.
+- [short-second-reply-changes-version](bugs/short-second-reply-changes-version.md): A conversation that opened with a common greeting still changed version after a short stop.
+- [short-stop-changes-version](bugs/short-stop-changes-version.md): If a client kept under 16 bytes of a first reply that the node had finished, its conversation counted as new.
+- [show-refuses-a-continuing-name](bugs/show-refuses-a-continuing-name.md): `/api/show` gave 404 for `NAME~VERSION`, which `/api/chat` takes.
 - [shut-out-peers-hide-the-fork](bugs/shut-out-peers-hide-the-fork.md): In a closed swarm, volunteers whose invites were newer than a restored backup could not report the fork.
+- [slow-donors-hold-the-seed](bugs/slow-donors-hold-the-seed.md): Slow donors could hold all of the seed's places for first copies.
 - [slow-holders-are-hung-up-on](bugs/slow-holders-are-hung-up-on.md): A node with a fast link hung up on holders that were slow themselves.
+- [slow-holders-get-double-orders](bugs/slow-holders-get-double-orders.md): On slow and busy uplinks, repairs were ordered twice, and took longer than the bound.
+- [slow-named-pipe-fails-run](bugs/slow-named-pipe-fails-run.md): `run` gave up after a minute on a named pipe that another command had open for writing.
 - [slow-stop-ends-stream-in-order](bugs/slow-stop-ends-stream-in-order.md): If the engine was slow to stop, a shutdown still passed half a reply for a whole one.
+- [slow-tracker-gets-unserved-model](bugs/slow-tracker-gets-unserved-model.md): If the tracker was slow to answer, `ban` still announced a `publish` that was waiting for the seed.
 - [slow-witness-never-counts](bugs/slow-witness-never-counts.md): A donor never got under its cap if its witness read less than about 4 MB/s.
 - [small-cache-wipes-by-other-model](bugs/small-cache-wipes-by-other-model.md): A cache that was too small for a pulled model still deleted it, at a smaller model's first chat.
-- [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody was enrolled, a new model was left with one copy after a restart of the tracker.
+- [split-address-with-a-query](bugs/split-address-with-a-query.md): `publish` refused a split model whose address has a query.
 - [split-import-lost-with-one-part](bugs/split-import-lost-with-one-part.md): With one file of an imported model missing, the others were ignored too.
 - [split-synthetic-model-differs](bugs/split-synthetic-model-differs.md): A synthetic model in parts gave one reply from the file and another in the swarm.
 - [stale-obsolete-mark-deletes-last-copies](bugs/stale-obsolete-mark-deletes-last-copies.md): A donor that had missed the undoing of a withdrawal deleted the listed model's last copies.
 - [stale-tracker-confirms-old-model](bugs/stale-tracker-confirms-old-model.md): A tracker that was cut off from the operator had a replaced model answer as the newest.
 - [start-deletes-export-named-files](bugs/start-deletes-export-named-files.md): A start deleted any file in the chatter's folder whose name began with `export-`.
+- [stolen-folder-interrupted-says-nothing](bugs/stolen-folder-interrupted-says-nothing.md): Ctrl-C in the first wait of `rotate-key --stolen-folder` said only "interrupted".
 - [stolen-folder-keeps-thiefs-tracker](bugs/stolen-folder-keeps-thiefs-tracker.md): On a replacement machine, `rotate-key --stolen-folder` left the stolen tracker listed without a word.
 - [stolen-folder-leaves-thiefs-model](bugs/stolen-folder-leaves-thiefs-model.md): `rotate-key --stolen-folder` hid the theft from members, and could lose the tracker's new key.
 - [stolen-folder-restart-strands-volunteers](bugs/stolen-folder-restart-strands-volunteers.md): `rotate-key --stolen-folder` said to restart before the volunteers had heard of the new keys.
 - [stolen-folder-signs-before-saving-keys](bugs/stolen-folder-signs-before-saving-keys.md): A killed `rotate-key --stolen-folder` listed a tracker whose key was never saved.
 - [stop-on-special-token-ignored](bugs/stop-on-special-token-ignored.md): A stop string that is a control token was ignored.
+- [stopped-response-is-unknown](bugs/stopped-response-is-unknown.md): After the user stopped a reply, every later turn that referred to it got a 404.
+- [stranger-makes-share-upload](bugs/stranger-makes-share-upload.md): A stranger could make a `share` upload six times what it sent.
+- [strict-tool-fails-valid-call](bugs/strict-tool-fails-valid-call.md): A strict tool's call failed although pydantic or zod, which wrote its schema, accept it.
 - [string-argument-still-becomes-number](bugs/string-argument-still-becomes-number.md): A string still arrived as a number under five kinds of schema.
+- [sudo-join-locks-serve-out](bugs/sudo-join-locks-serve-out.md): `sudo kestrel join` or `run` in a stopped service's folder left `chatter/` to root.
+- [sudo-leaves-unreadable-files](bugs/sudo-leaves-unreadable-files.md): `config` and `rotate-key` under `sudo` left files that the service's user could not read.
+- [sudo-locks-the-service-out](bugs/sudo-locks-the-service-out.md): After `sudo kestrel config` or `sudo kestrel rotate-key`, the packaged service never started again.
 - [tabs-use-up-connections](bugs/tabs-use-up-connections.md): With three tabs waiting for replies, the page did not load in a fourth.
 - [tcp-session-cuts-long-upload](bugs/tcp-session-cuts-long-upload.md): A peer on TCP hung up on its tracker in the middle of a long upload.
 - [template-loses-white-space](bugs/template-loses-white-space.md): Chat templates lost white space.
 - [terminal-escapes](bugs/terminal-escapes.md): A tracker or an operator could send escapes to a volunteer's terminal.
+- [thief-revives-removed-tracker](bugs/thief-revives-removed-tracker.md): A thief of the signing key could make `rotate-key --stolen` list a removed tracker again.
+- [think-tag-cuts-earlier-reply](bugs/think-tag-cuts-earlier-reply.md): An earlier reply that mentioned `</think>` lost all that came before the tag.
 - [tool-runner-refused](bugs/tool-runner-refused.md): The agent loop of Anthropic's package failed at its first request.
 - [top-p-zero-is-no-limit](bugs/top-p-zero-is-no-limit.md): `run --top-p 0` sampled from every token.
+- [typed-tab-is-dropped](bugs/typed-tab-is-dropped.md): The line editor dropped a typed Tab.
+- [unanswered-eviction-stays-open](bugs/unanswered-eviction-stays-open.md): An order to evict a slice that the donor was still busy with kept its place for ten minutes.
 - [unbroken-line-swallows-next](bugs/unbroken-line-swallows-next.md): A Qwen3.5 argument swallowed the next, if both tags followed its value on one line.
 - [unclean-path-counts-as-chat](bugs/unclean-path-counts-as-chat.md): A path with an escaped `..` counted as a chat API, though the router sent it elsewhere.
 - [unlisted-tracker-moves-the-seed](bugs/unlisted-tracker-moves-the-seed.md): With the tracker's key lost, `host` moved to the default ports and did not say what to do.
 - [unreadable-catalogue-runs-old-version](bugs/unreadable-catalogue-runs-old-version.md): With the catalogue missing or unreadable, a replaced version answered offline.
+- [unreadable-catalogue-taken-for-none](bugs/unreadable-catalogue-taken-for-none.md): A catalogue that could not be read at a start was taken to be absent.
 - [unreadable-part-deleted](bugs/unreadable-part-deleted.md): An unfinished slice that could not be opened at a start was deleted.
 - [unreadable-record-changes-version](bugs/unreadable-record-changes-version.md): One unreadable file of fingerprints hid all the others, and conversations changed version.
+- [unreadable-record-fails-other-models](bugs/unreadable-record-fails-other-models.md): One unreadable file of fingerprints failed requests for every other model.
+- [upgrade-drops-packaged-invite](bugs/upgrade-drops-packaged-invite.md): After the upgrade, a packaged donor dropped the working invite in its defaults for an old one that `join` had saved.
+- [upgrade-ties-the-page-to-one-model](bugs/upgrade-ties-the-page-to-one-model.md): After the upgrade, a packaged service's page was refused every model but the last one used.
 - [upgraded-donors-stop-repair](bugs/upgraded-donors-stop-repair.md): When donors upgraded before their tracker, repair stopped for good.
+- [upgraded-tracker-changes-swarm](bugs/upgraded-tracker-changes-swarm.md): After an upgrade, a tracker on a machine that had once run `init` served that swarm in place of the one that it had joined.
 - [upnp-drops-the-new-links-port](bugs/upnp-drops-the-new-links-port.md): `share` gave up the port of the link that it had just printed, once the old link's port was free.
 - [upnp-idle-service-hides-the-router](bugs/upnp-idle-service-hides-the-router.md): A router's idle UPnP service hid the one that works.
 - [upnp-link-changes-at-each-start](bugs/upnp-link-changes-at-each-start.md): `share` moved to a random public port at each start, or after one refused renewal.
 - [upnp-one-refusal-moves-the-port](bugs/upnp-one-refusal-moves-the-port.md): One refused renewal moved `share` to a random port.
+- [very-slow-holders-deliver-nothing](bugs/very-slow-holders-deliver-nothing.md): A chat got nothing from holders whose uplinks were very slow, or had just become slow.
+- [volunteers-mirror-unused](bugs/volunteers-mirror-unused.md): A volunteer who set `HF_ENDPOINT` did not use that mirror.
+- [volunteers-port-moves-the-host](bugs/volunteers-port-moves-the-host.md): `config listen` for a donor overwrote the port in a running host's own settings file.
+- [web-backoff-outlasts-patience](bugs/web-backoff-outlasts-patience.md): After a web server had answered 503 for 45 s, a chat failed although the server was back.
+- [web-overhead-escapes-the-caps](bugs/web-overhead-escapes-the-caps.md): Handshakes with a web server, and answers that were not read, escaped `max-download` and `monthly-cap`.
+- [web-search-is-ignored](bugs/web-search-is-ignored.md): `web_search_options: {}` was accepted and ignored.
+- [withdrawn-copies-block-later-leavers](bugs/withdrawn-copies-block-later-leavers.md): After a withdrawal, `leave` found no other copy of slices that running donors held.
 - [woken-donor-deletes-on-old-evidence](bugs/woken-donor-deletes-on-old-evidence.md): A donor that woke from a pause went on deleting on old evidence.
 - [wrong-clock-skips-the-week](bugs/wrong-clock-skips-the-week.md): A wrong clock could make a donor delete a withdrawn model at once.
