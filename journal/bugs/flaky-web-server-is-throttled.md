@@ -8,8 +8,8 @@
 
 **Cause.** The fix for servers that allow no burst doubled the gap between requests at every lone refusal.
 
-**Fix.** The gap grows only when every other request is refused, three times in a row.
+**Fix.** The gap doubles only if a refusal follows the last one within three answers. A refusal that comes later ends the gap, and so do 64 answers in a row. Against nginx that refuses a random tenth of the requests, a chat takes a few seconds.
 
-**Cost.** A server that does allow no burst refuses three requests, and not one, before the gap grows. In `TestRequestsAreSpacedForAServerThatAllowsNoBurst`, 11 of 50 requests are now refused, where at most 5 were, and 43 are with no gap at all.
+**Cost.** Refusals that happen to come close together space the requests until the next refusal. Eight chats against that server took 1 to 8 s each. With an earlier rule, which spaced too late for a server that allows no burst, they took up to 4 s.
 
-**Test.** `TestRequestsAreNotSpacedForAServerThatFailsNowAndThen`.
+**Test.** `TestRequestsAreNotSpacedForAServerThatFailsNowAndThen`, and `TestRandomRefusalsCostLittleMoreThanTheirWaits`.

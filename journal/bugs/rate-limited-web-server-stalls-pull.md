@@ -8,6 +8,6 @@
 
 **Cause.** After each wait two requests left together. The server took the first, and refused the one that the chat needed.
 
-**Fix.** A server that refuses every other request makes the node space its requests out. The gap shrinks again with each answer.
+**Fix.** A server that refuses every other request makes the node space its requests out. The gap ends after 64 answers in a row, and is found again at the cost of three refusals. [A refused request is repeated](bursty-web-server-stalls-pull.md), so its chunks do not fail.
 
-**Test.** `TestRequestsAreSpacedForAServerThatAllowsNoBurst`. The chat that first showed it now succeeds against nginx.
+**Test.** `TestRequestsAreSpacedForAServerThatAllowsNoBurst`, in which at most 5 of 50 requests may be refused. The chat that first showed it now succeeds against nginx.

@@ -19,6 +19,8 @@ const (
 	// and twice as long each time. A longer wait could outlast a chat's patience after the server is back.
 	minWait    = time.Second / 2
 	maxBackoff = 8 * time.Second
+	// briefWait is the longest time without an answer for which a busy server is taken only to limit its rate.
+	briefWait = 4 * time.Second
 	// maxWait is the longest Retry-After that a request waits out.
 	maxWait = 10 * time.Minute
 	// maxRetryAfter is the longest Retry-After that is obeyed, so that one wrong header cannot shut a server out for good.
@@ -59,6 +61,10 @@ func (f *File) wait() time.Duration {
 	defer f.mu.Unlock()
 	return time.Until(f.busyUntil)
 }
+
+// BusyBriefly reports whether the server has lately answered, and may soon be asked again. A request that it has refused
+// is then worth repeating as it is.
+func (f *File) BusyBriefly() bool { return f.slots.sinceAnswer() < briefWait-max(f.wait(), 0) }
 
 // awaitBackoff returns when requests may be sent again, or fails at once if that would take very long.
 func (f *File) awaitBackoff(ctx context.Context) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -239,7 +240,7 @@ func TestRequestsAreSpacedForAServerThatAllowsNoBurst(t *testing.T) {
 				failures++
 			}
 		}
-		if failures > 11 {
+		if failures > 5 {
 			t.Errorf("%d of 50 requests failed", failures)
 		}
 	})
@@ -281,6 +282,28 @@ func TestRequestsAreNotSpacedForAServerThatFailsNowAndThen(t *testing.T) {
 		}
 		if took := time.Since(began); took > 10*minWait {
 			t.Errorf("100 requests, of which 10 failed, took %v", took)
+		}
+	})
+}
+
+func TestRandomRefusalsCostLittleMoreThanTheirWaits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 2))
+		refusals := 0
+		f := fileAt(Config{}, "https://example.org/m", func(w http.ResponseWriter, r *http.Request) {
+			if random.IntN(10) == 0 {
+				refusals++
+				w.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			serveContents(w, r)
+		})
+		began := time.Now()
+		for range 2000 {
+			read(t, f)
+		}
+		if took := time.Since(began); took > 2*time.Duration(refusals)*minWait {
+			t.Errorf("2,000 requests, of which %d failed, took %v", refusals, took)
 		}
 	})
 }

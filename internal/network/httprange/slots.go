@@ -15,13 +15,14 @@ const (
 	allSlots = 720720
 	// answersPerSlot is how many answers a server must give before it is sent one more request at a time.
 	answersPerSlot = 8
-	// A server that refuses every other request, tellingRefusals times in a row, probably limits how often it is asked.
-	// Requests to it then begin at least firstGap apart, and twice that after each further such refusal, up to maxGap.
-	tellingRefusals = 3
-	firstGap        = 125 * time.Millisecond
-	maxGap          = time.Second
-	// gapDecay is how many answers it takes for the time between requests to fall to about a third.
-	gapDecay = 32
+	// A server that refuses a lone request after at most maxBurst answers probably limits how often it is asked. Each such
+	// refusal doubles the gap between requests, from firstGap up to maxGap. A refusal after more answers ends the gap,
+	// because a server that only fails now and then does so at any pace.
+	maxBurst = 3
+	firstGap = time.Second / 16
+	maxGap   = time.Second
+	// gapAnswers is how many answers in a row end the gap, in case the server has lifted its limit.
+	gapAnswers = 64
 )
 
 // slots bounds the requests that are under way to one server, and lowers that bound for a server that refuses some of
@@ -39,9 +40,8 @@ type slots struct {
 	nextAt time.Time
 	// answeredAt is when the server last answered with a range.
 	answeredAt time.Time
-	// refusals counts the latest lone requests that were refused soon after an answer, with no two answers between them.
-	// sinceRefusal counts the answers since the last of those.
-	refusals, sinceRefusal int
+	// sinceRefusal counts the answers since the server last refused a lone request.
+	sinceRefusal int
 }
 
 func newSlots() *slots { return &slots{free: semaphore.NewWeighted(allSlots), limit: MaxRequests} }
@@ -89,9 +89,8 @@ func (s *slots) answered() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.answeredAt = time.Now()
-	s.gap -= s.gap / gapDecay
-	if s.sinceRefusal++; s.sinceRefusal > 1 {
-		s.refusals = 0
+	if s.sinceRefusal++; s.sinceRefusal == gapAnswers {
+		s.gap = 0
 	}
 	if s.answers++; s.answers == answersPerSlot {
 		s.answers = 0
@@ -99,19 +98,27 @@ func (s *slots) answered() {
 	}
 }
 
+func (s *slots) sinceAnswer() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.answeredAt)
+}
+
 // refused notes that the server has answered "busy" to a request that holds a slot. It reports whether other requests
 // are under way, in which case the server may only be limiting their number.
 func (s *slots) refused() (crowded bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.taken > 1 {
+	switch {
+	case s.taken > 1:
 		s.answers = 0
 		s.limit = max(min(s.limit, s.taken)-1, 1)
-	} else if s.sinceRefusal > 0 && time.Since(s.answeredAt) < maxGap {
-		s.sinceRefusal = 0
-		if s.refusals++; s.refusals >= tellingRefusals {
-			s.gap = min(max(2*s.gap, firstGap), maxGap)
-		}
+		return true
+	case s.sinceRefusal > maxBurst:
+		s.gap = 0
+	case s.sinceRefusal > 0:
+		s.gap = min(max(2*s.gap, firstGap), maxGap)
 	}
-	return s.taken > 1
+	s.sinceRefusal = 0
+	return false
 }

@@ -105,16 +105,22 @@ func (s *Server) ping(ctx context.Context, file int) (httprange.Route, error) {
 }
 
 func (s *Server) get(ctx context.Context, e manifest.Extent) (*httprange.Range, error) {
-	r, err := s.files[e.File].Get(ctx, e.Offset, e.Length)
-	if errors.Is(err, httprange.ErrBusy) {
+	file := s.files[e.File]
+	r, err := file.Get(ctx, e.Offset, e.Length)
+	// A chunk may take several requests, and fails with any of them. Under a limit on the rate, few would ever be whole.
+	for errors.Is(err, httprange.ErrBusy) {
 		s.rateLimited.Store(true)
+		if ctx.Err() != nil || !file.BusyBriefly() {
+			break
+		}
+		r, err = file.Get(ctx, e.Offset, e.Length)
 	}
 	if err != nil {
 		return nil, err
 	}
 	if want := s.fileBytes[e.File]; r.FileBytes != want {
 		r.Close()
-		s.files[e.File].SentWrongBytes()
+		file.SentWrongBytes()
 		return nil, fmt.Errorf("%w: it has %d bytes, but the one that was published had %d", errOtherFile, r.FileBytes, want)
 	}
 	return r, nil
