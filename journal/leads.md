@@ -27,7 +27,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A rate with a decimal comma that an earlier version saved stops `donate`, with a message that does not mention the comma. `2,500GB` is still taken for 2,500 GB (both seen).
 - `config --config OTHER cache SIZE` with nothing running trims the data folder's cache, although that folder's own settings have no cap (seen).
 - Root's unit should fail to start if a linked drive that it names has gone. Root's command gives a node's folder that was root's before, with its key, to the owner of the data folder.
-- Two wrong answers at once may turn a node from its mirror to the signed address and straight back.
 - With `offline` saved, `status` still sends packets. It and `doctor` also do while Kestrel is paused or at its monthly cap (seen).
 
 ## Versions and conversations

@@ -48,6 +48,8 @@ type File struct {
 	locating chan struct{}
 	// mirrorFailed means that requests begin at address, because the mirror has failed since address last did.
 	mirrorFailed atomic.Bool
+	// bypassedMirror means that the redirects that last led to an answer began at address.
+	bypassedMirror atomic.Bool
 
 	mu sync.Mutex
 	// location is where the last redirects led. It is nil until a request has succeeded, and after one has failed.
@@ -273,6 +275,9 @@ func (f *File) locate(ctx context.Context, byteRange string) (*http.Response, er
 			start = f.address
 		}
 		resp, err := f.follow(ctx, start, byteRange)
+		if err == nil {
+			f.bypassedMirror.Store(start == f.address)
+		}
 		if err == nil || errors.Is(err, ErrBusy) || errors.Is(err, context.Canceled) {
 			return resp, err
 		}
@@ -309,8 +314,9 @@ func (f *File) mirrorIsBusy() bool {
 }
 
 // SentWrongBytes is like ForgetRedirect, and also turns from the user's mirror to the signed address, or back.
+// It turns from the one that answered last, so several wrong answers at once count as one.
 func (f *File) SentWrongBytes() {
-	f.mirrorFailed.Store(!f.mirrorFailed.Load())
+	f.mirrorFailed.Store(!f.bypassedMirror.Load())
 	f.ForgetRedirect()
 }
 

@@ -351,3 +351,18 @@ func TestAMirrorIsLeftOnlyIfItStaysBusy(t *testing.T) {
 		})
 	}
 }
+
+func TestWrongAnswersThatComeTogetherTurnFromASourceOnce(t *testing.T) {
+	var last string
+	f := fileAt(Config{Hub: Hub{Endpoint: "https://mirror.example"}}, "https://huggingface.co/me/repo/resolve/aa/m.gguf", func(w http.ResponseWriter, r *http.Request) {
+		last = r.URL.Host
+		serveContents(w, r)
+	})
+	for _, want := range []string{"mirror.example", "huggingface.co", "mirror.example"} {
+		if _, err := read(t, f); err != nil || last != want {
+			t.Errorf("it asked %s in place of %s, and got %v", last, want, err)
+		}
+		f.SentWrongBytes()
+		f.SentWrongBytes()
+	}
+}
