@@ -1,17 +1,18 @@
-# A chat can fail when its only holder's uplink has just become very slow, behind a short queue
+# A chat failed when the path from its only holder had just become much slower
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the fix for [very slow holders](very-slow-holders-deliver-nothing.md).
 
-**How it shows.** A chatter has used a donor on a fast link, and that donor's uplink drops to 100 kbit/s, with a queue of 7 kB. The next turn fails after a minute with `no reachable holder`, although three chunks' worth of bytes have left the donor. It goes on if the donor is restarted after the drop.
+**How it showed.** A chatter had used a donor on a fast link, and that donor's uplink dropped to 100 kbit/s, with a queue of 7 kB. The next turn failed after a minute with `no reachable holder`, although three chunks' worth of bytes had left the donor.
+It also failed at 500 kbit/s, and when the chatter's own downlink dropped to 1.5 Mbit/s.
 
-**Cause.** It is only partly known. The donor still believes in its old rate, and so sends all that it is asked for at once. QUIC then repeats the lost packets in turn, and probably no chunk is whole until nearly all of them are through.
-Most of the donor's packets are also small, which points to probes. They are made rare only while the connection's writer is at work, and it is blocked for all that time.
+**Cause.** A trace of the packets showed it. The donor still believed in its old rate, and sent 4.7 MB before it heard that nearly all was lost. QUIC repeats lost packets in turn, and one that is lost again goes to the back.
+So the chatter could read nothing until all of those bytes had crossed the slow path, which would have taken six minutes. The governor's probes were not to blame.
 
-**What was tried.** With probes made rare for as long as packets are acknowledged, the donor sent a fifth as many packets, but two chats of three still failed. That change was not kept.
-Bytes that wait behind a lost packet could extend a chat's patience, but a liar could then keep a chat waiting for longer.
+**Fix.** A sender closes a connection that has over 256 KiB to repeat, if that would take over 10 s at the rate of the last 4 s. The chatter then asks again on a new connection.
+For a minute, new connections to that peer start at the governor's lowest rate, so that they do not flood the path again. In 90 s the chat now gets 3 chunks at 100 kbit/s, and 50 at 1.5 Mbit/s.
 
-**Meanwhile,** raise `--patience`, and keep the seed running.
+**Cost.** The holder must be upgraded. Such a drop costs about 8 s, and the bytes that had arrived of unfinished chunks.
 
-**Test.** The script of the same name shows it.
+**Test.** `TestAConnectionIsJammedOnlyIfWhatItLostWouldTakeLongToRepeat` and `TestAJammedConnectionIsClosedAndTheNextStartsSlowly`. The script of the same name shows it, also with `--downlink`.

@@ -17,7 +17,7 @@
 One packet at a time is timed outside the library, which is told of a round trip that it has missed. A source is judged by all the bytes that have come from it.
 In 100 s the chat now gets 6.0 MB of a possible 9.6 at 64 kbit/s, and 19 MB of 24 after the sudden drop.
 
-**Cost.** The holders must be upgraded. [A lone holder that has just become slow](suddenly-slow-holder-delivers-nothing.md) can still fail a chat. A holder below about 45 kbit/s still cannot send one chunk within a chat's patience. If only older holders flood a slow downlink, and one of them seems set to finish its chunk, the chatter may wait 45 s before it hangs up on them, where it waited 15 s.
+**Cost.** The holders must be upgraded. [A lone holder that has just become slow](suddenly-slow-holder-delivers-nothing.md) needed another fix. A holder below about 45 kbit/s still cannot send one chunk within a chat's patience. If only older holders flood a slow downlink, and one of them seems set to finish its chunk, the chatter may wait 45 s before it hangs up on them, where it waited 15 s.
 
 **Test.** `TestAPathBelowTheGovernorsFloorIsFilledButNotFlooded`, `TestProbesLeaveACrawlingUplinkToTheWeights`, `TestARoundTripThatJumpsIsLearned` and `TestASourceWhoseBytesWaitBehindLostPacketsIsKeptUntilItsChunkIsOverdue`.
 The script of [a related bug](slow-holders-are-hung-up-on.md) shows it with `KBIT=64`, or with `--sudden`.

@@ -38,6 +38,11 @@ type pathLimit struct {
 
 func newPathLimit() pathLimit { return pathLimit{rate: math.Inf(1), cutAt: -pathRecovery} }
 
+// StartSlowly has a new connection begin at the lowest rate, because its path has just proved far slower than the links at its ends.
+func (*Governor) StartSlowly(now time.Duration, p *Peer) {
+	p.path = pathLimit{rate: minPathRate, cutAt: now}
+}
+
 // steerPath adjusts p's limit for the queueing delay between the two ends' own links. It prefers the transport's round
 // trip to the probe's, since a peer could postpone the next adjustment by delaying its reply.
 func (g *Governor) steerPath(now time.Duration, p *Peer, probeRoundTrip, queue time.Duration) {

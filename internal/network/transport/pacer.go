@@ -9,6 +9,7 @@ import (
 	"github.com/apernet/quic-go/monotime"
 
 	"github.com/kestrel-commons/kestrel/internal/network/governor"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // A Pacer connects a node's governor, which does no I/O, to a real clock and real connections, and carries its probes.
@@ -21,6 +22,8 @@ type Pacer struct {
 	flows       map[*flow]struct{}
 	byAddr      map[probeAddr]*flow
 	subnetLocks map[netip.Prefix]*subnetLock
+	// slowUntil holds the peers whose connections have lately jammed, with the time until which new ones start slowly.
+	slowUntil map[wire.PeerID]time.Duration
 	// timer fires for the governor's next tick. It is nil until the first tick.
 	timer   *time.Timer
 	ticking bool
@@ -50,6 +53,7 @@ func NewPacer(manner governor.Manner) *Pacer {
 		flows:       make(map[*flow]struct{}),
 		subnetLocks: make(map[netip.Prefix]*subnetLock),
 		byAddr:      make(map[probeAddr]*flow),
+		slowUntil:   make(map[wire.PeerID]time.Duration),
 	}
 }
 
@@ -89,6 +93,7 @@ func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
 	switch {
 	case p.quic != nil:
 		f.acks = &p.quic.window
+		p.quic.window.jam.onJam = func() { go pc.endJammed(p) }
 		p.quic.guard.paced.Store(p.quic)
 		handshake = p.quic.raw.ConnectionStats().MinRTT
 	case p.tcp != nil:
@@ -103,6 +108,9 @@ func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
 		pc.subnetLocks[subnet] = &subnetLock{subnet: subnet}
 	}
 	f.peer = pc.governor.Add(f, subnet)
+	if pc.now() < pc.slowUntil[p.remote] {
+		pc.governor.StartSlowly(pc.now(), f.peer)
+	}
 	f.subnetLock = pc.subnetLocks[subnet]
 	pc.governor.Acknowledged(pc.now(), f.peer, 0, handshake)
 	f.subnetLock.flows++

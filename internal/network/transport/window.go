@@ -44,6 +44,7 @@ type governedWindow struct {
 	// minRoundTrip is the shortest round trip measured since takeAcks was last called, or zero.
 	minRoundTrip atomic.Int64
 	crawl        crawlLimit
+	jam          jamDetector
 
 	// Only the QUIC connection's own goroutine uses the fields below.
 	rtt congestion.RTTStatsProvider
@@ -97,6 +98,7 @@ func (w *governedWindow) OnPacketSent(
 		return
 	}
 	w.crawl.sent(number)
+	w.jam.sent(bytes)
 	ceiling := max(ceilingRatio*float64(w.bytesPerS.Load()), minCeilingBytesPerS)
 	timeFor := func(bytes congestion.ByteCount) time.Duration {
 		return time.Duration(float64(bytes) / ceiling * float64(time.Second))
@@ -116,12 +118,14 @@ func (w *governedWindow) OnCongestionEvent(_ congestion.PacketNumber, lostBytes,
 		w.sent.Add(1)
 		w.lost.Add(1)
 		w.crawl.lost(lostBytes)
+		w.jam.lost(lostBytes)
 	}
 }
 
 func (w *governedWindow) OnPacketAcked(number congestion.PacketNumber, bytes, _ congestion.ByteCount, now monotime.Time) {
 	w.sent.Add(1)
 	w.crawl.acked(now, number, bytes)
+	w.jam.acked(now, bytes)
 	w.ackedBytes.Add(max(0, int64(bytes)-packetOverhead))
 	// If a timed packet was lost, a later packet's acknowledgement is used
 	// instead. That can only overstate the round trip.
