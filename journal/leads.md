@@ -57,7 +57,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## The network
 
-- A path that silently drops packets of over 1,300 bytes kept a newcomer from its tracker (seen once, perhaps through the test's own router). QUIC's first packets have 1,308.
 - A member who shares a network with donors can hold that network's turn for a long frame for three minutes at a time, which delays their large reports.
 
 ## Publishing and the seed
