@@ -3,12 +3,10 @@
 package test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -109,6 +107,25 @@ func TestLeaveKeepsTheLastCopiesOfAWithdrawnModel(t *testing.T) {
 	}
 }
 
+func TestLeaveKeepsTheLastCopiesOfAReplacedVersion(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	first, last := s.donor(1.1), s.donor(1.1)
+	s.awaitCopies(2, 2)
+	last.on.run("config", "no-idle-fetch", "true") // It takes nothing of the new version, which would need the old one's room.
+	first.kill()
+	s.operator.run("publish", generate(t, 2), "--name", model)
+	s.awaitCatalog()
+	first.on.run("leave")
+
+	leave := last.on.begin("leave", "--patience", "5s")
+	leave.fail("no other copy", "--force")
+	wantWords(t, leave.stderr.String(), "has replaced", "--delete-replaced")
+	if held := last.on.heldBytes(wire.Donor); held < modelBytes {
+		t.Errorf("it kept %d bytes of the only copy", held)
+	}
+}
+
 func TestLeaveSaysThatItDeletesAReplacedVersion(t *testing.T) {
 	t.Parallel()
 	s := newReadySwarm(t)
@@ -117,14 +134,22 @@ func TestLeaveSaysThatItDeletesAReplacedVersion(t *testing.T) {
 	d.kill()
 	s.operator.run("publish", generate(t, 2), "--name", model)
 	s.awaitCatalog()
-	leave := d.on.begin("leave")
+	leave := d.on.begin("leave", "--delete-replaced")
 	leave.succeed()
 	wantWords(t, leave.stderr.String(), "withdrawn or replaced")
-	var err error
-	if d.on.heldBytes(wire.Donor) < modelBytes {
-		err = errors.New("the only copy of the old version was deleted within its week")
+}
+
+func TestLeaveThatDeletesReplacedVersionsSparesOtherLastCopies(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	m := s.donor(1.1).on
+	s.awaitCopies(1, 1)
+	s.operator.run("withdraw", model)
+	s.awaitCatalog()
+	m.begin("leave", "--delete-replaced", "--patience", "5s").fail("no other copy", "--force")
+	if held := m.heldBytes(wire.Donor); held != modelBytes {
+		t.Errorf("it kept %d bytes of a withdrawn model's only copy", held)
 	}
-	knownbug.Shows(t, "leave-deletes-replaced-last-copies", err)
 }
 
 // A tracker that has just been restarted names the seed as a witness, but has nothing copied yet.

@@ -18,30 +18,38 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// leaveOptions say which last copies the owner has chosen to delete.
+type leaveOptions struct {
+	force          bool
+	deleteReplaced bool
+}
+
 func newLeaveCommand(env *environment) *cobra.Command {
-	var force bool
+	var o leaveOptions
 	cmd := &cobra.Command{
 		Use:   "leave",
 		Short: "Stop donating: pass your copies to other donors, and free the disk",
 		Long: `Leave stops the donor, lets other donors download the slices that would otherwise have too few copies, and
 then deletes each donated slice once another holder has verified its own copy. It does that in every swarm
 that this machine has donated to. It keeps a slice of which no other copy is found, or that it cannot read,
-unless you add --force. That goes for a withdrawn model too, for a week. An old version of a model that is
-still listed is deleted at once. The weights that your own chats have downloaded are not deleted.`,
+unless you add --force. For a week, that also goes for a version that the operator has withdrawn or replaced.
+The weights that your own chats have downloaded are not deleted.`,
 		Example: "  kestrel leave",
 		Args:    takes(0, 0),
-		RunE:    func(cmd *cobra.Command, _ []string) error { return runLeave(cmd.Context(), env, force) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return runLeave(cmd.Context(), env, o) },
 	}
-	cmd.Flags().BoolVar(&force, "force", false, "delete the donated copies now, without passing them to other donors first")
+	cmd.Flags().BoolVar(&o.force, "force", false, "delete the donated copies now, without passing them to other donors first")
+	cmd.Flags().BoolVar(&o.deleteReplaced, "delete-replaced", false, "delete even the last copies of versions that the operator has replaced, and pass on the rest as usual")
 	env.node.declareChatter(cmd)
 	return cmd
 }
 
-func runLeave(ctx context.Context, env *environment, force bool) error {
+func runLeave(ctx context.Context, env *environment, o leaveOptions) error {
 	dir := env.dir.Node(wire.Donor)
 	if _, err := os.Stat(dir); err != nil {
 		return fmt.Errorf("the data folder %s is not a donor's, so there is nothing to leave", env.dir)
@@ -49,7 +57,7 @@ func runLeave(ctx context.Context, env *environment, force bool) error {
 	if err := node.CheckFormat(dir); err != nil {
 		return err
 	}
-	running, err := findDonor(ctx, env, force)
+	running, err := findDonor(ctx, env, o.force)
 	if err != nil {
 		return err
 	}
@@ -62,7 +70,7 @@ func runLeave(ctx context.Context, env *environment, force bool) error {
 	}
 	freedBytes := env.dir.DonatedBytes() - env.dir.SharedBytes()
 	if err == nil {
-		err = vacate(ctx, env, force)
+		err = vacate(ctx, env, o)
 	}
 	// The copies that are kept may be the swarm's last, so somebody must go on serving them.
 	switch {
@@ -108,9 +116,9 @@ func errPausedDonor(reason string) error {
 }
 
 // vacate hands over in each swarm whose slices the donor has, unless force is set, and then deletes the donor's files.
-func vacate(ctx context.Context, env *environment, force bool) error {
-	if !force {
-		if err := handOverAll(ctx, env); err != nil {
+func vacate(ctx context.Context, env *environment, o leaveOptions) error {
+	if !o.force {
+		if err := handOverAll(ctx, env, o.deleteReplaced); err != nil {
 			return err
 		}
 	}
@@ -119,12 +127,12 @@ func vacate(ctx context.Context, env *environment, force bool) error {
 		return err
 	}
 	defer lock.Close()
-	return env.dir.RemoveDonor(force)
+	return env.dir.RemoveDonor(o.force)
 }
 
 // handOverAll hands over in one swarm after another. A slice that several list is deleted by the last, if the others have all been
 // handed it. A failure in one swarm does not keep the donor from handing over in the others.
-func handOverAll(ctx context.Context, env *environment) (firstErr error) {
+func handOverAll(ctx context.Context, env *environment, deleteReplaced bool) (firstErr error) {
 	swarms := env.dir.DonatedSwarms(env.join)
 	var earlier []*node.Donor
 	for current, swarm := range swarms {
@@ -138,19 +146,19 @@ func handOverAll(ctx context.Context, env *environment) (firstErr error) {
 			}
 			return false
 		}
-		donor, err := handOver(ctx, env, swarm.Invite, stillNeeded)
+		leaver, err := handOver(ctx, env, swarm.Invite, donor.Terms{StillNeeded: stillNeeded, DeleteReplaced: deleteReplaced})
 		firstErr = cmp.Or(firstErr, err)
 		if ctx.Err() != nil {
 			break
 		}
-		earlier = append(earlier, donor)
+		earlier = append(earlier, leaver)
 	}
 	return firstErr
 }
 
 // handOver runs the donor in one swarm, so that others can copy its slices. It returns when the donor has deleted them all, or can safely
 // delete no more.
-func handOver(ctx context.Context, env *environment, invite catalog.Invite, stillNeeded func(manifest.Hash) bool) (donor *node.Donor, err error) {
+func handOver(ctx context.Context, env *environment, invite catalog.Invite, terms donor.Terms) (leaver *node.Donor, err error) {
 	// The limits on the disk are lifted while the donor hands over, so that it deletes nothing merely to make room.
 	env.node.limits.Disk = math.MaxInt64
 	env.node.limits.Headroom = 0
@@ -162,28 +170,33 @@ func handOver(ctx context.Context, env *environment, invite catalog.Invite, stil
 	if paused := p.Traffic().Paused; paused != "" {
 		return nil, errPausedDonor(paused)
 	}
-	donor, err = p.StartDonor(ctx)
+	leaver, err = p.StartDonor(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer closeInto(&err, donor)
+	defer closeInto(&err, leaver)
 	defer p.OfferControl(nil).Close()
 
 	stop := progress.NewLine(env.stderr).Keep(ctx, func(context.Context) string {
-		sentBytes, _ := donor.Traffic()
-		usedBytes, _ := donor.Store().Usage()
+		sentBytes, _ := leaver.Traffic()
+		usedBytes, _ := leaver.Store().Usage()
 		return fmt.Sprintf("Passing copies to other donors: %s sent, %s still here", units.Bytes(sentBytes), units.Bytes(usedBytes))
 	})
-	err = donor.Leave(ctx, env.node.patience, stillNeeded)
+	err = leaver.Leave(ctx, env.node.patience, terms)
 	stop()
-	if refusal := donor.ShutOut(); refusal != "" {
+	if refusal := leaver.ShutOut(); refusal != "" {
 		env.note("No copies could be passed on, because the trackers refuse this donor: %s.", refusal)
 	}
-	if deleted := donor.Donor().RetiredDeleted(); deleted > 0 {
+	if deleted := leaver.Donor().RetiredDeleted(); deleted > 0 {
 		env.note("Deleted %d slices of old versions of models, which the operator has withdrawn or replaced.", deleted)
 	}
-	if kept := donor.Donor().WithdrawnKept(); kept > 0 {
-		env.note("Kept %d slices of a model that the operator has withdrawn, which may be its last copies. They are kept for a week, in case that was a mistake.", kept)
+	withdrawn, replaced := leaver.Donor().RetiredKept()
+	if withdrawn > 0 {
+		env.note("Kept %d slices of a model that the operator has withdrawn, which may be its last copies. They are kept for a week, in case that was a mistake.", withdrawn)
 	}
-	return donor, err
+	if replaced > 0 {
+		env.note("Kept %d slices of a version that the operator has replaced, which may be its last copies. They are kept for a week, in case that was a mistake. "+
+			"`kestrel leave --delete-replaced` deletes them, and still spares every other last copy.", replaced)
+	}
+	return leaver, err
 }

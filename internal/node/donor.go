@@ -120,7 +120,7 @@ func (d *Donor) Close() error {
 // Leave makes the donor hand the swarm's slices over to other donors, and delete each one once there are other copies. It gives
 // up on the rest when it has been unable to delete anything for as long as patience. It keeps the slices that another
 // swarm still needs.
-func (d *Donor) Leave(ctx context.Context, patience time.Duration, stillNeeded func(manifest.Hash) bool) error {
+func (d *Donor) Leave(ctx context.Context, patience time.Duration, terms donor.Terms) error {
 	d.donor.Resign()
 	if !d.handOver(ctx, patience) {
 		if ctx.Err() == nil && d.donor.SlicesToVacate() > 0 {
@@ -128,7 +128,7 @@ func (d *Donor) Leave(ctx context.Context, patience time.Duration, stillNeeded f
 		}
 		return context.Cause(ctx)
 	}
-	d.donor.Vacate(stillNeeded)
+	d.donor.Vacate(terms)
 	whileChanging(ctx, patience, func() (int64, bool) {
 		left := d.donor.SlicesToVacate()
 		return int64(left), left > 0

@@ -10,7 +10,7 @@
 
 **Fix.** For its week, `leave` deletes a withdrawn model's slice only on a witness's proof, as it does a listed one's. The tracker names the donors that had the slice when the model was withdrawn. What nobody proves is kept, and `leave` says so.
 
-An old version of a model that is still listed [is still deleted with no witness](leave-deletes-replaced-last-copies.md).
+The rule was later [extended to replaced versions](leave-deletes-replaced-last-copies.md).
 
 **Cost.** For a week after a withdrawal, `leave` needs `--force` if the donor has a last copy, if every tracker of a large swarm has been restarted since, or if the other holders run an older Kestrel.
 

@@ -121,7 +121,7 @@ func (s *swarm) tryLeavingWithoutTheSeed() {
 func (m *machine) quit(last func()) {
 	s := m.swarm
 	m.process.exitExpected.Store(true)
-	m.order("leave")
+	m.order("leave", "--delete-replaced") // The side model's old versions get no new copies, so the leavers may have their last.
 	m.stop(syscall.SIGKILL)
 	s.demand(survives, m.name+" has its disk back", m.heldBytes() == 0)
 	last()

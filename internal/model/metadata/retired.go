@@ -51,22 +51,22 @@ func (l *Store) Replaced(id manifest.ModelID) (*manifest.Manifest, bool) {
 	return nil, false
 }
 
-// Withdrawn returns the retired manifests whose names the catalogue no longer lists, except those that the operator has disowned.
-func (l *Store) Withdrawn() (withdrawn []*manifest.Manifest) {
+// Kept returns the retired manifests that the operator may yet want back, which are all but the disowned ones.
+func (l *Store) Kept() (kept []*manifest.Manifest) {
 	for _, r := range l.Retired() {
-		if _, named := l.Catalog().Named(r.Name()); !named && !l.Disowned(r.Hash()) {
-			withdrawn = append(withdrawn, r.Manifest)
+		if !l.Disowned(r.Hash()) {
+			kept = append(kept, r.Manifest)
 		}
 	}
-	return withdrawn
+	return kept
 }
 
-// KeptSlice is like Slice, but also knows the slices of the withdrawn models, which donors keep for a while.
+// KeptSlice is like Slice, but also knows the slices of the manifests in Kept, which donors keep for a while.
 func (l *Store) KeptSlice(ref manifest.Ref) (manifest.Slice, bool) {
 	if slice, ok := l.Slice(ref); ok {
 		return slice, true
 	}
-	for _, m := range l.Withdrawn() {
+	for _, m := range l.Kept() {
 		if m.ID() == ref.Model && ref.Index < uint32(m.Len()) {
 			return m.Slice(int(ref.Index)), true
 		}

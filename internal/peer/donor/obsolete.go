@@ -56,8 +56,8 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 		}
 		switch {
 		case done && d.vacating() && d.retired(hash):
-			// A withdrawn model has no successor, so for its week it is deleted only as a listed one is, on a witness's word.
-			needsWitness := len(d.withdrawnRefs(hash)) > 0 && now.Sub(d.obsoleteSince(hash, retiredAt)) < KeepObsolete
+			// For its week, a retired version is deleted only as a listed one is, on a witness's word.
+			needsWitness := len(d.guardedRefs(hash)) > 0 && now.Sub(d.obsoleteSince(hash, retiredAt)) < KeepObsolete
 			if needsWitness {
 				d.cfg.Store.SetObsolete(hash, false)
 			} else if !d.keptForOtherSwarm(hash) {
@@ -88,14 +88,6 @@ func (d *Donor) unsweptBytes() int64 {
 func (d *Donor) retired(hash manifest.Hash) bool {
 	wasListed := slices.ContainsFunc(d.cfg.Metadata.Retired(), func(r metadata.Retired) bool { return r.Contains(hash) })
 	return wasListed && len(d.cfg.Metadata.Refs(hash)) == 0
-}
-
-// withdrawnRefs returns a reference to every slice with the given hash in the withdrawn models.
-func (d *Donor) withdrawnRefs(hash manifest.Hash) (refs []manifest.Ref) {
-	for _, m := range d.cfg.Metadata.Withdrawn() {
-		refs = append(refs, m.Refs(hash)...)
-	}
-	return refs
 }
 
 func (d *Donor) ofOtherSwarm(hash manifest.Hash) bool {

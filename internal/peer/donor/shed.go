@@ -223,7 +223,7 @@ func (d *Donor) shedClaim(ctx context.Context, claim audit.Claim) (proved int, _
 	return len(testimony.Proved), err
 }
 
-// holdings returns the donor's slices of the listed models, and of the withdrawn ones too if it is vacating, in random order. It
+// holdings returns the donor's slices of the listed models, and of the retired ones too if it is vacating, in random order. It
 // leaves out those that a witness in this swarm cannot free, because another swarm lists them too.
 func (d *Donor) holdings() (held []holding) {
 	for _, hash := range d.cfg.Store.List() {
@@ -232,7 +232,7 @@ func (d *Donor) holdings() (held []holding) {
 		}
 		refs := d.cfg.Metadata.Refs(hash)
 		if d.vacating() {
-			refs = append(refs, d.withdrawnRefs(hash)...)
+			refs = append(refs, d.guardedRefs(hash)...)
 		}
 		for _, ref := range refs {
 			if slice, ok := d.cfg.Metadata.KeptSlice(ref); ok {

@@ -107,7 +107,7 @@ func TestADonorWhoseDiskLacksItsHeadroomOffersNoRoomAndSheds(t *testing.T) {
 func TestAChangeOfLimitsDoesNotEndVacating(t *testing.T) {
 	t.Parallel()
 	_, m, donors := full(t, 1)
-	donors[0].Donor.Vacate(func(manifest.Hash) bool { return false })
+	donors[0].Donor.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
 	donors[0].Store.SetLimits(0, 0)
 	if excess := donors[0].Donor.ExcessBytes(); excess != m.Bytes() {
 		t.Errorf("it means to delete %d of its %d bytes", excess, m.Bytes())

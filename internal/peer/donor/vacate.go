@@ -1,27 +1,33 @@
 package donor
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
+// Terms say what a donor whose owner wants all the disk back may delete.
+type Terms struct {
+	// StillNeeded reports whether another swarm has yet to be handed a slice.
+	StillNeeded func(manifest.Hash) bool
+	// DeleteReplaced means that the owner has said to delete the replaced versions of models, even their last copies.
+	DeleteReplaced bool
+}
+
 // A vacancy is the state of a donor whose owner wants all the disk back.
 type vacancy struct {
-	// stillNeeded reports whether another swarm has yet to be handed a slice.
-	stillNeeded func(manifest.Hash) bool
+	Terms
 	// handedOn holds the slices that this swarm no longer needs, and that are kept for another.
 	handedOn sync.Map
 	// retired counts the deleted slices of retired models.
 	retired atomic.Int64
 }
 
-// Vacate makes the donor delete each slice of the swarm's listed and withdrawn models that has another copy, and those of its
-// replaced versions. It keeps those for which stillNeeded returns true, because another swarm has yet to be handed them.
-func (d *Donor) Vacate(stillNeeded func(manifest.Hash) bool) {
-	d.vacancy.Store(&vacancy{stillNeeded: stillNeeded})
-}
+// Vacate makes the donor delete each slice of the swarm's models that has another copy, and each of a retired version whose week
+// is over. It keeps those that another swarm has yet to be handed.
+func (d *Donor) Vacate(terms Terms) { d.vacancy.Store(&vacancy{Terms: terms}) }
 
 func (d *Donor) vacating() bool { return d.vacancy.Load() != nil }
 
@@ -31,7 +37,7 @@ func (d *Donor) keptForOtherSwarm(hash manifest.Hash) bool {
 	if v == nil {
 		return d.ofOtherSwarm(hash)
 	}
-	needed := v.stillNeeded(hash)
+	needed := v.StillNeeded(hash)
 	if needed {
 		v.handedOn.Store(hash, true)
 	}
@@ -57,14 +63,36 @@ func (d *Donor) SlicesToVacate() (n int) {
 	return n
 }
 
-// WithdrawnKept counts the donor's slices that belong only to withdrawn models, and have not been handed on.
-func (d *Donor) WithdrawnKept() (n int) {
-	for _, hash := range d.cfg.Store.List() {
-		if d.retired(hash) && len(d.withdrawnRefs(hash)) > 0 && !d.HandedOn(hash) {
-			n++
+// guardedRefs returns a reference to every slice with the given hash in the retired versions whose last copies Vacate keeps.
+func (d *Donor) guardedRefs(hash manifest.Hash) (refs []manifest.Ref) {
+	v := d.vacancy.Load()
+	for _, m := range d.cfg.Metadata.Kept() {
+		if v != nil && (!v.DeleteReplaced || d.withdrawn(m.ID())) {
+			refs = append(refs, m.Refs(hash)...)
 		}
 	}
-	return n
+	return refs
+}
+
+// withdrawn reports whether a retired version has no successor.
+func (d *Donor) withdrawn(id manifest.ModelID) bool {
+	_, replaced := d.cfg.Metadata.Replaced(id)
+	return !replaced
+}
+
+// RetiredKept counts the slices that belong only to retired versions, and that Vacate has kept for want of another copy. One
+// that a withdrawn model has counts as withdrawn, even if a replaced version has it too.
+func (d *Donor) RetiredKept() (withdrawn, replaced int) {
+	for _, hash := range d.cfg.Store.List() {
+		switch refs := d.guardedRefs(hash); {
+		case len(refs) == 0 || !d.retired(hash) || d.HandedOn(hash):
+		case slices.ContainsFunc(refs, func(ref manifest.Ref) bool { return d.withdrawn(ref.Model) }):
+			withdrawn++
+		default:
+			replaced++
+		}
+	}
+	return withdrawn, replaced
 }
 
 // RetiredDeleted returns how many slices of retired models the donor has deleted with no witness, because of Vacate.

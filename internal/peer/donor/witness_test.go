@@ -209,7 +209,7 @@ func TestASliceThatAnotherSwarmListsTooIsNotDeletedOnThisSwarmsWord(t *testing.T
 	if got := kept(d, m); !slices.Equal(got, []int{3}) {
 		t.Errorf("under a lower cap it kept slices %v, want 3", got)
 	}
-	moved.Vacate(func(manifest.Hash) bool { return true })
+	moved.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return true }})
 	donor.ShedOnto(t.Context(), moved, s.Seed.Host.Self())
 	if !d.Store.Has(slice.Hash) || !moved.HandedOn(slice.Hash) || moved.SlicesToVacate() > 0 {
 		t.Error("on leaving, it did not both keep the slice for the other swarm and have done with it in this one")
@@ -311,7 +311,7 @@ func TestHonestDonorsNeverDeleteALastSoundCopy(t *testing.T) {
 			case choice < 3:
 				leavers = append(leavers, d)
 				d.Donor.Resign()
-				d.Donor.Vacate(func(manifest.Hash) bool { return false })
+				d.Donor.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
 			case choice < 8:
 				act = func() {
 					for i := range m.Len() {
