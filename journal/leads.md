@@ -5,16 +5,10 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Copies, repair and leaving
 
-- A moved donor that fetches a slice again after a passing read error records it as this swarm's, though it may be the other swarm's last copy.
-- A donor that has room and never finishes reading its disk keeps a leaver waiting for as long as anybody downloads from the leaver.
-- Every `leave` of a small idle donor takes 9 s (seen). It seems to wait 8 s at the end, for a second release that never comes.
 - `leave` is released at once if no other donor has a session when it begins, as when its one heir is rebooting. It then deletes on the seed's word (seen).
-- A leaver may be released early among full disks, since the tracker looks only for free room, and not for surplus that could be evicted.
-- `leave` while a bind-mounted `slices` drive is absent may report success, and delete the donor's manifests and key.
 - A donor or chatter whose disk hangs saves a new catalogue on its session's reader, and may then fall silent to its tracker.
 - A tracker that donors do not follow never evicts. Behind a first tracker that orders nothing, it has only the last 5% of each full disk for repairs.
 - A listed model whose manifest nobody has may stop donors from clearing out withdrawn models.
-- A donor that was off while a model was published and withdrawn again keeps the model's earlier age, and may delete it before its week is up.
 
 ## A volunteer's disk
 

@@ -5,8 +5,10 @@ package test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -186,4 +188,58 @@ func TestLeaveHandsASliceOnInEverySwarmThatListsIt(t *testing.T) {
 	first.donor(1.1)
 	m.run("leave")
 	first.volunteer().beginChat().wantReply(first.want)
+}
+
+func TestASliceThatAMovedDonorFetchesAgainIsStillTheEarlierSwarms(t *testing.T) {
+	t.Parallel()
+	first := newReadySwarm(t)
+	second := newSwarmOf(t, first.file, "--new-swarm")
+	d := first.donor(1.1)
+	first.awaitCopies(1, 1)
+	d.kill()
+	m := second.join(d.on)
+
+	// A link to itself cannot be read even by root.
+	path := m.slices(wire.Donor)[0].Path
+	check(t, os.Remove(path))
+	check(t, os.Symlink(filepath.Base(path), path))
+	d = m.donate(1.1)
+	second.awaitCopies(1, 1)
+	m.run("config", "disk", share(0.1))
+	eventually(t, "it has deleted all that it may", func() bool { return strings.Contains(d.stderr.String(), "no other copy") })
+	if held := m.heldBytes(wire.Donor); held != modelBytes {
+		t.Errorf("it kept %d of the %d bytes of the first swarm's only donated copy", held, modelBytes)
+	}
+}
+
+func TestLeaveRefusesWhileTheDriveWithTheSlicesIsAbsent(t *testing.T) {
+	t.Parallel()
+	drive, err := os.MkdirTemp("/dev/shm", "slices")
+	if err != nil {
+		t.Skip("there is no second file system:", err)
+	}
+	t.Cleanup(func() { os.RemoveAll(drive) })
+	s := newReadySwarm(t)
+	m := s.volunteer()
+	folder := filepath.Join(m.data, "donor", "slices")
+	check(t, os.MkdirAll(filepath.Dir(folder), 0o700))
+	if store.SameDisk(drive, m.data) {
+		t.Skip("there is no second file system")
+	}
+	check(t, os.Symlink(drive, folder))
+	d := m.donate(1.1)
+	s.awaitCopies(1, 1)
+	d.kill()
+
+	// A drive that is not mounted leaves an empty folder in its place.
+	check(t, os.Remove(folder))
+	check(t, os.Mkdir(folder, 0o700))
+	m.begin("leave").fail("mount", "--force")
+
+	check(t, os.Remove(folder))
+	check(t, os.Symlink(drive, folder))
+	m.run("leave")
+	if _, err := os.Stat(filepath.Dir(folder)); err == nil {
+		t.Error("the donor's folder is still there")
+	}
 }

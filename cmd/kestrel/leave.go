@@ -57,6 +57,9 @@ func runLeave(ctx context.Context, env *environment, o leaveOptions) error {
 	if err := node.CheckFormat(dir); err != nil {
 		return err
 	}
+	if err := node.CheckDrive(dir); err != nil && !o.force {
+		return fmt.Errorf("%w. Its copies cannot be passed on without it, but `kestrel leave --force` gives them up", err)
+	}
 	running, err := findDonor(ctx, env, o.force)
 	if err != nil {
 		return err

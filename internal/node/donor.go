@@ -3,6 +3,8 @@ package node
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -43,6 +46,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		if err != nil {
 			return nil, err
 		}
+		noteOwnDrive(cfg.DataDir)
 		n.forgetRetired(func(m *manifest.Manifest) bool { return v.inventory.Describe(m).LocalSlices > 0 })
 		fetched := openFetched(cfg.DataDir, cfg.Invite.Root, v.store.Modified)
 		ofOtherSwarm := func(h manifest.Hash) bool {
@@ -71,7 +75,7 @@ type donorFetcher struct {
 func (f donorFetcher) Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error {
 	var shared []manifest.Hash
 	for _, ref := range refs {
-		if slice, ok := f.metadata.Slice(ref); ok && !f.store.Has(slice.Hash) && f.inventory.OfOtherSwarm(slice.Hash) {
+		if slice, ok := f.metadata.Slice(ref); ok && f.inventory.OfOtherSwarm(slice.Hash) && f.hasNoFile(slice) {
 			shared = append(shared, slice.Hash)
 		}
 	}
@@ -82,6 +86,13 @@ func (f donorFetcher) Fetch(ctx context.Context, class wire.Class, refs ...manif
 		refs = f.inventory.Adopt(ctx, refs, false)
 	}
 	return f.exchange.Fetch(ctx, class, refs...)
+}
+
+// hasNoFile reports whether a slice is surely not on the disk. A file that cannot be read just now may be another swarm's last copy,
+// and so is the file that replaces it.
+func (f donorFetcher) hasNoFile(slice manifest.Slice) bool {
+	_, err := os.Lstat(store.FileOf(f.store.Dir(), slice).Path)
+	return errors.Is(err, fs.ErrNotExist) && !f.store.Has(slice.Hash)
 }
 
 // SetLimits is like Volunteer.SetLimits, and also stops or resumes the taking of new copies.

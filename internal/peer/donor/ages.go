@@ -23,13 +23,16 @@ type ages struct {
 	mu sync.Mutex
 	// since holds when each model was retired, by the monotonic clock.
 	since map[manifest.Hash]time.Time
-	saved time.Time
+	// version is that of the newest catalogue under which since was updated. It is zero if that is not known.
+	version uint64
+	saved   time.Time
 }
 
 // savedAges is the content of the file in which ages are kept.
 type savedAges struct {
-	At   time.Time                       `json:"at"`
-	Ages map[manifest.Hash]time.Duration `json:"ages_ns"`
+	At      time.Time                       `json:"at"`
+	Version uint64                          `json:"version"`
+	Ages    map[manifest.Hash]time.Duration `json:"ages_ns"`
 }
 
 // loadAges reads the ages that an earlier run saved. If they are lost, models are only kept for longer.
@@ -39,6 +42,7 @@ func loadAges(path string) *ages {
 	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &saved) != nil {
 		return a
 	}
+	a.version = saved.Version
 	downtime := min(max(time.Since(saved.At), 0), maxDowntime)
 	for model, age := range saved.Ages {
 		a.since[model] = time.Now().Add(-age - downtime)
@@ -48,12 +52,18 @@ func loadAges(path string) *ages {
 
 // update starts the time of each model that is newly retired, forgets those that no longer are, and returns when each was retired.
 // The caller must not change the result.
-func (a *ages) update(retired []metadata.Retired) map[manifest.Hash]time.Time {
+func (a *ages) update(retired []metadata.Retired, version uint64) map[manifest.Hash]time.Time {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	saved := savedAges{At: time.Now(), Ages: make(map[manifest.Hash]time.Duration)}
+	// A model may have been listed again, and retired again, in the versions that the donor has missed.
+	if missed := a.version > 0 && version > a.version+1; missed {
+		a.since = nil
+	}
+	newer := len(retired) > 0 && version > a.version
+	a.version = max(a.version, version)
+	saved := savedAges{At: time.Now(), Version: a.version, Ages: make(map[manifest.Hash]time.Duration)}
 	since := make(map[manifest.Hash]time.Time)
-	changed := len(retired) != len(a.since)
+	changed := newer || len(retired) != len(a.since)
 	for _, r := range retired {
 		at, known := a.since[r.Hash()]
 		if !known {

@@ -279,6 +279,7 @@ func (d *Donor) HandOver(ctx context.Context) (done bool) {
 		case <-ctx.Done():
 			return false
 		case <-d.released:
+			signal(d.released) // A tracker releases a donor only once, and that holds for a later call too.
 			return true
 		case <-time.After(time.Second / 4):
 		}

@@ -46,7 +46,7 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 	changed := meta.Changed()
 	version := meta.Catalog().Version
 	done = version > 0 && len(meta.Missing()) == 0 && d.cfg.Trackers.Current()
-	retiredAt := d.ages.update(meta.Retired())
+	retiredAt := d.ages.update(meta.Retired(), version)
 	for _, hash := range d.cfg.Store.List() {
 		listed := len(meta.Refs(hash)) > 0
 		select {

@@ -154,3 +154,32 @@ func TestADonorThatIsOutOfTouchDeletesNoRetiredModelForItsCap(t *testing.T) {
 	d.TrackerClient.Reconnect()
 	s.Await("it is within its cap", func() bool { return len(d.Store.List()) == 0 })
 }
+
+func TestAModelsWeekBeginsAgainIfItMayHaveBeenListedMeanwhile(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	d := s.Donors(1, 50)[0]
+	old := s.Publish("old", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	withdraw(t, s, d, "old")
+	path := filepath.Join(t.TempDir(), "ages.json")
+	run := func(after time.Duration) {
+		restarted := donor.New(donor.Config{Host: d.Host, Trackers: d.TrackerClient, Metadata: d.Metadata, Store: d.Store, AgesFile: path})
+		s.Await("it has swept", func() bool { return donor.Sweep(restarted, time.Now().Add(after)) })
+	}
+	const saved = `{"at": "1970-01-01T00:00:00Z", "version": %d, "ages_ns": {"%v": %d}}`
+	must(t, os.WriteFile(path, fmt.Appendf(nil, saved, d.Metadata.Catalog().Version, old.Hash(), donor.KeepObsolete), 0o600))
+
+	s.Publish("old", 5)
+	s.Await("it is listed again", func() bool { return len(d.Metadata.Retired()) == 0 })
+	must(t, s.Folder.Withdraw("old"))
+	s.Await("it is withdrawn again", func() bool { return len(d.Metadata.Retired()) == 1 })
+	run(0)
+	if held := len(d.Store.List()); held != old.Len() {
+		t.Errorf("it holds %d of the %d slices of a model that has just been withdrawn", held, old.Len())
+	}
+	run(donor.KeepObsolete)
+	if held := len(d.Store.List()); held > 0 {
+		t.Errorf("it holds %d slices after the second week", held)
+	}
+}

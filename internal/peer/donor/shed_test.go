@@ -113,3 +113,18 @@ func TestAChangeOfLimitsDoesNotEndVacating(t *testing.T) {
 		t.Errorf("it means to delete %d of its %d bytes", excess, m.Bytes())
 	}
 }
+
+func TestADonorThatHasBeenReleasedDoesNotWaitAgain(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	donors := s.Donors(1, 50)
+	s.Publish("m", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for call := range 2 {
+		if !donors[0].Donor.HandOver(ctx) {
+			t.Errorf("hand-over %d did not end with a release", call+1)
+		}
+	}
+}

@@ -1,20 +1,27 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// heirPatience is how long a leaving donor waits for others that went while it needed them. They may only be restarting.
-const heirPatience = time.Minute
+const (
+	// heirPatience is how long a leaving donor waits for others that went while it needed them. They may only be restarting.
+	heirPatience = time.Minute
+	// awayPatience is how long a leaving donor waits while the only others with room are silent, or still reading their disks.
+	awayPatience = 10 * time.Minute
+)
 
 // A Handover follows one donor that is leaving. Its zero value is ready for use.
 type Handover struct {
 	// mostStaying is the most donors that meant to stay, at any time when the leaver was needed.
 	mostStaying int
 	neededAt    time.Time
+	// activeAt is when a donor that was ready for orders last needed the leaver, or else when the hand-over began.
+	activeAt time.Time
 }
 
 // Done reports whether p may go. Call it at each round of planning.
@@ -25,7 +32,11 @@ func (h *Handover) Done(x *index.Index, p *index.Peer, now time.Time) bool {
 			staying++
 		}
 	}
-	if Needed(x, p) {
+	active := needed(x, p, false)
+	if active || h.activeAt.IsZero() {
+		h.activeAt = now
+	}
+	if active || (now.Sub(h.activeAt) < awayPatience && Needed(x, p)) {
 		h.mostStaying = max(h.mostStaying, staying)
 		h.neededAt = now
 		return false
@@ -39,4 +50,40 @@ func (h *Handover) Done(x *index.Index, p *index.Peer, now time.Time) bool {
 		}
 	}
 	return true
+}
+
+// Needed reports whether a donor that is leaving should stay a little, because one of its slices has fewer than
+// three copies, and is being copied or soon will be. A donor that has fallen silent, or is still reading its disk,
+// may soon take it. Nothing is decided while p itself is silent, since it may be the tracker that is cut off.
+func Needed(x *index.Index, p *index.Peer) bool { return needed(x, p, true) }
+
+// needed is like Needed, but counts on donors that are silent or reading their disks only if awaitsAway is set.
+func needed(x *index.Index, p *index.Peer, awaitsAway bool) bool {
+	if p.Quiet() {
+		return true
+	}
+	roomIsComing := slices.ContainsFunc(x.Donors(), func(d *index.Peer) bool { return endsProbation(d) || makesRoom(d) })
+	expected := func(d *index.Peer) bool {
+		away := awaitsAway && (d.Quiet() || d.Standing == wire.Checking)
+		mayCount := !d.Suspect() && d.Standing != wire.Leaving && (d.Enrolled() || !x.Enrols())
+		return d.Counted() || (away && mayCount)
+	}
+	for s := range p.Holdings() {
+		couldTake := func(d *index.Peer) bool { return expected(d) && d.FreeBytes >= s.Bytes() && mayHold(x.Counted(), d, s) }
+		awaitsCopy := x.Copies(s) < wire.Floor && (roomIsComing || x.Counted().Incoming(s) > 0 || slices.ContainsFunc(x.Donors(), couldTake))
+		if awaitsCopy {
+			return true
+		}
+	}
+	return false
+}
+
+// endsProbation reports whether d is a new donor that should soon count.
+func endsProbation(d *index.Peer) bool {
+	return d.OnProbation() && d.Active() && (d.Delivered() || len(d.Tasks()) > 0)
+}
+
+// makesRoom reports whether d is deleting a surplus copy, or copying a slice so that another donor can.
+func makesRoom(d *index.Peer) bool {
+	return d.Counted() && slices.ContainsFunc(d.Tasks(), func(t *index.Task) bool { return t.Evict || t.Shift })
 }

@@ -340,28 +340,3 @@ func (r *round) order(t *taker, o Order) {
 	r.x.Begin(o.Task, r.now)
 	r.orders = append(r.orders, o)
 }
-
-// Needed reports whether a donor that is leaving should stay a little, because one of its slices has fewer than
-// three copies, and is being copied or soon will be. A donor that has fallen silent, or is still reading its disk,
-// may soon take it. Nothing is decided while p itself is silent, since it may be the tracker that is cut off.
-func Needed(x *index.Index, p *index.Peer) bool {
-	if p.Quiet() {
-		return true
-	}
-	heir := slices.ContainsFunc(x.Donors(), func(d *index.Peer) bool {
-		return d.OnProbation() && d.Active() && (d.Delivered() || len(d.Tasks()) > 0)
-	})
-	expected := func(d *index.Peer) bool {
-		away := d.Quiet() || d.Standing == wire.Checking
-		mayCount := !d.Suspect() && d.Standing != wire.Leaving && (d.Enrolled() || !x.Enrols())
-		return d.Counted() || (away && mayCount)
-	}
-	for s := range p.Holdings() {
-		couldTake := func(d *index.Peer) bool { return expected(d) && d.FreeBytes >= s.Bytes() && mayHold(x.Counted(), d, s) }
-		awaitsCopy := x.Copies(s) < wire.Floor && (heir || x.Counted().Incoming(s) > 0 || slices.ContainsFunc(x.Donors(), couldTake))
-		if awaitsCopy {
-			return true
-		}
-	}
-	return false
-}

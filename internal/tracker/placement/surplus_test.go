@@ -422,3 +422,46 @@ func TestALeavingDonorWaitsAMinuteForAnHeirThatHasGone(t *testing.T) {
 		}
 	}
 }
+
+func TestALeavingDonorStaysWhileRoomIsBeingMadeForItsSlices(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed)
+		full := w.donors(6, 10, wire.ReachDialable)
+		old := w.publish(10)
+		for _, p := range full {
+			w.tell(p, wire.News{Model: old.Name, Held: old.All()})
+		}
+		leaver := w.donors(1, 2, wire.ReachDialable)[0]
+		fresh := w.publish(2)
+		w.tell(leaver, wire.News{Model: fresh.Name, Held: fresh.All()})
+		w.Report(leaver, &wire.Report{Vitals: wire.Vitals{Standing: wire.Leaving}}, w.now)
+		var handover placement.Handover
+		for orders := w.plan(); !handover.Done(w.Index, leaver, w.now); orders = w.plan() {
+			w.obey(orders)
+			if w.pass(time.Second); w.now.Unix() > 1000 {
+				t.Fatal("it is never released")
+			}
+		}
+		if least := w.status(1).MinCopies; least < wire.Floor {
+			t.Fatalf("it is released while one of its slices has %d copies", least)
+		}
+	}
+}
+
+func TestALeavingDonorDoesNotWaitForEverForADonorThatReadsItsDisk(t *testing.T) {
+	w := newWorld(t, 1)
+	leaver := w.donors(1, 100, wire.ReachDialable)[0]
+	w.publish(50)
+	w.settle()
+	heir := w.donors(1, 100, wire.ReachDialable)[0]
+	checking := heir.Vitals
+	checking.Standing = wire.Checking
+	w.Report(heir, &wire.Report{Vitals: checking}, w.now)
+	w.Report(leaver, &wire.Report{Vitals: wire.Vitals{Standing: wire.Leaving}}, w.now)
+	var handover placement.Handover
+	for minute := range 11 {
+		if done := handover.Done(w.Index, leaver, w.now.Add(time.Duration(minute)*time.Minute)); done != (minute == 10) {
+			t.Errorf("after %d minutes, it is released: %v", minute, done)
+		}
+	}
+}
