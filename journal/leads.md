@@ -40,11 +40,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## Prompts, tool calls and the APIs
 
 - A call of a made-up or miscased tool fails with a 503. Agents would rather be given the call and correct the model, since asking again at temperature 0 never helps.
-- gpt-oss's template drops the text beside an earlier call once a later answer exists, and is shown `""` for an enum's null, where Python shows `"None"`.
-- With Qwen3.5 and GLM, a string that has an unclosed tag of an argument can take in the next call, if that has a stray closing tag. Of 5,000 random calls with such strings, 22 were misread.
 - `item_reference` finds the ids that another client has chosen for its input.
 - In a pattern of pydantic's, `\b` is still only ASCII (seen). A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's.
-- Llama's JSON list of calls leaves its brackets in the content (seen).
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning.
 - The synthetic engine accepts `logit_bias` and the penalties, but uses only the temperature and the seed.
 - Over plain HTTP to a LAN address, browsers send no `Sec-Fetch-Site`. So another site's GET with a remembered password is not refused, though that site cannot read the answer.

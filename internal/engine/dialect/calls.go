@@ -53,6 +53,9 @@ func (p *Parser) readCalls(cutShort bool) {
 	if calls == nil && p.section == atStart {
 		calls, rest = p.nameAlone(rest)
 	}
+	if opening == "[" {
+		calls, rest = p.listAlone(p.pending)
+	}
 	afterCalls, closed := cutWords(rest, d.calls.end)
 	isLast := trimLeft(afterCalls) == ""
 	reasoningEnds := strings.Contains(p.pending, d.think.end) && (calls == nil || !isLast)
@@ -121,6 +124,15 @@ func (p *Parser) nameAlone(text string) (calls []*engine.Call, rest string) {
 		return nil, text
 	}
 	return []*engine.Call{{Name: object["name"], Arguments: "{}"}}, ""
+}
+
+// listAlone reads a reply that is only a JSON list of calls.
+func (p *Parser) listAlone(text string) (calls []*engine.Call, rest string) {
+	calls, rest = p.dialect.readRun(strings.TrimPrefix(text, "["), p.tools)
+	if calls == nil || p.isJSON || strings.TrimSpace(rest) != "]" {
+		return nil, text
+	}
+	return calls, ""
 }
 
 // endsInACall reports whether text ends in the middle of a tool call.

@@ -262,3 +262,57 @@ func TestKimisEntitiesInAnArgumentsNameAreUndone(t *testing.T) {
 		t.Errorf("got %+v under the grammar\n%s", got, turn.Grammar)
 	}
 }
+
+func TestAValueNeverTakesInTheNextCall(t *testing.T) {
+	for template, call := range map[string]func(name, key, value string) string{
+		qwen35: coder,
+		glm: func(name, key, value string) string {
+			return "<tool_call>" + name + "<arg_key>" + key + "</arg_key><arg_value>" + value + "</arg_value></tool_call>"
+		},
+	} {
+		read := func(reply string) ([]engine.Call, error) {
+			p := begin(t, template, engine.Request{Messages: hello, Tools: tools}).Parser
+			return parse(p, reply, 1000).Calls, p.Err()
+		}
+		opensCall, _, _ := strings.Cut(call("write", "text", "$"), "$")
+		opens, closes, _ := strings.Cut(strings.NewReplacer("$KEY", "text").Replace(string(dialectOf(template).argument)), "$VALUE")
+		for _, first := range []string{"a " + opens + "b", "a\n" + opens + "b", opensCall + "b"} {
+			for _, second := range []string{"c" + closes + "d", "c" + strings.TrimSpace(closes) + " d"} {
+				for _, between := range []string{"", "And then:\n"} {
+					reply := call("write", "text", first) + between + call("write", "text", second)
+					if got, err := read(reply); err == nil && len(got) != 2 {
+						t.Errorf("%q gave %+v", reply, got)
+					}
+				}
+			}
+		}
+		examples := call("write", "text", "a") + call("write", "text", "b") + "See?"
+		if got, err := read(call("write", "text", examples)); err != nil || len(got) != 1 || got[0].Arguments != `{"text": `+grammar.Quote(examples)+`}` {
+			t.Errorf("two whole calls in a value gave %+v and %v", got, err)
+		}
+	}
+}
+
+func TestLlamasListOfCallsLeavesNoBrackets(t *testing.T) {
+	const call = `{"name": "write", "parameters": {"text": "a"}}`
+	for reply, wantCalls := range map[string]int{
+		"[" + call + ", " + call + "]":                     2,
+		"[\n  {\n   " + call[1:] + "\n]\n":                 1,
+		"[1] is a note":                                    0,
+		"[" + call + "] is what I would send":              0,
+		`[{"name": "Bob", "parameters": {"height": 180}}]`: 0,
+	} {
+		want := ""
+		if wantCalls == 0 {
+			want = reply
+		}
+		p := begin(t, llama, engine.Request{Messages: hello, Tools: tools}).Parser
+		if got := parse(p, reply, 1); len(got.Calls) != wantCalls || got.Content != want || p.Err() != nil {
+			t.Errorf("%q gave %+v and %v", reply, got, p.Err())
+		}
+	}
+	structured := engine.Request{Messages: hello, Tools: tools, Schema: json.RawMessage(`{}`)}
+	if got := parse(begin(t, llama, structured).Parser, "["+call+"]", 1); got.Content != "["+call+"]" || got.Calls != nil {
+		t.Errorf("a list under a schema gave %+v", got)
+	}
+}

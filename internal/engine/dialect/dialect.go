@@ -182,7 +182,7 @@ func dsml(calls, space string) dialect {
 }
 
 func bareJSON() []mark {
-	return []mark{{"{", atStart, inCalls}, {`{"name":`, inContent, inCalls}}
+	return []mark{{"{", atStart, inCalls}, {"[", atStart, inCalls}, {`{"name":`, inContent, inCalls}}
 }
 
 func sampling(temperature, topP float64, topK int) engine.Sampling {

@@ -243,14 +243,21 @@ func inOrderOf(calls []engine.Call, results []engine.Message) ([]engine.Message,
 
 // oneCallEach splits every message that has several tool calls into one message for each call,
 // followed by that call's result. What the assistant said before its calls becomes reasoning, or a
-// message of its own if the family has no reasoning.
+// message of its own if the family has no reasoning. So it does if an answer has followed, since templates
+// drop the reasoning that came before an answer.
 func (d dialect) oneCallEach(messages []engine.Message) (split []engine.Message) {
+	lastAnswer := -1
+	for i, m := range messages {
+		if m.Role == "assistant" && len(m.Calls) == 0 {
+			lastAnswer = i
+		}
+	}
 	for i := 0; i < len(messages); i++ {
 		m := messages[i]
 		switch {
 		case len(m.Calls) == 0:
 			split = append(split, m)
-		case d.think.open == "" && m.Content != "":
+		case m.Content != "" && (d.think.open == "" || i < lastAnswer):
 			split = append(split, engine.Message{Role: m.Role, Content: m.Content})
 			m.Content = ""
 		}

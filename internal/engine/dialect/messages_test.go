@@ -264,3 +264,25 @@ func TestAKeyOfASchemaDoesNotBecomeASpecialToken(t *testing.T) {
 		t.Errorf("got %v and\n%s", err, turn.Prompt)
 	}
 }
+
+func TestTheTextBesideACallOutlastsALaterAnswer(t *testing.T) {
+	prompt := begin(t, llamatest.Template(t, llamatest.TemplateGPTOSS), engine.Request{Tools: tools, Messages: []engine.Message{
+		hello[0],
+		{Role: "assistant", Content: "The code is 4711.", Calls: calls[1:]},
+		{Role: "tool", Content: "noon"},
+		{Role: "assistant", Content: "It is noon."},
+		{Role: "user", Content: "And now?"},
+		{Role: "assistant", Content: "I will look again.", Calls: calls[1:]},
+		{Role: "tool", Content: "one"},
+	}}).Prompt
+	if strings.Count(prompt, "The code is 4711.") != 1 || !strings.Contains(prompt, "analysis<|message|>I will look again.") {
+		t.Errorf("the prompt is:\n%s", prompt)
+	}
+}
+
+func TestAListIsJoinedAsInPython(t *testing.T) {
+	const source = `{{ ["a", none, 1, 2.0, true] | join(",") }}`
+	if got := begin(t, source, engine.Request{Messages: hello}).Prompt; got != "a,None,1,2.0,True" {
+		t.Errorf("got %q", got)
+	}
+}

@@ -318,7 +318,7 @@ func (r *reader) arguments() bool {
 	}
 	var members []string
 	for i, key := range keys {
-		if r.hidesArgument(texts[key], texts) {
+		if r.hidesArgument(texts[key], texts) || r.spansCalls(texts[key]) {
 			return false
 		}
 		members = append(members, grammar.Quote(key)+": "+r.typed(key, kinds[i], texts))
@@ -341,6 +341,39 @@ func (r *reader) hidesArgument(value string, given map[string]string) bool {
 	}
 	_, isGiven := given[inner.slots["$KEY"]]
 	return !isGiven && r.tool.schema().Declares(inner.slots["$KEY"])
+}
+
+// spansCalls reports whether a value seems to run from one call into the next: it has the end of a call and
+// then the opening of another, and those are not parts of whole calls that it quotes.
+func (r *reader) spansCalls(value string) bool {
+	_, endOfValue, _ := strings.Cut(string(r.argument), "$VALUE")
+	_, endOfCall, _ := strings.Cut(string(r.call), "$ARGUMENTS")
+	closing := words(endOfValue)[0]
+	opening := cmp.Or(r.variant, r.call).opening()
+	var open int
+	var ended, endedTooMany, reopened bool
+	for at := range len(value) {
+		switch rest := value[at:]; {
+		case strings.HasPrefix(rest, closing):
+			if _, ends := cutWords(rest, endOfValue+endOfCall); ends {
+				ended = true
+				endedTooMany = endedTooMany || open == 0
+				open = max(open-1, 0)
+			}
+		case strings.HasPrefix(rest, opening) && r.opensCall(rest):
+			open++
+			reopened = reopened || ended
+		}
+	}
+	return reopened && (endedTooMany || open > 0)
+}
+
+// opensCall reports whether text begins with the tag that names a tool in a call, and then an argument.
+func (r *reader) opensCall(text string) bool {
+	// A variant has only the inner tags of a call, so it matches either form.
+	before, _, _ := strings.Cut(string(cmp.Or(r.variant, r.call)), "$ARGUMENTS")
+	inner := &reader{dialect: r.dialect, tools: r.tools, rest: text, slots: make(map[string]string)}
+	return inner.match(pattern(before)) && strings.HasPrefix(trimLeft(inner.rest), r.argument.opening())
 }
 
 // typed converts an argument's value to JSON. To decide whether a value such as 42 is a number or a

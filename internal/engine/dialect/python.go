@@ -101,6 +101,8 @@ func withPythonFunctions(tag string) string {
 		switch {
 		case token[0] == '|' && (name == "tojson" || name == "string"):
 			tokens = append(tokens, "|", pythonPrefix+name)
+		case token[0] == '|' && name == "join":
+			tokens = append(tokens, "|", pythonPrefix+"strings", token)
 		case token[0] == '.' && name != "":
 			start := startOfOperand(tokens)
 			if start < len(tokens) && slices.Contains([]string{"items", "keys", "values", "split"}, name) {
@@ -145,7 +147,7 @@ func pythonFunctions() map[string]jinja.Value {
 		"items":  eachEntry(func(key, value jinja.Value) jinja.Value { return jinja.NewList([]jinja.Value{key, value}) }),
 		"keys":   eachEntry(func(key, _ jinja.Value) jinja.Value { return key }),
 		"values": eachEntry(func(_, value jinja.Value) jinja.Value { return value }),
-		"split":  split, "string": toString, "tojson": toJSON,
+		"split":  split, "string": toString, "strings": toStrings, "tojson": toJSON,
 	} {
 		functions[pythonPrefix+name] = jinja.NewCallable(name, function)
 	}
@@ -221,6 +223,20 @@ func toString(args []jinja.Value, _ map[string]jinja.Value) (jinja.Value, error)
 		return jinja.NewString(formatFloat(v.AsFloat())), nil
 	}
 	return jinja.NewString(args[0].String()), nil
+}
+
+// toStrings spells the items of a list that the library would join differently from Python.
+func toStrings(args []jinja.Value, _ map[string]jinja.Value) (jinja.Value, error) {
+	if !args[0].IsList() {
+		return args[0], nil
+	}
+	items := slices.Clone(args[0].AsList().Items)
+	for i, item := range items {
+		if item.IsNone() || item.IsFloat() {
+			items[i], _ = toString([]jinja.Value{item}, nil) // Every value has a text.
+		}
+	}
+	return jinja.NewList(items), nil
 }
 
 func formatFloat(f float64) string {
