@@ -41,7 +41,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 - A call of a made-up or miscased tool fails with a 503. Agents would rather be given the call and correct the model, since asking again at temperature 0 never helps.
 - `item_reference` finds the ids that another client has chosen for its input.
-- In a pattern of pydantic's, `\b` is still only ASCII (seen). A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's.
+- A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's.
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning.
 - The synthetic engine accepts `logit_bias` and the penalties, but uses only the temperature and the seed.
 - Over plain HTTP to a LAN address, browsers send no `Sec-Fetch-Site`. So another site's GET with a remembered password is not refused, though that site cannot read the answer.

@@ -297,3 +297,16 @@ func FuzzSchema(f *testing.F) {
 		}
 	})
 }
+
+func TestPydanticsWordsEndWhereItsLettersDo(t *testing.T) {
+	for _, test := range []struct{ pattern, valid, invalid string }{
+		{`\\bcafé\\b`, "un café noir", "cafés"},
+		{`^\\w\\B.$`, "aé", "é!"},
+		{`^(?P<first>[[:alpha:]])\\b`, "a b", "ab"},
+	} {
+		s := Parse(json.RawMessage(`{"properties": {"v": {"pattern": "` + test.pattern + `", "title": "V", "type": "string"}}}`))
+		if valid, invalid := s.Validate(`{"v": "`+test.valid+`"}`), s.Validate(`{"v": "`+test.invalid+`"}`); valid != nil || invalid == nil {
+			t.Errorf("%v gave %v and %v", test, valid, invalid)
+		}
+	}
+}

@@ -69,6 +69,26 @@ func (s *Schema) spellOut(pattern string) string {
 	return plain.String()
 }
 
+// spellOutBoundaries rewrites \b and \B in a pattern of pydantic's, whose words have the letters of every script. The result
+// looks ahead and behind.
+func (s *Schema) spellOutBoundaries(pattern string) string {
+	if !s.byPydantic {
+		return pattern
+	}
+	const word = "[" + unicodeWord + "]"
+	boundaries := map[string]string{
+		`\b`: "(?:(?<=" + word + ")(?!" + word + ")|(?<!" + word + ")(?=" + word + "))",
+		`\B`: "(?:(?<=" + word + ")(?=" + word + ")|(?<!" + word + ")(?!" + word + "))",
+	}
+	var plain strings.Builder
+	for pattern != "" {
+		part := patternPart.FindString(pattern)
+		pattern = pattern[len(part):]
+		plain.WriteString(cmp.Or(boundaries[part], part))
+	}
+	return plain.String()
+}
+
 // membersOfEscape returns what an escape stands for within a class, or "" if it needs no rewriting.
 func (s *Schema) membersOfEscape(escape string) string {
 	// JSON Schema's patterns are JavaScript's, in which \w is only ASCII.

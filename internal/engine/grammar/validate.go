@@ -69,7 +69,7 @@ func (s *Schema) PrepareValidation() error {
 				return nil
 			}})
 		}
-		s.library.UseRegexpEngine(func(pattern string) (jsonschema.Regexp, error) { return compilePattern(s.spellOut(pattern)) })
+		s.library.UseRegexpEngine(s.matcher)
 		// By default the library would read any local file that a $ref names.
 		s.library.UseLoader(nil)
 		if err := s.library.AddResource(schemaURL, document); err != nil {
@@ -163,13 +163,28 @@ func allowNull(schema map[string]any) {
 	}
 }
 
+// matcher compiles one of the schema's patterns, as its writer means it.
+func (s *Schema) matcher(pattern string) (jsonschema.Regexp, error) {
+	pattern = s.spellOut(pattern)
+	if bounded := s.spellOutBoundaries(pattern); bounded != pattern {
+		if re, err := compileBacktracking(bounded, regexp2.RE2); err == nil {
+			return re, nil
+		}
+	}
+	return compilePattern(pattern)
+}
+
 // compilePattern compiles a schema's pattern. Go's own regular expressions cannot look ahead, which
 // JavaScript's can, and zod's patterns do.
 func compilePattern(pattern string) (jsonschema.Regexp, error) {
 	if re, err := regexp.Compile(pattern); err == nil {
 		return re, nil
 	}
-	re, err := regexp2.Compile(pattern, regexp2.ECMAScript|regexp2.Unicode)
+	return compileBacktracking(pattern, regexp2.ECMAScript|regexp2.Unicode)
+}
+
+func compileBacktracking(pattern string, options regexp2.RegexOptions) (jsonschema.Regexp, error) {
+	re, err := regexp2.Compile(pattern, options)
 	if err != nil {
 		return nil, err
 	}
