@@ -26,7 +26,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## Versions and conversations
 
 - A withdrawn version counts as replaced once its name is published again, and can then be fetched again.
-- A streamed Anthropic reply of text, thinking and more text comes back with one more line feed, so only its opening is recognised.
 - `kestrel run NAME~VERSION` says that the model is unknown, although the APIs take that name (seen).
 - On a private machine that has restarted since a replacement, a new conversation that opens with a made-up greeting is refused, and the advice to start a new one does not help.
 - A made-up example that quotes 64 bytes or more of an old version's reply is answered by that version.
@@ -40,10 +39,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## Prompts, tool calls and the APIs
 
 - A call of a made-up or miscased tool fails with a 503. Agents would rather be given the call and correct the model, since asking again at temperature 0 never helps.
-- `item_reference` finds the ids that another client has chosen for its input.
 - A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's.
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning.
-- The synthetic engine accepts `logit_bias` and the penalties, but uses only the temperature and the seed.
 - Over plain HTTP to a LAN address, browsers send no `Sec-Fetch-Site`. So another site's GET with a remembered password is not refused, though that site cannot read the answer.
 
 ## The network

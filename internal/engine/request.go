@@ -36,6 +36,9 @@ type Request struct {
 	Sampling Sampling
 	// MaxTokens limits the length of the reply, including its reasoning.
 	MaxTokens int
+	// ContextTokens, if it is positive, limits the prompt and the reply together. It cannot raise the
+	// engine's own limit.
+	ContextTokens int `json:",omitempty"`
 	// Stop lists strings that end the reply. The reply's content stops just before the first of
 	// them.
 	Stop []string
@@ -106,9 +109,34 @@ func Refuse(format string, args ...any) error {
 
 // TooLongError means that a conversation fills the model's context, leaving no room for a reply.
 // PromptTokens is only an estimate if it is far above ContextTokens.
-type TooLongError struct{ PromptTokens, ContextTokens int }
+type TooLongError struct {
+	PromptTokens, ContextTokens int
+	// ByRequest means that the limit is the request's, and not the engine's.
+	ByRequest bool
+}
 
 func (e *TooLongError) Error() string {
-	return fmt.Sprintf("the conversation has %d tokens, but the context holds only %d, including the reply; shorten it, or raise --context",
-		e.PromptTokens, e.ContextTokens)
+	setting := "--context"
+	if e.ByRequest {
+		setting = "the request's num_ctx"
+	}
+	return fmt.Sprintf("the conversation has %d tokens, but the context holds only %d, including the reply; shorten it, or raise %s",
+		e.PromptTokens, e.ContextTokens, setting)
+}
+
+// ReplyLimit returns how many tokens the reply to a prompt may have, given the size of the engine's context. It returns a
+// *TooLongError if there is room for none.
+func (r Request) ReplyLimit(promptTokens, contextTokens int) (int, error) {
+	byRequest := r.ContextTokens > 0 && r.ContextTokens < contextTokens
+	if byRequest {
+		contextTokens = r.ContextTokens
+	}
+	limit := contextTokens - promptTokens
+	if limit <= 0 {
+		return 0, &TooLongError{PromptTokens: promptTokens, ContextTokens: contextTokens, ByRequest: byRequest}
+	}
+	if r.MaxTokens > 0 {
+		limit = min(limit, r.MaxTokens)
+	}
+	return limit, nil
 }

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 )
 
@@ -125,10 +127,10 @@ func TestFieldsAreRefusedAtEveryDepth(t *testing.T) {
 }
 
 func TestReferencesCannotMakeARequestLargerThanItsLimit(t *testing.T) {
-	h := handler(says(nil))
-	postFields(h, responsesPath, fmt.Sprintf(`"input": [{"id": "a", "role": "user", "content": %q}]`, strings.Repeat("x", 1<<17)))
+	h := handler(says(nil, strings.Repeat("x", 1<<17)))
+	id := messageID(postFields(h, responsesPath, `"input": "hello"`))
 	for references, want := range map[int]int{2: http.StatusOK, 129: http.StatusRequestEntityTooLarge} {
-		input := strings.Repeat(`{"type": "item_reference", "id": "a"}, `, references)
+		input := strings.Repeat(fmt.Sprintf(`{"type": "item_reference", "id": %q}, `, id), references)
 		if w := postFields(h, responsesPath, `"input": [`+input+`{"role": "user", "content": "hello"}]`); w.Code != want {
 			t.Errorf("%d references got %d %s", references, w.Code, w.Body)
 		}
@@ -145,5 +147,89 @@ func TestAResponseThatWasCutOffCanBeReferredTo(t *testing.T) {
 	w := postFields(h, responsesPath, `"input": [{"type": "item_reference", "id": "`+id+`"}, {"role": "user", "content": "Go on."}]`)
 	if got.Messages[0].Content != "so far" {
 		t.Errorf("got %d %s", w.Code, w.Body)
+	}
+}
+
+func messageID(w *httptest.ResponseRecorder) string {
+	return regexp.MustCompile(`msg_\w+`).FindString(w.Body.String())
+}
+
+func TestAReferenceReachesOnlyWhatKestrelHasNamed(t *testing.T) {
+	var got engine.Request
+	h := handler(chatFunc(func(_ context.Context, req engine.Request, out chatter.Callbacks) error {
+		got = req
+		return out.Piece(engine.Piece{Content: "the reply"})
+	}))
+	refer := func(id string) int {
+		return postFields(h, responsesPath, `"input": [{"type": "item_reference", "id": "`+id+`"}, {"role": "user", "content": "Go on."}]`).Code
+	}
+	id := messageID(postFields(h, responsesPath, `"input": [{"id": "1", "role": "user", "content": "a secret"}]`))
+	if code := refer("1"); code != http.StatusNotFound {
+		t.Errorf("an id that another client had chosen got %d, and the engine %+v", code, got.Messages)
+	}
+	postFields(h, responsesPath, `"input": [{"id": "`+id+`", "role": "user", "content": "a forgery"}]`)
+	// An item lasts for as long as its conversation goes on referring to it.
+	for range 100 {
+		if code := refer(id); code != http.StatusOK || got.Messages[0].Content != "the reply" {
+			t.Fatalf("got %d, and the engine %+v", code, got.Messages)
+		}
+	}
+}
+
+func TestAReplyThatWasStreamedInPartsComesBackAsItWas(t *testing.T) {
+	const (
+		user    = `{"role": "user", "content": "a"}`
+		thought = `{"type": "thinking", "thinking": "Hm."}, `
+	)
+	blocks := func(between, last string) string {
+		return `"messages": [` + user + `, {"role": "assistant", "content": [{"type": "text", "text": "one"}, ` + between +
+			`{"type": "text", "text": "` + last + `"}]}, ` + user + `]`
+	}
+	for _, test := range []struct{ path, fields, want string }{
+		{messagesPath, blocks(thought, `\n\ntwo`), "one\n\ntwo"},
+		{messagesPath, blocks(thought, `s\n\ntwo`), "ones\n\ntwo"},
+		// Some clients leave the reasoning out.
+		{messagesPath, blocks("", `\n\ntwo`), "one\n\ntwo"},
+		{responsesPath, `"input": [` + user + `, {"role": "assistant", "content": "one"}, {"role": "assistant", "content": "\n\ntwo"}, ` + user + `]`, "one\n\ntwo"},
+		{messagesPath, blocks("", "two"), "one\ntwo"},
+	} {
+		var got engine.Request
+		h := handler(chatFunc(func(_ context.Context, req engine.Request, _ chatter.Callbacks) error { got = req; return nil }))
+		if w := postFields(h, test.path, test.fields); w.Code != http.StatusOK || got.Messages[1].Content != test.want {
+			t.Errorf("%s: got %d %s, and the engine %+v", test.fields, w.Code, w.Body, got.Messages)
+		}
+	}
+}
+
+func TestNumCtxLimitsTheConversation(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "model.gguf")
+	spec := synth.DefaultSpec()
+	spec.Layers = 2
+	spec.Experts = 16
+	spec.SliceBytes = 2000
+	spec.DenseBytes = 4000
+	if err := synth.Generate(path, spec); err != nil {
+		t.Fatal(err)
+	}
+	file, err := synth.OpenFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	var result engine.Result
+	h := handler(chatFunc(func(ctx context.Context, req engine.Request, out chatter.Callbacks) (err error) {
+		result, err = synth.New(file, file, synth.Options{}).Chat(ctx, req, out.Piece)
+		return err
+	}))
+	if w := postFields(h, ollamaPath, `"options": {"num_ctx": 1}`); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), "num_ctx") {
+		t.Errorf("a prompt that fills the context got %d %.200s", w.Code, w.Body)
+	}
+	if postFields(h, ollamaPath, `"options": {"num_ctx": 3}`); result.ReplyTokens != 2 || result.Finish != engine.FinishLength {
+		t.Errorf("with room for two tokens, the result is %+v", result)
+	}
+	for _, roomy := range []string{"-1", "0", "8192"} {
+		if w := postFields(h, ollamaPath, `"options": {"num_ctx": `+roomy+`}`); w.Code != http.StatusOK || result.Finish != engine.FinishStop {
+			t.Errorf("%s got %d, and the result %+v", roomy, w.Code, result)
+		}
 	}
 }

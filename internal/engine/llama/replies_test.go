@@ -329,3 +329,19 @@ func TestAShortChatWithTheTrainedModelLeavesMostExpertsAlone(t *testing.T) {
 		t.Errorf("%q took %d of %d experts", got.text, fetched, all)
 	}
 }
+
+func TestARequestCanLowerTheContext(t *testing.T) {
+	t.Parallel()
+	e := smallEngine(t, llamatest.Model{})
+	req := ask(question)
+	_, whole := reply(t, e, req)
+	req.ContextTokens = whole.PromptTokens + 2
+	if _, got := reply(t, e, req); got.ReplyTokens != 2 || got.Finish != engine.FinishLength {
+		t.Errorf("with room for two tokens, the result is %+v", got)
+	}
+	req.ContextTokens = whole.PromptTokens
+	_, err := try(t.Context(), e, req)
+	if _, tooLong := errors.AsType[*engine.TooLongError](err); !tooLong || !strings.Contains(err.Error(), "num_ctx") {
+		t.Errorf("with no room, the chat gave %v", err)
+	}
+}

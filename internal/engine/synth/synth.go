@@ -79,6 +79,9 @@ func (e *Engine) Play(ctx context.Context, req engine.Request, script Script, em
 	if req.MustCall || req.Schema != nil {
 		return engine.Result{}, engine.Refuse("a synthetic model writes only made-up words, so it cannot call a tool or follow a schema")
 	}
+	if err := checkSampling(req.Sampling); err != nil {
+		return engine.Result{}, err
+	}
 	t := &turn{Engine: e, script: script, onAcquire: req.OnAcquire, pacer: pacer{due: time.Now()}, alreadyRead: make([]bool, e.layout.Len())}
 	release, err := t.load(ctx)
 	if err != nil {

@@ -313,3 +313,36 @@ func TestEachTurnReadsItsSlicesOnceAndALaterOneBesideItsComputing(t *testing.T) 
 		}
 	})
 }
+
+func TestNoSettingOfTheSamplerIsIgnored(t *testing.T) {
+	f := generate(t, smallSpec())
+	reply := func(s engine.Sampling) (text string, err error) {
+		req := engine.Request{Prompt: "hello", Sampling: s, MaxTokens: 5}
+		_, err = New(f, f, Options{}).Chat(t.Context(), req, func(p engine.Piece) error { text += p.Content; return nil })
+		return text, err
+	}
+	for field, s := range map[string]engine.Sampling{
+		"logit_bias":        {LogitBias: map[int]float64{1: -100}},
+		"repeat_penalty":    {RepeatPenalty: engine.Given(1.1)},
+		"presence_penalty":  {PresencePenalty: engine.Given(0.5)},
+		"frequency_penalty": {FrequencyPenalty: engine.Given(-0.5)},
+	} {
+		_, err := reply(s)
+		if _, refused := errors.AsType[*engine.RequestError](err); !refused || !strings.Contains(err.Error(), field) {
+			t.Errorf("%s gave %v", field, err)
+		}
+	}
+	greedy, _ := reply(engine.Sampling{})
+	warm := engine.Given(1.0)
+	for _, s := range []engine.Sampling{
+		{RepeatPenalty: engine.Given(1.0), PresencePenalty: engine.Given(0.0), LogitBias: map[int]float64{}},
+		{RepeatPenalty: engine.Given(1.1), RepeatLastN: engine.Given(0)},
+		{Temperature: warm, TopK: engine.Given(1)},
+		{Temperature: warm, TopP: engine.Given(0.0)},
+		{Temperature: warm, MinP: engine.Given(1.0)},
+	} {
+		if got, err := reply(s); got != greedy || err != nil {
+			t.Errorf("%+v gave %q and %v, want %q", s, got, err, greedy)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package synth
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -38,20 +39,24 @@ func (t *turn) reply(ctx context.Context, req engine.Request, emit func(engine.P
 	for layer := range m.layers {
 		t.routers = append(t.routers, m.law.router(t.script.Topic%m.law.topics, layer))
 	}
-	if req.Sampling.Temperature.Value > 0 {
+	if !isGreedy(req.Sampling) {
 		t.outcome = state(req.Sampling.Seed).mix(golden)
 	}
 	text := transcript{seen: m.dense}
 	prompt := text.read(conversation(req))
 	result := engine.Result{PromptTokens: len(prompt)}
+	limit, err := req.ReplyLimit(len(prompt), math.MaxInt)
+	if err != nil {
+		return result, err
+	}
+	endsByItself := req.MaxTokens <= 0 && limit >= naturalTokens
+	if endsByItself {
+		limit = naturalTokens
+	}
 	if err := t.pass(ctx, prompt); err != nil {
 		return result, err
 	}
 
-	limit := req.MaxTokens
-	if limit <= 0 {
-		limit = naturalTokens
-	}
 	stopper := engine.NewStopper(req.Stop)
 	for space := ""; ; space = " " {
 		if err := t.pass(ctx, []token{text.next()}); err != nil {
@@ -68,7 +73,7 @@ func (t *turn) reply(ctx context.Context, req engine.Request, emit func(engine.P
 		if !ended && result.ReplyTokens == limit {
 			piece += stopper.Rest()
 			ended = true
-			if req.MaxTokens > 0 {
+			if !endsByItself {
 				result.Finish = engine.FinishLength
 			}
 		}

@@ -40,14 +40,12 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 		return done, &engine.TooLongError{PromptTokens: estimate, ContextTokens: m.contextTokens}
 	}
 	prompt := m.words.tokenize(turn.Prompt)
-	limit := m.contextTokens - len(prompt)
-	switch {
-	case len(prompt) == 0:
+	if len(prompt) == 0 {
 		return done, engine.Refuse("the prompt is empty")
-	case limit <= 0:
-		return done, &engine.TooLongError{PromptTokens: len(prompt), ContextTokens: m.contextTokens}
-	case req.MaxTokens > 0:
-		limit = min(limit, req.MaxTokens)
+	}
+	limit, err := req.ReplyLimit(len(prompt), m.contextTokens)
+	if err != nil {
+		return done, err
 	}
 	sampler, err := m.newSampler(req.Sampling, turn.Grammar, prompt)
 	if err != nil {

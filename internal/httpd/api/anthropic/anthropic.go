@@ -197,10 +197,11 @@ func (b blocks) messages(role string) ([]engine.Message, error) {
 	var results []engine.Message
 	rest := engine.Message{Role: role}
 	var content, thoughts strings.Builder
-	for _, block := range b {
+	for i, block := range b {
 		switch block.Type {
 		case "text":
-			if content.Len() > 0 {
+			continues := i > 0 && role == "assistant" && api.ContinuesReply(block.Text, b[i-1].Type == "text")
+			if content.Len() > 0 && !continues {
 				content.WriteString("\n")
 			}
 			content.WriteString(block.Text)

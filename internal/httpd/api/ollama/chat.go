@@ -23,19 +23,21 @@ type options struct {
 	Stop api.Strings `json:"stop"`
 	// MaxTokens limits the reply's length. A negative number means no limit.
 	MaxTokens int `json:"num_predict"`
+	// ContextTokens limits the conversation's length. Kestrel refuses one that is too long, where Ollama would cut it short.
+	ContextTokens int `json:"num_ctx"`
 }
 
-// UnmarshalJSON ignores the options that tune Ollama's engine, such as num_ctx, since Kestrel's engine has its own settings.
-// Kestrel refuses a conversation that is too long, where Ollama would cut it short.
+// UnmarshalJSON ignores the options that tune Ollama's engine, such as num_batch, since Kestrel's engine has its own settings.
 func (o *options) UnmarshalJSON(raw []byte) error {
 	type plain options
-	return api.Unmarshal(raw, (*plain)(o), "num_ctx", "num_keep", "num_batch", "num_gpu", "main_gpu", "num_thread",
+	return api.Unmarshal(raw, (*plain)(o), "num_keep", "num_batch", "num_gpu", "main_gpu", "num_thread",
 		"numa", "low_vram", "f16_kv", "use_mmap", "use_mlock", "mirostat_eta", "mirostat_tau")
 }
 
 func (s settings) turn() api.Turn {
 	t := api.Turn{Seed: s.Options.Seed, Request: engine.Request{
 		Sampling: s.Options.Sampling, Stop: s.Options.Stop, MaxTokens: s.Options.MaxTokens, Effort: engine.Effort(s.Think),
+		ContextTokens: s.Options.ContextTokens,
 	}}
 	switch string(s.Format) {
 	case "", `""`, "null":

@@ -97,6 +97,7 @@ func (r *response) last() *item {
 
 func (r *response) open(it item) {
 	r.closeLast()
+	it.isOutput = true
 	r.output = append(r.output, it)
 	added := it.object([]api.Object{})
 	added["status"] = "in_progress"

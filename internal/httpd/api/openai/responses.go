@@ -50,6 +50,9 @@ type item struct {
 	CallID                     string `json:"call_id"`
 	Namespace, Name, Arguments string
 	_                          api.Harmless `fields:"status phase encrypted_content parsed_arguments created_by metadata caller provider_specific_fields"`
+	// isOutput means that Kestrel has given the item its ID. Only then can it be referred to, since anyone could guess or
+	// reuse an ID that a client has chosen.
+	isOutput bool
 }
 
 // size returns about how many bytes the item takes in memory.
@@ -146,8 +149,8 @@ func messagesOf(items []item) (messages []engine.Message, _ error) {
 	for i, it := range items {
 		switch kind := cmp.Or(it.Type, itemMessage); {
 		case kind == itemMessage && it.Role == "assistant":
-			// The parts of one reply have reasoning between them, so messages that touch are separate ones.
-			if i > 0 && items[i-1].Role == "assistant" && items[i-1].Content != "" && it.Content != "" {
+			followsText := i > 0 && items[i-1].Role == "assistant" && items[i-1].Content != ""
+			if it.Content != "" && !api.ContinuesReply(string(it.Content), followsText) {
 				assistant(engine.Piece{Content: "\n\n"})
 			}
 			assistant(engine.Piece{Content: string(it.Content)})
@@ -221,7 +224,7 @@ func (s *store) expand(previous string, in input) (items []item, _ error) {
 	return items, nil
 }
 
-// referredTo returns the latest stored item for each id that the input refers to, or nil where there is none.
+// referredTo returns the stored item of output for each id that the input refers to, or nil where there is none.
 func referredTo(in input, recent []stored) map[string]*item {
 	referred := make(map[string]*item)
 	for _, it := range in {
@@ -231,7 +234,7 @@ func referredTo(in input, recent []stored) map[string]*item {
 	}
 	for _, r := range recent {
 		for i, it := range r.items {
-			if _, wanted := referred[it.ID]; wanted {
+			if _, wanted := referred[it.ID]; wanted && it.isOutput {
 				referred[it.ID] = &r.items[i]
 			}
 		}
