@@ -33,7 +33,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## The chat page and the terminal
 
 - A message that waits for an earlier reply is never asked if its tab is closed. The next page offers Retry.
-- A conversation that is deleted in one tab comes back if another tab is replying in it.
 - After `kestrel config context N`, `run` is refused until `serve` has been restarted.
 
 ## Prompts, tool calls and the APIs

@@ -260,3 +260,18 @@ func TestTabsThatWaitForRepliesLeaveConnectionsForOthers(t *testing.T) {
 	}
 	page.await("#conversations", "children.length", "4")
 }
+
+func TestAConversationThatIsDeletedInAnotherTabStaysDeleted(t *testing.T) {
+	t.Parallel()
+	first := pageWith(t, &scripted{goOn: make(chan struct{})})
+	first.say("wait")
+	first.await(".assistant", "textContent", "chat 1 began")
+	second := first.another()
+	second.await("#conversations", "children.length", "1")
+	second.text(`String(window.confirm = () => true)`)
+	second.click("#conversations li button:last-child")
+	first.await("#send", "textContent", "Send")
+	first.await("#conversations", "children.length", "0")
+	first.want(`document.querySelector("#messages").children.length`, "0")
+	first.want(`Object.keys(localStorage).filter((key) => key.startsWith("conversation ")).length`, "0")
+}

@@ -146,7 +146,11 @@ function save(conversation) {
 }
 
 function remove({ id }) {
-  if (!confirm("Delete this conversation?")) return;
+  if (confirm("Delete this conversation?")) forget(id);
+}
+
+// forget drops a conversation that the user has deleted, in this tab or another. It also removes what this tab may have saved since.
+function forget(id) {
   if (id === replying?.conversation.id) {
     // An empty conversation is never saved, so the end of the reply cannot bring it back.
     replying.conversation.turns = [];
@@ -327,7 +331,11 @@ $("#settings form").oninput = () => {
 };
 
 addEventListener("pagehide", () => replying && save(replying.conversation));
-addEventListener("storage", showSaved);
+addEventListener("storage", (event) => {
+  const deleted = conversations.deletedBy(event);
+  if (deleted) forget(deleted);
+  else showSaved();
+});
 
 // A tab that has been reloaded goes on with its own reply.
 const reopened = conversations.load(sessionStorage.getItem("open"));

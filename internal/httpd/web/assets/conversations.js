@@ -20,6 +20,9 @@ export function load(id) {
 
 export const remove = (id) => localStorage.removeItem(prefix + id);
 
+// deletedBy returns the id of the conversation that a storage event has deleted, if any.
+export const deletedBy = ({ key, newValue }) => (key?.startsWith(prefix) && newValue === null ? key.slice(prefix.length) : undefined);
+
 // lead is positive if a is a later state of a turn than b is, and negative if it is an earlier one.
 function lead(a, b) {
   const stage = (turn) => (turn.replyId ? 0 : turn.error ? 1 : 2);
