@@ -107,6 +107,9 @@ type Model struct {
 	// URL is the address of the model's first file, if the model was published from a web server.
 	// In that case the seeds do not hold its weights.
 	URL string `json:"url,omitzero"`
+	// NameReusedIn is the version of the catalogue in which the name was given to other weights after it had been
+	// withdrawn, or zero if it never was. What only earlier catalogues listed under the name stays withdrawn.
+	NameReusedIn uint64 `json:"name_reused_in,omitzero"`
 	About
 }
 

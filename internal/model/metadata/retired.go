@@ -38,14 +38,15 @@ func (l *Store) Disowned(h manifest.Hash) bool {
 	})
 }
 
-// Replaced returns a retired manifest if the catalogue lists another version under its name, and the
+// Replaced returns a retired manifest if the catalogue lists a successor of it, and the
 // operator has not disowned it. A conversation that began with such a version may still fetch its
 // slices from the donors that have them. Nobody fetches a model that has been withdrawn.
 func (l *Store) Replaced(id manifest.ModelID) (*manifest.Manifest, bool) {
 	for _, r := range l.Retired() {
 		if r.ID() == id {
-			_, named := l.Catalog().Named(r.Name())
-			return r.Manifest, named && !l.Disowned(r.Hash())
+			entry, named := l.Catalog().Named(r.Name())
+			hasSuccessor := named && r.listedIn >= entry.NameReusedIn
+			return r.Manifest, hasSuccessor && !l.Disowned(r.Hash())
 		}
 	}
 	return nil, false

@@ -132,6 +132,7 @@ func (f *Folder) add(entry catalog.Model, metadata gguf.Metadata, profile popula
 // same model keeps the one that it has.
 func (d *draft) list(entry catalog.Model, metadata gguf.Metadata, profile popularity.Profile) {
 	d.describe(&entry, metadata)
+	entry.NameReusedIn = d.nameReusedIn(entry)
 	encoded := d.Profiles[entry.Manifest]
 	if profile.Exists() {
 		encoded = profile.Encode()
@@ -145,6 +146,19 @@ func (d *draft) list(entry catalog.Model, metadata gguf.Metadata, profile popula
 		d.Profiles = make(map[manifest.Hash][]byte)
 	}
 	d.Profiles[entry.Manifest] = encoded
+}
+
+// nameReusedIn returns the NameReusedIn of an entry that is about to be listed. To publish the very model that was withdrawn
+// takes that withdrawal back.
+func (d *draft) nameReusedIn(entry catalog.Model) uint64 {
+	earlier := d.folder.entriesOf(d.parent, entry.Name)
+	if len(earlier) == 0 {
+		return 0
+	}
+	if _, listed := d.parent.Named(entry.Name); listed || earlier[0].Manifest == entry.Manifest {
+		return earlier[0].NameReusedIn
+	}
+	return d.parent.Version + 1
 }
 
 // Withdraw takes a model off the catalogue. Its GGUF files are left alone.

@@ -797,3 +797,35 @@ func TestAStartGivesAnOlderFolderItsSpareFiles(t *testing.T) {
 		t.Errorf("the library has the spare files %v", spares)
 	}
 }
+
+func TestAWithdrawnVersionStaysWithdrawnWhenItsNameIsUsedAgain(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	donor := s.StartDonor(node.Config{DiskBytes: 10 * s.Model.Bytes()})
+	u := newUser(t, s, node.Config{})
+	dir := t.TempDir()
+	away := newUser(t, s, node.Config{DataDir: dir})
+	must(u.Show(t.Context(), u.model))(t)
+	must(away.Show(t.Context(), u.model))(t)
+	s.Await("the donor's copies", func() bool { return len(donor.Store().List()) == s.Model.Len() })
+	away.Close()
+
+	u.withdraw(s.Model)
+	second, file := u.publishOther(u.model, 1)
+	must(u.Show(t.Context(), u.model))(t)
+	// A withdrawal that is taken back changes nothing.
+	u.withdraw(second)
+	u.publish(u.model, file)
+	third, _ := u.publishOther(u.model, 2)
+	away = newUser(t, s, node.Config{DataDir: dir})
+	away.awaitListing(third, true)
+	for _, each := range []*user{u, away} {
+		fate := must(each.Show(t.Context(), inventory.FullName(s.Model)))(t).Retired
+		if err := each.chat(inventory.FullName(s.Model), "hello"); err == nil || fate != inventory.Withdrawn {
+			t.Errorf("the withdrawn version is called %s, and a chat with it gave %v", fate, err)
+		}
+	}
+	if fate := must(u.Show(t.Context(), inventory.FullName(second)))(t).Retired; fate != inventory.Replaced {
+		t.Errorf("the version that was replaced is called %s", fate)
+	}
+}

@@ -117,7 +117,7 @@ func (inv *Inventory) Fate(m *manifest.Manifest) string {
 	if inv.cfg.Metadata.Disowned(m.Hash()) {
 		return Disowned
 	}
-	if _, replaced := inv.cfg.Metadata.Catalog().Named(m.Name()); replaced {
+	if _, replaced := inv.cfg.Metadata.Replaced(m.ID()); replaced {
 		return Replaced
 	}
 	return Withdrawn
