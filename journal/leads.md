@@ -25,9 +25,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Versions and conversations
 
-- `kestrel run NAME~VERSION` says that the model is unknown, although the APIs take that name (seen).
-- On a private machine that has restarted since a replacement, a new conversation that opens with a made-up greeting is refused, and the advice to start a new one does not help.
-- A made-up example that quotes 64 bytes or more of an old version's reply is answered by that version.
 
 ## The chat page and the terminal
 

@@ -146,7 +146,11 @@ func runModel(ctx context.Context, env *environment, talk *conversation.Conversa
 		return err
 	}
 	if prompt == "" {
-		fetchWhileTyping(ctx, env, c, model)
+		fetched := model
+		if strings.Contains(model, "~") {
+			fetched = forecast.Model.Name + "@" + forecast.Model.Version
+		}
+		fetchWhileTyping(ctx, env, c, fetched)
 	}
 	talk.Chat = func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
 		defer talk.Status.Follow(ctx, c.Progress)()

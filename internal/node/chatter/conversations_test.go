@@ -248,3 +248,38 @@ func TestOnlyMissingWeightsSendAChatToAnOlderVersion(t *testing.T) {
 		t.Errorf("the chat ended with %v", err)
 	}
 }
+
+func TestAContinuingNameHasAForecast(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	n := s.StartChatter(node.Config{})
+	old := inventory.FullName(s.Model)
+	for _, when := range []string{"on a new machine", "after a replacement"} {
+		f, err := n.Forecast(t.Context(), chatter.Continuing(old))
+		if err != nil || f.Model.Name+"@"+f.Model.Version != old {
+			t.Fatalf("%s, the forecast is of %+v, with the error %v", when, f.Model, err)
+		}
+		if when == "on a new machine" {
+			replaceModel(t, s, n)
+		}
+	}
+}
+
+func TestTheAdviceAfterAPrivateRestartFitsAMadeUpGreeting(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	cfg := node.Config{DataDir: t.TempDir(), Private: true}
+	n := s.StartChatter(cfg)
+	model := s.Model.Name()
+	_, old := answer(t, n, model, 0, talk("one"))
+	newest := replaceModel(t, s, n)
+	n.Close()
+	n = s.StartChatter(cfg)
+	greeted := talk("", "How can I help?", "two")[1:]
+	if err := expectDoubt(t, n, model, greeted, old, newest); !strings.Contains(err.Error(), "no made-up greeting") {
+		t.Errorf("the advice is: %v", err)
+	}
+	if _, got := answer(t, n, chatter.Continuing(newest), 0, greeted); got != newest {
+		t.Errorf("the reply is from %s, want %s", got, newest)
+	}
+}

@@ -66,7 +66,7 @@ func (f Forecast) FitsMemory() bool { return f.MemoryBytes == 0 || f.MinMemoryBy
 
 // Forecast estimates what a first chat with a model needs. It fetches the model's manifest if need be, but no weights.
 func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) {
-	m, err := c.resolver.choose(ctx, model)
+	_, m, _, err := c.resolver.settle(ctx, model, nil)
 	if err != nil {
 		return Forecast{}, err
 	}

@@ -41,6 +41,10 @@ func (r resolver) settle(ctx context.Context, asked string, messages []engine.Me
 	case namesVersion(model):
 	case isTold:
 		found.used = []string{told}
+		if len(r.versions(model+"@"+told)) == 0 {
+			// The version may be one that this machine has yet to hear of.
+			r.cfg.Inventory.Freshen(ctx)
+		}
 	default:
 		var versions []string
 		for _, m := range r.versions(model) {
@@ -92,7 +96,7 @@ func (r resolver) refuseDoubt(m *manifest.Manifest, found verdict) error {
 			why = "A private machine forgets its conversations at a restart; if all of that version's are over, delete the file " + filepath.Join(u.dir, version)
 		}
 		return engine.Refuse("this conversation may have begun with another version of the model, and a conversation cannot change versions. "+
-			"Start a new one, or give the model as %s to go on with that version, or as %s for the current one. %s",
+			"Start a new one that has no made-up greeting or example, or give the model as %s to go on with that version, or as %s for the current one. %s",
 			Continuing(inventory.FullName(other)), Continuing(inventory.FullName(m)), why)
 	}
 	return nil
