@@ -23,17 +23,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Root's unit should fail to start if a linked drive that it names has gone. Root's command gives a node's folder that was root's before, with its key, to the owner of the data folder.
 - With `offline` saved, `status` still sends packets. It and `doctor` also do while Kestrel is paused or at its monthly cap (seen).
 
-## Versions and conversations
-
-
-## The chat page and the terminal
-
-- A message that waits for an earlier reply is never asked if its tab is closed. The next page offers Retry.
-- After `kestrel config context N`, `run` is refused until `serve` has been restarted.
-
 ## Prompts, tool calls and the APIs
 
-- A call of a made-up or miscased tool fails with a 503. Agents would rather be given the call and correct the model, since asking again at temperature 0 never helps.
 - A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's.
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning.
 - Over plain HTTP to a LAN address, browsers send no `Sec-Fetch-Site`. So another site's GET with a remembered password is not refused, though that site cannot read the answer.
