@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 )
@@ -77,13 +78,16 @@ type Tool struct {
 
 // Call is the model's request to run a Tool.
 type Call struct {
-	// ID identifies the call in a conversation, and is chosen by the client. The engine leaves it
+	// ID identifies the call in a conversation, and is chosen by the caller. The engine leaves it
 	// empty in a reply, so that a reply is the same each time that it is computed.
 	ID   string
 	Name string
 	// Arguments holds the call's arguments, as a JSON object.
 	Arguments string
 }
+
+// NewCallID returns a random ID for a call.
+func NewCallID() string { return "call_" + rand.Text() }
 
 // Effort is how much a model reasons before it answers. The zero value leaves that to the model.
 // Most models distinguish only between EffortNone and the other levels.

@@ -233,3 +233,14 @@ func TestNumCtxLimitsTheConversation(t *testing.T) {
 		}
 	}
 }
+
+func TestACallKeepsTheIDThatItsChatterHasRecorded(t *testing.T) {
+	h := handler(chatFunc(func(_ context.Context, _ engine.Request, out chatter.Callbacks) error {
+		return out.Piece(engine.Piece{Call: &engine.Call{ID: "call_recorded", Name: "f", Arguments: "{}"}})
+	}))
+	for _, path := range []string{chatPath, responsesPath, messagesPath, ollamaPath} {
+		if w := postFields(h, path, `"stream": true`); !strings.Contains(w.Body.String(), "call_recorded") {
+			t.Errorf("%s gave %s", path, w.Body)
+		}
+	}
+}

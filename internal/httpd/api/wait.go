@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -119,7 +120,7 @@ func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func
 				if t.OneCall && len(reply.Calls) > 0 {
 					continue
 				}
-				p.Call = &engine.Call{ID: NewID("call_"), Name: p.Call.Name, Arguments: p.Call.Arguments}
+				p.Call = &engine.Call{ID: cmp.Or(p.Call.ID, engine.NewCallID()), Name: p.Call.Name, Arguments: p.Call.Arguments}
 			}
 			reply.Append(p)
 			piece(p)

@@ -87,6 +87,7 @@ func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifes
 			endWait()
 			c.resolver.reportVersion(m, out)
 		}
+		piece = trail.identify(piece)
 		reply.message.Append(piece)
 		trail.grow(reply.message.Content)
 		return out.Piece(piece)

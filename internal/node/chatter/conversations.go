@@ -76,10 +76,27 @@ func (t turnContext) opening(text string) fingerprint {
 	return hashOf("opening", t.history, text)
 }
 
+// anyArguments is the fingerprint of a reply whose calls may have had their arguments changed, as by a client that fills in
+// their defaults.
+func (t turnContext) anyArguments(reply engine.Message) fingerprint {
+	sum := hashOf("any arguments", t.history, strings.TrimSpace(reply.Content))
+	for _, call := range reply.Calls {
+		sum = hashOf(sum, call.Name)
+	}
+	return sum
+}
+
+// callID is the fingerprint of a reply that has a call with the given ID, whatever else has changed.
+func (t turnContext) callID(id string) fingerprint { return hashOf("call id", t.model, id) }
+
 // whole returns the fingerprints that a reply leaves at its end.
 func (t turnContext) whole(reply engine.Message) []fingerprint {
 	text := hashMessage(reply)
-	return append([]fingerprint{t.exact(text), t.anySystem(text), t.anyHistory(text)}, t.alone(reply)...)
+	prints := []fingerprint{t.exact(text), t.anySystem(text), t.anyHistory(text)}
+	if len(reply.Calls) > 0 {
+		prints = append(prints, t.anyArguments(reply))
+	}
+	return append(prints, t.alone(reply)...)
 }
 
 // alone returns the fingerprint of a reply whose question may have been rewritten, unless the reply is too short to tell.
@@ -103,6 +120,8 @@ type trail struct {
 	// next is the length of the next opening to record.
 	next  int
 	short []fingerprint
+	// hasCall means that the reply has had a tool call.
+	hasCall bool
 }
 
 // newTrail returns the trail of the reply to some messages. A client that names a version needs none.
@@ -123,6 +142,20 @@ func (t *trail) grow(content string) {
 		}
 		t.prints.add(t.version, false, opening)
 	}
+}
+
+// identify returns a piece whose call, if it has one, has a random ID. It records the ID of the reply's first call.
+func (t *trail) identify(piece engine.Piece) engine.Piece {
+	if t == nil || piece.Call == nil {
+		return piece
+	}
+	call := *piece.Call
+	call.ID = engine.NewCallID()
+	if !t.hasCall {
+		t.prints.add(t.version, false, t.turn.callID(call.ID))
+	}
+	t.hasCall = true
+	return engine.Piece{Call: &call}
 }
 
 // end records the reply, which is whole unless it was cut off.

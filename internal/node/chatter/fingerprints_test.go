@@ -187,3 +187,38 @@ func TestFingerprintsAreNeitherLostNorForgottenWhileTheirFolderFails(t *testing.
 		}
 	})
 }
+
+func TestACallIsRecognisedAfterItsDefaultsAreFilledIn(t *testing.T) {
+	f := newFingerprints(t.TempDir(), false, nil)
+	// call has a version answer a question with a call, and returns the call's ID.
+	call := func(version, question, arguments string) string {
+		trail := f.newTrail("m", version, []engine.Message{{Role: "user", Content: question}})
+		reply := engine.Message{Role: "assistant"}
+		reply.Append(trail.identify(engine.Piece{Call: &engine.Call{Name: "weather", Arguments: arguments}}))
+		trail.end(reply, false)
+		return reply.Calls[0].ID
+	}
+	const filled = `{"city": "Paris", "unit": "celsius"}`
+	oldID := call("old", "Paris?", `{"city": "Paris"}`)
+	newID := call("new", "Paris?", filled)
+	onlyOldID := call("old", "And Paris?", `{"city": "Paris"}`)
+	for name, c := range map[string]struct {
+		question, id string
+		want         []string
+	}{
+		"the old version's call": {"Paris?", oldID, []string{"old"}},
+		"the new version's call": {"Paris?", newID, []string{"new"}},
+		"a rewritten question":   {"At noon: Paris?", onlyOldID, []string{"old"}},
+		"the client's own id":    {"And Paris?", "1", []string{"old"}},
+		"a made-up example":      {"Is it hot?", "1", nil},
+	} {
+		got := f.recognise(clues("m", []engine.Message{
+			{Role: "user", Content: c.question},
+			{Role: "assistant", Calls: []engine.Call{{ID: c.id, Name: "weather", Arguments: filled}}},
+			{Role: "tool", CallID: c.id, Content: "Sunny"},
+		}), nil)
+		if !slices.Equal(got.used, c.want) || got.suspects != nil {
+			t.Errorf("%s: got %+v, want %s", name, got, c.want)
+		}
+	}
+}

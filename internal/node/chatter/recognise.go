@@ -23,7 +23,7 @@ type clue struct {
 
 // clues returns the fingerprints that a conversation's replies may have left, the most telling first.
 func clues(model string, messages []engine.Message) []clue {
-	var strong, weak, weakest []clue
+	var certain, strong, weak, weakest []clue
 	before := contexts(model, messages)
 	for i, m := range slices.Backward(messages) {
 		if m.Role == "assistant" && len(weak) < lookback {
@@ -35,13 +35,17 @@ func clues(model string, messages []engine.Message) []clue {
 			if mayBeCutOff := len(m.Calls) == 0 && i < len(messages)-1; mayBeCutOff {
 				strong = append(strong, clue{fingerprint: t.opening(longestOpening(m.Content)), age: age, ofHistory: true, ofOpening: true})
 			}
+			if len(m.Calls) > 0 {
+				certain = append(certain, clue{fingerprint: t.callID(m.Calls[0].ID), age: age})
+				strong = append(strong, clue{fingerprint: t.anyArguments(m), age: age, ofHistory: true})
+			}
 			weak = append(weak, clue{fingerprint: t.anyHistory(text), age: age})
 			for _, p := range t.alone(m) {
 				weakest = append(weakest, clue{fingerprint: p, age: age})
 			}
 		}
 	}
-	return slices.Concat(strong, weak, weakest)
+	return slices.Concat(certain, strong, weak, weakest)
 }
 
 // A verdict says which versions of a model a conversation has used. If it names none, the conversation is new.
