@@ -40,15 +40,11 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Every change sends the whole catalogue to every peer, under the host's `max-upload`. One of 109 kB took 7.6 s to reach 15 donors at 2 Mbit/s (seen), so a ban should need about 37 s for 4,000 peers at 100 Mbit/s.
 - While the seed is down, `rotate-key --stolen` sends a waiting `publish` too, and new chats fail (seen once). An interim catalogue should also keep a dismissed version if the folder had once listed that itself.
 - A `share` with a given address that starts while it is paused should list the seed at the port after the tracker's, even if the router had granted it another.
-- `status` is refused to an operator whose own network is banned (seen).
 - `describe` dials the trackers although `offline` is set (seen). A host accepts `max-download` and `offline` from `config` without a word, and obeys neither.
 
 ## Keys, invites and restores
 
 - A thief could list so many huge manifests that nodes run out of memory at every start, before they hear of the new key. A catalogue near its limit of 1 MiB also has no room for what `rotate-key --stolen` adds.
-- A saved catalogue that is older than the invite is still used, so a new invite alone does not end a thief's models on a machine that has them.
-- `rotate-key --stolen` in a restored folder of a closed swarm denies the invites that were made since the backup, so their users never hear of the theft. Nor does a volunteer with a named invite who was offline during `--stolen-folder`, until it has a new invite. The denial could carry the root-signed charter.
-- `doctor` and `status` save nothing of a theft that a tracker tells them of, so `run --offline` still gave the thief's reply afterwards (seen once).
 - `catch-up --keep mine` should keep for good the revocations of a thief whose key has not been retired. `rotate-key --stolen` is the command for a thief.
 - After `--stolen-folder` and before the restart, `/healthz` advises `trackers --add` for the tracker's old key, which that command then refuses (seen twice).
 - `catch-up --keep mine` should bring back a tracker or a seed that the swarm's side had removed because its key was stolen. Only `--dry-run` shows that.

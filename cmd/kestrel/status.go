@@ -11,7 +11,6 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -37,7 +36,11 @@ If a swarm is run from this data folder, status shows that one, unless you name 
 			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), statusTimeout)
 			defer cancel()
-			status, err := node.Status(ctx, env.dir.WithKnownTrackers(invite))
+			ask := env.dir.OwnStatus
+			if env.join != "" {
+				ask = env.dir.Status // The answer then also shows whether that invite is admitted.
+			}
+			status, err := ask(ctx, env.dir.WithKnownTrackers(invite))
 			if err != nil {
 				return err
 			}

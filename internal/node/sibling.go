@@ -12,8 +12,17 @@ import (
 // SavedCatalog returns the signed catalogue of a swarm that the volunteer in dir has saved, or nil if there is none. It
 // has not been verified.
 func SavedCatalog(dir string, root catalog.Key) []byte {
-	envelope, _ := os.ReadFile(metadata.CatalogPath(filepath.Join(swarmdir.Find(dir, root), swarmdir.Library)))
+	envelope, _ := os.ReadFile(metadata.CatalogPath(libraryOf(dir, root)))
 	return envelope
+}
+
+// SaveTheftNotice has the volunteer in dir take a notice of a theft at its next start, if it has been in that swarm.
+func SaveTheftNotice(dir string, root catalog.Key, notice []byte) {
+	metadata.SaveTheftNotice(libraryOf(dir, root), root, notice)
+}
+
+func libraryOf(dir string, root catalog.Key) string {
+	return filepath.Join(swarmdir.Find(dir, root), swarmdir.Library)
 }
 
 // shareCatalogWithSibling makes a machine's donor and chatter one node as far as the catalogue goes: whatever one has
@@ -21,7 +30,9 @@ func SavedCatalog(dir string, root catalog.Key) []byte {
 // tracker.
 func (n *Node) shareCatalogWithSibling() {
 	if n.cfg.SiblingDir != "" {
-		_, _ = n.metadata.Offer(SavedCatalog(n.cfg.SiblingDir, n.cfg.Invite.Root))
+		root := n.cfg.Invite.Root
+		_, _ = n.metadata.Offer(SavedCatalog(n.cfg.SiblingDir, root))
+		n.metadata.OfferTheftNotice(metadata.SavedTheftNotice(libraryOf(n.cfg.SiblingDir, root), root))
 	}
 	sibling := n.cfg.siblingMetadata()
 	if sibling == nil {
@@ -33,6 +44,7 @@ func (n *Node) shareCatalogWithSibling() {
 			if c.Version > to.Catalog().Version {
 				_, _ = to.Offer(from.Envelope())
 			}
+			to.OfferTheftNotice(from.TheftNotice())
 		}
 	}
 	n.tasks.Go(func() { pass(sibling, n.metadata) })

@@ -11,9 +11,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Status asks the trackers for their summary of the swarm. It needs no data folder, and does not join the swarm.
-func Status(ctx context.Context, invite catalog.Invite) (*wire.Status, error) {
-	host, err := temporaryHost("", invite.Ticket, nil)
+// Status asks the trackers for their summary of the swarm. It visits them with the given identity, and does not join the swarm.
+func Status(ctx context.Context, invite catalog.Invite, identity catalog.Signer) (*wire.Status, error) {
+	host, err := network.New(network.Config{Key: identity.Private(), Ticket: invite.Ticket.Private(), NoRelay: true})
 	if err != nil {
 		return nil, err
 	}

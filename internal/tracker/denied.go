@@ -24,10 +24,14 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 		t.release(conn.Subnet())
 	}()
 
-	stamp := t.cfg.Metadata.Catalog().Stamp()
+	c := t.cfg.Metadata.Catalog()
+	denial := &wire.Denied{Why: why, CatalogVersion: c.Version, CatalogDigest: c.Stamp().Digest}
+	if notice := c.TheftNotice(); len(notice) <= wire.MaxTheftNoticeBytes && allowance.sent.AllowN(time.Now(), len(notice)) {
+		denial.TheftNotice = notice
+	}
 	// If setting the deadline fails, so does the write that follows.
 	_ = conn.SetDeadline(time.Now().Add(wire.Heartbeat))
-	if wire.Write(conn, &wire.Denied{Why: why, CatalogVersion: stamp.Version, CatalogDigest: stamp.Digest}) != nil {
+	if wire.Write(conn, denial) != nil {
 		return
 	}
 	r := wire.NewReader(&meteredReader{ctx: ctx, r: conn, allowance: allowance})

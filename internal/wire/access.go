@@ -8,7 +8,7 @@ import "net/netip"
 //
 // Version 7 has one session with each tracker, made of datagrams, in place of a rendezvous and a stream for reports.
 // Version 8 adds Request.StarvationMs.
-// Version 9 adds State.CatalogDigest, Denied.CatalogDigest, Challenge.Whole, Verified, Report.ObsoleteBytes and Status.KeepsSurplus.
+// Version 9 adds State.CatalogDigest, Denied.CatalogDigest, Denied.TheftNotice, Challenge.Whole, Verified, Report.ObsoleteBytes and Status.KeepsSurplus.
 const (
 	Version = 9
 	// OldestVersion is the oldest protocol version that this one can talk to.
@@ -34,7 +34,13 @@ type Denied struct {
 	CatalogVersion uint64
 	// CatalogDigest is as in State.
 	CatalogDigest uint64
+	// TheftNotice is the charter, as the root key signed it, if that declares a theft. The peer is not sent the catalogue,
+	// but must stop trusting what the thief has published.
+	TheftNotice []byte
 }
+
+// MaxTheftNoticeBytes limits Denied.TheftNotice. That is room for a charter that names some 700 versions of models as genuine.
+const MaxTheftNoticeBytes = MaxPeerFieldBytes - 1<<10
 
 // Kind implements Message.
 func (*Denied) Kind() Kind { return KindDenied }
@@ -46,6 +52,10 @@ func (m *Denied) fields(c *codec) {
 		return
 	}
 	number(c, &m.CatalogDigest)
+	if c.ended() {
+		return
+	}
+	c.bytes(&m.TheftNotice, MaxTheftNoticeBytes)
 }
 
 // Error explains the denial to the user of the peer that was denied.

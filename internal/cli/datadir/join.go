@@ -23,8 +23,7 @@ const vetTimeout = 8 * time.Second
 func (d Dir) VetInvite(ctx context.Context, given catalog.Invite, keepTicket, online bool) (catalog.Invite, error) {
 	saved, err := joined.Resolve(string(d), given.Root.String())
 	wasJoined := err == nil // Otherwise saved is zero.
-	newest := newestOf(catalog.Catalog{}, given.Root,
-		node.SavedCatalog(d.Node(wire.Chatter), given.Root), node.SavedCatalog(d.Node(wire.Donor), given.Root))
+	newest := d.savedCatalog(given.Root)
 	if !wasJoined && newest.Version == 0 {
 		return given, nil // Such an invite displaces nothing, and cannot work until a catalogue has borne it out.
 	}
@@ -95,7 +94,9 @@ func (d Dir) askAbout(ctx context.Context, invite catalog.Invite, newest catalog
 	}
 	ctx, cancel := context.WithTimeout(ctx, vetTimeout)
 	defer cancel()
-	return node.AskCatalogs(ctx, invite, catalog.NewSigner())
+	heard, err := node.AskCatalogs(ctx, invite, catalog.NewSigner())
+	d.rememberThefts(invite.Root, heard)
+	return heard, err
 }
 
 // isRevoked reports whether a catalogue says that an invite has been revoked, which is never undone.

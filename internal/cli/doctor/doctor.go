@@ -45,7 +45,7 @@ type Config struct {
 	Running *control.Status
 }
 
-// Examine runs every check. It changes nothing, and works beside a running node.
+// Examine runs every check. It saves nothing but the news of a theft, and works beside a running node.
 func Examine(ctx context.Context, cfg Config) []Finding {
 	return slices.Concat(checkSwarm(ctx, cfg), checkRunning(cfg), []Finding{checkDisk(cfg), checkSynth(ctx), checkLlama(ctx, cfg.Llama)})
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -34,7 +35,7 @@ func checkSwarm(ctx context.Context, cfg Config) []Finding {
 	refusals := make([]error, len(invite.Trackers))
 	var checks sync.WaitGroup
 	for i, tracker := range invite.Trackers {
-		checks.Go(func() { findings[i], refusals[i] = checkTracker(ctx, invite, tracker) })
+		checks.Go(func() { findings[i], refusals[i] = checkTracker(ctx, datadir.Dir(cfg.DataDir), invite, tracker) })
 	}
 	checks.Wait()
 	if slices.ContainsFunc(findings, func(f Finding) bool { return f.Verdict == OK }) {
@@ -49,12 +50,12 @@ func checkSwarm(ctx context.Context, cfg Config) []Finding {
 
 // checkTracker checks that one tracker answers. If the tracker answers but rejects this machine, checkTracker also returns
 // the reason.
-func checkTracker(ctx context.Context, invite catalog.Invite, tracker wire.Peer) (_ Finding, refusal error) {
+func checkTracker(ctx context.Context, dir datadir.Dir, invite catalog.Invite, tracker wire.Peer) (_ Finding, refusal error) {
 	ctx, cancel := context.WithTimeout(ctx, trackerTimeout)
 	defer cancel()
 	where := strings.Join(tracker.Addrs, ", ")
 	invite.Trackers = []wire.Peer{tracker}
-	status, err := node.Status(ctx, invite)
+	status, err := dir.Status(ctx, invite)
 	if denied, ok := errors.AsType[*wire.Denied](err); ok {
 		return found("tracker", Warning, "%s: %v", where, denied), denied
 	}

@@ -1,8 +1,11 @@
 package catalog
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
+
+	"github.com/secure-systems-lab/go-securesystemslib/dsse"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -85,6 +88,38 @@ func (c *Catalog) SetCharter(charter Charter, root Signer) error {
 	c.SealedCharter = sealed
 	c.Version = charter.Epoch * EpochVersions
 	return nil
+}
+
+// LatestTheft returns the epoch in which the latest theft was declared, or zero if there has been none.
+func (c Charter) LatestTheft() (epoch uint64) {
+	for _, theft := range c.Thefts {
+		epoch = max(epoch, theft.Epoch)
+	}
+	if epoch == 0 && len(c.Thefts) > 0 {
+		return c.Epoch // Earlier versions of Kestrel did not say when.
+	}
+	return epoch
+}
+
+// TheftNotice returns the charter as the root key signed it, if it declares a theft, and otherwise nil. It tells of
+// the theft without showing the rest of the catalogue.
+func (c Catalog) TheftNotice() []byte {
+	if len(c.Thefts) == 0 {
+		return nil
+	}
+	notice, _ := json.Marshal(c.SealedCharter) // An envelope has only strings.
+	return notice
+}
+
+// VerifyCharter decodes what TheftNotice returns, and checks that root has signed it.
+func VerifyCharter(notice []byte, root Key) (Charter, error) {
+	var e dsse.Envelope
+	var c Charter
+	genuine := json.Unmarshal(notice, &e) == nil && signedBy(e, root) && decode(e, charterType, &c) && c.Root == root
+	if !genuine {
+		return Charter{}, ErrForged
+	}
+	return c, c.check()
 }
 
 func (c Charter) check() error {

@@ -41,6 +41,7 @@ type Store struct {
 	rival  atomic.Pointer[rival]
 	// trustedEpoch is the epoch in which the latest theft that this node has heard of was declared.
 	trustedEpoch atomic.Uint64
+	notice       atomic.Pointer[theftNotice]
 
 	// mu is held while a new state is built and saved.
 	mu     sync.Mutex
@@ -67,17 +68,12 @@ func Open(dir string, invite catalog.Invite) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the folder that holds the swarm's list of models: %w", err)
 	}
-	l.loadTheftMark()
-	if s.catalog.Epoch < l.trustedEpoch.Load() {
-		// The node has heard of a theft, but could not save the catalogue that told of it. This one may be the thief's.
-		s = s.next(catalog.Catalog{Charter: catalog.Charter{Root: invite.Root}}, nil)
-		l.folder.version = 0
-	}
+	s = l.loadTheftMark(s)
 	s.replaced = make(chan struct{})
 	l.current.Store(s)
 	l.newest.Store(&invite)
 	l.loadRival(s.catalog)
-	l.markTheft(s.catalog)
+	l.markTheft(s.catalog.Charter, nil)
 	return l, nil
 }
 
@@ -99,14 +95,14 @@ func (l *Store) Offer(envelope []byte, manifests ...*manifest.Manifest) (changed
 	}
 	// Ignore a catalogue whose charter is older than the invite. Its signing key may have been
 	// replaced because it was stolen.
-	if c.Epoch < max(l.newest.Load().Epoch, l.trustedEpoch.Load()) {
+	if c.Epoch < max(l.newest.Load().Epoch, l.earliestTrustedEpoch()) {
 		return false, l.folder.save(old)
 	}
 	if c.Version <= old.catalog.Version {
 		return false, l.folder.save(old)
 	}
 	l.dropRivalBefore(c)
-	defer l.markTheft(c)
+	defer l.markTheft(c.Charter, nil)
 	var added []*manifest.Manifest
 	for _, m := range manifests {
 		known := slices.ContainsFunc(old.all(), func(had *manifest.Manifest) bool { return had.Hash() == m.Hash() })

@@ -32,9 +32,11 @@ type Retired struct {
 func (l *Store) Disowned(h manifest.Hash) bool {
 	s := l.current.Load()
 	trusted := l.trustedEpoch.Load()
+	noticed := l.noticedCharter()
 	return slices.ContainsFunc(s.retired, func(r Retired) bool {
-		forgottenTheft := max(s.catalog.Epoch, r.listedIn/catalog.EpochVersions) < trusted
-		return r.Hash() == h && (forgottenTheft || s.catalog.Disowns(h, r.listedBy, r.listedIn))
+		forgottenTheft := max(s.catalog.Epoch, noticed.Epoch, r.listedIn/catalog.EpochVersions) < trusted
+		disownedBy := func(c catalog.Charter) bool { return c.Disowns(h, r.listedBy, r.listedIn) }
+		return r.Hash() == h && (forgottenTheft || disownedBy(s.catalog.Charter) || disownedBy(noticed))
 	})
 }
 

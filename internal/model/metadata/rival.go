@@ -1,12 +1,8 @@
 package metadata
 
 import (
-	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 )
@@ -64,42 +60,5 @@ func (l *Store) dropRivalBefore(c catalog.Catalog) {
 	if known := l.rival.Load(); known != nil && c.Follows(known.catalog) {
 		l.rival.Store(nil)
 		l.folder.remove(rivalFile)
-	}
-}
-
-// A node that has heard of a stolen key records the epoch in the name of an empty file, which
-// survives damage to the catalogue. Without its catalogue, the node then trusts no earlier epoch.
-func (l *Store) theftMarkPrefix() string { return fmt.Sprintf("theft-%v-", l.invite.Root) }
-
-func (l *Store) loadTheftMark() {
-	files, _ := os.ReadDir(l.folder.dir) // A folder that cannot be listed has no retired manifests to distrust either.
-	for _, file := range files {
-		number, isMark := strings.CutPrefix(file.Name(), l.theftMarkPrefix())
-		if epoch, err := strconv.ParseUint(number, 10, 64); isMark && err == nil {
-			l.trustedEpoch.Store(max(epoch, l.trustedEpoch.Load()))
-		}
-	}
-}
-
-// markTheft records the epoch of the latest theft that c tells of.
-func (l *Store) markTheft(c catalog.Catalog) {
-	marked := l.trustedEpoch.Load()
-	var declared uint64
-	for _, theft := range c.Thefts {
-		declared = max(declared, theft.Epoch)
-	}
-	if declared == 0 && len(c.Thefts) > 0 {
-		declared = c.Epoch // Earlier versions of Kestrel did not say when.
-	}
-	if declared <= marked {
-		return
-	}
-	name := func(epoch uint64) string {
-		return filepath.Join(l.folder.dir, l.theftMarkPrefix()+strconv.FormatUint(epoch, 10))
-	}
-	// If the file cannot be made, the next catalogue or the next start tries again.
-	if l.folder.change(func() error { return os.WriteFile(name(declared), nil, 0o644) }) == nil {
-		l.trustedEpoch.Store(declared)
-		_ = l.folder.change(func() error { return os.Remove(name(marked)) }) // An older mark that stays does no harm.
 	}
 }

@@ -119,3 +119,41 @@ func TestATheftIsRememberedThoughItsCatalogueWasNotSaved(t *testing.T) {
 		f.offer(newer, true, nil)
 	}
 }
+
+func TestANoticeOfATheftDisownsOnlyTheThiefsModels(t *testing.T) {
+	for _, running := range []bool{true, false} {
+		f := newFixture(t)
+		genuine, forged := model(t, "a"), model(t, "b")
+		f.offer(f.sign(genuine, forged), true, nil)
+		f.add(genuine, nil)
+		f.add(forged, nil)
+		thiefsNext := f.sign(forged)
+		theft := catalog.Theft{Key: f.signer.Key(), Epoch: 1, Genuine: []manifest.Hash{genuine.Hash()}}
+		f.signer = catalog.NewSigner()
+		declare := func(root catalog.Signer) {
+			if err := f.next.SetCharter(catalog.Charter{Epoch: 1, Key: f.signer.Key(), Thefts: []catalog.Theft{theft}}, root); err != nil {
+				t.Fatal(err)
+			}
+			if running {
+				f.OfferTheftNotice(f.next.TheftNotice())
+				return
+			}
+			SaveTheftNotice(f.dir, f.root.Key(), f.next.TheftNotice())
+			f.restart()
+		}
+		declare(catalog.NewSigner())
+		f.expect(1, "a", "b")
+
+		declare(f.root)
+		for range 2 {
+			f.offer(thiefsNext, false, nil)
+			if f.expect(1, "a"); !f.Disowned(forged.Hash()) {
+				t.Error("the thief's model is trusted")
+			}
+			f.restart()
+		}
+		f.offer(f.sign(genuine, forged), true, nil)
+		f.restart()
+		f.expect(f.next.Version, "a", "b")
+	}
+}

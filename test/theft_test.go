@@ -1,0 +1,87 @@
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// stealAndRecover has a thief replace the model and calls meanwhile. Then the operator runs rotate-key --stolen in the
+// folder as it was before.
+func (s *swarm) stealAndRecover(meanwhile func()) {
+	folder := filepath.Join(s.operator.data, "operator")
+	backup := s.t.TempDir()
+	check(s.t, os.CopyFS(backup, os.DirFS(folder)))
+	s.publish(generate(s.t, 2))
+	s.awaitCatalog()
+	meanwhile()
+	s.seed.kill()
+	check(s.t, os.RemoveAll(folder))
+	check(s.t, os.CopyFS(folder, os.DirFS(backup)))
+	s.operator.run("rotate-key", "--stolen")
+}
+
+func TestAVolunteerWhoIsShutOutHearsOfATheft(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.operator.run("invite", "--revoke", "public")
+	s.operator.run("publish", generate(t, 3), "--name", "genuine", "--no-profile")
+	s.invite = mustParseInvite(t, s.operator.run("invite", "operator"))
+	chatter, donor, examined := newMachine(t), newMachine(t), newMachine(t)
+	everyone := []*machine{chatter, donor, examined}
+	s.stealAndRecover(func() {
+		invite := strings.TrimSpace(s.operator.run("invite", "newer-than-the-backup"))
+		for _, m := range everyone {
+			m.run("join", invite)
+			m.run("pull", "--all", model)
+			m.run("pull", "--all", "genuine")
+		}
+	})
+
+	eventually(t, "the chatter has heard", func() bool { return strings.Contains(chatter.run("list"), "disowned") })
+	donating := donor.begin("donate", "--disk", "100MB")
+	eventually(t, "the donor has heard", func() bool {
+		marks, _ := filepath.Glob(filepath.Join(donor.data, wire.Donor.String(), "swarms", "*", "library", "theft-*[0-9]"))
+		return len(marks) > 0
+	})
+	donating.kill()
+	examined.begin("doctor").fail()
+	for _, m := range everyone {
+		m.beginChat("--offline").fail("no reachable holder")
+		m.run("run", "--offline", "--max-tokens", fmt.Sprint(tokens), "genuine", prompt)
+	}
+}
+
+func TestACommandThatOnlyAsksATrackerRemembersATheft(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	machines := map[string]*machine{"status": s.volunteer(), "doctor": s.volunteer()}
+	s.stealAndRecover(func() {
+		for _, m := range machines {
+			m.run("pull", "--all", model)
+		}
+	})
+	for command, m := range machines {
+		m.begin(command).wait()
+		m.beginChat("--offline").fail("no reachable holder")
+	}
+}
+
+func TestStatusAnswersAnOperatorWhoseNetworkIsBanned(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.operator.run("ban", "127.0.0.0/24")
+	newMachine(t).begin("status", "--join", s.invite.String()).fail("banned")
+	wantWords(t, s.operator.run("status"), model)
+}
+
+func mustParseInvite(t *testing.T, text string) catalog.Invite {
+	invite, err := catalog.ParseInvite(text)
+	check(t, err)
+	return invite
+}
