@@ -39,8 +39,10 @@ type Origin struct {
 	// sources are the models being served, and unopened are those whose files the last call of Set
 	// could not open. Both lists are replaced, and never changed.
 	sources, unopened []*openSource
-	rotten            map[manifest.Hash]bool
-	hashes            map[manifest.Hash]manifest.ChunkHashes
+	// rotten has the slices that failed their verification, and have not passed it since. A slice's value is true while it
+	// is withheld, and false while it is offered because its file looks restored.
+	rotten map[manifest.Hash]bool
+	hashes map[manifest.Hash]manifest.ChunkHashes
 	// recheckTimer runs recheckDamaged. It is nil while no recheck is scheduled.
 	recheckTimer *time.Timer
 }
@@ -301,14 +303,8 @@ func (o *Origin) recheckDamaged() {
 		}
 		return s.unlessHung(s.open)
 	})
-	for _, h := range rotten {
-		err := o.tryEach(h, verify)
-		o.mu.Lock()
-		if err == nil && o.rotten[h] {
-			delete(o.rotten, h)
-			o.watchers.announce(Event{h, Stored})
-		}
-		o.mu.Unlock()
+	for i, h := range rotten {
+		o.noteRecheck(h, o.tryEach(h, verify) == nil, rotten[i+1:])
 	}
 
 	o.mu.Lock()
@@ -316,6 +312,38 @@ func (o *Origin) recheckDamaged() {
 	o.recheckTimer = nil
 	if len(o.rotten) > 0 {
 		o.recheckTimer = time.AfterFunc(recheckInterval, o.recheckDamaged)
+	}
+}
+
+// noteRecheck records whether a damaged slice is intact again. If it is, its file has probably been restored, and reading
+// all of that can take many minutes. So the model's slices that are yet to be rechecked are offered at once. That is safe,
+// because every read is verified.
+func (o *Origin) noteRecheck(h manifest.Hash, intact bool, unchecked []manifest.Hash) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	withheld, damaged := o.rotten[h]
+	if !intact {
+		if damaged && !withheld {
+			o.rotten[h] = true
+			o.watchers.announce(Event{h, Dropped})
+		}
+		return
+	}
+	delete(o.rotten, h)
+	if !withheld {
+		return
+	}
+	o.watchers.announce(Event{h, Stored})
+	for _, s := range o.sources {
+		if !s.Manifest.Contains(h) {
+			continue
+		}
+		for _, other := range unchecked {
+			if o.rotten[other] && s.Manifest.Contains(other) {
+				o.rotten[other] = false
+				o.watchers.announce(Event{other, Stored})
+			}
+		}
 	}
 }
 

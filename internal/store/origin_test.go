@@ -3,6 +3,7 @@ package store
 import (
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -211,5 +212,61 @@ func TestOriginKeepsASoundFileOpenWhileAnotherModelIsDamaged(t *testing.T) {
 		want(t, os.Rename(other.Paths[0], sound.Paths[0]), nil)
 		time.Sleep(2 * recheckInterval)
 		wantReadable(t, o, samples[4])
+	})
+}
+
+func TestOriginServesARestoredFileBeforeItHasReadAllOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readTime = 20 * time.Second
+		source, samples := newSource(t, 1)
+		backup, _ := newSource(t, 1)
+		var slow atomic.Bool
+		source.ChunkHashes = func(i int) (manifest.ChunkHashes, error) {
+			if slow.Load() {
+				time.Sleep(readTime)
+			}
+			return samples[i].hashes, nil
+		}
+		o := NewOrigin()
+		defer o.Close()
+		want(t, o.Set(source), nil)
+		want(t, os.Truncate(source.Paths[0], 0), nil)
+		for _, x := range samples {
+			_, err := o.ReadChunks(x.Slice, 0, x.Chunks(), nil)
+			want(t, err, ErrRotten)
+		}
+		clear(o.hashes)
+		slow.Store(true)
+
+		want(t, os.Rename(backup.Paths[0], source.Paths[0]), nil)
+		time.Sleep(time.Minute)
+		if offered := len(o.List()); offered != len(samples) || o.Damaged() == 0 {
+			t.Errorf("%d of %d slices are offered, and %d still count as damaged", offered, len(samples), o.Damaged())
+		}
+		time.Sleep(time.Duration(len(samples)) * readTime)
+		if o.Damaged() != 0 {
+			t.Errorf("%d slices still count as damaged", o.Damaged())
+		}
+	})
+}
+
+func TestOriginWithdrawsAgainWhatAPartlyRestoredFileLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, samples := newSource(t, 1)
+		backup, _ := newSource(t, 1)
+		flipByte(t, backup.Paths[0], source.Manifest.Extents(4)[2].Offset)
+		o := NewOrigin()
+		defer o.Close()
+		want(t, o.Set(source), nil)
+		want(t, os.Truncate(source.Paths[0], 0), nil)
+		for _, x := range samples {
+			_, err := o.ReadChunks(x.Slice, 0, x.Chunks(), nil)
+			want(t, err, ErrRotten)
+		}
+		want(t, os.Rename(backup.Paths[0], source.Paths[0]), nil)
+		time.Sleep(recheckInterval + time.Second)
+		if o.Has(samples[4].Hash) || o.Damaged() != 1 || len(o.List()) != len(samples)-1 {
+			t.Errorf("%d slices are offered, and %d count as damaged", len(o.List()), o.Damaged())
+		}
 	})
 }
