@@ -195,12 +195,13 @@ func (c Catalog) Sign(s Signer) ([]byte, error) {
 	}
 	raw, err := json.Marshal(envelope)
 	if len(raw) > MaxBytes {
-		return nil, errTooLong
+		return nil, ErrTooLong
 	}
 	return raw, err
 }
 
-var errTooLong = fmt.Errorf("the catalogue is longer than %d bytes", MaxBytes)
+// ErrTooLong means that a signed catalogue is over MaxBytes.
+var ErrTooLong = fmt.Errorf("the catalogue is longer than %d bytes", MaxBytes)
 
 // Verify decodes a signed catalogue, and checks that it was signed by a key that root has
 // appointed. The caller must still refuse a catalogue that does not follow its own.
@@ -220,7 +221,7 @@ func Verify(envelope []byte, root Key) (Catalog, error) {
 // operator's own copy.
 func Inspect(envelope []byte) (Catalog, error) {
 	if len(envelope) > MaxBytes {
-		return Catalog{}, errTooLong
+		return Catalog{}, ErrTooLong
 	}
 	var e dsse.Envelope
 	if err := json.Unmarshal(envelope, &e); err != nil {

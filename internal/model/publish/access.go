@@ -75,7 +75,10 @@ func (f *Folder) Invite() (catalog.Invite, error) {
 	if c.Closed {
 		// It is no error if the key of the operator's own invite is missing. Seeds and trackers do
 		// not need one, and must be able to start without it.
-		invite.Ticket, _ = loadKey(f.ticketPath(OperatorInvite))
+		var renewed bool
+		if invite.Ticket, renewed = f.nextTicket(c, OperatorInvite); !renewed {
+			invite.Ticket, _ = loadKey(f.ticketPath(OperatorInvite))
+		}
 	}
 	return invite, err
 }
@@ -266,7 +269,8 @@ func (d *draft) admit(name string) (catalog.Signer, error) {
 	case revoked:
 		ticket = catalog.NewSigner()
 		// The old ticket is worthless only once the catalogue that revokes it has been saved.
-		d.after = append(d.after, func() error { return f.replaceTicket(name, ticket) })
+		d.before = append(d.before, func() error { return f.saveNextTicket(name, ticket) })
+		d.after = append(d.after, func() error { return f.finishRenewals(d.Catalog) })
 	case errors.Is(err, fs.ErrNotExist):
 		ticket = catalog.NewSigner()
 		d.before = append(d.before, func() error { return f.saveTicket(name, ticket) })
@@ -368,12 +372,13 @@ func (f *Folder) saveTicket(name string, ticket catalog.Signer) error {
 	return saveKey(f.ticketPath(name), ticket)
 }
 
-// replaceTicket saves a ticket in place of one that has been revoked.
-func (f *Folder) replaceTicket(name string, ticket catalog.Signer) error {
-	if err := removeIfThere(f.ticketPath(name)); err != nil {
+// saveNextTicket saves a ticket beside the one that it is to replace. An earlier one that is still there was never listed.
+func (f *Folder) saveNextTicket(name string, ticket catalog.Signer) error {
+	path := f.ticketPath(name) + nextTicketSuffix
+	if err := removeIfThere(path); err != nil {
 		return err
 	}
-	return f.saveTicket(name, ticket)
+	return saveKey(path, ticket)
 }
 
 func (f *Folder) ticketPath(name string) string {

@@ -116,8 +116,16 @@ func (d *draft) adopt(newer verifiedCopy) error {
 func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	joined := d.parent
 	parents := []catalog.Catalog{d.parent}
+	var removedTrackers []wire.PeerID
 	for i, theirs := range copies {
 		base, found := d.folder.commonAncestor(d.parent, theirs.Catalog, d.restored)
+		hasNewCharter := theirs.Epoch > base.Epoch && !d.folder.mayHaveHad(d.parent, theirs.Charter)
+		switch {
+		case found && keep == Mine && hasNewCharter:
+			removedTrackers = union(removedTrackers, trackersRemoved(base.Charter, theirs.Charter)...)
+		case found && keep == Swarms:
+			removedTrackers = union(removedTrackers, trackersRemoved(base.Charter, d.parent.Charter)...)
+		}
 		oneMayBeAThiefs := lacksTheft(joined.Charter, theirs.Charter) || lacksTheft(theirs.Charter, joined.Charter)
 		switch {
 		case keep == Mine && lacksTheft(joined.Charter, theirs.Charter):
@@ -140,20 +148,43 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		parents = append(parents, theirs.Catalog)
 		joined = merge(base, joined, theirs.Catalog)
 	}
-	// A revocation is never undone, whichever side is kept. A retired key's counts only if its changes are taken.
+	// A revocation is never undone, whichever side is kept. Nor is the removal of a seed or a tracker, whose key may have been
+	// stolen. A retired key's changes count only if they are taken.
+	var removedSeeds []wire.PeerID
 	for _, side := range append(withoutRetired(d.parent, copies), verifiedCopy{Catalog: d.parent}) {
 		joined.Closed = joined.Closed || side.Closed
 		joined.Revoked = union(joined.Revoked, side.Revoked...)
+		for _, id := range joined.Seeds {
+			if slices.Contains(side.BannedPeers, id) && !side.IsOperator(id) {
+				removedSeeds = union(removedSeeds, id)
+			}
+		}
+	}
+	wasRemoved := func(t wire.Peer) bool { return slices.Contains(removedTrackers, t.ID) }
+	if rest := slices.DeleteFunc(slices.Clone(joined.Trackers), wasRemoved); len(rest) > 0 {
+		joined.Trackers = rest
 	}
 	joined.Invites = without(joined.Invites, joined.Revoked...)
 	joined.SetParents(parents...)
 	d.Catalog = joined
 	d.Version++
+	d.removeSeeds(removedSeeds...)
+	d.banStolen(removedSeeds...)
 	if d.Closed {
 		// The operator's own invite may have been the other side's. If its ticket is damaged, the rest is joined all the same.
 		_ = d.close()
 	}
 	return nil
+}
+
+// trackersRemoved returns the trackers that was lists, and now does not.
+func trackersRemoved(was, now catalog.Charter) (removed []wire.PeerID) {
+	for _, t := range was.Trackers {
+		if !slices.ContainsFunc(now.Trackers, func(other wire.Peer) bool { return other.ID == t.ID }) {
+			removed = append(removed, t.ID)
+		}
+	}
+	return removed
 }
 
 // sealJoinedCharter gives the draft the charter of the side that has the newest, if that says what the

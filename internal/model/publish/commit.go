@@ -31,6 +31,9 @@ type draft struct {
 	restored catalog.Stamp
 	// mayBeBehind means that the folder looks restored, and that no tracker has confirmed the parent.
 	mayBeBehind bool
+	// endsTheft means that the draft must be signed even if the catalogue is full. The folder may be behind a thief's
+	// catalogue, and then no other command can make room.
+	endsTheft bool
 	// newSigner is the key that the draft's charter appoints, if that is not the parent's.
 	newSigner catalog.Signer
 	// before holds the writes that the catalogue depends on. They are made once it has been signed,
@@ -70,6 +73,9 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		if err := accept(envelope); err != nil {
 			return err
 		}
+		if err := f.finishRenewals(parent); err != nil {
+			return err
+		}
 		d := &draft{folder: f, parent: parent, parentEnvelope: envelope, restored: f.restoredWith(parent)}
 		// The draft is decoded again, so that it shares no list with its parent.
 		if d.Catalog, err = catalog.Inspect(envelope); err != nil {
@@ -102,7 +108,36 @@ func (d *draft) sign() (_ []byte, err error) {
 			return nil, err
 		}
 	}
-	return d.Sign(signer)
+	signed, err := d.Sign(signer)
+	if d.endsTheft && errors.Is(err, catalog.ErrTooLong) {
+		d.after = append(d.after, func() error {
+			d.folder.warn(errMadeRoom)
+			return nil
+		})
+		for errors.Is(err, catalog.ErrTooLong) && d.makeRoom() {
+			signed, err = d.Sign(signer)
+		}
+	}
+	return signed, err
+}
+
+var errMadeRoom = errors.New("the catalogue was full, so some models have lost their usage profile or their description; `kestrel publish` and `kestrel describe` bring those back")
+
+// makeRoom drops one thing that the swarm can do without, and reports whether there was any.
+func (d *draft) makeRoom() bool {
+	for _, m := range slices.Backward(d.Models) {
+		if d.Profiles[m.Manifest] != nil {
+			delete(d.Profiles, m.Manifest)
+			return true
+		}
+	}
+	for i, m := range slices.Backward(d.Models) {
+		if m.Description != "" {
+			d.Models[i].Description = ""
+			return true
+		}
+	}
+	return false
 }
 
 // save makes the signed draft the folder's catalogue.
@@ -125,6 +160,7 @@ func (d *draft) save(signed []byte) error {
 	for _, write := range d.after {
 		err = errors.Join(err, write())
 	}
+	f.removeLeftovers(d.Catalog)
 	for _, m := range d.parent.Models {
 		if _, still := d.Model(m.ID()); !still {
 			f.forget(m.Manifest)
@@ -157,6 +193,11 @@ func (d *draft) recharterWithNewKey(charter catalog.Charter) error {
 	// The new key is saved before the catalogue, and the old one deleted afterwards, so that a crash
 	// cannot leave a catalogue without its key.
 	d.before = append(d.before, func() error { return saveKey(f.signerPath(charter.Key), d.newSigner) })
+	d.before = append(d.before, func() error {
+		// By the history, removeLeftovers knows the old key if this command is killed before it has deleted that.
+		_ = os.WriteFile(f.historyPath(d.parent.Stamp()), d.parentEnvelope, 0o644)
+		return nil
+	})
 	d.after = append(d.after, func() error { return removeIfThere(f.signerPath(d.parent.Key)) })
 	return d.recharter(charter)
 }

@@ -17,6 +17,9 @@ import (
 // RootFile is the name of the root key in the folder.
 const RootFile = "root.pem"
 
+// signerPrefix begins the name of a signing key's file.
+const signerPrefix = "signing-"
+
 // ErrNoRoot means that an operation needs the root key, and the key's file is missing or holds
 // another key.
 var ErrNoRoot = errors.New("this change needs the root key")
@@ -96,6 +99,7 @@ func (f *Folder) RotateStolenKey() error {
 	return f.commit(anyFields, func(d *draft) error {
 		charter := d.charterAfterTheft(copies)
 		d.restored = catalog.Stamp{}
+		d.endsTheft = true
 		return d.recharterWithNewKey(charter)
 	})
 }
@@ -119,6 +123,7 @@ func (f *Folder) ReplaceNodesAndInvites(stolen, fresh NodeKeys) error {
 		d.removeSeeds(d.Seeds...)
 		d.addSeed(fresh.Seed, addr)
 		d.revokeAll()
+		d.endsTheft = true
 		d.banStolen(stolen.Tracker, stolen.Seed)
 		return d.recharter(charter)
 	})
@@ -181,7 +186,7 @@ func (f *Folder) loadSigner(key catalog.Key) (catalog.Signer, error) {
 }
 
 func (f *Folder) signerPath(key catalog.Key) string {
-	return f.path("signing-" + key.String() + ".pem")
+	return f.path(signerPrefix + key.String() + ".pem")
 }
 
 func loadKey(path string) (catalog.Signer, error) {
