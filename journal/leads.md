@@ -35,23 +35,12 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Publishing and the seed
 
-- A seed verifies its damaged slices one after another, so a large file that is put back should take more than the promised minute to be served again.
-- Killed commands leave temporary files in `operator/` and `operator/models` (seen). A later `publish` removes only those of its own hashing, after a day.
 - Every change sends the whole catalogue to every peer, under the host's `max-upload`. One of 109 kB took 7.6 s to reach 15 donors at 2 Mbit/s (seen), so a ban should need about 37 s for 4,000 peers at 100 Mbit/s.
-- While the seed is down, `rotate-key --stolen` sends a waiting `publish` too, and new chats fail (seen once). An interim catalogue should also keep a dismissed version if the folder had once listed that itself.
-- A `share` with a given address that starts while it is paused should list the seed at the port after the tracker's, even if the router had granted it another.
 - `describe` dials the trackers although `offline` is set (seen). A host accepts `max-download` and `offline` from `config` without a word, and obeys neither.
 
 ## Keys, invites and restores
 
 - A thief could list so many huge manifests that nodes run out of memory at every start, before they hear of the new key. A catalogue near its limit of 1 MiB also has no room for what `rotate-key --stolen` adds.
-- `catch-up --keep mine` should keep for good the revocations of a thief whose key has not been retired. `rotate-key --stolen` is the command for a thief.
-- After `--stolen-folder` and before the restart, `/healthz` advises `trackers --add` for the tracker's old key, which that command then refuses (seen twice).
-- `catch-up --keep mine` should bring back a tracker or a seed that the swarm's side had removed because its key was stolen. Only `--dry-run` shows that.
-- A restored server can take its own seed's word for its catalogue. The guard for a machine that has never heard from the swarm likewise passes once `host` has run at all.
-- A killed `invite --revoke operator` can leave a valid invite with no ticket, and a killed `rotate-key` a second signing key in the folder (both seen).
-- A machine that knows that a link was revoked refuses `run LINK` outright. `run --offline LINK` with a ticket that is new to the machine is refused although the model is on disk (both seen).
-- `run LINK NEW-MODEL` goes by the saved list of models while no tracker answers, and fails, although `run NEW-MODEL` gets the model from the seed.
 
 ## Upgrades
 

@@ -2,12 +2,12 @@ package test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -80,8 +80,10 @@ func TestStatusAnswersAnOperatorWhoseNetworkIsBanned(t *testing.T) {
 	wantWords(t, s.operator.run("status"), model)
 }
 
-func mustParseInvite(t *testing.T, text string) catalog.Invite {
-	invite, err := catalog.ParseInvite(text)
-	check(t, err)
-	return invite
+func TestATrackerWhoseKeyWasReplacedAsksForARestart(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.operator.run("rotate-key", "--stolen-folder")
+	response, err := http.Get(s.tracker.URL + "/healthz")
+	wantWords(t, fetch(t, response, err), "restart")
 }

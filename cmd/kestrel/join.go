@@ -117,11 +117,17 @@ func vetInvite(ctx context.Context, env *environment) (catalog.Invite, error) {
 	}
 	// If the count of traffic cannot be read, the limits that do not depend on it still hold.
 	traffic, _ := limits.ReadStatus(env.dir.TrafficFile(), env.node.limits, env.dir.OtherTrafficFiles(env.dir.TrafficFile())...)
-	invite, err := env.dir.VetInvite(ctx, given, env.cmd.Name() == "run", traffic.Paused == "")
-	if err != nil {
+	chatting := env.cmd.Name() == "run"
+	invite, err := env.dir.VetInvite(ctx, given, chatting, traffic.Paused == "")
+	saved, notJoined := joined.Resolve(string(env.dir), given.Root.String())
+	switch {
+	case err != nil && chatting && notJoined == nil:
+		// The weights that are on this machine need no invite.
+		env.note("The chat goes on with the invite that was saved earlier: %v.", err)
+		invite = saved
+	case err != nil:
 		return invite, err
-	}
-	if invite.Ticket.Key() != given.Ticket.Key() {
+	case invite.Ticket.Key() != given.Ticket.Key():
 		env.note("This machine keeps its own invite to that swarm, which still works, and takes only the addresses from this one.")
 	}
 	env.join = invite.String()

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -104,9 +106,20 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 	}
 	// A swarm that has an address keeps it while it is paused. If the count of traffic cannot be read, the start fails below.
 	traffic, _ := limits.ReadStatus(env.dir.TrafficFile(), env.node.limits, env.dir.OtherTrafficFiles(env.dir.TrafficFile())...)
-	router.FollowPauses(func() bool { return traffic.Paused != "" && !s.host.newSwarm && s.address != hosting.AutoAddress })
+	startsPaused := traffic.Paused != "" && !s.host.newSwarm && s.address != hosting.AutoAddress
+	router.FollowPauses(func() bool { return startsPaused })
 	defer router.Close()
+	var keptSeedPort uint16
+	if startsPaused && given != "" {
+		// The router cannot be asked now, and may have granted the seed any port.
+		keptSeedPort = home.SeedPortAt(folder, given)
+		router.SeedPort = keptSeedPort
+	}
 	site := outside.Locate(ctx, given, port, router)
+	if keptSeedPort != 0 {
+		host, _, _ := net.SplitHostPort(given)
+		site.Seed = net.JoinHostPort(host, strconv.Itoa(int(keptSeedPort)))
+	}
 	if s.address != hosting.AutoAddress {
 		site = home.KeepIfUnsure(folder, site)
 	}

@@ -151,6 +151,20 @@ func (h Home) PublicPorts(folder *publish.Folder) (tracker, seed uint16) {
 	return portOf(trackers[own].Addrs[0]), portOf(c.SeedAddrs[h.Dir.LastSeed()])
 }
 
+// SeedPortAt returns the port at which the catalogue lists this machine's seed, if it lists the tracker at addr. Otherwise it
+// returns zero.
+func (h Home) SeedPortAt(folder *publish.Folder, addr string) uint16 {
+	if folder == nil {
+		return 0
+	}
+	trackers, own, err := h.trackers(folder)
+	if err != nil || trackers[own].Addrs[0] != addr {
+		return 0 // SignAddress reports any error.
+	}
+	c, _ := folder.Catalog() // It has just been read.
+	return portOf(c.SeedAddrs[h.Dir.LastSeed()])
+}
+
 // KeepIfUnsure returns the site that the catalogue gives in place of a discovered one that is only a guess. After a power
 // cut this machine may start before its router, and the swarm has not moved because of that.
 func (h Home) KeepIfUnsure(folder *publish.Folder, site outside.Site) outside.Site {

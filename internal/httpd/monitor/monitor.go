@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -60,6 +61,8 @@ func problemOf(member node.Member) string {
 		switch split := n.Split(); {
 		case n.Host().Paused():
 			return "this node is paused by its owner's settings"
+		case !n.Listed() && slices.Contains(n.Metadata().Catalog().BannedPeers, n.Self().ID):
+			return "catching up with the swarm, which has banned this tracker's key; after `kestrel rotate-key --stolen-folder`, restart it so that it uses its new one"
 		case !n.Listed():
 			return "catching up with the swarm, which does not list this tracker; add it with `kestrel trackers --add`"
 		case split != nil:
