@@ -51,6 +51,8 @@ type Peer struct {
 	// pace measures how many tasks a second the peer finishes.
 	pace     meter
 	failedAt time.Time
+	// owingSince is when the peer was first given a task since it last finished one. It is zero if it has been given none.
+	owingSince time.Time
 }
 
 // An inventory records which slices of one model a peer holds.

@@ -66,6 +66,9 @@ func (pool *Pool) Copies(s *Slice) int {
 	return int(s.sums[pool.id].copies)
 }
 
+// Files is like Copies, but has no limit on the copies in one network.
+func (pool *Pool) Files(s *Slice) int { return int(s.sums[pool.id].copies) }
+
 // Incoming returns the number of copies of s that are on their way to the pool, and not overdue.
 func (pool *Pool) Incoming(s *Slice) int { return int(s.sums[pool.id].incoming) }
 

@@ -79,6 +79,14 @@ func (p *Peer) Task(s *Slice) *Task {
 // FailedAt returns when p last failed at a task.
 func (p *Peer) FailedAt() time.Time { return p.failedAt }
 
+// OwingFor returns for how long p has been given tasks without finishing any.
+func (p *Peer) OwingFor(now time.Time) time.Duration {
+	if p.owingSince.IsZero() {
+		return 0
+	}
+	return now.Sub(p.owingSince)
+}
+
 // Pace returns about how many tasks p finished in the last second.
 func (p *Peer) Pace(now time.Time) int { return int(p.pace.read(now)) }
 
@@ -100,6 +108,9 @@ func (x *Index) Begin(task Task, now time.Time) {
 		t.Slice.twins.ordered[t.Donor.pool.id] = t.Slice
 	}
 	x.tasks++
+	if t.Donor.owingSince.IsZero() {
+		t.Donor.owingSince = now
+	}
 	t.tally(1)
 }
 
@@ -170,6 +181,7 @@ func (x *Index) finish(p *Peer, s *Slice, now time.Time) {
 	}
 	x.end(t)
 	p.pace.mark(now)
+	p.owingSince = time.Time{}
 	p.delivered = p.delivered || (t.Trial && p.probation && p.Holds(s))
 	if t.FromSeed {
 		origin := t.Origin()

@@ -13,6 +13,8 @@ import (
 type surplus struct {
 	// maxCopies is the highest number of copies that any slice has.
 	maxCopies int
+	// maxFiles is like maxCopies, but includes the copies that do not count because their network has enough.
+	maxFiles int
 	// listed means that the lists of slices with spare copies, and of the donors that could delete one, have been
 	// filled in.
 	listed bool
@@ -89,7 +91,7 @@ func (r *round) evictMostSurplus(s *index.Slice, class wire.Class, level int) bo
 // suits. It allows the donors that must prove their own copies to be reachable only by a hole punch, and as a last
 // resort evicts a slice's only copy on a donor that can be dialled.
 func (r *round) evictAnySurplus(class wire.Class, suits func(*taker) bool) bool {
-	if r.surplus.maxCopies <= r.floor {
+	if r.surplus.maxFiles <= r.floor {
 		return false
 	}
 	start := r.rng.IntN(len(r.takers.all))
@@ -132,7 +134,7 @@ func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 	var spares []*index.Slice
 	for s := range t.Holdings() {
 		lastDialable := dialable(t.Peer) && r.pool.Dialable(s) == 1
-		isSurplus := r.pool.Copies(s) > r.floor && !r.pool.Busy(s) && t.Task(s) == nil
+		isSurplus := r.pool.Files(s) > r.floor && !r.pool.Busy(s) && t.Task(s) == nil
 		allowed := how != keepDialable || !lastDialable
 		if isSurplus && allowed {
 			spares = append(spares, s)
@@ -213,7 +215,7 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 // them copy some other slice, which a full donor can then delete.
 func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 	const maxTries = 256
-	v := vacancy{inReserve: level < r.floor, displaces: level < wire.Floor}
+	v := vacancy{inReserve: level < r.floor, displaces: r.mayDisplace(s, level)}
 	copies := max(level+1, r.floor)
 	if r.surplus.noRoom {
 		return false

@@ -77,3 +77,20 @@ func TestFloorIsReachedWheneverALegalEvictionExists(t *testing.T) {
 	}
 	t.Logf("%d of %d swarms stayed below the floor", short, *swarms)
 }
+
+func TestCopiesBeyondANetworksTwoMakeRoom(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed)
+		first := w.publish(100)
+		for range 5 {
+			w.tell(w.donor(100, wire.ReachDialable, 7), wire.News{Model: first.Name, Held: first.All()})
+		}
+		second := w.publish(60)
+		w.tell(w.donor(100, wire.ReachDialable, 8), wire.News{Model: first.Name, Held: first.All()})
+		w.tell(w.donor(60, wire.ReachDialable, 9), wire.News{Model: second.Name, Held: second.All()})
+		w.settle()
+		if status := w.status(1); status.AtRisk > 0 {
+			t.Fatalf("the second model's slices with 0, 1, 2... copies are %v", status.ByCopies)
+		}
+	}
+}

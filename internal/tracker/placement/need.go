@@ -28,6 +28,7 @@ func (r *round) survey() {
 				s.DistrustForeign()
 			}
 			r.surplus.maxCopies = max(r.surplus.maxCopies, r.pool.Copies(s))
+			r.surplus.maxFiles = max(r.surplus.maxFiles, r.pool.Files(s))
 			if priority, wanted := r.priority(s); wanted {
 				r.needs[priority] = append(r.needs[priority], s)
 			}

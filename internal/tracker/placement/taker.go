@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -40,6 +41,11 @@ type takers struct {
 	all []taker
 	// idle lists, for each lane, the donors that probably have a free slot and disk space.
 	idle [lanes][]*taker
+	// roomy lists the donors that have empty room, including those that can take no order just now. If anyObsolete is set,
+	// those with the most come first.
+	roomy []*taker
+	// anyObsolete means that some donor, in the pool or not, keeps a retired model.
+	anyObsolete bool
 	// pooled counts the donors in the pool, whichever tracker they take orders from.
 	pooled      int
 	anyDialable bool
@@ -52,6 +58,7 @@ func (r *round) enlist(heeds func(*index.Peer) bool) {
 	r.roster = slices.Grow(r.roster[:0], len(r.x.Donors()))
 	r.takers.all = r.roster
 	for _, p := range r.x.Donors() {
+		r.takers.anyObsolete = r.takers.anyObsolete || p.ObsoleteBytes > 0
 		if !r.pool.Has(p) {
 			continue
 		}
@@ -71,15 +78,29 @@ func (r *round) enlist(heeds func(*index.Peer) bool) {
 		}
 		if late || r.now.Sub(p.FailedAt()) < restAfterFailure {
 			r.waiting = true
+			r.noteRoom(&taker{Peer: p, roomBytes: t.roomBytes})
 			continue
 		}
 		r.takers.all = append(r.takers.all, t)
+		r.noteRoom(&r.takers.all[len(r.takers.all)-1])
 		r.takers.anyDialable = r.takers.anyDialable || dialable(p)
 		for lane, slots := range t.slots {
 			if slots > 0 {
 				r.takers.idle[lane] = append(r.takers.idle[lane], &r.takers.all[len(r.takers.all)-1])
 			}
 		}
+	}
+	if r.takers.anyObsolete {
+		slices.SortFunc(r.takers.roomy, func(a, b *taker) int { return cmp.Compare(b.emptyBytes(), a.emptyBytes()) })
+	}
+}
+
+// emptyBytes returns the room that t has reported, less what a retired model fills.
+func (t *taker) emptyBytes() int64 { return t.FreeBytes - t.ObsoleteBytes }
+
+func (r *round) noteRoom(t *taker) {
+	if t.emptyBytes() > 0 {
+		r.takers.roomy = append(r.takers.roomy, t)
 	}
 }
 
@@ -135,7 +156,7 @@ func (r *round) lostCopy(s *index.Slice) bool {
 // last resort, because they would fill the best donors first, which repairs need most.
 func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDialable bool) (chosen *taker, full bool) {
 	v := vacancy{onlyDialable: onlyDialable, inReserve: level < r.floor && r.pool.PeakCopies(s) >= r.floor}
-	v.displaces = level < wire.Floor && !r.rescuing
+	v.displaces = r.mayDisplace(s, level)
 	// A surplus copy that can never be deleted takes its room for good, so it must leave enough for repairs and new models.
 	v.halfFree = r.Policy.KeepsSurplus && level >= r.floor
 	chosen, full = r.chooseAmong(s, class, v)

@@ -110,9 +110,10 @@ func (r *round) tryOn(p *index.Peer, list *[]*index.Slice) bool {
 	for _, t := range p.Tasks() {
 		roomBytes -= t.Slice.Bytes()
 	}
+	mayCount := p.Enrolled() || !r.x.Enrols()
 	i := slices.IndexFunc(*list, func(s *index.Slice) bool {
-		mayDisplace := r.x.Copies(s) < wire.Floor
-		fits := s.Bytes() <= roomBytes-p.ObsoleteBytes || (mayDisplace && s.Bytes() <= roomBytes)
+		mayDisplace := func() bool { return mayCount && r.mayDisplace(s, r.pool.Copies(s)+r.pool.Incoming(s)) }
+		fits := s.Bytes() <= roomBytes-p.ObsoleteBytes || (s.Bytes() <= roomBytes && mayDisplace())
 		return fits && !p.Holds(s) && p.Task(s) == nil
 	})
 	if i < 0 {

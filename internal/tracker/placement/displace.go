@@ -1,0 +1,44 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A withdrawn or replaced model may have no other copies, so its room goes only to a promised copy that has nowhere else to go.
+// Such a copy waits for a donor that has free room and is only busy.
+
+// freeRoomPatience is how long a new slice waits for a donor that has free room, and yet finishes no order.
+const freeRoomPatience = 10 * time.Minute
+
+// mayDisplace reports whether the next copy of s, which has level copies made or on order, may take a retired model's room.
+func (r *round) mayDisplace(s *index.Slice, level int) bool {
+	if r.rescuing || !r.takers.anyObsolete {
+		return false
+	}
+	homeless := r.floor - level
+	for _, t := range r.takers.roomy {
+		if homeless <= 0 || t.emptyBytes() < s.Bytes() {
+			break
+		}
+		task := t.Task(s)
+		lateWithIt := task != nil && task.Overdue && !task.Evict
+		couldTake := t.fits(s, vacancy{inReserve: true}) && mayHold(r.pool, t.Peer, s)
+		if (lateWithIt || couldTake) && r.worthAwaiting(t.Peer, s) {
+			homeless--
+		}
+	}
+	return homeless > 0
+}
+
+// worthAwaiting reports whether s should wait for p. A donor may fail or be late through no fault of its own, as when it does not
+// have a new model's manifest yet, or the seed is slow. A new slice waits for that to pass, but one that has lost a copy cannot.
+func (r *round) worthAwaiting(p *index.Peer, s *index.Slice) bool {
+	isNew := !r.lostCopy(s)
+	late := slices.ContainsFunc(p.Tasks(), func(t *index.Task) bool { return t.Overdue && (isNew || t.Class == wire.ClassRepair) })
+	troubled := late || r.now.Sub(p.FailedAt()) < restAfterFailure
+	return !troubled || (isNew && p.OwingFor(r.now) < freeRoomPatience)
+}
