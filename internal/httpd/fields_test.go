@@ -94,6 +94,9 @@ func TestWhatRealClientsSendIsAccepted(t *testing.T) {
 		{messagesPath, `"tools": [{"name": "f", "allowed_callers": ["direct"]}]`, hasNoSchema},
 		{messagesPath, `"messages": [{"role": "user", "content": [{"type": "text", "text": "a", "index": 0, "parsed_output": {"a": 1}}]}]`, hasNoSchema},
 		{chatPath, `"messages": [{"role": "user", "content": [{"type": "text", "text": "a", "index": 0}], "provider_specific_fields": {"refusal": null}}]`, hasNoSchema},
+		{chatPath, `"messages": [{"role": "assistant", "content": [{"type": "text", "text": "a", "role": "assistant", "refusal": null, ` +
+			`"reasoning_content": "Hm.", "tool_calls": [{"id": "1"}]}]}, ` + user + `]`, func(r engine.Request) bool { return r.Messages[0].Content == "a" }},
+		{ollamaPath, `"tool_choice": "auto"`, hasNoSchema},
 		{chatPath, `"parallel_tool_calls": false`, func(r engine.Request) bool { return r.OneCall }},
 	} {
 		var got engine.Request
@@ -109,6 +112,7 @@ func TestFieldsAreRefusedAtEveryDepth(t *testing.T) {
 	for _, test := range []struct{ path, fields, want string }{
 		{chatPath, begun, "cannot continue"},
 		{ollamaPath, begun, "cannot continue"},
+		{ollamaPath, `"tool_choice": "required"`, "tool_choice"},
 		{"/api/generate", `"messages": null, "prompt": "a", "system": "b", "raw": true`, "system"},
 		{chatPath, `"max_tokens": 0`, "max_tokens"},
 		{chatPath, `"web_search_options": {}`, "web_search_options"},

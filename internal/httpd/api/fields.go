@@ -80,7 +80,7 @@ func asksForNothing(field, value string) bool {
 		"n": "1", "best_of": "1", "repetition_penalty": "1", "tfs_z": "1",
 		"top_logprobs": "0", "mirostat": "0", "dry_multiplier": "0", "xtc_probability": "0", "dynatemp_range": "0",
 		"logprobs": "false", "echo": "false", "background": "false",
-		"modalities": `["text"]`, "function_call": `"none"`, "verbosity": `"medium"`,
+		"modalities": `["text"]`, "function_call": `"none"`, "verbosity": `"medium"`, "tool_choice": `"auto"`,
 	}
 	if field == "web_search_options" { // Even an empty object turns the search on.
 		return value == "null"
@@ -93,7 +93,8 @@ type Text string
 
 type textPart struct {
 	Type, Text string
-	_          Harmless `fields:"id annotations citations logprobs parsed parsed_output index cache_control prompt_cache_breakpoint"`
+	// OpenAI's Agents SDK copies a reply's role, reasoning and calls into its text part. It sends the calls in their own place too.
+	_ Harmless `fields:"id annotations citations logprobs parsed parsed_output index cache_control prompt_cache_breakpoint role reasoning_content tool_calls"`
 }
 
 func (t *Text) UnmarshalJSON(raw []byte) error {
