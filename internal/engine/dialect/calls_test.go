@@ -316,3 +316,26 @@ func TestLlamasListOfCallsLeavesNoBrackets(t *testing.T) {
 		t.Errorf("a list under a schema gave %+v", got)
 	}
 }
+
+func TestAReplyKeepsTheIndentationOfItsFirstLine(t *testing.T) {
+	const code = "    total = 0\n    return total"
+	for _, test := range []struct{ template, reply, want string }{
+		{qwen3, code, code},
+		{qwen3, " \n\n\tx", "\tx"},
+		{qwen3, "  <think>  Hm.</think>\n\n" + code, code},
+		{qwen3, "Now:" + hermes("get-time", "{}") + code, "Now:\n\n" + code},
+		{qwen3, "  " + hermes("get-time", "{}") + "  ", ""},
+		{gptOSS, "<|channel|>final<|message|>" + code, code},
+		{llama, `  {"a": 1}`, `  {"a": 1}`},
+		// Many vocabularies begin each word with a space.
+		{qwen3, " Hello", "Hello"},
+		{qwen3, "<think>Hm.</think> Hello", "Hello"},
+	} {
+		for _, step := range []int{1, 1000} {
+			p := begin(t, test.template, engine.Request{Messages: hello, Tools: tools}).Parser
+			if got := parse(p, test.reply, step); got.Content != test.want || strings.HasPrefix(got.Reasoning, " ") || p.Err() != nil {
+				t.Errorf("%q gave %+q and %v", test.reply, got, p.Err())
+			}
+		}
+	}
+}

@@ -43,24 +43,36 @@ func (t *Template) shows(req engine.Request, messages []engine.Message, texts ..
 
 // withEverySystemMessage puts the system messages that the template would drop or refuse into the
 // user's messages. Many templates know only an opening one, and some know none.
-func (t *Template) withEverySystemMessage(req engine.Request, messages []engine.Message) (changed []engine.Message) {
+func (t *Template) withEverySystemMessage(req engine.Request, messages []engine.Message) []engine.Message {
 	marked := slices.Clone(messages)
 	var marks []string
 	for i, m := range messages {
-		if m.Role == "system" && i > 0 {
+		if m.Role == "system" {
 			marked[i].Content = fmt.Sprint(probe, i, "-")
 			marks = append(marks, marked[i].Content)
 		}
 	}
-	keepsLater := marks == nil || t.shows(req, marked, marks...)
-	keepsOpening := messages[0].Role != "system" ||
+	// They are probed together, since a template may keep only the last.
+	if marks == nil || t.shows(req, marked, marks...) {
+		return messages
+	}
+	keepsOpening := messages[0].Role == "system" &&
 		t.shows(req, []engine.Message{{Role: "system", Content: probe}, {Role: "user", Content: "Hello"}}, probe)
+	if keepsOpening {
+		// Some templates drop it from certain conversations. One that they refuse is refused for another reason.
+		prompt, err := t.render(req, systemFromUser(marked, true))
+		keepsOpening = err != nil || strings.Contains(prompt, marks[0])
+	}
+	return systemFromUser(messages, keepsOpening)
+}
 
+// systemFromUser puts the system messages into the user's, apart from the opening one if that is to be kept.
+func systemFromUser(messages []engine.Message, keepsOpening bool) (changed []engine.Message) {
 	// Some templates insist that the user and the assistant take turns, so a system message that is
 	// moved is joined to the user's messages around it.
 	afterMoved := false
 	for i, m := range messages {
-		moved := m.Role == "system" && ((i == 0 && !keepsOpening) || (i > 0 && !keepsLater))
+		moved := m.Role == "system" && (i > 0 || !keepsOpening)
 		if moved {
 			m = engine.Message{Role: "user", Content: "<system>\n" + m.Content + "\n</system>"}
 		}

@@ -286,3 +286,23 @@ func TestAListIsJoinedAsInPython(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestTheOpeningSystemMessageOutlastsWhatFollows(t *testing.T) {
+	const others = `{% for m in messages %}{% if m.role != "system" %}{{ m.content }}{% endif %}{% endfor %}`
+	said := func(role, content string) engine.Message { return engine.Message{Role: role, Content: content} }
+	opening := []engine.Message{said("system", "Be brief."), said("user", "Hello"), said("assistant", "Greetings")}
+	for source, messages := range map[string][]engine.Message{
+		// DeepSeek V2.5's template keeps only the last system message.
+		`{% set ns = namespace(s="") %}{% for m in messages %}{% if m.role == "system" %}{% set ns.s = m.content %}{% endif %}{% endfor %}{{ ns.s }}` +
+			others: append(opening[:3:3], said("system", "It is Monday."), said("user", "Go on.")),
+		// Mixtral 8x22B's shows it only beside a last message from the user.
+		`{% if messages[-1].role == "user" and messages[0].role == "system" %}{{ messages[0].content }}{% endif %}` + others: opening,
+	} {
+		prompt := begin(t, source, engine.Request{Messages: messages}).Prompt
+		for _, m := range messages {
+			if strings.Count(prompt, m.Content) != 1 {
+				t.Errorf("%q is not once in %q", m.Content, prompt)
+			}
+		}
+	}
+}

@@ -61,7 +61,7 @@ type Parser struct {
 	controls []string
 	// begun means that the current section has had some text other than white space.
 	begun bool
-	// space is trailing white space that is being held back. It is returned only if more text
+	// space is white space that is being held back. It is returned only if more text
 	// follows in the same section.
 	space string
 	// nonEmpty is the set of sections that have produced any text so far.
@@ -169,11 +169,13 @@ func (p *Parser) Finish(cutShort bool) []engine.Piece {
 // It reports whether it should be called again.
 func (p *Parser) advance() bool {
 	if p.section == atStart {
-		p.pending = trimLeft(p.pending)
+		text := trimLeft(p.pending)
+		p.space += p.pending[:len(p.pending)-len(text)]
+		p.pending = text
 	}
 	at, found := p.firstMark()
 	if p.section == atStart && at > 0 {
-		p.enter(inContent)
+		p.section = inContent
 		return true
 	}
 	if found == nil {
@@ -255,24 +257,35 @@ func (p *Parser) pass(text string) {
 }
 
 func (p *Parser) trim(text string) string {
-	if !p.begun {
-		text = trimLeft(text)
-	}
 	body := strings.TrimRightFunc(text, unicode.IsSpace)
 	if body == "" {
 		p.space += text
 		return ""
 	}
-	lead := p.space
+	kept := p.space + body
+	if !p.begun {
+		kept = p.trimOpening(kept)
+	}
 	if !p.begun && p.nonEmpty&p.section != 0 {
 		// The reply has returned to a section, such as its reasoning, that already has text. Separate the new
 		// text from the old with a paragraph break.
-		lead = "\n\n"
+		kept = "\n\n" + kept
 	}
 	p.begun = true
 	p.space = text[len(body):]
 	p.nonEmpty |= p.section
-	return lead + body
+	return kept
+}
+
+// trimOpening removes the white space with which a section begins, apart from the indentation of the content's first line. One
+// space alone is no indentation, since many vocabularies begin each word with it.
+func (p *Parser) trimOpening(text string) string {
+	body := trimLeft(text)
+	space := text[:len(text)-len(body)]
+	if p.section != inContent || p.isJSON || space == " " {
+		return body
+	}
+	return text[strings.LastIndexAny(space, "\r\n")+1:]
 }
 
 func (p *Parser) take() (pieces []engine.Piece) {
