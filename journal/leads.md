@@ -18,10 +18,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Two exports to one disk each check the headroom alone.
 - `rm --withdrawn` of a version that differs in an expert leaves no version that repeats the last turn offline, since only the new header is fetched. After `rm MODEL@OLD`, `list` still shows the old version, with the weights that it shares (both seen).
 - When an owner's and another user's turns with one model overlap, saving the owner's turn again may be held to the other user's room.
-- A rate with a decimal comma that an earlier version saved stops `donate`, with a message that does not mention the comma. `2,500GB` is still taken for 2,500 GB (both seen).
-- `config --config OTHER cache SIZE` with nothing running trims the data folder's cache, although that folder's own settings have no cap (seen).
 - Root's unit should fail to start if a linked drive that it names has gone. Root's command gives a node's folder that was root's before, with its key, to the owner of the data folder.
-- With `offline` saved, `status` still sends packets. It and `doctor` also do while Kestrel is paused or at its monthly cap (seen).
 
 ## Prompts, tool calls and the APIs
 
@@ -36,7 +33,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## Publishing and the seed
 
 - Every change sends the whole catalogue to every peer, under the host's `max-upload`. One of 109 kB took 7.6 s to reach 15 donors at 2 Mbit/s (seen), so a ban should need about 37 s for 4,000 peers at 100 Mbit/s.
-- `describe` dials the trackers although `offline` is set (seen). A host accepts `max-download` and `offline` from `config` without a word, and obeys neither.
 
 ## Keys, invites and restores
 

@@ -8,6 +8,8 @@ import (
 	"io"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -128,6 +130,7 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	if err := env.saveSetting(files, name, value); err != nil {
 		return fmt.Errorf("saving %s for the next start: %w", name, err)
 	}
+	noteReach(env, name, value)
 	if overCache && running == nil && unheard == nil {
 		if err := node.TrimCache(env.dir.Node(wire.Chatter), int64(checked.node.limits.Cache)); err != nil {
 			return fmt.Errorf("the setting cache is saved, but no weights have been deleted yet: %w", err)
@@ -137,6 +140,23 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 		return fmt.Errorf("the setting %s is saved but not applied, because %w; run this command again, or restart that kestrel", name, unheard)
 	}
 	return nil
+}
+
+// noteReach tells the user where a setting that has been saved may not do what they expect.
+func noteReach(env *environment, name, value string) {
+	var size units.Bytes
+	if strings.Contains(value, ",") && size.Set(value) == nil && size >= units.MB {
+		env.note("A comma separates thousands, so %s is %s. Write a fraction with a point.", value, size)
+	}
+	if value == "" || !env.dir.RunsSwarm() {
+		return
+	}
+	switch offline, _ := strconv.ParseBool(value); {
+	case name == "max-download":
+		env.note("The setting max-download does not slow a tracker or seed, which download no weights, nor `kestrel publish`.")
+	case name == "offline" && offline:
+		env.note("No tracker or seed will start while offline is set, but one that is running goes on. `kestrel pause` stops its traffic at once.")
+	}
 }
 
 // settingsUsers returns the volunteer's command that is running on the data folder, or else that its service runs, or "".
@@ -221,13 +241,12 @@ func volunteerStatus(ctx context.Context, env *environment) (control.Status, err
 	if running, ok := env.findRunning(ctx); ok {
 		return running.Status(ctx)
 	}
-	flags, next := blankSettings()
-	anyKey := func(string) bool { return true } // Every key is accepted, since the settings file was checked when this command started.
-	if err := errors.Join(settings.FromEnvironment(flags), env.readSaved(flags, anyKey), settings.FromFile(flags, env.defaultsPath, anyKey)); err != nil {
+	given, next, err := env.nextSettings()
+	if err != nil {
 		return control.Status{}, err
 	}
-	traffic, err := limits.ReadStatus(env.dir.TrafficFile(), next.node.limits, env.dir.OtherTrafficFiles(env.dir.TrafficFile())...)
-	return control.Status{Settings: settings.Given(flags), Traffic: traffic, DonatedBytes: int64(env.dir.DonatedBytes())}, err
+	traffic, err := limits.ReadStatus(env.dir.TrafficFile(), next, env.dir.OtherTrafficFiles(env.dir.TrafficFile())...)
+	return control.Status{Settings: given, Traffic: traffic, DonatedBytes: int64(env.dir.DonatedBytes())}, err
 }
 
 func showSetting(ctx context.Context, env *environment, name string) error {

@@ -24,7 +24,7 @@ func newDoctorCommand(env *environment) *cobra.Command {
 			findings := doctor.Examine(cmd.Context(), doctor.Config{
 				Build: buildVersion(), Running: runningStatus(cmd.Context(), env),
 				Invite:  func() (catalog.Invite, error) { return env.dir.UpdatedInvite(env.join) },
-				Offline: env.node.limits.Offline, Listen: env.node.listen,
+				Stopped: env.stopReason(env.node.limits), Listen: env.node.listen,
 				DataDir: string(env.dir), HeadroomBytes: int64(env.node.limits.Headroom), Llama: env.node.engine.llamaConfig(env.quietLog()),
 			})
 			err := env.report(map[string]any{"findings": findings}, func(w io.Writer) {

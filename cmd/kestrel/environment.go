@@ -40,6 +40,8 @@ type environment struct {
 	configPath string
 	// defaultsPath is the value of --defaults, or is empty.
 	defaultsPath string
+	// given has the settings that came from the command line or from environment variables, which outrank saved ones.
+	given map[string]string
 	// savedAtStart is what the settings file held when the command began.
 	savedAtStart map[string]string
 	// diskIsDefault means that the size to donate, if any, has come from the file of --defaults.
@@ -112,6 +114,7 @@ func (env *environment) openVolunteerIn(ctx context.Context, invite catalog.Invi
 		Build:      buildVersion(),
 		Flags:      env.cmd.Flags(),
 		Limits:     &env.node.limits,
+		Reread:     env.rereadSettings,
 		NodeConfig: func(role wire.Role) node.Config { return env.nodeConfig(role, invite, log) },
 	})
 }
@@ -206,6 +209,7 @@ func (env *environment) configure(cmd *cobra.Command) error {
 	if err := settings.FromEnvironment(cmd.Flags()); err != nil {
 		return err
 	}
+	env.given = settings.Given(cmd.Flags())
 	if env.dir == "" {
 		return errors.New("this user has no home folder, so say where to keep data with --data")
 	}
@@ -225,6 +229,12 @@ func (env *environment) configure(cmd *cobra.Command) error {
 	}
 	if err := env.readSettingsFiles(cmd); err != nil {
 		return err
+	}
+	// Of the operator's commands, only init and the printing of an invite need no network.
+	if cmd.GroupID == operatorGroup && cmd.Name() != "init" && cmd.Name() != "invite" {
+		if err := env.checkOnline(); err != nil {
+			return err
+		}
 	}
 	return env.node.check()
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
-	"github.com/kestrel-commons/kestrel/internal/node/limits"
 )
 
 func newJoinCommand(env *environment) *cobra.Command {
@@ -115,10 +114,8 @@ func vetInvite(ctx context.Context, env *environment) (catalog.Invite, error) {
 	if err != nil {
 		return given, err
 	}
-	// If the count of traffic cannot be read, the limits that do not depend on it still hold.
-	traffic, _ := limits.ReadStatus(env.dir.TrafficFile(), env.node.limits, env.dir.OtherTrafficFiles(env.dir.TrafficFile())...)
 	chatting := env.cmd.Name() == "run"
-	invite, err := env.dir.VetInvite(ctx, given, chatting, traffic.Paused == "")
+	invite, err := env.dir.VetInvite(ctx, given, chatting, env.stopReason(env.node.limits) == "")
 	saved, notJoined := joined.Resolve(string(env.dir), given.Root.String())
 	switch {
 	case err != nil && chatting && notJoined == nil:

@@ -61,7 +61,7 @@ func changeHosting(ctx context.Context, env *environment, name, value string) (a
 // savedSettings returns the volunteer's settings that the settings file holds now.
 func (env *environment) savedSettings() map[string]string {
 	flags, _ := blankSettings()
-	_ = env.readSaved(flags, func(string) bool { return true }) // A bad file is reported when a command starts.
+	_ = env.readSaved(flags, anyKey) // A bad file is reported when a command starts.
 	return settings.Given(flags)
 }
 

@@ -19,6 +19,9 @@ func (env *environment) openToSign(ctx context.Context) (*publish.Folder, error)
 
 // openWithSwarm is like openToSign, and also returns what the folder compares itself with.
 func (env *environment) openWithSwarm(ctx context.Context) (*publish.Folder, *datadir.Copies, error) {
+	if err := env.checkOnline(); err != nil {
+		return nil, nil, err
+	}
 	folder, swarm, err := env.dir.OpenOperatorWithSwarm(ctx)
 	if err != nil {
 		return nil, nil, err

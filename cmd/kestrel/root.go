@@ -13,6 +13,9 @@ import (
 // version is the program's version. The release build sets it with -ldflags, and it is otherwise empty.
 var version string
 
+// operatorGroup is the title and the id of the group of an operator's commands.
+const operatorGroup = "Run a swarm:"
+
 func newRoot() *cobra.Command {
 	cobra.EnableCommandSorting = false
 	env := new(environment)
@@ -63,7 +66,7 @@ saved for every later command (kestrel config max-upload 5Mbit).`,
 		newPullCommand(env), newImportCommand(env), newExportCommand(env), newRmCommand(env), newEngineCommand(env))
 	group("Donate disk:", newDonateCommand(env), newLeaveCommand(env))
 	group("Set limits:", newConfigCommand(env), newPauseCommand(env), newResumeCommand(env), newServiceCommand(env))
-	group("Run a swarm:", newShareCommand(env), newInitCommand(env), newPublishCommand(env), newDescribeCommand(env), newHostCommand(env), newWithdrawCommand(env),
+	group(operatorGroup, newShareCommand(env), newInitCommand(env), newPublishCommand(env), newDescribeCommand(env), newHostCommand(env), newWithdrawCommand(env),
 		newInviteCommand(env), newEnrolCommand(env), newPeersCommand(env), newBanCommand(env), newSeedCommand(env), newSeedsCommand(env),
 		newTrackerCommand(env), newTrackersCommand(env), newRotateKeyCommand(env), newCatchUpCommand(env))
 	group("Try out and check:", newDemoCommand(env), newStatusCommand(env), newDoctorCommand(env), newGenerateCommand())

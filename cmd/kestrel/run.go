@@ -71,6 +71,9 @@ machine with the same settings, the reply is the same, byte for byte.`,
 			// Standard input is read before the data folder is locked, since it may be piped from another kestrel run that
 			// uses the same folder.
 			piped, err := talk.ReadPiped(cmd.Context())
+			if err == nil {
+				err = env.rereadSettings() // That may have taken long.
+			}
 			givenLink := file == "" && catalog.IsInvite(args[0])
 			if err == nil && givenLink {
 				args, err = followLink(cmd.Context(), env, args[0], args[1:])

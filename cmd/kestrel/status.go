@@ -34,6 +34,10 @@ If a swarm is run from this data folder, status shows that one, unless you name 
 			if err != nil {
 				return err
 			}
+			_, saved, _ := env.nextSettings() // A setting that is wrong is reported by the commands that take it.
+			if reason := env.stopReason(saved); reason != "" {
+				return fmt.Errorf("no tracker was asked, because %s", reason)
+			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), statusTimeout)
 			defer cancel()
 			ask := env.dir.OwnStatus

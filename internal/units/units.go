@@ -70,7 +70,10 @@ func (r *BytesPerS) Set(s string) error {
 	var b Bytes
 	// A rate such as 5Mb is rejected, because some people mean bits by it and others bytes.
 	ambiguous := perByte == 1 && strings.HasSuffix(amount, "b")
-	if err := b.Set(amount); err != nil || ambiguous {
+	switch err := b.Set(amount); {
+	case err != nil && strings.Contains(s, ","):
+		return fmt.Errorf("%q is not a rate; write a fraction with a point, as in 1.5Mbit", s)
+	case err != nil || ambiguous:
 		return fmt.Errorf("%q is not a rate such as 2MB/s or 20Mbit", s)
 	}
 	// Round up, so that a tiny limit does not become zero, which means no limit.

@@ -8,8 +8,8 @@
 
 **Cause.** The parser deleted every comma.
 
-**Fix.** A comma is accepted only between groups of three digits.
+**Fix.** A comma is accepted only between groups of three digits, and `config` then says how it has read the size. The error for a rate names the fraction too.
 
 **Cost.** A node that has such a value saved refuses to start until it is corrected, and says which it is.
 
-**Test.** `TestBytes`, `TestBytesPerS`.
+**Test.** `TestBytes`, `TestBytesPerS`, `TestConfigSaysHowItReadsAComma`.

@@ -33,8 +33,8 @@ type Finding struct {
 // Config describes the installation that Examine checks.
 type Config struct {
 	Invite func() (catalog.Invite, error)
-	// Offline skips the checks that send packets.
-	Offline       bool
+	// Stopped says why this machine may send no packets, or is empty if it may.
+	Stopped       string
 	Listen        string
 	DataDir       string
 	HeadroomBytes int64

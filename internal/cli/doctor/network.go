@@ -28,8 +28,8 @@ func checkSwarm(ctx context.Context, cfg Config) []Finding {
 	if err != nil {
 		return []Finding{found("invite", Failed, "%v", err)}
 	}
-	if cfg.Offline {
-		return []Finding{found("swarm", Warning, "the connection to the swarm was not tested, because this machine is set to be offline")}
+	if cfg.Stopped != "" {
+		return []Finding{found("swarm", Warning, "the connection to the swarm was not tested, because %s", cfg.Stopped)}
 	}
 	findings := make([]Finding, len(invite.Trackers))
 	refusals := make([]error, len(invite.Trackers))

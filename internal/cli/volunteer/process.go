@@ -37,6 +37,8 @@ type Config struct {
 	Flags *pflag.FlagSet
 	// Limits points to the owner's limits, which Flags fill in.
 	Limits *limits.Limits
+	// Reread brings Flags up to date with the saved settings. It is called once the data folder is locked.
+	Reread func() error
 	// NodeConfig describes the node that has a role, as Flags stand at the time of the call.
 	NodeConfig func(wire.Role) node.Config
 }
@@ -62,6 +64,9 @@ func Open(ctx context.Context, cfg Config) (*Process, context.Context, error) {
 	lock, err := cfg.Dir.Lock()
 	if err != nil {
 		return nil, nil, err
+	}
+	if err := cfg.Reread(); err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
 	}
 	enforcer, err := limits.Open(cfg.Dir.TrafficFile(), *cfg.Limits, cfg.Log, cfg.Dir.OtherTrafficFiles(cfg.Dir.TrafficFile())...)
 	if err != nil {

@@ -1,0 +1,129 @@
+//go:build unix
+
+package test
+
+import (
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestARunObeysTheSettingsThatWereSavedWhileItWaitedForInput(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	runAfter := func(m *machine, change []string, flags ...string) *process {
+		cmd := exec.Command(m.program, append([]string{"run", model, prompt, "--max-tokens", "1"}, flags...)...)
+		input, err := cmd.StdinPipe()
+		check(t, err)
+		run := m.spawn(cmd)
+		// A pipe holds less than this, so the write ends only once the command has read its settings, and begun on its input.
+		_, err = io.WriteString(input, strings.Repeat("\n", 100_000))
+		check(t, err)
+		m.run(change...)
+		check(t, input.Close())
+		return run
+	}
+	isPrivate := func(m *machine) bool {
+		_, err := os.Stat(filepath.Join(m.data, "chatter", node.PrivateFile))
+		return err == nil
+	}
+
+	m := s.volunteer()
+	runAfter(m, []string{"pause"}).fail("kestrel resume")
+	if fetched := len(m.files(wire.Chatter)); fetched > 0 {
+		t.Errorf("it fetched %d slices while paused", fetched)
+	}
+	runAfter(m, []string{"resume"}).succeed()
+
+	m = s.volunteer()
+	runAfter(m, []string{"config", "private", "true"}).succeed()
+	if !isPrivate(m) {
+		t.Error("the chat was not private")
+	}
+
+	m = s.volunteer()
+	runAfter(m, []string{"config", "private", "false"}, "--private").succeed()
+	if !isPrivate(m) {
+		t.Error("a saved setting came before the flag")
+	}
+}
+
+// countCalls listens in place of a tracker, and counts the connections and datagrams that come.
+func countCalls(t *testing.T, addr string) *atomic.Int32 {
+	calls := new(atomic.Int32)
+	tcp, err := net.Listen("tcp", addr)
+	check(t, err)
+	udp, err := net.ListenPacket("udp", addr)
+	check(t, err)
+	t.Cleanup(func() { tcp.Close(); udp.Close() })
+	go func() {
+		if conn, err := tcp.Accept(); err == nil {
+			calls.Add(1)
+			conn.Close()
+		}
+	}()
+	go func() {
+		if _, _, err := udp.ReadFrom(make([]byte, 1500)); err == nil {
+			calls.Add(1)
+		}
+	}()
+	return calls
+}
+
+func TestStatusAndDoctorSendNothingWhileTrafficIsStopped(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	m.beginChat().wantReply(s.want)
+	s.seed.kill()
+	s.tracker.kill()
+	calls := countCalls(t, s.trackerAddr())
+	for name, value := range map[string]string{"offline": "true", "paused": "true", "monthly-cap": "1kB", "quiet-hours": "0-24"} {
+		m.run("config", name, value)
+		m.begin("status").fail("no tracker was asked", name)
+		wantWords(t, m.run("doctor"), "not tested", name)
+		m.run("config", "--unset", name)
+	}
+	if calls.Load() > 0 {
+		t.Error("it called the tracker")
+	}
+}
+
+func TestAnOperatorsCommandsSendNothingWhileOfflineIsSet(t *testing.T) {
+	t.Parallel()
+	operator, addr, _ := newHost(t)
+	host := operator.daemon("host", "--new-swarm")
+	for _, setting := range [][]string{{"max-download", "1MB/s"}, {"offline", "true"}} {
+		changing := operator.begin("config", setting[0], setting[1])
+		changing.succeed()
+		wantWords(t, changing.stderr.String(), "tracker or seed", setting[0])
+	}
+	host.kill()
+
+	calls := countCalls(t, addr)
+	for _, command := range [][]string{{"describe", model, "--license", "MIT"}, {"peers"}, {"host"}, {"seed"}} {
+		operator.begin(command...).fail("set to be offline")
+	}
+	if calls.Load() > 0 {
+		t.Error("it called the tracker")
+	}
+	operator.env = append(operator.env, "KESTREL_OFFLINE=false")
+	operator.run("describe", model, "--license", "MIT")
+}
+
+func TestConfigSaysHowItReadsAComma(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	m.begin("config", "max-upload", "1,5Mbit").fail("with a point")
+	changing := m.begin("config", "monthly-cap", "2,500GB")
+	changing.succeed()
+	wantWords(t, changing.stderr.String(), "2.5 TB")
+}
