@@ -24,6 +24,10 @@ const handOverTimeout = 8 * time.Second
 // order has failed gets the next only after a minute.
 const minHandOverPatience = 90 * time.Second
 
+// holderDiskPatience is how long a donor or a seed waits for its disk to take a catalogue or a manifest. It does not hear its tracker
+// meanwhile, and so falls silent. This is long enough for a slow disk, and half of a chat's patience.
+const holderDiskPatience = 30 * time.Second
+
 // leavePoll is how often a donor that is leaving checks its progress.
 const leavePoll = 100 * time.Millisecond
 
@@ -42,6 +46,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		if cfg.DiskBytes <= 0 {
 			return nil, errors.New("a donor must be told how much disk to give")
 		}
+		n.metadata.SetDiskPatience(holderDiskPatience)
 		v, err := startVolunteer(n)
 		if err != nil {
 			return nil, err

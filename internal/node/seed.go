@@ -32,6 +32,7 @@ func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
 				return nil, err
 			}
 		}
+		n.metadata.SetDiskPatience(holderDiskPatience)
 		origin := store.NewOrigin()
 		n.own(origin)
 		s := &Seed{Peer: startPeer(n, origin, nil), operator: operator, origin: origin}
