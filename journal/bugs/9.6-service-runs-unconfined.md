@@ -8,8 +8,8 @@
 
 **Cause.** The unit had only `NoNewPrivileges`.
 
-**Fix.** Root's unit has the packaged one's restrictions, and can write only in its data folder. It still runs as root, and keeps the one capability that lets it read other users' folders, where the program and imported models may be. The help says so. `systemd-analyze` accepts the unit, but no test runs it under a real systemd.
+**Fix.** Root's unit has the packaged one's restrictions, can write only in its data folder, and cannot open a disk's device. It still runs as root, and can read other users' folders, which is [an open bug](roots-service-reads-every-file.md). `systemd-analyze` accepts the unit, but no test runs it under a real systemd.
 
 **Cost.** Such a service cannot write an export outside its data folder.
 
-**Test.** `TestRootsServiceCanWriteOnlyInItsFolder`.
+**Test.** `TestRootsServiceCanWriteOnlyInItsFolder` and `TestRootsServiceCannotOpenADisksDevice`.

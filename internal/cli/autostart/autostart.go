@@ -52,6 +52,7 @@ WantedBy=default.target
 
 // rootConfinement is what the packaged unit has too, for a service that runs as root. It can still read the folders of
 // other users, where the program and imported models may be, but can write only in its own. It cannot ask systemd for more.
+// It may open a GPU, but no block device, through which root could write anywhere.
 const rootConfinement = `CapabilityBoundingSet=CAP_DAC_OVERRIDE
 CapabilityBoundingSet=CAP_NET_BIND_SERVICE
 ProtectSystem=strict
@@ -59,6 +60,8 @@ ProtectHome=read-only
 ProtectKernelTunables=yes
 ProtectKernelModules=yes
 ProtectControlGroups=yes
+DevicePolicy=closed
+DeviceAllow=char-* rw
 RestrictAddressFamilies=AF_INET AF_INET6 AF_UNIX AF_NETLINK
 RestrictNamespaces=yes
 InaccessiblePaths=-/run/dbus -/run/systemd/private

@@ -1,9 +1,12 @@
 package autostart
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 func TestSystemdExpandsNothingInAnArgument(t *testing.T) {
@@ -19,4 +22,18 @@ func TestRootsServiceCanWriteOnlyInItsFolder(t *testing.T) {
 			t.Errorf("the unit lacks %s:\n%s", line, unit)
 		}
 	}
+}
+
+func TestRootsServiceCannotOpenADisksDevice(t *testing.T) {
+	if unit := (Service{}).unit(true); !strings.Contains(unit, "\nDeviceAllow=char-* rw\n") || strings.Contains(unit, "block-") {
+		t.Errorf("the unit allows block devices:\n%s", unit)
+	}
+}
+
+func TestRootsServiceCannotReadOtherUsersFiles(t *testing.T) {
+	var err error
+	if unit := (Service{}).unit(true); strings.Contains(unit, "CAP_DAC_OVERRIDE") || !strings.Contains(unit, "\nProtectHome=yes\n") {
+		err = errors.New("the unit lets the service read every home folder")
+	}
+	knownbug.Shows(t, "roots-service-reads-every-file", err)
 }
