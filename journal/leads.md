@@ -25,10 +25,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning.
 - Over plain HTTP to a LAN address, browsers send no `Sec-Fetch-Site`. So another site's GET with a remembered password is not refused, though that site cannot read the answer.
 
-## The network
-
-- A member who shares a network with donors can hold that network's turn for a long frame for three minutes at a time, which delays their large reports.
-
 ## Publishing and the seed
 
 - Every change sends the whole catalogue to every peer, under the host's `max-upload`. One of 109 kB took 7.6 s to reach 15 donors at 2 Mbit/s (seen), so a ban should need about 37 s for 4,000 peers at 100 Mbit/s.

@@ -39,7 +39,7 @@ func (o *nodeOptions) declareNetwork(cmd *cobra.Command) {
 	flags.Var((*listenAddr)(&o.listen), "listen", "listen for peers at this `host:port`, on TCP and UDP; either part may be left out")
 	flags.Var(&o.limits.MaxUpload, "max-upload", "limit the upload speed, such as 5Mbit or 1MB/s")
 	flags.Var(&o.limits.MaxDownload, "max-download", "limit the download speed, such as 50Mbit")
-	flags.IntVar(&o.maxConnections, "max-connections", 0, "limit the number of connections to peers (default 100 for volunteers)")
+	flags.IntVar(&o.maxConnections, "max-connections", 0, "limit the number of connections to peers; a tracker is let in beyond it (default 100 for volunteers)")
 	flags.BoolVar(&o.noRelay, "no-relay", false, "do not fetch weights in order to pass them on to other peers")
 	flags.BoolVar(&o.wholeLink, "whole-link", false, "use all your bandwidth, as suits a server, instead of slowing down for other traffic (always on for the seed, except in kestrel share)")
 	flags.Var(&o.limits.MonthlyCap, "monthly-cap", "stop all traffic until next month after sending and receiving this much, such as 500GB")

@@ -28,7 +28,7 @@ The system also does less than the project set out to do, and the pages say so:
 - Where nobody is enrolled, a stranger can be counted for copies that it does not have, and can be the one witness of a donor that leaves or lowers its cap. [An enrolled liar](9.5-enrolled-liar-is-one-false-copy.md) is one false copy.
 - The bound on repair has conditions, and nothing checks it on slow links. Repair can wait [for room](untrusted-surplus-blocks-repair.md), or [for an overloaded tracker](9.11-overloaded-tracker.md).
 - [`leave` deletes a withdrawn model's last copies](leave-deletes-withdrawn-last-copies.md).
-- Trackers are let in beyond `max-connections`.
+- Trackers are let in beyond `max-connections`, and its help says so. They stay only for an audit, a dial-back or a relayed caller's handshake. A full donor that refused them would fail its audits, and its real copies would stop counting.
 - No large trained model has been run, and no swarm of thousands of homes.
 
 **Meanwhile.** Where two texts differ, go by [the list of promises](../../docs/reference/promises.md#every-promise-one-by-one).
