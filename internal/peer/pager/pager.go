@@ -193,7 +193,7 @@ func (p *Pager) refetching(ctx context.Context, index int, read func(manifest.Sl
 		if try == rereads || !lost {
 			return fmt.Errorf("reading %s of model %q: %w", m.Describe(index), m.Name(), err)
 		}
-		if err := p.cfg.Exchange.Fetch(ctx, wire.ClassDemand, m.Ref(index)); err != nil {
+		if err := p.cfg.Room.regain(ctx, func() error { return p.cfg.Exchange.Fetch(ctx, wire.ClassDemand, m.Ref(index)) }); err != nil {
 			return err
 		}
 	}

@@ -38,6 +38,8 @@ type Room struct {
 	turns map[*Pager]int
 	// holders counts the downloads that hold room now, and holds counts all that ever have.
 	holders, holds int
+	// downloading counts the holders whose slices are still on their way.
+	downloading int
 	// pulls holds what each running pull has reserved.
 	pulls map[*reservation]bool
 	// freed is closed and replaced whenever a turn or a holder lets go.
@@ -150,6 +152,24 @@ func (r *Room) take(ctx context.Context, divisible bool, try func() error) (rele
 	}
 }
 
+// regain calls try, which downloads a damaged slice again, until it finds room. Another download may have taken the room
+// that the slice had. The caller may be a holder, for whom the chats that lack room are waiting, so it does not queue behind them.
+func (r *Room) regain(ctx context.Context, try func() error) error {
+	for waited := time.Duration(0); ; {
+		began := time.Now()
+		err := try()
+		if !errors.Is(err, store.ErrFull) || waited >= crowdedPatience {
+			return err
+		}
+		if !r.pause(ctx) {
+			return context.Cause(ctx)
+		}
+		if !r.isDownloading() {
+			waited += min(time.Since(began), crowdedPatience/crowdedTries)
+		}
+	}
+}
+
 // Yield calls try, which downloads slices for a pull or an export, but lets any chat that lacks room go first. If try finds
 // no room, Yield calls it again for as long as chats may be the reason.
 func (r *Room) Yield(ctx context.Context, try func() error) error {
@@ -215,6 +235,12 @@ func (r *Room) held() bool {
 	return r.holders > 0
 }
 
+func (r *Room) isDownloading() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.downloading > 0
+}
+
 func (r *Room) chatting() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -227,6 +253,7 @@ func (r *Room) attempt(try func() error) (release func(), alone bool, err error)
 	r.mu.Lock()
 	r.holders++
 	r.holds++
+	r.downloading++
 	alone = r.holders == 1
 	holds := r.holds
 	r.mu.Unlock()
@@ -234,6 +261,7 @@ func (r *Room) attempt(try func() error) (release func(), alone bool, err error)
 
 	err = try()
 	r.mu.Lock()
+	r.downloading--
 	alone = alone && r.holds == holds
 	r.mu.Unlock()
 	if err != nil {

@@ -1,9 +1,17 @@
 package pager_test
 
 import (
+	"context"
+	"errors"
+	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/pager"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -34,4 +42,47 @@ func TestAnEngineAsksForFewerSlicesIfTheyDoNotFit(t *testing.T) {
 		t.Fatalf("it got %v, with the error %v", group, err)
 	}
 	release()
+}
+
+// crowded is a swarm whose fetches find no room until a certain time.
+type crowded struct {
+	*swarm
+	until time.Time
+}
+
+func (c crowded) Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error {
+	if time.Now().Before(c.until) {
+		return store.ErrFull
+	}
+	return c.swarm.Fetch(ctx, class, refs...)
+}
+
+func TestADamagedSliceWaitsForRoom(t *testing.T) {
+	for name, c := range map[string]struct {
+		crowdedFor, otherDownload time.Duration
+		want                      error
+	}{
+		"a moment's crowding":   {crowdedFor: time.Second},
+		"another slow download": {crowdedFor: 5 * time.Minute, otherDownload: 5 * time.Minute},
+		"a full disk":           {crowdedFor: time.Minute, want: store.ErrFull},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSwarm(t, 9)
+			room := pager.NewRoom(s.store)
+			p, err := pager.New(pager.Config{Manifest: s.manifest, Store: s.store, Exchange: crowded{s, time.Now().Add(c.crowdedFor)}, Room: room})
+			err = errors.Join(err, s.Fetch(t.Context(), wire.ClassDemand, s.manifest.Ref(3)), s.store.Sync(t.Context()))
+			path := store.FileOf(s.dir, s.manifest.Slice(3)).Path
+			if err := errors.Join(err, os.Chmod(path, 0o600), os.WriteFile(path, make([]byte, 2*sliceBytes), 0o600)); err != nil {
+				t.Fatal(err)
+			}
+			go room.Yield(t.Context(), func() error {
+				time.Sleep(c.otherDownload)
+				return nil
+			})
+			if _, err := p.Read(t.Context(), 3, nil); !errors.Is(err, c.want) {
+				t.Errorf("after %s: got %v, want %v", name, err, c.want)
+			}
+			time.Sleep(c.otherDownload)
+		})
+	}
 }
