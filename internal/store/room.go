@@ -130,7 +130,7 @@ func (s *Store) CapacityFor(wanted func(manifest.Hash) bool) int64 {
 }
 
 func (s *Store) capacityBeside(stayingBytes int64) int64 {
-	freeBytes, err := s.disk.FreeBytes()
+	freeBytes, err := s.freeBytes()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
@@ -183,7 +183,7 @@ func (s *Store) Fits(bytes int64) bool { return bytes <= s.SpareBytes() }
 // SpareBytes returns how many more bytes could be stored without deleting any whole slice, even an
 // obsolete one. It may be negative.
 func (s *Store) SpareBytes() int64 {
-	freeBytes, err := s.disk.FreeBytes()
+	freeBytes, err := s.freeBytes()
 	if err != nil || s.WriteError() != nil {
 		return -1
 	}
@@ -292,7 +292,7 @@ func (s *Store) makeRoom(need room, evict bool) error {
 }
 
 func (s *Store) makeRoomSparing(need room, evict bool, spared func(manifest.Hash) bool) error {
-	freeBytes, err := s.disk.FreeBytes()
+	freeBytes, err := s.freeBytes()
 	if err != nil {
 		return err
 	}

@@ -80,6 +80,17 @@ func TestHeadroomCountsWhatIsStillToBeWritten(t *testing.T) {
 	want(t, add(s, newSample(3), 0), ErrFull)
 }
 
+func TestRoomThatIsSetAsideIsNotFilled(t *testing.T) {
+	d := newMemDisk()
+	d.free = 5000 + 2*sampleBytes
+	s := openMem(t, d, Options{HeadroomBytes: 5000})
+	s.SetAside(sampleBytes)
+	want(t, add(s, newSample(1), 0), nil)
+	want(t, add(s, newSample(2), 0), ErrFull)
+	s.SetAside(-sampleBytes)
+	want(t, add(s, newSample(2), 0), nil)
+}
+
 func TestALoweredCapEvictsOnlyAtTheNextBegin(t *testing.T) {
 	d := newMemDisk()
 	mustAdd(t, openMem(t, d, Options{}), newSample(1), newSample(2), newSample(3))

@@ -32,7 +32,7 @@ type Space struct {
 
 // Space measures the store's room. If the disk cannot be measured, the store has no room for more.
 func (s *Store) Space() Space {
-	freeBytes, err := s.disk.FreeBytes()
+	freeBytes, err := s.freeBytes()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	spareBytes := freeBytes - s.opts.HeadroomBytes - s.index.owedBytes()
@@ -49,6 +49,19 @@ func (s *Store) Space() Space {
 		space.ShortBytes = max(s.opts.HeadroomBytes-freeBytes, 0)
 	}
 	return space
+}
+
+// SetAside keeps the store from filling some more of the disk's free space, which a file outside the store is about to take.
+// A negative number gives that much back.
+func (s *Store) SetAside(bytes int64) { s.asideBytes.Add(bytes) }
+
+// SetAsideBytes returns how much is set aside.
+func (s *Store) SetAsideBytes() int64 { return s.asideBytes.Load() }
+
+// freeBytes returns the disk's free space, less what is set aside.
+func (s *Store) freeBytes() (int64, error) {
+	bytes, err := s.disk.FreeBytes()
+	return bytes - s.SetAsideBytes(), err
 }
 
 // owedBytes returns how much is still to be written of the slices that are being filled.

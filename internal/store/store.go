@@ -25,6 +25,7 @@ import (
 	"math"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -121,6 +122,9 @@ type Store struct {
 	namesMu sync.Mutex
 	// refusedCap is the last cap that Options.CheckCap refused. namesMu guards it.
 	refusedCap int64
+
+	// asideBytes is how much of the disk's free space has been set aside for files outside the store.
+	asideBytes atomic.Int64
 
 	// savingOrder is held while Options.OrderFile is written.
 	savingOrder sync.Mutex

@@ -66,6 +66,8 @@ type Chatter struct {
 
 	models loadedModels
 	waits  waits
+	// planning lets one export at a time look at the disk's room and set its share aside.
+	planning sync.Mutex
 }
 
 // New returns a Chatter whose chats and downloads all end when ctx does.

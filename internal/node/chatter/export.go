@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -52,6 +53,7 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 	if err != nil {
 		return Exported{}, err
 	}
+	defer plan.room.release()
 
 	record := recordExport(c.cfg.DataDir, paths)
 	defer record.discardUnlessComplete()
@@ -80,7 +82,10 @@ func (c *Chatter) writeModel(ctx context.Context, m *manifest.Manifest, plan exp
 		if !plan.keepFetched {
 			defer c.cfg.Store.PassThrough(m.HashesOf(c.disk.missing(m, batch))...)()
 		}
-		return c.fetcher.exportBatch(ctx, m, batch, write)
+		return c.fetcher.exportBatch(ctx, m, batch, func(p ExportPiece) error {
+			defer plan.room.fill(int64(len(p.Data)))
+			return write(p)
+		})
 	})
 }
 
@@ -170,20 +175,40 @@ type exportPlan struct {
 	// keepFetched means that the cache has room to spare for all that the export fetches. Otherwise each slice is deleted
 	// once it has been written, so that it does not evict another model.
 	keepFetched bool
+	// room is empty unless the files go on the cache's disk.
+	room *exportRoom
 }
 
+// exportRoom is the free space that the store has set aside for the part of an export that is still to be written.
+type exportRoom struct {
+	store *store.Store
+	// leftBytes may fall below zero, since a slice is written again if its batch has found no room.
+	leftBytes atomic.Int64
+}
+
+// fill gives back the space of bytes that have been written, which the disk now counts as used.
+func (r *exportRoom) fill(bytes int64) {
+	left := r.leftBytes.Add(-bytes)
+	r.store.SetAside(max(left, 0) - max(left+bytes, 0))
+}
+
+func (r *exportRoom) release() { r.store.SetAside(-max(r.leftBytes.Swap(0), 0)) }
+
 // planExport returns an error if the model cannot be written to a place, so that the user learns that before a long
-// download, and before anything has been evicted.
+// download, and before anything has been evicted. After a success, the caller must release the plan's room.
 func (c *Chatter) planExport(m *manifest.Manifest, to Destination) (exportPlan, error) {
+	c.planning.Lock()
+	defer c.planning.Unlock()
 	freeBytes := to.FreeBytes
 	s := c.cfg.Store
+	asideBytes := s.SetAsideBytes()
 	missing := c.disk.lost(m, allSlices(m))
 	needBytes := m.Bytes()
 	spareBytes := s.SpareBytes()
 	budgetBytes := s.CapacityBytes() / 2 // The other half is left to chats.
 	if to.SharesDisk {
 		// The files take the free space that the cache would use, and must leave the headroom free as it does.
-		freeBytes = max(0, freeBytes-s.HeadroomBytes())
+		freeBytes = max(0, freeBytes-asideBytes-s.HeadroomBytes())
 		spareBytes = min(spareBytes, freeBytes-needBytes)
 		budgetBytes = min(budgetBytes, (freeBytes-needBytes)/2)
 		if len(missing) > 0 {
@@ -191,14 +216,22 @@ func (c *Chatter) planExport(m *manifest.Manifest, to Destination) (exportPlan, 
 		}
 	}
 	if freeBytes < needBytes {
-		return exportPlan{}, fmt.Errorf("exporting %s takes %s, but the disk that holds %s has room for only %s, beside any --headroom that is kept free there",
+		return exportPlan{}, fmt.Errorf("exporting %s takes %s, but the disk that holds %s has room for only %s, beside other exports and any --headroom that is kept free there",
 			m.Name(), units.Bytes(needBytes), to.Path, units.Bytes(freeBytes))
 	}
-	if len(missing) == 0 {
-		return exportPlan{budgetBytes: math.MaxInt64, keepFetched: true}, nil
+	plan := exportPlan{budgetBytes: math.MaxInt64, keepFetched: true, room: &exportRoom{store: s}}
+	if len(missing) > 0 {
+		if err := pager.CheckCap(m, s); err != nil {
+			return exportPlan{}, err
+		}
+		plan.budgetBytes = min(budgetBytes, max(spareBytes, minExportSlices*largestOf(m, missing)))
+		plan.keepFetched = bytesOf(m, missing) <= spareBytes
 	}
-	budgetBytes = min(budgetBytes, max(spareBytes, minExportSlices*largestOf(m, missing)))
-	return exportPlan{budgetBytes, bytesOf(m, missing) <= spareBytes}, pager.CheckCap(m, s)
+	if to.SharesDisk {
+		plan.room.leftBytes.Store(m.Bytes())
+		s.SetAside(m.Bytes())
+	}
+	return plan, nil
 }
 
 // partPaths returns the path of each part of a model that is exported to path.

@@ -60,6 +60,7 @@ func (c *Chatter) StreamExport(ctx context.Context, model string, to Destination
 	if err != nil {
 		return Exported{}, err
 	}
+	defer plan.room.release()
 	if err := sink.Begin(paths); err != nil {
 		return Exported{}, err
 	}

@@ -130,3 +130,24 @@ func TestAnExportLeavesWhatAPullHasFetchedMeanwhile(t *testing.T) {
 	must(u.StreamExport(t.Context(), u.model, chatter.Destination{Path: filepath.Join(t.TempDir(), "out"), FreeBytes: 1 << 30}, sink))(t)
 	u.wantOffline(u.model, s.File)
 }
+
+func TestAnExportKeepsItsRoomFromOtherExportsAndTheCache(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	u.pull(u.model)
+	export := func(meanwhile func()) error {
+		to := chatter.Destination{Path: filepath.Join(t.TempDir(), "out"), FreeBytes: s.Model.Bytes() * 3 / 2, SharesDisk: true}
+		_, err := u.StreamExport(t.Context(), u.model, to, pullingSink{sync.OnceFunc(meanwhile)})
+		return err
+	}
+	must(0, export(func() {
+		if export(func() {}) == nil {
+			t.Error("two exports were let onto a disk that has room for one")
+		}
+	}))(t)
+	must(0, export(func() {}))(t)
+	if bytes := u.Store().SetAsideBytes(); bytes != 0 {
+		t.Errorf("%d bytes are still set aside", bytes)
+	}
+}
