@@ -12,12 +12,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## A volunteer's disk
 
 - Three models and exports, in a cache with room for one expert, had turns of up to 18 s (seen). None failed or was wrong. In a repeat with turns of 14 s, no single download took over 0.7 s, so the time probably goes in the retries by which a chat and the exports share that room.
-- Under chats and a changing cache, one `pull --all` of 469 succeeded and reported less than the whole model, which may have been an ordinary eviction as it ended. Another, in a cache that barely held the model, failed because chats kept evicting its slices (both seen).
-- A damaged slice is fetched again without waiting for room, so rot under a crowded cache may fail a chat at once with `no room`.
-- Two exports to one disk each check the headroom alone.
-- `rm --withdrawn` of a version that differs in an expert leaves no version that repeats the last turn offline, since only the new header is fetched. After `rm MODEL@OLD`, `list` still shows the old version, with the weights that it shares (both seen).
-- When an owner's and another user's turns with one model overlap, saving the owner's turn again may be held to the other user's room.
-- Root's unit should fail to start if a linked drive that it names has gone. Root's command gives a node's folder that was root's before, with its key, to the owner of the data folder.
 
 ## Prompts, tool calls and the APIs
 

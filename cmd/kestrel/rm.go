@@ -18,7 +18,9 @@ func newRmCommand(env *environment) *cobra.Command {
 		Short: "Delete the weights that your chats with a model have fetched",
 		Long: `Rm deletes a model's weights from your cache. Copies that you keep as a donor stay, and so does a file that
 you imported. Removing a replaced version keeps the weights that the current version shares with it. If that is
-most of them, rm also downloads the current version's header, so that you can still chat offline.`,
+most of them, rm also downloads the current version's header. If nothing else differs, you can still chat
+offline. Otherwise chat once online, or run kestrel pull --all, first. The old version stays in kestrel list
+while any of its weights are here.`,
 		Example: "  kestrel rm synth\n  kestrel rm --withdrawn",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if withdrawn {
