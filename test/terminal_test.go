@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 )
 
 // A terminal is a kestrel command in tmux, which gives it a pty and draws what it writes.
@@ -142,4 +143,52 @@ func TestCtrlCStopsAReplyAndKeepsTheConversation(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(m.data, "history")); err == nil {
 		t.Error("a private conversation left its history on disk")
 	}
+}
+
+func TestTextThatIsPastedDuringAReplyIsSentWhole(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	serve := m.daemon("serve")
+	tty := m.terminal("run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
+	tty.await(">>>")
+	// The reply cannot end before the text has been pasted.
+	serve.signal(syscall.SIGSTOP)
+	tty.press(prompt, "Enter")
+	history := filepath.Join(m.data, "history")
+	eventually(t, "the message is sent", func() bool {
+		saved, _ := os.ReadFile(history)
+		return len(saved) > 0
+	})
+	time.Sleep(time.Second) // A paste that came before the editor had ended would prove nothing.
+	pasted := "Fix this:\n" + strings.Repeat("Some words. ", 400) + "\nThe end."
+	tty.paste(pasted)
+	serve.signal(syscall.SIGCONT)
+	tty.await("The end.")
+	tty.press("Enter")
+	eventually(t, "the text is sent as one message", func() bool {
+		saved, _ := os.ReadFile(history)
+		return strings.Contains(string(saved), strconv.Quote(pasted))
+	})
+}
+
+func TestAConversationOutlastsARestartOfServe(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	serve := m.daemon("serve")
+	tty := m.terminal("run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
+	tty.await(">>>")
+	tty.press(prompt, "Enter")
+	tty.await(s.want + " >>>")
+	serve.kill()
+	serve = m.daemon("serve")
+	tty.press("/retry", "Enter")
+	tty.await("/retry " + s.want + " >>>")
+
+	// This conversation saves what is typed, which a private machine must not.
+	serve.kill()
+	m.daemon("serve", "--private")
+	tty.press("/retry", "Enter")
+	tty.await("start kestrel run again >>>")
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -134,9 +135,8 @@ func runModel(ctx context.Context, env *environment, talk *conversation.Conversa
 	if forecast.Unsupported != "" {
 		return errors.New(forecast.Unsupported)
 	}
-	if env.overruled != "" && forecast.Model.Engine == manifest.EngineLlama {
-		return fmt.Errorf("--%s can change a reply, and the kestrel that is running on this data folder has another value for it; "+
-			"leave that setting out, or restart that kestrel with it", env.overruled)
+	if err := checkOverruled(env, forecast.Model); err != nil {
+		return err
 	}
 	if err := offerEngine(ctx, env, forecast.Model.Engine); err != nil {
 		return err
@@ -156,6 +156,11 @@ func runModel(ctx context.Context, env *environment, talk *conversation.Conversa
 		fetchWhileTyping(ctx, env, c, fetched)
 	}
 	talk.Chat = func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
+		next, err := followRestart(ctx, env, c, forecast.Model, talk.HistoryPath != "")
+		if err != nil {
+			return engine.Result{}, err
+		}
+		c = next
 		defer talk.Status.Follow(ctx, c.Progress)()
 		name := model
 		if talk.Version() != "" && !strings.Contains(model, "@") {
@@ -167,6 +172,38 @@ func runModel(ctx context.Context, env *environment, talk *conversation.Conversa
 		})
 	}
 	return talk.Hold(ctx, prompt)
+}
+
+// checkOverruled returns an error if the running kestrel would ignore a setting that can change the model's replies.
+func checkOverruled(env *environment, m inventory.Model) error {
+	if env.overruled != "" && m.Engine == manifest.EngineLlama {
+		return fmt.Errorf("--%s can change a reply, and the kestrel that is running on this data folder has another value for it; "+
+			"leave that setting out, or restart that kestrel with it", env.overruled)
+	}
+	return nil
+}
+
+// followRestart returns the chatter for a conversation's next turn. That is c, unless it belongs to another kestrel that has been
+// restarted. The new process must then pass the checks that the first one did.
+func followRestart(ctx context.Context, env *environment, c control.Chatter, m inventory.Model, savesHistory bool) (control.Chatter, error) {
+	running, isRemote := c.(*control.Client)
+	if !isRemote {
+		return c, nil
+	}
+	next, restarted := running.Successor(ctx)
+	switch {
+	case !restarted:
+		return c, nil
+	case !bytes.Equal(next.Swarm(), running.Swarm()):
+		return nil, errors.New("the kestrel that is running on this data folder is now in a different swarm, so leave and start kestrel run again")
+	case savesHistory && isPrivate(ctx, env):
+		return nil, errors.New("this machine has become private, but this conversation saves what you type, so leave and start kestrel run again")
+	}
+	env.overruled = ""
+	if err := checkRunning(ctx, env, next); err != nil {
+		return nil, err
+	}
+	return next, checkOverruled(env, m)
 }
 
 // fetchWhileTyping starts downloading a model's weights before the first message is sent, and tells the user so.

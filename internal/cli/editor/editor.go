@@ -22,6 +22,8 @@ const (
 	quotes = `"""`
 	// stopBracketing turns off the terminal's bracketed paste mode, which the editor turns on to tell pasting from typing.
 	stopBracketing = "\x1b[?2004l"
+	// startBracketing turns that mode on.
+	startBracketing = "\x1b[?2004h"
 )
 
 // ErrLineTooLong means that a message was not sent, because the terminal may have dropped the end of a line.
@@ -62,7 +64,12 @@ func New(historyPath string) Editor {
 	shell.AcceptMultiline = func(line []rune) bool { return opensWithDocstring(string(line)) || isComplete(string(line)) }
 	return Editor{
 		Read: func() (string, error) {
+			// Readline returns the terminal in the mode that it found, which must suit text that is pasted during the reply.
+			keepsKeys := keepKeys(in)
 			text, err := shell.Readline()
+			if keepsKeys {
+				fmt.Print(startBracketing)
+			}
 			if errors.Is(err, readline.ErrInterrupt) {
 				if text == "" {
 					fmt.Print("Use Ctrl-D or /bye to leave.\n")

@@ -48,6 +48,12 @@ func FindProcess(ctx context.Context, dataDir string) (*Client, bool) {
 	return c, alive && err == nil
 }
 
+// Successor returns a client for the process that has taken the place of this client's, if one has, and it offers a chatter.
+func (c *Client) Successor(ctx context.Context) (*Client, bool) {
+	next, found := Find(ctx, c.dataDir)
+	return next, found && next.at.Secret != c.at.Secret
+}
+
 // Swarm returns the key of the operator whose swarm the chatter is in.
 func (c *Client) Swarm() []byte { return c.at.Swarm }
 

@@ -1,0 +1,11 @@
+//go:build darwin || freebsd || netbsd || openbsd
+
+package editor
+
+import "golang.org/x/sys/unix"
+
+// These are the requests that read and change a terminal's mode.
+const (
+	getMode = unix.TIOCGETA
+	setMode = unix.TIOCSETA
+)
