@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,12 +24,47 @@ import (
 // anything.
 const PrivateFile = "private"
 
+// markPrefix begins the name of an empty file among the slices, which PrivateFile names too. A folder that lacks the file is
+// not the one that has the private slices, as when their drive is not mounted, and so cannot show that they are gone.
+const markPrefix = "private."
+
+// markIn returns the name of the mark that a PrivateFile names, or "" if it names none.
+func markIn(list []byte) string {
+	for word := range strings.FieldsSeq(string(list)) {
+		if strings.HasPrefix(word, markPrefix) {
+			return filepath.Base(word)
+		}
+	}
+	return ""
+}
+
+// markSlices marks the chatter's folder of slices, unless PrivateFile names a mark already. If that fails, the next start
+// tries again.
+func markSlices(dir string) {
+	path := filepath.Join(dir, PrivateFile)
+	list, err := os.ReadFile(path)
+	if err != nil || markIn(list) != "" {
+		return
+	}
+	mark := markPrefix + rand.Text()
+	slicesDir := filepath.Join(dir, SlicesDir)
+	_ = durable.Mkdir(slicesDir, 0o700) // The folder is usually there.
+	if durable.WriteFile(filepath.Join(slicesDir, mark), nil, 0o600) == nil {
+		_ = durable.WriteFile(path, fmt.Appendf(list, "\n%s\n", mark), 0o600)
+	}
+}
+
 // HoldsPrivateSlices reports whether the chatter in dir still has slices that it fetched while it was private. The
-// chatter need not be running. If the folder cannot be read, it returns true, to be safe.
+// chatter need not be running. If the folder cannot be read, or is not the one that was marked, it returns true, to be safe.
 func HoldsPrivateSlices(dir string) bool {
 	list, err := os.ReadFile(filepath.Join(dir, PrivateFile))
 	if err != nil {
 		return !errors.Is(err, fs.ErrNotExist)
+	}
+	if mark := markIn(list); mark != "" {
+		if _, err := os.Stat(filepath.Join(dir, SlicesDir, mark)); err != nil {
+			return true
+		}
 	}
 	public := make(map[string]bool)
 	for hash := range strings.FieldsSeq(string(list)) {
@@ -97,17 +133,23 @@ func mayBePrivate(dir string) bool {
 func settlePrivacy(dir string, asked bool) (private bool, err error) {
 	path := filepath.Join(dir, PrivateFile)
 	if HoldsPrivateSlices(dir) {
+		markSlices(dir)
 		return true, nil
 	}
+	list, _ := os.ReadFile(path) // There is none if the chatter has not been private.
+	mark := markIn(list)
 	if !asked {
-		// The error is ignored. If the file that marks the chatter as private cannot be removed, the chatter may stay
-		// private without need, which does no harm.
-		_ = os.Remove(path)
+		// If the file that marks the chatter as private cannot be removed, the chatter may stay private without need,
+		// which does no harm.
+		if os.Remove(path) == nil && mark != "" && durable.SyncDir(dir) == nil {
+			_ = os.Remove(filepath.Join(dir, SlicesDir, mark))
+		}
 		return false, nil
 	}
+	defer markSlices(dir)
 	// The error is ignored. Any slice that this listing of the store misses is treated as private, which is safe.
 	files, _ := store.Survey(filepath.Join(dir, SlicesDir))
-	var list []byte
+	list = fmt.Appendln(nil, mark)
 	for _, f := range files {
 		if f.Final {
 			list = fmt.Appendln(list, f.Slice.Hash)

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
+)
+
+func TestPrivacyOutlastsAStartWithoutTheDrive(t *testing.T) {
+	for name, begin := range map[string]func(dir string) error{
+		"this version": func(dir string) error {
+			_, err := settlePrivacy(dir, true)
+			return err
+		},
+		"an earlier version": func(dir string) error { return os.WriteFile(filepath.Join(dir, PrivateFile), nil, 0o600) },
+	} {
+		dir := t.TempDir()
+		drive := filepath.Join(dir, SlicesDir)
+		secret := store.FileOf(drive, manifest.Cut([]byte("weights"), 512).Slice()).Path
+		step := func(what string, err error, asked, want bool) {
+			t.Helper()
+			got, settleErr := settlePrivacy(dir, asked)
+			if err := errors.Join(err, settleErr); err != nil || got != want {
+				t.Fatalf("private since %s, %s: private is %v, with the error %v", name, what, got, err)
+			}
+		}
+		step("after a chat", errors.Join(os.Mkdir(drive, 0o700), begin(dir), os.WriteFile(secret, nil, 0o600)), false, true)
+		step("with no folder", os.Rename(drive, drive+".away"), false, true)
+		step("after a private chat on the bare mount point", errors.Join(os.MkdirAll(drive, 0o700), os.WriteFile(secret, nil, 0o600)), true, true)
+		step("after that chat's weights are deleted", os.Remove(secret), false, true)
+		step("with the drive back", errors.Join(os.RemoveAll(drive), os.Rename(drive+".away", drive)), false, true)
+		step("after the weights are deleted", os.Remove(secret), false, false)
+		if left, _ := os.ReadDir(drive); len(left) > 0 {
+			t.Errorf("%s is left", left[0].Name())
+		}
+	}
+}
