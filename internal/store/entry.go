@@ -159,7 +159,7 @@ func (s *Store) Delete(hashes map[manifest.Hash]bool) (freedBytes int64, err err
 		s.drop(func() []*entry { return []*entry{e} })
 	}
 	// The lists of imports come last, since shortening one needs room on the disk.
-	return freedBytes, s.forgetImports(hashes)
+	return freedBytes, s.forgetImports(s.imports, hashes)
 }
 
 // RemoveIf is like Remove, but first calls safe, and reports what that returned. The call comes

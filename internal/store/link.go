@@ -159,9 +159,34 @@ func (s *Store) saveTable(table *linkTable, tail []byte) error {
 	return nil
 }
 
-// forgetImports takes slices out of every table, on the disk too. The caller must hold s.namesMu.
-func (s *Store) forgetImports(hashes map[manifest.Hash]bool) error {
-	for _, old := range slices.Clone(s.imports) {
+// ForgetCopied stops counting on some imported files for those of the slices of which the store has a durable copy of its
+// own. Such a copy is then evicted no sooner than any other slice, so the user may delete the files.
+func (s *Store) ForgetCopied(paths []string, hashes []manifest.Hash) error {
+	var files []fs.FileInfo
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			files = append(files, info)
+		}
+	}
+	isAmongFiles := func(seen fs.FileInfo) bool {
+		return seen != nil && slices.ContainsFunc(files, func(info fs.FileInfo) bool { return os.SameFile(seen, info) })
+	}
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
+	s.mu.Lock()
+	tables := slices.DeleteFunc(slices.Clone(s.imports), func(t *linkTable) bool { return !slices.ContainsFunc(t.seen, isAmongFiles) })
+	copied := make(map[manifest.Hash]bool)
+	for _, h := range hashes {
+		e := s.index.entries[h]
+		copied[h] = e != nil && e.link == nil && e.durable
+	}
+	s.mu.Unlock()
+	return s.forgetImports(tables, copied)
+}
+
+// forgetImports takes slices out of some tables, on the disk too. The caller must hold s.namesMu.
+func (s *Store) forgetImports(tables []*linkTable, hashes map[manifest.Hash]bool) error {
+	for _, old := range slices.Clone(tables) {
 		var kept []*linkedSlice
 		for h, link := range old.byHash {
 			if !hashes[h] {

@@ -117,3 +117,11 @@ func (f *foreignModel) translate(e manifest.Extent) (extents []manifest.Extent) 
 	padTo(end)
 	return extents
 }
+
+// paths returns the names of the user's files.
+func (f *foreignModel) paths() (paths []string) {
+	for _, file := range f.files {
+		paths = append(paths, file.Name())
+	}
+	return paths
+}

@@ -44,11 +44,7 @@ func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, 
 	if err != nil {
 		return nil, err
 	}
-	var paths []string
-	for _, f := range from.files {
-		paths = append(paths, f.Name())
-	}
-	if err := c.cfg.Store.Link(paths, links); err != nil {
+	if err := c.cfg.Store.Link(from.paths(), links); err != nil {
 		return nil, err
 	}
 	// The model cannot run without the published header, so that is kept from eviction as the file itself is.
@@ -107,7 +103,10 @@ func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, 
 	if left := notCopied(); err == nil && len(left) > 0 {
 		err = fmt.Errorf("%d slices of %s were evicted while the others were being copied, so keep the file; try again, or raise --cache", len(left), m.Name())
 	}
-	return matched, err
+	if err != nil {
+		return nil, err
+	}
+	return matched, c.cfg.Store.ForgetCopied(from.paths(), m.HashesOf(matched))
 }
 
 // importing does what Import and Copy share: it opens the user's files, and finds out which version of the model they

@@ -145,3 +145,35 @@ func TestAnUpgradeLeavesAPartlyCachedModelToGuests(t *testing.T) {
 	u.restart()
 	must(0, u.guestChat("other"))(t)
 }
+
+func TestAGuestSparesTheCopyOfAFileThatWasOnceImportedInPlace(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() + 4000 + 3*2000})
+	u.publishOther("other", 1)
+	_, file := copyInto(t, "downloads", s.File)
+	must(u.Import(t.Context(), u.model, file))(t)
+	must(u.Copy(t.Context(), u.model, file))(t)
+	u.restart()
+	must(0, u.guestChat("other"))(t)
+	must(0, os.Remove(file))(t)
+	u.wantOffline(u.model, s.File)
+}
+
+func TestAModelThatIsRemovedInOneSwarmStaysTheOwnersInAnother(t *testing.T) {
+	t.Parallel()
+	first := nodetest.New(t)
+	cfg := node.Config{DataDir: t.TempDir(), DiskBytes: first.Model.Bytes() + 4000 + 3*2000}
+	u := newUser(t, first, cfg)
+	u.pull(u.model)
+	u.Close()
+	u = newUser(t, nodetest.New(t), cfg)
+	u.pull(u.model)
+	must(u.Remove(t.Context(), u.model))(t)
+	u.Close()
+
+	u = newUser(t, first, cfg)
+	u.publishOther("other", 1)
+	must(0, u.guestChat("other"))(t)
+	u.wantOffline(u.model, first.File)
+}

@@ -198,10 +198,13 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 			return err
 		}, removed)
 		for _, m := range removed {
-			if err == nil {
-				c.owned.remove(m)
-				err = c.cfg.Metadata.MarkRemoved(m)
+			if err != nil {
+				break
 			}
+			if !slices.ContainsFunc(kept, isVersion(m)) { // Another swarm may have the very same version.
+				c.owned.remove(m)
+			}
+			err = c.cfg.Metadata.MarkRemoved(m)
 		}
 	})
 	switch {
