@@ -235,7 +235,9 @@ func TestOriginServesARestoredFileBeforeItHasReadAllOfIt(t *testing.T) {
 			_, err := o.ReadChunks(x.Slice, 0, x.Chunks(), nil)
 			want(t, err, ErrRotten)
 		}
+		o.mu.Lock()
 		clear(o.hashes)
+		o.mu.Unlock()
 		slow.Store(true)
 
 		want(t, os.Rename(backup.Paths[0], source.Paths[0]), nil)
