@@ -3,6 +3,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -13,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -267,4 +269,88 @@ func TestANewAddressIsKeptWhileTheHostIsOff(t *testing.T) {
 	friend.run("join", strings.TrimSpace(s.operator.run("invite")))
 	s.operator.daemon("host", "--new-swarm")
 	friend.beginChat().wantReply(s.want)
+}
+
+func TestVolunteersFollowTheInviteOfARestoredServerWithANewTracker(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	server := newMachine(t)
+	check(t, os.CopyFS(filepath.Join(server.data, "operator"), os.DirFS(filepath.Join(s.operator.data, "operator"))))
+	s.operator.run("rotate-key")
+	s.operator.run("rotate-key")
+	m := newMachine(t)
+	m.run("join", s.invite.String())
+	s.seed.kill()
+	s.tracker.kill()
+
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	tracker := server.daemon("host", "--listen", addr)
+	folder, err := publish.Open(filepath.Join(server.data, "operator"))
+	check(t, err)
+	check(t, folder.SetTrackers([]wire.Peer{{ID: tracker.ID, Addrs: []string{addr}}}))
+	tracker.kill()
+	server.daemon("host")
+	invite := strings.TrimSpace(server.run("invite"))
+	eventually(t, "the new tracker has the folder's catalogue", func() bool {
+		return s.heard(server, wire.Tracker).IsOperator(tracker.ID)
+	})
+	savedEpoch := func() uint64 {
+		saved, err := os.ReadFile(filepath.Join(m.data, "invite"))
+		check(t, err)
+		return mustParseInvite(t, string(saved)).Epoch
+	}
+	s.startTracker()
+	if m.run("join", invite); savedEpoch() > s.catalog().Epoch {
+		t.Fatal("the invite has displaced a tracker that still answers")
+	}
+
+	s.tracker.kill()
+	if m.run("join", invite); savedEpoch() <= s.catalog().Epoch {
+		t.Fatal("the invite's tracker will never be dialled")
+	}
+	eventually(t, "the server has heard from the swarm", func() bool {
+		m.run("list")
+		return strings.Contains(server.run("catch-up", "--dry-run"), "signing key")
+	})
+	server.run("catch-up", "--keep", "both")
+	eventually(t, "the volunteer has the joined catalogue", func() bool {
+		m.run("list")
+		return s.heard(m, wire.Chatter).IsOperator(tracker.ID)
+	})
+}
+
+func TestANewSwarmsTrackerHasANewKeyWhateverTheThiefHasSigned(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	folder, err := publish.Open(filepath.Join(s.operator.data, "operator"))
+	check(t, err)
+	check(t, folder.SetSeeds([]wire.PeerID{{1}}))
+	s.operator.run("ban", "198.51.100.0/24") // This sends the catalogue to the tracker.
+	s.seed.kill()
+	s.tracker.kill()
+	check(t, errors.Join(os.RemoveAll(filepath.Join(s.operator.data, "operator")), os.RemoveAll(filepath.Join(s.operator.data, "seed"))))
+	if invite := mustParseInvite(t, s.operator.run("init", s.trackerAddr())); invite.Trackers[0].ID == s.tracker.ID {
+		t.Error("the tracker has kept the stolen key")
+	}
+}
+
+func TestABanDoesNotAnnounceAModelThatWaitsForAPausedSeed(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	second := newMachine(t)
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	tracker := second.daemon("tracker", "--join", s.invite.String(), "--listen", addr)
+	s.operator.run("trackers", "--add", fmt.Sprintf("%x@%s", tracker.ID[:], addr))
+	served := s.catalog().Models[0].Manifest
+	s.operator.run("pause")
+	s.operator.run("publish", generate(t, 2), "--name", model, "--no-profile")
+	s.operator.run("ban", "198.51.100.0/24")
+	eventually(t, "the second tracker has the ban", func() bool { return len(s.heard(second, wire.Tracker).BannedNetworks) == 1 })
+	if s.heard(second, wire.Tracker).Models[0].Manifest != served {
+		t.Error("the swarm has been told of a version that nobody can serve")
+	}
+	s.operator.run("resume")
+	eventually(t, "the new version is announced", func() bool { return s.heard(second, wire.Tracker).Models[0].Manifest != served })
 }

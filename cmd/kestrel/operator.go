@@ -33,11 +33,11 @@ func (env *environment) openWithSwarm(ctx context.Context) (*publish.Folder, *da
 // still stands, and the seed passes it on later.
 func announceCatalog(ctx context.Context, env *environment, folder *publish.Folder, trackers ...wire.Peer) {
 	envelope, err := folder.Envelope()
-	if err == nil && !hosting.SeedKeepsUp(ctx, env.dir, folder) {
+	if err == nil {
 		// If no interim catalogue can be signed, the urgent change goes out with the rest.
-		if interim, heldBack, err := folder.Interim(); err == nil && heldBack != nil {
+		if interim, heldBack, err := hosting.Interim(ctx, env.dir, folder); err == nil && heldBack != nil {
 			envelope = interim
-			env.note("The seed is not running or does not respond, so the swarm keeps the earlier version of %s until it is back.", strings.Join(heldBack, " and "))
+			env.note("The seed is stopped, paused or out of reach, so the swarm keeps the earlier version of %s until it is back.", strings.Join(heldBack, " and "))
 		}
 	}
 	if err == nil {

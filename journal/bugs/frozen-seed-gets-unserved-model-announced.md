@@ -8,7 +8,7 @@
 
 **Cause.** An [interim catalogue](invite-announces-unserved-model.md) was made only if the seed's folder was not locked, and a frozen seed keeps its lock.
 
-**Fix.** The seed counts as running only once its saved catalogue has the folder's models. A seed that works but is cut off from the trackers is still not noticed.
+**Fix.** The seed counts as running only once its saved catalogue has the folder's models. [A paused seed](paused-seed-gets-unserved-model-announced.md) needed more.
 
 **Cost.** While a frozen seed lacks a model, an urgent change waits 6 s.
 

@@ -21,6 +21,52 @@ const vetTimeout = 8 * time.Second
 // named invite that still works is never given up for the public one, nor an enrolled one for one that is not, nor any if
 // keepTicket is true. If online is false, no tracker is asked.
 func (d Dir) VetInvite(ctx context.Context, given catalog.Invite, keepTicket, online bool) (catalog.Invite, error) {
+	invite, err := d.vet(ctx, given, keepTicket, online)
+	own := d.savedCatalog(given.Root)
+	if !online || isRevoked(own, given) || !d.leadsToRestoredServer(ctx, given, own) {
+		return invite, err
+	}
+	if err == nil {
+		given.Ticket = invite.Ticket
+	}
+	// A node dials an invite's trackers only if the invite is newer than its catalogue. The catalogue that joins
+	// the server's with this machine's will have at least this epoch.
+	given.Epoch = own.Epoch + 1
+	return given, nil
+}
+
+// leadsToRestoredServer reports whether an invite that looks no newer than the catalogue own is the only way left into the
+// swarm. A folder that was restored counts its epochs again, so the root key may have listed a new tracker in an old epoch.
+// That tracker must show such a charter, in a catalogue that own does not supersede, while none of own's trackers answers.
+func (d Dir) leadsToRestoredServer(ctx context.Context, invite catalog.Invite, own catalog.Catalog) bool {
+	ask := func(trackers []wire.Peer) node.Heard {
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		invite.Trackers = trackers
+		heard, _ := node.AskCatalogs(ctx, invite, catalog.NewSigner()) // A machine that cannot open a socket hears nothing.
+		return heard
+	}
+	isIn := func(trackers []wire.Peer) func(wire.Peer) bool {
+		return func(p wire.Peer) bool {
+			return slices.ContainsFunc(trackers, func(t wire.Peer) bool { return t.ID == p.ID })
+		}
+	}
+	listed := catalog.WithAddrsOf(own.Trackers, invite.Trackers)
+	unlisted := slices.DeleteFunc(slices.Clone(invite.Trackers), isIn(listed))
+	if own.Version == 0 || invite.Epoch > own.Epoch || len(unlisted) == 0 {
+		return false
+	}
+	heard := ask(unlisted)
+	theirs := newestOf(catalog.Catalog{}, invite.Root, heard.Envelopes...)
+	vouched := !slices.ContainsFunc(unlisted, func(t wire.Peer) bool { return !isIn(theirs.Trackers)(t) })
+	if !vouched || own.Follows(theirs) {
+		return false
+	}
+	heard = ask(listed)
+	return len(heard.Admitted) == 0 && heard.Denial == nil
+}
+
+func (d Dir) vet(ctx context.Context, given catalog.Invite, keepTicket, online bool) (catalog.Invite, error) {
 	saved, err := joined.Resolve(string(d), given.Root.String())
 	wasJoined := err == nil // Otherwise saved is zero.
 	newest := d.savedCatalog(given.Root)

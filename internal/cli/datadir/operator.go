@@ -150,6 +150,29 @@ func (d Dir) SetLastSeed(id wire.PeerID) {
 
 const lastSeedFile = "last-seed"
 
+// NoteOwnSwarm records which swarm is run from this folder, if any is, for after the operator's folder has been moved away.
+func (d Dir) NoteOwnSwarm() {
+	folder, err := d.OpenOperator()
+	if err != nil {
+		return
+	}
+	if c, err := folder.Catalog(); err == nil && c.Root != d.LastOwnSwarm() {
+		// Without the record, the seed's saved catalogue still shows the swarm.
+		_ = durable.WriteFile(d.path(lastSwarmFile), fmt.Appendf(nil, "%x", c.Root[:]), 0o600)
+	}
+}
+
+// LastOwnSwarm returns the root key that NoteOwnSwarm has recorded, or zero.
+func (d Dir) LastOwnSwarm() (root catalog.Key) {
+	text, _ := os.ReadFile(d.path(lastSwarmFile))
+	if root.UnmarshalText(text) != nil {
+		return catalog.Key{}
+	}
+	return root
+}
+
+const lastSwarmFile = "last-swarm"
+
 // LockToInit waits until no other command is making a swarm in the data folder, and keeps others from that until the result is closed.
 func (d Dir) LockToInit() (io.Closer, error) {
 	if err := d.Create(); err != nil {

@@ -138,3 +138,24 @@ func TestASwarmThatWasOnlyAwayKeepsItsNodesKeys(t *testing.T) {
 		t.Errorf("got %v and %v, or the keys are not back", err, finishErr)
 	}
 }
+
+func TestFinishingAKilledReplacementOfKeysFreesTheInvitesNames(t *testing.T) {
+	dir := datadir.Dir(t.TempDir())
+	folder, err := InitSwarm(dir, []string{"203.0.113.1:4100"}, "203.0.113.1:4101", false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	stolenInvite, enrolErr := folder.Enrol("alice")
+	ticket, _ := stolenInvite.Ticket.PEM()
+	var stolen, fresh publish.NodeKeys
+	stolen.Tracker, fresh.Tracker, _ = prepareKey(dir.Node(wire.Tracker))
+	stolen.Seed, fresh.Seed, _ = prepareKey(dir.Node(wire.Seed))
+	signErr := folder.ReplaceNodesAndInvites(stolen, fresh)
+	// A command that is killed just after it has signed leaves the ticket.
+	restoreErr := os.WriteFile(filepath.Join(dir.Operator(), "invites", "alice.pem"), ticket, 0o600)
+	_, finishErr := FinishReplacingKeys(dir)
+	_, againErr := folder.Enrol("alice")
+	if err := errors.Join(enrolErr, signErr, restoreErr, finishErr, againErr); err != nil {
+		t.Error(err)
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -193,23 +192,36 @@ func AwaitCatalog(ctx context.Context, tracker *node.Tracker, folder *publish.Fo
 	return context.Cause(ctx)
 }
 
-// SeedKeepsUp reports whether this machine's seed is running, and has taken up every model in the folder's catalogue. It
-// gives the seed a few seconds for that, since one that hangs still has its folder locked.
-func SeedKeepsUp(ctx context.Context, dir datadir.Dir, folder *publish.Folder) bool {
+// Interim returns the catalogue to announce in place of the folder's, and the models that it holds back, if the swarm cannot get
+// those from this machine's seed. It returns no models if the folder's own catalogue can be announced.
+func Interim(ctx context.Context, dir datadir.Dir, folder *publish.Folder) (envelope []byte, heldBack []string, _ error) {
+	// A seed that hangs or is paused still has its folder locked, so it is given a few seconds to show that it works.
 	const patience = 6 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	c, _ := folder.Catalog() // The command fails by itself if it cannot read the catalogue.
-	for node.InUse(dir.Node(wire.Seed)) {
-		envelope, _ := os.ReadFile(node.CatalogPaths(dir.Node(wire.Seed))[0])
-		served, _ := catalog.Verify(envelope, c.Root) // A seed that has saved no catalogue serves nothing yet.
-		lacksOne := slices.ContainsFunc(c.Models, func(m catalog.Model) bool {
-			_, listed := served.Model(m.ID())
+	listsAll := func(copied publish.Copy) bool {
+		theirs, _ := catalog.Verify(copied.Envelope, c.Root) // A copy that is not genuine lists nothing.
+		return !slices.ContainsFunc(c.Models, func(m catalog.Model) bool {
+			_, listed := theirs.Model(m.ID())
 			return !listed
 		})
-		if !lacksOne || !ctxtime.Sleep(ctx, 50*time.Millisecond) {
-			return !lacksOne
+	}
+	isSeeds := func(copied publish.Copy) bool {
+		return slices.Contains(node.CatalogPaths(dir.Node(wire.Seed)), copied.Path)
+	}
+	for node.InUse(dir.Node(wire.Seed)) {
+		copies := folder.Copies()
+		// If a tracker answers, a catalogue that only the seed has is one that the seed has not passed on.
+		if slices.ContainsFunc(copies, func(copied publish.Copy) bool { return copied.Path == "" }) {
+			copies = slices.DeleteFunc(copies, isSeeds)
+		}
+		if slices.ContainsFunc(copies, listsAll) {
+			return nil, nil, nil
+		}
+		if !ctxtime.Sleep(ctx, 50*time.Millisecond) {
+			return folder.WithCopies(func() []publish.Copy { return copies }).Interim()
 		}
 	}
-	return false
+	return folder.Interim()
 }

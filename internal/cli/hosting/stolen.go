@@ -78,6 +78,7 @@ func FinishReplacingKeys(dir datadir.Dir) (replaced bool, _ error) {
 		key, _ := catalog.ParseSigner(text) // A damaged key has the zero id, which is not listed.
 		if err == nil && c.IsOperator(wire.PeerID(key.Key())) {
 			replaced = true
+			_ = folder.FreeRevokedNames() // A name that stays taken must not keep the node on its stolen key.
 			err = errors.Join(os.Rename(path, filepath.Join(dir.Node(role), node.KeyFile)), durable.SyncDir(dir.Node(role)))
 		}
 		if err != nil {
@@ -111,14 +112,21 @@ func ReplaceBannedKeys(dir datadir.Dir) (replaced []wire.Role, _ error) {
 // replaceEarlierSwarmsKeys sets aside the keys of a tracker and a seed that were made for an earlier swarm in this data folder.
 // A new swarm is the remedy for a stolen root key, and whoever has that may have these too.
 func replaceEarlierSwarmsKeys(dir datadir.Dir) error {
-	if _, err := node.ReadKey(dir.Node(wire.Seed)); err != nil {
-		return nil //nolint:nilerr // Only an operator's folder has a seed. A damaged key is reported when it is needed.
+	// Only an operator's folder has a seed. A damaged key is reported when it is needed.
+	_, noSeed := node.ReadKey(dir.Node(wire.Seed))
+	served := savedCatalogOf(dir, wire.Tracker)
+	// A thief chooses what the tracker's catalogue says, but not whose it is.
+	ownSwarms := []catalog.Key{dir.LastOwnSwarm(), savedCatalogOf(dir, wire.Seed).Root}
+	servedOwn := served.Version > 0 && (slices.Contains(ownSwarms, served.Root) || slices.ContainsFunc(served.Seeds, dir.HasNode(wire.Seed)))
+	var roles []wire.Role
+	if servedOwn || (noSeed == nil && served.Version == 0) {
+		roles = append(roles, wire.Tracker)
 	}
-	roles := []wire.Role{wire.Seed}
-	envelope, _ := os.ReadFile(node.CatalogPaths(dir.Node(wire.Tracker))[0])
-	served, _ := catalog.Inspect(envelope) // A tracker that has no catalogue has served no swarm.
-	if helpsAnother := served.Version > 0 && !slices.ContainsFunc(served.Seeds, dir.HasNode(wire.Seed)); !helpsAnother {
-		roles = []wire.Role{wire.Tracker, wire.Seed}
+	if noSeed == nil {
+		roles = append(roles, wire.Seed)
+	}
+	if roles == nil {
+		return nil
 	}
 	for _, role := range roles {
 		if err := node.CheckFolder(dir.Node(role)); err != nil {
@@ -135,6 +143,13 @@ func replaceEarlierSwarmsKeys(dir datadir.Dir) error {
 		}
 	}
 	return nil
+}
+
+// savedCatalogOf returns the catalogue that the data folder's tracker or seed has saved, or zero if it has served no swarm.
+func savedCatalogOf(dir datadir.Dir, role wire.Role) catalog.Catalog {
+	envelope, _ := os.ReadFile(node.CatalogPaths(dir.Node(role))[0])
+	c, _ := catalog.Inspect(envelope)
+	return c
 }
 
 // setKeyAside renames a node's key to identity.old-N, so that the node makes another. No key is written over.

@@ -240,16 +240,35 @@ func (d *draft) forgetOldRevocations() {
 // revokeAll revokes every named invite, and frees their names.
 func (d *draft) revokeAll() {
 	d.revoke(d.Invites...)
-	for name, key := range d.folder.tickets() {
+	for _, key := range d.folder.tickets() {
 		d.revoke(key)
-		if !isRenewed(name) {
-			d.after = append(d.after, func() error { return removeIfThere(d.folder.ticketPath(name)) })
-		}
 	}
+	d.after = append(d.after, func() error { return d.folder.freeNames(d.Catalog) })
 	if d.Closed {
 		// If the operator's ticket is damaged, the swarm is made safe all the same.
 		_ = d.close()
 	}
+}
+
+// FreeRevokedNames finishes a ReplaceNodesAndInvites that was interrupted after it had signed.
+func (f *Folder) FreeRevokedNames() error {
+	return f.locked(func() error {
+		c, err := f.Catalog()
+		if err != nil {
+			return err
+		}
+		return f.freeNames(c)
+	})
+}
+
+// freeNames deletes the tickets of the invites that c does not honour, so that their names can be used again.
+func (f *Folder) freeNames(c catalog.Catalog) (err error) {
+	for name, key := range f.tickets() {
+		if !isRenewed(name) && !c.Honours(key) {
+			err = errors.Join(err, removeIfThere(f.ticketPath(name)))
+		}
+	}
+	return err
 }
 
 // isRenewed reports whether a new invite is made under this name once the last has been revoked.

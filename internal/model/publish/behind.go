@@ -36,6 +36,9 @@ func (f *Folder) WithCopies(collect func() []Copy) *Folder {
 	return &with
 }
 
+// Copies collects the copies with which the folder would compare itself now.
+func (f *Folder) Copies() []Copy { return f.copies() }
+
 // WithWarnings returns a Folder for the same swarm that calls warn with ErrRetiredKey after a change
 // which some node will refuse.
 func (f *Folder) WithWarnings(warn func(error)) *Folder {

@@ -93,6 +93,16 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		}
 		return nil
 	})
+	if err == nil && done.WasBehind && !dryRun {
+		// A catalogue that was taken as it is may not list the operator's invite. If the folder lacks the signing key
+		// with which to mend that, RotateKey does.
+		_ = f.WithWarnings(func(error) {}).update(func(d *draft) error {
+			if own, _ := f.loadTicket(OperatorInvite); !d.Closed || d.Honours(own.Key()) {
+				return errUnchanged
+			}
+			return d.close()
+		})
+	}
 	return done, err
 }
 

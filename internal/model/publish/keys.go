@@ -83,6 +83,10 @@ func (f *Folder) RotateKey() error {
 		if !d.mayBeBehind {
 			charter.RetiredBefore = charter.Epoch
 		}
+		if d.Closed {
+			// A restored folder may lack the operator's invite. If its ticket is damaged, the key is replaced all the same.
+			_ = d.close()
+		}
 		return d.recharterWithNewKey(charter)
 	})
 }

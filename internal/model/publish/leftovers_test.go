@@ -122,3 +122,21 @@ func TestARotationOnTheWordOfTheServersOwnSeedUndoesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatCatchesUpWithAClosedSwarmHasAnInvite(t *testing.T) {
+	for _, rotated := range []bool{false, true} {
+		swarm := newFolder(t)
+		f := hearing(backUp(t, swarm), swarm)
+		check(t, swarm.Revoke(PublicInvite))
+		if rotated {
+			check(t, swarm.RotateKey())
+		}
+		must(f.CatchUp(Unchosen, false))
+		if rotated {
+			check(t, f.RotateKey()) // The folder lacks the swarm's signing key.
+		}
+		if c := must(f.Catalog()); !c.Honours(must(f.Invite()).Ticket.Key()) || !c.Follows(must(swarm.Catalog())) {
+			t.Errorf("after %t for a rotation, the operator is shut out", rotated)
+		}
+	}
+}
