@@ -9,6 +9,9 @@ import (
 // gap matches the white space that a model may put between the sections of a reply.
 const gap grammar.Expr = `[ \n]{0,4}`
 
+// maxGapBytes is the length of the longest text that gap matches.
+const maxGapBytes = 4
+
 // constraint returns a grammar that forces the reply to be a tool call, or to match the request's
 // schema. It returns "" if the request demands neither. The reply begins in the section from, and
 // the model is still free to reason first.

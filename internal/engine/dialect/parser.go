@@ -64,6 +64,8 @@ type Parser struct {
 	// space is white space that is being held back. It is returned only if more text
 	// follows in the same section.
 	space string
+	// opening is the white space that has been removed before the first content.
+	opening string
 	// nonEmpty is the set of sections that have produced any text so far.
 	nonEmpty section
 	// brokeInLaterCall means that the call that cannot be read comes after a whole one.
@@ -94,6 +96,25 @@ func newParser(d dialect, prompt string, tools []tool) *Parser {
 // Reasoning reports whether the model is reasoning at present.
 func (p *Parser) Reasoning() bool {
 	return p.section == inReasoning || (p.section == inCalls && p.interrupted == inReasoning)
+}
+
+// OpeningSpace returns the white space that the model wrote before its first content, and that the parser has removed.
+func (p *Parser) OpeningSpace() string { return p.opening }
+
+// HeldSpace returns the white space that the model has written since its last content, and that the parser may never pass on.
+// Before any content, it leaves out as much as may only be the gap between two sections.
+func (p *Parser) HeldSpace() string {
+	in := p.section
+	if in == inCalls {
+		in = p.interrupted
+	}
+	switch {
+	case in&(atStart|inContent) == 0:
+		return ""
+	case p.begun:
+		return p.space
+	}
+	return p.space[min(maxGapBytes, len(p.space)):]
 }
 
 // Err returns an error once the reply has markup that cannot be read. The parser then passes on nothing more.
@@ -264,7 +285,11 @@ func (p *Parser) trim(text string) string {
 	}
 	kept := p.space + body
 	if !p.begun {
-		kept = p.trimOpening(kept)
+		whole := kept
+		kept = p.trimOpening(whole)
+		if p.section == inContent && p.nonEmpty&inContent == 0 {
+			p.opening = whole[:len(whole)-len(kept)]
+		}
 	}
 	if !p.begun && p.nonEmpty&p.section != 0 {
 		// The reply has returned to a section, such as its reasoning, that already has text. Separate the new

@@ -310,3 +310,11 @@ func TestPydanticsWordsEndWhereItsLettersDo(t *testing.T) {
 		}
 	}
 }
+
+func TestAGrammarDoesNotInventATimeZone(t *testing.T) {
+	for format, local := range map[string]string{"date-time": "2027-01-07T09:00:00", "time": "09:00:00"} {
+		schema := `{"type": "string", "format": "` + format + `"}`
+		wantExact(t, schema, `"`+local+`"`, `"`+local+`+25:00"`)
+		wantExact(t, schema, `"`+local+`+01:00"`, `"`+local+`+"`)
+	}
+}

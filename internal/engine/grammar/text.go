@@ -15,8 +15,9 @@ const (
 	datePattern     = `(\d{4}-((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)|` + leapYearPattern + `-02-29)`
 	clockPattern    = `([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d+)?`
 	zonePattern     = `(Z|[+-]([01]\d|2[0-3]):[0-5]\d)`
-	timePattern     = clockPattern + zonePattern
-	octetPattern    = `(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)`
+	// timePattern needs no zone, since a model that means a local time would have to make one up.
+	timePattern  = clockPattern + zonePattern + "?"
+	octetPattern = `(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)`
 )
 
 // formatPattern returns a regular expression for a value of the "format" keyword, or "" for a

@@ -172,3 +172,25 @@ func TestAReplyOfOneCallFailsOnlyIfThatCallIsBroken(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopStringIsSeenInWhiteSpaceThatIsTrimmed(t *testing.T) {
+	t.Parallel()
+	const call = "<tool_call>¦\n{\"name\": \"weather\", \"arguments\": {}}\n¦</tool_call>"
+	for _, test := range []struct{ says, stop, want, wantStop string }{
+		{"No.¦ \n\n¦" + call, "\n\n", "No.", "\n\n"},
+		{"No.¦\n\n¦" + call, ".\n", "No", ".\n"},
+		{"<think>¦Hm.¦</think>¦\nObserv¦ation: made up", "\nObservation:", "", "\nObservation:"},
+		{"\n\n\n\n\n\n¦Late", "\n\n", "", "\n\n"},
+		// The white space around the reasoning is markup.
+		{" \n\n¦<think>¦Hm.\n\n¦</think>¦\n\n¦Yes", "\n\n", "Yes", ""},
+		{"<think>¦Hm.¦</think>¦\nObserv¦e", "\nObservation:", "Observe", ""},
+	} {
+		e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, llamatest.TemplateQwen3), Says: test.says})
+		req := ask("Hi")
+		req.Tools = []engine.Tool{weather}
+		req.Stop = []string{test.stop}
+		if got, result := reply(t, e, req); got.Content != test.want || got.Calls != nil || result.Stop != test.wantStop {
+			t.Errorf("%q gave %+q, and the stop %q", test.says, got, result.Stop)
+		}
+	}
+}

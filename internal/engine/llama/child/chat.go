@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 	"unsafe"
 
 	"lukechampine.com/blake3"
@@ -173,6 +174,8 @@ type reply struct {
 	// until they have been checked.
 	content strings.Builder
 	calls   []engine.Call
+	// hasContent means that the stopper has been given some content.
+	hasContent bool
 	// oneCall means that the reply ends where a second call begins, and atSecondCall that it has.
 	oneCall, atSecondCall bool
 }
@@ -191,6 +194,10 @@ func (r *reply) add(text string, control bool) {
 	}
 	for _, piece := range r.turn.Parser.Feed(text, control) {
 		r.send(piece)
+	}
+	if space := r.turn.Parser.HeldSpace(); !r.stopped() && r.stopper.WouldStop(space) {
+		last, _ := r.stopper.Feed(space)
+		r.emit(engine.Piece{Content: strings.TrimRightFunc(last, unicode.IsSpace)})
 	}
 }
 
@@ -246,6 +253,10 @@ func (r *reply) send(piece engine.Piece) {
 	case piece.Call != nil:
 		r.calls = append(r.calls, *piece.Call)
 	case piece.Content != "":
+		if !r.hasContent {
+			r.hasContent = true
+			r.stopper.Precede(r.turn.Parser.OpeningSpace())
+		}
 		piece.Content, _ = r.stopper.Feed(piece.Content)
 		r.emit(piece)
 	default:
