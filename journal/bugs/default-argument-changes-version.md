@@ -10,6 +10,6 @@
 
 **Fix.** It is also recognised by the id of its first call. For clients that make up their own ids, its text and the names of its calls count too, together with the conversation before it.
 
-**Cost.** Each version keeps 300,000 fingerprints, where it kept 262,144.
+**Cost.** A reply with calls leaves two more fingerprints.
 
 **Test.** `TestACallIsRecognisedAfterItsDefaultsAreFilledIn`, `TestACallKeepsTheIDThatItsChatterHasRecorded`

@@ -76,6 +76,11 @@ func (t turnContext) opening(text string) fingerprint {
 	return hashOf("opening", t.history, text)
 }
 
+// openingInAnyHistory is like opening, in a conversation whose earlier messages may have been dropped or edited.
+func (t turnContext) openingInAnyHistory(text string) fingerprint {
+	return hashOf("opening in any history", t.last, text)
+}
+
 // anyArguments is the fingerprint of a reply whose calls may have had their arguments changed, as by a client that fills in
 // their defaults.
 func (t turnContext) anyArguments(reply engine.Message) fingerprint {
@@ -139,8 +144,10 @@ func (t *trail) grow(content string) {
 		opening := t.turn.opening(content[:t.next])
 		if t.next < minTellingBytes {
 			t.short = append(t.short, opening)
+			t.prints.add(t.version, false, opening)
+		} else {
+			t.prints.add(t.version, false, opening, t.turn.openingInAnyHistory(content[:t.next]))
 		}
-		t.prints.add(t.version, false, opening)
 	}
 }
 

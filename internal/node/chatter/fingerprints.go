@@ -19,7 +19,7 @@ import (
 
 // maxFingerprints is how many fingerprints each version keeps at least, which is enough for 15,000 replies. A version
 // has its own, so chats with a new version never push out those of the one that it replaced.
-const maxFingerprints = 300_000
+const maxFingerprints = 330_000
 
 const (
 	fingerprintBytes = len(fingerprint{})

@@ -222,3 +222,20 @@ func TestACallIsRecognisedAfterItsDefaultsAreFilledIn(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoppedReplyIsRecognisedInATrimmedHistory(t *testing.T) {
+	f := newFingerprints(t.TempDir(), false, nil)
+	said := func(role, content string) engine.Message { return engine.Message{Role: role, Content: content} }
+	computed := strings.Repeat("It hovers. ", 30)
+	trail := f.newTrail("m", "old", []engine.Message{said("user", "First"), said("assistant", "Yes."), said("user", "Second")})
+	trail.grow(computed)
+	trail.end(said("assistant", computed), true)
+	for _, kept := range []int{20, 40, 200} {
+		for question, want := range map[string][]string{"Second": {"old"}, "Another": nil} {
+			got := f.recognise(clues("m", []engine.Message{said("user", question), said("assistant", computed[:kept]), said("user", "Third")}), nil)
+			if !slices.Equal(got.used, want) || got.suspects != nil {
+				t.Errorf("%d bytes after %q: got %+v, want %s", kept, question, got, want)
+			}
+		}
+	}
+}

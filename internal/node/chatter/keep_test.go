@@ -829,3 +829,21 @@ func TestAWithdrawnVersionStaysWithdrawnWhenItsNameIsUsedAgain(t *testing.T) {
 		t.Errorf("the version that was replaced is called %s", fate)
 	}
 }
+
+func TestAWithdrawalDoesNotBringBackAReplacedVersion(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	u.pull(u.model)
+	next, _ := u.publishOther(u.model, 1)
+	must(u.Show(t.Context(), u.model))(t)
+	u.withdraw(next)
+	old := inventory.FullName(s.Model)
+	if err := u.chat(u.model, "hello"); err == nil || !strings.Contains(err.Error(), old) {
+		t.Errorf("a new conversation gave %v, and should have been told of %s", err, old)
+	}
+	must(0, u.chat(old, "hello"))(t)
+	// With no tracker in reach, the replaced version is the last resort.
+	u.SetPaused("paused")
+	must(0, u.chat(u.model, "hello"))(t)
+}

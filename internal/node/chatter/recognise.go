@@ -33,7 +33,9 @@ func clues(model string, messages []engine.Message) []clue {
 			age := len(weak)
 			strong = append(strong, clue{fingerprint: t.exact(text), age: age, ofHistory: true}, clue{fingerprint: t.anySystem(text), age: age, ofHistory: true})
 			if mayBeCutOff := len(m.Calls) == 0 && i < len(messages)-1; mayBeCutOff {
-				strong = append(strong, clue{fingerprint: t.opening(longestOpening(m.Content)), age: age, ofHistory: true, ofOpening: true})
+				opening := longestOpening(m.Content)
+				strong = append(strong, clue{fingerprint: t.opening(opening), age: age, ofHistory: true, ofOpening: true})
+				weakest = append(weakest, clue{fingerprint: t.openingInAnyHistory(opening), age: age, ofOpening: true})
 			}
 			if len(m.Calls) > 0 {
 				certain = append(certain, clue{fingerprint: t.callID(m.Calls[0].ID), age: age})

@@ -107,7 +107,8 @@ func (r resolver) refuseDoubt(m *manifest.Manifest, found verdict) error {
 //
 //  1. the version that the user named, as NAME@VERSION;
 //  2. the version in the catalogue, if a tracker answers within a moment;
-//  3. the newest version that has been used on this machine, unless a stolen key signed it;
+//  3. the newest version that has been used on this machine, unless a stolen key signed it, or it was replaced and a
+//     tracker is in reach;
 //  4. the version in the catalogue, once a tracker answers.
 func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.Manifest) (*manifest.Manifest, error) {
 	r.cfg.Store.Relink()
@@ -134,12 +135,18 @@ func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.M
 	local := slices.DeleteFunc(r.versions(model), unfit)
 	_, listed := r.cfg.Metadata.Catalog().Named(model)
 	if len(local) > 0 {
-		replaced := listed && !r.cfg.Inventory.Listed(local[0])
+		// A withdrawal does not undo an earlier replacement.
+		newest := slices.DeleteFunc(r.versions(model), func(m *manifest.Manifest) bool { return r.cfg.Metadata.Disowned(m.Hash()) })
+		hasNewer := len(newest) > 0 && newest[0].Hash() != local[0].Hash()
+		replaced := (listed || hasNewer) && !r.cfg.Inventory.Listed(local[0])
 		// A version that the operator has replaced is used only as a last resort. So before using one, dial the
 		// trackers again, even if they failed a moment ago.
 		replacementInReach := replaced && r.cfg.Paused() == nil && r.cfg.Trackers.GetInTouch(ctx)
 		if !replacementInReach {
 			return local[0], nil
+		}
+		if !listed && !wasTried(newest[0]) {
+			return newest[0], nil
 		}
 	}
 	if !listed && len(tried) > 0 {
