@@ -6,7 +6,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## Copies, repair and leaving
 
 - `leave` is released at once if no other donor has a session when it begins, as when its one heir is rebooting. It then deletes on the seed's word (seen).
-- A tracker that donors do not follow never evicts. Behind a first tracker that orders nothing, it has only the last 5% of each full disk for repairs.
 - A listed model whose manifest nobody has may stop donors from clearing out withdrawn models.
 
 ## A volunteer's disk

@@ -65,6 +65,7 @@ type Client struct {
 	patience  time.Duration
 	started   time.Time
 	orders    chan *wire.Orders
+	rescues   chan rescue
 	book      *addressBook
 
 	voucherFile string
@@ -94,6 +95,8 @@ type Client struct {
 	space    func() store.Space
 	// spareBytes is the room for repairs that are ordered by trackers which the donor does not follow.
 	spareBytes int64
+	// doubted counts the rescues that are being checked, or wait for that.
+	doubted int
 	// deleting counts, for each slice, the attempts to delete it that are under way.
 	deleting map[manifest.Hash]int
 	// taken holds the slices that a donor is fetching on a tracker's orders.
@@ -120,6 +123,7 @@ func New(cfg Config) *Client {
 		patience:  cmp.Or(cfg.Patience, defaultPatience),
 		started:   time.Now(),
 		orders:    make(chan *wire.Orders, maxWaitingOrders),
+		rescues:   make(chan rescue, maxRescues),
 		book:      openAddressBook(cfg.PeersPath, isSeed),
 		deleting:  make(map[manifest.Hash]int),
 		searches:  searches{byRef: make(map[manifest.Ref]search)},
@@ -146,6 +150,9 @@ func (c *Client) Run(ctx context.Context) error {
 	})
 	if c.role == wire.Donor {
 		running.Go(func() { c.collectManifests(ctx) })
+		for range rescueCheckers {
+			running.Go(func() { c.checkRescues(ctx) })
+		}
 	}
 	for {
 		metadataChanged := c.metadata.Changed()

@@ -16,8 +16,6 @@ const (
 	maxWaitingOrders = 16
 	// maxDeclined bounds the declined orders that wait to be reported, which pile up only if a tracker reads nothing.
 	maxDeclined = 16 * wire.MaxOrders
-	// maxRescues is how many slices a donor may be fetching, and still take a repair from a tracker that it does not follow.
-	maxRescues = 128
 	// A deleted slice is remembered, to excuse audits of it, for dropMemory. That is as long as an audit may take, which the tracker
 	// may have begun just before the report of the deletion came. At most keptDrops are remembered.
 	dropMemory = audit.Timeout + wire.Silence
@@ -54,10 +52,7 @@ func (s *session) takeOrders(orders *wire.Orders) {
 		heeded := &wire.Orders{Recheck: orders.Recheck}
 		declined := &wire.Orders{Evict: orders.Evict}
 		for _, a := range orders.Fetch {
-			hasSlot := len(s.client.taken)+len(heeded.Fetch) < maxRescues
-			if a.Class == wire.ClassRepair && s.client.role == wire.Donor && hasSlot && s.client.takeSpareRoom(a.Ref) {
-				heeded.Fetch = append(heeded.Fetch, a)
-			} else {
+			if !s.takeRescue(a, heeded) {
 				declined.Fetch = append(declined.Fetch, a)
 			}
 		}
@@ -67,6 +62,11 @@ func (s *session) takeOrders(orders *wire.Orders) {
 		}
 		orders = heeded
 	}
+	s.deliver(orders)
+}
+
+// deliver passes orders on to the donor, or declines them if too many are waiting.
+func (s *session) deliver(orders *wire.Orders) {
 	select {
 	case s.client.orders <- orders:
 	default:

@@ -65,3 +65,17 @@ func (c *Client) NoteEvent(e store.Event) { c.noteEvent(e) }
 
 // Order has the tracker of PretendTracker send orders.
 func (c *Client) Order(orders *wire.Orders) { c.trackers.links[0].session.handle(orders, time.Now()) }
+
+// OrderFrom has a running Client read orders as if a tracker had sent them.
+func (c *Client) OrderFrom(tracker wire.PeerID, orders *wire.Orders) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.trackers.linkTo(tracker).session.takeOrders(orders)
+}
+
+// Doubted counts the rescues that have yet to be checked, and the orders that the donor has yet to read.
+func (c *Client) Doubted() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.doubted + len(c.orders)
+}

@@ -1,10 +1,12 @@
 package placement_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
@@ -182,4 +184,26 @@ func TestARestartedTrackerRepairsAModelThatChatsAreUsing(t *testing.T) {
 	if orders := w.plan(); len(orders) != 1 || orders[0].Class != wire.ClassRepair {
 		t.Errorf("the orders are %+v; want one repair", orders)
 	}
+}
+
+func TestATrackerThatIsNotFollowedMakesRoomForARepair(t *testing.T) {
+	w := newWorld(t, 1)
+	spare, short := w.publish(20), w.publish(20)
+	for i := range 7 {
+		held := spare
+		if i < 2 {
+			held = short
+		}
+		p := w.donors(1, 20, wire.ReachDialable)[0]
+		w.tell(p, wire.News{Model: held.Name, Held: held.All()})
+		vitals := p.Vitals
+		vitals.Following = false
+		w.Report(p, &wire.Report{Vitals: vitals}, w.now)
+	}
+	w.runWithout(indextest.Model{}, 2*time.Minute)
+	var err error
+	if status := w.status(1); status.AtRisk > 0 {
+		err = fmt.Errorf("beside a model with five copies, the other's slices with 0, 1, 2... copies are %v", status.ByCopies)
+	}
+	knownbug.Shows(t, "unfollowed-tracker-never-evicts", err)
 }

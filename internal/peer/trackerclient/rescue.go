@@ -1,0 +1,138 @@
+package trackerclient
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A rescue is a repair that is ordered by a tracker which the donor does not follow. That tracker may lie, or may not see all the
+// holders. Where nobody is trusted, a needless copy keeps its room for good. So there the donor first asks its leader who has the
+// slice, and declines if three of them show that they do. The leader's word alone is not enough, since it may be the one at fault.
+const (
+	// maxRescues is how many slices a donor may be fetching, and still take a rescue. As many again may wait to be checked.
+	maxRescues = 128
+	// rescueCheckers is how many rescues are checked at once, and rescueGap is the pause of each checker between two. They keep a
+	// flood of orders from using up the donor's connections, or what its leader allows it to ask.
+	rescueCheckers = 4
+	rescueGap      = time.Second / 4
+	// rescuePatience is how long the leader may take to name the holders, and then how long they may take to answer.
+	rescuePatience = 3 * time.Second
+)
+
+type rescue struct {
+	from *session
+	wire.Assignment
+}
+
+// takeRescue passes a rescue on to the donor, if there is room for it, or has it checked first. It reports whether it did either.
+func (s *session) takeRescue(a wire.Assignment, heeded *wire.Orders) bool {
+	c := s.client
+	if a.Class != wire.ClassRepair || c.role != wire.Donor {
+		return false
+	}
+	if c.metadata.Catalog().Evicts() {
+		return c.heedRescue(a, heeded)
+	}
+	if c.doubted == maxRescues {
+		return false
+	}
+	c.doubted++
+	c.rescues <- rescue{s, a} // The channel has room for maxRescues.
+	return true
+}
+
+// heedRescue adds a rescue to heeded if the donor has a slot and room for it, and reports whether it did.
+func (c *Client) heedRescue(a wire.Assignment, heeded *wire.Orders) bool {
+	fits := len(c.taken)+len(heeded.Fetch) < maxRescues && c.takeSpareRoom(a.Ref)
+	if fits {
+		heeded.Fetch = append(heeded.Fetch, a)
+	}
+	return fits
+}
+
+// checkRescues passes on the waiting rescues that are needed, and declines the others, until ctx ends.
+func (c *Client) checkRescues(ctx context.Context) {
+	for ctxtime.Sleep(ctx, rescueGap) {
+		select {
+		case <-ctx.Done():
+		case r := <-c.rescues:
+			needless := c.needless(ctx, r.Ref)
+			c.mu.Lock()
+			c.doubted--
+			if heeded := new(wire.Orders); !needless && c.heedRescue(r.Assignment, heeded) {
+				r.from.deliver(heeded)
+			} else {
+				r.from.decline(&wire.Orders{Fetch: []wire.Assignment{r.Assignment}})
+			}
+			c.mu.Unlock()
+		}
+	}
+}
+
+// needless reports whether three of the donors that the leader names show that they keep a slice. One that has been asked too
+// often is believed, or a flood of orders would get through.
+func (c *Client) needless(ctx context.Context, ref manifest.Ref) bool {
+	slice, known := c.metadata.Slice(ref)
+	if !known {
+		return true
+	}
+	holders := c.leadersHolders(ctx, ref)
+	if len(holders) < wire.Floor {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
+	defer cancel()
+	holders = holders[:min(len(holders), 2*wire.Floor)]
+	verdicts := make(chan error, len(holders))
+	for _, h := range holders {
+		claim := audit.Claim{Peer: h, Samples: []audit.Sample{{Ref: ref, Slice: slice}}, Keeper: true}
+		go func() { verdicts <- audit.Examine(ctx, c.host, claim) }()
+	}
+	copies := 0
+	for range holders {
+		var excused *audit.ExcusedError
+		if err := <-verdicts; err == nil || errors.As(err, &excused) {
+			copies++
+		}
+		if copies == wire.Floor {
+			cancel()
+		}
+	}
+	return copies >= wire.Floor
+}
+
+// leadersHolders returns the other donors that the leader says have all of a slice. It asks no other tracker.
+func (c *Client) leadersHolders(ctx context.Context, ref manifest.Ref) (holders []wire.Peer) {
+	answers := make(chan wire.Message, 1)
+	c.mu.Lock()
+	if leader := c.trackers.leader; leader != nil && len(leader.calls) < maxBacklog {
+		query := &wire.Lookup{Class: wire.ClassExtra, Refs: []manifest.Ref{ref}, Unlisted: true, Keepers: true}
+		leader.call(query, new(wire.Sources).Kind(), false, answers)
+	} else {
+		answers <- nil
+	}
+	c.mu.Unlock()
+
+	var answer wire.Message
+	select {
+	case answer = <-answers:
+	case <-time.After(rescuePatience):
+	case <-ctx.Done():
+	}
+	if sources, ok := answer.(*wire.Sources); ok && len(sources.Lists) == 1 {
+		for _, s := range sources.Lists[0] {
+			repeated := slices.ContainsFunc(holders, func(h wire.Peer) bool { return h.ID == s.ID })
+			if s.Whole && s.Role == wire.Donor && !repeated {
+				holders = append(holders, s.Peer)
+			}
+		}
+	}
+	return holders
+}
