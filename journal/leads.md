@@ -18,14 +18,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning.
 - Over plain HTTP to a LAN address, browsers send no `Sec-Fetch-Site`. So another site's GET with a remembered password is not refused, though that site cannot read the answer.
 
-## Publishing and the seed
-
-- Every change sends the whole catalogue to every peer, under the host's `max-upload`. One of 109 kB took 7.6 s to reach 15 donors at 2 Mbit/s (seen), so a ban should need about 37 s for 4,000 peers at 100 Mbit/s.
-
-## Keys, invites and restores
-
-- A thief could list so many huge manifests that nodes run out of memory at every start, before they hear of the new key. A catalogue near its limit of 1 MiB also has no room for what `rotate-key --stolen` adds.
-
 ## Upgrades
 
 - 55b2be3 calls a current invite malformed, instead of asking for an upgrade.

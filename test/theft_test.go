@@ -3,13 +3,19 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -88,4 +94,30 @@ func TestATrackerWhoseKeyWasReplacedAsksForARestart(t *testing.T) {
 	s.operator.run("rotate-key", "--stolen-folder")
 	response, err := http.Get(s.tracker.URL + "/healthz")
 	wantWords(t, fetch(t, response, err), "restart")
+}
+
+// G8 promises that a ban takes effect within seconds.
+func TestABanReachesEveryNodeOfASwarmWithALongCatalogueAndASlowTracker(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	folder, err := publish.Open(filepath.Join(s.operator.data, "operator"))
+	check(t, err)
+	earlier := make([]wire.PeerID, catalog.MaxBans)
+	for i := range earlier {
+		earlier[i] = wire.PeerID{1, byte(i), byte(i >> 8)}
+	}
+	check(t, folder.Ban(earlier, nil))
+	var donors []*machine
+	for range 4 {
+		m := s.donor(1).on
+		eventually(t, "the donor has the catalogue", func() bool { return len(s.heard(m, wire.Donor).BannedPeers) > 0 })
+		donors = append(donors, m)
+	}
+	s.operator.run("config", "max-upload", "100kbit")
+	s.operator.run("ban", "198.51.100.0/24")
+	time.Sleep(10 * time.Second)
+	if slices.ContainsFunc(donors, func(m *machine) bool { return len(s.heard(m, wire.Donor).BannedNetworks) == 0 }) {
+		err = errors.New("after 10 s, some donor has not heard of the ban")
+	}
+	knownbug.Shows(t, "long-catalogue-delays-a-ban", err)
 }
