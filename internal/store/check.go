@@ -113,7 +113,11 @@ func (s *Store) WatchFiles(ctx context.Context, period time.Duration) {
 		for _, hash := range s.List() {
 			at, err := s.Modified(hash)
 			before, seen := last[hash]
-			suspect := err != nil || (seen && !at.Equal(before))
+			if !seen {
+				before = s.writtenAt(hash)
+			}
+			// The files that are there at the start are left to Check.
+			suspect := err != nil || (last != nil && !at.Equal(before))
 			if suspect && Inconclusive(s.Verify(hash)) {
 				at = before // The file is looked at again next time.
 			}
@@ -125,6 +129,16 @@ func (s *Store) WatchFiles(ctx context.Context, period time.Duration) {
 			return
 		}
 	}
+}
+
+// writtenAt returns the time that a slice's file had when the store finished it, or zero if that is not known.
+func (s *Store) writtenAt(hash manifest.Hash) (written time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e := s.index.entries[hash]; e != nil {
+		written = e.written
+	}
+	return written
 }
 
 // takeInStrays verifies the finished files that the index lacks, and adds the sound ones. They appear

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 )
 
 // A committer makes a store's completed slices durable. Its goroutine is the only one that syncs
@@ -131,8 +132,10 @@ func (c *committer) syncAndRename(e *entry) error {
 	s.mu.Unlock()
 	defer s.handles.release(h)
 	err := s.handles.load(h)
+	var written time.Time
 	if err == nil {
 		err = h.file.Sync()
+		written = timeOf(h.file)
 	}
 
 	s.namesMu.Lock()
@@ -149,5 +152,6 @@ func (c *committer) syncAndRename(e *entry) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e.renamed = err == nil
+	e.written = written
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -47,6 +48,8 @@ type entry struct {
 	// Store.mu.
 	renamed bool
 	durable bool
+	// written is the time that the file had when the store had finished writing it. It is zero if that is not known.
+	written time.Time
 	// optional means that the slice was begun only because there was room to spare, so that it may be
 	// dropped unfinished to make room for a slice that is needed.
 	optional bool

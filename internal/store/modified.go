@@ -31,6 +31,16 @@ func (s *Store) Modified(hash manifest.Hash) (time.Time, error) {
 	return latestWrite(s.disk.Stat, e.name())
 }
 
+// timeOf returns when an open file was last written, or zero if that cannot be told.
+func timeOf(f file) time.Time {
+	if onDisk, ok := f.(interface{ Stat() (fs.FileInfo, error) }); ok {
+		if info, err := onDisk.Stat(); err == nil {
+			return info.ModTime()
+		}
+	}
+	return time.Time{}
+}
+
 func latestWrite(stat func(string) (fs.FileInfo, error), names ...string) (latest time.Time, err error) {
 	for _, name := range names {
 		info, err := stat(name)

@@ -154,6 +154,30 @@ func TestFilesThatVanishOrAreOverwrittenAreNoticedWithoutBeingAskedFor(t *testin
 	})
 }
 
+func TestAFileThatIsOverwrittenSoonAfterItArrivesIsNoticed(t *testing.T) {
+	dir := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s := openDir(t, dir, Options{})
+		go s.WatchFiles(t.Context(), time.Minute)
+		synctest.Wait()
+		overwritten, sound := newSample(1), newSample(2)
+		mustAdd(t, s, overwritten, sound)
+		want(t, s.Sync(t.Context()), nil)
+
+		if at, err := s.Modified(sound.Hash); err != nil || !at.Equal(s.writtenAt(sound.Hash)) {
+			t.Errorf("a sound file would be read again: its time is %v, and %v was noted (%v)", at, s.writtenAt(sound.Hash), err)
+		}
+
+		path := FileOf(dir, overwritten.Slice).Path
+		want(t, os.WriteFile(path, make([]byte, 2*sampleBytes), 0o600), nil)
+		want(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)), nil)
+		time.Sleep(time.Minute + time.Second)
+		if held := s.List(); len(held) != 1 || held[0] != sound.Hash {
+			t.Errorf("the store lists %d slices, and has one", len(held))
+		}
+	})
+}
+
 func TestFilesCountAgainWhenTheirFolderComesBack(t *testing.T) {
 	if runtime.GOOS == "windows" {
 		t.Skip("Windows does not rename a folder that is open")
