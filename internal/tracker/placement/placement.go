@@ -286,7 +286,8 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	spreading := r.pool.PeakCopies(s) < r.floor && r.x.Seeded(s) && s.InUse(r.now)
 	firstCopy := task.FromSeed && r.pool.PeakCopies(s) <= 0
 	isRepair := level < r.floor && !spreading && !firstCopy
-	if isRepair {
+	// Donors take nothing but repairs from a tracker that they do not follow.
+	if isRepair || r.rescuing {
 		task.Class = wire.ClassRepair
 	}
 

@@ -9,8 +9,8 @@ import (
 )
 
 // Donors follow one tracker, which may be up and yet order no repair: it may be cut off from a slice's holders, or lie. So any other
-// tracker orders repairs too, from donors that have nothing else to do, once it has seen them neglected for a while. It orders no
-// other copy, and no eviction.
+// tracker orders repairs too, from donors that have nothing else to do, once it has seen them neglected for a while. It does the
+// same for a new model's promised copies, and for the trials of the new donors that those need. It orders no other copy, and no eviction.
 const (
 	// rescueAfter is how long a repair that could be ordered may go unordered, before a tracker that is not followed orders it.
 	rescueAfter = 20 * time.Second
@@ -23,7 +23,16 @@ type neglect struct {
 	// since is when the present neglect was first seen. It is zero if there is none.
 	since  time.Time
 	looked time.Time
+
+	// stalledSince is when the leader was last seen at work on the scarcest new slices, and scarcest says how they stood then.
+	stalledSince time.Time
+	scarcest     scarcity
+	// untriedSince is since when some new donor that could take a missing copy has had no order.
+	untriedSince time.Time
 }
+
+// A scarcity says how many slices have the fewest copies, and how many copies that is.
+type scarcity struct{ slices, copies int }
 
 // rescue returns orders for the neglected repairs.
 func (p *Planner) rescue(x *index.Index, now time.Time) []Order {
@@ -32,6 +41,10 @@ func (p *Planner) rescue(x *index.Index, now time.Time) []Order {
 		return nil
 	}
 	p.neglect.looked = now
+	if gap > rescueAfter { // The tracker has not been watching.
+		p.neglect.stalledSince = now
+		p.neglect.untriedSince = now
+	}
 
 	r := p.newRound(x, x.Counted(), now)
 	r.floor = wire.Floor
@@ -48,14 +61,78 @@ func (p *Planner) rescue(x *index.Index, now time.Time) []Order {
 	case p.neglect.since.IsZero() || gap > rescueAfter:
 		p.neglect.since = now
 	case now.Sub(p.neglect.since) >= rescueAfter:
-		misses := 0
-		for _, s := range neglected {
-			if misses < maxMisses && r.place(s, r.pool.Copies(s)) == missed {
-				misses++
+		r.placeAll(neglected)
+	}
+	r.rescueNew()
+	r.rescueTrials()
+	return r.orders
+}
+
+func (r *round) placeAll(queue []*index.Slice) {
+	misses := 0
+	for _, s := range queue {
+		if misses < maxMisses && r.pool.Incoming(s) == 0 && r.place(s, r.pool.Copies(s)) == missed {
+			misses++
+		}
+	}
+}
+
+// short lists the slices that lack a promised copy, and that a seed or a volunteer could send.
+func (r *round) short() (short []*index.Slice) {
+	for _, m := range r.x.Models() {
+		for i := range m.Slices {
+			if s := &m.Slices[i]; r.pool.Copies(s) < r.floor && (s.Volunteers(1) > 0 || r.x.Seeded(s)) {
+				short = append(short, s)
 			}
 		}
 	}
-	return r.orders
+	return short
+}
+
+// rescueNew orders copies of the new slices that have the fewest. Most of those wait even under a good leader, since a seed sends
+// only a few at a time. So they count as neglected only if none is being fetched on another tracker's order, and none gains a copy.
+func (r *round) rescueNew() {
+	var fresh []*index.Slice
+	if len(r.takers.all) > 0 {
+		fresh = slices.DeleteFunc(r.short(), r.lostCopy)
+	}
+	fewest := r.floor
+	for _, s := range fresh {
+		fewest = min(fewest, r.pool.Copies(s))
+	}
+	fresh = slices.DeleteFunc(fresh, func(s *index.Slice) bool { return r.pool.Copies(s) > fewest })
+	leaderAtWork := slices.ContainsFunc(r.x.Donors(), func(d *index.Peer) bool {
+		return d.Counted() && slices.ContainsFunc(d.Tasks(), func(t *index.Task) bool { return t.Foreign && r.pool.Copies(t.Slice) <= fewest })
+	})
+	n := &r.neglect
+	stalled := r.now.Sub(n.stalledSince) >= rescueAfter
+	// Once this tracker has stepped in, the progress is its own.
+	progress := n.scarcest != scarcity{len(fresh), fewest} && !stalled
+	n.scarcest = scarcity{len(fresh), fewest}
+	switch {
+	case len(fresh) == 0 || leaderAtWork || progress:
+		n.stalledSince = r.now
+	case stalled:
+		r.placeAll(fresh)
+	}
+}
+
+// rescueTrials gives new donors a missing copy as their trial. Until they have had one, no repair can go to them.
+func (r *round) rescueTrials() {
+	candidates := r.awaitingTrial(func(p *index.Peer) bool { return !p.Following && (p.Enrolled() || !r.x.Enrols()) })
+	var short []*index.Slice
+	if len(candidates) > 0 {
+		short = r.short()
+	}
+	switch {
+	case len(short) == 0:
+		r.neglect.untriedSince = r.now
+	case r.now.Sub(r.neglect.untriedSince) >= rescueAfter:
+		r.rng.Shuffle(len(short), func(i, j int) { short[i], short[j] = short[j], short[i] })
+		for _, p := range candidates[:min(len(candidates), costlyTrials)] {
+			r.tryOn(p, &short)
+		}
+	}
 }
 
 // neglected returns the slices that lack a copy, that nobody is fetching, and that one of the round's donors could take, the
@@ -67,21 +144,14 @@ func (r *round) neglected() (neglected []*index.Slice, rescuing bool) {
 		return nil, rescuing
 	}
 	fewest := r.floor
-	for _, m := range r.x.Models() {
-		for i := range m.Slices {
-			s := &m.Slices[i]
-			hasSource := r.pool.Copies(s) < r.floor && (s.Volunteers(1) > 0 || r.x.Seeded(s))
-			if !hasSource {
-				continue
-			}
-			fewest = min(fewest, r.pool.Copies(s)+r.pool.Incoming(s))
-			// A tracker that has been restarted cannot tell which slices have lost a copy.
-			mayHaveLostCopy := s.Volunteers(1) > 0 && (!s.InUse(r.now) || !r.x.Seeded(s))
-			waits := r.pool.Incoming(s) == 0 && (r.lostCopy(s) || mayHaveLostCopy)
-			couldTake := func(t taker) bool { return t.roomBytes-t.ObsoleteBytes >= s.Bytes() && mayHold(r.pool, t.Peer, s) }
-			if waits && slices.ContainsFunc(r.takers.all, couldTake) {
-				neglected = append(neglected, s)
-			}
+	for _, s := range r.short() {
+		fewest = min(fewest, r.pool.Copies(s)+r.pool.Incoming(s))
+		// A tracker that has been restarted cannot tell which slices have lost a copy.
+		mayHaveLostCopy := s.Volunteers(1) > 0 && (!s.InUse(r.now) || !r.x.Seeded(s))
+		waits := r.pool.Incoming(s) == 0 && (r.lostCopy(s) || mayHaveLostCopy)
+		couldTake := func(t taker) bool { return t.roomBytes-t.ObsoleteBytes >= s.Bytes() && mayHold(r.pool, t.Peer, s) }
+		if waits && slices.ContainsFunc(r.takers.all, couldTake) {
+			neglected = append(neglected, s)
 		}
 	}
 	// The leader may be keeping the room for needier slices.

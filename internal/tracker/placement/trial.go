@@ -21,7 +21,7 @@ const (
 
 // orderTrials gives each donor on probation a slice to fetch.
 func (r *round) orderTrials() {
-	candidates := r.awaitingTrial()
+	candidates := r.awaitingTrial(func(p *index.Peer) bool { return p.Following })
 	if len(candidates) == 0 {
 		return
 	}
@@ -41,14 +41,14 @@ func (r *round) orderTrials() {
 	}
 }
 
-// awaitingTrial returns the donors that can be given a trial order now. Their order is random,
+// awaitingTrial returns the donors that can be given a trial order now, among those that heed it. Their order is random,
 // and gives each network the same chance however many peer ids it uses.
-func (r *round) awaitingTrial() []*index.Peer {
+func (r *round) awaitingTrial(heeds func(*index.Peer) bool) []*index.Peer {
 	var candidates []*index.Peer
 	names := make(map[netip.Prefix]int)
 	for _, p := range r.x.Donors() {
 		busy := slices.ContainsFunc(p.Tasks(), func(t *index.Task) bool { return !t.Overdue })
-		onTrial := p.OnProbation() && p.Active() && p.Following
+		onTrial := p.OnProbation() && p.Active() && heeds(p)
 		mustWait := p.Delivered() || busy || len(p.Tasks()) > maxOverdueTrials || r.now.Sub(p.FailedAt()) < restAfterFailure
 		switch {
 		case !onTrial:
@@ -125,7 +125,7 @@ func (r *round) tryOn(p *index.Peer, list *[]*index.Slice) bool {
 
 	task := index.Task{Donor: p, Slice: s, Class: wire.ClassExtra, Trial: true}
 	maySpreadAtOnce := r.x.Copies(s) < wire.Floor && s.Volunteers(1) > 0 && !s.InUse(r.now)
-	if maySpreadAtOnce || r.lostCopy(s) {
+	if maySpreadAtOnce || r.lostCopy(s) || r.rescuing {
 		task.Class = wire.ClassRepair
 	}
 	r.x.Begin(task, r.now)

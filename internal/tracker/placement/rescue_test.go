@@ -1,0 +1,85 @@
+package placement_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// followAnother has donors say that they take another tracker's orders.
+func (w *world) followAnother(donors ...*index.Peer) {
+	for _, p := range donors {
+		vitals := p.Vitals
+		vitals.Following = false
+		w.Report(p, &wire.Report{Vitals: vitals}, w.now)
+	}
+}
+
+// obeyRescues carries out, for some seconds, the orders that a donor takes from a tracker that it does not follow.
+func (w *world) obeyRescues(seconds int) (count int) {
+	for range seconds {
+		orders := w.plan()
+		for _, o := range orders {
+			if o.Class != wire.ClassRepair || o.Evict {
+				w.t.Fatalf("a donor would decline %+v", o.Task)
+			}
+		}
+		count += len(orders)
+		w.obey(orders)
+		w.pass(time.Second)
+	}
+	return count
+}
+
+func TestATrackerThatIsNotFollowedPlacesANewModelThatIsNeglected(t *testing.T) {
+	w := newWorld(t, 1)
+	w.followAnother(w.donors(5, 100, wire.ReachDialable)...)
+	w.publish(50)
+	if early := w.obeyRescues(15); early > 0 {
+		t.Errorf("it gave %d orders without waiting for the leader", early)
+	}
+	if orders := w.obeyRescues(60); orders != 50*wire.Floor || w.shortfall() != nil {
+		t.Errorf("after %d orders, the shortfall is %v", orders, w.shortfall())
+	}
+}
+
+func TestATrackerThatIsNotFollowedLeavesANewModelToASlowLeader(t *testing.T) {
+	// The leader's orders are seen while they are under way, or only when they are done.
+	for _, seen := range []bool{true, false} {
+		w := newWorld(t, 1)
+		donors := w.donors(5, 100, wire.ReachDialable)
+		w.followAnother(donors...)
+		m := w.publish(50)
+		for i := range uint32(8) {
+			wait := 15
+			if seen {
+				w.tell(donors[0], wire.News{Model: m.Name, Taken: []uint32{i}})
+				wait = 200
+			}
+			if orders := w.obeyRescues(wait); orders > 0 {
+				t.Fatalf("it gave %d orders beside a leader that is at work", orders)
+			}
+			w.tell(donors[0], wire.News{Model: m.Name, Held: []uint32{i}})
+		}
+	}
+}
+
+func TestATrackerThatIsNotFollowedGivesANeglectedNewDonorItsTrial(t *testing.T) {
+	for holders, wanted := range map[int]bool{wire.Floor - 1: true, wire.Floor: false} {
+		w := newWorld(t, 1)
+		donors := w.donors(holders, 100, wire.ReachDialable)
+		w.publish(50)
+		w.settle()
+		newcomer := w.donors(1, 100, wire.ReachDialable)[0]
+		w.SetProbation(newcomer, true)
+		w.followAnother(append(donors, newcomer)...)
+		if early := w.obeyRescues(15); early > 0 {
+			t.Errorf("it gave %d orders without waiting for the leader", early)
+		}
+		if orders := w.obeyRescues(60); newcomer.Delivered() != wanted || orders > 1 {
+			t.Errorf("beside %d holders it gave %d orders, and the trial is done: %v", holders, orders, newcomer.Delivered())
+		}
+	}
+}
