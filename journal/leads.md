@@ -3,11 +3,6 @@
 Outside tests and reviews left these suspicions. None has a page in [the journal's bugs](README.md#bugs), and a later fix may have removed some.
 Those that say *seen* happened on the real programs, mostly once. The rest come from reading the code. Show a lead before you fix it, and then give it a page and take it out of this list.
 
-## Copies, repair and leaving
-
-- `leave` is released at once if no other donor has a session when it begins, as when its one heir is rebooting. It then deletes on the seed's word (seen).
-- A listed model whose manifest nobody has may stop donors from clearing out withdrawn models.
-
 ## A volunteer's disk
 
 - Three models and exports, in a cache with room for one expert, had turns of up to 18 s (seen). None failed or was wrong. In a repeat with turns of 14 s, no single download took over 0.7 s, so the time probably goes in the retries by which a chat and the exports share that room.

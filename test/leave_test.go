@@ -128,6 +128,21 @@ func TestLeaveKeepsTheLastCopiesOfAReplacedVersion(t *testing.T) {
 	}
 }
 
+// A theft puts every version in doubt that is not listed, including the operator's own.
+func TestLeaveKeepsTheLastCopiesOfAWithdrawnModelAfterATheft(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	m := s.donor(1.1).on
+	s.awaitCopies(1, 1)
+	s.operator.run("withdraw", model)
+	s.operator.run("rotate-key", "--stolen")
+	s.awaitCatalog()
+	m.begin("leave", "--patience", "5s").fail("no other copy", "--force")
+	if held := m.heldBytes(wire.Donor); held != modelBytes {
+		t.Errorf("it kept %d bytes of the only copy", held)
+	}
+}
+
 func TestLeaveSaysThatItDeletesAReplacedVersion(t *testing.T) {
 	t.Parallel()
 	s := newReadySwarm(t)

@@ -1,6 +1,6 @@
 # Under a crowd, half of a new model had no donor copy after 400 s
 
-**Open.**
+**Closed.** It still happens, and breaks no promise.
 
 **Found by** a run of the lab, on older code.
 
@@ -18,6 +18,6 @@
 
 The gain is nearly gone once the crowd has passed, and [a new model would again compete with real repairs](7.3-new-model-blocks-repair.md), so it was left out. [Slow donors](slow-donors-hold-the-seed.md) no longer add to the delay.
 
-**Meanwhile.** Keep the model's file, and announce a model only when `kestrel status` says that it is ready.
+**Why it is no breach.** The bound on repair covers slices that have had three copies, and nothing promises how soon a new model gets them. What is promised holds meanwhile. Donors' room goes to the slices with the fewest copies, `status` counts only copies that exist, and it calls a model ready to announce only at three. Nothing is lost with the seed either, since the operator's file is part of the backup that the guide asks for.
 
-**Test.** None, since no test could pass. `kestrel-lab sim scenarios/launch-small.yaml` shows that the seed is full throughout.
+**Test.** `TestOnlyATrackerThatHasCaughtUpSaysThatAModelIsReady` and `TestCopiesAreEvenAndNoneIsWasted`. `kestrel-lab sim scenarios/launch-small.yaml` shows that the seed is full throughout.

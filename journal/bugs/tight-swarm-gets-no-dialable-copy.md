@@ -8,7 +8,7 @@
 
 **Cause.** [The fix for nearly full disks](nearly-full-disks-never-repair.md) stopped every copy beyond the third.
 
-**Fix.** Making such copies all the same was tried, and [took the room that a repair needed](dialable-spares-take-repair-room.md). Three copies come first.
+**Fix.** Making such copies all the same was tried, and [took the room that a repair needed](dialable-spares-take-repair-room.md). A second try made one only if the donor kept room for all that is stored by the donors which lack the slice. In 401 of 3,000 drawn swarms, that still left repair further short after one to three deaths. Three copies come first.
 
 **Meanwhile.** Add disk, or enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them.
 

@@ -54,22 +54,12 @@ func (l *Store) Replaced(id manifest.ModelID) (*manifest.Manifest, bool) {
 	return nil, false
 }
 
-// Kept returns the retired manifests that the operator may yet want back, which are all but the disowned ones.
-func (l *Store) Kept() (kept []*manifest.Manifest) {
-	for _, r := range l.Retired() {
-		if !l.Disowned(r.Hash()) {
-			kept = append(kept, r.Manifest)
-		}
-	}
-	return kept
-}
-
-// KeptSlice is like Slice, but also knows the slices of the manifests in Kept, which donors keep for a while.
+// KeptSlice is like Slice, but also knows the slices of the retired manifests, which donors keep for a while.
 func (l *Store) KeptSlice(ref manifest.Ref) (manifest.Slice, bool) {
 	if slice, ok := l.Slice(ref); ok {
 		return slice, true
 	}
-	for _, m := range l.Kept() {
+	for _, m := range l.Retired() {
 		if m.ID() == ref.Model && ref.Index < uint32(m.Len()) {
 			return m.Slice(int(ref.Index)), true
 		}

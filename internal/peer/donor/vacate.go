@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 )
 
 // Terms say what a donor whose owner wants all the disk back may delete.
@@ -66,7 +67,7 @@ func (d *Donor) SlicesToVacate() (n int) {
 // guardedRefs returns a reference to every slice with the given hash in the retired versions whose last copies Vacate keeps.
 func (d *Donor) guardedRefs(hash manifest.Hash) (refs []manifest.Ref) {
 	v := d.vacancy.Load()
-	for _, m := range d.cfg.Metadata.Kept() {
+	for _, m := range d.cfg.Metadata.Retired() {
 		if v != nil && (!v.DeleteReplaced || d.withdrawn(m.ID())) {
 			refs = append(refs, m.Refs(hash)...)
 		}
@@ -76,8 +77,10 @@ func (d *Donor) guardedRefs(hash manifest.Hash) (refs []manifest.Ref) {
 
 // withdrawn reports whether a retired version has no successor.
 func (d *Donor) withdrawn(id manifest.ModelID) bool {
-	_, replaced := d.cfg.Metadata.Replaced(id)
-	return !replaced
+	return slices.ContainsFunc(d.cfg.Metadata.Retired(), func(r metadata.Retired) bool {
+		_, named := d.cfg.Metadata.Catalog().Named(r.Name())
+		return r.ID() == id && !named
+	})
 }
 
 // RetiredKept counts the slices that belong only to retired versions, and that Vacate has kept for want of another copy. One

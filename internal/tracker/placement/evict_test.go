@@ -94,3 +94,33 @@ func TestCopiesBeyondANetworksTwoMakeRoom(t *testing.T) {
 		}
 	}
 }
+
+func TestASliceIsKeptOnThreeDisksEvenIfOnlyOneNetworkHasRoom(t *testing.T) {
+	for _, keepsSurplus := range []bool{false, true} {
+		w := newWorld(t, 1)
+		w.planner.Policy.KeepsSurplus = keepsSurplus
+		first := w.donor(1000, wire.ReachDialable, 7)
+		w.donor(1000, wire.ReachDialable, 7)
+		w.donor(1000, wire.ReachDialable, 7)
+		m := w.publish(200)
+		w.settle()
+		homes := w.donors(2, 5, wire.ReachDialable)
+		w.Leave(first)
+		for range 3 {
+			w.donor(1000, wire.ReachDialable, 7)
+		}
+		w.settle()
+		for i := range m.Slices {
+			if disks := len(w.Slice(m.Ref(i)).Donors()); disks != wire.Floor {
+				t.Fatalf("slice %d is on %d disks", i, disks)
+			}
+		}
+		if claims(homes) != 10 {
+			t.Errorf("the other networks have %d copies, and room for 10", claims(homes))
+		}
+		w.donors(1, 1000, wire.ReachDialable)
+		if w.settle(); w.shortfall() != nil {
+			t.Errorf("with room in another network, %v", w.shortfall())
+		}
+	}
+}

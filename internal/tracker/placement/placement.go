@@ -113,6 +113,8 @@ type round struct {
 	roomless int
 	// rescuing means that this round is for donors that follow another tracker, which may see copies that this one does not.
 	rescuing bool
+	// crowding means that a copy may go to a network that has all the copies that count there.
+	crowding bool
 	// keepsAll means that this round may evict nothing to make room.
 	keepsAll bool
 	// mayRelay means that the search for room now allows witnesses that need a tracker's relay.
@@ -194,6 +196,7 @@ func (r *round) orderCopies() {
 			r.serve(priority)
 		}
 	}
+	r.crowdIn()
 	if !r.keepsAll {
 		r.restoreReserves()
 	}

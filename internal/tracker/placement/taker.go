@@ -180,7 +180,9 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 			best = lot
 		}
 	}
-	suits := func(t *taker) bool { return (!v.onlyDialable || dialable(t.Peer)) && mayHold(r.pool, t.Peer, s) }
+	suits := func(t *taker) bool {
+		return (!v.onlyDialable || dialable(t.Peer)) && (mayHold(r.pool, t.Peer, s) || (r.crowding && lacks(t.Peer, s)))
+	}
 
 	idle := &r.takers.idle[lane(class)]
 	for tries := 0; tries < sampledTakers && len(*idle) > 0; {
@@ -262,9 +264,11 @@ func (r *round) reach(t *taker, s *index.Slice) float64 {
 
 // mayHold reports whether a copy of s on p would add to the pool's count.
 func mayHold(pool *index.Pool, p *index.Peer, s *index.Slice) bool {
-	return !p.Holds(s) && p.Task(s) == nil &&
-		(pool.Networks() < index.SpreadNetworks || inNetwork(pool, s, p) < index.PerNetwork)
+	return lacks(p, s) && (pool.Networks() < index.SpreadNetworks || inNetwork(pool, s, p) < index.PerNetwork)
 }
+
+// lacks reports whether p neither has s nor has an order for it.
+func lacks(p *index.Peer, s *index.Slice) bool { return !p.Holds(s) && p.Task(s) == nil }
 
 // inNetwork counts the pool's copies of s, made and on their way, in p's network.
 func inNetwork(pool *index.Pool, s *index.Slice, p *index.Peer) (n int) {

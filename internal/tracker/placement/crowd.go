@@ -1,0 +1,36 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+)
+
+// crowdIn orders a third copy in one network for the slices that are on fewer than three disks, and for which no other network has
+// room. Such a copy does not count, but it outlasts the loss of two donors. Without it, two tiny donors in other networks would
+// keep a swarm that is all in one at two copies.
+func (r *round) crowdIn() {
+	if r.roomless >= r.floor || r.pool.Networks() < index.SpreadNetworks || r.pool.Clearing() > 0 {
+		return
+	}
+	defer func(keptAll bool) {
+		r.crowding = false
+		r.keepsAll = keptAll
+	}(r.keepsAll)
+	r.crowding = true
+	r.keepsAll = true
+	misses := 0
+	for _, s := range r.short() {
+		level := r.pool.Files(s) + r.pool.Incoming(s)
+		wouldCount := func(t *taker) bool { return t.roomBytes >= s.Bytes() && mayHold(r.pool, t.Peer, s) }
+		if misses == maxMisses || len(r.orders) >= maxOrders {
+			return
+		}
+		if level < index.PerNetwork || level >= r.floor || slices.ContainsFunc(r.takers.roomy, wouldCount) {
+			continue
+		}
+		if r.place(s, level) == missed {
+			misses++
+		}
+	}
+}
