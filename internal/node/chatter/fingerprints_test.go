@@ -239,3 +239,36 @@ func TestAStoppedReplyIsRecognisedInATrimmedHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestACallWithOtherArgumentsIsTheWeakestClue(t *testing.T) {
+	question := engine.Message{Role: "user", Content: "The weather?"}
+	call := func(city string) engine.Message {
+		return engine.Message{Role: "assistant", Calls: []engine.Call{{Name: "weather", Arguments: `{"city": "` + city + `"}`}}}
+	}
+	judge := func(f *fingerprints, reply engine.Message) verdict {
+		return f.recognise(clues("m", []engine.Message{question, reply, {Role: "tool", Content: "Sunny"}}), []string{"new", "old"})
+	}
+	start := func(dir string, private bool, version string, reply engine.Message, before ...engine.Message) *fingerprints {
+		f := newFingerprints(filepath.Join(dir, "replies"), private, nil)
+		f.newTrail("m", version, append(before, question)).end(reply, false)
+		return f
+	}
+
+	dir := t.TempDir()
+	start(dir, false, "old", call("Paris"), engine.Message{Role: "user", Content: "Hello"})
+	if got := judge(start(dir, false, "new", call("Lyon")), call("Paris")); !slices.Equal(got.used, []string{"old"}) {
+		t.Errorf("in a trimmed history, got %+v", got)
+	}
+	// Neither version knows the very call, and either may have made it.
+	for _, private := range []bool{false, true} {
+		dir = t.TempDir()
+		start(dir, private, "old", call("Paris"))
+		f := start(dir, private, "new", call("Lyon"))
+		if got := judge(f, call("Paris, France")); got.used != nil || !slices.Contains(got.suspects, "old") {
+			t.Errorf("with private %v, got %+v", private, got)
+		}
+		if got := judge(f, call("Lyon")); !slices.Equal(got.used, []string{"new"}) {
+			t.Errorf("with private %v, the new version's own call got %+v", private, got)
+		}
+	}
+}

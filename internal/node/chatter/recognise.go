@@ -19,11 +19,13 @@ type clue struct {
 	ofHistory bool
 	// ofOpening means that the fingerprint covers only the start of the reply.
 	ofOpening bool
+	// loose means that the fingerprint covers so little that another version may well have left it with another reply.
+	loose bool
 }
 
 // clues returns the fingerprints that a conversation's replies may have left, the most telling first.
 func clues(model string, messages []engine.Message) []clue {
-	var certain, strong, weak, weakest []clue
+	var certain, strong, weak, weakest, loose []clue
 	before := contexts(model, messages)
 	for i, m := range slices.Backward(messages) {
 		if m.Role == "assistant" && len(weak) < lookback {
@@ -35,11 +37,11 @@ func clues(model string, messages []engine.Message) []clue {
 			if mayBeCutOff := len(m.Calls) == 0 && i < len(messages)-1; mayBeCutOff {
 				opening := longestOpening(m.Content)
 				strong = append(strong, clue{fingerprint: t.opening(opening), age: age, ofHistory: true, ofOpening: true})
-				weakest = append(weakest, clue{fingerprint: t.openingInAnyHistory(opening), age: age, ofOpening: true})
+				loose = append(loose, clue{fingerprint: t.openingInAnyHistory(opening), age: age, ofOpening: true, loose: true})
 			}
 			if len(m.Calls) > 0 {
 				certain = append(certain, clue{fingerprint: t.callID(m.Calls[0].ID), age: age})
-				strong = append(strong, clue{fingerprint: t.anyArguments(m), age: age, ofHistory: true})
+				loose = append(loose, clue{fingerprint: t.anyArguments(m), age: age, ofHistory: true, loose: true})
 			}
 			weak = append(weak, clue{fingerprint: t.anyHistory(text), age: age})
 			for _, p := range t.alone(m) {
@@ -47,7 +49,7 @@ func clues(model string, messages []engine.Message) []clue {
 			}
 		}
 	}
-	return slices.Concat(certain, strong, weak, weakest)
+	return slices.Concat(certain, strong, weak, weakest, loose)
 }
 
 // A verdict says which versions of a model a conversation has used. If it names none, the conversation is new.
@@ -75,9 +77,11 @@ func (f *fingerprints) recognise(clues []clue, versions []string) (v verdict) {
 	begunAge := lookback
 	var begun []string
 	hasLatest := false
+	onlyLoose := true
 	for i, c := range clues {
 		isFound := matches[i].versions != nil
-		hasLatest = hasLatest || (isFound && c.age == 0)
+		hasLatest = hasLatest || (isFound && !c.loose && c.age == 0)
+		onlyLoose = onlyLoose && (!isFound || c.loose)
 		if isFound && !c.ofOpening {
 			wholeAge = min(wholeAge, c.age)
 		}
@@ -95,6 +99,9 @@ func (f *fingerprints) recognise(clues []clue, versions []string) (v verdict) {
 		} else {
 			v.suspects = begun
 		}
+	}
+	if onlyLoose && len(v.used) > 1 {
+		v.suspects = append(v.suspects, v.used...)
 	}
 	for _, version := range versions {
 		if clues != nil && !hasLatest && !slices.Contains(v.used, version) && f.unrecorded.forgotten(version) {
