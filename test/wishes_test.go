@@ -60,6 +60,25 @@ func TestADonorWithNoRelayFetchesNothingForOthers(t *testing.T) {
 	})
 }
 
+func TestWhereNobodyIsTrustedRelayedSlicesFillOnlyHalfOfADonor(t *testing.T) {
+	t.Parallel()
+	const room = 0.3
+	s := newReadySwarm(t)
+	for range wire.Floor {
+		s.donor(2.5)
+	}
+	s.awaitCopies(wire.Floor, wire.Floor)
+	d := s.donor(room)
+	filled := func() float64 { return float64(d.on.heldBytes(wire.Donor)) / (room * modelBytes) }
+	eventually(t, "it has its spare copies", func() bool { return filled() > 0.45 })
+	w := s.wishAt(d, downloads)
+	watchUntil(t, "it passes on more than it can hold", func() bool { return w.got() > experts*3/4 }, func() {
+		if filled() > 0.6 {
+			t.Fatalf("spare copies fill %.0f%% of its disk", 100*filled())
+		}
+	})
+}
+
 func TestHelpingEvictsNothingFromTheCache(t *testing.T) {
 	t.Parallel()
 	s := newSwarmOfTwoModels(t, generate(t, 1))

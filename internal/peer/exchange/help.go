@@ -43,7 +43,11 @@ func (x facts) Fits(bytes int64) bool {
 	}
 	if x.role == wire.Donor {
 		_, capBytes := x.cfg.Store.Usage()
-		return x.cfg.Store.Fits(2*bytes + capBytes/repairReserve)
+		keptBytes := capBytes / repairReserve
+		if !x.cfg.Metadata.Catalog().Evicts() {
+			keptBytes = capBytes / 2 // The slice would stay for good, so it is held to the rule for spare copies.
+		}
+		return x.cfg.Store.Fits(2*bytes + keptBytes)
 	}
 	return x.relayCacheQuota.Tokens() >= 1 && x.cfg.Store.Fits(2*bytes)
 }
