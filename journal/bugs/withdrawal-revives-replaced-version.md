@@ -8,6 +8,6 @@
 
 **Cause.** A version counted as replaced only while its name was listed.
 
-**Fix.** It also counts so if this machine knows of a newer one. The chat then fails, and its error names the version that is complete.
+**Fix.** It also counts so if this machine has a newer one that can start. The chat then fails, and its error names the version that is complete.
 
 **Test.** `TestAWithdrawalDoesNotBringBackAReplacedVersion`

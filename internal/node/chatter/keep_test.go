@@ -836,7 +836,8 @@ func TestAWithdrawalDoesNotBringBackAReplacedVersion(t *testing.T) {
 	u := newUser(t, s, node.Config{})
 	u.pull(u.model)
 	next, _ := u.publishOther(u.model, 1)
-	must(u.Show(t.Context(), u.model))(t)
+	// Of the new version, this machine gets only what every chat needs.
+	must(must(u.Pager(t.Context(), u.model))(t).Acquire(t.Context(), next.DenseSlices()))(t)()
 	u.withdraw(next)
 	old := inventory.FullName(s.Model)
 	if err := u.chat(u.model, "hello"); err == nil || !strings.Contains(err.Error(), old) {
@@ -846,4 +847,15 @@ func TestAWithdrawalDoesNotBringBackAReplacedVersion(t *testing.T) {
 	// With no tracker in reach, the replaced version is the last resort.
 	u.SetPaused("paused")
 	must(0, u.chat(u.model, "hello"))(t)
+}
+
+func TestAWithdrawnVersionThatCannotStartDoesNotHoldTheName(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{})
+	u.pull(u.model)
+	next, _ := u.publishOther(u.model, 1)
+	must(0, u.chat(u.model, "hello"))(t)
+	must(u.Remove(t.Context(), inventory.FullName(next)))(t)
+	u.withdraw(next)
+	must(0, u.chat(u.model, "another question"))(t)
 }

@@ -129,24 +129,17 @@ func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.M
 	if len(r.versions(model)) > 0 {
 		r.cfg.Inventory.Freshen(ctx)
 	}
-	unfit := func(m *manifest.Manifest) bool {
-		return wasTried(m) || r.cfg.Metadata.Disowned(m.Hash()) || !r.canStart(m)
-	}
-	local := slices.DeleteFunc(r.versions(model), unfit)
+	unfit := func(m *manifest.Manifest) bool { return r.cfg.Metadata.Disowned(m.Hash()) || !r.canStart(m) }
+	fit := slices.DeleteFunc(r.versions(model), unfit)
 	_, listed := r.cfg.Metadata.Catalog().Named(model)
-	if len(local) > 0 {
+	if at := slices.IndexFunc(fit, func(m *manifest.Manifest) bool { return !wasTried(m) }); at >= 0 {
 		// A withdrawal does not undo an earlier replacement.
-		newest := slices.DeleteFunc(r.versions(model), func(m *manifest.Manifest) bool { return r.cfg.Metadata.Disowned(m.Hash()) })
-		hasNewer := len(newest) > 0 && newest[0].Hash() != local[0].Hash()
-		replaced := (listed || hasNewer) && !r.cfg.Inventory.Listed(local[0])
+		replaced := (listed || at > 0) && !r.cfg.Inventory.Listed(fit[at])
 		// A version that the operator has replaced is used only as a last resort. So before using one, dial the
 		// trackers again, even if they failed a moment ago.
 		replacementInReach := replaced && r.cfg.Paused() == nil && r.cfg.Trackers.GetInTouch(ctx)
 		if !replacementInReach {
-			return local[0], nil
-		}
-		if !listed && !wasTried(newest[0]) {
-			return newest[0], nil
+			return fit[at], nil
 		}
 	}
 	if !listed && len(tried) > 0 {
