@@ -85,6 +85,10 @@ func (s *Stopper) endsWithin(text string) bool {
 // Found returns the stop string that ended the reply, if one did.
 func (s *Stopper) Found() string { return s.found }
 
-// Rest returns the text that is still held back. Call it when a reply ends without reaching a stop
-// string.
-func (s *Stopper) Rest() string { return s.held[s.unsent:] }
+// Rest returns the text that is still held back. Call it when the content ends, or breaks off,
+// without reaching a stop string.
+func (s *Stopper) Rest() string {
+	rest := s.release(s.held)
+	s.held = ""
+	return rest
+}

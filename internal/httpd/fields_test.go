@@ -191,7 +191,10 @@ func TestAReplyThatWasStreamedInPartsComesBackAsItWas(t *testing.T) {
 	}
 	for _, test := range []struct{ path, fields, want string }{
 		{messagesPath, blocks(thought, `\n\ntwo`), "one\n\ntwo"},
-		{messagesPath, blocks(thought, `s\n\ntwo`), "ones\n\ntwo"},
+		// Some clients trim each text, and other servers give it no break.
+		{messagesPath, blocks(thought, "two"), "one\ntwo"},
+		{responsesPath, `"input": [` + user + `, {"role": "assistant", "content": "one"}, {"type": "reasoning", "summary": "Hm."}, ` +
+			`{"role": "assistant", "content": "two"}, ` + user + `]`, "one\n\ntwo"},
 		// Some clients leave the reasoning out.
 		{messagesPath, blocks("", `\n\ntwo`), "one\n\ntwo"},
 		{responsesPath, `"input": [` + user + `, {"role": "assistant", "content": "one"}, {"role": "assistant", "content": "\n\ntwo"}, ` + user + `]`, "one\n\ntwo"},

@@ -8,6 +8,6 @@
 
 **Cause.** Every two blocks of text were joined with a line feed, although the parts of one reply already have their own break.
 
-**Fix.** The assistant's texts are joined as they are if something stands between them, or if the second begins with a paragraph break. The Responses API has the same rule.
+**Fix.** The assistant's texts are joined as they are if the second begins with a paragraph break. The Responses API has the same rule.
 
 **Test.** `TestAReplyThatWasStreamedInPartsComesBackAsItWas`

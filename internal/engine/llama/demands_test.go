@@ -194,3 +194,17 @@ func TestAStopStringIsSeenInWhiteSpaceThatIsTrimmed(t *testing.T) {
 		}
 	}
 }
+
+func TestContentThatWasHeldForAStopComesBeforeLaterReasoning(t *testing.T) {
+	t.Parallel()
+	const next = "<|end|><|start|>assistant<|channel|>"
+	e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, llamatest.TemplateGPTOSS),
+		Says: "<|channel|>commentary<|message|>ones¦" + next + "analysis<|message|>Hm.¦" + next + "final<|message|>two"})
+	req := ask("Hi")
+	req.Stop = []string{"stop"}
+	var got string
+	_, err := e.Chat(t.Context(), req, func(p engine.Piece) error { got += p.Content + p.Reasoning; return nil })
+	if got != "onesHm.\n\ntwo" || err != nil {
+		t.Errorf("got %q and %v", got, err)
+	}
+}

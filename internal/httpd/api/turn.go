@@ -35,11 +35,8 @@ type Reply struct {
 }
 
 // ContinuesReply reports whether a text of the assistant's is joined to the one before it as it is. A streamed reply is
-// divided only where reasoning or a call comes between, and then goes on with a paragraph break of its own. So texts that touch
-// are separate ones, unless a client has left out what was between them.
-func ContinuesReply(text string, followsText bool) bool {
-	return !followsText || strings.HasPrefix(text, "\n\n")
-}
+// divided only where reasoning comes between, and then goes on with a paragraph break of its own.
+func ContinuesReply(text string) bool { return strings.HasPrefix(text, "\n\n") }
 
 // NewID returns a random id for a part of a response, such as a message or a tool call.
 func NewID(prefix string) string { return prefix + rand.Text() }

@@ -260,6 +260,10 @@ func (r *reply) send(piece engine.Piece) {
 		piece.Content, _ = r.stopper.Feed(piece.Content)
 		r.emit(piece)
 	default:
+		// The content breaks off for reasoning, and a client may show the two parts apart.
+		if rest := r.stopper.Rest(); rest != "" {
+			r.emit(engine.Piece{Content: rest})
+		}
 		r.emit(piece)
 	}
 }

@@ -197,10 +197,10 @@ func (b blocks) messages(role string) ([]engine.Message, error) {
 	var results []engine.Message
 	rest := engine.Message{Role: role}
 	var content, thoughts strings.Builder
-	for i, block := range b {
+	for _, block := range b {
 		switch block.Type {
 		case "text":
-			continues := i > 0 && role == "assistant" && api.ContinuesReply(block.Text, b[i-1].Type == "text")
+			continues := role == "assistant" && api.ContinuesReply(block.Text)
 			if content.Len() > 0 && !continues {
 				content.WriteString("\n")
 			}

@@ -146,11 +146,11 @@ func messagesOf(items []item) (messages []engine.Message, _ error) {
 		m.Reasoning = reasoning.String()
 		m.Append(engine.Piece{Call: p.Call})
 	}
-	for i, it := range items {
+	for _, it := range items {
 		switch kind := cmp.Or(it.Type, itemMessage); {
 		case kind == itemMessage && it.Role == "assistant":
-			followsText := i > 0 && items[i-1].Role == "assistant" && items[i-1].Content != ""
-			if it.Content != "" && !api.ContinuesReply(string(it.Content), followsText) {
+			followsText := len(messages) > 0 && messages[len(messages)-1].Role == "assistant" && content.Len() > 0
+			if followsText && it.Content != "" && !api.ContinuesReply(string(it.Content)) {
 				assistant(engine.Piece{Content: "\n\n"})
 			}
 			assistant(engine.Piece{Content: string(it.Content)})
