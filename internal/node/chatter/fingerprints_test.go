@@ -272,3 +272,22 @@ func TestACallWithOtherArgumentsIsTheWeakestClue(t *testing.T) {
 		}
 	}
 }
+
+func TestALooseClueDoesNotOutvoteTheVeryReply(t *testing.T) {
+	f := newFingerprints(t.TempDir(), false, nil)
+	said := func(role, content string) engine.Message { return engine.Message{Role: role, Content: content} }
+	call := func(version, city string, before ...engine.Message) engine.Message {
+		trail := f.newTrail("m", version, before)
+		reply := engine.Message{Role: "assistant"}
+		reply.Append(trail.identify(engine.Piece{Call: &engine.Call{Name: "weather", Arguments: `{"city": "` + city + `"}`}}))
+		trail.end(reply, false)
+		return reply
+	}
+	greeting := said("assistant", "How can I help?")
+	question := said("user", "The weather?")
+	old := call("old", "Paris", greeting, said("user", "Hello"), said("assistant", "Hi"), question)
+	call("new", "Lyon", greeting, question)
+	if got := f.recognise(clues("m", []engine.Message{greeting, question, old, said("tool", "Sunny")}), nil); !slices.Equal(got.used, []string{"old"}) {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -41,7 +41,7 @@ func clues(model string, messages []engine.Message) []clue {
 			}
 			if len(m.Calls) > 0 {
 				certain = append(certain, clue{fingerprint: t.callID(m.Calls[0].ID), age: age})
-				loose = append(loose, clue{fingerprint: t.anyArguments(m), age: age, ofHistory: true, loose: true})
+				loose = append(loose, clue{fingerprint: t.anyArguments(m), age: age, loose: true})
 			}
 			weak = append(weak, clue{fingerprint: t.anyHistory(text), age: age})
 			for _, p := range t.alone(m) {
@@ -70,6 +70,7 @@ func (f *fingerprints) recognise(clues []clue, versions []string) (v verdict) {
 		prints[i] = c.fingerprint
 	}
 	matches, unread, err := f.look(prints, versions)
+	dropOutranked(clues, matches)
 	v.used = bestExplaining(clues, matches)
 
 	// wholeAge is the age of the latest reply that is known whole, and begunAge that of the latest whose opening has ever been given.
@@ -118,6 +119,18 @@ func (f *fingerprints) recognise(clues []clue, versions []string) (v verdict) {
 		v.used = nil
 	}
 	return v
+}
+
+// dropOutranked removes the matches of the loose clues of each reply that a better clue has found.
+func dropOutranked(clues []clue, matches []match) {
+	found := make(map[int]bool)
+	for i, c := range clues {
+		if !c.loose {
+			found[c.age] = found[c.age] || matches[i].versions != nil
+		} else if found[c.age] {
+			matches[i] = match{}
+		}
+	}
 }
 
 // bestExplaining returns the versions that know the most of a conversation's replies, since a common exchange such as a
