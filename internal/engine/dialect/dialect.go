@@ -22,6 +22,8 @@ type dialect struct {
 
 	think, calls           pair
 	answer, answerEnd, end string
+	// shortGap is what the family writes after its reasoning, if that is less than a blank line.
+	shortGap string
 	// call is the pattern of a tool call, and argument is the pattern of one of its arguments. If
 	// argument is empty, the family writes all the arguments as one JSON object.
 	call, argument pattern
@@ -121,7 +123,7 @@ func dialects() []dialect {
 			ownCalls: true, sampling: sampling(0.6, 0.95, 0),
 		},
 		{ // This entry is the markup for reasoning and tool calls of GLM 4.5 and later.
-			signature: "<arg_key>", think: think,
+			signature: "<arg_key>", think: think, shortGap: "\n",
 			call:     "<tool_call>$NAME$ARGUMENTS</tool_call>",
 			argument: "<arg_key>$KEY</arg_key><arg_value>$VALUE</arg_value>",
 			sampling: sampling(1, 0.95, 0),

@@ -99,7 +99,16 @@ func (p *Parser) Reasoning() bool {
 }
 
 // OpeningSpace returns the white space that the model wrote before its first content, and that the parser has removed.
-func (p *Parser) OpeningSpace() string { return p.opening }
+// It leaves out what is only markup: the usual gap after reasoning, a word's one space, and whatever comes before JSON.
+func (p *Parser) OpeningSpace() string {
+	if p.isJSON || p.opening == " " {
+		return ""
+	}
+	if rest, found := strings.CutPrefix(p.opening, "\n\n"); found {
+		return rest
+	}
+	return strings.TrimPrefix(p.opening, p.dialect.shortGap)
+}
 
 // HeldSpace returns the white space that the model has written since its last content, and that the parser may never pass on.
 // Before any content, it leaves out as much as may only be the gap between two sections.

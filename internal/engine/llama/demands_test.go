@@ -208,3 +208,19 @@ func TestContentThatWasHeldForAStopComesBeforeLaterReasoning(t *testing.T) {
 		t.Errorf("got %q and %v", got, err)
 	}
 }
+
+func TestAStopStringDoesNotBeginInTheGapAfterReasoning(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ template, says string }{
+		{llamatest.TemplateQwen3, "<think>¦Hm.¦</think>¦\n\n¦def f"},
+		{llamatest.TemplateGLM, "Hm.¦</think>¦\n¦def f"},
+		{llamatest.TemplateQwen3, " def f"},
+	} {
+		e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, test.template), Says: test.says})
+		req := ask("Hi")
+		req.Stop = []string{"\ndef ", " def"}
+		if got, _ := reply(t, e, req); got.Content != "def f" {
+			t.Errorf("%q gave %+q", test.says, got)
+		}
+	}
+}
