@@ -61,7 +61,8 @@ func HoldsPrivateSlices(dir string) bool {
 	if err != nil {
 		return !errors.Is(err, fs.ErrNotExist)
 	}
-	if mark := markIn(list); mark != "" {
+	mark := markIn(list)
+	if mark != "" {
 		if _, err := os.Stat(filepath.Join(dir, SlicesDir, mark)); err != nil {
 			return true
 		}
@@ -71,7 +72,9 @@ func HoldsPrivateSlices(dir string) bool {
 		public[hash] = true
 	}
 	files, err := store.Survey(filepath.Join(dir, SlicesDir))
-	return err != nil || slices.ContainsFunc(files, func(f store.File) bool { return !public[f.Slice.Hash.String()] })
+	// An earlier version left no mark, so its empty folder may be a bare mount point.
+	mayBeAway := mark == "" && len(files) == 0
+	return err != nil || mayBeAway || slices.ContainsFunc(files, func(f store.File) bool { return !public[f.Slice.Hash.String()] })
 }
 
 // publicList is PrivateFile as a running private chatter knows it. Only the store uses it, one call at a time.
@@ -133,7 +136,9 @@ func mayBePrivate(dir string) bool {
 func settlePrivacy(dir string, asked bool) (private bool, err error) {
 	path := filepath.Join(dir, PrivateFile)
 	if HoldsPrivateSlices(dir) {
-		markSlices(dir)
+		if files, _ := store.Survey(filepath.Join(dir, SlicesDir)); len(files) > 0 {
+			markSlices(dir)
+		}
 		return true, nil
 	}
 	list, _ := os.ReadFile(path) // There is none if the chatter has not been private.

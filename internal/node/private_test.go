@@ -39,3 +39,16 @@ func TestPrivacyOutlastsAStartWithoutTheDrive(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierVersionsPrivacyOutlastsAFirstStartWithoutTheDrive(t *testing.T) {
+	dir := t.TempDir()
+	drive := filepath.Join(dir, SlicesDir)
+	if err := errors.Join(os.Mkdir(drive, 0o700), os.WriteFile(filepath.Join(dir, PrivateFile), nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for _, asked := range []bool{false, true, false} {
+		if private, err := settlePrivacy(dir, asked); !private || err != nil {
+			t.Fatalf("private is %v, with the error %v", private, err)
+		}
+	}
+}
