@@ -40,6 +40,14 @@ func health(t *testing.T, d *daemon) string {
 	return fetch(t, response, err)
 }
 
+// wantNoTrackerAnswers lifts the pause for its own command, which would otherwise not even ask.
+func wantNoTrackerAnswers(operator *machine) {
+	operator.t.Helper()
+	asker := *operator
+	asker.env = append([]string{"KESTREL_PAUSED=false"}, operator.env...)
+	asker.begin("status").fail("no tracker can be reached")
+}
+
 func TestAHostObeysPause(t *testing.T) {
 	t.Parallel()
 	operator, _, newcomerChats := newHost(t)
@@ -48,7 +56,7 @@ func TestAHostObeysPause(t *testing.T) {
 	wantWords(t, health(t, host), "tracker: this node is paused", "seed: this node is paused")
 	host.kill()
 	host = operator.daemon("host", "--new-swarm")
-	operator.begin("status").fail("no tracker")
+	wantNoTrackerAnswers(operator)
 	operator.run("resume")
 	wantWords(t, health(t, host), "tracker: catching up")
 	newcomerChats()
@@ -138,7 +146,7 @@ func TestAPauseWhileShareStartsHolds(t *testing.T) {
 	settings := filepath.Join(operator.data, "config.toml")
 	check(t, os.WriteFile(settings, []byte("paused = true\n"), 0o600))
 	sharing.firstLine()
-	operator.begin("status").fail("no tracker")
+	wantNoTrackerAnswers(operator)
 }
 
 func TestAHostsOwnChatsDoNotCountAsTraffic(t *testing.T) {

@@ -44,7 +44,12 @@ func (t *Tracker) RelayedBytes() int64 { return t.host.RelayedBytes() }
 func (t *Tracker) SetLimits(l Limits) { setRate(t.relayRate, l.UpBytesPerS) }
 
 // SetPaused stops all of the tracker's traffic at once, or resumes it if the reason is empty.
-func (t *Tracker) SetPaused(reason string) { t.host.SetPaused(reason != "") }
+func (t *Tracker) SetPaused(reason string) {
+	t.host.SetPaused(reason != "")
+	if reason != "" {
+		t.tracker.NotePause()
+	}
+}
 
 // Traffic returns how many bytes the tracker has sent and received since it started.
 func (t *Tracker) Traffic() (sentBytes, receivedBytes int64) { return t.host.WireBytes() }

@@ -8,6 +8,6 @@
 
 **Cause.** The new pause of a tracker stopped only its network.
 
-**Fix.** A paused tracker is not ready, and catches up afterwards as it does after a start.
+**Fix.** A paused tracker is not ready, and catches up afterwards as it does after a start. It is told of each pause, since at first it missed one that began and ended between two of its ticks.
 
-**Test.** `TestAHostObeysPause`.
+**Test.** `TestAHostObeysPause`, `TestEvenTheShortestPauseMakesATrackerCatchUp`.
