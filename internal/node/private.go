@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,62 +23,37 @@ import (
 // anything.
 const PrivateFile = "private"
 
-// markPrefix begins the name of an empty file among the slices, which PrivateFile names too. A folder that lacks the file is
-// not the one that has the private slices, as when their drive is not mounted, and so cannot show that they are gone.
-const markPrefix = "private."
-
-// markIn returns the name of the mark that a PrivateFile names, or "" if it names none.
-func markIn(list []byte) string {
-	for word := range strings.FieldsSeq(string(list)) {
-		if strings.HasPrefix(word, markPrefix) {
-			return filepath.Base(word)
-		}
-	}
-	return ""
-}
-
-// markSlices marks the chatter's folder of slices, unless PrivateFile names a mark already. If that fails, the next start
-// tries again.
-func markSlices(dir string) {
-	path := filepath.Join(dir, PrivateFile)
-	list, err := os.ReadFile(path)
-	if err != nil || markIn(list) != "" {
-		return
-	}
-	mark := markPrefix + rand.Text()
-	slicesDir := filepath.Join(dir, SlicesDir)
-	_ = durable.Mkdir(slicesDir, 0o700) // The folder is usually there.
-	if durable.WriteFile(filepath.Join(slicesDir, mark), nil, 0o600) == nil {
-		_ = durable.WriteFile(path, fmt.Appendf(list, "\n%s\n", mark), 0o600)
-	}
-}
-
 // HoldsPrivateSlices reports whether the chatter in dir still has slices that it fetched while it was private. The
-// chatter need not be running. If the folder cannot be read, or is not the one that was marked, it returns true, to be safe.
+// chatter need not be running. If the folder cannot be read, or another may have such slices, it returns true, to be safe.
 func HoldsPrivateSlices(dir string) bool {
+	here, elsewhere := findPrivateSlices(dir)
+	return here || elsewhere
+}
+
+// findPrivateSlices reports whether the chatter's folder of slices may have private ones, and whether a folder may that is
+// away just now.
+func findPrivateSlices(dir string) (here, elsewhere bool) {
 	list, err := os.ReadFile(filepath.Join(dir, PrivateFile))
 	if err != nil {
-		return !errors.Is(err, fs.ErrNotExist)
-	}
-	mark := markIn(list)
-	if mark != "" {
-		if _, err := os.Stat(filepath.Join(dir, SlicesDir, mark)); err != nil {
-			return true
-		}
+		return !errors.Is(err, fs.ErrNotExist), false
 	}
 	public := make(map[string]bool)
 	for hash := range strings.FieldsSeq(string(list)) {
 		public[hash] = true
 	}
 	files, err := store.Survey(filepath.Join(dir, SlicesDir))
+	here = err != nil || slices.ContainsFunc(files, func(f store.File) bool { return !public[f.Slice.Hash.String()] })
+	present, absent := marksIn(dir, list)
 	// An earlier version left no mark, so its empty folder may be a bare mount point.
-	mayBeAway := mark == "" && len(files) == 0
-	return err != nil || mayBeAway || slices.ContainsFunc(files, func(f store.File) bool { return !public[f.Slice.Hash.String()] })
+	unmarkedAndEmpty := len(present)+len(absent)+len(files) == 0
+	return here, len(absent) > 0 || unmarkedAndEmpty
 }
 
 // publicList is PrivateFile as a running private chatter knows it. Only the store uses it, one call at a time.
 type publicList struct {
 	path string
+	// mark is the mark that the folder of slices was last seen to have, or is empty.
+	mark string
 	// offsets says where in the file each hash is. It is nil if the file could not be read.
 	offsets map[string]int64
 }
@@ -102,6 +76,7 @@ func readPublicList(dir string) *publicList {
 // strike durably takes a slice off the list before it is fetched again, since that fetch is a private one. It spoils
 // the hash in place, which needs no room on the disk. If the list could not be read, it empties it.
 func (l *publicList) strike(slice manifest.Hash) error {
+	defer l.keepMarked()
 	offset, listed := l.offsets[slice.String()]
 	if !listed && l.offsets != nil {
 		return nil
@@ -125,6 +100,13 @@ func (l *publicList) strike(slice manifest.Hash) error {
 	return nil
 }
 
+// keepMarked marks the folder that is about to get a private slice. Its drive may have been mounted since the start.
+func (l *publicList) keepMarked() {
+	if dir := filepath.Dir(l.path); l.mark == "" || !hasMark(dir, l.mark) {
+		l.mark = markSlices(dir)
+	}
+}
+
 // mayBePrivate reports whether the chatter in dir is private, or was when it last ran.
 func mayBePrivate(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, PrivateFile))
@@ -135,26 +117,28 @@ func mayBePrivate(dir string) bool {
 // private slices. It records that on the disk, before the chatter can fetch anything. The caller must have locked dir.
 func settlePrivacy(dir string, asked bool) (private bool, err error) {
 	path := filepath.Join(dir, PrivateFile)
-	if HoldsPrivateSlices(dir) {
-		if files, _ := store.Survey(filepath.Join(dir, SlicesDir)); len(files) > 0 {
-			markSlices(dir)
-		}
+	switch here, elsewhere := findPrivateSlices(dir); {
+	case here:
+		markSlices(dir)
+		return true, nil
+	case elsewhere:
+		unmarkSlices(dir)
 		return true, nil
 	}
 	list, _ := os.ReadFile(path) // There is none if the chatter has not been private.
-	mark := markIn(list)
+	marks, _ := marksIn(dir, list)
 	if !asked {
 		// If the file that marks the chatter as private cannot be removed, the chatter may stay private without need,
 		// which does no harm.
-		if os.Remove(path) == nil && mark != "" && durable.SyncDir(dir) == nil {
-			_ = os.Remove(filepath.Join(dir, SlicesDir, mark))
+		if os.Remove(path) == nil && durable.SyncDir(dir) == nil {
+			removeMarks(dir, marks)
 		}
 		return false, nil
 	}
 	defer markSlices(dir)
 	// The error is ignored. Any slice that this listing of the store misses is treated as private, which is safe.
 	files, _ := store.Survey(filepath.Join(dir, SlicesDir))
-	list = fmt.Appendln(nil, mark)
+	list = fmt.Appendln(nil, strings.Join(marks, "\n"))
 	for _, f := range files {
 		if f.Final {
 			list = fmt.Appendln(list, f.Slice.Hash)

@@ -52,3 +52,23 @@ func TestAnEarlierVersionsPrivacyOutlastsAFirstStartWithoutTheDrive(t *testing.T
 		}
 	}
 }
+
+func TestPrivacyThatBeganWithoutTheDriveCoversIt(t *testing.T) {
+	dir := t.TempDir()
+	here := filepath.Join(dir, SlicesDir)
+	secret := manifest.Cut([]byte("weights"), 512).Slice()
+	start := func(asked, want bool, err error) {
+		t.Helper()
+		got, settleErr := settlePrivacy(dir, asked)
+		if err := errors.Join(err, settleErr); err != nil || got != want {
+			t.Fatalf("private is %v, with the error %v", got, err)
+		}
+	}
+	start(true, true, nil)
+	// The drive is mounted while the chatter runs, and a chat fetches a slice.
+	err := errors.Join(os.Rename(here, here+".bare"), os.Mkdir(here, 0o700),
+		readPublicList(dir).strike(secret.Hash), os.WriteFile(store.FileOf(here, secret).Path, nil, 0o600))
+	start(false, true, errors.Join(err, os.Rename(here, here+".drive"), os.Rename(here+".bare", here)))
+	start(false, true, errors.Join(os.RemoveAll(here), os.Rename(here+".drive", here)))
+	start(false, false, os.Remove(store.FileOf(here, secret).Path))
+}

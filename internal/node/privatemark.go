@@ -1,0 +1,80 @@
+package node
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
+)
+
+// The folder of slices may be a drive's, and is another folder while that drive is not mounted. So each folder that may have
+// private slices has a mark, which is an empty file that PrivateFile names. Privacy ends only when each marked folder has
+// been seen without such slices.
+
+// markPrefix begins the name of a mark.
+const markPrefix = "private."
+
+func hasMark(dir, mark string) bool {
+	_, err := os.Stat(filepath.Join(dir, SlicesDir, mark))
+	return err == nil
+}
+
+// marksIn returns the marks that the text of a PrivateFile names: those that the folder of slices has, and the others.
+func marksIn(dir string, list []byte) (present, absent []string) {
+	for word := range strings.FieldsSeq(string(list)) {
+		switch {
+		case !strings.HasPrefix(word, markPrefix) || word != filepath.Base(word):
+		case hasMark(dir, word):
+			present = append(present, word)
+		default:
+			absent = append(absent, word)
+		}
+	}
+	return present, absent
+}
+
+// markSlices returns the mark of the chatter's folder of slices, and makes one if there is none. It returns "" if that fails.
+// It moves nothing that PrivateFile has already.
+func markSlices(dir string) (mark string) {
+	path := filepath.Join(dir, PrivateFile)
+	list, err := os.ReadFile(path)
+	if err != nil {
+		return ""
+	}
+	if present, _ := marksIn(dir, list); len(present) > 0 {
+		return present[0]
+	}
+	mark = markPrefix + rand.Text()
+	_ = durable.Mkdir(filepath.Join(dir, SlicesDir), 0o700) // The folder is usually there.
+	if durable.WriteFile(filepath.Join(dir, SlicesDir, mark), nil, 0o600) != nil {
+		return ""
+	}
+	if durable.WriteFile(path, fmt.Appendf(list, "\n%s\n", mark), 0o600) != nil {
+		removeMarks(dir, []string{mark})
+		return ""
+	}
+	return mark
+}
+
+// unmarkSlices forgets the mark of a folder that has no private slices. If that fails, the next start tries again.
+func unmarkSlices(dir string) {
+	path := filepath.Join(dir, PrivateFile)
+	list, _ := os.ReadFile(path)
+	present, _ := marksIn(dir, list)
+	text := string(list)
+	for _, mark := range present {
+		text = strings.ReplaceAll(text, mark, "")
+	}
+	if len(present) > 0 && durable.WriteFile(path, []byte(text), 0o600) == nil {
+		removeMarks(dir, present)
+	}
+}
+
+func removeMarks(dir string, marks []string) {
+	for _, mark := range marks {
+		_ = os.Remove(filepath.Join(dir, SlicesDir, mark)) // A mark that no list names does no harm.
+	}
+}
