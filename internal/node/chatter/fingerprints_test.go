@@ -291,3 +291,20 @@ func TestALooseClueDoesNotOutvoteTheVeryReply(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestASharedOpeningDoesNotOutrankTheWholeReply(t *testing.T) {
+	f := newFingerprints(t.TempDir(), false, nil)
+	question := engine.Message{Role: "user", Content: "And of Peru?"}
+	answer := func(version, text string, before ...engine.Message) engine.Message {
+		trail := f.newTrail("m", version, append(before, question))
+		reply := engine.Message{Role: "assistant", Content: text}
+		trail.grow(text)
+		trail.end(reply, false)
+		return reply
+	}
+	own := answer("one", "The capital city is Lima.", engine.Message{Role: "user", Content: "Of Chile?"}, engine.Message{Role: "assistant", Content: "Santiago."})
+	answer("other", "The capital city is Cusco.")
+	if got := f.recognise(clues("m", []engine.Message{question, own, {Role: "user", Content: "Go on."}}), nil); !slices.Equal(got.used, []string{"one"}) {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -121,13 +121,26 @@ func (f *fingerprints) recognise(clues []clue, versions []string) (v verdict) {
 	return v
 }
 
-// dropOutranked removes the matches of the loose clues of each reply that a better clue has found.
+// dropOutranked removes the matches of a reply's lesser clues if a better one has found it. A clue of the whole reply, or of its
+// call's ID, is better than one of its opening, and that is better than a loose one.
 func dropOutranked(clues []clue, matches []match) {
-	found := make(map[int]bool)
+	rank := func(c clue) int {
+		switch {
+		case c.loose:
+			return 1
+		case c.ofOpening:
+			return 2
+		}
+		return 3
+	}
+	best := make(map[int]int)
 	for i, c := range clues {
-		if !c.loose {
-			found[c.age] = found[c.age] || matches[i].versions != nil
-		} else if found[c.age] {
+		if matches[i].versions != nil {
+			best[c.age] = max(best[c.age], rank(c))
+		}
+	}
+	for i, c := range clues {
+		if rank(c) < best[c.age] {
 			matches[i] = match{}
 		}
 	}
