@@ -39,7 +39,7 @@ func (s *swarm) tryBan() {
 			return ok && trackers == 0
 		})
 		taker.take(last.repeated(), s.main.full, taker.api.ask)
-		s.await(copies, "a banned donor's copies are made again, and its own do not count", noticeDeath+s.slack, func() bool { return s.countsTruly(0) })
+		s.awaitTrueCount(0, "a banned donor's copies are made again, and its own do not count", noticeDeath+s.slack)
 		taker.stop(syscall.SIGKILL)
 		s.await(survives, "a banned chatter is told why it gets nothing", s.patience+s.slack, func() bool {
 			return strings.Contains(askMore(taker.askByCommand), "banned")
@@ -52,7 +52,7 @@ func (s *swarm) tryBan() {
 			return askMore(taker.api.askMetered) == ""
 		})
 	})
-	s.await(copies, "a donor counts again after its ban is lifted", defaultPatience+s.slack, func() bool { return s.countsTruly(0) })
+	s.awaitTrueCount(0, "a donor counts again after its ban is lifted", defaultPatience+s.slack)
 }
 
 // tryLowerCaps halves the disks of a third of the donors and chatters, all at once and as they run, and then gives them back.

@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -39,7 +40,7 @@ func (s *swarm) awaitRepair(after string, bound time.Duration) {
 	if !s.await(copies, "every slice is on three disks after "+after, bound, s.atFloor) {
 		s.logShortSlices()
 	}
-	s.await(copies, "the tracker counts only true copies after "+after, defaultPatience+s.slack, func() bool { return s.countsTruly(0) })
+	s.awaitTrueCount(0, "the tracker counts only true copies after "+after, defaultPatience+s.slack)
 }
 
 // tryVanishingFiles takes the seed's file away, and then every copy but one of some slices, all from under running nodes.
@@ -117,11 +118,34 @@ func (s *swarm) tryLeavingWithoutTheSeed() {
 	})
 }
 
-// quit runs `kestrel leave`, which must empty the disk, and donates again once last has returned.
+// hasOnlyLastRetiredCopies reports whether each slice on a leaver's disk is of the side model, and on no honest donor that stays.
+func (m *machine) hasOnlyLastRetiredCopies() bool {
+	s := m.swarm
+	s.look()
+	s.census.mu.Lock()
+	defer s.census.mu.Unlock()
+	stayers := s.donors[:s.donorCount-copyFloor]
+	for name := range s.census.holdings[m].sound {
+		has := func(d *machine) bool { return onHonestDisk(d, s.census.holdings[d], name) }
+		if slices.Contains(s.lasting, name) || slices.ContainsFunc(stayers, has) {
+			log.Printf("%s has kept slice %s needlessly", m.name, name)
+			return false
+		}
+	}
+	return true
+}
+
+// quit runs `kestrel leave`, and donates again once last has returned. The command must empty the disk, but for the
+// last copies of the side model's retired versions, which get no new ones.
 func (m *machine) quit(last func()) {
 	s := m.swarm
 	m.process.exitExpected.Store(true)
-	m.order("leave", "--delete-replaced") // The side model's old versions get no new copies, so the leavers may have their last.
+	if _, err := m.run(s.life, "leave"); err != nil {
+		log.Printf("%s: %v", m.name, err)
+		s.demand(survives, m.name+" has kept only the last copies of retired versions",
+			strings.Contains(err.Error(), "kept for a week") && m.hasOnlyLastRetiredCopies())
+		m.order("leave", "--force")
+	}
 	m.stop(syscall.SIGKILL)
 	s.demand(survives, m.name+" has its disk back", m.heldBytes() == 0)
 	last()

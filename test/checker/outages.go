@@ -62,7 +62,7 @@ func (s *swarm) tryStarvation() {
 // tryPausedTrackers pauses every tracker. Chats must go on, and afterwards the tracker that donors follow must count truly again.
 func (s *swarm) tryPausedTrackers() {
 	together(s.trackers, pause, (*machine).freeze, func() { s.demandChats("while every tracker is paused", s.chatters[0]) })
-	s.await(copies, "a tracker that was paused counts only true copies", defaultPatience+s.slack, func() bool { return s.countsTruly(0) })
+	s.awaitTrueCount(0, "a tracker that was paused counts only true copies", defaultPatience+s.slack)
 }
 
 // tryNoTrackers kills every tracker, and chats must go on.

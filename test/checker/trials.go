@@ -31,6 +31,16 @@ func (s *swarm) atFloor() bool {
 	return least(s.byCopies(s.lasting, onDisk)) >= copyFloor
 }
 
+// awaitTrueCount waits until a tracker counts truly, and logs its count beside the disks' if it does not.
+func (s *swarm) awaitTrueCount(tracker int, what string, bound time.Duration) {
+	if s.await(copies, what, bound, func() bool { return s.countsTruly(tracker) }) || s.life.Err() != nil {
+		return
+	}
+	log.Printf("the slices by their copies are %v on all disks, and %v on honest ones",
+		s.byCopies(s.main.slices, onDisk), s.byCopies(s.main.slices, onHonestDisk))
+	s.logShortSlices()
+}
+
 // countsTruly reports whether a tracker counts every copy of an honest donor, and none that is not on a live donor's disk.
 // It must count three of everything, unless it has unmasked more liars than the first, whose orders the donors follow.
 func (s *swarm) countsTruly(tracker int) bool {
@@ -71,7 +81,7 @@ func (s *swarm) tryEmptyTracker() {
 	})
 	stragglers.Wait()
 	for i, m := range s.trackers {
-		s.await(copies, m.name+" counts only true copies", defaultPatience+s.slack, func() bool { return s.countsTruly(i) })
+		s.awaitTrueCount(i, m.name+" counts only true copies", defaultPatience+s.slack)
 	}
 }
 
@@ -98,7 +108,7 @@ func (s *swarm) tryRepair() {
 		s.logShortSlices()
 	}
 	for i, m := range s.trackers {
-		s.await(copies, m.name+" counts only the living", noticeDeath+s.slack, func() bool { return s.countsTruly(i) })
+		s.awaitTrueCount(i, m.name+" counts only the living", noticeDeath+s.slack)
 	}
 }
 
