@@ -177,7 +177,6 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 ### Open
 
 - [9.3-rotten-copy-counts-until-read](bugs/9.3-rotten-copy-counts-until-read.md): A donor's rotten or deleted copy counts until it is read.
-- [9.4-crowd-delays-first-copies](bugs/9.4-crowd-delays-first-copies.md): Under a crowd, half of a new model had no donor copy after 400 s.
 - [9.5-enrolled-liar-is-one-false-copy](bugs/9.5-enrolled-liar-is-one-false-copy.md): An enrolled donor that lies is one false copy.
 - [9.10-chats-fail-when-short-of-cpu](bugs/9.10-chats-fail-when-short-of-cpu.md): On a machine so short of CPU that a handshake takes over ten seconds, a chat fails although a holder is in reach.
 - [9.11-overloaded-tracker](bugs/9.11-overloaded-tracker.md): An overloaded tracker drops a few peers, and the restart of one tracker among busy ones fails lookups.
@@ -189,14 +188,16 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [9.23-unsafe-defaults](bugs/9.23-unsafe-defaults.md): Some of an operator's defaults trust more than they should.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
-- [bursty-web-server-stalls-pull](bugs/bursty-web-server-stalls-pull.md): A web server that limits its rate but allows a small burst stalls a pull.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
-- [leave-deletes-replaced-last-copies](bugs/leave-deletes-replaced-last-copies.md): `leave` deletes the only copies of a version that the operator has just replaced.
+- [long-catalogue-delays-a-ban](bugs/long-catalogue-delays-a-ban.md): A ban takes more than seconds to reach everybody if the catalogue is long and the tracker's uplink is small for the swarm.
+- [lying-tracker-displaces-withdrawn-model](bugs/lying-tracker-displaces-withdrawn-model.md): A lying tracker that donors follow can have a withdrawn or replaced model deleted within its week.
+- [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
+- [roots-service-reads-every-file](bugs/roots-service-reads-every-file.md): The service that root installs is less confined than the packaged one.
 - [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
 - [stranger-witnesses-an-owners-deletion](bugs/stranger-witnesses-an-owners-deletion.md): Where nobody is enrolled and the seed is away, `leave` or a lower `disk` can delete a last copy on a stranger's word.
-- [suddenly-slow-holder-delivers-nothing](bugs/suddenly-slow-holder-delivers-nothing.md): A chat can fail when its only holder's uplink has just become very slow, behind a short queue.
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
+- [unfollowed-tracker-never-evicts](bugs/unfollowed-tracker-never-evicts.md): Behind a first tracker that orders nothing, repair on full disks waits for room.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
 
 ### Fixed
@@ -352,6 +353,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [8.14-web-over-16-requests](bugs/8.14-web-over-16-requests.md): A machine that donated and pulled made more than 16 requests at a time to a web server.
 - [9.1-repair-sticks-behind-symmetric-nat](bugs/9.1-repair-sticks-behind-symmetric-nat.md): With full disks and a donor behind symmetric NAT, slices stayed below three copies for good.
 - [9.2-unexplained-late-repairs](bugs/9.2-unexplained-late-repairs.md): Some repairs on older code were late or never ended, and were not explained.
+- [9.4-crowd-delays-first-copies](bugs/9.4-crowd-delays-first-copies.md): Under a crowd, half of a new model had no donor copy after 400 s.
 - [9.6-service-runs-unconfined](bugs/9.6-service-runs-unconfined.md): `service install` as root ran the node with none of the packaged unit's confinement.
 - [9.7-another-user-deletes-a-model](bugs/9.7-another-user-deletes-a-model.md): Any other user of the machine could delete a model, with no key.
 - [9.8-four-networks-with-false-sponsors](bugs/9.8-four-networks-with-false-sponsors.md): Four networks that named false sponsors could keep some of their names outside the throttle.
@@ -378,6 +380,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [11.3-silent-witness-test-fails-when-starved](bugs/11.3-silent-witness-test-fails-when-starved.md): `TestSilentWitnessIsPassedOver` could fail on a starved machine.
 - [angle-brackets-miscount-length](bugs/angle-brackets-miscount-length.md): In a required call between tags, a valid string with `<` in it could not be ended.
 - [argument-name-forges-a-message](bugs/argument-name-forges-a-message.md): The name of an earlier call's argument could still forge a system message.
+- [assistant-texts-run-together](bugs/assistant-texts-run-together.md): Two texts of the assistant's ran together if thinking or a call stood between them.
 - [background-pull-ends-at-republish](bugs/background-pull-ends-at-republish.md): A background pull ended without a word when the model was published again.
 - [background-pull-forgotten](bugs/background-pull-forgotten.md): A background pull could be forgotten.
 - [bad-mirror-hides-signed-address](bugs/bad-mirror-hides-signed-address.md): A volunteer's mirror that was busy, or sent wrong bytes, failed every chat.
@@ -386,6 +389,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [banned-node-hides-the-ban](bugs/banned-node-hides-the-ban.md): A banned node's `/healthz` and `leave` did not name the ban.
 - [branching-schema-holds-the-engine](bugs/branching-schema-holds-the-engine.md): A strict tool whose references branch held the engine while its call was validated.
 - [broken-second-call-fails-one-call](bugs/broken-second-call-fails-one-call.md): With `parallel_tool_calls: false`, a broken second call failed the sound first one.
+- [bursty-web-server-stalls-pull](bugs/bursty-web-server-stalls-pull.md): A web server that limited its rate but allowed a small burst stalled a pull.
 - [busy-mirror-is-left-for-a-blocked-hub](bugs/busy-mirror-is-left-for-a-blocked-hub.md): Where Hugging Face is blocked, each refusal by the mirror cost 20 s, and a mirror that limits its rate failed every chat.
 - [cached-import-refused-by-cache](bugs/cached-import-refused-by-cache.md): An imported model was still refused for a small cache if it had been used before the import.
 - [call-in-open-reasoning-lost](bugs/call-in-open-reasoning-lost.md): A tool call that a model began without closing its reasoning was lost.
@@ -394,21 +398,29 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [catch-up-forgets-where-it-parted](bugs/catch-up-forgets-where-it-parted.md): `catch-up` could lose track of where a folder and the swarm had parted, and then drop the folder's own changes.
 - [catch-up-loses-tracker-changes](bugs/catch-up-loses-tracker-changes.md): `catch-up` and `rotate-key --stolen` kept one side's whole charter.
 - [catch-up-reopens-closed-swarm](bugs/catch-up-reopens-closed-swarm.md): `catch-up --keep mine` or `--keep swarm` brought revoked invites back, and could open a closed swarm.
+- [catch-up-revives-removed-node](bugs/catch-up-revives-removed-node.md): `catch-up --keep` brought back a seed or a tracker that the other side had removed.
 - [catch-up-revives-withdrawn-model](bugs/catch-up-revives-withdrawn-model.md): After a restore, `catch-up` listed again a model that had been withdrawn while another's `publish` was waiting for the seed.
+- [catch-up-shuts-the-operator-out](bugs/catch-up-shuts-the-operator-out.md): After `catch-up`, the operator's own commands were refused by a swarm that had been closed since the backup.
 - [catch-up-then-rotation-undoes-changes](bugs/catch-up-then-rotation-undoes-changes.md): After `catch-up` from a partly up-to-date donor, `rotate-key` undid newer changes.
 - [changed-first-part-hides-all-parts](bugs/changed-first-part-hides-all-parts.md): If the first part of a split model changed on its web server, no other part was fetched.
 - [child-is-another-program](bugs/child-is-another-program.md): After the program's file was replaced or deleted, a running node could not start llama.cpp.
 - [cleared-setting-skips-defaults](bugs/cleared-setting-skips-defaults.md): Clearing a saved limit left the packaged service with none until its restart.
+- [commands-ignore-offline](bugs/commands-ignore-offline.md): `status`, `doctor` and the operator's commands sent packets while traffic was stopped.
 - [common-exchange-changes-version](bugs/common-exchange-changes-version.md): A trimmed conversation moved to other weights if it began or ended with a common exchange.
 - [config-disk-misleads](bugs/config-disk-misleads.md): `config disk` promised what a restart would not do, broke a stopped donor's service, and refused to go back to a default.
 - [config-ends-leave](bugs/config-ends-leave.md): Changing any limit while `leave` ran made it give up.
 - [config-saves-unusable-value](bugs/config-saves-unusable-value.md): `config patience 0s` was saved, and every later command failed.
+- [copies-in-one-network-never-make-room](bugs/copies-in-one-network-never-make-room.md): Copies that did not count, because their network had two already, never made room.
 - [cut-off-tracker-displaces-withdrawn-model](bugs/cut-off-tracker-displaces-withdrawn-model.md): A second tracker that had lost sight of some donors had a withdrawn model's last copies deleted.
 - [cut-seed-blocks-manifest](bugs/cut-seed-blocks-manifest.md): A peer that was cut off in mid-manifest kept a tracker from asking others in its network.
 - [damaged-catalogue-runs-old-version](bugs/damaged-catalogue-runs-old-version.md): With one damaged file, an offline chat got the replaced version although the new one was whole.
+- [damaged-slice-finds-no-room](bugs/damaged-slice-finds-no-room.md): A damaged slice failed a chat at once if the cache was crowded.
 - [dead-web-server-holds-shared-slices](bugs/dead-web-server-holds-shared-slices.md): One model's dead web server kept donors from copying another model that shared its slices.
 - [decimal-comma-multiplies-limit](bugs/decimal-comma-multiplies-limit.md): A limit with a decimal comma was taken as ten or a hundred times as much.
+- [default-argument-changes-version](bugs/default-argument-changes-version.md): An agent's conversation changed version if its client filled in a call's defaults.
 - [default-flag-refused](bugs/default-flag-refused.md): Under `serve`, `run` refused a flag that had `serve`'s own default value.
+- [deleted-conversation-comes-back](bugs/deleted-conversation-comes-back.md): A conversation that was deleted in one tab came back from another.
+- [denied-volunteer-misses-theft](bugs/denied-volunteer-misses-theft.md): A volunteer whom the trackers refused never heard of a theft, and went on running the thief's model.
 - [dialable-spares-take-repair-room](bugs/dialable-spares-take-repair-room.md): On nearly full disks, fourth copies on a donor that could be dialled took the room that a repair needed.
 - [dismissed-catalogue-erases-lineage](bugs/dismissed-catalogue-erases-lineage.md): Dismissing a retired key's catalogue could erase the list of ancestors for good, so that a later restore undid changes.
 - [donor-hides-own-models](bugs/donor-hides-own-models.md): Under `donate`, the APIs hid a withdrawn model that the owner had pulled.
@@ -416,6 +428,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
 - [dropped-call-changes-version](bugs/dropped-call-changes-version.md): With `parallel_tool_calls: false`, an unchanged conversation moved to other weights.
 - [earlier-call-arguments-changed](bugs/earlier-call-arguments-changed.md): The arguments of earlier calls were changed on their way back to the model.
+- [echoed-fields-refused](bugs/echoed-fields-refused.md): Two client packages were refused for fields that ask for nothing.
 - [escaped-key-reaches-client](bugs/escaped-key-reaches-client.md): Kimi K3's parameter `R&D` reached the client as `R&amp;D`.
 - [example-in-argument-replaces-another](bugs/example-in-argument-replaces-another.md): Markup that a Qwen3.5 argument quoted replaced another argument.
 - [export-evicts-what-a-pull-fetched](bugs/export-evicts-what-a-pull-fetched.md): An export through a full cache evicted slices that a finished pull needed.
@@ -426,25 +439,35 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [failed-eviction-beside-a-donor](bugs/failed-eviction-beside-a-donor.md): Making room beside a donor could delete slices and still fail.
 - [failed-install-changes-swarm](bugs/failed-install-changes-swarm.md): A failed `service install --join` put the earlier service back in the other swarm.
 - [failed-service-install-removes-the-service](bugs/failed-service-install-removes-the-service.md): A `service install` that failed left no service, and one with a typo said that it ran.
+- [first-tracker-blocks-first-copies](bugs/first-tracker-blocks-first-copies.md): While the first tracker was cut off from the seed, a new model got no copy.
 - [first-tracker-blocks-repair](bugs/first-tracker-blocks-repair.md): A first tracker that was cut off from the holders, or gave no orders, stopped all repair.
+- [first-tracker-keeps-new-donors-on-probation](bugs/first-tracker-keeps-new-donors-on-probation.md): A first tracker that gave no orders kept every new donor on probation.
 - [flaky-web-server-is-throttled](bugs/flaky-web-server-is-throttled.md): A web server that failed one request in ten made the node throttle itself.
 - [force-outlives-its-command](bugs/force-outlives-its-command.md): `config disk --force` also forced a later, unforced change.
+- [fresh-slice-is-not-watched](bugs/fresh-slice-is-not-watched.md): A slice that was overwritten within 20 s of its arrival went on counting as a copy.
 - [frozen-leave-skips-hand-over](bugs/frozen-leave-skips-hand-over.md): A `leave` that was stopped for 90 s gave up handing on as soon as it was continued.
 - [frozen-seed-gets-unserved-model-announced](bugs/frozen-seed-gets-unserved-model-announced.md): While the seed hung, `ban` announced a waiting `publish`, and new chats failed.
+- [full-catalogue-blocks-theft-remedy](bugs/full-catalogue-blocks-theft-remedy.md): `rotate-key --stolen` failed if the catalogue was nearly full.
 - [full-disk-forgets-theft](bugs/full-disk-forgets-theft.md): A volunteer who heard of a theft while its disk was full ran the thief's model by its bare name afterwards.
 - [full-disk-loses-conversations-version](bugs/full-disk-loses-conversations-version.md): A conversation that began on a full disk, or whose record once could not be read, went on with other weights.
+- [full-disks-skip-hand-over](bugs/full-disks-skip-hand-over.md): Among full disks, a leaving donor was released while room was still being made for its slices.
 - [full-invite-list](bugs/full-invite-list.md): Revoked invites used up a swarm's 1,024 places for good.
 - [full-network-evicts-others](bugs/full-network-evicts-others.md): A network that had used up its share of a node's connections got more, and others lost theirs.
 - [full-stand-in-cuts-manifest](bugs/full-stand-in-cuts-manifest.md): A full stand-in hung up on a visitor in the middle of a manifest.
+- [gap-after-reasoning-stops-reply](bugs/gap-after-reasoning-stops-reply.md): A stop string matched the blank line after the reasoning, and emptied the reply.
+- [greeting-gets-useless-advice](bugs/greeting-gets-useless-advice.md): A new conversation with a made-up greeting was told to start a new one.
+- [guest-evicts-a-copied-import](bugs/guest-evicts-a-copied-import.md): Another user's chat evicted the copies of `import --copy`, if the file had once been imported in place.
 - [guest-evicts-a-pulled-version](bugs/guest-evicts-a-pulled-version.md): Another user's chat with a new version evicted slices of the version that the owner had pulled in full.
 - [guest-evicts-through-the-page](bugs/guest-evicts-through-the-page.md): Another user who chatted on the chat page counted as the owner, and evicted the owner's model.
 - [guest-is-shut-out-by-an-old-version](bugs/guest-is-shut-out-by-an-old-version.md): After a new header, another user's chats with a model failed for lack of room.
 - [harmony-recipient-reaches-content](bugs/harmony-recipient-reaches-content.md): The recipient in a gpt-oss header reached the content.
+- [healthz-advises-stolen-tracker](bugs/healthz-advises-stolen-tracker.md): After `--stolen-folder`, `/healthz` advised adding the tracker's stolen key again.
 - [heir-restart-skips-hand-over](bugs/heir-restart-skips-hand-over.md): `leave` stopped handing on if the donors that were taking its slices were restarted cleanly, or paused.
 - [honest-donors-waits-only-grow](bugs/honest-donors-waits-only-grow.md): An honest donor's wait after a failed audit only ever grew.
 - [hostile-tracker-fills-memory](bugs/hostile-tracker-fills-memory.md): A hostile tracker could fill a peer's memory with orders that were declined, or by listing a model many times.
 - [https-publish-falls-to-http](bugs/https-publish-falls-to-http.md): `publish` followed a redirect from HTTPS to HTTP, and sent the hub's token over it.
 - [hub-page-publishes-another-file](bugs/hub-page-publishes-another-file.md): The address of some of a hub's pages published another file than the one named.
+- [hung-disk-silences-a-donor](bugs/hung-disk-silences-a-donor.md): A donor whose disk took no writes fell silent at the next publish, and served nobody.
 - [hung-disk-stops-the-tracker](bugs/hung-disk-stops-the-tracker.md): A tracker whose disk hung lost every donor at the next publish.
 - [hung-drive-freezes-the-seed](bugs/hung-drive-freezes-the-seed.md): With one model on a drive that hung, the seed passed on no change of the catalogue.
 - [hung-drive-stops-other-chats](bugs/hung-drive-stops-other-chats.md): A network drive that stopped answering hung chats with other models.
@@ -465,38 +488,54 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [junk-uses-a-hosts-monthly-cap](bugs/junk-uses-a-hosts-monthly-cap.md): Junk sent to a tracker used up its host's monthly cap.
 - [keep-mine-after-two-moves-revives-key](bugs/keep-mine-after-two-moves-revives-key.md): `catch-up --keep mine` revived a retired key if the folder's epoch had passed the swarm's.
 - [keep-mine-revives-retired-key](bugs/keep-mine-revives-retired-key.md): `catch-up --keep mine` appointed a retired or stolen signing key again.
+- [killed-command-leaves-keys](bugs/killed-command-leaves-keys.md): A killed command could leave the operator without an invite, and left a retired key or temporary files behind.
 - [killed-export-destroys-first-part](bugs/killed-export-destroys-first-part.md): A killed export of a split model could lose the first part for good.
 - [killed-export-finished-blindly](bugs/killed-export-finished-blindly.md): Finishing a killed export could mix two versions, or overwrite a newer file.
 - [killed-export-forgets-import](bugs/killed-export-forgets-import.md): An export over an imported file, killed after the rename, left the model unusable offline.
 - [killed-export-leaves-its-file](bugs/killed-export-leaves-its-file.md): A killed `export` left a temporary file as large as the model.
 - [killed-export-mixes-parts](bugs/killed-export-mixes-parts.md): A killed export of a split model left parts of two versions that ran as one model.
 - [killed-export-through-a-service-leaves-its-file](bugs/killed-export-through-a-service-leaves-its-file.md): A killed export beside a confined service left its temporary file for good.
+- [killed-stolen-folder-is-not-finished](bugs/killed-stolen-folder-is-not-finished.md): After a killed `rotate-key --stolen-folder`, the invites could not be made again under their names.
 - [large-integer-shown-as-a-string](bugs/large-integer-shown-as-a-string.md): An earlier call's integer above 2^63 was shown to DeepSeek V4 and Kimi K3 as a string.
+- [late-drive-ends-older-privacy](bugs/late-drive-ends-older-privacy.md): A first start without the drive still ended the privacy of an earlier version's folder.
+- [late-drive-ends-privacy](bugs/late-drive-ends-privacy.md): One command while the drive of the slices was away ended privacy for good.
 - [late-drive-loses-other-swarms-copies](bugs/late-drive-loses-other-swarms-copies.md): A donor whose drive was not mounted at its first start in a second swarm later deleted the first swarm's last copies.
+- [later-system-message-erases-first](bugs/later-system-message-erases-first.md): A later system message erased the opening one.
+- [leave-after-theft-deletes-withdrawn-model](bugs/leave-after-theft-deletes-withdrawn-model.md): After `rotate-key --stolen`, `leave` deleted the last copies of a model that the operator had withdrawn.
 - [leave-deletes-other-files](bugs/leave-deletes-other-files.md): `leave` deleted files that were not the donor's.
+- [leave-deletes-replaced-last-copies](bugs/leave-deletes-replaced-last-copies.md): `leave` deleted the only copies of a version that the operator had just replaced.
 - [leave-deletes-withdrawn-last-copies](bugs/leave-deletes-withdrawn-last-copies.md): `leave` deleted the only copies of a withdrawn model.
 - [leave-ignores-newer-format](bugs/leave-ignores-newer-format.md): `leave` deleted a donor's folder of a newer format.
 - [leave-skips-hand-over-on-eio](bugs/leave-skips-hand-over-on-eio.md): One failed listing of the slices made `leave` delete the last copies with no hand-over.
 - [leave-trusts-another-swarms-witness](bugs/leave-trusts-another-swarms-witness.md): Where two swarms listed the same file, a witness in one let a donor delete the other's last copies.
+- [leave-waits-for-a-hung-heir](bugs/leave-waits-for-a-hung-heir.md): `leave` could wait for ever for a donor that never finished reading its disk.
+- [leave-waits-for-a-second-release](bugs/leave-waits-for-a-second-release.md): Every `leave` waited 8 s at its end for nothing.
 - [leave-waits-for-a-suspect](bugs/leave-waits-for-a-suspect.md): `leave` waited for ever while a new donor that had failed its audit was online.
+- [leave-without-its-drive](bugs/leave-without-its-drive.md): `leave` reported success while the drive with the donor's slices was not mounted.
 - [leaving-donor-released-early](bugs/leaving-donor-released-early.md): A leaving donor could be released while its slices still waited for a free donor, or never be released.
+- [link-refuses-local-model](bugs/link-refuses-local-model.md): `run LINK` refused to run a model that was on the disk, if the link could not be saved.
 - [list-argument-becomes-string](bugs/list-argument-becomes-string.md): A list for a parameter that may be a list or a string arrived as a string.
+- [listed-name-of-whole-model-fails](bugs/listed-name-of-whole-model-fails.md): A pulled model's name stood for a withdrawn version that had been removed.
 - [llama-drops-an-opening-call](bugs/llama-drops-an-opening-call.md): Llama was not shown a call that opened a trimmed history.
+- [llama-list-leaves-brackets](bugs/llama-list-leaves-brackets.md): Llama's JSON list of calls left its brackets in the content.
 - [llama-list-of-calls-is-text](bugs/llama-list-of-calls-is-text.md): Llama's JSON list of calls was passed on as text.
 - [long-call-changes-version](bugs/long-call-changes-version.md): A reply that was only a tool call was not recognised once its question was rewritten.
 - [long-catalogue-runs-old-version](bugs/long-catalogue-runs-old-version.md): On a slow link a long catalogue never arrived, and every new chat was answered by the replaced version.
 - [long-prompt-holds-the-engine](bugs/long-prompt-holds-the-engine.md): A prompt that was far too long held the engine for minutes before it was refused.
 - [long-redirect-spends-monthly-cap](bugs/long-redirect-spends-monthly-cap.md): A stranger without the link could use up the monthly cap of a `share` by asking for a long path.
+- [loose-clue-outvotes-call-id](bugs/loose-clue-outvotes-call-id.md): A call with other arguments outvoted the very call, after a made-up greeting.
 - [lowered-cache-deadlocks-two-chats](bugs/lowered-cache-deadlocks-two-chats.md): Lowering the cache under two chats stalled both for 20 s, and failed one.
 - [lying-tracker-fails-pulls](bugs/lying-tracker-fails-pulls.md): One tracker that named false holders failed `pull` and `export` for good.
 - [lying-tracker-sheds-last-copies](bugs/lying-tracker-sheds-last-copies.md): One lying tracker had `leave` delete last copies, though every donor was honest.
 - [lying-tracker-stops-first-copies](bugs/lying-tracker-stops-first-copies.md): A lying tracker that nobody followed kept a model from getting its first copy.
 - [lying-web-server-outlasts-patience](bugs/lying-web-server-outlasts-patience.md): A web server that had sent a wrong slice kept the extra patience that it had been given.
 - [mapped-ban-bans-nobody](bugs/mapped-ban-bans-nobody.md): A ban written as an IPv4-mapped prefix shut nobody out.
+- [mark-on-bare-mount-point-ends-privacy](bugs/mark-on-bare-mount-point-ends-privacy.md): Privacy that had begun without the drive of the slices ended at the next start without it.
 - [mention-of-tag-fails-reply](bugs/mention-of-tag-fails-reply.md): A reply that only mentioned a tag could fail.
 - [message-forges-control-tokens](bugs/message-forges-control-tokens.md): A user's text or a tool's result could forge a system message.
 - [min-length-frees-required-call](bugs/min-length-frees-required-call.md): After a string with a `minLength`, the grammar of a required call enforced nothing.
 - [mismatched-parts-are-published](bugs/mismatched-parts-are-published.md): `publish` signed parts of a split model that did not belong together.
+- [missed-relisting-shortens-the-week](bugs/missed-relisting-shortens-the-week.md): A donor that was off while a model was published and withdrawn again could delete it at once.
 - [moved-donors-never-make-room](bugs/moved-donors-never-make-room.md): Donors that had been in another swarm with the same file refused every eviction.
 - [moved-folder-never-retires-a-key](bugs/moved-folder-never-retires-a-key.md): In an operator's folder that was upgraded or moved, a key that `rotate-key` had retired could still stop all signing.
 - [moved-server-keeps-old-seed-address](bugs/moved-server-keeps-old-seed-address.md): After the server's tracker was given a new address, invites still had the seed's old one.
@@ -506,8 +545,10 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [new-conversation-gets-old-version](bugs/new-conversation-gets-old-version.md): A new conversation with a made-up example was answered by a replaced version.
 - [new-link-ignored-by-running-node](bugs/new-link-ignored-by-running-node.md): `run NEW-LINK` said "Joined" and then failed, on a machine whose node was running.
 - [new-swarm-keeps-stolen-keys](bugs/new-swarm-keeps-stolen-keys.md): The new swarm that an operator started after the theft of the root key had the stolen tracker and seed keys.
+- [new-swarm-keeps-stolen-tracker-key](bugs/new-swarm-keeps-stolen-tracker-key.md): A new swarm kept the tracker's stolen key if the thief had removed the operator's seed.
 - [ninth-publish-releases-unserved-model](bugs/ninth-publish-releases-unserved-model.md): After nine publishes of one name with the seed down, `ban` announced a version that nobody could serve.
 - [nullable-is-ignored](bugs/nullable-is-ignored.md): `nullable: true` was ignored.
+- [num-ctx-is-ignored](bugs/num-ctx-is-ignored.md): Ollama's `num_ctx` was silently ignored.
 - [old-catalogue-conflicts-after-join](bugs/old-catalogue-conflicts-after-join.md): After `catch-up` had joined a backup from before an upgrade, a returning volunteer refused the swarm's catalogue.
 - [old-host-fails-every-setting](bugs/old-host-fails-every-setting.md): While a `host` of an earlier version ran, every `config NAME VALUE` failed.
 - [ollama-pull-takes-another-version](bugs/ollama-pull-takes-another-version.md): Ollama's `pull` of `NAME@VERSION` fetched another version, and reported success.
@@ -516,6 +557,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [one-trackers-denial-fails-newcomer](bugs/one-trackers-denial-fails-newcomer.md): A tracker that lied about a ban could fail a newcomer at once, although the seed would have served it.
 - [open-argument-takes-in-the-next](bugs/open-argument-takes-in-the-next.md): A Qwen3.5 argument whose tag was not closed took in the next argument.
 - [operator-shut-out-of-own-swarm](bugs/operator-shut-out-of-own-swarm.md): An operator who had joined their own swarm was shut out of it when that invite was revoked.
+- [other-arguments-change-version](bugs/other-arguments-change-version.md): An agent's conversation changed version once the new one had called the same tool.
 - [other-user-evicts-by-pull](bugs/other-user-evicts-by-pull.md): Without a key, another user of the machine could evict the owner's weights by chatting with another model.
 - [outage-skips-hand-over](bugs/outage-skips-hand-over.md): `leave` stopped handing on if the tracker or the other donors were off the network for 17 s.
 - [overloaded-tracker-counts-dead-donors](bugs/overloaded-tracker-counts-dead-donors.md): An overloaded tracker did not replace a dead donor's copies for three minutes.
@@ -531,10 +573,13 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [page-loses-indentation](bugs/page-loses-indentation.md): The chat page stripped the indentation of a message's first line.
 - [page-reload-drops-a-waiting-message](bugs/page-reload-drops-a-waiting-message.md): A message that waited for an earlier reply was never asked if the page was reloaded.
 - [passing-eio-deletes-copies](bugs/passing-eio-deletes-copies.md): Two seconds of read errors deleted intact copies.
+- [paste-during-reply-is-cut](bugs/paste-during-reply-is-cut.md): Text that was pasted during a reply was cut, or sent line by line.
 - [pasted-docstring-is-not-sent](bugs/pasted-docstring-is-not-sent.md): A pasted Python module that began with a docstring was not sent, or lost its quotes.
 - [pattern-with-bracket-is-misread](bugs/pattern-with-bracket-is-misread.md): A pattern such as `^\[[^]]+\]$` forced replies that broke it, and failed valid calls.
 - [pause-misses-starting-share](bugs/pause-misses-starting-share.md): `pause` missed a `share` that was starting, and a download from its page.
 - [pause-saved-in-the-wrong-file](bugs/pause-saved-in-the-wrong-file.md): `pause` and `config` saved to a file that `serve --config FILE` never reads.
+- [paused-seed-gets-unserved-model-announced](bugs/paused-seed-gets-unserved-model-announced.md): While the seed was paused, `invite` or `ban` announced a waiting `publish`, and new chats failed.
+- [paused-share-moves-the-seed](bugs/paused-share-moves-the-seed.md): A `share` with a given address that started while paused listed its seed at another port.
 - [paused-share-opens-ports-at-start](bugs/paused-share-opens-ports-at-start.md): A paused `share` that was started again opened its ports on the router, and only then closed them.
 - [paused-share-renews-ports](bugs/paused-share-renews-ports.md): A paused `share` went on renewing its ports with the router.
 - [piped-text-loses-indentation](bugs/piped-text-loses-indentation.md): The first line of piped or pasted text lost its indentation.
@@ -553,6 +598,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [pull-beside-rm](bugs/pull-beside-rm.md): `pull --all` succeeded with half of a model if `rm` ran meanwhile.
 - [pull-misses-failed-sync](bugs/pull-misses-failed-sync.md): After a passing write error, `pull --all` could succeed with slices missing.
 - [pydantic-bounds-refused](bugs/pydantic-bounds-refused.md): Schemas with pydantic's own names for bounds were refused.
+- [pydantic-word-boundary-is-ascii](bugs/pydantic-word-boundary-is-ascii.md): In a pattern of pydantic's, `\b` knew only ASCII letters.
 - [quic-guard-closes-honest-connections](bugs/quic-guard-closes-honest-connections.md): The guard on QUIC could close an honest connection that had many requests behind one lost packet.
 - [quoted-call-in-a-tag-is-made](bugs/quoted-call-in-a-tag-is-made.md): A call that Llama only quoted was made again, if a tag, a bracket or a comma ended its line.
 - [quoted-function-tag-fails-reply](bugs/quoted-function-tag-fails-reply.md): An answer that quoted `<function=NAME>` failed.
@@ -561,24 +607,31 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [read-error-deletes-a-file](bugs/read-error-deletes-a-file.md): A passing read error deleted a slice's file.
 - [recheck-swaps-another-models-file](bugs/recheck-swaps-another-models-file.md): A damaged slice in one model made the seed give up another model's sound file.
 - [redirected-conversation-cuts-messages](bugs/redirected-conversation-cuts-messages.md): With its output redirected, a conversation cut long lines and split messages of several lines.
+- [reference-reaches-another-client](bugs/reference-reaches-another-client.md): `item_reference` reached the input of another client.
+- [refetched-slice-changes-swarm](bugs/refetched-slice-changes-swarm.md): A moved donor that fetched an unreadable slice again could delete the earlier swarm's last copy of it.
 - [refused-catalogue-counts-as-confirmed](bugs/refused-catalogue-counts-as-confirmed.md): A chatter that had refused a tracker's catalogue still called its own confirmed.
 - [refused-init-replaces-node-keys](bugs/refused-init-replaces-node-keys.md): A `share` or `init` that failed, because `operator/` was on a drive that was away, replaced the tracker's and the seed's keys.
 - [refused-leave-takes-last-copies-offline](bugs/refused-leave-takes-last-copies-offline.md): A `leave` that refused had already removed the donor's service, so the copies that it kept were served to nobody.
 - [refused-rm-ends-background-pull](bugs/refused-rm-ends-background-pull.md): `rm` cancelled a background pull although it was refused, and `rm --withdrawn` one that would have followed the new version.
+- [relayed-slices-fill-a-donor-for-good](bugs/relayed-slices-fill-a-donor-for-good.md): Where nobody was enrolled, slices that a donor relayed filled its disk with spare copies.
 - [remounted-drive-stays-uncounted](bugs/remounted-drive-stays-uncounted.md): After a donor's drive was unmounted for a moment, its copies were served to nobody.
 - [removed-seed-is-counted](bugs/removed-seed-is-counted.md): `status` counted a seed that had been removed from the catalogue.
 - [replaced-turn-not-kept](bugs/replaced-turn-not-kept.md): A turn on a replaced version could not fetch its lost weights again, although donors had them.
 - [replaced-version-fails-on-a-slow-link](bugs/replaced-version-fails-on-a-slow-link.md): A conversation on a replaced version failed on a link that needs over 15 s for a chunk.
 - [replaced-version-gives-up-between-chunks](bugs/replaced-version-gives-up-between-chunks.md): A conversation on a replaced version gave up on a slow donor when it moved on to the next layer.
 - [replacement-shuts-out-the-page](bugs/replacement-shuts-out-the-page.md): After the operator replaced a model, another user's chats were refused for good if the cache was full.
+- [reply-loses-indentation](bugs/reply-loses-indentation.md): A reply lost the indentation of its first line.
 - [responses-joins-two-messages](bugs/responses-joins-two-messages.md): `responses` ran two messages of the assistant together.
 - [restart-forgets-last-use](bugs/restart-forgets-last-use.md): After a restart the cache evicted the model that was used last, and kept one that was never used.
 - [restart-skips-hand-over](bugs/restart-skips-hand-over.md): If the tracker was restarted or paused during `leave`, the donor stopped handing on, and deleted its copies.
 - [restart-starves-repair](bugs/restart-starves-repair.md): Donors that died while the tracker restarted were repaired in the lowest class, if chats were busy.
+- [restarted-serve-strands-conversation](bugs/restarted-serve-strands-conversation.md): A conversation in the terminal never recovered from a restart of `serve`.
 - [restarted-tracker-rescues-nothing](bugs/restarted-tracker-rescues-nothing.md): A second tracker that had been restarted never ordered the repair that the first neglected.
 - [restore-drops-waiting-publish](bugs/restore-drops-waiting-publish.md): After a restore, `catch-up` undid a `publish` that had been waiting for the seed.
 - [restore-revives-stolen-seed-key](bugs/restore-revives-stolen-seed-key.md): After `rotate-key --stolen-folder`, a restore signed the stolen seed key back into the catalogue.
+- [restored-file-is-served-late](bugs/restored-file-is-served-late.md): A seed served a large file that was put back only as fast as it could read it again.
 - [restored-share-strands-friends](bugs/restored-share-strands-friends.md): A link with a swarm's new address said "Joined" and did nothing.
+- [restored-tracker-strands-volunteers](bugs/restored-tracker-strands-volunteers.md): Volunteers never dialled the new tracker of a server that was restored from an old backup.
 - [resumed-tracker-skips-catching-up](bugs/resumed-tracker-skips-catching-up.md): After `resume`, a tracker took itself to be up to date.
 - [retired-key-stops-the-operator](bugs/retired-key-stops-the-operator.md): A key that `rotate-key` had retired could stop the operator's commands.
 - [retry-in-second-tab-loses-reply](bugs/retry-in-second-tab-loses-reply.md): A Retry in a second tab threw away the reply that the first was still getting.
@@ -588,12 +641,16 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [rm-fails-on-full-disk](bugs/rm-fails-on-full-disk.md): On a full disk `rm` freed nothing.
 - [rm-old-version-deletes-current](bugs/rm-old-version-deletes-current.md): After a new chat template, removing the old version left no version that ran offline.
 - [rm-on-a-slow-link-deletes-current](bugs/rm-on-a-slow-link-deletes-current.md): On a slow link, `rm MODEL@OLD` still deleted the current version's weights.
+- [rm-unprotects-other-swarms-model](bugs/rm-unprotects-other-swarms-model.md): `rm` in one swarm let another user's chat evict the same model of another swarm.
 - [rm-with-a-stale-catalogue-deletes-current](bugs/rm-with-a-stale-catalogue-deletes-current.md): `rm MODEL@OLD` still deleted the current version's weights if it was the first command since the replacement.
 - [rm-with-full-cache-leaves-nothing-offline](bugs/rm-with-full-cache-leaves-nothing-offline.md): With a full cache, `rm MODEL@OLD` deleted the old header and could not store a longer new one.
 - [rotation-after-restore-undoes-changes](bugs/rotation-after-restore-undoes-changes.md): `rotate-key` on a restored server undid newer changes, once one out-of-date donor had connected.
 - [run-ignores-context-variable](bugs/run-ignores-context-variable.md): Under `serve`, `KESTREL_CONTEXT` was silently ignored by `run`.
+- [run-refuses-a-continuing-name](bugs/run-refuses-a-continuing-name.md): `kestrel run NAME~VERSION` said that the model was unknown.
+- [schema-invents-time-zone](bugs/schema-invents-time-zone.md): Under a schema, a model was made to invent a time zone.
 - [schema-key-forges-a-message](bugs/schema-key-forges-a-message.md): A key in a tool's schema could still forge a message.
 - [second-catch-up-must-drop-changes](bugs/second-catch-up-must-drop-changes.md): After `catch-up` had joined a partly up-to-date donor's changes, the next one could not join the rest.
+- [second-tracker-fills-disks-and-stops-repair](bugs/second-tracker-fills-disks-and-stops-repair.md): A lying tracker that no donor followed filled every disk with needless copies, and so stopped repair for good.
 - [seed-swaps-sound-file-for-damaged](bugs/seed-swaps-sound-file-for-damaged.md): A seed closed the last sound copy of a model for a replacement that only a sample had verified.
 - [service-missed-by-other-path](bugs/service-missed-by-other-path.md): `leave` missed the service when the data folder was named through a symbolic link.
 - [service-path-with-percent](bugs/service-path-with-percent.md): `service install` did not escape `%` or `\` for systemd.
@@ -602,6 +659,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [share-page-escapes-limits](bugs/share-page-escapes-limits.md): A download from a share's page went on through `pause`.
 - [share-revokes-public-invite-of-init](bugs/share-revokes-public-invite-of-init.md): `share` revoked the public invite of a swarm that `init` had made and an earlier version had shared.
 - [share-silent-on-move-behind-nat](bugs/share-silent-on-move-behind-nat.md): `share` did not say when the provider moved the home behind its own NAT.
+- [shared-opening-outranks-whole-reply](bugs/shared-opening-outranks-whole-reply.md): A version that had begun a reply alike took over a trimmed conversation.
 - [shared-slices-are-ordered-twice](bugs/shared-slices-are-ordered-twice.md): A slice that two models shared was ordered once for each.
 - [short-patience-doubles-download-cap](bugs/short-patience-doubles-download-cap.md): With a short `--patience`, a chat downloaded at twice its `max-download`.
 - [short-second-reply-changes-version](bugs/short-second-reply-changes-version.md): A conversation that opened with a common greeting still changed version after a short stop.
@@ -616,37 +674,50 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [slow-tracker-gets-unserved-model](bugs/slow-tracker-gets-unserved-model.md): If the tracker was slow to answer, `ban` still announced a `publish` that was waiting for the seed.
 - [slow-witness-never-counts](bugs/slow-witness-never-counts.md): A donor never got under its cap if its witness read less than about 4 MB/s.
 - [small-cache-wipes-by-other-model](bugs/small-cache-wipes-by-other-model.md): A cache that was too small for a pulled model still deleted it, at a smaller model's first chat.
+- [small-donors-stop-third-copies](bugs/small-donors-stop-third-copies.md): Two small donors in other networks kept a swarm that was all in one at two copies.
+- [small-mtu-blocks-quic](bugs/small-mtu-blocks-quic.md): A path with an MTU of 1,280 bytes, as behind many VPNs, carried no QUIC.
 - [split-address-with-a-query](bugs/split-address-with-a-query.md): `publish` refused a split model whose address has a query.
 - [split-import-lost-with-one-part](bugs/split-import-lost-with-one-part.md): With one file of an imported model missing, the others were ignored too.
 - [split-synthetic-model-differs](bugs/split-synthetic-model-differs.md): A synthetic model in parts gave one reply from the file and another in the swarm.
 - [stale-obsolete-mark-deletes-last-copies](bugs/stale-obsolete-mark-deletes-last-copies.md): A donor that had missed the undoing of a withdrawal deleted the listed model's last copies.
 - [stale-tracker-confirms-old-model](bugs/stale-tracker-confirms-old-model.md): A tracker that was cut off from the operator had a replaced model answer as the newest.
 - [start-deletes-export-named-files](bugs/start-deletes-export-named-files.md): A start deleted any file in the chatter's folder whose name began with `export-`.
+- [status-forgets-theft](bugs/status-forgets-theft.md): `status` and `doctor` saved nothing of a theft that a tracker told them of.
+- [status-refuses-banned-operator](bugs/status-refuses-banned-operator.md): `status` was refused to an operator whose own network was banned.
 - [stolen-folder-interrupted-says-nothing](bugs/stolen-folder-interrupted-says-nothing.md): Ctrl-C in the first wait of `rotate-key --stolen-folder` said only "interrupted".
 - [stolen-folder-keeps-thiefs-tracker](bugs/stolen-folder-keeps-thiefs-tracker.md): On a replacement machine, `rotate-key --stolen-folder` left the stolen tracker listed without a word.
 - [stolen-folder-leaves-thiefs-model](bugs/stolen-folder-leaves-thiefs-model.md): `rotate-key --stolen-folder` hid the theft from members, and could lose the tracker's new key.
 - [stolen-folder-restart-strands-volunteers](bugs/stolen-folder-restart-strands-volunteers.md): `rotate-key --stolen-folder` said to restart before the volunteers had heard of the new keys.
 - [stolen-folder-signs-before-saving-keys](bugs/stolen-folder-signs-before-saving-keys.md): A killed `rotate-key --stolen-folder` listed a tracker whose key was never saved.
+- [stop-of-white-space-ignored](bugs/stop-of-white-space-ignored.md): A stop string was not seen in white space at the edge of the content.
 - [stop-on-special-token-ignored](bugs/stop-on-special-token-ignored.md): A stop string that is a control token was ignored.
+- [stopped-and-trimmed-changes-version](bugs/stopped-and-trimmed-changes-version.md): A conversation changed version if its reply was stopped and its history was then trimmed.
 - [stopped-response-is-unknown](bugs/stopped-response-is-unknown.md): After the user stopped a reply, every later turn that referred to it got a 404.
 - [stranger-makes-share-upload](bugs/stranger-makes-share-upload.md): A stranger could make a `share` upload six times what it sent.
+- [streamed-blocks-change-a-reply](bugs/streamed-blocks-change-a-reply.md): A streamed Anthropic reply of text, thinking and more text came back changed.
 - [strict-tool-fails-valid-call](bugs/strict-tool-fails-valid-call.md): A strict tool's call failed although pydantic or zod, which wrote its schema, accept it.
 - [string-argument-still-becomes-number](bugs/string-argument-still-becomes-number.md): A string still arrived as a number under five kinds of schema.
+- [suddenly-slow-holder-delivers-nothing](bugs/suddenly-slow-holder-delivers-nothing.md): A chat failed when the path from its only holder had just become much slower.
 - [sudo-join-locks-serve-out](bugs/sudo-join-locks-serve-out.md): `sudo kestrel join` or `run` in a stopped service's folder left `chatter/` to root.
 - [sudo-leaves-unreadable-files](bugs/sudo-leaves-unreadable-files.md): `config` and `rotate-key` under `sudo` left files that the service's user could not read.
 - [sudo-locks-the-service-out](bugs/sudo-locks-the-service-out.md): After `sudo kestrel config` or `sudo kestrel rotate-key`, the packaged service never started again.
+- [synthetic-model-ignores-penalties](bugs/synthetic-model-ignores-penalties.md): A synthetic model ignored `logit_bias`, the penalties and a `top_k` of 1.
 - [tabs-use-up-connections](bugs/tabs-use-up-connections.md): With three tabs waiting for replies, the page did not load in a fourth.
 - [tcp-session-cuts-long-upload](bugs/tcp-session-cuts-long-upload.md): A peer on TCP hung up on its tracker in the middle of a long upload.
 - [template-loses-white-space](bugs/template-loses-white-space.md): Chat templates lost white space.
 - [terminal-escapes](bugs/terminal-escapes.md): A tracker or an operator could send escapes to a volunteer's terminal.
+- [text-beside-a-call-is-dropped](bugs/text-beside-a-call-is-dropped.md): gpt-oss was not shown the text beside an earlier call, nor an enum's null.
 - [thief-revives-removed-tracker](bugs/thief-revives-removed-tracker.md): A thief of the signing key could make `rotate-key --stolen` list a removed tracker again.
 - [think-tag-cuts-earlier-reply](bugs/think-tag-cuts-earlier-reply.md): An earlier reply that mentioned `</think>` lost all that came before the tag.
 - [tool-runner-refused](bugs/tool-runner-refused.md): The agent loop of Anthropic's package failed at its first request.
 - [top-p-zero-is-no-limit](bugs/top-p-zero-is-no-limit.md): `run --top-p 0` sampled from every token.
+- [two-exports-take-the-headroom](bugs/two-exports-take-the-headroom.md): Two exports, or an export and a download, could take the headroom.
+- [two-wrong-answers-return-to-the-mirror](bugs/two-wrong-answers-return-to-the-mirror.md): Two wrong answers at once turned a node back to the mirror that sent them.
 - [typed-tab-is-dropped](bugs/typed-tab-is-dropped.md): The line editor dropped a typed Tab.
 - [unanswered-eviction-stays-open](bugs/unanswered-eviction-stays-open.md): An order to evict a slice that the donor was still busy with kept its place for ten minutes.
 - [unbroken-line-swallows-next](bugs/unbroken-line-swallows-next.md): A Qwen3.5 argument swallowed the next, if both tags followed its value on one line.
 - [unclean-path-counts-as-chat](bugs/unclean-path-counts-as-chat.md): A path with an escaped `..` counted as a chat API, though the router sent it elsewhere.
+- [uncounted-copies-displace-withdrawn-model](bugs/uncounted-copies-displace-withdrawn-model.md): Donors that were not enrolled deleted a withdrawn model's last copies to make spare copies.
 - [unlisted-tracker-moves-the-seed](bugs/unlisted-tracker-moves-the-seed.md): With the tracker's key lost, `host` moved to the default ports and did not say what to do.
 - [unreadable-catalogue-runs-old-version](bugs/unreadable-catalogue-runs-old-version.md): With the catalogue missing or unreadable, a replaced version answered offline.
 - [unreadable-catalogue-taken-for-none](bugs/unreadable-catalogue-taken-for-none.md): A catalogue that could not be read at a start was taken to be absent.
@@ -661,12 +732,17 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [upnp-idle-service-hides-the-router](bugs/upnp-idle-service-hides-the-router.md): A router's idle UPnP service hid the one that works.
 - [upnp-link-changes-at-each-start](bugs/upnp-link-changes-at-each-start.md): `share` moved to a random public port at each start, or after one refused renewal.
 - [upnp-one-refusal-moves-the-port](bugs/upnp-one-refusal-moves-the-port.md): One refused renewal moved `share` to a random port.
+- [value-takes-in-the-next-call](bugs/value-takes-in-the-next-call.md): A Qwen3.5 or GLM argument took in the next call.
 - [very-slow-holders-deliver-nothing](bugs/very-slow-holders-deliver-nothing.md): A chat got nothing from holders whose uplinks were very slow, or had just become slow.
 - [volunteers-mirror-unused](bugs/volunteers-mirror-unused.md): A volunteer who set `HF_ENDPOINT` did not use that mirror.
 - [volunteers-port-moves-the-host](bugs/volunteers-port-moves-the-host.md): `config listen` for a donor overwrote the port in a running host's own settings file.
+- [waiting-run-ignores-pause](bugs/waiting-run-ignores-pause.md): A `run` that waited for piped input ignored a pause that was saved meanwhile.
 - [web-backoff-outlasts-patience](bugs/web-backoff-outlasts-patience.md): After a web server had answered 503 for 45 s, a chat failed although the server was back.
 - [web-overhead-escapes-the-caps](bugs/web-overhead-escapes-the-caps.md): Handshakes with a web server, and answers that were not read, escaped `max-download` and `monthly-cap`.
 - [web-search-is-ignored](bugs/web-search-is-ignored.md): `web_search_options: {}` was accepted and ignored.
+- [withdrawal-revives-replaced-version](bugs/withdrawal-revives-replaced-version.md): After a withdrawal, a version that had been replaced answered to the bare name.
 - [withdrawn-copies-block-later-leavers](bugs/withdrawn-copies-block-later-leavers.md): After a withdrawal, `leave` found no other copy of slices that running donors held.
+- [withdrawn-model-displaced-beside-free-room](bugs/withdrawn-model-displaced-beside-free-room.md): A new model's copies deleted a withdrawn model, although other donors had room for them ten times over.
+- [withdrawn-version-is-fetched-again](bugs/withdrawn-version-is-fetched-again.md): A withdrawn version was fetched again once its name had been given to other weights.
 - [woken-donor-deletes-on-old-evidence](bugs/woken-donor-deletes-on-old-evidence.md): A donor that woke from a pause went on deleting on old evidence.
 - [wrong-clock-skips-the-week](bugs/wrong-clock-skips-the-week.md): A wrong clock could make a donor delete a withdrawn model at once.
