@@ -21,6 +21,8 @@ const (
 	maxBackoff = 8 * time.Second
 	// briefWait is the longest time without an answer for which a busy server is taken only to limit its rate.
 	briefWait = 4 * time.Second
+	// maxLimitWait is the longest Retry-After for which the same holds. Two such waits take half of a chat's patience.
+	maxLimitWait = 15 * time.Second
 	// maxWait is the longest Retry-After that a request waits out.
 	maxWait = 10 * time.Minute
 	// maxRetryAfter is the longest Retry-After that is obeyed, so that one wrong header cannot shut a server out for good.
@@ -37,6 +39,7 @@ func (f *File) backOff(asked time.Duration) time.Duration {
 	}
 	if until := now.Add(min(cmp.Or(asked, f.busyWait), maxRetryAfter)); until.After(f.busyUntil) {
 		f.busyUntil = until
+		f.askedWait = asked
 	}
 	f.mu.Unlock()
 	if asked > 0 {
@@ -64,7 +67,19 @@ func (f *File) wait() time.Duration {
 
 // BusyBriefly reports whether the server has lately answered, and may soon be asked again. A request that it has refused
 // is then worth repeating as it is.
-func (f *File) BusyBriefly() bool { return f.slots.sinceAnswer() < briefWait-max(f.wait(), 0) }
+func (f *File) BusyBriefly() bool {
+	return f.Rationed() || f.slots.sinceAnswer() < briefWait-max(f.wait(), 0)
+}
+
+// Rationed reports whether the server is answering as often as its short Retry-After says, and no more often.
+func (f *File) Rationed() bool {
+	f.mu.Lock()
+	asked := f.askedWait
+	waitIsRecent := time.Since(f.busyUntil) < briefWait
+	f.mu.Unlock()
+	// A refusal may come just before the answer to a request that was sent with it, so the last answer may be one wait old.
+	return waitIsRecent && asked > 0 && asked <= maxLimitWait && f.slots.sinceAnswer() < briefWait+asked
+}
 
 // awaitBackoff returns when requests may be sent again, or fails at once if that would take very long.
 func (f *File) awaitBackoff(ctx context.Context) error {

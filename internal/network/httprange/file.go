@@ -53,8 +53,13 @@ type File struct {
 
 	mu sync.Mutex
 	// location is where the last redirects led. It is nil until a request has succeeded, and after one has failed.
-	location  *url.URL
-	busyUntil time.Time
+	location *url.URL
+	// busyTarget is where a redirect has led to the answer "busy", until it has been tried once more. A server that allows no burst
+	// refuses every request that follows its own redirect at once.
+	busyTarget *url.URL
+	busyUntil  time.Time
+	// askedWait is the Retry-After that busyUntil comes from, or zero if there was none.
+	askedWait time.Duration
 	// mirrorBusyUntil is kept apart, so that a busy mirror does not hold up requests to the signed address.
 	mirrorBusyUntil time.Time
 	// mirrorBusySince is when the mirror first refused a request since the last answer, or is zero.
@@ -256,7 +261,32 @@ func (f *File) request(ctx context.Context, byteRange string) (*http.Response, e
 		return f.follow(ctx, location, byteRange)
 	}
 	defer func() { <-f.locating }()
+	if target := f.takeBusyTarget(); target != nil {
+		resp, err := f.follow(ctx, target, byteRange)
+		if err == nil || errors.Is(err, ErrBusy) || ctx.Err() != nil {
+			return resp, err
+		}
+	}
 	return f.locate(ctx, byteRange)
+}
+
+// takeBusyTarget makes the busy address that a redirect last led to the file's location, and returns it. It returns nil if there
+// is none, or it may not be asked yet.
+func (f *File) takeBusyTarget() *url.URL {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.busyTarget == nil || time.Now().Before(f.busyUntil) {
+		return nil
+	}
+	f.location = f.busyTarget
+	f.busyTarget = nil
+	return f.location
+}
+
+func (f *File) keepBusyTarget(target *url.URL) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.busyTarget = target
 }
 
 // locate follows the redirects from the start. If the user has a mirror, it tries that and the signed address in turn,
@@ -275,7 +305,7 @@ func (f *File) locate(ctx context.Context, byteRange string) (*http.Response, er
 			start = f.address
 		}
 		resp, err := f.follow(ctx, start, byteRange)
-		if err == nil {
+		if err == nil || errors.Is(err, ErrBusy) {
 			f.bypassedMirror.Store(start == f.address)
 		}
 		if err == nil || errors.Is(err, ErrBusy) || errors.Is(err, context.Canceled) {
@@ -345,7 +375,11 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 		resp.Body.Close()
 		next, err := resp.Location()
 		if err != nil || resp.StatusCode/100 != 3 {
-			return nil, f.explain(u, resp)
+			err = f.explain(u, resp)
+			if u != start && errors.Is(err, ErrBusy) {
+				f.keepBusyTarget(u)
+			}
+			return nil, err
 		}
 		if f.client.leavesTLS(u, next) {
 			return nil, errNoTLS
@@ -362,6 +396,7 @@ func (f *File) found(start, location *url.URL) {
 	if start == f.address || start == f.mirror || start != location {
 		f.location = location
 	}
+	f.busyTarget = nil
 	f.busyWait /= 2
 	f.mirrorBusySince = time.Time{}
 }

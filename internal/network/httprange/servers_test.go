@@ -366,3 +366,52 @@ func TestWrongAnswersThatComeTogetherTurnFromASourceOnce(t *testing.T) {
 		f.SentWrongBytes()
 	}
 }
+
+func TestARedirectIsFollowedOnAServerThatAllowsNoBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var last time.Time
+		f := fileAt(Config{}, "https://example.org/m", func(w http.ResponseWriter, r *http.Request) {
+			if time.Since(last) < time.Second/5 {
+				w.WriteHeader(http.StatusTooManyRequests)
+				return
+			}
+			last = time.Now()
+			if r.URL.Path == "/m" {
+				http.Redirect(w, r, "/files/m", http.StatusFound)
+				return
+			}
+			serveContents(w, r)
+		})
+		failures := 0
+		for range 50 {
+			if _, err := read(t, f); err != nil {
+				failures++
+			}
+		}
+		if failures > 10 {
+			t.Errorf("%d of 50 requests failed", failures)
+		}
+	})
+}
+
+func TestARedirectToAnAddressThatStaysBusyIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		redirected := false
+		f := fileAt(Config{}, "https://example.org/m", func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Path == "/busy":
+				w.WriteHeader(http.StatusServiceUnavailable)
+			case !redirected:
+				redirected = true
+				http.Redirect(w, r, "/busy", http.StatusFound)
+			default:
+				serveContents(w, r)
+			}
+		})
+		read(t, f)
+		read(t, f)
+		if _, err := read(t, f); err != nil {
+			t.Error(err)
+		}
+	})
+}

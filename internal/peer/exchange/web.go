@@ -97,7 +97,9 @@ func (x webServers) Request(model manifest.ModelID, r *wire.Request) {
 func (x webServers) Ping(model manifest.ModelID) {
 	l := x.web[model].link
 	x.work.Go(func() {
-		if _, err := l.server.Ping(l.ctx); err == nil {
+		if l.server.Rationed() {
+			l.report(func() { x.sched.FromWeb.PingNeedless(model) })
+		} else if _, err := l.server.Ping(l.ctx); err == nil {
 			l.report(func() { x.sched.FromWeb.PingAnswered(model) })
 		}
 	})

@@ -17,7 +17,7 @@ type WebServers interface {
 	Dial(manifest.ModelID)
 	// Request passes asks and cancels to a model's server. Each chunk that is not cancelled ends in a call of WebEvents.Arrived or WebEvents.Failed.
 	Request(manifest.ModelID, *wire.Request)
-	// Ping checks that a model's server is still there, and calls WebEvents.PingAnswered if it is.
+	// Ping checks that a model's server is still there, and calls WebEvents.PingAnswered or WebEvents.PingNeedless if it is.
 	Ping(manifest.ModelID)
 	// HangUp stops using a model's server. No more events may be reported for that connection.
 	HangUp(manifest.ModelID)
@@ -68,6 +68,14 @@ func (e WebEvents) PingAnswered(id manifest.ModelID) {
 	if n := e.sched.model(id).web.source; n != nil {
 		n.heardAt = e.sched.now
 		e.sched.mesh.pingAnswered(n)
+	}
+}
+
+// PingNeedless reports that a Ping was not sent, because the web server has just answered another request.
+func (e WebEvents) PingNeedless(id manifest.ModelID) {
+	if n := e.sched.model(id).web.source; n != nil {
+		n.heardAt = e.sched.now
+		n.pingedAt = 0
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,6 +78,9 @@ func (s *Server) ForgetRedirects() {
 		f.SentWrongBytes()
 	}
 }
+
+// Rationed reports whether the server is known to be up, and allows so few requests that none should be spent on a Ping.
+func (s *Server) Rationed() bool { return slices.ContainsFunc(s.files, (*httprange.File).Rationed) }
 
 // Ping fetches one byte, which shows that the server is up and supports range requests. Any part of a split model will
 // do, since one that has gone or changed says nothing of the others.

@@ -38,11 +38,13 @@ func TestAnyPartOfASplitModelAnswersAPing(t *testing.T) {
 	}
 }
 
-// A limitedSite serves a file as nginx does with `limit_req burst=N nodelay`. It gives no Retry-After.
+// A limitedSite serves a file as nginx does with `limit_req burst=N nodelay`.
 type limitedSite struct {
 	file     []byte
 	interval time.Duration
 	burst    int
+	// retryAfter is the Retry-After of a refusal, or empty for none.
+	retryAfter string
 
 	mu sync.Mutex
 	// paidAt is when the rate will have covered the answers so far.
@@ -56,6 +58,7 @@ func (s *limitedSite) RoundTrip(r *http.Request) (*http.Response, error) {
 	defer s.mu.Unlock()
 	w := httptest.NewRecorder()
 	if debt := max(time.Until(s.paidAt), 0); debt > time.Duration(s.burst)*s.interval {
+		w.Header().Set("Retry-After", s.retryAfter)
 		w.WriteHeader(http.StatusServiceUnavailable)
 	} else {
 		s.paidAt = time.Now().Add(debt + s.interval)
@@ -76,6 +79,7 @@ func TestALimitOnTheRateOfRequestsCostsNoChunk(t *testing.T) {
 	const fileBytes = 1 << 20
 	for _, site := range []*limitedSite{
 		{interval: time.Second / 2, burst: 2}, {interval: time.Second / 5}, {interval: time.Second / 20, burst: 5}, {interval: time.Second, burst: 1},
+		{interval: 5 * time.Second, retryAfter: "5"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			site.file = make([]byte, fileBytes)
@@ -104,4 +108,23 @@ func TestALimitOnTheRateOfRequestsCostsNoChunk(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAServerNeedsNoPingOnlyWhileItAnswersAsOftenAsItSays(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := &limitedSite{file: make([]byte, 1), interval: 5 * time.Second, retryAfter: "5"}
+		f, _ := httprange.NewClient(httprange.Config{Transport: site}).File("https://example.org/m")
+		s := &Server{files: []*httprange.File{f}, fileBytes: []int64{1}}
+		for i, want := range []bool{false, true} {
+			if _, err := s.Ping(t.Context()); err != nil || s.Rationed() != want {
+				t.Fatalf("after request %d, rationed is %t, and the error is %v", i, s.Rationed(), err)
+			}
+		}
+
+		site.paidAt = time.Now().Add(time.Hour)
+		began := time.Now()
+		if _, err := s.Ping(t.Context()); err == nil || s.Rationed() || time.Since(began) > 3*site.interval {
+			t.Errorf("the server stays busy, but after %v rationed is %t, and the error is %v", time.Since(began), s.Rationed(), err)
+		}
+	})
 }
