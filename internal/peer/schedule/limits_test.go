@@ -215,6 +215,7 @@ func TestASliceThatIsOnlyQueuedIsLookedUpOnce(t *testing.T) {
 		source := l.byID[other]
 		lookups := 0
 		for range 30 * 5 {
+			l.cpu.lagS = 0 // Such long steps would make the node seem overloaded, and so skip prefetches.
 			l.pass(time.Second / 5)
 			for _, ref := range l.lookedUp {
 				l.Found([]manifest.Ref{ref}, [][]wire.Source{{{Peer: source.peer, Whole: true}}})
