@@ -153,3 +153,15 @@ func TestNoMemberCanAimADialAtAThirdParty(t *testing.T) {
 	}
 	knownbug.Shows(t, "9.17-dials-at-third-parties", err)
 }
+
+func TestAPunchedConnectionIsMadeAgainWithNoTracker(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.tracker(Config{NoRelay: true})
+	hosts := w.peers(cone, cone)
+	peer := hosts[1].Self()
+	hosts[0].SetGrace(time.Second)
+	first := dial(t, hosts[0], peer, Punched)
+	tracker.Close()
+	first.Close()
+	dial(t, hosts[0], peer, Punched)
+}

@@ -98,7 +98,8 @@ type conn struct {
 }
 
 func (h *Host) newConn(p *transport.Stream, o opening, caller bool) Conn {
-	from := p.From().Addr()
+	addr := p.From()
+	from := addr.Addr()
 	h.countConn(from, +1)
 	c := &conn{Stream: p, edge: h.edge, path: o.Path, subnet: SubnetOf(from)}
 	h.introducers.noteConn(p.Remote(), c.subnet)
@@ -106,6 +107,9 @@ func (h *Host) newConn(p *transport.Stream, o opening, caller bool) Conn {
 	c.release = sync.OnceFunc(func() {
 		h.countConn(from, -1)
 		c.counts.conns.Add(-1)
+		if o.Path == Punched && p.OverUDP() {
+			h.connector.holes.add(p.Remote(), addr)
+		}
 	})
 	return h.edge.Wrap(c, Info{Protocol: o.Protocol, Caller: caller, ID: o.Token, Relay: p.Relay(), TCP: p.TCP()})
 }

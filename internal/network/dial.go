@@ -96,6 +96,7 @@ func (h *Host) Reaches(to wire.Peer) bool {
 type connector struct {
 	host  *Host
 	calls *callTable
+	holes holes
 	// grace is the extra time, as a time.Duration, that a round trip may take because this node is short of
 	// CPU. Host.SetGrace sets it.
 	grace atomic.Int64
@@ -250,6 +251,9 @@ func (cn *connector) connect(ctx context.Context, to wire.Peer, r route, protoco
 	}
 	if r.punch {
 		add(Punched, addrWait, func(ctx context.Context) (*transport.Stream, error) { return cn.punch(ctx, to.ID) })
+	}
+	if addr, open := cn.holes.to(to.ID); open && r.punch {
+		add(Punched, fallbackWait, func(ctx context.Context) (*transport.Stream, error) { return cn.dialHole(ctx, to.ID, addr) })
 	}
 	if signed := cn.signedAddrs(to.ID); len(signed) > 0 && !slices.Equal(signed, r.direct) {
 		add(Direct, fallbackWait, func(ctx context.Context) (*transport.Stream, error) {

@@ -32,7 +32,7 @@ type Attempt struct {
 	Remote wire.PeerID
 	// Path is Direct, Punched, or Relayed for the handshake between the two ends of a relayed connection.
 	Path Path
-	// Via is the tracker that arranged the hole punch, or that relays the connection.
+	// Via is the tracker that arranged the hole punch, or that relays the connection. It is zero if an earlier hole is used again.
 	Via wire.PeerID
 	// RoundTrips is how many round trips pass before the dialler may send: 2 for TCP
 	// with TLS, and 1 for QUIC or a relayed connection.
