@@ -308,3 +308,33 @@ func TestASharedOpeningDoesNotOutrankTheWholeReply(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAnOpeningThatTwoVersionsMayShareLeavesTheDoubt(t *testing.T) {
+	const lima, cusco = "The capital city is Lima, on the coast.", "The capital city is Cusco, in the hills."
+	question := engine.Message{Role: "user", Content: "And of Peru?"}
+	answer := func(f *fingerprints, version, text string, cutOff bool, before ...engine.Message) {
+		trail := f.newTrail("m", version, append(before, question))
+		trail.grow(text)
+		trail.end(engine.Message{Role: "assistant", Content: text}, cutOff)
+	}
+	judge := func(f *fingerprints, text string) verdict {
+		return f.recognise(clues("m", []engine.Message{question, {Role: "assistant", Content: text}, {Role: "user", Content: "Go on."}}), []string{"new", "old"})
+	}
+	for _, cutOff := range []bool{false, true} {
+		dir := filepath.Join(t.TempDir(), "replies")
+		answer(newFingerprints(dir, true, nil), "old", lima, false)
+		restarted := newFingerprints(dir, true, nil)
+		answer(restarted, "new", cusco, cutOff)
+		// A reply that was stopped can be known only by its opening.
+		if got := judge(restarted, lima[:24]); slices.Contains(got.suspects, "old") == cutOff {
+			t.Errorf("after a private restart, with cutOff %v, got %+v", cutOff, got)
+		}
+	}
+
+	f := newFingerprints(t.TempDir(), false, nil)
+	answer(f, "old", lima, true, engine.Message{Role: "user", Content: "Of Chile?"}, engine.Message{Role: "assistant", Content: "Santiago."})
+	answer(f, "new", cusco, false)
+	if got := judge(f, lima[:24]); got.used != nil || !slices.Contains(got.suspects, "old") {
+		t.Errorf("a stopped reply in a trimmed history got %+v", got)
+	}
+}

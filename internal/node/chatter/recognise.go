@@ -19,6 +19,8 @@ type clue struct {
 	ofHistory bool
 	// ofOpening means that the fingerprint covers only the start of the reply.
 	ofOpening bool
+	// ifCutOff, in a clue of an opening, is the fingerprint that the reply has left unless it has ended whole.
+	ifCutOff fingerprint
 	// loose means that the fingerprint covers so little that another version may well have left it with another reply.
 	loose bool
 }
@@ -36,7 +38,7 @@ func clues(model string, messages []engine.Message) []clue {
 			strong = append(strong, clue{fingerprint: t.exact(text), age: age, ofHistory: true}, clue{fingerprint: t.anySystem(text), age: age, ofHistory: true})
 			if mayBeCutOff := len(m.Calls) == 0 && i < len(messages)-1; mayBeCutOff {
 				opening := longestOpening(m.Content)
-				strong = append(strong, clue{fingerprint: t.opening(opening), age: age, ofHistory: true, ofOpening: true})
+				strong = append(strong, clue{fingerprint: t.opening(opening), age: age, ofHistory: true, ofOpening: true, ifCutOff: t.opening("")})
 				loose = append(loose, clue{fingerprint: t.openingInAnyHistory(opening), age: age, ofOpening: true, loose: true})
 			}
 			if len(m.Calls) > 0 {
@@ -81,13 +83,16 @@ func (f *fingerprints) recognise(clues []clue, versions []string) (v verdict) {
 	onlyLoose := true
 	for i, c := range clues {
 		isFound := matches[i].versions != nil
-		hasLatest = hasLatest || (isFound && !c.loose && c.age == 0)
+		if isFound && !c.loose && c.age == 0 {
+			// A version that has only begun a reply alike, and has finished its own, need not have given this one.
+			hasLatest = hasLatest || !c.ofOpening || f.has(c.ifCutOff)
+		}
 		onlyLoose = onlyLoose && (!isFound || c.loose)
 		if isFound && !c.ofOpening {
 			wholeAge = min(wholeAge, c.age)
 		}
-		if c.ofOpening && begun == nil && matches[i].ever != nil {
-			begun = matches[i].ever
+		if c.ofOpening && matches[i].ever != nil && (begun == nil || c.age == begunAge) {
+			begun = slices.Compact(slices.Sorted(slices.Values(slices.Concat(begun, matches[i].ever))))
 			begunAge = c.age
 		}
 	}
@@ -121,26 +126,21 @@ func (f *fingerprints) recognise(clues []clue, versions []string) (v verdict) {
 	return v
 }
 
-// dropOutranked removes the matches of a reply's lesser clues if a better one has found it. A clue of the whole reply, or of its
-// call's ID, is better than one of its opening, and that is better than a loose one.
+// has reports whether any version has left a fingerprint.
+func (f *fingerprints) has(p fingerprint) bool {
+	matches, _, _ := f.look([]fingerprint{p}, nil) // The caller has already heard of any file that cannot be read.
+	return matches[0].versions != nil
+}
+
+// dropOutranked removes the matches of a reply's openings and loose clues, if some version knows it whole or by its call's ID.
 func dropOutranked(clues []clue, matches []match) {
-	rank := func(c clue) int {
-		switch {
-		case c.loose:
-			return 1
-		case c.ofOpening:
-			return 2
-		}
-		return 3
-	}
-	best := make(map[int]int)
+	isPartial := func(c clue) bool { return c.loose || c.ofOpening }
+	known := make(map[int]bool)
 	for i, c := range clues {
-		if matches[i].versions != nil {
-			best[c.age] = max(best[c.age], rank(c))
-		}
+		known[c.age] = known[c.age] || (!isPartial(c) && matches[i].versions != nil)
 	}
 	for i, c := range clues {
-		if rank(c) < best[c.age] {
+		if isPartial(c) && known[c.age] {
 			matches[i] = match{}
 		}
 	}
