@@ -186,9 +186,18 @@ func TestAConversationOutlastsARestartOfServe(t *testing.T) {
 	tty.press("/retry", "Enter")
 	tty.await("/retry " + s.want + " >>>")
 
-	// This conversation saves what is typed, which a private machine must not.
+	// This conversation has saved what is typed, which a private machine must not.
 	serve.kill()
 	m.daemon("serve", "--private")
-	tty.press("/retry", "Enter")
-	tty.await("start kestrel run again >>>")
+	tty.press("/clear", "Enter")
+	tty.await("/clear >>>")
+	tty.press("a secret", "Enter")
+	eventually(t, "the message is dealt with", func() bool {
+		_, after, _ := strings.Cut(tty.screen(), "a secret")
+		return strings.HasSuffix(after, ">>>") && len(strings.Fields(after)) > 1
+	})
+	if saved, err := os.ReadFile(filepath.Join(m.data, "history")); err != nil || strings.Contains(string(saved), "secret") {
+		t.Errorf("the history has %q (%v)", saved, err)
+	}
+	tty.await(reference(t, s.file, "a secret", tokens) + " >>>")
 }

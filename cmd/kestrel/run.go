@@ -93,6 +93,7 @@ machine with the same settings, the reply is the same, byte for byte.`,
 			interactive := prompt == ""
 			if interactive {
 				talk.HistoryPath = historyPath(cmd.Context(), env)
+				talk.IsPrivate = func() bool { return isPrivate(cmd.Context(), env) }
 			}
 			if file != "" {
 				return runFile(cmd.Context(), env, &talk, file, prompt)
@@ -156,7 +157,7 @@ func runModel(ctx context.Context, env *environment, talk *conversation.Conversa
 		fetchWhileTyping(ctx, env, c, fetched)
 	}
 	talk.Chat = func(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
-		next, err := followRestart(ctx, env, c, forecast.Model, talk.HistoryPath != "")
+		next, err := followRestart(ctx, env, c, forecast.Model)
 		if err != nil {
 			return engine.Result{}, err
 		}
@@ -185,7 +186,7 @@ func checkOverruled(env *environment, m inventory.Model) error {
 
 // followRestart returns the chatter for a conversation's next turn. That is c, unless it belongs to another kestrel that has been
 // restarted. The new process must then pass the checks that the first one did.
-func followRestart(ctx context.Context, env *environment, c control.Chatter, m inventory.Model, savesHistory bool) (control.Chatter, error) {
+func followRestart(ctx context.Context, env *environment, c control.Chatter, m inventory.Model) (control.Chatter, error) {
 	running, isRemote := c.(*control.Client)
 	if !isRemote {
 		return c, nil
@@ -196,8 +197,6 @@ func followRestart(ctx context.Context, env *environment, c control.Chatter, m i
 		return c, nil
 	case !bytes.Equal(next.Swarm(), running.Swarm()):
 		return nil, errors.New("the kestrel that is running on this data folder is now in a different swarm, so leave and start kestrel run again")
-	case savesHistory && isPrivate(ctx, env):
-		return nil, errors.New("this machine has become private, but this conversation saves what you type, so leave and start kestrel run again")
 	}
 	env.overruled = ""
 	if err := checkRunning(ctx, env, next); err != nil {

@@ -8,6 +8,6 @@
 
 **Cause.** `run` looked for the running process only once.
 
-**Fix.** It looks before each turn. A new process must pass the same checks as the first, and must not be private if the conversation saves its history.
+**Fix.** It looks before each turn. A new process must pass the same checks as the first.
 
 **Test.** `TestAConversationOutlastsARestartOfServe`

@@ -36,6 +36,8 @@ type Conversation struct {
 	Status *progress.Line
 	// HistoryPath names the file that keeps what the user types. If it is empty, nothing is kept.
 	HistoryPath string
+	// IsPrivate reports whether the machine has become private. It is needed only with a HistoryPath.
+	IsPrivate func() bool
 
 	lastNotice string
 	// version is the version of the model that gave the replies in Request, and answering is the one that is giving the next.
@@ -77,7 +79,7 @@ func (c *Conversation) Prompt(words []string, piped string) (string, error) {
 // Hold prints the reply to prompt. If prompt is empty, it answers each message that the user types, until the user leaves.
 func (c *Conversation) Hold(ctx context.Context, prompt string) error {
 	if prompt == "" {
-		typed := editor.New(c.HistoryPath)
+		typed := editor.New(c.HistoryPath, c.IsPrivate)
 		defer typed.Close()
 		return c.interact(ctx, typed)
 	}

@@ -46,9 +46,10 @@ type Editor struct {
 	Close func()
 }
 
-// New returns an editor on the terminal, which keeps its history in a file unless the path is empty.
+// New returns an editor on the terminal, which keeps its history in a file unless the path is empty. It asks
+// isPrivate before it saves each message.
 // Where it cannot draw, because the terminal is dumb or both outputs are redirected, it reads plain lines.
-func New(historyPath string) Editor {
+func New(historyPath string, isPrivate func() bool) Editor {
 	in := int(os.Stdin.Fd())
 	found, err := term.GetState(in)
 	if !term.IsTerminal(int(os.Stdout.Fd())) && term.IsTerminal(int(os.Stderr.Fd())) {
@@ -59,7 +60,7 @@ func New(historyPath string) Editor {
 	if err != nil || !canDraw {
 		return Plain(os.Stdin, os.Stderr)
 	}
-	shell := newShell(historyPath)
+	shell := newShell(historyPath, isPrivate)
 	opensWithDocstring := watchDocstrings(shell)
 	shell.AcceptMultiline = func(line []rune) bool { return opensWithDocstring(string(line)) || isComplete(string(line)) }
 	return Editor{
@@ -88,7 +89,7 @@ func New(historyPath string) Editor {
 	}
 }
 
-func newShell(historyPath string) *readline.Shell {
+func newShell(historyPath string, isPrivate func() bool) *readline.Shell {
 	shell := readline.NewShell(inputrc.WithApp("kestrel"))
 	insertWholeCharacters(shell)
 	readWholeCharacters()
@@ -107,9 +108,22 @@ func newShell(historyPath string) *readline.Shell {
 	}
 	if historyPath != "" {
 		history, _ := readline.NewHistoryFromFile(historyPath) // If the file does not exist yet, the history is empty.
-		shell.History.Add("messages", history)
+		shell.History.Add("messages", guardedHistory{history, isPrivate})
 	}
 	return shell
+}
+
+// guardedHistory saves no message while the machine is private, which it may become during a conversation.
+type guardedHistory struct {
+	readline.History
+	isPrivate func() bool
+}
+
+func (h guardedHistory) Write(message string) (int, error) {
+	if h.isPrivate() {
+		return h.Len(), nil
+	}
+	return h.History.Write(message)
 }
 
 // watchDocstrings returns a function that reports whether a message opens with text in quotes that was pasted, as a module of
