@@ -165,3 +165,21 @@ func TestAPunchedConnectionIsMadeAgainWithNoTracker(t *testing.T) {
 	first.Close()
 	dial(t, hosts[0], peer, Punched)
 }
+
+func TestAReverseConnectionIsMadeAgainWithNoTracker(t *testing.T) {
+	w := newWorld(t)
+	tracker := w.tracker(Config{NoRelay: true})
+	hosts := w.peers(dialable, cone)
+	peer := hosts[1].Self()
+	hosts[0].SetGrace(time.Second)
+	first := dial(t, hosts[0], peer, Reverse)
+	tracker.Close()
+	first.Close()
+	// The pretended NATs keep no mappings, and let a punch through only between two cones.
+	w.mu.Lock()
+	w.nats[hosts[0].id] = cone
+	w.mu.Unlock()
+	if first.OverUDP() { // On a very busy machine, TCP may have won.
+		dial(t, hosts[0], peer, Punched)
+	}
+}

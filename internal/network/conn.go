@@ -107,7 +107,7 @@ func (h *Host) newConn(p *transport.Stream, o opening, caller bool) Conn {
 	c.release = sync.OnceFunc(func() {
 		h.countConn(from, -1)
 		c.counts.conns.Add(-1)
-		if o.Path == Punched && p.OverUDP() {
+		if crossesNAT := o.Path == Punched || o.Path == Reverse; crossesNAT && p.OverUDP() {
 			h.connector.holes.add(p.Remote(), addr)
 		}
 	})

@@ -252,7 +252,7 @@ func (cn *connector) connect(ctx context.Context, to wire.Peer, r route, protoco
 	if r.punch {
 		add(Punched, addrWait, func(ctx context.Context) (*transport.Stream, error) { return cn.punch(ctx, to.ID) })
 	}
-	if addr, open := cn.holes.to(to.ID); open && r.punch {
+	if addr, open := cn.holes.to(to.ID); open && (r.punch || r.reverse) && len(r.direct) == 0 {
 		add(Punched, fallbackWait, func(ctx context.Context) (*transport.Stream, error) { return cn.dialHole(ctx, to.ID, addr) })
 	}
 	if signed := cn.signedAddrs(to.ID); len(signed) > 0 && !slices.Equal(signed, r.direct) {

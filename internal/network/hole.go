@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	// holeLife is how long two NATs are expected to go on passing packets after a punched connection has ended.
+	// holeLife is how long NATs are expected to go on passing packets after a punched or reverse connection has ended.
 	holeLife = 30 * time.Second
 	maxHoles = 256
 )
 
-// holes remembers the addresses of the peers whose punched connections have just ended. Those can be dialled again with
+// holes remembers the addresses of the peers whose punched or reverse connections have just ended. Those can be dialled again with
 // nobody to introduce them. It is safe for concurrent use.
 type holes struct {
 	mu     sync.Mutex
@@ -45,7 +45,7 @@ func (h *holes) to(id wire.PeerID) (_ netip.AddrPort, open bool) {
 	return h.byPeer[id].addr, time.Now().Before(h.byPeer[id].until)
 }
 
-// dialHole dials a peer at the address of its last punched connection.
+// dialHole dials a peer at the address of its last connection through NAT.
 func (cn *connector) dialHole(ctx context.Context, to wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, cn.withGrace(punchTimeout))
 	defer cancel()

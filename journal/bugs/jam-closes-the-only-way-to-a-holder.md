@@ -8,8 +8,8 @@
 
 **Cause.** The holder closed the jammed connection, and nobody was left to introduce the two again.
 
-**Fix.** For 30 s after a punched connection has ended, both ends remember the other's address, since their NATs still pass its packets. A dial tries that address if no introduction has worked within a second. The chat now gets its reply.
+**Fix.** For 30 s after a punched or reverse connection has ended, both ends remember the other's address, since their NATs still pass its packets. A dial tries that address if no introduction has worked within a second. The chat now gets its reply.
 
-**Cost.** Such a dial of a peer that has just died can take up to 3 s longer to fail. A connection that the holder had dialled on a tracker's call still needs a tracker or a stand-in to be made again.
+**Cost.** Such a dial of a peer that has just died can take up to 3 s longer to fail. A connection that the holder had dialled unasked, or over TCP, still needs a tracker or a stand-in to be made again.
 
-**Test.** `TestAPunchedConnectionIsMadeAgainWithNoTracker`.
+**Test.** `TestAPunchedConnectionIsMadeAgainWithNoTracker` and `TestAReverseConnectionIsMadeAgainWithNoTracker`.
