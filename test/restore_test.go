@@ -354,3 +354,32 @@ func TestABanDoesNotAnnounceAModelThatWaitsForAPausedSeed(t *testing.T) {
 	s.operator.run("resume")
 	eventually(t, "the new version is announced", func() bool { return s.heard(second, wire.Tracker).Models[0].Manifest != served })
 }
+
+func TestJoiningTellsARestoredServerThatItIsBehind(t *testing.T) {
+	t.Parallel()
+	for name, flags := range map[string][]string{"another tracker answers": nil, "a theft was declared": {"--stolen"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSwarm(t)
+			server := newMachine(t)
+			check(t, os.CopyFS(filepath.Join(server.data, "operator"), os.DirFS(filepath.Join(s.operator.data, "operator"))))
+			s.operator.run("rotate-key")
+			s.operator.run(append([]string{"rotate-key"}, flags...)...)
+			m := newMachine(t)
+			m.run("join", s.invite.String())
+
+			addr, err := loopback.FreeAddr()
+			check(t, err)
+			id, err := node.Identity(filepath.Join(server.data, "tracker"))
+			check(t, err)
+			folder, err := publish.Open(filepath.Join(server.data, "operator"))
+			check(t, err)
+			check(t, folder.SetTrackers([]wire.Peer{{ID: id, Addrs: []string{addr}}}))
+			server.daemon("host")
+			eventually(t, "the new tracker has the folder's catalogue", func() bool { return s.heard(server, wire.Tracker).IsOperator(id) })
+
+			m.run("join", strings.TrimSpace(server.run("invite")))
+			server.begin("ban", "198.51.100.0/24").fail("behind the swarm")
+		})
+	}
+}

@@ -86,3 +86,13 @@ func AskCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Si
 	visits.Wait()
 	return heard, nil
 }
+
+// OfferCatalog sends a signed catalogue of the given version to the invite's trackers, without joining the swarm.
+func OfferCatalog(ctx context.Context, invite catalog.Invite, envelope []byte, version uint64) error {
+	host, err := temporaryHost("", invite.Ticket, nil)
+	if err != nil {
+		return err
+	}
+	defer host.Close()
+	return trackerclient.Announce(ctx, host, invite.Trackers, envelope, version)
+}

@@ -38,6 +38,7 @@ func (d Dir) VetInvite(ctx context.Context, given catalog.Invite, keepTicket, on
 // leadsToRestoredServer reports whether an invite that looks no newer than the catalogue own is the only way left into the
 // swarm. A folder that was restored counts its epochs again, so the root key may have listed a new tracker in an old epoch.
 // That tracker must show such a charter, in a catalogue that own does not supersede, while none of own's trackers answers.
+// Whatever the result, such a tracker is sent own, so that the server hears that it is behind.
 func (d Dir) leadsToRestoredServer(ctx context.Context, invite catalog.Invite, own catalog.Catalog) bool {
 	ask := func(trackers []wire.Peer) node.Heard {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
@@ -59,11 +60,30 @@ func (d Dir) leadsToRestoredServer(ctx context.Context, invite catalog.Invite, o
 	heard := ask(unlisted)
 	theirs := newestOf(catalog.Catalog{}, invite.Root, heard.Envelopes...)
 	vouched := !slices.ContainsFunc(unlisted, func(t wire.Peer) bool { return !isIn(theirs.Trackers)(t) })
-	if !vouched || own.Follows(theirs) {
+	if !vouched || theirs.Stamp() == own.Stamp() || slices.Contains(own.Ancestors, theirs.Stamp()) {
+		return false
+	}
+	d.offerCatalog(ctx, invite, heard.Admitted, own)
+	if own.Follows(theirs) {
 		return false
 	}
 	heard = ask(listed)
 	return len(heard.Admitted) == 0 && heard.Denial == nil
+}
+
+// offerCatalog sends some trackers the saved catalogue own.
+func (d Dir) offerCatalog(ctx context.Context, invite catalog.Invite, trackers []wire.Peer, own catalog.Catalog) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	invite.Trackers = trackers
+	for _, role := range []wire.Role{wire.Chatter, wire.Donor} {
+		envelope := node.SavedCatalog(d.Node(role), own.Root)
+		if c, err := catalog.Verify(envelope, own.Root); err == nil && c.Stamp() == own.Stamp() {
+			// A tracker that keeps the catalogue only as a rival to its own makes this fail, and has heard all the same.
+			_ = node.OfferCatalog(ctx, invite, envelope, own.Version)
+			return
+		}
+	}
 }
 
 func (d Dir) vet(ctx context.Context, given catalog.Invite, keepTicket, online bool) (catalog.Invite, error) {

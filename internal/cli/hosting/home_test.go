@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/outside"
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -157,5 +158,26 @@ func TestFinishingAKilledReplacementOfKeysFreesTheInvitesNames(t *testing.T) {
 	_, againErr := folder.Enrol("alice")
 	if err := errors.Join(enrolErr, signErr, restoreErr, finishErr, againErr); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAStoppedSeedsOwnCatalogueIsNotTakenForTheSwarms(t *testing.T) {
+	dir := datadir.Dir(t.TempDir())
+	folder, err := InitSwarm(dir, []string{"203.0.113.1:4100"}, "203.0.113.1:4101", false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The tracker has the first version. The seed was paused when it saved the second.
+	copies := []publish.Copy{{}, {Path: node.CatalogPaths(dir.Node(wire.Seed))[0]}}
+	for i := range copies {
+		file := llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Layers: 1, Experts: 2, Seed: uint64(i + 1)}.Write(t)
+		if _, err := folder.Publish(t.Context(), file, publish.Options{Name: "m"}); err != nil {
+			t.Fatal(err)
+		}
+		copies[i].Envelope, _ = folder.Envelope()
+	}
+	folder = folder.WithCopies(func() []publish.Copy { return slices.Clone(copies) })
+	if _, heldBack, err := Interim(t.Context(), dir, folder); err != nil || heldBack == nil {
+		t.Errorf("got %v, or nothing is held back", err)
 	}
 }

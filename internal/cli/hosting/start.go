@@ -210,18 +210,18 @@ func Interim(ctx context.Context, dir datadir.Dir, folder *publish.Folder) (enve
 	isSeeds := func(copied publish.Copy) bool {
 		return slices.Contains(node.CatalogPaths(dir.Node(wire.Seed)), copied.Path)
 	}
-	for node.InUse(dir.Node(wire.Seed)) {
+	for {
 		copies := folder.Copies()
 		// If a tracker answers, a catalogue that only the seed has is one that the seed has not passed on.
 		if slices.ContainsFunc(copies, func(copied publish.Copy) bool { return copied.Path == "" }) {
 			copies = slices.DeleteFunc(copies, isSeeds)
 		}
-		if slices.ContainsFunc(copies, listsAll) {
+		running := node.InUse(dir.Node(wire.Seed))
+		if running && slices.ContainsFunc(copies, listsAll) {
 			return nil, nil, nil
 		}
-		if !ctxtime.Sleep(ctx, 50*time.Millisecond) {
+		if !running || !ctxtime.Sleep(ctx, 50*time.Millisecond) {
 			return folder.WithCopies(func() []publish.Copy { return copies }).Interim()
 		}
 	}
-	return folder.Interim()
 }

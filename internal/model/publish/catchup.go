@@ -126,9 +126,12 @@ func (d *draft) adopt(newer verifiedCopy) error {
 func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	joined := d.parent
 	parents := []catalog.Catalog{d.parent}
-	var removedTrackers []wire.PeerID
+	var removedTrackers, bannedEarlier []wire.PeerID
 	for i, theirs := range copies {
 		base, found := d.folder.commonAncestor(d.parent, theirs.Catalog, d.restored)
+		if found {
+			bannedEarlier = union(bannedEarlier, base.BannedPeers...)
+		}
 		hasNewCharter := theirs.Epoch > base.Epoch && !d.folder.mayHaveHad(d.parent, theirs.Charter)
 		switch {
 		case found && keep == Mine && hasNewCharter:
@@ -165,7 +168,9 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		joined.Closed = joined.Closed || side.Closed
 		joined.Revoked = union(joined.Revoked, side.Revoked...)
 		for _, id := range joined.Seeds {
-			if slices.Contains(side.BannedPeers, id) && !side.IsOperator(id) {
+			// A ban from before the two sides parted has been lifted by the side that lists the seed.
+			newlyBanned := slices.Contains(side.BannedPeers, id) && !slices.Contains(bannedEarlier, id)
+			if newlyBanned && !side.IsOperator(id) {
 				removedSeeds = union(removedSeeds, id)
 			}
 		}

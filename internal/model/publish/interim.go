@@ -26,7 +26,8 @@ func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
 			served, _ := theirs.Named(m.Name)
 			// A version that this folder has never listed is one that CatchUp has dismissed.
 			wasOurs := slices.ContainsFunc(f.entriesOf(d.parent, m.Name), func(entry catalog.Model) bool { return entry.Manifest == served.Manifest })
-			if wasOurs && !anyLists(copies, d.Root, m) {
+			withdrawn := m.NameReusedIn > served.NameReusedIn
+			if wasOurs && !withdrawn && !anyLists(copies, d.Root, m) {
 				interim.Models[i] = served
 				heldBack = append(heldBack, m.Name)
 			}

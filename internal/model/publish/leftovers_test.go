@@ -140,3 +140,30 @@ func TestAFolderThatCatchesUpWithAClosedSwarmHasAnInvite(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInterimCatalogueDoesNotListAWithdrawnVersion(t *testing.T) {
+	f := newFolder(t)
+	withdrawn := must(f.Publish(t.Context(), tiny(1).Write(t), Options{Name: "m"})).ID()
+	tracker := backUp(t, f)
+	check(t, f.Withdraw("m"))
+	must(f.Publish(t.Context(), tiny(2).Write(t), Options{Name: "m"}))
+	envelope, _, err := hearing(f, tracker).Interim()
+	check(t, err)
+	if _, listed := must(catalog.Inspect(envelope)).Model(withdrawn); listed {
+		t.Error("the withdrawn version is still listed")
+	}
+}
+
+func TestCatchingUpKeepsASeedThatHasComeBack(t *testing.T) {
+	for _, keep := range []Side{Unchosen, Swarms} {
+		seed := wire.PeerID{8}
+		swarm := newFolder(t)
+		check(t, swarm.SetSeeds([]wire.PeerID{{7}, seed}), swarm.RemoveSeed(seed))
+		restored := backUp(t, swarm)
+		check(t, swarm.Lift([]wire.PeerID{seed}, nil), swarm.ListSeed(seed, wire.PeerID{}, ""), restored.Ban(nil, networks("10.0.0.0/8")))
+		must(hearing(restored, swarm).CatchUp(keep, false))
+		if c := must(restored.Catalog()); !c.IsOperator(seed) || len(c.BannedPeers) > 0 {
+			t.Errorf("keeping %q, the seeds are %v and the bans %v", keep, c.Seeds, c.BannedPeers)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# A restored server with a new tracker never heard that it was behind, if another tracker still ran or a theft had been declared
+
+**Fixed.**
+
+**Found by** an outside test of the fixes to the operator's commands.
+
+**How it showed.** Volunteers joined with its invite, and stayed where they were. Its changes reached only newcomers.
+
+**Cause.** [`join` turns to such a server](restored-tracker-strands-volunteers.md) only if no listed tracker answers and no theft has overruled it, and nothing else told the server of the swarm.
+
+**Fix.** `join` sends that tracker the machine's catalogue in any case. The server then says that it is behind, and `catch-up` mends it. After a theft the server cannot be told from a thief's, so the volunteer does not turn to it: the operator must run `catch-up --keep swarm`, add the tracker again, and hand out the new invite.
+
+**Cost.** Whoever has both a removed tracker's key and an earlier signing key gets the catalogue of a machine that joins with their invite.
+
+**Test.** `TestJoiningTellsARestoredServerThatItIsBehind`.
