@@ -164,6 +164,9 @@ func TestLeaveThatDeletesReplacedVersionsSparesOtherLastCopies(t *testing.T) {
 	s.operator.run("withdraw", model)
 	s.awaitCatalog()
 	m.begin("leave", "--delete-replaced", "--patience", "5s").fail("no other copy", "--force")
+	s.operator.run("publish", generate(t, 2), "--name", model) // That is no successor of the withdrawn model.
+	s.awaitCatalog()
+	m.begin("leave", "--delete-replaced", "--patience", "5s").fail("no other copy", "--force")
 	if held := m.heldBytes(wire.Donor); held != modelBytes {
 		t.Errorf("it kept %d bytes of a withdrawn model's only copy", held)
 	}

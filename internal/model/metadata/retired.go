@@ -46,12 +46,16 @@ func (l *Store) Disowned(h manifest.Hash) bool {
 func (l *Store) Replaced(id manifest.ModelID) (*manifest.Manifest, bool) {
 	for _, r := range l.Retired() {
 		if r.ID() == id {
-			entry, named := l.Catalog().Named(r.Name())
-			hasSuccessor := named && r.listedIn >= entry.NameReusedIn
-			return r.Manifest, hasSuccessor && !l.Disowned(r.Hash())
+			return r.Manifest, l.HasSuccessor(r) && !l.Disowned(r.Hash())
 		}
 	}
 	return nil, false
+}
+
+// HasSuccessor reports whether a retired version has given way to one that is listed. A later model that only reuses its name is none.
+func (l *Store) HasSuccessor(r Retired) bool {
+	entry, named := l.Catalog().Named(r.Name())
+	return named && r.listedIn >= entry.NameReusedIn
 }
 
 // KeptSlice is like Slice, but also knows the slices of the retired manifests, which donors keep for a while.

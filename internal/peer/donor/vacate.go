@@ -78,8 +78,7 @@ func (d *Donor) guardedRefs(hash manifest.Hash) (refs []manifest.Ref) {
 // withdrawn reports whether a retired version has no successor.
 func (d *Donor) withdrawn(id manifest.ModelID) bool {
 	return slices.ContainsFunc(d.cfg.Metadata.Retired(), func(r metadata.Retired) bool {
-		_, named := d.cfg.Metadata.Catalog().Named(r.Name())
-		return r.ID() == id && !named
+		return r.ID() == id && !d.cfg.Metadata.HasSuccessor(r)
 	})
 }
 

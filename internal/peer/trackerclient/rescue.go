@@ -14,7 +14,7 @@ import (
 
 // A rescue is a repair that is ordered by a tracker which the donor does not follow. That tracker may lie, or may not see all the
 // holders. Where nobody is trusted, a needless copy keeps its room for good. So there the donor first asks its leader who has the
-// slice, and declines if three of them show that they do. The leader's word alone is not enough, since it may be the one at fault.
+// slice, unless half of its disk would stay free, and declines if three of them prove it. The leader's word alone is not enough, since it may be the one at fault.
 const (
 	// maxRescues is how many slices a donor may be fetching, and still take a rescue. As many again may wait to be checked.
 	maxRescues = 128
@@ -63,7 +63,7 @@ func (c *Client) checkRescues(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case r := <-c.rescues:
-			needless := c.needless(ctx, r.Ref)
+			needless := !c.leavesHalfFree(r.Ref) && c.needless(ctx, r.Ref)
 			c.mu.Lock()
 			c.doubted--
 			if heeded := new(wire.Orders); !needless && c.heedRescue(r.Assignment, heeded) {
@@ -76,8 +76,27 @@ func (c *Client) checkRescues(ctx context.Context) {
 	}
 }
 
-// needless reports whether three of the donors that the leader names show that they keep a slice. One that has been asked too
-// often is believed, or a flood of orders would get through.
+// leavesHalfFree reports whether a slice fits in the half of the disk that spare copies may fill anyway.
+func (c *Client) leavesHalfFree(ref manifest.Ref) bool {
+	slice, _ := c.metadata.Slice(ref)
+	c.mu.Lock()
+	space, spareBytes := c.space, c.spareBytes
+	c.mu.Unlock()
+	return space != nil && spareBytes-int64(slice.Bytes) >= space().LimitBytes/2
+}
+
+// prove is like audit.Examine, but asks again until ctx ends if the holder says that it is asked too often. To believe that would
+// let a leader name false holders, and to give up at once would let a flood of orders through.
+func (c *Client) prove(ctx context.Context, claim audit.Claim) error {
+	for {
+		var excused *audit.ExcusedError
+		if err := audit.Examine(ctx, c.host, claim); !errors.As(err, &excused) || !ctxtime.Sleep(ctx, rescueGap) {
+			return err
+		}
+	}
+}
+
+// needless reports whether three of the donors that the leader names prove that they keep a slice.
 func (c *Client) needless(ctx context.Context, ref manifest.Ref) bool {
 	slice, known := c.metadata.Slice(ref)
 	if !known {
@@ -93,12 +112,11 @@ func (c *Client) needless(ctx context.Context, ref manifest.Ref) bool {
 	verdicts := make(chan error, len(holders))
 	for _, h := range holders {
 		claim := audit.Claim{Peer: h, Samples: []audit.Sample{{Ref: ref, Slice: slice}}, Keeper: true}
-		go func() { verdicts <- audit.Examine(ctx, c.host, claim) }()
+		go func() { verdicts <- c.prove(ctx, claim) }()
 	}
 	copies := 0
 	for range holders {
-		var excused *audit.ExcusedError
-		if err := <-verdicts; err == nil || errors.As(err, &excused) {
+		if err := <-verdicts; err == nil {
 			copies++
 		}
 		if copies == wire.Floor {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -62,6 +63,24 @@ func TestADonorTakesARepairThatItsLeaderFalselyCallsNeedless(t *testing.T) {
 	orders.Fetch = orders.Fetch[:1]
 	wanted := m.Slice(int(orders.Fetch[0].Ref.Index)).Hash
 	defer holders[0].TrackerClient.Deleting(wanted)() // It proves nothing, though the leader still names it.
+	d.TrackerClient.OrderFrom(s.Trackers[1].ID, orders)
+	s.Await("it has the slice, of which only two copies can be proved", func() bool { return d.Store.Durable(wanted) })
+}
+
+func TestAHolderThatOnlyMakesExcusesStopsNoRepair(t *testing.T) {
+	t.Parallel()
+	s, m, holders, d := untrusted(t)
+	holders[0].Host.Handle(network.Proof, func(conn network.Conn) {
+		defer conn.Close()
+		r := wire.NewReader(conn)
+		asked, _ := r.Read()
+		if c, ok := asked.(*wire.Challenge); ok && wire.Write(conn, &wire.Refuse{Ref: c.Spots[0].Ref, Busy: true}) == nil {
+			_, _ = r.Read()
+		}
+	})
+	orders := repairsOf(m, d)
+	orders.Fetch = orders.Fetch[:1]
+	wanted := m.Slice(int(orders.Fetch[0].Ref.Index)).Hash
 	d.TrackerClient.OrderFrom(s.Trackers[1].ID, orders)
 	s.Await("it has the slice, of which only two copies can be proved", func() bool { return d.Store.Durable(wanted) })
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // crowdIn orders a third copy in one network for the slices that are on fewer than three disks, and for which no other network has
@@ -13,10 +14,11 @@ func (r *round) crowdIn() {
 	if r.roomless >= r.floor || r.pool.Networks() < index.SpreadNetworks || r.pool.Clearing() > 0 {
 		return
 	}
-	defer func(keptAll bool) {
+	keptAll := r.keepsAll
+	defer func() {
 		r.crowding = false
 		r.keepsAll = keptAll
-	}(r.keepsAll)
+	}()
 	r.crowding = true
 	r.keepsAll = true
 	misses := 0
@@ -29,7 +31,8 @@ func (r *round) crowdIn() {
 		if level < index.PerNetwork || level >= r.floor || slices.ContainsFunc(r.takers.roomy, wouldCount) {
 			continue
 		}
-		if r.place(s, level) == missed {
+		couldTake := func(t *taker) bool { return lacks(t.Peer, s) }
+		if r.place(s, level) == missed && (keptAll || !r.evictAnySurplus(wire.ClassRepair, couldTake)) {
 			misses++
 		}
 	}

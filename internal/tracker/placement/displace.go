@@ -16,7 +16,7 @@ const freeRoomPatience = 10 * time.Minute
 
 // mayDisplace reports whether the next copy of s, which has level copies made or on order, may take a retired model's room.
 func (r *round) mayDisplace(s *index.Slice, level int) bool {
-	if r.rescuing || r.crowding || !r.takers.anyObsolete {
+	if r.rescuing || r.crowding || r.sparesRetired || !r.takers.anyObsolete {
 		return false
 	}
 	homeless := r.floor - level

@@ -121,3 +121,31 @@ func TestARepairDoesNotWaitLongForASilentDonorWithFreeRoom(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestSurplusCopiesMakeWayBeforeARetiredModel(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed)
+		listed := w.publish(100)
+		donors := w.fullOfRetired(6, 120)
+		for _, p := range donors {
+			vitals := p.Vitals
+			vitals.ObsoleteBytes = 20 * sliceBytes
+			w.Report(p, &wire.Report{Vitals: vitals}, w.now)
+			w.tell(p, wire.News{Model: listed.Name, Held: listed.All()})
+		}
+		w.publish(30)
+		w.settle()
+		for _, p := range donors {
+			if p.Claims() > 100 {
+				t.Fatalf("a donor has given up %d slices of the retired model", p.Claims()-100)
+			}
+		}
+		w.publish(85) // Three copies of everything now need some of the retired model's room.
+		w.settle()
+		for model := range 3 {
+			if status := w.status(model); status.AtRisk > 0 {
+				t.Fatalf("model %d has these slices with 0, 1, 2... copies: %v", model, status.ByCopies)
+			}
+		}
+	}
+}

@@ -256,7 +256,8 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 }
 
 // witnessesFor returns the holders whose copies would let p safely delete its own: counted donors that p can reach and
-// that outrank it. It respects the limit on copies in one network, so any three of them count as three copies.
+// that outrank it. It respects the limit on copies in one network, so any three of them count as three copies. The
+// exception is p's own network, where p's copy does not count if three others are left.
 func (r *round) witnessesFor(hash manifest.Hash, holders []*index.Peer, p *index.Peer) (found []*index.Peer) {
 	x := r.x
 	belowAll := x.Enrols() && !p.Enrolled()
@@ -274,7 +275,7 @@ func (r *round) witnessesFor(hash manifest.Hash, holders []*index.Peer, p *index
 				neighbours++
 			}
 		}
-		addsACopy := neighbours < index.PerNetwork || x.Counted().Networks() < index.SpreadNetworks
+		addsACopy := neighbours < index.PerNetwork || w.Network == p.Network || x.Counted().Networks() < index.SpreadNetworks
 		if len(found) < wire.MaxWitnesses && addsACopy {
 			found = append(found, w)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -121,6 +122,56 @@ func TestASliceIsKeptOnThreeDisksEvenIfOnlyOneNetworkHasRoom(t *testing.T) {
 		w.donors(1, 1000, wire.ReachDialable)
 		if w.settle(); w.shortfall() != nil {
 			t.Errorf("with room in another network, %v", w.shortfall())
+		}
+	}
+}
+
+func TestSlicesThatFindNoRoomDoNotHoldBackRoomThatTheyCannotUse(t *testing.T) {
+	for _, keepsSurplus := range []bool{false, true} {
+		w := newWorld(t, 1)
+		w.planner.Policy.KeepsSurplus = keepsSurplus
+		w.donors(2, 40, wire.ReachDialable)
+		old := w.donors(1, 1000, wire.ReachDialable)[0]
+		w.publish(40)
+		w.settle()
+		w.publish(200)
+		w.settle()
+		heir := w.donors(1, 1000, wire.ReachDialable)[0]
+		w.settle()
+		w.Leave(old)
+		w.settle()
+		if heir.Claims() != 240 {
+			t.Errorf("the donor with room has %d of 240 slices, and %v", heir.Claims(), w.shortfall())
+		}
+	}
+}
+
+func TestSurplusInOneNetworkMakesRoomBesideTwoTinyOthers(t *testing.T) {
+	w := newWorld(t, 1)
+	first := w.publish(100)
+	for range 6 {
+		w.tell(w.donor(100, wire.ReachDialable, 7), wire.News{Model: first.Name, Held: first.All()})
+	}
+	w.donors(2, 1, wire.ReachDialable)
+	w.publish(40)
+	for range 2000 {
+		for _, o := range w.plan() {
+			news := wire.News{Model: o.Slice.Ref().Model, Held: []uint32{o.Slice.Ref().Index}}
+			if o.Evict {
+				news.Held, news.Dropped = nil, news.Held
+			}
+			before := w.Copies(o.Slice)
+			if w.tell(o.Donor, news); w.Copies(o.Slice) < min(before, wire.Floor) {
+				t.Fatal("an eviction took a copy that counted")
+			}
+		}
+		w.pass(time.Second / 4)
+	}
+	for _, m := range w.Models() {
+		for i := range m.Slices {
+			if disks := len(m.Slices[i].Donors()); disks < wire.Floor {
+				t.Fatalf("slice %v is on %d disks", m.Slices[i].Ref(), disks)
+			}
 		}
 	}
 }

@@ -36,7 +36,7 @@ func (r *round) survey() {
 	}
 	for _, p := range r.x.Donors() {
 		if r.pool.Has(p) {
-			diskBytes += min(p.DiskBytes-reserveBytes(p), r.catalog.distinctBytes)
+			diskBytes += min(p.DiskBytes-max(reserveBytes(p), p.ObsoleteBytes), r.catalog.distinctBytes)
 		}
 	}
 	r.affordable = int(diskBytes / max(r.catalog.distinctBytes, 1))

@@ -115,6 +115,8 @@ type round struct {
 	rescuing bool
 	// crowding means that a copy may go to a network that has all the copies that count there.
 	crowding bool
+	// sparesRetired means that the copy that is being placed may not take a retired model's room yet.
+	sparesRetired bool
 	// keepsAll means that this round may evict nothing to make room.
 	keepsAll bool
 	// mayRelay means that the search for room now allows witnesses that need a tracker's relay.
@@ -194,11 +196,30 @@ func (r *round) orderCopies() {
 			// A slice that has lost a copy is not held back by needier ones that only wait for a source.
 			r.needs[priority] = slices.DeleteFunc(r.needs[priority], func(s *index.Slice) bool { return !r.lostCopy(s) })
 			r.serve(priority)
+		case level < r.floor:
+			r.serveLeftovers(priority)
 		}
 	}
 	r.crowdIn()
 	if !r.keepsAll {
 		r.restoreReserves()
+	}
+}
+
+// serveLeftovers is like serve, for slices below the floor while needier ones lack room. It uses only the donors that can take none
+// of those, and evicts nothing.
+func (r *round) serveLeftovers(priority int) {
+	needier := slices.DeleteFunc(r.short(), func(s *index.Slice) bool { return r.pool.Copies(s)+r.pool.Incoming(s) >= priority/heats })
+	for i := range r.takers.all {
+		t := &r.takers.all[i]
+		t.reserved = slices.ContainsFunc(needier, func(s *index.Slice) bool { return mayHold(r.pool, t.Peer, s) })
+	}
+	keptAll := r.keepsAll
+	r.keepsAll = true
+	r.serve(priority)
+	r.keepsAll = keptAll
+	for i := range r.takers.all {
+		r.takers.all[i].reserved = false
 	}
 }
 
@@ -294,7 +315,15 @@ func (r *round) place(s *index.Slice, level int) outcome {
 		task.Class = wire.ClassRepair
 	}
 
+	// A surplus copy can be made again, so it makes way before a retired model does.
+	r.sparesRetired = level < r.floor && !r.keepsAll && r.takers.anyObsolete && r.surplus.maxFiles > r.floor
+	defer func() { r.sparesRetired = false }()
 	taker, full := r.choose(s, task.Class, level)
+	makingRoom := taker == nil && full && r.sparesRetired && r.makeRoom(s, task.Class, level)
+	if taker == nil && full && r.sparesRetired && !makingRoom && r.pool.Clearing() == 0 {
+		r.sparesRetired = false
+		taker, full = r.choose(s, task.Class, level)
+	}
 	if taker == nil && !full {
 		r.backlog = r.backlog || task.Class == wire.ClassRepair
 		// The only free disk space may be on a few new donors that are busy, so free some on the other donors
@@ -307,7 +336,7 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	if taker == nil && !firstCopy {
 		r.roomless = min(r.roomless, level)
 	}
-	if taker == nil && !r.makeRoom(s, task.Class, level) {
+	if taker == nil && !makingRoom && !r.makeRoom(s, task.Class, level) {
 		return missed
 	}
 	if task.FromSeed {

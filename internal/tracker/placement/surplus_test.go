@@ -89,17 +89,25 @@ func (w *world) restart(p *index.Peer) *index.Peer {
 }
 
 func TestWhereNobodyIsTrustedRestartsDoNotFillTheDisksForGood(t *testing.T) {
-	w := newWorld(t, 1)
-	w.planner.Policy.KeepsSurplus = true
-	donors := w.donors(8, 102, wire.ReachDialable)
-	w.publish(210)
-	w.settle()
-	for i, p := range donors {
-		donors[i] = w.restart(p)
+	const count = 8
+	shortfallWithout := func(dead int) error {
+		w := newWorld(t, 1)
+		w.planner.Policy.KeepsSurplus = true
+		donors := w.donors(count, 102, wire.ReachDialable)
+		w.publish(210)
+		w.settle()
+		for i, p := range donors {
+			donors[i] = w.restart(p)
+		}
+		w.Leave(donors[dead])
+		w.settle()
+		return w.shortfall()
 	}
-	w.Leave(donors[len(donors)-1]) // The last to be restarted has the most slices with only three copies.
-	w.settle()
-	knownbug.Shows(t, "restarts-fill-disks-for-good", w.shortfall())
+	if err := shortfallWithout(0); err != nil {
+		t.Error(err)
+	}
+	// The last to be restarted has the most slices with only three copies.
+	knownbug.Shows(t, "restarts-fill-disks-for-good", shortfallWithout(count-1))
 }
 
 // shortfall returns an error if some slice of the first model is below the floor.

@@ -33,6 +33,8 @@ type taker struct {
 	// roomBytes is the donor's free disk space, less what its orders will fill.
 	roomBytes int64
 	slots     [lanes]int
+	// reserved means that the donor's room is kept for needier slices than those that are being served.
+	reserved bool
 	// searched records, for each restriction, that this round has found nothing that the donor may evict.
 	searched [restrictions]bool
 }
@@ -181,7 +183,8 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 		}
 	}
 	suits := func(t *taker) bool {
-		return (!v.onlyDialable || dialable(t.Peer)) && (mayHold(r.pool, t.Peer, s) || (r.crowding && lacks(t.Peer, s)))
+		allowed := mayHold(r.pool, t.Peer, s) || (r.crowding && lacks(t.Peer, s))
+		return allowed && !t.reserved && (!v.onlyDialable || dialable(t.Peer))
 	}
 
 	idle := &r.takers.idle[lane(class)]
