@@ -8,7 +8,7 @@
 
 **Cause.** The redirect used the allowed request, and the request that followed it at once was refused. The next try began at the first address again.
 
-**Fix.** If a redirect leads to the answer "busy", the next try begins where it led. If that is refused too, the one after follows the redirects from the start.
+**Fix.** If a redirect leads to the answer "busy", with no `Retry-After` of [over 15 s](maintenance-page-is-asked-again.md), the next try begins where it led. If that is refused too, the one after follows the redirects from the start.
 
 **Cost.** A redirect to an address that stays busy costs one more request and its wait.
 

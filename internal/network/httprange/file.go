@@ -376,7 +376,9 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 		next, err := resp.Location()
 		if err != nil || resp.StatusCode/100 != 3 {
 			err = f.explain(u, resp)
-			if u != start && errors.Is(err, ErrBusy) {
+			// A longer wait more likely comes from a page about maintenance, which would only ask for it again.
+			mayLimitRate := errors.Is(err, ErrBusy) && retryAfter(resp.Header) <= maxLimitWait
+			if u != start && mayLimitRate {
 				f.keepBusyTarget(u)
 			}
 			return nil, err

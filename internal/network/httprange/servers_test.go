@@ -415,3 +415,24 @@ func TestARedirectToAnAddressThatStaysBusyIsGivenUp(t *testing.T) {
 		}
 	})
 }
+
+func TestAPageThatAsksForALongWaitIsNotAskedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		back := time.Now().Add(10 * time.Second)
+		f := fileAt(Config{}, "https://example.org/m", func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Path == "/maintenance":
+				w.Header().Set("Retry-After", "35")
+				w.WriteHeader(http.StatusServiceUnavailable)
+			case time.Now().Before(back):
+				http.Redirect(w, r, "/maintenance", http.StatusFound)
+			default:
+				serveContents(w, r)
+			}
+		})
+		read(t, f)
+		if _, err := read(t, f); err != nil {
+			t.Error(err)
+		}
+	})
+}
