@@ -5,6 +5,7 @@ package test
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -78,6 +79,27 @@ func TestACommandThatOnlyAsksATrackerRemembersATheft(t *testing.T) {
 		m.begin(command).wait()
 		m.beginChat("--offline").fail("no reachable holder")
 	}
+}
+
+func TestStatusDoesNotWaitForASilentTrackerAfterANewKey(t *testing.T) {
+	t.Parallel()
+	const askTimeout = 3 * time.Second
+	silent, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	check(t, err)
+	defer silent.Close()
+	s := newSwarm(t)
+	s.operator.run("trackers", "--add", fmt.Sprintf("%x@%s", catalog.NewSigner().Private().Public(), silent.Addr()))
+	s.awaitCatalog()
+	volunteer := s.volunteer()
+	volunteer.run("pull", model)
+	s.operator.run("rotate-key")
+	s.awaitCatalog()
+
+	eventually(t, "status answers sooner than the silent tracker is given up", func() bool {
+		began := time.Now()
+		volunteer.run("status")
+		return time.Since(began) < askTimeout
+	})
 }
 
 func TestStatusAnswersAnOperatorWhoseNetworkIsBanned(t *testing.T) {

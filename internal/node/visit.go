@@ -59,7 +59,14 @@ type Heard struct {
 
 // AskCatalogs asks the invite's trackers for their catalogues, all at once, until each has answered or ctx ends. It
 // visits them with the given identity, and with the invite's ticket.
-func AskCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Signer) (heard Heard, _ error) {
+func AskCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Signer) (Heard, error) {
+	return AskCatalogsUntil(ctx, invite, identity, func(Heard) bool { return false })
+}
+
+// AskCatalogsUntil is like AskCatalogs, but waits for no more trackers once it has heard enough.
+func AskCatalogsUntil(ctx context.Context, invite catalog.Invite, identity catalog.Signer, enough func(Heard) bool) (heard Heard, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	host, err := network.New(network.Config{Key: identity.Private(), Ticket: invite.Ticket.Private(), NoRelay: true})
 	if err != nil {
 		return heard, err
@@ -80,6 +87,9 @@ func AskCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Si
 				heard.Denial = denial
 			} else if err == nil {
 				heard.Admitted = append(heard.Admitted, tracker)
+			}
+			if enough(heard) {
+				cancel()
 			}
 		})
 	}

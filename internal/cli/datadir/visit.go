@@ -19,10 +19,12 @@ func (d Dir) Status(ctx context.Context, invite catalog.Invite) (*wire.Status, e
 	if err != nil {
 		return nil, err
 	}
-	if saved := d.savedCatalog(invite.Root); saved.Version > 0 && saved.Epoch < status.CatalogVersion/catalog.EpochVersions {
+	epoch := status.CatalogVersion / catalog.EpochVersions
+	if saved := d.savedCatalog(invite.Root); saved.Version > 0 && saved.Epoch < epoch {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
-		heard, _ := node.AskCatalogs(ctx, invite, catalog.NewSigner()) // A machine that cannot open a socket hears nothing.
+		hasEpoch := func(h node.Heard) bool { return newestOf(catalog.Catalog{}, invite.Root, h.Envelopes...).Epoch >= epoch }
+		heard, _ := node.AskCatalogsUntil(ctx, invite, catalog.NewSigner(), hasEpoch) // A machine that cannot open a socket hears nothing.
 		d.rememberThefts(invite.Root, heard)
 	}
 	return status, nil
