@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
@@ -367,6 +368,9 @@ func TestJoiningTellsARestoredServerThatItIsBehind(t *testing.T) {
 			s.operator.run(append([]string{"rotate-key"}, flags...)...)
 			m := newMachine(t)
 			m.run("join", s.invite.String())
+			if flags != nil {
+				s.tracker.kill()
+			}
 
 			addr, err := loopback.FreeAddr()
 			check(t, err)
@@ -375,11 +379,18 @@ func TestJoiningTellsARestoredServerThatItIsBehind(t *testing.T) {
 			folder, err := publish.Open(filepath.Join(server.data, "operator"))
 			check(t, err)
 			check(t, folder.SetTrackers([]wire.Peer{{ID: id, Addrs: []string{addr}}}))
-			server.daemon("host")
+			host := server.daemon("host")
 			eventually(t, "the new tracker has the folder's catalogue", func() bool { return s.heard(server, wire.Tracker).IsOperator(id) })
 
 			m.run("join", strings.TrimSpace(server.run("invite")))
 			server.begin("ban", "198.51.100.0/24").fail("behind the swarm")
+			eventually(t, "/healthz says so", func() bool {
+				response, err := http.Get(host.URL + "/healthz")
+				return strings.Contains(fetch(t, response, err), "behind the swarm")
+			})
+			time.Sleep(wire.Heartbeat + time.Second) // By then the seed has hung up on a tracker that is no longer listed.
+			response, err := http.Get(host.URL + "/healthz")
+			wantWords(t, fetch(t, response, err), "behind the swarm")
 		})
 	}
 }

@@ -71,6 +71,10 @@ func problemOf(member node.Member) string {
 			return "catching up with the swarm: waiting for donors to report what they hold"
 		}
 	case *node.Seed:
+		// The swarm's catalogue may not list the tracker of a folder that is behind, and that is then why none answers.
+		if errors.Is(n.CheckOperator(), publish.ErrBehind) {
+			return publish.ErrBehind.Error()
+		}
 		return cmp.Or(problemOfPeer(n.Peer), problemOfSeed(n))
 	case *node.Donor:
 		return cmp.Or(problemOfPeer(n.Peer), problemOfDonor(n))
@@ -104,9 +108,7 @@ func problemOfDonor(n *node.Donor) string {
 // names them.
 func problemOfSeed(n *node.Seed) string {
 	switch err := n.CheckOperator(); {
-	case errors.Is(err, publish.ErrBehind):
-		return publish.ErrBehind.Error()
-	case err != nil:
+	case err != nil && !errors.Is(err, publish.ErrBehind):
 		return "the operator's catalogue cannot be read"
 	case n.LacksRecords():
 		return "the files with a model's hashes are damaged or missing; publish it again"
