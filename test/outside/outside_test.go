@@ -23,10 +23,11 @@ import (
 const (
 	// Each script has 100 ports, below those that the other tests take.
 	firstPort, portsEach, maxScripts = 5000, 100, 48
-	// lastCommit is the build that some scripts upgrade from.
-	lastCommit = "0c4d4d6"
-	limit      = 15 * time.Minute
+	limit                            = 15 * time.Minute
 )
+
+// earlierCommits are the builds that some scripts upgrade from. Each is given to them as KESTREL_ and its name in capitals.
+var earlierCommits = []string{"0c4d4d6", "10a2536"}
 
 var errShows = errors.New("the bug shows")
 
@@ -82,7 +83,7 @@ func forEach(t *testing.T, list string, judge func(t *testing.T, name string, er
 	}
 }
 
-// build builds the program, and the one of lastCommit, and returns the variables that tell a script where they are.
+// build builds the program, and those of earlierCommits, and returns the variables that tell a script where they are.
 func build(t *testing.T) []string {
 	dir, err := os.MkdirTemp("", "outside") //nolint:usetesting // Some scripts run the program as another user.
 	if err != nil {
@@ -90,9 +91,12 @@ func build(t *testing.T) []string {
 	}
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	source, _ := filepath.Abs("../..")
-	const script = `chmod 755 "$1" && go build -o "$1/kestrel" ./cmd/kestrel &&
-		mkdir "$1/last" && git archive "$2" | tar -x -C "$1/last" && go build -C "$1/last" -o "$1/kestrel-last" ./cmd/kestrel`
-	cmd := exec.Command("sh", "-c", script, "sh", dir, lastCommit)
+	const script = `dir=$1 && shift && chmod 755 "$dir" && go build -o "$dir/kestrel" ./cmd/kestrel || exit
+		for commit; do
+			mkdir "$dir/$commit" && git archive "$commit" | tar -x -C "$dir/$commit" &&
+				go build -C "$dir/$commit" -o "$dir/kestrel-$commit" ./cmd/kestrel || exit
+		done`
+	cmd := exec.Command("sh", append([]string{"-c", script, "sh", dir}, earlierCommits...)...)
 	cmd.Dir = source
 	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := cmd.CombinedOutput(); err != nil {
@@ -102,7 +106,11 @@ func build(t *testing.T) []string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return []string{libs.EnvDir + "=" + engine, "KESTREL=" + dir + "/kestrel", "KESTREL_0C4D4D6=" + dir + "/kestrel-last", "KESTREL_SRC=" + source, "PYTHONDONTWRITEBYTECODE=1"}
+	env := []string{libs.EnvDir + "=" + engine, "KESTREL=" + dir + "/kestrel", "KESTREL_SRC=" + source, "PYTHONDONTWRITEBYTECODE=1"}
+	for _, commit := range earlierCommits {
+		env = append(env, "KESTREL_"+strings.ToUpper(commit)+"="+dir+"/kestrel-"+commit)
+	}
+	return env
 }
 
 // run returns nil if a script says that its promise holds, and errShows if it says that the bug shows.
