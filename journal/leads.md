@@ -17,8 +17,35 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - `pull --cancel MODEL` should fail once the model has been withdrawn, if its dense weights never arrived. `MODEL@VERSION` works.
 - `donate` with `offline` saved runs, but never joins the swarm (seen). It may not say so.
 
+## Versions and conversations
+
+- If a newer version has only its dense weights here and the name is withdrawn, the APIs should still list only the bare name, with which new prompts fail although the older version is whole.
+- On a private machine that has restarted, an old conversation should still go to the new version if that has begun a reply to the same question alike and was stopped. The fix for shared openings allows this, since the two cannot be told apart.
+- `catch-up` can join a small `name_reused_in` with a swarm that listed the withdrawn version in a later catalogue. That version should then count as replaced.
+
+## The chat page and the terminal
+
+- A message that begins with `/set`, `/show`, `/load` or `/save` is taken for a command and not sent, even if it was pasted (seen for `/set`).
+- The chat page offers only the catalogue's models, so a withdrawn model that is whole on the disk cannot be chosen for a new conversation, although the APIs list it.
+- The chat page leaves a message out of later requests if its reply was stopped or ran out of tokens while reasoning, although the page still shows that message.
+- A second terminal's conversation, which uses the first terminal's chatter, says "lost the connection" once the first has left, until some other `run` or `serve` is started (seen). It never starts a chatter of its own.
+- A conversation that began through `serve --private` goes on without a word when `serve` is restarted without that flag, if no private slice had been fetched yet (seen). So does one that began through `serve --offline`.
+- Ctrl-\ during a reply leaves the terminal without echo (seen). After Ctrl-Z and `fg` during a reply, the terminal is probably in its cooked mode until the next prompt.
+
 ## Prompts, tool calls and the APIs
 
+- With Qwen3.5, an argument that is written as a Python list or dictionary, such as `['a', 'b']`, reaches the client as a string although the schema asks for an array or an object (seen).
+- With Qwen3, a tagged call inside a block of code, followed by "Shall I run it?", is made (seen). Llama's is made if the block ends the reply (seen).
+- `stop: ["<tool_call>"]` is accepted, and the call is made all the same (seen).
+- Under `"tool_choice": "none"`, a reply that merely shows the form of a call fails with a 503 (seen).
+- A reply that has `</think>` after some text, with no opening tag in it or in the prompt, shows that tag in its content (seen).
+- Vercel AI's Ollama provider puts `max_output_tokens` at the top level, which is refused (seen).
+- Qwen3-Coder's template prints nested schemas without Python's escapes, so a line break or a quote in a description differs from the publisher's prompt. This was seen in a comparison of the template alone, and not on the running program.
+- An `item_reference` may leave out its `type` at OpenAI. Kestrel then takes it for a message with no role.
+- Refusals for a wrong key or origin, and the 404 of `count_tokens`, have OpenAI's form in every API.
+- Ollama's `num_ctx: 4096.0` is refused, with a message that names a Go type (seen).
+- Llama's list of calls comes as plain text, with no call, if a sentence follows it or the limit on tokens cuts its second call. With a trailing comma, its brackets stay in the content (all seen).
+- A stream that waits over 10 s, sends some text and then fails never names its version (seen once, by Anthropic's API, on a full disk). B11 says that the last event with content always has it.
 - A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's.
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning.
 - Over plain HTTP to a LAN address, browsers send no `Sec-Fetch-Site`. So another site's GET with a remembered password is not refused, though that site cannot read the answer.
