@@ -50,6 +50,13 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning.
 - Over plain HTTP to a LAN address, browsers send no `Sec-Fetch-Site`. So another site's GET with a remembered password is not refused, though that site cannot read the answer.
 
+## The network
+
+- A web server that both limits its rate and sends only the start of a range has its refused requests for the rest failed and not repeated, in `answers.Read`. A pull was sent 29 MB for a file of 26 MB (seen). A chat at one request a second and 64 kB for each answer had not ended after about two minutes (seen).
+- On a downlink that switches between 100 kbit/s for 9 s and 40 Mbit/s for 1.5 s, a chat got only 8 MB in 100 s, but did not fail (seen). Starting slowly after a jam may be the reason.
+- A path whose MTU shrinks under a connection costs 41 s even when the holder is dialable (seen), so a patience below that should fail the chat.
+- A mirror's `Retry-After` of over 8 s is not saved for later commands, and a mirror in the volunteer's own network is passed over without a word.
+
 ## Upgrades
 
 - 55b2be3 calls a current invite malformed, instead of asking for an upgrade.
