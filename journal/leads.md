@@ -3,6 +3,20 @@
 Outside tests and reviews left these suspicions. None has a page in [the journal's bugs](README.md#bugs), and a later fix may have removed some.
 Those that say *seen* happened on the real programs, mostly once. The rest come from reading the code. Show a lead before you fix it, and then give it a page and take it out of this list.
 
+## Copies, repair and leaving
+
+- A donor's time of owing runs on after an order is called off, so ten minutes later a new slice should no longer wait for its free room.
+- Copies that use room which needier slices cannot use should displace a retired model even where a surplus copy could be evicted.
+- A search for a copy to move that spares retired models should keep a later search in the same round, which may displace one, from being tried.
+- A donor that takes orders to evict and never carries them out should delay every copy that would otherwise displace a retired model.
+- The search among the slices of one priority ends after 32 misses in a round. Where most fit nowhere, the others should be copied at a trickle.
+- If two listed models share a slice, and only one of them is much used, full donors may evict and fetch that slice for ever.
+- Where nobody was trusted, disks ended 51% to 62% full, since spare copies are made while a model's first three are still arriving (seen).
+- Where nobody is trusted, donors obey a lying tracker's evictions if three witnesses prove the slice (seen).
+- A first tracker that names a wrong version of the catalogue should keep donors from marking a replaced model as obsolete, so that its successor gets no room.
+- A leaver waits 8 s for a seed that has just died before it asks another witness, so `leave --patience 12s` can keep slices that a live donor has (seen).
+- While the tracker is of 10a2536 or older and a model has been withdrawn, an upgraded donor's `leave` keeps slices that others have too (seen).
+
 ## A volunteer's disk
 
 - Three models and exports, in a cache with room for one expert, had turns of up to 18 s (seen). None failed or was wrong. In a repeat with turns of 14 s, no single download took over 0.7 s, so the time probably goes in the retries by which a chat and the exports share that room.

@@ -82,3 +82,19 @@ func TestNoCopyIsEvictedForASliceThatIsLargerThanTheDisk(t *testing.T) {
 	}
 	knownbug.Shows(t, "crowded-swarm-evicts-for-ever", err)
 }
+
+func TestANewModelWaitsForADonorWithFreeRoomThatIsRestarting(t *testing.T) {
+	w := newWorld(t, 1)
+	full := w.fullOfRetired(3, 100)
+	restarted := w.donors(wire.Floor, 1000, wire.ReachDialable)[0]
+	checking := restarted.Vitals
+	checking.Standing = wire.Checking
+	w.Report(restarted, &wire.Report{Vitals: checking}, w.now)
+	w.publish(50)
+	w.runWithout(indextest.Model{}, 5*time.Second)
+	var err error
+	if lost := claims(full); lost > 0 {
+		err = fmt.Errorf("the retired model lost %d slices within 5 s", lost)
+	}
+	knownbug.Shows(t, "restart-displaces-withdrawn-model", err)
+}
