@@ -338,3 +338,18 @@ func TestAnOpeningThatTwoVersionsMayShareLeavesTheDoubt(t *testing.T) {
 		t.Errorf("a stopped reply in a trimmed history got %+v", got)
 	}
 }
+
+func TestTheSameReplyToAnotherQuestionLeavesAPrivateMachinesDoubt(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "replies")
+	reply := engine.Message{Role: "assistant", Content: strings.Repeat("It hovers. ", 10)}
+	ask := func(question string) []engine.Message { return []engine.Message{{Role: "user", Content: question}} }
+	newFingerprints(dir, true, nil).newTrail("m", "old", ask("One")).end(reply, false)
+	restarted := newFingerprints(dir, true, nil)
+	restarted.newTrail("m", "new", ask("Two")).end(reply, false)
+	for question, wantDoubt := range map[string]bool{"One": true, "Two": false} {
+		got := restarted.recognise(clues("m", append(ask(question), reply, ask("Go on.")[0])), []string{"new", "old"})
+		if slices.Contains(got.suspects, "old") != wantDoubt {
+			t.Errorf("after %q, got %+v", question, got)
+		}
+	}
+}

@@ -19,6 +19,8 @@ type clue struct {
 	ofHistory bool
 	// ofOpening means that the fingerprint covers only the start of the reply.
 	ofOpening bool
+	// ofReplyAlone means that the fingerprint covers nothing that came before the reply.
+	ofReplyAlone bool
 	// ifCutOff, in a clue of an opening, is the fingerprint that the reply has left unless it has ended whole.
 	ifCutOff fingerprint
 	// loose means that the fingerprint covers so little that another version may well have left it with another reply.
@@ -47,7 +49,7 @@ func clues(model string, messages []engine.Message) []clue {
 			}
 			weak = append(weak, clue{fingerprint: t.anyHistory(text), age: age})
 			for _, p := range t.alone(m) {
-				weakest = append(weakest, clue{fingerprint: p, age: age})
+				weakest = append(weakest, clue{fingerprint: p, age: age, ofReplyAlone: true})
 			}
 		}
 	}
@@ -83,7 +85,8 @@ func (f *fingerprints) recognise(clues []clue, versions []string) (v verdict) {
 	onlyLoose := true
 	for i, c := range clues {
 		isFound := matches[i].versions != nil
-		if isFound && !c.loose && c.age == 0 {
+		mayBeAnothers := c.loose || c.ofReplyAlone
+		if isFound && !mayBeAnothers && c.age == 0 {
 			// A version that has only begun a reply alike, and has finished its own, need not have given this one.
 			hasLatest = hasLatest || !c.ofOpening || f.has(c.ifCutOff)
 		}
