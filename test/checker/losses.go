@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -118,9 +119,15 @@ func (s *swarm) tryLeavingWithoutTheSeed() {
 	})
 }
 
-// hasOnlyLastRetiredCopies reports whether each slice on a leaver's disk is of the side model, and on no honest donor that stays.
-func (m *machine) hasOnlyLastRetiredCopies() bool {
+// hasOnlyLastRetiredCopies reports whether each slice on a leaver's disk is of the side model, is on no honest donor
+// that stays, and is among those that `leave` said it was keeping for a week.
+func (m *machine) hasOnlyLastRetiredCopies(said string) bool {
 	s := m.swarm
+	retired := 0
+	for _, match := range regexp.MustCompile(`Kept (\d+) slices .* kept for a week`).FindAllStringSubmatch(said, -1) {
+		n, _ := strconv.Atoi(match[1])
+		retired += n
+	}
 	s.look()
 	s.census.mu.Lock()
 	defer s.census.mu.Unlock()
@@ -132,7 +139,7 @@ func (m *machine) hasOnlyLastRetiredCopies() bool {
 			return false
 		}
 	}
-	return true
+	return retired > 0 && retired == len(s.census.holdings[m].sound)
 }
 
 // quit runs `kestrel leave`, and donates again once last has returned. The command must empty the disk, but for the
@@ -142,8 +149,7 @@ func (m *machine) quit(last func()) {
 	m.process.exitExpected.Store(true)
 	if _, err := m.run(s.life, "leave"); err != nil {
 		log.Printf("%s: %v", m.name, err)
-		s.demand(survives, m.name+" has kept only the last copies of retired versions",
-			strings.Contains(err.Error(), "kept for a week") && m.hasOnlyLastRetiredCopies())
+		s.demand(survives, m.name+" has kept only the last copies of retired versions", m.hasOnlyLastRetiredCopies(err.Error()))
 		m.order("leave", "--force")
 	}
 	m.stop(syscall.SIGKILL)
