@@ -296,25 +296,20 @@ func TestVolunteersFollowTheInviteOfARestoredServerWithANewTracker(t *testing.T)
 	eventually(t, "the new tracker has the folder's catalogue", func() bool {
 		return s.heard(server, wire.Tracker).IsOperator(tracker.ID)
 	})
-	savedEpoch := func() uint64 {
-		saved, err := os.ReadFile(filepath.Join(m.data, "invite"))
-		check(t, err)
-		return mustParseInvite(t, string(saved)).Epoch
-	}
-	s.startTracker()
-	if m.run("join", invite); savedEpoch() > s.catalog().Epoch {
-		t.Fatal("the invite has displaced a tracker that still answers")
-	}
+	m.run("join", invite)
 
-	s.tracker.kill()
-	if m.run("join", invite); savedEpoch() <= s.catalog().Epoch {
-		t.Fatal("the invite's tracker will never be dialled")
-	}
-	eventually(t, "the server has heard from the swarm", func() bool {
+	// The server might be an old one that somebody has switched on, so the volunteer stays with its swarm.
+	s.startTracker()
+	s.operator.run("ban", "198.51.100.0/24")
+	eventually(t, "the volunteer still hears from the listed tracker", func() bool {
 		m.run("list")
-		return strings.Contains(server.run("catch-up", "--dry-run"), "signing key")
+		return len(s.heard(m, wire.Chatter).BannedNetworks) == 1
 	})
+	s.tracker.kill()
+
+	m.run("join", invite)
 	server.run("catch-up", "--keep", "both")
+	m.run("join", strings.TrimSpace(server.run("invite")))
 	eventually(t, "the volunteer has the joined catalogue", func() bool {
 		m.run("list")
 		return s.heard(m, wire.Chatter).IsOperator(tracker.ID)

@@ -6,9 +6,9 @@
 
 **How it showed.** Volunteers joined with its invite, and stayed where they were. Its changes reached only newcomers.
 
-**Cause.** [`join` turns to such a server](restored-tracker-strands-volunteers.md) only if no listed tracker answers and no theft has overruled it, and nothing else told the server of the swarm.
+**Cause.** The first fix for [such a server](restored-tracker-strands-volunteers.md) did nothing if a listed tracker answered, or if a theft had overruled the server's catalogue.
 
-**Fix.** `join` sends that tracker the machine's catalogue in any case. The server then says that it is behind, at `/healthz` too, and `catch-up` mends it. After a theft the server cannot be told from a thief's, so the volunteer does not turn to it: the operator must run `catch-up --keep swarm`, add the tracker again, and hand out the new invite.
+**Fix.** `join` sends that tracker the machine's catalogue in those cases too. The server then says that it is behind, at `/healthz` too, and `catch-up` mends it. After a theft the operator must run `catch-up --keep swarm`, add the tracker again, and hand out the new invite.
 
 **Cost.** Whoever has both a removed tracker's key and an earlier signing key gets the catalogue of a machine that joins with their invite.
 

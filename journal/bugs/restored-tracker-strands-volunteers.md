@@ -8,8 +8,8 @@
 
 **Cause.** An invite's trackers are used only if its epoch is higher than the catalogue's, and a restored folder counts its epochs again.
 
-**Fix.** `join` asks a tracker that the machine's catalogue does not list for its own. If the root key has listed it there, the machine's catalogue does not supersede that one, and no listed tracker answers, the invite is saved as if it were of the next epoch. The volunteer then dials the server, which hears that it is behind, and `catch-up` joins the two.
+**Fix.** `join` asks a tracker that the machine's catalogue does not list for its own. If the root key has listed it there, on another branch, `join` sends it the machine's catalogue. The server hears that it is behind, `catch-up` joins the two, and the invite that it then gives is newer than the volunteers' catalogue.
 
-**Cost.** An invite that names an unlisted tracker takes up to 6 s longer to join with. Whoever has both a removed tracker's key and a signing key that was never declared stolen can mislead a machine that joins with their invite while the real trackers are down.
+**Cost.** Volunteers who have no other tracker must join twice, before the `catch-up` and after it. [A fix that spared them that](old-invite-captures-a-volunteer.md) was undone. An invite that names an unlisted tracker takes up to 6 s longer to join with.
 
 **Test.** `TestVolunteersFollowTheInviteOfARestoredServerWithANewTracker`.

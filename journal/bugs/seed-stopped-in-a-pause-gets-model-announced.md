@@ -8,7 +8,7 @@
 
 **Cause.** [The fix for a paused seed](paused-seed-gets-unserved-model-announced.md) set aside the seed's saved catalogue only while the seed ran.
 
-**Fix.** It is set aside whenever a tracker answers.
+**Fix.** It is set aside whenever a tracker answers, or runs on the same machine. The second covers a paused server whose other tracker is slow to answer.
 
 **Cost.** If the seed is down and only a tracker that has missed a `publish` answers, the swarm goes back to the earlier version until the seed returns.
 

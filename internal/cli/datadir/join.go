@@ -22,53 +22,35 @@ const vetTimeout = 8 * time.Second
 // keepTicket is true. If online is false, no tracker is asked.
 func (d Dir) VetInvite(ctx context.Context, given catalog.Invite, keepTicket, online bool) (catalog.Invite, error) {
 	invite, err := d.vet(ctx, given, keepTicket, online)
-	own := d.savedCatalog(given.Root)
-	if !online || isRevoked(own, given) || !d.leadsToRestoredServer(ctx, given, own) {
-		return invite, err
+	if online {
+		d.tellRestoredServer(ctx, given)
 	}
-	if err == nil {
-		given.Ticket = invite.Ticket
-	}
-	// A node dials an invite's trackers only if the invite is newer than its catalogue. The catalogue that joins
-	// the server's with this machine's will have at least this epoch.
-	given.Epoch = own.Epoch + 1
-	return given, nil
+	return invite, err
 }
 
-// leadsToRestoredServer reports whether an invite that looks no newer than the catalogue own is the only way left into the
-// swarm. A folder that was restored counts its epochs again, so the root key may have listed a new tracker in an old epoch.
-// That tracker must show such a charter, in a catalogue that own does not supersede, while none of own's trackers answers.
-// Whatever the result, such a tracker is sent own, so that the server hears that it is behind.
-func (d Dir) leadsToRestoredServer(ctx context.Context, invite catalog.Invite, own catalog.Catalog) bool {
-	ask := func(trackers []wire.Peer) node.Heard {
-		ctx, cancel := context.WithTimeout(ctx, askTimeout)
-		defer cancel()
-		invite.Trackers = trackers
-		heard, _ := node.AskCatalogs(ctx, invite, catalog.NewSigner()) // A machine that cannot open a socket hears nothing.
-		return heard
-	}
+// tellRestoredServer sends this machine's catalogue to an invite's trackers that it does not list, if the root key has listed
+// them on another branch. A folder that was restored counts its epochs again, so its invites look old and no node would dial
+// those trackers. The server then hears that it is behind, and once it has caught up, its invites are newer. Until then it
+// cannot be told from an old server that somebody has switched on, so this machine does not turn to it.
+func (d Dir) tellRestoredServer(ctx context.Context, invite catalog.Invite) {
 	isIn := func(trackers []wire.Peer) func(wire.Peer) bool {
 		return func(p wire.Peer) bool {
 			return slices.ContainsFunc(trackers, func(t wire.Peer) bool { return t.ID == p.ID })
 		}
 	}
-	listed := catalog.WithAddrsOf(own.Trackers, invite.Trackers)
-	unlisted := slices.DeleteFunc(slices.Clone(invite.Trackers), isIn(listed))
-	if own.Version == 0 || invite.Epoch > own.Epoch || len(unlisted) == 0 {
-		return false
+	own := d.savedCatalog(invite.Root)
+	invite.Trackers = slices.DeleteFunc(slices.Clone(invite.Trackers), isIn(own.Trackers))
+	if own.Version == 0 || invite.Epoch > own.Epoch || len(invite.Trackers) == 0 {
+		return
 	}
-	heard := ask(unlisted)
+	asking, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	heard, _ := node.AskCatalogs(asking, invite, catalog.NewSigner()) // A machine that cannot open a socket hears nothing.
 	theirs := newestOf(catalog.Catalog{}, invite.Root, heard.Envelopes...)
-	vouched := !slices.ContainsFunc(unlisted, func(t wire.Peer) bool { return !isIn(theirs.Trackers)(t) })
-	if !vouched || theirs.Stamp() == own.Stamp() || slices.Contains(own.Ancestors, theirs.Stamp()) {
-		return false
+	vouched := !slices.ContainsFunc(invite.Trackers, func(t wire.Peer) bool { return !isIn(theirs.Trackers)(t) })
+	if vouched && !slices.Contains(own.Ancestors, theirs.Stamp()) {
+		d.offerCatalog(ctx, invite, heard.Admitted, own)
 	}
-	d.offerCatalog(ctx, invite, heard.Admitted, own)
-	if own.Follows(theirs) {
-		return false
-	}
-	heard = ask(listed)
-	return len(heard.Admitted) == 0 && heard.Denial == nil
 }
 
 // offerCatalog sends some trackers the saved catalogue own.

@@ -180,4 +180,15 @@ func TestAStoppedSeedsOwnCatalogueIsNotTakenForTheSwarms(t *testing.T) {
 	if _, heldBack, err := Interim(t.Context(), dir, folder); err != nil || heldBack == nil {
 		t.Errorf("got %v, or nothing is held back", err)
 	}
+
+	// No tracker answers in time, but one runs on this machine.
+	lock, err := node.Lock(dir.Node(wire.Tracker))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer lock.Close()
+	copies[0].Path = node.CatalogPaths(dir.Node(wire.Tracker))[0]
+	if _, heldBack, err := Interim(t.Context(), dir, folder); err != nil || heldBack == nil {
+		t.Errorf("with no answer, got %v, or nothing is held back", err)
+	}
 }

@@ -212,8 +212,9 @@ func Interim(ctx context.Context, dir datadir.Dir, folder *publish.Folder) (enve
 	}
 	for {
 		copies := folder.Copies()
-		// If a tracker answers, a catalogue that only the seed has is one that the seed has not passed on.
-		if slices.ContainsFunc(copies, func(copied publish.Copy) bool { return copied.Path == "" }) {
+		// If a tracker answers or runs here, a catalogue that only the seed has is one that the seed has not passed on.
+		answered := slices.ContainsFunc(copies, func(copied publish.Copy) bool { return copied.Path == "" })
+		if answered || node.InUse(dir.Node(wire.Tracker)) {
 			copies = slices.DeleteFunc(copies, isSeeds)
 		}
 		running := node.InUse(dir.Node(wire.Seed))
