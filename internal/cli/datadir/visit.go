@@ -23,7 +23,9 @@ func (d Dir) Status(ctx context.Context, invite catalog.Invite) (*wire.Status, e
 	if saved := d.savedCatalog(invite.Root); saved.Version > 0 && saved.Epoch < epoch {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
-		hasEpoch := func(h node.Heard) bool { return newestOf(catalog.Catalog{}, invite.Root, h.Envelopes...).Epoch >= epoch }
+		hasEpoch := func(h node.Heard) bool {
+			return newestOf(catalog.Catalog{}, invite.Root, h.Envelopes...).Epoch >= epoch
+		}
 		heard, _ := node.AskCatalogsUntil(ctx, invite, catalog.NewSigner(), hasEpoch) // A machine that cannot open a socket hears nothing.
 		d.rememberThefts(invite.Root, heard)
 	}
