@@ -1,6 +1,6 @@
 # A donor that is too small for a needy slice deletes and fetches a spare copy for ever
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the fixes to copies.
 
@@ -8,8 +8,6 @@
 
 **Cause.** The search for an eviction does not ask whether the needy slice could ever fit on that donor, and the room that is freed is then filled again.
 
-**Fix.** None has been tried yet. It should skip donors whose room and surplus together are smaller than the slice.
+**Fix.** No copy is evicted or moved from a donor for the sake of a slice that is larger than its whole disk.
 
-**Meanwhile.** Give every donor room for several of the largest slices, or add the disk that `status` asks for.
-
-**Test.** `TestNoCopyIsEvictedForASliceThatIsLargerThanTheDisk`, which is expected to fail.
+**Test.** `TestNoCopyIsEvictedForASliceThatIsLargerThanTheDisk`.

@@ -1,6 +1,6 @@
 # A stranger who never finishes its trial can keep `leave` waiting while chats use the leaver
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the fixes to copies.
 
@@ -8,8 +8,8 @@
 
 **Cause.** Any new donor with a trial is taken for an heir, even if it is not enrolled, or is late. `leave` gives up only after 90 s in which it sends nothing.
 
-**Fix.** None has been tried yet. `endsProbation` should ask both of those things.
+**Fix.** A leaver waits for a new donor only if that could count, and has done its trial or is not yet late with it.
 
-**Meanwhile.** Ban the stranger's network, or wait until nobody is chatting. Nothing is deleted meanwhile.
+**Cost.** A leaver no longer waits for a donor that is very slow with its trial. It then keeps whatever nobody else has. Where nobody is enrolled, a stranger with new names is still taken for an heir, as any newcomer is.
 
-**Test.** `TestALeavingDonorDoesNotWaitForANewDonorThatCannotCount`, which is expected to fail.
+**Test.** `TestALeavingDonorDoesNotWaitForANewDonorThatCannotCount`.

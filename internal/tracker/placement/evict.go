@@ -48,7 +48,7 @@ func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 	case level >= r.floor:
 		return r.shiftFor(s, class, level)
 	}
-	couldHold := func(t *taker) bool { return mayHold(r.pool, t.Peer, s) }
+	couldHold := func(t *taker) bool { return r.worthClearing(t.Peer, s) }
 	anyWay := func() bool {
 		return r.evictAnySurplus(class, couldHold) || r.shiftFor(s, class, level) || r.evictToShift(s, class)
 	}
@@ -60,6 +60,11 @@ func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 	r.mayRelay = slices.ContainsFunc(r.takers.all, symmetric)
 	defer func() { r.mayRelay = false }()
 	return r.mayRelay && anyWay()
+}
+
+// worthClearing reports whether p could take s once it had deleted enough.
+func (r *round) worthClearing(p *index.Peer, s *index.Slice) bool {
+	return p.DiskBytes >= s.Bytes() && mayHold(r.pool, p, s)
 }
 
 // evictMostSurplus makes room for s by evicting one of the copies that are needed
@@ -153,7 +158,7 @@ func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 // evictToShift handles the case where every disk is full, and only donors that cannot take s have surplus copies. It
 // frees space on one of those, so that a copy of another slice can then be moved there from a donor that could take s.
 func (r *round) evictToShift(s *index.Slice, class wire.Class) bool {
-	couldHold := func(t taker) bool { return mayHold(r.pool, t.Peer, s) }
+	couldHold := func(t taker) bool { return r.worthClearing(t.Peer, s) }
 	hasRoom := func(t taker) bool { return t.roomBytes >= s.Bytes() }
 	if slices.ContainsFunc(r.takers.all, hasRoom) || !slices.ContainsFunc(r.takers.all, couldHold) {
 		return false
@@ -194,7 +199,7 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 		t := r.surplus.takers[p]
 		available := t != nil && t.slots[lane(class)] > 0 && p.Task(victim) == nil
 		switch {
-		case !available || !mayHold(r.pool, p, s):
+		case !available || !r.worthClearing(p, s):
 		case dialable(p) && r.pool.Dialable(victim) == 1:
 		case onlyDialable && !dialable(p):
 		default:
@@ -227,7 +232,7 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 		case t.slots[lane(class)] <= 0:
 		case t.fits(s, v):
 			roomy = t
-		case mayHold(r.pool, t.Peer, s):
+		case r.worthClearing(t.Peer, s):
 			full = t
 		}
 	}

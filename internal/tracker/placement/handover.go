@@ -62,7 +62,7 @@ func needed(x *index.Index, p *index.Peer, awaitsAway bool) bool {
 	if p.Quiet() {
 		return true
 	}
-	roomIsComing := slices.ContainsFunc(x.Donors(), func(d *index.Peer) bool { return endsProbation(d) || makesRoom(d) })
+	roomIsComing := slices.ContainsFunc(x.Donors(), func(d *index.Peer) bool { return endsProbation(x, d) || makesRoom(d) })
 	expected := func(d *index.Peer) bool {
 		away := awaitsAway && (d.Quiet() || d.Standing == wire.Checking)
 		mayCount := !d.Suspect() && d.Standing != wire.Leaving && (d.Enrolled() || !x.Enrols())
@@ -79,8 +79,10 @@ func needed(x *index.Index, p *index.Peer, awaitsAway bool) bool {
 }
 
 // endsProbation reports whether d is a new donor that should soon count.
-func endsProbation(d *index.Peer) bool {
-	return d.OnProbation() && d.Active() && (d.Delivered() || len(d.Tasks()) > 0)
+func endsProbation(x *index.Index, d *index.Peer) bool {
+	mayCount := d.Active() && (d.Enrolled() || !x.Enrols())
+	onTrial := slices.ContainsFunc(d.Tasks(), func(t *index.Task) bool { return !t.Overdue })
+	return d.OnProbation() && mayCount && (d.Delivered() || onTrial)
 }
 
 // makesRoom reports whether d is deleting a surplus copy, or copying a slice so that another donor can.

@@ -1,15 +1,12 @@
 package placement_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/knownbug"
-	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
-	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -39,48 +36,6 @@ func TestATrackerThatIsNotFollowedRepairsAsFastAsDonorsFinish(t *testing.T) {
 		w.obey(w.plan())
 	}
 	knownbug.Shows(t, "rescue-is-slower-than-its-bound", w.shortfall())
-}
-
-func TestALeavingDonorDoesNotWaitForANewDonorThatCannotCount(t *testing.T) {
-	w := newWorld(t, 1)
-	leaver := w.donors(1, 100, wire.ReachDialable)[0]
-	w.SetInvite(leaver, index.Invite{1})
-	w.SetEnrolment(index.Enrolment{index.Invite{1}: true})
-	w.publish(50)
-	w.settle()
-	w.Report(leaver, &wire.Report{Vitals: wire.Vitals{Standing: wire.Leaving}}, w.now)
-	w.SetProbation(w.donors(1, 100, wire.ReachDialable)[0], true)
-	w.plan() // The stranger never finishes its trial.
-	var err error
-	if placement.Needed(w.Index, leaver) {
-		err = errors.New("the leaver waits for a donor that is not enrolled")
-	}
-	knownbug.Shows(t, "stranger-on-trial-holds-up-leave", err)
-}
-
-func TestNoCopyIsEvictedForASliceThatIsLargerThanTheDisk(t *testing.T) {
-	w := newWorld(t, 1)
-	small := w.publish(10)
-	for _, p := range w.donors(6, 10, wire.ReachDialable) {
-		w.tell(p, wire.News{Model: small.Name, Held: small.All()})
-	}
-	w.publishSized(1, 100*sliceBytes)
-	evictions := 0
-	for range 100 {
-		orders := w.plan()
-		for _, o := range orders {
-			if o.Evict {
-				evictions++
-			}
-		}
-		w.obey(orders)
-		w.pass(time.Second)
-	}
-	var err error
-	if evictions > 0 {
-		err = fmt.Errorf("%d copies were evicted for a slice that fits on no disk", evictions)
-	}
-	knownbug.Shows(t, "crowded-swarm-evicts-for-ever", err)
 }
 
 func TestANewModelWaitsForADonorWithFreeRoomThatIsRestarting(t *testing.T) {

@@ -474,3 +474,26 @@ func TestRoomOnASlicesOwnHoldersIsNotWasted(t *testing.T) {
 		t.Errorf("slices by copies: %v", w.status(0).ByCopies)
 	}
 }
+
+func TestNoCopyIsEvictedForASliceThatIsLargerThanTheDisk(t *testing.T) {
+	w := newWorld(t, 1)
+	small := w.publish(10)
+	for _, p := range w.donors(6, 10, wire.ReachDialable) {
+		w.tell(p, wire.News{Model: small.Name, Held: small.All()})
+	}
+	w.publishSized(1, 100*sliceBytes)
+	evictions := 0
+	for range 100 {
+		orders := w.plan()
+		for _, o := range orders {
+			if o.Evict {
+				evictions++
+			}
+		}
+		w.obey(orders)
+		w.pass(time.Second)
+	}
+	if evictions > 0 {
+		t.Errorf("%d copies were evicted for a slice that fits on no disk", evictions)
+	}
+}

@@ -473,3 +473,18 @@ func TestALeavingDonorDoesNotWaitForEverForADonorThatReadsItsDisk(t *testing.T) 
 		}
 	}
 }
+
+func TestALeavingDonorDoesNotWaitForANewDonorThatCannotCount(t *testing.T) {
+	w := newWorld(t, 1)
+	leaver := w.donors(1, 100, wire.ReachDialable)[0]
+	w.SetInvite(leaver, index.Invite{1})
+	w.SetEnrolment(index.Enrolment{index.Invite{1}: true})
+	w.publish(50)
+	w.settle()
+	w.Report(leaver, &wire.Report{Vitals: wire.Vitals{Standing: wire.Leaving}}, w.now)
+	w.SetProbation(w.donors(1, 100, wire.ReachDialable)[0], true)
+	w.plan() // The stranger never finishes its trial.
+	if placement.Needed(w.Index, leaver) {
+		t.Error("the leaver waits for a donor that is not enrolled")
+	}
+}
