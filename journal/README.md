@@ -184,14 +184,17 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [9.14-gpu-guard-not-run-again](bugs/9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
 - [9.17-dials-at-third-parties](bugs/9.17-dials-at-third-parties.md): A member can aim a few QUIC handshakes at a third party's IPv6 address, and a lying downloader can fill a router's buffer.
 - [9.18-housemate-behind-a-shallow-buffer](bugs/9.18-housemate-behind-a-shallow-buffer.md): Behind a router with a shallow buffer, a housemate's upload gets less of the link than it should.
-- [9.19-documents-contradict-each-other](bugs/9.19-documents-contradict-each-other.md): Some documents promise flatly what other pages take back.
+- [9.19-documents-contradict-each-other](bugs/9.19-documents-contradict-each-other.md): Some promises have conditions that the project had not set out to make.
 - [9.23-unsafe-defaults](bugs/9.23-unsafe-defaults.md): Some of an operator's defaults trust more than they should.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
+- [dead-web-server-stops-rescue](bugs/dead-web-server-stops-rescue.md): While the first tracker is cut off from the seed and another model's web server is down, a new model gets no copy.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
 - [long-catalogue-delays-a-ban](bugs/long-catalogue-delays-a-ban.md): A ban takes more than seconds to reach everybody if the catalogue is long and the tracker's uplink is small for the swarm.
 - [lying-tracker-displaces-withdrawn-model](bugs/lying-tracker-displaces-withdrawn-model.md): A lying tracker that donors follow can have a withdrawn or replaced model deleted within its week.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
+- [rescue-is-slower-than-its-bound](bugs/rescue-is-slower-than-its-bound.md): Behind a first tracker that orders nothing, a donor is given only 6 to 12 repairs a second.
+- [restart-displaces-withdrawn-model](bugs/restart-displaces-withdrawn-model.md): While a donor with free room is restarting or on probation, a new model can displace a withdrawn one.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
 - [roots-service-reads-every-file](bugs/roots-service-reads-every-file.md): The service that root installs is less confined than the packaged one.
 - [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
@@ -397,6 +400,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [catch-up-after-upgrade-undoes-changes](bugs/catch-up-after-upgrade-undoes-changes.md): Without a common ancestor, `catch-up` undid the swarm's changes or dropped the folder's.
 - [catch-up-forgets-where-it-parted](bugs/catch-up-forgets-where-it-parted.md): `catch-up` could lose track of where a folder and the swarm had parted, and then drop the folder's own changes.
 - [catch-up-loses-tracker-changes](bugs/catch-up-loses-tracker-changes.md): `catch-up` and `rotate-key --stolen` kept one side's whole charter.
+- [catch-up-removes-a-seed-that-came-back](bugs/catch-up-removes-a-seed-that-came-back.md): `catch-up` removed a seed that had been let back in since the backup.
 - [catch-up-reopens-closed-swarm](bugs/catch-up-reopens-closed-swarm.md): `catch-up --keep mine` or `--keep swarm` brought revoked invites back, and could open a closed swarm.
 - [catch-up-revives-removed-node](bugs/catch-up-revives-removed-node.md): `catch-up --keep` brought back a seed or a tracker that the other side had removed.
 - [catch-up-revives-withdrawn-model](bugs/catch-up-revives-withdrawn-model.md): After a restore, `catch-up` listed again a model that had been withdrawn while another's `publish` was waiting for the seed.
@@ -411,6 +415,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [config-ends-leave](bugs/config-ends-leave.md): Changing any limit while `leave` ran made it give up.
 - [config-saves-unusable-value](bugs/config-saves-unusable-value.md): `config patience 0s` was saved, and every later command failed.
 - [copies-in-one-network-never-make-room](bugs/copies-in-one-network-never-make-room.md): Copies that did not count, because their network had two already, never made room.
+- [crowded-swarm-evicts-for-ever](bugs/crowded-swarm-evicts-for-ever.md): A donor that is too small for a needy slice deletes and fetches a spare copy for ever.
 - [cut-off-tracker-displaces-withdrawn-model](bugs/cut-off-tracker-displaces-withdrawn-model.md): A second tracker that had lost sight of some donors had a withdrawn model's last copies deleted.
 - [cut-seed-blocks-manifest](bugs/cut-seed-blocks-manifest.md): A peer that was cut off in mid-manifest kept a tracker from asking others in its network.
 - [damaged-catalogue-runs-old-version](bugs/damaged-catalogue-runs-old-version.md): With one damaged file, an offline chat got the replaced version although the new one was whole.
@@ -419,6 +424,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [decimal-comma-multiplies-limit](bugs/decimal-comma-multiplies-limit.md): A limit with a decimal comma was taken as ten or a hundred times as much.
 - [default-argument-changes-version](bugs/default-argument-changes-version.md): An agent's conversation changed version if its client filled in a call's defaults.
 - [default-flag-refused](bugs/default-flag-refused.md): Under `serve`, `run` refused a flag that had `serve`'s own default value.
+- [delete-replaced-deletes-withdrawn-model](bugs/delete-replaced-deletes-withdrawn-model.md): `leave --delete-replaced` deleted a withdrawn model whose name had been used again.
 - [deleted-conversation-comes-back](bugs/deleted-conversation-comes-back.md): A conversation that was deleted in one tab came back from another.
 - [denied-volunteer-misses-theft](bugs/denied-volunteer-misses-theft.md): A volunteer whom the trackers refused never heard of a theft, and went on running the thief's model.
 - [dialable-spares-take-repair-room](bugs/dialable-spares-take-repair-room.md): On nearly full disks, fourth copies on a donor that could be dialled took the room that a repair needed.
@@ -463,6 +469,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [harmony-recipient-reaches-content](bugs/harmony-recipient-reaches-content.md): The recipient in a gpt-oss header reached the content.
 - [healthz-advises-stolen-tracker](bugs/healthz-advises-stolen-tracker.md): After `--stolen-folder`, `/healthz` advised adding the tracker's stolen key again.
 - [heir-restart-skips-hand-over](bugs/heir-restart-skips-hand-over.md): `leave` stopped handing on if the donors that were taking its slices were restarted cleanly, or paused.
+- [history-outlasts-going-private](bugs/history-outlasts-going-private.md): An open conversation went on saving its history after the machine had become private.
 - [honest-donors-waits-only-grow](bugs/honest-donors-waits-only-grow.md): An honest donor's wait after a failed audit only ever grew.
 - [hostile-tracker-fills-memory](bugs/hostile-tracker-fills-memory.md): A hostile tracker could fill a peer's memory with orders that were declined, or by listing a model many times.
 - [https-publish-falls-to-http](bugs/https-publish-falls-to-http.md): `publish` followed a redirect from HTTPS to HTTP, and sent the hub's token over it.
@@ -479,8 +486,10 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [inline-argument-swallows-next](bugs/inline-argument-swallows-next.md): An indented Qwen3.5 argument that closed on its own line swallowed the next.
 - [inline-reasoning-changes-version](bugs/inline-reasoning-changes-version.md): A client that sent reasoning back within the content was moved to other weights.
 - [installed-unit-too-tight-and-too-loose](bugs/installed-unit-too-tight-and-too-loose.md): The unit of `service install` could lose its network before the hand-over, and confined root wrongly.
+- [interim-catalogue-undoes-a-withdrawal](bugs/interim-catalogue-undoes-a-withdrawal.md): While the seed was down, a ban was sent out with a version that had been withdrawn.
 - [interim-keeps-dismissed-model](bugs/interim-keeps-dismissed-model.md): While the seed was stopped, `catch-up --keep mine` signed the model that it had just dismissed.
 - [invite-announces-unserved-model](bugs/invite-announces-unserved-model.md): While the seed was down, `invite` or `ban` announced a waiting `publish`, and new chats failed.
+- [jam-closes-the-only-way-to-a-holder](bugs/jam-closes-the-only-way-to-a-holder.md): With no tracker, closing a jammed connection cut the only way to a holder behind NAT.
 - [join-drops-new-link-silently](bugs/join-drops-new-link-silently.md): `join` threw a moved swarm's new link away if the host was off.
 - [join-leaves-a-secret-invite-readable](bugs/join-leaves-a-secret-invite-readable.md): `kestrel join` copied a named invite into a running node's settings file, which others could read.
 - [join-misses-running-settings-file](bugs/join-misses-running-settings-file.md): `kestrel join` left a revoked invite in the file of a donor that ran with `--config`.
@@ -501,6 +510,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [late-drive-ends-privacy](bugs/late-drive-ends-privacy.md): One command while the drive of the slices was away ended privacy for good.
 - [late-drive-loses-other-swarms-copies](bugs/late-drive-loses-other-swarms-copies.md): A donor whose drive was not mounted at its first start in a second swarm later deleted the first swarm's last copies.
 - [later-system-message-erases-first](bugs/later-system-message-erases-first.md): A later system message erased the opening one.
+- [leaders-excuses-stop-rescue](bugs/leaders-excuses-stop-rescue.md): A first tracker that named false holders stopped another tracker's repairs.
 - [leave-after-theft-deletes-withdrawn-model](bugs/leave-after-theft-deletes-withdrawn-model.md): After `rotate-key --stolen`, `leave` deleted the last copies of a model that the operator had withdrawn.
 - [leave-deletes-other-files](bugs/leave-deletes-other-files.md): `leave` deleted files that were not the donor's.
 - [leave-deletes-replaced-last-copies](bugs/leave-deletes-replaced-last-copies.md): `leave` deleted the only copies of a version that the operator had just replaced.
@@ -513,6 +523,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [leave-waits-for-a-suspect](bugs/leave-waits-for-a-suspect.md): `leave` waited for ever while a new donor that had failed its audit was online.
 - [leave-without-its-drive](bugs/leave-without-its-drive.md): `leave` reported success while the drive with the donor's slices was not mounted.
 - [leaving-donor-released-early](bugs/leaving-donor-released-early.md): A leaving donor could be released while its slices still waited for a free donor, or never be released.
+- [limited-redirect-is-never-followed](bugs/limited-redirect-is-never-followed.md): A web server that allowed no burst, and redirected to itself, never delivered a byte.
 - [link-refuses-local-model](bugs/link-refuses-local-model.md): `run LINK` refused to run a model that was on the disk, if the link could not be saved.
 - [list-argument-becomes-string](bugs/list-argument-becomes-string.md): A list for a parameter that may be a list or a string arrived as a string.
 - [listed-name-of-whole-model-fails](bugs/listed-name-of-whole-model-fails.md): A pulled model's name stood for a withdrawn version that had been removed.
@@ -523,12 +534,14 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [long-catalogue-runs-old-version](bugs/long-catalogue-runs-old-version.md): On a slow link a long catalogue never arrived, and every new chat was answered by the replaced version.
 - [long-prompt-holds-the-engine](bugs/long-prompt-holds-the-engine.md): A prompt that was far too long held the engine for minutes before it was refused.
 - [long-redirect-spends-monthly-cap](bugs/long-redirect-spends-monthly-cap.md): A stranger without the link could use up the monthly cap of a `share` by asking for a long path.
+- [long-retry-after-fails-pull](bugs/long-retry-after-fails-pull.md): A web server that answered once in five seconds, and said so, failed a pull.
 - [loose-clue-outvotes-call-id](bugs/loose-clue-outvotes-call-id.md): A call with other arguments outvoted the very call, after a made-up greeting.
 - [lowered-cache-deadlocks-two-chats](bugs/lowered-cache-deadlocks-two-chats.md): Lowering the cache under two chats stalled both for 20 s, and failed one.
 - [lying-tracker-fails-pulls](bugs/lying-tracker-fails-pulls.md): One tracker that named false holders failed `pull` and `export` for good.
 - [lying-tracker-sheds-last-copies](bugs/lying-tracker-sheds-last-copies.md): One lying tracker had `leave` delete last copies, though every donor was honest.
 - [lying-tracker-stops-first-copies](bugs/lying-tracker-stops-first-copies.md): A lying tracker that nobody followed kept a model from getting its first copy.
 - [lying-web-server-outlasts-patience](bugs/lying-web-server-outlasts-patience.md): A web server that had sent a wrong slice kept the extra patience that it had been given.
+- [maintenance-page-is-asked-again](bugs/maintenance-page-is-asked-again.md): After a site's maintenance, a node asked the page about it again and waited twice.
 - [mapped-ban-bans-nobody](bugs/mapped-ban-bans-nobody.md): A ban written as an IPv4-mapped prefix shut nobody out.
 - [mark-on-bare-mount-point-ends-privacy](bugs/mark-on-bare-mount-point-ends-privacy.md): Privacy that had begun without the drive of the slices ended at the next start without it.
 - [mention-of-tag-fails-reply](bugs/mention-of-tag-fails-reply.md): A reply that only mentioned a tag could fail.
@@ -541,6 +554,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [moved-server-keeps-old-seed-address](bugs/moved-server-keeps-old-seed-address.md): After the server's tracker was given a new address, invites still had the seed's old one.
 - [moved-tracker-takes-seeds-address](bugs/moved-tracker-takes-seeds-address.md): Moving only the tracker signed in a false address for the seed.
 - [nearly-full-disks-never-repair](bugs/nearly-full-disks-never-repair.md): Where nobody was enrolled and the disks were nearly full, a dead donor's slices sometimes stayed at two copies.
+- [needier-slices-block-room-they-cannot-use](bugs/needier-slices-block-room-they-cannot-use.md): Slices that found no room stopped the repair of others, on a donor that held all of them already.
 - [nested-fields-ignored](bugs/nested-fields-ignored.md): The descriptions of a schema and of a namespace never reached the model.
 - [new-conversation-gets-old-version](bugs/new-conversation-gets-old-version.md): A new conversation with a made-up example was answered by a replaced version.
 - [new-link-ignored-by-running-node](bugs/new-link-ignored-by-running-node.md): `run NEW-LINK` said "Joined" and then failed, on a machine whose node was running.
@@ -551,6 +565,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [num-ctx-is-ignored](bugs/num-ctx-is-ignored.md): Ollama's `num_ctx` was silently ignored.
 - [old-catalogue-conflicts-after-join](bugs/old-catalogue-conflicts-after-join.md): After `catch-up` had joined a backup from before an upgrade, a returning volunteer refused the swarm's catalogue.
 - [old-host-fails-every-setting](bugs/old-host-fails-every-setting.md): While a `host` of an earlier version ran, every `config NAME VALUE` failed.
+- [old-invite-captures-a-volunteer](bugs/old-invite-captures-a-volunteer.md): Joining with an old invite could tie a volunteer to an old server for good.
 - [ollama-pull-takes-another-version](bugs/ollama-pull-takes-another-version.md): Ollama's `pull` of `NAME@VERSION` fetched another version, and reported success.
 - [one-bad-web-byte-fails-other-chats](bugs/one-bad-web-byte-fails-other-chats.md): One wrong slice on a web server failed chats that did not need it.
 - [one-call-keeps-later-text](bugs/one-call-keeps-later-text.md): With `parallel_tool_calls: false`, the model's second call was dropped, and the text after it was kept.
@@ -587,6 +602,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [plausible-requests-refused](bugs/plausible-requests-refused.md): Some requests that real clients send were refused.
 - [power-cut-after-success](bugs/power-cut-after-success.md): A power cut soon after `publish` or `import` lost the model's file.
 - [private-lookups-reach-donors](bugs/private-lookups-reach-donors.md): A private chatter told donors which slices it sought, although a tracker answered.
+- [private-restart-changes-conversations-version](bugs/private-restart-changes-conversations-version.md): After a private restart, a conversation changed version if the new one had given its reply to another question.
 - [private-restart-changes-version](bugs/private-restart-changes-version.md): On a private machine, a conversation went on with new weights after a restart.
 - [prune-after-rollback-deletes-model](bugs/prune-after-rollback-deletes-model.md): `rm --withdrawn` deleted a version that the operator had listed again.
 - [prune-frees-nothing-in-two-swarms](bugs/prune-frees-nothing-in-two-swarms.md): `rm --withdrawn` could not free a model that two swarms had both withdrawn.
@@ -630,6 +646,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [restore-drops-waiting-publish](bugs/restore-drops-waiting-publish.md): After a restore, `catch-up` undid a `publish` that had been waiting for the seed.
 - [restore-revives-stolen-seed-key](bugs/restore-revives-stolen-seed-key.md): After `rotate-key --stolen-folder`, a restore signed the stolen seed key back into the catalogue.
 - [restored-file-is-served-late](bugs/restored-file-is-served-late.md): A seed served a large file that was put back only as fast as it could read it again.
+- [restored-server-never-meets-second-tracker](bugs/restored-server-never-meets-second-tracker.md): A restored server with a new tracker never heard that it was behind, if another tracker still ran or a theft had been declared.
 - [restored-share-strands-friends](bugs/restored-share-strands-friends.md): A link with a swarm's new address said "Joined" and did nothing.
 - [restored-tracker-strands-volunteers](bugs/restored-tracker-strands-volunteers.md): Volunteers never dialled the new tracker of a server that was restored from an old backup.
 - [resumed-tracker-skips-catching-up](bugs/resumed-tracker-skips-catching-up.md): After `resume`, a tracker took itself to be up to date.
@@ -651,6 +668,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [schema-key-forges-a-message](bugs/schema-key-forges-a-message.md): A key in a tool's schema could still forge a message.
 - [second-catch-up-must-drop-changes](bugs/second-catch-up-must-drop-changes.md): After `catch-up` had joined a partly up-to-date donor's changes, the next one could not join the rest.
 - [second-tracker-fills-disks-and-stops-repair](bugs/second-tracker-fills-disks-and-stops-repair.md): A lying tracker that no donor followed filled every disk with needless copies, and so stopped repair for good.
+- [seed-stopped-in-a-pause-gets-model-announced](bugs/seed-stopped-in-a-pause-gets-model-announced.md): A `publish` that a paused seed had saved was announced once that seed had been stopped.
 - [seed-swaps-sound-file-for-damaged](bugs/seed-swaps-sound-file-for-damaged.md): A seed closed the last sound copy of a model for a replacement that only a sample had verified.
 - [service-missed-by-other-path](bugs/service-missed-by-other-path.md): `leave` missed the service when the data folder was named through a symbolic link.
 - [service-path-with-percent](bugs/service-path-with-percent.md): `service install` did not escape `%` or `\` for systemd.
@@ -659,6 +677,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [share-page-escapes-limits](bugs/share-page-escapes-limits.md): A download from a share's page went on through `pause`.
 - [share-revokes-public-invite-of-init](bugs/share-revokes-public-invite-of-init.md): `share` revoked the public invite of a swarm that `init` had made and an earlier version had shared.
 - [share-silent-on-move-behind-nat](bugs/share-silent-on-move-behind-nat.md): `share` did not say when the provider moved the home behind its own NAT.
+- [shared-opening-dispels-doubt](bugs/shared-opening-dispels-doubt.md): An opening that two versions shared chose the wrong one, where the turn should have been refused.
 - [shared-opening-outranks-whole-reply](bugs/shared-opening-outranks-whole-reply.md): A version that had begun a reply alike took over a trimmed conversation.
 - [shared-slices-are-ordered-twice](bugs/shared-slices-are-ordered-twice.md): A slice that two models shared was ordered once for each.
 - [short-patience-doubles-download-cap](bugs/short-patience-doubles-download-cap.md): With a short `--patience`, a chat downloaded at twice its `max-download`.
@@ -674,8 +693,10 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [slow-tracker-gets-unserved-model](bugs/slow-tracker-gets-unserved-model.md): If the tracker was slow to answer, `ban` still announced a `publish` that was waiting for the seed.
 - [slow-witness-never-counts](bugs/slow-witness-never-counts.md): A donor never got under its cap if its witness read less than about 4 MB/s.
 - [small-cache-wipes-by-other-model](bugs/small-cache-wipes-by-other-model.md): A cache that was too small for a pulled model still deleted it, at a smaller model's first chat.
+- [small-donors-stop-all-eviction](bugs/small-donors-stop-all-eviction.md): Two small donors in other networks stopped all eviction in a swarm that was all in one.
 - [small-donors-stop-third-copies](bugs/small-donors-stop-third-copies.md): Two small donors in other networks kept a swarm that was all in one at two copies.
 - [small-mtu-blocks-quic](bugs/small-mtu-blocks-quic.md): A path with an MTU of 1,280 bytes, as behind many VPNs, carried no QUIC.
+- [spare-copies-outlive-withdrawn-model](bugs/spare-copies-outlive-withdrawn-model.md): Where donors were trusted, a new model deleted a withdrawn one while spare copies filled the disks.
 - [split-address-with-a-query](bugs/split-address-with-a-query.md): `publish` refused a split model whose address has a query.
 - [split-import-lost-with-one-part](bugs/split-import-lost-with-one-part.md): With one file of an imported model missing, the others were ignored too.
 - [split-synthetic-model-differs](bugs/split-synthetic-model-differs.md): A synthetic model in parts gave one reply from the file and another in the swarm.
@@ -684,6 +705,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [start-deletes-export-named-files](bugs/start-deletes-export-named-files.md): A start deleted any file in the chatter's folder whose name began with `export-`.
 - [status-forgets-theft](bugs/status-forgets-theft.md): `status` and `doctor` saved nothing of a theft that a tracker told them of.
 - [status-refuses-banned-operator](bugs/status-refuses-banned-operator.md): `status` was refused to an operator whose own network was banned.
+- [status-waits-for-a-dead-tracker](bugs/status-waits-for-a-dead-tracker.md): After a new signing key, every `status` waited three seconds for a tracker that was down.
 - [stolen-folder-interrupted-says-nothing](bugs/stolen-folder-interrupted-says-nothing.md): Ctrl-C in the first wait of `rotate-key --stolen-folder` said only "interrupted".
 - [stolen-folder-keeps-thiefs-tracker](bugs/stolen-folder-keeps-thiefs-tracker.md): On a replacement machine, `rotate-key --stolen-folder` left the stolen tracker listed without a word.
 - [stolen-folder-leaves-thiefs-model](bugs/stolen-folder-leaves-thiefs-model.md): `rotate-key --stolen-folder` hid the theft from members, and could lose the tracker's new key.
@@ -694,6 +716,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [stopped-and-trimmed-changes-version](bugs/stopped-and-trimmed-changes-version.md): A conversation changed version if its reply was stopped and its history was then trimmed.
 - [stopped-response-is-unknown](bugs/stopped-response-is-unknown.md): After the user stopped a reply, every later turn that referred to it got a 404.
 - [stranger-makes-share-upload](bugs/stranger-makes-share-upload.md): A stranger could make a `share` upload six times what it sent.
+- [stranger-on-trial-holds-up-leave](bugs/stranger-on-trial-holds-up-leave.md): A stranger who never finishes its trial can keep `leave` waiting while chats use the leaver.
 - [streamed-blocks-change-a-reply](bugs/streamed-blocks-change-a-reply.md): A streamed Anthropic reply of text, thinking and more text came back changed.
 - [strict-tool-fails-valid-call](bugs/strict-tool-fails-valid-call.md): A strict tool's call failed although pydantic or zod, which wrote its schema, accept it.
 - [string-argument-still-becomes-number](bugs/string-argument-still-becomes-number.md): A string still arrived as a number under five kinds of schema.
