@@ -651,6 +651,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [restored-tracker-strands-volunteers](bugs/restored-tracker-strands-volunteers.md): Volunteers never dialled the new tracker of a server that was restored from an old backup.
 - [resumed-tracker-skips-catching-up](bugs/resumed-tracker-skips-catching-up.md): After `resume`, a tracker took itself to be up to date.
 - [retired-key-stops-the-operator](bugs/retired-key-stops-the-operator.md): A key that `rotate-key` had retired could stop the operator's commands.
+- [retired-model-holds-back-second-copies](bugs/retired-model-holds-back-second-copies.md): On disks full of a retired model, no new slice got a second copy until a slow model had wholly arrived.
 - [retry-in-second-tab-loses-reply](bugs/retry-in-second-tab-loses-reply.md): A Retry in a second tab threw away the reply that the first was still getting.
 - [returning-stranger-undoes-a-third-copy](bugs/returning-stranger-undoes-a-third-copy.md): Where nobody was enrolled, a stranger who came back could have a third real copy deleted, or the only one.
 - [returning-strangers-delete-real-copies](bugs/returning-strangers-delete-real-copies.md): Where nobody was enrolled, a stranger who came back had real copies deleted, down to one.

@@ -149,3 +149,28 @@ func TestSurplusCopiesMakeWayBeforeARetiredModel(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowModelHoldsBackNoSecondCopyOnDisksFullOfARetiredOne(t *testing.T) {
+	w := newWorld(t, 1)
+	donors := w.fullOfRetired(4, 1000)
+	slow := w.publish(400)
+	fast := w.publish(30)
+	w.tell(donors[0], wire.News{Model: fast.Name, Held: fast.All()})
+	var arriving []placement.Order
+	for range 60 { // The seed sends one slice of the slow model a second.
+		var arrived []placement.Order
+		for _, o := range w.plan() {
+			if o.Slice.Ref().Model == slow.Name {
+				arriving = append(arriving, o)
+			} else {
+				arrived = append(arrived, o)
+			}
+		}
+		w.obey(append(arrived, arriving[0]))
+		arriving = arriving[1:]
+		w.pass(time.Second)
+	}
+	if status := w.status(1); status.AtRisk > 0 {
+		t.Errorf("the fast model's slices with 0, 1, 2... copies are %v", status.ByCopies)
+	}
+}

@@ -17,7 +17,7 @@ func (r *round) survey() {
 	for i := range r.needs {
 		r.needs[i] = r.needs[i][:0]
 	}
-	var diskBytes int64
+	var diskBytes, floorBytes int64
 	for _, m := range r.x.Models() {
 		for i := range m.Slices {
 			s := &m.Slices[i]
@@ -37,9 +37,12 @@ func (r *round) survey() {
 	for _, p := range r.x.Donors() {
 		if r.pool.Has(p) {
 			diskBytes += min(p.DiskBytes-max(reserveBytes(p), p.ObsoleteBytes), r.catalog.distinctBytes)
+			floorBytes += min(p.DiskBytes-reserveBytes(p), r.catalog.distinctBytes)
 		}
 	}
-	r.affordable = int(diskBytes / max(r.catalog.distinctBytes, 1))
+	// A retired model makes way for the copies up to the floor, but for no others.
+	modelBytes := max(r.catalog.distinctBytes, 1)
+	r.affordable = max(int(diskBytes/modelBytes), min(int(floorBytes/modelBytes), r.floor))
 }
 
 // priority reports whether s needs another copy, and how urgently. Priority 0 is the most urgent.
