@@ -152,10 +152,10 @@ func TestSurplusCopiesMakeWayBeforeARetiredModel(t *testing.T) {
 
 func TestASlowModelHoldsBackNoSecondCopyOnDisksFullOfARetiredOne(t *testing.T) {
 	w := newWorld(t, 1)
-	donors := w.fullOfRetired(4, 1000)
+	w.fullOfRetired(4, 1000)
+	w.publish(3)
+	w.obey(w.plan())
 	slow := w.publish(400)
-	fast := w.publish(30)
-	w.tell(donors[0], wire.News{Model: fast.Name, Held: fast.All()})
 	var arriving []placement.Order
 	for range 60 { // The seed sends one slice of the slow model a second.
 		var arrived []placement.Order
@@ -170,7 +170,7 @@ func TestASlowModelHoldsBackNoSecondCopyOnDisksFullOfARetiredOne(t *testing.T) {
 		arriving = arriving[1:]
 		w.pass(time.Second)
 	}
-	if status := w.status(1); status.AtRisk > 0 {
+	if status := w.status(0); status.AtRisk > 0 {
 		t.Errorf("the fast model's slices with 0, 1, 2... copies are %v", status.ByCopies)
 	}
 }
