@@ -422,6 +422,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [damaged-slice-finds-no-room](bugs/damaged-slice-finds-no-room.md): A damaged slice failed a chat at once if the cache was crowded.
 - [dead-web-server-holds-shared-slices](bugs/dead-web-server-holds-shared-slices.md): One model's dead web server kept donors from copying another model that shared its slices.
 - [decimal-comma-multiplies-limit](bugs/decimal-comma-multiplies-limit.md): A limit with a decimal comma was taken as ten or a hundred times as much.
+- [decimal-num-ctx-is-refused](bugs/decimal-num-ctx-is-refused.md): Ollama's `num_ctx` was refused if it had a decimal point.
 - [default-argument-changes-version](bugs/default-argument-changes-version.md): An agent's conversation changed version if its client filled in a call's defaults.
 - [default-flag-refused](bugs/default-flag-refused.md): Under `serve`, `run` refused a flag that had `serve`'s own default value.
 - [delete-replaced-deletes-withdrawn-model](bugs/delete-replaced-deletes-withdrawn-model.md): `leave --delete-replaced` deleted a withdrawn model whose name had been used again.
@@ -441,6 +442,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [export-over-import-loses-model](bugs/export-over-import-loses-model.md): Exporting a model over the file that it was imported from left it unusable offline.
 - [export-overwrites-cached-import](bugs/export-overwrites-cached-import.md): An export could overwrite another model's imported file while that model was also cached.
 - [export-through-linked-folder](bugs/export-through-linked-folder.md): `export m ../FILE` in a linked folder overwrote a file in another folder.
+- [export-trusts-a-second-import](bugs/export-trusts-a-second-import.md): `export` wrote over the only sound copy of another model, if a second imported file had rotted.
 - [failed-copy-passes-as-old-version](bugs/failed-copy-passes-as-old-version.md): A failed `import --copy` of a new version exited 0, and reported the old version.
 - [failed-eviction-beside-a-donor](bugs/failed-eviction-beside-a-donor.md): Making room beside a donor could delete slices and still fail.
 - [failed-install-changes-swarm](bugs/failed-install-changes-swarm.md): A failed `service install --join` put the earlier service back in the other swarm.
@@ -616,6 +618,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [pydantic-bounds-refused](bugs/pydantic-bounds-refused.md): Schemas with pydantic's own names for bounds were refused.
 - [pydantic-word-boundary-is-ascii](bugs/pydantic-word-boundary-is-ascii.md): In a pattern of pydantic's, `\b` knew only ASCII letters.
 - [quic-guard-closes-honest-connections](bugs/quic-guard-closes-honest-connections.md): The guard on QUIC could close an honest connection that had many requests behind one lost packet.
+- [quit-key-leaves-no-echo](bugs/quit-key-leaves-no-echo.md): The terminal's quit key, pressed during a reply, left it without echo.
 - [quoted-call-in-a-tag-is-made](bugs/quoted-call-in-a-tag-is-made.md): A call that Llama only quoted was made again, if a tag, a bracket or a comma ended its line.
 - [quoted-function-tag-fails-reply](bugs/quoted-function-tag-fails-reply.md): An answer that quoted `<function=NAME>` failed.
 - [quoted-json-becomes-a-call](bugs/quoted-json-becomes-a-call.md): Llama's prose that quoted the JSON of a call became a call.

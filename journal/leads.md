@@ -27,7 +27,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - `sudo kestrel run MODEL` in another user's data folder leaves `history` and `told-of-uploads` owned by root (seen), so the owner's later conversations probably keep no history.
 - By the code, `max-upload 0Mbit`, `monthly-cap 0` and `cache 0` mean no limit. Neither `config` nor the guides say so, and someone who wants no uploads gets the opposite.
 - A mirror's `Retry-After` of over 8 s is not saved for later commands, and a mirror in the volunteer's own network is passed over without a word.
-- `export` trusts a second imported file to hold another model's weights without reading it, so it may overwrite the only sound copy.
 - `pull --cancel MODEL` should fail once the model has been withdrawn, if its dense weights never arrived. `MODEL@VERSION` works.
 - `donate` with `offline` saved runs, but never joins the swarm (seen). It may not say so.
 
@@ -43,8 +42,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - The chat page offers only the catalogue's models, so a withdrawn model that is whole on the disk cannot be chosen for a new conversation, although the APIs list it.
 - The chat page leaves a message out of later requests if its reply was stopped or ran out of tokens while reasoning, although the page still shows that message.
 - A second terminal's conversation, which uses the first terminal's chatter, says "lost the connection" once the first has left, until some other `run` or `serve` is started (seen). It never starts a chatter of its own.
-- A conversation that began through `serve --private` goes on without a word when `serve` is restarted without that flag, if no private slice had been fetched yet (seen). So does one that began through `serve --offline`.
-- Ctrl-\ during a reply leaves the terminal without echo (seen). After Ctrl-Z and `fg` during a reply, the terminal is probably in its cooked mode until the next prompt.
+- After Ctrl-Z and `fg` during a reply, the terminal is probably in its cooked mode until the next prompt.
 
 ## Prompts, tool calls and the APIs
 
@@ -57,7 +55,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Qwen3-Coder's template prints nested schemas without Python's escapes, so a line break or a quote in a description differs from the publisher's prompt. This was seen in a comparison of the template alone, and not on the running program.
 - An `item_reference` may leave out its `type` at OpenAI. Kestrel then takes it for a message with no role.
 - Refusals for a wrong key or origin, and the 404 of `count_tokens`, have OpenAI's form in every API.
-- Ollama's `num_ctx: 4096.0` is refused, with a message that names a Go type (seen).
 - Llama's list of calls comes as plain text, with no call, if a sentence follows it or the limit on tokens cuts its second call. With a trailing comma, its brackets stay in the content (all seen).
 - A stream that waits over 10 s, sends some text and then fails never names its version (seen once, by Anthropic's API, on a full disk). B11 says that the last event with content always has it.
 - A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's.
@@ -66,10 +63,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## The network
 
-- A web server that both limits its rate and sends only the start of a range has its refused requests for the rest failed and not repeated, in `answers.Read`. A pull was sent 29 MB for a file of 26 MB (seen). A chat at one request a second and 64 kB for each answer had not ended after about two minutes (seen).
 - On a downlink that switches between 100 kbit/s for 9 s and 40 Mbit/s for 1.5 s, a chat got only 8 MB in 100 s, but did not fail (seen). Starting slowly after a jam may be the reason.
 - A path whose MTU shrinks under a connection costs 41 s even when the holder is dialable (seen), so a patience below that should fail the chat.
-- A mirror's `Retry-After` of over 8 s is not saved for later commands, and a mirror in the volunteer's own network is passed over without a word.
 
 ## Upgrades
 

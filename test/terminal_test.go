@@ -201,3 +201,28 @@ func TestAConversationOutlastsARestartOfServe(t *testing.T) {
 	}
 	tty.await(reference(t, s.file, "a secret", tokens) + " >>>")
 }
+
+func TestCtrlBackslashDuringAReplyDoesNotLeaveTheTerminalWithoutEcho(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	serve := m.daemon("serve")
+	tty := m.terminalWith(`trap : QUIT; "$@"; stty -a | grep -ow -e -echo -e echo`, "run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
+	tty.await(">>>")
+	serve.signal(syscall.SIGSTOP)
+	tty.press(prompt, "Enter")
+	eventually(t, "the message is sent", func() bool {
+		saved, _ := os.ReadFile(filepath.Join(m.data, "history"))
+		return len(saved) > 0
+	})
+	time.Sleep(time.Second) // A key that came before the editor had ended would prove nothing.
+	tty.press(`C-\`)
+	serve.signal(syscall.SIGCONT)
+	eventually(t, "the command has ended", func() bool {
+		tty.press("C-u", "C-d")
+		return strings.Contains(tty.screen(), "exited with")
+	})
+	if strings.Contains(tty.screen(), "-echo") {
+		t.Error("the terminal has no echo")
+	}
+}

@@ -234,7 +234,7 @@ func TestNumCtxLimitsTheConversation(t *testing.T) {
 	if postFields(h, ollamaPath, `"options": {"num_ctx": 3}`); result.ReplyTokens != 2 || result.Finish != engine.FinishLength {
 		t.Errorf("with room for two tokens, the result is %+v", result)
 	}
-	for _, roomy := range []string{"-1", "0", "8192"} {
+	for _, roomy := range []string{"-1", "0", "8192", "8192.0"} {
 		if w := postFields(h, ollamaPath, `"options": {"num_ctx": `+roomy+`}`); w.Code != http.StatusOK || result.Finish != engine.FinishStop {
 			t.Errorf("%s got %d, and the result %+v", roomy, w.Code, result)
 		}

@@ -267,9 +267,9 @@ func (s *Store) Knows(h manifest.Hash) bool {
 	return s.index.entries[h] != nil || slices.ContainsFunc(s.imports, func(t *linkTable) bool { return t.byHash[h] != nil })
 }
 
-// ImportedFrom reports whether a file has been imported, and returns the slices that no other
-// imported file has. A copy in the store does not count, since it may be evicted.
-func (s *Store) ImportedFrom(path string) (only []manifest.Hash, imported bool) {
+// ImportedFrom reports whether a file has been imported, and returns the slices that it has. Any of them may have no other
+// sound copy, since one in the store may be evicted, and one in another file may have rotted.
+func (s *Store) ImportedFrom(path string) (held []manifest.Hash, imported bool) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, false
@@ -278,24 +278,18 @@ func (s *Store) ImportedFrom(path string) (only []manifest.Hash, imported bool) 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	isThis := func(seen fs.FileInfo) bool { return seen != nil && os.SameFile(seen, info) }
-	liesElsewhere := func(h manifest.Hash) bool {
-		return slices.ContainsFunc(s.imports, func(t *linkTable) bool {
-			link := t.byHash[h]
-			return link != nil && link.present() && link.failedAt.IsZero() && !slices.ContainsFunc(t.seen, isThis)
-		})
-	}
 	for _, table := range s.imports {
 		if !slices.ContainsFunc(table.seen, isThis) {
 			continue
 		}
 		imported = true
 		for h, link := range table.byHash {
-			if link.present() && !link.changed && !liesElsewhere(h) {
-				only = append(only, h)
+			if link.present() && !link.changed {
+				held = append(held, h)
 			}
 		}
 	}
-	return only, imported
+	return held, imported
 }
 
 // Imported reports whether a slice can be read from an imported file, even if the store has a copy of

@@ -9,3 +9,6 @@ const (
 	getMode = unix.TIOCGETA
 	setMode = unix.TIOCSETA
 )
+
+// noKey turns off a special key of the terminal.
+const noKey = 0xff

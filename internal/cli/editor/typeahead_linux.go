@@ -7,3 +7,6 @@ const (
 	getMode = unix.TCGETS
 	setMode = unix.TCSETS
 )
+
+// noKey turns off a special key of the terminal.
+const noKey = 0

@@ -13,6 +13,7 @@ func keepKeys(terminal int) bool {
 	}
 	mode.Lflag &^= unix.ICANON | unix.ECHO | unix.IEXTEN
 	mode.Iflag &^= unix.ICRNL
+	mode.Cc[unix.VQUIT] = noKey // That key would kill the program, and leave the terminal in this mode.
 	mode.Cc[unix.VMIN] = 1
 	mode.Cc[unix.VTIME] = 0
 	return unix.IoctlSetTermios(terminal, setMode, mode) == nil

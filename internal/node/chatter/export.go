@@ -130,9 +130,9 @@ func (c *Chatter) checkDestinations(m *manifest.Manifest, named string, paths []
 		return false, err
 	}
 	for _, path := range paths {
-		only, imported := c.cfg.Store.ImportedFrom(path)
-		if slices.ContainsFunc(only, func(h manifest.Hash) bool { return !m.Contains(h) }) {
-			return false, fmt.Errorf("%s has been imported, and has this machine's only copy of another model's or version's weights; "+
+		held, imported := c.cfg.Store.ImportedFrom(path)
+		if slices.ContainsFunc(held, func(h manifest.Hash) bool { return !m.Contains(h) }) {
+			return false, fmt.Errorf("%s has been imported, and may have this machine's only copy of another model's or version's weights; "+
 				"export to another name, or first remove that model with `kestrel rm`", path)
 		}
 		overImport = overImport || imported

@@ -538,6 +538,23 @@ func TestAnExportOverAnImportedFileLosesNothing(t *testing.T) {
 	u.wantOffline(u.model, s.File)
 }
 
+func TestAnExportDoesNotCountOnASecondImportThatMayHaveRotted(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	u.publishOther("other", 1)
+	_, sound := copyInto(t, "sound", s.File)
+	_, rotten := copyInto(t, "rotten", s.File)
+	must(u.Import(t.Context(), u.model, sound))(t)
+	must(u.Import(t.Context(), u.model, rotten))(t)
+	info := must(os.Stat(rotten))(t)
+	must(0, os.WriteFile(rotten, make([]byte, info.Size()), 0o600))(t)
+	must(0, os.Chtimes(rotten, info.ModTime(), info.ModTime()))(t)
+	if _, err := u.Export(t.Context(), "other", sound); err == nil {
+		t.Error("another model was written over the only sound copy")
+	}
+}
+
 func TestAnExportThatFailsAtALaterPartKeepsTheFirst(t *testing.T) {
 	t.Parallel()
 	s := nodetest.Publish(t, split(t, nodetest.New(t).File)[0], publish.Options{ChunkBytes: 500})

@@ -3,6 +3,7 @@ package ollama
 import (
 	"cmp"
 	"encoding/json"
+	"math"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -24,7 +25,8 @@ type options struct {
 	// MaxTokens limits the reply's length. A negative number means no limit.
 	MaxTokens int `json:"num_predict"`
 	// ContextTokens limits the conversation's length. Kestrel refuses one that is too long, where Ollama would cut it short.
-	ContextTokens int `json:"num_ctx"`
+	// Some clients write it with a decimal point.
+	ContextTokens float64 `json:"num_ctx"`
 }
 
 // UnmarshalJSON ignores the options that tune Ollama's engine, such as num_batch, since Kestrel's engine has its own settings.
@@ -37,7 +39,7 @@ func (o *options) UnmarshalJSON(raw []byte) error {
 func (s settings) turn() api.Turn {
 	t := api.Turn{Seed: s.Options.Seed, Request: engine.Request{
 		Sampling: s.Options.Sampling, Stop: s.Options.Stop, MaxTokens: s.Options.MaxTokens, Effort: engine.Effort(s.Think),
-		ContextTokens: s.Options.ContextTokens,
+		ContextTokens: int(math.Ceil(min(max(s.Options.ContextTokens, 0), math.MaxInt32))),
 	}}
 	switch string(s.Format) {
 	case "", `""`, "null":
