@@ -517,6 +517,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [leave-deletes-other-files](bugs/leave-deletes-other-files.md): `leave` deleted files that were not the donor's.
 - [leave-deletes-replaced-last-copies](bugs/leave-deletes-replaced-last-copies.md): `leave` deleted the only copies of a version that the operator had just replaced.
 - [leave-deletes-withdrawn-last-copies](bugs/leave-deletes-withdrawn-last-copies.md): `leave` deleted the only copies of a withdrawn model.
+- [leave-forsakes-heir-on-slow-link](bugs/leave-forsakes-heir-on-slow-link.md): `leave` deleted its copies while a donor on a slow link was still fetching them.
 - [leave-ignores-newer-format](bugs/leave-ignores-newer-format.md): `leave` deleted a donor's folder of a newer format.
 - [leave-skips-hand-over-on-eio](bugs/leave-skips-hand-over-on-eio.md): One failed listing of the slices made `leave` delete the last copies with no hand-over.
 - [leave-trusts-another-swarms-witness](bugs/leave-trusts-another-swarms-witness.md): Where two swarms listed the same file, a witness in one let a donor delete the other's last copies.

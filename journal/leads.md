@@ -15,6 +15,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Where nobody is trusted, donors obey a lying tracker's evictions if three witnesses prove the slice (seen).
 - A first tracker that names a wrong version of the catalogue should keep donors from marking a replaced model as obsolete, so that its successor gets no room.
 - A leaver waits 8 s for a seed that has just died before it asks another witness, so `leave --patience 12s` can keep slices that a live donor has (seen).
+- While a slow donor is late with its orders, `status` gives the cause as `no room`, although there is room (seen).
 - While the tracker is of 10a2536 or older and a model has been withdrawn, an upgraded donor's `leave` keeps slices that others have too (seen).
 
 ## A volunteer's disk

@@ -207,7 +207,7 @@ func TestCtrlBackslashDuringAReplyDoesNotLeaveTheTerminalWithoutEcho(t *testing.
 	s := newSwarm(t)
 	m := s.volunteer()
 	serve := m.daemon("serve")
-	tty := m.terminalWith(`trap : QUIT; "$@"; stty -a | grep -ow -e -echo -e echo`, "run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
+	tty := m.terminalWith(`trap : QUIT; "$@"; stty -a | grep -ow -e -echo -e echo; echo ended; sleep 600`, "run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
 	tty.await(">>>")
 	serve.signal(syscall.SIGSTOP)
 	tty.press(prompt, "Enter")
@@ -220,7 +220,7 @@ func TestCtrlBackslashDuringAReplyDoesNotLeaveTheTerminalWithoutEcho(t *testing.
 	serve.signal(syscall.SIGCONT)
 	eventually(t, "the command has ended", func() bool {
 		tty.press("C-u", "C-d")
-		return strings.Contains(tty.screen(), "exited with")
+		return strings.Contains(tty.screen(), "echo ended")
 	})
 	if strings.Contains(tty.screen(), "-echo") {
 		t.Error("the terminal has no echo")

@@ -69,7 +69,12 @@ func needed(x *index.Index, p *index.Peer, awaitsAway bool) bool {
 		return d.Counted() || (away && mayCount)
 	}
 	for s := range p.Holdings() {
-		couldTake := func(d *index.Peer) bool { return expected(d) && d.FreeBytes >= s.Bytes() && mayHold(x.Counted(), d, s) }
+		couldTake := func(d *index.Peer) bool {
+			// A donor on a slow link is late with its order, and yet at work. It is waited for like one that is away.
+			task := d.Task(s)
+			fetching := awaitsAway && task != nil && !task.Evict
+			return expected(d) && (fetching || (d.FreeBytes >= s.Bytes() && mayHold(x.Counted(), d, s)))
+		}
 		awaitsCopy := x.Copies(s) < wire.Floor && (roomIsComing || x.Counted().Incoming(s) > 0 || slices.ContainsFunc(x.Donors(), couldTake))
 		if awaitsCopy {
 			return true

@@ -488,3 +488,19 @@ func TestALeavingDonorDoesNotWaitForANewDonorThatCannotCount(t *testing.T) {
 		t.Error("the leaver waits for a donor that is not enrolled")
 	}
 }
+
+func TestALeavingDonorWaitsForAnHeirThatIsLateWithItsOrder(t *testing.T) {
+	w := newWorld(t, 1)
+	leaver := w.donors(wire.Floor, 100, wire.ReachDialable)[0]
+	w.publish(1)
+	w.settle()
+	heir := w.donors(1, 100, wire.ReachDialable)[0]
+	w.Report(leaver, &wire.Report{Vitals: wire.Vitals{Standing: wire.Leaving}}, w.now)
+	for second := range 30 {
+		w.plan() // The heir's link is slow, so nothing has arrived yet.
+		if !placement.Needed(w.Index, leaver) {
+			t.Fatalf("after %d s the leaver may go, although its heir has %d orders", second, len(heir.Tasks()))
+		}
+		w.pass(time.Second)
+	}
+}
