@@ -1,6 +1,6 @@
-# In an operator's folder that was upgraded or moved, a key that `rotate-key` had retired could still stop all signing
+# In an operator's folder that was upgraded or moved, a key that was replaced before any tracker had caught up can still stop all signing
 
-**Fixed.**
+**Open.** It is fixed while a tracker that has caught up answers.
 
 **Found by** an outside test of the last fixes.
 
@@ -10,4 +10,8 @@
 
 **Fix.** That of [the retired key](retired-key-stops-the-operator.md). Since retiring a key no longer undoes anything, a tracker's word is enough for it in such a folder.
 
-**Test.** `TestARetiredKeyStopsNothingAndARotationUndoesNothing`.
+**What remains.** Just after `host` has started, no tracker may yet confirm the folder. `rotate-key` then replaces the key without retiring it, and does not say so. That showed in 12 of 75 runs, and in none of 25 that waited two seconds.
+
+**Meanwhile.** Run `rotate-key` only while `/healthz` reports no problem. If an old key does stop you, `kestrel catch-up --keep mine` dismisses its changes, and `kestrel rotate-key --stolen` ends it for good.
+
+**Test.** `TestARetiredKeyStopsNothingAndARotationUndoesNothing` has the part that is fixed. The script of this name shows the rest, by chance.
