@@ -201,6 +201,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
 - [stranger-witnesses-an-owners-deletion](bugs/stranger-witnesses-an-owners-deletion.md): Where nobody is enrolled and the seed is away, `leave` or a lower `disk` can delete a last copy on a stranger's word.
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
+- [two-attacks-reach-their-bar](bugs/two-attacks-reach-their-bar.md): Two attacks can slow a chat a little more than the honest crowd that sets their bar.
 - [unfollowed-tracker-never-evicts](bugs/unfollowed-tracker-never-evicts.md): Behind a first tracker that orders nothing, repair on full disks waits for room.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
 

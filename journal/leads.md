@@ -5,6 +5,10 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Copies, repair and leaving
 
+- A leaver gives up after 90 s in which it sends nothing, even while a slow heir is fetching its slices from the other holders (seen on 6c810ea5: it exited 0 after 101 s, with 28 of 29 slices on two disks). The heir goes on fetching them.
+- A donor whose disk is frozen for writing is counted for as long as the freeze lasts (seen for 70 s). It still serves its copies, but a new model stayed at two copies meanwhile, since it was one of only three donors.
+- Surplus copies now go before a retired model, one eviction for each needy slice in a round. Large slices therefore wait while small ones are evicted on every donor (seen: 17 s for seven slices of 1 MB, among spare copies of 21 kB).
+- `crowdIn` asks only whether a donor lacks the needy slice, and not whether its disk could ever hold it, so a tiny donor may still evict for nothing there.
 - A donor's time of owing runs on after an order is called off, so ten minutes later a new slice should no longer wait for its free room.
 - Copies that use room which needier slices cannot use should displace a retired model even where a surplus copy could be evicted.
 - A search for a copy to move that spares retired models should keep a later search in the same round, which may displace one, from being tried.
@@ -97,6 +101,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Not tried from outside
 
+- The outside storm has no slow origin, no old build and no replaced model that fills every disk. Its checker does not judge how soon a new model gets three copies.
 - A hung disk, btrfs and XFS, a real shortage of memory, and a GPU.
 - Long round trips on the real programs, NAT-PMP, and bans over IPv6 or over a circuit.
 - A thief who also has a tracker's key.
