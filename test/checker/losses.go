@@ -128,18 +128,19 @@ func (m *machine) hasOnlyLastRetiredCopies(said string) bool {
 		n, _ := strconv.Atoi(match[1])
 		retired += n
 	}
-	s.look()
-	s.census.mu.Lock()
-	defer s.census.mu.Unlock()
-	stayers := s.donors[:s.donorCount-copyFloor]
-	for name := range s.census.holdings[m].sound {
-		has := func(d *machine) bool { return onHonestDisk(d, s.census.holdings[d], name) }
-		if slices.Contains(s.lasting, name) || slices.ContainsFunc(stayers, has) {
-			log.Printf("%s has kept slice %s needlessly", m.name, name)
-			return false
+	// The census knows only the lasting models' slices, so the disks are read here.
+	kept, _ := m.survey()
+	for _, d := range s.donors[:s.donorCount-copyFloor] {
+		theirs, _ := d.survey()
+		for name, digest := range kept {
+			if slices.Contains(s.lasting, name) || (d.misbehaviour == "" && theirs[name] == digest) {
+				log.Printf("%s has kept slice %s needlessly; %s has it: %v", m.name, name, d.name, theirs[name] == digest)
+				return false
+			}
 		}
 	}
-	return retired > 0 && retired == len(s.census.holdings[m].sound)
+	log.Printf("%s has %d slices, and calls %d retired", m.name, len(kept), retired)
+	return retired > 0 && retired == len(kept)
 }
 
 // quit runs `kestrel leave`, and donates again once last has returned. The command must empty the disk, but for the
