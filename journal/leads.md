@@ -5,6 +5,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Copies, repair and leaving
 
+- A donor whose whole disk could hold a needy slice, but whose free and surplus room could not, may still evict and fetch a spare copy for ever.
 - A leaver gives up after 90 s in which it sends nothing, even while a slow heir is fetching its slices from the other holders (seen on 6c810ea5: it exited 0 after 101 s, with 28 of 29 slices on two disks). The heir goes on fetching them.
 - A donor whose disk is frozen for writing is counted for as long as the freeze lasts (seen for 70 s). It still serves its copies, but a new model stayed at two copies meanwhile, since it was one of only three donors.
 - Surplus copies now go before a retired model, one eviction for each needy slice in a round. Large slices therefore wait while small ones are evicted on every donor (seen: 17 s for seven slices of 1 MB, among spare copies of 21 kB).

@@ -8,8 +8,8 @@
 
 **Cause.** Any new donor with a trial is taken for an heir, even if it is not enrolled, or is late. `leave` gives up only after 90 s in which it sends nothing.
 
-**Fix.** A leaver waits for a new donor only if that could count, and has done its trial or is not yet late with it.
+**Fix.** A leaver waits for a new donor only if that could count.
 
-**Cost.** A leaver no longer waits for a donor that is very slow with its trial. It then keeps whatever nobody else has. Where nobody is enrolled, a stranger with new names is still taken for an heir, as any newcomer is.
+Not waiting for a late trial either was undone, since an honest newcomer on a slow link is late too. So where nobody is enrolled, a stranger with new names is still taken for an heir, as any newcomer is.
 
 **Test.** `TestALeavingDonorDoesNotWaitForANewDonorThatCannotCount`.

@@ -139,8 +139,9 @@ func (m *machine) hasOnlyLastRetiredCopies(said string) bool {
 			}
 		}
 	}
-	log.Printf("%s has %d slices, and calls %d retired", m.name, len(kept), retired)
-	return retired > 0 && retired == len(kept)
+	files := len(listSlices(filepath.Join(m.nodeDir, "slices"))) // These include any that have rotted.
+	log.Printf("%s has %d slices, and calls %d retired", m.name, files, retired)
+	return retired > 0 && retired == files
 }
 
 // quit runs `kestrel leave`, and donates again once last has returned. The command must empty the disk, but for the

@@ -86,8 +86,7 @@ func needed(x *index.Index, p *index.Peer, awaitsAway bool) bool {
 // endsProbation reports whether d is a new donor that should soon count.
 func endsProbation(x *index.Index, d *index.Peer) bool {
 	mayCount := d.Active() && (d.Enrolled() || !x.Enrols())
-	onTrial := slices.ContainsFunc(d.Tasks(), func(t *index.Task) bool { return !t.Overdue })
-	return d.OnProbation() && mayCount && (d.Delivered() || onTrial)
+	return d.OnProbation() && mayCount && (d.Delivered() || len(d.Tasks()) > 0)
 }
 
 // makesRoom reports whether d is deleting a surplus copy, or copying a slice so that another donor can.

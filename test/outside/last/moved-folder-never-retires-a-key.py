@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """The operator upgrades from 0c4d4d6 (or, with --chmod, only runs chmod on the catalogue), runs `catch-up`, and then a plain `rotate-key` that every node hears of.
-The retired key can still stop all signing. --control does neither."""
+The retired key can still stop all signing. --control does neither. --settled first waits until /healthz reports no problem."""
 from lib import *
 
 
@@ -18,6 +18,10 @@ def test():
     op.start("host", "--new-swarm")
     donor.start("donate", "--disk", "100MB", "--join", invite)
     await_heard(op, donor)
+    if "--settled" in sys.argv:
+        deadline = time.time() + 60
+        while op.health() and time.time() < deadline:
+            time.sleep(0.2)
     op.do("catch-up")
     op.do("rotate-key")
     await_heard(op, donor)
