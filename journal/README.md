@@ -190,6 +190,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
 - [dead-web-server-stops-rescue](bugs/dead-web-server-stops-rescue.md): While the first tracker is cut off from the seed and another model's web server is down, a new model gets no copy.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
+- [leave-keeps-what-another-donor-has](bugs/leave-keeps-what-another-donor-has.md): `leave` can keep slices of a withdrawn model, and fail, although another donor has them.
 - [long-catalogue-delays-a-ban](bugs/long-catalogue-delays-a-ban.md): A ban takes more than seconds to reach everybody if the catalogue is long and the tracker's uplink is small for the swarm.
 - [lying-tracker-displaces-withdrawn-model](bugs/lying-tracker-displaces-withdrawn-model.md): A lying tracker that donors follow can have a withdrawn or replaced model deleted within its week.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
