@@ -67,9 +67,8 @@ A trial also replaces a model just after all trackers have restarted.
 
 ## Donors
 
-Slices of no listed model stay readable, count as free room, and give way to anything. The trackers need not know: when the model is published again, the donor reports them as it
-would after a restart, and no byte moves. They go after a week. In a swarm with full disks, extra copies of other models begin to displace them at once, so a mistake is free only
-if it is undone soon.
+Slices of no listed model stay readable, and count as room for promised copies, but [their last copies do not give way](bugs/lying-tracker-displaces-withdrawn-model.md). The trackers need not know: when the model is published again, the donor reports them as it
+would after a restart, and no byte moves. They go after a week.
 
 ## Piped input
 

@@ -67,7 +67,7 @@ saved for every later command (kestrel config max-upload 5Mbit).`,
 	group("Donate disk:", newDonateCommand(env), newLeaveCommand(env))
 	group("Set limits:", newConfigCommand(env), newPauseCommand(env), newResumeCommand(env), newServiceCommand(env))
 	group(operatorGroup, newShareCommand(env), newInitCommand(env), newPublishCommand(env), newDescribeCommand(env), newHostCommand(env), newWithdrawCommand(env),
-		newInviteCommand(env), newEnrolCommand(env), newPeersCommand(env), newBanCommand(env), newSeedCommand(env), newSeedsCommand(env),
+		newDiscardCommand(env), newInviteCommand(env), newEnrolCommand(env), newPeersCommand(env), newBanCommand(env), newSeedCommand(env), newSeedsCommand(env),
 		newTrackerCommand(env), newTrackersCommand(env), newRotateKeyCommand(env), newCatchUpCommand(env))
 	group("Try out and check:", newDemoCommand(env), newStatusCommand(env), newDoctorCommand(env), newGenerateCommand())
 	return root

@@ -75,6 +75,7 @@ func writeStatus(w io.Writer, s *wire.Status) {
 	if lack := s.Lack; lack.Bytes > 0 {
 		fmt.Fprintf(w, "For %d copies of everything, the swarm needs at least %s more: %s with %s each would be enough.\n",
 			wire.Floor, units.Bytes(lack.Bytes), english.Plural(lack.Donors, "more donor", ""), units.Bytes(lack.DonorBytes))
+		fmt.Fprintln(w, "If a model was withdrawn or replaced in the last week, `kestrel discard` frees the room of its last copies.")
 	}
 	if s.Newcomers > 0 {
 		fmt.Fprintf(w, "New donors, whose copies count once they have proved that they store them: %d.\n", s.Newcomers)

@@ -9,8 +9,8 @@ func newWithdrawCommand(env *environment) *cobra.Command {
 		Use:   "withdraw MODEL",
 		Short: "Remove a model from your swarm",
 		Long: `Withdraw tells the swarm to stop serving a model. Its GGUF file is not deleted, and people who have chatted
-with it keep what they downloaded. Donors keep their copies for a week unless they need the room, so you can
-undo a mistake by publishing the file again.`,
+with it keep what they downloaded. Donors keep it for a week, so you can undo a mistake by publishing the file
+again. Where they need the room they keep only one copy, which "kestrel discard" gives up.`,
 		Example: "  kestrel withdraw qwen3",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -161,7 +161,8 @@ func (s *Store) Abandon(h manifest.Hash) {
 }
 
 // SetObsolete marks or unmarks a whole slice as obsolete. An obsolete slice can still be read, but
-// its room counts as free, and it is deleted before any other whole slice when room is needed.
+// Usage does not count it, and Trim and Free delete it before any other whole slice. It may be a last copy, so it is never
+// deleted to make room for a new slice.
 func (s *Store) SetObsolete(h manifest.Hash, isObsolete bool) {
 	to := whole
 	if isObsolete {
@@ -174,6 +175,16 @@ func (s *Store) SetObsolete(h manifest.Hash, isObsolete bool) {
 	if hasOwnCopy && e.state != to {
 		s.index.setState(e, to)
 	}
+}
+
+// Obsolete lists the obsolete slices.
+func (s *Store) Obsolete() (hashes []manifest.Hash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for e := range s.index.byState[obsolete].all() {
+		hashes = append(hashes, e.slice.Hash)
+	}
+	return hashes
 }
 
 // Fits reports whether the given number of bytes could be added to the store without evicting a
@@ -316,6 +327,8 @@ func (s *Store) makeRoomSparing(need room, evict bool, spared func(manifest.Hash
 			}
 			freedBytes := e.writtenBytes()
 			switch {
+			case e.state == obsolete:
+				continue
 			case e.state == whole && spared(e.slice.Hash) && !s.importedLocked(e.slice.Hash):
 				continue
 			case e.state == filling:

@@ -22,7 +22,7 @@ const (
 type Space struct {
 	// UsedBytes is the size of the slices that Usage counts.
 	UsedBytes int64
-	// ObsoleteBytes is the size of the obsolete slices, which are deleted when their room is needed.
+	// ObsoleteBytes is the size of the obsolete slices, which the caller may delete when their room is needed.
 	ObsoleteBytes int64
 	// LimitBytes is the most that the store can hold, under its cap and with the headroom left free.
 	LimitBytes int64
@@ -35,6 +35,30 @@ func (s *Store) Space() Space {
 	freeBytes, err := s.freeBytes()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.spaceLocked(freeBytes, err)
+}
+
+// LackingBytes returns how many bytes of whole slices must be deleted before some more fit, whose sizes are given. It leaves out
+// those that have their room already, and is zero if the disk cannot be measured.
+func (s *Store) LackingBytes(wanted map[manifest.Hash]int) int64 {
+	freeBytes, err := s.freeBytes()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var wantedBytes int64
+	for h, bytes := range wanted {
+		if e := s.index.entries[h]; e == nil || e.state == abandoned {
+			wantedBytes += int64(bytes)
+		}
+	}
+	if wantedBytes == 0 || err != nil {
+		return 0
+	}
+	space := s.spaceLocked(freeBytes, nil)
+	return max(space.UsedBytes+space.ObsoleteBytes+wantedBytes-space.LimitBytes, 0)
+}
+
+// spaceLocked is like Space, given what freeBytes has returned. The caller must hold s.mu.
+func (s *Store) spaceLocked(freeBytes int64, err error) Space {
 	spareBytes := freeBytes - s.opts.HeadroomBytes - s.index.owedBytes()
 	for e := range s.index.byState[abandoned].all() {
 		spareBytes += e.writtenBytes()

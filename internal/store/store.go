@@ -246,7 +246,7 @@ func (s *Store) List() []manifest.Hash {
 }
 
 // Usage returns the size of the slices in the store, and the store's cap, which is math.MaxInt64 if
-// there is none. Abandoned and obsolete slices are not counted, because they are deleted whenever
+// there is none. Abandoned and obsolete slices are not counted, because they make way when
 // their room is needed.
 func (s *Store) Usage() (usedBytes, capBytes int64) {
 	s.mu.Lock()

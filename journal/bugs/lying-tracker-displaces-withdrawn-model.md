@@ -1,17 +1,19 @@
-# A lying tracker that donors follow can have a withdrawn or replaced model deleted within its week
+# A lying tracker that donors followed could have a withdrawn or replaced model deleted within its week
 
-**Open.** No fix is possible while a new version may take the old one's room.
+**Fixed.**
 
 **Found by** an outside test of the swarm's core.
 
 **How it showed.** It ordered spare copies of a model that had its three, and all 42 slices of a withdrawn model lost every copy.
 
-**Cause.** A retired model makes way for any order of the tracker that a donor follows.
+**Cause.** A retired model made way for any order of the tracker that a donor followed, with no witness.
 
-**Fix.** Take a full donor that keeps a retired model, and is told to fetch a listed slice. In one swarm the tracker is honest, and the slice has nowhere else to go. In another the tracker lies, and hides the slice's holders, or the donors that have room. The donor sees the same in both, and in the first it must obey, or a replaced model would keep its successor from three copies for a week.
+**Fix.** A donor cannot tell a needed order from a needless one, so it no longer tries to. It deletes a retired slice for an order only after another holder has proved that slice, as for a lowered cap.
+If none does, the order fails, and the donor stops offering that room for a while. The last copies go after their week, or when the operator signs them away with `kestrel discard`, which `status` names when disk is lacking.
 
-Refusing orders that are marked as spare copies would only make the liar mark them as repairs. A second tracker could name hidden holders, but the liar could still send every donor for a slice that really lacks a copy. The listed models are not at risk, since deleting their slices needs witnesses.
+Keeping every retired copy for the week would have been simpler. But trusted donors fill their disks with spare copies, so a new version would then have found no room at all.
 
-**Meanwhile.** List only trackers that you trust, and keep an old version's file until you are sure that you do not want it.
+**Cost.** For a week, one copy of a retired model takes room that the listed ones may need, for repair too. A copy that displaces a retired slice waits for a witness, which reads at most 10 slices or 20 MB a second for one network after the first 512.
+The catalogue has a new field, `discard_in`, until the next change. A donor of an earlier build still deletes with no witness. Where nobody is enrolled, [the witness may be a stranger](stranger-witnesses-an-owners-deletion.md).
 
-**Test.** `TestALyingLeaderDisplacesNoWithdrawnModel`, which is expected to fail.
+**Test.** `TestALyingLeaderDisplacesNoWithdrawnModel` and `TestOnlyTheOperatorGivesUpARetiredModelsLastCopies`. `TestARetiredModelMakesWayWithAllButItsLastCopies` guards the other side.

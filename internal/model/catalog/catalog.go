@@ -86,6 +86,10 @@ type Catalog struct {
 	// out because no seed is running. Only an operator's folder that is catching up reads it.
 	HeldBack []manifest.Hash `json:"held_back,omitempty"`
 
+	// DiscardIn is the version in which the operator gave up the last copies of the retired models, or zero. It holds in
+	// that version alone, so that it never covers a model that is retired later.
+	DiscardIn uint64 `json:"discard_in,omitzero"`
+
 	// Charter is the decoded content of SealedCharter, which is the charter as the root key signed
 	// it. SetCharter sets both.
 	Charter       `json:"-"`
@@ -138,6 +142,9 @@ func CheckURL(address string) error {
 // ID returns the short identifier of the model's manifest, which is how messages refer to the
 // model.
 func (m Model) ID() manifest.ModelID { return m.Manifest.ModelID() }
+
+// DiscardsRetired reports whether a donor that needs room may delete even the last copy of a model that is not listed.
+func (c Catalog) DiscardsRetired() bool { return c.DiscardIn != 0 && c.DiscardIn == c.Version }
 
 // Named finds a model by name.
 func (c Catalog) Named(name string) (Model, bool) {

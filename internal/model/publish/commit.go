@@ -90,6 +90,9 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		}
 		d.forgetOldRevocations()
 		d.HeldBack = nil // The folder's own catalogue is never an interim one.
+		if !d.DiscardsRetired() {
+			d.DiscardIn = 0
+		}
 		signed, err := d.sign()
 		if err != nil {
 			return err

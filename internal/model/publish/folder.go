@@ -172,6 +172,15 @@ func (f *Folder) Withdraw(name string) error {
 	})
 }
 
+// DiscardRetired lets donors that need room delete the last copies of the withdrawn and replaced models, until the
+// catalogue next changes.
+func (f *Folder) DiscardRetired() error {
+	return f.update(func(d *draft) error {
+		d.DiscardIn = d.Version
+		return nil
+	})
+}
+
 // unlist removes the model with a given name, along with its usage profile. It does nothing if there
 // is no such model.
 func (d *draft) unlist(name string) {

@@ -59,6 +59,7 @@ type Donor struct {
 	// removing is held while slices are shed, so that no more are deleted than the owner's limits need.
 	removing sync.Mutex
 	silent   silentWitnesses
+	way      wayMaker
 
 	// unwritable limits the warnings that the disk refuses writes.
 	unwritable rate.Sometimes
@@ -76,7 +77,9 @@ type Donor struct {
 
 	mu sync.Mutex
 	// busy holds the slices for which an order is being carried out.
-	busy     map[manifest.Ref]bool
+	busy map[manifest.Ref]bool
+	// fetching holds those of them that are to be fetched.
+	fetching map[manifest.Ref]manifest.Slice
 	leaving  bool
 	stopWork context.CancelFunc
 }
@@ -93,6 +96,7 @@ func New(cfg Config) *Donor {
 		ages:     loadAges(cfg.AgesFile),
 		released: make(chan struct{}, 1),
 		busy:     make(map[manifest.Ref]bool),
+		fetching: make(map[manifest.Ref]manifest.Slice),
 		stopWork: func() {},
 
 		unwritable: rate.Sometimes{Interval: warnEvery},
@@ -104,6 +108,9 @@ func New(cfg Config) *Donor {
 // space returns the room that the donor offers to the trackers. It offers none while it is halted, or its disk refuses writes.
 func (d *Donor) space() store.Space {
 	space := d.cfg.Store.Space()
+	if d.withholdsRetired() {
+		space = withoutRetired(space)
+	}
 	if d.halted.Load() || d.cfg.Store.WriteError() != nil {
 		space.LimitBytes = min(space.LimitBytes, space.UsedBytes)
 	}
@@ -226,6 +233,7 @@ func (d *Donor) finish(ref manifest.Ref, ok bool, successes *atomic.Int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.busy, ref)
+	delete(d.fetching, ref)
 	d.cfg.Trackers.Done(ref, ok)
 	if ok {
 		successes.Add(1)
@@ -241,6 +249,12 @@ func (d *Donor) fetch(ctx context.Context, class wire.Class, refs []manifest.Ref
 	defer cancel()
 
 	d.cfg.Trackers.Taking(refs...)
+	d.mu.Lock()
+	for _, ref := range refs {
+		d.fetching[ref], _ = d.cfg.Metadata.Slice(ref) // A slice that has just been withdrawn needs no room.
+	}
+	d.mu.Unlock()
+	d.makeWay(ctx)
 	if err := d.cfg.Fetcher.Fetch(ctx, class, refs...); err != nil {
 		d.cfg.Log.Debug("could not fetch slices that a tracker assigned", "class", class, "slices", len(refs), "error", err)
 		if err := d.cfg.Store.WriteError(); err != nil {

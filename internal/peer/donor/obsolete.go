@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// KeepObsolete is how long a donor keeps the slices of a replaced or withdrawn model, unless a promised copy needs
-	// their disk space. Within that time an operator can undo a mistake by publishing the model again.
+	// KeepObsolete is how long a donor keeps the slices of a replaced or withdrawn model, unless they make way
+	// for a promised copy (makeway.go). Within that time an operator can undo a mistake by publishing the model again.
 	KeepObsolete = 7 * 24 * time.Hour
 
 	sweepEvery = time.Hour

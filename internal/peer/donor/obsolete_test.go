@@ -54,6 +54,7 @@ func TestObsoleteSlicesGoWhenRoomIsNeededOrTheirDaysAreUp(t *testing.T) {
 	s.AwaitRest(s.Trackers[0], 1, 1)
 	withdraw(t, s, d, "old")
 	fresh := s.Publish("new", 5)
+	must(t, s.Folder.DiscardRetired())
 	s.Await("it holds the new model", func() bool {
 		usedBytes, _ := d.Store.Usage()
 		return usedBytes == fresh.Bytes()

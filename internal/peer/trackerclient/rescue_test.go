@@ -106,6 +106,7 @@ func TestALyingLeaderDisplacesNoWithdrawnModel(t *testing.T) {
 	if err := s.Folder.Withdraw("old"); err != nil {
 		t.Fatal(err)
 	}
+	s.Await("the tracker has heard", func() bool { return len(s.Trackers[0].Tracker.Status().Models) == 0 })
 	s.Donors(wire.Floor, 50)
 	m := s.Publish("m", 10)
 	s.Await("the other model has three copies", func() bool {
@@ -114,12 +115,14 @@ func TestALyingLeaderDisplacesNoWithdrawnModel(t *testing.T) {
 		return len(models) == 1 && models[0].Slices == m.Len() && models[0].MinCopies >= wire.Floor && known && d.Store.Space().UsedBytes == 0
 	})
 	before := d.Store.List()
+	failedBefore := d.Donor.Stats().Failed
 	d.Donor.Halt("")
 	d.TrackerClient.OrderFrom(s.Trackers[0].ID, repairsOf(m, d))
-	s.Await("it has obeyed", func() bool { stats := d.Donor.Stats(); return stats.Orders == 0 && d.Store.Space().UsedBytes > 0 })
-	var err error
+	s.Await("it has dealt with the orders", func() bool {
+		stats := d.Donor.Stats()
+		return stats.Orders == 0 && (stats.Failed > failedBefore || d.Store.Space().UsedBytes > 0)
+	})
 	if lost := slices.DeleteFunc(before, d.Store.Has); len(lost) > 0 {
-		err = fmt.Errorf("%d last copies of the withdrawn model made way for fourth copies", len(lost))
+		t.Errorf("%d last copies of the withdrawn model made way for fourth copies", len(lost))
 	}
-	knownbug.Shows(t, "lying-tracker-displaces-withdrawn-model", err)
 }

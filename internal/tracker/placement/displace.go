@@ -8,8 +8,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A withdrawn or replaced model may have no other copies, so its room goes only to a promised copy that has nowhere else to go.
-// Such a copy waits for a donor that has free room and is only busy.
+// A withdrawn or replaced model gets no new copies, so its room goes only to a promised copy that has nowhere else to go.
+// Such a copy waits for a donor that has free room and is only busy. The donors themselves keep that model's last copies.
 
 // freeRoomPatience is how long a new slice waits for a donor that has free room, and yet finishes no order.
 const freeRoomPatience = 10 * time.Minute

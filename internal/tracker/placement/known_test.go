@@ -1,7 +1,6 @@
 package placement_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -36,20 +35,4 @@ func TestATrackerThatIsNotFollowedRepairsAsFastAsDonorsFinish(t *testing.T) {
 		w.obey(w.plan())
 	}
 	knownbug.Shows(t, "rescue-is-slower-than-its-bound", w.shortfall())
-}
-
-func TestANewModelWaitsForADonorWithFreeRoomThatIsRestarting(t *testing.T) {
-	w := newWorld(t, 1)
-	full := w.fullOfRetired(3, 100)
-	restarted := w.donors(wire.Floor, 1000, wire.ReachDialable)[0]
-	checking := restarted.Vitals
-	checking.Standing = wire.Checking
-	w.Report(restarted, &wire.Report{Vitals: checking}, w.now)
-	w.publish(50)
-	w.runWithout(indextest.Model{}, 5*time.Second)
-	var err error
-	if lost := claims(full); lost > 0 {
-		err = fmt.Errorf("the retired model lost %d slices within 5 s", lost)
-	}
-	knownbug.Shows(t, "restart-displaces-withdrawn-model", err)
 }

@@ -1,0 +1,25 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+)
+
+func newDiscardCommand(env *environment) *cobra.Command {
+	return &cobra.Command{
+		Use:   "discard",
+		Short: "Give up the last copies of withdrawn and replaced models, to make room",
+		Long: `For a week after you withdraw or replace a model, donors keep at least one copy of it, even if the listed models
+lack room. Discard lets them delete those last copies too, of every such model, wherever they need the room.
+
+It holds until your next change to the swarm, so run it after you have published the new model.`,
+		Example: "  kestrel discard",
+		Args:    takes(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			folder, err := env.openToSign(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return folder.DiscardRetired()
+		},
+	}
+}

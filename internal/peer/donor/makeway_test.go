@@ -1,0 +1,85 @@
+package donor_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// lostSlices counts the slices of m that none of the donors has.
+func lostSlices(m *manifest.Manifest, donors []*trackertest.Node) (lost int) {
+	for i := range m.Len() {
+		if !slices.ContainsFunc(donors, func(d *trackertest.Node) bool { return d.Store.Has(m.Slice(i).Hash) }) {
+			lost++
+		}
+	}
+	return lost
+}
+
+// awaitCopiesOrLack waits until the only listed model is m, and either has its copies or is said to lack disk.
+func awaitCopiesOrLack(s *trackertest.Swarm, m *manifest.Manifest, orLack bool) {
+	s.Await("the new model has its copies, or lacks disk", func() bool {
+		status := s.Trackers[0].Tracker.Status()
+		listed := len(status.Models) == 1 && status.Models[0].Slices == m.Len()
+		stuck := orLack && status.Lack.Bytes > 0 && status.Orders == 0 && listed && status.Models[0].ByCopies[0] < m.Len()
+		return stuck || (listed && status.Models[0].MinCopies >= wire.Floor)
+	})
+}
+
+func TestARetiredModelMakesWayWithAllButItsLastCopies(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	old := s.Publish("m", 10)
+	donors := s.Donors(6, old.Len())
+	s.AwaitRest(s.Trackers[0], len(donors), 1)
+
+	fresh := s.PublishAs("other weights", "m", 12)
+	awaitCopiesOrLack(s, fresh, false)
+	if lost := lostSlices(old, donors); lost > 0 {
+		t.Errorf("%d of the replaced version's %d slices have no copy left", lost, old.Len())
+	}
+}
+
+func TestARetiredModelOutlivesTheRestartOfTheDonorThatHasRoom(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	old := s.Publish("old", 10)
+	full := s.Donors(wire.Floor, old.Len())
+	s.AwaitRest(s.Trackers[0], wire.Floor, 1)
+	for _, d := range full[1:] {
+		d.Stop()
+	}
+	withdraw(t, s, full[0], "old")
+	roomy := s.Donors(1, 100)[0]
+	roomy.Stop()
+
+	fresh := s.Publish("new", 12)
+	s.Await("the full donor has answered an order", func() bool {
+		return full[0].Donor.Stats().Failed > 0 && s.Trackers[0].Tracker.Status().DiskBytes == 0 || full[0].Store.Space().UsedBytes > 0
+	})
+	roomy.Start()
+	s.Await("the other donor has the new model", func() bool { return lostSlices(fresh, []*trackertest.Node{roomy}) == 0 })
+	if lost := lostSlices(old, full[:1]); lost > 0 {
+		t.Errorf("%d of the withdrawn model's %d slices have no copy left", lost, old.Len())
+	}
+}
+
+func TestOnlyTheOperatorGivesUpARetiredModelsLastCopies(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	old := s.Publish("m", 10)
+	donors := s.Donors(wire.Floor, old.Len()+2)
+	s.AwaitRest(s.Trackers[0], wire.Floor, 1)
+	must(t, s.Folder.DiscardRetired()) // That does not cover a version that is retired later.
+
+	fresh := s.PublishAs("other weights", "m", 11)
+	awaitCopiesOrLack(s, fresh, true)
+	if lost := lostSlices(old, donors); lost > 0 {
+		t.Fatalf("%d of the replaced version's %d slices have no copy left", lost, old.Len())
+	}
+	must(t, s.Folder.DiscardRetired())
+	awaitCopiesOrLack(s, fresh, false)
+}
