@@ -42,7 +42,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - If a client cuts a reply to exactly the text that the other version once gave whole after the same message, the other version answers (seen). The two cannot be told apart.
 - If a newer version has only its dense weights here and the name is withdrawn, the APIs should still list only the bare name, with which new prompts fail although the older version is whole.
 - On a private machine that has restarted, an old conversation should still go to the new version if that has begun a reply to the same question alike and was stopped. The fix for shared openings allows this, since the two cannot be told apart.
-- `catch-up` can join a small `name_reused_in` with a swarm that listed the withdrawn version in a later catalogue. That version should then count as replaced.
 
 ## The chat page and the terminal
 
@@ -77,28 +76,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - On a downlink that switches between 100 kbit/s for 9 s and 40 Mbit/s for 1.5 s, a chat got only 8 MB in 100 s, but did not fail (seen). Starting slowly after a jam may be the reason.
 - A path whose MTU shrinks under a connection costs 41 s even when the holder is dialable (seen), so a patience below that should fail the chat.
 
-## Keys, invites and restores
-
-- After `rotate-key --stolen-folder`, three donors that already held everything counted as new for 630 s (seen). Meanwhile `status` showed no copies, and asked for three more donors. The same began after a lost tracker key was replaced (seen). The guide mentions neither wait.
-- `join` with a fresh invite failed, and saved nothing, beside a running donor that had been started with `--join` and whose invite was revoked (seen once). It first said that the donor "keeps its old invite until you restart it". It worked where the machine had used `kestrel join` before.
-- A restored server whose backup has an `operator` ticket that was later revoked should be shut out of its own closed swarm after `catch-up`, as it is when the ticket is missing.
-- `init` keeps the tracker's earlier key whenever `seed/identity.key` is missing, although the guide says that a new swarm gets new keys.
-- In a closed swarm, `rotate-key` prints the operator's own secret invite, and its help calls that "the new invite".
-- `catch-up` that adopts a newer signing key leaves the old key's file in `operator/`.
-- A damaged ticket in `operator/invites/` survives `--stolen-folder`, so its name should stay unusable.
-- An `identity.next` that a failed `--stolen-folder` left should stop `share` from making a new swarm in that folder.
-- An interim catalogue keeps every earlier entry of `held_back` while any model is held back. So a restore could bring back a waiting version that the operator had since undone.
-- Copying `tracker/library/catalog.json` over a lost catalogue should silently drop a `publish` that was waiting for the seed.
-- After a restore with a new tracker key, in a swarm that has declared a theft since the backup, `catch-up` allows only `--keep swarm`. That puts the dead tracker back in place of the live one, and the server has no tracker until the operator adds it again (seen twice). `/healthz` names the remedy.
-- A machine that has only a notice of a theft calls the genuine, current version "withdrawn by the operator" (seen).
-- `join` with the saved invite exits 0 and says "Joined" although that invite has been revoked (seen once).
-- A notice that `status` saves is taken only at the next start. So a `serve --offline` that is already running should go on answering with the thief's model.
-- `leadsToRestoredServer` dials the listed trackers at the invite's addresses too. An invite with dead addresses for them may make them look down when they are not.
-- If `host` runs on with a tracker that has been removed, and the listed tracker is silent for 6 s, a ban should be sent out with the versions that the removed tracker last heard of.
-
 ## Upgrades
 
-- 55b2be3 calls a current invite malformed, instead of asking for an upgrade.
+- 55b2be3 calls a current invite malformed, instead of asking for an upgrade. Only that program's own text could change this, since an invite with a new prefix would be refused by every later version that is still in use.
 
 ## Not tried from outside
 

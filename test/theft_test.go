@@ -143,3 +143,47 @@ func TestABanReachesEveryNodeOfASwarmWithALongCatalogueAndASlowTracker(t *testin
 	}
 	knownbug.Shows(t, "long-catalogue-delays-a-ban", err)
 }
+
+func TestARunningServeTakesATheftThatStatusHasHeardOf(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	m.run("pull", "--all", model)
+	genuine := s.want
+	s.stealAndRecover(func() {
+		m.run("pull", "--all", model)
+		m.daemon("serve", "--offline")
+		m.beginChat().wantReply(s.want)
+	})
+	m.run("status")
+	m.beginChat().wantReply(genuine)
+}
+
+func TestANoticeOfATheftDoesNotMakeTheGenuineVersionWithdrawn(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	m.run("pull", "--all", model)
+	genuine := s.want
+	s.stealAndRecover(func() { m.run("pull", "--all", model) })
+	m.run("status")
+
+	if listed := m.run("list", "--offline"); strings.Contains(listed, "withdrawn") || !strings.Contains(listed, "disowned") {
+		t.Errorf("list says:\n%s", listed)
+	}
+	m.run("rm", "--withdrawn", "--offline")
+	chat := m.beginChat("--offline")
+	if chat.wantReply(genuine); strings.Contains(chat.stderr.String(), "withdrawn") {
+		t.Errorf("the chat says: %s", chat.stderr.String())
+	}
+}
+
+func TestAFailedRemedyForAStolenFolderDoesNotStopANewShare(t *testing.T) {
+	t.Parallel()
+	operator, addr, _ := newHost(t)
+	key, err := catalog.NewSigner().PEM()
+	check(t, err)
+	check(t, os.WriteFile(filepath.Join(operator.data, "tracker", "identity.next"), key, 0o600))
+	check(t, os.RemoveAll(filepath.Join(operator.data, "operator")))
+	mustParseInvite(t, operator.begin("share", generate(t, 1), "--address", addr, "--no-profile", "--releases", t.TempDir()).firstLine())
+}

@@ -129,6 +129,9 @@ func reportOwnInvite(env *environment, folder *publish.Folder) error {
 	if err != nil {
 		return err
 	}
+	if invite.Ticket.Key() != (catalog.Key{}) {
+		env.note("The public invite is revoked, so this one is for your own machines only. Print a volunteer's with `kestrel invite NAME`.")
+	}
 	return reportInvite(env, invite)
 }
 

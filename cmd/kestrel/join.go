@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,10 @@ with it. Models from swarms that you joined before stay on the disk, and kestrel
 				return err
 			}
 			models, err := joinSwarm(cmd.Context(), env)
-			if err != nil {
+			if errors.Is(err, errNeedsRestart) {
+				env.note("Joined. Restart that kestrel without its old invite, and then see the models with `kestrel list`.")
+				return nil
+			} else if err != nil {
 				return err
 			}
 			tellOfUploads(env)
@@ -61,9 +65,9 @@ func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model,
 	_, files := env.settingsUsers(ctx, other, "join")
 	// An invite is saved only once it has worked.
 	err = withChatter(ctx, env, func(c control.Chatter) error {
+		applied := true
 		if running, ok := c.(*control.Client); ok {
-			applied, err := running.Change(ctx, volunteer.InviteSetting, invite.String(), false)
-			if err != nil {
+			if applied, err = running.Change(ctx, volunteer.InviteSetting, invite.String(), false); err != nil {
 				return err
 			}
 			if !applied {
@@ -71,7 +75,10 @@ func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model,
 			}
 		}
 		models, err = c.List(ctx)
-		if err != nil {
+		if err != nil && !applied && env.stopReason(env.node.limits) == "" {
+			// The old invite's failure says nothing of the new one.
+			return saveIfAdmitted(ctx, env, invite, files)
+		} else if err != nil {
 			return err
 		}
 		return saveJoined(env, invite, files)
@@ -80,6 +87,18 @@ func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model,
 		env.note("The variable %s names another swarm or invite, which later commands will use instead until you unset it.", joinVariable)
 	}
 	return models, err
+}
+
+var errNeedsRestart = errors.New("the invite is saved, but the kestrel that is running on this data folder must be restarted without its old one")
+
+// saveIfAdmitted saves an invite that the running kestrel cannot try, if a tracker admits it. It then returns errNeedsRestart.
+func saveIfAdmitted(ctx context.Context, env *environment, invite catalog.Invite, files []string) error {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	if _, err := env.dir.Status(ctx, invite); err != nil {
+		return err
+	}
+	return cmp.Or(saveJoined(env, invite, files), errNeedsRestart)
 }
 
 const joinVariable = "KESTREL_JOIN"
@@ -121,6 +140,9 @@ func vetInvite(ctx context.Context, env *environment) (catalog.Invite, error) {
 	case err != nil && chatting && notJoined == nil:
 		// The weights that are on this machine need no invite.
 		env.note("The chat goes on with the invite that was saved earlier: %v.", err)
+		invite = saved
+	case err != nil && !catalog.IsInvite(env.join) && notJoined == nil:
+		env.note("Only the weights that are already here can be used, because %v.", err)
 		invite = saved
 	case err != nil:
 		return invite, err

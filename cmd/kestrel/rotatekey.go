@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
@@ -22,9 +24,13 @@ func newRotateKeyCommand(env *environment) *cobra.Command {
 	var root rootFlag
 	cmd := &cobra.Command{
 		Use:   "rotate-key",
-		Short: "Replace the signing key, and print the new invite",
+		Short: "Replace the signing key",
 		Long: `Rotate-key uses the root key to authorise a new signing key, and deletes the old one. Use it when the signing
-key is old, lost or stolen. Existing invites keep working.
+key is old, lost or stolen. Existing invites keep working. It then prints the public invite or, if you have
+revoked that, the secret one that your own machines use.
+
+In a folder that has been restored or moved, it first waits up to 40 s for a running tracker to catch up, since
+the swarm may have changes of yours under the old key.
 
 With --stolen, the swarm goes back to the catalogue in this data folder, which undoes whatever the thief has
 signed with this key or any earlier one. The trackers stay as the root key last set them. Any other version of
@@ -50,7 +56,7 @@ and seed new keys, removes every other seed, and revokes every named invite. Res
 			before, _ := folder.Catalog() // It has just been read.
 			switch {
 			case !stolen && !stolenFolder:
-				err = folder.RotateKey()
+				err = rotateKey(cmd.Context(), env, folder, swarm)
 			case !force && stolenFolder && !swarm.Answered():
 				return errors.New("no tracker answers, so no volunteer would hear of the new keys, and each would need a new invite; " +
 					"start `kestrel host`, wait until volunteers have connected, and try again, or add --force")
@@ -87,8 +93,33 @@ and seed new keys, removes every other seed, and revokes every named invite. Res
 	return cmd
 }
 
+// rotateKey replaces a signing key that was not stolen. A folder that looks restored retires the old key only on the word of a
+// tracker that has caught up, so it gives one that is running the time for that.
+func rotateKey(ctx context.Context, env *environment, folder *publish.Folder, swarm *datadir.Copies) error {
+	// A tracker catches up 25 s after the first donor has redialled.
+	const patience = 40 * time.Second
+	undecided := func() bool { return folder.Unconfirmed() && folder.CheckCurrent() == nil }
+	if undecided() && swarm.Answered() {
+		env.note("Waiting up to %v for a tracker to catch up, since this folder has been restored or moved.", patience)
+		for deadline := time.Now().Add(patience); undecided() && time.Now().Before(deadline); {
+			if !ctxtime.Sleep(ctx, time.Second) {
+				return context.Cause(ctx)
+			}
+		}
+	}
+	if err := folder.RotateKey(); err != nil {
+		return err
+	}
+	if c, err := folder.Catalog(); err == nil && c.RetiredBefore < c.Epoch {
+		env.note("The old key is replaced, but not retired, because no tracker that has caught up could confirm this folder. " +
+			"So a change that is signed with the old key still makes your commands ask for `kestrel catch-up`. " +
+			"To end that, run this command again while donors are connected and /healthz reports no problem.")
+	}
+	return nil
+}
+
 const afterStolenFolder = "Now restart `kestrel host`, so that the tracker and the seed use their new keys. Then make the named invites and enrolments again, and a new backup that has the two new identity.key files. " +
-	"Volunteers who were offline, or used a named invite, need a new one."
+	"Volunteers who were offline, or used a named invite, need a new one. Donors must prove themselves to the new tracker, so their copies may not count for ten minutes."
 
 // replaceStolenFolder replaces what a thief has of the data folder besides the signing key, and says what is left to do. It
 // sends the catalogue to the trackers that are running, under the keys that they still have.

@@ -85,7 +85,7 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 			return err
 		}
 	}
-	if _, err := hosting.FinishReplacingKeys(env.dir); err != nil {
+	if _, err := hosting.FinishReplacingKeys(env.dir); err != nil && !errors.Is(err, publish.ErrNoSwarm) {
 		return err
 	}
 	home := hosting.Home{Dir: env.dir, Note: env.note}

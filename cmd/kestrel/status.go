@@ -79,6 +79,7 @@ func writeStatus(w io.Writer, s *wire.Status) {
 	}
 	if s.Newcomers > 0 {
 		fmt.Fprintf(w, "New donors, whose copies count once they have proved that they store them: %d.\n", s.Newcomers)
+		fmt.Fprintln(w, "Their copies and disks are left out above, and may be enough. One that can take no new slice needs ten minutes.")
 	}
 	writeEnrolment(w, s)
 }

@@ -30,6 +30,14 @@ func TestStatusSaysWhatIsNeededAndHowLongItWillTake(t *testing.T) {
 	}
 }
 
+func TestStatusSaysThatNewDonorsMayCoverWhatIsLacking(t *testing.T) {
+	var out strings.Builder
+	writeStatus(&out, &wire.Status{Ready: true, Newcomers: 3, Lack: wire.Lack{Bytes: 3e9, Donors: 3, DonorBytes: 1e9}})
+	if !strings.Contains(out.String(), "may be enough") || !strings.Contains(out.String(), "ten minutes") {
+		t.Errorf("status says:\n%s", &out)
+	}
+}
+
 func TestOnlyATrackerThatHasCaughtUpSaysThatAModelIsReady(t *testing.T) {
 	for _, ready := range []bool{false, true} {
 		var out strings.Builder

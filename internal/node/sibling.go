@@ -16,7 +16,7 @@ func SavedCatalog(dir string, root catalog.Key) []byte {
 	return envelope
 }
 
-// SaveTheftNotice has the volunteer in dir take a notice of a theft at its next start, if it has been in that swarm.
+// SaveTheftNotice has the volunteer in dir take a notice of a theft before its next chat, if it has been in that swarm.
 func SaveTheftNotice(dir string, root catalog.Key, notice []byte) {
 	metadata.SaveTheftNotice(libraryOf(dir, root), root, notice)
 }

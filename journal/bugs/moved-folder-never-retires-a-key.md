@@ -1,6 +1,6 @@
-# In an operator's folder that was upgraded or moved, a key that was replaced before any tracker had caught up can still stop all signing
+# In an operator's folder that was upgraded or moved, a key that was replaced before any tracker had caught up could still stop all signing
 
-**Open.** It is fixed while a tracker that has caught up answers.
+**Fixed.**
 
 **Found by** an outside test of the last fixes.
 
@@ -10,8 +10,9 @@
 
 **Fix.** That of [the retired key](retired-key-stops-the-operator.md). Since retiring a key no longer undoes anything, a tracker's word is enough for it in such a folder.
 
-**What remains.** Just after `host` has started, no tracker may yet confirm the folder. `rotate-key` then replaces the key without retiring it, and does not say so. That showed in 12 of 75 runs, and in none of 25 that waited two seconds.
+Just after `host` had started, no tracker could yet give that word, and `rotate-key` replaced the key without retiring it or saying so. That showed in 12 of 75 runs.
+The command now waits up to 40 s for a tracker that answers to catch up. If none does, the folder cannot be told from an old backup, whose commands must refuse (G15). The key is then replaced but not retired, and the command says so, and what to do.
 
-**Meanwhile.** Run `rotate-key` only while `/healthz` reports no problem. If an old key does stop you, `kestrel catch-up --keep mine` dismisses its changes, and `kestrel rotate-key --stolen` ends it for good.
+**Cost.** In such a folder, `rotate-key` takes 40 s longer if the swarm has no donor, since its tracker then never catches up.
 
-**Test.** `TestARetiredKeyStopsNothingAndARotationUndoesNothing` has the part that is fixed. The script of this name shows the rest, by chance.
+**Test.** `TestARetiredKeyStopsNothingAndARotationUndoesNothing`, `TestAMovedFolderRetiresItsKeyOnceTheTrackerHasCaughtUp`, and the script of this name.

@@ -92,9 +92,23 @@ func (d Dir) vet(ctx context.Context, given catalog.Invite, keepTicket, online b
 		}
 	}
 	if given.String() == saved.String() && !isRevoked(newest, given) {
+		// A machine whose invite is revoked is sent no more catalogues, so only a tracker can tell.
+		if online && !keepTicket && d.isTurnedAway(ctx, given, newest) {
+			return given, fmt.Errorf("this machine cannot join with this invite: %w", errRevoked)
+		}
 		return given, nil
 	}
 	return d.confirm(ctx, given, saved, newest, online)
+}
+
+// isTurnedAway reports whether the trackers that answer soon all refuse an invite.
+func (d Dir) isTurnedAway(ctx context.Context, invite catalog.Invite, newest catalog.Catalog) bool {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	heard, _ := d.askAbout(ctx, invite, newest) // A machine that cannot open a socket hears nothing.
+	refused := len(heard.Admitted) == 0 && heard.Denial != nil && heard.Denial.Why == wire.Uninvited
+	// A tracker that is behind this machine, as after a restore, may only have yet to hear of the invite.
+	return refused && heard.Denial.CatalogVersion > newest.Version
 }
 
 var errRevoked = errors.New("it has been revoked; ask the operator for a new one")

@@ -210,11 +210,12 @@ func Interim(ctx context.Context, dir datadir.Dir, folder *publish.Folder) (enve
 	isSeeds := func(copied publish.Copy) bool {
 		return slices.Contains(node.CatalogPaths(dir.Node(wire.Seed)), copied.Path)
 	}
+	ownsTracker := slices.ContainsFunc(c.Trackers, func(t wire.Peer) bool { return dir.HasNode(wire.Tracker)(t.ID) })
 	for {
 		copies := folder.Copies()
-		// If a tracker answers or runs here, a catalogue that only the seed has is one that the seed has not passed on.
+		// If a tracker answers, or a listed one runs here, a catalogue that only the seed has is one that the seed has not passed on.
 		answered := slices.ContainsFunc(copies, func(copied publish.Copy) bool { return copied.Path == "" })
-		if answered || node.InUse(dir.Node(wire.Tracker)) {
+		if answered || (ownsTracker && node.InUse(dir.Node(wire.Tracker))) {
 			copies = slices.DeleteFunc(copies, isSeeds)
 		}
 		running := node.InUse(dir.Node(wire.Seed))

@@ -118,8 +118,10 @@ func replaceEarlierSwarmsKeys(dir datadir.Dir) error {
 	// A thief chooses what the tracker's catalogue says, but not whose it is.
 	ownSwarms := []catalog.Key{dir.LastOwnSwarm(), savedCatalogOf(dir, wire.Seed).Root}
 	servedOwn := served.Version > 0 && (slices.Contains(ownSwarms, served.Root) || slices.ContainsFunc(served.Seeds, dir.HasNode(wire.Seed)))
+	_, noTracker := node.ReadKey(dir.Node(wire.Tracker))
 	var roles []wire.Role
-	if servedOwn || (noSeed == nil && served.Version == 0) {
+	// Only a tracker that is known to serve somebody else's swarm keeps its key.
+	if noTracker == nil && (servedOwn || served.Version == 0) {
 		roles = append(roles, wire.Tracker)
 	}
 	if noSeed == nil {

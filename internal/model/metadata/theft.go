@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // A node that has heard of a stolen key records the epoch in the name of a file, its mark, which survives
@@ -45,7 +46,7 @@ func SavedTheftNotice(dir string, root catalog.Key) []byte {
 	return notice
 }
 
-// SaveTheftNotice gives a notice to the Store in dir, which takes it when it is next opened. It writes only
+// SaveTheftNotice gives a notice to the Store in dir, which takes it at RereadTheftMark or when it is next opened. It writes only
 // the mark, so it is safe while another process uses the folder. It does nothing if dir does not exist.
 func SaveTheftNotice(dir string, root catalog.Key, notice []byte) {
 	f := folder{dir: dir}
@@ -80,6 +81,26 @@ func (l *Store) loadTheftMark(s *state) *state {
 	// The node could not save what told it of the theft. Its catalogue may be the thief's.
 	l.folder.version = 0
 	return s.next(catalog.Catalog{Charter: catalog.Charter{Root: root}}, nil)
+}
+
+// RereadTheftMark takes a theft that another process has marked since the Store was opened.
+func (l *Store) RereadTheftMark() {
+	isNews := func() bool { return markedTheft(l.folder.dir, l.invite.Root) > l.trustedEpoch.Load() }
+	if !isNews() {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s := *l.current.Load(); isNews() {
+		_ = l.replace(l.loadTheftMark(&s)) // A restart needs only the mark.
+	}
+}
+
+// Reinstated reports whether a retired manifest is one that the operator listed on declaring a theft, of which the node has
+// only the notice. It is then the current version, as far as the node knows.
+func (l *Store) Reinstated(h manifest.Hash) bool {
+	noticeIsNewest := l.noticedCharter().LatestTheft() > l.Catalog().Epoch
+	return noticeIsNewest && slices.ContainsFunc(l.Retired(), func(r Retired) bool { return r.Hash() == h }) && !l.Disowned(h)
 }
 
 // markTheft records the epoch of the latest theft that c tells of. The notice is nil if c came with its catalogue.

@@ -243,10 +243,23 @@ func (d *draft) revokeAll() {
 	for _, key := range d.folder.tickets() {
 		d.revoke(key)
 	}
+	d.folder.removeDamagedTickets()
 	d.after = append(d.after, func() error { return d.folder.freeNames(d.Catalog) })
 	if d.Closed {
-		// If the operator's ticket is damaged, the swarm is made safe all the same.
+		// If the operator's ticket cannot be read, the swarm is made safe all the same.
 		_ = d.close()
+	}
+}
+
+// removeDamagedTickets deletes the tickets' files that can be read, but hold no key.
+func (f *Folder) removeDamagedTickets() {
+	files, _ := os.ReadDir(f.path(invitesDir)) // A ticket that stays only keeps its name taken.
+	for _, file := range files {
+		name, isTicket := strings.CutSuffix(file.Name(), ticketSuffix)
+		text, readErr := os.ReadFile(f.ticketPath(name))
+		if _, err := catalog.ParseSigner(text); isTicket && readErr == nil && err != nil {
+			_ = removeIfThere(f.ticketPath(name))
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -39,6 +40,13 @@ func (f *Folder) WithCopies(collect func() []Copy) *Folder {
 // Copies collects the copies with which the folder would compare itself now.
 func (f *Folder) Copies() []Copy { return f.copies() }
 
+// copiesAndSpare collects the nodes' copies, and adds the folder's spare one. That is ahead of the catalogue if an older
+// one has been put in the catalogue's place.
+func (f *Folder) copiesAndSpare() []Copy {
+	spare, _ := os.ReadFile(f.path(spareFile)) // A file that cannot be read fails its verification.
+	return append(f.copies(), Copy{Envelope: spare, Path: f.path(spareFile)})
+}
+
 // WithWarnings returns a Folder for the same swarm that calls warn with ErrRetiredKey after a change
 // which some node will refuse.
 func (f *Folder) WithWarnings(warn func(error)) *Folder {
@@ -49,7 +57,7 @@ func (f *Folder) WithWarnings(warn func(error)) *Folder {
 
 // CheckCurrent returns ErrBehind if a change would be refused because the folder is behind the swarm.
 func (f *Folder) CheckCurrent() error {
-	copies := f.copies()
+	copies := f.copiesAndSpare()
 	ours, err := f.Catalog()
 	if err != nil {
 		return err
@@ -115,6 +123,13 @@ func withoutRetired(ours catalog.Catalog, copies []verifiedCopy) []verifiedCopy 
 		newest.RetiredBefore = max(newest.RetiredBefore, c.RetiredBefore)
 	}
 	return slices.DeleteFunc(slices.Clone(copies), func(c verifiedCopy) bool { return newest.Retires(c.Charter) })
+}
+
+// Unconfirmed reports whether the folder looks restored, and no tracker that has caught up with the swarm has its catalogue.
+func (f *Folder) Unconfirmed() bool {
+	copies := f.copies()
+	ours, err := f.Catalog()
+	return err == nil && f.restoredWith(ours) != catalog.Stamp{} && !confirms(copies, ours)
 }
 
 // confirms reports whether some tracker that has heard from the swarm has exactly the catalogue c.

@@ -47,7 +47,7 @@ type CaughtUp struct {
 // catalogue that descends from both, and has the changes that keep selects. That needs the root key if
 // both sides have a new charter, or if the folder lacks the newest signing key.
 func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
-	copies := f.copies()
+	copies := f.copiesAndSpare()
 	err := f.commit(catalog.CheckRewritable, func(d *draft) error {
 		ahead := aheadOf(d.parent, copies)
 		if len(ahead) == 0 {
@@ -117,7 +117,11 @@ func (d *draft) adopt(newer verifiedCopy) error {
 		return err
 	}
 	f.noteSaved(d.restored)
+	f.saveSpare(newer.Envelope)
 	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, newer.Ancestors)
+	if newer.Key != d.parent.Key {
+		_ = removeIfThere(f.signerPath(d.parent.Key)) // A key that stays is no longer used.
+	}
 	return errUnchanged
 }
 
@@ -127,6 +131,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	joined := d.parent
 	parents := []catalog.Catalog{d.parent}
 	var removedTrackers, bannedEarlier []wire.PeerID
+	var addedTrackers []wire.Peer
 	for i, theirs := range copies {
 		base, found := d.folder.commonAncestor(d.parent, theirs.Catalog, d.restored)
 		if found {
@@ -138,6 +143,10 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 			removedTrackers = union(removedTrackers, trackersRemoved(base.Charter, theirs.Charter)...)
 		case found && keep == Swarms:
 			removedTrackers = union(removedTrackers, trackersRemoved(base.Charter, d.parent.Charter)...)
+			if i == 0 && lacksTheft(d.parent.Charter, theirs.Charter) {
+				// The operator had no other side to choose, and no thief can have added a tracker.
+				addedTrackers = trackersBeyond(d.parent.Trackers, base.Trackers)
+			}
 		}
 		oneMayBeAThiefs := lacksTheft(joined.Charter, theirs.Charter) || lacksTheft(theirs.Charter, joined.Charter)
 		switch {
@@ -175,11 +184,17 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 			}
 		}
 	}
+	for _, t := range trackersBeyond(addedTrackers, joined.Trackers) {
+		if !slices.Contains(joined.BannedPeers, t.ID) && len(joined.Trackers) < catalog.MaxTrackers {
+			joined.Trackers = append(joined.Trackers, t)
+		}
+	}
 	wasRemoved := func(t wire.Peer) bool { return slices.Contains(removedTrackers, t.ID) }
 	if rest := slices.DeleteFunc(slices.Clone(joined.Trackers), wasRemoved); len(rest) > 0 {
 		joined.Trackers = rest
 	}
 	joined.Invites = without(joined.Invites, joined.Revoked...)
+	keepWithdrawn(joined.Models, parents)
 	joined.SetParents(parents...)
 	d.Catalog = joined
 	d.Version++
@@ -194,12 +209,29 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 
 // trackersRemoved returns the trackers that was lists, and now does not.
 func trackersRemoved(was, now catalog.Charter) (removed []wire.PeerID) {
-	for _, t := range was.Trackers {
-		if !slices.ContainsFunc(now.Trackers, func(other wire.Peer) bool { return other.ID == t.ID }) {
-			removed = append(removed, t.ID)
-		}
+	for _, t := range trackersBeyond(was.Trackers, now.Trackers) {
+		removed = append(removed, t.ID)
 	}
 	return removed
+}
+
+// trackersBeyond returns the trackers whose ids are not among the others'.
+func trackersBeyond(trackers, others []wire.Peer) []wire.Peer {
+	return slices.DeleteFunc(slices.Clone(trackers), func(t wire.Peer) bool {
+		return slices.ContainsFunc(others, func(other wire.Peer) bool { return other.ID == t.ID })
+	})
+}
+
+// keepWithdrawn raises the NameReusedIn of joined models above the version of each side that had not heard of the reuse.
+// The sides count their versions apart, so that side may have listed the withdrawn version in a later one.
+func keepWithdrawn(joined []catalog.Model, sides []catalog.Catalog) {
+	for i, m := range joined {
+		for _, side := range sides {
+			if theirs, _ := side.Named(m.Name); theirs.NameReusedIn < m.NameReusedIn && theirs.Manifest != m.Manifest {
+				joined[i].NameReusedIn = max(joined[i].NameReusedIn, side.Version+1)
+			}
+		}
+	}
 }
 
 // sealJoinedCharter gives the draft the charter of the side that has the newest, if that says what the

@@ -46,7 +46,7 @@ type draft struct {
 // update edits the catalogue, and signs and saves the result as the next version. It refuses if the
 // folder is behind the swarm.
 func (f *Folder) update(edit func(*draft) error) error {
-	copies := f.copies()
+	copies := f.copiesAndSpare()
 	var someRefuse bool
 	err := f.commit(catalog.CheckRewritable, func(d *draft) error {
 		if err := checkAgainst(d.parent, copies); err != nil {
@@ -158,6 +158,7 @@ func (d *draft) save(signed []byte) error {
 		return err
 	}
 	f.noteSaved(d.restored)
+	f.saveSpare(signed)
 	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, append(d.Ancestors, d.restored))
 	var err error
 	for _, write := range d.after {
@@ -173,6 +174,12 @@ func (d *draft) save(signed []byte) error {
 		return fmt.Errorf("the change has been signed, but run the command again, since it could not be finished: %w", err)
 	}
 	return nil
+}
+
+// saveSpare writes the second copy of a catalogue that has just been saved. An error is ignored, because the change is in
+// effect, and an older spare copy does no harm.
+func (f *Folder) saveSpare(envelope []byte) {
+	_ = durable.WriteFile(f.path(spareFile), envelope, 0o644)
 }
 
 // recharter signs a charter with the root key, and makes it the draft's.

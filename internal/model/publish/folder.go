@@ -4,6 +4,7 @@
 // All of its state is in one folder:
 //
 //	catalog.json             the signed catalogue
+//	catalog.spare            a second copy of it
 //	signing-KEY.pem          the signing key, needed only to change the catalogue
 //	root.pem                 the root key, until the operator moves it somewhere safer
 //	invites/NAME.pem         the ticket of each named invite
@@ -36,6 +37,8 @@ import (
 const (
 	catalogFile = "catalog.json"
 	lockFile    = "catalog.lock"
+	// spareFile is a second copy of the catalogue. It has the changes that the swarm has yet to hear of, which no node's copy has.
+	spareFile = "catalog.spare"
 )
 
 // ModelsDir is the subfolder that has the records of the published models.
@@ -45,7 +48,7 @@ const ModelsDir = "models"
 var ErrNoSwarm = errors.New("no swarm has been set up")
 
 // howToRestore is the advice for a folder whose catalogue is damaged or missing.
-const howToRestore = "restore it from a backup, or from the file of the same name in any node's library folder, such as tracker/library"
+const howToRestore = "restore it from " + spareFile + " beside it, from a backup, or from the file of the same name in any node's library folder, such as tracker/library"
 
 // Folder is the folder in which an operator keeps a swarm's keys, catalogue and manifests. Several
 // processes may use it at once.

@@ -56,19 +56,27 @@ func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
 }
 
 // waitingVersions returns the versions that the named models have had in ours and its ancestors, and that theirs has yet to
-// hear of.
-func (f *Folder) waitingVersions(ours, theirs catalog.Catalog, names []string) []manifest.Hash {
-	waiting := slices.Clone(theirs.HeldBack)
-	for _, stamp := range append(slices.Clone(ours.Ancestors), ours.Stamp()) {
-		if stamp.Version <= theirs.Version {
+// hear of. It leaves out those that the operator has undone, by withdrawing the model or going back to the version in theirs.
+func (f *Folder) waitingVersions(ours, theirs catalog.Catalog, names []string) (waiting []manifest.Hash) {
+	for _, stamp := range slices.Backward(append(slices.Clone(ours.Ancestors), ours.Stamp())) {
+		if len(names) == 0 {
+			break
+		}
+		c, found := f.earlier(ours, stamp)
+		if isInterim := c.HeldBack != nil; !found || isInterim {
 			continue
 		}
-		unheard, _ := f.earlier(ours, stamp) // A catalogue that the history lacks lists nothing.
-		for _, m := range unheard.Models {
-			if _, heard := theirs.Model(m.ID()); !heard && slices.Contains(names, m.Name) {
+		var stillWaiting []string
+		for _, name := range names {
+			m, listed := c.Named(name)
+			_, heard := theirs.Model(m.ID())
+			waits := stamp.Version > theirs.Version || slices.Contains(theirs.HeldBack, m.Manifest)
+			if listed && !heard && waits {
 				waiting = union(waiting, m.Manifest)
+				stillWaiting = append(stillWaiting, name)
 			}
 		}
+		names = stillWaiting
 	}
 	return waiting
 }

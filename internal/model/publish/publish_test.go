@@ -181,9 +181,9 @@ func TestBadInputChangesNothing(t *testing.T) {
 			t.Errorf("got %v, want one line with %q", err, want)
 		}
 	}
-	// The twelve entries are three folders, the catalogue, its parent and its provenance, its lock file, the two keys
+	// The thirteen entries are three folders, the catalogue, its spare copy, its parent and its provenance, its lock file, the two keys
 	// and the model's three files.
-	if after := contents(f.dir); !maps.Equal(after, before) || len(after) != 12 {
+	if after := contents(f.dir); !maps.Equal(after, before) || len(after) != 13 {
 		t.Errorf("the folder changed, and has %d entries", len(after))
 	}
 }

@@ -186,6 +186,8 @@ func (f *fetcher) canFinish(m *manifest.Manifest, promisedBytes int64) error {
 	switch need := bytesOf(m, f.disk.lost(m, allSlices(m))); {
 	case need == 0:
 		return nil
+	case f.cfg.Metadata.Reinstated(m.Hash()):
+		return fmt.Errorf("no reachable holder of the rest of %s: %s", inventory.FullName(m), lacksCatalog)
 	case !f.cfg.Inventory.Listed(m):
 		return fmt.Errorf("no reachable holder of the rest of %s, which the operator has %s", inventory.FullName(m), f.cfg.Inventory.Fate(m))
 	case !f.cfg.Store.Fits(need):

@@ -128,8 +128,14 @@ func mostlySame(old, next *manifest.Manifest) bool {
 	return 2*bytesOf(next, changed) <= next.Bytes()
 }
 
+// lacksCatalog is why a version that metadata.Store.Reinstated reports cannot be fetched.
+const lacksCatalog = "this machine has heard of a stolen key, but has yet to get the operator's new list of models"
+
 // retiredReason tells the user why a version that is no longer listed is not being fetched.
 func (c *Chatter) retiredReason(m *manifest.Manifest) string {
+	if c.cfg.Metadata.Reinstated(m.Hash()) {
+		return lacksCatalog
+	}
 	reason := "the operator has " + c.cfg.Inventory.Fate(m) + " this version"
 	if _, replaced := c.cfg.Metadata.Catalog().Named(m.Name()); replaced {
 		reason += "; to fetch the new one, run `kestrel pull --background " + m.Name() + "`"

@@ -96,7 +96,13 @@ func (c *Chatter) Prune(ctx context.Context) (freedBytes int64, err error) {
 		if err != nil {
 			return 0, err
 		}
-		retired = retired[len(listed):]
+		retired = slices.DeleteFunc(retired[len(listed):], func(m *manifest.Manifest) bool {
+			reinstated := c.cfg.Metadata.Reinstated(m.Hash())
+			if reinstated {
+				others = append(others, m)
+			}
+			return reinstated
+		})
 		// If a retired version was in use, the listed one takes its place, although it may have been removed once.
 		inUse := slices.DeleteFunc(slices.Clone(retired), c.cfg.Metadata.Removed)
 		for _, m := range inUse {

@@ -36,6 +36,7 @@ func Continuing(ref string) string { return strings.Replace(ref, "@", "~", 1) }
 func (r resolver) settle(ctx context.Context, asked string, messages []engine.Message) (model string, m *manifest.Manifest, continued bool, err error) {
 	model, told, isTold := strings.Cut(asked, "~")
 	var found verdict
+	r.cfg.Metadata.RereadTheftMark()
 	r.copySiblingManifest(model)
 	switch {
 	case namesVersion(model):

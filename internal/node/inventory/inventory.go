@@ -100,6 +100,7 @@ func (inv *Inventory) Describe(m *manifest.Manifest) Model {
 
 // Freshen waits a moment for the trackers to send a newer catalogue, or to confirm that this one is the newest.
 func (inv *Inventory) Freshen(ctx context.Context) {
+	inv.cfg.Metadata.RereadTheftMark()
 	if inv.cfg.Paused() == nil {
 		inv.cfg.Trackers.Freshen(ctx)
 	}
@@ -112,10 +113,13 @@ func (inv *Inventory) Listed(m *manifest.Manifest) bool {
 }
 
 // Fate says what the operator has done with a version that is no longer listed: it returns Replaced, Withdrawn or
-// Disowned.
+// Disowned. It returns "" if only a thief's catalogue has left the version out.
 func (inv *Inventory) Fate(m *manifest.Manifest) string {
 	if inv.cfg.Metadata.Disowned(m.Hash()) {
 		return Disowned
+	}
+	if inv.cfg.Metadata.Reinstated(m.Hash()) {
+		return ""
 	}
 	if _, replaced := inv.cfg.Metadata.Replaced(m.ID()); replaced {
 		return Replaced

@@ -1,0 +1,55 @@
+package hosting
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestANewSwarmTakesNoTrackersKeyFromABackup(t *testing.T) {
+	dir := datadir.Dir(t.TempDir())
+	restored, err := node.Identity(dir.Node(wire.Tracker))
+	if err != nil {
+		t.Fatal(err)
+	}
+	folder, err := InitSwarm(dir, []string{"127.0.0.1:1"}, "127.0.0.1:2", false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if c, _ := folder.Catalog(); c.IsOperator(restored) {
+		t.Error("the tracker has kept its key")
+	}
+}
+
+func TestARemovedTrackersCatalogueHoldsNoModelBack(t *testing.T) {
+	dir := datadir.Dir(t.TempDir())
+	folder, err := InitSwarm(dir, []string{"127.0.0.1:1"}, "127.0.0.1:2", false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The tracker hears only of the first version, and the seed serves the second.
+	var saved []publish.Copy
+	for i, role := range []wire.Role{wire.Tracker, wire.Seed} {
+		model := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 1, Experts: 2, Seed: uint64(i)}
+		_, publishErr := folder.Publish(t.Context(), model.Write(t), publish.Options{Name: "m"})
+		removeErr := folder.SetTrackers([]wire.Peer{{ID: wire.PeerID{7}}})
+		envelope, readErr := os.ReadFile(filepath.Join(dir.Operator(), "catalog.json"))
+		running, lockErr := node.Lock(dir.Node(role))
+		if err := errors.Join(publishErr, removeErr, readErr, lockErr); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { running.Close() })
+		saved = append(saved, publish.Copy{Envelope: envelope, Path: node.CatalogPaths(dir.Node(role))[0]})
+	}
+	folder = folder.WithCopies(func() []publish.Copy { return append([]publish.Copy(nil), saved...) })
+	if _, heldBack, err := Interim(t.Context(), dir, folder); err != nil || heldBack != nil {
+		t.Errorf("got %v, and the swarm goes back to its earlier %v", err, heldBack)
+	}
+}

@@ -1,0 +1,157 @@
+package publish
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func publishTiny(t *testing.T, f *Folder, name string, seed uint64) manifest.Hash {
+	return must(f.Publish(t.Context(), tiny(seed).Write(t), Options{Name: name})).Hash()
+}
+
+// sendInterim gives the folder that stands for a tracker the interim catalogue of f.
+func sendInterim(t *testing.T, f, tracker *Folder) {
+	envelope, _, err := hearing(f, tracker).Interim()
+	check(t, err, os.WriteFile(tracker.path(catalogFile), envelope, 0o644))
+}
+
+func TestARestoreDoesNotBringBackAWaitingVersionThatWasUndone(t *testing.T) {
+	for next, heardFirst := range map[string]bool{"m": false, "n": true} {
+		f := newFolder(t)
+		served := publishTiny(t, f, "m", 1)
+		publishTiny(t, f, "n", 2)
+		tracker := backUp(t, f)
+		publishTiny(t, f, "m", 3)
+		restored := backUp(t, f)
+		if heardFirst {
+			sendInterim(t, f, tracker)
+		}
+		publishTiny(t, f, "m", 1)
+		publishTiny(t, f, next, 4)
+		sendInterim(t, f, tracker)
+
+		must(hearing(restored, tracker).CatchUp(Unchosen, false))
+		if m, _ := must(restored.Catalog()).Named("m"); m.Manifest != served {
+			t.Errorf("with %s waiting, the version that was undone is back", next)
+		}
+	}
+}
+
+func TestTheSwarmsCatalogueInPlaceOfALostOneDropsNoPublish(t *testing.T) {
+	for _, interim := range []bool{false, true} {
+		f := newFolder(t)
+		publishTiny(t, f, "m", 1)
+		tracker := backUp(t, f)
+		waiting := publishTiny(t, f, "m", 2)
+		if interim {
+			sendInterim(t, f, tracker)
+		}
+		check(t, os.WriteFile(f.path(catalogFile), must(tracker.Envelope()), 0o644))
+
+		f = hearing(f, tracker)
+		if err := f.Ban(nil, networks("10.0.0.0/8")); !errors.Is(err, ErrBehind) {
+			t.Errorf("a ban without the publish gave %v", err)
+		}
+		must(f.CatchUp(Unchosen, false))
+		if m, _ := must(f.Catalog()).Named("m"); m.Manifest != waiting {
+			t.Fatal("the publish is lost")
+		}
+		must(f.Snapshot())
+		check(t, f.CheckCurrent())
+	}
+}
+
+func TestAJoinKeepsAVersionWithdrawnThatTheOtherSideListedLonger(t *testing.T) {
+	for _, keep := range []Side{Both, Mine} {
+		swarm := newFolder(t)
+		publishTiny(t, swarm, "m", 1)
+		restored := backUp(t, swarm)
+		check(t, restored.Withdraw("m"))
+		publishTiny(t, restored, "m", 2)
+		for _, network := range networks("10.1.0.0/16", "10.2.0.0/16", "10.3.0.0/16") {
+			check(t, swarm.Ban(nil, networks(network.String())))
+		}
+		must(hearing(restored, swarm).CatchUp(keep, false))
+		c := must(restored.Catalog())
+		if reusedIn := c.Models[0].NameReusedIn; reusedIn <= must(swarm.Catalog()).Version || reusedIn > c.Version {
+			t.Errorf("keeping %s, version %d says that the name was reused in version %d", keep, c.Version, reusedIn)
+		}
+	}
+}
+
+func TestARestoredTicketThatWasRevokedDoesNotShutTheOperatorOut(t *testing.T) {
+	for _, rotated := range []bool{false, true} {
+		swarm := newFolder(t)
+		check(t, swarm.Revoke(PublicInvite))
+		f := hearing(backUp(t, swarm), swarm)
+		check(t, swarm.Revoke(OperatorInvite))
+		if rotated {
+			check(t, swarm.RotateKey())
+		}
+		must(f.CatchUp(Unchosen, false))
+		if rotated {
+			check(t, f.RotateKey()) // The folder lacks the swarm's signing key.
+		}
+		if !must(f.Catalog()).Honours(must(f.Invite()).Ticket.Key()) {
+			t.Errorf("after %t for a rotation, the operator is shut out", rotated)
+		}
+	}
+}
+
+func TestCatchingUpDeletesTheKeyThatTheSwarmHasReplaced(t *testing.T) {
+	swarm := newFolder(t)
+	f := backUp(t, swarm)
+	old := f.signerPath(must(f.Catalog()).Key)
+	check(t, swarm.Ban(nil, networks("10.0.0.0/8")))
+	must(hearing(f, swarm).CatchUp(Unchosen, false))
+	must(f.Signer())
+
+	check(t, swarm.Ban(nil, networks("192.0.2.0/24")), swarm.RotateKey())
+	must(hearing(f, swarm).CatchUp(Unchosen, false))
+	if _, err := os.Stat(old); err == nil {
+		t.Error("the old key is still in the folder")
+	}
+}
+
+func TestTheRemedyForAStolenFolderFreesTheNamesOfDamagedTickets(t *testing.T) {
+	f := newFolder(t)
+	must(f.NamedInvite("bob"))
+	check(t, f.Revoke(PublicInvite))
+	for _, name := range []string{"bob", OperatorInvite} {
+		check(t, os.WriteFile(f.ticketPath(name), []byte("damaged"), 0o600))
+	}
+	check(t, f.RotateStolenKey(), f.ReplaceNodesAndInvites(NodeKeys{Tracker: wire.PeerID{1}}, NodeKeys{wire.PeerID{2}, wire.PeerID{3}}))
+	if !must(f.Catalog()).Honours(must(f.Invite()).Ticket.Key()) {
+		t.Error("the operator is shut out")
+	}
+	_, err := f.NamedInvite("bob")
+	check(t, err)
+}
+
+func TestCatchingUpWithATheftKeepsTheRestoredServersNewTracker(t *testing.T) {
+	for name, c := range map[string]struct {
+		stolenFolder bool
+		restored     []wire.Peer
+		want         []byte
+	}{
+		"the lost tracker was removed": {false, []wire.Peer{{ID: wire.PeerID{5}}}, []byte{5}},
+		"the stolen tracker was moved": {true, []wire.Peer{{ID: wire.PeerID{1}, Addrs: []string{"moved:1"}}, {ID: wire.PeerID{5}}}, []byte{2, 5}},
+	} {
+		swarm := newFolder(t)
+		restored := backUp(t, swarm)
+		check(t, swarm.RotateStolenKey(), restored.SetTrackers(c.restored))
+		if c.stolenFolder {
+			check(t, swarm.ReplaceNodesAndInvites(NodeKeys{Tracker: wire.PeerID{1}}, NodeKeys{wire.PeerID{2}, wire.PeerID{3}}))
+		}
+		must(hearing(restored, swarm).CatchUp(Swarms, false))
+		joined := must(restored.Catalog())
+		if !slices.Equal(trackerIDs(joined), c.want) || !joined.Follows(must(swarm.Catalog())) {
+			t.Errorf("if %s, the trackers are %v, want %v", name, trackerIDs(joined), c.want)
+		}
+	}
+}
