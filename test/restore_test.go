@@ -341,8 +341,8 @@ func TestABanDoesNotAnnounceAModelThatWaitsForAPausedSeed(t *testing.T) {
 	s.operator.run("trackers", "--add", fmt.Sprintf("%x@%s", tracker.ID[:], addr))
 	served := s.catalog().Models[0].Manifest
 	s.operator.run("pause")
-	s.operator.run("publish", generate(t, 2), "--name", model, "--no-profile")
-	s.operator.run("ban", "198.51.100.0/24")
+	s.operator.run("publish", generate(t, 2), "--name", model, "--no-profile", "--despite-pause")
+	s.operator.run("ban", "198.51.100.0/24", "--despite-pause")
 	eventually(t, "the second tracker has the ban", func() bool { return len(s.heard(second, wire.Tracker).BannedNetworks) == 1 })
 	if s.heard(second, wire.Tracker).Models[0].Manifest != served {
 		t.Error("the swarm has been told of a version that nobody can serve")

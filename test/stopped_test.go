@@ -5,6 +5,8 @@ package test
 import (
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -117,6 +120,57 @@ func TestAnOperatorsCommandsSendNothingWhileOfflineIsSet(t *testing.T) {
 	}
 	operator.env = append(operator.env, "KESTREL_OFFLINE=false")
 	operator.run("describe", model, "--license", "MIT")
+}
+
+func TestNoCommandUsesTheNetworkDuringAPause(t *testing.T) {
+	t.Parallel()
+	operator, addr, _ := newHost(t)
+	calls := countCalls(t, addr)
+	url := "http://" + addr + "/model.gguf"
+	for name, value := range map[string]string{"paused": "true", "quiet-hours": "0-24"} {
+		operator.run("config", name, value)
+		for _, command := range [][]string{
+			{"describe", model, "--license", "MIT"}, {"peers"}, {"ban", "198.51.100.0/24"}, {"invite", "bob"}, {"enrol", "bob"}, {"withdraw", model},
+			{"publish", url}, {"share", url}, {"rotate-key", "--stolen"}, {"catch-up"}, {"trackers", "--remove", "00"}, {"seeds", "--remove", "00"},
+			{"engine", "install", "--llama-dir", t.TempDir()},
+		} {
+			operator.begin(command...).fail(name, "--despite-pause")
+		}
+		for _, listing := range [][]string{{"ban"}, {"invite"}, {"invite", "--list"}, {"trackers"}, {"seeds"}} {
+			operator.run(listing...)
+		}
+		operator.run("config", "--unset", name)
+	}
+
+	// A seed with a new key signs itself into the catalogue as it starts.
+	operator.run("pause")
+	check(t, os.RemoveAll(filepath.Join(operator.data, "seed")))
+	operator.daemon("seed").kill()
+	elsewhere, err := loopback.FreeAddr()
+	check(t, err)
+	operator.daemon("host", "--listen", elsewhere, "--releases", "https://"+addr, "--public-http", "127.0.0.1:0").kill()
+	if calls.Load() > 0 {
+		t.Error("a command used the network")
+	}
+
+	wantWords(t, operator.run("ban", "198.51.100.0/24", "--despite-pause"), "198.51.100.0/24")
+	eventually(t, "the tracker has been asked", func() bool { return calls.Load() > 0 })
+	operator.run("rotate-key", "--stolen", "--despite-pause")
+}
+
+func TestAPauseEndsAPublishFromAWebServer(t *testing.T) {
+	t.Parallel()
+	operator, _, _ := newHost(t)
+	var asked atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		asked.Store(true)
+		<-r.Context().Done()
+	}))
+	t.Cleanup(server.Close)
+	publishing := operator.begin("publish", server.URL+"/model.gguf")
+	eventually(t, "the server is asked", asked.Load)
+	operator.run("pause")
+	publishing.fail("--despite-pause")
 }
 
 func TestConfigSaysHowItReadsAComma(t *testing.T) {

@@ -89,6 +89,7 @@ NVIDIA's CUDA (up to 200 MB). You must install the CUDA Toolkit yourself.`,
 	install.Flags().StringVar(&what.platform, "platform", "", "install the build for this `os/arch`, so that you can copy it to another machine")
 	install.Flags().BoolVar(&ifMissing, "if-missing", false, "do nothing if llama.cpp is already installed")
 	env.node.engine.declareDir(install)
+	env.declareDespitePause(install)
 
 	cmd := &cobra.Command{
 		Use:     "engine",
@@ -125,10 +126,13 @@ func installEngine(ctx context.Context, env *environment, what engineInstall) er
 	if err != nil {
 		return err
 	}
+	download := func(build libs.Package) error {
+		return env.whileUnpaused(ctx, func(ctx context.Context) error { return build.Install(ctx, dir) })
+	}
 	if what.cuda != 0 {
 		backend, err := libs.CUDA(platform, what.cuda)
 		if err == nil && !build.IsIn(dir) {
-			err = build.Install(ctx, dir)
+			err = download(build)
 		}
 		if err != nil {
 			return err
@@ -138,7 +142,7 @@ func installEngine(ctx context.Context, env *environment, what engineInstall) er
 	if what.archive != "" {
 		err = build.Unpack(what.archive, dir)
 	} else {
-		err = build.Install(ctx, dir)
+		err = download(build)
 	}
 	if err != nil {
 		return err
@@ -155,7 +159,7 @@ func installEngine(ctx context.Context, env *environment, what engineInstall) er
 func offerEngine(ctx context.Context, env *environment, name string) error {
 	_, missing := libs.Find(env.node.engine.dir)
 	needed := name == manifest.EngineLlama && errors.Is(missing, libs.ErrNotInstalled)
-	canOffer := !env.node.limits.Offline && env.canAsk()
+	canOffer := env.whyStopped() == "" && env.canAsk()
 	if !needed || !canOffer {
 		return nil
 	}

@@ -11,7 +11,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
 	"github.com/kestrel-commons/kestrel/internal/cli/joined"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
@@ -52,6 +52,10 @@ type environment struct {
 	json    bool
 	// tethered makes the process exit when its standard input ends. The demo sets it for the nodes that it starts.
 	tethered bool
+	// despitePause lets the command use the network although the owner's limits have stopped this machine's traffic.
+	despitePause bool
+	// limiter keeps the command's tracker or seed within those limits. It is nil if the command runs neither.
+	limiter *hosting.Limiter
 
 	node nodeOptions
 	http httpOptions
@@ -266,7 +270,7 @@ func (env *environment) readSettingsFiles(cmd *cobra.Command) error {
 		return err
 	}
 	// The port that kestrel config has saved is a volunteer's. The operator's nodes keep the ports that are in the invite.
-	isOperators := slices.Contains([]string{"host", "share", "seed", "tracker"}, cmd.Name()) && (env.dir.RunsSwarm() || cmd.Name() == "share")
+	isOperators := runsNodes(cmd) && (env.dir.RunsSwarm() || cmd.Name() == "share")
 	if ip, port, _ := net.SplitHostPort(env.node.listen); isOperators && !listenWasGiven && port != "" {
 		env.note("The port in the saved setting listen is left to your donor and chats. Give --listen to choose this command's.")
 		env.node.listen = net.JoinHostPort(ip, "")

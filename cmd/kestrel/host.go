@@ -84,7 +84,7 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 	if err != nil {
 		return err
 	}
-	offer, packed := opts.prepareReleases(ctx, env.note)
+	offer, packed := opts.prepareReleases(ctx, env.stopReason(env.node.limits) != "", env.note)
 	witness := outside.NewWitness(ctx, invite.Trackers, env.note)
 	handoff := endpoint.NewHandoff()
 	log := env.daemonLog()
@@ -157,11 +157,15 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 
 // prepareReleases returns what gives the archives that the swarm's page offers, and a channel that is closed once that need
 // not wait. Packing this program and its engine can take minutes on a slow machine, so after a few seconds that goes on in
-// the background.
-func (o *hostOptions) prepareReleases(ctx context.Context, note func(string, ...any)) (offer func() release.Offer, ready <-chan struct{}) {
+// the background. If traffic is paused, what --releases names is not read until a page needs it.
+func (o *hostOptions) prepareReleases(ctx context.Context, paused bool, note func(string, ...any)) (offer func() release.Offer, ready <-chan struct{}) {
 	const packingWait = 5 * time.Second
 	offer = sync.OnceValue(func() release.Offer { return o.openReleases(ctx, note, o.offer) })
 	done := make(chan struct{})
+	if paused && o.releases != "" {
+		close(done)
+		return offer, done
+	}
 	go func() {
 		offer()
 		close(done)
@@ -185,10 +189,10 @@ func witnessed(witness *outside.Witness, page func() http.Handler) http.Handler 
 }
 
 // tellOutlook tells the operator whether people on the Internet can reach this tracker. It says nothing if the catalogue
-// does not list the tracker.
+// does not list the tracker, or during a pause, when no name may be looked up.
 func (h *hosted) tellOutlook(ctx context.Context, note func(string, ...any)) {
 	for _, t := range h.tracker.Metadata().Trackers() {
-		if t.ID == h.tracker.Self().ID {
+		if t.ID == h.tracker.Self().ID && !h.tracker.Host().Paused() {
 			note("%s", outside.Locate(ctx, t.Addrs[0], h.tracker.Host().Port(), nil).Outlook)
 		}
 	}

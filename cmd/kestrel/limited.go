@@ -30,6 +30,7 @@ func (env *environment) prepareHosting(role wire.Role, log *slog.Logger) (*hosti
 		return nil, err
 	}
 	env.dir.NoteOwnSwarm()
+	env.limiter = limiter
 	env.node.pausedFor = limiter.Paused()
 	if env.node.pausedFor != "" {
 		env.note("Nobody can reach this swarm for now: %s.", env.node.pausedFor)

@@ -26,6 +26,7 @@ func (env *environment) openWithSwarm(ctx context.Context) (*publish.Folder, *da
 	if err != nil {
 		return nil, nil, err
 	}
+	swarm.AskOnlyIf(func() bool { return env.whyStopped() == "" })
 	return folder.WithWarnings(func(err error) { env.note("The change is signed, but %v.", err) }), swarm, nil
 }
 

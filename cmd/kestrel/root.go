@@ -66,9 +66,12 @@ saved for every later command (kestrel config max-upload 5Mbit).`,
 		newPullCommand(env), newImportCommand(env), newExportCommand(env), newRmCommand(env), newEngineCommand(env))
 	group("Donate disk:", newDonateCommand(env), newLeaveCommand(env))
 	group("Set limits:", newConfigCommand(env), newPauseCommand(env), newResumeCommand(env), newServiceCommand(env))
-	group(operatorGroup, newShareCommand(env), newInitCommand(env), newPublishCommand(env), newDescribeCommand(env), newHostCommand(env), newWithdrawCommand(env),
-		newDiscardCommand(env), newInviteCommand(env), newEnrolCommand(env), newPeersCommand(env), newBanCommand(env), newSeedCommand(env), newSeedsCommand(env),
-		newTrackerCommand(env), newTrackersCommand(env), newRotateKeyCommand(env), newCatchUpCommand(env))
+	asks := env.obeyPauses
+	lists := env.obeyPausesUnlessListing
+	group(operatorGroup, newShareCommand(env), newInitCommand(env), asks(newPublishCommand(env)), asks(newDescribeCommand(env)), newHostCommand(env),
+		asks(newWithdrawCommand(env)), asks(newDiscardCommand(env)), lists(newInviteCommand(env)), asks(newEnrolCommand(env)), asks(newPeersCommand(env)),
+		lists(newBanCommand(env)), newSeedCommand(env), lists(newSeedsCommand(env)), newTrackerCommand(env), lists(newTrackersCommand(env)),
+		asks(newRotateKeyCommand(env)), asks(newCatchUpCommand(env)))
 	group("Try out and check:", newDemoCommand(env), newStatusCommand(env), newDoctorCommand(env), newGenerateCommand())
 	return root
 }

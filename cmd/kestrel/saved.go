@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 
 	"github.com/spf13/pflag"
 
@@ -45,22 +44,4 @@ func (env *environment) nextSettings() (map[string]string, limits.Limits, error)
 	flags, next := blankSettings()
 	err := errors.Join(settings.FromEnvironment(flags), env.readSaved(flags, anyKey), settings.FromFile(flags, env.defaultsPath, anyKey))
 	return settings.Given(flags), next.node.limits, err
-}
-
-// stopReason says why some limits allow this machine no traffic now, or returns "" if they allow it.
-func (env *environment) stopReason(l limits.Limits) string {
-	// If the count of traffic cannot be read, the limits that do not depend on it still hold.
-	traffic, _ := limits.ReadStatus(env.dir.TrafficFile(), l, env.dir.OtherTrafficFiles(env.dir.TrafficFile())...)
-	return traffic.Paused
-}
-
-// checkOnline refuses an operator's command while offline is set. Such a command does not go on without the network,
-// because it asks the trackers whether this folder has missed a change.
-func (env *environment) checkOnline() error {
-	// Another setting that is wrong is no concern of this command.
-	if _, l, _ := env.nextSettings(); l.Offline {
-		return fmt.Errorf("this machine is set to be offline, and `%s` needs the network; run `kestrel config --unset offline`, "+
-			"or set KESTREL_OFFLINE=false for this command", env.cmd.CommandPath())
-	}
-	return nil
 }

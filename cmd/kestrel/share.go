@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/httpd/release"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -56,6 +57,7 @@ other systems too, use --releases.`,
 	cmd.Flags().StringVar(&s.address, "address", "", "the `host:port` at which friends reach this machine, or auto to ask the router (default the same as last time, or else auto)")
 	s.publisher.declare(env, cmd)
 	releasesFlag(cmd, &s.host.releases)
+	env.declareDespitePause(cmd)
 	env.node.declareNetwork(cmd)
 	declareDaemonFlags(env, cmd, trackerHTTP)
 	return cmd
@@ -65,7 +67,10 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 	env := s.env
 	// Every quick check is made before anything changes in the swarm or the router.
 	if model != "" {
-		model, err = node.LocateModel(ctx, model, s.publisher.trustHTTP)
+		err := s.reading(ctx, model, func(ctx context.Context) (err error) {
+			model, err = node.LocateModel(ctx, model, s.publisher.trustHTTP)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -76,6 +81,10 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 	case s.host.newSwarm && model == "":
 		return errors.New("say what to share, such as `kestrel share FILE.gguf` or `kestrel share hf:OWNER/REPO:Q4_K_M`")
 	case err != nil && !s.host.newSwarm:
+		return err
+	}
+	needsRouter := s.host.newSwarm || s.address == hosting.AutoAddress
+	if err := env.checkUnpaused(); err != nil && needsRouter {
 		return err
 	}
 	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
@@ -106,7 +115,7 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 	}
 	// A swarm that has an address keeps it while it is paused. If the count of traffic cannot be read, the start fails below.
 	traffic, _ := limits.ReadStatus(env.dir.TrafficFile(), env.node.limits, env.dir.OtherTrafficFiles(env.dir.TrafficFile())...)
-	startsPaused := traffic.Paused != "" && !s.host.newSwarm && s.address != hosting.AutoAddress
+	startsPaused := traffic.Paused != "" && !needsRouter
 	router.FollowPauses(func() bool { return startsPaused })
 	defer router.Close()
 	var keptSeedPort uint16
@@ -142,14 +151,27 @@ func (s *sharer) share(ctx context.Context, model string) (err error) {
 	return runHost(ctx, env, s.host, func(ctx context.Context, h *hosted) error {
 		router.FollowPauses(h.tracker.Host().Paused)
 		if model != "" {
-			m, err := s.publisher.publish(ctx, folder, model)
+			err := s.reading(ctx, model, func(ctx context.Context) error {
+				m, err := s.publisher.publish(ctx, folder, model)
+				if err == nil {
+					env.note("Published %s.", m.Name)
+				}
+				return err
+			})
 			if err != nil {
 				return err
 			}
-			env.note("Published %s.", m.Name)
 		}
 		return s.announce(ctx, h, folder, site)
 	})
+}
+
+// reading runs a task that reads a model. A pause ends it if the model is on a web server.
+func (s *sharer) reading(ctx context.Context, model string, task func(context.Context) error) error {
+	if httprange.IsRemote(model) {
+		return s.env.whileUnpaused(ctx, task)
+	}
+	return task(ctx)
 }
 
 // askWhetherInitMadeIt returns a function that asks the operator whether kestrel init made the swarm. That returns false if

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -71,7 +72,13 @@ func servePublicPage(env *environment, n *node.Tracker, addr string, offer func(
 	if addr == "" {
 		return func() {}, nil
 	}
-	server, err := endpoint.ListenPublic(addr, untilPaused(n, web.Public(n, offer())))
+	// The offer may come from a web server, which is not asked during a pause.
+	page := sync.OnceValue(func() http.Handler { return web.Public(n, offer()) })
+	if !n.Host().Paused() {
+		page()
+	}
+	serve := func(w http.ResponseWriter, r *http.Request) { page().ServeHTTP(w, r) }
+	server, err := endpoint.ListenPublic(addr, untilPaused(n, http.HandlerFunc(serve)))
 	if err != nil {
 		return nil, fmt.Errorf("--public-http: %w", err)
 	}

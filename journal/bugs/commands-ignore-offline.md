@@ -8,7 +8,7 @@
 
 **Cause.** A command read only the settings for which it had a flag.
 
-**Fix.** `status` and `doctor` send nothing while any limit stops traffic, and say which. The operator's commands refuse to run while `offline` is set. They do not sign without the network, because asking the trackers is what keeps a stale folder from undoing a change. For the same reason they still ask during a pause. `config` says what `offline` and `max-download` mean for a host.
+**Fix.** `status` and `doctor` send nothing while any limit stops traffic, and say which. The operator's commands refuse to run while `offline` is set. They do not sign without the network, because asking the trackers is what keeps a stale folder from undoing a change. [They now refuse during a pause too](commands-ignore-pause.md). `config` says what `offline` and `max-download` mean for a host.
 
 **Cost.** A host that has `offline` saved no longer starts, and says why.
 

@@ -35,20 +35,15 @@ func (d Dir) OpenOperator() (*publish.Folder, error) {
 	return folder, err
 }
 
-// OpenOperatorToSign opens the operator's folder for a command that changes the catalogue. Each change is refused if a
-// tracker that answers, or this machine's tracker or seed, has seen changes that the folder lacks.
-func (d Dir) OpenOperatorToSign(ctx context.Context) (*publish.Folder, error) {
-	folder, _, err := d.OpenOperatorWithSwarm(ctx)
-	return folder, err
-}
-
-// OpenOperatorWithSwarm is like OpenOperatorToSign, and also returns what the folder compares itself with.
+// OpenOperatorWithSwarm opens the operator's folder for a command that changes the catalogue, and also returns what the
+// folder compares itself with. Each change is refused if a tracker that answers, or this machine's tracker or seed, has
+// seen changes that the folder lacks.
 func (d Dir) OpenOperatorWithSwarm(ctx context.Context) (*publish.Folder, *Copies, error) {
 	folder, err := d.OpenOperator()
 	if err != nil {
 		return nil, nil, err
 	}
-	copies := &Copies{ctx: ctx, dir: d, folder: folder}
+	copies := &Copies{ctx: ctx, dir: d, folder: folder, mayAsk: func() bool { return true }}
 	return folder.WithCopies(copies.Collect), copies, nil
 }
 
@@ -67,7 +62,11 @@ type Copies struct {
 	folder  *publish.Folder
 	heard   node.Heard
 	askedAt time.Time
+	mayAsk  func() bool
 }
+
+// AskOnlyIf has the trackers count as silent, and be sent nothing, whenever mayAsk returns false.
+func (c *Copies) AskOnlyIf(mayAsk func() bool) { c.mayAsk = mayAsk }
 
 // Collect returns the catalogues that this machine's tracker and seed have saved, and those of the trackers that answer.
 func (c *Copies) Collect() (copies []publish.Copy) {
@@ -76,7 +75,7 @@ func (c *Copies) Collect() (copies []publish.Copy) {
 			copies = append(copies, publish.Copy{Envelope: envelope, Path: path})
 		}
 	}
-	if time.Since(c.askedAt) > askAgainAfter {
+	if time.Since(c.askedAt) > askAgainAfter && c.mayAsk() {
 		c.ask(copies)
 		c.askedAt = time.Now()
 	}

@@ -92,10 +92,11 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	if checked, err := WithPort(advertise); advertise != "" && (err != nil || checked != advertise) {
 		return nil, fmt.Errorf("--advertise needs a host and a port, such as swarm.example.org:4101, and not %q", advertise)
 	}
-	folder, err := dir.OpenOperatorToSign(ctx)
+	folder, swarm, err := dir.OpenOperatorWithSwarm(ctx)
 	if err != nil {
 		return nil, err
 	}
+	swarm.AskOnlyIf(func() bool { return cfg.Paused == "" })
 	c, err := folder.Catalog()
 	if err != nil {
 		return nil, err

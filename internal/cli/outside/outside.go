@@ -61,13 +61,21 @@ type facts struct {
 func Locate(ctx context.Context, given string, port uint16, router *Router) Site {
 	f := facts{given: given, ownIPs: ownIPs()}
 	f.listen = netip.AddrPortFrom(mainIP(f.ownIPs), port)
-	if given != "" {
+	paused := router != nil && router.isPaused()
+	if paused {
+		literal, _ := netip.ParseAddrPort(given) // A name stays unknown, as if its server were late.
+		f.givenIP = literal.Addr().Unmap()
+	} else if given != "" {
 		f.givenIP = lookUp(ctx, given)
 	}
 	if router != nil && f.mayNeedRouter() {
 		f.router = router.ask(ctx, port)
 	}
-	return f.site()
+	site := f.site()
+	if paused && f.nameIsUnknown() {
+		site.Outlook = "Kestrel cannot tell whether this swarm can be reached from the Internet, because it looks up no name during a pause."
+	}
+	return site
 }
 
 // mayNeedRouter is like needsRouter, but is also true of a machine at home whose name cannot be looked up just now, as

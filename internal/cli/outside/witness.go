@@ -14,19 +14,22 @@ import (
 // It prints each message only once.
 type Witness struct {
 	note func(format string, args ...any)
-	own  []netip.Addr
+	// own returns this home's addresses. It looks up names, and so is not called until somebody has connected.
+	own  func() []netip.Addr
 	said sync.Map
 }
 
 // NewWitness returns a Witness for a swarm that has the given trackers. It prints its messages with note.
 func NewWitness(ctx context.Context, trackers []wire.Peer, note func(format string, args ...any)) *Witness {
-	w := &Witness{note: note, own: ownIPs()}
-	// With hairpin NAT, connections from inside the home seem to come from its public address, so that address proves
-	// nothing.
-	for _, t := range trackers {
-		w.own = append(w.own, lookUp(ctx, t.Addrs[0]))
-	}
-	return w
+	return &Witness{note: note, own: sync.OnceValue(func() []netip.Addr {
+		own := ownIPs()
+		// With hairpin NAT, connections from inside the home seem to come from its public address, so that address proves
+		// nothing.
+		for _, t := range trackers {
+			own = append(own, lookUp(ctx, t.Addrs[0]))
+		}
+		return own
+	})}
 }
 
 // AtTracker records an incoming connection on the tracker's port.
@@ -45,10 +48,16 @@ func (w *Witness) AtSeed(from netip.Addr, path network.Path) {
 }
 
 func (w *Witness) say(from netip.Addr, text string) {
-	if !network.IsPublic(from) || slices.Contains(w.own, from) {
+	if _, said := w.said.Load(text); said || !network.IsPublic(from) {
 		return
 	}
-	if _, said := w.said.LoadOrStore(text, true); !said {
-		go w.note("%s", text) // A terminal that blocks must not delay the incoming connection.
-	}
+	// Neither a name server nor a terminal that blocks may delay the incoming connection.
+	go func() {
+		if slices.Contains(w.own(), from) {
+			return
+		}
+		if _, said := w.said.LoadOrStore(text, true); !said {
+			w.note("%s", text)
+		}
+	}()
 }

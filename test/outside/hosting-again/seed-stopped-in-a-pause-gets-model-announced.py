@@ -22,12 +22,12 @@ def test():
     need(wait(lambda: not second.health(), 60), "the second tracker did not catch up")
 
     op.stop() if CONTROL else op.do("pause")
-    op.do("publish", generate("v2.gguf", 2), "--name", "m", "--no-profile")
+    op.do("publish", generate("v2.gguf", 2), "--name", "m", "--no-profile", "--despite-pause")
     time.sleep(4)
     if not CONTROL:
         op.stop()
     need(Machine("early").chat("m", "--join", invite).stdout == reference(first), "a chat failed before the invite was made")
-    op.do("invite", "bob")
+    op.do("invite", "bob", "--despite-pause")
     time.sleep(2)
     got = user.chat("m", "--join", invite, patience="20s")
     return got.stdout != reference(first), "a new chat " + ("got the earlier version" if got.returncode == 0 else "failed: " + last(got.stderr))

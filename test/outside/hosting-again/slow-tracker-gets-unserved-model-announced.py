@@ -23,13 +23,13 @@ def test():
     need(wait(lambda: not second.health(), 60), "the second tracker did not catch up")
 
     op.do("pause")
-    op.do("publish", generate("v2.gguf", 2), "--name", "m", "--no-profile")
+    op.do("publish", generate("v2.gguf", 2), "--name", "m", "--no-profile", "--despite-pause")
     time.sleep(4)
     need(Machine("early").chat("m", "--join", invite).stdout == reference(first), "a chat failed before the invite was made")
     if not CONTROL:
         second.process.send_signal(signal.SIGSTOP)
         threading.Timer(3.6, lambda: second.process.send_signal(signal.SIGCONT)).start()
-    op.do("invite", "bob")
+    op.do("invite", "bob", "--despite-pause")
     time.sleep(2)
     got = user.chat("m", "--join", invite, patience="20s")
     return got.stdout != reference(first), "a new chat " + ("got the earlier version" if got.returncode == 0 else "failed: " + last(got.stderr))
