@@ -8,6 +8,6 @@
 
 **Cause.** An earlier fix counted all the slices that two versions share as the chat's own.
 
-**Fix.** That rule is gone. Only a replaced version that is not here in full makes way.
+**Fix.** That rule is gone.
 
 **Test.** `TestAGuestSparesWhatAPulledVersionSharesWithTheNewOne`.

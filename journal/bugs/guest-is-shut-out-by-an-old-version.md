@@ -8,8 +8,8 @@
 
 **Cause.** The fix for another user's evictions spared every slice of the owner's old version, and those were the new version's slices too.
 
-**Fix.** A replaced version that is not here in full makes way for its successor. A chat with another model that shares spared slices is refused at once if it has no room.
+**Fix.** A chat that shares spared slices uses what room is left beside them. If there is none, it is refused at once, and the error names the remedy.
 
-**Cost.** The owner's replaced version may be the last copy, so if it is here in full, it is still spared. If that fills the cache, other users are refused until the owner runs `kestrel rm --withdrawn`.
+**Cost.** The owner's replaced version may be the last copy, so [it is still spared](guest-evicts-a-replaced-version.md). If that fills the cache, other users are refused until the owner runs `kestrel rm --withdrawn`.
 
-**Test.** `TestAGuestSharesTheWeightsThatANewVersionHasKept`.
+**Test.** `TestAGuestSharesTheWeightsThatANewVersionHasKept`, `TestAGuestChatsInTheRoomThatAReplacedVersionLeaves`.

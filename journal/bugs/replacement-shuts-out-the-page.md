@@ -1,4 +1,4 @@
-# After the operator replaced a model, another user's chats were refused for good if the cache was full
+# After the operator replaced a model, another user's chats were refused with no clear remedy if the cache was full
 
 **Fixed.**
 
@@ -8,8 +8,8 @@
 
 **Cause.** The fix for another user's evictions spared the replaced version as it does any other model of the owner's.
 
-**Fix.** A replaced version makes way for chats with its successor, unless it is on the disk in full.
+**Fix.** The refusal comes at once, and names `kestrel rm --withdrawn`, after which the chat works. For a time a replaced version made way instead, but [that lost weights of the owner's](guest-evicts-a-replaced-version.md).
 
-**Cost.** A replaced version that is here in full can still leave other users no room, until the owner runs `kestrel rm --withdrawn`. The error says so.
+**Cost.** A replaced version that fills the cache leaves other users no room until the owner removes it, or raises `cache`. With `--api-key`, everybody who has the key counts as the owner.
 
-**Test.** `TestAReplacedVersionMakesWayForAGuestUnlessItIsWhole`.
+**Test.** `TestAGuestEvictsNothingOfAReplacedVersion`.

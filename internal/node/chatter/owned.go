@@ -17,7 +17,7 @@ import (
 
 // Every user of the machine may chat, but the cache belongs to the owner, who is the user that runs the chatter. A model
 // is the owner's once the owner has chatted with it, pulled it or imported it. A guest's chat with one model evicts
-// nothing of the owner's other models.
+// nothing of the owner's other models, nor of the owner's other versions of that one.
 
 // ownedDir is the folder, within the chatter's, that has an empty file for each of the owner's models in any swarm.
 const ownedDir = "owned"
@@ -78,8 +78,7 @@ func (o *ownedModels) remove(m *manifest.Manifest) {
 
 // sparedFrom returns the slices that a guest's chat with m must not evict. It may always evict again those that
 // it has yet to fetch, which are given by their indexes.
-// Nothing is spared for the sake of the versions in givingWay.
-func (o *ownedModels) sparedFrom(m *manifest.Manifest, missing []int, givingWay []*manifest.Manifest) (pager.Spared, error) {
+func (o *ownedModels) sparedFrom(m *manifest.Manifest, missing []int) (pager.Spared, error) {
 	if err := o.load(); err != nil {
 		return nil, fmt.Errorf("cannot tell which models belong to the user who runs this kestrel: %w", err)
 	}
@@ -92,7 +91,7 @@ func (o *ownedModels) sparedFrom(m *manifest.Manifest, missing []int, givingWay 
 		defer o.mu.Unlock()
 		return slices.ContainsFunc(o.models, func(owned *manifest.Manifest) bool {
 			sharedByChats := toFetch[slice] || owned.Hash() == m.Hash()
-			return owned.Contains(slice) && !sharedByChats && !slices.ContainsFunc(givingWay, isVersion(owned))
+			return owned.Contains(slice) && !sharedByChats
 		})
 	}, nil
 }
@@ -131,11 +130,6 @@ func (c *Chatter) beginUse(ctx context.Context, m *manifest.Manifest) (context.C
 		return ctx, nil
 	}
 	c.cfg.Metadata.MarkInUse(m)
-	// What chats have left of a model's replaced versions makes way for this one. Only a version that is here in full is kept.
-	givingWay := slices.DeleteFunc(c.cfg.Metadata.Versions(m.Name()), func(version *manifest.Manifest) bool {
-		isWhole := len(c.disk.missing(version, allSlices(version))) == 0
-		return isWhole || c.cfg.Inventory.Listed(version)
-	})
-	spared, err := c.owned.sparedFrom(m, c.disk.missing(m, allSlices(m)), givingWay)
+	spared, err := c.owned.sparedFrom(m, c.disk.missing(m, allSlices(m)))
 	return pager.Sparing(ctx, spared), err
 }

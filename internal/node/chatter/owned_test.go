@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
@@ -92,7 +93,7 @@ func TestAGuestSharesTheWeightsThatANewVersionHasKept(t *testing.T) {
 	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() / 4})
 	must(0, u.chat(u.model, longPrompt()))(t)
 	u.publishNewHeader()
-	must(0, u.guestChat(u.model))(t)
+	u.wantGuestToSpare(s.Model)
 
 	// Under another name the same weights are another model's. That chat either finds room, or is refused with advice.
 	u.publish("twin", s.File)
@@ -101,7 +102,22 @@ func TestAGuestSharesTheWeightsThatANewVersionHasKept(t *testing.T) {
 	}
 }
 
-func TestAReplacedVersionMakesWayForAGuestUnlessItIsWhole(t *testing.T) {
+// wantGuestToSpare has a guest chat with the successor of a version that fills the cache. That must be refused with a remedy
+// that works, and evict nothing.
+func (u *user) wantGuestToSpare(replaced *manifest.Manifest) {
+	u.t.Helper()
+	before := u.held(replaced)
+	if err := u.guestChat(u.model); err == nil || !strings.Contains(err.Error(), "kestrel rm --withdrawn") {
+		u.t.Errorf("the chat gave %v", err)
+	}
+	if held := u.held(replaced); held != before {
+		u.t.Errorf("%d of the replaced version's %d slices are left", held, before)
+	}
+	must(u.Prune(u.t.Context()))(u.t)
+	must(0, u.guestChat(u.model))(u.t)
+}
+
+func TestAGuestEvictsNothingOfAReplacedVersion(t *testing.T) {
 	t.Parallel()
 	s := nodetest.New(t)
 	chatted := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() / 4})
@@ -111,10 +127,26 @@ func TestAReplacedVersionMakesWayForAGuestUnlessItIsWhole(t *testing.T) {
 	next, _ := chatted.publishOther(chatted.model, 1)
 	pulled.awaitListing(next, true)
 
-	must(0, chatted.guestChat(chatted.model))(t)
+	chatted.wantGuestToSpare(s.Model)
 	must(0, pulled.guestChat(pulled.model))(t)
 	if held := pulled.held(s.Model); held != s.Model.Len() {
 		t.Errorf("%d of the pulled version's %d slices are left", held, s.Model.Len())
+	}
+}
+
+// The guest has room for only a few experts, although most of the cache holds its model's own weights.
+func TestAGuestChatsInTheRoomThatAReplacedVersionLeaves(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() / 4})
+	must(0, u.chat(u.model, longPrompt()))(t)
+	u.publishNewHeader()
+	u.cfg.DiskBytes += 4000 + 2000
+	u.restart()
+	before := u.held(s.Model)
+	must(0, u.guestChat(u.model))(t)
+	if held := u.held(s.Model); held < before {
+		t.Errorf("%d of the replaced version's %d slices are left", held, before)
 	}
 }
 

@@ -53,5 +53,6 @@ func (p *Pager) checkRoomBeside(spared Spared) error {
 		return nil
 	}
 	return fmt.Errorf("%w for model %q beside the models of the user who runs this kestrel, which another user's chat may not evict; "+
-		"that user can raise --cache, remove a model or an old version with `kestrel rm`, or start Kestrel with --api-key", store.ErrFull, p.cfg.Manifest.Name())
+		"that user can raise --cache, remove a model with `kestrel rm` or its old versions with `kestrel rm --withdrawn`, "+
+		"or start Kestrel with --api-key", store.ErrFull, p.cfg.Manifest.Name())
 }
