@@ -207,3 +207,21 @@ func TestATrackerThatIsNotFollowedMakesRoomForARepair(t *testing.T) {
 	}
 	knownbug.Shows(t, "unfollowed-tracker-never-evicts", err)
 }
+
+func TestARepairDoesNotWaitForANewModelThatComesFromASlowChatter(t *testing.T) {
+	w := newWorld(t, 1)
+	donors := w.donors(5, 1000, wire.ReachDialable)
+	w.publish(30)
+	w.settle()
+	slow := w.publish(400)
+	w.tell(w.join(wire.Chatter, wire.ReachDialable, 1), wire.News{Model: slow.Name, Held: slow.All()})
+	w.runWithout(slow, 30*time.Second)
+	for _, p := range donors[:3] {
+		w.Leave(p)
+	}
+	w.donors(1, 1000, wire.ReachDialable)
+	w.runWithout(slow, 15*time.Second)
+	if status := w.status(0); status.AtRisk > 0 {
+		t.Errorf("the old model's slices with 0, 1, 2... copies are %v", status.ByCopies)
+	}
+}

@@ -9,16 +9,16 @@ import (
 // A donor may have a few tasks at once, plus as many as it finished in the last second. That comes to a
 // few on a home connection and hundreds on a LAN, with nothing to configure.
 
-// slots returns how many repairs, and how many other tasks, a donor may have at once.
+// slots returns how many tasks a donor may have at once in each lane.
 func (p Policy) slots(pace int) [lanes]int {
 	const repairs = 4
 	const extras = 2
 	const unpaced = 8
 	const limit = 128
 	if p.Unpaced {
-		return [lanes]int{min(unpaced+pace, limit), min(unpaced+pace, limit)}
+		return [lanes]int{min(unpaced+pace, limit), min(unpaced+pace, limit), min(unpaced+pace, limit)}
 	}
-	return [lanes]int{min(repairs+pace, limit), min(extras+pace, limit)}
+	return [lanes]int{repairLane: min(repairs+pace, limit), extraLane: min(extras+pace, limit), newLane: min(repairs+pace, limit)}
 }
 
 // window returns how many slices that only an origin has may be on order from it at once. The number

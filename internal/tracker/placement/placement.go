@@ -363,7 +363,7 @@ func (r *round) underWay(s *index.Slice) int {
 
 // order records a new order, and charges it to the donor's slots and disk space, and to the copying budget if that applies.
 func (r *round) order(t *taker, o Order) {
-	t.slots[lane(o.Class)]--
+	t.slots[r.taskLane(&o.Task)]--
 	if !o.Evict {
 		t.roomBytes -= o.Slice.Bytes()
 	}

@@ -17,14 +17,36 @@ const (
 )
 
 // lanes is the number of separate limits on a donor's tasks. Repairs have their
-// own, so that they never queue behind extra copies.
-const lanes = 2
+// own, so that they never queue behind extra copies, nor behind a new model's, which may come from a slow source.
+const lanes = 3
+
+const (
+	repairLane = iota
+	extraLane
+	// newLane is for the promised copies of slices that have never had them all, where those go at a repair's priority.
+	newLane
+)
 
 func lane(class wire.Class) int {
 	if class == wire.ClassRepair {
-		return 0
+		return repairLane
 	}
-	return 1
+	return extraLane
+}
+
+// copyLane returns the lane for fetching a copy of s.
+func (r *round) copyLane(s *index.Slice, class wire.Class) int {
+	if class == wire.ClassRepair && r.pool.PeakCopies(s) < r.floor {
+		return newLane
+	}
+	return lane(class)
+}
+
+func (r *round) taskLane(t *index.Task) int {
+	if t.Evict {
+		return lane(t.Class)
+	}
+	return r.copyLane(t.Slice, t.Class)
 }
 
 // taker is a donor that takes this tracker's orders.
@@ -54,8 +76,8 @@ type takers struct {
 }
 
 // enlist finds the donors that can be given orders, among those that heed them. It skips any that has just failed a
-// task or is late with a repair, so that no slice waits for it. An origin promises no speed, so a donor is not blamed
-// for being late with a slice that only an origin has.
+// task or is late with a repair, so that no slice waits for it. An origin or a chatter promises no speed, so a donor is
+// not blamed for being late with a slice that only those have.
 func (r *round) enlist(heeds func(*index.Peer) bool) {
 	r.roster = slices.Grow(r.roster[:0], len(r.x.Donors()))
 	r.takers.all = r.roster
@@ -71,9 +93,10 @@ func (r *round) enlist(heeds func(*index.Peer) bool) {
 		t := taker{Peer: p, roomBytes: p.FreeBytes, slots: r.Policy.slots(p.Pace(r.now))}
 		late := false
 		for _, task := range p.Tasks() {
-			t.slots[lane(task.Class)]--
+			t.slots[r.taskLane(task)]--
 			isRepair := !task.Evict && task.Class == wire.ClassRepair
-			late = late || (task.Overdue && isRepair && !task.FromSeed)
+			fromDonors := !task.FromSeed && r.pool.PeakCopies(task.Slice) > 0
+			late = late || (task.Overdue && isRepair && fromDonors)
 			if !task.Evict {
 				t.roomBytes -= task.Slice.Bytes()
 			}
@@ -187,11 +210,12 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 		return allowed && !t.reserved && (!v.onlyDialable || dialable(t.Peer))
 	}
 
-	idle := &r.takers.idle[lane(class)]
+	lane := r.copyLane(s, class)
+	idle := &r.takers.idle[lane]
 	for tries := 0; tries < sampledTakers && len(*idle) > 0; {
 		i := r.rng.IntN(len(*idle))
 		t := (*idle)[i]
-		if t.slots[lane(class)] <= 0 || !t.fits(s, v) {
+		if t.slots[lane] <= 0 || !t.fits(s, v) {
 			(*idle)[i] = (*idle)[len(*idle)-1]
 			*idle = (*idle)[:len(*idle)-1]
 			continue
@@ -208,7 +232,7 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 	full = true
 	for i := range r.takers.all {
 		t := &r.takers.all[i]
-		free := t.slots[lane(class)] > 0
+		free := t.slots[lane] > 0
 		isCandidate := (free || full) && t.fits(s, v) && suits(t)
 		if isCandidate {
 			full = false
