@@ -47,17 +47,19 @@ func (x *Index) Sources(asker *Peer, ref manifest.Ref, now time.Time) []wire.Sou
 	return append(d.winners(wire.MaxSources-len(seeds), len(seeds)), seeds...)
 }
 
-// Keepers is like Sources. But in a swarm that enrols its donors, it names only the counted donors and the
-// seeds, since no other peer's copy can justify deleting one.
-func (x *Index) Keepers(asker *Peer, ref manifest.Ref, now time.Time) []wire.Source {
+// Keepers is like Sources, but names only donors and seeds, since no other peer's copy can justify deleting one.
+// In a swarm that enrols its donors, it names only the counted ones.
+func (x *Index) Keepers(asker *Peer, ref manifest.Ref, _ time.Time) []wire.Source {
 	s := x.Slice(ref)
 	if s == nil {
 		return x.possibleKeepers(asker, ref)
 	}
-	if !x.Enrols() {
-		return x.Sources(asker, ref, now)
-	}
 	keepers := x.seedSources(asker, s)
+	if !x.Enrols() {
+		d := x.newDraw(asker, x.spareUplink)
+		d.enterSample(peerList{peers: s.donors}, sampledHolders)
+		return append(d.winners(wire.MaxSources-len(keepers), len(keepers)), keepers...)
+	}
 	for _, p := range s.donors {
 		isOtherKeeper := p != asker && p.Counted()
 		if isOtherKeeper && len(keepers) < wire.MaxSources {

@@ -171,3 +171,18 @@ func BenchmarkQueriesAmongFiftyThousand(b *testing.B) {
 		}
 	})
 }
+
+func TestChattersHideNoWitness(t *testing.T) {
+	w := newWorld(1)
+	asker := w.add(wire.Donor, wire.ReachSymmetric, 0)
+	for range wire.Floor {
+		w.add(wire.Donor, wire.ReachSymmetric, 0)
+	}
+	for range 2 * wire.MaxSources {
+		w.add(wire.Chatter, wire.ReachDialable, 0)
+	}
+	keepers := w.Keepers(asker, w.model.Ref(0), w.now)
+	if len(keepers) != wire.Floor || slices.ContainsFunc(keepers, func(s wire.Source) bool { return s.Role != wire.Donor }) {
+		t.Errorf("it names %v", keepers)
+	}
+}
