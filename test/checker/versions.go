@@ -101,6 +101,10 @@ func (s *swarm) relist(signer *machine, full *fullCopy, command ...string) {
 	l.Index = s.side.index(full)
 	l.Forged = signer == s.thief
 	s.record.add(event{Node: signer.name, Began: began, Listing: &l})
+	// The disks have no room for a week's worth of the side model's old versions.
+	if signer == s.seed && !signer.outdated.Load() {
+		signer.order("discard")
+	}
 }
 
 // listing returns what the catalogue that was last signed on the machine says of the side model.

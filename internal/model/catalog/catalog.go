@@ -87,7 +87,7 @@ type Catalog struct {
 	HeldBack []manifest.Hash `json:"held_back,omitempty"`
 
 	// DiscardIn is the version in which the operator gave up the last copies of the retired models, or zero. It holds in
-	// that version alone, so that it never covers a model that is retired later.
+	// that version alone, and is renewed only by changes that retire nothing, so that it never covers a model that is retired later.
 	DiscardIn uint64 `json:"discard_in,omitzero"`
 
 	// Charter is the decoded content of SealedCharter, which is the charter as the root key signed

@@ -54,7 +54,17 @@ func (f *Folder) update(edit func(*draft) error) error {
 		}
 		someRefuse = len(aheadOf(d.parent, copies)) > 0
 		d.mayBeBehind = d.restored != catalog.Stamp{} && !confirms(copies, d.parent)
-		return edit(d)
+		if err := edit(d); err != nil {
+			return err
+		}
+		retiresOne := slices.ContainsFunc(d.parent.Models, func(m catalog.Model) bool {
+			_, still := d.Model(m.ID())
+			return !still
+		})
+		if d.parent.DiscardsRetired() && !retiresOne {
+			d.DiscardIn = d.Version
+		}
+		return nil
 	})
 	if err == nil && someRefuse {
 		f.warn(ErrRetiredKey)

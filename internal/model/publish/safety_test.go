@@ -772,3 +772,16 @@ func TestAWithdrawalBesideAWaitingPublishOutlivesARestore(t *testing.T) {
 		t.Errorf("the models are %v", models)
 	}
 }
+
+func TestADiscardLastsUntilAnotherModelIsRetired(t *testing.T) {
+	f := newFolder(t)
+	check(t, f.DiscardRetired(), f.Ban(nil, networks("10.0.0.0/8")))
+	must(f.Publish(t.Context(), tiny(1).Write(t), Options{Name: "m"}))
+	if !must(f.Catalog()).DiscardsRetired() {
+		t.Error("it has ended, though no model was retired")
+	}
+	must(f.Publish(t.Context(), tiny(2).Write(t), Options{Name: "m"}))
+	if c := must(f.Catalog()); c.DiscardIn != 0 {
+		t.Errorf("version %d, which replaces a model, says that it holds in %d", c.Version, c.DiscardIn)
+	}
+}
