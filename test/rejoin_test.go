@@ -3,10 +3,15 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+	"github.com/kestrel-commons/kestrel/internal/node"
 )
 
 func TestJoiningAgainWithARevokedInviteSaysSo(t *testing.T) {
@@ -70,5 +75,29 @@ func TestAMovedFolderRetiresItsKeyOnceTheTrackerHasCaughtUp(t *testing.T) {
 	rotating.succeed()
 	if c := s.catalog(); c.RetiredBefore != c.Epoch {
 		t.Errorf("the keys before epoch %d are not all retired", c.Epoch)
+	}
+}
+
+func TestAHostListsItsSeedBesideItsOwnTracker(t *testing.T) {
+	t.Parallel()
+	for _, oldIsRemoved := range []bool{false, true} {
+		old, _, _ := newHost(t)
+		s := &swarm{t: t, operator: newMachine(t)}
+		for _, folder := range []string{"operator", "seed"} {
+			check(t, os.CopyFS(filepath.Join(s.operator.data, folder), os.DirFS(filepath.Join(old.data, folder))))
+		}
+		first := s.catalog()
+		id, err := node.Identity(filepath.Join(s.operator.data, "tracker"))
+		check(t, err)
+		addr, err := loopback.FreeAddr()
+		check(t, err)
+		s.operator.run("trackers", "--add", fmt.Sprintf("%x@%s", id[:], addr))
+		if oldIsRemoved {
+			s.operator.run("trackers", "--remove", fmt.Sprintf("%x", first.Trackers[0].ID[:]))
+		}
+		s.operator.daemon("host")
+		if got := s.catalog().SeedAddrs[first.Seeds[0]]; got != publish.SeedBeside(addr) {
+			t.Errorf("beside the tracker at %s, the seed is listed at %s", addr, got)
+		}
 	}
 }

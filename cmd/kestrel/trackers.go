@@ -44,7 +44,9 @@ the last old one. Adding or removing a tracker needs the root key.`,
 				return err
 			}
 			for _, addr := range c.SeedAddrs {
-				if _, moved := folder.MovedFromBeside(c, addr); moved && add != "" {
+				_, moved := folder.MovedFromBeside(c, addr)
+				beside, _ := folder.TrackerBeside(c, addr)
+				if (moved && add != "") || (remove != "" && len(beside.Addrs) > 0 && !c.IsOperator(beside.ID)) {
 					env.note("If the seed at %s moves too, hand out the new invite once it has started at its new place. `kestrel seed --advertise` gives it any other address.", addr)
 				}
 			}

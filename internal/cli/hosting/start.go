@@ -130,9 +130,18 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	return node.StartSeed(ctx, cfg)
 }
 
-// followTracker returns the new address of a seed that is listed at addr, beside a tracker which has since moved, if the seed
-// has moved with it. That is so if they run together, or if the seed is to listen at the new address. Otherwise it returns "".
+// followTracker returns the new address of a seed that is listed at addr, beside where some tracker is or was. That is beside
+// the listed tracker that it runs with, or beside the same tracker's new address if the seed is to listen there. Otherwise it
+// returns "".
 func followTracker(folder *publish.Folder, c catalog.Catalog, addr string, cfg node.Config) string {
+	if _, wasBeside := folder.TrackerBeside(c, addr); !wasBeside {
+		return ""
+	}
+	for _, t := range c.Trackers {
+		if t.ID == cfg.BesideTracker && len(t.Addrs) > 0 {
+			return SeedBeside(t.Addrs[0])
+		}
+	}
 	tracker, moved := folder.MovedFromBeside(c, addr)
 	if !moved {
 		return ""
@@ -144,7 +153,7 @@ func followTracker(folder *publish.Folder, c catalog.Catalog, addr string, cfg n
 		_ = probe.Close() // It has accepted nothing.
 	}
 	listensThere := err == nil && portOf(withSeedPort(cfg.Listen, beside)) == portOf(beside)
-	if listensThere || cfg.BesideTracker == tracker.ID {
+	if listensThere {
 		return beside
 	}
 	return ""
@@ -201,13 +210,7 @@ func Interim(ctx context.Context, dir datadir.Dir, folder *publish.Folder) (enve
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	c, _ := folder.Catalog() // The command fails by itself if it cannot read the catalogue.
-	listsAll := func(copied publish.Copy) bool {
-		theirs, _ := catalog.Verify(copied.Envelope, c.Root) // A copy that is not genuine lists nothing.
-		return !slices.ContainsFunc(c.Models, func(m catalog.Model) bool {
-			_, listed := theirs.Model(m.ID())
-			return !listed
-		})
-	}
+	listsAll := func(copied publish.Copy) bool { return copied.Lists(c.Root, c.Models...) }
 	isSeeds := func(copied publish.Copy) bool {
 		return slices.Contains(node.CatalogPaths(dir.Node(wire.Seed)), copied.Path)
 	}

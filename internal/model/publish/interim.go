@@ -27,7 +27,7 @@ func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
 			// A version that this folder has never listed is one that CatchUp has dismissed.
 			wasOurs := slices.ContainsFunc(f.entriesOf(d.parent, m.Name), func(entry catalog.Model) bool { return entry.Manifest == served.Manifest })
 			withdrawn := m.NameReusedIn > served.NameReusedIn
-			if wasOurs && !withdrawn && !anyLists(copies, d.Root, m) {
+			if wasOurs && !withdrawn && !slices.ContainsFunc(copies, func(c Copy) bool { return c.Lists(d.Root, m) }) {
 				interim.Models[i] = served
 				heldBack = append(heldBack, m.Name)
 			}
@@ -69,9 +69,8 @@ func (f *Folder) waitingVersions(ours, theirs catalog.Catalog, names []string) (
 		var stillWaiting []string
 		for _, name := range names {
 			m, listed := c.Named(name)
-			_, heard := theirs.Model(m.ID())
 			waits := stamp.Version > theirs.Version || slices.Contains(theirs.HeldBack, m.Manifest)
-			if listed && !heard && waits {
+			if listed && !hasHeardOf(theirs, m) && waits {
 				waiting = union(waiting, m.Manifest)
 				stillWaiting = append(stillWaiting, name)
 			}
@@ -87,7 +86,8 @@ func releaseHeldBack(ours catalog.Catalog, copies []verifiedCopy) (released bool
 	for i := range copies {
 		theirs := &copies[i]
 		for j, m := range theirs.Models {
-			if own, ok := ours.Named(m.Name); ok && slices.Contains(theirs.HeldBack, own.Manifest) {
+			own, _ := ours.Named(m.Name) // The zero hash of a missing model is in no list.
+			if slices.Contains(theirs.HeldBack, own.Manifest) && !hasHeardOf(theirs.Catalog, own) {
 				theirs.Models[j] = own
 				released = true
 			}
@@ -96,13 +96,16 @@ func releaseHeldBack(ours catalog.Catalog, copies []verifiedCopy) (released bool
 	return released
 }
 
-// anyLists reports whether some genuine copy lists a version of a model, which the swarm may then have.
-func anyLists(copies []Copy, root catalog.Key, m catalog.Model) bool {
-	return slices.ContainsFunc(copies, func(copied Copy) bool {
-		c, _ := catalog.Verify(copied.Envelope, root) // A copy that is not genuine lists nothing.
-		_, listed := c.Model(m.ID())
-		return listed
-	})
+// Lists reports whether the copy is genuine and lists these versions of models, which the swarm may then have.
+func (c Copy) Lists(root catalog.Key, models ...catalog.Model) bool {
+	theirs, _ := catalog.Verify(c.Envelope, root) // A copy that is not genuine lists nothing.
+	return !slices.ContainsFunc(models, func(m catalog.Model) bool { return !hasHeardOf(theirs, m) })
+}
+
+// hasHeardOf reports whether c lists a version of a model, and needs a seed for it if m does.
+func hasHeardOf(c catalog.Catalog, m catalog.Model) bool {
+	entry, listed := c.Model(m.ID())
+	return listed && (entry.URL == "" || m.URL != "")
 }
 
 // newestOf returns the newest genuine copy, or zero if there is none. One that this machine's nodes have saved stands

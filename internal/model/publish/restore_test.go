@@ -155,3 +155,25 @@ func TestCatchingUpWithATheftKeepsTheRestoredServersNewTracker(t *testing.T) {
 		}
 	}
 }
+
+func TestAWebAddressIsKeptWhileItsLocalCopyWaitsForTheSeed(t *testing.T) {
+	f := newFolder(t)
+	publishTiny(t, f, "m", 1)
+	check(t, f.update(func(d *draft) error {
+		d.Models[0].URL = "https://example.org/m.gguf"
+		return nil
+	}))
+	tracker, early := backUp(t, f), backUp(t, f)
+	publishTiny(t, f, "m", 1)
+	late := backUp(t, f)
+	sendInterim(t, f, tracker)
+	if must(tracker.Catalog()).Models[0].URL == "" || must(f.Catalog()).Models[0].URL != "" {
+		t.Fatal("the swarm has lost the web address, or the folder has kept it")
+	}
+	for restored, onWeb := range map[*Folder]bool{early: true, late: false} {
+		must(hearing(restored, tracker).CatchUp(Unchosen, false))
+		if got := must(restored.Catalog()).Models[0].URL; (got != "") != onWeb {
+			t.Errorf("a backup that had the web address (%t) now has %q", onWeb, got)
+		}
+	}
+}

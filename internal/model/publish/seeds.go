@@ -3,7 +3,6 @@ package publish
 import (
 	"fmt"
 	"net"
-	"os"
 	"slices"
 	"strconv"
 
@@ -65,22 +64,27 @@ func SeedBeside(trackerAddr string) string {
 
 // MovedFromBeside returns the tracker of c that the folder's history has beside a seed's address, if it is no longer there.
 func (f *Folder) MovedFromBeside(c catalog.Catalog, seedAddr string) (wire.Peer, bool) {
-	isBeside := func(t wire.Peer) bool { return len(t.Addrs) > 0 && SeedBeside(t.Addrs[0]) == seedAddr }
-	if slices.ContainsFunc(c.Trackers, isBeside) {
-		return wire.Peer{}, false
+	was, found := f.TrackerBeside(c, seedAddr)
+	for _, t := range c.Trackers {
+		if found && t.ID == was.ID && len(t.Addrs) > 0 && SeedBeside(t.Addrs[0]) != seedAddr {
+			return t, true
+		}
 	}
-	epoch := c.Epoch
-	for _, stamp := range slices.Backward(c.Ancestors) {
+	return wire.Peer{}, false
+}
+
+// TrackerBeside returns the latest tracker that c or the folder's history has beside a seed's address.
+func (f *Folder) TrackerBeside(c catalog.Catalog, seedAddr string) (wire.Peer, bool) {
+	isBeside := func(t wire.Peer) bool { return len(t.Addrs) > 0 && SeedBeside(t.Addrs[0]) == seedAddr }
+	epoch := c.Epoch + 1
+	for _, stamp := range slices.Backward(append(slices.Clone(c.Ancestors), c.Stamp())) {
 		if stamp.Version/catalog.EpochVersions == epoch {
 			continue // The trackers change only with the epoch.
 		}
 		epoch = stamp.Version / catalog.EpochVersions
-		envelope, _ := os.ReadFile(f.historyPath(stamp))
-		old, _ := catalog.Verify(envelope, c.Root) // A file that is missing or damaged lists no trackers.
-		for _, t := range c.Trackers {
-			if len(t.Addrs) > 0 && slices.ContainsFunc(old.Trackers, func(was wire.Peer) bool { return was.ID == t.ID && isBeside(was) }) {
-				return t, true
-			}
+		old, _ := f.earlier(c, stamp) // A file that is missing or damaged lists no trackers.
+		if i := slices.IndexFunc(old.Trackers, isBeside); i >= 0 {
+			return old.Trackers[i], true
 		}
 	}
 	return wire.Peer{}, false
