@@ -80,6 +80,21 @@ func TestAForcedLeaveDeletesOnlyTheDonorsOwnFiles(t *testing.T) {
 	check(t, os.Remove(dir))
 }
 
+func TestAForcedLeaveSparesAFolderThatAnotherDonorUses(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	first := s.donor(1.1).on
+	s.awaitCopies(1, 1)
+	second := s.volunteer()
+	check(t, os.MkdirAll(filepath.Join(second.data, "donor"), 0o700))
+	check(t, os.Symlink(filepath.Join(first.data, "donor", "slices"), filepath.Join(second.data, "donor", "slices")))
+	second.begin("leave", "--force").fail("a folder of its own")
+	second.begin("donate", "--disk", "1GB").fail("a folder of its own")
+	if len(first.slices(wire.Donor)) == 0 {
+		t.Error("the first donor's slices are gone")
+	}
+}
+
 func TestALeaveThatRefusesLeavesAPausedDonorRunning(t *testing.T) {
 	t.Parallel()
 	s := newReadySwarm(t)

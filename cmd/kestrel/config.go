@@ -132,7 +132,7 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	}
 	noteReach(env, name, value)
 	if overCache && running == nil && unheard == nil {
-		if err := node.TrimCache(env.dir.Node(wire.Chatter), int64(checked.node.limits.Cache)); err != nil {
+		if err := node.TrimCache(env.dir.Node(wire.Chatter), env.dir.Node(wire.Donor), int64(checked.node.limits.Cache)); err != nil {
 			return fmt.Errorf("the setting cache is saved, but no weights have been deleted yet: %w", err)
 		}
 	}

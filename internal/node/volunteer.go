@@ -55,8 +55,9 @@ func asCache(opts store.Options, dataDir string) store.Options {
 	return opts
 }
 
-// TrimCache brings the cache of the chatter in dataDir within a cap. It fails if that chatter is running.
-func TrimCache(dataDir string, capBytes int64) error {
+// TrimCache brings the cache of the chatter in dataDir within a cap. It fails if that chatter is running. The same
+// owner's donor, if any, is in donorDir.
+func TrimCache(dataDir, donorDir string, capBytes int64) error {
 	lock, err := Lock(dataDir)
 	if err != nil {
 		return err
@@ -65,7 +66,8 @@ func TrimCache(dataDir string, capBytes int64) error {
 	if err := CheckFormat(dataDir); err != nil {
 		return err
 	}
-	cache, err := store.Open(filepath.Join(dataDir, SlicesDir), asCache(store.Options{CapBytes: capBytes}, dataDir))
+	opts := store.Options{CapBytes: capBytes, SiblingDir: filepath.Join(donorDir, SlicesDir)}
+	cache, err := store.Open(filepath.Join(dataDir, SlicesDir), asCache(opts, dataDir))
 	if err != nil {
 		return err
 	}

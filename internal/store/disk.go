@@ -50,6 +50,7 @@ type folder struct {
 	// mu is held for reading while root is in use, and for writing while it is replaced or closed.
 	mu   sync.RWMutex
 	root *os.Root
+	lock folderLock
 	// identity tells whether dir still names the folder that root has open. It is nil after Close.
 	identity fs.FileInfo
 }
@@ -77,10 +78,19 @@ func (d *folder) openRoot() error {
 		root.Close()
 		return err
 	}
+	lock := d.lock
+	if !os.SameFile(identity, d.identity) {
+		if lock, err = lockFolder(d.dir); err != nil {
+			root.Close()
+			return err
+		}
+		d.lock.Close()
+	}
 	if d.root != nil {
 		d.root.Close()
 	}
 	d.root = root
+	d.lock = lock
 	d.identity = identity
 	d.parentSynced.Store(false)
 	return nil
@@ -147,7 +157,7 @@ func (d *folder) Close() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.identity = nil
-	return d.root.Close()
+	return errors.Join(d.root.Close(), d.lock.Close())
 }
 
 func (d *folder) Link(path, name string) error { return os.Link(path, filepath.Join(d.Name(), name)) }

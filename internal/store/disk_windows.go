@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -33,3 +34,7 @@ func SameDisk(a, b string) bool {
 	second, secondErr := filepath.Abs(b)
 	return firstErr == nil && secondErr == nil && strings.EqualFold(filepath.VolumeName(first), filepath.VolumeName(second))
 }
+
+func tryLock(*os.File) (taken bool) { return false }
+
+func unlock(*os.File) {}

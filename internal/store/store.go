@@ -101,7 +101,7 @@ type Options struct {
 }
 
 // Store is a folder of slices. It is safe for concurrent use, but only one
-// Store may use a folder at a time.
+// Store can use a folder at a time: see ErrShared.
 type Store struct {
 	// opts holds the store's options. Its CapBytes and HeadroomBytes can change, and mu guards them.
 	opts     Options
@@ -151,6 +151,9 @@ type Store struct {
 // that were unfinished. It reads no whole slice; Check does that. It does not
 // evict either: a cap that has been lowered takes effect at the next Begin or Trim.
 func Open(dir string, opts Options) (*Store, error) {
+	if err := checkApart(dir, opts.SiblingDir); err != nil {
+		return nil, err
+	}
 	d, err := openFolder(dir)
 	if err != nil {
 		return nil, fmt.Errorf("cannot open the folder that stores the slices: %w", err)

@@ -76,6 +76,11 @@ func (d Dir) DonatedSwarms(named string) (donations []Donation) {
 // since a donor that is leaving deletes each slice itself once that is safe. The caller must have locked the data folder.
 func (d Dir) RemoveDonor(force bool) error {
 	dir := d.slices(wire.Donor)
+	lock, err := store.Exclude(dir, d.slices(wire.Chatter))
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	files, err := store.Survey(dir)
 	if _, linkErr := os.Readlink(dir); err == nil && linkErr == nil && !force {
 		_, err = os.Stat(dir) // The folder is a link, perhaps to a disk that is not mounted.
