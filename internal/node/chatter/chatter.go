@@ -75,6 +75,7 @@ type Chatter struct {
 func New(ctx context.Context, cfg Config) *Chatter {
 	c := &Chatter{cfg: cfg, ctx: ctx, disk: disk{cfg.Store, cfg.DataDir, pager.NewRoom(cfg.Store)}}
 	settleExports(cfg.DataDir, cfg.Log)
+	c.clearStaleRemovals()
 	c.owned = newOwnedModels(&c.cfg)
 	c.resolver = resolver{&c.cfg, c.disk, newFingerprints(filepath.Join(cfg.SwarmDir, swarmdir.Replies), cfg.Private, cfg.Log)}
 	c.fetcher = &fetcher{Exchange: cfg.Exchange, cfg: &c.cfg, disk: c.disk}

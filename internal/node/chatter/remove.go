@@ -188,6 +188,21 @@ func (c *Chatter) otherModels(among, removed []*manifest.Manifest) ([]*manifest.
 	return others, nil
 }
 
+// clearStaleRemovals takes back the removal of each model that an earlier version of Kestrel has fetched again, since that
+// leaves the mark. Such a model can start, and has slices here that no model in use has, which its removal had deleted.
+func (c *Chatter) clearStaleRemovals() {
+	for _, m := range c.cfg.Metadata.All() {
+		if !c.cfg.Metadata.Removed(m) || len(c.disk.missing(m, m.DenseSlices())) > 0 {
+			continue
+		}
+		inUse, _ := swarmdir.InUse(c.cfg.DataDir, "") // A model that is missed only has more weights kept.
+		cameBack := func(h manifest.Hash) bool { return c.cfg.Store.Has(h) && !inventory.AnyContains(inUse, h) }
+		if slices.ContainsFunc(m.HashesOf(allSlices(m)), cameBack) {
+			c.cfg.Metadata.MarkInUse(m)
+		}
+	}
+}
+
 // remove deletes the slices that some models have, unless one of the kept models has them too.
 func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, err error) {
 	doomed := make(map[manifest.Hash]bool)

@@ -69,6 +69,23 @@ func TestPruneFreesWhatOnlyARemovedModelShares(t *testing.T) {
 	}
 }
 
+func TestPruneKeepsAModelThatAnEarlierVersionHasPulledAgain(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	u.pull(u.model)
+	next, file := u.publishNewHeader()
+	u.pull(u.model)
+	must(u.Remove(t.Context(), u.model))(t)
+	u.pull(u.model)
+	// An earlier version's pull leaves the marks of the removal.
+	must(0, u.Metadata().MarkRemoved(s.Model))(t)
+	must(0, u.Metadata().MarkRemoved(next))(t)
+	u.restart()
+	must(u.Prune(t.Context()))(t)
+	u.wantOffline(u.model, file)
+}
+
 func TestARefusedRemovalLeavesTheBackgroundPull(t *testing.T) {
 	t.Parallel()
 	s := nodetest.New(t)
