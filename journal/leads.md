@@ -6,7 +6,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## Copies, repair and leaving
 
 - A donor whose whole disk could hold a needy slice, but whose free and surplus room could not, may still evict and fetch a spare copy for ever.
-- A leaver gives up after 90 s in which it sends nothing, even while a slow heir is fetching its slices from the other holders (seen on 6c810ea5: it exited 0 after 101 s, with 28 of 29 slices on two disks). The heir goes on fetching them.
 - A donor whose disk is frozen for writing is counted for as long as the freeze lasts (seen for 70 s). It still serves its copies, but a new model stayed at two copies meanwhile, since it was one of only three donors.
 - Surplus copies now go before a retired model, one eviction for each needy slice in a round. Large slices therefore wait while small ones are evicted on every donor (seen: 17 s for seven slices of 1 MB, among spare copies of 21 kB).
 - `crowdIn` asks only whether a donor lacks the needy slice, and not whether its disk could ever hold it, so a tiny donor may still evict for nothing there.
@@ -19,7 +18,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Where nobody was trusted, disks ended 51% to 62% full, since spare copies are made while a model's first three are still arriving (seen).
 - Where nobody is trusted, donors obey a lying tracker's evictions if three witnesses prove the slice (seen).
 - A first tracker that names a wrong version of the catalogue should keep donors from marking a replaced model as obsolete, so that its successor gets no room.
-- A leaver waits 8 s for a seed that has just died before it asks another witness, so `leave --patience 12s` can keep slices that a live donor has (seen).
 - While a slow donor is late with its orders, `status` gives the cause as `no room`, although there is room (seen).
 - While the tracker is of 10a2536 or older and a model has been withdrawn, an upgraded donor's `leave` keeps slices that others have too (seen).
 

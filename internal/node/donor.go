@@ -160,7 +160,9 @@ func (d *Donor) handOver(ctx context.Context, patience time.Duration) (done bool
 		fetching, stop := context.WithCancel(ctx)
 		go func() {
 			defer stop()
-			whileChanging(fetching, max(patience, minHandOverPatience), func() (int64, bool) { return d.Stats().SentBytes, true })
+			whileChanging(fetching, max(patience, minHandOverPatience), func() (int64, bool) {
+				return d.Stats().SentBytes + d.donor.Reassurances(), true
+			})
 		}()
 		done = d.donor.HandOver(fetching) || fetching.Err() != nil
 		stop()

@@ -8,7 +8,7 @@
 
 **Cause.** An order that is late does not count as a copy on its way, and a donor with an order for a slice was no heir for it either.
 
-**Fix.** A leaver waits for such a donor as for one that is away, which is ten minutes at most. It still goes after 90 s in which it sends nothing, which can happen while the heir fetches from the other holders.
+**Fix.** A leaver waits for such a donor as for one that is away, which is ten minutes at most. [A later fix](leave-forsakes-heir-that-fetches-elsewhere.md) covers an heir that fetches from the other holders.
 
 **Cost.** A donor that takes orders and does nothing can make `leave` wait that long while chats use the leaver.
 

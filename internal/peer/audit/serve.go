@@ -117,11 +117,15 @@ func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.M
 // testify answers a donor that wants to delete its own copies. Each slice's answer is sent as soon as the slice has been read.
 func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
 	for _, spot := range c.Spots {
-		if !p.reads.Allow(to.Subnet()) {
+		slice, known := p.meta.KeptSlice(spot.Ref)
+		kept := known && p.keeps(c, slice)
+		// A donor that leaves may ask about many slices that this donor lacks, which costs no reading. Others count those
+		// questions too, since what they hold tells of their owners' chats.
+		if (kept || !p.node.Keeper()) && !p.reads.Allow(to.Subnet()) {
 			return wire.Write(to, &wire.Refuse{Ref: spot.Ref, Busy: true})
 		}
 		answer := []wire.Message{&wire.Refuse{Ref: spot.Ref}}
-		if slice, ok := p.meta.KeptSlice(spot.Ref); ok && p.keeps(c, slice) {
+		if kept {
 			p.reads.Charge(to.Subnet(), (slice.Bytes-1)/readBytes)
 			// The last step is to ask again whether the slice is kept, because its deletion may have begun during the reading.
 			if proved, err := p.prove(slice, spot); err == nil && p.verify(slice) == nil && p.keeps(c, slice) {

@@ -65,6 +65,8 @@ type Donor struct {
 	unwritable rate.Sometimes
 
 	stored, evicted, failed atomic.Int64
+	// reassurances counts the times that the tracker has said that other donors are still fetching this one's slices.
+	reassurances atomic.Int64
 	// vacancy is nil until the owner wants all the disk back.
 	vacancy atomic.Pointer[vacancy]
 	// sweptVersion is the version of the catalogue under which slices were last marked as obsolete.
@@ -203,7 +205,13 @@ func (d *Donor) carryOut(ctx context.Context, orders *wire.Orders, running *sync
 	if orders.Release {
 		signal(d.released)
 	}
+	if len(orders.Fetch)+len(orders.Evict)+len(orders.Verify) == 0 && !orders.Recheck {
+		d.reassurances.Add(1)
+	}
 }
+
+// Reassurances returns a count that grows while the tracker sees other donors fetching the slices of this one, which is leaving.
+func (d *Donor) Reassurances() int64 { return d.reassurances.Load() }
 
 func signal(c chan<- struct{}) {
 	select {

@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func withdraw(t *testing.T, s *trackertest.Swarm, d *trackertest.Node, name string) {
@@ -182,5 +183,31 @@ func TestAModelsWeekBeginsAgainIfItMayHaveBeenListedMeanwhile(t *testing.T) {
 	run(donor.KeepObsolete)
 	if held := len(d.Store.List()); held > 0 {
 		t.Errorf("it holds %d slices after the second week", held)
+	}
+}
+
+// The tracker remembers only the donors that were connected at the withdrawal, and one of those has lost its copies since.
+func TestOneRoundOfLeavingFindsAnyHolderOfAWithdrawnModel(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	donors := s.Donors(3, 50)
+	leaver, emptied, away := donors[0], donors[1], donors[2]
+	s.Publish("m", 5)
+	s.AwaitRest(s.Trackers[0], 3, 1)
+	away.Stop()
+	s.AwaitRest(s.Trackers[0], 2, 1)
+	withdraw(t, s, leaver, "m")
+	s.Await("the other donor has heard of it", func() bool { return len(emptied.Metadata.Retired()) > 0 })
+	for _, hash := range emptied.Store.List() {
+		emptied.Store.Remove(hash)
+	}
+	away.Start()
+	s.AwaitRest(s.Trackers[0], 3, 0)
+
+	leaver.Donor.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
+	s.Await("it has swept", func() bool { return donor.Sweep(leaver.Donor, time.Now()) })
+	donor.Shed(leaver.Donor, t.Context(), make(map[wire.PeerID]int))
+	if left := leaver.Donor.SlicesToVacate(); left > 0 {
+		t.Errorf("it keeps %d slices that another donor has", left)
 	}
 }

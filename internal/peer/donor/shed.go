@@ -150,8 +150,16 @@ func (d *Donor) shed(ctx context.Context, failures map[wire.PeerID]int) (stuck b
 	victims := d.chooseVictims(d.bestSuppliedFirst(ctx), excessBytes, failures)
 	if len(victims) == 0 {
 		clear(failures) // Peers that failed to prove their copies get another chance in the next round.
-		return true
 	}
+	d.shedOntoWitnesses(ctx, victims, failures)
+	if d.vacating() && d.ExcessBytes() >= excessBytes {
+		d.canvass(ctx)
+	}
+	return len(victims) == 0
+}
+
+// shedOntoWitnesses deletes the slices that their witnesses prove, and counts a failure for each witness that proves none.
+func (d *Donor) shedOntoWitnesses(ctx context.Context, victims []holding, failures map[wire.PeerID]int) {
 	byWitness := make(map[wire.PeerID][]holding)
 	for _, h := range victims {
 		byWitness[h.witness.ID] = append(byWitness[h.witness.ID], h)
@@ -178,7 +186,6 @@ func (d *Donor) shed(ctx context.Context, failures map[wire.PeerID]int) (stuck b
 		})
 	}
 	_ = examining.Wait() // No goroutine of the group returns an error.
-	return false
 }
 
 // shedOnto deletes those of some slices that their witness proves. It returns an error if the witness proves none.
@@ -223,22 +230,26 @@ func (d *Donor) shedClaim(ctx context.Context, claim audit.Claim) (proved int, _
 	return len(testimony.Proved), err
 }
 
-// holdings returns the donor's slices of the listed models, and of the retired ones too if it is vacating, in random order. It
-// leaves out those that a witness in this swarm cannot free, because another swarm lists them too.
+// samplesOf returns a sample for each version by which a witness may know a stored slice. Retired versions count only while the
+// donor is vacating. It returns none if a witness in this swarm cannot free the slice, because another swarm lists it too.
+func (d *Donor) samplesOf(hash manifest.Hash) (samples []audit.Sample) {
+	if d.HandedOn(hash) || (!d.vacating() && d.ofOtherSwarm(hash)) {
+		return nil
+	}
+	refs := slices.Concat(d.cfg.Metadata.Refs(hash), d.guardedRefs(hash))
+	for _, ref := range slices.CompactFunc(refs, func(a, b manifest.Ref) bool { return a.Model == b.Model }) {
+		if slice, ok := d.cfg.Metadata.KeptSlice(ref); ok {
+			samples = append(samples, audit.Sample{Ref: ref, Slice: slice})
+		}
+	}
+	return samples
+}
+
+// holdings returns the slices that a witness can free, in random order.
 func (d *Donor) holdings() (held []holding) {
 	for _, hash := range d.cfg.Store.List() {
-		if d.HandedOn(hash) || (!d.vacating() && d.ofOtherSwarm(hash)) {
-			continue
-		}
-		refs := d.cfg.Metadata.Refs(hash)
-		if d.vacating() {
-			refs = append(refs, d.guardedRefs(hash)...)
-		}
-		for _, ref := range refs {
-			if slice, ok := d.cfg.Metadata.KeptSlice(ref); ok {
-				held = append(held, holding{Sample: audit.Sample{Ref: ref, Slice: slice}})
-				break
-			}
+		if samples := d.samplesOf(hash); len(samples) > 0 {
+			held = append(held, holding{Sample: samples[0]})
 		}
 	}
 	rand.Shuffle(len(held), func(i, j int) { held[i], held[j] = held[j], held[i] })

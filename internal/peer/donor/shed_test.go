@@ -128,3 +128,17 @@ func TestADonorThatHasBeenReleasedDoesNotWaitAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestALeavingDonorHearsThatItsHeirIsAtWork(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	leaver := s.Donors(1, 50)[0]
+	s.Publish("m", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	heir := s.Add(wire.Donor, 50)
+	heir.Gate = make(chan struct{})
+	heir.Start()
+	s.Await("the heir has orders", func() bool { return heir.Donor.Stats().Orders > 0 })
+	leaver.Donor.Resign()
+	s.Await("the leaver has been told twice", func() bool { return leaver.Donor.Reassurances() > 1 })
+}

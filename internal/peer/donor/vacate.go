@@ -1,12 +1,15 @@
 package donor
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // Terms say what a donor whose owner wants all the disk back may delete.
@@ -62,6 +65,27 @@ func (d *Donor) SlicesToVacate() (n int) {
 		}
 	}
 	return n
+}
+
+// canvass asks every peer that may have a copy of a remaining slice, by each version that has the slice. A tracker can only guess
+// who has a retired version, and the owner's patience would end before the guesses had been tried one round at a time.
+func (d *Donor) canvass(ctx context.Context) {
+	var samples []audit.Sample
+	var refs []manifest.Ref
+	for _, hash := range d.cfg.Store.List() {
+		for _, s := range d.samplesOf(hash) {
+			samples = append(samples, s)
+			refs = append(refs, s.Ref)
+		}
+	}
+	lists, _ := d.cfg.Trackers.PossibleHolders(ctx, refs) // If no tracker answers, nobody is asked in this round.
+	var victims []holding
+	for i, list := range lists {
+		for _, source := range list {
+			victims = append(victims, holding{Sample: samples[i], witness: source.Peer})
+		}
+	}
+	d.shedOntoWitnesses(ctx, victims, make(map[wire.PeerID]int))
 }
 
 // guardedRefs returns a reference to every slice with the given hash in the retired versions whose last copies Vacate keeps.

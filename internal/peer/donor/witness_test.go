@@ -349,3 +349,19 @@ func TestHonestDonorsNeverDeleteALastSoundCopy(t *testing.T) {
 		t.Error("no sound copy was deleted, so the test shows nothing")
 	}
 }
+
+func TestQuestionsAboutSlicesThatADonorLacksUseUpNoReadings(t *testing.T) {
+	t.Parallel()
+	_, m, donors := full(t, 2)
+	witness := donors[1]
+	witness.Store.Remove(m.Slice(0).Hash)
+	claim := audit.Claim{Peer: witness.Host.Self(), Keeper: true}
+	for range wire.MaxSpots {
+		claim.Samples = append(claim.Samples, audit.Sample{Ref: m.Ref(0), Slice: m.Slice(0)})
+	}
+	for round := range 32 {
+		if _, err := donor.ExamineWitness(donors[0].Donor, t.Context(), claim); err != nil {
+			t.Fatalf("in round %d: %v", round, err)
+		}
+	}
+}

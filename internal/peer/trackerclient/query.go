@@ -52,7 +52,16 @@ func (c *Client) lookup(ctx context.Context, query *wire.Lookup) ([][]wire.Sourc
 
 // Holders returns, for each slice, some of the other donors and seeds that a tracker says have all of it. The trackers take
 // turns to be asked, so that one whose answers are false cannot hide the holders for good.
-func (c *Client) Holders(ctx context.Context, refs []manifest.Ref) (lists [][]wire.Source, _ error) {
+func (c *Client) Holders(ctx context.Context, refs []manifest.Ref) ([][]wire.Source, error) {
+	lists, err := c.PossibleHolders(ctx, refs)
+	for i := range lists {
+		lists[i] = slices.DeleteFunc(lists[i], func(s wire.Source) bool { return !s.Whole })
+	}
+	return lists, err
+}
+
+// PossibleHolders is like Holders, but also returns the donors that only may have a slice.
+func (c *Client) PossibleHolders(ctx context.Context, refs []manifest.Ref) (lists [][]wire.Source, _ error) {
 	turn := c.holdersAsked.Add(1) - 1
 	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
 		query := &wire.Lookup{Class: wire.ClassExtra, Refs: slices.Clone(batch), Unlisted: true, Keepers: true}
@@ -63,10 +72,7 @@ func (c *Client) Holders(ctx context.Context, refs []manifest.Ref) (lists [][]wi
 			return nil, err
 		}
 		for _, list := range found {
-			lists = append(lists, slices.DeleteFunc(list, func(s wire.Source) bool {
-				keepsCopies := s.Role == wire.Donor || c.book.isSeed(s.ID)
-				return !s.Whole || !keepsCopies
-			}))
+			lists = append(lists, slices.DeleteFunc(list, func(s wire.Source) bool { return s.Role != wire.Donor && !c.book.isSeed(s.ID) }))
 		}
 	}
 	return lists, nil

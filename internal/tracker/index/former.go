@@ -59,17 +59,17 @@ func (x *Index) formerDonors(asker *Peer, ref manifest.Ref) (sources []wire.Sour
 	return sources
 }
 
-// possibleKeepers returns the counted donors that may have a slice of a model that is not in the index. If none is known to, as
-// after a restart, it guesses, since a donor that lacks the slice just refuses to prove it.
+// possibleKeepers returns the counted donors that may have a slice of a model that is not in the index. A holder may have been away
+// when the model left, and a restart forgets them all. So it fills the list with guesses, since a donor that lacks the slice just
+// refuses to prove it. A guess is said to have all of the slice only if no better holder is known.
 func (x *Index) possibleKeepers(asker *Peer, ref manifest.Ref) []wire.Source {
 	keepers := slices.DeleteFunc(x.formerDonors(asker, ref), func(s wire.Source) bool { return !x.peers[s.ID].Counted() })
-	if len(keepers) > 0 || len(x.donors) == 0 {
-		return keepers
-	}
-	start := x.rng.IntN(len(x.donors))
-	for i := range min(len(x.donors), wire.MaxSources) {
-		if p := x.donors[(start+i)%len(x.donors)]; p != asker && p.Counted() {
-			keepers = append(keepers, p.source(true))
+	noneKnown := len(keepers) == 0
+	start := x.rng.IntN(max(len(x.donors), 1))
+	for i := 0; i < len(x.donors) && len(keepers) < wire.MaxSources; i++ {
+		p := x.donors[(start+i)%len(x.donors)]
+		if p != asker && p.Counted() && !slices.ContainsFunc(keepers, func(s wire.Source) bool { return s.ID == p.ID }) {
+			keepers = append(keepers, p.source(noneKnown))
 		}
 	}
 	return keepers

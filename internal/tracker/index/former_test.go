@@ -30,3 +30,19 @@ func TestEveryHolderOfAWithdrawnModelCanBeNamedAsAWitness(t *testing.T) {
 		}
 	}
 }
+
+func TestADonorThatWasAwayAtAWithdrawalCanBeNamedAsAWitness(t *testing.T) {
+	w := newWorld(1)
+	join := func(i int, held []uint32) *index.Peer {
+		p := w.Join(indextest.Peer(i+1, wire.Donor, wire.ReachDialable), indextest.Network(i))
+		w.Report(p, &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping}, News: []wire.News{{Model: w.model.Name, Held: held}}}, w.now)
+		return p
+	}
+	asker, known := join(0, w.model.All()), join(1, w.model.All())
+	w.SetModels()
+	away := join(2, nil)
+	keepers := w.Keepers(asker, w.model.Ref(0), w.now)
+	if len(keepers) != 2 || keepers[0].ID != known.ID || !keepers[0].Whole || keepers[1].ID != away.ID || keepers[1].Whole {
+		t.Errorf("it names %v", keepers)
+	}
+}

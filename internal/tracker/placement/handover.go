@@ -11,8 +11,11 @@ import (
 const (
 	// heirPatience is how long a leaving donor waits for others that went while it needed them. They may only be restarting.
 	heirPatience = time.Minute
-	// awayPatience is how long a leaving donor waits while the only others with room are silent, or still reading their disks.
-	awayPatience = 10 * time.Minute
+	// gainPatience is how long a leaving donor waits while none of its slices gains a copy. Its heirs may be slow, silent, or still
+	// reading their disks.
+	gainPatience = 10 * time.Minute
+	// reassureEvery is how often a leaving donor is told that others are still fetching its slices.
+	reassureEvery = 10 * time.Second
 )
 
 // A Handover follows one donor that is leaving. Its zero value is ready for use.
@@ -20,8 +23,10 @@ type Handover struct {
 	// mostStaying is the most donors that meant to stay, at any time when the leaver was needed.
 	mostStaying int
 	neededAt    time.Time
-	// activeAt is when a donor that was ready for orders last needed the leaver, or else when the hand-over began.
-	activeAt time.Time
+	// lacking is how many copies the leaver's slices lack, and gainedAt is when that last fell, or else when the hand-over began.
+	lacking     int
+	gainedAt    time.Time
+	reassuredAt time.Time
 }
 
 // Done reports whether p may go. Call it at each round of planning.
@@ -32,24 +37,30 @@ func (h *Handover) Done(x *index.Index, p *index.Peer, now time.Time) bool {
 			staying++
 		}
 	}
-	active := needed(x, p, false)
-	if active || h.activeAt.IsZero() {
-		h.activeAt = now
+	lacking := 0
+	for s := range p.Holdings() {
+		lacking += max(wire.Floor-x.Copies(s), 0)
 	}
-	if active || (now.Sub(h.activeAt) < awayPatience && Needed(x, p)) {
+	if h.gainedAt.IsZero() || lacking < h.lacking || p.Quiet() {
+		h.gainedAt = now
+	}
+	h.lacking = lacking
+	if now.Sub(h.gainedAt) < gainPatience && Needed(x, p) {
 		h.mostStaying = max(h.mostStaying, staying)
 		h.neededAt = now
 		return false
 	}
-	if staying >= h.mostStaying || now.Sub(h.neededAt) >= heirPatience {
-		return true
+	return lacking == 0 || staying >= h.mostStaying || now.Sub(h.neededAt) >= heirPatience
+}
+
+// Reassures reports whether it is time to tell p that another donor is still at work on its slices. A leaver sees only what it
+// sends itself, and a slow heir may be fetching from the other holders.
+func (h *Handover) Reassures(x *index.Index, p *index.Peer, now time.Time) bool {
+	if now.Sub(h.reassuredAt) < reassureEvery {
+		return false
 	}
-	for s := range p.Holdings() {
-		if x.Copies(s) < wire.Floor {
-			return false
-		}
-	}
-	return true
+	h.reassuredAt = now
+	return needed(x, p, false)
 }
 
 // Needed reports whether a donor that is leaving should stay a little, because one of its slices has fewer than
@@ -70,9 +81,9 @@ func needed(x *index.Index, p *index.Peer, awaitsAway bool) bool {
 	}
 	for s := range p.Holdings() {
 		couldTake := func(d *index.Peer) bool {
-			// A donor on a slow link is late with its order, and yet at work. It is waited for like one that is away.
+			// A donor on a slow link is late with its order, and yet at work.
 			task := d.Task(s)
-			fetching := awaitsAway && task != nil && !task.Evict
+			fetching := task != nil && !task.Evict
 			return expected(d) && (fetching || (d.FreeBytes >= s.Bytes() && mayHold(x.Counted(), d, s)))
 		}
 		awaitsCopy := x.Copies(s) < wire.Floor && (roomIsComing || x.Counted().Incoming(s) > 0 || slices.ContainsFunc(x.Donors(), couldTake))

@@ -504,3 +504,29 @@ func TestALeavingDonorWaitsForAnHeirThatIsLateWithItsOrder(t *testing.T) {
 		w.pass(time.Second)
 	}
 }
+
+func TestALeavingDonorIsToldForTenMinutesThatAnHeirIsAtWork(t *testing.T) {
+	w := newWorld(t, 1)
+	leaver := w.donors(wire.Floor, 100, wire.ReachDialable)[0]
+	w.publish(1)
+	w.settle()
+	w.donors(1, 100, wire.ReachDialable)
+	w.Report(leaver, &wire.Report{Vitals: wire.Vitals{Standing: wire.Leaving}}, w.now)
+	var handover placement.Handover
+	began, told := w.now, w.now
+	for ; w.now.Sub(began) < 20*time.Minute; w.pass(time.Second) {
+		w.plan() // Nothing ever arrives.
+		if handover.Done(w.Index, leaver, w.now) {
+			break
+		}
+		if handover.Reassures(w.Index, leaver, w.now) {
+			told = w.now
+		}
+		if w.now.Sub(told) > time.Minute {
+			t.Fatalf("after %v the leaver has heard nothing for a minute", w.now.Sub(began))
+		}
+	}
+	if kept := w.now.Sub(began); kept != 10*time.Minute {
+		t.Errorf("an heir that finishes nothing kept the leaver for %v", kept)
+	}
+}
