@@ -52,16 +52,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Prompts, tool calls and the APIs
 
-- With Qwen3.5, an argument that is written as a Python list or dictionary, such as `['a', 'b']`, reaches the client as a string although the schema asks for an array or an object (seen).
-- With Qwen3, a tagged call inside a block of code, followed by "Shall I run it?", is made (seen). Llama's is made if the block ends the reply (seen).
-- `stop: ["<tool_call>"]` is accepted, and the call is made all the same (seen).
-- Under `"tool_choice": "none"`, a reply that merely shows the form of a call fails with a 503 (seen).
-- A reply that has `</think>` after some text, with no opening tag in it or in the prompt, shows that tag in its content (seen).
 - Vercel AI's Ollama provider puts `max_output_tokens` at the top level, which is refused (seen).
-- Qwen3-Coder's template prints nested schemas without Python's escapes, so a line break or a quote in a description differs from the publisher's prompt. This was seen in a comparison of the template alone, and not on the running program.
 - An `item_reference` may leave out its `type` at OpenAI. Kestrel then takes it for a message with no role.
 - Refusals for a wrong key or origin, and the 404 of `count_tokens`, have OpenAI's form in every API.
-- Llama's list of calls comes as plain text, with no call, if a sentence follows it or the limit on tokens cuts its second call. With a trailing comma, its brackets stay in the content (all seen).
 - A stream that waits over 10 s, sends some text and then fails never names its version (seen once, by Anthropic's API, on a full disk). B11 says that the last event with content always has it.
 - A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's.
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning.

@@ -6,6 +6,7 @@ package dialect
 import (
 	"encoding/json"
 	"errors"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -42,9 +43,7 @@ func (p *Parser) readCalls(cutShort bool) {
 	d := p.dialect
 	p.pending = strings.Map(func(r rune) rune { return r }, p.pending)
 	p.section = p.interrupted
-	opening := p.marks[slices.IndexFunc(p.marks, func(m mark) bool {
-		return m.to == inCalls && m.from&p.section != 0 && strings.HasPrefix(p.pending, m.text)
-	})].text
+	opening := p.openingOfCalls()
 	rest := p.pending
 	if d.calls.end != "" {
 		rest = rest[len(opening):]
@@ -53,16 +52,23 @@ func (p *Parser) readCalls(cutShort bool) {
 	if calls == nil && p.section == atStart {
 		calls, rest = p.nameAlone(rest)
 	}
-	if opening == "[" {
-		calls, rest = p.listAlone(p.pending)
+	isList := opening[0] == '['
+	if isList {
+		opening = "["
+		calls, rest = p.readList(cutShort)
 	}
 	afterCalls, closed := cutWords(rest, d.calls.end)
 	isLast := trimLeft(afterCalls) == ""
 	reasoningEnds := strings.Contains(p.pending, d.think.end) && (calls == nil || !isLast)
 	isDraft := p.section == inReasoning && (cutShort || reasoningEnds)
-	isQuoted := calls != nil && p.isQuoted(rest)
-	p.hasQuoted = p.hasQuoted || isQuoted
-	if isDraft || isQuoted || (calls == nil && !p.looksLikeCall(opening)) {
+	isShown := p.isShown(calls != nil, afterCalls, cutShort)
+	if isShown && calls != nil {
+		p.hasQuoted = true
+		p.passShown(len(p.pending) - len(afterCalls))
+		return
+	}
+	isHalfAList := isList && cutShort && !p.isJSON && isIncomplete(p.pending[1:]) && p.beginsBareCall(trimLeft(p.pending[1:]))
+	if isDraft || isShown || (calls == nil && !isHalfAList && !p.looksLikeCall(opening)) {
 		if p.section == atStart {
 			p.section = inContent
 		}
@@ -95,22 +101,11 @@ func (p *Parser) readCalls(cutShort bool) {
 	}
 }
 
-// isQuoted reports whether calls that have no tags are only quoted in the content, given the text after
-// them. They are if a sentence goes on after them, or if they are in a block of code that more text
-// follows. A reply that has made a call, or has had a token such as <|python_tag|>, quotes none.
-func (p *Parser) isQuoted(after string) bool {
-	meansCalls := p.nonEmpty&inCalls != 0 || len(p.controls) > 0
-	if !p.dialect.isBare() || p.section != inContent || meansCalls {
-		return false
-	}
-	restOfLine, _, _ := strings.Cut(after, "\n")
-	afterBlock, endsBlock := strings.CutPrefix(trimLeft(after), "```")
-	if endsBlock {
-		return trimLeft(afterBlock) != "" || p.hasQuoted
-	}
-	beginsLine := strings.Contains(p.space, "\n")
-	lineGoesOn := strings.Trim(restOfLine, " \t\r;") != "" && !endOfCalls.MatchString(after)
-	return lineGoesOn || (p.hasQuoted && !beginsLine)
+// openingOfCalls returns the mark with which the pending text begins, once the reply has reached inCalls.
+func (p *Parser) openingOfCalls() string {
+	return p.marks[slices.IndexFunc(p.marks, func(m mark) bool {
+		return m.to == inCalls && m.from&p.interrupted != 0 && strings.HasPrefix(p.pending, m.text)
+	})].text
 }
 
 // nameAlone reads a reply that is only the name of a tool in JSON, as Llama may call a tool that needs
@@ -126,13 +121,32 @@ func (p *Parser) nameAlone(text string) (calls []*engine.Call, rest string) {
 	return []*engine.Call{{Name: object["name"], Arguments: "{}"}}, ""
 }
 
-// listAlone reads a reply that is only a JSON list of calls.
-func (p *Parser) listAlone(text string) (calls []*engine.Call, rest string) {
-	calls, rest = p.dialect.readRun(strings.TrimPrefix(text, "["), p.tools)
-	if calls == nil || p.isJSON || strings.TrimSpace(rest) != "]" {
-		return nil, text
+// readList reads a JSON list of calls with which the pending text begins, if it ends the reply or has its lines to itself.
+func (p *Parser) readList(cutShort bool) (calls []*engine.Call, rest string) {
+	calls, rest = p.dialect.readRun(p.pending[1:], p.tools)
+	rest, _ = cutWords(rest, ",")
+	rest, closed := cutWords(rest, "]")
+	restOfLine, _, _ := strings.Cut(rest, "\n")
+	beginsLine := p.section == atStart || strings.Contains(p.space, "\n")
+	switch {
+	case calls == nil || p.isJSON:
+	case trimLeft(rest) == "", !closed && cutShort && isIncomplete(rest):
+		return calls, ""
+	case closed && beginsLine && trimLeft(restOfLine) == "":
+		return calls, rest
 	}
-	return calls, ""
+	return nil, p.pending
+}
+
+// isIncomplete reports whether text is only the start of a JSON value.
+func isIncomplete(text string) bool {
+	return errors.Is(json.NewDecoder(strings.NewReader(text)).Decode(new(json.RawMessage)), io.ErrUnexpectedEOF)
+}
+
+// beginsBareCall reports whether text begins as a call of one of the tools does, in a family whose calls have no tags.
+func (p *Parser) beginsBareCall(text string) bool {
+	found := bareCall.FindStringSubmatch(text)
+	return found != nil && toolNamed(p.tools, found[2]) != nil
 }
 
 // endsInACall reports whether text ends in the middle of a tool call.
@@ -165,8 +179,7 @@ func (p *Parser) looksLikeCall(opening string) bool {
 		name, _, found := strings.Cut(p.pending[len(opening):], ">\n")
 		return found && (toolNamed(p.tools, name) != nil || (!strings.ContainsAny(name, " \n") && p.dialect.endsACall(p.pending)))
 	case p.dialect.isBare():
-		found := bareCall.FindStringSubmatch(p.pending)
-		return found != nil && toolNamed(p.tools, found[2]) != nil
+		return p.beginsBareCall(p.pending)
 	}
 	return callBody.MatchString(p.pending[len(opening):])
 }

@@ -184,7 +184,7 @@ func dsml(calls, space string) dialect {
 }
 
 func bareJSON() []mark {
-	return []mark{{"{", atStart, inCalls}, {"[", atStart, inCalls}, {`{"name":`, inContent, inCalls}}
+	return []mark{{"{", atStart, inCalls}, {"[", atStart, inCalls}, {`[{"name":`, inContent, inCalls}, {`{"name":`, inContent, inCalls}}
 }
 
 func sampling(temperature, topP float64, topK int) engine.Sampling {
@@ -193,6 +193,9 @@ func sampling(temperature, topP float64, topK int) engine.Sampling {
 
 // isBare reports whether the family writes a tool call as JSON, with no tags around it.
 func (d dialect) isBare() bool { return strings.HasPrefix(string(d.call), "{") }
+
+// hasOwnCallTags reports whether the family writes a tool call between tags that mean nothing else.
+func (d dialect) hasOwnCallTags() bool { return !d.isBare() && d.start != inHeader }
 
 // allMarks returns the texts at which a reply moves from one section to another, such as from
 // reasoning to content.
@@ -207,6 +210,7 @@ func (d dialect) allMarks() []mark {
 	marks := []mark{
 		{d.think.open, atStart, inReasoning},
 		{d.think.end, atStart | inReasoning, inContent},
+		{d.think.end, inContent, afterUnopenedReasoning},
 		{opener, atStart | inReasoning | inContent, inCalls},
 	}
 	if d.variant != "" && d.calls.open == "" {

@@ -148,6 +148,8 @@ func FuzzParser(f *testing.F) {
 	for i, d := range dialects() {
 		text := d.think.open + " a\xc3 " + d.think.end + d.answer + "é b\u2003\n" + d.calls.open + string(d.call)
 		f.Add(uint8(i), strings.NewReplacer("$NAME", "write", "$INDEX", "1", "$JSON", "{}", "$ARGUMENTS", string(d.argument)).Replace(text))
+		call := strings.NewReplacer("$NAME", "write", "$INDEX", "1", "$JSON", "{}", "$ARGUMENTS", "").Replace(d.calls.open + string(d.call) + d.calls.end)
+		f.Add(uint8(i), "a:\n```\n["+call+","+call+"]\n```\n`"+call+"` b.\n"+d.think.end+"c")
 	}
 	f.Fuzz(func(t *testing.T, family uint8, reply string) {
 		d := dialects()[int(family)%len(dialects())]

@@ -1,6 +1,7 @@
 package dialect
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"unicode"
@@ -26,6 +27,9 @@ const (
 	inForeignMarkup
 	// inBrokenCall means that the reply has a tool call that cannot be read, so the reply fails.
 	inBrokenCall
+	// afterUnopenedReasoning means that what has been passed on as content was reasoning, so the reply
+	// fails.
+	afterUnopenedReasoning
 )
 
 // A mark is text that ends one section of a reply and begins another. It has that effect only in
@@ -48,6 +52,8 @@ type Parser struct {
 	isJSON bool
 	// verbatim means that the parser keeps the white space at the start and the end of the reply.
 	verbatim bool
+	// forbidsCalls means that the model may call none of the tools, and has not been told of them.
+	forbidsCalls bool
 
 	section section
 	// interrupted is the section that the reply was in before it reached inCalls.
@@ -59,6 +65,8 @@ type Parser struct {
 	pending string
 	// controls lists the control tokens seen so far. Their text is removed from the reply.
 	controls []string
+	// content is the content so far, with its white space, but without the calls that it shows.
+	content []byte
 	// begun means that the current section has had some text other than white space.
 	begun bool
 	// space is white space that is being held back. It is returned only if more text
@@ -126,6 +134,28 @@ func (p *Parser) HeldSpace() string {
 	return p.space[min(maxGapBytes, len(p.space)):]
 }
 
+// HeldTag returns the tag at which the content has broken off, until later text shows what it means, or "" if there is none.
+func (p *Parser) HeldTag() string {
+	switch {
+	case p.section == inContent && p.pending == p.dialect.think.end:
+		return p.pending
+	case p.section == inCalls && p.interrupted != inReasoning && p.dialect.hasOwnCallTags():
+		return p.openingOfCalls()
+	}
+	return ""
+}
+
+// MarkupAround returns the markup in which the family writes a call, before and after its arguments. Both are empty
+// if a call has no tags that other replies lack.
+func (p *Parser) MarkupAround(call engine.Call) (before, after string) {
+	d := p.dialect
+	if !d.hasOwnCallTags() {
+		return "", ""
+	}
+	before, after, _ = strings.Cut(strings.Replace(string(d.call), "$JSON", "$ARGUMENTS", 1), "$ARGUMENTS")
+	return "\n\n" + d.calls.open + pattern(before).write(call, 0), after + "\n"
+}
+
 // Err returns an error once the reply has markup that cannot be read. The parser then passes on nothing more.
 func (p *Parser) Err() error {
 	switch p.section {
@@ -133,6 +163,8 @@ func (p *Parser) Err() error {
 		return refuseMarkup("this model began to reason or to call a tool in a markup that Kestrel does not know. Try rewording the request")
 	case inBrokenCall:
 		return errBrokenCall
+	case afterUnopenedReasoning:
+		return errors.New("the model ended reasoning that it had not opened, so what began as its answer was only reasoning; try again")
 	}
 	return nil
 }
@@ -216,6 +248,9 @@ func (p *Parser) advance() bool {
 	}
 	p.pass(p.pending[:at])
 	p.pending = p.pending[at:]
+	if found.to == afterUnopenedReasoning {
+		return p.readStrayEnd()
+	}
 	if found.to == inCalls {
 		// Keep the mark, and the white space before it, since the text may turn out to be no call.
 		p.interrupted = p.section
@@ -271,6 +306,9 @@ func (p *Parser) pass(text string) {
 	}
 	for _, control := range p.controls {
 		text = strings.ReplaceAll(text, control, "")
+	}
+	if p.section == inContent {
+		p.content = append(p.content, text...)
 	}
 	if !p.verbatim {
 		text = p.trim(text)

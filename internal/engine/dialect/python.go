@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/ardanlabs/jinja"
 
@@ -27,6 +28,7 @@ var (
 	setTag      = regexp.MustCompile(`^\{%-?\s*set\s+(\w+)\s*(=|-?%\})`)
 	endForTag   = regexp.MustCompile(`^\{%-?\s*endfor\b`)
 	mergeCall   = regexp.MustCompile(`\bdict\(([\w.]+),\s*\*\*`)
+	printTag    = regexp.MustCompile(`^(\{\{-?\s*\w+)(\s*-?\}\})$`)
 	operand     = regexp.MustCompile(`^[\w"']`)
 )
 
@@ -95,6 +97,7 @@ func resetLoopVariables(tags []string) {
 // x.items() becomes python_items(x).
 func withPythonFunctions(tag string) string {
 	tag = mergeCall.ReplaceAllString(tag, "dict($1, ")
+	tag = printTag.ReplaceAllString(tag, "$1|string$2")
 	var tokens []string
 	for _, token := range tagToken.FindAllString(tag, -1) {
 		name := strings.Trim(token, ".|() \t\r\n")
@@ -210,19 +213,61 @@ func split(args []jinja.Value, named map[string]jinja.Value) (jinja.Value, error
 	return jinja.NewList(list), nil
 }
 
-// toString is Python's str. The library prints None as nothing.
+// toString is Python's str. The library prints None as nothing, and escapes nothing in a list's strings.
 func toString(args []jinja.Value, _ map[string]jinja.Value) (jinja.Value, error) {
 	switch v := args[0]; {
 	case v.IsString():
 		return v, nil
 	case v.IsUndefined():
 		return jinja.NewString(""), nil
-	case v.IsNone():
-		return jinja.NewString("None"), nil
-	case v.IsFloat():
-		return jinja.NewString(formatFloat(v.AsFloat())), nil
 	}
-	return jinja.NewString(args[0].String()), nil
+	return jinja.NewString(repr(args[0])), nil
+}
+
+// repr is Python's repr.
+func repr(v jinja.Value) string {
+	var parts []string
+	switch {
+	case v.IsString():
+		return reprOfString(v.AsString())
+	case v.IsFloat():
+		return formatFloat(v.AsFloat())
+	case v.IsList():
+		for _, item := range v.AsList().Items {
+			parts = append(parts, repr(item))
+		}
+		return "[" + strings.Join(parts, ", ") + "]"
+	case v.IsDict():
+		for _, key := range v.AsDict().Keys {
+			parts = append(parts, reprOfString(key)+": "+repr(v.AsDict().Data[key]))
+		}
+		return "{" + strings.Join(parts, ", ") + "}"
+	}
+	return v.String()
+}
+
+func reprOfString(text string) string {
+	quote := `'`
+	if strings.Contains(text, `'`) && !strings.Contains(text, `"`) {
+		quote = `"`
+	}
+	escapes := map[string]string{quote: `\` + quote, `\`: `\\`, "\n": `\n`, "\r": `\r`, "\t": `\t`}
+	var out strings.Builder
+	for _, r := range text {
+		switch c := string(r); {
+		case escapes[c] != "":
+			out.WriteString(escapes[c])
+		case unicode.IsPrint(r) || c == Break:
+			out.WriteString(c)
+		case r <= unicode.MaxLatin1:
+			fmt.Fprintf(&out, `\x%02x`, r)
+		case r <= math.MaxUint16:
+			fmt.Fprintf(&out, `\u%04x`, r)
+		default:
+			fmt.Fprintf(&out, `\U%08x`, r)
+		}
+	}
+	return quote + out.String() + quote
 }
 
 // toStrings spells the items of a list that the library would join differently from Python.
@@ -232,7 +277,7 @@ func toStrings(args []jinja.Value, _ map[string]jinja.Value) (jinja.Value, error
 	}
 	items := slices.Clone(args[0].AsList().Items)
 	for i, item := range items {
-		if item.IsNone() || item.IsFloat() {
+		if !item.IsString() {
 			items[i], _ = toString([]jinja.Value{item}, nil) // Every value has a text.
 		}
 	}

@@ -101,6 +101,7 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 	turn.demands = demandsOf(req)
 	turn.Parser = newParser(t.dialect, turn.Prompt, slices.Concat(turn.demands.tools, toolsOf(req.Forbidden)))
 	turn.Parser.isJSON = turn.demands.schema != nil
+	turn.Parser.forbidsCalls = len(req.Tools) == 0
 	if err := t.checkOpening(turn.Prompt, turn.Parser.section); err != nil {
 		return turn, err
 	}

@@ -100,8 +100,8 @@ func (c *compiler) bareStrings(shapes []shape, end string, free Expr) Expr {
 func (s *Schema) ArgumentJSON(name string, texts map[string]string) string {
 	text := texts[name]
 	asString := Quote(text)
-	asOther, isJSON := Unquoted(text)
-	if !isJSON {
+	asOther, isValue := Unquoted(text)
+	if !isValue {
 		return asString
 	}
 	// Errors are ignored, because the rest of a faulty schema may still give the type.
@@ -110,8 +110,8 @@ func (s *Schema) ArgumentJSON(name string, texts map[string]string) string {
 	objects = preferring(objects, func(object shape) bool {
 		for other, text := range texts {
 			shapes := e.shapes(object.property(other))
-			value, isJSON := Unquoted(text)
-			if fit(shapes, []byte(Quote(text))) < rightType && (!isJSON || fit(shapes, []byte(value)) < rightType) {
+			value, isValue := Unquoted(text)
+			if fit(shapes, []byte(Quote(text))) < rightType && (!isValue || fit(shapes, []byte(value)) < rightType) {
 				return false
 			}
 		}
@@ -123,7 +123,10 @@ func (s *Schema) ArgumentJSON(name string, texts map[string]string) string {
 		shapes = append(shapes, e.shapes(object.property(name))...)
 	}
 	lead := fit(shapes, []byte(asOther)) - fit(shapes, []byte(asString))
-	if lead > 0 || (lead == 0 && asOther[0] != '"') {
+	// Where a string would do as well, Python's list or dictionary may be a piece of code.
+	_, isPython := fromPython(text)
+	mayBeString := asOther[0] == '"' || (isPython && !json.Valid([]byte(text)))
+	if lead > 0 || (lead == 0 && !mayBeString) {
 		return asOther
 	}
 	return asString
@@ -139,12 +142,14 @@ func preferring(shapes []shape, test func(shape) bool) []shape {
 	return shapes
 }
 
-// Unquoted returns the JSON value that text spells, if it spells one. It accepts Python's True, False
-// and None, because some chat templates print values that way, and so their models write them too.
+// Unquoted returns the JSON value that text spells, if it spells one. It accepts Python's constants, lists
+// and dictionaries, because some chat templates print values that way, and so their models write them too.
 func Unquoted(text string) (value string, ok bool) {
-	value = strings.TrimSpace(text)
-	value = cmp.Or(map[string]string{"True": "true", "False": "false", "None": "null"}[value], value)
-	return value, json.Valid([]byte(value))
+	value = scalarWord(strings.TrimSpace(text))
+	if json.Valid([]byte(value)) {
+		return value, true
+	}
+	return fromPython(value)
 }
 
 // These say how well a value fits a shape, from worst to best.

@@ -224,3 +224,39 @@ func TestAStopStringDoesNotBeginInTheGapAfterReasoning(t *testing.T) {
 		}
 	}
 }
+
+func TestATagOfACallCanBeAStopString(t *testing.T) {
+	t.Parallel()
+	call := func(city string) string {
+		return "<tool_call>\n<function=weather>\n<parameter=city>\n" + city + "\n</parameter>\n</function>\n</tool_call>"
+	}
+	const answer = "Hm.¦</think>¦Asking.\n¦"
+	twoCalls := answer + call("Oslo") + "¦" + call("42") + "¦Done."
+	for _, test := range []struct {
+		says, stop, content string
+		calls               int
+		stopped             bool
+	}{
+		{twoCalls, "<tool_call>", "Asking.", 0, true},
+		{twoCalls, "\n<tool", "Asking.", 0, true},
+		{twoCalls, "<function=", "Asking.", 0, true},
+		{twoCalls, "</tool_call>", "Asking.", 1, true},
+		{answer + "<tool_call>¦\nnothing that can be read", "<tool_call>", "Asking.", 0, true},
+		{"Hm.\n¦" + call("Oslo"), "<tool_call>", "", 0, true},
+		{answer + "<tool_call>¦ is a tag.", "\n\n<tool_call>", "Asking.\n<tool_call> is a tag.", 0, false},
+		{"Hm.</think>Asking.¦</think>¦Yes.", "</think>", "Asking.", 0, true},
+		// A stop string is not looked for in the reasoning, or in a call's arguments.
+		{"Hm.\n¦" + call("Oslo") + "¦</think>¦No.", "<tool_call>", "No.", 0, false},
+		{twoCalls, "Oslo", "Asking.\n\nDone.", 2, false},
+		{twoCalls, "call", "Asking.\n\nDone.", 2, false},
+	} {
+		e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, llamatest.TemplateQwen35), Says: test.says})
+		req := ask("Hi")
+		req.Tools = []engine.Tool{weather}
+		req.Stop = []string{test.stop}
+		got, result := reply(t, e, req)
+		if got.Content != test.content || len(got.Calls) != test.calls || (result.Stop == test.stop) != test.stopped {
+			t.Errorf("%q with the stop %q gave %+q and %+v", test.says, test.stop, got, result)
+		}
+	}
+}

@@ -199,6 +199,19 @@ func (r *reply) add(text string, control bool) {
 		last, _ := r.stopper.Feed(space)
 		r.emit(engine.Piece{Content: strings.TrimRightFunc(last, unicode.IsSpace)})
 	}
+	r.stopAtTag(r.turn.Parser.HeldSpace() + r.turn.Parser.HeldTag())
+}
+
+// stopAtTag ends the reply if some markup of a call has a stop string that begins as a tag does. Other stop strings, such as a
+// line break, are meant for the content.
+func (r *reply) stopAtTag(markup string) {
+	for _, stop := range r.stops {
+		isTag := strings.HasPrefix(strings.TrimSpace(stop), "<")
+		if isTag && !r.stopped() && strings.Contains(markup, stop) {
+			last, _ := r.stopper.Feed(stop)
+			r.emit(engine.Piece{Content: last})
+		}
+	}
 }
 
 // finish sends the rest of the reply. It fails if the reply cannot be read, or is not what the
@@ -251,7 +264,12 @@ func (r *reply) send(piece engine.Piece) {
 	case piece.Call != nil && r.oneCall && r.calls != nil:
 		r.atSecondCall = true
 	case piece.Call != nil:
-		r.calls = append(r.calls, *piece.Call)
+		before, after := r.turn.Parser.MarkupAround(*piece.Call)
+		r.stopAtTag(before)
+		if !r.stopped() {
+			r.calls = append(r.calls, *piece.Call)
+			r.stopAtTag(after)
+		}
 	case piece.Content != "":
 		if !r.hasContent {
 			r.hasContent = true

@@ -1,0 +1,140 @@
+package dialect
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+const (
+	fence     = "```"
+	llamaCall = `{"name": "write", "parameters": {"text": "a"}}`
+)
+
+// expectCalls fails the test unless a reply makes so many calls, however it is divided. A reply that makes none must be
+// content as it is.
+func expectCalls(t *testing.T, template string, req engine.Request, reply string, want int) {
+	t.Helper()
+	for _, step := range []int{1, 1000} {
+		p := begin(t, template, req).Parser
+		got := parse(p, reply, step)
+		if len(got.Calls) != want || (want == 0 && got.Content != strings.TrimSpace(reply)) || p.Err() != nil {
+			t.Errorf("%q gave %+q and %v, want %d calls", reply, got, p.Err(), want)
+		}
+	}
+}
+
+func TestACallInCodeIsOnlyShown(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	for template, call := range map[string]string{
+		qwen3:  strings.TrimSpace(hermes("write", `{"text": "a"}`)),
+		qwen35: strings.TrimSpace(coder("write", "text", "a")),
+		glm:    "<tool_call>write<arg_key>text</arg_key><arg_value>a</arg_value></tool_call>",
+		llama:  llamaCall,
+	} {
+		block := fence + "xml\n" + call + "\n" + fence
+		for reply, want := range map[string]int{
+			block + "\nShall I run it?":                          0,
+			"It would be:\n" + block:                             0,
+			"Like so:\n~~~\n" + call + "\n" + call + "\n~~~":     0,
+			"Like so:\n" + fence + "\n" + call + "\n#\n" + fence: 0,
+			"I would send `" + call + "`":                        0,
+			"`" + call + "`":                                     0,
+			block:                                                1,
+			"Not this:\n" + block + "\nBut this:\n" + call:       1,
+			fence + "go\nx := `a\n" + fence + "\n" + call + "\nThen:\n" + fence + "\ngo test\n" + fence: 1,
+			"A 5` pole.\n" + call + "\nA 6` pole.":                                                      1,
+			// The model has forgotten to end its block.
+			"I will save it.\n" + fence + "go\nx := 1\n" + call: 1,
+		} {
+			expectCalls(t, template, req, reply, want)
+		}
+	}
+	withCode := coder("write", "text", fence+"\na\n")
+	expectCalls(t, qwen35, req, "Like so:\n"+fence+"\n"+withCode+"and\n"+withCode+fence, 0)
+	expectCalls(t, qwen35, req, "Saving:\n"+fence+"\n"+withCode+withCode, 2)
+	expectCalls(t, qwen3, req, "The form is:\n"+fence+"\n"+hermes("NAME", "ARGUMENTS")+fence, 0)
+	expectCalls(t, qwen3, req, "The form is `<tool_call>{...}</tool_call>`.", 0)
+}
+
+func TestAReplyThatMayCallNothingCanShowACall(t *testing.T) {
+	req := engine.Request{Messages: hello, Forbidden: tools}
+	call := hermes("write", `{"text": "a"}`)
+	for reply, want := range map[string]int{
+		"A call looks like this:\n" + hermes("NAME", "ARGUMENTS"):      0,
+		"A call looks like this:\n" + hermes("example", "{}"):          0,
+		"A call looks like this:\n" + call + "I cannot make one now.":  0,
+		"I would write " + hermes("write", "{...}") + "if I were let.": 0,
+		// Turn.Check fails a reply with these calls.
+		call:                   1,
+		call + "Done.":         1,
+		"Let me see.\n" + call: 1,
+	} {
+		expectCalls(t, qwen3, req, reply, want)
+	}
+	expectCalls(t, llama, req, "It looks like this:\n"+llamaCall+"\nThat is all.", 0)
+	for _, reply := range []string{hermes("example", "{}"), "Let me see.\n" + hermes("write", `{"text": }`)} {
+		p := begin(t, qwen3, req).Parser
+		if got := parse(p, reply, 1); !errors.Is(p.Err(), errBrokenCall) {
+			t.Errorf("%q gave %+q and %v", reply, got, p.Err())
+		}
+	}
+}
+
+func TestReasoningThatWasNeverOpenedDoesNotPassForContent(t *testing.T) {
+	req := engine.Request{Messages: hello}
+	for _, step := range []int{1, 1000} {
+		for _, reply := range []string{"Let me see.\n</think>\n\nYes.", "Hm</think>Yes.", "<think>Hm.</think>Or not?\n</think>\nYes."} {
+			p := begin(t, qwen3, req).Parser
+			if got := parse(p, reply, step); p.Err() == nil || strings.Contains(got.Content, "think") {
+				t.Errorf("%q gave %+q and %v", reply, got, p.Err())
+			}
+		}
+		// This prompt has already closed the reasoning.
+		p := begin(t, "<think></think>", req).Parser
+		if got := parse(p, "\n</think>\n\nYes.", step); got.Content != "Yes." || p.Err() != nil {
+			t.Errorf("a second closing tag gave %+q and %v", got, p.Err())
+		}
+	}
+	for _, mention := range []string{
+		"It ends at </think>.", "Split it at `</think>`.", `Split it at "</think>".`, "The tag is:\n</think>\nIt ends reasoning.",
+		"There are two.\n</think> is the second.", "Write <think>Hm.</think>Yes.", "Say:\n" + fence + "\nHm.\n</think>\nYes.\n" + fence,
+		"It is the last.\n</think>",
+	} {
+		expectCalls(t, qwen3, req, mention, 0)
+	}
+	req.Schema = []byte(`{}`)
+	expectCalls(t, qwen3, req, `{"text": "Hm.</think>Yes."}`, 0)
+}
+
+func TestLlamasListIsReadWhateverFollowsIt(t *testing.T) {
+	const two = "[" + llamaCall + ", " + llamaCall
+	for _, test := range []struct {
+		reply    string
+		cutShort bool
+		calls    int
+		content  string
+	}{
+		{two + "]\nI have asked for both.", false, 2, "I have asked for both."},
+		{two + ",]", false, 2, ""},
+		{two, false, 2, ""},
+		{"I will do both.\n" + two + "]", false, 2, "I will do both."},
+		{two + ",", true, 2, ""},
+		{two[:len(two)-9], true, 1, ""},
+		{two[:len(llamaCall)-9], true, 0, ""},
+		{`[{"name": "Bob", "age`, true, 0, `[{"name": "Bob", "age`},
+		{"[" + llamaCall + `, {"name": "Bob"}, {"na`, true, 0, "[" + llamaCall + `, {"name": "Bob"}, {"na`},
+		{"Like so:\n" + fence + "\n" + two + "]\n" + fence, false, 0, "Like so:\n" + fence + "\n" + two + "]\n" + fence},
+	} {
+		p := begin(t, llama, engine.Request{Messages: hello, Tools: tools}).Parser
+		var got engine.Message
+		for _, piece := range append(p.Feed(test.reply, false), p.Finish(test.cutShort)...) {
+			got.Append(piece)
+		}
+		if len(got.Calls) != test.calls || got.Content != test.content || p.Err() != nil {
+			t.Errorf("%q gave %+q and %v", test.reply, got, p.Err())
+		}
+	}
+}

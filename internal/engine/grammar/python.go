@@ -1,0 +1,82 @@
+package grammar
+
+import (
+	"cmp"
+	"encoding/json"
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+var (
+	// pythonToken matches a string, a word, a number or one other character, and skips white space.
+	pythonToken = regexp.MustCompile(`'(?:\\.|[^'\\\n])*'|"(?:\\.|[^"\\\n])*"|[\w.+-]+|\S`)
+	// pythonStringPart matches an escape in a string, or a run of text that has none.
+	pythonStringPart = regexp.MustCompile(`\\(?:x[[:xdigit:]]{2}|u[[:xdigit:]]{4}|U[[:xdigit:]]{8}|[0-7]{1,3}|.)|[^\\]+`)
+)
+
+// fromPython returns the JSON of a list or a dictionary that text spells as Python does, if it spells one.
+func fromPython(text string) (value string, ok bool) {
+	tokens := pythonToken.FindAllString(text, -1)
+	if len(tokens) == 0 || (tokens[0] != "[" && tokens[0] != "{") {
+		return "", false
+	}
+	var out strings.Builder
+	// gap is what is to come before the next value. A mere space makes the JSON invalid, as it should.
+	gap := ""
+	for _, token := range tokens {
+		switch {
+		case (token == "]" || token == "}") && gap != ": ":
+			// A last comma is left out.
+			out.WriteString(token)
+			gap = " "
+		case token == "," && gap == " ", token == ":" && gap == " ":
+			gap = token + " "
+		case token == "[" || token == "{":
+			out.WriteString(gap + token)
+			gap = ""
+		default:
+			out.WriteString(gap + scalarFromPython(token))
+			gap = " "
+		}
+	}
+	return out.String(), gap == " " && json.Valid([]byte(out.String()))
+}
+
+// scalarWord spells True, False and None in JSON. It returns any other text as it is.
+func scalarWord(text string) string {
+	return cmp.Or(map[string]string{"True": "true", "False": "false", "None": "null"}[text], text)
+}
+
+// scalarFromPython spells one of Python's strings or constants in JSON. It returns any other token as it is.
+func scalarFromPython(token string) string {
+	if len(token) < 2 || (token[0] != '\'' && token[0] != '"') {
+		return scalarWord(token)
+	}
+	return `"` + pythonStringPart.ReplaceAllStringFunc(token[1:len(token)-1], func(part string) string {
+		if len(part) == len(`\u0000`) && strings.HasPrefix(part, `\u`) {
+			// JSON has the same escape, and two of them may be the halves of one character.
+			return part
+		}
+		quoted := Quote(unescaped(part))
+		return quoted[1 : len(quoted)-1]
+	}) + `"`
+}
+
+// unescaped returns the character that one of Python's escapes stands for. As in Python, any other text stays as it is.
+func unescaped(part string) string {
+	escape, isEscape := strings.CutPrefix(part, `\`)
+	if !isEscape {
+		return part
+	}
+	if escape == `'` || escape == `"` {
+		return escape
+	}
+	if code, err := strconv.ParseUint(escape, 8, 16); err == nil {
+		return string(rune(code))
+	}
+	if r, _, _, err := strconv.UnquoteChar(part, 0); err == nil {
+		return string(r)
+	}
+	return part
+}
