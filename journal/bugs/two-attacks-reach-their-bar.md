@@ -1,15 +1,21 @@
-# Two attacks can slow a chat a little more than the honest crowd that sets their bar
+# Members who claimed to be late slowed a chat more than an honest crowd does
 
-**Open.**
+**Fixed.**
 
 **Found by** `make hostile` at 502c38e4, on a machine whose other cores were busy.
 
-**How it showed.** In a settled swarm, members who claim to be late slowed a chat 3.62 times, and those who acknowledge early 4.28 times. The crowd's trial had set the bar at 3.46. No chat took over 4.8 s, and none was wrong.
+**How it showed.** In a settled swarm, members who claim to be late slowed a chat 3.62 times, and those who acknowledge early 4.28 times. The crowd's trial had set the bar at 3.46.
+In a repeat at cb4b95ad the bar was 2.10, and those two and the members who read nothing missed it with 2.71, 4.06 and 3.07. No reply was wrong.
 
-**Cause.** [The bar is set by one trial](../hostile-bars.md) of the crowd, and was 4.94 in an earlier run. These attacks lie within that range. They are no worse than at 10a2536: side by side, their slowest chats took 4.1 to 4.8 s on both, and the crowd's 5.1 to 6.3 s.
+**Cause.** A log of each donor's choices showed two causes.
 
-**Fix.** None has been tried. A median of several crowds would steady the bar, but by these figures the attacks would still reach it now and then. They would have to get a smaller share of an uplink.
+- The networks that claim too much gave way only to a slice that a chat was already waiting for. Its prefetches got nothing, so it had to wait for each of those slices in turn. Beside an honest crowd they are served like its other asks.
+- They could keep two thirds of an uplink before they gave way at all. That room is meant for the chat that leads in a new model, which needs it only at the seed.
 
-**Meanwhile.** `kestrel ban` shuts out the networks of such members.
+**Fix.** A chat's prefetches count as waiting. Those of a pull, which states no urgency, do not. At a volunteer, the five busiest of the networks that claim too much give way once they have a quarter of the uplink.
+Under these attacks a chat now takes 1.7 to 2.3 s, where it took 2.6 to 4.6 s. Beside the crowd it takes 2.3 s or more. [The page on the bars](../hostile-bars.md) has the runs.
 
-**Test.** `BenchmarkBar`, which `make hostile` runs, shows it by chance.
+**Cost.** An honest chat that is over 30 s later than another gives way sooner too. In 29 simulated swarms the p99 ratio went from 1.550 to 1.578, which is within the noise (−0.09 to +0.18), and no turn failed.
+A claim to be later by less than 30 s is still believed.
+
+**Test.** The last three cases of `serving.txt`, among the scheduler's scripts, and `BenchmarkBar`, which `make hostile` runs.

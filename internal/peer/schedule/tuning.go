@@ -78,8 +78,10 @@ type Tuning struct {
 	MinShare float64
 	// HeavyNetworks is how many of the busiest networks can be throttled at once for overstating their urgency.
 	HeavyNetworks int
-	// HeavyTotal is the share of the uplink that those busiest networks must have together before they are throttled.
+	// HeavyTotal is the share of a volunteer's uplink that those busiest networks must have together before they are throttled.
 	HeavyTotal float64
+	// SeedHeavyTotal is the same share of a seed's uplink. It is larger, because the chat that leads in a new model may need half of that.
+	SeedHeavyTotal float64
 	// HeavyGapS is how far a network's stated urgency must exceed that of a waiting chat before the network can be throttled.
 	HeavyGapS float64
 	// ScarceS is added to a request's urgency for each doubling that this node's uplink brings to the total uplink of the holders
@@ -135,7 +137,7 @@ func DefaultTuning() Tuning {
 		SureChance: 0.78, LikelyChance: 0.5, MaxGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
 
 		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5,
-		RepairShare: 0.25, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 2.0 / 3, HeavyGapS: 30,
+		RepairShare: 0.25, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 0.25, SeedHeavyTotal: 2.0 / 3, HeavyGapS: 30,
 		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 
 		DialsPerS: 0.6, BurstS: 50, MeshSize: 40, Scouts: 4, HavesPerS: 12,
