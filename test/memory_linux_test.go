@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"net"
 	"os"
@@ -25,10 +26,15 @@ import (
 )
 
 // residentBytes returns the memory that a daemon's process takes.
-func (d *daemon) residentBytes() (bytes int) {
+func (d *daemon) residentBytes() int { return d.statusBytes("VmRSS:") }
+
+// peakResidentBytes returns the most memory that a daemon's process has ever taken.
+func (d *daemon) peakResidentBytes() int { return d.statusBytes("VmHWM:") }
+
+func (d *daemon) statusBytes(field string) (bytes int) {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", d.cmd.Process.Pid))
 	check(d.t, err)
-	_, rest, _ := strings.Cut(string(status), "VmRSS:")
+	_, rest, _ := strings.Cut(string(status), field)
 	_, err = fmt.Sscan(rest, &bytes)
 	check(d.t, err)
 	return bytes << 10
@@ -36,6 +42,10 @@ func (d *daemon) residentBytes() (bytes int) {
 
 // intrude opens a connection whose certificate lists some empty URIs, and sends bytes on it. It ignores a refusal.
 func (d *daemon) intrude(uris int, protocol network.Protocol, sent []byte) {
+	d.intrudeFrom(net.IPv4(127, 250, 9, 1), uris, protocol, sent)
+}
+
+func (d *daemon) intrudeFrom(ip net.IP, uris int, protocol network.Protocol, sent []byte) {
 	public, key, _ := ed25519.GenerateKey(nil)
 	blank := &x509.Certificate{ExtraExtensions: []pkix.Extension{{Id: asn1.ObjectIdentifier{1, 3, 6, 1, 3, 4100}, Value: []byte{0, wire.Version, 0, wire.Version}}}}
 	if uris > 0 {
@@ -44,7 +54,7 @@ func (d *daemon) intrude(uris int, protocol network.Protocol, sent []byte) {
 	}
 	der, err := x509.CreateCertificate(rand.Reader, blank, blank, public, key)
 	check(d.t, err)
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 250, 9, 1)}}
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: ip}}
 	raw, err := dialer.Dial("tcp", net.JoinHostPort(d.on.ip, fmt.Sprint(d.Port)))
 	check(d.t, err)
 	d.t.Cleanup(func() { raw.Close() })
@@ -60,6 +70,14 @@ func (d *daemon) intrude(uris int, protocol network.Protocol, sent []byte) {
 	conn.Write(append(opening, sent...))
 }
 
+// raceOverhead returns how many times its usual memory the program takes in this build.
+func raceOverhead() int {
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return 3
+	}
+	return 1
+}
+
 // The bars are the figures in SECURITY.md, with as much again for garbage that has not been collected.
 func TestOneAddressHoldsLittleOfARealServersMemory(t *testing.T) {
 	t.Parallel()
@@ -70,10 +88,7 @@ func TestOneAddressHoldsLittleOfARealServersMemory(t *testing.T) {
 	s.volunteer().run("pull", "--all", model)
 	m, err := s.insider(node.Config{NoRelay: true}).TrackerClient().Model(t.Context(), model)
 	check(t, err)
-	overhead := 2
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		overhead *= 3
-	}
+	overhead := 2 * raceOverhead()
 
 	request := wire.Append(nil, &wire.Request{Batch: 8, Asks: []wire.Ask{{Ref: m.Ref(m.FirstExpert()), Chunks: manifest.ChunkRange(0, 8)}}})
 	longReport := slices.Concat(binary.AppendUvarint([]byte{byte(wire.KindReport)}, 4<<20), make([]byte, 3<<20))
@@ -99,4 +114,65 @@ func TestOneAddressHoldsLittleOfARealServersMemory(t *testing.T) {
 			t.Errorf("%s: that is too much", c.name)
 		}
 	}
+}
+
+var usualMemoryLimits = flag.Bool("usual-memory-limits", false, "attack nodes that have their usual limits on memory, which takes several GB")
+
+// Every network keeps within its own limits, but together they would hold several times the limit of the whole node.
+func TestManyNetworksCannotFillARealNodesMemory(t *testing.T) {
+	t.Parallel()
+	networks := 250
+	serverLimitBytes, volunteerLimitBytes := 1<<30, 512<<20
+	s := newReadySwarm(t)
+	donor := s.volunteer()
+	if *usualMemoryLimits {
+		networks = 1000
+	} else {
+		serverLimitBytes, volunteerLimitBytes = 40<<20, 40<<20
+		s.operator.env = append(s.operator.env, "GOMEMLIMIT=80MiB")
+		donor.env = append(donor.env, "GOMEMLIMIT=80MiB")
+		s.tracker.kill()
+		s.seed.kill()
+		s.startTracker("--new-swarm")
+		s.startSeed()
+	}
+	s.publishGenerated("--layers", "2", "--experts", "8", "--slice", "8MB")
+	s.want = reference(t, s.file, prompt, tokens)
+	m, err := s.insider(node.Config{NoRelay: true}).TrackerClient().Model(t.Context(), model)
+	check(t, err)
+
+	longReport := slices.Concat(binary.AppendUvarint([]byte{byte(wire.KindReport)}, 4<<20), make([]byte, 2<<20+10))
+	ask := wire.Ask{Ref: m.Ref(m.FirstExpert()), Chunks: manifest.ChunkRange(0, 16)}
+	request := wire.Append(nil, &wire.Request{Batch: 8, Asks: []wire.Ask{ask}})
+	attack := func(name string, victim *daemon, limitBytes int, protocol network.Protocol, sent []byte) {
+		// The holder learns that its link is fast, and so sends full batches.
+		s.volunteer().run("pull", "--all", model)
+		chatter := s.volunteer()
+		var chat *process
+		began := time.Now()
+		for i := 0; i < networks || !chat.hasExited(); i++ {
+			victim.intrudeFrom(net.IPv4(127, byte(240+i%networks/250), byte(i%250), 1), 0, protocol, sent)
+			if i == networks/2 {
+				chat = chatter.beginChat()
+			}
+			time.Sleep(10 * time.Millisecond)
+			if i >= networks {
+				time.Sleep(100 * time.Millisecond)
+			}
+		}
+		chat.wantReply(s.want)
+		time.Sleep(time.Second)
+		peak := victim.peakResidentBytes()
+		t.Logf("%s: in %v the process took up to %d MiB, with a limit of %d MiB", name, time.Since(began).Round(time.Second), peak>>20, limitBytes>>20)
+		// The bar is the figure in SECURITY.md, and the size of the program itself.
+		if peak > raceOverhead()*(limitBytes*5/2+64<<20) {
+			t.Errorf("%s: that is too much", name)
+		}
+	}
+	attack("unfinished reports at a tracker", s.tracker, serverLimitBytes, network.Tracker, longReport)
+	attack("unread chunks at a seed", s.seed, serverLimitBytes, network.Exchange, request)
+	holder := donor.daemon("donate", "--disk", "1GB")
+	s.awaitCopies(1, 1)
+	s.seed.kill()
+	attack("unread chunks at a donor", holder, volunteerLimitBytes, network.Exchange, request)
 }

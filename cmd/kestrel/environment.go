@@ -59,6 +59,8 @@ type environment struct {
 
 	node nodeOptions
 	http httpOptions
+	// memory is shared by all the nodes that the command starts.
+	memory network.MemoryGuard
 
 	// cmd is the command that is running.
 	cmd *cobra.Command
@@ -89,6 +91,7 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 		UpBytesPerS:   int64(env.node.limits.MaxUpload),
 		DownBytesPerS: int64(env.node.limits.MaxDownload),
 		MaxConns:      env.node.maxConnections,
+		Memory:        &env.memory,
 		NoRelay:       env.node.noRelay,
 		WholeLink:     env.node.wholeLink,
 		Private:       env.node.private && role == wire.Chatter,

@@ -53,6 +53,11 @@ func (p *subnetQuota) accepts(ip netip.Addr) bool {
 	return p.bySubnet[SubnetOf(ip)] < p.limit()
 }
 
+// halfTaken reports whether half of all slots are taken, or the subnet of ip holds half of its limit or of maxSlots.
+func (p *subnetQuota) halfTaken(ip netip.Addr, maxSlots int) bool {
+	return p.taken >= p.capacity/2 || p.bySubnet[SubnetOf(ip)] >= min(maxSlots, p.limit())/2
+}
+
 // add counts slots as taken by a peer at ip, or as released if change is negative.
 func (p *subnetQuota) add(ip netip.Addr, change int) {
 	p.taken += change

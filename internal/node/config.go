@@ -34,6 +34,8 @@ type Config struct {
 	UpBytesPerS, DownBytesPerS int64
 	// MaxConns caps the number of connections. Zero selects the default for the node's role.
 	MaxConns int
+	// Memory, if set, bounds the memory that peers can make the process hold. All the nodes of a process share one.
+	Memory *network.MemoryGuard
 	// NoRelay keeps the node from relaying traffic for peers that cannot reach each other.
 	NoRelay bool
 	// WholeLink lets the node fill its link. Otherwise it slows down when other programs need the link. With it, the node keeps its

@@ -37,7 +37,9 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 	r := wire.NewReader(&meteredReader{ctx: ctx, r: conn, allowance: allowance})
 	r.FieldLimit = maxCatalogFrameBytes
 	hasLongTurn := false
+	releaseFrame := func() {}
 	defer func() {
+		releaseFrame()
 		if hasLongTurn {
 			allowance.endLongTurn()
 		}
@@ -49,6 +51,9 @@ func (t *Tracker) serveDenied(ctx context.Context, conn network.Conn, why wire.D
 		ctx, cancel := context.WithTimeout(ctx, wire.Heartbeat)
 		defer cancel()
 		hasLongTurn = allowance.awaitLongTurn(ctx)
+		if hasLongTurn {
+			releaseFrame = network.Hold(conn, maxCatalogFrameBytes)
+		}
 		return ctx.Err()
 	}
 	r.Weights = wire.RefuseWeights

@@ -119,10 +119,10 @@ func (s *session) end(err error) {
 	if !errors.Is(err, io.EOF) && s.ctx.Err() == nil {
 		s.tracker.cfg.Log.Debug("a peer's session has ended with an error", "peer", s.conn.Remote(), "error", err)
 	}
-	s.unwatch()
 	if s.member != nil {
 		s.member.Leave()
 	}
 	s.tracker.removeSession(s)
 	_ = s.conn.Close()
+	s.cancel()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -46,6 +47,7 @@ func (s *session) admitFrame(h wire.Header) error {
 		return ctx.Err()
 	}
 	s.longTurnEnds = deadline
+	s.releaseFrame = network.Hold(s.conn, h.FieldBytes)
 	return s.extendLongTurn()
 }
 
@@ -78,6 +80,7 @@ func (s *session) noteProgress(h wire.Header, _ int) error {
 func (s *session) endFrame() {
 	if s.hasLongTurn {
 		s.hasLongTurn = false
+		s.releaseFrame()
 		s.allowance.endLongTurn()
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
@@ -305,6 +307,37 @@ func TestTrackerPassesOnOnlyAddressesThatItHasSeen(t *testing.T) {
 		tr.Serve(t.Context(), &stream{n: 4, Reader: bytes.NewReader(asks), sent: &answers})
 		if got := answers.String(); !strings.Contains(got, "2.0.0.1:4100") || strings.Contains(got, "localhost") {
 			t.Errorf("the answers are %q", got)
+		}
+	})
+}
+
+// Each answer that waits for the uplink holds a copy of the manifest, and a peer that has left no longer counts against any limit.
+func TestAnAnswerStopsWaitingForTheUplinkWhenItsPeerLeaves(t *testing.T) {
+	meta, m := published(t)
+	synctest.Test(t, func(t *testing.T) {
+		uplink := rate.NewLimiter(1, 1<<20)
+		uplink.AllowN(time.Now(), 1<<20)
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta, NewSwarm: true, Uplink: network.NewCap(uplink)})
+		r, w := io.Pipe()
+		s := &stream{n: 2, Reader: r}
+		go tr.Serve(t.Context(), s)
+		wire.Write(w, hello(s.n, wire.Chatter))
+		synctest.Wait()
+		// The tick starts a write in the background, which the manifest joins.
+		s.stall = make(chan struct{})
+		tr.Step()
+		synctest.Wait()
+		wire.Write(w, &wire.GetManifest{Name: m.Name()})
+		synctest.Wait()
+		close(s.stall)
+		synctest.Wait()
+		if uplink.Tokens() >= 0 {
+			t.Fatal("the manifest does not wait for the uplink")
+		}
+		w.Close()
+		synctest.Wait()
+		if uplink.Tokens() < 0 {
+			t.Error("the manifest still waits for the uplink")
 		}
 	})
 }

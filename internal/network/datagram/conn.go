@@ -256,6 +256,13 @@ func (c *Conn) send(f *frame, now time.Time) {
 	}
 }
 
+// BufferedBytes returns about how much memory the session's queues take.
+func (c *Conn) BufferedBytes() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.out.queue) + len(c.in.unread) + len(c.in.early)*maxPacketBytes
+}
+
 // SetMeter has the session's packets counted from now on. The function must not block.
 func (c *Conn) SetMeter(meter func(sentBytes, receivedBytes int)) {
 	c.mu.Lock()

@@ -457,3 +457,20 @@ func FuzzFrames(f *testing.F) {
 		})
 	})
 }
+
+// A closed session is remembered until its cookie has expired. A peer can begin thousands in that time.
+func TestAClosedSessionHoldsNoMemory(t *testing.T) {
+	inWorld(t, func(w *world) {
+		_, tracker := w.connect()
+		w.setLoss(1)
+		tracker.Write(make([]byte, maxUnsentBytes))
+		tracker.Close()
+		w.server.mu.Lock()
+		defer w.server.mu.Unlock()
+		for _, conn := range w.server.sessions {
+			if bytes := conn.BufferedBytes(); bytes > 0 {
+				w.Errorf("the tracker still keeps %d bytes", bytes)
+			}
+		}
+	})
+}

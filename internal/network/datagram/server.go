@@ -26,6 +26,8 @@ type Server struct {
 	// sessions holds every session by its cookie. An ended one is kept until its
 	// cookie expires, so that it cannot be replayed.
 	sessions map[cookie]*Conn
+	// closed stands for every closed session in sessions, so that their queues are freed at once.
+	closed *Conn
 }
 
 // NewServer returns a Server that sends on a socket at local. The caller reads the socket, calls Receive, and
@@ -35,7 +37,7 @@ type Server struct {
 func NewServer(socket Socket, local netip.AddrPort, key []byte, accept func(*Conn, Identity) bool) *Server {
 	return &Server{
 		socket: socket, local: local, accept: accept,
-		issuer: newIssuer(key), buffers: newBuffers(), sessions: make(map[cookie]*Conn),
+		issuer: newIssuer(key), buffers: newBuffers(), sessions: make(map[cookie]*Conn), closed: &Conn{err: net.ErrClosed},
 	}
 }
 
@@ -89,12 +91,18 @@ func (s *Server) begin(r request, claims claims) bool {
 		control: replyControl(r.control), prefix: append([]byte{replyMark}, r.ticket()[:len(ticketID{})]...),
 	}
 	conn := newConn(p, false, claims.Secret, r.cookie())
+	id := r.cookie()
+	conn.closed = func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.sessions[id] = s.closed
+	}
 	f, ok := conn.open.open(r.packet, requestHeaderBytes)
 	if !ok || !s.accept(conn, claims.Identity) {
 		return false
 	}
 	s.mu.Lock()
-	s.sessions[r.cookie()] = conn
+	s.sessions[id] = conn
 	s.mu.Unlock()
 
 	conn.mu.Lock()

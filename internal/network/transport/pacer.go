@@ -123,7 +123,7 @@ func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
 
 	end := sync.OnceFunc(func() { pc.remove(f) })
 	return &Stream{
-		Conn: f, remote: p.remote, ticket: p.ticket, quic: p.quic, tcp: p.tcp, from: p.from,
+		Conn: f, remote: p.remote, ticket: p.ticket, quic: p.quic, tcp: p.tcp, from: p.from, unpaced: p,
 		finish: func() error { end(); return p.finish() },
 		abort:  func() { end(); p.abort() },
 	}

@@ -93,12 +93,22 @@ func (s *Sockets) closeQUIC() error { return errors.Join(s.udp.Close(), s.udp.Co
 // admitQUIC decides whether to accept a QUIC connection, before its handshake. The context ends with the connection.
 func (s *Sockets) admitQUIC(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
 	ip := addrPortOf(client.RemoteAddr).Addr()
+	opened, ok := s.admission.AdmitHandshake(ip)
+	if !ok {
+		return nil, errors.New("the connection is refused, because this node has too many handshakes in progress")
+	}
 	leave, ok := s.admission.Admit(ip, false)
 	if !ok {
+		opened()
 		return nil, errors.New("the connection is refused, because this node has too many")
 	}
-	context.AfterFunc(ctx, leave)
-	return withGuard(ctx, s.ctx.Done(), newConnMeter(&s.meter, false), ip), nil
+	context.AfterFunc(ctx, func() {
+		opened()
+		leave()
+	})
+	ctx = withGuard(ctx, s.ctx.Done(), newConnMeter(&s.meter, false), ip)
+	guardOf(ctx).opened = opened
+	return ctx, nil
 }
 
 // IsTurnedAway reports whether a QUIC dial failed because the peer refused the connection.
@@ -118,6 +128,7 @@ func (s *Sockets) acceptQUIC(serve func(*Stream)) {
 			ctx, cancel := context.WithTimeout(s.ctx, HandshakeTimeout)
 			p, err := s.firstStream(ctx, raw, raw.AcceptStream)
 			cancel()
+			guardOf(raw.Context()).opened()
 			if err == nil {
 				serve(p)
 			}

@@ -41,6 +41,8 @@ type quicGuard struct {
 	peer  netip.Addr
 	// stop is closed when nobody waits for the connection's handshake any longer.
 	stop <-chan struct{}
+	// opened gives up an incoming connection's slot among the handshakes in progress. It may be called more than once.
+	opened func()
 	// established is closed when the connection's handshake has ended.
 	established chan struct{}
 	// read counts the bytes that have been read from the connection's stream, and highest is where the furthest frame ends.

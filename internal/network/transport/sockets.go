@@ -56,6 +56,8 @@ type Admission interface {
 	Admit(ip netip.Addr, needsDescriptor bool) (leave func(), ok bool)
 	// AdmitSession is Admit for a datagram session, which takes no handshake.
 	AdmitSession(ip netip.Addr) (leave func(), ok bool)
+	// AdmitHandshake is asked first about a QUIC connection. The caller must call done when that has its stream, or has closed.
+	AdmitHandshake(ip netip.Addr) (done func(), ok bool)
 	// Crowded reports whether a QUIC dialler should first prove its address.
 	Crowded(ip netip.Addr) bool
 	// Paused reports whether there are to be no streams at all, in either direction.
@@ -155,6 +157,7 @@ func (s *Sockets) adopt(p *Stream) (*Stream, error) {
 		p.meter.admitted.Store(false)
 		p.admit = nil
 	}
+	p.began = time.Now()
 	free := p.abort
 	p.abort = sync.OnceFunc(func() {
 		free()

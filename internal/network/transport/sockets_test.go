@@ -12,10 +12,11 @@ const patience = 30 * time.Second
 
 type admitAll struct{}
 
-func (admitAll) Admit(netip.Addr, bool) (func(), bool)  { return func() {}, true }
-func (admitAll) Crowded(netip.Addr) bool                { return false }
-func (admitAll) Paused() bool                           { return false }
-func (admitAll) AdmitSession(netip.Addr) (func(), bool) { return func() {}, true }
+func (admitAll) Admit(netip.Addr, bool) (func(), bool)    { return func() {}, true }
+func (admitAll) Crowded(netip.Addr) bool                  { return false }
+func (admitAll) Paused() bool                             { return false }
+func (admitAll) AdmitHandshake(netip.Addr) (func(), bool) { return func() {}, true }
+func (admitAll) AdmitSession(netip.Addr) (func(), bool)   { return func() {}, true }
 
 func newKey() ed25519.PrivateKey {
 	_, key, _ := ed25519.GenerateKey(nil)

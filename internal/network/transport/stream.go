@@ -36,6 +36,13 @@ type Stream struct {
 	finish func() error
 	abort  func()
 
+	// began is when the stream was registered with its Sockets.
+	began time.Time
+	// held is the memory that the stream's user keeps for it, including the bytes of a Write that is in progress.
+	held atomic.Int64
+	// unpaced is the registered stream that this one paces, or nil.
+	unpaced *Stream
+
 	// reading is locked during each Read, so that linger waits for one in progress.
 	reading sync.Mutex
 	// deadline is a lock that is held while a deadline is being set, so that no other deadline replaces the one that
@@ -91,6 +98,8 @@ func (p *Stream) Read(b []byte) (int, error) {
 }
 
 func (p *Stream) Write(b []byte) (int, error) {
+	p.Hold(len(b))
+	defer p.Hold(-len(b))
 	n, err := p.Conn.Write(b)
 	return n, p.explain(err)
 }
