@@ -10,18 +10,15 @@ import (
 var ErrPaused = errors.New("this node is paused")
 
 // SetPaused takes the Host off the network, or puts it back. While it is paused it keeps its port, but has no
-// connection, makes none and accepts none.
+// connection, makes none and accepts none. It answers no UDP packet.
 func (h *Host) SetPaused(paused bool) {
 	h.admission.paused.Store(paused)
 	select {
 	case h.pauseChanged <- struct{}{}:
 	default:
 	}
-	if !paused {
-		return
-	}
-	for _, p := range h.sockets.Streams() {
-		p.Abort()
+	if paused {
+		h.sockets.Disconnect()
 	}
 }
 

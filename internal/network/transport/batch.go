@@ -101,6 +101,10 @@ func (s *batchingSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 
 // divert handles the packet at an index of the last read and reports true, unless it is to be given to QUIC.
 func (s *batchingSocket) divert(packet, control []byte, sender net.Addr, index int) bool {
+	// QUIC would answer the packet with a refusal or a reset, and a paused node sends nothing.
+	if s.meter.paused() {
+		return true
+	}
 	from := addrPortOf(sender)
 	if isProbe(packet) {
 		if s.probed(packet, s.heldFor(index)) {

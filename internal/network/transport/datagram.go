@@ -52,6 +52,11 @@ func (s *Sockets) RedeemTicket(ctx context.Context, p *Stream) (*SessionTicket, 
 
 // DialSession begins a session with the tracker that granted a ticket. It takes no handshake.
 func (s *Sockets) DialSession(ctx context.Context, t *SessionTicket) (*Stream, error) {
+	ctx, end, err := s.beginDial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	c, err := s.datagramClient.Dial(ctx, &t.ticket, t.addr)
 	if err != nil {
 		return nil, err

@@ -138,6 +138,11 @@ func (s *Sockets) acceptQUIC(serve func(*Stream)) {
 
 // DialQUIC connects to the peer id at addr.
 func (s *Sockets) DialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*Stream, error) {
+	ctx, end, err := s.beginDial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	guarded := withGuard(ctx, ctx.Done(), newConnMeter(&s.meter, true), addr.Addr())
 	raw, err := s.udp.Dial(guarded, net.UDPAddrFromAddrPort(addr), s.expecting(id), s.quicConfig)
 	if err != nil {

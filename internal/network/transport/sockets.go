@@ -95,6 +95,8 @@ type Sockets struct {
 
 	mu      sync.Mutex
 	streams map[*Stream]struct{}
+	// dials holds the function that cancels each dial in progress.
+	dials map[*context.CancelFunc]struct{}
 }
 
 // Listen opens the sockets. No connection is accepted until Accept is called.
@@ -106,6 +108,7 @@ func Listen(cfg Config) (*Sockets, error) {
 		return nil, fmt.Errorf("cannot listen on %q: %w", addr, err)
 	}
 	s := &Sockets{admission: cfg.Admission, quicConfig: quicConfig(cfg.Windows), streams: make(map[*Stream]struct{})}
+	s.dials = make(map[*context.CancelFunc]struct{})
 	s.acceptors = quicAcceptors(cfg.Server)
 	s.tracker = cfg.Tracker
 	s.meter.paused = cfg.Admission.Paused
@@ -184,6 +187,35 @@ func (s *Sockets) Streams() []*Stream {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.Collect(maps.Keys(s.streams))
+}
+
+// beginDial returns a context for a dial, which a pause cancels, and a function to call when the dial has ended.
+func (s *Sockets) beginDial(ctx context.Context) (_ context.Context, end func(), _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.admission.Paused() {
+		return nil, nil, net.ErrClosed
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	s.dials[&cancel] = struct{}{}
+	return ctx, func() {
+		cancel()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.dials, &cancel)
+	}, nil
+}
+
+// Disconnect ends every dial in progress, and breaks every stream. The Admission must already say that the node is paused.
+func (s *Sockets) Disconnect() {
+	s.mu.Lock()
+	for cancel := range s.dials {
+		(*cancel)()
+	}
+	s.mu.Unlock()
+	for _, p := range s.Streams() {
+		p.abort()
+	}
 }
 
 // Abandon breaks the streams whose local addresses the machine has lost. Their users

@@ -60,6 +60,11 @@ func (s *Sockets) acceptTCP(serve func(*Stream)) {
 
 // DialTCP connects to the peer id at addr.
 func (s *Sockets) DialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*Stream, error) {
+	ctx, end, err := s.beginDial(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	// Keep-alives are turned off here because tcpStream configures them.
 	d := net.Dialer{KeepAlive: -1}
 	if ip := s.addr.Addr(); !ip.IsUnspecified() {
