@@ -3,7 +3,6 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -14,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -139,9 +137,8 @@ func TestABanReachesEveryNodeOfASwarmWithALongCatalogueAndASlowTracker(t *testin
 	s.operator.run("ban", "198.51.100.0/24")
 	time.Sleep(10 * time.Second)
 	if slices.ContainsFunc(donors, func(m *machine) bool { return len(s.heard(m, wire.Donor).BannedNetworks) == 0 }) {
-		err = errors.New("after 10 s, some donor has not heard of the ban")
+		t.Error("after 10 s, some donor has not heard of the ban")
 	}
-	knownbug.Shows(t, "long-catalogue-delays-a-ban", err)
 }
 
 func TestARunningServeTakesATheftThatStatusHasHeardOf(t *testing.T) {
@@ -186,4 +183,32 @@ func TestAFailedRemedyForAStolenFolderDoesNotStopANewShare(t *testing.T) {
 	check(t, os.WriteFile(filepath.Join(operator.data, "tracker", "identity.next"), key, 0o600))
 	check(t, os.RemoveAll(filepath.Join(operator.data, "operator")))
 	mustParseInvite(t, operator.begin("share", generate(t, 1), "--address", addr, "--no-profile", "--releases", t.TempDir()).firstLine())
+}
+
+func TestALongCatalogueIsFollowedThroughEveryKindOfChange(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	folder, err := publish.Open(filepath.Join(s.operator.data, "operator"))
+	check(t, err)
+	banned := make([]wire.PeerID, 200)
+	for i := range banned {
+		banned[i] = wire.PeerID{1, byte(i)}
+	}
+	check(t, folder.Ban(banned, nil))
+	donor := s.donor(1)
+	for _, change := range [][]string{
+		{"ban", "198.51.100.0/24"}, {"rotate-key"}, {"publish", generate(t, 2), "--name", "second"}, nil,
+		{"ban", "--lift", "198.51.100.0/24"}, {"withdraw", "second"}, {"rotate-key", "--stolen"},
+	} {
+		if change == nil {
+			s.tracker.kill()
+			s.startTracker()
+		} else {
+			s.operator.run(change...)
+		}
+		eventually(t, "the donor has the catalogue", func() bool { return s.heard(donor.on, wire.Donor).Stamp() == s.catalog().Stamp() })
+	}
+	if strings.Contains(donor.stderr.String(), "could not accept") {
+		t.Error("the donor has refused a catalogue")
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/model/popularity"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
@@ -93,14 +94,22 @@ func (s *session) sendRival() {
 	rival := s.tracker.cfg.Metadata.Rival()
 	if rival != nil && !bytes.Equal(rival, s.rival) && s.tracker.cfg.Metadata.Catalog().IsOperator(s.conn.Remote()) {
 		s.rival = rival
+		s.base = manifest.Hash{} // No patch is made from a rival.
 		s.out.add(&wire.Catalog{Envelope: rival})
 	}
 }
 
 func (s *session) sendCatalog() {
-	if version := s.tracker.cfg.Metadata.Catalog().Version; s.version < version {
-		s.version = version
-		s.out.add(&wire.Catalog{Envelope: s.tracker.cfg.Metadata.Envelope()})
+	t := s.tracker
+	version := t.cfg.Metadata.Catalog().Version
+	t.edition.update(t.cfg.Metadata.Envelope())
+	if s.version >= version {
+		return
+	}
+	s.version = version
+	s.out.add(t.edition.messageFor(s.base))
+	if s.takesPatches {
+		s.base = t.edition.hash
 	}
 }
 

@@ -183,8 +183,10 @@ func TestAFieldThatAnOlderPeerLeavesOutIsZero(t *testing.T) {
 	want := &wire.Hello{CatalogVersion: 3}
 	kind, fields, _ := split(t, wire.Append(nil, want))
 	const emptySoftwareBytes = 2
-	if got, err := readOne(frameOf(kind, fields[:len(fields)-emptySoftwareBytes], nil)); err != nil || !reflect.DeepEqual(got, want) {
-		t.Errorf("got %+v, %v", got, err)
+	for _, leftOut := range []int{manifest.HashBytes, manifest.HashBytes + emptySoftwareBytes} {
+		if got, err := readOne(frameOf(kind, fields[:len(fields)-leftOut], nil)); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, %v", got, err)
+		}
 	}
 }
 

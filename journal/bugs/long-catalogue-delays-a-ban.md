@@ -1,15 +1,15 @@
-# A ban takes more than seconds to reach everybody if the catalogue is long and the tracker's uplink is small for the swarm
+# A ban took more than seconds to reach everybody if the catalogue was long and the tracker's uplink was small for the swarm
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the operator's commands.
 
-**How it showed.** A catalogue of 109 kB took 7.6 s to reach 15 donors at 2 Mbit/s. At that rate, 4,000 peers would need 35 s at 100 Mbit/s. The tracker and the seed hang up on the banned peer at once.
+**How it showed.** A catalogue of 109 kB took 7.6 s to reach 15 donors at 2 Mbit/s. At that rate, 4,000 peers would have needed 35 s at 100 Mbit/s.
 
-**Cause.** Every change sends the whole catalogue to every peer, within the host's `max-upload`.
+**Cause.** Every change sent the whole catalogue to every peer, within the host's `max-upload`.
 
-**Fix.** None yet. A node can check only a whole catalogue against its signature, so sending less needs a new message for signed differences, which older nodes could not use. Sending catalogues outside the cap would break the owner's limit, and would not help on a link that is really that slow.
+**Fix.** A tracker sends a catalogue of 8 KiB or more as a patch to the one before, which for a ban is under 1 kB. The peer rebuilds the exact signed bytes, and verifies them as it does any catalogue. A patch that does not fit ends the session, and the next one starts from what the peer has.
 
-**Meanwhile** raise `max-upload` on the host, or add a tracker. Publishing with `--no-profile` keeps the catalogue short.
+**Cost.** `Hello` and `Catalog` each gain a field within protocol 9, and a `Hello` is 32 bytes longer. A session keeps its last catalogue in memory. A peer of an earlier build, or one that was not sent the previous version by that tracker, still gets the whole.
 
-**Test.** `TestABanReachesEveryNodeOfASwarmWithALongCatalogueAndASlowTracker` is expected to fail.
+**Test.** `TestABanReachesEveryNodeOfASwarmWithALongCatalogueAndASlowTracker`, `TestABanInALongCatalogueMakesAShortPatch`, `TestALongCatalogueIsFollowedThroughEveryKindOfChange`, `FuzzPatch`.
