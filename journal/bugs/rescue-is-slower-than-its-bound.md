@@ -1,15 +1,13 @@
-# Behind a first tracker that orders nothing, a donor is given only 6 to 12 repairs a second
+# Behind a first tracker that ordered nothing, a donor was given only 6 to 12 repairs a second
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the fixes to copies.
 
 **How it showed.** 80 s after a death, 1,749 of 2,020 small slices still had two copies. Under an honest first tracker the repair took 11 s.
 
-**Cause.** A tracker that is not followed gives orders once a second, and few at a time. Where nobody is trusted, a donor also [checks at most 16 a second](second-tracker-fills-disks-and-stops-repair.md). With slices of several megabytes, home links are slower than either.
+**Cause.** A tracker that was not followed gave orders once a second, and heard of their end a second late, so its measure of the donor's pace never grew. Where nobody is trusted, a donor also [checked at most 16 a second](second-tracker-fills-disks-and-stops-repair.md).
 
-**Fix.** None has been tried yet. The tracker could plan at every tick once it has stepped in.
+**Fix.** Once such a tracker has stepped in, it plans in every round, and the donor reports to it as promptly as to its leader. The donor asks its leader about all the waiting orders at once. Only a slice for which the leader names three holders is still checked by itself. The same repair now ends 32 s after the death.
 
-**Meanwhile.** Stop the first tracker, or remove it from the list.
-
-**Test.** `TestATrackerThatIsNotFollowedRepairsAsFastAsDonorsFinish`, which is expected to fail.
+**Test.** `TestATrackerThatIsNotFollowedRepairsAsFastAsDonorsFinish`, and the script of this name.

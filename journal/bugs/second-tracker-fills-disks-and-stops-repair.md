@@ -10,6 +10,6 @@
 
 **Fix.** There a donor first asks the tracker that it follows who has the slice, and declines if three of those show that they keep it. That also stops the needless repairs of a second tracker that has only lost sight of some donors. [A liar has other ways to waste room](lying-tracker-wastes-room.md).
 
-**Cost.** A donor takes at most 16 such repairs a second. Each begins up to 6 s later if the followed tracker is silent, or names false holders.
+**Cost.** A donor takes at most 16 repairs a second for which the followed tracker names three holders. Each begins up to 6 s later if the followed tracker is silent, or names false holders.
 
 **Test.** `TestADonorTakesNoNeedlessRepairFromATrackerThatItDoesNotFollow`. `TestADonorTakesARepairThatItsLeaderFalselyCallsNeedless` guards the other side.

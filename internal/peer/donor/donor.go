@@ -53,12 +53,10 @@ type Donor struct {
 	ages     *ages
 	// released is signalled when the tracker says that a leaving donor's slices are safe elsewhere.
 	released chan struct{}
-	// examine is a lock that is held while other donors prove their copies of a slice that this donor is to delete, so that
-	// deletions take turns.
-	examine sync.Mutex
+	// leaders is for the evictions that the tracker which the donor follows has ordered.
+	leaders evictor
 	// removing is held while slices are shed, so that no more are deleted than the owner's limits need.
 	removing sync.Mutex
-	silent   silentWitnesses
 	way      wayMaker
 
 	// unwritable limits the warnings that the disk refuses writes.
@@ -143,6 +141,7 @@ func (d *Donor) Run(ctx context.Context) error {
 	})
 	running.Go(func() { d.followCatalog(ctx) })
 	running.Go(func() { d.keepWithinCap(ctx) })
+	running.Go(func() { d.clear(work) })
 	running.Go(func() { d.cfg.Store.Scrub(work, scrubPeriod) })
 	running.Go(func() { d.cfg.Store.WatchFiles(work, watchPeriod) })
 	running.Go(func() { d.verifier.readAsked(work) })
@@ -185,9 +184,7 @@ func (d *Donor) carryOut(ctx context.Context, orders *wire.Orders, running *sync
 		}
 	}
 	for _, e := range orders.Evict {
-		if d.halted.Load() { // The room would be for a copy that the donor will not take.
-			d.cfg.Trackers.Done(e.Ref, false)
-		} else if d.claim(e.Ref) {
+		if d.claimEviction(e.Ref) {
 			running.Go(func() { d.finish(e.Ref, d.evict(ctx, e), &d.evicted) })
 		}
 	}

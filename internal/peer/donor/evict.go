@@ -7,7 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -20,12 +23,59 @@ const (
 	silenceMemory = time.Minute
 )
 
-// evict deletes a slice if wire.Floor different donors have just proved their copies, and reports whether the slice is gone.
+// An evictor is what one series of evictions shares. Those of the trackers that the donor does not follow have their own, so that
+// false witnesses in them cannot hold up the leader's.
+type evictor struct {
+	// examine is a lock that is held while other donors prove their copies of a slice that this donor is to delete, so that
+	// deletions take turns.
+	examine sync.Mutex
+	silent  silentWitnesses
+}
+
+// evict is evictWith for an order of the leader's.
+func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
+	return d.evictWith(ctx, &d.leaders, e)
+}
+
+// clear carries out the evictions of the trackers that the donor does not follow, until ctx ends. It has only a few in hand.
+func (d *Donor) clear(ctx context.Context) {
+	const atOnce = 4
+	var others evictor
+	var running errgroup.Group
+	running.SetLimit(atOnce)
+	for {
+		select {
+		case <-ctx.Done():
+			_ = running.Wait() // No goroutine of the group returns an error.
+			return
+		case evictions := <-d.cfg.Trackers.Clearances():
+			for _, e := range evictions {
+				running.Go(func() error {
+					if d.claimEviction(e.Ref) {
+						d.finish(e.Ref, d.evictWith(ctx, &others, e), &d.evicted)
+					}
+					return nil
+				})
+			}
+		}
+	}
+}
+
+// claimEviction is like claim, but declines while the donor is halted, since the room would be for a copy that it will not take.
+func (d *Donor) claimEviction(ref manifest.Ref) bool {
+	if d.halted.Load() {
+		d.cfg.Trackers.Done(ref, false)
+		return false
+	}
+	return d.claim(ref)
+}
+
+// evictWith deletes a slice if wire.Floor different donors have just proved their copies, and reports whether the slice is gone.
 // Those witnesses must outrank this donor for the slice, so two donors can never each rely on the other's copy. The tracker is not
 // trusted: it only says whom to ask. Where donors are enrolled, this donor checks each witness's invite against the signed catalogue.
-func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
-	d.examine.Lock() // Evictions take turns, because a home router has few connections to spare.
-	yield := sync.OnceFunc(d.examine.Unlock)
+func (d *Donor) evictWith(ctx context.Context, series *evictor, e wire.Eviction) bool {
+	series.examine.Lock() // Evictions take turns, because a home router has few connections to spare.
+	yield := sync.OnceFunc(series.examine.Unlock)
 	defer yield()
 	slice, ok := d.cfg.Metadata.Slice(e.Ref)
 	if !ok || !d.cfg.Store.Has(slice.Hash) {
@@ -42,7 +92,7 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 	for _, w := range e.Witnesses {
 		repeated := slices.ContainsFunc(claims, func(c audit.Claim) bool { return c.Peer.ID == w.ID })
 		above := belowAll || wire.Outranks(slice.Hash, w.ID, self)
-		worthAsking := above && !repeated && !d.silent.has(w.ID)
+		worthAsking := above && !repeated && !series.silent.has(w.ID)
 		if worthAsking {
 			claims = append(claims, audit.Claim{Peer: w, Samples: []audit.Sample{{Ref: e.Ref, Slice: slice}}, Keeper: true})
 		}
@@ -51,7 +101,7 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 		return false
 	}
 	defer d.cfg.Trackers.Deleting(slice.Hash)()
-	proofs := d.gatherProofs(ctx, signed.Access, claims, yield)
+	proofs := d.gatherProofs(ctx, signed.Access, claims, &series.silent, yield)
 	if len(proofs) < wire.Floor {
 		return false
 	}
@@ -66,7 +116,7 @@ func (d *Donor) evict(ctx context.Context, e wire.Eviction) bool {
 // gatherProofs returns the testimony of up to three (wire.Floor) of the given donors that they have a slice. It examines only that
 // many witnesses at once. If some are late, it calls yield, so that other evictions can go on, and examines further witnesses in
 // their place.
-func (d *Donor) gatherProofs(ctx context.Context, access catalog.Access, claims []audit.Claim, yield func()) (proofs []audit.Testimony) {
+func (d *Donor) gatherProofs(ctx context.Context, access catalog.Access, claims []audit.Claim, silent *silentWitnesses, yield func()) (proofs []audit.Testimony) {
 	// All the donors that are asked to prove their copies share one deadline, so that the first proof is still recent when the last
 	// one arrives.
 	ctx, cancel := context.WithTimeout(ctx, audit.Timeout)
@@ -95,14 +145,14 @@ func (d *Donor) gatherProofs(ctx context.Context, access catalog.Access, claims 
 		select {
 		case <-late:
 			for witness := range pending {
-				d.silent.add(witness)
+				silent.add(witness)
 			}
 			wanted += len(pending)
 			yield()
 		case v := <-verdicts:
 			delete(pending, v.witness)
 			if v.err == nil {
-				d.silent.remove(v.witness)
+				silent.remove(v.witness)
 			}
 			if len(v.Proved) == 0 {
 				d.cfg.Log.Debug("another donor did not prove that it has a slice that this donor wants to delete", "witness", v.witness, "error", v.err)

@@ -66,7 +66,11 @@ type Client struct {
 	started   time.Time
 	orders    chan *wire.Orders
 	rescues   chan rescue
-	book      *addressBook
+	disputed  chan rescue
+	// clearances wait to be checked, and cleared has the evictions of those that have passed.
+	clearances chan clearance
+	cleared    chan []wire.Eviction
+	book       *addressBook
 
 	voucherFile string
 	// holdersAsked counts the calls of Holders.
@@ -116,18 +120,21 @@ func New(cfg Config) *Client {
 	isSeed := func(id wire.PeerID) bool { return slices.Contains(cfg.Metadata.Catalog().Seeds, id) }
 	c := &Client{
 		host: cfg.Host, metadata: cfg.Metadata, holdings: cfg.Holdings, log: cfg.Log,
-		role:      cfg.Host.Self().Role,
-		software:  wire.Running(cfg.Build),
-		private:   cfg.Private,
-		forgetful: cfg.Forgetful,
-		patience:  cmp.Or(cfg.Patience, defaultPatience),
-		started:   time.Now(),
-		orders:    make(chan *wire.Orders, maxWaitingOrders),
-		rescues:   make(chan rescue, maxRescues),
-		book:      openAddressBook(cfg.PeersPath, isSeed),
-		deleting:  make(map[manifest.Hash]int),
-		searches:  searches{byRef: make(map[manifest.Ref]search)},
-		transfers: make(map[wire.PeerID]transfer),
+		role:       cfg.Host.Self().Role,
+		software:   wire.Running(cfg.Build),
+		private:    cfg.Private,
+		forgetful:  cfg.Forgetful,
+		patience:   cmp.Or(cfg.Patience, defaultPatience),
+		started:    time.Now(),
+		orders:     make(chan *wire.Orders, maxWaitingOrders),
+		rescues:    make(chan rescue, maxRescues),
+		disputed:   make(chan rescue, maxRescues),
+		clearances: make(chan clearance, maxWaitingOrders),
+		cleared:    make(chan []wire.Eviction),
+		book:       openAddressBook(cfg.PeersPath, isSeed),
+		deleting:   make(map[manifest.Hash]int),
+		searches:   searches{byRef: make(map[manifest.Ref]search)},
+		transfers:  make(map[wire.PeerID]transfer),
 
 		answered:    cfg.Answered,
 		voucherFile: cfg.VoucherFile,
@@ -151,8 +158,10 @@ func (c *Client) Run(ctx context.Context) error {
 	if c.role == wire.Donor {
 		running.Go(func() { c.collectManifests(ctx) })
 		for range rescueCheckers {
+			running.Go(func() { c.sortRescues(ctx) })
 			running.Go(func() { c.checkRescues(ctx) })
 		}
+		running.Go(func() { c.checkClearances(ctx) })
 	}
 	for {
 		metadataChanged := c.metadata.Changed()

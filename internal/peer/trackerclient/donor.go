@@ -50,9 +50,15 @@ func (s *session) takeOrders(orders *wire.Orders) {
 	// the disk. And any may order repairs, since the leader may be unable or unwilling to.
 	if s != s.client.trackers.leader || s.client.role != wire.Donor {
 		heeded := &wire.Orders{Recheck: orders.Recheck}
-		declined := &wire.Orders{Evict: orders.Evict}
+		declined := new(wire.Orders)
+		reason := slices.IndexFunc(orders.Fetch, func(a wire.Assignment) bool { return a.Class == wire.ClassExtra })
+		clears := len(orders.Evict) > 0 && reason >= 0 && s.takeClearance(orders.Fetch[reason].Ref, orders.Evict)
+		if !clears {
+			declined.Evict = orders.Evict
+		}
 		for _, a := range orders.Fetch {
-			if !s.takeRescue(a, heeded) {
+			isReason := clears && a.Class == wire.ClassExtra
+			if !isReason && !s.takeRescue(a, heeded) {
 				declined.Fetch = append(declined.Fetch, a)
 			}
 		}

@@ -79,3 +79,6 @@ func (c *Client) Doubted() int {
 	defer c.mu.Unlock()
 	return c.doubted + len(c.orders)
 }
+
+// Uncleared counts the evictions of trackers that the donor does not follow, in groups, that have yet to be checked.
+func (c *Client) Uncleared() int { return len(c.clearances) }

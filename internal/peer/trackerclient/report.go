@@ -16,6 +16,8 @@ import (
 const (
 	// leaderNewsDelay is how long news for the tracker that a donor follows may wait. It is short, because the next orders depend on that news.
 	leaderNewsDelay = 100 * time.Millisecond
+	// rescuerMemory is for how long that also goes for a tracker from which the donor has taken a repair.
+	rescuerMemory = 10 * time.Second
 	// otherNewsDelay is how long news for any other tracker may wait.
 	otherNewsDelay = time.Second
 	// usedNewsDelay is how long the news that an engine has used a slice may wait.
@@ -63,7 +65,7 @@ func (c *Client) noteEvent(e store.Event) {
 }
 
 func (s *session) sendSoon() {
-	if s == s.client.trackers.leader {
+	if s == s.client.trackers.leader || time.Since(s.rescuedAt) < rescuerMemory {
 		s.sendWithin(leaderNewsDelay)
 	} else {
 		s.sendWithin(otherNewsDelay)

@@ -18,7 +18,7 @@ import (
 const (
 	// maxRescues is how many slices a donor may be fetching, and still take a rescue. As many again may wait to be checked.
 	maxRescues = 128
-	// rescueCheckers is how many rescues are checked at once, and rescueGap is the pause of each checker between two. They keep a
+	// rescueCheckers is how many lookups, and how many rescues' proofs, may be under way at once. Each checker then pauses for rescueGap. They keep a
 	// flood of orders from using up the donor's connections, or what its leader allows it to ask.
 	rescueCheckers = 4
 	rescueGap      = time.Second / 4
@@ -29,6 +29,8 @@ const (
 type rescue struct {
 	from *session
 	wire.Assignment
+	// holders lists the donors that the leader says have the slice.
+	holders []wire.Peer
 }
 
 // takeRescue passes a rescue on to the donor, if there is room for it, or has it checked first. It reports whether it did either.
@@ -38,40 +40,102 @@ func (s *session) takeRescue(a wire.Assignment, heeded *wire.Orders) bool {
 		return false
 	}
 	if c.metadata.Catalog().Evicts() {
-		return c.heedRescue(a, heeded)
+		return s.heedRescue(a, heeded)
 	}
 	if c.doubted == maxRescues {
 		return false
 	}
 	c.doubted++
-	c.rescues <- rescue{s, a} // The channel has room for maxRescues.
+	c.rescues <- rescue{from: s, Assignment: a} // The channel has room for maxRescues.
 	return true
 }
 
 // heedRescue adds a rescue to heeded if the donor has a slot and room for it, and reports whether it did.
-func (c *Client) heedRescue(a wire.Assignment, heeded *wire.Orders) bool {
+func (s *session) heedRescue(a wire.Assignment, heeded *wire.Orders) bool {
+	c := s.client
 	fits := len(c.taken)+len(heeded.Fetch) < maxRescues && c.takeSpareRoom(a.Ref)
 	if fits {
 		heeded.Fetch = append(heeded.Fetch, a)
+		s.rescuedAt = time.Now()
 	}
 	return fits
 }
 
-// checkRescues passes on the waiting rescues that are needed, and declines the others, until ctx ends.
+// sortRescues asks the leader about the waiting rescues, many at a time, until ctx ends. It passes on those that are plainly
+// needed, and leaves the others to checkRescues.
+func (c *Client) sortRescues(ctx context.Context) {
+	for ctxtime.Sleep(ctx, rescueGap) {
+		var batch []rescue
+		select {
+		case <-ctx.Done():
+			return
+		case r := <-c.rescues:
+			batch = append(batch, r)
+		}
+		for more := true; more; {
+			select {
+			case r := <-c.rescues:
+				batch = append(batch, r)
+			default:
+				more = false
+			}
+		}
+		batch = c.heedRescuesIf(batch, func(r rescue) bool { return c.leavesHalfFree(r.Ref) })
+		if len(batch) == 0 {
+			continue
+		}
+		refs := make([]manifest.Ref, len(batch))
+		for i, r := range batch {
+			refs[i] = r.Ref
+		}
+		for i, holders := range c.leadersHolders(ctx, refs) {
+			batch[i].holders = holders
+		}
+		for _, r := range c.heedRescuesIf(batch, func(r rescue) bool { return len(r.holders) < wire.Floor }) {
+			c.disputed <- r // The channel has room for maxRescues.
+		}
+	}
+}
+
+// heedRescuesIf passes on the rescues that are needed, as far as there is room for them, and returns the others.
+func (c *Client) heedRescuesIf(batch []rescue, needed func(rescue) bool) (others []rescue) {
+	heeded := make(map[*session]*wire.Orders)
+	for _, r := range batch {
+		if !needed(r) {
+			others = append(others, r)
+			continue
+		}
+		if heeded[r.from] == nil {
+			heeded[r.from] = new(wire.Orders)
+		}
+		c.mu.Lock()
+		if !r.from.heedRescue(r.Assignment, heeded[r.from]) {
+			r.from.decline(&wire.Orders{Fetch: []wire.Assignment{r.Assignment}})
+		}
+		c.mu.Unlock()
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.doubted -= len(batch) - len(others)
+	for from, orders := range heeded {
+		from.deliver(orders)
+	}
+	return others
+}
+
+// checkRescues declines the rescues whose slices three holders prove, and passes on the others, until ctx ends.
 func (c *Client) checkRescues(ctx context.Context) {
 	for ctxtime.Sleep(ctx, rescueGap) {
 		select {
 		case <-ctx.Done():
-		case r := <-c.rescues:
-			needless := !c.leavesHalfFree(r.Ref) && c.needless(ctx, r.Ref)
-			c.mu.Lock()
-			c.doubted--
-			if heeded := new(wire.Orders); !needless && c.heedRescue(r.Assignment, heeded) {
-				r.from.deliver(heeded)
-			} else {
+		case r := <-c.disputed:
+			needed := func(r rescue) bool { return !c.needless(ctx, r.Ref, r.holders, wire.Floor) }
+			if needless := c.heedRescuesIf([]rescue{r}, needed); len(needless) > 0 {
+				c.mu.Lock()
+				c.doubted--
 				r.from.decline(&wire.Orders{Fetch: []wire.Assignment{r.Assignment}})
+				c.mu.Unlock()
 			}
-			c.mu.Unlock()
 		}
 	}
 }
@@ -96,14 +160,13 @@ func (c *Client) prove(ctx context.Context, claim audit.Claim) error {
 	}
 }
 
-// needless reports whether three of the donors that the leader names prove that they keep a slice.
-func (c *Client) needless(ctx context.Context, ref manifest.Ref) bool {
+// needless reports whether enough of the holders that the leader has named prove that they keep a slice.
+func (c *Client) needless(ctx context.Context, ref manifest.Ref, holders []wire.Peer, enough int) bool {
 	slice, known := c.metadata.Slice(ref)
 	if !known {
 		return true
 	}
-	holders := c.leadersHolders(ctx, ref)
-	if len(holders) < wire.Floor {
+	if len(holders) < enough {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, rescuePatience)
@@ -119,19 +182,19 @@ func (c *Client) needless(ctx context.Context, ref manifest.Ref) bool {
 		if err := <-verdicts; err == nil {
 			copies++
 		}
-		if copies == wire.Floor {
+		if copies == enough {
 			cancel()
 		}
 	}
-	return copies >= wire.Floor
+	return copies >= enough
 }
 
-// leadersHolders returns the other donors that the leader says have all of a slice. It asks no other tracker.
-func (c *Client) leadersHolders(ctx context.Context, ref manifest.Ref) (holders []wire.Peer) {
+// leadersHolders returns, for each slice, the other donors that the leader says have all of it. It asks no other tracker.
+func (c *Client) leadersHolders(ctx context.Context, refs []manifest.Ref) [][]wire.Peer {
 	answers := make(chan wire.Message, 1)
 	c.mu.Lock()
 	if leader := c.trackers.leader; leader != nil && len(leader.calls) < maxBacklog {
-		query := &wire.Lookup{Class: wire.ClassExtra, Refs: []manifest.Ref{ref}, Unlisted: true, Keepers: true}
+		query := &wire.Lookup{Class: wire.ClassExtra, Refs: refs, Unlisted: true, Keepers: true}
 		leader.call(query, new(wire.Sources).Kind(), false, answers)
 	} else {
 		answers <- nil
@@ -144,11 +207,14 @@ func (c *Client) leadersHolders(ctx context.Context, ref manifest.Ref) (holders 
 	case <-time.After(rescuePatience):
 	case <-ctx.Done():
 	}
-	if sources, ok := answer.(*wire.Sources); ok && len(sources.Lists) == 1 {
-		for _, s := range sources.Lists[0] {
-			repeated := slices.ContainsFunc(holders, func(h wire.Peer) bool { return h.ID == s.ID })
-			if s.Whole && s.Role == wire.Donor && !repeated {
-				holders = append(holders, s.Peer)
+	holders := make([][]wire.Peer, len(refs))
+	if sources, ok := answer.(*wire.Sources); ok && len(sources.Lists) == len(refs) {
+		for i, list := range sources.Lists {
+			for _, s := range list {
+				repeated := slices.ContainsFunc(holders[i], func(h wire.Peer) bool { return h.ID == s.ID })
+				if s.Whole && s.Role == wire.Donor && !repeated {
+					holders[i] = append(holders[i], s.Peer)
+				}
 			}
 		}
 	}

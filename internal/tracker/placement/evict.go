@@ -148,7 +148,7 @@ func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 	r.rng.Shuffle(len(spares), func(i, j int) { spares[i], spares[j] = spares[j], spares[i] })
 	for _, s := range spares {
 		if witnesses := r.witnessesFor(s.Hash(), s.Donors(), t.Peer); len(witnesses) >= wire.Floor {
-			r.order(t, Order{index.Task{Donor: t.Peer, Slice: s, Class: class, Evict: true}, witnesses})
+			r.order(t, Order{Task: index.Task{Donor: t.Peer, Slice: s, Class: class, Evict: true}, Witnesses: witnesses})
 			return true
 		}
 	}
@@ -208,7 +208,7 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 				witnesses = slices.DeleteFunc(witnesses, func(w *index.Peer) bool { return !dialable(w) })
 			}
 			if len(witnesses) >= wire.Floor {
-				r.order(t, Order{index.Task{Donor: p, Slice: victim, Class: class, Evict: true}, witnesses})
+				r.order(t, Order{Task: index.Task{Donor: p, Slice: victim, Class: class, Evict: true}, Witnesses: witnesses})
 				return true
 			}
 		}

@@ -27,8 +27,7 @@ func (r *round) survey() {
 			if r.pool.Copies(s) < r.floor && r.foreign.waitedTooLong(r.pool, s, r.now) {
 				s.DistrustForeign()
 			}
-			r.surplus.maxCopies = max(r.surplus.maxCopies, r.pool.Copies(s))
-			r.surplus.maxFiles = max(r.surplus.maxFiles, r.pool.Files(s))
+			r.noteSurplus(s)
 			if priority, wanted := r.priority(s); wanted {
 				r.needs[priority] = append(r.needs[priority], s)
 			}
@@ -43,6 +42,20 @@ func (r *round) survey() {
 	// A retired model makes way for the copies up to the floor, but for no others.
 	modelBytes := max(r.catalog.distinctBytes, 1)
 	r.affordable = max(int(diskBytes/modelBytes), min(int(floorBytes/modelBytes), r.floor))
+}
+
+// measureSurplus finds out how many copies the best supplied slice has, for a round that makes no survey.
+func (r *round) measureSurplus() {
+	for _, m := range r.x.Models() {
+		for i := range m.Slices {
+			r.noteSurplus(&m.Slices[i])
+		}
+	}
+}
+
+func (r *round) noteSurplus(s *index.Slice) {
+	r.surplus.maxCopies = max(r.surplus.maxCopies, r.pool.Copies(s))
+	r.surplus.maxFiles = max(r.surplus.maxFiles, r.pool.Files(s))
 }
 
 // priority reports whether s needs another copy, and how urgently. Priority 0 is the most urgent.

@@ -1,12 +1,10 @@
 package placement_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
@@ -201,11 +199,9 @@ func TestATrackerThatIsNotFollowedMakesRoomForARepair(t *testing.T) {
 		w.Report(p, &wire.Report{Vitals: vitals}, w.now)
 	}
 	w.runWithout(indextest.Model{}, 2*time.Minute)
-	var err error
 	if status := w.status(1); status.AtRisk > 0 {
-		err = fmt.Errorf("beside a model with five copies, the other's slices with 0, 1, 2... copies are %v", status.ByCopies)
+		t.Errorf("beside a model with five copies, the other's slices with 0, 1, 2... copies are %v", status.ByCopies)
 	}
-	knownbug.Shows(t, "unfollowed-tracker-never-evicts", err)
 }
 
 func TestARepairDoesNotWaitForANewModelThatComesFromASlowChatter(t *testing.T) {

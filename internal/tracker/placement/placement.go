@@ -45,6 +45,8 @@ func DefaultPolicy() Policy { return Policy{Headroom: 5, Ample: 12, Hot: 36} }
 type Order struct {
 	index.Task
 	Witnesses []*index.Peer
+	// For is the slice that an eviction makes room for. It is set only if the donor follows another tracker, and so wants to know.
+	For *index.Slice
 }
 
 // A Planner makes the orders that one tracker gives to its donors.
@@ -328,7 +330,7 @@ func (r *round) place(s *index.Slice, level int) outcome {
 		r.backlog = r.backlog || task.Class == wire.ClassRepair
 		// The only free disk space may be on a few new donors that are busy, so free some on the other donors
 		// instead of waiting.
-		if r.lostCopy(s) && r.makeRoom(s, task.Class, level) {
+		if r.lostCopy(s) && !r.rescuing && r.makeRoom(s, task.Class, level) {
 			return deferred
 		}
 		return missed

@@ -10,11 +10,12 @@ import (
 
 // Donors follow one tracker, which may be up and yet order no repair: it may be cut off from a slice's holders, or lie. So any other
 // tracker orders repairs too, from donors that have nothing else to do, once it has seen them neglected for a while. It does the
-// same for a new model's promised copies, and for the trials of the new donors that those need. It orders no other copy, and no eviction.
+// same for a new model's promised copies, and for the trials of the new donors that those need. Where the operator allows evictions, it makes room for those
+// copies. It orders nothing else.
 const (
 	// rescueAfter is how long a repair that could be ordered may go unordered, before a tracker that is not followed orders it.
 	rescueAfter = 20 * time.Second
-	// rescueEvery is how often such a tracker looks, since that goes over every slice.
+	// rescueEvery is how often such a tracker looks, since that goes over every slice. Once it has stepped in, it looks in every round.
 	rescueEvery = time.Second
 )
 
@@ -23,6 +24,8 @@ type neglect struct {
 	// since is when the present neglect was first seen. It is zero if there is none.
 	since  time.Time
 	looked time.Time
+	// ordered is when this tracker last stepped in.
+	ordered time.Time
 
 	// stalledSince is when the leader was last seen at work on the scarcest new slices, and scarcest says how they stood then.
 	stalledSince time.Time
@@ -37,7 +40,7 @@ type scarcity struct{ slices, copies int }
 // rescue returns orders for the neglected repairs.
 func (p *Planner) rescue(x *index.Index, now time.Time) []Order {
 	gap := now.Sub(p.neglect.looked)
-	if gap < rescueEvery {
+	if gap < rescueEvery && now.Sub(p.neglect.ordered) >= rescueAfter {
 		return nil
 	}
 	p.neglect.looked = now
@@ -49,11 +52,14 @@ func (p *Planner) rescue(x *index.Index, now time.Time) []Order {
 	r := p.newRound(x, x.Counted(), now)
 	r.floor = wire.Floor
 	r.budget = &p.countedBudget
-	r.keepsAll = true
 	r.rescuing = true
 	r.enlist(func(d *index.Peer) bool {
-		return !d.Following && !slices.ContainsFunc(d.Tasks(), func(t *index.Task) bool { return t.Foreign && !t.Overdue })
+		busy := func(t *index.Task) bool { return t.Foreign && !t.Overdue && !onlyOnWeb(t.Slice) }
+		return !d.Following && !slices.ContainsFunc(d.Tasks(), busy)
 	})
+	if !r.keepsAll && len(r.takers.all) > 0 {
+		r.measureSurplus()
+	}
 	neglected, rescuing := r.neglected()
 	switch {
 	case len(neglected) == 0 && !rescuing:
@@ -65,17 +71,29 @@ func (p *Planner) rescue(x *index.Index, now time.Time) []Order {
 	}
 	r.rescueNew()
 	r.rescueTrials()
+	if len(r.orders) > 0 {
+		p.neglect.ordered = now
+	}
 	return r.orders
 }
 
 func (r *round) placeAll(queue []*index.Slice) {
 	misses := 0
 	for _, s := range queue {
+		first := len(r.orders)
 		if misses < maxMisses && r.pool.Incoming(s) == 0 && r.place(s, r.pool.Copies(s)) == missed {
 			misses++
 		}
+		for i := range r.orders[first:] {
+			if o := &r.orders[first+i]; o.Evict {
+				o.For = s
+			}
+		}
 	}
 }
+
+// onlyOnWeb reports whether s must come from a web server. An order for such a slice may only be waiting for a server that is down.
+func onlyOnWeb(s *index.Slice) bool { return s.OnWeb() && s.Volunteers(1) == 0 }
 
 // short lists the slices that lack a promised copy, and that a seed or a volunteer could send.
 func (r *round) short() (short []*index.Slice) {
@@ -91,18 +109,24 @@ func (r *round) short() (short []*index.Slice) {
 
 // rescueNew orders copies of the new slices that have the fewest. Most of those wait even under a good leader, since a seed sends
 // only a few at a time. So they count as neglected only if none is being fetched on another tracker's order, and none gains a copy.
+// The slices that only a web server has are considered last, so that a dead server hides no neglect of the others.
 func (r *round) rescueNew() {
 	var fresh []*index.Slice
 	if len(r.takers.all) > 0 {
 		fresh = slices.DeleteFunc(r.short(), r.lostCopy)
 	}
+	seeded := slices.ContainsFunc(fresh, r.x.OnSeed)
+	passedOver := func(s *index.Slice) bool { return seeded && onlyOnWeb(s) }
+	fresh = slices.DeleteFunc(fresh, passedOver)
 	fewest := r.floor
 	for _, s := range fresh {
 		fewest = min(fewest, r.pool.Copies(s))
 	}
 	fresh = slices.DeleteFunc(fresh, func(s *index.Slice) bool { return r.pool.Copies(s) > fewest })
 	leaderAtWork := slices.ContainsFunc(r.x.Donors(), func(d *index.Peer) bool {
-		return d.Counted() && slices.ContainsFunc(d.Tasks(), func(t *index.Task) bool { return t.Foreign && r.pool.Copies(t.Slice) <= fewest })
+		return d.Counted() && slices.ContainsFunc(d.Tasks(), func(t *index.Task) bool {
+			return t.Foreign && r.pool.Copies(t.Slice) <= fewest && !passedOver(t.Slice)
+		})
 	})
 	n := &r.neglect
 	stalled := r.now.Sub(n.stalledSince) >= rescueAfter
@@ -149,7 +173,10 @@ func (r *round) neglected() (neglected []*index.Slice, rescuing bool) {
 		// A tracker that has been restarted cannot tell which slices have lost a copy.
 		mayHaveLostCopy := s.Volunteers(1) > 0 && (!s.InUse(r.now) || !r.x.Seeded(s))
 		waits := r.pool.Incoming(s) == 0 && (r.lostCopy(s) || mayHaveLostCopy)
-		couldTake := func(t taker) bool { return t.roomBytes-t.ObsoleteBytes >= s.Bytes() && mayHold(r.pool, t.Peer, s) }
+		couldTake := func(t taker) bool {
+			hasRoom := t.roomBytes-t.ObsoleteBytes >= s.Bytes() || (r.surplus.maxFiles > r.floor && t.DiskBytes >= s.Bytes())
+			return hasRoom && mayHold(r.pool, t.Peer, s)
+		}
 		if waits && slices.ContainsFunc(r.takers.all, couldTake) {
 			neglected = append(neglected, s)
 		}

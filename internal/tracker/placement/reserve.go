@@ -51,7 +51,7 @@ func (r *round) shed(t *taker) bool {
 			continue
 		}
 		if witnesses := r.witnessesFor(s.Hash(), s.Donors(), t.Peer); len(witnesses) >= wire.Floor {
-			r.order(t, Order{index.Task{Donor: t.Peer, Slice: s, Class: wire.ClassExtra, Evict: true}, witnesses})
+			r.order(t, Order{Task: index.Task{Donor: t.Peer, Slice: s, Class: wire.ClassExtra, Evict: true}, Witnesses: witnesses})
 			return true
 		}
 	}
