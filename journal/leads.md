@@ -36,10 +36,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Versions and conversations
 
-- On a private machine that has restarted since a replacement, every new conversation of a client that rewrites its questions, as for retrieval, is refused at its second turn, although its replies are exact (seen). So is a turn whose last reply the client has cut, even if earlier replies are known whole (seen). Both are recorded costs, but the refusal's first advice, to start a new conversation, does not help.
-- If a client cuts a reply to exactly the text that the other version once gave whole after the same message, the other version answers (seen). The two cannot be told apart.
-- If a newer version has only its dense weights here and the name is withdrawn, the APIs should still list only the bare name, with which new prompts fail although the older version is whole.
-- On a private machine that has restarted, an old conversation should still go to the new version if that has begun a reply to the same question alike and was stopped. The fix for shared openings allows this, since the two cannot be told apart.
+- If a client cuts a reply to exactly the text that the other version once gave whole after the same message, the other version answers (seen). The two cannot be told apart, and to refuse both would refuse any conversation whose first reply begins as the other version's once did, as greetings do.
+- If a newer version has only its dense weights here and the name is withdrawn, the APIs should still list only the bare name, with which new prompts fail although the older version is whole. B8 asks for that while a tracker is in reach, and the error names the whole version.
 
 ## The chat page and the terminal
 

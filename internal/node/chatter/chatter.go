@@ -77,7 +77,11 @@ func New(ctx context.Context, cfg Config) *Chatter {
 	settleExports(cfg.DataDir, cfg.Log)
 	c.clearStaleRemovals()
 	c.owned = newOwnedModels(&c.cfg)
-	c.resolver = resolver{&c.cfg, c.disk, newFingerprints(filepath.Join(cfg.SwarmDir, swarmdir.Replies), cfg.Private, cfg.Log)}
+	c.resolver = resolver{
+		cfg: &c.cfg, disk: c.disk,
+		fingerprints: newFingerprints(filepath.Join(cfg.SwarmDir, swarmdir.Replies), cfg.Private, cfg.Log),
+		otherSwarms:  sync.OnceValue(func() map[string][]record { return readOtherSwarms(&c.cfg) }),
+	}
 	c.fetcher = &fetcher{Exchange: cfg.Exchange, cfg: &c.cfg, disk: c.disk}
 	c.prefetcher = pager.NewPrefetcher(c.fetcher, cfg.Trackers)
 	c.filler = pager.NewFiller(pager.FillerConfig{Exchange: c.fetcher, Prefetcher: c.prefetcher, Store: cfg.Store})

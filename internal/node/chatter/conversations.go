@@ -125,6 +125,8 @@ type trail struct {
 	// next is the length of the next opening to record.
 	next  int
 	short []fingerprint
+	// content is the reply's content so far. It is guarded by prints.mu.
+	content string
 	// hasCall means that the reply has had a tool call.
 	hasCall bool
 }
@@ -139,15 +141,17 @@ func (f *fingerprints) newTrail(model, version string, messages []engine.Message
 
 // grow records the openings of the reply's content so far.
 func (t *trail) grow(content string) {
+	if t == nil {
+		return
+	}
 	content = strings.TrimLeftFunc(content, unicode.IsSpace)
-	for ; t != nil && t.next <= min(len(content), maxOpeningBytes); t.next = max(2*t.next, 1) {
-		opening := t.turn.opening(content[:t.next])
+	t.prints.noteUnfinished(t, content)
+	for ; t.next <= min(len(content), maxOpeningBytes); t.next = max(2*t.next, 1) {
+		openings := []fingerprint{t.turn.opening(content[:t.next]), t.turn.openingInAnyHistory(content[:t.next])}
 		if t.next < minTellingBytes {
-			t.short = append(t.short, opening)
-			t.prints.add(t.version, false, opening)
-		} else {
-			t.prints.add(t.version, false, opening, t.turn.openingInAnyHistory(content[:t.next]))
+			t.short = append(t.short, openings...)
 		}
+		t.prints.add(t.version, false, openings...)
 	}
 }
 
@@ -171,8 +175,9 @@ func (t *trail) end(reply engine.Message, cutOff bool) {
 		return
 	}
 	prints := t.turn.whole(withoutInlineReasoning(reply))
-	for _, opening := range t.short {
-		if !cutOff {
+	if !cutOff {
+		t.prints.noteFinished(t)
+		for _, opening := range t.short {
 			prints = append(prints, opening.cancellation())
 		}
 	}
@@ -189,11 +194,11 @@ func longestOpening(content string) string {
 	return content[:n]
 }
 
-// withoutInlineReasoning returns a reply without the reasoning that some clients put at the start of its content.
+// withoutInlineReasoning returns a reply without the reasoning that some clients put at the start of its content. If that
+// reasoning is not closed, the reply was stopped within it, and has no content.
 func withoutInlineReasoning(m engine.Message) engine.Message {
-	_, content, closed := strings.Cut(m.Content, "</think>")
-	if m.Role == "assistant" && closed && strings.HasPrefix(strings.TrimSpace(m.Content), "<think>") {
-		m.Content = content
+	if m.Role == "assistant" && strings.HasPrefix(strings.TrimSpace(m.Content), "<think>") {
+		_, m.Content, _ = strings.Cut(m.Content, "</think>")
 	}
 	return m
 }

@@ -283,3 +283,53 @@ func TestTheAdviceAfterAPrivateRestartFitsAMadeUpGreeting(t *testing.T) {
 		t.Errorf("the reply is from %s, want %s", got, newest)
 	}
 }
+
+func TestTheAdviceAfterAPrivateRestartFitsAClientThatRewritesItsQuestions(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	cfg := node.Config{DataDir: t.TempDir(), Private: true}
+	n := s.StartChatter(cfg)
+	model := s.Model.Name()
+	_, old := answer(t, n, model, 0, talk("one"))
+	newest := replaceModel(t, s, n)
+	n.Close()
+	n = s.StartChatter(cfg)
+	long, _ := answer(t, n, model, 0, talk("at length"))
+	advice := expectDoubt(t, n, model, talk("reworded", long, "go on"), old, newest).Error()
+	if before, _, _ := strings.Cut(advice, chatter.Continuing(newest)); strings.Contains(before, "new one") || !strings.Contains(advice, "unchanged") {
+		t.Errorf("the advice is: %s", advice)
+	}
+}
+
+func TestAnotherSwarmsModelDoesNotGoOnWithAConversation(t *testing.T) {
+	t.Parallel()
+	for _, private := range []bool{false, true} {
+		first := nodetest.New(t)
+		cfg := node.Config{DataDir: t.TempDir(), Private: private}
+		n := first.StartChatter(cfg)
+		model := first.Model.Name()
+		whole, began := answer(t, n, model, 0, talk("one"))
+		n.Close()
+
+		second := nodetest.New(t)
+		n = second.StartChatter(cfg)
+		if _, got := answer(t, n, model, 0, talk("one", whole, "the same weights")); got != began {
+			t.Fatalf("the reply is from %s, want %s", got, began)
+		}
+		n.Close()
+
+		third := nodetest.New(t)
+		other := replaceModel(t, third, third.StartChatter(node.Config{}))
+		n = third.StartChatter(cfg)
+		for _, kept := range []string{whole, whole[:2]} {
+			if err := expectDoubt(t, n, model, talk("one", kept, "go on"), other); !strings.Contains(err.Error(), began) {
+				t.Errorf("the error does not name %s: %v", began, err)
+			}
+		}
+		fresh, _ := answer(t, n, model, 0, talk("one"))
+		if _, got := answer(t, n, model, 0, talk("one", fresh, "go on")); got != other {
+			t.Errorf("a new conversation went on with %s", got)
+		}
+		answer(t, n, chatter.Continuing(other), 0, talk("one", whole, "go on"))
+	}
+}

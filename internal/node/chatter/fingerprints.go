@@ -19,7 +19,7 @@ import (
 
 // maxFingerprints is how many fingerprints each version keeps at least, which is enough for 15,000 replies. A version
 // has its own, so chats with a new version never push out those of the one that it replaced.
-const maxFingerprints = 330_000
+const maxFingerprints = 480_000
 
 const (
 	fingerprintBytes = len(fingerprint{})
@@ -45,6 +45,8 @@ type fingerprints struct {
 	// unread has the versions whose files have yet to be read, and must not be written until then. It is nil until dir has
 	// been listed.
 	unread map[string]bool
+	// unfinished has the trails of the latest replies that are under way or were cut off, oldest first.
+	unfinished []*trail
 }
 
 func newFingerprints(dir string, private bool, log *slog.Logger) *fingerprints {

@@ -325,9 +325,12 @@ func TestAnOpeningThatTwoVersionsMayShareLeavesTheDoubt(t *testing.T) {
 		answer(newFingerprints(dir, true, nil), "old", lima, false)
 		restarted := newFingerprints(dir, true, nil)
 		answer(restarted, "new", cusco, cutOff)
-		// A reply that was stopped can be known only by its opening.
-		if got := judge(restarted, lima[:24]); slices.Contains(got.suspects, "old") == cutOff {
+		if got := judge(restarted, lima[:24]); !slices.Contains(got.suspects, "old") {
 			t.Errorf("after a private restart, with cutOff %v, got %+v", cutOff, got)
+		}
+		// A reply that was stopped can be known only by its opening.
+		if got := judge(restarted, cusco[:24]); slices.Contains(got.suspects, "old") == cutOff {
+			t.Errorf("after a private restart, with cutOff %v, the new version's own reply got %+v", cutOff, got)
 		}
 	}
 
@@ -352,4 +355,65 @@ func TestTheSameReplyToAnotherQuestionLeavesAPrivateMachinesDoubt(t *testing.T) 
 			t.Errorf("after %q, got %+v", question, got)
 		}
 	}
+}
+
+func TestAFewBytesOfAReplyAreRecognisedInATrimmedHistory(t *testing.T) {
+	said := func(role, content string) engine.Message { return engine.Message{Role: role, Content: content} }
+	const computed = "It hovers in the wind, and then it dives."
+	for _, cutOff := range []bool{true, false} {
+		dir := t.TempDir()
+		trail := newFingerprints(dir, false, nil).newTrail("m", "old",
+			[]engine.Message{said("system", "It is noon."), said("user", "First"), said("assistant", "Yes."), said("user", "Second")})
+		trail.grow(computed)
+		trail.end(said("assistant", computed), cutOff)
+		f := newFingerprints(dir, false, nil)
+		kept := []string{"<think>The user asks"}
+		for n := range minTellingBytes {
+			kept = append(kept, computed[:n])
+		}
+		for _, text := range kept {
+			// In OpenAI's responses, a request may end with the reply.
+			for _, next := range [][]engine.Message{{said("user", "Third")}, nil} {
+				judge := func(question string) verdict {
+					return f.recognise(clues("m", append([]engine.Message{said("user", question), said("assistant", text)}, next...)), nil)
+				}
+				// The start of a finished reply may as well be a made-up example.
+				if got := judge("Second"); slices.Contains(got.used, "old") != cutOff || slices.Contains(got.suspects, "old") == cutOff {
+					t.Errorf("with cutOff %v, %q got %+v", cutOff, text, got)
+				}
+				if got := judge("Another"); got.used != nil || got.suspects != nil {
+					t.Errorf("%q after another question got %+v", text, got)
+				}
+			}
+		}
+	}
+}
+
+func TestOnlyTheVeryTextOfAStoppedReplyDispelsAPrivateMachinesDoubt(t *testing.T) {
+	const lima, cusco = "The capital city is Lima, on the coast.", "The capital city is Cusco, in the hills."
+	asked := []engine.Message{{Role: "user", Content: "And of Peru?"}}
+	dir := filepath.Join(t.TempDir(), "replies")
+	newFingerprints(dir, true, nil).newTrail("m", "old", asked).end(engine.Message{Role: "assistant", Content: lima}, false)
+	f := newFingerprints(dir, true, nil)
+	trail := f.newTrail("m", "new", asked)
+	trail.grow(cusco)
+	check := func(when string, stopped bool) {
+		for text, isNew := range map[string]bool{lima[:24]: false, lima[:31]: false, cusco[:24]: stopped, cusco[:3]: stopped} {
+			next := append(slices.Clone(asked), engine.Message{Role: "assistant", Content: text}, asked[0])
+			if got := f.recognise(clues("m", next), []string{"new", "old"}); slices.Contains(got.used, "new") != isNew || slices.Contains(got.suspects, "old") == isNew {
+				t.Errorf("%s, %q got %+v", when, text, got)
+			}
+		}
+	}
+	check("before the reply has ended", true)
+	trail.end(engine.Message{Role: "assistant", Content: cusco}, true)
+	check("after the stop", true)
+
+	dir = filepath.Join(t.TempDir(), "replies")
+	newFingerprints(dir, true, nil).newTrail("m", "old", asked).end(engine.Message{Role: "assistant", Content: lima}, false)
+	f = newFingerprints(dir, true, nil)
+	trail = f.newTrail("m", "new", asked)
+	trail.grow(cusco)
+	trail.end(engine.Message{Role: "assistant", Content: cusco}, false)
+	check("after a whole reply", false)
 }

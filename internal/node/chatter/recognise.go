@@ -21,8 +21,9 @@ type clue struct {
 	ofOpening bool
 	// ofReplyAlone means that the fingerprint covers nothing that came before the reply.
 	ofReplyAlone bool
-	// ifCutOff, in a clue of an opening, is the fingerprint that the reply has left unless it has ended whole.
-	ifCutOff fingerprint
+	// history, in a clue of an opening, is the hash of the messages before the reply, and content is all that the client has of it.
+	history fingerprint
+	content string
 	// loose means that the fingerprint covers so little that another version may well have left it with another reply.
 	loose bool
 }
@@ -38,9 +39,9 @@ func clues(model string, messages []engine.Message) []clue {
 			text := hashMessage(m)
 			age := len(weak)
 			strong = append(strong, clue{fingerprint: t.exact(text), age: age, ofHistory: true}, clue{fingerprint: t.anySystem(text), age: age, ofHistory: true})
-			if mayBeCutOff := len(m.Calls) == 0 && i < len(messages)-1; mayBeCutOff {
+			if mayBeCutOff := len(m.Calls) == 0; mayBeCutOff {
 				opening := longestOpening(m.Content)
-				strong = append(strong, clue{fingerprint: t.opening(opening), age: age, ofHistory: true, ofOpening: true, ifCutOff: t.opening("")})
+				strong = append(strong, clue{fingerprint: t.opening(opening), age: age, ofHistory: true, ofOpening: true, history: t.history, content: m.Content})
 				loose = append(loose, clue{fingerprint: t.openingInAnyHistory(opening), age: age, ofOpening: true, loose: true})
 			}
 			if len(m.Calls) > 0 {
@@ -65,15 +66,26 @@ type verdict struct {
 	// unread lists the suspects whose fingerprints cannot be read, and readErr says why.
 	unread  []string
 	readErr error
+	// elsewhere has the records of the other swarms that have a model of the same name.
+	elsewhere []record
 }
 
-// recognise judges a conversation by its clues. The argument versions lists all of the model's.
-func (f *fingerprints) recognise(clues []clue, versions []string) (v verdict) {
+// recognise judges a conversation by its clues. The argument versions lists all of the model's in this swarm.
+func (f *fingerprints) recognise(clues []clue, versions []string, others ...record) (v verdict) {
 	prints := make([]fingerprint, len(clues))
 	for i, c := range clues {
 		prints[i] = c.fingerprint
 	}
 	matches, unread, err := f.look(prints, versions)
+	for _, other := range others {
+		// Another swarm's files that cannot be read make their versions suspects too.
+		more, alsoUnread, _ := other.prints.look(prints, other.versions)
+		unread = append(unread, slices.DeleteFunc(alsoUnread, func(version string) bool { return slices.Contains(versions, version) })...)
+		for i, m := range more {
+			matches[i].versions = append(matches[i].versions, m.versions...)
+			matches[i].ever = append(matches[i].ever, m.ever...)
+		}
+	}
 	dropOutranked(clues, matches)
 	v.used = bestExplaining(clues, matches)
 
@@ -87,8 +99,8 @@ func (f *fingerprints) recognise(clues []clue, versions []string) (v verdict) {
 		isFound := matches[i].versions != nil
 		mayBeAnothers := c.loose || c.ofReplyAlone
 		if isFound && !mayBeAnothers && c.age == 0 {
-			// A version that has only begun a reply alike, and has finished its own, need not have given this one.
-			hasLatest = hasLatest || !c.ofOpening || f.has(c.ifCutOff)
+			// A version that has only begun a reply alike need not have given this one.
+			hasLatest = hasLatest || !c.ofOpening || f.hasUnfinished(c.history, c.content)
 		}
 		onlyLoose = onlyLoose && (!isFound || c.loose)
 		if isFound && !c.ofOpening {
@@ -112,9 +124,11 @@ func (f *fingerprints) recognise(clues []clue, versions []string) (v verdict) {
 	if onlyLoose && len(v.used) > 1 {
 		v.suspects = append(v.suspects, v.used...)
 	}
-	for _, version := range versions {
-		if clues != nil && !hasLatest && !slices.Contains(v.used, version) && f.unrecorded.forgotten(version) {
-			v.suspects = append(v.suspects, version)
+	for _, r := range append([]record{{f, versions}}, others...) {
+		for _, version := range r.versions {
+			if clues != nil && !hasLatest && !slices.Contains(v.used, version) && r.prints.unrecorded.forgotten(version) {
+				v.suspects = append(v.suspects, version)
+			}
 		}
 	}
 	if v.used == nil {
@@ -127,12 +141,6 @@ func (f *fingerprints) recognise(clues []clue, versions []string) (v verdict) {
 		v.used = nil
 	}
 	return v
-}
-
-// has reports whether any version has left a fingerprint.
-func (f *fingerprints) has(p fingerprint) bool {
-	matches, _, _ := f.look([]fingerprint{p}, nil) // The caller has already heard of any file that cannot be read.
-	return matches[0].versions != nil
 }
 
 // dropOutranked removes the matches of a reply's openings and loose clues, if some version knows it whole or by its call's ID.

@@ -25,6 +25,8 @@ type resolver struct {
 	cfg          *Config
 	disk         disk
 	fingerprints *fingerprints
+	// otherSwarms returns what readOtherSwarms does, which it reads only once.
+	otherSwarms func() map[string][]record
 }
 
 // Continuing returns the name by which a client goes on with a conversation whose replies came from ref, which is
@@ -47,11 +49,7 @@ func (r resolver) settle(ctx context.Context, asked string, messages []engine.Me
 			r.cfg.Inventory.Freshen(ctx)
 		}
 	default:
-		var versions []string
-		for _, m := range r.versions(model) {
-			versions = append(versions, inventory.VersionOf(m.Hash()))
-		}
-		found = r.fingerprints.recognise(clues(model, messages), versions)
+		found = r.recognise(model, messages)
 	}
 	if m, err = r.resume(model, found.used); m != nil || err != nil {
 		return model, m, true, err
@@ -92,15 +90,21 @@ func (r resolver) refuseDoubt(m *manifest.Manifest, found verdict) error {
 		if slices.Contains(found.unread, version) {
 			return fmt.Errorf("cannot tell which version of the model this conversation has used, so name one as NAME@VERSION: %w", found.readErr)
 		}
-		why := "It has kept too little of its replies to tell"
-		if u := r.fingerprints.unrecorded; u.forgotten(version) {
-			why = "A private machine forgets its conversations at a restart; if all of that version's are over, delete the file " + filepath.Join(u.dir, version)
-		}
 		return engine.Refuse("this conversation may have begun with another version of the model, and a conversation cannot change versions. "+
-			"Start a new one that has no made-up greeting or example, or give the model as %s to go on with that version, or as %s for the current one. %s",
-			Continuing(inventory.FullName(other)), Continuing(inventory.FullName(m)), why)
+			"Give the model as %s to go on with that version, or as %s for the current one. %s",
+			Continuing(inventory.FullName(other)), Continuing(inventory.FullName(m)), r.fingerprints.adviceOnDoubt(version))
 	}
-	return nil
+	return r.refuseOtherSwarm(m, found)
+}
+
+// adviceOnDoubt says what else helps a client whose conversation may have begun with a version.
+func (f *fingerprints) adviceOnDoubt(version string) string {
+	const advice = "A new conversation works too, if it has no made-up greeting or example"
+	if !f.unrecorded.forgotten(version) {
+		return advice
+	}
+	return advice + ", and its messages are sent back unchanged. A private machine forgets its conversations at a restart; " +
+		"if all of that version's are over, delete the file " + filepath.Join(f.unrecorded.dir, version)
 }
 
 // choose returns the version of a model that a new conversation gets, leaving out those in tried. It takes the first
