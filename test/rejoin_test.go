@@ -3,12 +3,16 @@
 package test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -100,4 +104,48 @@ func TestAHostListsItsSeedBesideItsOwnTracker(t *testing.T) {
 			t.Errorf("beside the tracker at %s, the seed is listed at %s", addr, got)
 		}
 	}
+}
+
+func TestDoctorTellsOfAnOldHostThatIsStillRunning(t *testing.T) {
+	t.Parallel()
+	operator, _, _ := newHost(t)
+	examine := func() string {
+		examining := operator.begin("doctor")
+		examining.wait()
+		return examining.stdout.String()
+	}
+	host := operator.daemon("host")
+	if said := examine(); strings.Contains(said, "still running") {
+		t.Errorf("beside a host of its own version, doctor says:\n%s", said)
+	}
+	host.kill()
+
+	old, err := control.Offer(filepath.Join(operator.data, "seed"), nil, oldHost{}, nil)
+	check(t, err)
+	defer old.Close()
+	wantWords(t, examine(), "seed is still running a different version")
+}
+
+// oldHost is a host of a version that does not name itself.
+type oldHost struct{ control.Process }
+
+func (oldHost) Status(context.Context) (control.Status, error) { return control.Status{}, nil }
+
+// G17 promised that an upgrade keeps invites. The link of an earlier share has no secret, so it cannot also be kept private.
+func TestAnUpgradeKeepsTheLinkOfAShare(t *testing.T) {
+	t.Parallel()
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	sharer := newMachine(t)
+	// Earlier versions left an open swarm, and this folder.
+	oldLink := mustParseInvite(t, sharer.run("init", addr)).Link(addr)
+	check(t, os.Mkdir(filepath.Join(sharer.data, "release"), 0o700))
+	sharer.begin("share", generate(t, 1), "--address", addr, "--no-profile", "--releases", t.TempDir()).firstLine()
+
+	joining := newMachine(t).begin("join", oldLink)
+	if joining.wait() != 0 {
+		wantWords(t, joining.stderr.String(), "revoked")
+		err = errors.New("the link from before the upgrade is refused")
+	}
+	knownbug.Shows(t, "9.19-documents-contradict-each-other", err)
 }

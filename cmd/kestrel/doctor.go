@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/doctor"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func newDoctorCommand(env *environment) *cobra.Command {
@@ -22,7 +23,7 @@ func newDoctorCommand(env *environment) *cobra.Command {
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			findings := doctor.Examine(cmd.Context(), doctor.Config{
-				Build: buildVersion(), Running: runningStatus(cmd.Context(), env),
+				Build: buildVersion(), Running: runningStatus(cmd.Context(), env), Hosted: hostedBuilds(cmd.Context(), env),
 				Invite:  func() (catalog.Invite, error) { return env.dir.UpdatedInvite(env.join) },
 				Stopped: env.stopReason(env.node.limits), Listen: env.node.listen,
 				DataDir: string(env.dir), HeadroomBytes: int64(env.node.limits.Headroom), Llama: env.node.engine.llamaConfig(env.quietLog()),
@@ -44,6 +45,22 @@ func newDoctorCommand(env *environment) *cobra.Command {
 	env.node.declareChatter(cmd)
 	env.declareJSON(cmd)
 	return cmd
+}
+
+// hostedBuilds returns what doctor.Config.Hosted holds.
+func hostedBuilds(ctx context.Context, env *environment) map[wire.Role]string {
+	builds := make(map[wire.Role]string)
+	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
+		running, err := reachRunningIn(ctx, env.dir.Node(role))
+		var status control.Status
+		if running != nil {
+			status, _ = running.Status(ctx) // One that does not answer names no release.
+		}
+		if running != nil || err != nil {
+			builds[role] = status.Build
+		}
+	}
+	return builds
 }
 
 // runningStatus returns the status of the kestrel that is running on the data folder, or nil if none answers.

@@ -29,6 +29,7 @@ func (env *environment) prepareHosting(role wire.Role, log *slog.Logger) (*hosti
 	if err != nil {
 		return nil, err
 	}
+	limiter.Build = buildVersion()
 	env.dir.NoteOwnSwarm()
 	env.limiter = limiter
 	env.node.pausedFor = limiter.Paused()

@@ -5,11 +5,13 @@ package doctor
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // Verdict says whether a check passed.
@@ -43,11 +45,14 @@ type Config struct {
 	Build string
 	// Running describes the kestrel that is running on the data folder, if one is.
 	Running *control.Status
+	// Hosted holds the release of the tracker and of the seed, if they are running on the data folder. It is empty for one that
+	// does not say.
+	Hosted map[wire.Role]string
 }
 
 // Examine runs every check. It saves nothing but the news of a theft, and works beside a running node.
 func Examine(ctx context.Context, cfg Config) []Finding {
-	return slices.Concat(checkSwarm(ctx, cfg), checkRunning(cfg), []Finding{checkDisk(cfg), checkSynth(ctx), checkLlama(ctx, cfg.Llama)})
+	return slices.Concat(checkSwarm(ctx, cfg), checkRunning(cfg), checkHosted(cfg), []Finding{checkDisk(cfg), checkSynth(ctx), checkLlama(ctx, cfg.Llama)})
 }
 
 // checkRunning checks the kestrel that is running on the data folder. It may be an older version than this program, since an
@@ -70,6 +75,17 @@ func checkRunning(cfg Config) []Finding {
 		finding.Advice = fmt.Sprintf("Restart that command, so that it runs version %s.", cfg.Build)
 	}
 	return []Finding{finding}
+}
+
+// checkHosted is like checkRunning, for the tracker and the seed.
+func checkHosted(cfg Config) (findings []Finding) {
+	for _, role := range slices.Sorted(maps.Keys(cfg.Hosted)) {
+		if cfg.Hosted[role] != cfg.Build {
+			finding := found("version", Warning, "the %v is still running a different version of Kestrel from this program, or does not answer", role)
+			findings = append(findings, finding.advise(fmt.Sprintf("Restart the command that runs it, so that it runs version %s.", cfg.Build)))
+		}
+	}
+	return findings
 }
 
 func found(subject string, verdict Verdict, format string, args ...any) Finding {

@@ -20,6 +20,9 @@ import (
 // Limiter keeps an operator's tracker and seed within the owner's limits on traffic. It implements control.Process, so
 // that kestrel config and kestrel pause can change those limits.
 type Limiter struct {
+	// Build names this program's release. It must be set before Add is called.
+	Build string
+
 	dir      datadir.Dir
 	log      *slog.Logger
 	enforcer *limits.Enforcer
@@ -75,7 +78,7 @@ func (l *Limiter) Close() error {
 func (l *Limiter) Status(context.Context) (control.Status, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return control.Status{Settings: settings.Given(l.flags), Traffic: l.enforcer.Status()}, nil
+	return control.Status{Build: l.Build, Settings: settings.Given(l.flags), Traffic: l.enforcer.Status()}, nil
 }
 
 // LiveSettings names the settings that a tracker and a seed take without a restart.
