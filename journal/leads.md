@@ -6,7 +6,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## Copies, repair and leaving
 
 - A donor whose whole disk could hold a needy slice, but whose free and surplus room could not, may still evict and fetch a spare copy for ever.
-- A donor whose disk is frozen for writing is counted for as long as the freeze lasts (seen for 70 s). It still serves its copies, but a new model stayed at two copies meanwhile, since it was one of only three donors.
 - Surplus copies now go before a retired model, one eviction for each needy slice in a round. Large slices therefore wait while small ones are evicted on every donor (seen: 17 s for seven slices of 1 MB, among spare copies of 21 kB).
 - `crowdIn` asks only whether a donor lacks the needy slice, and not whether its disk could ever hold it, so a tiny donor may still evict for nothing there.
 - A donor's time of owing runs on after an order is called off, so ten minutes later a new slice should no longer wait for its free room.

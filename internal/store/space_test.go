@@ -199,3 +199,29 @@ func TestFilesCountAgainWhenTheirFolderComesBack(t *testing.T) {
 		wantReadable(t, s, newSample(1))
 	})
 }
+
+func TestADiskWhoseWritesHangIsNoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newMemDisk()
+		s := openMem(t, d, Options{})
+		mustAdd(t, s, newSample(1))
+		time.Sleep(time.Hour)
+		thaw := make(chan struct{})
+		d.intercept(func(op string) error {
+			if op == "open" {
+				<-thaw
+			}
+			return nil
+		})
+		added := make(chan error)
+		go func() { added <- add(s, newSample(2), 1) }()
+		time.Sleep(writePatience / 2)
+		early := s.WritesHang()
+		time.Sleep(writePatience / 2)
+		late := s.WritesHang()
+		close(thaw)
+		if err := <-added; err != nil || early || !late || s.WritesHang() {
+			t.Errorf("it hangs early: %v, late: %v, and after the thaw: %v; the error is %v", early, late, s.WritesHang(), err)
+		}
+	})
+}

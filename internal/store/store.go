@@ -126,6 +126,8 @@ type Store struct {
 	// asideBytes is how much of the disk's free space has been set aside for files outside the store.
 	asideBytes atomic.Int64
 
+	writes writeWatch
+
 	// savingOrder is held while Options.OrderFile is written.
 	savingOrder sync.Mutex
 

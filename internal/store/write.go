@@ -19,6 +19,7 @@ func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	if !plausible(slice) {
 		return have, sliceError(slice.Hash, errors.New("the slice cannot be stored, because its stated size or number of chunks is invalid"))
 	}
+	defer s.writes.begin()()
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.drop(func() []*entry {
@@ -91,6 +92,7 @@ func (s *Store) Put(run manifest.Run) (isWhole bool, err error) {
 	if alreadyStored {
 		return have == allChunks(slice), nil
 	}
+	defer s.writes.begin()()
 	err = s.use(slice, manifest.ChunkSet{}, func(h *handle) error {
 		offset, _ := slice.Span(run.First(), 1)
 		_, err := h.file.WriteAt(run.Bytes(), int64(offset))

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -105,13 +106,13 @@ func New(cfg Config) *Donor {
 	return d
 }
 
-// space returns the room that the donor offers to the trackers. It offers none while it is halted, or its disk refuses writes.
+// space returns the room that the donor offers to the trackers. It offers none while it is halted, or its disk takes no writes.
 func (d *Donor) space() store.Space {
 	space := d.cfg.Store.Space()
 	if d.withholdsRetired() {
 		space = withoutRetired(space)
 	}
-	if d.halted.Load() || d.cfg.Store.WriteError() != nil {
+	if d.halted.Load() || d.cfg.Store.WritesHang() || d.cfg.Store.WriteError() != nil {
 		space.LimitBytes = min(space.LimitBytes, space.UsedBytes)
 	}
 	return space
@@ -142,6 +143,7 @@ func (d *Donor) Run(ctx context.Context) error {
 	running.Go(func() { d.followCatalog(ctx) })
 	running.Go(func() { d.keepWithinCap(ctx) })
 	running.Go(func() { d.clear(work) })
+	running.Go(func() { d.watchWrites(work) })
 	running.Go(func() { d.cfg.Store.Scrub(work, scrubPeriod) })
 	running.Go(func() { d.cfg.Store.WatchFiles(work, watchPeriod) })
 	running.Go(func() { d.verifier.readAsked(work) })
@@ -271,6 +273,22 @@ func (d *Donor) fetch(ctx context.Context, class wire.Class, refs []manifest.Ref
 	_ = d.cfg.Store.Sync(ctx) // If the sync fails, the slices are not durable, and are reported as failed below.
 	for _, ref := range refs {
 		d.finish(ref, d.keeps(ref), &d.stored)
+	}
+}
+
+// watchWrites tells the trackers not to wait for the donor's fetches whenever its disk begins to hang, until ctx ends.
+func (d *Donor) watchWrites(ctx context.Context) {
+	for hung := false; ctxtime.Sleep(ctx, time.Second); {
+		was := hung
+		if hung = d.cfg.Store.WritesHang(); was || !hung {
+			continue
+		}
+		d.mu.Lock()
+		for ref := range d.fetching {
+			d.cfg.Trackers.Done(ref, false)
+		}
+		d.mu.Unlock()
+		d.cfg.Log.Warn("this donor takes no new slices, because writes to its disk hang")
 	}
 }
 
