@@ -173,6 +173,19 @@ func TestAPauseEndsAPublishFromAWebServer(t *testing.T) {
 	publishing.fail("--despite-pause")
 }
 
+func TestALimitOfZeroIsNotSilentlyTakenForNone(t *testing.T) {
+	t.Parallel()
+	m := newMachine(t)
+	for name, zero := range map[string]string{"max-upload": "0Mbit", "max-download": "0", "monthly-cap": "0GB", "cache": "0"} {
+		m.begin("config", name, zero).fail("no limit at all", "unlimited")
+		m.run("config", name, "unlimited")
+		wantWords(t, m.run("config", name), "0")
+	}
+	listing := m.begin("list", "--max-upload", "0")
+	listing.wait()
+	wantWords(t, listing.stderr.String(), "no limit at all")
+}
+
 func TestConfigSaysHowItReadsAComma(t *testing.T) {
 	t.Parallel()
 	m := newMachine(t)

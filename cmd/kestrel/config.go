@@ -32,6 +32,8 @@ func newConfigCommand(env *environment) *cobra.Command {
 		Long: `Config shows the settings, or saves one. A new limit also takes effect at once in a kestrel that is running.
 The settings have the same names as the flags in kestrel donate --help.
 
+For max-upload, max-download, monthly-cap and cache, the value unlimited means no limit, and is saved as 0.
+
 If you lower a donor's disk, it deletes the copies that the swarm needs least, within a minute. If it holds
 the only known copy of a slice, it keeps that until another donor has one, unless you add --force.`,
 		Example: "  kestrel config\n  kestrel config max-upload 5Mbit\n  kestrel config quiet-hours 18:00-23:00\n  kestrel config --unset max-upload",
@@ -80,8 +82,17 @@ func lookUpSetting(flags *pflag.FlagSet, name string) (*pflag.Flag, error) {
 func changeSetting(ctx context.Context, env *environment, name, value string, force bool) error {
 	flags, checked := blankSettings()
 	flag, err := lookUpSetting(flags, name)
+	_, isCap := checked.node.caps()[name]
+	unlimited := isCap && value == "unlimited"
+	if unlimited {
+		value = "0" // Earlier versions understand this too.
+	}
 	if err == nil && value != "" {
 		err = flag.Value.Set(value)
+	}
+	if err == nil && value != "" && !unlimited && isCap && checked.node.caps()[name] == 0 {
+		err = fmt.Errorf("%[1]s %[2]s would mean no limit at all; if you want that, run `kestrel config %[1]s unlimited`, "+
+			"and otherwise give a small limit, or stop all traffic with `kestrel pause`", name, value)
 	}
 	if err == nil {
 		err = checked.node.check()

@@ -217,6 +217,11 @@ func (env *environment) configure(cmd *cobra.Command) error {
 		return err
 	}
 	env.given = settings.Given(cmd.Flags())
+	for _, name := range env.typedSettings {
+		if limit, isCap := env.node.caps()[name]; isCap && limit == 0 {
+			env.note("--%s %s means no limit at all.", name, env.given[name])
+		}
+	}
 	if env.dir == "" {
 		return errors.New("this user has no home folder, so say where to keep data with --data")
 	}

@@ -37,12 +37,12 @@ type nodeOptions struct {
 func (o *nodeOptions) declareNetwork(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.Var((*listenAddr)(&o.listen), "listen", "listen for peers at this `host:port`, on TCP and UDP; either part may be left out")
-	flags.Var(&o.limits.MaxUpload, "max-upload", "limit the upload speed, such as 5Mbit or 1MB/s")
-	flags.Var(&o.limits.MaxDownload, "max-download", "limit the download speed, such as 50Mbit")
+	flags.Var(&o.limits.MaxUpload, "max-upload", "limit the upload speed, such as 5Mbit or 1MB/s; 0 is no limit")
+	flags.Var(&o.limits.MaxDownload, "max-download", "limit the download speed, such as 50Mbit; 0 is no limit")
 	flags.IntVar(&o.maxConnections, "max-connections", 0, "limit the number of connections to peers; a tracker is let in beyond it (default 100 for volunteers)")
 	flags.BoolVar(&o.noRelay, "no-relay", false, "do not fetch weights in order to pass them on to other peers")
 	flags.BoolVar(&o.wholeLink, "whole-link", false, "use all your bandwidth, as suits a server, instead of slowing down for other traffic (always on for the seed, except in kestrel share)")
-	flags.Var(&o.limits.MonthlyCap, "monthly-cap", "stop all traffic until next month after sending and receiving this much, such as 500GB")
+	flags.Var(&o.limits.MonthlyCap, "monthly-cap", "stop all traffic until next month after sending and receiving this much, such as 500GB; 0 is no limit")
 	flags.Var(&o.limits.QuietHours, "quiet-hours", "stop all traffic in these hours of each day, such as 18:00-23:00")
 	flags.BoolVar(&o.limits.Paused, "paused", false, "stop all traffic until kestrel resume")
 	flags.Lookup("paused").Hidden = true
@@ -56,7 +56,7 @@ func (o *nodeOptions) declareChatter(cmd *cobra.Command) {
 	o.engine.declare(cmd)
 	o.limits.Headroom = defaultHeadroom
 	flags := cmd.Flags()
-	flags.Var(&o.limits.Cache, "cache", "limit the disk that is used for your own chats' weights, such as 100GB")
+	flags.Var(&o.limits.Cache, "cache", "limit the disk that is used for your own chats' weights, such as 100GB; 0 is no limit")
 	flags.Var(&o.limits.Headroom, "headroom", "always leave this much of the disk free")
 	flags.DurationVar(&o.patience, "patience", exchange.DefaultPatience, "give up on a download after this long without any progress")
 	flags.DurationVar(&o.tokenTime, "token-time", 0, "make synthetic (test) models spend this long on each token, as a real model would")
@@ -67,6 +67,12 @@ func (o *nodeOptions) declareChatter(cmd *cobra.Command) {
 	flags.BoolVar(&o.private, "private", false, "do not reveal which weights your chats have used; your chats then upload nothing until those weights are deleted")
 	settings.Declare(flags, "cache", "headroom", "patience", "offline", "private", "no-idle-fetch", "no-fill")
 	hideZeroDefaults(cmd, "cache")
+}
+
+// caps returns the limits for which zero means no limit, by the names of their settings.
+func (o *nodeOptions) caps() map[string]int64 {
+	l := o.limits
+	return map[string]int64{"max-upload": int64(l.MaxUpload), "max-download": int64(l.MaxDownload), "monthly-cap": int64(l.MonthlyCap), "cache": int64(l.Cache)}
 }
 
 // check refuses the values that can be parsed, but that no node can use.
