@@ -56,6 +56,9 @@ func (s *scripted) Chat(ctx context.Context, _ string, req engine.Request, out c
 			close(s.goOn)
 			return result, ctx.Err()
 		}
+	case "ponder":
+		result.Finish = engine.FinishLength
+		return result, out.Piece(engine.Piece{Reasoning: "Let me see."})
 	case "markdown":
 		out.Piece(engine.Piece{Reasoning: "Let me see."})
 		return result, out.Piece(engine.Piece{Content: markdown})
@@ -129,6 +132,21 @@ func TestOnlyAnsweredTurnsGoOn(t *testing.T) {
 	page.click(".retry")
 	page.await(".assistant", "textContent", "chat 2 (hang, so far, again)")
 	page.want(`document.querySelectorAll("#messages > li").length`, "3")
+}
+
+func TestAMessageGoesOnIfItsReplyEndedWhileReasoning(t *testing.T) {
+	t.Parallel()
+	page := scriptedPage(t)
+	page.say("ponder")
+	page.await("footer", "textContent", "reached the limit")
+	page.await("#send", "textContent", "Send")
+	page.say("again")
+	page.await("footer", "textContent", "7 tokens")
+	page.await(".assistant", "textContent", "chat 1")
+	page.want(`[...document.querySelectorAll(".assistant")].at(-1).textContent.trim()`, "chat 1 (ponder, , again)")
+	page.await("#send", "textContent", "Send")
+	page.say("fail")
+	page.await("footer", "textContent", "later replies will not see this message")
 }
 
 func TestAReplySurvivesAReloadAndCanStillBeStopped(t *testing.T) {

@@ -61,6 +61,9 @@ export function save(conversation, live) {
 // kept returns the reply that stands for a turn: the one from before a Retry, unless that has brought a whole one.
 export const kept = (turn) => turn.earlier ?? turn;
 
+// isLeftOut returns whether later requests leave a turn out, because its reply failed or never began.
+export const isLeftOut = ({ content, reasoning, error }) => Boolean(error) || !(content || reasoning);
+
 // all returns every saved conversation, newest first.
 export function all() {
   const ids = Object.keys(localStorage).filter((key) => key.startsWith(prefix)).map((key) => key.slice(prefix.length));
@@ -73,8 +76,9 @@ export function request({ model, settings, turns }) {
   const { system, reasoning_effort, ...numbers } = settings;
   const messages = system ? [{ role: "system", content: system }] : [];
   let asked = model;
-  for (const { prompt, content, error, version } of turns.slice(0, -1).map(kept)) {
-    if (!content || error) continue;
+  for (const turn of turns.slice(0, -1).map(kept)) {
+    if (isLeftOut(turn)) continue;
+    const { prompt, content, version } = turn;
     messages.push({ role: "user", content: prompt }, { role: "assistant", content });
     // NAME~VERSION keeps the conversation on the version of the model that has answered it so far.
     if (version?.version.startsWith(`${model}@`)) asked = version.version.replace("@", "~");
