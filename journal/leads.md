@@ -23,15 +23,11 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## A volunteer's disk
 
 - Three models and exports, in a cache with room for one expert, had turns of up to 18 s (seen). None failed or was wrong. In a repeat with turns of 14 s, no single download took over 0.7 s, so the time probably goes in the retries by which a chat and the exports share that room.
-- A conversation that began through `serve --private` goes on without a word when `serve` is restarted without that flag, if no private slice had been fetched yet (seen). So does one that began through `serve --offline`.
 - A private folder of 10a2536 can still lose its privacy if a chat runs while its drive is away and that model is then removed before the drive returns, since only the bare mount point has a mark.
 - `import` of one file and `import --copy` of an identical second file should leave the copies first in line for eviction, since only the same file is forgotten.
 - A web server that both limits its rate and sends only the start of a range does not get the repeat of a refused request, because `answers.Read` bypasses it. A pull was sent 29 MB for a file of 26 MB (seen). A chat at one request a second and 64 kB for each answer had not ended after about two minutes (seen).
-- `sudo kestrel run MODEL` in another user's data folder leaves `history` and `told-of-uploads` owned by root (seen), so the owner's later conversations probably keep no history.
-- By the code, `max-upload 0Mbit`, `monthly-cap 0` and `cache 0` mean no limit. Neither `config` nor the guides say so, and someone who wants no uploads gets the opposite.
 - A mirror's `Retry-After` of over 8 s is not saved for later commands, and a mirror in the volunteer's own network is passed over without a word.
 - `pull --cancel MODEL` should fail once the model has been withdrawn, if its dense weights never arrived. `MODEL@VERSION` works.
-- `donate` with `offline` saved runs, but never joins the swarm (seen). It may not say so.
 
 ## Versions and conversations
 
@@ -40,12 +36,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## The chat page and the terminal
 
-- While `serve` is suspended, a typed message waits 3 s and is then saved in `history` (seen). That should also happen if that `serve` is private and has fetched nothing yet.
-- A message that begins with `/set`, `/show`, `/load` or `/save` is taken for a command and not sent, even if it was pasted (seen for `/set`).
 - The chat page offers only the catalogue's models, so a withdrawn model that is whole on the disk cannot be chosen for a new conversation, although the APIs list it.
-- The chat page leaves a message out of later requests if its reply was stopped or ran out of tokens while reasoning, although the page still shows that message.
-- A second terminal's conversation, which uses the first terminal's chatter, says "lost the connection" once the first has left, until some other `run` or `serve` is started (seen). It never starts a chatter of its own.
-- After Ctrl-Z and `fg` during a reply, the terminal is probably in its cooked mode until the next prompt.
 
 ## Prompts, tool calls and the APIs
 

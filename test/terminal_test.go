@@ -226,3 +226,109 @@ func TestCtrlBackslashDuringAReplyDoesNotLeaveTheTerminalWithoutEcho(t *testing.
 		t.Error("the terminal has no echo")
 	}
 }
+
+func TestTextThatIsPastedAfterFgIsSentWhole(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	serve := m.daemon("serve")
+	// An interactive shell resets the terminal as this line does.
+	tty := m.terminalWith(`set -m; "$@"; stty sane; printf '\033[?2004l'; echo suspended; read -r _; fg; echo "exited with $?"; sleep 600`, "run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
+	tty.await(">>>")
+	serve.signal(syscall.SIGSTOP)
+	tty.press(prompt, "Enter")
+	history := filepath.Join(m.data, "history")
+	eventually(t, "the command is suspended during the reply", func() bool {
+		if saved, _ := os.ReadFile(history); len(saved) > 0 {
+			tty.press("C-z")
+		}
+		return strings.Contains(tty.screen(), "suspended")
+	})
+	tty.await("suspended")
+	tty.press("Enter")
+	device := strings.TrimSpace(tty.tmux("display-message", "-p", "#{pane_tty}"))
+	eventually(t, "the terminal keeps keys again", func() bool {
+		return strings.Contains(m.spawn(exec.Command("sh", "-c", `stty -a < "$0"`, device)).succeed(), "-icanon")
+	})
+	time.Sleep(time.Second) // The terminal is told to mark what is pasted only after that.
+	pasted := "Fix this:\n" + strings.Repeat("Some words. ", 400) + "\nThe end."
+	tty.paste(pasted)
+	serve.signal(syscall.SIGCONT)
+	tty.await("The end.")
+	tty.press("Enter")
+	eventually(t, "the text is sent as one message", func() bool {
+		saved, _ := os.ReadFile(history)
+		return strings.Contains(string(saved), strconv.Quote(pasted))
+	})
+	eventually(t, "the command has ended", func() bool {
+		tty.press("C-d")
+		return strings.Contains(tty.screen(), "exited with 0")
+	})
+}
+
+func TestAConversationKeepsThePrivacyOfTheServeThatItBeganWith(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	for _, flag := range []string{"--private", "--offline"} {
+		m := s.volunteer()
+		m.run("pull", "--all", model)
+		serve := m.daemon("serve", flag)
+		tty := m.terminal("run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
+		tty.await(">>>")
+		serve.kill()
+		serve = m.daemon("serve")
+		tty.press(prompt, "Enter")
+		tty.await("restart it with " + flag + " >>>")
+
+		serve.kill()
+		tty.press("/retry", "Enter")
+		tty.await("and then type /retry >>>")
+		m.daemon("serve", flag)
+		tty.press("/retry", "Enter")
+		tty.await(s.want + " >>>")
+	}
+}
+
+func TestNoHistoryIsKeptWhileAPrivateServeIsSuspended(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	m.run("pull", "--all", model)
+	serve := m.daemon("serve")
+	tty := m.terminal("run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
+	tty.await(">>>")
+	serve.kill()
+	serve = m.daemon("serve", "--private")
+	serve.signal(syscall.SIGSTOP)
+	tty.press("a secret", "Enter")
+	eventually(t, "the message is dealt with", func() bool {
+		_, after, _ := strings.Cut(tty.screen(), "a secret")
+		return strings.HasSuffix(after, ">>>") && len(strings.Fields(after)) > 1
+	})
+	if saved, _ := os.ReadFile(filepath.Join(m.data, "history")); strings.Contains(string(saved), "secret") {
+		t.Errorf("the history has %q", saved)
+	}
+}
+
+func TestAConversationUnderSudoLeavesItsFilesToTheFoldersOwner(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a folder to another user")
+	}
+	const nobody = 65534
+	s := newSwarm(t)
+	m := s.volunteer()
+	check(t, os.Chown(m.data, nobody, nobody))
+	check(t, os.RemoveAll(filepath.Join(m.data, "told-of-uploads")))
+	tty := m.terminal("run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
+	tty.await(">>>")
+	tty.press(prompt, "Enter")
+	tty.await(s.want + " >>>")
+	for _, name := range []string{"history", "told-of-uploads"} {
+		info, err := os.Stat(filepath.Join(m.data, name))
+		check(t, err)
+		if owner := info.Sys().(*syscall.Stat_t).Uid; owner != nobody {
+			t.Errorf("%s belongs to user %d", name, owner)
+		}
+	}
+}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -65,6 +66,7 @@ func historyPath(ctx context.Context, env *environment) string {
 	if isPrivate(ctx, env) || env.dir.Create() != nil {
 		return ""
 	}
+	durable.CreateEmpty(env.dir.HistoryFile()) // Under sudo, that gives the file to the folder's owner.
 	return env.dir.HistoryFile()
 }
 
@@ -76,7 +78,8 @@ func isPrivate(ctx context.Context, env *environment) bool {
 	}
 	running, found := env.findRunning(ctx)
 	if !found {
-		return false
+		// A kestrel that is suspended does not answer. If its chatter is private, it has recorded that.
+		return node.InUse(string(env.dir)) && node.MayBePrivate(env.dir.Node(wire.Chatter))
 	}
 	status, err := running.Status(ctx)
 	private, _ := strconv.ParseBool(status.Settings["private"])
@@ -84,7 +87,8 @@ func isPrivate(ctx context.Context, env *environment) bool {
 }
 
 // checkRunning returns an error if another process's chatter does not suit this command: it is in another swarm, or it lacks
-// the --private or --offline that this command was given.
+// the --private or --offline that this command was given. The command takes those two settings over from that process, so that a
+// conversation keeps them if the process is restarted.
 func checkRunning(ctx context.Context, env *environment, running *control.Client) error {
 	// A machine that has joined no swarm has only the one that the running kestrel was given.
 	switch invite, err := env.invite(); {
@@ -98,11 +102,12 @@ func checkRunning(ctx context.Context, env *environment, running *control.Client
 	if err != nil {
 		return err
 	}
-	for name, wanted := range map[string]bool{"private": env.node.private, "offline": env.node.limits.Offline} {
+	for name, wanted := range map[string]*bool{"private": &env.node.private, "offline": &env.node.limits.Offline} {
 		given, _ := strconv.ParseBool(status.Settings[name])
-		if wanted && !given {
+		if *wanted && !given {
 			return fmt.Errorf("the kestrel that is running on this data folder was started without --%s; stop it, or restart it with --%[1]s", name)
 		}
+		*wanted = given
 	}
 	mine := settings.Given(env.cmd.Flags())
 	ignored := slices.DeleteFunc(slices.Clone(env.typedSettings), func(name string) bool { return mine[name] == status.Settings[name] })
@@ -133,7 +138,7 @@ func tellOfUploads(env *environment) {
 	if _, err := os.Stat(path); err == nil {
 		return
 	}
-	_ = os.WriteFile(path, nil, 0o600) // If the write fails, the user is merely told about uploads again next time.
+	durable.CreateEmpty(path) // If that fails, the user is merely told about uploads again next time.
 	env.note("While Kestrel runs, it also uploads the weights that it has to other volunteers.\n" +
 		"Limit that with --max-upload 2Mbit, or permanently with `kestrel config max-upload 2Mbit`.")
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
@@ -193,6 +194,8 @@ func followRestart(ctx context.Context, env *environment, c control.Chatter, m i
 	}
 	next, restarted := running.Successor(ctx)
 	switch {
+	case !restarted && !node.InUse(string(env.dir)):
+		return nil, errors.New("the kestrel that this conversation worked through has ended; start `kestrel serve` in another terminal, and then type /retry")
 	case !restarted:
 		return c, nil
 	case !bytes.Equal(next.Swarm(), running.Swarm()):

@@ -57,8 +57,8 @@ func Mkdir(dir string, perm fs.FileMode) error {
 	return err
 }
 
-// CreateEmpty makes a file for a lock, unless it exists, and gives it an owner as WriteFile does. It leaves any error for
-// whoever takes the lock to report.
+// CreateEmpty makes an empty file, such as a lock, unless it exists, and gives it an owner as WriteFile does. It leaves any
+// error for whoever uses the file to report.
 func CreateEmpty(path string) {
 	if f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
 		inheritOwner(f, path)

@@ -87,7 +87,7 @@ func (f donorFetcher) Fetch(ctx context.Context, class wire.Class, refs ...manif
 	if len(shared) > 0 {
 		defer f.record(ctx, shared)
 	}
-	if f.cfg.SiblingDir != "" && !mayBePrivate(f.cfg.SiblingDir) {
+	if f.cfg.SiblingDir != "" && !MayBePrivate(f.cfg.SiblingDir) {
 		refs = f.inventory.Adopt(ctx, refs, false)
 	}
 	return f.exchange.Fetch(ctx, class, refs...)

@@ -107,8 +107,8 @@ func (l *publicList) keepMarked() {
 	}
 }
 
-// mayBePrivate reports whether the chatter in dir is private, or was when it last ran.
-func mayBePrivate(dir string) bool {
+// MayBePrivate reports whether the chatter in dir is private, or was when it last ran.
+func MayBePrivate(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, PrivateFile))
 	return !errors.Is(err, fs.ErrNotExist)
 }

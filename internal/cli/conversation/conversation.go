@@ -99,7 +99,8 @@ const conversationHelp = `/clear        start a new conversation
 /retry        ask again for the last reply
 /set nothink  skip the model's reasoning, so that it answers sooner; /set think turns it back on
 /bye          leave, as Ctrl-D does
-Ctrl-C stops a reply. Up and Ctrl-R find earlier messages. To send several lines, paste them or put them between """.`
+Ctrl-C stops a reply. Up and Ctrl-R find earlier messages. To send several lines, paste them or put them between """.
+A line that looks like a command is not sent to the model. To send it, begin it with a space.`
 
 func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error {
 	// A conversation uses the model's recommended sampling, because greedy sampling makes some models repeat themselves for
@@ -144,7 +145,7 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 			c.Request.Effort = engine.EffortMedium
 			fmt.Fprintln(c.Notes, "The model will reason first, if it can.")
 			continue
-		case looksLikeCommand(text):
+		case looksLikeCommand(trim(message)):
 			fmt.Fprintln(c.Notes, conversationHelp)
 			continue
 		default:
@@ -157,9 +158,12 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 	}
 }
 
-// looksLikeCommand reports whether a message is meant as a command: a single word that starts with a slash, or anything that
-// starts with one of Ollama's commands. Other text that starts with a slash, such as a file path, is a prompt.
+// looksLikeCommand reports whether a message is meant as a command: a single word that starts with a slash, or a single line
+// that starts with one of Ollama's commands. Other text that starts with a slash, such as a file path, is a prompt.
 func looksLikeCommand(text string) bool {
+	if !strings.HasPrefix(text, "/") || strings.Contains(text, "\n") {
+		return false
+	}
 	words := strings.Fields(text)
 	loneWord := len(words) == 1 && strings.LastIndex(text, "/") == 0
 	return loneWord || slices.Contains([]string{"/set", "/show", "/load", "/save", "/help", "/?"}, words[0])
@@ -192,7 +196,7 @@ func (c *Conversation) turn(ctx context.Context, before []engine.Message, prompt
 		defer reply.Append(piece)
 		return c.show(reply, piece)
 	})
-	stoppedMidway := ctx.Err() != nil && reply.Content != ""
+	stoppedMidway := ctx.Err() != nil && reply.Content+reply.Reasoning != ""
 	if err == nil || stoppedMidway {
 		c.Request.Messages = append(req.Messages, reply)
 		c.version = c.answering

@@ -62,6 +62,40 @@ func TestCommandsAreNeverSentAsPrompts(t *testing.T) {
 	}
 }
 
+func TestAMessageThatOnlyBeginsLikeACommandCanBeSent(t *testing.T) {
+	var asked []string
+	var notes strings.Builder
+	talk := Conversation{
+		Out: io.Discard, Notes: &notes, Status: progress.NewLine(io.Discard),
+		Chat: func(_ context.Context, req engine.Request, _ func(engine.Piece) error) (engine.Result, error) {
+			asked = append(asked, req.Messages[len(req.Messages)-1].Content)
+			return engine.Result{}, nil
+		},
+	}
+	typed := strings.NewReader(`"""/set a 1` + "\nWhat does this do?" + `"""` + "\n/save me\n /save me\n")
+	if err := talk.interact(t.Context(), editor.Plain(typed, io.Discard)); err != nil {
+		t.Fatal(err)
+	}
+	if want := []string{"/set a 1\nWhat does this do?", " /save me"}; !slices.Equal(asked, want) || !strings.Contains(notes.String(), "is not sent") {
+		t.Errorf("asked %q, want %q; it said %q", asked, want, notes.String())
+	}
+}
+
+func TestAMessageIsKeptIfItsReplyIsStoppedWhileReasoning(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	talk := Conversation{
+		Out: io.Discard, Notes: io.Discard, Status: progress.NewLine(io.Discard),
+		Chat: func(_ context.Context, _ engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
+			stop()
+			return engine.Result{}, errors.Join(emit(engine.Piece{Reasoning: "Let me see."}), ctx.Err())
+		},
+	}
+	if talk.Hold(ctx, "My name is Ada.") == nil || len(talk.Request.Messages) != 2 {
+		t.Errorf("the conversation is %v", talk.Request.Messages)
+	}
+}
+
 func TestAReplyThatFillsTheContextIsAnError(t *testing.T) {
 	for maxTokens, want := range map[int]error{0: errContextFull, 100: errContextFull, 3: nil} {
 		talk := Conversation{

@@ -63,6 +63,12 @@ func New(historyPath string, isPrivate func() bool) Editor {
 	shell := newShell(historyPath, isPrivate)
 	opensWithDocstring := watchDocstrings(shell)
 	shell.AcceptMultiline = func(line []rune) bool { return opensWithDocstring(string(line)) || isComplete(string(line)) }
+	// After Ctrl-Z and fg, the terminal is in the mode that the shell has left.
+	stopFollowing := onForeground(in, func() {
+		if keepKeys(in) {
+			fmt.Print(startBracketing)
+		}
+	})
 	return Editor{
 		Read: func() (string, error) {
 			// Readline returns the terminal in the mode that it found, which must suit text that is pasted during the reply.
@@ -83,6 +89,7 @@ func New(historyPath string, isPrivate func() bool) Editor {
 			return text, err
 		},
 		Close: func() {
+			stopFollowing()
 			fmt.Print(stopBracketing)
 			_ = term.Restore(in, found) // Restore fails only if the terminal has been closed.
 		},

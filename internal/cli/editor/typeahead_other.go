@@ -4,3 +4,5 @@ package editor
 
 // keepKeys does nothing on this system.
 func keepKeys(int) bool { return false }
+
+func onForeground(int, func()) (stop func()) { return func() {} }
