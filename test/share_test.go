@@ -66,6 +66,26 @@ func TestSharingAndItsMistakes(t *testing.T) {
 	newcomer.begin("run", "--max-tokens=4", link, "first", prompt).wantReply(want)
 }
 
+func TestALinkNeverTakesAModelsNameForAPrompt(t *testing.T) {
+	t.Parallel()
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	file := generate(t, 1)
+	sharing := newMachine(t).begin("share", file, "--name", "first", "--address", addr, "--no-profile")
+	link := strings.TrimSpace(sharing.firstLine())
+	const prompt = "Why do kestrels hover?"
+	friend := newMachine(t)
+	friend.begin("run", "--max-tokens=4", link, "hello").wantReply(reference(t, file, "hello", 4))
+	friend.run("pull", "--all", "first")
+	// The operator may have withdrawn a second model.
+	friend.begin("run", "--max-tokens=4", link, "second", "hello").fail("name one", "first")
+
+	// The operator may have published one since.
+	sharing.kill()
+	friend.begin("run", "--max-tokens=4", link, "second").fail("name one", "first", "no tracker")
+	friend.begin("run", "--max-tokens=4", link, prompt).wantReply(reference(t, file, prompt, 4))
+}
+
 func TestThePageAndShowGiveOneCostForAFirstChat(t *testing.T) {
 	t.Parallel()
 	addr, err := loopback.FreeAddr()

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
@@ -35,7 +36,7 @@ with it. Models from swarms that you joined before stay on the disk, and kestrel
 			if err := saveTypedSettings(cmd.Context(), env); err != nil {
 				return err
 			}
-			models, err := joinSwarm(cmd.Context(), env)
+			models, _, err := joinSwarm(cmd.Context(), env)
 			if errors.Is(err, errNeedsRestart) {
 				env.note("Joined. Restart that kestrel without its old invite, and then see the models with `kestrel list`.")
 				return nil
@@ -52,11 +53,12 @@ with it. Models from swarms that you joined before stay on the disk, and kestrel
 	return cmd
 }
 
-// joinSwarm makes the swarm that env.join names the default for later commands, and returns its models.
-func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model, _ error) {
+// joinSwarm makes the swarm that env.join names the default for later commands, and returns its models. Those may be
+// out of date if no tracker has confirmed them.
+func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model, mayBeOld bool, _ error) {
 	invite, err := vetInvite(ctx, env)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	other, found := env.findRunning(ctx)
 	if !found {
@@ -81,12 +83,14 @@ func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model,
 		} else if err != nil {
 			return err
 		}
+		progress, err := c.Progress(ctx)
+		mayBeOld = err != nil || progress.Unconfirmed
 		return saveJoined(env, invite, files)
 	})
 	if given, resolveErr := joined.Resolve(string(env.dir), os.Getenv(joinVariable)); err == nil && resolveErr == nil && !sameAccess(given, invite) {
 		env.note("The variable %s names another swarm or invite, which later commands will use instead until you unset it.", joinVariable)
 	}
-	return models, err
+	return models, mayBeOld, err
 }
 
 var errNeedsRestart = errors.New("the invite is saved, but the kestrel that is running on this data folder must be restarted without its old one")
@@ -157,11 +161,11 @@ func vetInvite(ctx context.Context, env *environment) (catalog.Invite, error) {
 // them with a model's name first.
 func followLink(ctx context.Context, env *environment, link string, words []string) ([]string, error) {
 	env.join = link
-	models, err := joinSwarm(ctx, env)
+	models, mayBeOld, err := joinSwarm(ctx, env)
 	if err != nil {
 		return nil, err
 	}
-	words, err = withModel(models, words)
+	words, err = withModel(models, mayBeOld, words)
 	if err == nil {
 		// The message uses the program's own path, because a program that was just downloaded is not on the PATH.
 		env.note("Joined. Next time, `%s run %s` is enough.", os.Args[0], words[0])
@@ -171,10 +175,10 @@ func followLink(ctx context.Context, env *environment, link string, words []stri
 
 // withModel returns the arguments with a model's name first. If they do not begin with one and the swarm has only one model,
 // it adds that model's name.
-func withModel(models []inventory.Model, words []string) ([]string, error) {
+func withModel(models []inventory.Model, mayBeOld bool, words []string) ([]string, error) {
 	var listed []string
 	for _, m := range models {
-		namesModel := len(words) > 0 && (words[0] == m.Name || strings.HasPrefix(words[0], m.Name+"@"))
+		namesModel := len(words) > 0 && (words[0] == m.Name || strings.HasPrefix(words[0], m.Name+"@") || strings.HasPrefix(words[0], m.Name+"~"))
 		if namesModel {
 			return words, nil
 		}
@@ -182,12 +186,16 @@ func withModel(models []inventory.Model, words []string) ([]string, error) {
 			listed = append(listed, m.Name)
 		}
 	}
-	// When the arguments are one word and then a quoted sentence, the word is most likely a mistyped model name, which must
-	// not become part of the prompt.
-	mistyped := len(words) == 2 && !strings.Contains(words[0], " ") && strings.Contains(words[1], " ")
+	// A word that more arguments follow is most likely the name of a model that is mistyped or withdrawn, which must not become
+	// part of the prompt.
+	mistyped := len(words) > 1 && !strings.Contains(words[0], " ")
+	mayBeNew := mayBeOld && len(words) > 0 && manifest.CheckName(strings.NewReplacer("@", "", "~", "").Replace(words[0])) == nil
 	switch {
 	case len(listed) == 0:
 		return nil, errors.New("this swarm has no model yet; try again when its operator has published one")
+	case mayBeNew:
+		return nil, fmt.Errorf("no tracker has confirmed this machine's list of models, so %.60q may be a newer one; name one of these after the link: %s",
+			words[0], strings.Join(listed, ", "))
 	case len(listed) > 1 || mistyped:
 		return nil, fmt.Errorf("name one of this swarm's models after the link: %s", strings.Join(listed, ", "))
 	}

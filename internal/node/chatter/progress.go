@@ -23,6 +23,8 @@ type Progress struct {
 	FirstToken *estimate.FirstToken
 	// ShutOut is the reason why the trackers refuse this chatter, or is empty if they accept it.
 	ShutOut string
+	// Unconfirmed means that no tracker has confirmed that the chatter's catalogue is the newest.
+	Unconfirmed bool
 }
 
 // Progress says what the chatter is waiting for. It never fails, but takes a context and returns an error so that a
@@ -36,6 +38,7 @@ func (c *Chatter) Progress(context.Context) (Progress, error) {
 		ReceivedBytes: stats.ReceivedBytes,
 		Filling:       c.filler.Filling(),
 		FirstToken:    c.FirstToken(),
+		Unconfirmed:   !c.cfg.Trackers.Fresh(),
 	}
 	if refusal := c.cfg.Trackers.ShutOut(); refusal != nil {
 		progress.ShutOut = refusal.Error()
