@@ -40,13 +40,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Prompts, tool calls and the APIs
 
-- Vercel AI's Ollama provider puts `max_output_tokens` at the top level, which is refused (seen).
-- An `item_reference` may leave out its `type` at OpenAI. Kestrel then takes it for a message with no role.
-- Refusals for a wrong key or origin, and the 404 of `count_tokens`, have OpenAI's form in every API.
-- A stream that waits over 10 s, sends some text and then fails never names its version (seen once, by Anthropic's API, on a full disk). B11 says that the last event with content always has it.
-- A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's.
-- gpt-oss still reasons, at its lowest level, when a request asks for no reasoning.
-- Over plain HTTP to a LAN address, browsers send no `Sec-Fetch-Site`. So another site's GET with a remembered password is not refused, though that site cannot read the answer.
+- Vercel AI's Ollama provider puts `max_output_tokens` at the top level, which is refused (seen). Ollama has no such field, and the refusal names it.
+- A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's. The two are the same text, and [the reference](../docs/reference/engines.md#replies) gives the rule.
+- gpt-oss still reasons, at its lowest level, when a request asks for no reasoning. The model has no lower one, as [the reference](../docs/reference/api.md#the-chat-apis) says.
 
 ## The network
 

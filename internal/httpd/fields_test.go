@@ -251,3 +251,42 @@ func TestACallKeepsTheIDThatItsChatterHasRecorded(t *testing.T) {
 		}
 	}
 }
+
+func TestAReferenceNeedsNoType(t *testing.T) {
+	var got engine.Request
+	h := handler(chatFunc(func(_ context.Context, req engine.Request, out chatter.Callbacks) error {
+		got = req
+		return out.Piece(engine.Piece{Content: "the reply"})
+	}))
+	id := messageID(postFields(h, responsesPath, `"stream": false`))
+	w := postFields(h, responsesPath, `"input": [{"id": "`+id+`"}, {"role": "user", "content": "Go on."}]`)
+	if w.Code != http.StatusOK || got.Messages[0].Content != "the reply" {
+		t.Errorf("got %d %s", w.Code, w.Body)
+	}
+	if w := postFields(h, responsesPath, `"input": [{"id": "`+id+`", "content": "no role"}]`); w.Code != http.StatusBadRequest {
+		t.Errorf("a message with no role got %d %s", w.Code, w.Body)
+	}
+}
+
+func TestOllamasWholeNumbersMayHaveADecimalPoint(t *testing.T) {
+	var got engine.Request
+	h := handler(chatFunc(func(_ context.Context, req engine.Request, _ chatter.Callbacks) error {
+		got = req
+		return nil
+	}))
+	w := postFields(h, ollamaPath, `"options": {"num_predict": 5.0, "seed": 9007199254740993.0, "top_k": 40.00, "repeat_last_n": -1.0, "top_p": 1.0}`)
+	s := got.Sampling
+	if got.MaxTokens != 5 || s.Seed != 9007199254740993 || s.TopK.Value != 40 || s.RepeatLastN.Value != -1 || s.TopP.Value != 1 {
+		t.Errorf("got %d %s, and the engine %+v", w.Code, w.Body, got)
+	}
+	if w := postFields(h, ollamaPath, `"options": {"top_k": 0.5}`); w.Code != http.StatusBadRequest {
+		t.Errorf("a fraction got %d %s", w.Code, w.Body)
+	}
+}
+
+func TestAnUnknownPathUnderMessagesGetsAnthropicsError(t *testing.T) {
+	w := postFields(handler(says(nil)), messagesPath+"/count_tokens", `"stream": false`)
+	if w.Code != http.StatusNotFound || !strings.Contains(w.Body.String(), `"type":"not_found_error"`) {
+		t.Errorf("got %d %s", w.Code, w.Body)
+	}
+}

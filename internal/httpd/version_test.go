@@ -2,6 +2,7 @@ package httpd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -108,5 +109,26 @@ func TestAModelIsFoundByEitherNameOfItsVersion(t *testing.T) {
 		if m, err := api.Find(t.Context(), new(versioned), name); err != nil || m.Version != "old" {
 			t.Errorf("%s: got %+v and %v", name, m, err)
 		}
+	}
+}
+
+func TestAStreamThatFailsAfterALongWaitNamesItsVersion(t *testing.T) {
+	backend := chatFunc(func(_ context.Context, _ engine.Request, out chatter.Callbacks) error {
+		time.Sleep(time.Minute)
+		out.Version(chatter.Version{Ref: "big@12ab"})
+		return errors.Join(out.Piece(engine.Piece{Content: "so far"}), errNoHolder)
+	})
+	for _, path := range []string{chatPath, responsesPath, messagesPath, ollamaPath} {
+		synctest.Test(t, func(t *testing.T) {
+			var last string
+			for line := range strings.Lines(postFields(handler(backend), path, `"stream": true`).Body.String()) {
+				if strings.Contains(line, "so far") {
+					last = line
+				}
+			}
+			if !strings.Contains(last, `"kestrel":{"version":"big@12ab"`) {
+				t.Errorf("%s: the last event with content is %s", path, last)
+			}
+		})
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/rs/cors"
 
 	"github.com/kestrel-commons/kestrel/internal/httpd/api"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api/anthropic"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api/ollama"
 	"github.com/kestrel-commons/kestrel/internal/httpd/api/openai"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 )
@@ -55,9 +57,9 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case g.key == "" && !namesLoopback(r.Host):
 		// This blocks DNS rebinding: a site that points its own name at loopback counts as same-origin, and only the Host
 		// header reveals it. If there is a key, the site is stopped by not knowing it.
-		refuse(w, http.StatusForbidden, "foreign_host", "this server was reached as %.100q; use localhost instead, or start Kestrel with --api-key", r.Host)
+		refuse(w, r, http.StatusForbidden, "foreign_host", "this server was reached as %.100q; use localhost instead, or start Kestrel with --api-key", r.Host)
 	case g.key == "" && isOwnersOnly(r) && !fromOwner(r):
-		refuse(w, http.StatusForbidden, "another_user", "only the user who runs this kestrel may delete or pull a model, or change a limit; "+
+		refuse(w, r, http.StatusForbidden, "another_user", "only the user who runs this kestrel may delete or pull a model, or change a limit; "+
 			"use the command kestrel as that user, or start Kestrel with --api-key")
 	case !fromAnotherSite(r):
 		g.checkKey(w, r)
@@ -65,7 +67,7 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// The CORS handler answers a browser's preflight request itself, since that carries no key.
 		g.origins.ServeHTTP(w, r, g.checkKey)
 	default:
-		refuse(w, http.StatusForbidden, "foreign_origin", "pages from other sites may use only the chat APIs, and only if Kestrel is started with --allow-origin")
+		refuse(w, r, http.StatusForbidden, "foreign_origin", "pages from other sites may use only the chat APIs, and only if Kestrel is started with --allow-origin")
 	}
 }
 
@@ -76,15 +78,22 @@ func (g guard) allowsOrigin(r *http.Request) bool {
 func (g guard) checkKey(w http.ResponseWriter, r *http.Request) {
 	if g.key != "" && subtle.ConstantTimeCompare([]byte(keyOf(r)), []byte(g.key)) != 1 {
 		w.Header().Set("WWW-Authenticate", `Basic realm="kestrel"`)
-		refuse(w, http.StatusUnauthorized, "invalid_api_key", "the API key is missing or wrong; send it as a bearer token, or in a browser as the password, with any user name")
+		refuse(w, r, http.StatusUnauthorized, "invalid_api_key", "the API key is missing or wrong; send it as a bearer token, or in a browser as the password, with any user name")
 		return
 	}
 	g.next.ServeHTTP(w, r)
 }
 
-// refuse sends an error in OpenAI's format, which most chat programs show to their users.
-func refuse(w http.ResponseWriter, status int, code, format string, args ...any) {
-	api.Dialect(openai.Error).Refuse(w, api.Fail(status, code, format, args...))
+// refuse sends an error in the format of the API that a request is for. That is OpenAI's unless it is another's.
+func refuse(w http.ResponseWriter, r *http.Request, status int, code, format string, args ...any) {
+	dialect := api.Dialect(openai.Error)
+	switch {
+	case strings.HasPrefix(r.URL.Path, "/api/"):
+		dialect = ollama.Error
+	case strings.HasPrefix(r.URL.Path, "/v1/messages") || r.Header.Get("Anthropic-Version") != "":
+		dialect = anthropic.Error
+	}
+	dialect.Refuse(w, api.Fail(status, code, format, args...))
 }
 
 // isChatAPI reports whether a path only chats or lists models, and so may be opened to other sites. It lists the paths one
@@ -114,15 +123,31 @@ func namesLoopback(hostPort string) bool {
 // page cannot forge, and which programs other than browsers do not send.
 func fromAnotherSite(r *http.Request) bool {
 	if origin := r.Header.Get("Origin"); origin != "" {
-		u, err := url.Parse(origin)
-		return err != nil || !strings.EqualFold(u.Host, r.Host)
+		return !namesHost(origin, r.Host)
 	}
 	switch r.Header.Get("Sec-Fetch-Site") {
-	case "", "none", "same-origin":
+	case "":
+		return borrowsPassword(r)
+	case "none", "same-origin":
 		return false
 	}
 	followedALink := r.Method == http.MethodGet && r.Header.Get("Sec-Fetch-Dest") == "document"
 	return !followedALink
+}
+
+// borrowsPassword reports whether a browser may have added a remembered password to another site's request. Over plain HTTP to
+// another machine, such a GET has neither Origin nor Sec-Fetch-Site. A page can leave out Referer, but cannot forge it, nor
+// the header that a browser sends when it opens a page.
+func borrowsPassword(r *http.Request) bool {
+	_, _, hasPassword := r.BasicAuth()
+	browserReads := strings.HasPrefix(r.UserAgent(), "Mozilla/") && (r.Method == http.MethodGet || r.Method == http.MethodHead)
+	opensPage := r.Header.Get("Upgrade-Insecure-Requests") != ""
+	return hasPassword && browserReads && !opensPage && !namesHost(r.Referer(), r.Host)
+}
+
+func namesHost(address, host string) bool {
+	u, err := url.Parse(address)
+	return err == nil && strings.EqualFold(u.Host, host)
 }
 
 func keyOf(r *http.Request) string {

@@ -92,3 +92,54 @@ func TestListeningBeyondLoopbackNeedsAKey(t *testing.T) {
 		t.Errorf("got %s", response.Status)
 	}
 }
+
+func TestARefusalHasItsAPIsOwnForm(t *testing.T) {
+	for _, tc := range []struct {
+		path   string
+		header http.Header
+		want   string
+	}{
+		{"/v1/chat/completions", nil, `"code":"invalid_api_key"`},
+		{"/v1/messages", nil, `"type":"authentication_error"},"type":"error"`},
+		{"/v1/messages", http.Header{"Origin": {"https://evil.example"}}, `"type":"permission_error"`},
+		{"/v1/models", http.Header{"Anthropic-Version": {"2023-06-01"}}, `"type":"authentication_error"`},
+		{"/api/chat", nil, `{"error":"the API key`},
+		{"/ui/state", nil, `{"error":{"code"`},
+	} {
+		r := httptest.NewRequest(http.MethodPost, tc.path, nil)
+		r.Header = tc.header
+		w := httptest.NewRecorder()
+		newGuard(Access{Key: "k"}, http.NotFoundHandler()).ServeHTTP(w, r)
+		if !strings.Contains(w.Body.String(), tc.want) {
+			t.Errorf("%s: got %s", tc.path, w.Body)
+		}
+	}
+}
+
+// Over plain HTTP to another machine, browsers send no Sec-Fetch-Site, and no Origin with a GET.
+func TestAnotherSiteCannotUseARememberedPasswordOverPlainHTTP(t *testing.T) {
+	for name, tc := range map[string]struct {
+		headers map[string]string
+		want    int
+	}{
+		"another site's picture":      {map[string]string{"Referer": "http://evil.example/"}, 403},
+		"one that hides its address":  {nil, 403},
+		"a page on another port":      {map[string]string{"Referer": "http://nas.example:3000/"}, 403},
+		"our own page":                {map[string]string{"Referer": "http://nas.example:4180/"}, 200},
+		"a link from elsewhere":       {map[string]string{"Referer": "http://evil.example/", "Upgrade-Insecure-Requests": "1"}, 200},
+		"a program":                   {map[string]string{"User-Agent": "curl/8"}, 200},
+		"a script that knows the key": {map[string]string{"Authorization": "Bearer k"}, 200},
+	} {
+		r := httptest.NewRequest(http.MethodGet, "http://nas.example:4180/ui/map", nil)
+		r.SetBasicAuth("u", "k")
+		r.Header.Set("User-Agent", "Mozilla/5.0 (X11; Linux x86_64)")
+		for name, value := range tc.headers {
+			r.Header.Set(name, value)
+		}
+		w := httptest.NewRecorder()
+		newGuard(Access{Key: "k"}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(w, r)
+		if w.Code != tc.want {
+			t.Errorf("%s: got %d %s", name, w.Code, w.Body)
+		}
+	}
+}

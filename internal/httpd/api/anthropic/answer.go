@@ -66,7 +66,8 @@ func (a *answer) Piece(p engine.Piece) {
 		a.blocks++
 		a.lastType = empty["type"].(string)
 	}
-	a.send("content_block_delta", api.Object{"index": a.blocks - 1, "delta": delta})
+	// Any piece may be the last, if the reply then fails.
+	a.send("content_block_delta", a.conn.WithVersion(api.Object{"index": a.blocks - 1, "delta": delta}))
 }
 
 func (a *answer) closeBlock() {
@@ -84,7 +85,7 @@ func (a *answer) End(reply api.Reply) {
 	a.send("message_stop", api.Object{})
 }
 
-func (a *answer) Fail(f *api.Failure) { a.conn.Event("error", formatError(f)) }
+func (a *answer) Fail(f *api.Failure) { a.conn.Event("error", Error(f)) }
 
 func (a *answer) send(kind string, fields api.Object) {
 	fields["type"] = kind

@@ -16,7 +16,7 @@ import (
 
 // Mount adds /v1/messages to mux.
 func Mount(mux *http.ServeMux, backend api.Backend) {
-	mux.Handle("POST /v1/messages", api.Dialect(formatError).Handler(func(c *api.Conn) error {
+	mux.Handle("POST /v1/messages", api.Dialect(Error).Handler(func(c *api.Conn) error {
 		var r request
 		if err := c.Read(&r, "metadata", "service_tier", "cache_control", "context_management"); err != nil {
 			return err
@@ -34,18 +34,28 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 		}
 		return c.Answer(backend, t, a.whole)
 	}))
+	unknown := api.Dialect(Error).Handler(func(c *api.Conn) error {
+		return api.Fail(http.StatusNotFound, "unknown_url", "there is no %s %.100s; try POST /v1/messages", c.Request.Method, c.Request.URL.Path)
+	})
+	mux.Handle("/v1/messages", unknown)
+	mux.Handle("/v1/messages/", unknown)
 }
 
 // threadRefusal is the error code that tells Anthropic's clients to go on without a thread, which is a conversation that the
 // server keeps.
 const threadRefusal = "thread_unsupported_request"
 
-func formatError(f *api.Failure) any {
+// Error formats a failure as Anthropic's clients expect it.
+func Error(f *api.Failure) any {
 	kind := "api_error"
 	message := f.Error()
 	switch f.Status {
 	case http.StatusBadRequest:
 		kind = "invalid_request_error"
+	case http.StatusUnauthorized:
+		kind = "authentication_error"
+	case http.StatusForbidden:
+		kind = "permission_error"
 	case http.StatusNotFound:
 		kind = "not_found_error"
 	case http.StatusRequestEntityTooLarge:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"math"
+	"regexp"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -29,9 +30,14 @@ type options struct {
 	ContextTokens float64 `json:"num_ctx"`
 }
 
+// pointlessZeros matches a member's value in JSON that is a whole number with a decimal point, or else a string.
+var pointlessZeros = regexp.MustCompile(`("(?:\\.|[^"\\])*")|(\d)\.0+([\s,}])`)
+
 // UnmarshalJSON ignores the options that tune Ollama's engine, such as num_batch, since Kestrel's engine has its own settings.
+// Like Ollama, it takes a whole number that is written with a decimal point.
 func (o *options) UnmarshalJSON(raw []byte) error {
 	type plain options
+	raw = pointlessZeros.ReplaceAll(raw, []byte("$1$2$3"))
 	return api.Unmarshal(raw, (*plain)(o), "num_keep", "num_batch", "num_gpu", "main_gpu", "num_thread",
 		"numa", "low_vram", "f16_kv", "use_mmap", "use_mlock", "mirostat_eta", "mirostat_tau")
 }
@@ -205,4 +211,4 @@ func (a answer) End(r api.Reply) {
 	a.conn.Line(a.whole(r))
 }
 
-func (a answer) Fail(f *api.Failure) { a.conn.Line(formatError(f)) }
+func (a answer) Fail(f *api.Failure) { a.conn.Line(Error(f)) }

@@ -33,11 +33,12 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 		"POST /api/generate": s.generate,
 		"/api/":              unknown,
 	} {
-		mux.Handle(pattern, api.Dialect(formatError).Handler(serve))
+		mux.Handle(pattern, api.Dialect(Error).Handler(serve))
 	}
 }
 
-func formatError(f *api.Failure) any { return api.Object{"error": f.Error()} }
+// Error formats a failure as Ollama's clients expect it.
+func Error(f *api.Failure) any { return api.Object{"error": f.Error()} }
 
 func unknown(c *api.Conn) error {
 	return api.Fail(http.StatusNotFound, "unknown_url",

@@ -37,7 +37,14 @@ type input []item
 
 func (in *input) UnmarshalJSON(raw []byte) error {
 	if raw[0] != '"' {
-		return api.Unmarshal(raw, (*[]item)(in))
+		err := api.Unmarshal(raw, (*[]item)(in))
+		for i, it := range *in {
+			// A reference may leave out its type.
+			if it.ID != "" && it == (item{ID: it.ID}) {
+				(*in)[i].Type = itemReference
+			}
+		}
+		return err
 	}
 	*in = input{{Role: "user"}}
 	return json.Unmarshal(raw, &(*in)[0].Content)
