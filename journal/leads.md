@@ -31,7 +31,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Versions and conversations
 
-- If a client cuts a reply to exactly the text that the other version once gave whole after the same message, the other version answers (seen). The two cannot be told apart, and to refuse both would refuse any conversation whose first reply begins as the other version's once did, as greetings do.
+- If a client cuts a reply to exactly the text that the other version once gave whole after the same message, the other version answers (seen). The two cannot be told apart. To refuse both would refuse the second turn of any conversation whose first reply is the start of one that the other version once gave, as a greeting often is.
 - If a newer version has only its dense weights here and the name is withdrawn, the APIs should still list only the bare name, with which new prompts fail although the older version is whole. B8 asks for that while a tracker is in reach, and the error names the whole version.
 
 ## The chat page and the terminal
