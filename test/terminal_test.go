@@ -332,3 +332,18 @@ func TestAConversationUnderSudoLeavesItsFilesToTheFoldersOwner(t *testing.T) {
 		}
 	}
 }
+
+func TestMessagesAfterAVeryLongOneAreRecalled(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	var saved string
+	for _, message := range []string{"an old one", strings.Repeat("word ", 20_000), prompt} {
+		saved += fmt.Sprintf(`{"datetime":"2026-01-01T00:00:00Z","block":%q}`+"\n", message)
+	}
+	check(t, os.WriteFile(filepath.Join(m.data, "history"), []byte(saved), 0o600))
+	tty := m.terminal("run", model)
+	tty.await(">>>")
+	tty.press("Up")
+	tty.await(">>> " + prompt)
+}

@@ -114,23 +114,9 @@ func newShell(historyPath string, isPrivate func() bool) *readline.Shell {
 		_ = shell.Config.Bind(keymap, "\t", "tab-insert", false) // Bind only writes to a map, and cannot fail.
 	}
 	if historyPath != "" {
-		history, _ := readline.NewHistoryFromFile(historyPath) // If the file does not exist yet, the history is empty.
-		shell.History.Add("messages", guardedHistory{history, isPrivate})
+		shell.History.Add("messages", readHistory(historyPath, isPrivate))
 	}
 	return shell
-}
-
-// guardedHistory saves no message while the machine is private, which it may become during a conversation.
-type guardedHistory struct {
-	readline.History
-	isPrivate func() bool
-}
-
-func (h guardedHistory) Write(message string) (int, error) {
-	if h.isPrivate() {
-		return h.Len(), nil
-	}
-	return h.History.Write(message)
 }
 
 // watchDocstrings returns a function that reports whether a message opens with text in quotes that was pasted, as a module of
