@@ -17,7 +17,8 @@ func newExportCommand(env *environment) *cobra.Command {
 		Use:   "export MODEL FILE",
 		Short: "Write a model's GGUF file, for use with other programs",
 		Long: `Export writes an exact copy of the GGUF file that was published, downloading whatever this machine lacks. It
-overwrites FILE. A model that was published in several parts is written as FILE-00001-of-0000N.gguf and so on.
+overwrites FILE. A model that was published in several parts is written as FILE-00001-of-0000N.gguf and so on,
+and FILE itself must then not exist.
 
 The weights are then on your disk twice. To keep only the exported file, run kestrel rm MODEL and then kestrel
 import MODEL FILE.`,

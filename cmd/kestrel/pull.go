@@ -43,6 +43,7 @@ To see how far it has got, run kestrel list.`,
 					return err
 				}
 				tellOfUploads(env)
+				tellOfFiles(env, m)
 				return reportHolding(env, m)
 			})
 		},
@@ -83,6 +84,13 @@ func idleWords(m inventory.Model) string {
 		return "fetching the rest while your connection is idle, since your chats need most of the model"
 	default:
 		return "fetching what your next message is likely to need"
+	}
+}
+
+// tellOfFiles names the imported files that a model needs. They may have been imported for another model or version.
+func tellOfFiles(env *environment, m inventory.Model) {
+	for _, path := range m.Files {
+		env.note("Weights of %[1]s are read from %[2]s, so keep that file, or run `kestrel import --copy %[1]s %[2]s` first.", m.Ref(), path)
 	}
 }
 

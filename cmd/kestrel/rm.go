@@ -39,6 +39,14 @@ while any of its weights are here.`,
 				if err != nil {
 					return err
 				}
+				if env.dir.HasImports() {
+					models, _ := c.List(cmd.Context()) // The removal has worked, whether or not the rest can be listed.
+					for _, m := range models {
+						if m.Retired == "" || !withdrawn {
+							tellOfFiles(env, m)
+						}
+					}
+				}
 				return env.report(map[string]int64{"freed_bytes": freed}, func(w io.Writer) {
 					fmt.Fprintf(w, "Freed %s.\n", units.Bytes(freed))
 					if freed == 0 {

@@ -44,6 +44,7 @@ type file interface {
 // opened that way can be renamed and deleted while they are being read.
 type folder struct {
 	dir          string
+	takeLock     func(dir string) (folderLock, error)
 	limiter      ioLimiter
 	parentSynced atomic.Bool
 
@@ -55,7 +56,15 @@ type folder struct {
 	identity fs.FileInfo
 }
 
-func openFolder(dir string) (*folder, error) {
+// openFolder opens a store's folder, and keeps other stores out of it.
+func openFolder(dir string) (*folder, error) { return openFolderAs(dir, lockFolder) }
+
+// peekFolder opens a folder that a store may be using, to read it.
+func peekFolder(dir string) (*folder, error) {
+	return openFolderAs(dir, func(string) (folderLock, error) { return folderLock{}, nil })
+}
+
+func openFolderAs(dir string, takeLock func(dir string) (folderLock, error)) (*folder, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
@@ -63,7 +72,7 @@ func openFolder(dir string) (*folder, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	d := &folder{dir: dir, limiter: newIOLimiter()}
+	d := &folder{dir: dir, takeLock: takeLock, limiter: newIOLimiter()}
 	return d, d.openRoot()
 }
 
@@ -80,7 +89,7 @@ func (d *folder) openRoot() error {
 	}
 	lock := d.lock
 	if !os.SameFile(identity, d.identity) {
-		if lock, err = lockFolder(d.dir); err != nil {
+		if lock, err = d.takeLock(d.dir); err != nil {
 			root.Close()
 			return err
 		}

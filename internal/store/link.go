@@ -45,7 +45,12 @@ type linkTable struct {
 	// Inline means that the table's one slice lies in the index file itself, after its chunk hashes.
 	Inline bool `json:",omitempty"`
 	Slices []linkedSlice
+	// Stamps describes each file as it was at ImportedAt. Earlier versions saved neither.
+	Stamps     []stamp   `json:",omitempty"`
+	ImportedAt time.Time `json:",omitzero"`
 
+	// restOf is the table of which this one is a subset, until this one has taken its place.
+	restOf *linkTable
 	// name is the name of the index file.
 	name   string
 	byHash map[manifest.Hash]*linkedSlice
@@ -92,7 +97,12 @@ func (s *Store) Link(paths []string, links []Link) error { return s.link(paths, 
 func (s *Store) LinkAhead(paths []string, links []Link) error { return s.link(paths, links, false) }
 
 func (s *Store) link(paths []string, links []Link, supersede bool) error {
-	table := &linkTable{Paths: paths}
+	table := &linkTable{Paths: paths, Stamps: make([]stamp, len(paths)), ImportedAt: time.Now()}
+	for i, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			table.Stamps[i] = stampOf(info)
+		}
+	}
 	var hashes []byte
 	for _, link := range links {
 		table.Slices = append(table.Slices, linkedSlice{Slice: link.Hashes.Slice(), Extents: link.Extents})
@@ -225,7 +235,7 @@ func (s *Store) saveSubset(old *linkTable, kept []*linkedSlice) (*linkTable, err
 		return nil, err
 	}
 	defer index.Close()
-	table := &linkTable{Paths: old.Paths}
+	table := &linkTable{Paths: old.Paths, Stamps: old.Stamps, ImportedAt: old.ImportedAt, restOf: old}
 	var all []byte
 	for _, link := range kept {
 		hashes := make([]byte, link.Chunks()*manifest.HashBytes)
@@ -262,7 +272,11 @@ func (s *Store) loadLinks(name string) {
 		s.opts.Log.Warn("cannot read a list of imported slices; import the model again", "file", name, "err", err)
 		return
 	}
+	if info, err := s.disk.Stat(name); err == nil && table.ImportedAt.IsZero() {
+		table.ImportedAt = info.ModTime()
+	}
 	s.imports = append(s.imports, table)
+	slices.SortStableFunc(s.imports, func(a, b *linkTable) int { return a.ImportedAt.Compare(b.ImportedAt) })
 }
 
 func readTable(d disk, name string) (*linkTable, error) {

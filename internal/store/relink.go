@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -113,6 +114,26 @@ func (link *linkedSlice) present() bool {
 	return seen != nil && !slices.ContainsFunc(link.Extents, func(e manifest.Extent) bool { return e.File != manifest.Zeros && seen[e.File] == nil })
 }
 
+// untouched is like present, but the files must also have the size and time that they had at the import. A link into a file that
+// has been written since may still be right, and so is read. But nothing is given up on the strength of it.
+func (link *linkedSlice) untouched() bool {
+	t := link.table
+	touched := func(e manifest.Extent) bool {
+		return e.File != manifest.Zeros && (e.File >= len(t.Stamps) || t.Stamps[e.File] != stampOf(t.seen[e.File]))
+	}
+	return link.present() && (t.Inline || !slices.ContainsFunc(link.Extents, touched))
+}
+
+// A stamp is a file's size and time. It is zero for a missing file.
+type stamp struct{ Bytes, ModifiedNs int64 }
+
+func stampOf(info fs.FileInfo) stamp {
+	if info == nil {
+		return stamp{}
+	}
+	return stamp{info.Size(), info.ModTime().UnixNano()}
+}
+
 func sameVersion(a, b fs.FileInfo) bool {
 	if a == nil || b == nil {
 		return a == b
@@ -124,10 +145,17 @@ func sameVersion(a, b fs.FileInfo) bool {
 // describes the new table's files. The caller must hold s.namesMu.
 func (s *Store) replaceTables(old []*linkTable, added *linkTable, seen []fs.FileInfo) {
 	s.mu.Lock()
-	s.imports = slices.DeleteFunc(slices.Clone(s.imports), func(t *linkTable) bool { return slices.Contains(old, t) })
+	imports := slices.Clone(s.imports)
 	if added != nil {
-		s.imports = append(s.imports, added)
+		// What is left of an import keeps that import's place.
+		at := slices.IndexFunc(imports, func(t *linkTable) bool { return t == added.restOf })
+		if at < 0 {
+			at = len(imports)
+		}
+		imports = slices.Insert(imports, at, added)
+		added.restOf = nil
 	}
+	s.imports = slices.DeleteFunc(imports, func(t *linkTable) bool { return slices.Contains(old, t) })
 	s.mu.Unlock()
 	if added != nil {
 		s.relink(added, seen)
@@ -293,20 +321,61 @@ func (s *Store) ImportedFrom(path string) (held []manifest.Hash, imported bool) 
 }
 
 // Imported reports whether a slice can be read from an imported file, even if the store has a copy of
-// its own too. Evicting that copy costs nothing.
+// its own too. Evicting that copy costs nothing, so it must then be a file that has not been written since its import.
 func (s *Store) Imported(h manifest.Hash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.importedLocked(h)
 }
 
-func (s *Store) importedLocked(h manifest.Hash) bool { return s.bestLinkLocked(h) != nil }
+func (s *Store) importedLocked(h manifest.Hash) bool {
+	if s.bestLinkLocked(h) == nil {
+		return false
+	}
+	if e := s.index.entries[h]; e == nil || e.link != nil {
+		return true
+	}
+	return slices.ContainsFunc(s.imports, func(t *linkTable) bool {
+		link := t.byHash[h]
+		return link != nil && link.failedAt.IsZero() && link.untouched()
+	})
+}
 
-// SurveyImports lists the slices that a store's folder has imported from files that are present,
+// Doubtful reports whether a slice is read from an imported file that has been written since its import. Only Verify
+// can tell whether the store really has it.
+func (s *Store) Doubtful(h manifest.Hash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := s.index.entries[h]
+	return e != nil && e.link != nil && !e.link.untouched()
+}
+
+// FilesInUse returns the user's files from which the store reads any of some slices.
+func (s *Store) FilesInUse(among func(manifest.Hash) bool) []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	paths := make(map[string]bool)
+	for e := range s.index.byState[linked].all() {
+		if !e.link.table.Inline && among(e.slice.Hash) {
+			for _, path := range e.link.paths() {
+				paths[path] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(paths))
+}
+
+// HasImports reports whether a store's folder has any list of imported slices. It does not look at the user's files.
+func HasImports(dir string) bool {
+	listing, _ := os.ReadDir(dir) // A folder that cannot be listed has none that can be used.
+	return slices.ContainsFunc(listing, func(item fs.DirEntry) bool { return strings.HasSuffix(item.Name(), indexSuffix) })
+}
+
+// SurveyImports lists the slices that a store's folder has imported from files that are present and unchanged,
 // without opening the store. It leaves out whatever cannot be read.
 func SurveyImports(dir string) map[manifest.Hash]bool {
 	imported := make(map[manifest.Hash]bool)
-	d, err := openFolder(dir)
+	d, err := peekFolder(dir)
 	if err != nil {
 		return imported
 	}
@@ -319,7 +388,7 @@ func SurveyImports(dir string) map[manifest.Hash]bool {
 		if table, err := readTable(d, item.Name()); err == nil {
 			table.seen = table.stat(d)
 			for h, link := range table.byHash {
-				imported[h] = imported[h] || link.present()
+				imported[h] = imported[h] || link.untouched()
 			}
 		}
 	}

@@ -73,6 +73,9 @@ func (d Dir) OverCache(size units.Bytes) bool {
 	return size > 0 && held > size
 }
 
+// HasImports reports whether the chatter may read any slice from a file that the user has imported.
+func (d Dir) HasImports() bool { return store.HasImports(d.slices(wire.Chatter)) }
+
 // CheckCache returns an error if a limit on the cache is too small for a model that is in it.
 func (d Dir) CheckCache(size units.Bytes) error {
 	check := func(imported map[manifest.Hash]bool) error {

@@ -136,6 +136,7 @@ func (c *Chatter) Show(ctx context.Context, model string) (inventory.Model, erro
 // describe adds what only a chatter knows to the inventory's description of a model.
 func (c *Chatter) describe(m *manifest.Manifest) inventory.Model {
 	model := c.cfg.Inventory.Describe(m)
+	model.Files = c.cfg.Store.FilesInUse(m.Contains)
 	model.Loaded = c.models.has(m.ID())
 	model.IdleGoal, model.IdleHalted = c.IdleGoal(m)
 	return model

@@ -92,6 +92,13 @@ func (d disk) verify(ctx context.Context, m *manifest.Manifest, indexes []int) e
 	return nil
 }
 
+// settleDoubts verifies those of the slices that lie in an imported file which has been written since, so that what is missing
+// is known before any room is planned.
+func (d disk) settleDoubts(ctx context.Context, m *manifest.Manifest, indexes []int) error {
+	d.store.Relink()
+	return d.verify(ctx, m, slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return !d.store.Doubtful(m.Slice(i).Hash) }))
+}
+
 // lost is like missing, but first drops the slices whose files have been deleted or cut short. It reads no weights.
 func (d disk) lost(m *manifest.Manifest, indexes []int) []int {
 	d.store.Relink()

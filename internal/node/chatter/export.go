@@ -49,7 +49,7 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 	if err != nil {
 		return Exported{}, err
 	}
-	plan, err := c.planExport(m, to)
+	plan, err := c.planExport(ctx, m, to)
 	if err != nil {
 		return Exported{}, err
 	}
@@ -129,6 +129,10 @@ func (c *Chatter) checkDestinations(m *manifest.Manifest, named string, paths []
 	if err := checkPlainFiles(append([]string{named}, paths...)); err != nil {
 		return false, err
 	}
+	if _, err := os.Stat(named); err == nil && !slices.Contains(paths, named) {
+		return false, fmt.Errorf("%s is published in parts, which get numbered names, so the file %s would stay as it is and be mistaken for them; "+
+			"delete that file, or export to another name", m.Name(), named)
+	}
 	for _, path := range paths {
 		held, imported := c.cfg.Store.ImportedFrom(path)
 		if slices.ContainsFunc(held, func(h manifest.Hash) bool { return !m.Contains(h) }) {
@@ -196,7 +200,10 @@ func (r *exportRoom) release() { r.store.SetAside(-max(r.leftBytes.Swap(0), 0)) 
 
 // planExport returns an error if the model cannot be written to a place, so that the user learns that before a long
 // download, and before anything has been evicted. After a success, the caller must release the plan's room.
-func (c *Chatter) planExport(m *manifest.Manifest, to Destination) (exportPlan, error) {
+func (c *Chatter) planExport(ctx context.Context, m *manifest.Manifest, to Destination) (exportPlan, error) {
+	if err := c.disk.settleDoubts(ctx, m, allSlices(m)); err != nil {
+		return exportPlan{}, err
+	}
 	c.planning.Lock()
 	defer c.planning.Unlock()
 	freeBytes := to.FreeBytes
@@ -226,6 +233,9 @@ func (c *Chatter) planExport(m *manifest.Manifest, to Destination) (exportPlan, 
 		}
 		plan.budgetBytes = min(budgetBytes, max(spareBytes, minExportSlices*largestOf(m, missing)))
 		plan.keepFetched = bytesOf(m, missing) <= spareBytes
+	}
+	if plan.keepFetched {
+		c.markOwned(m)
 	}
 	if to.SharesDisk {
 		plan.room.leftBytes.Store(m.Bytes())

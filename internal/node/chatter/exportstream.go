@@ -56,7 +56,7 @@ func (c *Chatter) StreamExport(ctx context.Context, model string, to Destination
 	if overImport {
 		return Exported{}, fmt.Errorf("the kestrel that is running on this data folder reads the model from %s, and cannot replace that; export to another name", paths[0])
 	}
-	plan, err := c.planExport(m, to)
+	plan, err := c.planExport(ctx, m, to)
 	if err != nil {
 		return Exported{}, err
 	}

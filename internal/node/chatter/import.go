@@ -28,7 +28,7 @@ type taker func(context.Context, *foreignModel) (matched []int, err error)
 // The file's header may differ from the published one, for example because its chat template was fixed or it was split
 // into other parts. Tensors are then matched by name, and the published header is fetched.
 func (c *Chatter) Import(ctx context.Context, model, path string) (inventory.Model, error) {
-	return c.importing(ctx, model, path, c.link)
+	return c.importing(ctx, model, path, c.link, func(*manifest.Manifest) bool { return false })
 }
 
 func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, err error) {
@@ -63,7 +63,9 @@ func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, 
 
 // Copy is like Import, but copies the slices, so that the file is not needed afterwards.
 func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model, error) {
-	return c.importing(ctx, model, path, c.copy)
+	// The file may have the only copy of a retired version's header.
+	readInPlace := func(m *manifest.Manifest) bool { return c.cfg.Store.Linked(m.Slice(0).Hash) }
+	return c.importing(ctx, model, path, c.copy, readInPlace)
 }
 
 func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, err error) {
@@ -111,8 +113,8 @@ func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, 
 
 // importing does what Import and Copy share: it opens the user's files, and finds out which version of the model they
 // are. It tries the listed version first. If the files lack some of that, it also tries each retired version whose
-// header they have. It describes the version that they match best.
-func (c *Chatter) importing(ctx context.Context, model, path string, take taker) (inventory.Model, error) {
+// header they have. It takes such a version in any case if needed returns true for it. It describes the version that they match best.
+func (c *Chatter) importing(ctx context.Context, model, path string, take taker, needed func(*manifest.Manifest) bool) (inventory.Model, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
 	path, err := gguf.AbsPath(path)
@@ -159,8 +161,8 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker)
 		}
 	}
 	for _, m := range retired {
-		if fewestLacking == 0 {
-			break
+		if fewestLacking == 0 && !needed(m) {
+			continue
 		}
 		// The files have this version's header, so a failure here says more than the listed version's.
 		if err := try(m); err != nil {

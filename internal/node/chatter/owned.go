@@ -16,7 +16,7 @@ import (
 )
 
 // Every user of the machine may chat, but the cache belongs to the owner, who is the user that runs the chatter. A model
-// is the owner's once the owner has chatted with it, pulled it or imported it. A guest's chat with one model evicts
+// is the owner's once the owner has chatted with it, pulled it, imported it or exported it. A guest's chat with one model evicts
 // nothing of the owner's other models, nor of the owner's other versions of that one.
 
 // ownedDir is the folder, within the chatter's, that has an empty file for each of the owner's models in any swarm.

@@ -28,6 +28,9 @@ func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.M
 		wanted, _ = c.fetcher.hotSet(ctx, m)
 	}
 	c.disk.lost(m, wanted)
+	if err := c.disk.settleDoubts(ctx, m, wanted); err != nil {
+		return inventory.Model{}, err
+	}
 	release, err := c.disk.reserve(m, c.disk.unlinked(m, wanted))
 	if err != nil {
 		return inventory.Model{}, err

@@ -31,6 +31,8 @@ type Model struct {
 	// LocalSlices and LocalBytes say how much of the model is on this machine's disk.
 	LocalSlices int   `json:"local_slices"`
 	LocalBytes  int64 `json:"local_bytes"`
+	// Files lists the user's files from which a chatter reads some of those slices in place.
+	Files []string `json:"files,omitzero"`
 	// Loaded means that a chatter has the model in memory, ready for the next chat.
 	Loaded bool `json:"loaded,omitzero"`
 	// IdleGoal says how much of the model a chatter fetches in the background.

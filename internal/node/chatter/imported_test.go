@@ -1,0 +1,155 @@
+package chatter_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/store"
+)
+
+// overwrite gives a file other bytes and a later time.
+func overwrite(t *testing.T, path string) {
+	info := must(os.Stat(path))(t)
+	must(0, os.WriteFile(path, []byte(strings.Repeat("?", int(info.Size()))), 0o600))(t)
+	must(0, os.Chtimes(path, time.Time{}, info.ModTime().Add(time.Minute)))(t)
+}
+
+func TestAnOverwrittenImportMakesNoCopyASpare(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	_, file := copyInto(t, "downloads", s.File)
+	must(u.Import(t.Context(), u.model, file))(t)
+	first := s.Model.Slice(0).Hash
+	if !store.SurveyImports(u.Store().Dir())[first] {
+		t.Error("a running chatter's import is not found")
+	}
+	overwrite(t, file)
+	u.pull(u.model)
+	u.restart()
+	if store.SurveyImports(u.Store().Dir())[first] {
+		t.Error("the overwritten file still counts")
+	}
+	u.SetLimits(node.Limits{DiskBytes: 50})
+	u.SetLimits(node.Limits{})
+	u.wantOffline(u.model, s.File)
+}
+
+func TestAnImportThatWasOnlyTouchedStillNeedsNoCache(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: 50})
+	_, file := copyInto(t, "downloads", s.File)
+	must(u.Import(t.Context(), u.model, file))(t)
+	must(0, os.Chtimes(file, time.Time{}, time.Now().Add(time.Minute)))(t)
+	u.restart()
+	u.pull(u.model)
+	u.wantOffline(u.model, s.File)
+}
+
+func TestAnOverwrittenImportEvictsNoOtherModel(t *testing.T) {
+	t.Parallel()
+	for name, use := range map[string]func(u *user){
+		"a pull":    func(u *user) { u.Pull(u.t.Context(), u.model, true) },
+		"an export": func(u *user) { wantExport(u.t, u.Chatter, u.model, u.swarm.File) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := nodetest.New(t)
+			u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() * 3 / 4})
+			other, _ := u.publishOther("other", 1)
+			must(0, u.chat("other", "hi"))(t)
+			_, file := copyInto(t, "downloads", s.File)
+			must(u.Import(t.Context(), u.model, file))(t)
+			overwrite(t, file)
+			u.restart()
+			const exportedAtOnce = 8
+			before := u.held(other)
+			use(u)
+			if held := u.held(other); held < max(before-exportedAtOnce, 1) {
+				t.Errorf("%d of the other model's %d slices are left", held, before)
+			}
+		})
+	}
+}
+
+func TestAShortenedImportDoesNotComeBeforeALaterOne(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	_, earlier := copyInto(t, "earlier", s.File)
+	must(u.Import(t.Context(), u.model, earlier))(t)
+	next, later := u.publishNewHeader()
+	must(u.Import(t.Context(), u.model, later))(t)
+	overwrite(t, earlier)
+	must(u.Prune(t.Context()))(t)
+	for _, when := range []string{"at once", "after a restart"} {
+		if _, err := u.Store().Read(next.Slice(next.Len()-1), nil); err != nil {
+			t.Errorf("%s: %v", when, err)
+		}
+		u.restart()
+	}
+}
+
+func TestAPullNamesAnotherVersionsFileThatItNeeds(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	_, file := copyInto(t, "downloads", s.File)
+	must(u.Import(t.Context(), u.model, file))(t)
+	u.publishNewHeader()
+	if pulled := must(u.Pull(t.Context(), u.model, true))(t); !slices.Equal(pulled.Files, []string{file}) {
+		t.Errorf("it needs the files %q", pulled.Files)
+	}
+}
+
+func TestACopyTakesTheHeaderOfTheReplacedVersionThatTheFileIs(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	_, file := copyInto(t, "downloads", s.File)
+	must(u.Import(t.Context(), u.model, file))(t)
+	next, _ := u.publishNewHeader()
+	must(u.Copy(t.Context(), u.model, file))(t)
+	must(0, os.Remove(file))(t)
+	u.restart()
+	for _, m := range []*manifest.Manifest{s.Model, next} {
+		if held := u.held(m); held != m.Len() {
+			t.Errorf("%d of a version's %d slices are left", held, m.Len())
+		}
+	}
+}
+
+func TestAModelThatAnExportHasFetchedAgainIsNoLongerRemoved(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	twin := u.publish("twin", s.File)
+	u.pull("twin")
+	must(u.Remove(t.Context(), "twin"))(t)
+	u.pull(u.model)
+	wantExport(t, u.Chatter, "twin", s.File)
+	must(u.Remove(t.Context(), u.model))(t)
+	if held := u.held(twin); held != twin.Len() {
+		t.Errorf("%d of the exported model's %d slices are left", held, twin.Len())
+	}
+}
+
+func TestAnExportInPartsLeavesNoOtherFileUnderItsName(t *testing.T) {
+	t.Parallel()
+	s := nodetest.Publish(t, split(t, nodetest.New(t).File)[0], publish.Options{ChunkBytes: 500})
+	u := newUser(t, s, node.Config{})
+	path := filepath.Join(t.TempDir(), "out.gguf")
+	must(0, os.WriteFile(path, []byte("an earlier export"), 0o600))(t)
+	if _, err := u.Export(t.Context(), u.model, path); err == nil || !strings.Contains(err.Error(), "another name") {
+		t.Errorf("the export gave %v", err)
+	}
+}
