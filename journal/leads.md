@@ -7,17 +7,12 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 - A donor whose whole disk could hold a needy slice, but whose free and surplus room could not, may still evict and fetch a spare copy for ever.
 - Surplus copies now go before a retired model, one eviction for each needy slice in a round. Large slices therefore wait while small ones are evicted on every donor (seen: 17 s for seven slices of 1 MB, among spare copies of 21 kB).
-- `crowdIn` asks only whether a donor lacks the needy slice, and not whether its disk could ever hold it, so a tiny donor may still evict for nothing there.
-- A donor's time of owing runs on after an order is called off, so ten minutes later a new slice should no longer wait for its free room.
-- Copies that use room which needier slices cannot use should displace a retired model even where a surplus copy could be evicted.
-- A search for a copy to move that spares retired models should keep a later search in the same round, which may displace one, from being tried.
-- A donor that takes orders to evict and never carries them out should delay every copy that would otherwise displace a retired model.
+- A donor's time of owing runs on after an order is called off, so ten minutes later a new slice should no longer wait for its free room. That can cost a retired model only its spare copies.
+- Copies that use room which needier slices cannot use should displace a retired model even where a surplus copy could be evicted. That too spares its last copies.
 - The search among the slices of one priority ends after 32 misses in a round. Where most fit nowhere, the others should be copied at a trickle.
 - If two listed models share a slice, and only one of them is much used, full donors may evict and fetch that slice for ever.
 - Where nobody was trusted, disks ended 51% to 62% full, since spare copies are made while a model's first three are still arriving (seen).
 - Where nobody is trusted, donors obey a lying tracker's evictions if three witnesses prove the slice (seen).
-- A first tracker that names a wrong version of the catalogue should keep donors from marking a replaced model as obsolete, so that its successor gets no room.
-- While a slow donor is late with its orders, `status` gives the cause as `no room`, although there is room (seen).
 - While the tracker is of 10a2536 or older and a model has been withdrawn, an upgraded donor's `leave` keeps slices that others have too (seen).
 
 ## A volunteer's disk

@@ -8,8 +8,6 @@
 
 **Cause.** [Repairs from a tracker that is not followed](first-tracker-blocks-repair.md) could use the same room as the leader's.
 
-**Fix.** Such a tracker orders them only into room that is really free, and the donor checks that too.
+**Fix.** At first such a tracker could use only room that was really free. [It now may use the rest](idle-leader-keeps-retired-room.md), but the donor first checks that the slice lacks a copy, and keeps a retired model's last copies in any case.
 
-**Cost.** If all the room holds a withdrawn model, only the leader can repair.
-
-**Test.** `TestARestartedTrackerThatIsNotFollowedOrdersRepairsButDisplacesNothing` and `TestADonorTakesOnlyRepairsFromATrackerThatItDoesNotFollow`.
+**Test.** `TestALyingLeaderDisplacesNoWithdrawnModel` and `TestADonorTakesOnlyRepairsFromATrackerThatItDoesNotFollow`.

@@ -10,4 +10,4 @@
 
 **Fix.** It also orders the scarcest slices that volunteers hold, unless they are a model's that chats are spreading from a live seed.
 
-**Test.** `TestARestartedTrackerThatIsNotFollowedOrdersRepairsButDisplacesNothing`.
+**Test.** `TestARestartedTrackerThatIsNotFollowedOrdersRepairs`.

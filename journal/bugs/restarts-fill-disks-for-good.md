@@ -9,6 +9,7 @@
 **Cause.** A repair becomes surplus when the donor that it replaced comes back, and [nothing is evicted on strangers' word](untrusted-surplus-blocks-repair.md).
 
 **Fix.** Such repairs were undone for a while, on the word of the donors that had the slice first. That let [a stranger have the only real copy deleted](returning-stranger-undoes-a-third-copy.md), and [any other rule would too](../whom-to-trust.md).
+Waiting some minutes for a donor that has just gone would make fewer such copies. But a restart looks like a death, so that would break the bound on repair after every death, to keep it after some.
 
 **Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them. More disk helps too, and `kestrel status` says how much.
 

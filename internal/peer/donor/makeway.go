@@ -89,7 +89,7 @@ func (d *Donor) makeWay(ctx context.Context) {
 		lackingBytes := d.lackingBytes()
 		signed := d.cfg.Metadata.Catalog()
 		// A model may have been listed again while this donor was out of touch.
-		if lackingBytes <= 0 || !d.cfg.Trackers.Current() || len(d.cfg.Metadata.Missing()) > 0 {
+		if lackingBytes <= 0 || !d.cfg.Trackers.Corroborated() || len(d.cfg.Metadata.Missing()) > 0 {
 			return
 		}
 		if w.version != signed.Version {
@@ -99,7 +99,7 @@ func (d *Donor) makeWay(ctx context.Context) {
 			w.end()
 			return
 		}
-		if signed.DiscardsRetired() {
+		if signed.DiscardsRetired() && d.cfg.Trackers.Current() {
 			if hash := w.next(); d.mayMakeWay(hash) {
 				d.cfg.Store.Remove(hash)
 			}

@@ -46,6 +46,8 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 	changed := meta.Changed()
 	version := meta.Catalog().Version
 	done = version > 0 && len(meta.Missing()) == 0 && d.cfg.Trackers.Current()
+	// A mark by itself deletes no last copy, so a leader that names a wrong version must not hold it up.
+	marks := len(meta.Missing()) == 0 && !d.vacating() && d.cfg.Trackers.Corroborated()
 	retiredAt := d.ages.update(meta.Retired(), version)
 	for _, hash := range d.cfg.Store.List() {
 		listed := len(meta.Refs(hash)) > 0
@@ -66,6 +68,8 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 			}
 		case listed || d.ofOtherSwarm(hash):
 			d.cfg.Store.SetObsolete(hash, false)
+		case !done && marks && d.retired(hash):
+			d.cfg.Store.SetObsolete(hash, true)
 		case !done:
 		case now.Sub(d.obsoleteSince(hash, retiredAt)) < KeepObsolete:
 			d.cfg.Store.SetObsolete(hash, true)

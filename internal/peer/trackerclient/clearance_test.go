@@ -54,3 +54,28 @@ func TestATrackerThatIsNotFollowedHasCopiesEvictedOnlyForASliceThatLacksOne(t *t
 		t.Errorf("it evicted %d copies, want only the one for the slice that lacks a copy", evicted)
 	}
 }
+
+func TestASecondTrackerCanUseARetiredModelsRoomThoughTheLeaderNamesAWrongVersion(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 2)
+	old := s.Publish("old", 5)
+	donors := s.Donors(2, old.Len())
+	s.AwaitRest(s.Trackers[0], len(donors), 1)
+	for _, d := range donors {
+		d.Donor.Halt("the leader is to order nothing")
+	}
+	m := s.PublishAs("new", "old", 5)
+	d := donors[0]
+	s.Await("every tracker lists the new version", func() bool {
+		_, known := d.Metadata.Slice(m.Ref(0))
+		version := d.Metadata.Catalog().Version
+		listed := func(n *trackertest.Node) bool { return n.Tracker.Status().CatalogVersion == version }
+		return known && listed(s.Trackers[0]) && listed(s.Trackers[1]) && d.Store.Space().UsedBytes == 0 && d.TrackerClient.Connected() == 2
+	})
+	s.Await("it takes a slice of the new version", func() bool {
+		d.TrackerClient.Misstate(s.Trackers[0].ID)
+		d.Donor.Halt("")
+		d.TrackerClient.OrderFrom(s.Trackers[1].ID, &wire.Orders{Fetch: []wire.Assignment{{Ref: m.Ref(1), Class: wire.ClassRepair}}})
+		return d.Store.Durable(m.Slice(1).Hash)
+	})
+}

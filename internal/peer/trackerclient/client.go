@@ -99,6 +99,8 @@ type Client struct {
 	space    func() store.Space
 	// spareBytes is the room for repairs that are ordered by trackers which the donor does not follow.
 	spareBytes int64
+	// obsoleteBytes is the room that the donor offers in place of retired models.
+	obsoleteBytes int64
 	// doubted counts the rescues that are being checked, or wait for that.
 	doubted int
 	// deleting counts, for each slice, the attempts to delete it that are under way.

@@ -40,6 +40,19 @@ func (c *Client) Current() bool {
 	return c.trackers.leader != nil && c.trackers.leader.state.CatalogVersion == c.metadata.Catalog().Version
 }
 
+// Corroborated is like Current, but any tracker that has caught up will do. So it may be true under an old catalogue, but the
+// tracker that the node follows cannot make it false.
+func (c *Client) Corroborated() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for s := range c.trackers.sessions {
+		if s.state.Ready && !s.silent && s.state.CatalogVersion == c.metadata.Catalog().Version {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *session) takeOrders(orders *wire.Orders) {
 	if orders.Recheck {
 		// The audit may have failed because the tracker believes something false, which no check of the disk would correct.
@@ -80,19 +93,23 @@ func (s *session) deliver(orders *wire.Orders) {
 	}
 }
 
-// takeSpareRoom reports whether a slice fits without displacing a retired model, and if so counts its room as taken. Only the
-// leader's orders may displace one, since another tracker may just be unable to see the slice's copies.
-func (c *Client) takeSpareRoom(ref manifest.Ref) bool {
+// takeRoom reports whether a slice fits, in place of a retired model if displaces is set, and if so counts its room as taken.
+func (c *Client) takeRoom(ref manifest.Ref, displaces bool) bool {
 	slice, _ := c.metadata.Slice(ref) // The donor refuses a slice that it does not know.
-	if c.spareBytes < int64(slice.Bytes) {
+	roomBytes := c.spareBytes
+	if displaces {
+		roomBytes += c.obsoleteBytes
+	}
+	if roomBytes < int64(slice.Bytes) {
 		return false
 	}
 	c.spareBytes -= int64(slice.Bytes)
 	return true
 }
 
-// noteSpareRoom records the donor's free room that holds no retired model, less what its orders have yet to reserve.
-func (c *Client) noteSpareRoom(bytes int64) {
+// noteSpareRoom records the donor's free room that holds no retired model, less what its orders have yet to reserve, and the
+// room that holds one.
+func (c *Client) noteSpareRoom(bytes, obsoleteBytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for ref := range c.taken {
@@ -100,6 +117,7 @@ func (c *Client) noteSpareRoom(bytes int64) {
 		bytes -= int64(slice.Bytes)
 	}
 	c.spareBytes = bytes
+	c.obsoleteBytes = obsoleteBytes
 }
 
 func (s *session) decline(orders *wire.Orders) {

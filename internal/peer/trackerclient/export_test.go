@@ -82,3 +82,10 @@ func (c *Client) Doubted() int {
 
 // Uncleared counts the evictions of trackers that the donor does not follow, in groups, that have yet to be checked.
 func (c *Client) Uncleared() int { return len(c.clearances) }
+
+// Misstate has a running Client believe, until it next hears a State from a tracker, that this has named a wrong catalogue.
+func (c *Client) Misstate(tracker wire.PeerID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.trackers.linkTo(tracker).session.state.CatalogVersion = 1
+}

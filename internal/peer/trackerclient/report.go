@@ -172,7 +172,7 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 		report.DiskBytes = room.LimitBytes
 		report.FreeBytes = max(room.LimitBytes-room.UsedBytes, 0)
 		report.ObsoleteBytes = min(room.ObsoleteBytes, report.FreeBytes)
-		c.noteSpareRoom(report.FreeBytes - report.ObsoleteBytes)
+		c.noteSpareRoom(report.FreeBytes-report.ObsoleteBytes, report.ObsoleteBytes)
 	}
 	report.UpBytesPerS = s.vitals.UpBytesPerS
 	report.Load = s.vitals.Load

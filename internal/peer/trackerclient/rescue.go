@@ -15,6 +15,7 @@ import (
 // A rescue is a repair that is ordered by a tracker which the donor does not follow. That tracker may lie, or may not see all the
 // holders. Where nobody is trusted, a needless copy keeps its room for good. So there the donor first asks its leader who has the
 // slice, unless half of its disk would stay free, and declines if three of them prove it. The leader's word alone is not enough, since it may be the one at fault.
+// In any swarm it does the same before a rescue takes a retired model's room.
 const (
 	// maxRescues is how many slices a donor may be fetching, and still take a rescue. As many again may wait to be checked.
 	maxRescues = 128
@@ -39,10 +40,11 @@ func (s *session) takeRescue(a wire.Assignment, heeded *wire.Orders) bool {
 	if a.Class != wire.ClassRepair || c.role != wire.Donor {
 		return false
 	}
-	if c.metadata.Catalog().Evicts() {
-		return s.heedRescue(a, heeded)
+	evicts := c.metadata.Catalog().Evicts()
+	if evicts && s.heedRescue(a, heeded, false) {
+		return true
 	}
-	if c.doubted == maxRescues {
+	if c.doubted == maxRescues || (evicts && c.obsoleteBytes == 0) {
 		return false
 	}
 	c.doubted++
@@ -51,9 +53,9 @@ func (s *session) takeRescue(a wire.Assignment, heeded *wire.Orders) bool {
 }
 
 // heedRescue adds a rescue to heeded if the donor has a slot and room for it, and reports whether it did.
-func (s *session) heedRescue(a wire.Assignment, heeded *wire.Orders) bool {
+func (s *session) heedRescue(a wire.Assignment, heeded *wire.Orders, displaces bool) bool {
 	c := s.client
-	fits := len(c.taken)+len(heeded.Fetch) < maxRescues && c.takeSpareRoom(a.Ref)
+	fits := len(c.taken)+len(heeded.Fetch) < maxRescues && c.takeRoom(a.Ref, displaces)
 	if fits {
 		heeded.Fetch = append(heeded.Fetch, a)
 		s.rescuedAt = time.Now()
@@ -109,7 +111,7 @@ func (c *Client) heedRescuesIf(batch []rescue, needed func(rescue) bool) (others
 			heeded[r.from] = new(wire.Orders)
 		}
 		c.mu.Lock()
-		if !r.from.heedRescue(r.Assignment, heeded[r.from]) {
+		if !r.from.heedRescue(r.Assignment, heeded[r.from], true) {
 			r.from.decline(&wire.Orders{Fetch: []wire.Assignment{r.Assignment}})
 		}
 		c.mu.Unlock()

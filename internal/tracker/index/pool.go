@@ -3,6 +3,7 @@ package index
 import (
 	"iter"
 	"net/netip"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -18,6 +19,8 @@ type Pool struct {
 	networks map[netip.Prefix]int
 	// clearing counts the tasks, not yet overdue, that free disk space by evicting or moving a copy.
 	clearing int
+
+	evictionFailedAt time.Time
 	// seeds is the pool's record of the seeds as an origin.
 	seeds Origin
 }
@@ -125,6 +128,9 @@ func (pool *Pool) Busy(s *Slice) bool {
 
 // Clearing counts the pool's tasks that free disk space, by evicting a copy or moving it to another donor.
 func (pool *Pool) Clearing() int { return pool.clearing }
+
+// EvictionFailedAt returns when one of the pool's donors last refused an eviction, or was late with one.
+func (pool *Pool) EvictionFailedAt() time.Time { return pool.evictionFailedAt }
 
 // Invite is the public key of a named invite. It is zero for the public invite.
 type Invite [32]byte

@@ -55,6 +55,9 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 		if t := p.Task(s); t != nil {
 			x.end(t)
 			p.failedAt = now
+			if t.Evict {
+				p.pool.evictionFailedAt = now
+			}
 			if t.FromWeb {
 				t.Origin().failures++
 			}

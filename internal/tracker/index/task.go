@@ -213,6 +213,9 @@ func (x *Index) ageTasks(now time.Time) {
 				}
 			}
 			if age >= patience+t.sending {
+				if t.Evict && !t.Overdue {
+					p.pool.evictionFailedAt = now
+				}
 				t.giveUpOn()
 			}
 			return age >= taskLifetime || (t.Evict && age >= evictLifetime)

@@ -31,7 +31,7 @@ func (r *round) crowdIn() {
 		if level < index.PerNetwork || level >= r.floor || slices.ContainsFunc(r.takers.roomy, wouldCount) {
 			continue
 		}
-		couldTake := func(t *taker) bool { return lacks(t.Peer, s) }
+		couldTake := func(t *taker) bool { return t.DiskBytes >= s.Bytes() && lacks(t.Peer, s) }
 		if r.place(s, level) == missed && (keptAll || !r.evictAnySurplus(wire.ClassRepair, couldTake)) {
 			misses++
 		}

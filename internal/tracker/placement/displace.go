@@ -14,9 +14,12 @@ import (
 // freeRoomPatience is how long a new slice waits for a donor that has free room, and yet finishes no order.
 const freeRoomPatience = 10 * time.Minute
 
+// evictionDoubt is for how long after a failed eviction a copy does not wait for another, if it can take a retired model's room.
+const evictionDoubt = 10 * time.Second
+
 // mayDisplace reports whether the next copy of s, which has level copies made or on order, may take a retired model's room.
 func (r *round) mayDisplace(s *index.Slice, level int) bool {
-	if r.rescuing || r.crowding || r.sparesRetired || !r.takers.anyObsolete {
+	if r.crowding || r.sparesRetired || !r.takers.anyObsolete {
 		return false
 	}
 	homeless := r.floor - level

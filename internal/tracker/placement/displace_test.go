@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -172,5 +173,101 @@ func TestASlowModelHoldsBackNoSecondCopyOnDisksFullOfARetiredOne(t *testing.T) {
 	}
 	if status := w.status(0); status.AtRisk > 0 {
 		t.Errorf("the fast model's slices with 0, 1, 2... copies are %v", status.ByCopies)
+	}
+}
+
+// fullOfSpares adds six donors that all have a model, and whose only other room is that of a retired one.
+func (w *world) fullOfSpares() []*index.Peer {
+	listed := w.publish(100)
+	donors := w.fullOfRetired(6, 120)
+	for _, p := range donors {
+		vitals := p.Vitals
+		vitals.ObsoleteBytes = 20 * sliceBytes
+		w.Report(p, &wire.Report{Vitals: vitals}, w.now)
+		w.tell(p, wire.News{Model: listed.Name, Held: listed.All()})
+	}
+	return donors
+}
+
+func TestEvictionsThatFailKeepNoCopyFromARetiredModelsRoom(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		w := newWorld(t, 1)
+		w.fullOfSpares()
+		w.publish(30)
+		for range 4 * 120 {
+			for _, o := range w.plan() {
+				if !o.Evict {
+					w.obey([]placement.Order{o})
+				} else if !silent {
+					w.fail(o)
+				}
+			}
+			w.pass(time.Second / 4)
+		}
+		if status := w.status(1); status.AtRisk > 0 {
+			t.Errorf("when the donors are silent: %v, the slices with 0, 1, 2... copies are %v", silent, status.ByCopies)
+		}
+	}
+}
+
+func TestAnOldDonorIsNamedAsAWitnessOnlyToAnotherOldOne(t *testing.T) {
+	w := newWorld(t, 1)
+	old := w.fullOfSpares()[:2]
+	for _, p := range old {
+		w.SetProtocol(p, 8)
+	}
+	w.publish(30)
+	for range 100 {
+		orders := w.plan()
+		for _, o := range orders {
+			if !slices.Contains(old, o.Donor) && slices.ContainsFunc(o.Witnesses, func(p *index.Peer) bool { return slices.Contains(old, p) }) {
+				t.Fatal("an upgraded donor is to evict on an old one's word")
+			}
+		}
+		w.obey(orders)
+		w.pass(time.Second)
+	}
+}
+
+func TestACopyIsMovedIntoARetiredModelsRoomToMakeWayForARepair(t *testing.T) {
+	w := newWorld(t, 1)
+	short, spare, other := w.publish(1), w.publish(1), w.publish(30)
+	hold := func(p *index.Peer, models ...indextest.Model) {
+		for _, m := range models {
+			w.tell(p, wire.News{Model: m.Name, Held: m.All()})
+		}
+	}
+	for _, p := range w.fullOfRetired(2, 12) {
+		hold(p, short, spare)
+	}
+	tiny := w.donors(2, 1, wire.ReachDialable)
+	for _, p := range tiny { // These have lowered their caps, so evicting frees no room on them.
+		hold(p, spare)
+		w.Report(p, &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping, Following: true}}, w.now)
+	}
+	for _, p := range w.donors(3, 30, wire.ReachDialable) {
+		hold(p, other)
+	}
+	w.runWithout(indextest.Model{}, time.Minute)
+	if status := w.status(0); status.AtRisk > 0 || tiny[0].Holds(w.Slice(short.Ref(0))) || tiny[1].Holds(w.Slice(short.Ref(0))) {
+		t.Errorf("the slices with 0, 1, 2... copies are %v, and the tiny donors have %d", status.ByCopies, claims(tiny))
+	}
+}
+
+func TestASecondTrackerLeavesARetiredModelAloneWhileABusyDonorHasRoom(t *testing.T) {
+	w := newWorld(t, 1)
+	holders := w.donors(3, 100, wire.ReachDialable)
+	m := w.publish(50)
+	w.settle()
+	w.Leave(holders[0])
+	full, busy := w.fullOfRetired(3, 100), w.donors(1, 100, wire.ReachDialable)[0]
+	w.followAnother(append(full, holders[1], holders[2], busy)...)
+	for i := range uint32(10) {
+		w.tell(busy, wire.News{Model: m.Name, Taken: []uint32{i}})
+		w.obeyRescues(10)
+		w.tell(busy, wire.News{Model: m.Name, Held: []uint32{i}})
+	}
+	if claims(full) > 0 {
+		t.Errorf("the retired model lost %d copies", claims(full))
 	}
 }

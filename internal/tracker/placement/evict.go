@@ -236,7 +236,7 @@ func (r *round) shiftFor(s *index.Slice, class wire.Class, level int) bool {
 			full = t
 		}
 	}
-	r.surplus.noRoom = roomy == nil
+	r.surplus.noRoom = roomy == nil && !r.sparesRetired // A later search may use a retired model's room.
 	if roomy == nil || full == nil {
 		return false
 	}
@@ -268,7 +268,7 @@ func (r *round) witnessesFor(hash manifest.Hash, holders []*index.Peer, p *index
 	belowAll := x.Enrols() && !p.Enrolled()
 	for _, w := range holders {
 		reachable := r.mayRelay || p.Reach.Meets(w.Reach)
-		if !w.Counted() || !reachable {
+		if !w.Counted() || !reachable || !p.TakesWordOf(w) {
 			continue
 		}
 		if !belowAll && !wire.Outranks(hash, w.ID, p.ID) {

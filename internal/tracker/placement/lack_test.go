@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -38,5 +39,18 @@ func TestLackIsWhatItTakesToReachTheFloor(t *testing.T) {
 			}
 			w.donors(1, c.each, dialable)
 		}
+	}
+}
+
+func TestStatusDoesNotBlameALateDonorOnWantOfRoom(t *testing.T) {
+	w := newWorld(t, 1)
+	m := w.publish(1)
+	for _, p := range w.donors(3, 10, wire.ReachDialable)[:2] {
+		w.tell(p, wire.News{Model: m.Name, Held: m.All()})
+	}
+	w.plan()
+	w.pass(time.Minute)
+	if status := w.status(0); status.ByCause[wire.CauseCopying] != 1 {
+		t.Errorf("status says %q", status.Why())
 	}
 }

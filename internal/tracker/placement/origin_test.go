@@ -128,8 +128,8 @@ func TestATrackerThatIsNotFollowedOrdersRepairsThatAreNeglected(t *testing.T) {
 	}
 }
 
-func TestARestartedTrackerThatIsNotFollowedOrdersRepairsButDisplacesNothing(t *testing.T) {
-	for obsoleteBytes, want := range map[int64]int{0: 3, 100 * sliceBytes: 2} {
+func TestARestartedTrackerThatIsNotFollowedOrdersRepairs(t *testing.T) {
+	for obsoleteBytes, want := range map[int64]int{0: 3, 100 * sliceBytes: 3} {
 		w := newWorld(t, 1)
 		m := w.publish(20)
 		for i, p := range w.donors(3, 100, wire.ReachDialable) {

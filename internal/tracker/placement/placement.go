@@ -317,8 +317,9 @@ func (r *round) place(s *index.Slice, level int) outcome {
 		task.Class = wire.ClassRepair
 	}
 
-	// A surplus copy can be made again, so it makes way before a retired model does.
-	r.sparesRetired = level < r.floor && !r.keepsAll && r.takers.anyObsolete && r.surplus.maxFiles > r.floor
+	// A surplus copy can be made again, so it makes way before a retired model does, unless evictions are failing.
+	evicts := !r.keepsAll && r.now.Sub(r.pool.EvictionFailedAt()) >= evictionDoubt
+	r.sparesRetired = level < r.floor && evicts && r.takers.anyObsolete && r.surplus.maxFiles > r.floor
 	defer func() { r.sparesRetired = false }()
 	taker, full := r.choose(s, task.Class, level)
 	makingRoom := taker == nil && full && r.sparesRetired && r.makeRoom(s, task.Class, level)

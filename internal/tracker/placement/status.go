@@ -58,9 +58,13 @@ func (d Doubted) Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 	status := d.Count(x, m)
 	status.ByCause = make([]int, wire.Causes)
 	var counted []*index.Peer
+	late := make(map[*index.Slice]bool)
 	for _, p := range x.Donors() {
 		if p.Counted() && !d[p] {
 			counted = append(counted, p)
+			for _, t := range p.Tasks() {
+				late[t.Slice] = late[t.Slice] || (t.Overdue && !t.Evict)
+			}
 		}
 	}
 	slices.SortFunc(counted, func(a, b *index.Peer) int { return cmp.Compare(b.FreeBytes, a.FreeBytes) })
@@ -72,7 +76,7 @@ func (d Doubted) Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 		if copies >= wire.Floor {
 			continue
 		}
-		cause := causeOf(x, s, copies, counted)
+		cause := causeOf(x, s, copies, counted, late)
 		status.AtRisk++
 		status.ByCause[cause]++
 		if len(worst[copies]) < wire.MaxRisks {
@@ -87,8 +91,9 @@ func (d Doubted) Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 // Diagnose is Doubted.Diagnose with no donor in doubt.
 func Diagnose(x *index.Index, m *index.Model) wire.ModelStatus { return Doubted{}.Diagnose(x, m) }
 
-// causeOf says why s has fewer copies than promised. The donors must be sorted with the most free space first.
-func causeOf(x *index.Index, s *index.Slice, copies int, donors []*index.Peer) wire.Cause {
+// causeOf says why s has fewer copies than promised. The donors must be sorted with the most free space first, and late
+// holds the slices that one of them is late in fetching.
+func causeOf(x *index.Index, s *index.Slice, copies int, donors []*index.Peer, late map[*index.Slice]bool) wire.Cause {
 	switch {
 	case s.Volunteers(1) == 0 && !x.Seeded(s):
 		return wire.CauseNoSource
@@ -104,6 +109,9 @@ func causeOf(x *index.Index, s *index.Slice, copies int, donors []*index.Peer) w
 		if mayHold(x.Counted(), p, s) {
 			return wire.CauseQueued
 		}
+	}
+	if late[s] {
+		return wire.CauseCopying
 	}
 	return wire.CauseNoRoom
 }

@@ -88,6 +88,9 @@ func (r *round) enlist(heeds func(*index.Peer) bool) {
 		}
 		r.takers.pooled++
 		if !heeds(p) {
+			if r.rescuing { // The leader may be waiting for this donor's free room.
+				r.noteRoom(&taker{Peer: p, roomBytes: p.FreeBytes})
+			}
 			continue
 		}
 		t := taker{Peer: p, roomBytes: p.FreeBytes, slots: r.Policy.slots(p.Pace(r.now))}
