@@ -23,6 +23,8 @@ const (
 	briefWait = 4 * time.Second
 	// maxLimitWait is the longest Retry-After for which the same holds. Two such waits take half of a chat's patience.
 	maxLimitWait = 15 * time.Second
+	// maintenanceMemory is how long a redirect's target is taken for a page about maintenance. It is as long as a chat waits.
+	maintenanceMemory = time.Minute
 	// maxWait is the longest Retry-After that a request waits out.
 	maxWait = 10 * time.Minute
 	// maxRetryAfter is the longest Retry-After that is obeyed, so that one wrong header cannot shut a server out for good.

@@ -57,7 +57,11 @@ type File struct {
 	// busyTarget is where a redirect has led to the answer "busy", until it has been tried once more. A server that allows no burst
 	// refuses every request that follows its own redirect at once.
 	busyTarget *url.URL
-	busyUntil  time.Time
+	// retriedTarget is the busyTarget that was last tried once more. It is nil if a request has succeeded since.
+	retriedTarget *url.URL
+	// maintenanceUntil is the time until which no busyTarget is kept, because the last one proved to be a page about maintenance.
+	maintenanceUntil time.Time
+	busyUntil        time.Time
 	// askedWait is the Retry-After that busyUntil comes from, or zero if there was none.
 	askedWait time.Duration
 	// mirrorBusyUntil is kept apart, so that a busy mirror does not hold up requests to the signed address.
@@ -279,6 +283,7 @@ func (f *File) takeBusyTarget() *url.URL {
 		return nil
 	}
 	f.location = f.busyTarget
+	f.retriedTarget = f.busyTarget
 	f.busyTarget = nil
 	return f.location
 }
@@ -286,7 +291,19 @@ func (f *File) takeBusyTarget() *url.URL {
 func (f *File) keepBusyTarget(target *url.URL) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.busyTarget = target
+	if !time.Now().Before(f.maintenanceUntil) {
+		f.busyTarget = target
+	}
+}
+
+// noteMaintenance records that an address has said that it is unavailable, and for how long. If that is a busy target whose
+// wait had been kept, it does not just limit its rate, and asking it again would only cost another wait.
+func (f *File) noteMaintenance(u *url.URL) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if u == f.retriedTarget {
+		f.maintenanceUntil = time.Now().Add(maintenanceMemory)
+	}
 }
 
 // locate follows the redirects from the start. If the user has a mirror, it tries that and the signed address in turn,
@@ -378,6 +395,9 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 			err = f.explain(u, resp)
 			// A longer wait more likely comes from a page about maintenance, which would only ask for it again.
 			mayLimitRate := errors.Is(err, ErrBusy) && retryAfter(resp.Header) <= maxLimitWait
+			if resp.StatusCode == http.StatusServiceUnavailable && retryAfter(resp.Header) > briefWait {
+				f.noteMaintenance(u)
+			}
 			if u != start && mayLimitRate {
 				f.keepBusyTarget(u)
 			}
@@ -399,6 +419,8 @@ func (f *File) found(start, location *url.URL) {
 		f.location = location
 	}
 	f.busyTarget = nil
+	f.retriedTarget = nil
+	f.maintenanceUntil = time.Time{}
 	f.busyWait /= 2
 	f.mirrorBusySince = time.Time{}
 }

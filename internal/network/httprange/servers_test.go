@@ -436,3 +436,30 @@ func TestAPageThatAsksForALongWaitIsNotAskedAgain(t *testing.T) {
 		}
 	})
 }
+
+// A chat waits for a minute, so each needless wait may be the one that fails it.
+func TestAPageAboutMaintenanceIsAskedAgainOnlyOnce(t *testing.T) {
+	for _, waitS := range []int{10, 12, 15} {
+		synctest.Test(t, func(t *testing.T) {
+			wait := time.Duration(waitS) * time.Second
+			back := time.Now().Add(2*wait + time.Second)
+			f := fileAt(Config{}, "https://example.org/m", func(w http.ResponseWriter, r *http.Request) {
+				switch {
+				case r.URL.Path == "/maintenance":
+					w.Header().Set("Retry-After", fmt.Sprint(waitS))
+					w.WriteHeader(http.StatusServiceUnavailable)
+				case time.Now().Before(back):
+					http.Redirect(w, r, "/maintenance", http.StatusFound)
+				default:
+					serveContents(w, r)
+				}
+			})
+			for _, err := read(t, f); err != nil; {
+				_, err = read(t, f)
+			}
+			if late := time.Since(back); late > wait {
+				t.Errorf("with a wait of %v, the file was read %v after it was back", wait, late)
+			}
+		})
+	}
+}
