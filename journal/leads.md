@@ -42,9 +42,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## The network
 
-- A page about maintenance that asks for a wait of 15 s or less is still asked twice. After 33 s of maintenance a chat answered after 60 s, at the very end of its patience, where it took 45 s before (seen).
 - On a downlink that switches between 100 kbit/s for 9 s and 40 Mbit/s for 1.5 s, a chat got only 8 MB in 100 s, but did not fail (seen). Starting slowly after a jam may be the reason.
-- A path whose MTU shrinks under a connection costs 41 s even when the holder is dialable (seen), so a patience below that should fail the chat.
 
 ## Upgrades
 

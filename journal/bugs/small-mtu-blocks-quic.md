@@ -9,8 +9,8 @@ If its own interface had that MTU, it reached the tracker over TCP, but no holde
 
 **Cause.** The QUIC library pads its first packets to 1,280 bytes, which the headers of IPv4 and UDP make 1,308. It never tries a smaller size.
 
-**Fix.** Connections begin with 1,232 bytes, as sessions with trackers always did. That fits in 1,280 with the headers of IPv6 too. They grow from there if the path allows.
+**Fix.** Connections begin with 1,232 bytes, as sessions with trackers always did. That fits in 1,280 with the headers of IPv6 too.
 
-**Cost.** Both ends must be upgraded. If a path narrows under a connection, a chat waits about 40 s, until that connection has timed out.
+**Cost.** Both ends must be upgraded. Packets first grew from there if the path allowed, but [no longer do](narrowed-path-stalls-a-connection.md).
 
 **Test.** `TestQUICCrossesAPathWithTheLeastMTUOfIPv6`. The script of the same name shows it, also with `--local` and `--shrink`.

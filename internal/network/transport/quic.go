@@ -21,9 +21,9 @@ import (
 // below which a restarted node would not answer with a stateless reset.
 const connIDBytes = 12
 
-// firstPacketBytes is the size of QUIC's packets until it has found that the path carries larger ones. With the headers of
-// IPv6 and UDP it makes 1,280 bytes, which is all that many VPNs carry. The library's default leaves no room for headers.
-const firstPacketBytes = 1232
+// quicPacketBytes is the size of QUIC's packets. With the headers of IPv6 and UDP it makes 1,280 bytes, which is all that many
+// VPNs carry. Larger ones are never tried, because the library would not go back to small ones if the path narrowed.
+const quicPacketBytes = 1232
 
 // quicAcceptors returns how many goroutines are to accept connections. quic-go hangs up on a finished
 // handshake if 32 others are waiting, so a server has several, in case one is kept from running.
@@ -36,10 +36,11 @@ func quicAcceptors(server bool) int {
 
 func quicConfig(windows ReceiveWindows) *quic.Config {
 	config := &quic.Config{
-		Versions:              []quic.Version{quic.Version1},
-		InitialPacketSize:     firstPacketBytes,
-		MaxIncomingStreams:    1,
-		MaxIncomingUniStreams: -1,
+		Versions:                []quic.Version{quic.Version1},
+		InitialPacketSize:       quicPacketBytes,
+		DisablePathMTUDiscovery: true,
+		MaxIncomingStreams:      1,
+		MaxIncomingUniStreams:   -1,
 		// Keep-alives are sent more often than a NAT forgets a mapping, but only on an idle connection.
 		KeepAlivePeriod: 15 * time.Second,
 		Tracer:          traceWithGuard,
