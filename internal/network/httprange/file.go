@@ -274,38 +274,6 @@ func (f *File) request(ctx context.Context, byteRange string) (*http.Response, e
 	return f.locate(ctx, byteRange)
 }
 
-// takeBusyTarget makes the busy address that a redirect last led to the file's location, and returns it. It returns nil if there
-// is none, or it may not be asked yet.
-func (f *File) takeBusyTarget() *url.URL {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.busyTarget == nil || time.Now().Before(f.busyUntil) {
-		return nil
-	}
-	f.location = f.busyTarget
-	f.retriedTarget = f.busyTarget
-	f.busyTarget = nil
-	return f.location
-}
-
-func (f *File) keepBusyTarget(target *url.URL) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if !time.Now().Before(f.maintenanceUntil) {
-		f.busyTarget = target
-	}
-}
-
-// noteMaintenance records that an address has said that it is unavailable, and for how long. If that is a busy target whose
-// wait had been kept, it does not just limit its rate, and asking it again would only cost another wait.
-func (f *File) noteMaintenance(u *url.URL) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if u == f.retriedTarget {
-		f.maintenanceUntil = time.Now().Add(maintenanceMemory)
-	}
-}
-
 // locate follows the redirects from the start. If the user has a mirror, it tries that and the signed address in turn,
 // beginning with the one that did not fail last. The caller must hold f.locating.
 func (f *File) locate(ctx context.Context, byteRange string) (*http.Response, error) {
