@@ -122,13 +122,13 @@ var usualMemoryLimits = flag.Bool("usual-memory-limits", false, "attack nodes th
 func TestManyNetworksCannotFillARealNodesMemory(t *testing.T) {
 	t.Parallel()
 	networks := 250
-	serverLimitBytes, volunteerLimitBytes := 1<<30, 512<<20
+	limitBytes := map[wire.Role]int{wire.Tracker: 1536 << 20, wire.Seed: 1 << 30, wire.Donor: 512 << 20}
 	s := newReadySwarm(t)
 	donor := s.volunteer()
 	if *usualMemoryLimits {
 		networks = 1000
 	} else {
-		serverLimitBytes, volunteerLimitBytes = 40<<20, 40<<20
+		limitBytes = map[wire.Role]int{wire.Tracker: 40 << 20, wire.Seed: 40 << 20, wire.Donor: 40 << 20}
 		s.operator.env = append(s.operator.env, "GOMEMLIMIT=80MiB")
 		donor.env = append(donor.env, "GOMEMLIMIT=80MiB")
 		s.tracker.kill()
@@ -169,10 +169,10 @@ func TestManyNetworksCannotFillARealNodesMemory(t *testing.T) {
 			t.Errorf("%s: that is too much", name)
 		}
 	}
-	attack("unfinished reports at a tracker", s.tracker, serverLimitBytes, network.Tracker, longReport)
-	attack("unread chunks at a seed", s.seed, serverLimitBytes, network.Exchange, request)
+	attack("unfinished reports at a tracker", s.tracker, limitBytes[wire.Tracker], network.Tracker, longReport)
+	attack("unread chunks at a seed", s.seed, limitBytes[wire.Seed], network.Exchange, request)
 	holder := donor.daemon("donate", "--disk", "1GB")
 	s.awaitCopies(1, 1)
 	s.seed.kill()
-	attack("unread chunks at a donor", holder, volunteerLimitBytes, network.Exchange, request)
+	attack("unread chunks at a donor", holder, limitBytes[wire.Donor], network.Exchange, request)
 }

@@ -21,7 +21,9 @@ import (
 // So a process also has a limit, which is the sum of these for its Hosts.
 const (
 	volunteerMemoryBytes = 512 << 20
-	serverMemoryBytes    = 1 << 30
+	seedMemoryBytes      = 1 << 30
+	// trackerMemoryBytes is over twice what 50,000 peers need.
+	trackerMemoryBytes = 1536 << 20
 )
 
 const (
@@ -141,10 +143,14 @@ func memoryLimitBytes(hosts []*Host) (limit int64) {
 }
 
 func memoryBytesFor(role wire.Role) int64 {
-	if isServer(role) {
-		return serverMemoryBytes
+	switch role {
+	case wire.Tracker:
+		return trackerMemoryBytes
+	case wire.Seed:
+		return seedMemoryBytes
+	default:
+		return volunteerMemoryBytes
 	}
-	return volunteerMemoryBytes
 }
 
 // memoryInUseBytes returns the size of the goroutines' stacks, and of the objects that the last garbage collection found in use.
