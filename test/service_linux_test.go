@@ -2,12 +2,15 @@ package test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // A test cannot boot the machine. So the unit is installed where only this test can see it, beside a systemctl
@@ -37,11 +40,11 @@ echo "$1" >> "$0.log"
 		return paths
 	}
 
-	service("install")
+	service("install", "--as-root")
 	config := begin("config", "disk", share(1.1))
 	config.succeed()
 	wantWords(t, config.stderr.String(), "donates nothing")
-	service("install", "--disk", share(1.1), "--llama-dir", "/opt/llama")
+	service("install", "--as-root", "--disk", share(1.1), "--llama-dir", "/opt/llama")
 	begin("config", "--unset", "disk").fail("kestrel leave")
 	if len(installed()) != 1 {
 		t.Fatalf("the units are %v", installed())
@@ -102,13 +105,13 @@ exit 0
 
 	link := filepath.Join(t.TempDir(), "link")
 	check(t, os.Symlink(m.data, link))
-	service("install", "--data", link, "--max-upload", "1MB/s").succeed()
+	service("install", "--as-root", "--data", link, "--max-upload", "1MB/s").succeed()
 	earlier := installed()
 	service("install", "--listen", "4200").fail("host:port")
 	check(t, os.WriteFile(filepath.Join(bin, "systemctl.broken"), nil, 0o600))
 	m.run("join", s.invite.String())
 	other := strings.TrimSpace(newMachine(t).run("init", "127.0.0.1:1"))
-	service("install", "--disk", "10MB", "--max-upload", "2MB/s", "--join", other).fail("exited at once")
+	service("install", "--as-root", "--disk", "10MB", "--max-upload", "2MB/s", "--join", other).fail("exited at once")
 	saved, err := os.ReadFile(filepath.Join(m.data, "invite"))
 	check(t, err)
 	wantWords(t, string(saved), s.invite.String())
@@ -159,7 +162,7 @@ func TestRootsUnitAllowsWhatTheServiceNeedsAndNoMore(t *testing.T) {
 	check(t, os.Mkdir(m.data, 0o700))
 	check(t, os.Symlink(drive, filepath.Join(m.data, "donor")))
 	const script = `mount -t tmpfs run /run && mkdir -p /run/systemd/system /etc/systemd/system &&
-		mount --bind "$1" /etc/systemd/system && PATH="$2:$PATH" && exec "$3" service install --disk 10MB --config "$4"`
+		mount --bind "$1" /etc/systemd/system && PATH="$2:$PATH" && exec "$3" service install --as-root --disk 10MB --config "$4"`
 	m.spawn(exec.Command("unshare", "--mount", "sh", "-c", script, "sh", units, bin, kestrel, config)).succeed()
 
 	paths, err := filepath.Glob(filepath.Join(units, "*.service"))
@@ -168,5 +171,50 @@ func TestRootsUnitAllowsWhatTheServiceNeedsAndNoMore(t *testing.T) {
 	wantWords(t, unit, "After=network-online.target", "CAP_NET_BIND_SERVICE", `ReadWritePaths="`+m.data+`"`, `ReadWritePaths="`+drive+`"`)
 	if strings.Contains(unit, `ReadWritePaths="`+filepath.Dir(config)+`"`) {
 		t.Errorf("the service may change its neighbours' settings:\n%s", unit)
+	}
+}
+
+func TestRootsServiceRunsAsAUserOfItsOwn(t *testing.T) {
+	t.Parallel()
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil && os.Getenv("CI") == "" {
+		t.Skipf("a mount namespace takes root: %v", err)
+	}
+	const serviceUser = 61234
+	s := newSwarm(t)
+	m := s.volunteer()
+	elsewhere := m.data
+	share := t.TempDir()
+	m.data = filepath.Join(share, "kestrel")
+	m.env = append(m.env, "XDG_DATA_HOME="+share)
+	m.beginChat().wantReply(s.want)
+
+	units, bin := t.TempDir(), t.TempDir()
+	check(t, os.WriteFile(filepath.Join(bin, "systemctl"), []byte("#!/bin/sh\n"+`[ "$1" = is-active ] && [ -f "/etc/systemd/system/$2" ] && echo active; exit 0`), 0o700))
+	useradd := fmt.Sprintf("#!/bin/sh\necho kestrel-service:x:%[1]d:%[1]d::/nonexistent:/bin/false >> /etc/passwd\n", serviceUser)
+	check(t, os.WriteFile(filepath.Join(bin, "useradd"), []byte(useradd), 0o700))
+	check(t, os.WriteFile(filepath.Join(bin, "passwd"), []byte("root:x:0:0::/root:/bin/sh\n"), 0o600))
+	install := func(flags ...string) *process {
+		const script = `mount -t tmpfs run /run && mkdir -p /run/systemd/system /etc/systemd/system && mount --bind "$2/passwd" /etc/passwd &&
+			mount --bind "$1" /etc/systemd/system && PATH="$2:$PATH" && shift 2 && exec "$@"`
+		return m.spawn(exec.Command("unshare", append([]string{"--mount", "sh", "-c", script, "sh", units, bin, kestrel, "service", "install"}, flags...)...))
+	}
+
+	// These two folders may have files that are not Kestrel's.
+	install("--data", elsewhere).fail("usual place", "--as-root")
+	link := filepath.Join(m.data, "donor")
+	check(t, os.Symlink(t.TempDir(), link))
+	install().fail("elsewhere", "--as-root")
+	check(t, os.Remove(link))
+
+	install().succeed()
+	paths, err := filepath.Glob(filepath.Join(units, "*.service"))
+	check(t, err)
+	wantWords(t, string(readFile(t, paths[0])), "\nUser=kestrel-service\n", "\nProtectHome=tmpfs\n", `BindPaths="`+m.data+`"`, `BindReadOnlyPaths="-`+kestrel+`"`)
+	for path, want := range map[string]uint32{m.data: serviceUser, m.slices(wire.Chatter)[0].Path: serviceUser, filepath.Join(m.data, "service.json"): 0} {
+		info, err := os.Stat(path)
+		check(t, err)
+		if owner := info.Sys().(*syscall.Stat_t).Uid; owner != want {
+			t.Errorf("%s belongs to user %d, want %d", path, owner, want)
+		}
 	}
 }

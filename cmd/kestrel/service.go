@@ -26,6 +26,7 @@ import (
 )
 
 func newServiceCommand(env *environment) *cobra.Command {
+	var asRoot bool
 	install := &cobra.Command{
 		Use:   "install",
 		Short: "Start Kestrel now, and whenever this machine starts",
@@ -34,12 +35,16 @@ is given. It also saves the settings that you give with it. It uses systemd, lau
 Windows, run it as an administrator. On macOS, the service starts at login, or at boot if root installs it.
 If the new service does not start, the earlier service and settings are put back.
 
-If root installs it through systemd, the service runs as root, but can write only in its data folder, on
-any drive to which you have linked its weights by then, and in the folder of --config if that has nothing else.`,
+If root installs it through systemd, the service runs as the owner of the data folder, and is confined as the
+packaged unit is: it sees no home folder, so keep the files that you import elsewhere. Root's usual data folder
+is first given to a new user, kestrel-service. Any other folder of root's is refused, unless you add --as-root.
+The service can write only in its data folder, on any drive to which you have linked its weights by then, and
+in the folder of --config if that has nothing else.`,
 		Example: "  kestrel service install --disk 20GB",
 		Args:    takes(0, 0),
-		RunE:    func(cmd *cobra.Command, _ []string) error { return installService(env, cmd) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return installService(env, cmd, asRoot) },
 	}
+	install.Flags().BoolVar(&asRoot, "as-root", false, "if root installs it, run the service as root, which can read every file on this machine")
 	declareDonorFlags(env, install)
 
 	cmd := &cobra.Command{
@@ -64,11 +69,14 @@ func serviceFor(env *environment, command string) autostart.Service {
 	dataDir, _ := gguf.AbsPath(string(env.dir)) // That fails only if a folder on the way is missing.
 	args := []string{command, "--data", dataDir}
 	writable := []string{dataDir}
+	var readable []string
 	if env.cmd.Flags().Changed("config") {
 		configPath, _ := gguf.AbsPath(env.configPath)
 		args = append(args, "--config", configPath)
 		if dir := filepath.Dir(configPath); holdsOnlySettings(dir) {
 			writable = append(writable, dir)
+		} else if !strings.HasPrefix(configPath, dataDir+string(filepath.Separator)) {
+			readable = append(readable, configPath)
 		}
 	}
 	// The owner may have moved the weights to another drive, and left a link in their place.
@@ -83,8 +91,9 @@ func serviceFor(env *environment, command string) autostart.Service {
 	if chosen := cmp.Or(env.node.engine.dir, os.Getenv(libs.EnvDir)); chosen != "" {
 		engineDir, _ := gguf.AbsPath(chosen)
 		args = append(args, "--llama-dir", engineDir)
+		readable = append(readable, engineDir)
 	}
-	return autostart.Service{Name: autostart.NameFor(command, dataDir), Args: args, Writable: writable}
+	return confine(env, autostart.Service{Name: autostart.NameFor(command, dataDir), Args: args, Writable: writable}, readable...)
 }
 
 // holdsOnlySettings reports whether a folder is Kestrel's alone, so that a service may be let write in it. Its page then can
@@ -96,7 +105,7 @@ func holdsOnlySettings(dir string) bool {
 	})
 }
 
-func installService(env *environment, cmd *cobra.Command) error {
+func installService(env *environment, cmd *cobra.Command, asRoot bool) error {
 	command := "serve"
 	if env.node.limits.Disk > 0 {
 		command = "donate"
@@ -115,6 +124,10 @@ func installService(env *environment, cmd *cobra.Command) error {
 	if _, running := env.findRunning(cmd.Context()); running && !hadService {
 		return fmt.Errorf("the data folder %s is %w; stop that one first", env.dir, node.ErrInUse)
 	}
+	mustHandOver, err := needsOwner(env, serviceFor(env, command))
+	if err != nil && !asRoot {
+		return err
+	}
 
 	// The settings are saved in the file, because the service will see neither this command line nor these environment
 	// variables. That comes first, so that a full disk leaves the earlier service running.
@@ -129,7 +142,15 @@ func installService(env *environment, cmd *cobra.Command) error {
 		}
 	}
 	service := serviceFor(env, command)
-	caveat, err := replaceService(cmd.Context(), env, service)
+	if asRoot {
+		service.User = ""
+	}
+	caveat, err := replaceService(cmd.Context(), env, func() (_ autostart.Service, err error) {
+		if mustHandOver && !asRoot {
+			service, err = handOverFolder(env, command)
+		}
+		return service, err
+	})
 	if err != nil {
 		undoErr := durable.WriteFile(env.configPath, earlierSettings, 0o600)
 		if env.join != "" && neverJoined == nil {
@@ -144,7 +165,13 @@ func installService(env *environment, cmd *cobra.Command) error {
 	record, _ := json.Marshal(service) // Strings can always be encoded.
 	// Without the record, the service is still found by the data folder's path.
 	_ = durable.WriteFile(env.dir.ServiceFile(), record, 0o600)
+	if autostart.Confinable() {
+		_ = os.Lchown(env.dir.ServiceFile(), 0, 0) // See recordedService.
+	}
 	env.note("The service %s now runs `kestrel %s`. `kestrel config` shows how it is doing.", service.Name, command)
+	if service.User != "" {
+		env.note("It runs as the user %s, and cannot see the files in any home folder, even imported ones. Restart it after you install llama.cpp.", service.User)
+	}
 	if caveat != "" {
 		env.note("%s", caveat)
 	}
@@ -152,12 +179,17 @@ func installService(env *environment, cmd *cobra.Command) error {
 }
 
 // replaceService installs a service in place of the data folder's earlier one, and removes it again if it exits at once.
-func replaceService(ctx context.Context, env *environment, service autostart.Service) (caveat string, err error) {
+// It calls prepare for the new service once nothing runs on the folder.
+func replaceService(ctx context.Context, env *environment, prepare func() (autostart.Service, error)) (caveat string, err error) {
 	if err := uninstallService(env); err != nil && !errors.Is(err, autostart.ErrNotInstalled) {
 		return "", err
 	}
 	if _, running := env.findRunning(ctx); running {
 		return "", fmt.Errorf("the data folder %s is %w; stop that one first", env.dir, node.ErrInUse)
+	}
+	service, err := prepare()
+	if err != nil {
+		return "", err
 	}
 	if caveat, err = service.Install(); err != nil {
 		return "", err
@@ -172,7 +204,11 @@ func replaceService(ctx context.Context, env *environment, service autostart.Ser
 	if service.Running() {
 		return caveat, nil
 	}
-	return "", errors.Join(fmt.Errorf("it exited at once; run `kestrel %s` with the same flags to see why", service.Args[0]), service.Uninstall())
+	advice := fmt.Sprintf("run `kestrel %s` with the same flags to see why", service.Args[0])
+	if service.User != "" {
+		advice = fmt.Sprintf("the user %s must be able to run this program and to use its files; `journalctl -u %s` says more", service.User, service.Name)
+	}
+	return "", errors.Join(errors.New("it exited at once; "+advice), service.Uninstall())
 }
 
 // installedService returns the service that runs one of some commands on the data folder, by whichever path it was named.
@@ -196,6 +232,10 @@ func installedService(env *environment, commands ...string) (autostart.Service, 
 func recordedService(env *environment) (recorded autostart.Service, found bool) {
 	record, _ := os.ReadFile(env.dir.ServiceFile()) // Earlier versions left no record.
 	isRecorded := json.Unmarshal(record, &recorded) == nil && len(recorded.Args) > 0 && len(recorded.Writable) > 0
+	// Root may install what the record says, so it takes none that the service's user could have written.
+	if autostart.Confinable() && autostart.OwnerOf(env.dir.ServiceFile()) != "" {
+		return autostart.Service{}, false
+	}
 	// A copy of a data folder has the record too, but not the service.
 	return recorded, isRecorded && sameFile(recorded.Writable[0], string(env.dir)) && recorded.Installed()
 }

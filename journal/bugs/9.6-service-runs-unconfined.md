@@ -8,7 +8,7 @@
 
 **Cause.** The unit had only `NoNewPrivileges`.
 
-**Fix.** Root's unit has the packaged one's restrictions, can write only in its data folder, and cannot open a disk's device. It still runs as root, and can read other users' folders, which is [an open bug](roots-service-reads-every-file.md). `systemd-analyze` accepts the unit, but no test runs it under a real systemd.
+**Fix.** Root's unit has the packaged one's restrictions, can write only in its data folder, and cannot open a disk's device. Since [a later fix](roots-service-reads-every-file.md), that unit is used only with `--as-root`. `systemd-analyze` accepts the unit, but no test runs it under a real systemd.
 
 **Cost.** Such a service cannot write an export outside its data folder.
 

@@ -2,6 +2,7 @@
 package autostart
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -18,12 +19,18 @@ import (
 var ErrNotInstalled = errors.New("no service is installed for this data folder")
 
 // Service is a system service that runs this program with the given arguments. It runs as the user who installs it, except
-// on Windows.
+// on Windows, or if it has a User.
 type Service struct {
 	Name string
 	Args []string
 	// Writable lists the folders in which a service that root installs through systemd may write.
 	Writable []string
+	// User is the user as whom systemd runs a service that root installs. If it is empty, that is root. Such a user sees
+	// nothing in anybody's home folder, apart from Writable and Readable.
+	User     string   `json:",omitempty"`
+	Readable []string `json:",omitempty"`
+	// CacheDir is where that user's service looks for llama.cpp.
+	CacheDir string `json:",omitempty"`
 }
 
 // NameFor returns a service's name, which differs between data folders so that each can have its own.
@@ -67,17 +74,42 @@ RestrictNamespaces=yes
 InaccessiblePaths=-/run/dbus -/run/systemd/private
 `
 
+// userConfinement is the packaged unit's, for a service that has a User. The homes are empty instead of closed, since the data
+// folder may have to be mounted in one. The service may also listen on a low port.
+const userConfinement = `CapabilityBoundingSet=CAP_NET_BIND_SERVICE
+AmbientCapabilities=CAP_NET_BIND_SERVICE
+PrivateTmp=yes
+ProtectSystem=strict
+ProtectHome=tmpfs
+ProtectKernelTunables=yes
+ProtectKernelModules=yes
+ProtectControlGroups=yes
+RestrictAddressFamilies=AF_INET AF_INET6 AF_UNIX AF_NETLINK
+RestrictNamespaces=yes
+`
+
 // literalBrace stands for "{" in the template, which has no quoting. The empty condition keeps it apart from a second one.
 const literalBrace = `{ {{- if UserName}}{{end}}`
 
 // unit returns the template of the service's systemd unit.
 func (s Service) unit(asRoot bool) string {
 	var confinement string
-	if asRoot {
-		confinement = rootConfinement
-		for _, dir := range s.Writable {
-			confinement += `ReadWritePaths="` + strings.NewReplacer(`\`, `\\`, `%`, `%%`, `"`, `\"`, `{`, literalBrace).Replace(dir) + "\"\n"
+	add := func(key, prefix string, values ...string) {
+		for _, value := range values {
+			confinement += key + `="` + prefix + strings.NewReplacer(`\`, `\\`, `%`, `%%`, `"`, `\"`, `{`, literalBrace).Replace(value) + "\"\n"
 		}
+	}
+	switch {
+	case asRoot && s.User != "":
+		confinement = userConfinement + gpuGroups()
+		add("BindPaths", "", s.Writable...)
+		add("BindReadOnlyPaths", "-", s.Readable...) // The dash lets a path be missing.
+		if s.CacheDir != "" {
+			add("Environment", "XDG_CACHE_HOME=", s.CacheDir)
+		}
+	case asRoot:
+		confinement = rootConfinement
+		add("ReadWritePaths", "", s.Writable...)
 	}
 	return strings.Replace(systemdUnit, "CONFINEMENT", confinement, 1)
 }
@@ -97,7 +129,7 @@ func perUser() bool { return runtime.GOOS != "windows" && os.Geteuid() != 0 }
 func (s Service) open(program service.Interface) (service.Service, error) {
 	var user string
 	if os.Geteuid() == 0 {
-		user = "root" // Without a user name, the service would have no $HOME, and so would not find llama.cpp.
+		user = cmp.Or(s.User, "root") // Without a user name, the service would have no $HOME, and so would not find llama.cpp.
 	}
 	path, err := os.Executable()
 	if err != nil {

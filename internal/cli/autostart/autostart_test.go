@@ -1,12 +1,10 @@
 package autostart
 
 import (
-	"errors"
+	"os"
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 func TestSystemdExpandsNothingInAnArgument(t *testing.T) {
@@ -31,9 +29,21 @@ func TestRootsServiceCannotOpenADisksDevice(t *testing.T) {
 }
 
 func TestRootsServiceCannotReadOtherUsersFiles(t *testing.T) {
-	var err error
-	if unit := (Service{}).unit(true); strings.Contains(unit, "CAP_DAC_OVERRIDE") || !strings.Contains(unit, "\nProtectHome=yes\n") {
-		err = errors.New("the unit lets the service read every home folder")
+	unit := Service{User: "somebody"}.unit(true)
+	packaged, err := os.ReadFile("../../../packaging/kestrel@.service")
+	if err != nil {
+		t.Fatal(err)
 	}
-	knownbug.Shows(t, "roots-service-reads-every-file", err)
+	// The homes are empty instead of closed, and the service may listen on a low port.
+	same := strings.NewReplacer("ProtectHome=yes", "ProtectHome=tmpfs", "CapabilityBoundingSet=", "CapabilityBoundingSet=CAP_NET_BIND_SERVICE")
+	_, confinement, _ := strings.Cut(string(packaged), "StateDirectoryMode=0700\n")
+	confinement, _, _ = strings.Cut(confinement, "[Install]")
+	for line := range strings.Lines(same.Replace(confinement)) {
+		if !strings.Contains(unit, "\n"+line) {
+			t.Errorf("the unit lacks %s", line)
+		}
+	}
+	if confinement == "" || strings.Contains(unit, "CAP_DAC_OVERRIDE") {
+		t.Errorf("the unit is:\n%s", unit)
+	}
 }

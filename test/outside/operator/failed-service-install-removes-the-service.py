@@ -9,7 +9,7 @@ def scenario():
     swarm = Swarm(m=generate("m", 2, 8)).start()
     tmpfs(f"{ROOT}/donor", "20m")
     donor = swarm.member("donor")
-    donor.do("service", "install", "--disk", "10MB", "--headroom", "0", *donor.listen)
+    donor.do("service", "install", "--as-root", "--disk", "10MB", "--headroom", "0", *donor.listen)
     need(lambda: len(donor.slices()) >= swarm.model("m")["slices"] > 0, 60, "the donor to fill")
     flags = ["--disk", "5MB"]
     if "--typo" in sys.argv and not CONTROL:
@@ -18,7 +18,7 @@ def scenario():
         # Another program goes on writing, as a download or a log does.
         writer = subprocess.Popen(["sh", "-c", f"while :; do cat /dev/zero >> {donor.dir}/other; sleep 0.01; done"], stderr=subprocess.DEVNULL)
         time.sleep(1)
-    done = donor.do("service", "install", *flags, check=False)
+    done = donor.do("service", "install", "--as-root", *flags, check=False)
     if "--typo" not in sys.argv and not CONTROL:
         writer.kill()
         writer.wait()

@@ -8,7 +8,7 @@ def scenario():
     model = generate("m", 2, 8)
     swarm = Swarm(m=model).start()
     donor = swarm.member("donor")
-    donor.do("service", "install", "--disk", "100MB", *donor.listen)
+    donor.do("service", "install", "--as-root", "--disk", "100MB", *donor.listen)
     need(lambda: swarm.least("m") == 1, 90, "the donor's copies to count")
     swarm.seed.stop()
     said = ""

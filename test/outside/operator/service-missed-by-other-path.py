@@ -7,7 +7,7 @@ def scenario():
     service_manager()
     swarm = Swarm(m=generate("m", 2, 8)).start()
     donor = swarm.member("donor")
-    donor.do("service", "install", "--disk", "100MB", *donor.listen)
+    donor.do("service", "install", "--as-root", "--disk", "100MB", *donor.listen)
     need(lambda: swarm.least("m") == 1, 90, "the donor's copies to count")
     if not CONTROL:
         os.symlink(donor.dir, f"{ROOT}/link")

@@ -12,7 +12,7 @@ def scenario():
     for name in ["plain name"] if CONTROL else ["My%20Disk", "100%used", "50%free", r"back\tup"]:
         node = swarm.member(name)
         before = set(enabled_units())
-        node.do("service", "install", "--disk", "100MB", *node.listen)
+        node.do("service", "install", "--as-root", "--disk", "100MB", *node.listen)
         unit, = set(enabled_units()) - before
         seen = subprocess.run(["systemd-analyze", "verify", f"/etc/systemd/system/{unit}"], capture_output=True, text=True, env=ENV | {"SYSTEMD_LOG_LEVEL": "debug"})
         text = seen.stdout + seen.stderr

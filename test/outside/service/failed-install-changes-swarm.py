@@ -13,11 +13,11 @@ def scenario():
     other.start("host", "--new-swarm")
     donor = Node("donor")
     donor.do("join", swarm.invite)
-    donor.do("service", "install", "--disk", str(os.path.getsize(f"{ROOT}/m.gguf") * 5 // 4), "--headroom", "0", *donor.listen)
+    donor.do("service", "install", "--as-root", "--disk", str(os.path.getsize(f"{ROOT}/m.gguf") * 5 // 4), "--headroom", "0", *donor.listen)
     need(lambda: len(donor.slices()) >= swarm.model("m")["slices"] > 0, 60, "the donor to fill")
     had, invite = donor.slices(), open(f"{donor.dir}/invite").read()
     joining = [] if CONTROL else ["--join", other.do("invite").stdout.strip()]
-    done = donor.do("service", "install", *joining, "--listen", f"127.0.0.1:{other.port}", check=False)  # That port is taken.
+    done = donor.do("service", "install", "--as-root", *joining, "--listen", f"127.0.0.1:{other.port}", check=False)  # That port is taken.
     time.sleep(15)
     moved = open(f"{donor.dir}/invite").read() != invite
     running = [u for u in enabled_units() if systemctl("is-active", u) == "active"]

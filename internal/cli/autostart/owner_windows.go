@@ -1,0 +1,5 @@
+package autostart
+
+import "io/fs"
+
+func ownerID(fs.FileInfo) int { return 0 }
