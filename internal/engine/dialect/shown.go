@@ -10,32 +10,18 @@ import (
 	"strings"
 )
 
-const minFenceBytes = len("```")
-
 var (
-	// codeMark matches what opens or closes code in Markdown, and the line breaks that end inline code.
-	codeMark = regexp.MustCompile("`+|~~~+|\n")
 	// onlyOpensBlock and onlyEndsBlock match the texts around calls that are all of a block of code, if that
 	// block is all of the content.
 	onlyOpensBlock = regexp.MustCompile("^\\s*(```+|~~~+)\\w*[\\s\\[]*$")
 	onlyEndsBlock  = regexp.MustCompile("^[\\s,;\\]]*(```+|~~~+)\\s*$")
-	// endOfThought matches the end of a word or a sentence. A tag that is mentioned follows a space, a
-	// quotation mark or a colon instead.
+	// endOfThought matches the end of a word or a sentence.
 	endOfThought = regexp.MustCompile(`[\pL\pN.!?。！？]\n*$`)
+	// leadsToMention matches the end of a text that goes on to mention a tag.
+	leadsToMention = regexp.MustCompile(`([ \t]|[:：]\s*)$`)
+	// startOfAnswer matches what may follow the end of reasoning, and not a tag that is mentioned.
+	startOfAnswer = regexp.MustCompile(`^[\r\n[:alnum:]]`)
 )
-
-// openCode returns the mark that opened the code in which a text ends, or "" if it ends in none.
-func openCode(text string) (open string) {
-	for _, found := range codeMark.FindAllString(text, -1) {
-		switch {
-		case open == "" && found != "\n":
-			open = found
-		case strings.HasPrefix(found, open), found == "\n" && len(open) < minFenceBytes:
-			open = ""
-		}
-	}
-	return open
-}
 
 // isShown reports whether the content only shows the calls with which the pending text begins. If they
 // could be read, after is the text that follows them. Otherwise it is all of the pending text.
@@ -45,15 +31,8 @@ func (p *Parser) isShown(readable bool, after string, cutShort bool) bool {
 	if p.section != inContent || meansCalls {
 		return false
 	}
-	if open := openCode(string(p.content)); open != "" {
-		reach := after
-		if len(open) < minFenceBytes {
-			reach, _, _ = strings.Cut(after, "\n")
-		}
-		// Code that is never closed has most likely ended before the call.
-		if cutShort || strings.Contains(reach, open) {
-			return !onlyOpensBlock.Match(p.content) || !onlyEndsBlock.MatchString(after)
-		}
+	if p.isInCode(readable, after, cutShort) {
+		return !onlyOpensBlock.Match(p.content) || !onlyEndsBlock.MatchString(after)
 	}
 	if p.forbidsCalls && p.begun && !p.endsWithAttempt(readable, after) {
 		return true
@@ -61,18 +40,44 @@ func (p *Parser) isShown(readable bool, after string, cutShort bool) bool {
 	return readable && p.dialect.isBare() && p.isInSentence(after)
 }
 
+// isInCode reports whether the calls are in a block of code, or between backticks. Code that is never closed has most likely
+// ended before them.
+func (p *Parser) isInCode(readable bool, after string, cutShort bool) bool {
+	before := string(p.content)
+	if open := blocksOpenAfter(before); len(open) > 0 {
+		if !readable {
+			// The arguments of a broken call may have fences of their own.
+			if afterCall, namesTool := p.afterBrokenCall(); namesTool && afterCall != "" {
+				after = afterCall
+			}
+		}
+		return cutShort || open.closesIn(after)
+	}
+	open := openSpan(before)
+	restOfLine, _, _ := strings.Cut(after, "\n")
+	// A backtick on either side may be a stray one, so one of the two must touch the calls.
+	opensAtCalls := strings.HasSuffix(before, open) && (cutShort || strings.Contains(restOfLine, open))
+	return open != "" && (opensAtCalls || strings.HasPrefix(after, open))
+}
+
 // endsWithAttempt reports whether the reply ends with a call, readable or not, of one of the request's tools.
 func (p *Parser) endsWithAttempt(readable bool, after string) bool {
-	if readable {
-		return trimLeft(after) == ""
+	namesTool := true
+	if !readable {
+		after, namesTool = p.afterBrokenCall()
 	}
+	return namesTool && trimLeft(after) == ""
+}
+
+// afterBrokenCall returns the pending text after the tag that closes the unreadable call with which it begins, and whether that
+// call has the name of one of the tools.
+func (p *Parser) afterBrokenCall() (after string, namesTool bool) {
 	call := p.pending
-	after = ""
 	if closing := p.dialect.call.closing(); closing != "" && !p.dialect.isBare() {
 		call, after, _ = strings.Cut(p.pending, closing)
 	}
 	after, _ = cutWords(after, p.dialect.calls.end)
-	return trimLeft(after) == "" && slices.ContainsFunc(p.tools, func(t tool) bool { return strings.Contains(call, t.Name) })
+	return after, slices.ContainsFunc(p.tools, func(t tool) bool { return strings.Contains(call, t.Name) })
 }
 
 // isInSentence reports whether calls that have no tags stand within a sentence, given the text after them.
@@ -97,17 +102,18 @@ func (p *Parser) passShown(bytes int) {
 func (p *Parser) readStrayEnd() bool {
 	after := p.pending[len(p.dialect.think.end):]
 	before := string(p.content)
-	isOpened := strings.Contains(before, p.dialect.think.open) || openCode(before) != ""
+	isExplained := p.isJSON || strings.Contains(before, p.dialect.think.open) || len(blocksOpenAfter(before)) > 0 || openSpan(before) != ""
+	mayEndReasoning := !isExplained && !leadsToMention.MatchString(before)
 	switch {
 	case trimLeft(before) == "":
 		// The model repeats a tag that it, or its prompt, has just had.
 		p.enter(inContent)
-	case p.isJSON || isOpened || !endOfThought.MatchString(before) || strings.HasPrefix(after, " "):
-		p.pass(p.dialect.think.end)
-	case after == "":
+	case mayEndReasoning && after == "":
 		return false
-	default:
+	case mayEndReasoning && (startOfAnswer.MatchString(after) || (endOfThought.MatchString(before) && after[0] != ' ')):
 		p.enter(afterUnopenedReasoning)
+	default:
+		p.pass(p.dialect.think.end)
 	}
 	p.pending = after
 	return true

@@ -59,6 +59,37 @@ func TestACallInCodeIsOnlyShown(t *testing.T) {
 	expectCalls(t, qwen3, req, "The form is `<tool_call>{...}</tool_call>`.", 0)
 }
 
+func TestOnlyAFenceOnItsOwnLineOpensOrClosesABlock(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	const code = fence + "python\ns.startswith(\"" + fence + "\")\n" + fence + "\n"
+	for template, call := range map[string]string{qwen3: strings.TrimSpace(hermes("write", `{"text": "a"}`)), llama: llamaCall} {
+		shown := fence + "json\n" + call + "\n" + fence + "\n"
+		for reply, want := range map[string]int{
+			code + call + "\nThen:\n" + code:                                     1,
+			code + shown + "Shall I?":                                            0,
+			"A fence may be ~~~ too.\n" + shown + "Shall I?":                     0,
+			fence + "markdown\n# Use\n" + shown + fence + "\nShall I?":           0,
+			fence + "markdown\n" + code + fence + "\n" + call + "\n" + code:      1,
+			fence + "`\n" + fence + "\n" + call + "\n" + fence + "`\nShall I?":   0,
+			"Like so: " + shown + "Shall I?":                                     0,
+			"Here it is " + shown + "Shall I?":                                   0,
+			"A fence is " + fence + "\n" + call + "\n" + fence + "\nx\n" + fence: 1,
+			"1. " + shown + "Shall I?":                                           0,
+			"Send " + fence + call + fence + " now.":                             0,
+			"Send:\n" + fence + "json " + call + fence + " now.":                 0,
+			// The model has forgotten to end its first block.
+			fence + "go\nx := 1\n" + call + "\n" + code: 1,
+		} {
+			expectCalls(t, template, req, reply, want)
+		}
+	}
+	expectCalls(t, glm, req, "The ` is stray.<tool_call>get-time</tool_call>Removed the `.", 1)
+	p := begin(t, qwen3, req).Parser
+	if got := parse(p, fence+"go\nx := 1\n"+hermes("write", "{\"text\": \"a\n"+fence+"\nb\n"+fence+"\n\"}"), 1); !errors.Is(p.Err(), errBrokenCall) {
+		t.Errorf("a broken call after an open block gave %+q and %v", got, p.Err())
+	}
+}
+
 func TestAReplyThatMayCallNothingCanShowACall(t *testing.T) {
 	req := engine.Request{Messages: hello, Forbidden: tools}
 	call := hermes("write", `{"text": "a"}`)
@@ -86,7 +117,11 @@ func TestAReplyThatMayCallNothingCanShowACall(t *testing.T) {
 func TestReasoningThatWasNeverOpenedDoesNotPassForContent(t *testing.T) {
 	req := engine.Request{Messages: hello}
 	for _, step := range []int{1, 1000} {
-		for _, reply := range []string{"Let me see.\n</think>\n\nYes.", "Hm</think>Yes.", "<think>Hm.</think>Or not?\n</think>\nYes."} {
+		for _, reply := range []string{
+			"Let me see.\n</think>\n\nYes.", "Hm</think>Yes.", "<think>Hm.</think>Or not?\n</think>\nYes.",
+			"So (4)</think>Yes.", "It is **4**\n</think>\n\nYes.", "Say \"4\"</think>\nYes.", "Hm. \n</think>\n\nYes.",
+			fence + "\n4\n" + fence + "\n</think>\n\nYes.",
+		} {
 			p := begin(t, qwen3, req).Parser
 			if got := parse(p, reply, step); p.Err() == nil || strings.Contains(got.Content, "think") {
 				t.Errorf("%q gave %+q and %v", reply, got, p.Err())
@@ -101,7 +136,7 @@ func TestReasoningThatWasNeverOpenedDoesNotPassForContent(t *testing.T) {
 	for _, mention := range []string{
 		"It ends at </think>.", "Split it at `</think>`.", `Split it at "</think>".`, "The tag is:\n</think>\nIt ends reasoning.",
 		"There are two.\n</think> is the second.", "Write <think>Hm.</think>Yes.", "Say:\n" + fence + "\nHm.\n</think>\nYes.\n" + fence,
-		"It is the last.\n</think>",
+		"It is the last.\n</think>", "It is **</think>**\nYes.", "It is:\n- </think>\nYes.", "It is “</think>”.", "It is `a</think>b`.",
 	} {
 		expectCalls(t, qwen3, req, mention, 0)
 	}
