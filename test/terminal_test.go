@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -238,18 +239,19 @@ func TestTextThatIsPastedAfterFgIsSentWhole(t *testing.T) {
 	serve.signal(syscall.SIGSTOP)
 	tty.press(prompt, "Enter")
 	history := filepath.Join(m.data, "history")
-	eventually(t, "the command is suspended during the reply", func() bool {
-		if saved, _ := os.ReadFile(history); len(saved) > 0 {
-			tty.press("C-z")
-		}
-		return strings.Contains(tty.screen(), "suspended")
+	device := strings.TrimSpace(tty.tmux("display-message", "-p", "#{pane_tty}"))
+	hasMode := func(flag string) bool {
+		return slices.Contains(strings.Fields(m.spawn(exec.Command("sh", "-c", `stty -a < "$0"`, device)).succeed()), flag)
+	}
+	eventually(t, "the editor has ended, so that Ctrl-Z sends its signal", func() bool {
+		saved, _ := os.ReadFile(history)
+		return len(saved) > 0 && hasMode("isig")
 	})
+	time.Sleep(time.Second) // The editor has then also told the terminal to mark what is pasted, which the shell undoes.
+	tty.press("C-z")
 	tty.await("suspended")
 	tty.press("Enter")
-	device := strings.TrimSpace(tty.tmux("display-message", "-p", "#{pane_tty}"))
-	eventually(t, "the terminal keeps keys again", func() bool {
-		return strings.Contains(m.spawn(exec.Command("sh", "-c", `stty -a < "$0"`, device)).succeed(), "-icanon")
-	})
+	eventually(t, "the terminal keeps keys again", func() bool { return hasMode("-icanon") })
 	time.Sleep(time.Second) // The terminal is told to mark what is pasted only after that.
 	pasted := "Fix this:\n" + strings.Repeat("Some words. ", 400) + "\nThe end."
 	tty.paste(pasted)
