@@ -171,6 +171,10 @@ func (a *answers) Read(p []byte) (int, error) {
 	}
 	a.current.Close()
 	next, err := a.file.getStart(a.ctx, a.offset, a.left)
+	// What has come of the range would be lost with it, so a server that only limits its rate is asked again.
+	for errors.Is(err, ErrBusy) && a.ctx.Err() == nil && a.file.BusyBriefly() {
+		next, err = a.file.getStart(a.ctx, a.offset, a.left)
+	}
 	if err != nil {
 		return n, err
 	}

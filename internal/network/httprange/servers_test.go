@@ -73,6 +73,28 @@ func TestAShortRangeIsContinued(t *testing.T) {
 	}
 }
 
+func TestAShortRangeIsContinuedAfterABriefRefusal(t *testing.T) {
+	for name, wantWhole := range map[string]bool{"the server limits its rate": true, "the server stays busy": false} {
+		synctest.Test(t, func(t *testing.T) {
+			var answeredAt time.Time
+			f := fileAt(Config{}, "http://example.org/file", func(w http.ResponseWriter, r *http.Request) {
+				if time.Since(answeredAt) < time.Second || (!wantWhole && !answeredAt.IsZero()) {
+					w.WriteHeader(http.StatusTooManyRequests)
+					return
+				}
+				answeredAt = time.Now()
+				var first int
+				fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-", &first)
+				r.Header.Set("Range", fmt.Sprintf("bytes=%d-%[1]d", first))
+				serveContents(w, r)
+			})
+			if got, err := read(t, f); (got == "5678" && err == nil) != wantWhole {
+				t.Errorf("%s: got %q and %v", name, got, err)
+			}
+		})
+	}
+}
+
 // readAtOnce makes 40 requests at once of a server that takes a second over each, and refuses those beyond a limit.
 // It returns how many the server had at a time.
 func readAtOnce(t *testing.T, limit int) (most int) {
