@@ -20,9 +20,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Three models and exports, in a cache with room for one expert, had turns of up to 18 s (seen). None failed or was wrong. In a repeat with turns of 14 s, no single download took over 0.7 s, so the time probably goes in the retries by which a chat and the exports share that room.
 - A private folder of 10a2536 can still lose its privacy if a chat runs while its drive is away and that model is then removed before the drive returns, since only the bare mount point has a mark.
 - `import` of one file and `import --copy` of an identical second file should leave the copies first in line for eviction, since only the same file is forgotten.
-- A web server that both limits its rate and sends only the start of a range does not get the repeat of a refused request, because `answers.Read` bypasses it. A pull was sent 29 MB for a file of 26 MB (seen). A chat at one request a second and 64 kB for each answer had not ended after about two minutes (seen).
 - A mirror's `Retry-After` of over 8 s is not saved for later commands, and a mirror in the volunteer's own network is passed over without a word.
-- `pull --cancel MODEL` should fail once the model has been withdrawn, if its dense weights never arrived. `MODEL@VERSION` works.
 
 ## Versions and conversations
 

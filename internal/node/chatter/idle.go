@@ -125,7 +125,9 @@ func (c *Chatter) LimitIdleFetching(haltReason string, noFill bool) {
 // an earlier GoalWhole. The fetching has a lower priority than every chat in the swarm, and evicts nothing.
 func (c *Chatter) FetchWhenIdle(ctx context.Context, model string, goal inventory.Goal) (inventory.Model, error) {
 	m, err := c.resolver.choose(ctx, model)
-	if err != nil {
+	if known := c.resolver.versions(model); err != nil && goal == inventory.GoalNone && len(known) > 0 {
+		m = known[0] // A download can be cancelled although no chat could use the model.
+	} else if err != nil {
 		return inventory.Model{}, err
 	}
 	switch goal {

@@ -100,6 +100,18 @@ func TestARefusedRemovalLeavesTheBackgroundPull(t *testing.T) {
 	}
 }
 
+func TestABackgroundPullOfAWithdrawnModelCanBeCancelled(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	u.SetLimits(node.Limits{IdleHalted: "not now"})
+	must(u.FetchWhenIdle(t.Context(), u.model, inventory.GoalWhole))(t)
+	u.withdraw(s.Model)
+	if m := must(u.FetchWhenIdle(t.Context(), u.model, inventory.GoalNone))(t); m.IdleGoal != inventory.GoalNone {
+		t.Errorf("the goal is %q", m.IdleGoal)
+	}
+}
+
 func TestPruneLetsABackgroundPullFollowTheNewVersion(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, nodetest.New(t), node.Config{})
