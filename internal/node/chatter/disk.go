@@ -42,6 +42,12 @@ func (d disk) roomFor(m *manifest.Manifest, indexes []int) int64 {
 	return roomBytes + min(adoptableBytes, capBytes-roomBytes)
 }
 
+// fitsBeside reports whether the chatter could hold all of m, and keep its own copies of another version's slices.
+func (d disk) fitsBeside(m, other *manifest.Manifest) bool {
+	othersOwn := slices.DeleteFunc(d.unlinked(other, allSlices(other)), func(i int) bool { return m.Contains(other.Slice(i).Hash) })
+	return bytesOf(m, allSlices(m))+bytesOf(other, othersOwn) <= d.roomFor(m, allSlices(m))
+}
+
 // reserve returns an error if the slices do not all fit on the disk together, beside those of other pulls. Otherwise it
 // claims them until release is called, so that only a chat that has no other room evicts one.
 func (d disk) reserve(m *manifest.Manifest, indexes []int) (release func(), err error) {

@@ -65,7 +65,19 @@ func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, 
 func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model, error) {
 	// The file may have the only copy of a retired version's header.
 	readInPlace := func(m *manifest.Manifest) bool { return c.cfg.Store.Linked(m.Slice(0).Hash) }
-	return c.importing(ctx, model, path, c.copy, readInPlace)
+	var whole *manifest.Manifest
+	take := func(ctx context.Context, from *foreignModel) ([]int, error) {
+		if whole != nil && !c.disk.fitsBeside(from.manifest, whole) {
+			return nil, fmt.Errorf("%s is copied, but there is no room beside it for the rest of %s, so keep the file; raise --cache, or remove that version with `kestrel rm --withdrawn`",
+				inventory.FullName(whole), inventory.FullName(from.manifest))
+		}
+		matched, err := c.copy(ctx, from)
+		if m := from.manifest; err == nil && whole == nil && len(c.disk.missing(m, allSlices(m))) == 0 {
+			whole = m
+		}
+		return matched, err
+	}
+	return c.importing(ctx, model, path, take, readInPlace)
 }
 
 func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, err error) {

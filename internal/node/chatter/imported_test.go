@@ -153,3 +153,30 @@ func TestAnExportInPartsLeavesNoOtherFileUnderItsName(t *testing.T) {
 		t.Errorf("the export gave %v", err)
 	}
 }
+
+func TestCopyingAReplacedVersionsHeaderEvictsNothingOfTheListedOne(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() + 10})
+	_, file := copyInto(t, "downloads", s.File)
+	must(u.Import(t.Context(), u.model, file))(t)
+	_, published := u.publishNewHeader()
+	if _, err := u.Copy(t.Context(), u.model, file); err == nil || !strings.Contains(err.Error(), "keep the file") {
+		t.Errorf("the copy gave %v", err)
+	}
+	must(0, os.Remove(file))(t)
+	u.wantOffline(u.model, published)
+}
+
+func TestAnyNumberOfOverwrittenImportsCostOnlyAFetch(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	for range 6 {
+		_, file := copyInto(t, "downloads", s.File)
+		must(u.Import(t.Context(), u.model, file))(t)
+		overwrite(t, file)
+	}
+	u.restart()
+	must(0, u.chat(u.model, "hello"))(t)
+}
