@@ -8,13 +8,34 @@ import (
 )
 
 var (
-	// fenceLine matches a line that opens or closes a block of code, which may be within a list or a quotation. It
-	// captures the fence and the language.
-	fenceLine = regexp.MustCompile("^[\\s>]*(?:[-*] |\\d+\\. )?\\s*(```+|~~~+)([^`~]*)$")
-	// fenceAfterText matches a line that introduces a block and opens it too. Markdown has no such line, but models write it.
-	fenceAfterText = regexp.MustCompile("^[^`]*(```+)(\\w*)\\s*$")
-	backticks      = regexp.MustCompile("`+")
+	// firstFence matches a line that begins with a fence, which may be within a list or a quotation. It captures the fence and
+	// the rest of the line.
+	firstFence = regexp.MustCompile("^[\\s>]*(?:[-*] |\\d+\\. )?\\s*(```+|~~~+)(.*)")
+	// lastFence matches a fence at the end of a line of text, and captures the same. Markdown has no such fence, but models write it.
+	lastFence = regexp.MustCompile("(```+)(\\w*)\\s*$")
+	// language matches what follows a fence that can only open a block, and not a sentence that follows a block.
+	language  = regexp.MustCompile(`^([a-z]| ?[\w+#-]+\s*$)`)
+	backticks = regexp.MustCompile("`+")
 )
+
+// fenceOf returns the fence of a line, or "" if it has none, and the text after that.
+func fenceOf(line string, inBlock bool) (fence, rest string) {
+	if found := firstFence.FindStringSubmatch(line); found != nil {
+		if isInline := strings.Contains(found[2], found[1]); isInline {
+			return "", ""
+		}
+		return found[1], found[2]
+	}
+	found := lastFence.FindStringSubmatch(line)
+	if found == nil || openSpan(strings.TrimSuffix(line, found[0])) != "" {
+		return "", ""
+	}
+	// Without a language or a colon, a sentence may only mention a fence.
+	if inBlock || found[2] != "" || strings.Contains(line, ":") {
+		return found[1], found[2]
+	}
+	return "", ""
+}
 
 // openBlocks lists the fences of the blocks of code that are open, the outermost first.
 type openBlocks []string
@@ -22,18 +43,12 @@ type openBlocks []string
 // after returns the blocks that are open after a further line. Models nest blocks without a longer outer fence, so a fence
 // that names a language opens one even within another.
 func (open openBlocks) after(line string) openBlocks {
-	found := fenceLine.FindStringSubmatch(line)
-	if late := fenceAfterText.FindStringSubmatch(line); late != nil && len(open) == 0 {
-		// Without a language or a colon, the sentence may only mention a fence.
-		if late[2] != "" || strings.Contains(line, ":") {
-			found = late
-		}
-	}
+	fence, rest := fenceOf(line, len(open) > 0)
 	switch {
-	case found == nil, len(open) > 0 && !strings.HasPrefix(found[1], open[len(open)-1]):
+	case fence == "", len(open) > 0 && !strings.HasPrefix(fence, open[len(open)-1]):
 		return open
-	case len(open) == 0 || strings.TrimSpace(found[2]) != "":
-		return append(open, found[1])
+	case len(open) == 0 || language.MatchString(rest):
+		return append(open, fence)
 	}
 	return open[:len(open)-1]
 }

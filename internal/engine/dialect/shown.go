@@ -56,8 +56,8 @@ func (p *Parser) isInCode(readable bool, after string, cutShort bool) bool {
 	open := openSpan(before)
 	restOfLine, _, _ := strings.Cut(after, "\n")
 	// A backtick on either side may be a stray one, so one of the two must touch the calls.
-	opensAtCalls := strings.HasSuffix(before, open) && (cutShort || strings.Contains(restOfLine, open))
-	return open != "" && (opensAtCalls || strings.HasPrefix(after, open))
+	opensAtCalls := strings.HasSuffix(strings.TrimSuffix(before, " "), open) && (cutShort || strings.Contains(restOfLine, open))
+	return open != "" && (opensAtCalls || strings.HasPrefix(strings.TrimPrefix(after, " "), open))
 }
 
 // endsWithAttempt reports whether the reply ends with a call, readable or not, of one of the request's tools.
