@@ -103,6 +103,7 @@ func (l *publicList) strike(slice manifest.Hash) error {
 // keepMarked marks the folder that is about to get a private slice. Its drive may have been mounted since the start.
 func (l *publicList) keepMarked() {
 	if dir := filepath.Dir(l.path); l.mark == "" || !hasMark(dir, l.mark) {
+		markUnknownFolder(dir)
 		l.mark = markSlices(dir)
 	}
 }

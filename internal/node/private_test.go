@@ -53,6 +53,21 @@ func TestAnEarlierVersionsPrivacyOutlastsAFirstStartWithoutTheDrive(t *testing.T
 	}
 }
 
+func TestAnEarlierVersionsPrivacyOutlastsAChatAndARemovalWithoutTheDrive(t *testing.T) {
+	dir := t.TempDir()
+	bare := filepath.Join(dir, SlicesDir)
+	secret := manifest.Cut([]byte("weights"), 512).Slice()
+	start := func(when string, err error) {
+		t.Helper()
+		if private, settleErr := settlePrivacy(dir, false); !private || errors.Join(err, settleErr) != nil {
+			t.Fatalf("%s, private is %v, with the error %v", when, private, errors.Join(err, settleErr))
+		}
+	}
+	start("at first", errors.Join(os.Mkdir(bare, 0o700), os.WriteFile(filepath.Join(dir, PrivateFile), nil, 0o600)))
+	start("after a chat", errors.Join(readPublicList(dir).strike(secret.Hash), os.WriteFile(store.FileOf(bare, secret).Path, nil, 0o600)))
+	start("after its removal", os.Remove(store.FileOf(bare, secret).Path))
+}
+
 func TestPrivacyThatBeganWithoutTheDriveCoversIt(t *testing.T) {
 	dir := t.TempDir()
 	here := filepath.Join(dir, SlicesDir)

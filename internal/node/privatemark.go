@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
 // The folder of slices may be a drive's, and is another folder while that drive is not mounted. So each folder that may have
@@ -57,6 +58,20 @@ func markSlices(dir string) (mark string) {
 		return ""
 	}
 	return mark
+}
+
+// markUnknownFolder has a PrivateFile of an earlier version name a mark that no folder has, if the folder of slices is empty.
+// That may be a bare mount point, and once it has a mark of its own, nothing else would tell of the drive.
+func markUnknownFolder(dir string) {
+	path := filepath.Join(dir, PrivateFile)
+	list, err := os.ReadFile(path)
+	if present, absent := marksIn(dir, list); err != nil || len(present)+len(absent) > 0 {
+		return
+	}
+	if files, _ := store.Survey(filepath.Join(dir, SlicesDir)); len(files) == 0 {
+		// If this fails, so does the making of the folder's own mark.
+		_ = durable.WriteFile(path, fmt.Appendf(list, "\n%s%s\n", markPrefix, rand.Text()), 0o600)
+	}
 }
 
 // unmarkSlices forgets the mark of a folder that has no private slices. If that fails, the next start tries again.
