@@ -12,4 +12,9 @@
 
 `TestAPullEndsHoweverItsProcessesAreStalled` repeats that pull while its three processes are stopped at random, for up to 4 s at a time, and prints the goroutines if it hangs. It passed 450 times on one crowded core, in 13 s at most. But it also passed 600 times on 0c4d4d6, so it does not show that the cause has gone.
 
+Both tests then passed 48 times each, eight at once on one core beside six busy loops, in 19 s at most.
+
+The waits of a pull were also read for a lost wake-up, and none was found. A fetch has a timer of its own, and fails once its patience has run out. Each wait for room looks again after 200 ms, and the wait for a sync is answered by the goroutine that syncs. The scheduler and the locks beneath those waits were not read in full.
+One wait can look like a hang and keep its promise: a seed that answers "busy" prolongs a fetch to five minutes, and the test gives up after four. Nothing shows that this was the cause. No test shows the bug, since it has never come again.
+
 **Meanwhile.** If a pull makes no progress for several minutes, stop it and run it again. It resumes where it stopped.
