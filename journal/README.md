@@ -188,22 +188,13 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [9.23-unsafe-defaults](bugs/9.23-unsafe-defaults.md): Some of an operator's defaults trust more than they should.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
-- [dead-web-server-stops-rescue](bugs/dead-web-server-stops-rescue.md): While the first tracker is cut off from the seed and another model's web server is down, a new model gets no copy.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
-- [leave-keeps-what-another-donor-has](bugs/leave-keeps-what-another-donor-has.md): `leave` can keep slices of a withdrawn model, and fail, although another donor has them.
-- [long-catalogue-delays-a-ban](bugs/long-catalogue-delays-a-ban.md): A ban takes more than seconds to reach everybody if the catalogue is long and the tracker's uplink is small for the swarm.
-- [lying-tracker-displaces-withdrawn-model](bugs/lying-tracker-displaces-withdrawn-model.md): A lying tracker that donors follow can have a withdrawn or replaced model deleted within its week.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
-- [moved-folder-never-retires-a-key](bugs/moved-folder-never-retires-a-key.md): In an operator's folder that was upgraded or moved, a key that was replaced before any tracker had caught up can still stop all signing.
-- [rescue-is-slower-than-its-bound](bugs/rescue-is-slower-than-its-bound.md): Behind a first tracker that orders nothing, a donor is given only 6 to 12 repairs a second.
-- [restart-displaces-withdrawn-model](bugs/restart-displaces-withdrawn-model.md): While a donor with free room is restarting or on probation, a new model can displace a withdrawn one.
+- [old-witnesses-stop-repair](bugs/old-witnesses-stop-repair.md): In a half-upgraded swarm with full disks, repair can wait until the rest of the donors are upgraded.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
-- [roots-service-reads-every-file](bugs/roots-service-reads-every-file.md): The service that root installs is less confined than the packaged one.
 - [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
 - [stranger-witnesses-an-owners-deletion](bugs/stranger-witnesses-an-owners-deletion.md): Where nobody is enrolled and the seed is away, `leave` or a lower `disk` can delete a last copy on a stranger's word.
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
-- [two-attacks-reach-their-bar](bugs/two-attacks-reach-their-bar.md): Two attacks can slow a chat a little more than the honest crowd that sets their bar.
-- [unfollowed-tracker-never-evicts](bugs/unfollowed-tracker-never-evicts.md): Behind a first tracker that orders nothing, repair on full disks waits for room.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
 
 ### Fixed
@@ -398,10 +389,14 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [bursty-web-server-stalls-pull](bugs/bursty-web-server-stalls-pull.md): A web server that limited its rate but allowed a small burst stalled a pull.
 - [busy-mirror-is-left-for-a-blocked-hub](bugs/busy-mirror-is-left-for-a-blocked-hub.md): Where Hugging Face is blocked, each refusal by the mirror cost 20 s, and a mirror that limits its rate failed every chat.
 - [cached-import-refused-by-cache](bugs/cached-import-refused-by-cache.md): An imported model was still refused for a small cache if it had been used before the import.
+- [call-in-a-block-of-code-is-made](bugs/call-in-a-block-of-code-is-made.md): A call that the model only showed in a block of code was made.
 - [call-in-open-reasoning-lost](bugs/call-in-open-reasoning-lost.md): A tool call that a model began without closing its reasoning was lost.
+- [cancel-fails-after-withdrawal](bugs/cancel-fails-after-withdrawal.md): `pull --cancel` failed once the model had been withdrawn.
 - [catch-up-adopts-older-catalogue](bugs/catch-up-adopts-older-catalogue.md): `catch-up` could take the folder back to an older charter.
+- [catch-up-after-theft-drops-live-tracker](bugs/catch-up-after-theft-drops-live-tracker.md): After a theft and a restore, `catch-up` put a dead tracker in place of the live one.
 - [catch-up-after-upgrade-undoes-changes](bugs/catch-up-after-upgrade-undoes-changes.md): Without a common ancestor, `catch-up` undid the swarm's changes or dropped the folder's.
 - [catch-up-forgets-where-it-parted](bugs/catch-up-forgets-where-it-parted.md): `catch-up` could lose track of where a folder and the swarm had parted, and then drop the folder's own changes.
+- [catch-up-leaves-old-key](bugs/catch-up-leaves-old-key.md): `catch-up` left a replaced signing key in the folder.
 - [catch-up-loses-tracker-changes](bugs/catch-up-loses-tracker-changes.md): `catch-up` and `rotate-key --stolen` kept one side's whole charter.
 - [catch-up-removes-a-seed-that-came-back](bugs/catch-up-removes-a-seed-that-came-back.md): `catch-up` removed a seed that had been let back in since the backup.
 - [catch-up-reopens-closed-swarm](bugs/catch-up-reopens-closed-swarm.md): `catch-up --keep mine` or `--keep swarm` brought revoked invites back, and could open a closed swarm.
@@ -409,23 +404,31 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [catch-up-revives-withdrawn-model](bugs/catch-up-revives-withdrawn-model.md): After a restore, `catch-up` listed again a model that had been withdrawn while another's `publish` was waiting for the seed.
 - [catch-up-shuts-the-operator-out](bugs/catch-up-shuts-the-operator-out.md): After `catch-up`, the operator's own commands were refused by a swarm that had been closed since the backup.
 - [catch-up-then-rotation-undoes-changes](bugs/catch-up-then-rotation-undoes-changes.md): After `catch-up` from a partly up-to-date donor, `rotate-key` undid newer changes.
+- [catch-up-turns-withdrawn-into-replaced](bugs/catch-up-turns-withdrawn-into-replaced.md): After `catch-up`, a withdrawn version counted as replaced.
 - [changed-first-part-hides-all-parts](bugs/changed-first-part-hides-all-parts.md): If the first part of a split model changed on its web server, no other part was fetched.
+- [chatters-hide-witnesses](bugs/chatters-hide-witnesses.md): In a crowded swarm, `leave` and a lowered cap found no witness, although other donors had every slice.
 - [child-is-another-program](bugs/child-is-another-program.md): After the program's file was replaced or deleted, a running node could not start llama.cpp.
 - [cleared-setting-skips-defaults](bugs/cleared-setting-skips-defaults.md): Clearing a saved limit left the packaged service with none until its restart.
 - [commands-ignore-offline](bugs/commands-ignore-offline.md): `status`, `doctor` and the operator's commands sent packets while traffic was stopped.
+- [commands-ignore-pause](bugs/commands-ignore-pause.md): The operator's commands used the network during a pause.
 - [common-exchange-changes-version](bugs/common-exchange-changes-version.md): A trimmed conversation moved to other weights if it began or ended with a common exchange.
 - [config-disk-misleads](bugs/config-disk-misleads.md): `config disk` promised what a restart would not do, broke a stopped donor's service, and refused to go back to a default.
 - [config-ends-leave](bugs/config-ends-leave.md): Changing any limit while `leave` ran made it give up.
 - [config-saves-unusable-value](bugs/config-saves-unusable-value.md): `config patience 0s` was saved, and every later command failed.
 - [copies-in-one-network-never-make-room](bugs/copies-in-one-network-never-make-room.md): Copies that did not count, because their network had two already, never made room.
+- [copy-leaves-old-header-in-file](bugs/copy-leaves-old-header-in-file.md): `import --copy` left a replaced version's header in the file.
+- [copy-of-old-header-evicts-the-new](bugs/copy-of-old-header-evicts-the-new.md): `import --copy` evicted a slice of the listed version for a replaced version's header.
 - [crowded-swarm-evicts-for-ever](bugs/crowded-swarm-evicts-for-ever.md): A donor that is too small for a needy slice deletes and fetches a spare copy for ever.
 - [cut-off-tracker-displaces-withdrawn-model](bugs/cut-off-tracker-displaces-withdrawn-model.md): A second tracker that had lost sight of some donors had a withdrawn model's last copies deleted.
 - [cut-seed-blocks-manifest](bugs/cut-seed-blocks-manifest.md): A peer that was cut off in mid-manifest kept a tracker from asking others in its network.
 - [damaged-catalogue-runs-old-version](bugs/damaged-catalogue-runs-old-version.md): With one damaged file, an offline chat got the replaced version although the new one was whole.
 - [damaged-slice-finds-no-room](bugs/damaged-slice-finds-no-room.md): A damaged slice failed a chat at once if the cache was crowded.
+- [damaged-ticket-outlives-stolen-folder](bugs/damaged-ticket-outlives-stolen-folder.md): A damaged ticket kept its name unusable after `--stolen-folder`.
 - [dead-web-server-holds-shared-slices](bugs/dead-web-server-holds-shared-slices.md): One model's dead web server kept donors from copying another model that shared its slices.
+- [dead-web-server-stops-rescue](bugs/dead-web-server-stops-rescue.md): While the first tracker was cut off from the seed and another model's web server was down, a new model got no copy.
 - [decimal-comma-multiplies-limit](bugs/decimal-comma-multiplies-limit.md): A limit with a decimal comma was taken as ten or a hundred times as much.
 - [decimal-num-ctx-is-refused](bugs/decimal-num-ctx-is-refused.md): Ollama's `num_ctx` was refused if it had a decimal point.
+- [decimal-options-are-refused](bugs/decimal-options-are-refused.md): Ollama's whole-number options were refused if they had a decimal point.
 - [default-argument-changes-version](bugs/default-argument-changes-version.md): An agent's conversation changed version if its client filled in a call's defaults.
 - [default-flag-refused](bugs/default-flag-refused.md): Under `serve`, `run` refused a flag that had `serve`'s own default value.
 - [delete-replaced-deletes-withdrawn-model](bugs/delete-replaced-deletes-withdrawn-model.md): `leave --delete-replaced` deleted a withdrawn model whose name had been used again.
@@ -433,6 +436,8 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [denied-volunteer-misses-theft](bugs/denied-volunteer-misses-theft.md): A volunteer whom the trackers refused never heard of a theft, and went on running the thief's model.
 - [dialable-spares-take-repair-room](bugs/dialable-spares-take-repair-room.md): On nearly full disks, fourth copies on a donor that could be dialled took the room that a repair needed.
 - [dismissed-catalogue-erases-lineage](bugs/dismissed-catalogue-erases-lineage.md): Dismissing a retired key's catalogue could erase the list of ancestors for good, so that a later restore undid changes.
+- [displacement-takes-last-copies-before-spare-ones](bugs/displacement-takes-last-copies-before-spare-ones.md): A withdrawn model lost some slices altogether, while others kept five or six copies.
+- [doctor-misses-old-host](bugs/doctor-misses-old-host.md): `doctor` said nothing of an old `host` that was still running.
 - [donor-hides-own-models](bugs/donor-hides-own-models.md): Under `donate`, the APIs hid a withdrawn model that the owner had pulled.
 - [donor-ignores-lowered-cache](bugs/donor-ignores-lowered-cache.md): Under `donate`, or with nothing running, a lowered `cache` deleted nothing.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
@@ -450,6 +455,9 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [failed-eviction-beside-a-donor](bugs/failed-eviction-beside-a-donor.md): Making room beside a donor could delete slices and still fail.
 - [failed-install-changes-swarm](bugs/failed-install-changes-swarm.md): A failed `service install --join` put the earlier service back in the other swarm.
 - [failed-service-install-removes-the-service](bugs/failed-service-install-removes-the-service.md): A `service install` that failed left no service, and one with a typo said that it ran.
+- [failed-stream-never-names-its-version](bugs/failed-stream-never-names-its-version.md): A stream that waited, sent some text and then failed never named its version.
+- [fence-within-code-hides-a-call](bugs/fence-within-code-hides-a-call.md): A real call came as content after a block of code that had three backticks within a line.
+- [fence-within-code-runs-a-shown-call](bugs/fence-within-code-runs-a-shown-call.md): A call that was shown in a block of code was made if the earlier text had a stray fence.
 - [first-tracker-blocks-first-copies](bugs/first-tracker-blocks-first-copies.md): While the first tracker was cut off from the seed, a new model got no copy.
 - [first-tracker-blocks-repair](bugs/first-tracker-blocks-repair.md): A first tracker that was cut off from the holders, or gave no orders, stopped all repair.
 - [first-tracker-keeps-new-donors-on-probation](bugs/first-tracker-keeps-new-donors-on-probation.md): A first tracker that gave no orders kept every new donor on probation.
@@ -469,6 +477,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [greeting-gets-useless-advice](bugs/greeting-gets-useless-advice.md): A new conversation with a made-up greeting was told to start a new one.
 - [guest-evicts-a-copied-import](bugs/guest-evicts-a-copied-import.md): Another user's chat evicted the copies of `import --copy`, if the file had once been imported in place.
 - [guest-evicts-a-pulled-version](bugs/guest-evicts-a-pulled-version.md): Another user's chat with a new version evicted slices of the version that the owner had pulled in full.
+- [guest-evicts-a-replaced-version](bugs/guest-evicts-a-replaced-version.md): Another user's chat evicted what the owner had of a replaced version.
 - [guest-evicts-through-the-page](bugs/guest-evicts-through-the-page.md): Another user who chatted on the chat page counted as the owner, and evicted the owner's model.
 - [guest-is-shut-out-by-an-old-version](bugs/guest-is-shut-out-by-an-old-version.md): After a new header, another user's chats with a model failed for lack of room.
 - [harmony-recipient-reaches-content](bugs/harmony-recipient-reaches-content.md): The recipient in a gpt-oss header reached the content.
@@ -484,10 +493,13 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [hung-drive-freezes-the-seed](bugs/hung-drive-freezes-the-seed.md): With one model on a drive that hung, the seed passed on no change of the catalogue.
 - [hung-drive-stops-other-chats](bugs/hung-drive-stops-other-chats.md): A network drive that stopped answering hung chats with other models.
 - [hung-file-stops-the-seed](bugs/hung-file-stops-the-seed.md): One model's file on a drive that hung stopped the seed from serving every other model.
+- [idle-leader-keeps-retired-room](bugs/idle-leader-keeps-retired-room.md): Behind a first tracker that ordered nothing, or named a wrong catalogue, a replaced version's room was never used.
 - [ignored-request-fields](bugs/ignored-request-fields.md): Some fields of a request were accepted and then ignored.
 - [import-beside-copy-reports-less](bugs/import-beside-copy-reports-less.md): Beside `import --copy` or `rm`, an import reported less than the whole model.
 - [import-refuses-unfinished-download](bugs/import-refuses-unfinished-download.md): `import` refused an unfinished download, and the name that `export` had been given for a split model.
+- [import-takes-an-earlier-export](bugs/import-takes-an-earlier-export.md): `export` of a model in parts left an earlier file under the name that it was given.
 - [imported-header-evicted](bugs/imported-header-evicted.md): A model that was imported from a file with another header stopped working offline once the cache filled.
+- [init-keeps-restored-tracker-key](bugs/init-keeps-restored-tracker-key.md): `init` kept a tracker's earlier key if the seed's key was missing.
 - [inline-argument-swallows-next](bugs/inline-argument-swallows-next.md): An indented Qwen3.5 argument that closed on its own line swallowed the next.
 - [inline-reasoning-changes-version](bugs/inline-reasoning-changes-version.md): A client that sent reasoning back within the content was moved to other weights.
 - [installed-unit-too-tight-and-too-loose](bugs/installed-unit-too-tight-and-too-loose.md): The unit of `service install` could lose its network before the hand-over, and confined root wrongly.
@@ -495,7 +507,9 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [interim-keeps-dismissed-model](bugs/interim-keeps-dismissed-model.md): While the seed was stopped, `catch-up --keep mine` signed the model that it had just dismissed.
 - [invite-announces-unserved-model](bugs/invite-announces-unserved-model.md): While the seed was down, `invite` or `ban` announced a waiting `publish`, and new chats failed.
 - [jam-closes-the-only-way-to-a-holder](bugs/jam-closes-the-only-way-to-a-holder.md): With no tracker, closing a jammed connection cut the only way to a holder behind NAT.
+- [join-accepts-saved-revoked-invite](bugs/join-accepts-saved-revoked-invite.md): `join` said "Joined" with a saved invite that had been revoked.
 - [join-drops-new-link-silently](bugs/join-drops-new-link-silently.md): `join` threw a moved swarm's new link away if the host was off.
+- [join-fails-beside-shut-out-donor](bugs/join-fails-beside-shut-out-donor.md): `join` with a fresh invite saved nothing beside a donor whose invite was revoked.
 - [join-leaves-a-secret-invite-readable](bugs/join-leaves-a-secret-invite-readable.md): `kestrel join` copied a named invite into a running node's settings file, which others could read.
 - [join-misses-running-settings-file](bugs/join-misses-running-settings-file.md): `kestrel join` left a revoked invite in the file of a donor that ran with `--config`.
 - [join-setting-outranks-join](bugs/join-setting-outranks-join.md): A `join` in the settings file outranked a later `kestrel join`, which still said that it had joined.
@@ -511,6 +525,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [killed-export-through-a-service-leaves-its-file](bugs/killed-export-through-a-service-leaves-its-file.md): A killed export beside a confined service left its temporary file for good.
 - [killed-stolen-folder-is-not-finished](bugs/killed-stolen-folder-is-not-finished.md): After a killed `rotate-key --stolen-folder`, the invites could not be made again under their names.
 - [large-integer-shown-as-a-string](bugs/large-integer-shown-as-a-string.md): An earlier call's integer above 2^63 was shown to DeepSeek V4 and Kimi K3 as a string.
+- [late-donor-shows-as-no-room](bugs/late-donor-shows-as-no-room.md): While a slow donor was late with its orders, `status` gave the cause as `no room`.
 - [late-drive-ends-older-privacy](bugs/late-drive-ends-older-privacy.md): A first start without the drive still ended the privacy of an earlier version's folder.
 - [late-drive-ends-privacy](bugs/late-drive-ends-privacy.md): One command while the drive of the slices was away ended privacy for good.
 - [late-drive-loses-other-swarms-copies](bugs/late-drive-loses-other-swarms-copies.md): A donor whose drive was not mounted at its first start in a second swarm later deleted the first swarm's last copies.
@@ -521,56 +536,74 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [leave-deletes-replaced-last-copies](bugs/leave-deletes-replaced-last-copies.md): `leave` deleted the only copies of a version that the operator had just replaced.
 - [leave-deletes-withdrawn-last-copies](bugs/leave-deletes-withdrawn-last-copies.md): `leave` deleted the only copies of a withdrawn model.
 - [leave-forsakes-heir-on-slow-link](bugs/leave-forsakes-heir-on-slow-link.md): `leave` deleted its copies while a donor on a slow link was still fetching them.
+- [leave-forsakes-heir-that-fetches-elsewhere](bugs/leave-forsakes-heir-that-fetches-elsewhere.md): `leave` went after 90 s while a slow heir was fetching its slices from the other holders.
 - [leave-ignores-newer-format](bugs/leave-ignores-newer-format.md): `leave` deleted a donor's folder of a newer format.
+- [leave-keeps-what-another-donor-has](bugs/leave-keeps-what-another-donor-has.md): `leave` kept slices of a withdrawn model, and failed, although another donor had them.
 - [leave-skips-hand-over-on-eio](bugs/leave-skips-hand-over-on-eio.md): One failed listing of the slices made `leave` delete the last copies with no hand-over.
 - [leave-trusts-another-swarms-witness](bugs/leave-trusts-another-swarms-witness.md): Where two swarms listed the same file, a witness in one let a donor delete the other's last copies.
 - [leave-waits-for-a-hung-heir](bugs/leave-waits-for-a-hung-heir.md): `leave` could wait for ever for a donor that never finished reading its disk.
 - [leave-waits-for-a-second-release](bugs/leave-waits-for-a-second-release.md): Every `leave` waited 8 s at its end for nothing.
 - [leave-waits-for-a-suspect](bugs/leave-waits-for-a-suspect.md): `leave` waited for ever while a new donor that had failed its audit was online.
+- [leave-waits-for-an-heir-that-cannot-write](bugs/leave-waits-for-an-heir-that-cannot-write.md): `leave` waited for ever for an heir whose disk had hung.
 - [leave-without-its-drive](bugs/leave-without-its-drive.md): `leave` reported success while the drive with the donor's slices was not mounted.
 - [leaving-donor-released-early](bugs/leaving-donor-released-early.md): A leaving donor could be released while its slices still waited for a free donor, or never be released.
+- [leftover-key-stops-new-share](bugs/leftover-key-stops-new-share.md): A key that a failed `--stolen-folder` had left stopped `share` from making a new swarm.
 - [limited-redirect-is-never-followed](bugs/limited-redirect-is-never-followed.md): A web server that allowed no burst, and redirected to itself, never delivered a byte.
+- [link-gives-another-models-reply](bugs/link-gives-another-models-reply.md): `run LINK MODEL PROMPT` gave the first model's reply if this machine had not heard of MODEL.
 - [link-refuses-local-model](bugs/link-refuses-local-model.md): `run LINK` refused to run a model that was on the disk, if the link could not be saved.
 - [list-argument-becomes-string](bugs/list-argument-becomes-string.md): A list for a parameter that may be a list or a string arrived as a string.
 - [listed-name-of-whole-model-fails](bugs/listed-name-of-whole-model-fails.md): A pulled model's name stood for a withdrawn version that had been removed.
 - [llama-drops-an-opening-call](bugs/llama-drops-an-opening-call.md): Llama was not shown a call that opened a trimmed history.
+- [llama-list-is-lost-before-a-sentence](bugs/llama-list-is-lost-before-a-sentence.md): Llama's list of calls came as text if a sentence followed it, or a limit cut it short.
 - [llama-list-leaves-brackets](bugs/llama-list-leaves-brackets.md): Llama's JSON list of calls left its brackets in the content.
 - [llama-list-of-calls-is-text](bugs/llama-list-of-calls-is-text.md): Llama's JSON list of calls was passed on as text.
 - [long-call-changes-version](bugs/long-call-changes-version.md): A reply that was only a tool call was not recognised once its question was rewritten.
+- [long-catalogue-delays-a-ban](bugs/long-catalogue-delays-a-ban.md): A ban took more than seconds to reach everybody if the catalogue was long and the tracker's uplink was small for the swarm.
 - [long-catalogue-runs-old-version](bugs/long-catalogue-runs-old-version.md): On a slow link a long catalogue never arrived, and every new chat was answered by the replaced version.
+- [long-message-ends-history](bugs/long-message-ends-history.md): After one very long message, no later one was recalled in the terminal.
 - [long-prompt-holds-the-engine](bugs/long-prompt-holds-the-engine.md): A prompt that was far too long held the engine for minutes before it was refused.
 - [long-redirect-spends-monthly-cap](bugs/long-redirect-spends-monthly-cap.md): A stranger without the link could use up the monthly cap of a `share` by asking for a long path.
 - [long-retry-after-fails-pull](bugs/long-retry-after-fails-pull.md): A web server that answered once in five seconds, and said so, failed a pull.
 - [loose-clue-outvotes-call-id](bugs/loose-clue-outvotes-call-id.md): A call with other arguments outvoted the very call, after a made-up greeting.
+- [loose-fence-runs-a-shown-call](bugs/loose-fence-runs-a-shown-call.md): A call that was shown in code was made if a fence shared its line with other text.
 - [lowered-cache-deadlocks-two-chats](bugs/lowered-cache-deadlocks-two-chats.md): Lowering the cache under two chats stalled both for 20 s, and failed one.
+- [lying-tracker-displaces-withdrawn-model](bugs/lying-tracker-displaces-withdrawn-model.md): A lying tracker that donors followed could have a withdrawn or replaced model deleted within its week.
 - [lying-tracker-fails-pulls](bugs/lying-tracker-fails-pulls.md): One tracker that named false holders failed `pull` and `export` for good.
 - [lying-tracker-sheds-last-copies](bugs/lying-tracker-sheds-last-copies.md): One lying tracker had `leave` delete last copies, though every donor was honest.
 - [lying-tracker-stops-first-copies](bugs/lying-tracker-stops-first-copies.md): A lying tracker that nobody followed kept a model from getting its first copy.
 - [lying-web-server-outlasts-patience](bugs/lying-web-server-outlasts-patience.md): A web server that had sent a wrong slice kept the extra patience that it had been given.
 - [maintenance-page-is-asked-again](bugs/maintenance-page-is-asked-again.md): After a site's maintenance, a node asked the page about it again and waited twice.
+- [many-networks-fill-memory](bugs/many-networks-fill-memory.md): Many networks together could run a node out of memory.
 - [mapped-ban-bans-nobody](bugs/mapped-ban-bans-nobody.md): A ban written as an IPv4-mapped prefix shut nobody out.
 - [mark-on-bare-mount-point-ends-privacy](bugs/mark-on-bare-mount-point-ends-privacy.md): Privacy that had begun without the drive of the slices ended at the next start without it.
 - [mention-of-tag-fails-reply](bugs/mention-of-tag-fails-reply.md): A reply that only mentioned a tag could fail.
 - [message-forges-control-tokens](bugs/message-forges-control-tokens.md): A user's text or a tool's result could forge a system message.
+- [message-is-left-out-after-reasoning](bugs/message-is-left-out-after-reasoning.md): A message was left out of the conversation if its reply ended while the model was reasoning.
 - [min-length-frees-required-call](bugs/min-length-frees-required-call.md): After a string with a `minLength`, the grammar of a required call enforced nothing.
 - [mismatched-parts-are-published](bugs/mismatched-parts-are-published.md): `publish` signed parts of a split model that did not belong together.
 - [missed-relisting-shortens-the-week](bugs/missed-relisting-shortens-the-week.md): A donor that was off while a model was published and withdrawn again could delete it at once.
 - [moved-donors-never-make-room](bugs/moved-donors-never-make-room.md): Donors that had been in another swarm with the same file refused every eviction.
+- [moved-folder-never-retires-a-key](bugs/moved-folder-never-retires-a-key.md): In an operator's folder that was upgraded or moved, a key that was replaced before any tracker had caught up could still stop all signing.
 - [moved-server-keeps-old-seed-address](bugs/moved-server-keeps-old-seed-address.md): After the server's tracker was given a new address, invites still had the seed's old one.
 - [moved-tracker-takes-seeds-address](bugs/moved-tracker-takes-seeds-address.md): Moving only the tracker signed in a false address for the seed.
+- [narrowed-path-stalls-a-connection](bugs/narrowed-path-stalls-a-connection.md): A path whose MTU shrank under a connection held a chat up for 41 s.
 - [nearly-full-disks-never-repair](bugs/nearly-full-disks-never-repair.md): Where nobody was enrolled and the disks were nearly full, a dead donor's slices sometimes stayed at two copies.
 - [needier-slices-block-room-they-cannot-use](bugs/needier-slices-block-room-they-cannot-use.md): Slices that found no room stopped the repair of others, on a donor that held all of them already.
 - [nested-fields-ignored](bugs/nested-fields-ignored.md): The descriptions of a schema and of a namespace never reached the model.
 - [new-conversation-gets-old-version](bugs/new-conversation-gets-old-version.md): A new conversation with a made-up example was answered by a replaced version.
 - [new-link-ignored-by-running-node](bugs/new-link-ignored-by-running-node.md): `run NEW-LINK` said "Joined" and then failed, on a machine whose node was running.
+- [new-models-copies-starve-repair](bugs/new-models-copies-starve-repair.md): A new model that came from a slow chatter stopped the repair of every other.
+- [new-server-keeps-old-seed-address](bugs/new-server-keeps-old-seed-address.md): After a move to a server with another tracker's key, invites still had the old server's address for the seed.
 - [new-swarm-keeps-stolen-keys](bugs/new-swarm-keeps-stolen-keys.md): The new swarm that an operator started after the theft of the root key had the stolen tracker and seed keys.
 - [new-swarm-keeps-stolen-tracker-key](bugs/new-swarm-keeps-stolen-tracker-key.md): A new swarm kept the tracker's stolen key if the thief had removed the operator's seed.
 - [ninth-publish-releases-unserved-model](bugs/ninth-publish-releases-unserved-model.md): After nine publishes of one name with the seed down, `ban` announced a version that nobody could serve.
+- [notice-calls-genuine-version-withdrawn](bugs/notice-calls-genuine-version-withdrawn.md): A machine that had only the notice of a theft called the current version withdrawn, and `rm --withdrawn` deleted it.
 - [nullable-is-ignored](bugs/nullable-is-ignored.md): `nullable: true` was ignored.
 - [num-ctx-is-ignored](bugs/num-ctx-is-ignored.md): Ollama's `num_ctx` was silently ignored.
 - [old-catalogue-conflicts-after-join](bugs/old-catalogue-conflicts-after-join.md): After `catch-up` had joined a backup from before an upgrade, a returning volunteer refused the swarm's catalogue.
 - [old-host-fails-every-setting](bugs/old-host-fails-every-setting.md): While a `host` of an earlier version ran, every `config NAME VALUE` failed.
 - [old-invite-captures-a-volunteer](bugs/old-invite-captures-a-volunteer.md): Joining with an old invite could tie a volunteer to an old server for good.
+- [old-witnesses-hold-up-new-model](bugs/old-witnesses-hold-up-new-model.md): In a half-upgraded swarm with full disks, a new version stayed at two copies.
 - [ollama-pull-takes-another-version](bugs/ollama-pull-takes-another-version.md): Ollama's `pull` of `NAME@VERSION` fetched another version, and reported success.
 - [one-bad-web-byte-fails-other-chats](bugs/one-bad-web-byte-fails-other-chats.md): One wrong slice on a web server failed chats that did not need it.
 - [one-call-keeps-later-text](bugs/one-call-keeps-later-text.md): With `parallel_tool_calls: false`, the model's second call was dropped, and the text after it was kept.
@@ -578,9 +611,13 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [open-argument-takes-in-the-next](bugs/open-argument-takes-in-the-next.md): A Qwen3.5 argument whose tag was not closed took in the next argument.
 - [operator-shut-out-of-own-swarm](bugs/operator-shut-out-of-own-swarm.md): An operator who had joined their own swarm was shut out of it when that invite was revoked.
 - [other-arguments-change-version](bugs/other-arguments-change-version.md): An agent's conversation changed version once the new one had called the same tool.
+- [other-site-borrows-the-password](bugs/other-site-borrows-the-password.md): Over plain HTTP to another machine, another site's GET with a remembered password was not refused.
+- [other-swarm-continues-conversation](bugs/other-swarm-continues-conversation.md): Another swarm's model of the same name went on with a program's conversation.
 - [other-user-evicts-by-pull](bugs/other-user-evicts-by-pull.md): Without a key, another user of the machine could evict the owner's weights by chatting with another model.
 - [outage-skips-hand-over](bugs/outage-skips-hand-over.md): `leave` stopped handing on if the tracker or the other donors were off the network for 17 s.
 - [overloaded-tracker-counts-dead-donors](bugs/overloaded-tracker-counts-dead-donors.md): An overloaded tracker did not replace a dead donor's copies for three minutes.
+- [overwritten-import-evicts-other-model](bugs/overwritten-import-evicts-other-model.md): `pull` and `export` of a model whose imported file had been overwritten evicted every other model.
+- [overwritten-import-excuses-small-cache](bugs/overwritten-import-excuses-small-cache.md): A mistyped `cache` deleted a pulled model, if that had once been imported from a file that was since overwritten.
 - [own-chat-spends-monthly-cap](bugs/own-chat-spends-monthly-cap.md): A sharer's own chats counted twice against `monthly-cap`.
 - [own-node-vouches-as-local-tracker](bugs/own-node-vouches-as-local-tracker.md): An operator could open a volunteer's own network by naming the volunteer as a tracker on loopback.
 - [packaged-donor-returns-after-leave](bugs/packaged-donor-returns-after-leave.md): After `leave`, the packaged donor filled the disk again at the next boot.
@@ -593,11 +630,14 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [page-loses-indentation](bugs/page-loses-indentation.md): The chat page stripped the indentation of a message's first line.
 - [page-reload-drops-a-waiting-message](bugs/page-reload-drops-a-waiting-message.md): A message that waited for an earlier reply was never asked if the page was reloaded.
 - [passing-eio-deletes-copies](bugs/passing-eio-deletes-copies.md): Two seconds of read errors deleted intact copies.
+- [paste-after-fg-is-cut](bugs/paste-after-fg-is-cut.md): Text that was pasted during a reply, after Ctrl-Z and `fg`, was cut or split.
 - [paste-during-reply-is-cut](bugs/paste-during-reply-is-cut.md): Text that was pasted during a reply was cut, or sent line by line.
 - [pasted-docstring-is-not-sent](bugs/pasted-docstring-is-not-sent.md): A pasted Python module that began with a docstring was not sent, or lost its quotes.
+- [pasted-message-is-taken-for-a-command](bugs/pasted-message-is-taken-for-a-command.md): A message that began with `/set`, `/show`, `/load` or `/save` could not be sent.
 - [pattern-with-bracket-is-misread](bugs/pattern-with-bracket-is-misread.md): A pattern such as `^\[[^]]+\]$` forced replies that broke it, and failed valid calls.
 - [pause-misses-starting-share](bugs/pause-misses-starting-share.md): `pause` missed a `share` that was starting, and a download from its page.
 - [pause-saved-in-the-wrong-file](bugs/pause-saved-in-the-wrong-file.md): `pause` and `config` saved to a file that `serve --config FILE` never reads.
+- [paused-node-answers-packets](bugs/paused-node-answers-packets.md): A paused node still answered UDP packets, and went on with the dials that it had begun.
 - [paused-seed-gets-unserved-model-announced](bugs/paused-seed-gets-unserved-model-announced.md): While the seed was paused, `invite` or `ban` announced a waiting `publish`, and new chats failed.
 - [paused-share-moves-the-seed](bugs/paused-share-moves-the-seed.md): A `share` with a given address that started while paused listed its seed at another port.
 - [paused-share-opens-ports-at-start](bugs/paused-share-opens-ports-at-start.md): A paused `share` that was started again opened its ports on the router, and only then closed them.
@@ -617,9 +657,11 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [pull-all-without-engine](bugs/pull-all-without-engine.md): `pull --all` said nothing of a missing llama.cpp, so no chat then worked offline.
 - [pull-beside-donor-evicts-and-fails](bugs/pull-beside-donor-evicts-and-fails.md): A pull that could not fit beside files shared with the donor evicted other models, and failed.
 - [pull-beside-rm](bugs/pull-beside-rm.md): `pull --all` succeeded with half of a model if `rm` ran meanwhile.
+- [pull-leans-on-removed-import](bugs/pull-leans-on-removed-import.md): Nothing said that a pulled version still needed the imported file of a removed one.
 - [pull-misses-failed-sync](bugs/pull-misses-failed-sync.md): After a passing write error, `pull --all` could succeed with slices missing.
 - [pydantic-bounds-refused](bugs/pydantic-bounds-refused.md): Schemas with pydantic's own names for bounds were refused.
 - [pydantic-word-boundary-is-ascii](bugs/pydantic-word-boundary-is-ascii.md): In a pattern of pydantic's, `\b` knew only ASCII letters.
+- [python-list-becomes-string](bugs/python-list-becomes-string.md): An argument that was written as a Python list reached the client as a string.
 - [quic-guard-closes-honest-connections](bugs/quic-guard-closes-honest-connections.md): The guard on QUIC could close an honest connection that had many requests behind one lost packet.
 - [quit-key-leaves-no-echo](bugs/quit-key-leaves-no-echo.md): The terminal's quit key, pressed during a reply, left it without echo.
 - [quoted-call-in-a-tag-is-made](bugs/quoted-call-in-a-tag-is-made.md): A call that Llama only quoted was made again, if a tag, a bracket or a comma ended its line.
@@ -630,27 +672,37 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [recheck-swaps-another-models-file](bugs/recheck-swaps-another-models-file.md): A damaged slice in one model made the seed give up another model's sound file.
 - [redirected-conversation-cuts-messages](bugs/redirected-conversation-cuts-messages.md): With its output redirected, a conversation cut long lines and split messages of several lines.
 - [reference-reaches-another-client](bugs/reference-reaches-another-client.md): `item_reference` reached the input of another client.
+- [reference-without-a-type-is-refused](bugs/reference-without-a-type-is-refused.md): An `item_reference` that left out its `type` was refused.
 - [refetched-slice-changes-swarm](bugs/refetched-slice-changes-swarm.md): A moved donor that fetched an unreadable slice again could delete the earlier swarm's last copy of it.
+- [refusal-advises-what-does-not-help](bugs/refusal-advises-what-does-not-help.md): A refusal's first advice, to start a new conversation, did not help a client that rewrites its questions.
+- [refusals-have-openais-form](bugs/refusals-have-openais-form.md): Some refusals had OpenAI's form in Anthropic's and Ollama's APIs.
 - [refused-catalogue-counts-as-confirmed](bugs/refused-catalogue-counts-as-confirmed.md): A chatter that had refused a tracker's catalogue still called its own confirmed.
 - [refused-init-replaces-node-keys](bugs/refused-init-replaces-node-keys.md): A `share` or `init` that failed, because `operator/` was on a drive that was away, replaced the tracker's and the seed's keys.
 - [refused-leave-takes-last-copies-offline](bugs/refused-leave-takes-last-copies-offline.md): A `leave` that refused had already removed the donor's service, so the copies that it kept were served to nobody.
 - [refused-rm-ends-background-pull](bugs/refused-rm-ends-background-pull.md): `rm` cancelled a background pull although it was refused, and `rm --withdrawn` one that would have followed the new version.
 - [relayed-slices-fill-a-donor-for-good](bugs/relayed-slices-fill-a-donor-for-good.md): Where nobody was enrolled, slices that a donor relayed filled its disk with spare copies.
 - [remounted-drive-stays-uncounted](bugs/remounted-drive-stays-uncounted.md): After a donor's drive was unmounted for a moment, its copies were served to nobody.
+- [removal-without-the-drive-ends-older-privacy](bugs/removal-without-the-drive-ends-older-privacy.md): A chat and a removal without the drive ended the privacy of an earlier version's folder.
 - [removed-seed-is-counted](bugs/removed-seed-is-counted.md): `status` counted a seed that had been removed from the catalogue.
+- [removed-tracker-holds-model-back](bugs/removed-tracker-holds-model-back.md): A removed tracker that still ran could make a ban go out with an earlier version of a model.
+- [replaced-catalogue-drops-waiting-publish](bugs/replaced-catalogue-drops-waiting-publish.md): Copying the tracker's catalogue over a lost one dropped a `publish` that was waiting for the seed.
 - [replaced-turn-not-kept](bugs/replaced-turn-not-kept.md): A turn on a replaced version could not fetch its lost weights again, although donors had them.
 - [replaced-version-fails-on-a-slow-link](bugs/replaced-version-fails-on-a-slow-link.md): A conversation on a replaced version failed on a link that needs over 15 s for a chunk.
 - [replaced-version-gives-up-between-chunks](bugs/replaced-version-gives-up-between-chunks.md): A conversation on a replaced version gave up on a slow donor when it moved on to the next layer.
-- [replacement-shuts-out-the-page](bugs/replacement-shuts-out-the-page.md): After the operator replaced a model, another user's chats were refused for good if the cache was full.
+- [replacement-shuts-out-the-page](bugs/replacement-shuts-out-the-page.md): After the operator replaced a model, another user's chats were refused with no clear remedy if the cache was full.
 - [reply-loses-indentation](bugs/reply-loses-indentation.md): A reply lost the indentation of its first line.
+- [rescue-is-slower-than-its-bound](bugs/rescue-is-slower-than-its-bound.md): Behind a first tracker that ordered nothing, a donor was given only 6 to 12 repairs a second.
 - [responses-joins-two-messages](bugs/responses-joins-two-messages.md): `responses` ran two messages of the assistant together.
+- [restart-displaces-withdrawn-model](bugs/restart-displaces-withdrawn-model.md): While a donor with free room was restarting or on probation, a new model could delete a withdrawn one's last copies.
 - [restart-forgets-last-use](bugs/restart-forgets-last-use.md): After a restart the cache evicted the model that was used last, and kept one that was never used.
 - [restart-skips-hand-over](bugs/restart-skips-hand-over.md): If the tracker was restarted or paused during `leave`, the donor stopped handing on, and deleted its copies.
 - [restart-starves-repair](bugs/restart-starves-repair.md): Donors that died while the tracker restarted were repaired in the lowest class, if chats were busy.
+- [restarted-serve-ends-a-conversations-privacy](bugs/restarted-serve-ends-a-conversations-privacy.md): A conversation lost its privacy when `serve` was restarted or suspended.
 - [restarted-serve-strands-conversation](bugs/restarted-serve-strands-conversation.md): A conversation in the terminal never recovered from a restart of `serve`.
 - [restarted-tracker-rescues-nothing](bugs/restarted-tracker-rescues-nothing.md): A second tracker that had been restarted never ordered the repair that the first neglected.
 - [restore-drops-waiting-publish](bugs/restore-drops-waiting-publish.md): After a restore, `catch-up` undid a `publish` that had been waiting for the seed.
 - [restore-revives-stolen-seed-key](bugs/restore-revives-stolen-seed-key.md): After `rotate-key --stolen-folder`, a restore signed the stolen seed key back into the catalogue.
+- [restore-revives-undone-waiting-version](bugs/restore-revives-undone-waiting-version.md): After a restore, `catch-up` brought back a waiting version that the operator had undone.
 - [restored-file-is-served-late](bugs/restored-file-is-served-late.md): A seed served a large file that was put back only as fast as it could read it again.
 - [restored-server-never-meets-second-tracker](bugs/restored-server-never-meets-second-tracker.md): A restored server with a new tracker never heard that it was behind, if another tracker still ran or a theft had been declared.
 - [restored-share-strands-friends](bugs/restored-share-strands-friends.md): A link with a swarm's new address said "Joined" and did nothing.
@@ -658,22 +710,29 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [resumed-tracker-skips-catching-up](bugs/resumed-tracker-skips-catching-up.md): After `resume`, a tracker took itself to be up to date.
 - [retired-key-stops-the-operator](bugs/retired-key-stops-the-operator.md): A key that `rotate-key` had retired could stop the operator's commands.
 - [retired-model-holds-back-second-copies](bugs/retired-model-holds-back-second-copies.md): On disks full of a retired model, no new slice got a second copy until a slow model had wholly arrived.
+- [retired-room-is-never-moved-into](bugs/retired-room-is-never-moved-into.md): A repair waited although a copy could have been moved into a retired model's room to make way for it.
 - [retry-in-second-tab-loses-reply](bugs/retry-in-second-tab-loses-reply.md): A Retry in a second tab threw away the reply that the first was still getting.
 - [returning-stranger-undoes-a-third-copy](bugs/returning-stranger-undoes-a-third-copy.md): Where nobody was enrolled, a stranger who came back could have a third real copy deleted, or the only one.
 - [returning-strangers-delete-real-copies](bugs/returning-strangers-delete-real-copies.md): Where nobody was enrolled, a stranger who came back had real copies deleted, down to one.
 - [rewritten-question-changes-version](bugs/rewritten-question-changes-version.md): A client that rewrites its earlier questions was moved to other weights.
+- [rm-after-going-back-deletes-current](bugs/rm-after-going-back-deletes-current.md): `rm --withdrawn` deleted the current version, if an earlier Kestrel had pulled it after a removal.
+- [rm-deletes-exported-model](bugs/rm-deletes-exported-model.md): `rm` of one model deleted the weights of another that `export` had fetched again.
 - [rm-fails-on-full-disk](bugs/rm-fails-on-full-disk.md): On a full disk `rm` freed nothing.
 - [rm-old-version-deletes-current](bugs/rm-old-version-deletes-current.md): After a new chat template, removing the old version left no version that ran offline.
 - [rm-on-a-slow-link-deletes-current](bugs/rm-on-a-slow-link-deletes-current.md): On a slow link, `rm MODEL@OLD` still deleted the current version's weights.
 - [rm-unprotects-other-swarms-model](bugs/rm-unprotects-other-swarms-model.md): `rm` in one swarm let another user's chat evict the same model of another swarm.
 - [rm-with-a-stale-catalogue-deletes-current](bugs/rm-with-a-stale-catalogue-deletes-current.md): `rm MODEL@OLD` still deleted the current version's weights if it was the first command since the replacement.
 - [rm-with-full-cache-leaves-nothing-offline](bugs/rm-with-full-cache-leaves-nothing-offline.md): With a full cache, `rm MODEL@OLD` deleted the old header and could not store a longer new one.
+- [roots-service-reads-every-file](bugs/roots-service-reads-every-file.md): The service that root installed was less confined than the packaged one.
+- [rotate-key-prints-secret-invite](bugs/rotate-key-prints-secret-invite.md): In a closed swarm, `rotate-key` passed off the operator's secret invite as "the new invite".
 - [rotation-after-restore-undoes-changes](bugs/rotation-after-restore-undoes-changes.md): `rotate-key` on a restored server undid newer changes, once one out-of-date donor had connected.
 - [run-ignores-context-variable](bugs/run-ignores-context-variable.md): Under `serve`, `KESTREL_CONTEXT` was silently ignored by `run`.
 - [run-refuses-a-continuing-name](bugs/run-refuses-a-continuing-name.md): `kestrel run NAME~VERSION` said that the model was unknown.
+- [running-serve-misses-theft](bugs/running-serve-misses-theft.md): A running `serve --offline` went on answering with a thief's model after `status` had heard of the theft.
 - [schema-invents-time-zone](bugs/schema-invents-time-zone.md): Under a schema, a model was made to invent a time zone.
 - [schema-key-forges-a-message](bugs/schema-key-forges-a-message.md): A key in a tool's schema could still forge a message.
 - [second-catch-up-must-drop-changes](bugs/second-catch-up-must-drop-changes.md): After `catch-up` had joined a partly up-to-date donor's changes, the next one could not join the rest.
+- [second-terminal-loses-its-chatter](bugs/second-terminal-loses-its-chatter.md): A second terminal's conversation failed with no remedy once the first had left.
 - [second-tracker-fills-disks-and-stops-repair](bugs/second-tracker-fills-disks-and-stops-repair.md): A lying tracker that no donor followed filled every disk with needless copies, and so stopped repair for good.
 - [seed-stopped-in-a-pause-gets-model-announced](bugs/seed-stopped-in-a-pause-gets-model-announced.md): A `publish` that a paused seed had saved was announced once that seed had been stopped.
 - [seed-swaps-sound-file-for-damaged](bugs/seed-swaps-sound-file-for-damaged.md): A seed closed the last sound copy of a model for a replacement that only a sample had verified.
@@ -687,10 +746,15 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [shared-opening-dispels-doubt](bugs/shared-opening-dispels-doubt.md): An opening that two versions shared chose the wrong one, where the turn should have been refused.
 - [shared-opening-outranks-whole-reply](bugs/shared-opening-outranks-whole-reply.md): A version that had begun a reply alike took over a trimmed conversation.
 - [shared-slices-are-ordered-twice](bugs/shared-slices-are-ordered-twice.md): A slice that two models shared was ordered once for each.
+- [shared-slices-folder-loses-last-copies](bugs/shared-slices-folder-loses-last-copies.md): Two nodes whose `slices` led to one folder deleted each other's last copies.
+- [short-maintenance-waits-are-doubled](bugs/short-maintenance-waits-are-doubled.md): A page about maintenance that asked for short waits doubled each of them.
 - [short-patience-doubles-download-cap](bugs/short-patience-doubles-download-cap.md): With a short `--patience`, a chat downloaded at twice its `max-download`.
+- [short-ranges-under-a-rate-limit](bugs/short-ranges-under-a-rate-limit.md): A web server that limited its rate and sent only the start of each range stalled chats.
 - [short-second-reply-changes-version](bugs/short-second-reply-changes-version.md): A conversation that opened with a common greeting still changed version after a short stop.
+- [short-stop-and-trim-changes-version](bugs/short-stop-and-trim-changes-version.md): A conversation changed version if under 16 bytes of a reply were kept and its history was trimmed.
 - [short-stop-changes-version](bugs/short-stop-changes-version.md): If a client kept under 16 bytes of a first reply that the node had finished, its conversation counted as new.
 - [show-refuses-a-continuing-name](bugs/show-refuses-a-continuing-name.md): `/api/show` gave 404 for `NAME~VERSION`, which `/api/chat` takes.
+- [shown-call-fails-under-tool-choice-none](bugs/shown-call-fails-under-tool-choice-none.md): Under `"tool_choice": "none"`, a reply that showed the form of a call failed.
 - [shut-out-peers-hide-the-fork](bugs/shut-out-peers-hide-the-fork.md): In a closed swarm, volunteers whose invites were newer than a restored backup could not report the fork.
 - [slow-donors-hold-the-seed](bugs/slow-donors-hold-the-seed.md): Slow donors could hold all of the seed's places for first copies.
 - [slow-holders-are-hung-up-on](bugs/slow-holders-are-hung-up-on.md): A node with a fast link hung up on holders that were slow themselves.
@@ -707,9 +771,12 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [split-address-with-a-query](bugs/split-address-with-a-query.md): `publish` refused a split model whose address has a query.
 - [split-import-lost-with-one-part](bugs/split-import-lost-with-one-part.md): With one file of an imported model missing, the others were ignored too.
 - [split-synthetic-model-differs](bugs/split-synthetic-model-differs.md): A synthetic model in parts gave one reply from the file and another in the swarm.
+- [stale-imports-hide-a-sound-one](bugs/stale-imports-hide-a-sound-one.md): After `rm --withdrawn`, earlier imports of an overwritten file made every chat fail.
+- [stale-imports-still-stop-chats](bugs/stale-imports-still-stop-chats.md): Chats failed if four earlier imports led to a file that had been overwritten.
 - [stale-obsolete-mark-deletes-last-copies](bugs/stale-obsolete-mark-deletes-last-copies.md): A donor that had missed the undoing of a withdrawal deleted the listed model's last copies.
 - [stale-tracker-confirms-old-model](bugs/stale-tracker-confirms-old-model.md): A tracker that was cut off from the operator had a replaced model answer as the newest.
 - [start-deletes-export-named-files](bugs/start-deletes-export-named-files.md): A start deleted any file in the chatter's folder whose name began with `export-`.
+- [status-asks-for-donors-that-it-has](bugs/status-asks-for-donors-that-it-has.md): After a tracker's key was replaced, `status` asked for three more donors while three were proving themselves.
 - [status-forgets-theft](bugs/status-forgets-theft.md): `status` and `doctor` saved nothing of a theft that a tracker told them of.
 - [status-refuses-banned-operator](bugs/status-refuses-banned-operator.md): `status` was refused to an operator whose own network was banned.
 - [status-waits-for-a-dead-tracker](bugs/status-waits-for-a-dead-tracker.md): After a new signing key, every `status` waited three seconds for a tracker that was down.
@@ -718,9 +785,11 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [stolen-folder-leaves-thiefs-model](bugs/stolen-folder-leaves-thiefs-model.md): `rotate-key --stolen-folder` hid the theft from members, and could lose the tracker's new key.
 - [stolen-folder-restart-strands-volunteers](bugs/stolen-folder-restart-strands-volunteers.md): `rotate-key --stolen-folder` said to restart before the volunteers had heard of the new keys.
 - [stolen-folder-signs-before-saving-keys](bugs/stolen-folder-signs-before-saving-keys.md): A killed `rotate-key --stolen-folder` listed a tracker whose key was never saved.
+- [stop-at-a-calls-tag-ignored](bugs/stop-at-a-calls-tag-ignored.md): A stop string that is a call's tag was ignored.
 - [stop-of-white-space-ignored](bugs/stop-of-white-space-ignored.md): A stop string was not seen in white space at the edge of the content.
 - [stop-on-special-token-ignored](bugs/stop-on-special-token-ignored.md): A stop string that is a control token was ignored.
 - [stopped-and-trimmed-changes-version](bugs/stopped-and-trimmed-changes-version.md): A conversation changed version if its reply was stopped and its history was then trimmed.
+- [stopped-reply-dispels-doubt](bugs/stopped-reply-dispels-doubt.md): After a private restart, an old conversation went to a new version that had begun a reply alike and been stopped.
 - [stopped-response-is-unknown](bugs/stopped-response-is-unknown.md): After the user stopped a reply, every later turn that referred to it got a 404.
 - [stranger-makes-share-upload](bugs/stranger-makes-share-upload.md): A stranger could make a `share` upload six times what it sent.
 - [stranger-on-trial-holds-up-leave](bugs/stranger-on-trial-holds-up-leave.md): A stranger who never finishes its trial can keep `leave` waiting while chats use the leaver.
@@ -731,16 +800,19 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [sudo-join-locks-serve-out](bugs/sudo-join-locks-serve-out.md): `sudo kestrel join` or `run` in a stopped service's folder left `chatter/` to root.
 - [sudo-leaves-unreadable-files](bugs/sudo-leaves-unreadable-files.md): `config` and `rotate-key` under `sudo` left files that the service's user could not read.
 - [sudo-locks-the-service-out](bugs/sudo-locks-the-service-out.md): After `sudo kestrel config` or `sudo kestrel rotate-key`, the packaged service never started again.
+- [sudo-run-takes-the-history](bugs/sudo-run-takes-the-history.md): A conversation under `sudo` left the data folder's owner without a history.
 - [synthetic-model-ignores-penalties](bugs/synthetic-model-ignores-penalties.md): A synthetic model ignored `logit_bias`, the penalties and a `top_k` of 1.
 - [tabs-use-up-connections](bugs/tabs-use-up-connections.md): With three tabs waiting for replies, the page did not load in a fourth.
 - [tcp-session-cuts-long-upload](bugs/tcp-session-cuts-long-upload.md): A peer on TCP hung up on its tracker in the middle of a long upload.
 - [template-loses-white-space](bugs/template-loses-white-space.md): Chat templates lost white space.
+- [template-prints-lists-without-escapes](bugs/template-prints-lists-without-escapes.md): Qwen3-Coder's prompt differed from its publisher's for a nested schema.
 - [terminal-escapes](bugs/terminal-escapes.md): A tracker or an operator could send escapes to a volunteer's terminal.
 - [text-beside-a-call-is-dropped](bugs/text-beside-a-call-is-dropped.md): gpt-oss was not shown the text beside an earlier call, nor an enum's null.
 - [thief-revives-removed-tracker](bugs/thief-revives-removed-tracker.md): A thief of the signing key could make `rotate-key --stolen` list a removed tracker again.
 - [think-tag-cuts-earlier-reply](bugs/think-tag-cuts-earlier-reply.md): An earlier reply that mentioned `</think>` lost all that came before the tag.
 - [tool-runner-refused](bugs/tool-runner-refused.md): The agent loop of Anthropic's package failed at its first request.
 - [top-p-zero-is-no-limit](bugs/top-p-zero-is-no-limit.md): `run --top-p 0` sampled from every token.
+- [two-attacks-reach-their-bar](bugs/two-attacks-reach-their-bar.md): Members who claimed to be late slowed a chat more than an honest crowd does.
 - [two-exports-take-the-headroom](bugs/two-exports-take-the-headroom.md): Two exports, or an export and a download, could take the headroom.
 - [two-wrong-answers-return-to-the-mirror](bugs/two-wrong-answers-return-to-the-mirror.md): Two wrong answers at once turned a node back to the mirror that sent them.
 - [typed-tab-is-dropped](bugs/typed-tab-is-dropped.md): The line editor dropped a typed Tab.
@@ -748,7 +820,10 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [unbroken-line-swallows-next](bugs/unbroken-line-swallows-next.md): A Qwen3.5 argument swallowed the next, if both tags followed its value on one line.
 - [unclean-path-counts-as-chat](bugs/unclean-path-counts-as-chat.md): A path with an escaped `..` counted as a chat API, though the router sent it elsewhere.
 - [uncounted-copies-displace-withdrawn-model](bugs/uncounted-copies-displace-withdrawn-model.md): Donors that were not enrolled deleted a withdrawn model's last copies to make spare copies.
+- [unfollowed-tracker-never-evicts](bugs/unfollowed-tracker-never-evicts.md): Behind a first tracker that ordered nothing, repair on full disks waited for room.
 - [unlisted-tracker-moves-the-seed](bugs/unlisted-tracker-moves-the-seed.md): With the tracker's key lost, `host` moved to the default ports and did not say what to do.
+- [unopened-reasoning-passes-as-content](bugs/unopened-reasoning-passes-as-content.md): Reasoning that the model had not opened came as content, with its closing tag.
+- [unopened-reasoning-still-passes](bugs/unopened-reasoning-still-passes.md): Reasoning that was never opened still came as content if it ended with a bracket or a formula.
 - [unreadable-catalogue-runs-old-version](bugs/unreadable-catalogue-runs-old-version.md): With the catalogue missing or unreadable, a replaced version answered offline.
 - [unreadable-catalogue-taken-for-none](bugs/unreadable-catalogue-taken-for-none.md): A catalogue that could not be read at a start was taken to be absent.
 - [unreadable-part-deleted](bugs/unreadable-part-deleted.md): An unfinished slice that could not be opened at a start was deleted.
@@ -767,6 +842,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [volunteers-mirror-unused](bugs/volunteers-mirror-unused.md): A volunteer who set `HF_ENDPOINT` did not use that mirror.
 - [volunteers-port-moves-the-host](bugs/volunteers-port-moves-the-host.md): `config listen` for a donor overwrote the port in a running host's own settings file.
 - [waiting-run-ignores-pause](bugs/waiting-run-ignores-pause.md): A `run` that waited for piped input ignored a pause that was saved meanwhile.
+- [web-address-dropped-while-seed-is-down](bugs/web-address-dropped-while-seed-is-down.md): While the seed was down, a model lost its web address to a local copy that nobody could serve.
 - [web-backoff-outlasts-patience](bugs/web-backoff-outlasts-patience.md): After a web server had answered 503 for 45 s, a chat failed although the server was back.
 - [web-overhead-escapes-the-caps](bugs/web-overhead-escapes-the-caps.md): Handshakes with a web server, and answers that were not read, escaped `max-download` and `monthly-cap`.
 - [web-search-is-ignored](bugs/web-search-is-ignored.md): `web_search_options: {}` was accepted and ignored.
@@ -776,3 +852,4 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [withdrawn-version-is-fetched-again](bugs/withdrawn-version-is-fetched-again.md): A withdrawn version was fetched again once its name had been given to other weights.
 - [woken-donor-deletes-on-old-evidence](bugs/woken-donor-deletes-on-old-evidence.md): A donor that woke from a pause went on deleting on old evidence.
 - [wrong-clock-skips-the-week](bugs/wrong-clock-skips-the-week.md): A wrong clock could make a donor delete a withdrawn model at once.
+- [zero-limit-means-no-limit](bugs/zero-limit-means-no-limit.md): `config max-upload 0` lifted the limit, where its owner wanted no uploads.
