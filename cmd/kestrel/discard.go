@@ -11,7 +11,8 @@ func newDiscardCommand(env *environment) *cobra.Command {
 		Long: `For a week after you withdraw or replace a model, donors keep at least one copy of it, even if the listed models
 lack room. Discard lets them delete those last copies too, of every such model, wherever they need the room.
 
-It holds until you next withdraw or replace a model, catch up or replace a stolen key. So run it after such a change.`,
+It holds until you next withdraw or replace a model, replace a stolen key, or have catch-up join two catalogues.
+So run it after such a change.`,
 		Example: "  kestrel discard",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {

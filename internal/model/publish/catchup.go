@@ -320,6 +320,7 @@ func mergeTrackers(base, ours, theirs []wire.Peer) (merged []wire.Peer) {
 // have changed the same model, theirs wins.
 func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c := theirs
+	c.DiscardIn = 0 // One side may have retired a model since the other's discard.
 	c.Charter = mergeCharters(base.Charter, ours.Charter, theirs.Charter)
 	c.Version = max(ours.Version, theirs.Version)
 	if theirs.Closed == base.Closed {
@@ -431,8 +432,14 @@ func facts(c catalog.Catalog) (lines []string) {
 	if c.TrustsEveryone {
 		say("trust in every donor")
 	}
+	if c.DiscardsRetired() {
+		say(discardFact)
+	}
 	if !c.Closed {
 		say("invite %s", PublicInvite)
 	}
 	return lines
 }
+
+// discardFact is what facts says of a catalogue that discards.
+const discardFact = "discard of the last copies of withdrawn and replaced models"

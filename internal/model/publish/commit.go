@@ -93,6 +93,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		}
 		d.Version++
 		d.SetParents(parent)
+		d.DiscardIn = 0 // A discard holds only where an edit renews it.
 		if err := edit(d); errors.Is(err, errUnchanged) {
 			return nil
 		} else if err != nil {
@@ -100,9 +101,6 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		}
 		d.forgetOldRevocations()
 		d.HeldBack = nil // The folder's own catalogue is never an interim one.
-		if !d.DiscardsRetired() {
-			d.DiscardIn = 0
-		}
 		signed, err := d.sign()
 		if err != nil {
 			return err

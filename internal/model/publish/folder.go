@@ -176,7 +176,7 @@ func (f *Folder) Withdraw(name string) error {
 }
 
 // DiscardRetired lets donors that need room delete the last copies of the withdrawn and replaced models, until
-// another is retired. Catching up, or the answer to a theft, ends that too.
+// another is retired. A join of two catalogues, or the answer to a theft, ends that too.
 func (f *Folder) DiscardRetired() error {
 	return f.update(func(d *draft) error {
 		d.DiscardIn = d.Version

@@ -49,6 +49,9 @@ func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
 		}
 		d.SetParents(interim)
 		d.Version++
+		if d.parent.DiscardsRetired() {
+			d.DiscardIn = d.Version
+		}
 		d.keepInHistory(interim.Stamp(), envelope)
 		return nil
 	})
