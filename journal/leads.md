@@ -12,7 +12,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - The search among the slices of one priority ends after 32 misses in a round. Where most fit nowhere, the others should be copied at a trickle.
 - If two listed models share a slice, and only one of them is much used, full donors may evict and fetch that slice for ever.
 - Where nobody was trusted, disks ended 51% to 62% full, since spare copies are made while a model's first three are still arriving (seen).
-- Where nobody is trusted, donors obey a lying tracker's evictions if three witnesses prove the slice (seen).
 - While the tracker is of 10a2536 or older and a model has been withdrawn, an upgraded donor's `leave` keeps slices that others have too (seen).
 
 ## A volunteer's disk

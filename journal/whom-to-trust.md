@@ -1,6 +1,6 @@
 # Whose word may delete a copy
 
-**Decision, which stands:** until the operator says whom to trust, a tracker has no copy evicted or moved, for any reason. Repair then needs free room.
+**Decision, which stands:** until the operator says whom to trust, no copy of a listed model is evicted or moved, for any reason. Repair then needs free room.
 `kestrel enrol NAME` and `kestrel enrol --everyone` turn eviction on.
 
 ## The problem
@@ -46,4 +46,5 @@ In 6,000 drawn swarms that were left with room for 3.14 copies, every repair the
 - [Repair, or a new model, can wait for room beside spare copies](bugs/untrusted-surplus-blocks-repair.md). `status` then says how much disk is lacking, and that saying whom to trust would help.
 - Strangers are still counted, so fewer real copies may be made.
 - [An owner's own order to delete](bugs/stranger-witnesses-an-owners-deletion.md) is carried out on any donor's proof.
-- The rule is the tracker's. A donor obeys an older tracker's evictions, since [refusing them stopped repair](bugs/upgraded-donors-stop-repair.md) in the middle of an upgrade.
+- So is [the deletion of a retired model's copy](bugs/stranger-witnesses-a-retired-models-deletion.md) whose room a listed one needs.
+- [Donors keep the rule too](bugs/lying-tracker-evicts-last-copies.md), but not under a catalogue that 0c4d4d6 or older has signed, since [that stopped repair](bugs/upgraded-donors-stop-repair.md) in the middle of an upgrade.

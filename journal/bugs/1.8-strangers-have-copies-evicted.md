@@ -10,7 +10,7 @@
 
 **Fix.** Nothing is evicted or moved until the operator says whom to trust, by enrolling donors or with `kestrel enrol --everyone`. [No milder rule is safe](../whom-to-trust.md).
 
-The rule is the tracker's, so it holds once the trackers have been upgraded, and not against one that lies. Strangers are still counted, so fewer real copies of a new model may be made. And [a stranger can be the witness](stranger-witnesses-an-owners-deletion.md) when an owner lowers `disk` or leaves.
+Trackers keep the rule, and [so do donors](lying-tracker-evicts-last-copies.md) once the operator has signed with this version. Strangers are still counted, so fewer real copies of a new model may be made. And [a stranger can be the witness](stranger-witnesses-an-owners-deletion.md) when an owner lowers `disk` or leaves.
 
 **Cost.** Where nobody is trusted, copies beyond the third fill only half of each disk, and [repair needs free room](untrusted-surplus-blocks-repair.md). The catalogue and `Status` each have a new field.
 

@@ -8,8 +8,8 @@
 
 **Cause.** New donors refused every eviction until the operator had said whom to trust, which the old program cannot say.
 
-**Fix.** Donors no longer refuse. The rule against strangers is the tracker's alone.
+**Fix.** Donors do not refuse under a catalogue that the old program has signed. [Under a later one they do](lying-tracker-evicts-last-copies.md).
 
-**Cost.** Under an old or a lying tracker, strangers can have copies evicted as before, unless donors are enrolled.
+**Cost.** Under such a catalogue, strangers can have copies evicted as before, unless donors are enrolled.
 
 **Test.** `TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted`.

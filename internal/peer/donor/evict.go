@@ -73,6 +73,7 @@ func (d *Donor) claimEviction(ref manifest.Ref) bool {
 // evictWith deletes a slice if wire.Floor different donors have just proved their copies, and reports whether the slice is gone.
 // Those witnesses must outrank this donor for the slice, so two donors can never each rely on the other's copy. The tracker is not
 // trusted: it only says whom to ask. Where donors are enrolled, this donor checks each witness's invite against the signed catalogue.
+// Where nobody is trusted it evicts nothing, since the witnesses may all be the tracker's own.
 func (d *Donor) evictWith(ctx context.Context, series *evictor, e wire.Eviction) bool {
 	series.examine.Lock() // Evictions take turns, because a home router has few connections to spare.
 	yield := sync.OnceFunc(series.examine.Unlock)
@@ -84,7 +85,7 @@ func (d *Donor) evictWith(ctx context.Context, series *evictor, e wire.Eviction)
 
 	self := d.cfg.Host.Self().ID
 	signed := d.cfg.Metadata.Catalog()
-	if d.ofOtherSwarm(slice.Hash) {
+	if signed.ForbidsEviction() || d.ofOtherSwarm(slice.Hash) {
 		return false
 	}
 	belowAll := !signed.MayWitness(d.cfg.Metadata.Ticket())

@@ -1,9 +1,11 @@
 package donor_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -82,4 +84,23 @@ func TestOnlyTheOperatorGivesUpARetiredModelsLastCopies(t *testing.T) {
 	}
 	must(t, s.Folder.DiscardRetired())
 	awaitCopiesOrLack(s, fresh, false)
+}
+
+func TestWhereNobodyIsTrustedNoRetiredModelMakesWayOnAStrangersWord(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	old := s.Publish("m", 10)
+	donors := s.Donors(2, old.Len())
+	s.AwaitRest(s.Trackers[0], len(donors), 1)
+	honest, stranger := donors[0], donors[1]
+	stranger.Donor.Halt("it only answers as a witness")
+	must(t, s.Folder.TrustEveryone(false))
+
+	fresh := s.PublishAs("other weights", "m", 11)
+	s.Await("the honest donor has a slice of the new version", func() bool { return lostSlices(fresh, donors[:1]) < fresh.Len() })
+	var err error
+	if lost := lostSlices(old, []*trackertest.Node{honest}); lost > 0 {
+		err = fmt.Errorf("%d slices of the replaced version are left only with a donor that nobody vouches for", lost)
+	}
+	knownbug.Shows(t, "stranger-witnesses-a-retired-models-deletion", err)
 }

@@ -150,12 +150,17 @@ func TestStaleTestimonyDeletesNothing(t *testing.T) {
 	}
 }
 
-// A tracker of an older Kestrel orders evictions in such a swarm too.
+// An older Kestrel cannot sign whom to trust, and its tracker orders evictions all the same.
 func TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted(t *testing.T) {
 	t.Parallel()
 	s, m, donors := full(t, 5)
 	must(t, s.Folder.TrustEveryone(false))
-	envelope, err := s.Folder.Envelope()
+	older, err := s.Folder.Catalog()
+	must(t, err)
+	older.Ancestors = nil
+	signer, err := s.Folder.Signer()
+	must(t, err)
+	envelope, err := older.Sign(signer)
 	must(t, err)
 	for _, d := range donors {
 		_, err = d.Metadata.Offer(envelope)
@@ -173,6 +178,22 @@ func TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted(t *testing.T) 
 		if left := slices.DeleteFunc(slices.Clone(donors), func(d *trackertest.Node) bool { return !d.Store.Has(m.Slice(i).Hash) }); len(left) != wire.Floor {
 			t.Errorf("slice %d has %d copies left", i, len(left))
 		}
+	}
+}
+
+func TestWhereNobodyIsTrustedADonorObeysNoEviction(t *testing.T) {
+	t.Parallel()
+	s, m, donors := full(t, 4)
+	must(t, s.Folder.TrustEveryone(false))
+	envelope, err := s.Folder.Envelope()
+	must(t, err)
+	lowest := ranked(m.Slice(0), donors)[wire.Floor]
+	_, err = lowest.Metadata.Offer(envelope)
+	must(t, err)
+
+	evict(t, lowest, m.Ref(0), donors...)
+	if !lowest.Store.Has(m.Slice(0).Hash) {
+		t.Error("it deleted its copy on the word of three donors that nobody vouches for")
 	}
 }
 
