@@ -10,6 +10,6 @@
 
 **Fix.** Only a word counts as a language. A fence at the end of a line may follow inline code, and may close a block. Inline code may be padded with a space.
 
-**Cost.** A line of code that itself ends with three backticks is taken for the end of its block.
+**Cost.** A line of code that itself ends with three backticks is taken for the end of its block. [A later fix](bent-fence-runs-a-shown-call.md) keeps that from running a call.
 
 **Test.** `TestOnlyAFenceOnItsOwnLineOpensOrClosesABlock`

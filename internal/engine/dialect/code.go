@@ -87,3 +87,27 @@ func openSpan(text string) (open string) {
 	}
 	return open
 }
+
+// spanOpenAfter is like openSpan, for a text that ends in no block. A fence that has closed one on its last line opens nothing.
+func spanOpenAfter(text string) string {
+	at := strings.LastIndex(text, "\n") + 1
+	if len(blocksOpenAfter(text[:at])) == 0 {
+		return openSpan(text)
+	}
+	_, rest := fenceOf(text[at:], true)
+	return openSpan(rest)
+}
+
+// shareABlock reports whether a block begins in one text and ends in the next, however the first one's fences have been counted.
+// It does if a fence of the second would otherwise open a block that never ends, unless a limit has cut that block short.
+func shareABlock(before, after string, cutShort bool) bool {
+	mayBeCutBlock := cutShort && !strings.HasPrefix(trimLeft(after), "```")
+	return strings.Contains(before, "```") && !mayBeCutBlock && len(blocksOpenAfter(after)) > 0
+}
+
+// endsAtIndentedCode reports whether a text ends with the blank line and the indentation that begin a block with no fences.
+func endsAtIndentedCode(text string) bool {
+	unindented := strings.TrimRight(text, " \t")
+	indentation := strings.ReplaceAll(text[len(unindented):], "\t", "    ")
+	return strings.HasSuffix(unindented, "\n\n") && len(indentation) >= len("    ")
+}

@@ -44,6 +44,11 @@ func (p *Parser) isShown(readable bool, after string, cutShort bool) bool {
 // ended before them.
 func (p *Parser) isInCode(readable bool, after string, cutShort bool) bool {
 	before := string(p.content)
+	// A call that ends the reply is meant, however it is indented.
+	isIndented := p.begun && endsAtIndentedCode(before) && trimLeft(after) != ""
+	if readable && (isIndented || shareABlock(before, after, cutShort)) {
+		return true
+	}
 	if open := blocksOpenAfter(before); len(open) > 0 {
 		if !readable {
 			// The arguments of a broken call may have fences of their own.
@@ -53,11 +58,18 @@ func (p *Parser) isInCode(readable bool, after string, cutShort bool) bool {
 		}
 		return cutShort || open.closesIn(after)
 	}
-	open := openSpan(before)
+	open := spanOpenAfter(before)
+	if open == "" {
+		return false
+	}
+	// A backtick may be a stray one, so the first must touch a word or the calls, or else the second must touch the calls.
+	code := before[strings.LastIndex(before, open)+len(open):]
+	opensAtCalls := code == "" || code == " "
 	restOfLine, _, _ := strings.Cut(after, "\n")
-	// A backtick on either side may be a stray one, so one of the two must touch the calls.
-	opensAtCalls := strings.HasSuffix(strings.TrimSuffix(before, " "), open) && (cutShort || strings.Contains(restOfLine, open))
-	return open != "" && (opensAtCalls || strings.HasPrefix(strings.TrimPrefix(after, " "), open))
+	if strings.Contains(restOfLine, open) {
+		return opensAtCalls || code[0] != ' ' || strings.HasPrefix(strings.TrimPrefix(after, " "), open)
+	}
+	return opensAtCalls && cutShort
 }
 
 // endsWithAttempt reports whether the reply ends with a call, readable or not, of one of the request's tools.
@@ -102,7 +114,7 @@ func (p *Parser) passShown(bytes int) {
 func (p *Parser) readStrayEnd() bool {
 	after := p.pending[len(p.dialect.think.end):]
 	before := string(p.content)
-	isExplained := p.isJSON || strings.Contains(before, p.dialect.think.open) || len(blocksOpenAfter(before)) > 0 || openSpan(before) != ""
+	isExplained := p.isJSON || strings.Contains(before, p.dialect.think.open) || len(blocksOpenAfter(before)) > 0 || spanOpenAfter(before) != ""
 	mayEndReasoning := !isExplained && !leadsToMention.MatchString(before)
 	switch {
 	case trimLeft(before) == "":

@@ -95,6 +95,65 @@ func TestOnlyAFenceOnItsOwnLineOpensOrClosesABlock(t *testing.T) {
 	}
 }
 
+func TestAClosingFenceOpensNoInlineCode(t *testing.T) {
+	const block = fence + "go\nx := 1\n" + fence
+	const call = "<tool_call>write<arg_key>text</arg_key><arg_value>a</arg_value></tool_call>"
+	req := engine.Request{Messages: hello, Tools: tools}
+	expectCalls(t, glm, req, block+" I would send `"+call+"`.", 0)
+	expectCalls(t, glm, req, block+call+block, 1)
+
+	p := begin(t, glm, req).Parser
+	var got engine.Message
+	for _, piece := range append(p.Feed(block+call+call[:30], false), p.Finish(true)...) {
+		got.Append(piece)
+	}
+	if len(got.Calls) != 1 || got.Content != block {
+		t.Errorf("a reply that was cut in its second call gave %+q and %v", got, p.Err())
+	}
+	p = begin(t, qwen3, req).Parser
+	if got := parse(p, block+"</think>Yes.", 1); p.Err() == nil {
+		t.Errorf("reasoning that ended with a block gave %+q", got)
+	}
+}
+
+func TestACallIsOnlyShownInABlockThatIsIndentedOrOddlyFenced(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	const code = fence + "go\nx := 1\n" + fence + "\n"
+	for template, call := range map[string]string{qwen3: strings.TrimSpace(hermes("write", `{"text": "a"}`)), llama: llamaCall} {
+		rest := "\n" + call + "\n" + fence
+		indented := "Like so:\n\n    " + strings.ReplaceAll(call, "\n", "\n    ")
+		for reply, want := range map[string]int{
+			"Like so: " + fence + "tool-call" + rest + "\nShall I?":                                      0,
+			"Here it is " + fence + rest + "\nShall I?":                                                  0,
+			"Title\n~~~~~\n" + fence + "json" + rest + "\nShall I?":                                      0,
+			"a / b\n~~^~~\n" + fence + "json" + rest + "\nShall I?":                                      0,
+			"Like so:\n`" + fence + rest + "\nShall I?":                                                  0,
+			"Like so:\n" + fence + rest + " Ready":                                                       0,
+			"Like so:\n" + fence + rest + "and so on":                                                    0,
+			"1) " + fence + rest + "\nShall I?":                                                          0,
+			"Write `reply = '" + call + "'` there.":                                                      0,
+			fence + "python\n# Strip " + fence + "\ns = '''\n" + call + "\n'''\n" + fence + "\nShall I?": 0,
+			indented + "\n\nShall I?":                                                                    0,
+			indented:                                                                                     1,
+			code + call + "\n" + code:                                                                    1,
+			code + call + "\n" + fence + "\ngo test\n" + fence + "\n":                                    1,
+			"Saving." + rest:                                                                             1,
+		} {
+			expectCalls(t, template, req, reply, want)
+		}
+	}
+	// A limit has cut the second call within a block of its own.
+	p := begin(t, qwen35, req).Parser
+	cut, _, _ := strings.Cut(coder("write", "text", code), "x := 1")
+	var got engine.Message
+	for _, piece := range append(p.Feed(code+coder("write", "text", "a")+cut, false), p.Finish(true)...) {
+		got.Append(piece)
+	}
+	if len(got.Calls) != 1 || got.Content != strings.TrimSpace(code) {
+		t.Errorf("got %+q and %v", got, p.Err())
+	}
+}
+
 func TestAReplyThatMayCallNothingCanShowACall(t *testing.T) {
 	req := engine.Request{Messages: hello, Forbidden: tools}
 	call := hermes("write", `{"text": "a"}`)
