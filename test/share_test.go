@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -79,6 +80,10 @@ func TestALinkNeverTakesAModelsNameForAPrompt(t *testing.T) {
 	friend.run("pull", "--all", "first")
 	// The operator may have withdrawn a second model.
 	friend.begin("run", "--max-tokens=4", link, "second", "hello").fail("name one", "first")
+
+	piped := exec.Command(friend.program, "run", "--max-tokens=4", link, "second")
+	piped.Stdin = strings.NewReader("Summarise these notes.")
+	friend.spawn(piped).fail("name one", "first")
 
 	// The operator may have published one since.
 	sharing.kill()

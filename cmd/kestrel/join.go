@@ -159,13 +159,13 @@ func vetInvite(ctx context.Context, env *environment) (catalog.Invite, error) {
 
 // followLink joins the swarm of a link that was given to kestrel run. It takes the arguments after the link, and returns
 // them with a model's name first.
-func followLink(ctx context.Context, env *environment, link string, words []string) ([]string, error) {
+func followLink(ctx context.Context, env *environment, link string, words []string, isPiped bool) ([]string, error) {
 	env.join = link
 	models, mayBeOld, err := joinSwarm(ctx, env)
 	if err != nil {
 		return nil, err
 	}
-	words, err = withModel(models, mayBeOld, words)
+	words, err = withModel(models, mayBeOld, words, isPiped)
 	if err == nil {
 		// The message uses the program's own path, because a program that was just downloaded is not on the PATH.
 		env.note("Joined. Next time, `%s run %s` is enough.", os.Args[0], words[0])
@@ -175,7 +175,7 @@ func followLink(ctx context.Context, env *environment, link string, words []stri
 
 // withModel returns the arguments with a model's name first. If they do not begin with one and the swarm has only one model,
 // it adds that model's name.
-func withModel(models []inventory.Model, mayBeOld bool, words []string) ([]string, error) {
+func withModel(models []inventory.Model, mayBeOld bool, words []string, isPiped bool) ([]string, error) {
 	var listed []string
 	for _, m := range models {
 		namesModel := len(words) > 0 && (words[0] == m.Name || strings.HasPrefix(words[0], m.Name+"@") || strings.HasPrefix(words[0], m.Name+"~"))
@@ -186,9 +186,10 @@ func withModel(models []inventory.Model, mayBeOld bool, words []string) ([]strin
 			listed = append(listed, m.Name)
 		}
 	}
-	// A word that more arguments follow is most likely the name of a model that is mistyped or withdrawn, which must not become
-	// part of the prompt.
-	mistyped := len(words) > 1 && !strings.Contains(words[0], " ")
+	// A word that more text follows is most likely the name of a model that is mistyped or withdrawn, which must not become
+	// part of the prompt. Before piped text, a colon marks it as an instruction.
+	textFollows := len(words) > 1 || (len(words) == 1 && isPiped && !strings.HasSuffix(words[0], ":"))
+	mistyped := textFollows && !strings.Contains(words[0], " ")
 	mayBeNew := mayBeOld && len(words) > 0 && manifest.CheckName(strings.NewReplacer("@", "", "~", "").Replace(words[0])) == nil
 	switch {
 	case len(listed) == 0:

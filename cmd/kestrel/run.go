@@ -78,7 +78,7 @@ machine with the same settings, the reply is the same, byte for byte.`,
 			}
 			givenLink := file == "" && catalog.IsInvite(args[0])
 			if err == nil && givenLink {
-				args, err = followLink(cmd.Context(), env, args[0], args[1:])
+				args, err = followLink(cmd.Context(), env, args[0], args[1:], piped != "")
 			}
 			if err != nil {
 				return err
