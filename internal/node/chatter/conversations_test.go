@@ -54,8 +54,14 @@ func answer(t *testing.T, n *node.Chatter, model string, stopAfter int, messages
 // replaceModel publishes other weights under the model's name, and returns their NAME@VERSION once n has heard of them.
 func replaceModel(t *testing.T, s *nodetest.Swarm, n *node.Chatter) string {
 	t.Helper()
+	return replaceModelAgain(t, s, n, 1)
+}
+
+// replaceModelAgain is like replaceModel, with weights that differ for each round.
+func replaceModelAgain(t *testing.T, s *nodetest.Swarm, n *node.Chatter, round uint64) string {
+	t.Helper()
 	spec := synth.DefaultSpec()
-	spec.Seed++
+	spec.Seed += round
 	spec.Layers = 2
 	spec.Experts = 16
 	spec.SliceBytes = 2000
@@ -331,5 +337,29 @@ func TestAnotherSwarmsModelDoesNotGoOnWithAConversation(t *testing.T) {
 			t.Errorf("a new conversation went on with %s", got)
 		}
 		answer(t, n, chatter.Continuing(other), 0, talk("one", whole, "go on"))
+	}
+}
+
+func TestARefusalNamesEveryVersionThatAConversationMayHaveBegunWith(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	cfg := node.Config{DataDir: t.TempDir(), Private: true}
+	n := s.StartChatter(cfg)
+	model := s.Model.Name()
+	reply, first := answer(t, n, model, 0, talk("one"))
+	second := replaceModel(t, s, n)
+	answer(t, n, model, 0, talk("two"))
+	third := replaceModelAgain(t, s, n, 2)
+	n.Close()
+	n = s.StartChatter(cfg)
+	advice := expectDoubt(t, n, model, talk("one", reply, "go on"), first, second, third).Error()
+	for _, ref := range []string{first, second} {
+		if _, version, _ := strings.Cut(ref, "@"); !strings.Contains(advice, filepath.Join(swarmdir.Unrecorded, version)) {
+			t.Errorf("the advice lacks the file of %s: %s", ref, advice)
+		}
+	}
+	// Only this helps if the data folder is older than the conversation's version.
+	if !strings.Contains(advice, "kestrel.version") {
+		t.Errorf("the advice does not say how to find the version: %s", advice)
 	}
 }

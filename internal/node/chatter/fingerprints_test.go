@@ -368,7 +368,7 @@ func TestAFewBytesOfAReplyAreRecognisedInATrimmedHistory(t *testing.T) {
 		trail.end(said("assistant", computed), cutOff)
 		f := newFingerprints(dir, false, nil)
 		kept := []string{"<think>The user asks"}
-		for n := range minTellingBytes {
+		for n := 1; n < minTellingBytes; n++ {
 			kept = append(kept, computed[:n])
 		}
 		for _, text := range kept {

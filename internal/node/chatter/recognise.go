@@ -3,6 +3,7 @@ package chatter
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
@@ -17,6 +18,8 @@ type clue struct {
 	age int
 	// ofHistory means that the fingerprint covers all the messages before the reply, and so the earlier replies too.
 	ofHistory bool
+	// ofCallID means that the fingerprint covers a random ID, which no other conversation has.
+	ofCallID bool
 	// ofOpening means that the fingerprint covers only the start of the reply.
 	ofOpening bool
 	// ofReplyAlone means that the fingerprint covers nothing that came before the reply.
@@ -42,10 +45,13 @@ func clues(model string, messages []engine.Message) []clue {
 			if mayBeCutOff := len(m.Calls) == 0; mayBeCutOff {
 				opening := longestOpening(m.Content)
 				strong = append(strong, clue{fingerprint: t.opening(opening), age: age, ofHistory: true, ofOpening: true, history: t.history, content: m.Content})
-				loose = append(loose, clue{fingerprint: t.openingInAnyHistory(opening), age: age, ofOpening: true, loose: true})
+				// A reply that was stopped before its first token is empty too, and is no version's.
+				if hasBegun := strings.TrimSpace(messages[i].Content+messages[i].Reasoning) != ""; hasBegun {
+					loose = append(loose, clue{fingerprint: t.openingInAnyHistory(opening), age: age, ofOpening: true, loose: true})
+				}
 			}
 			if len(m.Calls) > 0 {
-				certain = append(certain, clue{fingerprint: t.callID(m.Calls[0].ID), age: age})
+				certain = append(certain, clue{fingerprint: t.callID(m.Calls[0].ID), age: age, ofCallID: true})
 				loose = append(loose, clue{fingerprint: t.anyArguments(m), age: age, loose: true})
 			}
 			weak = append(weak, clue{fingerprint: t.anyHistory(text), age: age})
@@ -124,9 +130,11 @@ func (f *fingerprints) recognise(clues []clue, versions []string, others ...reco
 	if onlyLoose && len(v.used) > 1 {
 		v.suspects = append(v.suspects, v.used...)
 	}
+	// The latest exchange alone may be a common one, such as thanks.
+	isRemembered := hasLatest && coversEveryReply(clues, matches)
 	for _, r := range append([]record{{f, versions}}, others...) {
 		for _, version := range r.versions {
-			if clues != nil && !hasLatest && !slices.Contains(v.used, version) && r.prints.unrecorded.forgotten(version) {
+			if clues != nil && !isRemembered && !slices.Contains(v.used, version) && r.prints.unrecorded.forgotten(version) {
 				v.suspects = append(v.suspects, version)
 			}
 		}
@@ -141,6 +149,23 @@ func (f *fingerprints) recognise(clues []clue, versions []string, others ...reco
 		v.used = nil
 	}
 	return v
+}
+
+// coversEveryReply reports whether each of a conversation's replies has a match, or comes before one that has been given in this
+// very conversation.
+func coversEveryReply(clues []clue, matches []match) bool {
+	known := make(map[int]bool)
+	settledAge := lookback
+	for i, c := range clues {
+		if matches[i].versions == nil {
+			continue
+		}
+		known[c.age] = true
+		if c.ofHistory || c.ofCallID {
+			settledAge = min(settledAge, c.age)
+		}
+	}
+	return !slices.ContainsFunc(clues, func(c clue) bool { return c.age < settledAge && !known[c.age] })
 }
 
 // dropOutranked removes the matches of a reply's openings and loose clues, if some version knows it whole or by its call's ID.

@@ -79,9 +79,10 @@ func (r resolver) resume(model string, used []string) (*manifest.Manifest, error
 		"and a conversation cannot change versions, so start a new one, or name the version to go on with", trackerclient.ErrUnknownModel, model+"@"+used[0])
 }
 
-// refuseDoubt returns an error if a conversation that would get the version m may have begun with another. Either version
+// refuseDoubt returns an error if a conversation that would get the version m may have begun with another. Any version
 // could then be the wrong one, so only the client can choose.
 func (r resolver) refuseDoubt(m *manifest.Manifest, found verdict) error {
+	var versions, names []string
 	for _, other := range r.versions(m.Name()) {
 		version := inventory.VersionOf(other.Hash())
 		if other.Hash() == m.Hash() || !slices.Contains(found.suspects, version) || r.cfg.Metadata.Disowned(other.Hash()) {
@@ -90,21 +91,32 @@ func (r resolver) refuseDoubt(m *manifest.Manifest, found verdict) error {
 		if slices.Contains(found.unread, version) {
 			return fmt.Errorf("cannot tell which version of the model this conversation has used, so name one as NAME@VERSION: %w", found.readErr)
 		}
-		return engine.Refuse("this conversation may have begun with another version of the model, and a conversation cannot change versions. "+
-			"Give the model as %s to go on with that version, or as %s for the current one. %s",
-			Continuing(inventory.FullName(other)), Continuing(inventory.FullName(m)), r.fingerprints.adviceOnDoubt(version))
+		versions = append(versions, version)
+		names = append(names, Continuing(inventory.FullName(other)))
 	}
-	return r.refuseOtherSwarm(m, found)
+	if versions == nil {
+		return r.refuseOtherSwarm(m, found)
+	}
+	// A data folder that was restored from an old copy may never have heard of the conversation's version.
+	return engine.Refuse("this conversation may have begun with another version of the model, and a conversation cannot change versions. "+
+		"Give the model as NAME~VERSION, with the version that its earlier replies named in kestrel.version. That may be %s, or the current one, %s. %s",
+		strings.Join(names, ", "), Continuing(inventory.FullName(m)), r.fingerprints.adviceOnDoubt(versions...))
 }
 
-// adviceOnDoubt says what else helps a client whose conversation may have begun with a version.
-func (f *fingerprints) adviceOnDoubt(version string) string {
+// adviceOnDoubt says what else helps a client whose conversation may have begun with one of some versions.
+func (f *fingerprints) adviceOnDoubt(versions ...string) string {
 	const advice = "A new conversation works too, if it has no made-up greeting or example"
-	if !f.unrecorded.forgotten(version) {
+	var files []string
+	for _, version := range versions {
+		if f.unrecorded.forgotten(version) {
+			files = append(files, filepath.Join(f.unrecorded.dir, version))
+		}
+	}
+	if files == nil {
 		return advice
 	}
 	return advice + ", and its messages are sent back unchanged. A private machine forgets its conversations at a restart; " +
-		"if all of that version's are over, delete the file " + filepath.Join(f.unrecorded.dir, version)
+		"once all of a version's are over, delete the file " + strings.Join(files, " or ")
 }
 
 // choose returns the version of a model that a new conversation gets, leaving out those in tried. It takes the first

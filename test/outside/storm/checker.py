@@ -263,7 +263,9 @@ class Judge:
         private = self.nodes[node]["settings"].get("private") and any(self.hit(node, x["began"], e["t"], "restart") for x in earlier)
         replies = [m["content"].encode() for m in e["messages"] if m["role"] == "assistant"]
         alike = replies and (all(len(r) < 16 for r in replies) or before["broke"] and len({x["seen"]["version"] for x in earlier if x["seen"]["text"].encode()[:16] == replies[-1][:16]}) > 1)
-        fair = before and len(named) == 2 and before["seen"]["version"] in named and (private or alike)
+        # A disk that is older than the conversation's last reply may know nothing of its version.
+        forgot = before and any(f.get("disk") == "old" for f in self.hit(node, before["began"], e["t"], "restart"))
+        fair = before and len(named) >= 2 and (before["seen"]["version"] in named or forgot) and (private or alike)
         if self.check("B7 refusal", fair, "refused a conversation that it could recognise", e, e["seen"]["error"]):
             self.notes["excused: a conversation's version could not be told"] += 1
         self.check("F3", e["seen"]["form"] and e["status"] in (200, 400), "status or form", e, e["status"])

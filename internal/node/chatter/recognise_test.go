@@ -1,0 +1,62 @@
+package chatter
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+// holdTalk has a version give whole replies, each of which follows its question in texts. It returns the conversation.
+func holdTalk(f *fingerprints, version string, texts ...string) (messages []engine.Message) {
+	for pair := range slices.Chunk(texts, 2) {
+		messages = append(messages, engine.Message{Role: "user", Content: pair[0]})
+		reply := engine.Message{Role: "assistant", Content: pair[1]}
+		trail := f.newTrail("m", version, messages)
+		trail.grow(reply.Content)
+		trail.end(reply, false)
+		messages = append(messages, reply)
+	}
+	return messages
+}
+
+func judgeNextTurn(f *fingerprints, parts ...[]engine.Message) verdict {
+	return f.recognise(clues("m", append(slices.Concat(parts...), engine.Message{Role: "user", Content: "And then?"})), []string{"new", "old"})
+}
+
+func TestACommonExchangeLeavesAPrivateMachinesDoubt(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "replies")
+	old := holdTalk(newFingerprints(dir, true, nil), "old", "Plan my trip.", "Go to Peru.", "Thanks!", "You are welcome.")
+	restarted := newFingerprints(dir, true, nil)
+	fresh := holdTalk(restarted, "new", "Hi", "Hello!", "Fix my code.", "Add a comma.", "Thanks!", "You are welcome.")
+	if got := judgeNextTurn(restarted, old); !slices.Contains(got.suspects, "old") {
+		t.Errorf("the old conversation got %+v", got)
+	}
+	for _, kept := range [][]engine.Message{fresh, fresh[2:]} {
+		if got := judgeNextTurn(restarted, kept); !slices.Equal(got.used, []string{"new"}) {
+			t.Errorf("%d messages of the new conversation got %+v", len(kept), got)
+		}
+	}
+}
+
+func TestAReplyThatNeverBeganIsNotTakenForOneOfAnotherConversation(t *testing.T) {
+	unanswered := []engine.Message{{Role: "user", Content: "Go on."}, {Role: "assistant"}}
+	for _, cutOff := range []bool{false, true} {
+		f := newFingerprints(t.TempDir(), false, nil)
+		old := holdTalk(f, "old", "Plan my trip.", "Go to Peru.")
+		trail := f.newTrail("m", "old", append(slices.Clone(old), unanswered[0]))
+		trail.grow("See Lima.")
+		trail.end(engine.Message{Role: "assistant", Content: "See Lima."}, cutOff)
+		fresh := holdTalk(f, "new", "Fix my code.", "Add a comma.")
+
+		if got := judgeNextTurn(f, unanswered); got.used != nil || got.suspects != nil {
+			t.Errorf("with cutOff %v, a new conversation got %+v", cutOff, got)
+		}
+		for want, before := range map[string][]engine.Message{"old": old, "new": fresh} {
+			if got := judgeNextTurn(f, before, unanswered); !slices.Equal(got.used, []string{want}) {
+				t.Errorf("with cutOff %v, the %s version's conversation got %+v", cutOff, want, got)
+			}
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# After a private restart, an old conversation that ended with thanks went to the new version
+
+**Fixed.**
+
+**Found by** an outside test of the clients.
+
+**How it showed.** The new version had since given the same reply to "Thanks!" in another conversation. The turn should have been refused.
+
+**Cause.** A match of the latest reply and the message before it dispelled the doubt, although no earlier reply was known.
+
+**Fix.** Every reply must have a match too, unless a later one is known with all of its history or by its call's id.
+
+**Cost.** On a private machine that has restarted since a replacement, a trimmed history is also refused while it has a reply that is not recognised, such as a made-up greeting, or a short reply that has lost its question.
+
+**Test.** `TestACommonExchangeLeavesAPrivateMachinesDoubt`
