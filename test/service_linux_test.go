@@ -218,3 +218,67 @@ func TestRootsServiceRunsAsAUserOfItsOwn(t *testing.T) {
 		}
 	}
 }
+
+// usersFolderWithRootsService installs a service that runs as root on a user's data folder, as earlier versions did. It returns
+// what installs another, what reads the unit, and a file whose existence keeps any service from starting.
+func usersFolderWithRootsService(t *testing.T, m *machine) (install func(...string) *process, unit func() string, broken string) {
+	if err := exec.Command("unshare", "--mount", "true").Run(); err != nil && os.Getenv("CI") == "" {
+		t.Skipf("a mount namespace takes root: %v", err)
+	}
+	units, bin := t.TempDir(), t.TempDir()
+	const systemctl = `#!/bin/sh
+[ "$1" = is-active ] && [ -f "/etc/systemd/system/$2" ] && if [ -f "$0.broken" ]; then echo activating; else echo active; fi
+exit 0
+`
+	check(t, os.WriteFile(filepath.Join(bin, "systemctl"), []byte(systemctl), 0o700))
+	install = func(flags ...string) *process {
+		const script = `mount -t tmpfs run /run && mkdir -p /run/systemd/system /etc/systemd/system &&
+			mount --bind "$1" /etc/systemd/system && PATH="$2:$PATH" && shift 2 && exec "$@"`
+		return m.spawn(exec.Command("unshare", append([]string{"--mount", "sh", "-c", script, "sh", units, bin, kestrel, "service", "install"}, flags...)...))
+	}
+	unit = func() string {
+		paths, err := filepath.Glob(filepath.Join(units, "*.service"))
+		if err != nil || len(paths) != 1 {
+			t.Fatalf("the units are %v: %v", paths, err)
+		}
+		return string(readFile(t, paths[0]))
+	}
+	check(t, os.MkdirAll(m.data, 0o700))
+	check(t, os.Chown(m.data, folderOwner, folderOwner))
+	install("--as-root").succeed()
+	check(t, os.Remove(filepath.Join(m.data, "service.json"))) // Earlier versions left no record that root can trust.
+	return install, unit, filepath.Join(bin, "systemctl.broken")
+}
+
+const folderOwner = 61235
+
+func TestAFailedInstallPutsBackTheVeryUnitThatRan(t *testing.T) {
+	t.Parallel()
+	m := newSwarm(t).volunteer()
+	m.data = filepath.Join(m.data, "{{ 100% }}")
+	install, unit, broken := usersFolderWithRootsService(t, m)
+	earlier := unit()
+	check(t, os.WriteFile(broken, nil, 0o600))
+	install().fail("exited at once")
+	if unit() != earlier {
+		t.Errorf("the unit was:\n%s\nand is now:\n%s", earlier, unit())
+	}
+}
+
+func TestNoServiceIsGivenToAUserWhoCannotReadItsWeights(t *testing.T) {
+	t.Parallel()
+	m := newSwarm(t).volunteer()
+	m.beginChat().succeed()
+	inside := filepath.Dir(m.slices(wire.Chatter)[0].Path)
+	drive := filepath.Join(t.TempDir(), "slices")
+	check(t, os.Rename(inside, drive))
+	check(t, os.Symlink(drive, inside))
+	install, unit, _ := usersFolderWithRootsService(t, m)
+
+	install().fail("chown -R", drive, "--as-root")
+	wantWords(t, unit(), "\nUser=root\n")
+
+	check(t, exec.Command("chown", "-R", fmt.Sprint(folderOwner), drive).Run())
+	install().succeed()
+	wantWords(t, unit(), fmt.Sprintf("\nUser=%d\n", folderOwner))
+}

@@ -38,6 +38,7 @@ If the new service does not start, the earlier service and settings are put back
 If root installs it through systemd, the service runs as the owner of the data folder, and is confined as the
 packaged unit is: it sees no home folder, so keep the files that you import elsewhere. Root's usual data folder
 is first given to a new user, kestrel-service. Any other folder of root's is refused, unless you add --as-root.
+So is a folder whose owner cannot read the weights on a drive to which it links.
 The service can write only in its data folder, on any drive to which you have linked its weights by then, and
 in the folder of --config if that has nothing else.`,
 		Example: "  kestrel service install --disk 20GB",
@@ -124,6 +125,7 @@ func installService(env *environment, cmd *cobra.Command, asRoot bool) error {
 	if _, running := env.findRunning(cmd.Context()); running && !hadService {
 		return fmt.Errorf("the data folder %s is %w; stop that one first", env.dir, node.ErrInUse)
 	}
+	earlier = earlier.AsInstalled()
 	mustHandOver, err := needsOwner(env, serviceFor(env, command))
 	if err != nil && !asRoot {
 		return err
@@ -148,6 +150,8 @@ func installService(env *environment, cmd *cobra.Command, asRoot bool) error {
 	caveat, err := replaceService(cmd.Context(), env, func() (_ autostart.Service, err error) {
 		if mustHandOver && !asRoot {
 			service, err = handOverFolder(env, command)
+		} else if service.User != "" {
+			err = prepareWeights(env, service.User)
 		}
 		return service, err
 	})

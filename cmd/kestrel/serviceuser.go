@@ -9,7 +9,10 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // A service that root installs through systemd runs as the owner of its data folder, and as root only with --as-root.
@@ -76,4 +79,21 @@ func handOverFolder(env *environment, command string) (autostart.Service, error)
 		return autostart.Service{}, fmt.Errorf("%w; give the data folder to a user with `chown -R`, or add --as-root", err)
 	}
 	return serviceFor(env, command), nil
+}
+
+// prepareWeights makes sure that the data folder's owner can read the weights, which a service that ran as root may have written.
+// A donor would start without them, and the swarm would lose its copies. Files behind a link are not Kestrel's to give away.
+func prepareWeights(env *environment, owner string) error {
+	for _, role := range []wire.Role{wire.Donor, wire.Chatter} {
+		durable.GiveToOwnerAbove(env.dir.Node(role))
+		dir, _ := filepath.EvalSymlinks(filepath.Join(env.dir.Node(role), node.SlicesDir))
+		files, _ := store.Survey(dir) // A folder that root cannot reach has no weights for any service.
+		for _, file := range files {
+			if info, err := os.Stat(file.Path); err == nil && info.Mode().Perm()&0o004 == 0 && autostart.OwnerOf(file.Path) != owner {
+				return fmt.Errorf("a service runs as the owner of its data folder, but the user %s cannot read the weights in %s; "+
+					"stop the service and give them to that user with `chown -R`, or add --as-root, with which the service can read every file on this machine", owner, dir)
+			}
+		}
+	}
+	return nil
 }

@@ -31,6 +31,19 @@ type Service struct {
 	Readable []string `json:",omitempty"`
 	// CacheDir is where that user's service looks for llama.cpp.
 	CacheDir string `json:",omitempty"`
+
+	// installedUnit is the text that AsInstalled has read, if any.
+	installedUnit string
+}
+
+// AsInstalled returns a Service whose Install writes the very unit that root's systemd has now. An earlier version may have
+// installed that, with another user and other restrictions.
+func (s Service) AsInstalled() Service {
+	if Confinable() {
+		text, _ := os.ReadFile("/etc/systemd/system/" + s.Name + ".service") // Without it, Install makes a new unit.
+		s.installedUnit = string(text)
+	}
+	return s
 }
 
 // NameFor returns a service's name, which differs between data folders so that each can have its own.
@@ -93,6 +106,9 @@ const literalBrace = `{ {{- if UserName}}{{end}}`
 
 // unit returns the template of the service's systemd unit.
 func (s Service) unit(asRoot bool) string {
+	if s.installedUnit != "" {
+		return strings.ReplaceAll(s.installedUnit, "{", literalBrace)
+	}
 	var confinement string
 	add := func(key, prefix string, values ...string) {
 		for _, value := range values {
