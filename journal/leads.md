@@ -17,8 +17,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## A volunteer's disk
 
 - Three models and exports, in a cache with room for one expert, had turns of up to 18 s (seen). None failed or was wrong. In a repeat with turns of 14 s, no single download took over 0.7 s, so the time probably goes in the retries by which a chat and the exports share that room.
-- `import` of one file and `import --copy` of an identical second file should leave the copies first in line for eviction, since only the same file is forgotten.
-- An import's size and time are taken after its slices have been checked, so a file that is replaced during a long import should count as unchanged.
+- `import` of one file and `import --copy` of an identical second file leave the copies first in line for eviction, since only the same file is forgotten. The first file is still imported and has the weights, so nothing is lost unless it is deleted afterwards. To forget it too would lose them when the copies are evicted.
 - A mirror's `Retry-After` of over 8 s is not saved for later commands, and a mirror in the volunteer's own network is passed over without a word.
 
 ## Versions and conversations

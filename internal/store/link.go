@@ -45,7 +45,7 @@ type linkTable struct {
 	// Inline means that the table's one slice lies in the index file itself, after its chunk hashes.
 	Inline bool `json:",omitempty"`
 	Slices []linkedSlice
-	// Stamps describes each file as it was at ImportedAt. Earlier versions saved neither.
+	// Stamps describes each file as it was when its slices were checked. Earlier versions saved neither this nor ImportedAt.
 	Stamps     []stamp   `json:",omitempty"`
 	ImportedAt time.Time `json:",omitzero"`
 
@@ -90,18 +90,23 @@ func (link *linkedSlice) paths() (paths []string) {
 // Link adds slices that lie in the user's files, without copying them. The paths must be absolute,
 // and each extent's File is an index into them. The slices are durable when Link returns. If the
 // store already has a whole copy of a slice, it uses that copy for as long as it has it.
-func (s *Store) Link(paths []string, links []Link) error { return s.link(paths, links, true) }
+//
+// The argument checked describes each file as it was before the caller read the slices from it. No copy is given up for
+// a file that has changed since then, or that is not described.
+func (s *Store) Link(paths []string, checked []fs.FileInfo, links []Link) error {
+	return s.link(paths, checked, links, true)
+}
 
 // LinkAhead is like Link, for files that are about to replace others under the same paths. It keeps the
 // earlier imports of those paths, so the slices can be read whether or not the replacement happens.
-func (s *Store) LinkAhead(paths []string, links []Link) error { return s.link(paths, links, false) }
+func (s *Store) LinkAhead(paths []string, checked []fs.FileInfo, links []Link) error {
+	return s.link(paths, checked, links, false)
+}
 
-func (s *Store) link(paths []string, links []Link, supersede bool) error {
-	table := &linkTable{Paths: paths, Stamps: make([]stamp, len(paths)), ImportedAt: time.Now()}
-	for i, path := range paths {
-		if info, err := os.Stat(path); err == nil {
-			table.Stamps[i] = stampOf(info)
-		}
+func (s *Store) link(paths []string, checked []fs.FileInfo, links []Link, supersede bool) error {
+	table := &linkTable{Paths: paths, ImportedAt: time.Now()}
+	for _, info := range checked {
+		table.Stamps = append(table.Stamps, stampOf(info))
 	}
 	var hashes []byte
 	for _, link := range links {

@@ -94,7 +94,7 @@ func TestDeletingSomeImportedSlicesKeepsTheOthers(t *testing.T) {
 	path := dir + "/mine"
 	want(t, os.WriteFile(path, append(x.data, y.data...), 0o600), nil)
 	s := openDir(t, dir, Options{})
-	want(t, s.Link([]string{path}, []Link{linkAt(x, 0), linkAt(y, sampleBytes)}), nil)
+	want(t, s.Link([]string{path}, nil, []Link{linkAt(x, 0), linkAt(y, sampleBytes)}), nil)
 	_, err := s.Delete(setOf(x))
 	want(t, err, nil)
 	for range 2 {
@@ -152,7 +152,7 @@ func TestDeleteFreesAFullDiskBeforeItShortensAList(t *testing.T) {
 	y := newSample(2)
 	s := openMem(t, d, Options{})
 	mustAdd(t, s, x)
-	want(t, s.Link([]string{"/away"}, []Link{linkAt(x, 0), linkAt(y, sampleBytes)}), nil)
+	want(t, s.Link([]string{"/away"}, nil, []Link{linkAt(x, 0), linkAt(y, sampleBytes)}), nil)
 	d.fail("write", syscall.ENOSPC)
 	if freed, err := s.Delete(setOf(x)); freed != sampleBytes || err != nil {
 		t.Errorf("it freed %d bytes, with the error %v", freed, err)
@@ -165,7 +165,7 @@ func TestADriveThatDoesNotAnswerDelaysRelinkOnlyOnce(t *testing.T) {
 		s, err := open(d, Options{})
 		want(t, err, nil)
 		defer s.Close()
-		want(t, s.Link([]string{"/away"}, []Link{linkAt(newSample(1), 0)}), nil)
+		want(t, s.Link([]string{"/away"}, nil, []Link{linkAt(newSample(1), 0)}), nil)
 		d.silence = make(chan struct{})
 		defer close(d.silence)
 		began := time.Now()
@@ -214,8 +214,8 @@ func TestASliceThatIsLinkedAheadCanBeReadBeforeAndAfterItsFileIsReplaced(t *test
 	path := dir + "/mine"
 	want(t, os.WriteFile(path, append([]byte("header"), x.data...), 0o600), nil)
 	s := openDir(t, dir, Options{})
-	want(t, s.Link([]string{path}, []Link{linkAt(x, 6)}), nil)
-	want(t, s.LinkAhead([]string{path}, []Link{linkAt(x, 0)}), nil)
+	want(t, s.Link([]string{path}, nil, []Link{linkAt(x, 6)}), nil)
+	want(t, s.LinkAhead([]string{path}, nil, []Link{linkAt(x, 0)}), nil)
 	for range 2 {
 		s.Close()
 		s = openDir(t, dir, Options{})

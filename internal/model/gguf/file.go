@@ -113,6 +113,17 @@ func openLocal(path string) (Source, error) {
 // Model holds the open files of one model, in order. The first file has the model's metadata.
 type Model []*File
 
+// AsOpened describes each file as it was when it was opened, with nil for one that is not on a local disk.
+func (m Model) AsOpened() []fs.FileInfo {
+	infos := make([]fs.FileInfo, len(m))
+	for i, f := range m {
+		if local, ok := f.Source.(localFile); ok {
+			infos[i] = local.opened
+		}
+	}
+	return infos
+}
+
 // OpenModel opens all of a model's files, given the path of any one of them.
 func OpenModel(path string) (Model, error) { return OpenModelWith(path, openLocal) }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -113,14 +114,24 @@ func (c *Chatter) commitOverImport(ctx context.Context, m *manifest.Manifest, re
 	for _, temp := range record.temps {
 		paths = append(paths, record.final(temp))
 	}
-	if err := c.cfg.Store.LinkAhead(paths, links); err != nil {
+	written := make([]fs.FileInfo, len(files))
+	for i, f := range files {
+		// A network disk sets a file's time only when it is synced.
+		if err := f.Sync(); err != nil {
+			return err
+		}
+		if written[i], err = f.Stat(); err != nil {
+			return err
+		}
+	}
+	if err := c.cfg.Store.LinkAhead(paths, written, links); err != nil {
 		return err
 	}
 	if err := record.commit(files); err != nil {
 		return err
 	}
 	c.markOwned(m)
-	return errors.Join(c.cfg.Store.Link(paths, links), c.saveManifest(m))
+	return errors.Join(c.cfg.Store.Link(paths, written, links), c.saveManifest(m))
 }
 
 // checkDestinations returns an error if one of an export's names is taken by something that must not be overwritten. It

@@ -44,7 +44,11 @@ func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, 
 	if err != nil {
 		return nil, err
 	}
-	if err := c.cfg.Store.Link(from.paths(), links); err != nil {
+	if err := c.cfg.Store.Link(from.paths(), from.files.AsOpened(), links); err != nil {
+		return nil, err
+	}
+	// The files may have been written or replaced while they were being read.
+	if err := c.disk.settleDoubts(ctx, m, matched); err != nil {
 		return nil, err
 	}
 	// The model cannot run without the published header, so that is kept from eviction as the file itself is.

@@ -3,6 +3,7 @@ package chatter_test
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -179,4 +180,41 @@ func TestAnyNumberOfOverwrittenImportsCostOnlyAFetch(t *testing.T) {
 	}
 	u.restart()
 	must(0, u.chat(u.model, "hello"))(t)
+}
+
+func TestAFileThatIsReplacedDuringItsImportMakesNoCopyASpare(t *testing.T) {
+	t.Parallel()
+	if runtime.GOOS != "linux" {
+		t.Skip("the test looks into /proc")
+	}
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	u.pull(u.model)
+	_, file := copyInto(t, "downloads", s.File)
+	_, download := copyInto(t, "later", s.File)
+	overwrite(t, download)
+	_, published := u.publishNewHeader()
+	must(u.Show(t.Context(), u.model))(t)
+
+	// With the file open, the import waits for the new header until the seed is back.
+	s.Seed.SetPaused("not now")
+	imported := make(chan error, 1)
+	go func() {
+		_, err := u.Import(t.Context(), u.model, file)
+		imported <- err
+	}()
+	s.Await("the import to open the file", func() bool {
+		return slices.ContainsFunc(must(filepath.Glob("/proc/self/fd/*"))(t), func(fd string) bool {
+			target, _ := os.Readlink(fd)
+			return target == file
+		})
+	})
+	must(0, os.Rename(download, file))(t)
+	s.Seed.SetPaused("")
+	must(0, <-imported)(t)
+
+	u.restart()
+	u.SetLimits(node.Limits{DiskBytes: int64(s.Model.SliceBytes(0)) + 50})
+	u.SetLimits(node.Limits{})
+	u.wantOffline(u.model, published)
 }
