@@ -10,6 +10,6 @@
 
 **Fix.** A browser's GET that has a password and neither of those headers is refused, unless it opens a page or its `Referer` is Kestrel's own.
 
-**Cost.** Over such a connection, the pages do not work in a browser that is set to send no `Referer` at all. A program that calls itself `Mozilla` must send the key as a bearer token.
+**Cost.** Over such a connection, the pages do not work in a browser that is set to send no `Referer` at all. A program that [passes for a browser](password-of-a-script-is-refused.md) must send the key as a bearer token.
 
 **Test.** `TestAnotherSiteCannotUseARememberedPasswordOverPlainHTTP`

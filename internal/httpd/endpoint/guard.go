@@ -140,9 +140,14 @@ func fromAnotherSite(r *http.Request) bool {
 // the header that a browser sends when it opens a page.
 func borrowsPassword(r *http.Request) bool {
 	_, _, hasPassword := r.BasicAuth()
-	browserReads := strings.HasPrefix(r.UserAgent(), "Mozilla/") && (r.Method == http.MethodGet || r.Method == http.MethodHead)
+	browserReads := isBrowser(r.UserAgent()) && (r.Method == http.MethodGet || r.Method == http.MethodHead)
 	opensPage := r.Header.Get("Upgrade-Insecure-Requests") != ""
 	return hasPassword && browserReads && !opensPage && !namesHost(r.Referer(), r.Host)
+}
+
+// isBrowser reports whether a User-Agent is a browser's. PowerShell and many monitors only begin theirs as browsers do.
+func isBrowser(agent string) bool {
+	return strings.HasPrefix(agent, "Mozilla/") && !strings.Contains(agent, "PowerShell/") && !strings.Contains(agent, "(compatible;")
 }
 
 func namesHost(address, host string) bool {

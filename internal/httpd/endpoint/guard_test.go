@@ -128,6 +128,8 @@ func TestAnotherSiteCannotUseARememberedPasswordOverPlainHTTP(t *testing.T) {
 		"our own page":                {map[string]string{"Referer": "http://nas.example:4180/"}, 200},
 		"a link from elsewhere":       {map[string]string{"Referer": "http://evil.example/", "Upgrade-Insecure-Requests": "1"}, 200},
 		"a program":                   {map[string]string{"User-Agent": "curl/8"}, 200},
+		"PowerShell":                  {map[string]string{"User-Agent": "Mozilla/5.0 (Windows NT 10.0; en-US) PowerShell/7.4.0"}, 200},
+		"a monitor":                   {map[string]string{"User-Agent": "Mozilla/5.0 (compatible; Monitor/2.0)"}, 200},
 		"a script that knows the key": {map[string]string{"Authorization": "Bearer k"}, 200},
 	} {
 		r := httptest.NewRequest(http.MethodGet, "http://nas.example:4180/ui/map", nil)
