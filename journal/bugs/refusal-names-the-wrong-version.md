@@ -8,6 +8,6 @@
 
 **Cause.** The refusal named only the newest of the versions in question, and spoke as if it were the only one.
 
-**Fix.** It lists them all. An old disk cannot name a version that it has never heard of, so the refusal first says to give the version that the conversation's earlier replies named.
+**Fix.** It lists them all. An old disk cannot name a version that it has never heard of, so the refusal also says that the right version is the one that the conversation's earlier replies named.
 
 **Test.** `TestARefusalNamesEveryVersionThatAConversationMayHaveBegunWith`

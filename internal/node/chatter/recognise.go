@@ -14,7 +14,7 @@ const lookback = 64
 // A clue is a fingerprint that one of a conversation's replies may have left.
 type clue struct {
 	fingerprint
-	// age is how many of the conversation's replies come after that one.
+	// age is how many of the conversation's replies come after that one, apart from empty ones.
 	age int
 	// ofHistory means that the fingerprint covers all the messages before the reply, and so the earlier replies too.
 	ofHistory bool
@@ -37,20 +37,24 @@ func clues(model string, messages []engine.Message) []clue {
 	before := contexts(model, messages)
 	for i, m := range slices.Backward(messages) {
 		if m.Role == "assistant" && len(weak) < lookback {
+			// A client may keep an empty message for a turn that failed, or was stopped before its first token. Any
+			// conversation may have one after any question, so it counts only with its history, and as part of the reply before.
+			isEmpty := len(m.Calls) == 0 && strings.TrimSpace(m.Content+m.Reasoning) == ""
 			m = withoutInlineReasoning(m)
+			opening := longestOpening(m.Content)
 			t := before[i]
 			text := hashMessage(m)
 			age := len(weak)
 			strong = append(strong, clue{fingerprint: t.exact(text), age: age, ofHistory: true}, clue{fingerprint: t.anySystem(text), age: age, ofHistory: true})
 			if mayBeCutOff := len(m.Calls) == 0; mayBeCutOff {
-				opening := longestOpening(m.Content)
 				strong = append(strong, clue{fingerprint: t.opening(opening), age: age, ofHistory: true, ofOpening: true, history: t.history, content: m.Content})
-				// A reply that was stopped before its first token is empty too, and is no version's.
-				if hasBegun := strings.TrimSpace(messages[i].Content+messages[i].Reasoning) != ""; hasBegun {
-					loose = append(loose, clue{fingerprint: t.openingInAnyHistory(opening), age: age, ofOpening: true, loose: true})
-				}
 			}
-			if len(m.Calls) > 0 {
+			switch {
+			case isEmpty:
+				continue
+			case len(m.Calls) == 0:
+				loose = append(loose, clue{fingerprint: t.openingInAnyHistory(opening), age: age, ofOpening: true, loose: true})
+			default:
 				certain = append(certain, clue{fingerprint: t.callID(m.Calls[0].ID), age: age, ofCallID: true})
 				loose = append(loose, clue{fingerprint: t.anyArguments(m), age: age, loose: true})
 			}

@@ -60,3 +60,32 @@ func TestAReplyThatNeverBeganIsNotTakenForOneOfAnotherConversation(t *testing.T)
 		}
 	}
 }
+
+func TestEmptyRepliesDoNotOutvoteAWholeOne(t *testing.T) {
+	unanswered := []engine.Message{{Role: "user", Content: "Go on."}, {Role: "assistant"}}
+	for _, stopped := range []engine.Message{{Role: "assistant", Content: "See Lima."}, {Role: "assistant", Reasoning: "Let me see."}} {
+		f := newFingerprints(t.TempDir(), false, nil)
+		old := holdTalk(f, "old", "Plan my trip.", "Go to Peru.")
+		other := append(holdTalk(f, "new", "Fix my code.", "Add a comma."), unanswered[0])
+		trail := f.newTrail("m", "new", other)
+		trail.grow(stopped.Content)
+		trail.end(stopped, true)
+		if got := judgeNextTurn(f, old, unanswered, unanswered); !slices.Equal(got.used, []string{"old"}) {
+			t.Errorf("beside %+v, got %+v", stopped, got)
+		}
+		if got := judgeNextTurn(f, unanswered); got.used != nil || got.suspects != nil {
+			t.Errorf("beside %+v, a new conversation got %+v", stopped, got)
+		}
+	}
+}
+
+func TestAnEmptyReplyIsRecognisedByItsWholeHistory(t *testing.T) {
+	f := newFingerprints(t.TempDir(), false, nil)
+	asked := []engine.Message{{Role: "assistant", Content: "A made-up greeting."}, {Role: "user", Content: "Plan my trip."}}
+	trail := f.newTrail("m", "old", asked)
+	trail.grow("")
+	trail.end(engine.Message{Role: "assistant", Reasoning: "Let me see."}, true)
+	if got := judgeNextTurn(f, asked, []engine.Message{{Role: "assistant"}}); !slices.Equal(got.used, []string{"old"}) {
+		t.Errorf("got %+v", got)
+	}
+}

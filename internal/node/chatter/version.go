@@ -99,8 +99,9 @@ func (r resolver) refuseDoubt(m *manifest.Manifest, found verdict) error {
 	}
 	// A data folder that was restored from an old copy may never have heard of the conversation's version.
 	return engine.Refuse("this conversation may have begun with another version of the model, and a conversation cannot change versions. "+
-		"Give the model as NAME~VERSION, with the version that its earlier replies named in kestrel.version. That may be %s, or the current one, %s. %s",
-		strings.Join(names, ", "), Continuing(inventory.FullName(m)), r.fingerprints.adviceOnDoubt(versions...))
+		"Give the model as %s to go on with that version, or as %s for the current one. "+
+		"The right version is the one that the earlier replies named in kestrel.version, even if it is not among these. %s",
+		strings.Join(names, " or "), Continuing(inventory.FullName(m)), r.fingerprints.adviceOnDoubt(versions...))
 }
 
 // adviceOnDoubt says what else helps a client whose conversation may have begun with one of some versions.
