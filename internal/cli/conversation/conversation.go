@@ -124,7 +124,7 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 		if err != nil {
 			return nil
 		}
-		text := strings.TrimSpace(message)
+		text := trim(message)
 		switch {
 		case text == "":
 			continue
@@ -145,12 +145,12 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 			c.Request.Effort = engine.EffortMedium
 			fmt.Fprintln(c.Notes, "The model will reason first, if it can.")
 			continue
-		case looksLikeCommand(trim(message)):
+		case looksLikeCommand(text):
 			fmt.Fprintln(c.Notes, conversationHelp)
 			continue
 		default:
 			last.before = c.Request.Messages
-			last.prompt = trim(message)
+			last.prompt = text
 		}
 		if err := c.stoppableTurn(ctx, last.before, last.prompt); err != nil {
 			return err

@@ -81,6 +81,22 @@ func TestAMessageThatOnlyBeginsLikeACommandCanBeSent(t *testing.T) {
 	}
 }
 
+func TestASpaceSendsEveryCommandToTheModel(t *testing.T) {
+	var asked []string
+	talk := Conversation{
+		Out: io.Discard, Notes: io.Discard, Status: progress.NewLine(io.Discard),
+		Chat: func(_ context.Context, req engine.Request, _ func(engine.Piece) error) (engine.Result, error) {
+			asked = append(asked, req.Messages[len(req.Messages)-1].Content)
+			return engine.Result{}, nil
+		},
+	}
+	want := []string{"hello", " /clear", " /retry", " /set nothink", " /set think", " /bye"}
+	typed := strings.NewReader(strings.Join(want, "\n") + "\n/bye \nnever sent\n")
+	if err := talk.interact(t.Context(), editor.Plain(typed, io.Discard)); err != nil || !slices.Equal(asked, want) {
+		t.Errorf("asked %q, want %q; the error is %v", asked, want, err)
+	}
+}
+
 func TestAMessageIsKeptIfItsReplyIsStoppedWhileReasoning(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
