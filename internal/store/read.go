@@ -79,8 +79,8 @@ func (s *Store) handleError(e *entry, err error) error {
 		err = ErrMissing
 	case fileAtFault:
 		s.discard(e, err)
-		if e.link != nil && s.Doubtful(e.slice.Hash) {
-			// Any number of earlier imports may lead to a file that has been overwritten, and a caller tries only a few times.
+		if e.link != nil && s.Linked(e.slice.Hash) {
+			// Any number of earlier imports may lead to a file that has rotted or been overwritten, and a caller tries only a few times.
 			_ = s.Verify(e.slice.Hash)
 		}
 		if durable {

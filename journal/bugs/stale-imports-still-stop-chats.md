@@ -8,6 +8,6 @@
 
 **Cause.** Each failed read dropped only one import of a slice, and a chat gives up after four.
 
-**Fix.** When an import fails, the store at once verifies each other import of that slice whose file has been written since. The next try then finds a sound one, or fetches the slice.
+**Fix.** When an import fails, the store at once verifies each other import of that slice. The next try then finds a sound one, or fetches the slice. At first it did so only for files that had been written since, which [missed rot](rotten-imports-still-stop-chats.md).
 
 **Test.** `TestAnyNumberOfOverwrittenImportsCostOnlyAFetch`.

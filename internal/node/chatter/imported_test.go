@@ -182,6 +182,21 @@ func TestAnyNumberOfOverwrittenImportsCostOnlyAFetch(t *testing.T) {
 	must(0, u.chat(u.model, "hello"))(t)
 }
 
+func TestAnyNumberOfRottenImportsCostOnlyAFetch(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{})
+	for range 6 {
+		_, file := copyInto(t, "downloads", s.File)
+		must(u.Import(t.Context(), u.model, file))(t)
+		written := must(os.Stat(file))(t).ModTime()
+		overwrite(t, file)
+		must(0, os.Chtimes(file, time.Time{}, written))(t)
+	}
+	u.restart()
+	must(0, u.chat(u.model, "hello"))(t)
+}
+
 func TestAFileThatIsReplacedDuringItsImportMakesNoCopyASpare(t *testing.T) {
 	t.Parallel()
 	if runtime.GOOS != "linux" {
