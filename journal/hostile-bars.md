@@ -63,3 +63,16 @@ Each figure is the most that any chat was slowed, with the slowest chat in brack
 | pose as donors | the same | 0.31 (1.5 s) | 1.07 (1.6 s) | 6.4 s |
 | send unasked chunks | the same | 0.33 (2.0 s) | 1.08 (1.6 s) | 8.0 s |
 | say hello and leave | the same | 0.31 (1.6 s) | 1.05 (1.6 s) | 5.3 s |
+
+## After the networks that claim too much were made to give way sooner
+
+Two runs before [that fix](bugs/two-attacks-reach-their-bar.md) had missed the crowd's bar. The first whole run after it **met every bar,** and the tests of `test/strangers` passed. It had eight cores of a machine whose other cores were busy.
+
+| load | at a launch | settled |
+|---|---|---|
+| four honest, busy networks, five times | 1 (4.9 to 8.4 s) | 1 (1.5 to 2.1 s) |
+| sixteen honest chatters who upload nothing | 2.52 (11.2 s) | 4.22 (5.8 s) |
+| claim to be late | 1.11 (4.9 s) | 1.68 (2.3 s) |
+| acknowledge early | 0.93 (3.8 s) | 1.62 (2.2 s) |
+| read nothing and redial | 1.19 (4.8 s) | 1.61 (2.2 s) |
+| the other ten | 0.33 to 0.39 (1.8 s) | 1.09 to 1.20 (1.6 s) |

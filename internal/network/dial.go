@@ -399,11 +399,12 @@ func (cn *connector) either(ctx context.Context, id wire.PeerID, addr netip.Addr
 		return func(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
 			p, err := dial(ctx, id, addr)
 			// After a refusal over TCP or QUIC, do not try the other. If nothing listens at the address, UDP
-			// would take seconds to find that out. If the peer is full, a session over TCP would look like
-			// blocked UDP. And if its protocol version is too old, that is true of both transports.
+			// would take seconds to find that out. If the peer is short of CPU, a second handshake would add to
+			// its load. And if its protocol version is too old, that is true of both transports.
+			// But a crowded peer may have room over TCP, since strangers who stall can fill its slots for QUIC.
 			_, mismatch := errors.AsType[*VersionError](err)
-			refused := errors.Is(err, syscall.ECONNREFUSED) || transport.IsTurnedAway(err)
-			if refused || mismatch {
+			busy := transport.IsTurnedAway(err) && !errors.Is(err, transport.ErrCrowded)
+			if errors.Is(err, syscall.ECONNREFUSED) || busy || mismatch {
 				err = final{err}
 			}
 			return p, err

@@ -39,8 +39,8 @@ const (
 )
 
 // A MemoryGuard bounds the memory that peers can make a whole process hold. After each garbage collection it compares what
-// is still in use with a limit. While that is exceeded, it breaks connections of the subnets that hold the most. It refuses
-// nobody, so a peer whose subnet holds little keeps its connections, and can make new ones.
+// is still in use with a limit. While that is exceeded, it breaks connections of the subnets that hold the most. It leaves
+// new connections to the admission control, so a peer whose subnet holds little keeps its connections, and can make more.
 //
 // It measures the heap, and uses estimates only to choose the connections, so the bound covers what nobody thought to count.
 // All the Hosts of a process share one. The zero value is ready for use, and it is safe for concurrent use.

@@ -6,6 +6,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"sync"
@@ -112,6 +113,10 @@ func (s *Sockets) admitQUIC(ctx context.Context, client *quic.ClientInfo) (conte
 	return ctx, nil
 }
 
+// ErrCrowded marks a refusal by a peer that first had this node prove its address, as it does when it is short of slots.
+// It may lack only slots for QUIC's handshakes, and so accept TCP. QUIC has no way to give the reason for a refusal.
+var ErrCrowded = errors.New("the peer has too many connections or handshakes in progress")
+
 // IsTurnedAway reports whether a QUIC dial failed because the peer refused the connection.
 func IsTurnedAway(err error) bool {
 	e, ok := errors.AsType[*quic.TransportError](err)
@@ -146,6 +151,9 @@ func (s *Sockets) DialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrP
 	defer end()
 	guarded := withGuard(ctx, ctx.Done(), newConnMeter(&s.meter, true), addr.Addr())
 	raw, err := s.udp.Dial(guarded, net.UDPAddrFromAddrPort(addr), s.expecting(id), s.quicConfig)
+	if IsTurnedAway(err) && guardOf(guarded).retried.Load() {
+		return nil, fmt.Errorf("%w: %w", ErrCrowded, err)
+	}
 	if err != nil {
 		return nil, err
 	}

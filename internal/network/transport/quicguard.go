@@ -52,6 +52,8 @@ type quicGuard struct {
 	// tripped ends when the peer has gone beyond a limit, which trip reports.
 	tripped context.Context
 	trip    context.CancelFunc
+	// retried means that the peer has answered this node's dial by asking it to prove its address.
+	retried atomic.Bool
 	// paced is the connection, once the governor controls it.
 	paced atomic.Pointer[QUICConn]
 
@@ -105,6 +107,9 @@ func (g *quicGuard) RecordEvent(event qlogwriter.Event) {
 		g.timer.sent(packet)
 	case qlog.PacketReceived:
 		g.meter.current().receivedUDP(packet.Raw.Length, g.peer)
+		if packet.Header.PacketType == qlog.PacketTypeRetry {
+			g.retried.Store(true)
+		}
 		roundTrip := g.timer.received(packet.Frames)
 		if conn := g.paced.Load(); conn != nil {
 			conn.noteRoundTrip(roundTrip)
