@@ -8,8 +8,8 @@
 
 **Cause.** The two sides of a fork count their versions apart, and `name_reused_in` was carried over as it was.
 
-**Fix.** A join raises it above the version of each side that had not heard of the reuse.
+**Fix.** A join raises the folder's value above the version of each of the swarm's copies that had not heard of the reuse. It [leaves the swarm's own value alone](catch-up-turns-replaced-into-withdrawn.md).
 
-**Cost.** If the name's new weights were themselves replaced before the join, that earlier version may now count as withdrawn.
+**Cost.** If the folder itself replaced the name's new weights before the join, that earlier version may now count as withdrawn.
 
 **Test.** `TestAJoinKeepsAVersionWithdrawnThatTheOtherSideListedLonger`.

@@ -194,7 +194,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		joined.Trackers = rest
 	}
 	joined.Invites = without(joined.Invites, joined.Revoked...)
-	keepWithdrawn(joined.Models, parents)
+	keepWithdrawn(joined.Models, d.parent, copies)
 	joined.SetParents(parents...)
 	d.Catalog = joined
 	d.Version++
@@ -222,11 +222,15 @@ func trackersBeyond(trackers, others []wire.Peer) []wire.Peer {
 	})
 }
 
-// keepWithdrawn raises the NameReusedIn of joined models above the version of each side that had not heard of the reuse.
-// The sides count their versions apart, so that side may have listed the withdrawn version in a later one.
-func keepWithdrawn(joined []catalog.Model, sides []catalog.Catalog) {
+// keepWithdrawn raises the NameReusedIn that joined models have from ours above the version of each copy that had not heard of
+// the reuse. The sides count their versions apart, so that copy may have listed the withdrawn version in a later one.
+// A reuse by the swarm is left as it is, since to raise it would withdraw the versions that the swarm has only replaced.
+func keepWithdrawn(joined []catalog.Model, ours catalog.Catalog, copies []verifiedCopy) {
 	for i, m := range joined {
-		for _, side := range sides {
+		if own, _ := ours.Named(m.Name); own.NameReusedIn != m.NameReusedIn {
+			continue
+		}
+		for _, side := range copies {
 			if theirs, _ := side.Named(m.Name); theirs.NameReusedIn < m.NameReusedIn && theirs.Manifest != m.Manifest {
 				joined[i].NameReusedIn = max(joined[i].NameReusedIn, side.Version+1)
 			}
