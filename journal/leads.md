@@ -28,7 +28,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## The chat page and the terminal
 
 - `run LINK WORD`, with no other text, takes WORD for the prompt of the swarm's only model, even if it is the name of a withdrawn model that this machine has never used. It cannot be told from `run LINK hello`.
-- After a message that is taller than the terminal, the next prompt is not drawn until a key is pressed (seen).
 - The chat page offers only the catalogue's models, so a withdrawn model that is whole on the disk cannot be chosen for a new conversation, although the APIs list it.
 
 ## Prompts, tool calls and the APIs

@@ -349,3 +349,27 @@ func TestMessagesAfterAVeryLongOneAreRecalled(t *testing.T) {
 	tty.press("Up")
 	tty.await(">>> " + prompt)
 }
+
+func TestAFullScreenKeepsItsPromptAndItsReplies(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	tty := m.terminalWith(`seq 100; "$@"`, "run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
+	tty.await("leave. >>>")
+	tty.press(prompt, "Enter")
+	shown := prompt + " " + s.want + " >>>"
+	tty.await(shown)
+	// The first of these ends at the edge of the screen, which is 120 columns wide.
+	for _, text := range []string{" " + strings.Repeat("a", 115), strings.Repeat(" word", 60), " end"} {
+		tty.press(text)
+		shown += text
+		eventually(t, "the screen has the reply and all that was typed", func() bool {
+			return strings.HasSuffix(strings.ReplaceAll(tty.screen(), " ", ""), strings.ReplaceAll(shown, " ", ""))
+		})
+	}
+	tty.press("C-c")
+	tty.paste(strings.Repeat("a line\n", 60) + "the last")
+	tty.await("the last")
+	tty.press("C-c")
+	tty.await(">>>")
+}

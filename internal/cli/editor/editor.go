@@ -24,6 +24,8 @@ const (
 	stopBracketing = "\x1b[?2004l"
 	// startBracketing turns that mode on.
 	startBracketing = "\x1b[?2004h"
+	// keepRowsBelow scrolls the screen until it has two rows below the cursor, and leaves the cursor where it was in the text.
+	keepRowsBelow = "\x1bD\x1bD\x1b[2A"
 )
 
 // ErrLineTooLong means that a message was not sent, because the terminal may have dropped the end of a line.
@@ -102,6 +104,9 @@ func newShell(historyPath string, isPrivate func() bool) *readline.Shell {
 	readWholeCharacters()
 	shell.Prompt.Primary(func() string { return prompt })
 	shell.Prompt.Secondary(func() string { return "... " })
+	// The editor steps down to erase what is below the message. On the last row it would erase the message instead, and then
+	// move up over the replies. A message that ends at the right edge takes one more row first.
+	shell.SyntaxHighlighter = func(line []rune) string { return string(line) + keepRowsBelow }
 	for name, value := range map[string]bool{
 		"enable-bracketed-paste": true,
 		"convert-meta":           false, // If convert-meta were on, letters outside ASCII would be taken for editing commands.
