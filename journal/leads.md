@@ -22,7 +22,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Versions and conversations
 
-- If a client cuts a reply to exactly the text that the other version once gave whole after the same message, the other version answers (seen). The two cannot be told apart. To refuse both would refuse the second turn of any conversation whose first reply is the start of one that the other version once gave, as a greeting often is.
+- If a client cuts a reply to exactly the text that the other version once gave whole after the same message, the other version answers (seen). The two cannot be told apart. To refuse both would refuse the second turn of any conversation whose first reply is the start of one that the other version once gave, as a greeting often is. Two such cuts also outvote one whole reply in a trimmed history, as seed 3868 of `TestNoConversationThatHasAReplyOfItsOwnChangesVersionInACrowd` would show.
 - If a newer version has only its dense weights here and the name is withdrawn, the APIs should still list only the bare name, with which new prompts fail although the older version is whole. B8 asks for that while a tracker is in reach, and the error names the whole version.
 
 ## The chat page and the terminal

@@ -8,8 +8,8 @@
 
 **Cause.** A match of the latest reply and the message before it dispelled the doubt, although no earlier reply was known.
 
-**Fix.** Every reply must have a match too, unless a later one is known with all of its history or by its call's id.
+**Fix.** Every other reply must be known too, and not only by its opening, unless a later one is known with all of its history or by its call's id.
 
-**Cost.** On a private machine that has restarted since a replacement, a trimmed history is also refused while it has a reply that is not recognised, such as a made-up greeting, or a short reply that has lost its question.
+**Cost.** On a private machine that has restarted since a replacement, a trimmed history is also refused while it has a reply that is not known whole, such as a made-up greeting, a reply that the client has cut, or a short reply that has lost its question.
 
-**Test.** `TestACommonExchangeLeavesAPrivateMachinesDoubt`
+**Test.** `TestACommonExchangeLeavesAPrivateMachinesDoubt`, `TestASharedOpeningAndACommonExchangeLeaveAPrivateMachinesDoubt`

@@ -38,8 +38,11 @@ func clues(model string, messages []engine.Message) []clue {
 	for i, m := range slices.Backward(messages) {
 		if m.Role == "assistant" && len(weak) < lookback {
 			// A client may keep an empty message for a turn that failed, or was stopped before its first token. Any
-			// conversation may have one after any question, so it counts only with its history, and as part of the reply before.
+			// conversation may have one after any question, so it counts only at the end, with its history, and as part of the reply before.
 			isEmpty := len(m.Calls) == 0 && strings.TrimSpace(m.Content+m.Reasoning) == ""
+			if isEmpty && len(weak) > 0 {
+				continue
+			}
 			m = withoutInlineReasoning(m)
 			opening := longestOpening(m.Content)
 			t := before[i]
@@ -97,7 +100,8 @@ func (f *fingerprints) recognise(clues []clue, versions []string, others ...reco
 		}
 	}
 	dropOutranked(clues, matches)
-	v.used = bestExplaining(clues, matches)
+	var isDisputed bool
+	v.used, isDisputed = bestExplaining(clues, matches)
 
 	// wholeAge is the age of the latest reply that is known whole, and begunAge that of the latest whose opening has ever been given.
 	wholeAge := lookback
@@ -131,14 +135,14 @@ func (f *fingerprints) recognise(clues []clue, versions []string, others ...reco
 			v.suspects = begun
 		}
 	}
-	if onlyLoose && len(v.used) > 1 {
+	if (onlyLoose || isDisputed) && len(v.used) > 1 {
 		v.suspects = append(v.suspects, v.used...)
 	}
 	// The latest exchange alone may be a common one, such as thanks.
-	isRemembered := hasLatest && coversEveryReply(clues, matches)
+	isRemembered := hasLatest && f.coversEveryReply(clues, matches)
 	for _, r := range append([]record{{f, versions}}, others...) {
 		for _, version := range r.versions {
-			if clues != nil && !isRemembered && !slices.Contains(v.used, version) && r.prints.unrecorded.forgotten(version) {
+			if clues != nil && !isRemembered && !slices.Equal(v.used, []string{version}) && r.prints.unrecorded.forgotten(version) {
 				v.suspects = append(v.suspects, version)
 			}
 		}
@@ -155,13 +159,14 @@ func (f *fingerprints) recognise(clues []clue, versions []string, others ...reco
 	return v
 }
 
-// coversEveryReply reports whether each of a conversation's replies has a match, or comes before one that has been given in this
-// very conversation.
-func coversEveryReply(clues []clue, matches []match) bool {
+// coversEveryReply reports whether all the text of each of a conversation's replies is known, unless a later one has been given
+// in this very conversation.
+func (f *fingerprints) coversEveryReply(clues []clue, matches []match) bool {
 	known := make(map[int]bool)
 	settledAge := lookback
 	for i, c := range clues {
-		if matches[i].versions == nil {
+		isOnlyAlike := c.loose || (c.ofOpening && !f.hasUnfinished(c.history, c.content))
+		if matches[i].versions == nil || isOnlyAlike {
 			continue
 		}
 		known[c.age] = true
@@ -187,8 +192,9 @@ func dropOutranked(clues []clue, matches []match) {
 }
 
 // bestExplaining returns the versions that know the most of a conversation's replies, since a common exchange such as a
-// greeting may be known to any. Among equals, it returns those that have the most telling clues.
-func bestExplaining(clues []clue, matches []match) (best []string) {
+// greeting may be known to any. Among equals, it returns those that have the most telling clues. But if they
+// know different replies, it returns them all, and reports that dispute.
+func bestExplaining(clues []clue, matches []match) (best []string, isDisputed bool) {
 	replies := 0
 	for _, c := range clues {
 		replies = max(replies, c.age+1)
@@ -213,10 +219,13 @@ func bestExplaining(clues []clue, matches []match) (best []string) {
 			best = append(best, version)
 		}
 	}
+	if slices.ContainsFunc(best, func(version string) bool { return !maps.Equal(known[version], known[best[0]]) }) {
+		return best, true
+	}
 	for _, m := range matches {
 		if narrowed := slices.DeleteFunc(slices.Clone(best), func(version string) bool { return !slices.Contains(m.versions, version) }); len(narrowed) > 0 {
 			best = narrowed
 		}
 	}
-	return best
+	return best, false
 }

@@ -33,6 +33,11 @@ func TestACommonExchangeLeavesAPrivateMachinesDoubt(t *testing.T) {
 	if got := judgeNextTurn(restarted, old); !slices.Contains(got.suspects, "old") {
 		t.Errorf("the old conversation got %+v", got)
 	}
+	// A client has named the old version since, so both know that exchange.
+	holdTalk(restarted, "old", "Plan a meal.", "Make soup.", "Thanks!", "You are welcome.")
+	if got := judgeNextTurn(restarted, old); !slices.Contains(got.suspects, "old") {
+		t.Errorf("beside another of its version, the old conversation got %+v", got)
+	}
 	for _, kept := range [][]engine.Message{fresh, fresh[2:]} {
 		if got := judgeNextTurn(restarted, kept); !slices.Equal(got.used, []string{"new"}) {
 			t.Errorf("%d messages of the new conversation got %+v", len(kept), got)
@@ -86,6 +91,35 @@ func TestAnEmptyReplyIsRecognisedByItsWholeHistory(t *testing.T) {
 	trail.grow("")
 	trail.end(engine.Message{Role: "assistant", Reasoning: "Let me see."}, true)
 	if got := judgeNextTurn(f, asked, []engine.Message{{Role: "assistant"}}); !slices.Equal(got.used, []string{"old"}) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAnEmptyReplyAtTheStartOfATrimmedHistoryDecidesNothing(t *testing.T) {
+	f := newFingerprints(t.TempDir(), false, nil)
+	unanswered := []engine.Message{{Role: "user", Content: "Hi"}, {Role: "assistant"}}
+	f.newTrail("m", "new", unanswered[:1]).end(engine.Message{Role: "assistant", Reasoning: "Let me see."}, true)
+	if got := judgeNextTurn(f, unanswered, holdTalk(f, "old", "Plan my trip.", "Go to Peru.")); !slices.Equal(got.used, []string{"old"}) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestASharedOpeningAndACommonExchangeLeaveAPrivateMachinesDoubt(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "replies")
+	old := holdTalk(newFingerprints(dir, true, nil), "old", "A story?", "Once upon a time a hawk flew.", "Thanks!", "You are welcome.")
+	restarted := newFingerprints(dir, true, nil)
+	holdTalk(restarted, "new", "A story?", "Once upon a time an owl slept.", "Thanks!", "You are welcome.")
+	if got := judgeNextTurn(restarted, old); !slices.Contains(got.suspects, "old") {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestTwoVersionsThatEachKnowAnotherReplyLeaveADoubt(t *testing.T) {
+	f := newFingerprints(t.TempDir(), false, nil)
+	// The old version's conversation has been trimmed to where another began, and its first reply has been cut.
+	begun := holdTalk(f, "new", "Go on.", "Sure")
+	rest := holdTalk(f, "old", "Hi", "Hello!", "Go on.", "Sure, here it is.", "Plan my trip.", "Go to Peru.")[4:]
+	if got := judgeNextTurn(f, begun, rest); got.used != nil || !slices.Contains(got.suspects, "old") {
 		t.Errorf("got %+v", got)
 	}
 }
