@@ -9,7 +9,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -281,4 +283,33 @@ func TestNoServiceIsGivenToAUserWhoCannotReadItsWeights(t *testing.T) {
 	check(t, exec.Command("chown", "-R", fmt.Sprint(folderOwner), drive).Run())
 	install().succeed()
 	wantWords(t, unit(), fmt.Sprintf("\nUser=%d\n", folderOwner))
+}
+
+func TestTheOwnerOfADataFolderCanReadWhatRootsHostHasSent(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a folder away")
+	}
+	operator, _, _ := newHost(t)
+	check(t, os.Chown(operator.data, folderOwner, folderOwner))
+	host := operator.daemon("host")
+	check(t, host.cmd.Process.Signal(syscall.SIGTERM))
+	host.wait()
+
+	for path := datadir.Dir(operator.data).TrafficFileOf(wire.Seed); path != operator.data; path = filepath.Dir(path) {
+		info, err := os.Stat(path)
+		check(t, err)
+		if info.Sys().(*syscall.Stat_t).Uid != folderOwner {
+			t.Errorf("%s is not the owner's, so a service cannot count it toward the monthly cap", path)
+		}
+	}
+}
+
+func TestAHostsCountOfTrafficOutlastsAnUpgrade(t *testing.T) {
+	t.Parallel()
+	operator, _, _ := newHost(t)
+	count := fmt.Sprintf(`{"month": %q, "bytes": 2000000}`, time.Now().Format("2006-01"))
+	check(t, os.WriteFile(filepath.Join(operator.data, "seed", "traffic.json"), []byte(count), 0o600))
+	host := operator.daemon("host", "--monthly-cap", "1MB")
+	eventually(t, "the host rests", func() bool { return strings.Contains(host.stderr.String(), "monthly-cap") })
 }

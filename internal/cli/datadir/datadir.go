@@ -26,12 +26,19 @@ func (d Dir) Operator() string { return d.path("operator") }
 // TrafficFile returns the file that counts the bytes that this machine has sent and received.
 func (d Dir) TrafficFile() string { return d.path("traffic.json") }
 
-// TrafficFileOf is like TrafficFile, for a tracker or a seed, which may run beside a volunteer's process.
-func (d Dir) TrafficFileOf(role wire.Role) string { return filepath.Join(d.Node(role), "traffic.json") }
+// TrafficFileOf is like TrafficFile, for a tracker or a seed, which may run beside a volunteer's process. The file is
+// outside the node's folder, which has a key and so may be closed to the user who runs that process.
+func (d Dir) TrafficFileOf(role wire.Role) string {
+	return d.path("traffic-" + role.String() + ".json")
+}
 
 // OtherTrafficFiles returns all the files that count this machine's traffic, but one.
 func (d Dir) OtherTrafficFiles(except string) []string {
-	all := []string{d.TrafficFile(), d.TrafficFileOf(wire.Tracker), d.TrafficFileOf(wire.Seed)}
+	all := []string{d.TrafficFile()}
+	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
+		earlierVersions := filepath.Join(d.Node(role), "traffic.json")
+		all = append(all, d.TrafficFileOf(role), earlierVersions)
+	}
 	return slices.DeleteFunc(all, func(path string) bool { return path == except })
 }
 

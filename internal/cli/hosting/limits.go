@@ -34,7 +34,7 @@ type Limiter struct {
 	limits *limits.Limits
 }
 
-// NewLimiter returns a Limiter that counts traffic in the folder of the node with the given role. The flags fill in l.
+// NewLimiter returns a Limiter that counts traffic in the file of the node with the given role. The flags fill in l.
 func NewLimiter(dir datadir.Dir, role wire.Role, flags *pflag.FlagSet, l *limits.Limits, log *slog.Logger) (*Limiter, error) {
 	// The count belongs to whichever process has the folder.
 	if err := node.CheckFolder(dir.Node(role)); err != nil {

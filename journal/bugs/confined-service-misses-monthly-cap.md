@@ -1,0 +1,15 @@
+# A confined service did not count what root's seed had sent toward the monthly cap
+
+**Fixed.**
+
+**Found by** an outside test of the operator's commands.
+
+**How it showed.** Root installed a donor's service, and then ran a swarm from the same data folder. When the seed had used up the cap, the donor went on serving.
+
+**Cause.** The seed and the tracker kept their counts beside their keys, in folders that only root could open. [The service now runs as another user](roots-service-reads-every-file.md), and passes over a count that it cannot read.
+
+**Fix.** They keep their counts at the top of the data folder, where a new file is given to the folder's owner. The counts that earlier versions left are still added.
+
+**Cost.** A donor of an earlier version that runs beside an upgraded `host` does not see its count until it is restarted on this version.
+
+**Test.** `TestTheOwnerOfADataFolderCanReadWhatRootsHostHasSent`, and the script of this name. `TestAHostsCountOfTrafficOutlastsAnUpgrade` guards the other side.
