@@ -67,8 +67,10 @@ func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, 
 
 // Copy is like Import, but copies the slices, so that the file is not needed afterwards.
 func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model, error) {
-	// The file may have the only copy of a retired version's header.
-	readInPlace := func(m *manifest.Manifest) bool { return c.cfg.Store.Linked(m.Slice(0).Hash) }
+	// The file may have the only copy of a retired version's header, which can take several slices.
+	readInPlace := func(m *manifest.Manifest) bool {
+		return slices.ContainsFunc(m.HashesOf(allSlices(m)), c.cfg.Store.Linked)
+	}
 	var whole *manifest.Manifest
 	take := func(ctx context.Context, from *foreignModel) ([]int, error) {
 		if whole != nil && !c.disk.fitsBeside(from.manifest, whole) {

@@ -1,6 +1,7 @@
 package chatter_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -126,6 +127,28 @@ func TestACopyTakesTheHeaderOfTheReplacedVersionThatTheFileIs(t *testing.T) {
 		if held := u.held(m); held != m.Len() {
 			t.Errorf("%d of a version's %d slices are left", held, m.Len())
 		}
+	}
+}
+
+func TestACopyTakesAReplacedHeaderThatDiffersOnlyBeyondItsFirstSlice(t *testing.T) {
+	t.Parallel()
+	const file = "../../../models/fledgling.gguf"
+	s := nodetest.Publish(t, must(filepath.Abs(file))(t), publish.Options{Name: "m", ChunkBytes: 500})
+	u := newUser(t, s, node.Config{})
+	_, mine := copyInto(t, "downloads", file)
+	must(u.Import(t.Context(), u.model, mine))(t)
+
+	_, changed := copyInto(t, "new", file)
+	data := must(os.ReadFile(changed))(t)
+	must(0, os.WriteFile(changed, bytes.Replace(data, []byte("ggml.scores"), []byte("ggml.scored"), 1), 0o600))(t)
+	if next := u.publish(u.model, changed); next.Slice(0) != s.Model.Slice(0) {
+		t.Fatal("the first slice has changed")
+	}
+	must(u.Copy(t.Context(), u.model, mine))(t)
+	must(0, os.Remove(mine))(t)
+	u.restart()
+	if held := u.held(s.Model); held != s.Model.Len() {
+		t.Errorf("%d of the replaced version's %d slices are left", held, s.Model.Len())
 	}
 }
 
