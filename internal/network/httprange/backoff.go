@@ -73,10 +73,11 @@ func (f *File) BusyBriefly() bool {
 	return f.Rationed() || f.slots.sinceAnswer() < briefWait-max(f.wait(), 0)
 }
 
-// Rationed reports whether the server is answering as often as its short Retry-After says, and no more often.
+// Rationed reports whether the server is answering as often as its short Retry-After says, and no more often. If it gives
+// none, the backoff takes its place.
 func (f *File) Rationed() bool {
 	f.mu.Lock()
-	asked := f.askedWait
+	asked := cmp.Or(f.askedWait, f.busyWait)
 	waitIsRecent := time.Since(f.busyUntil) < briefWait
 	f.mu.Unlock()
 	// A refusal may come just before the answer to a request that was sent with it, so the last answer may be one wait old.

@@ -19,6 +19,13 @@ func (f *File) takeBusyTarget() *url.URL {
 	return f.location
 }
 
+// isProvenTarget reports whether a request that began at u skipped the redirects because u had answered with the file's bytes.
+func (f *File) isProvenTarget(u *url.URL) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return u != f.address && u != f.mirror && u != f.retriedTarget
+}
+
 func (f *File) keepBusyTarget(target *url.URL) {
 	f.mu.Lock()
 	defer f.mu.Unlock()

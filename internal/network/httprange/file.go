@@ -370,7 +370,9 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 			if resp.StatusCode == http.StatusServiceUnavailable && retryAfter(resp.Header) > briefWait {
 				f.noteMaintenance(u)
 			}
-			if u != start && mayLimitRate {
+			// An address that has worked is kept through one 429. A 503 may mean that the redirect now leads elsewhere.
+			rationsAnswers := resp.StatusCode == http.StatusTooManyRequests && retryAfter(resp.Header) > 0 && f.isProvenTarget(u)
+			if mayLimitRate && (u != start || rationsAnswers) {
 				f.keepBusyTarget(u)
 			}
 			return nil, err

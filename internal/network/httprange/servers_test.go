@@ -15,6 +15,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 // inProcess is a transport that calls a handler, so that a test can use a fake clock.
@@ -413,6 +415,52 @@ func TestARedirectIsFollowedOnAServerThatAllowsNoBurst(t *testing.T) {
 		if failures > 10 {
 			t.Errorf("%d of 50 requests failed", failures)
 		}
+	})
+}
+
+func TestARedirectThatHasWorkedOutlastsOneRefusal(t *testing.T) {
+	wasted := make(map[int]error)
+	for _, refusal := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable} {
+		synctest.Test(t, func(t *testing.T) {
+			var last time.Time
+			target, redirects := "/first", 0
+			f := fileAt(Config{}, "https://example.org/m", func(w http.ResponseWriter, r *http.Request) {
+				isReplaced := r.URL.Path != "/m" && r.URL.Path != target
+				if time.Since(last) < 5*time.Second || isReplaced {
+					w.Header().Set("Retry-After", "5")
+					w.WriteHeader(refusal)
+					return
+				}
+				last = time.Now()
+				if r.URL.Path == "/m" {
+					redirects++
+					http.Redirect(w, r, target, http.StatusFound)
+					return
+				}
+				serveContents(w, r)
+			})
+			for range 20 {
+				read(t, f)
+			}
+			if redirects != 1 {
+				wasted[refusal] = fmt.Errorf("with refusals of %d, the redirect took %d of the allowed requests", refusal, redirects)
+			}
+
+			target = "/second"
+			began := time.Now()
+			for _, err := read(t, f); err != nil && time.Since(began) < time.Hour; {
+				_, err = read(t, f)
+			}
+			if took := time.Since(began); took > 20*time.Second {
+				t.Errorf("with refusals of %d, it took %v to leave an address that stays busy", refusal, took)
+			}
+		})
+	}
+	if err := wasted[http.StatusTooManyRequests]; err != nil {
+		t.Error(err)
+	}
+	t.Run("503", func(t *testing.T) {
+		knownbug.Shows(t, "redirect-halves-a-slow-rate-limit", wasted[http.StatusServiceUnavailable])
 	})
 }
 

@@ -79,7 +79,7 @@ func TestALimitOnTheRateOfRequestsCostsNoChunk(t *testing.T) {
 	const fileBytes = 1 << 20
 	for _, site := range []*limitedSite{
 		{interval: time.Second / 2, burst: 2}, {interval: time.Second / 5}, {interval: time.Second / 20, burst: 5}, {interval: time.Second, burst: 1},
-		{interval: 5 * time.Second, retryAfter: "5"},
+		{interval: 5 * time.Second, retryAfter: "5"}, {interval: 3 * time.Second}, {interval: 6 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			site.file = make([]byte, fileBytes)
@@ -125,6 +125,21 @@ func TestAServerNeedsNoPingOnlyWhileItAnswersAsOftenAsItSays(t *testing.T) {
 		began := time.Now()
 		if _, err := s.Ping(t.Context()); err == nil || s.Rationed() || time.Since(began) > 3*site.interval {
 			t.Errorf("the server stays busy, but after %v rationed is %t, and the error is %v", time.Since(began), s.Rationed(), err)
+		}
+	})
+}
+
+func TestAServerThatStaysBusyWithoutSayingForHowLongIsSoonReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := &limitedSite{file: make([]byte, 1), interval: time.Hour}
+		f, _ := httprange.NewClient(httprange.Config{Transport: site}).File("https://example.org/m")
+		s := &Server{files: []*httprange.File{f}, fileBytes: []int64{1}}
+		if _, err := s.Ping(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		began := time.Now()
+		if _, err := s.Ping(t.Context()); err == nil || s.Rationed() || time.Since(began) > 16*time.Second {
+			t.Errorf("after %v rationed is %t, and the error is %v", time.Since(began), s.Rationed(), err)
 		}
 	})
 }
