@@ -42,13 +42,16 @@ func (x *Index) rememberDonors(m *Model) {
 	x.former = slices.Delete(x.former, 0, max(0, len(x.former)-keptFormerModels))
 }
 
-// formerDonors returns the connected donors that had a slice when its model left the index.
+// formerDonors returns the connected donors that had a slice when its model left the index. All but one may have deleted it
+// since, so each answer begins at a random one.
 func (x *Index) formerDonors(asker *Peer, ref manifest.Ref) (sources []wire.Source) {
 	for _, former := range x.former {
 		if former.id != ref.Model || int64(ref.Index) >= int64(len(former.donors)) {
 			continue
 		}
-		for _, position := range former.donors[ref.Index] {
+		positions := former.donors[ref.Index]
+		start := x.rng.IntN(max(len(positions), 1))
+		for _, position := range slices.Concat(positions[start:], positions[:start]) {
 			p := x.peers[former.ids[position]]
 			usable := p != nil && p != asker && p.serves()
 			if usable && len(sources) < wire.MaxSources {

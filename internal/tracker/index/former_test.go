@@ -46,3 +46,24 @@ func TestADonorThatWasAwayAtAWithdrawalCanBeNamedAsAWitness(t *testing.T) {
 		t.Errorf("it names %v", keepers)
 	}
 }
+
+func TestLookupsOfAReplacedVersionComeToEveryDonorThatHadIt(t *testing.T) {
+	w := newWorld(1)
+	const donors = 36
+	for i := range donors {
+		p := w.Join(indextest.Peer(i+1, wire.Donor, wire.ReachDialable), indextest.Network(i))
+		news := []wire.News{{Model: w.model.Name, Held: w.model.All()}}
+		w.Report(p, &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping}, News: news}, w.now)
+	}
+	chatter := w.Join(indextest.Peer(donors+1, wire.Chatter, wire.ReachDialable), indextest.Network(donors))
+	w.SetModels()
+	named := make(map[wire.PeerID]bool)
+	for range 20 {
+		for _, s := range w.Sources(chatter, w.model.Ref(0), w.now) {
+			named[s.ID] = true
+		}
+	}
+	if len(named) != donors {
+		t.Errorf("it named %d of the %d donors", len(named), donors)
+	}
+}
