@@ -23,7 +23,7 @@ const (
 	// whole means that the slice has all of its chunks. It can be evicted, unless it is pinned.
 	whole
 	// obsolete means that the slice is whole, but belongs to no model in the catalogue. Unless it
-	// is pinned, Trim and Free delete it, even in a store that never evicts.
+	// is pinned, Trim deletes it, even in a store that never evicts.
 	obsolete
 	// linked means that the slice is whole and lies in a user's file outside the store, so it takes
 	// none of the store's room.

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -161,7 +162,7 @@ func (s *Store) Abandon(h manifest.Hash) {
 }
 
 // SetObsolete marks or unmarks a whole slice as obsolete. An obsolete slice can still be read, but
-// Usage does not count it, and Trim and Free delete it before any other whole slice. It may be a last copy, so it is never
+// Usage does not count it, and Trim deletes it before any other whole slice. It may be a last copy, so it is never
 // deleted to make room for a new slice.
 func (s *Store) SetObsolete(h manifest.Hash, isObsolete bool) {
 	to := whole
@@ -185,6 +186,13 @@ func (s *Store) Obsolete() (hashes []manifest.Hash) {
 		hashes = append(hashes, e.slice.Hash)
 	}
 	return hashes
+}
+
+// ObsoleteBytes returns the size of the obsolete slices.
+func (s *Store) ObsoleteBytes() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.index.byState[obsolete].bytes
 }
 
 // Fits reports whether the given number of bytes could be added to the store without evicting a
@@ -229,10 +237,13 @@ func (s *Store) SetFloor(bytes int64) {
 
 // Trim deletes slices, in the order in which Begin would evict them, until the store is within its
 // cap or nothing more may be deleted.
-func (s *Store) Trim() { s.Free(0) }
+func (s *Store) Trim() { s.free(0, s.index.evictable(s.opts.Evict, s.importedLocked)) }
 
-// Free is like Trim, but goes on until it has also deleted the given number of bytes.
-func (s *Store) Free(bytes int64) {
+// FreeAbandoned is like Trim, but deletes only abandoned slices, and goes on until it has also deleted the given number of bytes.
+func (s *Store) FreeAbandoned(bytes int64) { s.free(bytes, s.index.byState[abandoned].all()) }
+
+// free deletes candidates, which it goes over while holding s.mu.
+func (s *Store) free(bytes int64, candidates iter.Seq[*entry]) {
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	if s.checkCap() != nil {
@@ -240,7 +251,7 @@ func (s *Store) Free(bytes int64) {
 	}
 	s.drop(func() (victims []*entry) {
 		overCap := max(s.index.heldBytes()-s.opts.CapBytes, bytes)
-		for e := range s.index.evictable(s.opts.Evict, s.importedLocked) {
+		for e := range candidates {
 			if overCap <= 0 {
 				break
 			}

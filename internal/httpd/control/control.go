@@ -51,7 +51,7 @@ type Status struct {
 	Traffic  limits.Status     `json:"traffic"`
 	// DonatedBytes is the size of the slices that a donor keeps.
 	DonatedBytes int64 `json:"donated_bytes"`
-	// ExcessBytes is how far DonatedBytes is over the donor's disk cap.
+	// ExcessBytes is how far the donor is over its disk cap, counting the slices of retired models too.
 	ExcessBytes int64 `json:"excess_bytes"`
 	// Build names the release that the process runs.
 	Build string `json:"build,omitzero"`

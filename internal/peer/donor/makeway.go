@@ -16,11 +16,11 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A donor offers the room of a withdrawn or replaced model to its tracker, but deletes one of those slices for an order only on a
-// witness's word (witness.go). So no tracker, however wrong, can have the last copy deleted within its week. Only the operator can,
-// by signing a catalogue that discards the retired models.
+// A donor offers the room of a withdrawn or replaced model to its tracker, but deletes one of those slices only on a witness's
+// word (witness.go), whether for an order or for its owner's limits. So no tracker, however wrong, can have the last copy deleted
+// within its week. The operator can, by signing a catalogue that discards the retired models, and the owner can force it.
 //
-// The donor goes through its obsolete slices once, as far as orders need room. Those that are then left seem to be last copies,
+// The donor goes through its obsolete slices once, as far as room is needed. Those that are then left seem to be last copies,
 // so it stops offering their room for a while.
 
 const (
@@ -65,7 +65,7 @@ func withoutRetired(space store.Space) store.Space {
 	return space
 }
 
-// lackingBytes returns how much must be deleted for all the slices that the donor is fetching to fit.
+// lackingBytes returns how much must be deleted for the donor to be within its limits, with all the slices that it is fetching.
 func (d *Donor) lackingBytes() int64 {
 	d.mu.Lock()
 	wanted := make(map[manifest.Hash]int, len(d.fetching))
@@ -73,12 +73,12 @@ func (d *Donor) lackingBytes() int64 {
 		wanted[slice.Hash] = slice.Bytes
 	}
 	d.mu.Unlock()
-	return d.cfg.Store.LackingBytes(wanted)
+	return max(d.cfg.Store.LackingBytes(wanted), d.ExcessBytes())
 }
 
-// makeWay deletes obsolete slices until those that the donor is fetching fit, or no more may be deleted.
+// makeWay deletes obsolete slices until no room is lacking, or no more may be deleted.
 func (d *Donor) makeWay(ctx context.Context) {
-	if d.cfg.Store.Space().ObsoleteBytes == 0 || d.lackingBytes() <= 0 {
+	if d.cfg.Store.ObsoleteBytes() == 0 || d.lackingBytes() <= 0 {
 		return
 	}
 	w := &d.way

@@ -104,3 +104,58 @@ func TestWhereNobodyIsTrustedNoRetiredModelMakesWayOnAStrangersWord(t *testing.T
 	}
 	knownbug.Shows(t, "stranger-witnesses-a-retired-models-deletion", err)
 }
+
+func TestTheOwnersLimitsTakeARetiredModelsSpareCopiesAndThenListedOnes(t *testing.T) {
+	t.Parallel()
+	for _, headroom := range []bool{false, true} {
+		t.Run(fmt.Sprint("headroom=", headroom), func(t *testing.T) {
+			t.Parallel()
+			s := trackertest.New(t, 1)
+			old := s.Publish("old", 10)
+			donors := s.Donors(2, 50)
+			s.AwaitRest(s.Trackers[0], len(donors), 1)
+			d, other := donors[0], donors[1]
+			withdraw(t, s, d, "old")
+			live := s.Publish("live", 5)
+			awaitWhole(s, live, donors)
+			const last = 6
+			for i := range last {
+				other.Store.Remove(old.Slice(i).Hash)
+			}
+
+			if headroom {
+				d.Store.SetLimits(0, 1<<60)
+			} else {
+				d.Store.SetLimits(1, 0)
+			}
+			s.Await("it has given up all that it may", func() bool { return len(d.Store.List()) <= last })
+			if lost := lostSlices(old, donors); lost > 0 {
+				t.Fatalf("%d of the withdrawn model's slices have no copy left", lost)
+			}
+			if d.Donor.ExcessBytes() == 0 {
+				t.Error("it does not say that it is over its limit")
+			}
+			must(t, s.Folder.DiscardRetired())
+			s.Await("a discard frees the rest", func() bool { return len(d.Store.List()) == 0 })
+		})
+	}
+}
+
+func TestALoweredCapSparesListedSlicesWhileARetiredModelHasSpareCopies(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	s.Publish("old", 10)
+	donors := s.Donors(2, 50)
+	s.AwaitRest(s.Trackers[0], len(donors), 1)
+	d := donors[0]
+	withdraw(t, s, d, "old")
+	live := s.Publish("live", 5)
+	awaitWhole(s, live, donors)
+
+	d.Donor.Halt("it is not to fetch again what it has deleted")
+	d.Store.SetLimits(live.Bytes(), 0)
+	s.Await("it is within its cap", func() bool { return len(d.Store.List()) <= live.Len() })
+	if lost := lostSlices(live, donors[:1]); lost > 0 {
+		t.Errorf("it deleted %d slices of the listed model", lost)
+	}
+}

@@ -109,7 +109,7 @@ func TestWhatWasDonatedToAnotherSwarmIsNotDeletedForRoom(t *testing.T) {
 		Host: other.Host, Trackers: other.TrackerClient, Metadata: other.Metadata, Store: slices, OfOtherSwarm: old.Contains,
 	})
 	s.Await("it has swept", func() bool { return donor.Sweep(moved, time.Now()) })
-	donor.TrimObsolete(moved)
+	donor.TrimObsolete(moved, t.Context())
 	if held := len(slices.List()); held != old.Len() {
 		t.Errorf("it holds %d of the other swarm's %d slices", held, old.Len())
 	}
@@ -145,10 +145,12 @@ func TestADonorThatIsOutOfTouchDeletesNoRetiredModelForItsCap(t *testing.T) {
 	old := s.Publish("old", 5)
 	s.AwaitRest(s.Trackers[0], 1, 1)
 	withdraw(t, s, d, "old")
+	must(t, s.Folder.DiscardRetired())
+	s.Await("it may delete the last copies", func() bool { return d.Metadata.Catalog().DiscardsRetired() && donor.Sweep(d.Donor, time.Now()) })
 	d.Host.SetPaused(true)
 	s.Await("it has no tracker", func() bool { return !d.TrackerClient.Led() })
 	d.Store.SetLimits(1, 0)
-	donor.TrimObsolete(d.Donor)
+	donor.TrimObsolete(d.Donor, t.Context())
 	if held := len(d.Store.List()); held != old.Len() {
 		t.Errorf("it holds %d of the model's %d slices", held, old.Len())
 	}

@@ -25,6 +25,8 @@ import (
 //
 // This is called shedding, and it is done in rounds. Each slice to be deleted needs one witness (witness.go), which is another
 // donor or a seed. Where donors are enrolled, only an enrolled donor can be a witness.
+//
+// The slices of a withdrawn or replaced model go first, as they do for an order (makeway.go), so their last copies are kept too.
 
 const (
 	capCheckEvery = time.Second
@@ -67,14 +69,14 @@ type holding struct {
 // ExcessBytes returns how many bytes the donor stores beyond its disk cap, or beyond what leaves the headroom free.
 func (d *Donor) ExcessBytes() int64 {
 	usedBytes, capBytes := d.cfg.Store.Usage()
-	switch {
-	case d.vacating():
+	if d.vacating() {
 		return usedBytes
-	case d.belowHeadroom.Load():
-		space := d.cfg.Store.Space()
-		return max(usedBytes-capBytes, min(space.ShortBytes-space.ObsoleteBytes, usedBytes), 0)
 	}
-	return max(usedBytes-capBytes, 0)
+	heldBytes := usedBytes + d.cfg.Store.ObsoleteBytes()
+	if d.belowHeadroom.Load() {
+		return max(heldBytes-capBytes, min(d.cfg.Store.Space().ShortBytes, heldBytes), 0)
+	}
+	return max(heldBytes-capBytes, 0)
 }
 
 // Force deletes slices until the donor is within its disk cap, even if they are the swarm's last copies. Those go last.
@@ -102,13 +104,14 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 	var warned time.Time
 	for {
 		pause := capCheckEvery
-		d.trimObsolete()
+		d.trimObsolete(ctx)
 		if d.ExcessBytes() > 0 {
 			pause += rand.N(maxShedPause)
 			if stuck := d.shed(ctx, failures); stuck && !d.vacating() && time.Since(warned) > warnEvery {
 				warned = time.Now()
 				d.cfg.Log.Warn("this donor is over its disk cap or its headroom, because no other copy of the remaining slices can be found; "+
-					"they will be deleted once other donors have them, or at once if you run `kestrel config disk SIZE --force`", "excess", units.Bytes(d.ExcessBytes()))
+					"they will be deleted once other donors have them, or a week after their model was withdrawn, "+
+					"or at once if you run `kestrel config disk SIZE --force`", "excess", units.Bytes(d.ExcessBytes()))
 			}
 		}
 		if d.ExcessBytes() == 0 {
@@ -121,8 +124,9 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 	}
 }
 
-// trimObsolete notes whether the disk has less than its headroom free, and deletes obsolete slices that are beyond the owner's limits.
-func (d *Donor) trimObsolete() {
+// trimObsolete notes whether the disk has less than its headroom free, and deletes the unfinished and obsolete slices that are
+// beyond the owner's limits, except for last copies.
+func (d *Donor) trimObsolete(ctx context.Context) {
 	if d.vacating() {
 		d.sweep(time.Now())
 		return
@@ -131,16 +135,20 @@ func (d *Donor) trimObsolete() {
 	if shortBytes <= headroomSlackBytes && !d.belowHeadroom.Load() {
 		shortBytes = 0
 	}
-	// A model may have been listed again while this donor was out of touch.
-	if d.cfg.Trackers.Current() && d.sweptVersion.Load() == d.cfg.Metadata.Catalog().Version {
-		d.cfg.Store.Free(shortBytes)
-	}
+	d.cfg.Store.FreeAbandoned(shortBytes)
 	d.belowHeadroom.Store(shortBytes > 0)
+	if d.ExcessBytes() > 0 && d.sweptVersion.Load() == d.cfg.Metadata.Catalog().Version {
+		d.makeWay(ctx)
+	}
 }
 
 // shed runs one round of deleting slices to get under the disk cap. It returns true if it found no slice that it could safely delete.
 func (d *Donor) shed(ctx context.Context, failures map[wire.PeerID]int) (stuck bool) {
 	excessBytes := d.ExcessBytes()
+	// Listed slices go in place of obsolete ones only once those have turned out to be last copies.
+	if !d.vacating() && !d.withholdsRetired() {
+		excessBytes -= d.cfg.Store.ObsoleteBytes()
+	}
 	if !d.vacating() && time.Since(d.started) < sweepPatience {
 		excessBytes -= d.unsweptBytes()
 	}
@@ -277,7 +285,7 @@ func (d *Donor) chooseVictims(held []holding, excessBytes int64, failures map[wi
 	// chosen counts, for each other holder, the slices that are to be deleted on the strength of its copies.
 	chosen := make(map[wire.PeerID]int)
 	usedBytes, capBytes := d.cfg.Store.Usage()
-	onlyForHeadroom := usedBytes <= capBytes && !d.vacating()
+	onlyForHeadroom := usedBytes+d.cfg.Store.ObsoleteBytes() <= capBytes && !d.vacating()
 	for _, h := range held {
 		if excessBytes <= 0 {
 			break

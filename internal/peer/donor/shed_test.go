@@ -96,7 +96,7 @@ func TestADonorWhoseDiskLacksItsHeadroomOffersNoRoomAndSheds(t *testing.T) {
 	if space := donor.Space(d.Donor); space.LimitBytes > space.UsedBytes {
 		t.Errorf("it offers %+v", space)
 	}
-	donor.TrimObsolete(d.Donor)
+	donor.TrimObsolete(d.Donor, t.Context())
 	s.Await("it sees the excess", func() bool { return d.Donor.ExcessBytes() == m.Bytes() })
 	donor.ShedOnto(t.Context(), d.Donor, s.Seed.Host.Self())
 	if held := kept(d, m); len(held) > 0 {
