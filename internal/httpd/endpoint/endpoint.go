@@ -62,7 +62,11 @@ func Listen(addr string, access Access, handler http.Handler) (*Server, error) {
 	}
 	// The server sets no timeout on a whole request, because a chat can take hours.
 	cutting := new(atomic.Bool)
-	server := serve(resettingListener{listener, cutting}, &http.Server{Handler: newGuard(access, handler), ReadHeaderTimeout: readTimeout, IdleTimeout: 2 * time.Minute})
+	unproven := new(strangers)
+	server := serve(resettingListener{listener, cutting}, &http.Server{
+		Handler: newGuard(access, unproven.welcome(handler)), ConnContext: unproven.accept, ConnState: unproven.noteState,
+		ReadHeaderTimeout: readTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
+	})
 	server.grace = closeGrace
 	server.cutting = cutting
 	return server, nil
