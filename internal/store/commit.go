@@ -103,9 +103,11 @@ func (c *committer) commit() (err error) {
 			fail(err, e)
 		}
 	}
+	endWrite := s.writes.begin()
 	if err := s.disk.Sync(); err != nil {
 		fail(err, batch...)
 	}
+	endWrite()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, e := range batch {
@@ -131,6 +133,7 @@ func (c *committer) syncAndRename(e *entry) error {
 	h := s.handles.borrowLocked(e)
 	s.mu.Unlock()
 	defer s.handles.release(h)
+	defer s.writes.begin()()
 	err := s.handles.load(h)
 	var written time.Time
 	if err == nil {

@@ -8,7 +8,7 @@ import (
 // writePatience is how long writes may be under way with none of them ending, before the disk is taken to hang.
 const writePatience = 30 * time.Second
 
-// A writeWatch follows the writes that are under way. It is safe for concurrent use.
+// A writeWatch follows the writes and syncs that are under way. It is safe for concurrent use.
 type writeWatch struct {
 	mu      sync.Mutex
 	pending int

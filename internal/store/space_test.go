@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -224,4 +225,27 @@ func TestADiskWhoseWritesHangIsNoticed(t *testing.T) {
 			t.Errorf("it hangs early: %v, late: %v, and after the thaw: %v; the error is %v", early, late, s.WritesHang(), err)
 		}
 	})
+}
+
+func TestADiskWhoseSyncsHangIsNoticed(t *testing.T) {
+	for _, hung := range []string{"sync", "sync folder"} {
+		synctest.Test(t, func(t *testing.T) {
+			d := newMemDisk()
+			s := openMem(t, d, Options{})
+			thaw := make(chan struct{})
+			d.intercept(func(op string) error {
+				if op == hung {
+					<-thaw
+				}
+				return nil
+			})
+			err := add(s, newSample(1), newSample(1).Chunks())
+			time.Sleep(writePatience)
+			late := s.WritesHang()
+			close(thaw)
+			if err := errors.Join(err, s.Sync(t.Context())); err != nil || !late || s.WritesHang() {
+				t.Errorf("with a hung %s it hangs: %v, and after the thaw: %v; the error is %v", hung, late, s.WritesHang(), err)
+			}
+		})
+	}
 }

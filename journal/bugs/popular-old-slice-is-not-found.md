@@ -1,15 +1,13 @@
-# A chat with a replaced version failed, although a donor in reach had each of its slices
+# A tracker named only the same 16 of the donors that had a retired slice
 
 **Fixed.**
 
-**Found by** an outside test of the swarm's core.
+**Found by** reading the code, during an outside test of the swarm's core.
 
-**How it showed.** With 120 donors, the old version's popular slices had over 20 copies, and then made way for the new one. The chat found no holder of some.
+**How it showed.** In a test of the index, 20 of a slice's 36 former holders were never named. On the real programs, with 120 donors, a chat with the replaced version still worked.
 
-**Cause.** A tracker always named the same first 16 of the donors that had once had a slice, and the copy that was left was often on another.
+**Cause.** Each answer began at the first of them. A retired slice now makes way down to one copy, which may be on any.
 
-**Fix.** Each answer begins at a random one of them, so repeated lookups come to all. A donor's search for a witness gains the same.
-
-**Cost.** Such a slice may need several lookups.
+**Fix.** Each answer begins at a random one, so repeated lookups come to all, for a chat and for a donor that seeks a witness.
 
 **Test.** `TestLookupsOfAReplacedVersionComeToEveryDonorThatHadIt`.
