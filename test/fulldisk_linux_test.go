@@ -1,6 +1,7 @@
 package test
 
 import (
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -119,4 +120,33 @@ func TestADonorThatStartedOnAFullDiskObeysItsOwnerOnceThereIsRoom(t *testing.T) 
 	eventually(t, "other commands find it", func() bool { return m.config().Command == "donate" })
 	m.run("pause")
 	s.awaitCopies(0, 0)
+}
+
+func TestAFullDiskDoesNotLoseTheCountOfTraffic(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	fill := m.smallDisk()
+	check(t, os.MkdirAll(filepath.Join(m.data, "chatter"), 0o700))
+	check(t, os.Symlink(t.TempDir(), filepath.Join(m.data, "chatter", "slices")))
+	m.run("join", s.invite.String())
+	m.beginChat().wantReply(s.want)
+	counted := func() int64 {
+		var ledger struct{ Bytes int64 }
+		check(t, json.Unmarshal(readFile(t, filepath.Join(m.data, "traffic.json")), &ledger))
+		return ledger.Bytes
+	}
+	stored := func() (bytes int64) {
+		for _, f := range m.slices(wire.Chatter) {
+			bytes += int64(f.Slice.Bytes)
+		}
+		return bytes
+	}
+	m.run("rm", model)
+	before := counted()
+	fill()
+	m.begin("pull", "--all", model).wait()
+	if more := counted() - before; stored() == 0 || more < stored() {
+		t.Errorf("%d bytes were fetched, and %d counted", stored(), more)
+	}
 }

@@ -1,6 +1,7 @@
 package limits
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -101,5 +102,32 @@ func (l *ledger) save(path string) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(path, raw, 0o600)
+	err = durable.WriteFile(path, raw, 0o600)
+	if err != nil && overwrite(path, raw) == nil {
+		return nil
+	}
+	return err
+}
+
+// overwrite puts a new count in the place of the old one, which most file systems allow when they are full. The text fits in one
+// sector, so a power cut leaves either.
+func overwrite(path string, raw []byte) error {
+	named, err := os.Lstat(path)
+	if err != nil {
+		return err
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	// Root must not write through a link that the folder's owner has made.
+	if opened, err := f.Stat(); err != nil || !os.SameFile(named, opened) {
+		return fs.ErrInvalid
+	}
+	padding := bytes.Repeat([]byte(" "), max(int(named.Size())-len(raw), 0))
+	if _, err := f.Write(append(raw, padding...)); err != nil {
+		return err
+	}
+	return f.Sync()
 }
