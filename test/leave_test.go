@@ -95,6 +95,24 @@ func TestAForcedLeaveSparesAFolderThatAnotherDonorUses(t *testing.T) {
 	}
 }
 
+func TestAChatterSparesTheFolderOfADonorThatIsStopped(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	donor := s.donor(1.1)
+	s.awaitCopies(1, 1)
+	donor.kill()
+	before := len(donor.on.slices(wire.Donor))
+	other := s.volunteer()
+	check(t, os.MkdirAll(filepath.Join(other.data, "chatter"), 0o700))
+	check(t, os.RemoveAll(filepath.Join(other.data, "chatter", "slices")))
+	check(t, os.Symlink(filepath.Join(donor.on.data, "donor", "slices"), filepath.Join(other.data, "chatter", "slices")))
+	other.begin("rm", model).fail("a folder of its own")
+	other.begin("config", "cache", share(0.5)).wait()
+	if left := len(donor.on.slices(wire.Donor)); left != before {
+		t.Errorf("%d of the donor's %d slices are left", left, before)
+	}
+}
+
 func TestALeaveThatRefusesLeavesAPausedDonorRunning(t *testing.T) {
 	t.Parallel()
 	s := newReadySwarm(t)

@@ -52,6 +52,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 			return nil, err
 		}
 		noteOwnDrive(cfg.DataDir)
+		store.MarkDonated(v.store.Dir())
 		n.forgetRetired(func(m *manifest.Manifest) bool { return v.inventory.Describe(m).LocalSlices > 0 })
 		fetched := openFetched(cfg.DataDir, cfg.Invite.Root, v.store.Modified)
 		ofOtherSwarm := func(h manifest.Hash) bool {

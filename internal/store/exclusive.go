@@ -4,8 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
 // A node locks its own folder, but a link or a mount can give two nodes one folder of slices. Each would take the other's
@@ -63,4 +67,26 @@ func (l folderLock) Close() error {
 	}
 	unlock(l.folder) // A child that is just being started has the file open too, and would keep the lock.
 	return l.folder.Close()
+}
+
+// DonorMark names an empty file in a donor's folder of slices. It keeps a chatter out while that donor is stopped.
+const DonorMark = ".donated"
+
+// MarkDonated gives a folder its DonorMark. If that fails, only the lock guards the folder until the next start.
+func MarkDonated(dir string) {
+	path := filepath.Join(dir, DonorMark)
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		durable.CreateEmpty(path)
+	}
+}
+
+// checkNotDonated returns an error if a folder has a donor's slices, which a store that evicts would delete.
+func checkNotDonated(dir string) error {
+	path := filepath.Join(dir, DonorMark)
+	if _, err := os.Lstat(path); err == nil {
+		if files, _ := Survey(dir); len(files) > 0 {
+			return fmt.Errorf("%w, or delete %s if no donor uses this one any more", sharedError(dir), path)
+		}
+	}
+	return nil
 }

@@ -156,6 +156,11 @@ func Open(dir string, opts Options) (*Store, error) {
 	if err := checkApart(dir, opts.SiblingDir); err != nil {
 		return nil, err
 	}
+	if opts.Evict {
+		if err := checkNotDonated(dir); err != nil {
+			return nil, err
+		}
+	}
 	d, err := openFolder(dir)
 	if err != nil {
 		return nil, fmt.Errorf("cannot open the folder that stores the slices: %w", err)
