@@ -27,6 +27,9 @@ func (env *environment) openWithSwarm(ctx context.Context) (*publish.Folder, *da
 		return nil, nil, err
 	}
 	swarm.AskOnlyIf(func() bool { return env.whyStopped() == "" })
+	if !runsNodes(env.cmd) {
+		folder = folder.WithCheck(env.checkUnpaused) // A pause that began a moment ago has kept the trackers from being asked.
+	}
 	return folder.WithWarnings(func(err error) { env.note("The change is signed, but %v.", err) }), swarm, nil
 }
 

@@ -44,7 +44,7 @@ func (d Dir) OpenOperatorWithSwarm(ctx context.Context) (*publish.Folder, *Copie
 		return nil, nil, err
 	}
 	copies := &Copies{ctx: ctx, dir: d, folder: folder, mayAsk: func() bool { return true }}
-	return folder.WithCopies(copies.Collect), copies, nil
+	return folder.WithCopies(copies.Collect).WithCheck(func() error { return copies.cutShort }), copies, nil
 }
 
 const (
@@ -63,6 +63,8 @@ type Copies struct {
 	heard   node.Heard
 	askedAt time.Time
 	mayAsk  func() bool
+	// cutShort is the reason why the command ended while the trackers were last asked, or nil if it did not.
+	cutShort error
 }
 
 // AskOnlyIf has the trackers count as silent, and be sent nothing, whenever mayAsk returns false.
@@ -78,6 +80,7 @@ func (c *Copies) Collect() (copies []publish.Copy) {
 	if time.Since(c.askedAt) > askAgainAfter && c.mayAsk() {
 		c.ask(copies)
 		c.askedAt = time.Now()
+		c.cutShort = context.Cause(c.ctx)
 	}
 	for _, envelope := range c.heard.Envelopes {
 		confirmed := slices.ContainsFunc(c.heard.Confirmed, func(other []byte) bool { return bytes.Equal(other, envelope) })

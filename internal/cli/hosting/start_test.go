@@ -1,6 +1,7 @@
 package hosting
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -51,5 +52,24 @@ func TestARemovedTrackersCatalogueHoldsNoModelBack(t *testing.T) {
 	folder = folder.WithCopies(func() []publish.Copy { return append([]publish.Copy(nil), saved...) })
 	if _, heldBack, err := Interim(t.Context(), dir, folder); err != nil || heldBack != nil {
 		t.Errorf("got %v, and the swarm goes back to its earlier %v", err, heldBack)
+	}
+}
+
+func TestACommandThatEndsBeforeTheTrackersHaveAnsweredSignsNothing(t *testing.T) {
+	dir := datadir.Dir(t.TempDir())
+	if _, err := InitSwarm(dir, []string{"127.0.0.1:1"}, "127.0.0.1:2", false); err != nil {
+		t.Fatal(err)
+	}
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	folder, _, err := dir.OpenOperatorWithSwarm(ctx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	before, _ := folder.Catalog()
+	interrupt()
+	err = folder.RotateKey()
+	if after, _ := folder.Catalog(); !errors.Is(err, context.Canceled) || after.Version != before.Version {
+		t.Errorf("the catalogue's version went from %d to %d, with the error %v", before.Version, after.Version, err)
 	}
 }

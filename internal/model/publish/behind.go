@@ -37,6 +37,14 @@ func (f *Folder) WithCopies(collect func() []Copy) *Folder {
 	return &with
 }
 
+// WithCheck returns a Folder for the same swarm that makes no change while check returns an error. It calls check once the copies
+// have been collected, so that a collection which was cut short does not pass for the swarm's silence.
+func (f *Folder) WithCheck(check func() error) *Folder {
+	with := *f
+	with.check = func() error { return cmp.Or(f.check(), check()) }
+	return &with
+}
+
 // Copies collects the copies with which the folder would compare itself now.
 func (f *Folder) Copies() []Copy { return f.copies() }
 

@@ -75,6 +75,9 @@ func (f *Folder) update(edit func(*draft) error) error {
 // commit is the only way in which an existing catalogue changes. It reads, checks, signs and saves
 // in one step under the lock. The function accept may refuse the current catalogue's envelope.
 func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) error) error {
+	if err := f.check(); err != nil {
+		return err
+	}
 	return f.locked(func() error {
 		envelope, parent, err := f.read()
 		if err != nil {

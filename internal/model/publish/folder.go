@@ -56,12 +56,17 @@ type Folder struct {
 	dir, rootPath string
 	// copies collects the nodes' copies of the catalogue. See WithCopies.
 	copies func() []Copy
+	// check may refuse any change. See WithCheck.
+	check func() error
 	// warn reports what the operator should know of a change that has succeeded. See WithWarnings.
 	warn func(error)
 }
 
 func folderAt(dir string) *Folder {
-	return &Folder{dir: dir, rootPath: filepath.Join(dir, RootFile), copies: func() []Copy { return nil }, warn: func(error) {}}
+	return &Folder{
+		dir: dir, rootPath: filepath.Join(dir, RootFile),
+		copies: func() []Copy { return nil }, check: func() error { return nil }, warn: func(error) {},
+	}
 }
 
 // Open opens the folder of an existing swarm.
