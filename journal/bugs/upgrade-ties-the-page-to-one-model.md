@@ -8,6 +8,6 @@
 
 **Cause.** The upgrade counted every cached model as the owner's.
 
-**Fix.** It counts only those that are there in full. Any other becomes the owner's at the owner's next use of it.
+**Fix.** In a folder of the user `kestrel` or `kestrel-service`, it counts only those that are there in full. Any other becomes the owner's at the owner's next use of it. At first it did so in every folder, which [cost people their turns](guest-evicts-the-owners-turn-after-upgrade.md).
 
 **Test.** `TestAnUpgradeLeavesAPartlyCachedModelToGuests`.

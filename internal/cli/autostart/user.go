@@ -29,6 +29,12 @@ func OwnerOf(path string) string {
 	return id
 }
 
+// OwnedByService reports whether a folder belongs to the packaged unit's user, or to the one whom Adopt makes.
+func OwnedByService(dir string) bool {
+	owner := OwnerOf(dir)
+	return owner == "kestrel" || owner == ownUser
+}
+
 // Adopt gives a folder of root's, and all that is in it, to a system user for services, whom it makes if need be.
 func Adopt(dir string) error {
 	if _, err := user.Lookup(ownUser); err != nil {

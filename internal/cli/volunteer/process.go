@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/maxprocs"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
@@ -107,6 +108,7 @@ func (p *Process) StartChatter(ctx context.Context) (*node.Chatter, error) {
 	p.mu.Lock()
 	cfg := p.cfg.NodeConfig(wire.Chatter)
 	cfg.SiblingDir = p.cfg.Dir.Node(wire.Donor)
+	cfg.OwnedByService = autostart.OwnedByService(string(p.cfg.Dir))
 	cfg.Invite = p.cfg.Invite
 	if p.donor != nil {
 		cfg.Sibling = p.donor

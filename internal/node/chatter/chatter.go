@@ -41,6 +41,8 @@ type Config struct {
 	Paused func() error
 	// Private means that the chatter must save nothing that comes from the text of a chat.
 	Private bool
+	// OwnedByService means that the folder belongs to a user who exists only to run Kestrel.
+	OwnedByService bool
 
 	// TokenTime is how long the synthetic engine takes for each token, so that it can imitate a real model's speed.
 	TokenTime time.Duration

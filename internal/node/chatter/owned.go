@@ -10,9 +10,11 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
+	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
 // Every user of the machine may chat, but the cache belongs to the owner, who is the user that runs the chatter. A model
@@ -21,6 +23,9 @@ import (
 
 // ownedDir is the folder, within the chatter's, that has an empty file for each of the owner's models in any swarm.
 const ownedDir = "owned"
+
+// guestSuffix ends the name of a file in ownedDir which says only that a guest has chatted with the model.
+const guestSuffix = ".guest"
 
 type guestKey struct{}
 
@@ -33,27 +38,48 @@ func IsGuest(ctx context.Context) bool { return ctx.Value(guestKey{}) != nil }
 // ownedModels knows which models are the owner's. It is safe for concurrent use.
 type ownedModels struct {
 	dataDir string
+	store   *store.Store
+
+	// loading guards loaded. It is not mu, which the store's callers take while the store is locked.
+	loading sync.Mutex
+	loaded  bool
 
 	mu sync.Mutex
 	// models has the owner's models that have been used since the start, and the others too once loaded is true.
 	models []*manifest.Manifest
-	loaded bool
 }
 
-// newOwnedModels takes the models that an earlier version of Kestrel left in the folder in full to be the owner's. The
-// others may have been fetched by anybody's chats.
+// newOwnedModels takes the models that an earlier version of Kestrel left in the folder to be the owner's. A service's own user
+// does not chat, so there a model counts only if it is whole, as after a pull.
 func newOwnedModels(cfg *Config) *ownedModels {
-	o := &ownedModels{dataDir: cfg.DataDir}
+	o := &ownedModels{dataDir: cfg.DataDir, store: cfg.Store}
 	if os.Mkdir(filepath.Join(cfg.DataDir, ownedDir), 0o700) != nil {
 		return o
 	}
 	models, _ := swarmdir.InUse(cfg.DataDir, "") // A model that is missed becomes the owner's at its next use.
 	for _, m := range models {
-		if !slices.ContainsFunc(allSlices(m), func(i int) bool { return !cfg.Store.Knows(m.Slice(i).Hash) }) {
+		ownerMayHaveChatted := !cfg.OwnedByService && slices.ContainsFunc(m.HashesOf(allSlices(m)), cfg.Store.Knows)
+		if ownerMayHaveChatted || o.isWhole(m) {
 			o.add(m)
 		}
 	}
 	return o
+}
+
+func (o *ownedModels) isWhole(m *manifest.Manifest) bool {
+	return !slices.ContainsFunc(allSlices(m), func(i int) bool { return !o.store.Knows(m.Slice(i).Hash) })
+}
+
+// noteGuest records that guests' chats may fetch all of a model. If that fails, the model may be spared needlessly.
+func (o *ownedModels) noteGuest(m *manifest.Manifest) {
+	if !exists(o.path(m) + guestSuffix) {
+		durable.CreateEmpty(o.path(m) + guestSuffix)
+	}
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
 }
 
 func (o *ownedModels) path(m *manifest.Manifest) string {
@@ -71,6 +97,7 @@ func (o *ownedModels) add(m *manifest.Manifest) {
 
 func (o *ownedModels) remove(m *manifest.Manifest) {
 	_ = os.Remove(o.path(m)) // A file that stays only protects weights that guests fetch later.
+	_ = os.Remove(o.path(m) + guestSuffix)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.models = slices.DeleteFunc(o.models, isVersion(m))
@@ -82,6 +109,7 @@ func (o *ownedModels) sparedFrom(m *manifest.Manifest, missing []int) (pager.Spa
 	if err := o.load(); err != nil {
 		return nil, fmt.Errorf("cannot tell which models belong to the user who runs this kestrel: %w", err)
 	}
+	o.noteGuest(m)
 	toFetch := make(map[manifest.Hash]bool)
 	for _, hash := range m.HashesOf(missing) {
 		toFetch[hash] = true
@@ -96,17 +124,18 @@ func (o *ownedModels) sparedFrom(m *manifest.Manifest, missing []int) (pager.Spa
 	}, nil
 }
 
+// load finds the owner's models that have not been used since the start. An earlier version's pull leaves no mark, so a model
+// that is whole although no guest has chatted with it is the owner's too.
 func (o *ownedModels) load() error {
-	o.mu.Lock()
-	defer o.mu.Unlock()
+	o.loading.Lock()
+	defer o.loading.Unlock()
 	if o.loaded {
 		return nil
 	}
 	models, err := swarmdir.InUse(o.dataDir, "")
 	for _, m := range models {
-		_, markErr := os.Stat(o.path(m))
-		if !errors.Is(markErr, fs.ErrNotExist) && !slices.ContainsFunc(o.models, isVersion(m)) {
-			o.models = append(o.models, m)
+		if exists(o.path(m)) || (!exists(o.path(m)+guestSuffix) && o.isWhole(m)) {
+			o.add(m)
 		}
 	}
 	o.loaded = err == nil

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 )
@@ -170,10 +171,52 @@ func TestAGuestSparesWhatAPulledVersionSharesWithTheNewOne(t *testing.T) {
 
 func TestAnUpgradeLeavesAPartlyCachedModelToGuests(t *testing.T) {
 	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{DiskBytes: 4000 + 2*2000, OwnedByService: true})
+	u.publishOther("other", 1)
+	must(0, u.chat(u.model, longPrompt()))(t)
+	must(0, os.RemoveAll(filepath.Join(u.cfg.DataDir, "owned")))(t)
+	u.restart()
+	must(0, u.guestChat("other"))(t)
+}
+
+func TestAnUpgradeKeepsAPersonsTurnFromGuests(t *testing.T) {
+	t.Parallel()
 	u := newUser(t, nodetest.New(t), node.Config{DiskBytes: 4000 + 2*2000})
 	u.publishOther("other", 1)
 	must(0, u.chat(u.model, longPrompt()))(t)
 	must(0, os.RemoveAll(filepath.Join(u.cfg.DataDir, "owned")))(t)
+	u.restart()
+	before := u.held(u.swarm.Model)
+	if err := u.guestChat("other"); u.held(u.swarm.Model) != before {
+		t.Errorf("%d of the owner's %d slices are left, and the chat gave %v", u.held(u.swarm.Model), before, err)
+	}
+}
+
+func TestAGuestSparesAModelThatAnEarlierVersionHasPulledSince(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() + 4000 + 3*2000})
+	u.publishOther("other", 1)
+	u.pull(u.model)
+	// An earlier version's pull leaves no mark.
+	must(0, os.Remove(filepath.Join(u.cfg.DataDir, "owned", s.Model.Hash().String())))(t)
+	u.restart()
+	must(0, u.guestChat(u.model))(t)
+	u.restart()
+	must(0, u.guestChat("other"))(t)
+	u.wantOffline(u.model, s.File)
+}
+
+func TestAModelThatGuestsHaveFetchedInFullIsNotTheOwners(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes()})
+	u.publishOther("other", 1)
+	must(0, u.guestChat(u.model))(t)
+	must(u.FetchWhenIdle(t.Context(), u.model, inventory.GoalWhole))(t)
+	s.Await("the rest of the model", func() bool { return u.held(s.Model) == s.Model.Len() })
+	// The download stands for the one that follows a guest's chats, which leaves no mark.
+	_ = os.Remove(filepath.Join(u.cfg.DataDir, "owned", s.Model.Hash().String()))
 	u.restart()
 	must(0, u.guestChat("other"))(t)
 }
