@@ -3,29 +3,34 @@ package editor
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"os"
+	"path/filepath"
+	"strings"
+	"time"
 
 	"github.com/reeflective/readline"
 )
 
-// history has the messages that Up and Ctrl-R find. It reads their file itself, because the line editor's own reader stops for
-// good at a message of over 64 KiB.
+// history has the messages that Up and Ctrl-R find. It keeps their file itself, because the line editor's own reader stops for
+// good at a message of over 64 KiB, and its writer follows any link.
 type history struct {
 	readline.History
-	// file is used only to append to the file.
-	file      readline.History
+	path      string
 	isPrivate func() bool
 }
 
+// A historyEntry is one line of the file.
+type historyEntry struct {
+	Time    time.Time `json:"datetime"`
+	Message string    `json:"block"`
+}
+
 func readHistory(path string, isPrivate func() bool) history {
-	// The errors are ignored. If the file does not exist yet, the history is empty.
-	file, _ := readline.NewHistoryFromFile(path)
-	saved, _ := os.ReadFile(path)
-	h := history{readline.NewInMemoryHistory(), file, isPrivate}
+	saved, _ := os.ReadFile(path) // If the file does not exist yet, the history is empty.
+	h := history{readline.NewInMemoryHistory(), path, isPrivate}
 	for line := range bytes.Lines(saved) {
-		var entry struct {
-			Message string `json:"block"`
-		}
+		var entry historyEntry
 		if json.Unmarshal(line, &entry) == nil && entry.Message != "" {
 			_, _ = h.History.Write(entry.Message) // Writing to memory cannot fail.
 		}
@@ -35,10 +40,28 @@ func readHistory(path string, isPrivate func() bool) history {
 
 // Write saves no message while the machine is private, which it may become during a conversation.
 func (h history) Write(message string) (int, error) {
-	if h.isPrivate() {
+	if h.isPrivate() || strings.TrimSpace(message) == "" {
 		return h.Len(), nil
 	}
 	_, _ = h.History.Write(message) // Writing to memory cannot fail.
-	_, err := h.file.Write(message)
-	return h.Len(), err
+	file, err := h.openToAppend()
+	if err != nil {
+		return h.Len(), err
+	}
+	err = json.NewEncoder(file).Encode(historyEntry{time.Now(), strings.TrimSpace(message)})
+	return h.Len(), errors.Join(err, file.Close())
+}
+
+// openToAppend opens the file. Root follows no link out of its folder, which under sudo may be another user's.
+func (h history) openToAppend() (*os.File, error) {
+	const flags = os.O_APPEND | os.O_CREATE | os.O_WRONLY
+	if os.Geteuid() != 0 {
+		return os.OpenFile(h.path, flags, 0o600)
+	}
+	folder, err := os.OpenRoot(filepath.Dir(h.path))
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	return folder.OpenFile(filepath.Base(h.path), flags, 0o600)
 }

@@ -1,0 +1,37 @@
+package editor
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func isPublic() bool { return false }
+
+func TestASavedMessageIsRecalled(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history")
+	for _, message := range []string{"one\nline more", " ", "two"} {
+		if _, err := readHistory(path, isPublic).Write(message); err != nil {
+			t.Fatal(err)
+		}
+	}
+	h := readHistory(path, isPublic)
+	if first, _ := h.GetLine(0); h.Len() != 2 || first != "one\nline more" {
+		t.Errorf("the history has %d messages, and the first is %q", h.Len(), first)
+	}
+}
+
+func TestRootsHistoryFollowsNoLinkOutOfItsFolder(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root refuses such a link")
+	}
+	path := filepath.Join(t.TempDir(), "history")
+	elsewhere := filepath.Join(t.TempDir(), "roots-file")
+	if err := os.Symlink(elsewhere, path); err != nil {
+		t.Fatal(err)
+	}
+	_, _ = readHistory(path, isPublic).Write("hi") // Only the file matters.
+	if saved, err := os.ReadFile(elsewhere); err == nil {
+		t.Errorf("the other file has %q", saved)
+	}
+}
