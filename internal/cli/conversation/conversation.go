@@ -196,7 +196,9 @@ func (c *Conversation) turn(ctx context.Context, before []engine.Message, prompt
 		defer reply.Append(piece)
 		return c.show(reply, piece)
 	})
-	stoppedMidway := ctx.Err() != nil && reply.Content+reply.Reasoning != ""
+	// Reasoning alone is enough to keep a new message, but not to take an earlier reply's place.
+	isRetry := len(before) < len(c.Request.Messages)
+	stoppedMidway := ctx.Err() != nil && (reply.Content != "" || (reply.Reasoning != "" && !isRetry))
 	if err == nil || stoppedMidway {
 		c.Request.Messages = append(req.Messages, reply)
 		c.version = c.answering

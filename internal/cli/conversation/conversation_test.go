@@ -112,6 +112,22 @@ func TestAMessageIsKeptIfItsReplyIsStoppedWhileReasoning(t *testing.T) {
 	}
 }
 
+func TestARetryThatIsStoppedWhileReasoningKeepsTheEarlierReply(t *testing.T) {
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	talk := Conversation{
+		Out: io.Discard, Notes: io.Discard, Status: progress.NewLine(io.Discard),
+		Request: engine.Request{Messages: []engine.Message{{Role: "user", Content: "Why?"}, {Role: "assistant", Content: "Because."}}},
+		Chat: func(_ context.Context, _ engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
+			stop()
+			return engine.Result{}, errors.Join(emit(engine.Piece{Reasoning: "Let me see."}), ctx.Err())
+		},
+	}
+	if talk.turn(ctx, nil, "Why?") == nil || talk.Request.Messages[1].Content != "Because." {
+		t.Errorf("the conversation is %v", talk.Request.Messages)
+	}
+}
+
 func TestAReplyThatFillsTheContextIsAnError(t *testing.T) {
 	for maxTokens, want := range map[int]error{0: errContextFull, 100: errContextFull, 3: nil} {
 		talk := Conversation{

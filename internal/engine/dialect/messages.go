@@ -32,6 +32,22 @@ func (t *Template) messages(req engine.Request) ([]engine.Message, error) {
 	return t.withNames(req, t.withEverySystemMessage(req, messages)), nil
 }
 
+func isEmptyReply(m engine.Message) bool {
+	return m.Role == "assistant" && len(m.Calls) == 0 && strings.TrimSpace(m.Content) == ""
+}
+
+// withEmptyRepliesFilled returns a copy of a conversation with an ellipsis for each empty reply. A reply is empty if it was stopped
+// while reasoning, and some templates would refuse every later turn for that.
+func withEmptyRepliesFilled(messages []engine.Message) []engine.Message {
+	messages = slices.Clone(messages)
+	for i, m := range messages {
+		if isEmptyReply(m) {
+			messages[i].Content = "..."
+		}
+	}
+	return messages
+}
+
 // probe is text that is put in a conversation to see whether the template renders it.
 const probe = "kestrel-probe-"
 

@@ -306,3 +306,14 @@ func TestTheOpeningSystemMessageOutlastsWhatFollows(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEmptyReplyDoesNotEndAConversationWhoseTemplateRefusesOne(t *testing.T) {
+	const lenient = "{% for m in messages %}[{{ m.content }}]{% endfor %}"
+	const strict = "{% for m in messages %}{% if not m.content %}{{ raise_exception('empty') }}{% endif %}{% endfor %}" + lenient
+	messages := []engine.Message{{Role: "user", Content: "a"}, {Role: "assistant", Reasoning: "Hm."}, {Role: "user", Content: "b"}}
+	for template, want := range map[string]string{lenient: "[a][][b]", strict: "[a][...][b]"} {
+		if got := begin(t, template, engine.Request{Messages: messages}).Prompt; got != want || messages[1].Content != "" {
+			t.Errorf("the prompt is %q, want %q", got, want)
+		}
+	}
+}

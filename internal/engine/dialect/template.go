@@ -95,6 +95,10 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 		return turn, err
 	}
 	turn.Prompt, err = t.render(shown, messages)
+	if err != nil && slices.ContainsFunc(req.Messages, isEmptyReply) {
+		req.Messages = withEmptyRepliesFilled(req.Messages)
+		return t.Begin(req)
+	}
 	if err != nil {
 		return turn, engine.Refuse("the model's chat template refuses this conversation: %v", err)
 	}
