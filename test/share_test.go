@@ -84,6 +84,9 @@ func TestALinkNeverTakesAModelsNameForAPrompt(t *testing.T) {
 	piped := exec.Command(friend.program, "run", "--max-tokens=4", link, "second")
 	piped.Stdin = strings.NewReader("Summarise these notes.")
 	friend.spawn(piped).fail("name one", "first")
+	piped = exec.Command(friend.program, "run", "--max-tokens=4", link, "请总结")
+	piped.Stdin = strings.NewReader("Some notes.")
+	friend.spawn(piped).succeed()
 
 	// The operator may have published one since.
 	sharing.kill()

@@ -188,9 +188,10 @@ func withModel(models []inventory.Model, mayBeOld bool, words []string, isPiped 
 	}
 	// A word that more text follows is most likely the name of a model that is mistyped or withdrawn, which must not become
 	// part of the prompt. Before piped text, a colon marks it as an instruction.
-	textFollows := len(words) > 1 || (len(words) == 1 && isPiped && !strings.HasSuffix(words[0], ":"))
+	mayBeName := len(words) > 0 && manifest.CheckName(strings.NewReplacer("@", "", "~", "").Replace(words[0])) == nil
+	textFollows := len(words) > 1 || (isPiped && mayBeName && !strings.HasSuffix(words[0], ":"))
 	mistyped := textFollows && !strings.Contains(words[0], " ")
-	mayBeNew := mayBeOld && len(words) > 0 && manifest.CheckName(strings.NewReplacer("@", "", "~", "").Replace(words[0])) == nil
+	mayBeNew := mayBeOld && mayBeName
 	switch {
 	case len(listed) == 0:
 		return nil, errors.New("this swarm has no model yet; try again when its operator has published one")
