@@ -4,6 +4,7 @@ package dialect
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -102,12 +103,16 @@ func spanOpenAfter(text string) string {
 // It does if a fence of the second would otherwise open a block that never ends, unless a limit has cut that block short.
 func shareABlock(before, after string, cutShort bool) bool {
 	mayBeCutBlock := cutShort && !strings.HasPrefix(trimLeft(after), "```")
-	return strings.Contains(before, "```") && !mayBeCutBlock && len(blocksOpenAfter(after)) > 0
+	open := blocksOpenAfter(after)
+	return len(open) > 0 && strings.Contains(before, open[0][:len("```")]) && !mayBeCutBlock
 }
 
-// endsAtIndentedCode reports whether a text ends with the blank line and the indentation that begin a block with no fences.
-func endsAtIndentedCode(text string) bool {
-	unindented := strings.TrimRight(text, " \t")
-	indentation := strings.ReplaceAll(text[len(unindented):], "\t", "    ")
-	return strings.HasSuffix(unindented, "\n\n") && len(indentation) >= len("    ")
+// endsInIndentedCode reports whether a text ends in a block that has no fences, which is indented lines after a blank one.
+func endsInIndentedCode(text string) bool {
+	for i, line := range slices.Backward(strings.Split(text, "\n")) {
+		if !strings.HasPrefix(line, "    ") && !strings.HasPrefix(line, "\t") {
+			return trimLeft(line) == "" && i < strings.Count(text, "\n")
+		}
+	}
+	return false
 }

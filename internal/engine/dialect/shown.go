@@ -45,7 +45,10 @@ func (p *Parser) isShown(readable bool, after string, cutShort bool) bool {
 func (p *Parser) isInCode(readable bool, after string, cutShort bool) bool {
 	before := string(p.content)
 	// A call that ends the reply is meant, however it is indented.
-	isIndented := p.begun && endsAtIndentedCode(before) && trimLeft(after) != ""
+	isIndented := p.begun && endsInIndentedCode(before) && trimLeft(after) != ""
+	if readable {
+		after = p.withoutCalls(after)
+	}
 	if readable && (isIndented || shareABlock(before, after, cutShort)) {
 		return true
 	}
@@ -70,6 +73,23 @@ func (p *Parser) isInCode(readable bool, after string, cutShort bool) bool {
 		return opensAtCalls || code[0] != ' ' || strings.HasPrefix(strings.TrimPrefix(after, " "), open)
 	}
 	return opensAtCalls && cutShort
+}
+
+// withoutCalls returns a text with a stand-in for each of its calls, whose arguments may have marks of code.
+func (p *Parser) withoutCalls(text string) string {
+	var kept strings.Builder
+	opening := p.dialect.call.opening()
+	for at := strings.Index(text, opening); at >= 0; at = strings.Index(text, opening) {
+		kept.WriteString(text[:at])
+		if call, rest := p.dialect.readCall(text[at:], p.tools); call != nil {
+			kept.WriteString("{}")
+			text = rest
+		} else {
+			kept.WriteString(opening)
+			text = text[at+len(opening):]
+		}
+	}
+	return kept.String() + text
 }
 
 // endsWithAttempt reports whether the reply ends with a call, readable or not, of one of the request's tools.

@@ -137,7 +137,12 @@ func TestACallIsOnlyShownInABlockThatIsIndentedOrOddlyFenced(t *testing.T) {
 			indented:                                                                                     1,
 			code + call + "\n" + code:                                                                    1,
 			code + call + "\n" + fence + "\ngo test\n" + fence + "\n":                                    1,
-			"Saving." + rest:                                                                             1,
+			"1) ~~~\n" + call + "\n~~~\nShall I?":                                                        0,
+			"Like so:\n\n    # Save it.\n    model: " + call + "\n\nShall I?":                            0,
+			indented + "\n    or\n    " + call + "\n\nShall I?":                                          0,
+			"Like so:\n\n    x := 1\n" + call + "\nDone.":                                                1,
+			code + call + "\nIt said:\n\n    a / b\n    ~~^~~":                                           1,
+			"Saving." + rest: 1,
 		} {
 			expectCalls(t, template, req, reply, want)
 		}
@@ -151,6 +156,19 @@ func TestACallIsOnlyShownInABlockThatIsIndentedOrOddlyFenced(t *testing.T) {
 	}
 	if len(got.Calls) != 1 || got.Content != strings.TrimSpace(code) {
 		t.Errorf("got %+q and %v", got, p.Err())
+	}
+}
+
+func TestALaterCallsArgumentHidesNoCall(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	for _, block := range []string{fence + "go\nx := 1\n" + fence + "\n", fence + "go\nx := 1\n"} {
+		for _, text := range []string{"make\n" + fence + "\n# Licence", "Usage\n~~~~~\nRun it.", fence + "\nmake\n" + fence + "\n"} {
+			expectCalls(t, qwen35, req, block+coder("write", "text", "a")+"And:\n"+coder("write", "text", text), 2)
+			call := func(text string) string {
+				return "<tool_call>write<arg_key>text</arg_key><arg_value>" + text + "</arg_value></tool_call>"
+			}
+			expectCalls(t, glm, req, block+call("a")+"\nAnd:\n"+call(text), 2)
+		}
 	}
 }
 
