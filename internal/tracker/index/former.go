@@ -43,8 +43,8 @@ func (x *Index) rememberDonors(m *Model) {
 }
 
 // formerDonors returns the connected donors that had a slice when its model left the index. All but one may have deleted it
-// since, so each answer begins at a random one.
-func (x *Index) formerDonors(asker *Peer, ref manifest.Ref) (sources []wire.Source) {
+// since, so each answer begins at a random one. The sources say that they have all of the slice if whole is set.
+func (x *Index) formerDonors(asker *Peer, ref manifest.Ref, whole bool) (sources []wire.Source) {
 	for _, former := range x.former {
 		if former.id != ref.Model || int64(ref.Index) >= int64(len(former.donors)) {
 			continue
@@ -55,7 +55,7 @@ func (x *Index) formerDonors(asker *Peer, ref manifest.Ref) (sources []wire.Sour
 			p := x.peers[former.ids[position]]
 			usable := p != nil && p != asker && p.serves()
 			if usable && len(sources) < wire.MaxSources {
-				sources = append(sources, p.source(true))
+				sources = append(sources, p.source(whole))
 			}
 		}
 	}
@@ -66,7 +66,7 @@ func (x *Index) formerDonors(asker *Peer, ref manifest.Ref) (sources []wire.Sour
 // when the model left, and a restart forgets them all. So it fills the list with guesses, since a donor that lacks the slice just
 // refuses to prove it. A guess is said to have all of the slice only if no better holder is known.
 func (x *Index) possibleKeepers(asker *Peer, ref manifest.Ref) []wire.Source {
-	keepers := slices.DeleteFunc(x.formerDonors(asker, ref), func(s wire.Source) bool { return !x.peers[s.ID].Counted() })
+	keepers := slices.DeleteFunc(x.formerDonors(asker, ref, true), func(s wire.Source) bool { return !x.peers[s.ID].Counted() })
 	noneKnown := len(keepers) == 0
 	start := x.rng.IntN(max(len(x.donors), 1))
 	for i := 0; i < len(x.donors) && len(keepers) < wire.MaxSources; i++ {

@@ -67,3 +67,15 @@ func TestLookupsOfAReplacedVersionComeToEveryDonorThatHadIt(t *testing.T) {
 		t.Errorf("it named %d of the %d donors", len(named), donors)
 	}
 }
+
+func TestAChatIsNotToldThatAFormerHolderStillHasASlice(t *testing.T) {
+	w := newWorld(1)
+	p := w.Join(indextest.Peer(1, wire.Donor, wire.ReachDialable), indextest.Network(0))
+	news := []wire.News{{Model: w.model.Name, Held: w.model.All()}}
+	w.Report(p, &wire.Report{Vitals: wire.Vitals{Standing: wire.Keeping}, News: news}, w.now)
+	chatter := w.Join(indextest.Peer(2, wire.Chatter, wire.ReachDialable), indextest.Network(1))
+	w.SetModels()
+	if sources := w.Sources(chatter, w.model.Ref(0), w.now); len(sources) != 1 || sources[0].Whole {
+		t.Errorf("it names %v", sources)
+	}
+}

@@ -38,7 +38,8 @@ func (x *Index) Lookup(asker *Peer, ref manifest.Ref, now time.Time) []wire.Sour
 func (x *Index) Sources(asker *Peer, ref manifest.Ref, now time.Time) []wire.Source {
 	s := x.Slice(ref)
 	if s == nil {
-		return x.formerDonors(asker, ref)
+		// The asker must learn from each donor what it still has, since it shuns a source that refuses what it was said to have.
+		return x.formerDonors(asker, ref, false)
 	}
 	seeds := x.seedSources(asker, s)
 	d := x.newDraw(asker, x.spareUplink)
