@@ -20,11 +20,14 @@ const (
 	selective  manner = "selective"  // A selective peer sends everything except the first chunk of a slice that a chat is waiting for.
 	boastful   manner = "boastful"   // A boastful peer refuses the slices that it has announced.
 	busy       manner = "busy"       // A busy peer refuses every ask as busy.
+	besieged   manner = "besieged"   // A besieged peer has others waiting who are besiegedMs late, and serves only a greater urgency.
 	corrupt    manner = "corrupt"    // A corrupt peer sends chunks that fail verification.
 	hashless   manner = "hashless"   // A hashless peer sends chunks without the hashes that verify them.
 	ungrateful manner = "ungrateful" // An ungrateful peer never acknowledges what it is sent.
 	blocked    manner = "blocked"    // A blocked peer reads nothing, so what it is sent stays in the transport.
 )
+
+const besiegedMs = 300_000
 
 // peer is a made-up neighbour, which speaks just enough of the exchange protocol.
 type peer struct {
@@ -70,6 +73,8 @@ type link struct {
 	// queue lists the node's unanswered asks.
 	queue   []wire.Ask
 	sending bool
+	// claimedMs is the urgency that the node last stated, and starvationMs is the part of it that ends with the next chunk.
+	claimedMs, starvationMs int
 
 	// The remaining fields describe what the peer asks of the node.
 	// wants lists the slices that the peer is fetching, in order.
@@ -144,6 +149,8 @@ func (p *peer) hear(m wire.Message) {
 		p.grant(m)
 	case *wire.Request:
 		p.lastSponsor = m.Sponsor
+		p.link.claimedMs = m.UrgencyMs
+		p.link.starvationMs = m.StarvationMs
 		p.enqueue(m)
 		p.serve()
 	case *wire.Refuse:
@@ -212,9 +219,12 @@ func (l *link) reclass(to wire.Ask) {
 // serve sends the first chunk that has been asked for, and then goes on to the next.
 func (p *peer) serve() {
 	l := p.link
-	if l.sending || len(l.queue) == 0 || p.manner == silent {
+	outranked := p.manner == besieged && l.claimedMs < besiegedMs
+	if l.sending || len(l.queue) == 0 || p.manner == silent || outranked {
 		return
 	}
+	l.claimedMs -= l.starvationMs
+	l.starvationMs = 0
 	a := l.queue[0]
 	a.Chunks = manifest.ChunkRange(a.Chunks.NextRun(0, 1))
 	a.Hashes = a.Hashes && p.manner != hashless

@@ -175,7 +175,7 @@ func (c command) describe(p *peer) {
 func (c command) change(p *peer) {
 	p.uplink.chunksPerS = c.number("rate", p.uplink.chunksPerS)
 	p.manner = cmp.Or(manner(c.text("is")), p.manner)
-	if !slices.Contains([]manner{honest, dead, silent, selective, boastful, busy, corrupt, hashless, ungrateful, blocked}, p.manner) {
+	if !slices.Contains([]manner{honest, dead, silent, selective, boastful, busy, besieged, corrupt, hashless, ungrateful, blocked}, p.manner) {
 		c.Fatalf(c.t, "unknown manner %q", p.manner)
 	}
 	for _, index := range c.slices("has") {

@@ -36,6 +36,8 @@ type source struct {
 	cancelledChunks int
 	// request gathers the asks and cancels that have not been sent yet.
 	request wire.Request
+	// requestedAt is when the source was last sent a Request.
+	requestedAt instant
 	// unackedSince is when the oldest chunk arrived that no Request has acknowledged yet, or zero if there is none.
 	unackedSince instant
 	// dirty means that the source is on the downloader's list of sources that may have room for more requests (downloader.dirty).

@@ -34,6 +34,9 @@ type Wait struct {
 // After starvedS without any chunk, a chat's urgency grows quadratically, so that it is served long before it would give up.
 const starvedS = 15.0
 
+// restateS is how often a starving node repeats its urgency to the sources that owe it chunks.
+const restateS = 2.0
+
 // turn keeps track of how long the swarm has kept the current reply of a chat waiting.
 type turn struct {
 	// open counts the turns that are in progress.
@@ -89,11 +92,44 @@ func (d *downloader) urgencyS() float64 {
 
 // starvationS returns the part of the chat's urgency that comes from having had no chunk for a long time. One chunk ends it.
 func (d *downloader) starvationS() float64 {
-	if !d.turn.inProgress() || d.wants.awaited == 0 {
+	if !d.chatWaits() {
 		return 0
 	}
-	overS := max(0, d.now.since(d.progressAt[wire.ClassDemand])-starvedS)
+	return d.starvationSince(d.progressAt[wire.ClassDemand])
+}
+
+func (d *downloader) chatWaits() bool { return d.turn.inProgress() && d.wants.awaited > 0 }
+
+func (d *downloader) starvationSince(progressAt instant) float64 {
+	overS := max(0, d.now.since(progressAt)-starvedS)
 	return overS * overS
+}
+
+// pullStarvationS is like starvationS, for a pull or an export that is waiting for a source. Those have no other urgency, so
+// chats would keep them waiting until they gave up. While this node's own chat waits, they queue behind it, and need none.
+func (d *downloader) pullStarvationS(n *neighbour) float64 {
+	progressAt := max(d.progressAt[wire.ClassDemand], d.progressAt[wire.ClassPrefetch])
+	if d.chatWaits() || d.now.since(progressAt) <= starvedS {
+		return 0
+	}
+	beganAt := d.now
+	for _, a := range n.asks {
+		isCopy := a.class == wire.ClassRepair || a.class == wire.ClassExtra
+		if a.want.hasCaller() && !isCopy {
+			beganAt = min(beganAt, a.want.beganAt)
+		}
+	}
+	return d.starvationSince(max(progressAt, beganAt))
+}
+
+// urgencyDue reports whether a source must be sent a Request only to learn that this node is starving. A node that gets no
+// chunk has nothing to acknowledge and no room for more asks, so it would otherwise send none.
+func (d *downloader) urgencyDue(n *neighbour) bool {
+	if n.kind == webSource || n.pendingBytes == 0 || d.now.since(n.requestedAt) < restateS {
+		return false
+	}
+	chatStarves := d.starvationS() > 0 && n.ahead(wire.ClassDemand) > 0
+	return chatStarves || d.pullStarvationS(n) > 0
 }
 
 // cause returns what the chat is waiting for, judging by its most urgent want.
