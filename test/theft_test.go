@@ -3,6 +3,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -139,6 +141,28 @@ func TestABanReachesEveryNodeOfASwarmWithALongCatalogueAndASlowTracker(t *testin
 	if slices.ContainsFunc(donors, func(m *machine) bool { return len(s.heard(m, wire.Donor).BannedNetworks) == 0 }) {
 		t.Error("after 10 s, some donor has not heard of the ban")
 	}
+}
+
+// G8 promises that a ban takes effect within seconds.
+func TestABanOvertakesAManifestThatASlowTrackerIsSending(t *testing.T) {
+	t.Parallel()
+	s := newSwarmOf(t, generate(t, 1, "--layers", "60", "--experts", "250", "--slice", "2kB"))
+	// The manifests have half a megabyte each, and so take minutes.
+	s.operator.run("config", "max-upload", "100kbit")
+	var donors []*machine
+	for range 4 {
+		m := s.donor(1).on
+		eventually(t, "the donor has the catalogue", func() bool { return len(s.heard(m, wire.Donor).Models) > 0 })
+		donors = append(donors, m)
+	}
+	time.Sleep(5 * time.Second)
+	s.operator.run("ban", "198.51.100.0/24")
+	time.Sleep(10 * time.Second)
+	var err error
+	if slices.ContainsFunc(donors, func(m *machine) bool { return len(s.heard(m, wire.Donor).BannedNetworks) == 0 }) {
+		err = errors.New("after 10 s, some donor has not heard of the ban")
+	}
+	knownbug.Shows(t, "ban-waits-behind-a-manifest", err)
 }
 
 func TestARunningServeTakesATheftThatStatusHasHeardOf(t *testing.T) {

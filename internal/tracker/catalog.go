@@ -103,10 +103,11 @@ func (s *session) sendCatalog() {
 	t := s.tracker
 	version := t.cfg.Metadata.Catalog().Version
 	t.edition.update(t.cfg.Metadata.Envelope())
-	if s.version >= version {
+	// A peer that has had this version from another tracker is still sent the patch, since the next one builds on it.
+	if s.version >= version && !t.edition.patches(s.base) {
 		return
 	}
-	s.version = version
+	s.version = max(s.version, version)
 	s.out.add(t.edition.messageFor(s.base))
 	if s.takesPatches {
 		s.base = t.edition.hash

@@ -36,9 +36,12 @@ func (e *edition) update(envelope []byte) {
 	*e = next
 }
 
+// patches reports whether there is a patch for a session whose last catalogue had the hash base.
+func (e *edition) patches(base manifest.Hash) bool { return e.patch != nil && base == e.previous }
+
 // messageFor returns the message that brings the catalogue to a session whose last one had the hash base.
 func (e *edition) messageFor(base manifest.Hash) *wire.Catalog {
-	if e.patch != nil && base == e.previous {
+	if e.patches(base) {
 		return &wire.Catalog{Patch: e.patch}
 	}
 	return &wire.Catalog{Envelope: e.envelope}
