@@ -8,6 +8,6 @@
 
 **Cause.** The copy took a replaced version only if its first slice was still read in place. The two versions shared that slice, so it had just been copied.
 
-**Fix.** It takes such a version if any of its slices is still read in place.
+**Fix.** It takes such a version if any slice of its header is still read in place.
 
 **Test.** `TestACopyTakesAReplacedHeaderThatDiffersOnlyBeyondItsFirstSlice`.

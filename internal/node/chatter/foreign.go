@@ -35,16 +35,23 @@ func (f *foreignModel) hasPublishedSizes() bool {
 }
 
 // hasPublishedHeader reports whether the files have the published sizes, and the published headers.
-func (f *foreignModel) hasPublishedHeader() bool {
+func (f *foreignModel) hasPublishedHeader() bool { return len(f.publishedHeader()) > 0 }
+
+// publishedHeader returns the indexes of the slices that hold the published headers, or nil unless hasPublishedHeader is true.
+func (f *foreignModel) publishedHeader() (indexes []int) {
 	if !f.hasPublishedSizes() {
-		return false
+		return nil
 	}
 	_, err := f.manifest.ReadHeaders(func(i int) ([]byte, error) {
+		indexes = append(indexes, i)
 		data := make([]byte, f.manifest.SliceBytes(i))
 		_, err := f.read(i, data)
 		return data, err
 	})
-	return err == nil
+	if err != nil {
+		return nil
+	}
+	return indexes
 }
 
 // matchTensors pairs each published tensor with the tensor of the same name and size in the user's files.

@@ -28,7 +28,7 @@ type taker func(context.Context, *foreignModel) (matched []int, err error)
 // The file's header may differ from the published one, for example because its chat template was fixed or it was split
 // into other parts. Tensors are then matched by name, and the published header is fetched.
 func (c *Chatter) Import(ctx context.Context, model, path string) (inventory.Model, error) {
-	return c.importing(ctx, model, path, c.link, func(*manifest.Manifest) bool { return false })
+	return c.importing(ctx, model, path, c.link, func(*foreignModel) bool { return false })
 }
 
 func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, err error) {
@@ -68,8 +68,8 @@ func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, 
 // Copy is like Import, but copies the slices, so that the file is not needed afterwards.
 func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model, error) {
 	// The file may have the only copy of a retired version's header, which can take several slices.
-	readInPlace := func(m *manifest.Manifest) bool {
-		return slices.ContainsFunc(m.HashesOf(allSlices(m)), c.cfg.Store.Linked)
+	readInPlace := func(from *foreignModel) bool {
+		return slices.ContainsFunc(from.manifest.HashesOf(from.publishedHeader()), c.cfg.Store.Linked)
 	}
 	var whole *manifest.Manifest
 	take := func(ctx context.Context, from *foreignModel) ([]int, error) {
@@ -132,7 +132,7 @@ func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, 
 // importing does what Import and Copy share: it opens the user's files, and finds out which version of the model they
 // are. It tries the listed version first. If the files lack some of that, it also tries each retired version whose
 // header they have. It takes such a version in any case if needed returns true for it. It describes the version that they match best.
-func (c *Chatter) importing(ctx context.Context, model, path string, take taker, needed func(*manifest.Manifest) bool) (inventory.Model, error) {
+func (c *Chatter) importing(ctx context.Context, model, path string, take taker, needed func(*foreignModel) bool) (inventory.Model, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
 	path, err := gguf.AbsPath(path)
@@ -179,7 +179,7 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker,
 		}
 	}
 	for _, m := range retired {
-		if fewestLacking == 0 && !needed(m) {
+		if fewestLacking == 0 && !needed(&foreignModel{manifest: m, files: files}) {
 			continue
 		}
 		// The files have this version's header, so a failure here says more than the listed version's.

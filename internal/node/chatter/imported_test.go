@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
@@ -150,6 +151,22 @@ func TestACopyTakesAReplacedHeaderThatDiffersOnlyBeyondItsFirstSlice(t *testing.
 	if held := u.held(s.Model); held != s.Model.Len() {
 		t.Errorf("%d of the replaced version's %d slices are left", held, s.Model.Len())
 	}
+}
+
+func TestACopyOfNewWeightsUnderTheSameHeaderLeavesTheOldOnesInPlace(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() + 10})
+	_, old := copyInto(t, "downloads", s.File)
+	must(u.Import(t.Context(), u.model, old))(t)
+
+	_, retrained := copyInto(t, "new", s.File)
+	data := must(os.ReadFile(retrained))(t)
+	data[len(data)-100] ^= 1
+	must(0, os.WriteFile(retrained, data, 0o600))(t)
+	u.publish(u.model, retrained)
+	must(u.Copy(t.Context(), u.model, retrained))(t)
+	u.wantOffline(inventory.FullName(s.Model), s.File)
 }
 
 func TestAModelThatAnExportHasFetchedAgainIsNoLongerRemoved(t *testing.T) {
