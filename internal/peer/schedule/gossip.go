@@ -160,10 +160,11 @@ func (g *gossip) piggyback(n *neighbour) {
 	}
 }
 
-// tell sends a neighbour Have messages for the slices that it lacks and has not been told of. It reports whether there were any.
+// tell sends a neighbour Have messages for the slices that it has not been told of. It reports whether there were any.
+// It includes those that the neighbour has announced itself, because nobody announces the loss of a slice.
 func (g *gossip) tell(n *neighbour, v *view) bool {
 	m := v.model
-	whole := slices.Collect(members(len(m.held), 0, func(w int) uint64 { return m.held[w] &^ v.told[w] &^ v.holds[w] }))
+	whole := slices.Collect(members(len(m.held), 0, func(w int) uint64 { return m.held[w] &^ v.told[w] }))
 	for _, index := range whole {
 		v.told.add(index)
 	}
