@@ -18,6 +18,10 @@ import (
 
 const catalogMetric = "kestrel_catalog_version"
 
+// keptVersions is how many versions of the side model the operator publishes before it begins to discard the retired ones. One
+// copy of each then takes half as much room as the main model, which is all that the disks can spare once a third of them are gone.
+const keptVersions = 4
+
 // versions are the full copies of all that has been published as the side model. It is safe for concurrent use.
 type versions struct {
 	mu     sync.Mutex
@@ -28,6 +32,12 @@ func (v *versions) add(full *fullCopy) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.copies = append(v.copies, full)
+}
+
+func (v *versions) count() int {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return len(v.copies)
 }
 
 func (v *versions) index(full *fullCopy) int {
@@ -101,8 +111,7 @@ func (s *swarm) relist(signer *machine, full *fullCopy, command ...string) {
 	l.Index = s.side.index(full)
 	l.Forged = signer == s.thief
 	s.record.add(event{Node: signer.name, Began: began, Listing: &l})
-	// The disks have no room for a week's worth of the side model's old versions.
-	if signer == s.seed && !signer.outdated.Load() {
+	if signer == s.seed && !signer.outdated.Load() && s.side.count() > keptVersions {
 		signer.order("discard")
 	}
 }
