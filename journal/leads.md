@@ -13,7 +13,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - If two listed models share a slice, and only one of them is much used, full donors may evict and fetch that slice for ever.
 - Where nobody was trusted, disks ended 51% to 62% full, since spare copies are made while a model's first three are still arriving (seen).
 - While the tracker is of 10a2536 or older and a model has been withdrawn, an upgraded donor's `leave` keeps slices that others have too (seen).
-- In two long storms, `leave` kept retired slices that another donor had on its disk (seen). Both storms had spoiled a third of some donors' files. A node that has lost both copies of a retired manifest can neither seek nor give a witness for it, which is the likely cause.
+- In two long storms, `leave` kept retired slices that another donor had on its disk (seen). Both storms had spoiled a third of some donors' files. A node that has lost both copies of a retired manifest can neither seek nor give a witness for it, which is the likely cause. With no rot, 20 donors and eight versions, it did not happen.
 
 ## A volunteer's disk
 

@@ -1,12 +1,15 @@
 package donor_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -158,4 +161,40 @@ func TestALoweredCapSparesListedSlicesWhileARetiredModelHasSpareCopies(t *testin
 	if lost := lostSlices(live, donors[:1]); lost > 0 {
 		t.Errorf("it deleted %d slices of the listed model", lost)
 	}
+}
+
+func TestAForcedCapTakesARetiredModelsSpareCopiesFirst(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	old := s.Publish("old", 10)
+	donors := s.Donors(2, 50)
+	s.AwaitRest(s.Trackers[0], len(donors), 1)
+	d, other := donors[0], donors[1]
+	withdraw(t, s, d, "old")
+	for i := 0; i < old.Len(); i += 2 {
+		other.Store.Remove(old.Slice(i).Hash)
+	}
+
+	d.Store.SetLimits(old.Bytes()-int64(old.Len()/2)*trackertest.SliceBytes, 0)
+	d.Donor.Force(t.Context())
+	if lost := lostSlices(old, donors); lost > 0 || d.Donor.ExcessBytes() > 0 {
+		t.Errorf("%d slices have no copy left, and it is %d bytes over its cap", lost, d.Donor.ExcessBytes())
+	}
+}
+
+func TestAWitnessKeepsUpWithARepairOfSmallSlices(t *testing.T) {
+	t.Parallel()
+	_, m, donors := full(t, 2)
+	claim := audit.Claim{Peer: donors[1].Host.Self(), Keeper: true}
+	for range wire.MaxSpots {
+		claim.Samples = append(claim.Samples, audit.Sample{Ref: m.Ref(1), Slice: m.Slice(1)})
+	}
+	var err error
+	for asked := 0; asked < 12_000 && err == nil; asked += wire.MaxSpots {
+		_, err = donor.ExamineWitness(donors[0].Donor, t.Context(), claim)
+	}
+	if _, excused := errors.AsType[*audit.ExcusedError](err); err != nil && !excused {
+		t.Fatal(err)
+	}
+	knownbug.Shows(t, "retired-room-slows-repair", err)
 }

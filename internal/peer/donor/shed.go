@@ -42,6 +42,8 @@ const (
 	sweepPatience = 3 * time.Minute
 	// forceLookupTimeout is how long a forced deletion waits for a tracker to say which slices have other copies.
 	forceLookupTimeout = 3 * time.Second
+	// forceSearchTimeout is how long it first looks for spare copies of retired models.
+	forceSearchTimeout = 5 * time.Second
 
 	// witnessTimeout is how long a witness may take to accept a connection, and then over each slice.
 	witnessTimeout = 8 * time.Second
@@ -79,8 +81,10 @@ func (d *Donor) ExcessBytes() int64 {
 	return max(heldBytes-capBytes, 0)
 }
 
-// Force deletes slices until the donor is within its disk cap, even if they are the swarm's last copies. Those go last.
+// Force deletes slices until the donor is within its disk cap, even if they are the swarm's last copies. The retired models go
+// before the listed ones, and the last copies of each go last, as far as a short search can tell.
 func (d *Donor) Force(ctx context.Context) {
+	d.makeWayBriefly(ctx)
 	d.cfg.Store.Trim()
 	ctx, cancel := context.WithTimeout(ctx, forceLookupTimeout)
 	defer cancel()
@@ -96,6 +100,16 @@ func (d *Donor) Force(ctx context.Context) {
 			d.cfg.Store.Remove(hash)
 		}
 	}
+}
+
+// makeWayBriefly is like makeWay, but returns after forceSearchTimeout, even if another search is holding it up.
+func (d *Donor) makeWayBriefly(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, forceSearchTimeout)
+	go func() {
+		defer cancel()
+		d.makeWay(ctx)
+	}()
+	<-ctx.Done()
 }
 
 // keepWithinCap deletes slices whenever the donor stores more than its owner allows, until ctx ends.
