@@ -152,6 +152,7 @@ func (f facts) Self() wire.Peer                       { return f.node.self }
 func (f facts) Slices(id manifest.ModelID) int        { return f.node.w.models[id].Len() }
 func (f facts) Slice(ref manifest.Ref) manifest.Slice { return f.node.w.slice(ref) }
 func (f facts) Has(ref manifest.Ref) bool             { return f.node.disk.has(ref) }
+func (facts) IsReplaced(manifest.ModelID) bool        { return false }
 func (f facts) IsSeed(id wire.PeerID) bool            { return f.node.w.host(id).Role == scenario.Seed }
 func (f facts) Reaches(p wire.Peer) bool              { return f.node.reaches(p) }
 

@@ -151,6 +151,11 @@ func (x facts) Slices(id manifest.ModelID) int {
 	return x.models[id].Len()
 }
 
+func (x facts) IsReplaced(id manifest.ModelID) bool {
+	_, replaced := x.cfg.Metadata.Replaced(id)
+	return replaced
+}
+
 func (x facts) IsSeed(id wire.PeerID) bool {
 	return slices.Contains(x.cfg.Metadata.Catalog().Seeds, id)
 }

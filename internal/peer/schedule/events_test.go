@@ -51,15 +51,16 @@ func (w loneWorld) Lookup(refs []manifest.Ref, _ wire.Class) {
 }
 func (w loneWorld) HangUp(wire.PeerID) { w.hungUp = true }
 
-func (loneWorld) Forget(manifest.Ref)            {}
-func (loneWorld) Discover(manifest.ModelID, int) {}
-func (loneWorld) Self() wire.Peer                { return wire.Peer{Role: wire.Donor} }
-func (loneWorld) Slices(manifest.ModelID) int    { return 64 }
-func (loneWorld) Has(ref manifest.Ref) bool      { return ref.Index%2 == 0 }
-func (loneWorld) Layer(ref manifest.Ref) int     { return int(ref.Index / 8) }
-func (loneWorld) Fits(int64) bool                { return true }
-func (loneWorld) IsSeed(wire.PeerID) bool        { return false }
-func (loneWorld) Reaches(wire.Peer) bool         { return true }
+func (loneWorld) Forget(manifest.Ref)              {}
+func (loneWorld) Discover(manifest.ModelID, int)   {}
+func (loneWorld) Self() wire.Peer                  { return wire.Peer{Role: wire.Donor} }
+func (loneWorld) Slices(manifest.ModelID) int      { return 64 }
+func (loneWorld) Has(ref manifest.Ref) bool        { return ref.Index%2 == 0 }
+func (loneWorld) Layer(ref manifest.Ref) int       { return int(ref.Index / 8) }
+func (loneWorld) Fits(int64) bool                  { return true }
+func (loneWorld) IsReplaced(manifest.ModelID) bool { return false }
+func (loneWorld) IsSeed(wire.PeerID) bool          { return false }
+func (loneWorld) Reaches(wire.Peer) bool           { return true }
 
 func (loneWorld) NetworkOf(p wire.Peer) netip.Prefix {
 	if len(p.Addrs) == 0 {

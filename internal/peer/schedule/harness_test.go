@@ -45,6 +45,8 @@ type node struct {
 	// onLAN means that no governor knows the uplink's rate.
 	onLAN     bool
 	noTracker bool
+	// replaced means that the operator has replaced the model.
+	replaced bool
 	// noRoom means that the disk has no room for slices that are fetched for neighbours.
 	noRoom   bool
 	chatting bool
@@ -305,6 +307,8 @@ func (n *node) Slice(r manifest.Ref) manifest.Slice {
 	}
 	return manifest.Slice{Bytes: sliceChunks * chunkBytes, ChunkBytes: chunkBytes}
 }
+
+func (n *node) IsReplaced(manifest.ModelID) bool { return n.replaced }
 
 func (n *node) IsSeed(id wire.PeerID) bool {
 	p := n.find(id)

@@ -267,6 +267,12 @@ func (d *downloader) refused(n *neighbour, w *want, r *wire.Refuse) {
 	}
 	if v := n.view(w.model); v != nil && !r.Busy {
 		v.lose(w.ref.Index)
+		// Donors delete most copies of a replaced version, and do not say so. Each may still have the last copy of another slice.
+		if d.Facts.IsReplaced(w.model.id) && v.excuse(w.ref.Index) {
+			d.removeAsks(n, w, w.all) // It will refuse the other chunks too.
+			d.replanSoon(w)
+			return
+		}
 	}
 	if n.receivedChunks == 0 {
 		// The source has never delivered, so the rate that was expected of it was only what it had advertised.
