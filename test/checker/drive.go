@@ -3,6 +3,9 @@
 package main
 
 import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"maps"
@@ -10,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 )
@@ -50,6 +54,32 @@ func (d *drive) survey() (digests map[string]string, tamperings int) {
 	digests = readSlices(filepath.Join(d.nodeDir, "slices"))
 	maps.DeleteFunc(digests, func(_, digest string) bool { return d.rotten[digest] })
 	return digests, d.tamperings
+}
+
+// hasManifestOf reports whether the node can still load a manifest that has the slice. Nobody serves a retired version's
+// manifest, so a node whose copies of that have all rotted cannot tell what the slice is, nor prove it to anyone.
+func (d *drive) hasManifestOf(name string) bool {
+	hash, _ := hex.DecodeString(strings.Split(name, "-")[0])
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	sound := d.snapshot()
+	maps.DeleteFunc(sound, func(_ string, data []byte) bool { return d.rotten[digest(data)] })
+	for path, data := range sound {
+		switch stem := strings.TrimSuffix(path, filepath.Ext(path)); filepath.Ext(path) {
+		case ".manifest":
+			if sound[stem+".retired"] != nil && bytes.Contains(data, hash) {
+				return true
+			}
+		case ".spare":
+			var spare struct {
+				Raw []byte `json:"raw"`
+			}
+			if json.Unmarshal(data, &spare) == nil && bytes.Contains(spare.Raw, hash) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // heldBytes adds up the finished slices.

@@ -120,7 +120,7 @@ func (s *swarm) tryLeavingWithoutTheSeed() {
 }
 
 // hasOnlyLastRetiredCopies reports whether each slice on a leaver's disk is of the side model, is on no honest donor
-// that stays, and is among those that `leave` said it was keeping for a week.
+// that stays and can prove it, and is among those that `leave` said it was keeping for a week.
 func (m *machine) hasOnlyLastRetiredCopies(said string) bool {
 	s := m.swarm
 	retired := 0
@@ -133,8 +133,13 @@ func (m *machine) hasOnlyLastRetiredCopies(said string) bool {
 	for _, d := range s.donors[:s.donorCount-copyFloor] {
 		theirs, _ := d.survey()
 		for name, digest := range kept {
-			if slices.Contains(s.lasting, name) || (d.misbehaviour == "" && theirs[name] == digest) {
-				log.Printf("%s has kept slice %s needlessly; %s has it: %v", m.name, name, d.name, theirs[name] == digest)
+			held := d.misbehaviour == "" && theirs[name] == digest
+			if held && !slices.Contains(s.lasting, name) && !d.hasManifestOf(name) {
+				log.Printf("%s has kept slice %s, which %s has with no sound manifest", m.name, name, d.name)
+				continue
+			}
+			if held || slices.Contains(s.lasting, name) {
+				log.Printf("%s has kept slice %s needlessly; %s has it: %v", m.name, name, d.name, held)
 				return false
 			}
 		}
