@@ -80,13 +80,11 @@ func MarkDonated(dir string) {
 	}
 }
 
-// checkNotDonated returns an error if a folder has a donor's slices, which a store that evicts would delete.
+// checkNotDonated returns an error if a folder is a donor's, whose slices a store that evicts would delete.
 func checkNotDonated(dir string) error {
 	path := filepath.Join(dir, DonorMark)
 	if _, err := os.Lstat(path); err == nil {
-		if files, _ := Survey(dir); len(files) > 0 {
-			return fmt.Errorf("%w, or delete %s if no donor uses this one any more", sharedError(dir), path)
-		}
+		return fmt.Errorf("%w, or delete %s if no donor uses this one any more", sharedError(dir), path)
 	}
 	return nil
 }

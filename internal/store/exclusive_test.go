@@ -42,3 +42,17 @@ func TestTwoStoresNeverShareAFolder(t *testing.T) {
 	}
 	second.Close()
 }
+
+// A chatter that was let in would fill the folder, and then be refused its own slices.
+func TestACacheIsRefusedADonorsFolderEvenIfThatIsEmpty(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	store.MarkDonated(dir)
+	cache, err := store.Open(dir, store.Options{Evict: true})
+	if err == nil {
+		cache.Close()
+	}
+	if err == nil || !strings.Contains(err.Error(), store.DonorMark) {
+		t.Errorf("opening it gave %v", err)
+	}
+}

@@ -8,7 +8,7 @@
 
 **Cause.** [The lock on the folder](shared-slices-folder-loses-last-copies.md) holds only while a node runs.
 
-**Fix.** A donor marks its folder with an empty file, and a chatter refuses a marked folder that has slices. `leave` removes the mark.
+**Fix.** A donor marks its folder with an empty file, and a chatter refuses a marked folder. `leave` removes the mark.
 
 **Cost.** Whoever moves a donor's folder to a chatter must delete the mark, as the error says. Two donors that take turns in one folder are still not told apart, so `leave --force` in one deletes the other's copies while that is stopped.
 
