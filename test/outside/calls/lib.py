@@ -272,7 +272,7 @@ class Terminal:
         """Returns what is printed, without escape sequences, until it has pattern."""
         import select
         raw, end = b"", time.time() + seconds
-        while not re.search(pattern, text := re.sub(r"\x1b\[[0-9;? ]*[a-zA-Z]|\r", "", raw.decode(errors="replace")), re.S):
+        while not re.search(pattern, text := re.sub(r"\x1b\[[0-9;? ]*[a-zA-Z]|\x1bD|\r", "", raw.decode(errors="replace")), re.S):
             assert time.time() < end, f"timed out waiting for {pattern}: {text[-300:]!r}"
             if select.select([self.fd], [], [], 0.1)[0]:
                 raw += os.read(self.fd, 1 << 16)
