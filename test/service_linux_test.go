@@ -308,8 +308,18 @@ func TestTheOwnerOfADataFolderCanReadWhatRootsHostHasSent(t *testing.T) {
 func TestAHostsCountOfTrafficOutlastsAnUpgrade(t *testing.T) {
 	t.Parallel()
 	operator, _, _ := newHost(t)
+	_ = os.Chown(operator.data, folderOwner, folderOwner) // If root runs this test, the host then counts in another file.
 	count := fmt.Sprintf(`{"month": %q, "bytes": 2000000}`, time.Now().Format("2006-01"))
 	check(t, os.WriteFile(filepath.Join(operator.data, "seed", "traffic.json"), []byte(count), 0o600))
 	host := operator.daemon("host", "--monthly-cap", "1MB")
 	eventually(t, "the host rests", func() bool { return strings.Contains(host.stderr.String(), "monthly-cap") })
+}
+
+func TestAHostKeepsItsCountWhereEarlierVersionsReadIt(t *testing.T) {
+	t.Parallel()
+	operator, _, _ := newHost(t)
+	host := operator.daemon("host")
+	check(t, host.cmd.Process.Signal(syscall.SIGTERM))
+	host.wait()
+	wantWords(t, string(readFile(t, filepath.Join(operator.data, "seed", "traffic.json"))), `"month"`)
 }

@@ -8,8 +8,8 @@
 
 **Cause.** The seed and the tracker kept their counts beside their keys, in folders that only root could open. [The service now runs as another user](roots-service-reads-every-file.md), and passes over a count that it cannot read.
 
-**Fix.** They keep their counts at the top of the data folder, where a new file is given to the folder's owner. The counts that earlier versions left are still added.
+**Fix.** When root runs them in another user's data folder, they keep their counts at its top, where a new file is given to the folder's owner. The counts that earlier versions left are still added.
 
-**Cost.** A donor of an earlier version that runs beside an upgraded `host` does not see its count until it is restarted on this version.
+**Cost.** An earlier version does not see such a count, whether it runs beside that `host` or after going back.
 
 **Test.** `TestTheOwnerOfADataFolderCanReadWhatRootsHostHasSent`, and the script of this name. `TestAHostsCountOfTrafficOutlastsAnUpgrade` guards the other side.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -26,18 +27,26 @@ func (d Dir) Operator() string { return d.path("operator") }
 // TrafficFile returns the file that counts the bytes that this machine has sent and received.
 func (d Dir) TrafficFile() string { return d.path("traffic.json") }
 
-// TrafficFileOf is like TrafficFile, for a tracker or a seed, which may run beside a volunteer's process. The file is
-// outside the node's folder, which has a key and so may be closed to the user who runs that process.
+// TrafficFileOf is like TrafficFile, for a tracker or a seed, which may run beside a volunteer's process. It is in the node's
+// folder, unless root runs the node in another user's data folder. That user's processes cannot open the node's folder.
 func (d Dir) TrafficFileOf(role wire.Role) string {
-	return d.path("traffic-" + role.String() + ".json")
+	inside, outside := d.trafficFilesOf(role)
+	if os.Geteuid() == 0 && autostart.OwnerOf(string(d)) != "" {
+		return outside
+	}
+	return inside
+}
+
+func (d Dir) trafficFilesOf(role wire.Role) (inside, outside string) {
+	return filepath.Join(d.Node(role), "traffic.json"), d.path("traffic-" + role.String() + ".json")
 }
 
 // OtherTrafficFiles returns all the files that count this machine's traffic, but one.
 func (d Dir) OtherTrafficFiles(except string) []string {
 	all := []string{d.TrafficFile()}
 	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
-		earlierVersions := filepath.Join(d.Node(role), "traffic.json")
-		all = append(all, d.TrafficFileOf(role), earlierVersions)
+		inside, outside := d.trafficFilesOf(role)
+		all = append(all, inside, outside)
 	}
 	return slices.DeleteFunc(all, func(path string) bool { return path == except })
 }
