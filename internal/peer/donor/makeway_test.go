@@ -1,6 +1,7 @@
 package donor_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -197,4 +198,27 @@ func TestAWitnessKeepsUpWithARepairOfSmallSlices(t *testing.T) {
 		t.Fatal(err)
 	}
 	knownbug.Shows(t, "retired-room-slows-repair", err)
+}
+
+func TestAnInterruptedForceDeletesNoLastCopyThatItCouldSpare(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	m := s.Publish("m", 10)
+	donors := s.Donors(2, 50)
+	s.AwaitRest(s.Trackers[0], len(donors), 1)
+	s.Seed.Stop()
+	d, other := donors[0], donors[1]
+	other.Donor.Halt("it is not to fetch again what it loses")
+	for i := 0; i < m.Len(); i += 2 {
+		other.Store.Remove(m.Slice(i).Hash)
+	}
+	s.Await("the tracker has heard", func() bool { return s.Trackers[0].Tracker.Status().Models[0].ByCopies[1] == (m.Len()+1)/2 })
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	d.Store.SetLimits(m.Bytes()-int64(m.Len()/2)*trackertest.SliceBytes, 0)
+	d.Donor.Force(ctx)
+	if lost := lostSlices(m, donors); lost > 0 {
+		t.Errorf("%d slices have no copy left", lost)
+	}
 }

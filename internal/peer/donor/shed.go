@@ -85,8 +85,11 @@ func (d *Donor) ExcessBytes() int64 {
 // before the listed ones, and the last copies of each go last, as far as a short search can tell.
 func (d *Donor) Force(ctx context.Context) {
 	d.makeWayBriefly(ctx)
+	if ctx.Err() != nil { // The owner has interrupted the command, so the search may have been cut short.
+		return
+	}
 	d.cfg.Store.Trim()
-	ctx, cancel := context.WithTimeout(ctx, forceLookupTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), forceLookupTimeout)
 	defer cancel()
 	all := d.cfg.Store.List()
 	victims := slices.DeleteFunc(slices.Clone(all), func(h manifest.Hash) bool { return !d.retired(h) || d.ofOtherSwarm(h) })
