@@ -12,4 +12,4 @@
 
 **Cost.** A liar can waste one round trip for each slice of such a version before it is shunned.
 
-**Test.** The last two stories in the scheduler's `liars.txt`, which `TestScripts` plays.
+**Test.** The two stories of refusals of a replaced version in the scheduler's `liars.txt`, which `TestScripts` plays.

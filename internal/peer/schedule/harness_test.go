@@ -244,7 +244,9 @@ func (n *node) Lookup(refs []manifest.Ref, _ wire.Class) {
 			case p.Role == wire.Seed:
 				seeds = append(seeds, p.source())
 			case p.has[r.Index] && !p.unlisted:
-				holders = append(holders, p.source())
+				source := p.source()
+				source.Whole = source.Whole && !p.hides
+				holders = append(holders, source)
 			}
 		}
 		if !n.noTracker {
