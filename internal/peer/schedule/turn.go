@@ -105,11 +105,31 @@ func (d *downloader) starvationSince(progressAt instant) float64 {
 	return overS * overS
 }
 
+// extraStarvationS returns the starvation that is to be claimed at one source, beyond the whole node's (starvationS).
+// While this node's own chat waits, its pulls queue behind that, and need none.
+func (d *downloader) extraStarvationS(n *neighbour) float64 {
+	if d.chatWaits() {
+		return max(0, d.hurriedStarvationS(n)-d.starvationS())
+	}
+	return d.pullStarvationS(n)
+}
+
+// hurriedStarvationS is like starvationS, for a chat that gets nothing from a source while another chat gets chunks elsewhere.
+func (d *downloader) hurriedStarvationS(n *neighbour) float64 {
+	idleSince := d.now
+	for _, a := range n.asks {
+		if a.want.hurried {
+			idleSince = min(idleSince, max(a.want.beganAt, a.want.gainedAt))
+		}
+	}
+	return d.starvationSince(max(idleSince, n.deliveredAt))
+}
+
 // pullStarvationS is like starvationS, for a pull or an export that is waiting for a source. Those have no other urgency, so
-// chats would keep them waiting until they gave up. While this node's own chat waits, they queue behind it, and need none.
+// chats would keep them waiting until they gave up.
 func (d *downloader) pullStarvationS(n *neighbour) float64 {
 	progressAt := max(d.progressAt[wire.ClassDemand], d.progressAt[wire.ClassPrefetch])
-	if d.chatWaits() || d.now.since(progressAt) <= starvedS {
+	if d.now.since(progressAt) <= starvedS {
 		return 0
 	}
 	beganAt := d.now
@@ -129,7 +149,7 @@ func (d *downloader) urgencyDue(n *neighbour) bool {
 		return false
 	}
 	chatStarves := d.starvationS() > 0 && n.ahead(wire.ClassDemand) > 0
-	return chatStarves || d.pullStarvationS(n) > 0
+	return chatStarves || d.extraStarvationS(n) > 0
 }
 
 // cause returns what the chat is waiting for, judging by its most urgent want.
