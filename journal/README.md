@@ -187,12 +187,17 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [9.19-documents-contradict-each-other](bugs/9.19-documents-contradict-each-other.md): Some promises have conditions that the project had not set out to make.
 - [9.23-unsafe-defaults](bugs/9.23-unsafe-defaults.md): Some of an operator's defaults trust more than they should.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
+- [ban-waits-behind-a-manifest](bugs/ban-waits-behind-a-manifest.md): A ban takes more than seconds to reach the peers to which a slow tracker is sending a large manifest.
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
 - [old-witnesses-stop-repair](bugs/old-witnesses-stop-repair.md): In a half-upgraded swarm with full disks, repair can wait until the rest of the donors are upgraded.
+- [redirect-halves-a-slow-rate-limit](bugs/redirect-halves-a-slow-rate-limit.md): A web server that redirects to itself, and limits its rate with 503, is used at half of that rate.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
+- [restored-branch-calls-withdrawn-replaced](bugs/restored-branch-calls-withdrawn-replaced.md): A node that joined a restored server before `catch-up` can count a withdrawn version as replaced.
+- [retired-room-slows-repair](bugs/retired-room-slows-repair.md): While a replaced model fills the disks, the repair of thousands of small slices takes longer than its bound.
 - [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
+- [stranger-witnesses-a-retired-models-deletion](bugs/stranger-witnesses-a-retired-models-deletion.md): Where nobody is enrolled, a withdrawn or replaced model can make way on a stranger's word.
 - [stranger-witnesses-an-owners-deletion](bugs/stranger-witnesses-an-owners-deletion.md): Where nobody is enrolled and the seed is away, `leave` or a lower `disk` can delete a last copy on a stranger's word.
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
@@ -381,14 +386,17 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [background-pull-ends-at-republish](bugs/background-pull-ends-at-republish.md): A background pull ended without a word when the model was published again.
 - [background-pull-forgotten](bugs/background-pull-forgotten.md): A background pull could be forgotten.
 - [bad-mirror-hides-signed-address](bugs/bad-mirror-hides-signed-address.md): A volunteer's mirror that was busy, or sent wrong bytes, failed every chat.
+- [ban-goes-whole-after-a-tracker-was-late](bugs/ban-goes-whole-after-a-tracker-was-late.md): A tracker that had once been late with a change sent the next one whole.
 - [ban-near-tracker-breaks-relay](bugs/ban-near-tracker-breaks-relay.md): A ban in the tracker's own network broke every relayed connection.
 - [banned-friend-spends-monthly-cap](bugs/banned-friend-spends-monthly-cap.md): The page of a `share` served a banned network, which could use up the monthly cap.
 - [banned-node-hides-the-ban](bugs/banned-node-hides-the-ban.md): A banned node's `/healthz` and `leave` did not name the ban.
+- [bent-fence-runs-a-shown-call](bugs/bent-fence-runs-a-shown-call.md): A call that was shown in code was still made if the fences were miscounted, or the block had none.
 - [branching-schema-holds-the-engine](bugs/branching-schema-holds-the-engine.md): A strict tool whose references branch held the engine while its call was validated.
 - [broken-second-call-fails-one-call](bugs/broken-second-call-fails-one-call.md): With `parallel_tool_calls: false`, a broken second call failed the sound first one.
 - [bursty-web-server-stalls-pull](bugs/bursty-web-server-stalls-pull.md): A web server that limited its rate but allowed a small burst stalled a pull.
 - [busy-mirror-is-left-for-a-blocked-hub](bugs/busy-mirror-is-left-for-a-blocked-hub.md): Where Hugging Face is blocked, each refusal by the mirror cost 20 s, and a mirror that limits its rate failed every chat.
 - [cached-import-refused-by-cache](bugs/cached-import-refused-by-cache.md): An imported model was still refused for a small cache if it had been used before the import.
+- [call-further-down-an-indented-block-is-made](bugs/call-further-down-an-indented-block-is-made.md): A call that was shown in an indented block was made unless it came first in that block.
 - [call-in-a-block-of-code-is-made](bugs/call-in-a-block-of-code-is-made.md): A call that the model only showed in a block of code was made.
 - [call-in-open-reasoning-lost](bugs/call-in-open-reasoning-lost.md): A tool call that a model began without closing its reasoning was lost.
 - [cancel-fails-after-withdrawal](bugs/cancel-fails-after-withdrawal.md): `pull --cancel` failed once the model had been withdrawn.
@@ -396,6 +404,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [catch-up-after-theft-drops-live-tracker](bugs/catch-up-after-theft-drops-live-tracker.md): After a theft and a restore, `catch-up` put a dead tracker in place of the live one.
 - [catch-up-after-upgrade-undoes-changes](bugs/catch-up-after-upgrade-undoes-changes.md): Without a common ancestor, `catch-up` undid the swarm's changes or dropped the folder's.
 - [catch-up-forgets-where-it-parted](bugs/catch-up-forgets-where-it-parted.md): `catch-up` could lose track of where a folder and the swarm had parted, and then drop the folder's own changes.
+- [catch-up-inherits-a-thiefs-discard](bugs/catch-up-inherits-a-thiefs-discard.md): `catch-up` could take a thief's `discard` unseen.
 - [catch-up-leaves-old-key](bugs/catch-up-leaves-old-key.md): `catch-up` left a replaced signing key in the folder.
 - [catch-up-loses-tracker-changes](bugs/catch-up-loses-tracker-changes.md): `catch-up` and `rotate-key --stolen` kept one side's whole charter.
 - [catch-up-removes-a-seed-that-came-back](bugs/catch-up-removes-a-seed-that-came-back.md): `catch-up` removed a seed that had been let back in since the backup.
@@ -404,6 +413,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [catch-up-revives-withdrawn-model](bugs/catch-up-revives-withdrawn-model.md): After a restore, `catch-up` listed again a model that had been withdrawn while another's `publish` was waiting for the seed.
 - [catch-up-shuts-the-operator-out](bugs/catch-up-shuts-the-operator-out.md): After `catch-up`, the operator's own commands were refused by a swarm that had been closed since the backup.
 - [catch-up-then-rotation-undoes-changes](bugs/catch-up-then-rotation-undoes-changes.md): After `catch-up` from a partly up-to-date donor, `rotate-key` undid newer changes.
+- [catch-up-turns-replaced-into-withdrawn](bugs/catch-up-turns-replaced-into-withdrawn.md): After `catch-up`, a version that the swarm had only replaced counted as withdrawn.
 - [catch-up-turns-withdrawn-into-replaced](bugs/catch-up-turns-withdrawn-into-replaced.md): After `catch-up`, a withdrawn version counted as replaced.
 - [changed-first-part-hides-all-parts](bugs/changed-first-part-hides-all-parts.md): If the first part of a split model changed on its web server, no other part was fetched.
 - [chatters-hide-witnesses](bugs/chatters-hide-witnesses.md): In a crowded swarm, `leave` and a lowered cap found no witness, although other donors had every slice.
@@ -412,11 +422,16 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [commands-ignore-offline](bugs/commands-ignore-offline.md): `status`, `doctor` and the operator's commands sent packets while traffic was stopped.
 - [commands-ignore-pause](bugs/commands-ignore-pause.md): The operator's commands used the network during a pause.
 - [common-exchange-changes-version](bugs/common-exchange-changes-version.md): A trimmed conversation moved to other weights if it began or ended with a common exchange.
+- [common-exchange-dispels-private-doubt](bugs/common-exchange-dispels-private-doubt.md): After a private restart, an old conversation that ended with thanks went to the new version.
 - [config-disk-misleads](bugs/config-disk-misleads.md): `config disk` promised what a restart would not do, broke a stopped donor's service, and refused to go back to a default.
 - [config-ends-leave](bugs/config-ends-leave.md): Changing any limit while `leave` ran made it give up.
 - [config-saves-unusable-value](bugs/config-saves-unusable-value.md): `config patience 0s` was saved, and every later command failed.
+- [confined-service-cannot-read-its-copies](bugs/confined-service-cannot-read-its-copies.md): A service that was installed again could not read its copies on a linked drive.
+- [confined-service-misses-monthly-cap](bugs/confined-service-misses-monthly-cap.md): A confined service did not count what root's seed had sent toward the monthly cap.
 - [copies-in-one-network-never-make-room](bugs/copies-in-one-network-never-make-room.md): Copies that did not count, because their network had two already, never made room.
+- [copy-leaves-end-of-old-header-in-file](bugs/copy-leaves-end-of-old-header-in-file.md): `import --copy` left part of a replaced version's header in the file.
 - [copy-leaves-old-header-in-file](bugs/copy-leaves-old-header-in-file.md): `import --copy` left a replaced version's header in the file.
+- [copy-of-a-new-version-takes-the-old](bugs/copy-of-a-new-version-takes-the-old.md): `import --copy` of a new version failed for want of room for the old one.
 - [copy-of-old-header-evicts-the-new](bugs/copy-of-old-header-evicts-the-new.md): `import --copy` evicted a slice of the listed version for a replaced version's header.
 - [crowded-swarm-evicts-for-ever](bugs/crowded-swarm-evicts-for-ever.md): A donor that is too small for a needy slice deletes and fetches a spare copy for ever.
 - [cut-off-tracker-displaces-withdrawn-model](bugs/cut-off-tracker-displaces-withdrawn-model.md): A second tracker that had lost sight of some donors had a withdrawn model's last copies deleted.
@@ -438,12 +453,17 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [dismissed-catalogue-erases-lineage](bugs/dismissed-catalogue-erases-lineage.md): Dismissing a retired key's catalogue could erase the list of ancestors for good, so that a later restore undid changes.
 - [displacement-takes-last-copies-before-spare-ones](bugs/displacement-takes-last-copies-before-spare-ones.md): A withdrawn model lost some slices altogether, while others kept five or six copies.
 - [doctor-misses-old-host](bugs/doctor-misses-old-host.md): `doctor` said nothing of an old `host` that was still running.
+- [donor-hides-old-slice-from-its-former-holder](bugs/donor-hides-old-slice-from-its-former-holder.md): A holder never told a neighbour of a slice that the neighbour had once had itself.
 - [donor-hides-own-models](bugs/donor-hides-own-models.md): Under `donate`, the APIs hid a withdrawn model that the owner had pulled.
 - [donor-ignores-lowered-cache](bugs/donor-ignores-lowered-cache.md): Under `donate`, or with nothing running, a lowered `cache` deleted nothing.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
 - [dropped-call-changes-version](bugs/dropped-call-changes-version.md): With `parallel_tool_calls: false`, an unchanged conversation moved to other weights.
 - [earlier-call-arguments-changed](bugs/earlier-call-arguments-changed.md): The arguments of earlier calls were changed on their way back to the model.
 - [echoed-fields-refused](bugs/echoed-fields-refused.md): Two client packages were refused for fields that ask for nothing.
+- [emptied-donors-folder-locks-its-chatter-out](bugs/emptied-donors-folder-locks-its-chatter-out.md): A chatter filled a donor's emptied folder, and was then refused its own slices.
+- [empty-replies-change-the-version](bugs/empty-replies-change-the-version.md): Two empty replies handed a conversation to another version.
+- [empty-reply-gives-the-replaced-version](bugs/empty-reply-gives-the-replaced-version.md): A new conversation whose first reply was empty got the replaced version.
+- [empty-reply-refuses-conversation](bugs/empty-reply-refuses-conversation.md): A conversation was refused for good after a reply that was stopped before its first token.
 - [escaped-key-reaches-client](bugs/escaped-key-reaches-client.md): Kimi K3's parameter `R&D` reached the client as `R&amp;D`.
 - [example-in-argument-replaces-another](bugs/example-in-argument-replaces-another.md): Markup that a Qwen3.5 argument quoted replaced another argument.
 - [export-evicts-what-a-pull-fetched](bugs/export-evicts-what-a-pull-fetched.md): An export through a full cache evicted slices that a finished pull needed.
@@ -458,26 +478,33 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [failed-stream-never-names-its-version](bugs/failed-stream-never-names-its-version.md): A stream that waited, sent some text and then failed never named its version.
 - [fence-within-code-hides-a-call](bugs/fence-within-code-hides-a-call.md): A real call came as content after a block of code that had three backticks within a line.
 - [fence-within-code-runs-a-shown-call](bugs/fence-within-code-runs-a-shown-call.md): A call that was shown in a block of code was made if the earlier text had a stray fence.
+- [file-replaced-during-import](bugs/file-replaced-during-import.md): A file that was replaced during its import cost the cache's copy of the model.
 - [first-tracker-blocks-first-copies](bugs/first-tracker-blocks-first-copies.md): While the first tracker was cut off from the seed, a new model got no copy.
 - [first-tracker-blocks-repair](bugs/first-tracker-blocks-repair.md): A first tracker that was cut off from the holders, or gave no orders, stopped all repair.
 - [first-tracker-keeps-new-donors-on-probation](bugs/first-tracker-keeps-new-donors-on-probation.md): A first tracker that gave no orders kept every new donor on probation.
 - [flaky-web-server-is-throttled](bugs/flaky-web-server-is-throttled.md): A web server that failed one request in ten made the node throttle itself.
+- [force-deletes-last-before-spare](bugs/force-deletes-last-before-spare.md): `config disk --force` deleted a withdrawn model's last copies before its spare ones.
 - [force-outlives-its-command](bugs/force-outlives-its-command.md): `config disk --force` also forced a later, unforced change.
 - [fresh-slice-is-not-watched](bugs/fresh-slice-is-not-watched.md): A slice that was overwritten within 20 s of its arrival went on counting as a copy.
 - [frozen-leave-skips-hand-over](bugs/frozen-leave-skips-hand-over.md): A `leave` that was stopped for 90 s gave up handing on as soon as it was continued.
 - [frozen-seed-gets-unserved-model-announced](bugs/frozen-seed-gets-unserved-model-announced.md): While the seed hung, `ban` announced a waiting `publish`, and new chats failed.
 - [full-catalogue-blocks-theft-remedy](bugs/full-catalogue-blocks-theft-remedy.md): `rotate-key --stolen` failed if the catalogue was nearly full.
+- [full-disk-forgets-the-monthly-cap](bugs/full-disk-forgets-the-monthly-cap.md): On a full disk, each command forgot its traffic, so `monthly-cap` was never reached.
 - [full-disk-forgets-theft](bugs/full-disk-forgets-theft.md): A volunteer who heard of a theft while its disk was full ran the thief's model by its bare name afterwards.
 - [full-disk-loses-conversations-version](bugs/full-disk-loses-conversations-version.md): A conversation that began on a full disk, or whose record once could not be read, went on with other weights.
 - [full-disks-skip-hand-over](bugs/full-disks-skip-hand-over.md): Among full disks, a leaving donor was released while room was still being made for its slices.
 - [full-invite-list](bugs/full-invite-list.md): Revoked invites used up a swarm's 1,024 places for good.
 - [full-network-evicts-others](bugs/full-network-evicts-others.md): A network that had used up its share of a node's connections got more, and others lost theirs.
+- [full-screen-erases-the-reply](bugs/full-screen-erases-the-reply.md): Once a conversation filled the terminal, its prompt vanished and typing erased the last reply.
 - [full-stand-in-cuts-manifest](bugs/full-stand-in-cuts-manifest.md): A full stand-in hung up on a visitor in the middle of a manifest.
 - [gap-after-reasoning-stops-reply](bugs/gap-after-reasoning-stops-reply.md): A stop string matched the blank line after the reasoning, and emptied the reply.
+- [going-back-forgets-a-hosts-traffic](bugs/going-back-forgets-a-hosts-traffic.md): After going back to an earlier version, a host forgot the month's traffic.
 - [greeting-gets-useless-advice](bugs/greeting-gets-useless-advice.md): A new conversation with a made-up greeting was told to start a new one.
 - [guest-evicts-a-copied-import](bugs/guest-evicts-a-copied-import.md): Another user's chat evicted the copies of `import --copy`, if the file had once been imported in place.
+- [guest-evicts-a-model-pulled-after-going-back](bugs/guest-evicts-a-model-pulled-after-going-back.md): Another user's chat evicted a model that the owner had pulled with an earlier version.
 - [guest-evicts-a-pulled-version](bugs/guest-evicts-a-pulled-version.md): Another user's chat with a new version evicted slices of the version that the owner had pulled in full.
 - [guest-evicts-a-replaced-version](bugs/guest-evicts-a-replaced-version.md): Another user's chat evicted what the owner had of a replaced version.
+- [guest-evicts-the-owners-turn-after-upgrade](bugs/guest-evicts-the-owners-turn-after-upgrade.md): After an upgrade, another user's chat evicted what the owner's chats had fetched.
 - [guest-evicts-through-the-page](bugs/guest-evicts-through-the-page.md): Another user who chatted on the chat page counted as the owner, and evicted the owner's model.
 - [guest-is-shut-out-by-an-old-version](bugs/guest-is-shut-out-by-an-old-version.md): After a new header, another user's chats with a model failed for lack of room.
 - [harmony-recipient-reaches-content](bugs/harmony-recipient-reaches-content.md): The recipient in a gpt-oss header reached the content.
@@ -493,6 +520,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [hung-drive-freezes-the-seed](bugs/hung-drive-freezes-the-seed.md): With one model on a drive that hung, the seed passed on no change of the catalogue.
 - [hung-drive-stops-other-chats](bugs/hung-drive-stops-other-chats.md): A network drive that stopped answering hung chats with other models.
 - [hung-file-stops-the-seed](bugs/hung-file-stops-the-seed.md): One model's file on a drive that hung stopped the seed from serving every other model.
+- [hung-sync-keeps-offering-room](bugs/hung-sync-keeps-offering-room.md): A donor whose syncs hung went on offering room, and held up `leave`.
 - [idle-leader-keeps-retired-room](bugs/idle-leader-keeps-retired-room.md): Behind a first tracker that ordered nothing, or named a wrong catalogue, a replaced version's room was never used.
 - [ignored-request-fields](bugs/ignored-request-fields.md): Some fields of a request were accepted and then ignored.
 - [import-beside-copy-reports-less](bugs/import-beside-copy-reports-less.md): Beside `import --copy` or `rm`, an import reported less than the whole model.
@@ -503,8 +531,10 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [inline-argument-swallows-next](bugs/inline-argument-swallows-next.md): An indented Qwen3.5 argument that closed on its own line swallowed the next.
 - [inline-reasoning-changes-version](bugs/inline-reasoning-changes-version.md): A client that sent reasoning back within the content was moved to other weights.
 - [installed-unit-too-tight-and-too-loose](bugs/installed-unit-too-tight-and-too-loose.md): The unit of `service install` could lose its network before the hand-over, and confined root wrongly.
+- [interim-catalogue-ends-a-discard](bugs/interim-catalogue-ends-a-discard.md): A ban while the seed was down silently ended a `discard`.
 - [interim-catalogue-undoes-a-withdrawal](bugs/interim-catalogue-undoes-a-withdrawal.md): While the seed was down, a ban was sent out with a version that had been withdrawn.
 - [interim-keeps-dismissed-model](bugs/interim-keeps-dismissed-model.md): While the seed was stopped, `catch-up --keep mine` signed the model that it had just dismissed.
+- [interrupted-force-deletes-listed-last-copies](bugs/interrupted-force-deletes-listed-last-copies.md): Ctrl-C during `config disk --force` deleted a listed model's last copies before its spare ones.
 - [invite-announces-unserved-model](bugs/invite-announces-unserved-model.md): While the seed was down, `invite` or `ban` announced a waiting `publish`, and new chats failed.
 - [jam-closes-the-only-way-to-a-holder](bugs/jam-closes-the-only-way-to-a-holder.md): With no tracker, closing a jammed connection cut the only way to a holder behind NAT.
 - [join-accepts-saved-revoked-invite](bugs/join-accepts-saved-revoked-invite.md): `join` said "Joined" with a saved invite that had been revoked.
@@ -529,6 +559,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [late-drive-ends-older-privacy](bugs/late-drive-ends-older-privacy.md): A first start without the drive still ended the privacy of an earlier version's folder.
 - [late-drive-ends-privacy](bugs/late-drive-ends-privacy.md): One command while the drive of the slices was away ended privacy for good.
 - [late-drive-loses-other-swarms-copies](bugs/late-drive-loses-other-swarms-copies.md): A donor whose drive was not mounted at its first start in a second swarm later deleted the first swarm's last copies.
+- [later-calls-argument-hides-a-call](bugs/later-calls-argument-hides-a-call.md): A real call came as content if a later call's argument had a fence.
 - [later-system-message-erases-first](bugs/later-system-message-erases-first.md): A later system message erased the opening one.
 - [leaders-excuses-stop-rescue](bugs/leaders-excuses-stop-rescue.md): A first tracker that named false holders stopped another tracker's repairs.
 - [leave-after-theft-deletes-withdrawn-model](bugs/leave-after-theft-deletes-withdrawn-model.md): After `rotate-key --stolen`, `leave` deleted the last copies of a model that the operator had withdrawn.
@@ -550,6 +581,8 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [leftover-key-stops-new-share](bugs/leftover-key-stops-new-share.md): A key that a failed `--stolen-folder` had left stopped `share` from making a new swarm.
 - [limited-redirect-is-never-followed](bugs/limited-redirect-is-never-followed.md): A web server that allowed no burst, and redirected to itself, never delivered a byte.
 - [link-gives-another-models-reply](bugs/link-gives-another-models-reply.md): `run LINK MODEL PROMPT` gave the first model's reply if this machine had not heard of MODEL.
+- [link-gives-another-models-reply-to-piped-text](bugs/link-gives-another-models-reply-to-piped-text.md): `run LINK MODEL < FILE` gave another model's reply if MODEL had been withdrawn.
+- [link-refuses-a-prompt-without-spaces](bugs/link-refuses-a-prompt-without-spaces.md): `run LINK PROMPT < FILE` refused a prompt in a language without spaces.
 - [link-refuses-local-model](bugs/link-refuses-local-model.md): `run LINK` refused to run a model that was on the disk, if the link could not be saved.
 - [list-argument-becomes-string](bugs/list-argument-becomes-string.md): A list for a parameter that may be a list or a string arrived as a string.
 - [listed-name-of-whole-model-fails](bugs/listed-name-of-whole-model-fails.md): A pulled model's name stood for a withdrawn version that had been removed.
@@ -560,6 +593,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [long-call-changes-version](bugs/long-call-changes-version.md): A reply that was only a tool call was not recognised once its question was rewritten.
 - [long-catalogue-delays-a-ban](bugs/long-catalogue-delays-a-ban.md): A ban took more than seconds to reach everybody if the catalogue was long and the tracker's uplink was small for the swarm.
 - [long-catalogue-runs-old-version](bugs/long-catalogue-runs-old-version.md): On a slow link a long catalogue never arrived, and every new chat was answered by the replaced version.
+- [long-headers-fill-an-endpoints-memory](bugs/long-headers-fill-an-endpoints-memory.md): Anybody who reached the HTTP endpoint could fill its memory with headers, without the API key.
 - [long-message-ends-history](bugs/long-message-ends-history.md): After one very long message, no later one was recalled in the terminal.
 - [long-prompt-holds-the-engine](bugs/long-prompt-holds-the-engine.md): A prompt that was far too long held the engine for minutes before it was refused.
 - [long-redirect-spends-monthly-cap](bugs/long-redirect-spends-monthly-cap.md): A stranger without the link could use up the monthly cap of a `share` by asking for a long path.
@@ -567,7 +601,9 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [loose-clue-outvotes-call-id](bugs/loose-clue-outvotes-call-id.md): A call with other arguments outvoted the very call, after a made-up greeting.
 - [loose-fence-runs-a-shown-call](bugs/loose-fence-runs-a-shown-call.md): A call that was shown in code was made if a fence shared its line with other text.
 - [lowered-cache-deadlocks-two-chats](bugs/lowered-cache-deadlocks-two-chats.md): Lowering the cache under two chats stalled both for 20 s, and failed one.
+- [lowered-cap-deletes-last-before-spare](bugs/lowered-cap-deletes-last-before-spare.md): A slightly lower `disk` deleted a withdrawn model's last copies before its spare ones.
 - [lying-tracker-displaces-withdrawn-model](bugs/lying-tracker-displaces-withdrawn-model.md): A lying tracker that donors followed could have a withdrawn or replaced model deleted within its week.
+- [lying-tracker-evicts-last-copies](bugs/lying-tracker-evicts-last-copies.md): Where nobody was trusted, a lying tracker with donors of its own had a listed model's last copies evicted.
 - [lying-tracker-fails-pulls](bugs/lying-tracker-fails-pulls.md): One tracker that named false holders failed `pull` and `export` for good.
 - [lying-tracker-sheds-last-copies](bugs/lying-tracker-sheds-last-copies.md): One lying tracker had `leave` delete last copies, though every donor was honest.
 - [lying-tracker-stops-first-copies](bugs/lying-tracker-stops-first-copies.md): A lying tracker that nobody followed kept a model from getting its first copy.
@@ -596,6 +632,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [new-server-keeps-old-seed-address](bugs/new-server-keeps-old-seed-address.md): After a move to a server with another tracker's key, invites still had the old server's address for the seed.
 - [new-swarm-keeps-stolen-keys](bugs/new-swarm-keeps-stolen-keys.md): The new swarm that an operator started after the theft of the root key had the stolen tracker and seed keys.
 - [new-swarm-keeps-stolen-tracker-key](bugs/new-swarm-keeps-stolen-tracker-key.md): A new swarm kept the tracker's stolen key if the thief had removed the operator's seed.
+- [newcomer-starves-behind-honest-crowd](bugs/newcomer-starves-behind-honest-crowd.md): A newcomer's chat failed behind a dozen honest chats at its only holder.
 - [ninth-publish-releases-unserved-model](bugs/ninth-publish-releases-unserved-model.md): After nine publishes of one name with the seed down, `ban` announced a version that nobody could serve.
 - [notice-calls-genuine-version-withdrawn](bugs/notice-calls-genuine-version-withdrawn.md): A machine that had only the notice of a theft called the current version withdrawn, and `rm --withdrawn` deleted it.
 - [nullable-is-ignored](bugs/nullable-is-ignored.md): `nullable: true` was ignored.
@@ -630,11 +667,13 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [page-loses-indentation](bugs/page-loses-indentation.md): The chat page stripped the indentation of a message's first line.
 - [page-reload-drops-a-waiting-message](bugs/page-reload-drops-a-waiting-message.md): A message that waited for an earlier reply was never asked if the page was reloaded.
 - [passing-eio-deletes-copies](bugs/passing-eio-deletes-copies.md): Two seconds of read errors deleted intact copies.
+- [password-of-a-script-is-refused](bugs/password-of-a-script-is-refused.md): A program that gave the key as a password was refused if it called itself Mozilla.
 - [paste-after-fg-is-cut](bugs/paste-after-fg-is-cut.md): Text that was pasted during a reply, after Ctrl-Z and `fg`, was cut or split.
 - [paste-during-reply-is-cut](bugs/paste-during-reply-is-cut.md): Text that was pasted during a reply was cut, or sent line by line.
 - [pasted-docstring-is-not-sent](bugs/pasted-docstring-is-not-sent.md): A pasted Python module that began with a docstring was not sent, or lost its quotes.
 - [pasted-message-is-taken-for-a-command](bugs/pasted-message-is-taken-for-a-command.md): A message that began with `/set`, `/show`, `/load` or `/save` could not be sent.
 - [pattern-with-bracket-is-misread](bugs/pattern-with-bracket-is-misread.md): A pattern such as `^\[[^]]+\]$` forced replies that broke it, and failed valid calls.
+- [pause-lets-a-stale-folder-sign](bugs/pause-lets-a-stale-folder-sign.md): A pause or Ctrl-C made a command sign from a folder that was behind.
 - [pause-misses-starting-share](bugs/pause-misses-starting-share.md): `pause` missed a `share` that was starting, and a download from its page.
 - [pause-saved-in-the-wrong-file](bugs/pause-saved-in-the-wrong-file.md): `pause` and `config` saved to a file that `serve --config FILE` never reads.
 - [paused-node-answers-packets](bugs/paused-node-answers-packets.md): A paused node still answered UDP packets, and went on with the dials that it had begun.
@@ -645,6 +684,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [piped-text-loses-indentation](bugs/piped-text-loses-indentation.md): The first line of piped or pasted text lost its indentation.
 - [plain-call-reaches-content](bugs/plain-call-reaches-content.md): Four plain forms of a call reached the client as content.
 - [plausible-requests-refused](bugs/plausible-requests-refused.md): Some requests that real clients send were refused.
+- [popular-old-slice-is-not-found](bugs/popular-old-slice-is-not-found.md): A tracker named only the same 16 of the donors that had a retired slice.
 - [power-cut-after-success](bugs/power-cut-after-success.md): A power cut soon after `publish` or `import` lost the model's file.
 - [private-lookups-reach-donors](bugs/private-lookups-reach-donors.md): A private chatter told donors which slices it sought, although a tracker answered.
 - [private-restart-changes-conversations-version](bugs/private-restart-changes-conversations-version.md): After a private restart, a conversation changed version if the new one had given its reply to another question.
@@ -652,6 +692,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [prune-after-rollback-deletes-model](bugs/prune-after-rollback-deletes-model.md): `rm --withdrawn` deleted a version that the operator had listed again.
 - [prune-frees-nothing-in-two-swarms](bugs/prune-frees-nothing-in-two-swarms.md): `rm --withdrawn` could not free a model that two swarms had both withdrawn.
 - [prune-keeps-removed-twin](bugs/prune-keeps-removed-twin.md): `rm b` and then `rm --withdrawn` freed nothing if a withdrawn `a` was the same file.
+- [publish-deletes-withdrawn-last-copies](bugs/publish-deletes-withdrawn-last-copies.md): On disks that were full to the headroom, a `publish` deleted a withdrawn model's last copies.
 - [publish-fails-but-has-signed](bugs/publish-fails-but-has-signed.md): A `publish` whose last sync failed did not say that the model had been replaced.
 - [publish-through-linked-folder](bugs/publish-through-linked-folder.md): In a folder that was entered through a symbolic link, `publish ../m.gguf` signed another file.
 - [pull-all-without-engine](bugs/pull-all-without-engine.md): `pull --all` said nothing of a missing llama.cpp, so no chat then worked offline.
@@ -659,6 +700,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [pull-beside-rm](bugs/pull-beside-rm.md): `pull --all` succeeded with half of a model if `rm` ran meanwhile.
 - [pull-leans-on-removed-import](bugs/pull-leans-on-removed-import.md): Nothing said that a pulled version still needed the imported file of a removed one.
 - [pull-misses-failed-sync](bugs/pull-misses-failed-sync.md): After a passing write error, `pull --all` could succeed with slices missing.
+- [pull-starves-behind-three-chats](bugs/pull-starves-behind-three-chats.md): A pull failed behind three honest chats at its only holder.
 - [pydantic-bounds-refused](bugs/pydantic-bounds-refused.md): Schemas with pydantic's own names for bounds were refused.
 - [pydantic-word-boundary-is-ascii](bugs/pydantic-word-boundary-is-ascii.md): In a pattern of pydantic's, `\b` knew only ASCII letters.
 - [python-list-becomes-string](bugs/python-list-becomes-string.md): An argument that was written as a Python list reached the client as a string.
@@ -675,11 +717,13 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [reference-without-a-type-is-refused](bugs/reference-without-a-type-is-refused.md): An `item_reference` that left out its `type` was refused.
 - [refetched-slice-changes-swarm](bugs/refetched-slice-changes-swarm.md): A moved donor that fetched an unreadable slice again could delete the earlier swarm's last copy of it.
 - [refusal-advises-what-does-not-help](bugs/refusal-advises-what-does-not-help.md): A refusal's first advice, to start a new conversation, did not help a client that rewrites its questions.
+- [refusal-names-the-wrong-version](bugs/refusal-names-the-wrong-version.md): A refusal advised a version that the conversation had not begun with.
 - [refusals-have-openais-form](bugs/refusals-have-openais-form.md): Some refusals had OpenAI's form in Anthropic's and Ollama's APIs.
 - [refused-catalogue-counts-as-confirmed](bugs/refused-catalogue-counts-as-confirmed.md): A chatter that had refused a tracker's catalogue still called its own confirmed.
 - [refused-init-replaces-node-keys](bugs/refused-init-replaces-node-keys.md): A `share` or `init` that failed, because `operator/` was on a drive that was away, replaced the tracker's and the seed's keys.
 - [refused-leave-takes-last-copies-offline](bugs/refused-leave-takes-last-copies-offline.md): A `leave` that refused had already removed the donor's service, so the copies that it kept were served to nobody.
 - [refused-rm-ends-background-pull](bugs/refused-rm-ends-background-pull.md): `rm` cancelled a background pull although it was refused, and `rm --withdrawn` one that would have followed the new version.
+- [reinstall-after-upgrade-leaves-no-donor](bugs/reinstall-after-upgrade-leaves-no-donor.md): After an upgrade, a failed `service install` put back a service that could not start.
 - [relayed-slices-fill-a-donor-for-good](bugs/relayed-slices-fill-a-donor-for-good.md): Where nobody was enrolled, slices that a donor relayed filled its disk with spare copies.
 - [remounted-drive-stays-uncounted](bugs/remounted-drive-stays-uncounted.md): After a donor's drive was unmounted for a moment, its copies were served to nobody.
 - [removal-without-the-drive-ends-older-privacy](bugs/removal-without-the-drive-ends-older-privacy.md): A chat and a removal without the drive ended the privacy of an earlier version's folder.
@@ -688,6 +732,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [replaced-catalogue-drops-waiting-publish](bugs/replaced-catalogue-drops-waiting-publish.md): Copying the tracker's catalogue over a lost one dropped a `publish` that was waiting for the seed.
 - [replaced-turn-not-kept](bugs/replaced-turn-not-kept.md): A turn on a replaced version could not fetch its lost weights again, although donors had them.
 - [replaced-version-fails-on-a-slow-link](bugs/replaced-version-fails-on-a-slow-link.md): A conversation on a replaced version failed on a link that needs over 15 s for a chunk.
+- [replaced-version-fetches-crawl](bugs/replaced-version-fetches-crawl.md): Once a replaced version had made way, a turn on it waited seconds for each slice.
 - [replaced-version-gives-up-between-chunks](bugs/replaced-version-gives-up-between-chunks.md): A conversation on a replaced version gave up on a slow donor when it moved on to the next layer.
 - [replacement-shuts-out-the-page](bugs/replacement-shuts-out-the-page.md): After the operator replaced a model, another user's chats were refused with no clear remedy if the cache was full.
 - [reply-loses-indentation](bugs/reply-loses-indentation.md): A reply lost the indentation of its first line.
@@ -726,6 +771,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [roots-service-reads-every-file](bugs/roots-service-reads-every-file.md): The service that root installed was less confined than the packaged one.
 - [rotate-key-prints-secret-invite](bugs/rotate-key-prints-secret-invite.md): In a closed swarm, `rotate-key` passed off the operator's secret invite as "the new invite".
 - [rotation-after-restore-undoes-changes](bugs/rotation-after-restore-undoes-changes.md): `rotate-key` on a restored server undid newer changes, once one out-of-date donor had connected.
+- [rotten-imports-still-stop-chats](bugs/rotten-imports-still-stop-chats.md): Chats failed if a file that had been imported under several names rotted.
 - [run-ignores-context-variable](bugs/run-ignores-context-variable.md): Under `serve`, `KESTREL_CONTEXT` was silently ignored by `run`.
 - [run-refuses-a-continuing-name](bugs/run-refuses-a-continuing-name.md): `kestrel run NAME~VERSION` said that the model was unknown.
 - [running-serve-misses-theft](bugs/running-serve-misses-theft.md): A running `serve --offline` went on answering with a thief's model after `status` had heard of the theft.
@@ -736,6 +782,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [second-tracker-fills-disks-and-stops-repair](bugs/second-tracker-fills-disks-and-stops-repair.md): A lying tracker that no donor followed filled every disk with needless copies, and so stopped repair for good.
 - [seed-stopped-in-a-pause-gets-model-announced](bugs/seed-stopped-in-a-pause-gets-model-announced.md): A `publish` that a paused seed had saved was announced once that seed had been stopped.
 - [seed-swaps-sound-file-for-damaged](bugs/seed-swaps-sound-file-for-damaged.md): A seed closed the last sound copy of a model for a replacement that only a sample had verified.
+- [serve-still-crawls-on-a-replaced-version](bugs/serve-still-crawls-on-a-replaced-version.md): A `serve` that had met the donors earlier still took minutes for a turn on a replaced version.
 - [service-missed-by-other-path](bugs/service-missed-by-other-path.md): `leave` missed the service when the data folder was named through a symbolic link.
 - [service-path-with-percent](bugs/service-path-with-percent.md): `service install` did not escape `%` or `\` for systemd.
 - [share-before-dns-never-asks-router](bugs/share-before-dns-never-asks-router.md): If its name did not resolve when `share` started, it never asked the router for its ports.
@@ -760,6 +807,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [slow-holders-are-hung-up-on](bugs/slow-holders-are-hung-up-on.md): A node with a fast link hung up on holders that were slow themselves.
 - [slow-holders-get-double-orders](bugs/slow-holders-get-double-orders.md): On slow and busy uplinks, repairs were ordered twice, and took longer than the bound.
 - [slow-named-pipe-fails-run](bugs/slow-named-pipe-fails-run.md): `run` gave up after a minute on a named pipe that another command had open for writing.
+- [slow-rate-limit-wastes-every-answer](bugs/slow-rate-limit-wastes-every-answer.md): A web server that answered once in three seconds, and did not say so, failed a chat.
 - [slow-stop-ends-stream-in-order](bugs/slow-stop-ends-stream-in-order.md): If the engine was slow to stop, a shutdown still passed half a reply for a whole one.
 - [slow-tracker-gets-unserved-model](bugs/slow-tracker-gets-unserved-model.md): If the tracker was slow to answer, `ban` still announced a `publish` that was waiting for the seed.
 - [slow-witness-never-counts](bugs/slow-witness-never-counts.md): A donor never got under its cap if its witness read less than about 4 MB/s.
@@ -767,6 +815,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [small-donors-stop-all-eviction](bugs/small-donors-stop-all-eviction.md): Two small donors in other networks stopped all eviction in a swarm that was all in one.
 - [small-donors-stop-third-copies](bugs/small-donors-stop-third-copies.md): Two small donors in other networks kept a swarm that was all in one at two copies.
 - [small-mtu-blocks-quic](bugs/small-mtu-blocks-quic.md): A path with an MTU of 1,280 bytes, as behind many VPNs, carried no QUIC.
+- [space-does-not-send-clear](bugs/space-does-not-send-clear.md): A space did not send `/clear` to the model, as the help said that it would.
 - [spare-copies-outlive-withdrawn-model](bugs/spare-copies-outlive-withdrawn-model.md): Where donors were trusted, a new model deleted a withdrawn one while spare copies filled the disks.
 - [split-address-with-a-query](bugs/split-address-with-a-query.md): `publish` refused a split model whose address has a query.
 - [split-import-lost-with-one-part](bugs/split-import-lost-with-one-part.md): With one file of an imported model missing, the others were ignored too.
@@ -775,6 +824,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [stale-imports-still-stop-chats](bugs/stale-imports-still-stop-chats.md): Chats failed if four earlier imports led to a file that had been overwritten.
 - [stale-obsolete-mark-deletes-last-copies](bugs/stale-obsolete-mark-deletes-last-copies.md): A donor that had missed the undoing of a withdrawal deleted the listed model's last copies.
 - [stale-tracker-confirms-old-model](bugs/stale-tracker-confirms-old-model.md): A tracker that was cut off from the operator had a replaced model answer as the newest.
+- [stalled-handshakes-shut-out-newcomers](bugs/stalled-handshakes-shut-out-newcomers.md): Strangers who stalled their QUIC handshakes kept newcomers from a tracker and a seed.
 - [start-deletes-export-named-files](bugs/start-deletes-export-named-files.md): A start deleted any file in the chatter's folder whose name began with `export-`.
 - [status-asks-for-donors-that-it-has](bugs/status-asks-for-donors-that-it-has.md): After a tracker's key was replaced, `status` asked for three more donors while three were proving themselves.
 - [status-forgets-theft](bugs/status-forgets-theft.md): `status` and `doctor` saved nothing of a theft that a tracker told them of.
@@ -789,8 +839,10 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [stop-of-white-space-ignored](bugs/stop-of-white-space-ignored.md): A stop string was not seen in white space at the edge of the content.
 - [stop-on-special-token-ignored](bugs/stop-on-special-token-ignored.md): A stop string that is a control token was ignored.
 - [stopped-and-trimmed-changes-version](bugs/stopped-and-trimmed-changes-version.md): A conversation changed version if its reply was stopped and its history was then trimmed.
+- [stopped-donors-folder-is-emptied-by-another-chatter](bugs/stopped-donors-folder-is-emptied-by-another-chatter.md): A chatter deleted the copies of a stopped donor whose folder it shared.
 - [stopped-reply-dispels-doubt](bugs/stopped-reply-dispels-doubt.md): After a private restart, an old conversation went to a new version that had begun a reply alike and been stopped.
 - [stopped-response-is-unknown](bugs/stopped-response-is-unknown.md): After the user stopped a reply, every later turn that referred to it got a 404.
+- [stopped-retry-erases-the-reply](bugs/stopped-retry-erases-the-reply.md): A `/retry` that was stopped while reasoning erased the earlier reply.
 - [stranger-makes-share-upload](bugs/stranger-makes-share-upload.md): A stranger could make a `share` upload six times what it sent.
 - [stranger-on-trial-holds-up-leave](bugs/stranger-on-trial-holds-up-leave.md): A stranger who never finishes its trial can keep `leave` waiting while chats use the leaver.
 - [streamed-blocks-change-a-reply](bugs/streamed-blocks-change-a-reply.md): A streamed Anthropic reply of text, thinking and more text came back changed.
@@ -800,6 +852,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [sudo-join-locks-serve-out](bugs/sudo-join-locks-serve-out.md): `sudo kestrel join` or `run` in a stopped service's folder left `chatter/` to root.
 - [sudo-leaves-unreadable-files](bugs/sudo-leaves-unreadable-files.md): `config` and `rotate-key` under `sudo` left files that the service's user could not read.
 - [sudo-locks-the-service-out](bugs/sudo-locks-the-service-out.md): After `sudo kestrel config` or `sudo kestrel rotate-key`, the packaged service never started again.
+- [sudo-run-appends-through-a-link](bugs/sudo-run-appends-through-a-link.md): Under `sudo`, a conversation appended its messages to any file that `history` was a link to.
 - [sudo-run-takes-the-history](bugs/sudo-run-takes-the-history.md): A conversation under `sudo` left the data folder's owner without a history.
 - [synthetic-model-ignores-penalties](bugs/synthetic-model-ignores-penalties.md): A synthetic model ignored `logit_bias`, the penalties and a `top_k` of 1.
 - [tabs-use-up-connections](bugs/tabs-use-up-connections.md): With three tabs waiting for replies, the page did not load in a fourth.
@@ -810,6 +863,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [text-beside-a-call-is-dropped](bugs/text-beside-a-call-is-dropped.md): gpt-oss was not shown the text beside an earlier call, nor an enum's null.
 - [thief-revives-removed-tracker](bugs/thief-revives-removed-tracker.md): A thief of the signing key could make `rotate-key --stolen` list a removed tracker again.
 - [think-tag-cuts-earlier-reply](bugs/think-tag-cuts-earlier-reply.md): An earlier reply that mentioned `</think>` lost all that came before the tag.
+- [tie-between-versions-changes-version](bugs/tie-between-versions-changes-version.md): A trimmed conversation changed version if another had begun with its first exchange.
 - [tool-runner-refused](bugs/tool-runner-refused.md): The agent loop of Anthropic's package failed at its first request.
 - [top-p-zero-is-no-limit](bugs/top-p-zero-is-no-limit.md): `run --top-p 0` sampled from every token.
 - [two-attacks-reach-their-bar](bugs/two-attacks-reach-their-bar.md): Members who claimed to be late slowed a chat more than an honest crowd does.

@@ -14,12 +14,22 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Where nobody was trusted, disks ended 51% to 62% full, since spare copies are made while a model's first three are still arriving (seen).
 - While the tracker is of 10a2536 or older and a model has been withdrawn, an upgraded donor's `leave` keeps slices that others have too (seen).
 - In two long storms, `leave` kept retired slices that another donor had on its disk (seen). Both storms had spoiled a third of some donors' files. A node that has lost both copies of a retired manifest can neither seek nor give a witness for it, which is the likely cause. With no rot, 20 donors and eight versions, it did not happen.
+- With a retired model on full disks, up to 15 slices stayed at two copies for 30 to 50 s beside surplus copies, since orders kept going to donors that offered the room of last copies again (seen).
+- A donor asks the witnesses for retired slices one after another, so among hundreds of far donors that search should outlast its order. `--force` gives it only 5 s, so with gigabytes it should still take last copies before spare ones.
+- Retired slices make way at random, so some are down to one copy while others have five (seen). One donor's death then ends that version.
+- While a donor withholds the room of a retired model, which lasts up to ten minutes, a lowered cap sheds listed slices without looking for retired spare copies again.
+- A tracker remembers the holders of only four retired versions, of all models together. Beyond that, a chat depends on what donors know of each other.
 
 ## A volunteer's disk
 
 - Three models and exports, in a cache with room for one expert, had turns of up to 18 s (seen). None failed or was wrong. In a repeat with turns of 14 s, no single download took over 0.7 s, so the time probably goes in the retries by which a chat and the exports share that room.
 - `import` of one file and `import --copy` of an identical second file leave the copies first in line for eviction, since only the same file is forgotten. The first file is still imported and has the weights, so nothing is lost unless it is deleted afterwards. To forget it too would lose them when the copies are evicted.
 - A mirror's `Retry-After` of over 8 s is not saved for later commands, and a mirror in the volunteer's own network is passed over without a word.
+- With `monthly-cap` set, a garbled `traffic.json` stops even `run --offline` (seen). The error names the remedy. Commands that start no node should ignore such a count.
+- On a full disk, `pause` fails if no node is running, a chat takes 20 s to fail, and some errors lack the words of C7 (seen).
+- If `chatter/private` cannot be read at a start, the mark of a drive that is away should be forgotten. A copy of the folder of slices has the same mark, so `rm` in one should end the privacy of both.
+- `import --copy` compares each further version only with the first, so three may not fit together. Another user's chat may evict the owner's unfinished slices.
+- `service install` refuses weights that the user can read only through a group or an ACL, and checks nothing while a linked drive is unmounted. A confined service should not see a `--config` file that has been replaced.
 
 ## Versions and conversations
 
@@ -30,6 +40,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 - `run LINK WORD`, with no other text, takes WORD for the prompt of the swarm's only model, even if it is the name of a withdrawn model that this machine has never used. It cannot be told from `run LINK hello`.
 - The chat page offers only the catalogue's models, so a withdrawn model that is whole on the disk cannot be chosen for a new conversation, although the APIs list it.
+- A torn last line in `history` swallows the next message too, and `history` drops a message's leading spaces (seen).
+- A message that fills all but one row of the terminal repeats its first line in the scrollback at each key (seen).
+- `unlimited` is refused as a flag, and `config` shows it as 0, which it then refuses (seen).
 
 ## Prompts, tool calls and the APIs
 
@@ -40,6 +53,18 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## The network
 
 - On a downlink that switches between 100 kbit/s for 9 s and 40 Mbit/s for 1.5 s, a chat got only 8 MB in 100 s, but did not fail (seen). Starting slowly after a jam may be the reason.
+- With UDP blocked, a path that silently narrows to 1,400 bytes stalls the TCP session, and a chat fails (seen).
+- With `GOMEMLIMIT=24MiB` and slices of 20 MB, three honest chats took 47 s and not 3 s, since the guard on memory broke their connections (seen). At the default limit, slices of 700 MB broke none.
+- A newcomer's chat waited 71 s behind 14 others at a slow seed (seen). A larger crowd may make it fail.
+- A file that always gets 503 may be retried without end while another file of the same server answers.
+
+## The operator's commands
+
+- An operator's command gives the whole catalogue 3 s to arrive (seen). Over a slow uplink, a folder on a machine with no tracker or seed should then miss that it is behind.
+- `withdraw --despite-pause` announces nothing, so a second tracker should not hear of it until the pause ends.
+- A seed that was given `--advertise` beside another tracker's address should be listed beside its own tracker again at each `host`.
+- After a restore, `catch-up` should lift again a ban that the backup has and that the swarm has since lifted, even if the operator repeats it first.
+- A server that moves with both node keys lost leaves the dead seed listed beside the new one (seen). Chats worked.
 
 ## Upgrades
 
@@ -53,4 +78,5 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A thief who also has a tracker's key.
 - A real systemd, a service of a user who is not root, and a real hub.
 - The check that `publish` makes of a model, on split models and on most architectures.
-- The outside storm's checker missed one of 22 forged records, a failure for want of a holder while the seed was in reach. So its excuse for that is too wide near a fault or a change of the catalogue.
+- The outside storm's checker missed two of 29 forged records in one run: a second turn by another version, and a confirmation for a revoked chatter. It also dates a thief's change by the end of the command, which gave a false alarm.
+- In the project's storm, every timed phase runs after a `discard`. Only the outside storm and `retired/retire-storm.py` check that a retired version keeps its last copies under faults.

@@ -56,9 +56,9 @@ func (d *drive) survey() (digests map[string]string, tamperings int) {
 	return digests, d.tamperings
 }
 
-// hasManifestOf reports whether the node can still load a manifest that has the slice. Nobody serves a retired version's
-// manifest, so a node whose copies of that have all rotted cannot tell what the slice is, nor prove it to anyone.
-func (d *drive) hasManifestOf(name string) bool {
+// mayHaveLostManifestOf reports whether the checker has rotted this drive, and no manifest that has the slice can be loaded from it.
+// Nobody serves a retired version's manifest, so such a node cannot tell what the slice is, nor prove it to anyone.
+func (d *drive) mayHaveLostManifestOf(name string) bool {
 	hash, _ := hex.DecodeString(strings.Split(name, "-")[0])
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -68,18 +68,18 @@ func (d *drive) hasManifestOf(name string) bool {
 		switch stem := strings.TrimSuffix(path, filepath.Ext(path)); filepath.Ext(path) {
 		case ".manifest":
 			if sound[stem+".retired"] != nil && bytes.Contains(data, hash) {
-				return true
+				return false
 			}
 		case ".spare":
 			var spare struct {
 				Raw []byte `json:"raw"`
 			}
 			if json.Unmarshal(data, &spare) == nil && bytes.Contains(spare.Raw, hash) {
-				return true
+				return false
 			}
 		}
 	}
-	return false
+	return len(d.rotten) > 0
 }
 
 // heldBytes adds up the finished slices.

@@ -134,7 +134,7 @@ func (m *machine) hasOnlyLastRetiredCopies(said string) bool {
 		theirs, _ := d.survey()
 		for name, digest := range kept {
 			held := d.misbehaviour == "" && theirs[name] == digest
-			if held && !slices.Contains(s.lasting, name) && !d.hasManifestOf(name) {
+			if held && !slices.Contains(s.lasting, name) && d.mayHaveLostManifestOf(name) {
 				log.Printf("%s has kept slice %s, which %s has with no sound manifest", m.name, name, d.name)
 				continue
 			}

@@ -27,7 +27,7 @@ const (
 )
 
 // earlierCommits are the builds that some scripts upgrade from. Each is given to them as KESTREL_ and its name in capitals.
-var earlierCommits = []string{"0c4d4d6", "10a2536"}
+var earlierCommits = []string{"0c4d4d6", "10a2536", "cb4b95a"}
 
 var errShows = errors.New("the bug shows")
 

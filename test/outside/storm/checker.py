@@ -318,7 +318,7 @@ class Judge:
             return self.check(promise, True)
         if e.get("code") == "hung" or e.get("broke") == "TimeoutError":
             return self.check(promise, False, "hang", e, model)
-        if self.hit(node, a, b, "restart", "leave") and (not error or e.get("code") == -9 or e.get("broke") or any(f.get("hurt") for f in self.hit(node, a, b)) or re.search("stop|shut|closed|cancel|EOF|reset|refused|in use", error)):
+        if self.hit(node, max(a, b - 3), b, "restart", "leave") and (not error or e.get("code") == -9 or e.get("broke") or any(f.get("hurt") for f in self.hit(node, a, b)) or re.search("stop|shut|closed|cancel|EOF|reset|refused|in use", error)):
             return excuse("its own node was stopped")
         if not self.check("A3", error, "failed with no error", e, f"{e.get('status')} {e.get('broke')} {e.get('code')}"):
             return
@@ -342,11 +342,14 @@ class Judge:
             if any(v != model for v in listed):
                 return excuse("a retired version that this machine lacks")
             return self.check("B9", False, "a listed version is unknown", e, error)
-        if ref := re.search(r"slice (\w{12})\w*/(\d+): the operator has replaced", error):
+        ref, index = re.search(r"slice (\w{12})\w*/(\d+): the operator has replaced", error), re.search(r"no reachable holder of slice (\d+) \(", error)
+        if not ref and index and wanted and wanted not in listed:
+            ref = None, wanted.split("@")[1], index[1]
+        if ref:
             version = f"{name}@{ref[1]}"
             since = max([c["t"] for c in self.changes if c["listed"].get(name) == version and c["t"] < b], default=0)
             since = next((c["began"] for c in self.changes if c["t"] > since), INF)
-            replaced = all(name in c["listed"] for c in self.may_know(node, a, b)) and not self.versions[version]["stolen"] and not any("--stolen" in c["args"] and c["began"] < b for c in self.changes)
+            replaced = all(name in c["listed"] for c in self.may_know(node, a, b)) and not self.versions[version]["stolen"] and not any("--stolen" in c["args"] and c["t"] > since and c["began"] < b for c in self.changes)
             remembers = [t for t in TRACKERS if not self.hit(t, since - 30, b) and self.linked(node, t, a - HEAR, b) >= b - a + HEAR - 1e-3]
             h = self.versions[version]["slices"][int(ref[2])][0]
             donors = [d for d in self.donors if d != node and self.kept(d, "donor", h, since, b) and not self.hit(d, since - 10, b)]
@@ -408,7 +411,11 @@ class Judge:
                     self.check("C2", not lacks, "pull --all left slices out", e, f"{version} lacks {len(lacks)}")
             elif what == "list" and ok:
                 got = {m["name"]: f"{m['name']}@{m['version']}" for m in json.loads(e["out"])["models"] or []}
-                self.check("G1 G5", got in [c["listed"] for c in self.may_know(node, e["began"], e["t"])], "list is out of date", e, got)
+                # A node that is shut out may have heard only the charter after a theft. It then leaves out what the operator's folder did not list.
+                known = [c["listed"] for c in self.may_know(node, e["began"], e["t"])]
+                thefts = [c for c in self.changes if "--stolen" in c["args"] and c["began"] <= e["t"] and any(f.get("way") == "ban" for f in self.hit(node, c["began"], e["t"]))]
+                known += [{name: v for name, v in listed.items() if v in c["listed"].values()} for c in thefts for listed in known]
+                self.check("G1 G5", got in known, "list is out of date", e, got)
             elif what == "import":
                 self.notes[f"imports that {'worked' if ok else 'failed'}"] += 1
             elif what == "leave":
@@ -517,6 +524,8 @@ class Judge:
                 grown = had + sum(self.size[x] for x in e["came"])
                 surplus = len(others) >= 3 and any(h in s for s in recent + known)  # It may have been evicted while it was listed.
                 self.check("D18", leaving or surplus or grown > 0.9 * cap - 3e6, "deleted a retired slice with room to spare", e, f"{h}: {had} of {cap}")
+                if not others and not any(h in s for s in recent + known):
+                    self.judge_last_retired_copy(e, h)
                 if not others and not leaving and had <= cap and not any(h in s for s in recent):
                     self.check("D18", len(roomy := self.roomy(t, recent[-1])) < 3, "deleted a retired slice's last copy beside free room", e, f"{h}: {roomy}")
             elif leaving or had > cap:
@@ -524,6 +533,14 @@ class Judge:
             else:
                 self.check("D8 C14", len(others) >= 3, "evicted below three copies", e, f"{h}: left on {others}")
                 self.check("D14", len(self.invites(others, t - 30, t)) >= 3, "evicted below three enrolled copies", e, f"{h}: left on {others}")
+
+    def judge_last_retired_copy(self, e, h):
+        """No order, limit or `leave` may delete it, unless the donor may be going by a discard."""
+        node, t = e["node"], e["t"]
+        discards = any(c.get("discards") and all(h not in self.slices[v] for v in c["listed"].values()) for c in self.may_know(node, t - LOOK, t))
+        if discards:
+            self.notes["excused: a retired slice's last copy was discarded"] += 1
+        self.check("D17 D18 last", discards, "deleted a retired slice's last copy", e, h)
 
     def roomy(self, t, listed):
         """The counted donors, untouched of late, that had free room for every listed slice that they lacked."""
@@ -580,7 +597,12 @@ class Judge:
             had_three = {h for h in listed if h in had_three or len(holders[h] & live) >= 3}
             lacking = {h for h in had_three if len(holders[h] & (live | partly)) < 3 and (holders[h] & live or not self.hit("host", t, t))}
             total = sum(self.size[h] for h in listed)
-            room = sum(min(total, self.cap(d, "disk", t, t, min)) for d in live) >= 3.3 * total
+            # Until a discard, a retired slice's only copy keeps its room.
+            pinned = collections.Counter()
+            for h in () if self.listings(t, t)[-1].get("discards") else holders.keys() - listed:
+                if len(having := holders[h] & live) == 1:
+                    pinned[min(having)] += self.size[h]
+            room = sum(min(total, self.cap(d, "disk", t, t, min) - pinned[d]) for d in live) >= 3.3 * total
             since = {h: since.get(h, t) for h in lacking} if ready and room else {}
             waited = t - max(min(since.values()), events[bisect.bisect(events, t) - 1]) if since else 0
             if since:
@@ -644,6 +666,10 @@ class Judge:
             elif what == "describe":
                 words[e["args"][1]] = e["args"][3]
             self.check("G1 G5 G12", e["listed"] == want and (not before or e["catalog"] > before["catalog"] or e["args"] == ["ban"]), "the catalogue is not as commanded", e, e["listed"])
+            if before and e["by"] == before["by"] and "discards" in e:
+                retires = set(before["listed"].values()) - set(e["listed"].values())
+                lasts = what == "discard" or before["discards"] and not retires and "--stolen" not in e["args"]
+                self.check("D18 discard", e["discards"] == lasts, "a discard ended early" if lasts else "a discard outlasted a retirement", e, e["args"])
             if what == "publish" and name in words:
                 self.check("G5", e["described"][name] == words.pop(name), "publishing again lost the description", e, e["described"])
                 if e["described"][name]:
@@ -736,6 +762,14 @@ def doctor(record):
         r += [dict(kind="disk", node=d, role="donor", t=clean.zero, came=[h], went=[], wrong=[]) for d in ("d2", "d3")]
         r.append(dict(kind="command", node="d2", args=["leave"], began=t, t=t + 1, code=0, out="", said=""))
         r.sort(key=lambda e: e["t"])
+    def lose_retired(r):
+        """Every holder of a retired slice deletes it in the calm, with no discard."""
+        t, listed = clean.ending - 5, set().union(*[clean.slices[v] for c in clean.listings(clean.ending - 60, INF) for v in c["listed"].values()])
+        h = next(h for h in clean.size if h not in listed and any(clean.kept(d, "donor", h, t, INF) for d in clean.donors))
+        r += [dict(kind="disk", node=d, role="donor", t=t + i / 100, came=[], went=[h], wrong=[]) for i, d in enumerate(clean.donors) if clean.kept(d, "donor", h, t, INF)]
+        r.sort(key=lambda e: e["t"])
+        for e in r:
+            e.pop("discards", None)
     def refuse(r):
         e = find(r, "turn", lambda e: calm(e) and e["node"] != "c5" and e["api"] == "openai" and len(e["messages"]) == 3 and len(e["messages"][1]["content"]) > 16 and lib.parse(e["api"], e["stream"], e)["done"])
         own = lib.parse(e["api"], e["stream"], e)["version"]
@@ -760,6 +794,7 @@ def doctor(record):
         ("A1 B4 C12", "a wrong slice", lambda r: (e := find(r, "disk", lambda e: e["came"])).update(wrong=e["came"][:1])),
         ("C12", "a donor over its cap", bloat),
         ("D8 C14", "evictions down to two copies", lambda r: lose(r, 2)),
+        ("D17 D18 last", "a retired slice's last copy deleted", lose_retired),
         ("A6 A8 at the end", "two copies at the end", lambda r: lose(r, 2)),
         ("A5 D1 D2 D12 D14", "status counts a copy more of each slice", lambda r: (m := status(r)).update(by_copies=[0] + m["by_copies"])),
         ("A5 D1 D2 D12 D14", "status counts a banned donor", lambda r: inject(r, "d0", "cut", clean.ending - 30, clean.ending - 1, way="ban")),

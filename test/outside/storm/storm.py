@@ -3,7 +3,8 @@
 
 Beside kills, pauses and cuts it has bans, revoked invites, enrolment, a thief of the signing key, lying donors, a lying tracker, power cuts, full and frozen disks, and EIO.
 --default enrols nobody, and --everyone trusts all donors; both leave out the lying donors, which would be counted.
---no-eio leaves out the last. Needs root, Go, loop devices, e2fsprogs, fsfreeze, ip, tc, nft and nsenter. It takes SECONDS and three to five minutes more. --control leaves out the faults, the
+--tight shrinks the two large donors, so that retired versions fill every disk, and has the operator change models three times as often and run `discard` now and then.
+--no-eio leaves out the last of the faults. Needs root, Go, loop devices, e2fsprogs, fsfreeze, ip, tc, nft and nsenter. It takes SECONDS and three to five minutes more. --control leaves out the faults, the
 operator's changes, the limits on caches, and versions named by `list`. With --record it keeps the record in FILE, and the nodes' logs in FILE.logs. The seed fixes the choices, not the timing."""
 import base64, concurrent.futures, contextlib, datetime, hashlib, json, os, random, re, shutil, signal, subprocess, sys, threading, time, traceback
 import checker, lib
@@ -19,6 +20,9 @@ LIES = ["", "evictions", "evictions false-holders", "evictions no-holders", "no-
 # name, NAT, uplink in Mbit/s, disk
 DONORS = [("d0", None, 40, 45), ("d1", "cone", 40, 45), ("d2", None, 20, 9), ("d3", None, 10, 8), ("d4", None, 20, 10), ("d5", "cone", 20, 9),
           ("d6", "cone", 10, 7), ("d7", "symmetric", 20, 9), ("d8", None, 20, 12), ("d9", None, 20, 8)]
+TIGHT = "--tight" in sys.argv
+if TIGHT:
+    DONORS[:2] = [(name, nat, mbit, 12) for name, nat, mbit, _ in DONORS[:2]]
 # name, NAT, settings; the last two have no `serve`
 CHATTERS = [("c0", None, {}), ("c1", "cone", {"cache": "6MB"}), ("c2", "symmetric", {"cache": "7MB", "no-idle-fetch": "true"}), ("c3", None, {"cache": "5MB", "memory": "1MB"}),
             ("c4", "cone", {"no-fill": "true", "no-idle-fetch": "true"}), ("c5", None, {"cache": "12MB", "private": "true"}), ("c6", "symmetric", {"no-fill": "true"}),
@@ -324,14 +328,14 @@ class Storm:
                     if (c := read(f"{history}/{name}"))["version"] == catalog["version"] - 1:
                         note("interim", by=by.name, args=list(args), began=began, catalog=c["version"], listed=listed(c))
         note("operator", by=by.name, access=catalog.get("access", {}), args=list(args), began=began, code=done.returncode, out=done.stdout, said=done.stderr[-600:], catalog=catalog["version"],
-             listed=listed(catalog), described={m["name"]: m.get("description") for m in catalog.get("models") or []})
+             discards=catalog.get("discard_in") == catalog["version"], listed=listed(catalog), described={m["name"]: m.get("description") for m in catalog.get("models") or []})
         return catalog["version"] - ("keeps the earlier version" in done.stderr)  # The first version that has the change.
 
     def operator(self):
         rng = random.Random(f"{SEED}operator")
         publish = lambda name, n: self.operate("publish", f"{self.world.dir}/{name}{n}.gguf", "--name", name, "--json", *["--no-profile"] * rng.randrange(2))
         current = dict(synth=0, big=0, fl=0)
-        while not over.wait(rng.uniform(12, 45)):
+        while not over.wait(rng.uniform(12, 45) / (1 + 2 * TIGHT)):
             if self.calm.is_set():
                 continue
             name, what = rng.choice(list(current)), rng.choices(["replace", "withdraw", "undo", "describe", "rotate", "theft", "unenrol"], [6, 1, 2, 0.3, 0.5, 2, 2 * (TRUST == "enrolled")])[0]
@@ -354,6 +358,8 @@ class Storm:
                 publish(name, current[name])
             else:
                 self.operate(*(["rotate-key"] if what == "rotate" else ["describe", name, "--description", f"words {rng.getrandbits(16)}"]))
+            if TIGHT and rng.random() < 0.15:
+                self.operate("discard")
 
     def theft(self, rng):
         """A thief with the signing key replaces a model, and serves it from a seed of his own, until the operator replaces the key."""
@@ -673,6 +679,8 @@ class Storm:
         over.set()
         for t in clients:
             t.join()
+        if TIGHT:
+            self.operate("discard")
         with contextlib.suppress(lib.SetUp):
             time.sleep(8)
             lib.wait_for("rest", self.has_three_copies, 60)
