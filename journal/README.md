@@ -648,6 +648,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [open-argument-takes-in-the-next](bugs/open-argument-takes-in-the-next.md): A Qwen3.5 argument whose tag was not closed took in the next argument.
 - [operator-shut-out-of-own-swarm](bugs/operator-shut-out-of-own-swarm.md): An operator who had joined their own swarm was shut out of it when that invite was revoked.
 - [other-arguments-change-version](bugs/other-arguments-change-version.md): An agent's conversation changed version once the new one had called the same tool.
+- [other-chat-hides-a-starving-one](bugs/other-chat-hides-a-starving-one.md): One chat that was getting chunks hid the starvation of another on the same node.
 - [other-site-borrows-the-password](bugs/other-site-borrows-the-password.md): Over plain HTTP to another machine, another site's GET with a remembered password was not refused.
 - [other-swarm-continues-conversation](bugs/other-swarm-continues-conversation.md): Another swarm's model of the same name went on with a program's conversation.
 - [other-user-evicts-by-pull](bugs/other-user-evicts-by-pull.md): Without a key, another user of the machine could evict the owner's weights by chatting with another model.
