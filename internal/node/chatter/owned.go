@@ -27,6 +27,9 @@ const ownedDir = "owned"
 // guestSuffix ends the name of a file in ownedDir which says only that a guest has chatted with the model.
 const guestSuffix = ".guest"
 
+// guestsMarkedFile, in ownedDir, says that guests' chats have left such files. An earlier version marked only the owner's models.
+const guestsMarkedFile = "guests-marked"
+
 type guestKey struct{}
 
 // AsGuest returns the context for a chat that does not come from the owner.
@@ -53,7 +56,12 @@ type ownedModels struct {
 // does not chat, so there a model counts only if it is whole, as after a pull.
 func newOwnedModels(cfg *Config) *ownedModels {
 	o := &ownedModels{dataDir: cfg.DataDir, store: cfg.Store}
-	if os.Mkdir(filepath.Join(cfg.DataDir, ownedDir), 0o700) != nil {
+	dir := filepath.Join(cfg.DataDir, ownedDir)
+	defer durable.CreateEmpty(filepath.Join(dir, guestsMarkedFile))
+	if os.Mkdir(dir, 0o700) != nil {
+		if !exists(filepath.Join(dir, guestsMarkedFile)) {
+			o.noteEarlierGuests()
+		}
 		return o
 	}
 	models, _ := swarmdir.InUse(cfg.DataDir, "") // A model that is missed becomes the owner's at its next use.
@@ -64,6 +72,16 @@ func newOwnedModels(cfg *Config) *ownedModels {
 		}
 	}
 	return o
+}
+
+// noteEarlierGuests takes each whole model that an earlier version has not marked as the owner's to be the guests'.
+func (o *ownedModels) noteEarlierGuests() {
+	models, _ := swarmdir.InUse(o.dataDir, "") // A model that is missed may be spared needlessly.
+	for _, m := range models {
+		if !exists(o.path(m)) && o.isWhole(m) {
+			o.noteGuest(m)
+		}
+	}
 }
 
 func (o *ownedModels) isWhole(m *manifest.Manifest) bool {

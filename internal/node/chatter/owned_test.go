@@ -207,6 +207,20 @@ func TestAGuestSparesAModelThatAnEarlierVersionHasPulledSince(t *testing.T) {
 	u.wantOffline(u.model, s.File)
 }
 
+func TestAnUpgradeKeepsAnEarlierVersionsWordThatAWholeModelIsNobodys(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes()})
+	u.publishOther("other", 1)
+	u.pull(u.model)
+	// That version marked the owner's models, and nothing else.
+	owned := filepath.Join(u.cfg.DataDir, "owned")
+	must(0, os.RemoveAll(owned))(t)
+	must(0, os.Mkdir(owned, 0o700))(t)
+	u.restart()
+	must(0, u.guestChat("other"))(t)
+}
+
 func TestAModelThatGuestsHaveFetchedInFullIsNotTheOwners(t *testing.T) {
 	t.Parallel()
 	s := nodetest.New(t)
