@@ -13,7 +13,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - If two listed models share a slice, and only one of them is much used, full donors may evict and fetch that slice for ever.
 - Where nobody was trusted, disks ended 51% to 62% full, since spare copies are made while a model's first three are still arriving (seen).
 - While the tracker is of 10a2536 or older and a model has been withdrawn, an upgraded donor's `leave` keeps slices that others have too (seen).
-- In two long storms, `leave` kept retired slices that another donor had on its disk (seen). Both storms had spoiled a third of some donors' files. A node that has lost both copies of a retired manifest can neither seek nor give a witness for it, which is the likely cause. With no rot, 20 donors and eight versions, it did not happen.
 - With a retired model on full disks, up to 15 slices stayed at two copies for 30 to 50 s beside surplus copies, since orders kept going to donors that offered the room of last copies again (seen).
 - A donor asks the witnesses for retired slices one after another, so among hundreds of far donors that search should outlast its order. `--force` gives it only 5 s, so with gigabytes it should still take last copies before spare ones.
 - Retired slices make way at random, so some are down to one copy while others have five (seen). One donor's death then ends that version.

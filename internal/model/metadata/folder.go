@@ -177,7 +177,7 @@ func (f *folder) save(s *state) error {
 	}
 	// A restart needs no spare file, so a failure to write one is ignored. The next save tries again.
 	for _, r := range s.withProofs() {
-		_ = f.saveSpare(r)
+		_ = f.saveSpare(r, s.catalog.Root)
 	}
 	if s.envelope != nil {
 		_ = f.writeOnce(spareCatalogFile, func() []byte { return s.envelope })
@@ -185,12 +185,11 @@ func (f *folder) save(s *state) error {
 	return nil
 }
 
-// saveSpare writes a manifest's spare file, unless there is one.
-func (f *folder) saveSpare(r Retired) error {
+// saveSpare writes a manifest's spare file, unless there is a sound one.
+func (f *folder) saveSpare(r Retired, root catalog.Key) error {
 	name := spareFile(r.Hash())
 	if !f.saved[name] {
-		_, err := onDisk(f, func() (os.FileInfo, error) { return os.Stat(filepath.Join(f.dir, name)) })
-		f.saved[name] = err == nil
+		_, f.saved[name] = f.loadSpare(r.Hash(), root)
 	}
 	return f.writeOnce(name, r.spare)
 }

@@ -316,3 +316,18 @@ func TestALostCatalogueIsReadFromItsSpareFile(t *testing.T) {
 	f.restart()
 	f.expect(1)
 }
+
+func TestADamagedSpareFileIsWrittenAgain(t *testing.T) {
+	f := newFixture(t)
+	a := model(t, "a")
+	f.offer(f.sign(a), true, nil)
+	f.add(a, nil)
+	os.WriteFile(filepath.Join(f.dir, spareFile(a.Hash())), []byte("rot"), 0o644)
+	f.restart()
+	f.offer(f.sign(), true, nil)
+	os.WriteFile(filepath.Join(f.dir, manifestFile(a.Hash())), []byte("rot"), 0o644)
+	f.restart()
+	if len(f.Retired()) != 1 {
+		t.Error("the retired version has been lost")
+	}
+}
