@@ -62,9 +62,6 @@ func (d *drive) mayHaveLostManifestOf(name string) bool {
 	hash, _ := hex.DecodeString(strings.Split(name, "-")[0])
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.rotten) == 0 { // Only rot excuses a missing manifest.
-		return true
-	}
 	sound := d.snapshot()
 	maps.DeleteFunc(sound, func(_ string, data []byte) bool { return d.rotten[digest(data)] })
 	for path, data := range sound {
