@@ -16,6 +16,7 @@ var (
 	lastFence = regexp.MustCompile("(```+)(\\w*)\\s*$")
 	// language matches what follows a fence that can only open a block, and not a sentence that follows a block.
 	language  = regexp.MustCompile(`^([a-z]| ?[\w+#-]+\s*$)`)
+	listItem  = regexp.MustCompile(`^\s*([-*+]|\d+[.)]) `)
 	backticks = regexp.MustCompile("`+")
 )
 
@@ -108,11 +109,22 @@ func shareABlock(before, after string, cutShort bool) bool {
 }
 
 // endsInIndentedCode reports whether a text ends in a block that has no fences, which is indented lines after a blank one.
+// Within a list, a paragraph is indented too, and code twice as far.
 func endsInIndentedCode(text string) bool {
-	for i, line := range slices.Backward(strings.Split(text, "\n")) {
-		if !strings.HasPrefix(line, "    ") && !strings.HasPrefix(line, "\t") {
-			return trimLeft(line) == "" && i < strings.Count(text, "\n")
+	const indentation = "    "
+	lines := strings.Split(strings.ReplaceAll(text, "\t", indentation), "\n")
+	last := lines[len(lines)-1]
+	if !strings.HasPrefix(last, indentation) {
+		return false
+	}
+	followsBlank := false
+	for _, line := range slices.Backward(lines[:len(lines)-1]) {
+		switch {
+		case trimLeft(line) == "":
+			followsBlank = true
+		case !strings.HasPrefix(line, indentation):
+			return followsBlank && (!listItem.MatchString(line) || strings.HasPrefix(last, indentation+indentation))
 		}
 	}
-	return false
+	return followsBlank
 }

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
 var (
@@ -26,13 +28,21 @@ var (
 // isShown reports whether the content only shows the calls with which the pending text begins. If they
 // could be read, after is the text that follows them. Otherwise it is all of the pending text.
 func (p *Parser) isShown(readable bool, after string, cutShort bool) bool {
-	// A reply that has made a call without tags, or has had a token such as <|python_tag|>, shows none.
-	meansCalls := p.dialect.isBare() && (p.nonEmpty&inCalls != 0 || len(p.controls) > 0)
+	// A reply that has had a token such as <|python_tag|> shows no call.
+	meansCalls := p.dialect.isBare() && len(p.controls) > 0
 	if p.section != inContent || meansCalls {
 		return false
 	}
+	hasCalled := p.nonEmpty&inCalls != 0
 	if p.isInCode(readable, after, cutShort) {
-		return !onlyOpensBlock.Match(p.content) || !onlyEndsBlock.MatchString(after)
+		isWholeReply := !hasCalled && !cutShort && onlyOpensBlock.Match(p.content) && onlyEndsBlock.MatchString(after)
+		return !isWholeReply
+	}
+	if readable && isInQuotation(string(p.content), after) {
+		return true
+	}
+	if hasCalled && p.dialect.isBare() {
+		return false
 	}
 	if p.forbidsCalls && p.begun && !p.endsWithAttempt(readable, after) {
 		return true
@@ -65,14 +75,24 @@ func (p *Parser) isInCode(readable bool, after string, cutShort bool) bool {
 	if open == "" {
 		return false
 	}
-	// A backtick may be a stray one, so the first must touch a word or the calls, or else the second must touch the calls.
-	code := before[strings.LastIndex(before, open)+len(open):]
+	// A backtick may be a stray one, so the first must begin a word or the calls, or else the second must touch the calls.
+	at := strings.LastIndex(before, open)
+	code := before[at+len(open):]
+	previous, _ := utf8.DecodeLastRuneInString(before[:at])
+	opensWord := code != "" && code[0] != ' ' && !unicode.IsLetter(previous)
 	opensAtCalls := code == "" || code == " "
 	restOfLine, _, _ := strings.Cut(after, "\n")
 	if strings.Contains(restOfLine, open) {
-		return opensAtCalls || code[0] != ' ' || strings.HasPrefix(strings.TrimPrefix(after, " "), open)
+		return opensAtCalls || opensWord || strings.HasPrefix(strings.TrimPrefix(after, " "), open)
 	}
 	return opensAtCalls && cutShort
+}
+
+// isInQuotation reports whether the texts around some calls put them in quotation marks, or begin their line with >.
+func isInQuotation(before, after string) bool {
+	hasMarks := func(open, end string) bool { return strings.HasSuffix(before, open) && strings.HasPrefix(after, end) }
+	line := before[strings.LastIndex(before, "\n")+1:]
+	return hasMarks(`"`, `"`) || hasMarks("“", "”") || strings.TrimSpace(line) == ">"
 }
 
 // withoutCalls returns a text with a stand-in for each of its calls, whose arguments may have marks of code.

@@ -255,3 +255,29 @@ func TestLlamasListIsReadWhateverFollowsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTextAroundACallSaysWhetherItIsMeant(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	const glmCall = "<tool_call>write<arg_key>text</arg_key><arg_value>a</arg_value></tool_call>"
+	for template, call := range map[string]string{glm: glmCall, llama: llamaCall} {
+		block := fence + "json\n" + call + "\n" + fence
+		for reply, want := range map[string]int{
+			"1. Copy\n\n    First:\n    " + call + "\n\n2. Edit\n\n    " + call + "\n\nDone.": 2,
+			"- Like so:\n\n        " + call + "\n\nShall I?":                                  0,
+			call + "\n\nTo erase it:\n" + block + "\nShall I?":                                1,
+			call + "\n" + block: 1,
+			`The page says "` + call + `", which I will not do.`: 0,
+			"The page says:\n> " + call + "\nI will not.":        0,
+		} {
+			expectCalls(t, template, req, reply, want)
+		}
+		// The limit may have cut off a question.
+		p := begin(t, template, req).Parser
+		for _, piece := range append(p.Feed(block, false), p.Finish(true)...) {
+			if piece.Call != nil {
+				t.Errorf("%q made its call, although it was cut short", block)
+			}
+		}
+	}
+	expectCalls(t, glm, req, "I`ll write it. "+glmCall+" That`s all.", 1)
+}

@@ -1,0 +1,13 @@
+# A real call came as content in an indented paragraph of a list, or between stray backticks
+
+**Fixed.**
+
+**Found by** outside tests of [the fixes for shown calls](bent-fence-runs-a-shown-call.md).
+
+**How it showed.** Of the calls in a numbered list, only the last was made. So a call was missed between two backticks that stood for apostrophes.
+
+**Cause.** Those fixes took any indented lines after a blank one for code, and any backtick before a letter for the start of inline code.
+
+**Fix.** Under a list's item, code must be indented twice as far. A backtick within a word opens nothing.
+
+**Test.** `TestTheTextAroundACallSaysWhetherItIsMeant`
