@@ -190,6 +190,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [ban-waits-behind-a-manifest](bugs/ban-waits-behind-a-manifest.md): A ban takes more than seconds to reach the peers to which a slow tracker is sending a large manifest.
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
+- [lost-retired-manifest-stops-leave](bugs/lost-retired-manifest-stops-leave.md): A donor that has lost both copies of a retired version's manifest keeps those slices when it leaves.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
 - [old-witnesses-stop-repair](bugs/old-witnesses-stop-repair.md): In a half-upgraded swarm with full disks, repair can wait until the rest of the donors are upgraded.
 - [redirect-halves-a-slow-rate-limit](bugs/redirect-halves-a-slow-rate-limit.md): A web server that redirects to itself, and limits its rate with 503, is used at half of that rate.
@@ -398,7 +399,9 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [cached-import-refused-by-cache](bugs/cached-import-refused-by-cache.md): An imported model was still refused for a small cache if it had been used before the import.
 - [call-further-down-an-indented-block-is-made](bugs/call-further-down-an-indented-block-is-made.md): A call that was shown in an indented block was made unless it came first in that block.
 - [call-in-a-block-of-code-is-made](bugs/call-in-a-block-of-code-is-made.md): A call that the model only showed in a block of code was made.
+- [call-in-a-list-item-comes-as-content](bugs/call-in-a-list-item-comes-as-content.md): A real call came as content in an indented paragraph of a list, or between stray backticks.
 - [call-in-open-reasoning-lost](bugs/call-in-open-reasoning-lost.md): A tool call that a model began without closing its reasoning was lost.
+- [call-shown-after-a-real-one-is-made](bugs/call-shown-after-a-real-one-is-made.md): A shown call was made after a real one, at a limit on tokens, or in a quotation.
 - [cancel-fails-after-withdrawal](bugs/cancel-fails-after-withdrawal.md): `pull --cancel` failed once the model had been withdrawn.
 - [catch-up-adopts-older-catalogue](bugs/catch-up-adopts-older-catalogue.md): `catch-up` could take the folder back to an older charter.
 - [catch-up-after-theft-drops-live-tracker](bugs/catch-up-after-theft-drops-live-tracker.md): After a theft and a restore, `catch-up` put a dead tracker in place of the live one.
@@ -438,6 +441,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [cut-seed-blocks-manifest](bugs/cut-seed-blocks-manifest.md): A peer that was cut off in mid-manifest kept a tracker from asking others in its network.
 - [damaged-catalogue-runs-old-version](bugs/damaged-catalogue-runs-old-version.md): With one damaged file, an offline chat got the replaced version although the new one was whole.
 - [damaged-slice-finds-no-room](bugs/damaged-slice-finds-no-room.md): A damaged slice failed a chat at once if the cache was crowded.
+- [damaged-spare-is-never-mended](bugs/damaged-spare-is-never-mended.md): A donor never wrote a damaged spare file again, so two faults far apart lost a retired version.
 - [damaged-ticket-outlives-stolen-folder](bugs/damaged-ticket-outlives-stolen-folder.md): A damaged ticket kept its name unusable after `--stolen-folder`.
 - [dead-web-server-holds-shared-slices](bugs/dead-web-server-holds-shared-slices.md): One model's dead web server kept donors from copying another model that shared its slices.
 - [dead-web-server-stops-rescue](bugs/dead-web-server-stops-rescue.md): While the first tracker was cut off from the seed and another model's web server was down, a new model got no copy.
@@ -885,6 +889,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [unreadable-record-changes-version](bugs/unreadable-record-changes-version.md): One unreadable file of fingerprints hid all the others, and conversations changed version.
 - [unreadable-record-fails-other-models](bugs/unreadable-record-fails-other-models.md): One unreadable file of fingerprints failed requests for every other model.
 - [upgrade-drops-packaged-invite](bugs/upgrade-drops-packaged-invite.md): After the upgrade, a packaged donor dropped the working invite in its defaults for an old one that `join` had saved.
+- [upgrade-locks-guests-out](bugs/upgrade-locks-guests-out.md): After an upgrade, a model that only other users had fetched shut them out of the rest.
 - [upgrade-ties-the-page-to-one-model](bugs/upgrade-ties-the-page-to-one-model.md): After the upgrade, a packaged service's page was refused every model but the last one used.
 - [upgraded-donors-stop-repair](bugs/upgraded-donors-stop-repair.md): When donors upgraded before their tracker, repair stopped for good.
 - [upgraded-tracker-changes-swarm](bugs/upgraded-tracker-changes-swarm.md): After an upgrade, a tracker on a machine that had once run `init` served that swarm in place of the one that it had joined.
