@@ -3,6 +3,7 @@ package test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -149,4 +151,32 @@ func TestAFullDiskDoesNotLoseTheCountOfTraffic(t *testing.T) {
 	if more := counted() - before; stored() == 0 || more < stored() {
 		t.Errorf("%d bytes were fetched, and %d counted", stored(), more)
 	}
+}
+
+func TestAFullDiskWithNoCountYetKeepsToTheMonthlyCap(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	m := s.volunteer()
+	fill := m.smallDisk()
+	check(t, os.MkdirAll(filepath.Join(m.data, "chatter"), 0o700))
+	check(t, os.Symlink(t.TempDir(), filepath.Join(m.data, "chatter", "slices")))
+	m.run("join", s.invite.String())
+	m.beginChat().wantReply(s.want)
+	m.run("rm", model)
+	m.run("config", "monthly-cap", share(2))
+	check(t, os.Remove(filepath.Join(m.data, "traffic.json")))
+	fill()
+	var fetched int64
+	for range 4 {
+		m.begin("pull", "--all", model).wait()
+		for _, f := range m.slices(wire.Chatter) {
+			fetched += int64(f.Slice.Bytes)
+			check(t, os.Remove(f.Path))
+		}
+	}
+	var err error
+	if fetched > 3*modelBytes {
+		err = fmt.Errorf("%d bytes were fetched under a cap of %s", fetched, share(2))
+	}
+	knownbug.Shows(t, "unwritable-count-forgets-the-monthly-cap", err)
 }

@@ -46,13 +46,16 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		if cfg.DiskBytes <= 0 {
 			return nil, errors.New("a donor must be told how much disk to give")
 		}
+		if err := CheckOwnSlices(cfg.DataDir); err != nil {
+			return nil, err
+		}
 		n.metadata.SetDiskPatience(holderDiskPatience)
 		v, err := startVolunteer(n)
 		if err != nil {
 			return nil, err
 		}
 		noteOwnDrive(cfg.DataDir)
-		store.MarkDonated(v.store.Dir())
+		claimSlices(cfg.DataDir)
 		n.forgetRetired(func(m *manifest.Manifest) bool { return v.inventory.Describe(m).LocalSlices > 0 })
 		fetched := openFetched(cfg.DataDir, cfg.Invite.Root, v.store.Modified)
 		ofOtherSwarm := func(h manifest.Hash) bool {

@@ -69,7 +69,7 @@ func (l folderLock) Close() error {
 	return l.folder.Close()
 }
 
-// DonorMark names an empty file in a donor's folder of slices. It keeps a chatter out while that donor is stopped.
+// DonorMark names a file in a donor's folder of slices. It keeps a chatter out while that donor is stopped.
 const DonorMark = ".donated"
 
 // MarkDonated gives a folder its DonorMark. If that fails, only the lock guards the folder until the next start.

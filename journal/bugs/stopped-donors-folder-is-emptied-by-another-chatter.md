@@ -10,6 +10,6 @@
 
 **Fix.** A donor marks its folder with an empty file, and a chatter refuses a marked folder. `leave` removes the mark.
 
-**Cost.** Whoever moves a donor's folder to a chatter must delete the mark, as the error says. Two donors that take turns in one folder are still not told apart, so `leave --force` in one deletes the other's copies while that is stopped.
+**Cost.** Whoever moves a donor's folder to a chatter must delete the mark, as the error says. Two donors that take turns in one folder have [a page of their own](stopped-donors-folder-is-emptied-by-another-donor.md).
 
 **Test.** `TestAChatterSparesTheFolderOfADonorThatIsStopped`.

@@ -81,6 +81,9 @@ func (d Dir) RemoveDonor(force bool) error {
 		return err
 	}
 	defer lock.Close()
+	if err := node.CheckOwnSlices(d.Node(wire.Donor)); err != nil {
+		return err
+	}
 	files, err := store.Survey(dir)
 	if _, linkErr := os.Readlink(dir); err == nil && linkErr == nil && !force {
 		_, err = os.Stat(dir) // The folder is a link, perhaps to a disk that is not mounted.

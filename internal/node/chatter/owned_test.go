@@ -1,12 +1,14 @@
 package chatter_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
@@ -265,4 +267,22 @@ func TestAModelThatIsRemovedInOneSwarmStaysTheOwnersInAnother(t *testing.T) {
 	u.publishOther("other", 1)
 	must(0, u.guestChat("other"))(t)
 	u.wantOffline(u.model, first.File)
+}
+
+func TestAGuestSparesATurnThatTheOwnerHadWithAnEarlierVersionSince(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: 4000 + 2*2000})
+	u.publishOther("other", 1)
+	must(0, u.chat(u.model, longPrompt()))(t)
+	// An earlier version's chat leaves no mark.
+	must(0, os.Remove(filepath.Join(u.cfg.DataDir, "owned", s.Model.Hash().String())))(t)
+	u.restart()
+	before := u.held(s.Model)
+	_ = u.guestChat("other") // A refusal would keep the promise.
+	var err error
+	if held := u.held(s.Model); held < before {
+		err = fmt.Errorf("%d of the owner's %d slices are left", held, before)
+	}
+	knownbug.Shows(t, "guest-evicts-a-turn-had-after-going-back", err)
 }
