@@ -8,6 +8,6 @@
 
 **Cause.** Those fixes took any indented lines after a blank one for code, and any backtick before a letter for the start of inline code.
 
-**Fix.** Under a list's item, code must be indented twice as far. A backtick within a word opens nothing.
+**Fix.** Under a list's item, code must be indented beyond the item's text. A backtick within a word opens nothing.
 
 **Test.** `TestTheTextAroundACallSaysWhetherItIsMeant`

@@ -109,7 +109,7 @@ func shareABlock(before, after string, cutShort bool) bool {
 }
 
 // endsInIndentedCode reports whether a text ends in a block that has no fences, which is indented lines after a blank one.
-// Within a list, a paragraph is indented too, and code twice as far.
+// Within a list, that indentation counts from the item's text.
 func endsInIndentedCode(text string) bool {
 	const indentation = "    "
 	lines := strings.Split(strings.ReplaceAll(text, "\t", indentation), "\n")
@@ -123,7 +123,7 @@ func endsInIndentedCode(text string) bool {
 		case trimLeft(line) == "":
 			followsBlank = true
 		case !strings.HasPrefix(line, indentation):
-			return followsBlank && (!listItem.MatchString(line) || strings.HasPrefix(last, indentation+indentation))
+			return followsBlank && strings.HasPrefix(last, strings.Repeat(" ", len(listItem.FindString(line)))+indentation)
 		}
 	}
 	return followsBlank

@@ -38,7 +38,7 @@ func (p *Parser) isShown(readable bool, after string, cutShort bool) bool {
 		isWholeReply := !hasCalled && !cutShort && onlyOpensBlock.Match(p.content) && onlyEndsBlock.MatchString(after)
 		return !isWholeReply
 	}
-	if readable && isInQuotation(string(p.content), after) {
+	if readable && isInQuotation(string(p.content), p.withoutCalls(after)) {
 		return true
 	}
 	if hasCalled && p.dialect.isBare() {
@@ -79,7 +79,7 @@ func (p *Parser) isInCode(readable bool, after string, cutShort bool) bool {
 	at := strings.LastIndex(before, open)
 	code := before[at+len(open):]
 	previous, _ := utf8.DecodeLastRuneInString(before[:at])
-	opensWord := code != "" && code[0] != ' ' && !unicode.IsLetter(previous)
+	opensWord := code != "" && code[0] != ' ' && !unicode.Is(unicode.Latin, previous) // After such a letter, it stands for an apostrophe.
 	opensAtCalls := code == "" || code == " "
 	restOfLine, _, _ := strings.Cut(after, "\n")
 	if strings.Contains(restOfLine, open) {
@@ -90,9 +90,11 @@ func (p *Parser) isInCode(readable bool, after string, cutShort bool) bool {
 
 // isInQuotation reports whether the texts around some calls put them in quotation marks, or begin their line with >.
 func isInQuotation(before, after string) bool {
-	hasMarks := func(open, end string) bool { return strings.HasSuffix(before, open) && strings.HasPrefix(after, end) }
 	line := before[strings.LastIndex(before, "\n")+1:]
-	return hasMarks(`"`, `"`) || hasMarks("“", "”") || strings.TrimSpace(line) == ">"
+	rest, _, _ := strings.Cut(after, "\n")
+	inStraight := strings.Count(line, `"`)%2 == 1 && strings.Contains(rest, `"`)
+	inCurly := strings.Count(line, "“") > strings.Count(line, "”") && strings.Contains(rest, "”")
+	return inStraight || inCurly || strings.HasPrefix(trimLeft(line), ">")
 }
 
 // withoutCalls returns a text with a stand-in for each of its calls, whose arguments may have marks of code.

@@ -1,0 +1,15 @@
+# A call that was only shown was made, in inline code after Chinese, in a list's code, or in a quoted sentence
+
+**Fixed.**
+
+**Found by** an outside test of [the fix for calls in lists](call-in-a-list-item-comes-as-content.md), which had brought back the first two cases.
+
+**How it showed.** A reply that showed a call in one of those ways, and asked whether to make it, gave the client the call.
+
+**Cause.** A backtick after any letter passed for an apostrophe, but Chinese puts no space before one. Code in a list needed eight spaces. Quotation marks counted only if they touched the call.
+
+**Fix.** Only a Latin letter makes an apostrophe. Code needs four spaces beyond the item's text. A call is quoted if its line begins with `>`, or has a quotation open around it.
+
+**Cost.** A call that is meant is not made if its line has a stray quotation mark on each side.
+
+**Test.** `TestACallIsOnlyShownInCodeAfterChineseInAListsCodeOrInAQuotedSentence`
