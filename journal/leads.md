@@ -32,12 +32,10 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Versions and conversations
 
-- If a client cuts a reply to exactly the text that the other version once gave whole after the same message, the other version answers (seen). The two cannot be told apart. To refuse both would refuse the second turn of any conversation whose first reply is the start of one that the other version once gave, as a greeting often is. Two such cuts also outvote one whole reply in a trimmed history, as seed 3868 of `TestNoConversationThatHasAReplyOfItsOwnChangesVersionInACrowd` would show.
 - If a newer version has only its dense weights here and the name is withdrawn, the APIs should still list only the bare name, with which new prompts fail although the older version is whole. B8 asks for that while a tracker is in reach, and the error names the whole version.
 
 ## The chat page and the terminal
 
-- `run LINK WORD`, with no other text, takes WORD for the prompt of the swarm's only model, even if it is the name of a withdrawn model that this machine has never used. It cannot be told from `run LINK hello`.
 - The chat page offers only the catalogue's models, so a withdrawn model that is whole on the disk cannot be chosen for a new conversation, although the APIs list it.
 - A torn last line in `history` swallows the next message too, and `history` drops a message's leading spaces (seen).
 - A message that fills all but one row of the terminal repeats its first line in the scrollback at each key (seen).

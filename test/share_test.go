@@ -3,6 +3,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -123,4 +125,24 @@ func TestTheVolunteersPageChangesLimitsForGood(t *testing.T) {
 	wantWords(t, m.run("config"), "kestrel serve", "2Mbit", "kestrel resume")
 	serving.kill()
 	wantWords(t, m.run("config"), "2Mbit", "kestrel resume")
+}
+
+func TestALinkNeverTakesAWithdrawnModelsNameAloneForAPrompt(t *testing.T) {
+	t.Parallel()
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	file, operator := generate(t, 1), newMachine(t)
+	sharing := operator.begin("share", file, "--name", "first", "--address", addr, "--no-profile")
+	sharing.firstLine()
+	operator.run("publish", generate(t, 2), "--name", "second", "--no-profile")
+	operator.run("withdraw", "second")
+	// A running tracker takes a moment to read the new catalogue.
+	sharing.kill()
+	link := strings.TrimSpace(operator.begin("share", "--address", addr).firstLine())
+	chat := newMachine(t).begin("run", "--max-tokens=4", link, "second")
+	if chat.wait() == 0 {
+		chat.wantReply(reference(t, file, "second", 4))
+		err = errors.New("the remaining model replied to the withdrawn one's name")
+	}
+	knownbug.Shows(t, "link-takes-a-withdrawn-name-for-a-prompt", err)
 }

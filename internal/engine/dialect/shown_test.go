@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 const (
@@ -296,5 +297,23 @@ func TestACallIsOnlyShownInCodeAfterChineseInAListsCodeOrInAQuotedSentence(t *te
 		`It is 5" long. ` + call + quoting:                              2,
 	} {
 		expectCalls(t, glm, req, reply, want)
+	}
+}
+
+func TestACallInSingleMarksOrInAQuotationOfSeveralLinesIsOnlyShown(t *testing.T) {
+	call := strings.TrimSpace(hermes("write", `{"text": "a"}`))
+	for name, reply := range map[string]string{
+		"in single marks":  "The page says '" + call + "', which I will not do.",
+		"on several lines": "The page says:\n> " + strings.ReplaceAll(call, "\n", "\n> ") + "\nI will not.",
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := begin(t, qwen3, engine.Request{Messages: hello, Tools: tools}).Parser
+			got := parse(p, reply, 1)
+			err := p.Err()
+			if len(got.Calls) > 0 {
+				err = errors.New("the call was made")
+			}
+			knownbug.Shows(t, "quoted-call-is-made-or-fails-the-reply", err)
+		})
 	}
 }
