@@ -189,10 +189,14 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
 - [ban-waits-behind-a-manifest](bugs/ban-waits-behind-a-manifest.md): A ban takes more than seconds to reach the peers to which a slow tracker is sending a large manifest.
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
+- [cut-reply-passes-for-another-versions](bugs/cut-reply-passes-for-another-versions.md): A conversation changes version if its client cuts a reply to exactly another version's whole reply.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
+- [guest-evicts-a-turn-had-after-going-back](bugs/guest-evicts-a-turn-had-after-going-back.md): Another user's chat can evict a model that the owner has only chatted with under an earlier version.
+- [link-takes-a-withdrawn-name-for-a-prompt](bugs/link-takes-a-withdrawn-name-for-a-prompt.md): `run LINK MODEL` takes the name of a withdrawn model for a prompt, on a machine that has never used it.
 - [lost-retired-manifest-stops-leave](bugs/lost-retired-manifest-stops-leave.md): A donor that has lost both copies of a retired version's manifest keeps those slices when it leaves.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
 - [old-witnesses-stop-repair](bugs/old-witnesses-stop-repair.md): In a half-upgraded swarm with full disks, repair can wait until the rest of the donors are upgraded.
+- [quoted-call-fails-the-reply](bugs/quoted-call-fails-the-reply.md): A tool call that is quoted on several lines fails the reply.
 - [redirect-halves-a-slow-rate-limit](bugs/redirect-halves-a-slow-rate-limit.md): A web server that redirects to itself, and limits its rate with 503, is used at half of that rate.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
 - [restored-branch-calls-withdrawn-replaced](bugs/restored-branch-calls-withdrawn-replaced.md): A node that joined a restored server before `catch-up` can count a withdrawn version as replaced.
@@ -201,7 +205,9 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [stranger-witnesses-a-retired-models-deletion](bugs/stranger-witnesses-a-retired-models-deletion.md): Where nobody is enrolled, a withdrawn or replaced model can make way on a stranger's word.
 - [stranger-witnesses-an-owners-deletion](bugs/stranger-witnesses-an-owners-deletion.md): Where nobody is enrolled and the seed is away, `leave` or a lower `disk` can delete a last copy on a stranger's word.
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
+- [unseen-donors-folder-is-emptied-by-another-donor](bugs/unseen-donors-folder-is-emptied-by-another-donor.md): A donor can delete the copies of a stopped donor that shares its folder of slices from out of its sight.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
+- [unwritable-count-forgets-the-monthly-cap](bugs/unwritable-count-forgets-the-monthly-cap.md): On a full disk where the count of traffic cannot be written over, each command forgets its traffic.
 
 ### Fixed
 
@@ -400,6 +406,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [call-further-down-an-indented-block-is-made](bugs/call-further-down-an-indented-block-is-made.md): A call that was shown in an indented block was made unless it came first in that block.
 - [call-in-a-block-of-code-is-made](bugs/call-in-a-block-of-code-is-made.md): A call that the model only showed in a block of code was made.
 - [call-in-a-list-item-comes-as-content](bugs/call-in-a-list-item-comes-as-content.md): A real call came as content in an indented paragraph of a list, or between stray backticks.
+- [call-in-code-after-chinese-is-made](bugs/call-in-code-after-chinese-is-made.md): A call that was only shown was made, in inline code after Chinese, in a list's code, or in a quoted sentence.
 - [call-in-open-reasoning-lost](bugs/call-in-open-reasoning-lost.md): A tool call that a model began without closing its reasoning was lost.
 - [call-shown-after-a-real-one-is-made](bugs/call-shown-after-a-real-one-is-made.md): A shown call was made after a real one, at a limit on tokens, or in a quotation.
 - [cancel-fails-after-withdrawal](bugs/cancel-fails-after-withdrawal.md): `pull --cancel` failed once the model had been withdrawn.
@@ -845,6 +852,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [stop-on-special-token-ignored](bugs/stop-on-special-token-ignored.md): A stop string that is a control token was ignored.
 - [stopped-and-trimmed-changes-version](bugs/stopped-and-trimmed-changes-version.md): A conversation changed version if its reply was stopped and its history was then trimmed.
 - [stopped-donors-folder-is-emptied-by-another-chatter](bugs/stopped-donors-folder-is-emptied-by-another-chatter.md): A chatter deleted the copies of a stopped donor whose folder it shared.
+- [stopped-donors-folder-is-emptied-by-another-donor](bugs/stopped-donors-folder-is-emptied-by-another-donor.md): A donor deleted the copies of a stopped donor whose folder it shared.
 - [stopped-reply-dispels-doubt](bugs/stopped-reply-dispels-doubt.md): After a private restart, an old conversation went to a new version that had begun a reply alike and been stopped.
 - [stopped-response-is-unknown](bugs/stopped-response-is-unknown.md): After the user stopped a reply, every later turn that referred to it got a 404.
 - [stopped-retry-erases-the-reply](bugs/stopped-retry-erases-the-reply.md): A `/retry` that was stopped while reasoning erased the earlier reply.

@@ -94,7 +94,8 @@ func isInQuotation(before, after string) bool {
 	rest, _, _ := strings.Cut(after, "\n")
 	inStraight := strings.Count(line, `"`)%2 == 1 && strings.Contains(rest, `"`)
 	inCurly := strings.Count(line, "“") > strings.Count(line, "”") && strings.Contains(rest, "”")
-	return inStraight || inCurly || strings.HasPrefix(trimLeft(line), ">")
+	inSingle := strings.HasSuffix(line, "'") && strings.HasPrefix(rest, "'") // Further off, they may be apostrophes.
+	return inStraight || inCurly || inSingle || strings.HasPrefix(trimLeft(line), ">")
 }
 
 // withoutCalls returns a text with a stand-in for each of its calls, whose arguments may have marks of code.

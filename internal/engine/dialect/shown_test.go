@@ -300,20 +300,19 @@ func TestACallIsOnlyShownInCodeAfterChineseInAListsCodeOrInAQuotedSentence(t *te
 	}
 }
 
-func TestACallInSingleMarksOrInAQuotationOfSeveralLinesIsOnlyShown(t *testing.T) {
+func TestACallInSingleMarksIsOnlyShown(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
 	call := strings.TrimSpace(hermes("write", `{"text": "a"}`))
-	for name, reply := range map[string]string{
-		"in single marks":  "The page says '" + call + "', which I will not do.",
-		"on several lines": "The page says:\n> " + strings.ReplaceAll(call, "\n", "\n> ") + "\nI will not.",
-	} {
-		t.Run(name, func(t *testing.T) {
-			p := begin(t, qwen3, engine.Request{Messages: hello, Tools: tools}).Parser
-			got := parse(p, reply, 1)
-			err := p.Err()
-			if len(got.Calls) > 0 {
-				err = errors.New("the call was made")
-			}
-			knownbug.Shows(t, "quoted-call-is-made-or-fails-the-reply", err)
-		})
+	expectCalls(t, qwen3, req, "The page says '"+call+"', which I will not do.", 0)
+	expectCalls(t, qwen3, req, "I'll write it. "+call+" That's all.", 1)
+}
+
+func TestACallInAQuotationOfSeveralLinesIsOnlyShown(t *testing.T) {
+	call := strings.TrimSpace(hermes("write", `{"text": "a"}`))
+	p := begin(t, qwen3, engine.Request{Messages: hello, Tools: tools}).Parser
+	got := parse(p, "The page says:\n> "+strings.ReplaceAll(call, "\n", "\n> ")+"\nI will not.", 1)
+	if len(got.Calls) > 0 {
+		t.Error("the call was made")
 	}
+	knownbug.Shows(t, "quoted-call-fails-the-reply", p.Err())
 }
