@@ -10,6 +10,8 @@
 
 **Fix.** A pull or an export that has had no chunk for 15 s claims the urgency of [a starving chat](../starving-chats.md), and [repeats it](newcomer-starves-behind-honest-crowd.md). As for a chat, that wins one chunk.
 
-**Cost.** The chats at such a holder give up one chunk to each pull every 15 s or more.
+**Cost.** The chats at such a holder give up one chunk to each pull every 15 s or more. With enough pulls some pull is always starving, and a chat then gets little more than each of them.
+Behind twenty private pulls at an only holder with 2 Mbit/s, a chat took 160 s, where it had taken 69 s. Behind forty it had not ended after 400 s, where it had taken 93 s, but 19 of those pulls had failed, and now none did.
+Pulls that share among themselves cost little or nothing.
 
 **Test.** The last two stories of the besieged source in `priorities.txt`, among the scheduler's scripts. The script of the same name shows it.
