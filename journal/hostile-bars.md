@@ -76,3 +76,6 @@ Two runs before [that fix](bugs/two-attacks-reach-their-bar.md) had missed the c
 | acknowledge early | 0.93 (3.8 s) | 1.62 (2.2 s) |
 | read nothing and redial | 1.19 (4.8 s) | 1.61 (2.2 s) |
 | the other ten | 0.33 to 0.39 (1.8 s) | 1.09 to 1.20 (1.6 s) |
+
+A second run, after [starving chats and pulls](bugs/newcomer-starves-behind-honest-crowd.md) had been made to repeat their urgency, met every bar too.
+In a settled swarm the crowd slowed a chat 4.01 times, the three attacks that download 1.52 to 1.57 times, and the other ten 1.05 to 1.21 times. At a launch those figures were 2.09, 0.73 to 1.07, and 0.31 to 0.33.
