@@ -862,6 +862,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [strict-tool-fails-valid-call](bugs/strict-tool-fails-valid-call.md): A strict tool's call failed although pydantic or zod, which wrote its schema, accept it.
 - [string-argument-still-becomes-number](bugs/string-argument-still-becomes-number.md): A string still arrived as a number under five kinds of schema.
 - [suddenly-slow-holder-delivers-nothing](bugs/suddenly-slow-holder-delivers-nothing.md): A chat failed when the path from its only holder had just become much slower.
+- [sudo-donate-overwrites-through-a-link](bugs/sudo-donate-overwrites-through-a-link.md): Root's `donate` overwrote any file to which the data folder's owner had made a link.
 - [sudo-join-locks-serve-out](bugs/sudo-join-locks-serve-out.md): `sudo kestrel join` or `run` in a stopped service's folder left `chatter/` to root.
 - [sudo-leaves-unreadable-files](bugs/sudo-leaves-unreadable-files.md): `config` and `rotate-key` under `sudo` left files that the service's user could not read.
 - [sudo-locks-the-service-out](bugs/sudo-locks-the-service-out.md): After `sudo kestrel config` or `sudo kestrel rotate-key`, the packaged service never started again.

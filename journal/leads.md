@@ -18,6 +18,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Retired slices make way at random, so some are down to one copy while others have five (seen). One donor's death then ends that version.
 - While a donor withholds the room of a retired model, which lasts up to ten minutes, a lowered cap sheds listed slices without looking for retired spare copies again.
 - A tracker remembers the holders of only four retired versions, of all models together. Beyond that, a chat depends on what donors know of each other.
+- An interrupted `config disk --force` should leave the lower cap in force but unsaved, so that the old one returns at a restart.
 
 ## A volunteer's disk
 
@@ -29,6 +30,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - If `chatter/private` cannot be read at a start, the mark of a drive that is away should be forgotten. A copy of the folder of slices has the same mark, so `rm` in one should end the privacy of both.
 - `import --copy` compares each further version only with the first, so three may not fit together. Another user's chat may evict the owner's unfinished slices.
 - `service install` refuses weights that the user can read only through a group or an ACL, and checks nothing while a linked drive is unmounted. A confined service should not see a `--config` file that has been replaced.
+- Guests can still be shut out by a model that became whole with no mark of theirs, as when a fill ends after an upgrade.
 
 ## Versions and conversations
 
@@ -40,12 +42,14 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A torn last line in `history` swallows the next message too, and `history` drops a message's leading spaces (seen).
 - A message that fills all but one row of the terminal repeats its first line in the scrollback at each key (seen).
 - `unlimited` is refused as a flag, and `config` shows it as 0, which it then refuses (seen).
+- As root, `history` is still appended to through a hard link, where the kernel lets the folder's owner make one (seen).
 
 ## Prompts, tool calls and the APIs
 
 - Vercel AI's Ollama provider puts `max_output_tokens` at the top level, which is refused (seen). Ollama has no such field, and the refusal names it.
 - A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's. The two are the same text, and [the reference](../docs/reference/engines.md#replies) gives the rule.
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning. The model has no lower one, as [the reference](../docs/reference/api.md#the-chat-apis) says.
+- A real call in a paragraph of a list within a list should come as content if the reply goes on.
 
 ## The network
 
@@ -57,6 +61,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - With `GOMEMLIMIT=24MiB` and slices of 20 MB, three honest chats took 47 s and not 3 s, since the guard on memory broke their connections (seen). At the default limit, slices of 700 MB broke none.
 - A newcomer's chat waited 71 s behind 14 others at a slow seed (seen). A larger crowd may make it fail.
 - A file that always gets 503 may be retried without end while another file of the same server answers.
+- Two turns on replaced versions took 21 and 27 s behind a symmetric NAT, which breaks A7 (seen). The wait before a relay may be paid again for each layer.
+- A pull claims no starvation while a chat of its node waits, even for a slice that nobody has. It should then fail behind a busy holder.
+- A web server that refuses 70% of requests at random fails a chat (seen).
 
 ## The operator's commands
 

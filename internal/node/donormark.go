@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
@@ -18,7 +19,7 @@ func claimSlices(dir string) {
 	store.MarkDonated(filepath.Join(dir, SlicesDir))
 	path, err := filepath.Abs(dir)
 	if marked, _ := os.ReadFile(donorMarkPath(dir)); err == nil && string(marked) != path {
-		_ = os.WriteFile(donorMarkPath(dir), []byte(path), 0o600)
+		_ = durable.WriteFile(donorMarkPath(dir), []byte(path), 0o600) // That replaces a link, and does not follow it.
 	}
 }
 
