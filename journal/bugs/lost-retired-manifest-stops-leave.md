@@ -4,7 +4,7 @@
 
 **Found by** the project's long storm, which spoils a third of a donor's files at once, and by an outside test of `leave`.
 
-**How it showed.** `leave` kept the slices and said that no other copy could be found, although another donor had them, and even after `discard`. The long storm still fails when it happens to a donor that leaves.
+**How it showed.** `leave` kept the slices and said that no other copy could be found, although another donor had them, and even after `discard`. The long storm still fails when it happens to a donor that leaves. In a run of seed 270307 that logged every question to a witness, the leaver reached every donor, and never asked about the three slices that it kept needlessly.
 
 **Cause.** Nobody serves a retired manifest, and without one the donor cannot name a slice to a witness. Its week for such a slice begins again at each start.
 
