@@ -189,6 +189,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
 - [ban-waits-behind-a-manifest](bugs/ban-waits-behind-a-manifest.md): A ban takes more than seconds to reach the peers to which a slow tracker is sending a large manifest.
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
+- [call-in-other-quotation-marks-is-made](bugs/call-in-other-quotation-marks-is-made.md): A tool call that is only quoted is made, if the quotation is a sentence in straight single marks or runs over several lines.
 - [cut-reply-passes-for-another-versions](bugs/cut-reply-passes-for-another-versions.md): A conversation changes version if its client cuts a reply to exactly another version's whole reply.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
 - [guest-evicts-a-turn-had-after-going-back](bugs/guest-evicts-a-turn-had-after-going-back.md): Another user's chat can evict a model that the owner has only chatted with under an earlier version.
@@ -202,6 +203,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [restored-branch-calls-withdrawn-replaced](bugs/restored-branch-calls-withdrawn-replaced.md): A node that joined a restored server before `catch-up` can count a withdrawn version as replaced.
 - [retired-room-slows-repair](bugs/retired-room-slows-repair.md): While a replaced model fills the disks, the repair of thousands of small slices takes longer than its bound.
 - [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
+- [spare-that-rots-under-a-running-donor-is-not-mended](bugs/spare-that-rots-under-a-running-donor-is-not-mended.md): A spare manifest that rots while its donor runs is not mended, so a second fault loses a retired version's manifest.
 - [stranger-witnesses-a-retired-models-deletion](bugs/stranger-witnesses-a-retired-models-deletion.md): Where nobody is enrolled, a withdrawn or replaced model can make way on a stranger's word.
 - [stranger-witnesses-an-owners-deletion](bugs/stranger-witnesses-an-owners-deletion.md): Where nobody is enrolled and the seed is away, `leave` or a lower `disk` can delete a last copy on a stranger's word.
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
@@ -403,6 +405,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [bursty-web-server-stalls-pull](bugs/bursty-web-server-stalls-pull.md): A web server that limited its rate but allowed a small burst stalled a pull.
 - [busy-mirror-is-left-for-a-blocked-hub](bugs/busy-mirror-is-left-for-a-blocked-hub.md): Where Hugging Face is blocked, each refusal by the mirror cost 20 s, and a mirror that limits its rate failed every chat.
 - [cached-import-refused-by-cache](bugs/cached-import-refused-by-cache.md): An imported model was still refused for a small cache if it had been used before the import.
+- [call-after-a-quoted-line-comes-as-content](bugs/call-after-a-quoted-line-comes-as-content.md): A real call came as content if the reply's last line was a quotation.
 - [call-further-down-an-indented-block-is-made](bugs/call-further-down-an-indented-block-is-made.md): A call that was shown in an indented block was made unless it came first in that block.
 - [call-in-a-block-of-code-is-made](bugs/call-in-a-block-of-code-is-made.md): A call that the model only showed in a block of code was made.
 - [call-in-a-list-item-comes-as-content](bugs/call-in-a-list-item-comes-as-content.md): A real call came as content in an indented paragraph of a list, or between stray backticks.

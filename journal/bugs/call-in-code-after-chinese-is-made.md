@@ -8,7 +8,7 @@
 
 **Cause.** A backtick after any letter passed for an apostrophe, but Chinese puts no space before one. Code in a list needed eight spaces. Quotation marks counted only if they touched the call.
 
-**Fix.** Only a Latin letter makes an apostrophe. Code needs four spaces beyond the item's text. A call is quoted if its line begins with `>`, or has a quotation open around it. Single marks count only if they touch the call, since they may be apostrophes.
+**Fix.** Only a Latin letter makes an apostrophe. Code needs four spaces beyond the item's text. A call is quoted if its line begins with `>` and [the reply goes on](call-after-a-quoted-line-comes-as-content.md), or if that line has a quotation open around it. Single marks count only if they touch the call, since they may be apostrophes.
 
 **Cost.** A call that is meant is not made if its line has a stray quotation mark on each side.
 

@@ -93,9 +93,15 @@ func isInQuotation(before, after string) bool {
 	line := before[strings.LastIndex(before, "\n")+1:]
 	rest, _, _ := strings.Cut(after, "\n")
 	inStraight := strings.Count(line, `"`)%2 == 1 && strings.Contains(rest, `"`)
-	inCurly := strings.Count(line, "“") > strings.Count(line, "”") && strings.Contains(rest, "”")
+	inPair := slices.ContainsFunc([][2]string{{"“", "”"}, {"‘", "’"}, {"„", "“"}, {"«", "»"}, {"「", "」"}}, func(marks [2]string) bool {
+		quoted, _, closes := strings.Cut(rest, marks[1])
+		return strings.LastIndex(line, marks[0]) > strings.LastIndex(line, marks[1]) && closes && !strings.Contains(quoted, marks[0])
+	})
 	inSingle := strings.HasSuffix(line, "'") && strings.HasPrefix(rest, "'") // Further off, they may be apostrophes.
-	return inStraight || inCurly || inSingle || strings.HasPrefix(trimLeft(line), ">")
+	// Some templates put a real call straight after the content, whose last line may be a quotation.
+	goesOn := trimLeft(strings.ReplaceAll(after, "{}", "")) != ""
+	inLine := strings.TrimSpace(line) == ">" || (strings.HasPrefix(trimLeft(line), ">") && goesOn)
+	return inStraight || inPair || inSingle || inLine
 }
 
 // withoutCalls returns a text with a stand-in for each of its calls, whose arguments may have marks of code.

@@ -316,3 +316,23 @@ func TestACallInAQuotationOfSeveralLinesIsOnlyShown(t *testing.T) {
 	}
 	knownbug.Shows(t, "quoted-call-fails-the-reply", p.Err())
 }
+
+func TestOtherLanguagesMarksQuoteACallAndAQuotedLineBeforeOneDoesNot(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	const call = "<tool_call>write<arg_key>text</arg_key><arg_value>a</arg_value></tool_call>"
+	for _, marks := range [][2]string{{"‘", "’"}, {"「", "」"}, {"« ", " »"}, {"„", "“"}} {
+		expectCalls(t, glm, req, "It says "+marks[0]+call+marks[1]+". No.", 0)
+	}
+	expectCalls(t, glm, req, "I will write:\n> Hello."+call, 1)
+	expectCalls(t, glm, req, "I will write:\n> Hello."+call+call, 2)
+	expectCalls(t, glm, req, "It says „Hello“. "+call+" Then “Bye”.", 1)
+}
+
+func TestACallInASentenceInSingleMarksIsOnlyShown(t *testing.T) {
+	p := begin(t, qwen3, engine.Request{Messages: hello, Tools: tools}).Parser
+	var err error
+	if got := parse(p, "It says 'run "+strings.TrimSpace(hermes("write", `{"text": "a"}`))+"'. I will not.", 1); len(got.Calls) > 0 {
+		err = errors.New("the call was made")
+	}
+	knownbug.Shows(t, "call-in-other-quotation-marks-is-made", err)
+}
