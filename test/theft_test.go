@@ -3,7 +3,6 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -14,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -158,11 +156,9 @@ func TestABanOvertakesAManifestThatASlowTrackerIsSending(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	s.operator.run("ban", "198.51.100.0/24")
 	time.Sleep(10 * time.Second)
-	var err error
 	if slices.ContainsFunc(donors, func(m *machine) bool { return len(s.heard(m, wire.Donor).BannedNetworks) == 0 }) {
-		err = errors.New("after 10 s, some donor has not heard of the ban")
+		t.Error("after 10 s, some donor has not heard of the ban")
 	}
-	knownbug.Shows(t, "ban-waits-behind-a-manifest", err)
 }
 
 func TestARunningServeTakesATheftThatStatusHasHeardOf(t *testing.T) {

@@ -137,6 +137,15 @@ func Park(c Conn, respond func(request []byte) (used int, ok bool), resume func(
 	return ok && plain.Datagrams() != nil && plain.Datagrams().Park(respond, resume)
 }
 
+// AwaitWindow waits until a datagram session has sent all that was written to it. A writer of bulk data calls it before
+// each write, so that an urgent message finds little queued ahead of it. It returns at once for any other Conn.
+func AwaitWindow(c Conn, deadline time.Time) error {
+	if plain, ok := c.(*conn); ok && plain.Datagrams() != nil {
+		return plain.Datagrams().AwaitWindow(deadline)
+	}
+	return nil
+}
+
 func (c *conn) Close() error {
 	c.release()
 	return c.Stream.Close()

@@ -114,16 +114,20 @@ func (s *session) sendCatalog() {
 	}
 }
 
-func (s *session) sendManifest(name string, now time.Time) {
+func (s *session) sendManifest(query *wire.GetManifest, now time.Time) {
 	answer := new(wire.Manifest)
-	if m, ok := s.tracker.cfg.Metadata.Named(name); ok {
+	if m, ok := s.tracker.cfg.Metadata.Named(query.Name); ok {
 		answer.Raw = m.Raw()
 	} else {
 		answer.Unsure = !s.tracker.checkWithSeeds(now)
 	}
 	// The peer cannot verify the manifest without the catalogue that lists it.
 	s.sendCatalog()
-	s.out.add(answer)
+	if query.InParts && isLong(answer) {
+		s.out.add(partedManifest{answer})
+	} else {
+		s.out.add(answer)
+	}
 }
 
 // checkWithSeeds reports whether a seed has answered in the last moments, and so has passed on

@@ -8,8 +8,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// minPatchedBytes is the length from which a catalogue is sent as a patch, where that is possible.
-const minPatchedBytes = 8 << 10
+// minPatchedBytes is the length from which a catalogue is sent as a patch, where that is possible. A shorter one, with the
+// State that follows it, is a small write, which does not wait for the uplink behind other peers' manifests.
+const minPatchedBytes = smallWriteBytes * 3 / 4
 
 // An edition is the tracker's catalogue in the forms in which it is sent. Every change goes to every peer, so a ban would
 // take long to spread if a long catalogue were always sent whole.

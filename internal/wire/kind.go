@@ -44,6 +44,9 @@ const KindVoucher Kind = 56
 // KindVerified is the kind of the message in which a witness says that it has just verified a whole slice.
 const KindVerified Kind = 57
 
+// KindManifestPart is the kind of the messages in which a tracker sends a long manifest.
+const KindManifestPart Kind = 58
+
 // KindAttach is the kind of the first message that a peer sends to a stand-in.
 const KindAttach Kind = 96
 
@@ -104,6 +107,8 @@ func (k Kind) message() Message {
 		return new(GetManifest)
 	case KindManifest:
 		return new(Manifest)
+	case KindManifestPart:
+		return new(ManifestPart)
 	case KindGetStatus:
 		return new(GetStatus)
 	case KindStatus:

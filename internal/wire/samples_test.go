@@ -70,7 +70,8 @@ func trackerMessages() []wire.Message {
 		&wire.Sources{Lists: [][]wire.Source{{whole, other}, nil, {other, partial, whole}}},
 		&wire.GetDemand{Model: 1},
 		&wire.Demands{Slices: []wire.Demand{{Index: 1, Asked: 2, Of: 3}}},
-		&wire.GetManifest{Name: "big"},
+		&wire.GetManifest{Name: "big", InParts: true},
+		&wire.ManifestPart{Raw: []byte("part")},
 		&wire.Manifest{Raw: []byte("raw"), Unsure: true},
 		&wire.GetStatus{},
 		&wire.Status{

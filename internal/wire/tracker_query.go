@@ -131,12 +131,31 @@ func (m *Demands) fields(c *codec) {
 // GetManifest asks for the manifest that the catalogue lists under a name.
 type GetManifest struct {
 	Name string
+	// InParts means that the sender can take the answer as ManifestPart messages.
+	InParts bool
 }
 
 // Kind implements Message.
 func (*GetManifest) Kind() Kind { return KindGetManifest }
 
-func (m *GetManifest) fields(c *codec) { c.string(&m.Name, MaxNameBytes) }
+func (m *GetManifest) fields(c *codec) {
+	c.string(&m.Name, MaxNameBytes)
+	if c.ended() {
+		return
+	}
+	c.bool(&m.InParts)
+}
+
+// ManifestPart carries the next bytes of a long manifest, to a peer that has set GetManifest.InParts. An empty Manifest
+// follows the last part, and the parts together are its Raw. Any message that answers no query may come between them.
+type ManifestPart struct {
+	Raw []byte
+}
+
+// Kind implements Message.
+func (*ManifestPart) Kind() Kind { return KindManifestPart }
+
+func (m *ManifestPart) fields(c *codec) { c.bytes(&m.Raw, MaxPeerFieldBytes) }
 
 // Manifest carries a model's manifest, in answer to GetManifest.
 type Manifest struct {

@@ -1,15 +1,16 @@
-# A ban takes more than seconds to reach the peers to which a slow tracker is sending a large manifest
+# A ban took more than seconds to reach the peers to which a slow tracker was sending a large manifest
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the network.
 
-**How it showed.** A host that could send 2 Mbit/s published a model of 15,000 experts, and then banned a network. The last of 15 donors had the ban after 28 s. The tracker and the seed hang up on the banned peer at once.
+**How it showed.** A host that could send 2 Mbit/s published a model of 15,000 experts, and then banned a network. The last of 15 donors had the ban after 28 s. Where the line itself was that slow, it took 53 s.
 
-**Cause.** A session is one stream, and a manifest is one frame in it. So a catalogue cannot be sent until that frame has ended, and all the peers' manifests share the uplink.
+**Cause.** A session is one stream, and a manifest was one frame in it. So a catalogue could not be sent until that frame had ended, and all the peers' manifests share the uplink.
 
-**Fix.** None has been tried. Sending a manifest in parts needs a change of the protocol. Sending only a few manifests at a time would spare most sessions, but the peers that wait for theirs would take the silence for a failure.
+**Fix.** A tracker sends a manifest of over 32 KiB in parts. While a part waits for the uplink, every message that answers no query goes ahead of it. A part also waits until the session's congestion window has room, so that little is queued on a slow line.
+A catalogue is now sent as a patch from 3 KiB, not 8 KiB, so that a ban is always a small write, which does not wait for the cap. The two cases now take under a second, and 6 s.
 
-**Meanwhile,** ban before you publish, or raise `max-upload` on the host until the manifest has spread.
+**Cost.** `GetManifest` gains a field within protocol 9, and `ManifestPart` is a new kind of message. If either end is of an earlier build, the manifest comes whole, as before. A session over TCP can still have 128 KiB queued ahead of a ban.
 
-**Test.** `TestABanOvertakesAManifestThatASlowTrackerIsSending` is expected to fail. The script of the same name shows it.
+**Test.** `TestABanOvertakesAManifestThatASlowTrackerIsSending`, `TestOnlyAnswersWaitBehindAManifestInParts`, `TestPartsCountAsOneTransferAndCannotGrowWithoutEnd`, and the script of the same name.

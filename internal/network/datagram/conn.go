@@ -368,6 +368,18 @@ func (c *Conn) Flush(deadline time.Time) error {
 	return nil
 }
 
+// AwaitWindow waits until the congestion window covers all that has been written, or the deadline has passed.
+func (c *Conn) AwaitWindow(deadline time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.out.windowLimited() {
+		if err := c.wait(deadline); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // wait releases the lock until the session's state changes. It fails if the
 // session has ended or the deadline has passed.
 func (c *Conn) wait(deadline time.Time) error {

@@ -96,7 +96,7 @@ func (c *Client) fetchManifest(ctx context.Context, name string, turn uint64) (u
 		_, ok := c.metadata.Named(name)
 		return ok
 	}}
-	answer, err := ask[*wire.Manifest](ctx, c, subj, &wire.GetManifest{Name: name})
+	answer, err := ask[*wire.Manifest](ctx, c, subj, &wire.GetManifest{Name: name, InParts: true})
 	switch {
 	case subj.needless():
 		return false, nil

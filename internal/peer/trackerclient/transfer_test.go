@@ -103,3 +103,20 @@ func TestTimeSpentStoppedDoesNotCountAgainstTheWaitForAManifest(t *testing.T) {
 		t.Errorf("it gave up %v after waking", waited)
 	}
 }
+
+func TestPartsCountAsOneTransferAndCannotGrowWithoutEnd(t *testing.T) {
+	client, sessions := withSessions(t, 1)
+	part := &wire.ManifestPart{Raw: make([]byte, 32<<10)}
+	for arrived := len(part.Raw); arrived <= wire.MaxFieldBytes; arrived += len(part.Raw) {
+		if err := sessions[0].takePart(part); err != nil || client.arrivingBytes() != arrived {
+			t.Fatalf("after %d bytes, %d are counted: %v", arrived, client.arrivingBytes(), err)
+		}
+	}
+	sessions[0].noteProgress(wire.Header{Kind: wire.KindCatalog}, 1)
+	if !client.AwaitsTransfer() {
+		t.Error("a catalogue between two parts has ended the wait for the manifest")
+	}
+	if sessions[0].takePart(part) == nil {
+		t.Error("the parts are longer than any manifest")
+	}
+}
