@@ -31,7 +31,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - `import --copy` compares each further version only with the first, so three may not fit together. Another user's chat may evict the owner's unfinished slices.
 - `service install` refuses weights that the user can read only through a group or an ACL, and checks nothing while a linked drive is unmounted. A confined service should not see a `--config` file that has been replaced.
 - Guests can still be shut out by a model that became whole with no mark of theirs, as when a fill ends after an upgrade.
-- A donor that is moved while its drive is full keeps its old path in `.donated`, and an earlier build's `leave` leaves that mark behind (both seen). The mark is read through links, so a FIFO there should hang root's `donate`.
+- A donor that is moved while its drive is full keeps its old path in `.donated`, and an earlier build's `leave` leaves that mark behind (both seen).
 
 ## Versions and conversations
 

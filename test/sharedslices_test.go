@@ -1,12 +1,10 @@
 package test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -69,11 +67,21 @@ func TestADonorSparesTheFolderOfAnotherThatItCannotSee(t *testing.T) {
 	// The first donor's folder is out of sight, as it is from another container.
 	dir, hidden := filepath.Join(first.data, "donor"), filepath.Join(first.data, "hidden")
 	check(t, os.Rename(dir, hidden))
-	second.begin("leave", "--force").wait()
+	second.begin("leave", "--force").fail("a folder of its own")
+	second.begin("donate", "--disk", "1GB").fail("a folder of its own")
+	// Containers have their data folders at one path.
+	check(t, os.Rename(filepath.Join(second.data, "donor"), dir))
+	first.begin("leave", "--force").fail("a folder of its own")
+	check(t, os.Rename(dir, filepath.Join(second.data, "donor")))
 	check(t, os.Rename(hidden, dir))
-	var err error
 	if held := first.heldBytes(wire.Donor); held != modelBytes {
-		err = fmt.Errorf("%d bytes of the first donor's slices are left", held)
+		t.Errorf("%d bytes of the first donor's slices are left", held)
 	}
-	knownbug.Shows(t, "unseen-donors-folder-is-emptied-by-another-donor", err)
+
+	// The remedy that the error names gives the folder to the second donor.
+	check(t, os.Remove(filepath.Join(drive, ".donated")))
+	second.run("leave", "--force")
+	if left, _ := os.ReadDir(drive); len(left) > 0 {
+		t.Errorf("the folder still has %v", left)
+	}
 }

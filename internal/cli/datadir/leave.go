@@ -99,13 +99,13 @@ func (d Dir) RemoveDonor(force bool) error {
 			return err
 		}
 	}
+	node.ReleaseSlices(d.Node(wire.Donor))
 	entries, err := os.ReadDir(d.Node(wire.Donor))
 	for _, entry := range entries {
 		if entry.Name() != node.SlicesDir && node.OwnsName(entry.Name()) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(d.Node(wire.Donor), entry.Name())))
 		}
 	}
-	_ = os.Remove(filepath.Join(dir, store.DonorMark)) // An earlier version left no mark.
 	// These two folders stay if somebody has put files of their own in them.
 	_ = os.Remove(dir)
 	_ = os.Remove(d.Node(wire.Donor))
