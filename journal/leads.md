@@ -50,7 +50,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Vercel AI's Ollama provider puts `max_output_tokens` at the top level, which is refused (seen). Ollama has no such field, and the refusal names it.
 - A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's. The two are the same text, and [the reference](../docs/reference/engines.md#replies) gives the rule.
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning. The model has no lower one, as [the reference](../docs/reference/api.md#the-chat-apis) says.
-- A real call in a paragraph of a list within a list should come as content if the reply goes on.
 
 ## The network
 

@@ -77,6 +77,26 @@ func (open openBlocks) closesIn(text string) bool {
 	return false
 }
 
+// withoutBlocks returns a text without its fences and the lines between them. A last line that has not ended is kept.
+func withoutBlocks(text string) string {
+	var kept strings.Builder
+	var open openBlocks
+	for line := range strings.Lines(text) {
+		wasInBlock := len(open) > 0
+		fence, rest := fenceOf(line, wasInBlock)
+		open = open.after(line)
+		switch {
+		case wasInBlock && len(open) == 0:
+			kept.WriteString(line[strings.LastIndex(line, fence+rest)+len(fence):])
+		case len(open) == 0 || !strings.HasSuffix(line, "\n"):
+			kept.WriteString(line)
+		case !wasInBlock:
+			kept.WriteString(strings.Replace(line, fence, "", 1))
+		}
+	}
+	return kept.String()
+}
+
 // openSpan returns the backticks that opened the inline code in which a text ends, or "" if it ends in none.
 func openSpan(text string) (open string) {
 	for _, run := range backticks.FindAllString(text[strings.LastIndex(text, "\n")+1:], -1) {
@@ -110,21 +130,24 @@ func shareABlock(before, after string, cutShort bool) bool {
 
 // endsInIndentedCode reports whether a text ends in a block that has no fences, which is indented lines after a blank one.
 // Within a list, that indentation counts from the item's text.
-func endsInIndentedCode(text string) bool {
+func endsInIndentedCode(text string) (inCode bool) {
 	const indentation = "    "
-	lines := strings.Split(strings.ReplaceAll(text, "\t", indentation), "\n")
-	last := lines[len(lines)-1]
-	if !strings.HasPrefix(last, indentation) {
-		return false
-	}
+	// margins has the column of the text of each item that is open, the outermost first.
+	margins := []int{0}
 	followsBlank := false
-	for _, line := range slices.Backward(lines[:len(lines)-1]) {
-		switch {
-		case trimLeft(line) == "":
+	lines := strings.Split(strings.ReplaceAll(text, "\t", indentation), "\n")
+	for i, line := range lines {
+		if trimLeft(line) == "" && i < len(lines)-1 {
 			followsBlank = true
-		case !strings.HasPrefix(line, indentation):
-			return followsBlank && strings.HasPrefix(last, strings.Repeat(" ", len(listItem.FindString(line)))+indentation)
+			continue
 		}
+		column := len(line) - len(strings.TrimLeft(line, " "))
+		margins = slices.DeleteFunc(margins, func(margin int) bool { return margin > column })
+		inCode = (inCode || followsBlank) && column >= margins[len(margins)-1]+len(indentation)
+		if item := listItem.FindString(line); item != "" && !inCode {
+			margins = append(margins, len(item))
+		}
+		followsBlank = false
 	}
-	return followsBlank
+	return inCode
 }

@@ -8,8 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
-	"unicode/utf8"
 )
 
 var (
@@ -17,6 +15,8 @@ var (
 	// block is all of the content.
 	onlyOpensBlock = regexp.MustCompile("^\\s*(```+|~~~+)\\w*[\\s\\[]*$")
 	onlyEndsBlock  = regexp.MustCompile("^[\\s,;\\]]*(```+|~~~+)\\s*$")
+	// endsWithOpeningFence matches a text whose last line is a fence that names a language, and so closes no block.
+	endsWithOpeningFence = regexp.MustCompile("(```|~~~)[a-z][\\w-]* *\r?\n\\s*$")
 	// endOfThought matches the end of a word or a sentence.
 	endOfThought = regexp.MustCompile(`[\pL\pN.!?。！？]\n*$`)
 	// leadsToMention matches the end of a text that goes on to mention a tag.
@@ -34,11 +34,16 @@ func (p *Parser) isShown(readable bool, after string, cutShort bool) bool {
 		return false
 	}
 	hasCalled := p.nonEmpty&inCalls != 0
-	if p.isInCode(readable, after, cutShort) {
-		isWholeReply := !hasCalled && !cutShort && onlyOpensBlock.Match(p.content) && onlyEndsBlock.MatchString(after)
+	before := string(p.content)
+	if p.isInBlock(readable, after, cutShort) {
+		isWholeReply := !hasCalled && !cutShort && onlyOpensBlock.MatchString(before) && onlyEndsBlock.MatchString(after)
 		return !isWholeReply
 	}
-	if readable && isInQuotation(string(p.content), p.withoutCalls(after)) {
+	rest := after
+	if readable {
+		rest = p.withoutCalls(after)
+	}
+	if isBetweenMarks(before, rest, cutShort) || p.isInQuotedLine(readable, after) {
 		return true
 	}
 	if hasCalled && p.dialect.isBare() {
@@ -50,9 +55,9 @@ func (p *Parser) isShown(readable bool, after string, cutShort bool) bool {
 	return readable && p.dialect.isBare() && p.isInSentence(after)
 }
 
-// isInCode reports whether the calls are in a block of code, or between backticks. Code that is never closed has most likely
-// ended before them.
-func (p *Parser) isInCode(readable bool, after string, cutShort bool) bool {
+// isInBlock reports whether the calls are in a block of code. A block that is never closed has most likely ended before them,
+// unless it has been opened for them, and the reply goes on.
+func (p *Parser) isInBlock(readable bool, after string, cutShort bool) bool {
 	before := string(p.content)
 	// A call that ends the reply is meant, however it is indented.
 	isIndented := p.begun && endsInIndentedCode(before) && trimLeft(after) != ""
@@ -62,46 +67,22 @@ func (p *Parser) isInCode(readable bool, after string, cutShort bool) bool {
 	if readable && (isIndented || shareABlock(before, after, cutShort)) {
 		return true
 	}
-	if open := blocksOpenAfter(before); len(open) > 0 {
-		if !readable {
-			// The arguments of a broken call may have fences of their own.
-			if afterCall, namesTool := p.afterBrokenCall(); namesTool && afterCall != "" {
-				after = afterCall
-			}
-		}
-		return cutShort || open.closesIn(after)
-	}
-	open := spanOpenAfter(before)
-	if open == "" {
+	open := blocksOpenAfter(before)
+	if len(open) == 0 {
 		return false
 	}
-	// A backtick may be a stray one, so the first must begin a word or the calls, or else the second must touch the calls.
-	at := strings.LastIndex(before, open)
-	code := before[at+len(open):]
-	previous, _ := utf8.DecodeLastRuneInString(before[:at])
-	opensWord := code != "" && code[0] != ' ' && !unicode.Is(unicode.Latin, previous) // After such a letter, it stands for an apostrophe.
-	opensAtCalls := code == "" || code == " "
-	restOfLine, _, _ := strings.Cut(after, "\n")
-	if strings.Contains(restOfLine, open) {
-		return opensAtCalls || opensWord || strings.HasPrefix(strings.TrimPrefix(after, " "), open)
+	if !readable {
+		// The arguments of a broken call may have fences of their own.
+		if afterCall, namesTool := p.afterBrokenCall(); namesTool && afterCall != "" {
+			after = afterCall
+		}
 	}
-	return opensAtCalls && cutShort
+	return cutShort || open.closesIn(after) || (readable && endsWithOpeningFence.MatchString(before) && goesOn(after))
 }
 
-// isInQuotation reports whether the texts around some calls put them in quotation marks, or begin their line with >.
-func isInQuotation(before, after string) bool {
-	line := before[strings.LastIndex(before, "\n")+1:]
-	rest, _, _ := strings.Cut(after, "\n")
-	inStraight := strings.Count(line, `"`)%2 == 1 && strings.Contains(rest, `"`)
-	inPair := slices.ContainsFunc([][2]string{{"“", "”"}, {"‘", "’"}, {"„", "“"}, {"«", "»"}, {"「", "」"}}, func(marks [2]string) bool {
-		quoted, _, closes := strings.Cut(rest, marks[1])
-		return strings.LastIndex(line, marks[0]) > strings.LastIndex(line, marks[1]) && closes && !strings.Contains(quoted, marks[0])
-	})
-	inSingle := strings.HasSuffix(line, "'") && strings.HasPrefix(rest, "'") // Further off, they may be apostrophes.
-	// Some templates put a real call straight after the content, whose last line may be a quotation.
-	goesOn := trimLeft(strings.ReplaceAll(after, "{}", "")) != ""
-	inLine := strings.TrimSpace(line) == ">" || (strings.HasPrefix(trimLeft(line), ">") && goesOn)
-	return inStraight || inPair || inSingle || inLine
+// goesOn reports whether the text after some calls has more than the stand-ins of further calls.
+func goesOn(after string) bool {
+	return !endOfCalls.MatchString(strings.ReplaceAll(after, standIn, ""))
 }
 
 // withoutCalls returns a text with a stand-in for each of its calls, whose arguments may have marks of code.
@@ -111,7 +92,7 @@ func (p *Parser) withoutCalls(text string) string {
 	for at := strings.Index(text, opening); at >= 0; at = strings.Index(text, opening) {
 		kept.WriteString(text[:at])
 		if call, rest := p.dialect.readCall(text[at:], p.tools); call != nil {
-			kept.WriteString("{}")
+			kept.WriteString(standIn)
 			text = rest
 		} else {
 			kept.WriteString(opening)
@@ -154,8 +135,7 @@ func (p *Parser) passShown(bytes int) {
 	before := len(p.content)
 	p.pass(p.pending[:bytes])
 	p.pending = p.pending[bytes:]
-	// Their arguments may have marks of code, which neither open nor close any.
-	p.content = append(p.content[:before], "{}"...)
+	p.content = append(p.content[:before], standIn...)
 }
 
 // readStrayEnd deals with the tag that ends reasoning, when it begins the pending text of the content.

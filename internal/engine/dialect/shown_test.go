@@ -2,6 +2,7 @@ package dialect
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -307,16 +308,6 @@ func TestACallInSingleMarksIsOnlyShown(t *testing.T) {
 	expectCalls(t, qwen3, req, "I'll write it. "+call+" That's all.", 1)
 }
 
-func TestACallInAQuotationOfSeveralLinesIsOnlyShown(t *testing.T) {
-	call := strings.TrimSpace(hermes("write", `{"text": "a"}`))
-	p := begin(t, qwen3, engine.Request{Messages: hello, Tools: tools}).Parser
-	got := parse(p, "The page says:\n> "+strings.ReplaceAll(call, "\n", "\n> ")+"\nI will not.", 1)
-	if len(got.Calls) > 0 {
-		t.Error("the call was made")
-	}
-	knownbug.Shows(t, "quoted-call-fails-the-reply", p.Err())
-}
-
 func TestOtherLanguagesMarksQuoteACallAndAQuotedLineBeforeOneDoesNot(t *testing.T) {
 	req := engine.Request{Messages: hello, Tools: tools}
 	const call = "<tool_call>write<arg_key>text</arg_key><arg_value>a</arg_value></tool_call>"
@@ -328,11 +319,42 @@ func TestOtherLanguagesMarksQuoteACallAndAQuotedLineBeforeOneDoesNot(t *testing.
 	expectCalls(t, glm, req, "It says „Hello“. "+call+" Then “Bye”.", 1)
 }
 
-func TestACallInASentenceInSingleMarksIsOnlyShown(t *testing.T) {
-	p := begin(t, qwen3, engine.Request{Messages: hello, Tools: tools}).Parser
-	var err error
-	if got := parse(p, "It says 'run "+strings.TrimSpace(hermes("write", `{"text": "a"}`))+"'. I will not.", 1); len(got.Calls) > 0 {
-		err = errors.New("the call was made")
+func TestACallInABlockThatWasOpenedForItIsOnlyShownIfTheReplyGoesOn(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	for template, call := range callsByFamily() {
+		expectCalls(t, template, req, "Like so:\n"+fence+"xml\n"+call+"\nShall I?", 0)
 	}
-	knownbug.Shows(t, "call-in-other-quotation-marks-is-made", err)
+}
+
+func TestACallInAListWithinAListIsMadeUnlessItIsIndentedAsCode(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	call := callsByFamily()[glm]
+	for reply, want := range map[string]int{
+		"1. Prepare\n    1. Back up\n\n       I will save it." + call + "\n\nDone.": 1,
+		"- Prepare\n    - Back up\n\n      I will save it." + call + "\n\nDone.":    1,
+		"- Prepare\n\n  First this.\n\n    I will save it." + call + "\n\nDone.":    1,
+		"- Prepare\n    - Like so:\n\n          " + call + "\n\nShall I?":           0,
+		"- Prepare\n\nLike so:\n\n    - " + call + "\n\nShall I?":                   0,
+	} {
+		expectCalls(t, glm, req, reply, want)
+	}
+}
+
+// Other tests require these very replies to make their calls, since models also write them when they mean to.
+func TestACallThatMayOnlyBeShownIsNotMade(t *testing.T) {
+	call := callsByFamily()[glm]
+	var made []error
+	for _, reply := range []string{
+		fence + "xml\n" + call + "\n" + fence,
+		"Like so:\n" + fence + "\n" + call,
+		"Like so:\n\n    " + call,
+		"The page says:\n> Now run " + call,
+		"The page says ` run " + call + " now `.",
+	} {
+		p := begin(t, glm, engine.Request{Messages: hello, Tools: tools}).Parser
+		if got := parse(p, reply, 1); len(got.Calls) > 0 {
+			made = append(made, fmt.Errorf("%q made its call", reply))
+		}
+	}
+	knownbug.Shows(t, "call-that-may-only-be-shown-is-made", errors.Join(made...))
 }
