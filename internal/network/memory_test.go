@@ -53,9 +53,16 @@ func TestHandshakesInProgressAreBounded(t *testing.T) {
 	if !a.Crowded(inSubnet(201, 1)) {
 		t.Error("packets with a forged source can take the remaining slots")
 	}
+	// The numbers are SECURITY.md's. They are written out, so that raising a limit fails this test.
 	stall(100)
-	if admitted > maxHandshakes {
-		t.Errorf("%d handshakes are in progress", admitted)
+	if admitted > 512+100 {
+		t.Errorf("a hundred subnets have %d handshakes in progress", admitted)
+	}
+	for i := range 2000 {
+		a.AdmitHandshake(netip.AddrFrom4([4]byte{11, byte(i >> 8), byte(i), 1}))
+	}
+	if a.handshakes.taken != 1024 {
+		t.Errorf("%d handshakes are in progress", a.handshakes.taken)
 	}
 }
 

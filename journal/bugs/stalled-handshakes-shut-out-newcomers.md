@@ -15,6 +15,7 @@ A dialler that is refused after it has had to prove its address tries TCP at onc
 The same chats now take 0.2 s at most.
 
 **Cost.** Handshakes can hold up to 512 MB of a server's memory, where they could hold 256 MB. A peer that came in over TCP cannot punch holes, and fetches weights over TCP, until its session has moved to UDP.
+The 512 further slots are needed: without them two dozen networks turn every newcomer to TCP, and shut out one of an earlier version. `TestHandshakesInProgressAreBounded` pins both numbers.
 A dialler of an earlier version still does not turn to TCP, so it must wait for a slot if the stranger is in its own network.
 
 **Test.** `TestHundredsOfSubnetsThatStallLeaveANewcomerItsHandshake`, `TestANewcomerGetsInOverTCPWhileQUICsHandshakesAreStalled` and `TestATrackerThatIsShortOfCPUIsNotTriedOverTCPToo`. The script of the same name shows it, also with `--neighbour`.
