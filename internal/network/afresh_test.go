@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"sync/atomic"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -141,6 +142,25 @@ func TestAMemberCanAimFewDialsAtAThirdPartysIPv6Address(t *testing.T) {
 	defer w.mu.Unlock()
 	if dials := w.attempts[Direct]; dials != maxUnprovenPerTarget {
 		t.Errorf("%d dials were aimed at the victim", dials)
+	}
+}
+
+// Behind a carrier's NAT, or in the same subnet, a stranger can name this node's router as its own.
+func TestAMemberBehindTheSameRouterCannotPassAThirdPartyOffAsItsLAN(t *testing.T) {
+	const router, lan, ourIPv6LAN, thirdParty = "203.0.113.7:1", "192.168.1.2:1", "[2001:db8:1::2]:1", "[2001:db8:dead::1]:443"
+	for _, selfAddrs := range [][]string{{router, "[2001:db8:1::7]:1"}, {router}} {
+		for _, reach := range []wire.Reach{dialable, unknown, cone, symmetric} {
+			claim := wire.Peer{Reach: reach, Addrs: []string{router, lan, ourIPv6LAN, thirdParty}}
+			r := planRoute(wire.Peer{Reach: cone, Addrs: selfAddrs}, ipOf(router), Vet(claim, SubnetOf(ipOf(router))))
+			unrationed := slices.Concat(r.direct, r.nearby)
+			hasIPv6 := len(selfAddrs) > 1
+			if slices.Contains(unrationed, thirdParty) || !slices.Contains(unrationed, lan) || slices.Contains(unrationed, ourIPv6LAN) != hasIPv6 {
+				t.Errorf("from %v, a %v peer is dialled at %v", selfAddrs, reach, unrationed)
+			}
+			if slices.Contains(r.unproven, thirdParty) != (hasIPv6 && reach != dialable) {
+				t.Errorf("from %v, the guesses for a %v peer are %v", selfAddrs, reach, r.unproven)
+			}
+		}
 	}
 }
 

@@ -174,12 +174,13 @@ func planRoute(self wire.Peer, public netip.Addr, to wire.Peer) route {
 	sameRouter := public.IsValid() && ipOf(to.Addrs[0]) == public
 	// If the peer's public address works, do not risk dialling an address that nobody has seen the peer use.
 	firstWillDo := to.Reach == wire.ReachDialable && !public.Is6()
+	ownSubnets := ipv6SubnetsOf(self, public)
 	for _, addr := range to.Addrs[1:] {
 		ip := ipOf(addr)
 		switch {
-		case sameRouter:
+		case sameRouter && (!isPublic6(ip) || isInAny(ownSubnets, ip)):
 			r.nearby = append(r.nearby, addr)
-		case !firstWillDo && isDistantIPv6(self, public, ip):
+		case !firstWillDo && isDistantIPv6(ownSubnets, ip):
 			r.unproven = append(r.unproven, addr)
 		}
 	}
@@ -190,25 +191,29 @@ func planRoute(self wire.Peer, public netip.Addr, to wire.Peer) route {
 	return r
 }
 
-// isDistantIPv6 reports whether self can reach ip over IPv6, and only by leaving its own network.
+// isDistantIPv6 reports whether a node in the given IPv6 subnets can reach ip, and only by leaving its own network.
 // The machines of a home have public IPv6 addresses too, and its firewall does not guard them from each other.
-func isDistantIPv6(self wire.Peer, public, ip netip.Addr) bool {
+func isDistantIPv6(ownSubnets []netip.Prefix, ip netip.Addr) bool {
+	return len(ownSubnets) > 0 && isPublic6(ip.Unmap()) && !isInAny(ownSubnets, ip)
+}
+
+func isInAny(subnets []netip.Prefix, ip netip.Addr) bool {
+	return slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return subnet.Contains(ip) })
+}
+
+// ipv6SubnetsOf returns the public IPv6 subnets that this node, whose public IP address is given, is in.
+func ipv6SubnetsOf(self wire.Peer, public netip.Addr) (subnets []netip.Prefix) {
 	// A node behind a firewall advertises nothing if its public address is its only one.
 	ownIPs := []netip.Addr{public}
 	for _, addr := range self.Addrs {
 		ownIPs = append(ownIPs, ipOf(addr))
 	}
-	haveIPv6 := false
 	for _, own := range ownIPs {
-		if !isPublic6(own) {
-			continue
+		if isPublic6(own) {
+			subnets = append(subnets, SubnetOf(own))
 		}
-		if SubnetOf(own).Contains(ip) {
-			return false
-		}
-		haveIPv6 = true
 	}
-	return haveIPv6 && isPublic6(ip.Unmap())
+	return subnets
 }
 
 // ipOf returns the IP address in host:port, or the zero address if there is none. An address with a zone counts as
@@ -299,18 +304,23 @@ func except(addrs []string, dial dialer) dialer {
 	}
 }
 
-// dialGuesses tries the addresses that might reach a peer behind NAT: either those on this node's LAN, or IPv6
-// ones that only the peer has stated. A route never has both.
+// dialGuesses tries the addresses that might reach a peer behind NAT: those on this node's LAN, and IPv6
+// ones that only the peer has stated.
 func (cn *connector) dialGuesses(ctx context.Context, to wire.Peer, r route) (*transport.Stream, error) {
 	limited, cancel := context.WithTimeout(ctx, nearbyTimeout)
 	defer cancel()
-	addrs := r.nearby
-	dial := cn.dialForWeights
-	if len(r.unproven) > 0 {
-		addrs = cn.host.introducers.permitOwnClaims(to, r.unproven)
-		dial = cn.dialQUIC
+	var tries []try
+	if len(r.nearby) > 0 {
+		tries = append(tries, try{0, func(ctx context.Context) (*transport.Stream, error) {
+			return cn.dialAddrs(ctx, to.ID, r.nearby, cn.dialForWeights)
+		}})
 	}
-	p, err := cn.dialAddrs(limited, to.ID, addrs, dial)
+	if len(r.unproven) > 0 {
+		tries = append(tries, try{addrWait, func(ctx context.Context) (*transport.Stream, error) {
+			return cn.dialAddrs(ctx, to.ID, cn.host.introducers.permitOwnClaims(to, r.unproven), cn.dialQUIC)
+		}})
+	}
+	p, err := first(limited, tries...)
 	onlyWay := !r.punch && !r.reverse
 	failed := err != nil && ctx.Err() == nil
 	if failed && onlyWay {

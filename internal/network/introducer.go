@@ -126,7 +126,7 @@ func (i *Introducer) mayName(addr netip.AddrPort) bool {
 		return true
 	}
 	// A public IPv6 address may belong to a machine on this node's own LAN, so it needs checking too.
-	atHome := slices.ContainsFunc(i.host.ownIPv6Subnets(), func(subnet netip.Prefix) bool { return subnet.Contains(ip) })
+	atHome := isInAny(i.host.ownIPv6Subnets(), ip)
 	return !atHome || SubnetOf(own).Contains(ip)
 }
 
