@@ -17,7 +17,7 @@ func TestADonorSparesAFolderThatIsMountedFromTheSameDisk(t *testing.T) {
 	if err := syscall.Mount(filepath.Join(first, SlicesDir), mount, "", syscall.MS_BIND, ""); err != nil {
 		t.Skip("this test needs root:", err)
 	}
-	defer syscall.Unmount(mount, syscall.MNT_DETACH) //nolint:errcheck // The removal of the folder reports that.
+	defer syscall.Unmount(mount, syscall.MNT_DETACH)
 	if CheckOwnSlices(second) == nil {
 		t.Error("the second donor may use the first one's slices")
 	}
