@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
 // FolderFormat is the version of the layout of a node's data folder. Raise it when older builds could no longer use
@@ -18,7 +20,7 @@ import (
 // at the files themselves, so that it can resume after a crash.
 const FolderFormat = 2
 
-// formatPrefix begins the name of the empty file that records a folder's format. The number is in the name because a
+// formatPrefix begins the name of the file that records a folder's format. The number is in the name because a
 // name survives damage to a file's contents, and an empty file fits on a full disk.
 const formatPrefix = "format-"
 
@@ -47,6 +49,11 @@ func markFormat(dir string) error {
 		return err
 	}
 	// The node can work without the format file, so a failure to write it is ignored. The next start tries again.
-	_ = os.WriteFile(filepath.Join(dir, formatPrefix+strconv.Itoa(FolderFormat)), nil, 0o600)
+	durable.CreateEmpty(formatPath(dir))
 	return nil
+}
+
+// formatPath returns the file that records this build's format. Earlier builds empty it at each start, and this one never does.
+func formatPath(dir string) string {
+	return filepath.Join(dir, formatPrefix+strconv.Itoa(FolderFormat))
 }

@@ -10,6 +10,6 @@
 
 **Fix.** Before the first chat of another user after each start, every whole model becomes the owner's, unless another user has chatted with it. Those chats now leave a mark of their own.
 
-**Cost.** A model that the owner only chatted with after going back, that was pulled there [before this fix first ran](upgrade-locks-guests-out.md), or that others have used too, is the owner's only from the owner's next use of it, since nothing records what that version did. That is [still open](guest-evicts-a-turn-had-after-going-back.md).
+**Cost.** A model that the owner only chatted with after going back, that was pulled there [before this fix first ran](upgrade-locks-guests-out.md), or that others have used too, is the owner's only from the owner's next use of it, since nothing records what that version did. That was [fixed later](guest-evicts-a-turn-had-after-going-back.md).
 
 **Test.** `TestAGuestSparesAModelThatAnEarlierVersionHasPulledSince`. `TestAModelThatGuestsHaveFetchedInFullIsNotTheOwners` guards the other side.

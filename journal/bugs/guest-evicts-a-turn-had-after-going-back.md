@@ -1,15 +1,17 @@
-# Another user's chat can evict a model that the owner has only chatted with under an earlier version
+# Another user's chat evicted a model that the owner had only chatted with under an earlier version
 
-**Open.**
+**Fixed.**
 
 **Found by** a review of [the fix for a pull after going back](guest-evicts-a-model-pulled-after-going-back.md).
 
 **How it showed.** The owner's chat had left no mark, as after going back to 10a2536 and upgrading again. Another user's chat with a second model evicted all of its slices.
 
-**Cause.** That version does not record who chatted. The same holds for a model that was pulled there, if other users have chatted with it too.
+**Cause.** That version does not record who chatted, and nothing told that it had run. The same held for a model that was pulled there, if other users had chatted with it too.
 
-**What was tried.** That fix takes a whole model with no mark for the owner's, and even that [shut other users out](upgrade-locks-guests-out.md) of a cache that they had filled. It was not extended to partly cached models, since those are what other users' chats under that version leave too.
+**Fix.** A chatter now puts a line of text in `format-2`, which every earlier version that knows the file empties at its start. If the text has gone, the start counts as a first upgrade, and every model with weights here becomes the owner's.
+A model with no mark at all is the owner's too, if the cache has an expert of it that no marked model explains. The upgrade from cb4b95a marks partly cached models as the other users', like whole ones, so that this rule does not shut them out.
 
-**Meanwhile,** chat with the model or pull it once after upgrading again.
+**Cost.** After going back to any earlier version, what other users fetched is spared too. If that fills the cache, their chats with other models are refused until the owner runs `kestrel rm`, as the error says.
+Nothing records a visit to 10a2536 that was made before this version first ran. If that followed cb4b95a, or if other users have chatted with the model, it is the owner's only from the owner's next use of it.
 
-**Test.** `TestAGuestSparesATurnThatTheOwnerHadWithAnEarlierVersionSince` shows it.
+**Test.** `TestAGuestSparesATurnThatTheOwnerHadWithAnEarlierVersionSince` and `TestAGuestSparesWhatTheOwnerMayHaveUsedWithAnEarlierVersionAfterOtherGuests`. `TestAnUpgradeKeepsAnEarlierVersionsWordThatAPartlyCachedModelIsNobodys` guards the other side.

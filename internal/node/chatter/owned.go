@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -30,6 +31,10 @@ const guestSuffix = ".guest"
 // guestsMarkedFile, in ownedDir, says that guests' chats have left such files. An earlier version marked only the owner's models.
 const guestsMarkedFile = "guests-marked"
 
+// watchingFile, in ownedDir, says that Config.FormatFile has been given some text. If that is gone, an earlier version has run
+// since, which may not have marked what the owner did.
+const watchingFile = "watching"
+
 type guestKey struct{}
 
 // AsGuest returns the context for a chat that does not come from the owner.
@@ -42,6 +47,8 @@ func IsGuest(ctx context.Context) bool { return ctx.Value(guestKey{}) != nil }
 type ownedModels struct {
 	dataDir string
 	store   *store.Store
+	// ownerChats is false if the folder is that of a service's own user.
+	ownerChats bool
 
 	// loading guards loaded. It is not mu, which the store's callers take while the store is locked.
 	loading sync.Mutex
@@ -55,30 +62,42 @@ type ownedModels struct {
 // newOwnedModels takes the models that an earlier version of Kestrel left in the folder to be the owner's. A service's own user
 // does not chat, so there a model counts only if it is whole, as after a pull.
 func newOwnedModels(cfg *Config) *ownedModels {
-	o := &ownedModels{dataDir: cfg.DataDir, store: cfg.Store}
+	o := &ownedModels{dataDir: cfg.DataDir, store: cfg.Store, ownerChats: !cfg.OwnedByService}
 	dir := filepath.Join(cfg.DataDir, ownedDir)
-	defer durable.CreateEmpty(filepath.Join(dir, guestsMarkedFile))
-	if os.Mkdir(dir, 0o700) != nil {
-		if !exists(filepath.Join(dir, guestsMarkedFile)) {
-			o.noteEarlierGuests()
+	text, _ := os.ReadFile(cfg.FormatFile) // If it cannot be read, models may be spared needlessly.
+	wentBack := len(text) == 0 && exists(filepath.Join(dir, watchingFile))
+	switch {
+	case os.Mkdir(dir, 0o700) == nil || wentBack:
+		if !o.adoptAll() && wentBack {
+			return o // The next start tries again.
 		}
-		return o
+	case !exists(filepath.Join(dir, guestsMarkedFile)):
+		o.noteEarlierGuests()
 	}
-	models, _ := swarmdir.InUse(cfg.DataDir, "") // A model that is missed becomes the owner's at its next use.
-	for _, m := range models {
-		ownerMayHaveChatted := !cfg.OwnedByService && slices.ContainsFunc(m.HashesOf(allSlices(m)), cfg.Store.Knows)
-		if ownerMayHaveChatted || o.isWhole(m) {
-			o.add(m)
-		}
+	durable.CreateEmpty(filepath.Join(dir, guestsMarkedFile))
+	if len(text) > 0 || durable.WriteFile(cfg.FormatFile, []byte("An earlier version empties this file.\n"), 0o600) == nil {
+		durable.CreateEmpty(filepath.Join(dir, watchingFile))
 	}
 	return o
 }
 
-// noteEarlierGuests takes each whole model that an earlier version has not marked as the owner's to be the guests'.
+// adoptAll makes each model that the owner may have used the owner's, and reports whether it could list them all.
+func (o *ownedModels) adoptAll() bool {
+	models, err := swarmdir.InUse(o.dataDir, "")
+	for _, m := range models {
+		ownerMayHaveChatted := o.ownerChats && slices.ContainsFunc(m.HashesOf(allSlices(m)), o.store.Knows)
+		if ownerMayHaveChatted || o.isWhole(m) {
+			o.add(m)
+		}
+	}
+	return err == nil
+}
+
+// noteEarlierGuests takes each model that an earlier version has not marked as the owner's to be the guests'.
 func (o *ownedModels) noteEarlierGuests() {
 	models, _ := swarmdir.InUse(o.dataDir, "") // A model that is missed may be spared needlessly.
 	for _, m := range models {
-		if !exists(o.path(m)) && o.isWhole(m) {
+		if !exists(o.path(m)) && slices.ContainsFunc(m.HashesOf(allSlices(m)), o.store.Knows) {
 			o.noteGuest(m)
 		}
 	}
@@ -142,8 +161,8 @@ func (o *ownedModels) sparedFrom(m *manifest.Manifest, missing []int) (pager.Spa
 	}, nil
 }
 
-// load finds the owner's models that have not been used since the start. An earlier version's pull leaves no mark, so a model
-// that is whole although no guest has chatted with it is the owner's too.
+// load finds the owner's models that have not been used since the start. An earlier version leaves no mark, nor may a full
+// disk, so a model that somebody has used although no guest has chatted with it is the owner's too.
 func (o *ownedModels) load() error {
 	o.loading.Lock()
 	defer o.loading.Unlock()
@@ -151,13 +170,26 @@ func (o *ownedModels) load() error {
 		return nil
 	}
 	models, err := swarmdir.InUse(o.dataDir, "")
+	marked := slices.DeleteFunc(slices.Clone(models), func(m *manifest.Manifest) bool {
+		return !exists(o.path(m)) && !exists(o.path(m)+guestSuffix)
+	})
 	for _, m := range models {
-		if exists(o.path(m)) || (!exists(o.path(m)+guestSuffix) && o.isWhole(m)) {
+		usedWithoutMark := !exists(o.path(m)+guestSuffix) && (o.isWhole(m) || (o.ownerChats && o.hasExpertBeyond(m, marked)))
+		if exists(o.path(m)) || usedWithoutMark {
 			o.add(m)
 		}
 	}
 	o.loaded = err == nil
 	return err
+}
+
+// hasExpertBeyond reports whether the store has an expert of m that none of the others has.
+func (o *ownedModels) hasExpertBeyond(m *manifest.Manifest, others []*manifest.Manifest) bool {
+	dense := m.DenseSlices()
+	return slices.ContainsFunc(allSlices(m), func(i int) bool {
+		hash := m.Slice(i).Hash
+		return o.store.Knows(hash) && !inventory.AnyContains(others, hash) && !slices.Contains(dense, i)
+	})
 }
 
 func isVersion(m *manifest.Manifest) func(*manifest.Manifest) bool {

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
@@ -280,9 +279,41 @@ func TestAGuestSparesATurnThatTheOwnerHadWithAnEarlierVersionSince(t *testing.T)
 	u.restart()
 	before := u.held(s.Model)
 	_ = u.guestChat("other") // A refusal would keep the promise.
-	var err error
 	if held := u.held(s.Model); held < before {
-		err = fmt.Errorf("%d of the owner's %d slices are left", held, before)
+		t.Errorf("%d of the owner's %d slices are left", held, before)
 	}
-	knownbug.Shows(t, "guest-evicts-a-turn-had-after-going-back", err)
+}
+
+func TestAGuestSparesWhatTheOwnerMayHaveUsedWithAnEarlierVersionAfterOtherGuests(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: 4000 + 2*2000})
+	u.publishOther("other", 1)
+	must(0, u.guestChat(u.model))(t)
+	// This is all that an earlier version's chat leaves, if its weights are there already.
+	must(0, os.WriteFile(filepath.Join(u.cfg.DataDir, fmt.Sprint("format-", node.FolderFormat)), nil, 0o600))(t)
+	u.restart()
+	before := u.held(s.Model)
+	_ = u.guestChat("other") // A refusal keeps the promise.
+	if held := u.held(s.Model); held < before {
+		t.Errorf("%d of the owner's %d slices are left", held, before)
+	}
+
+	// Only the first start after that version takes models for the owner's.
+	must(u.Remove(t.Context(), u.model))(t)
+	must(0, u.guestChat("other"))(t)
+	u.restart()
+	must(0, u.guestChat(u.model))(t)
+}
+
+func TestAnUpgradeKeepsAnEarlierVersionsWordThatAPartlyCachedModelIsNobodys(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{DiskBytes: 4000 + 2*2000})
+	u.publishOther("other", 1)
+	must(0, u.guestChat(u.model))(t)
+	owned := filepath.Join(u.cfg.DataDir, "owned")
+	must(0, os.RemoveAll(owned))(t)
+	must(0, os.Mkdir(owned, 0o700))(t)
+	u.restart()
+	must(0, u.guestChat("other"))(t)
 }
