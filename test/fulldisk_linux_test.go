@@ -3,7 +3,6 @@ package test
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -11,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -165,7 +163,7 @@ func TestAFullDiskWithNoCountYetKeepsToTheMonthlyCap(t *testing.T) {
 	m.run("rm", model)
 	m.run("config", "monthly-cap", share(2))
 	check(t, os.Remove(filepath.Join(m.data, "traffic.json")))
-	fill()
+	free := fill()
 	var fetched int64
 	for range 4 {
 		m.begin("pull", "--all", model).wait()
@@ -174,9 +172,10 @@ func TestAFullDiskWithNoCountYetKeepsToTheMonthlyCap(t *testing.T) {
 			check(t, os.Remove(f.Path))
 		}
 	}
-	var err error
 	if fetched > 3*modelBytes {
-		err = fmt.Errorf("%d bytes were fetched under a cap of %s", fetched, share(2))
+		t.Errorf("%d bytes were fetched under a cap of %s", fetched, share(2))
 	}
-	knownbug.Shows(t, "unwritable-count-forgets-the-monthly-cap", err)
+	m.begin("pull", "--all", model).fail("monthly-cap", "no room on this disk")
+	free()
+	m.beginChat().wantReply(s.want)
 }

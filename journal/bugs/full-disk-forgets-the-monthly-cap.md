@@ -10,6 +10,6 @@
 
 **Fix.** If that fails, the count is written over the old one, which takes no room.
 
-**Cost.** That too can fail, on a file system that never writes in place or if nothing has been counted yet. The log then says that the count may be lost, as before. That is [still open](unwritable-count-forgets-the-monthly-cap.md).
+**Cost.** That too can fail, on a file system that never writes in place or if nothing has been counted yet. That was [fixed later](unwritable-count-forgets-the-monthly-cap.md).
 
 **Test.** `TestAFullDiskDoesNotLoseTheCountOfTraffic`.

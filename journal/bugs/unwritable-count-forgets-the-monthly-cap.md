@@ -1,6 +1,6 @@
-# On a full disk where the count of traffic cannot be written over, each command forgets its traffic
+# On a full disk where the count of traffic could not be written over, each command forgot its traffic
 
-**Open.**
+**Fixed.**
 
 **Found by** a review of [the fix for a full disk](full-disk-forgets-the-monthly-cap.md).
 
@@ -8,8 +8,8 @@
 
 **Cause.** A new count needs room. So does writing over an old one, on a file system that never writes in place.
 
-**What was tried.** That fix writes over the old count, which helps everywhere else. Stopping all traffic while the count cannot be saved would close the gap, but was not done, since chats that have room for their slices would then fail.
+**Fix.** Under a `monthly-cap`, a process saves its count before any traffic, and stops all traffic whenever a save has failed. It tries again each second.
 
-**Meanwhile,** make room on the disk of the data folder. The log warns when the count cannot be saved.
+**Cost.** On such a disk, a machine with a cap is paused until there is room, even if its slices have room elsewhere, and says why. Chats whose weights are here still work. Each start under a cap writes one more small file.
 
-**Test.** `TestAFullDiskWithNoCountYetKeepsToTheMonthlyCap` shows it.
+**Test.** `TestAFullDiskWithNoCountYetKeepsToTheMonthlyCap` and `TestACapStopsTrafficWhileItsCountCannotBeSaved`.

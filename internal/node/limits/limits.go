@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -104,7 +105,7 @@ type Enforcer struct {
 	running sync.WaitGroup
 	// otherLedgers are the files in which the machine's other processes count their traffic.
 	otherLedgers []string
-	// saved is the ledger as it is on the disk. Only run and Close use it.
+	// saved is the ledger as it is on the disk. Only Open, run and Close use it.
 	saved ledger
 
 	mu      sync.Mutex
@@ -113,6 +114,8 @@ type Enforcer struct {
 	members []member
 	// othersBytes is this month's traffic in otherLedgers. It is read only while there is a monthly cap.
 	othersBytes int64
+	// saveFailed means that the last attempt to save the ledger failed.
+	saveFailed bool
 	// reason says why the nodes are paused, or is empty if they are not.
 	reason string
 	// idleHalted says why the nodes may not fetch in the background, or is empty if they may.
@@ -130,6 +133,11 @@ func Open(ledgerPath string, l Limits, log *slog.Logger, otherLedgers ...string)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	e := &Enforcer{path: ledgerPath, otherLedgers: otherLedgers, log: log, stop: stop, saved: book, limits: l, ledger: book}
+	if l.MonthlyCap > 0 {
+		// No traffic may begin before it is known that its count can be saved.
+		e.ledger.add(time.Now(), 0, 0)
+		e.write(e.ledger)
+	}
 	e.check()
 	e.running.Go(func() { e.run(ctx) })
 	return e, nil
@@ -153,7 +161,7 @@ func (e *Enforcer) run(ctx context.Context) {
 		case <-saves:
 			e.save()
 		case <-checks:
-			if changed := e.check(); changed || e.muchIsUnsaved() {
+			if changed := e.check(); changed || e.mustSave() {
 				e.save()
 			}
 		}
@@ -243,7 +251,7 @@ func (e *Enforcer) check() (changed bool) {
 	if e.limits.idleHaltReason(e.monthBytes()) != e.idleHalted {
 		e.apply()
 	}
-	reason := e.limits.pauseReason(now, e.monthBytes())
+	reason := cmp.Or(e.limits.pauseReason(now, e.monthBytes()), e.unsavedReason())
 	if reason == e.reason {
 		return false
 	}
@@ -258,24 +266,44 @@ func (e *Enforcer) check() (changed bool) {
 // monthBytes returns the whole machine's traffic in this month. The caller must hold e.mu.
 func (e *Enforcer) monthBytes() int64 { return e.ledger.Bytes + e.othersBytes }
 
-func (e *Enforcer) muchIsUnsaved() bool {
+// unsavedReason returns a reason to pause if there is a monthly cap and the count cannot be saved, since the next process
+// would forget the traffic. Otherwise it returns "". The caller must hold e.mu.
+func (e *Enforcer) unsavedReason() string {
+	if e.limits.MonthlyCap == 0 || !e.saveFailed {
+		return ""
+	}
+	return fmt.Sprintf("Kestrel cannot save its count for monthly-cap in %s, and has stopped all traffic until it can; "+
+		"there may be no room on this disk", filepath.Dir(e.path))
+}
+
+// mustSave reports whether the monthly cap needs the ledger to be saved now.
+func (e *Enforcer) mustSave() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.limits.MonthlyCap > 0 && float64(e.ledger.Bytes-e.saved.Bytes) > saveShare*float64(e.limits.MonthlyCap)
+	muchIsUnsaved := float64(e.ledger.Bytes-e.saved.Bytes) > saveShare*float64(e.limits.MonthlyCap)
+	return e.limits.MonthlyCap > 0 && (muchIsUnsaved || e.saveFailed)
 }
 
 func (e *Enforcer) save() {
 	e.mu.Lock()
 	book := e.ledger
+	isSaved := book == e.saved && !e.saveFailed
 	e.mu.Unlock()
-	if book == e.saved {
-		return
+	if !isSaved {
+		e.write(book)
 	}
-	if err := book.save(e.path); err != nil {
+}
+
+func (e *Enforcer) write(book ledger) {
+	err := book.save(e.path)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if err == nil {
+		e.saved = book
+	} else if !e.saveFailed {
 		e.log.Warn("cannot save the count of this month's traffic, so a restart may lose some of it", "error", err)
-		return
 	}
-	e.saved = book
+	e.saveFailed = err != nil
 }
 
 // Status describes a volunteer's traffic, as of the last second.
@@ -291,7 +319,9 @@ type Status struct {
 func (e *Enforcer) Status() Status {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.limits.status(e.ledger, e.otherLedgers, time.Now())
+	status := e.limits.status(e.ledger, e.otherLedgers, time.Now())
+	status.Paused = cmp.Or(status.Paused, e.unsavedReason())
+	return status
 }
 
 // ReadStatus is like Enforcer.Status, for a data folder on which nothing is running.

@@ -2,6 +2,7 @@ package limits
 
 import (
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -146,6 +147,25 @@ func TestAMachinesProcessesShareTheMonthlyCap(t *testing.T) {
 		var donor sender
 		if e.Add(&donor, wire.Donor); !donor.paused.Load() {
 			t.Error("the donor has a cap of its own")
+		}
+	})
+}
+
+func TestACapStopsTrafficWhileItsCountCannotBeSaved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := filepath.Join(t.TempDir(), "missing")
+		path := filepath.Join(dir, "traffic.json")
+		if got := runFor(t, 3*time.Minute, path, Limits{}); got != 180 {
+			t.Errorf("moved %d bytes with no cap, want 180", got)
+		}
+		capped := Limits{MonthlyCap: 500}
+		if got := runFor(t, 3*time.Minute, path, capped); got != 0 {
+			t.Errorf("moved %d bytes that could not be counted", got)
+		}
+		time.AfterFunc(time.Minute+time.Second/4, func() { _ = os.Mkdir(dir, 0o700) })
+		time.AfterFunc(2*time.Minute+time.Second/4, func() { _ = os.RemoveAll(dir) })
+		if got := runFor(t, 5*time.Minute, path, capped); got < 55 || got > 70 {
+			t.Errorf("moved %d bytes, although the count could be saved for 60 seconds", got)
 		}
 	})
 }
