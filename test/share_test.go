@@ -3,7 +3,6 @@
 package test
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -139,10 +137,7 @@ func TestALinkNeverTakesAWithdrawnModelsNameAloneForAPrompt(t *testing.T) {
 	// A running tracker takes a moment to read the new catalogue.
 	sharing.kill()
 	link := strings.TrimSpace(operator.begin("share", "--address", addr).firstLine())
-	chat := newMachine(t).begin("run", "--max-tokens=4", link, "second")
-	if chat.wait() == 0 {
-		chat.wantReply(reference(t, file, "second", 4))
-		err = errors.New("the remaining model replied to the withdrawn one's name")
-	}
-	knownbug.Shows(t, "link-takes-a-withdrawn-name-for-a-prompt", err)
+	newMachine(t).begin("run", "--max-tokens=4", link, "second").fail("withdrawn", "name one", "first")
+	newMachine(t).begin("run", "--max-tokens=4", link, "hello there").wantReply(reference(t, file, "hello there", 4))
+	newMachine(t).begin("run", "--max-tokens=4", link, "first", "second").wantReply(reference(t, file, "second", 4))
 }

@@ -53,12 +53,12 @@ with it. Models from swarms that you joined before stay on the disk, and kestrel
 	return cmd
 }
 
-// joinSwarm makes the swarm that env.join names the default for later commands, and returns its models. Those may be
-// out of date if no tracker has confirmed them.
-func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model, mayBeOld bool, _ error) {
+// joinSwarm makes the swarm that env.join names the default for later commands, and returns its models. If a name may be missing
+// from those, doubt says why.
+func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model, doubt string, _ error) {
 	invite, err := vetInvite(ctx, env)
 	if err != nil {
-		return nil, false, err
+		return nil, "", err
 	}
 	other, found := env.findRunning(ctx)
 	if !found {
@@ -83,14 +83,18 @@ func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model,
 		} else if err != nil {
 			return err
 		}
-		progress, err := c.Progress(ctx)
-		mayBeOld = err != nil || progress.Unconfirmed
+		switch progress, err := c.Progress(ctx); {
+		case err != nil || progress.Unconfirmed:
+			doubt = "no tracker has confirmed this machine's list of models"
+		case progress.HasWithdrawn:
+			doubt = "this swarm's operator has withdrawn a model"
+		}
 		return saveJoined(env, invite, files)
 	})
 	if given, resolveErr := joined.Resolve(string(env.dir), os.Getenv(joinVariable)); err == nil && resolveErr == nil && !sameAccess(given, invite) {
 		env.note("The variable %s names another swarm or invite, which later commands will use instead until you unset it.", joinVariable)
 	}
-	return models, mayBeOld, err
+	return models, doubt, err
 }
 
 var errNeedsRestart = errors.New("the invite is saved, but the kestrel that is running on this data folder must be restarted without its old one")
@@ -161,11 +165,11 @@ func vetInvite(ctx context.Context, env *environment) (catalog.Invite, error) {
 // them with a model's name first.
 func followLink(ctx context.Context, env *environment, link string, words []string, isPiped bool) ([]string, error) {
 	env.join = link
-	models, mayBeOld, err := joinSwarm(ctx, env)
+	models, doubt, err := joinSwarm(ctx, env)
 	if err != nil {
 		return nil, err
 	}
-	words, err = withModel(models, mayBeOld, words, isPiped)
+	words, err = withModel(models, doubt, words, isPiped)
 	if err == nil {
 		// The message uses the program's own path, because a program that was just downloaded is not on the PATH.
 		env.note("Joined. Next time, `%s run %s` is enough.", os.Args[0], words[0])
@@ -175,7 +179,7 @@ func followLink(ctx context.Context, env *environment, link string, words []stri
 
 // withModel returns the arguments with a model's name first. If they do not begin with one and the swarm has only one model,
 // it adds that model's name.
-func withModel(models []inventory.Model, mayBeOld bool, words []string, isPiped bool) ([]string, error) {
+func withModel(models []inventory.Model, doubt string, words []string, isPiped bool) ([]string, error) {
 	var listed []string
 	for _, m := range models {
 		namesModel := len(words) > 0 && (words[0] == m.Name || strings.HasPrefix(words[0], m.Name+"@") || strings.HasPrefix(words[0], m.Name+"~"))
@@ -191,13 +195,13 @@ func withModel(models []inventory.Model, mayBeOld bool, words []string, isPiped 
 	mayBeName := len(words) > 0 && manifest.CheckName(strings.NewReplacer("@", "", "~", "").Replace(words[0])) == nil
 	textFollows := len(words) > 1 || (isPiped && mayBeName && !strings.HasSuffix(words[0], ":"))
 	mistyped := textFollows && !strings.Contains(words[0], " ")
-	mayBeNew := mayBeOld && mayBeName
+	mayBeUnlisted := doubt != "" && mayBeName
 	switch {
 	case len(listed) == 0:
 		return nil, errors.New("this swarm has no model yet; try again when its operator has published one")
-	case mayBeNew:
-		return nil, fmt.Errorf("no tracker has confirmed this machine's list of models, so %.60q may be a newer one; name one of these after the link: %s",
-			words[0], strings.Join(listed, ", "))
+	case mayBeUnlisted:
+		return nil, fmt.Errorf("%s, so %.60q may be the name of a model that is not listed; name one of these after the link: %s",
+			doubt, words[0], strings.Join(listed, ", "))
 	case len(listed) > 1 || mistyped:
 		return nil, fmt.Errorf("name one of this swarm's models after the link: %s", strings.Join(listed, ", "))
 	}

@@ -1,15 +1,15 @@
-# `run LINK MODEL` takes the name of a withdrawn model for a prompt, on a machine that has never used it
+# `run LINK MODEL` took the name of a withdrawn model for a prompt, on a machine that had never used it
 
-**Open.** It breaks F12, since the command chats with a model that the user did not name.
+**Fixed.** It broke F12, since the command chatted with a model that the user did not name.
 
 **Found by** an outside test of [the fix for names after a link](link-gives-another-models-reply.md).
 
 **How it showed.** With no further text, the command exited 0 with the reply of the swarm's only remaining model to the other's name. It should have said that there is no such model.
 
-**Cause.** A word after a link is a prompt unless this machine knows a model of that name. Here it knows none, so the command looks like `run LINK hello`.
+**Cause.** A word after a link is a prompt unless this machine knows a model of that name. Here it knew none, so the command looked like `run LINK hello`.
 
-**Fix.** There is none yet, and none has been tried. Refusing every lone word that could be a name would refuse `run LINK hello` too. To tell the two apart, a newcomer would have to learn the names of all withdrawn models.
+**Fix.** From a swarm's first withdrawal on, its catalogue says `has_withdrawn`. In such a swarm, a lone word that could be a name is refused, with the names that are listed.
 
-**Meanwhile.** Give the prompt after the model's name, as in `kestrel run LINK MODEL PROMPT`. An unknown name is then refused.
+**Cost.** There, a prompt of one word needs the model's name before it. The catalogue has a new field, so earlier programs refuse to sign it after a withdrawal. A withdrawal that an earlier program signed is told from the operator's next change on.
 
-**Test.** `TestALinkNeverTakesAWithdrawnModelsNameAloneForAPrompt`, which is expected to fail.
+**Test.** `TestALinkNeverTakesAWithdrawnModelsNameAloneForAPrompt`

@@ -90,6 +90,9 @@ type Catalog struct {
 	// that version alone, and is renewed only by changes that retire nothing, so that it never covers a model that is retired later.
 	DiscardIn uint64 `json:"discard_in,omitzero"`
 
+	// HasWithdrawn means that some model has been withdrawn, so that people may use a name which is not listed. It is never unset.
+	HasWithdrawn bool `json:"has_withdrawn,omitzero"`
+
 	// Charter is the decoded content of SealedCharter, which is the charter as the root key signed
 	// it. SetCharter sets both.
 	Charter       `json:"-"`

@@ -197,6 +197,9 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	keepWithdrawn(joined.Models, d.parent, copies)
 	joined.SetParents(parents...)
 	d.Catalog = joined
+	for _, theirs := range copies {
+		d.noteWithdrawals(theirs.Catalog)
+	}
 	d.Version++
 	d.removeSeeds(removedSeeds...)
 	d.banStolen(removedSeeds...)

@@ -103,6 +103,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 			return err
 		}
 		d.forgetOldRevocations()
+		d.noteWithdrawals(d.parent)
 		d.HeldBack = nil // The folder's own catalogue is never an interim one.
 		signed, err := d.sign()
 		if err != nil {
@@ -110,6 +111,20 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		}
 		return d.save(signed)
 	})
+}
+
+// noteWithdrawals sets HasWithdrawn if an earlier catalogue has it, or lists a name that the draft does not. The folder's
+// records tell of what an earlier version of Kestrel has withdrawn.
+func (d *draft) noteWithdrawals(earlier catalog.Catalog) {
+	isGone := func(m catalog.Model) bool {
+		_, listed := d.Named(m.Name)
+		return !listed
+	}
+	known := slices.Clone(earlier.Models)
+	for _, record := range d.folder.nameRecords() {
+		known = append(known, record.Unlisted...)
+	}
+	d.HasWithdrawn = d.HasWithdrawn || earlier.HasWithdrawn || slices.ContainsFunc(known, isGone)
 }
 
 func (d *draft) sign() (_ []byte, err error) {

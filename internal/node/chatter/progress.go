@@ -25,6 +25,8 @@ type Progress struct {
 	ShutOut string
 	// Unconfirmed means that no tracker has confirmed that the chatter's catalogue is the newest.
 	Unconfirmed bool
+	// HasWithdrawn means that the catalogue tells of a withdrawn model, whose name the chatter may not know.
+	HasWithdrawn bool
 }
 
 // Progress says what the chatter is waiting for. It never fails, but takes a context and returns an error so that a
@@ -39,6 +41,7 @@ func (c *Chatter) Progress(context.Context) (Progress, error) {
 		Filling:       c.filler.Filling(),
 		FirstToken:    c.FirstToken(),
 		Unconfirmed:   !c.cfg.Trackers.Fresh(),
+		HasWithdrawn:  c.cfg.Metadata.Catalog().HasWithdrawn,
 	}
 	if refusal := c.cfg.Trackers.ShutOut(); refusal != nil {
 		progress.ShutOut = refusal.Error()
