@@ -86,4 +86,3 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A real systemd, a service of a user who is not root, and a real hub.
 - The check that `publish` makes of a model, on split models and on most architectures.
 - The outside storm's checker missed two of 29 forged records in one run: a second turn by another version, and a confirmation for a revoked chatter. It also dates a thief's change by the end of the command, which gave a false alarm.
-- In the project's storm, every timed phase runs after a `discard`. Only the outside storm and `retired/retire-storm.py` check that a retired version keeps its last copies under faults.

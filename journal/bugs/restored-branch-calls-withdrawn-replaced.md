@@ -8,7 +8,7 @@
 
 **Cause.** `name_reused_in` is one number, and the two sides of a fork count their versions apart. No number is right for both.
 
-**Fix.** None yet. To raise the number withdrew versions that the swarm had only replaced, which was worse. An exact fix needs the catalogue to name the withdrawn manifests.
+**Fix.** None yet. To raise the number withdrew versions that the swarm had only replaced, which was worse. A node could instead compare the number with the one in the catalogue that listed the version, but would then call a version withdrawn that the restored folder had itself published, and end its conversations. An exact fix needs the catalogue to name the withdrawn manifests, for as long as any node may keep them.
 
 **Meanwhile** catch up before you sign anything in a restored folder.
 

@@ -85,4 +85,16 @@ func (s *swarm) attack(name string, length time.Duration) {
 	networks.Wait()
 	s.record.add(event{Node: "the botnet", Began: began, Fault: &fault{Kind: "attack: " + name, Role: botnet, Hits: hits.Load()}})
 	s.faults.Add(1)
+	if hits.Load() > 0 {
+		s.haveHit.Store(name, true)
+	}
+}
+
+func (s *swarm) everyAttackHasHit() bool {
+	for _, name := range hostile.Attacks() {
+		if _, ok := s.haveHit.Load(name); !ok {
+			return false
+		}
+	}
+	return true
 }

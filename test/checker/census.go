@@ -12,6 +12,8 @@ import (
 type census struct {
 	mu       sync.Mutex
 	holdings map[*machine]*holding
+	// discarded means that the operator has given up the last copies of the retired versions.
+	discarded bool
 }
 
 type holding struct {
@@ -27,6 +29,10 @@ type holding struct {
 	dead bool
 	// shrinking means that the node's disk limit has been lowered.
 	shrinking bool
+	// forced means that the node's owner is deleting even its last copies.
+	forced bool
+	// outdated means that the node ran the older program at the last look. That program keeps no retired version's last copies.
+	outdated bool
 }
 
 // look reads every volunteer's disk, and records forgeries and deletions.
@@ -38,6 +44,7 @@ func (s *swarm) look() {
 		if h.dead {
 			continue
 		}
+		outdated := m.outdated.Load()
 		found, tamperings := m.survey()
 		maps.DeleteFunc(found, func(name, digest string) bool {
 			genuine, ok := s.genuine[name]
@@ -45,9 +52,13 @@ func (s *swarm) look() {
 				h.forged[name] = true
 				s.record.add(event{Node: m.name, Forgery: &forgery{name}})
 			}
-			return digest != genuine
+			return ok && digest != genuine
 		})
+		mayDropRetired := h.outdated || h.forced || s.census.discarded
 		for name := range h.sound {
+			if s.isPassing(name) && mayDropRetired {
+				continue
+			}
 			if found[name] == "" && m.role == donor && tamperings == h.tamperings {
 				lost[m] = append(lost[m], name)
 				h.deleted[name] = true
@@ -59,13 +70,18 @@ func (s *swarm) look() {
 		}
 		h.sound = found
 		h.tamperings = tamperings
+		h.outdated = outdated
 	}
 	for m, names := range lost {
 		for _, name := range names {
-			s.record.add(event{Node: m.name, Deletion: &deletion{Slice: name, Others: s.otherHolders(m, name), Shrinking: s.census.holdings[m].shrinking}})
+			d := &deletion{Slice: name, Others: s.otherHolders(m, name), Shrinking: s.census.holdings[m].shrinking, Passing: s.isPassing(name)}
+			s.record.add(event{Node: m.name, Deletion: d})
 		}
 	}
 }
+
+// isPassing reports whether a slice is of a version that the operator replaces or withdraws during the storm.
+func (s *swarm) isPassing(slice string) bool { return s.genuine[slice] == "" }
 
 // otherHolders counts the donors whose copies may have justified a slice's deletion. They may have lost them since to a fault, or
 // shed them. But one that has deleted its own counts only if some donor has not. The caller holds the census's lock.

@@ -19,6 +19,7 @@ func (v *verdict) demandCoverage() {
 		"turns stopped by their user",
 		"counts of copies",
 		"deletions by donors",
+		"deletions by donors, of versions that get retired",
 		"rates measured",
 	}
 	for _, kind := range []string{

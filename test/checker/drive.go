@@ -3,9 +3,6 @@
 package main
 
 import (
-	"bytes"
-	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"maps"
@@ -13,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 )
@@ -54,32 +50,6 @@ func (d *drive) survey() (digests map[string]string, tamperings int) {
 	digests = readSlices(filepath.Join(d.nodeDir, "slices"))
 	maps.DeleteFunc(digests, func(_, digest string) bool { return d.rotten[digest] })
 	return digests, d.tamperings
-}
-
-// mayHaveLostManifestOf reports whether the checker has rotted this drive, and no manifest that has the slice can be loaded from it.
-// Nobody serves a retired version's manifest, so such a node cannot tell what the slice is, nor prove it to anyone.
-func (d *drive) mayHaveLostManifestOf(name string) bool {
-	hash, _ := hex.DecodeString(strings.Split(name, "-")[0])
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	sound := d.snapshot()
-	maps.DeleteFunc(sound, func(_ string, data []byte) bool { return d.rotten[digest(data)] })
-	for path, data := range sound {
-		switch stem := strings.TrimSuffix(path, filepath.Ext(path)); filepath.Ext(path) {
-		case ".manifest":
-			if sound[stem+".retired"] != nil && bytes.Contains(data, hash) {
-				return false
-			}
-		case ".spare":
-			var spare struct {
-				Raw []byte `json:"raw"`
-			}
-			if json.Unmarshal(data, &spare) == nil && bytes.Contains(spare.Raw, hash) {
-				return false
-			}
-		}
-	}
-	return len(d.rotten) > 0
 }
 
 // heldBytes adds up the finished slices.

@@ -137,6 +137,11 @@ func judge(record []event, slack time.Duration) *verdict {
 			v.breaks(survives, e, "it ended by itself: %s", e.Exit.Status)
 		case e.Forgery != nil:
 			v.breaks(verified, e, "it stored wrong bytes as %s", e.Forgery.Slice)
+		case e.Deletion != nil && e.Deletion.Passing:
+			v.counts["deletions by donors, of versions that get retired"]++
+			if e.Deletion.Others == 0 {
+				v.breaks(copies, e, "it gave up the last copy of %s, which the operator had not discarded", e.Deletion.Slice)
+			}
 		case e.Deletion != nil:
 			v.counts["deletions by donors"]++
 			if e.Deletion.Others == 0 || (e.Deletion.Others < copyFloor && !e.Deletion.Shrinking) {

@@ -85,6 +85,8 @@ func TestJudge(t *testing.T) {
 		"a count of the wrong slice":   {[]event{{Claim: &claim{Counted: []int{0, 1, 1}, AtMost: []int{0, 1, 1}, Overcounted: []string{"x"}}}}, []promise{copies}},
 		"ready too soon":               {[]event{{Claim: &claim{Counted: []int{1, 0, 0, 5}, AtLeast: 3}}}, []promise{survives}},
 		"a rash deletion":              {[]event{{Deletion: &deletion{Others: 2}}}, []promise{copies}},
+		"a retired spare copy goes":    {record: []event{{Deletion: &deletion{Others: 1, Passing: true}}}},
+		"a retired last copy goes":     {[]event{{Deletion: &deletion{Passing: true}}}, []promise{copies}},
 		"an intact disk":               {record: []event{genuine, listed, {Disk: &disk{Slices: map[string]string{"x": "1"}}}}},
 		"a torn slice":                 {[]event{genuine, listed, {Disk: &disk{Slices: map[string]string{"x": "0"}}}}, []promise{verified}},
 		"a lost slice":                 {[]event{genuine, listed, {Disk: &disk{Slices: map[string]string{"y": "2"}}}}, []promise{copies}},

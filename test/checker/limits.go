@@ -33,6 +33,7 @@ func (s *swarm) tryBan() {
 	}
 	taker.duringFault(ban, func() {
 		s.operate(slices.Concat([]string{"ban"}, networks)...)
+		s.look() // The donor may have been the witness of a deletion that the census has yet to see.
 		s.census.update(giver, func(h *holding) { h.dead = true })
 		s.await(survives, "a banned chatter has lost its trackers", s.slack, func() bool {
 			trackers, ok := taker.api.metric(s.life, "kestrel_trackers")
@@ -82,6 +83,12 @@ func (s *swarm) tryLowerCaps() {
 	s.await(copies, "every slice is on three disks after that", noticeDeath+s.slack, s.atFloor)
 	setCaps(1)
 	s.setShrinking(donors, false)
+}
+
+// setForced tells the census whether a donor's owner is deleting its last copies. What went before that is judged as usual.
+func (s *swarm) setForced(m *machine, forced bool) {
+	s.look()
+	s.census.update(m, func(h *holding) { h.forced = forced })
 }
 
 // setShrinking tells the census whether these donors' owners want their disks back.

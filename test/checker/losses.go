@@ -120,7 +120,7 @@ func (s *swarm) tryLeavingWithoutTheSeed() {
 }
 
 // hasOnlyLastRetiredCopies reports whether each slice on a leaver's disk is of the side model, is on no honest donor
-// that stays and can prove it, and is among those that `leave` said it was keeping for a week.
+// that stays, and is among those that `leave` said it was keeping for a week.
 func (m *machine) hasOnlyLastRetiredCopies(said string) bool {
 	s := m.swarm
 	retired := 0
@@ -128,18 +128,12 @@ func (m *machine) hasOnlyLastRetiredCopies(said string) bool {
 		n, _ := strconv.Atoi(match[1])
 		retired += n
 	}
-	// The census knows only the lasting models' slices, so the disks are read here.
 	kept, _ := m.survey()
 	for _, d := range s.donors[:s.donorCount-copyFloor] {
 		theirs, _ := d.survey()
 		for name, digest := range kept {
-			held := d.misbehaviour == "" && theirs[name] == digest
-			if held && !slices.Contains(s.lasting, name) && d.mayHaveLostManifestOf(name) {
-				log.Printf("%s has kept slice %s, which %s has with no sound manifest", m.name, name, d.name)
-				continue
-			}
-			if held || slices.Contains(s.lasting, name) {
-				log.Printf("%s has kept slice %s needlessly; %s has it: %v", m.name, name, d.name, held)
+			if slices.Contains(s.lasting, name) || (d.misbehaviour == "" && theirs[name] == digest) {
+				log.Printf("%s has kept slice %s needlessly; %s has it: %v", m.name, name, d.name, theirs[name] == digest)
 				return false
 			}
 		}
@@ -157,7 +151,9 @@ func (m *machine) quit(last func()) {
 	if _, err := m.run(s.life, "leave"); err != nil {
 		log.Printf("%s: %v", m.name, err)
 		s.demand(survives, m.name+" has kept only the last copies of retired versions", m.hasOnlyLastRetiredCopies(err.Error()))
+		s.setForced(m, true)
 		m.order("leave", "--force")
+		s.setForced(m, false)
 	}
 	m.stop(syscall.SIGKILL)
 	s.demand(survives, m.name+" has its disk back", m.heldBytes() == 0)

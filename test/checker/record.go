@@ -125,6 +125,8 @@ type deletion struct {
 
 	// Shrinking means that the donor's owner had lowered its disk limit.
 	Shrinking bool `json:"shrinking,omitempty"`
+	// Passing means that the slice is of a version that is retired, sooner or later. Only its last copy must stay.
+	Passing bool `json:"passing,omitempty"`
 }
 
 // A forgery is a slice's file with the wrong bytes, which the checker did not put there.

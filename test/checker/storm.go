@@ -158,6 +158,7 @@ func (s *swarm) run() {
 }
 
 // injectFaults applies faults to every honest node and the network, until there have been enough faults and turns.
+// A thorough storm also goes on until every attack has reached a node.
 func (s *swarm) injectFaults() {
 	ctx, calm := context.WithCancel(s.life)
 	var injectors sync.WaitGroup
@@ -183,6 +184,10 @@ func (s *swarm) injectFaults() {
 	s.faults.Store(0)
 	if !until(limit, func() bool { return s.turns.Load() >= s.turnCount && s.faults.Load() >= s.faultCount }) {
 		s.abort(fmt.Errorf("the storm reached only %d turns and %d faults within its --limit of %v", s.turns.Load(), s.faults.Load(), s.limit))
+	}
+	// Other faults can hide an attack's target for as long as it lasts. One that never reaches a node is reported by demandCoverage.
+	if s.thorough {
+		until(limit, s.everyAttackHasHit)
 	}
 }
 

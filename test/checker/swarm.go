@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/lab/netns"
@@ -23,6 +24,7 @@ const (
 	sliceBytes = 8000
 	denseBytes = 2 * sliceBytes
 	modelBytes = denseBytes + 4*128*sliceBytes
+	sideBytes  = denseBytes + 4*16*sliceBytes
 	cacheBytes = modelBytes / 5
 	// roomCopies is how many copies of the models fit on the honest donors' disks together.
 	roomCopies = 6
@@ -65,6 +67,8 @@ type swarm struct {
 	changing atomic.Bool
 
 	turns, faults atomic.Int64
+	// haveHit holds the name of each attack that has reached a node.
+	haveHit sync.Map
 }
 
 // must aborts the run if err is not nil.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -85,25 +86,37 @@ func (s *swarm) tryEmptyTracker() {
 	}
 }
 
-// tryRepair takes away the seed and a third of the donors for good, without a word. It spares any donor that is
-// the last honest holder of a slice. The bytes to copy take no time to speak of, so the bound is the time to notice.
-func (s *swarm) tryRepair() {
-	s.seed.cutPower()
-	dead := 0
+// chooseVictims picks a third of the honest donors. It spares any that would be the last honest holder of a slice.
+func (s *swarm) chooseVictims() (victims []*machine) {
+	s.look()
 	for _, victim := range s.donors {
 		spared := func(m *machine, h *holding, slice string) bool {
-			return m != victim && onHonestDisk(m, h, slice)
+			return m != victim && !slices.Contains(victims, m) && onHonestDisk(m, h, slice)
 		}
-		if dead < s.donorCount/3 && victim.misbehaviour == "" && least(s.byCopies(s.lasting, spared)) > 0 {
-			victim.cutPower()
-			dead++
+		if len(victims) < s.donorCount/3 && victim.misbehaviour == "" && least(s.byCopies(s.lasting, spared)) > 0 {
+			victims = append(victims, victim)
 		}
+	}
+	return victims
+}
+
+// tryRepair takes away the seed and a third of the donors for good, without a word.
+// The bytes to copy take no time to speak of, so the bound is the time to notice.
+func (s *swarm) tryRepair() {
+	victims := s.chooseVictims()
+	if s.roomWithout(victims) < 0 {
+		s.discard()
+		victims = s.chooseVictims()
+	}
+	s.seed.cutPower()
+	for _, victim := range victims {
+		victim.cutPower()
 	}
 	short := 0
 	for _, n := range s.byCopies(s.lasting, onDisk)[:copyFloor] {
 		short += n
 	}
-	what := fmt.Sprintf("%d slices are on three disks again, after %d donors and the seed died", short, dead)
+	what := fmt.Sprintf("%d slices are on three disks again, after %d donors and the seed died", short, len(victims))
 	if !s.await(copies, what, noticeDeath+s.slack, s.atFloor) {
 		s.logShortSlices()
 	}

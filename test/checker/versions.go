@@ -18,10 +18,6 @@ import (
 
 const catalogMetric = "kestrel_catalog_version"
 
-// keptVersions is how many versions of the side model the operator publishes before it begins to discard the retired ones. One
-// copy of each then takes half as much room as the main model, which is all that the disks can spare once a third of them are gone.
-const keptVersions = 4
-
 // versions are the full copies of all that has been published as the side model. It is safe for concurrent use.
 type versions struct {
 	mu     sync.Mutex
@@ -32,12 +28,6 @@ func (v *versions) add(full *fullCopy) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.copies = append(v.copies, full)
-}
-
-func (v *versions) count() int {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return len(v.copies)
 }
 
 func (v *versions) index(full *fullCopy) int {
@@ -111,9 +101,6 @@ func (s *swarm) relist(signer *machine, full *fullCopy, command ...string) {
 	l.Index = s.side.index(full)
 	l.Forged = signer == s.thief
 	s.record.add(event{Node: signer.name, Began: began, Listing: &l})
-	if signer == s.seed && !signer.outdated.Load() && s.side.count() > keptVersions {
-		signer.order("discard")
-	}
 }
 
 // listing returns what the catalogue that was last signed on the machine says of the side model.
@@ -156,6 +143,13 @@ func (s *swarm) tryRestartedTrackers() {
 
 // demandSideModel waits until every node has heard of the side model's last change. Then only its reply is right.
 func (s *swarm) demandSideModel(when string, side *fullCopy) {
+	s.awaitCatalog(when)
+	for _, m := range s.chatters {
+		m.take(whichModel(), side, m.api.ask)
+	}
+}
+
+func (s *swarm) awaitCatalog(when string) {
 	newest, err := s.seed.listing()
 	s.must(err)
 	s.await(survives, "every node has the newest catalogue "+when, catchUp+2*s.slack, func() bool {
@@ -164,7 +158,40 @@ func (s *swarm) demandSideModel(when string, side *fullCopy) {
 			return m.misbehaviour == "" && version < newest.Catalog
 		})
 	})
-	for _, m := range s.chatters {
-		m.take(whichModel(), side, m.api.ask)
+}
+
+// roomWithout returns how many bytes the honest donors that stay can spare, once they have three copies of each listed slice, and
+// one of each retired slice that they have now. If it is negative, only the loss of a last copy could make room for a repair.
+func (s *swarm) roomWithout(gone []*machine) (bytes int) {
+	s.census.mu.Lock()
+	defer s.census.mu.Unlock()
+	passing := map[string]bool{}
+	for _, m := range s.donors {
+		if m.misbehaviour != "" || slices.Contains(gone, m) {
+			continue
+		}
+		bytes += s.donorBytes() / sliceBytes * sliceBytes
+		for name := range s.census.holdings[m].sound {
+			if s.isPassing(name) && !passing[name] {
+				passing[name] = true
+				bytes -= weightBytes(name)
+			}
+		}
 	}
+	bytes -= (copyFloor - 1) * sideBytes // One copy of the side model's listed version has been counted above.
+	for _, name := range s.lasting {
+		bytes -= copyFloor * weightBytes(name)
+	}
+	log.Printf("without %d donors, the rest can spare %d bytes beside one copy of %d slices of the passing versions", len(gone), bytes, len(passing))
+	return bytes
+}
+
+// discard has the operator give up the retired versions' last copies, as the guide says to do when disk is lacking.
+func (s *swarm) discard() {
+	s.look()
+	s.census.mu.Lock()
+	s.census.discarded = true
+	s.census.mu.Unlock()
+	s.operate("discard")
+	s.awaitCatalog("after a discard, without which the repair would have no room")
 }
