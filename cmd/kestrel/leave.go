@@ -138,6 +138,7 @@ func vacate(ctx context.Context, env *environment, o leaveOptions) error {
 func handOverAll(ctx context.Context, env *environment, deleteReplaced bool) (firstErr error) {
 	swarms := env.dir.DonatedSwarms(env.join)
 	var earlier []*node.Donor
+	orphans := 0
 	for current, swarm := range swarms {
 		done := earlier
 		stillNeeded := func(slice manifest.Hash) bool {
@@ -155,6 +156,13 @@ func handOverAll(ctx context.Context, env *environment, deleteReplaced bool) (fi
 			break
 		}
 		earlier = append(earlier, leaver)
+		if leaver != nil {
+			orphans = leaver.Donor().OrphansKept() // The last swarm's count holds, since any swarm may turn out to know such a slice.
+		}
+	}
+	if orphans > 0 && ctx.Err() == nil {
+		env.note("Kept %d slices whose model is unknown, because this donor has lost its manifest. No other donor has proved that it has them, "+
+			"so they may be the last copies. A donor deletes such slices once they have been kept for a week without a restart.", orphans)
 	}
 	return firstErr
 }

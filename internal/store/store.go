@@ -232,6 +232,16 @@ func (s *Store) Durable(h manifest.Hash) bool {
 	return e != nil && e.durable
 }
 
+// Find returns the durable slice that has a hash. Its file's name describes it, so no manifest is needed.
+func (s *Store) Find(h manifest.Hash) (manifest.Slice, bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e := s.index.entries[h]; e != nil && e.durable {
+		return e.slice, true
+	}
+	return manifest.Slice{}, false
+}
+
 // Have returns the chunks of a slice that can be read. It does no I/O.
 func (s *Store) Have(h manifest.Hash) manifest.ChunkSet {
 	s.mu.Lock()

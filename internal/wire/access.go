@@ -9,7 +9,7 @@ import "net/netip"
 // Version 7 has one session with each tracker, made of datagrams, in place of a rendezvous and a stream for reports.
 // Version 8 adds Request.StarvationMs.
 // Version 9 adds Hello.CatalogHash, Catalog.Patch, State.CatalogDigest, Denied.CatalogDigest, Denied.TheftNotice, Challenge.Whole, Verified,
-// GetManifest.InParts, ManifestPart, Report.ObsoleteBytes and Status.KeepsSurplus.
+// Challenge.Hashes, GetManifest.InParts, ManifestPart, Report.ObsoleteBytes and Status.KeepsSurplus.
 const (
 	Version = 9
 	// OldestVersion is the oldest protocol version that this one can talk to.

@@ -5,6 +5,9 @@ import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 // MaxSpots is the most positions in slices that one Challenge may ask a peer to prove.
 const MaxSpots = 32
 
+// MaxHashedSpots is the most in a Challenge that has Hashes. With more, it could be longer than a peer accepts.
+const MaxHashedSpots = 16
+
 // Challenge asks a peer to prove that it has some slices. A tracker sends it to audit a peer, and a
 // donor sends it to another before it deletes its own copy. The peer answers each position in turn:
 // with a Hashes message that holds a path through the slice's hash tree, and then a Chunks message
@@ -17,6 +20,9 @@ type Challenge struct {
 	// verify all of each slice, must not be about to delete it, and says so with a Verified message before the proof.
 	// A Refuse message then ends the answer only if it is Busy.
 	Whole bool
+	// Hashes is empty, or has a hash for each spot. By that hash, unless it is zero, a witness that lacks the spot's manifest
+	// can find the slice. Only a Whole challenge has any.
+	Hashes []manifest.Hash
 }
 
 // A Spot is a position in a slice, whose content a challenged peer must prove that it has.
@@ -38,6 +44,10 @@ func (m *Challenge) fields(c *codec) {
 		return
 	}
 	c.bool(&m.Whole)
+	if c.ended() {
+		return
+	}
+	list(c, &m.Hashes, MaxHashedSpots, func(c *codec, h *manifest.Hash) { c.fixed(h[:]) })
 }
 
 // Verified says that the sender has just read all of a slice from its disk, found it sound, and is keeping it.

@@ -12,7 +12,7 @@ import (
 func samples() []wire.Message {
 	ref := manifest.Ref{Model: 1 << 63, Index: 7}
 	return slices.Concat(exchangeMessages(), trackerMessages(), rendezvousMessages(), []wire.Message{
-		&wire.Challenge{Spots: []wire.Spot{{Ref: ref, Offset: 21_299_999}}, Keeper: true, Whole: true},
+		&wire.Challenge{Spots: []wire.Spot{{Ref: ref, Offset: 21_299_999}}, Keeper: true, Whole: true, Hashes: []manifest.Hash{{1}}},
 		&wire.Verified{Ref: ref},
 	})
 }

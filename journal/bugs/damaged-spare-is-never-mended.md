@@ -8,7 +8,7 @@
 
 **Cause.** A node only asked whether the spare file existed.
 
-**Fix.** It verifies the file at its first save after each start, which a withdrawal brings about at the latest. A spare that rots after that [is still not mended](spare-that-rots-under-a-running-donor-is-not-mended.md).
+**Fix.** It verifies the file at its first save after each start, which a withdrawal brings about at the latest. A spare that rots after that [was a further bug](spare-that-rots-under-a-running-donor-is-not-mended.md).
 
 **Cost.** Each spare file is read once after a start.
 

@@ -1,15 +1,15 @@
-# A spare manifest that rots while its donor runs is not mended, so a second fault loses a retired version's manifest
+# A spare manifest that rotted while its donor ran was not mended, so a second fault lost a retired version's manifest
 
-**Open.** It loses no slice.
+**Fixed.**
 
 **Found by** an outside test of [the fix for damaged spare files](damaged-spare-is-never-mended.md).
 
 **How it showed.** The spare rotted under a running donor, and the manifest after the withdrawal. The donor was then no witness, and another donor's `leave` kept its slices.
 
-**Cause.** A node verifies a spare only once, at its first save after a start. A restart with no later change of the catalogue saves nothing.
+**Cause.** A node verified a spare only once, at its first save after a start. A restart with no later change of the catalogue saved nothing.
 
-**Fix.** There is none yet, and none has been tried. Verifying the spare at each start and at the withdrawal should do.
+**Fix.** Every node checks both files of a manifest when its version is retired. A donor also checks all of its manifests and its catalogue at each start and every hour. If it loses a manifest all the same, [it is still a witness](lost-retired-manifest-stops-leave.md).
 
-**Meanwhile.** Run `kestrel leave` again after the model's week, or give `--force` if the operator does not want that model back.
+**Cost.** A donor reads those files once an hour.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `TestAManifestsFilesAreRewrittenAtItsWithdrawalIfTheyHaveRotted` and `TestADonorRewritesARetiredManifestsRottenFilesAtItsStart`.

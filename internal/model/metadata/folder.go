@@ -140,17 +140,23 @@ func (f *folder) markDamaged(s *state, m *manifest.Manifest) {
 	if !bytes.Equal(f.read(catalogFile), s.envelope) {
 		f.version = 0
 	}
-	if name := manifestFile(m.Hash()); !bytes.Equal(f.read(name), m.Raw()) {
-		delete(f.saved, name)
+	if !bytes.Equal(f.read(spareCatalogFile), s.envelope) {
+		delete(f.saved, spareCatalogFile)
 	}
-	if _, ok := f.loadSpare(m.Hash(), s.catalog.Root); !ok {
-		f.remove(spareFile(m.Hash()))
-	}
+	f.markDamagedManifest(m)
 	for _, r := range s.retired {
 		if name := retiredFile(r.Hash()); r.Manifest == m && !bytes.Equal(f.read(name), r.record()) {
 			delete(f.saved, name)
 		}
 	}
+}
+
+// markDamagedManifest is like markDamaged, for only the two files that hold m itself.
+func (f *folder) markDamagedManifest(m *manifest.Manifest) {
+	if name := manifestFile(m.Hash()); !bytes.Equal(f.read(name), m.Raw()) {
+		delete(f.saved, name)
+	}
+	delete(f.saved, spareFile(m.Hash())) // The next save verifies it.
 }
 
 // save writes the parts of s that are not on disk yet. It saves a manifest's retirement record

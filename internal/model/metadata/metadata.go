@@ -112,6 +112,11 @@ func (l *Store) Offer(envelope []byte, manifests ...*manifest.Manifest) (changed
 	}
 	next := old.next(c, slices.Clone(envelope), added...)
 	l.folder.recover(next)
+	for _, m := range old.models {
+		if !lists(c, m.Hash()) { // From now on nobody will serve this manifest, so both of its files must be sound.
+			l.folder.markDamagedManifest(m)
+		}
+	}
 	return true, l.replace(next)
 }
 
@@ -142,6 +147,17 @@ func (l *Store) RewriteIfDamaged(m *manifest.Manifest) error {
 	defer l.mu.Unlock()
 	s := l.current.Load()
 	l.folder.markDamaged(s, m)
+	return l.folder.save(s)
+}
+
+// RewriteAllDamaged is like RewriteIfDamaged, for every manifest.
+func (l *Store) RewriteAllDamaged() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := l.current.Load()
+	for _, m := range s.all() {
+		l.folder.markDamaged(s, m)
+	}
 	return l.folder.save(s)
 }
 

@@ -331,3 +331,19 @@ func TestADamagedSpareFileIsWrittenAgain(t *testing.T) {
 		t.Error("the retired version has been lost")
 	}
 }
+
+func TestAManifestsFilesAreRewrittenAtItsWithdrawalIfTheyHaveRotted(t *testing.T) {
+	for _, order := range [][]func(manifest.Hash) string{{spareFile, manifestFile}, {manifestFile, spareFile}} {
+		f := newFixture(t)
+		a := model(t, "a")
+		f.offer(f.sign(a), true, nil)
+		f.add(a, nil)
+		os.WriteFile(filepath.Join(f.dir, order[0](a.Hash())), []byte("rot"), 0o644)
+		f.offer(f.sign(), true, nil)
+		os.WriteFile(filepath.Join(f.dir, order[1](a.Hash())), []byte("rot"), 0o644)
+		f.restart()
+		if len(f.Retired()) != 1 {
+			t.Errorf("the retired version has been lost after %s rotted first", order[0](a.Hash()))
+		}
+	}
+}

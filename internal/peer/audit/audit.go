@@ -60,6 +60,9 @@ type Claim struct {
 type Sample struct {
 	Ref   manifest.Ref
 	Slice manifest.Slice
+	// ByHash means that a witness which does not know Ref may find the slice by its hash. A claim that has such a sample may have
+	// at most wire.MaxHashedSpots.
+	ByHash bool
 }
 
 // Examine returns nil if the peer proves the whole claim.
@@ -82,10 +85,7 @@ func challenge(ctx context.Context, host *network.Host, claim Claim, whole bool,
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 
-	m := &wire.Challenge{Keeper: claim.Keeper, Whole: whole}
-	for _, s := range claim.Samples {
-		m.Spots = append(m.Spots, wire.Spot{Ref: s.Ref, Offset: rand.IntN(s.Slice.Bytes)})
-	}
+	m := newChallenge(claim, whole)
 	if err := wire.Write(conn, m); err != nil {
 		return err
 	}
@@ -97,6 +97,20 @@ func challenge(ctx context.Context, host *network.Host, claim Claim, whole bool,
 		}
 	}
 	return nil
+}
+
+// newChallenge asks for a random position in each of a claim's samples.
+func newChallenge(claim Claim, whole bool) *wire.Challenge {
+	m := &wire.Challenge{Keeper: claim.Keeper, Whole: whole}
+	hashes := make([]manifest.Hash, len(claim.Samples))
+	for i, s := range claim.Samples {
+		m.Spots = append(m.Spots, wire.Spot{Ref: s.Ref, Offset: rand.IntN(s.Slice.Bytes)})
+		if s.ByHash {
+			hashes[i] = s.Slice.Hash
+			m.Hashes = hashes
+		}
+	}
+	return m
 }
 
 // checkAnswer reads the peer's answer for one sample, and returns nil if it is a valid proof. If whole is set, the peer must also

@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -147,5 +148,16 @@ func TestAProofsBytesArePinned(t *testing.T) {
 	p := newWeights(1, 100_000, 8192).prove(50_000)
 	if got, want := manifest.Sum(slices.Concat(p.path, p.leaf)).String()[:16], "9e972e0012c39a78"; got != want {
 		t.Errorf("a proof hashes to %s, and no longer to %s", got, want)
+	}
+}
+
+// Earlier builds have the same limit, so it cannot be raised.
+func TestTheLongestChallengeWithHashesIsAccepted(t *testing.T) {
+	c := &wire.Challenge{Keeper: true, Whole: true, Hashes: make([]manifest.Hash, wire.MaxHashedSpots)}
+	for range wire.MaxHashedSpots {
+		c.Spots = append(c.Spots, wire.Spot{Ref: manifest.Ref{Model: math.MaxUint64, Index: math.MaxUint32}, Offset: math.MaxInt32})
+	}
+	if _, err := wire.ReadOne[*wire.Challenge](bytes.NewReader(wire.Append(nil, c)), maxChallengeBytes); err != nil {
+		t.Error(err)
 	}
 }

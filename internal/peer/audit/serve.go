@@ -42,6 +42,8 @@ type Node struct {
 	Deleting func(manifest.Hash) bool
 	// Dropped reports whether it has lately deleted a slice.
 	Dropped func(manifest.Hash) bool
+	// Find, if it is set, returns a slice that it may prove as a witness although it lacks the challenger's manifest.
+	Find func(manifest.Hash) (manifest.Slice, bool)
 }
 
 // prover answers audits, by sending proofs that this node has the slices that were asked about.
@@ -116,8 +118,11 @@ func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.M
 
 // testify answers a donor that wants to delete its own copies. Each slice's answer is sent as soon as the slice has been read.
 func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
-	for _, spot := range c.Spots {
+	for i, spot := range c.Spots {
 		slice, known := p.meta.KeptSlice(spot.Ref)
+		if !known && i < len(c.Hashes) && p.node.Find != nil {
+			slice, known = p.node.Find(c.Hashes[i])
+		}
 		kept := known && p.keeps(c, slice)
 		// A donor that leaves may ask about many slices that this donor lacks, which costs no reading. Others count those
 		// questions too, since what they hold tells of their owners' chats.

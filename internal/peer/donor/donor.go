@@ -103,6 +103,7 @@ func New(cfg Config) *Donor {
 		unwritable: rate.Sometimes{Interval: warnEvery},
 	}
 	cfg.Trackers.SetSpace(d.space)
+	cfg.Trackers.SetFinder(d.findForWitness)
 	return d
 }
 
@@ -141,6 +142,7 @@ func (d *Donor) Run(ctx context.Context) error {
 		d.verifier.readAllAfterDamage(work)
 	})
 	running.Go(func() { d.followCatalog(ctx) })
+	running.Go(func() { d.keepManifestsSound(ctx) })
 	running.Go(func() { d.keepWithinCap(ctx) })
 	running.Go(func() { d.clear(work) })
 	running.Go(func() { d.watchWrites(work) })

@@ -85,7 +85,7 @@ func (d *Donor) makeWay(ctx context.Context) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// Each step takes more slices than the last, since most may turn out to be last copies.
-	for least := 1; ctx.Err() == nil && !d.withholdsRetired(); least = min(2*least, wire.MaxSpots) {
+	for least := 1; ctx.Err() == nil && !d.withholdsRetired(); least = min(2*least, wire.MaxHashedSpots) {
 		lackingBytes := d.lackingBytes()
 		signed := d.cfg.Metadata.Catalog()
 		// A model may have been listed again while this donor was out of touch.
@@ -135,20 +135,24 @@ func (d *Donor) mayMakeWay(hash manifest.Hash) bool {
 }
 
 // nextCandidates takes enough of the untried slices to free the given room, and at least least of them if there are that many.
-// It passes over any whose manifest is lost, since no witness can be asked for that.
 func (d *Donor) nextCandidates(bytes int64, least int) (candidates []holding) {
-	for len(d.way.untried) > 0 && len(candidates) < wire.MaxSpots && (bytes > 0 || len(candidates) < least) {
-		hash := d.way.next()
-		for _, m := range d.cfg.Metadata.Retired() {
-			if refs := m.Refs(hash); len(refs) > 0 && d.cfg.Store.Has(hash) {
-				slice := m.Slice(int(refs[0].Index))
-				candidates = append(candidates, holding{Sample: audit.Sample{Ref: refs[0], Slice: slice}})
-				bytes -= int64(slice.Bytes)
-				break
-			}
+	for len(d.way.untried) > 0 && len(candidates) < wire.MaxHashedSpots && (bytes > 0 || len(candidates) < least) {
+		if sample, ok := d.obsoleteSample(d.way.next()); ok {
+			candidates = append(candidates, holding{Sample: sample})
+			bytes -= int64(sample.Slice.Bytes)
 		}
 	}
 	return candidates
+}
+
+// obsoleteSample returns the sample by which witnesses are asked for an obsolete slice, or false if the slice has gone.
+func (d *Donor) obsoleteSample(hash manifest.Hash) (audit.Sample, bool) {
+	for _, m := range d.cfg.Metadata.Retired() {
+		if refs := m.Refs(hash); len(refs) > 0 {
+			return audit.Sample{Ref: refs[0], Slice: m.Slice(int(refs[0].Index))}, d.cfg.Store.Has(hash)
+		}
+	}
+	return d.orphanSample(hash)
 }
 
 // makeWayFrom asks the candidates' other holders in turn, and deletes those that one of them proves, while room is lacking.

@@ -72,7 +72,7 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 			d.cfg.Store.SetObsolete(hash, true)
 		case !done:
 		case now.Sub(d.obsoleteSince(hash, retiredAt)) < KeepObsolete:
-			d.cfg.Store.SetObsolete(hash, true)
+			d.cfg.Store.SetObsolete(hash, !d.vacating()) // A donor that is vacating sheds only the slices that are not marked.
 		default:
 			d.cfg.Store.Remove(hash)
 		}

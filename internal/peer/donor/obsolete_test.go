@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -213,22 +212,4 @@ func TestOneRoundOfLeavingFindsAnyHolderOfAWithdrawnModel(t *testing.T) {
 	if left := leaver.Donor.SlicesToVacate(); left > 0 {
 		t.Errorf("it keeps %d slices that another donor has", left)
 	}
-}
-
-func TestADonorThatHasLostARetiredManifestCanLeaveAfterADiscard(t *testing.T) {
-	t.Parallel()
-	s := trackertest.New(t, 1)
-	d := s.Donors(1, 50)[0]
-	old := s.Publish("old", 5)
-	s.AwaitRest(s.Trackers[0], 1, 1)
-	withdraw(t, s, d, "old")
-	d.Metadata.Forget(old.ID())
-	must(t, s.Folder.DiscardRetired())
-	d.Donor.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
-	s.Await("it has swept", func() bool { return d.Metadata.Catalog().DiscardsRetired() && donor.Sweep(d.Donor, time.Now()) })
-	var err error
-	if held := len(d.Store.List()); held > 0 {
-		err = fmt.Errorf("it keeps %d slices that the operator has given up", held)
-	}
-	knownbug.Shows(t, "lost-retired-manifest-stops-leave", err)
 }

@@ -221,7 +221,7 @@ func (d *Donor) shedOnto(ctx context.Context, victims []holding, patience time.D
 	var err error
 	for len(victims) > 0 && err == nil && d.ExcessBytes() > 0 {
 		claim.Samples = nil
-		for bytes := 0; len(victims) > 0 && len(claim.Samples) < wire.MaxSpots && bytes < witnessBatchBytes; victims = victims[1:] {
+		for bytes := 0; len(victims) > 0 && len(claim.Samples) < wire.MaxHashedSpots && bytes < witnessBatchBytes; victims = victims[1:] {
 			claim.Samples = append(claim.Samples, victims[0].Sample)
 			bytes += victims[0].Slice.Bytes
 		}
@@ -255,11 +255,14 @@ func (d *Donor) shedClaim(ctx context.Context, claim audit.Claim) (proved int, _
 	return len(testimony.Proved), err
 }
 
-// samplesOf returns a sample for each version by which a witness may know a stored slice. Retired versions count only while the
-// donor is vacating. It returns none if a witness in this swarm cannot free the slice, because another swarm lists it too.
+// samplesOf returns a sample for each version by which a witness may know a stored slice. Retired versions and orphans count only
+// while the donor is vacating. It returns none if a witness in this swarm cannot free the slice, because another swarm lists it too.
 func (d *Donor) samplesOf(hash manifest.Hash) (samples []audit.Sample) {
 	if d.HandedOn(hash) || (!d.vacating() && d.ofOtherSwarm(hash)) {
 		return nil
+	}
+	if sample, ok := d.orphanSample(hash); ok && d.vacating() {
+		return []audit.Sample{sample}
 	}
 	refs := slices.Concat(d.cfg.Metadata.Refs(hash), d.guardedRefs(hash))
 	for _, ref := range slices.CompactFunc(refs, func(a, b manifest.Ref) bool { return a.Model == b.Model }) {

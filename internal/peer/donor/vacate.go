@@ -56,11 +56,12 @@ func (d *Donor) HandedOn(hash manifest.Hash) (handedOn bool) {
 	return handedOn
 }
 
-// SlicesToVacate counts the donor's slices of the swarm's models, listed or retired, that have not been handed on.
+// SlicesToVacate counts the donor's slices of the swarm's models, listed or retired, that have not been handed on. Once it is
+// vacating, orphans count too.
 func (d *Donor) SlicesToVacate() (n int) {
 	for _, hash := range d.cfg.Store.List() {
-		ours := len(d.cfg.Metadata.Refs(hash)) > 0 || d.retired(hash)
-		if ours && !d.HandedOn(hash) {
+		wanted := d.ours(hash) || (d.vacating() && d.orphaned(hash))
+		if wanted && !d.HandedOn(hash) {
 			n++
 		}
 	}

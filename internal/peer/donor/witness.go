@@ -24,6 +24,11 @@ var errNotEnrolled = errors.New("the other donor's copy does not count, because 
 // examineWitness returns what a peer proves of a claim. That is nothing unless the peer is a seed, or a donor whose copies can
 // justify a deletion.
 func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) (audit.Testimony, error) {
+	// A witness may have lost a retired version's manifest. For a listed slice it must know the model, or it would not keep the copy.
+	claim.Samples = slices.Clone(claim.Samples)
+	for i, s := range claim.Samples {
+		claim.Samples[i].ByHash = len(d.cfg.Metadata.Refs(s.Slice.Hash)) == 0
+	}
 	t, err := audit.ExamineWitness(ctx, d.cfg.Host, claim)
 	isUnenrolledDonor := claim.Keeper && !d.cfg.Metadata.Catalog().MayWitness(t.Invite)
 	if len(t.Proved) > 0 && isUnenrolledDonor {

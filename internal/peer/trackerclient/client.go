@@ -97,6 +97,7 @@ type Client struct {
 	standing wire.Standing
 	voucher  wire.Voucher
 	space    func() store.Space
+	finder   func(manifest.Hash) (manifest.Slice, bool)
 	// spareBytes is the room for repairs that are ordered by trackers which the donor does not follow.
 	spareBytes int64
 	// obsoleteBytes is the room that the donor offers in place of retired models.
@@ -151,7 +152,9 @@ func (c *Client) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer c.holdings.Watch(c.noteEvent)()
-	audit.Serve(c.host, c.metadata, c.holdings, audit.Node{Keeper: c.keeper, Checking: c.checking, Deleting: c.isDeleting, Dropped: c.droppedLately})
+	audit.Serve(c.host, c.metadata, c.holdings, audit.Node{
+		Keeper: c.keeper, Checking: c.checking, Deleting: c.isDeleting, Dropped: c.droppedLately, Find: c.findSlice,
+	})
 	running.Go(func() {
 		c.book.keepSaved(ctx, func(err error) {
 			c.log.Warn("cannot save the list of known peers, so the next start will need a tracker to find any", "error", err)

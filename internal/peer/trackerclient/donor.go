@@ -140,6 +140,23 @@ func (c *Client) SetSpace(space func() store.Space) {
 	c.space = space
 }
 
+// SetFinder sets the function by which the donor, as a witness, finds a slice whose manifest it lacks.
+func (c *Client) SetFinder(finder func(manifest.Hash) (manifest.Slice, bool)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.finder = finder
+}
+
+func (c *Client) findSlice(hash manifest.Hash) (manifest.Slice, bool) {
+	c.mu.Lock()
+	finder := c.finder
+	c.mu.Unlock()
+	if finder == nil {
+		return manifest.Slice{}, false
+	}
+	return finder(hash)
+}
+
 // Standing returns the value that was last given to SetStanding, or wire.Checking before that.
 func (c *Client) Standing() wire.Standing {
 	c.mu.Lock()
