@@ -1,14 +1,18 @@
-# A conversation changes version if its client cuts a reply to exactly another version's whole reply
+# A conversation changes version if its client cuts every reply to exactly another version's whole reply
 
-**Open.** It breaks B7, by which a conversation that may be another version's is refused.
+**Open,** and no fix is possible for what is left. It breaks B7, by which a conversation that may be another version's is refused.
 
 **Found by** an outside test of the APIs.
 
 **How it showed.** A client kept only the start of a reply. Another version had once given just that text, whole, after the same message. That version answered the next turn.
 
-**Cause.** A request that names no version is recognised by its replies, and this one is the same as the next turn of the other version's conversation. Two such cuts also outvote one whole reply in a trimmed history, as seed 3868 of `TestNoConversationThatHasAReplyOfItsOwnChangesVersionInACrowd` would show.
+**Cause.** A request that names no version is recognised by its replies, and this one is the same as the next turn of the other version's conversation.
 
-**Fix.** There is none. No rule can give both conversations their own version. Refusing both would keep the promise, but would refuse the second turn of any conversation whose first reply is the start of one that another version once gave, as a greeting often is. That was judged worse, and has not been tried.
+**Fix.** A conversation that still has [one reply of its own](two-cut-replies-outvote-a-whole-one.md) is now refused. For one that has none, the two requests are the same byte for byte, and reach a node in the same state. So they get the same answer. Either version is wrong for one of them, and a refusal breaks B7 for the other conversation, whose client has changed nothing.
+
+Refusing both was tried. The fingerprints show only that two replies begin alike, so it refused unchanged conversations whose replies merely shared an opening, which is the case of `TestASharedOpeningDoesNotOutrankTheWholeReply`. To be exact, it would need a fingerprint of every start of every reply, from which anybody who reads the folder and guesses the question could spell out the reply. Even then, "Hello!" would end every conversation that it opens, for as long as an older version's "Hello! How can I help?" is remembered. That is plain use, and most chat programs cannot name a version to get past the refusal.
+
+As it is, the version that goes on has itself written every reply in the request, after the same messages.
 
 **Meanwhile.** Send the first answer's `kestrel.version` as the `model` of later turns. Every answer [names its version](../../docs/reference/api.md#which-version-answered), so a client can also see the change.
 

@@ -81,6 +81,10 @@ func (t turnContext) openingInAnyHistory(text string) fingerprint {
 	return hashOf("opening in any history", t.last, text)
 }
 
+// endedEmpty is the fingerprint of a reply that ended whole with neither content nor calls, in a conversation whose earlier
+// messages may have been dropped or edited. It is taken back at once, since a turn that failed looks the same.
+func (t turnContext) endedEmpty() fingerprint { return hashOf("ended empty", t.last) }
+
 // anyArguments is the fingerprint of a reply whose calls may have had their arguments changed, as by a client that fills in
 // their defaults.
 func (t turnContext) anyArguments(reply engine.Message) fingerprint {
@@ -174,11 +178,15 @@ func (t *trail) end(reply engine.Message, cutOff bool) {
 	if t == nil {
 		return
 	}
-	prints := t.turn.whole(withoutInlineReasoning(reply))
+	reply = withoutInlineReasoning(reply)
+	prints := t.turn.whole(reply)
 	if !cutOff {
 		t.prints.noteFinished(t)
 		for _, opening := range t.short {
 			prints = append(prints, opening.cancellation())
+		}
+		if len(reply.Calls) == 0 && strings.TrimSpace(reply.Content) == "" {
+			prints = append(prints, t.turn.endedEmpty(), t.turn.endedEmpty().cancellation())
 		}
 	}
 	t.prints.add(t.version, true, prints...)

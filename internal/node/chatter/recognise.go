@@ -29,6 +29,8 @@ type clue struct {
 	content string
 	// loose means that the fingerprint covers so little that another version may well have left it with another reply.
 	loose bool
+	// lastResort means that the reply is empty, and that the fingerprint counts only if no other clue has a match.
+	lastResort bool
 }
 
 // clues returns the fingerprints that a conversation's replies may have left, the most telling first.
@@ -38,22 +40,24 @@ func clues(model string, messages []engine.Message) []clue {
 	for i, m := range slices.Backward(messages) {
 		if m.Role == "assistant" && len(weak) < lookback {
 			// A client may keep an empty message for a turn that failed, or was stopped before its first token. Any
-			// conversation may have one after any question, so it counts only at the end, with its history, and as part of the reply before.
+			// conversation may have one after any question, so it counts as part of the reply before. It is a last resort, unless it
+			// comes at the end and is known with its history.
 			isEmpty := len(m.Calls) == 0 && strings.TrimSpace(m.Content+m.Reasoning) == ""
-			if isEmpty && len(weak) > 0 {
-				continue
-			}
 			m = withoutInlineReasoning(m)
 			opening := longestOpening(m.Content)
 			t := before[i]
 			text := hashMessage(m)
 			age := len(weak)
-			strong = append(strong, clue{fingerprint: t.exact(text), age: age, ofHistory: true}, clue{fingerprint: t.anySystem(text), age: age, ofHistory: true})
+			lastResort := isEmpty && age > 0
+			for _, p := range []fingerprint{t.exact(text), t.anySystem(text)} {
+				strong = append(strong, clue{fingerprint: p, age: age, ofHistory: true, lastResort: lastResort})
+			}
 			if mayBeCutOff := len(m.Calls) == 0; mayBeCutOff {
-				strong = append(strong, clue{fingerprint: t.opening(opening), age: age, ofHistory: true, ofOpening: true, history: t.history, content: m.Content})
+				strong = append(strong, clue{fingerprint: t.opening(opening), age: age, ofHistory: true, ofOpening: true, history: t.history, content: m.Content, lastResort: lastResort})
 			}
 			switch {
 			case isEmpty:
+				loose = append(loose, clue{fingerprint: t.endedEmpty(), age: age, ofOpening: true, loose: true, lastResort: true})
 				continue
 			case len(m.Calls) == 0:
 				loose = append(loose, clue{fingerprint: t.openingInAnyHistory(opening), age: age, ofOpening: true, loose: true})
@@ -99,9 +103,11 @@ func (f *fingerprints) recognise(clues []clue, versions []string, others ...reco
 			matches[i].ever = append(matches[i].ever, m.ever...)
 		}
 	}
+	clues, matches = dropLastResorts(clues, matches)
+	mayHaveGiven := repliesByVersion(clues, matches, func(m match) []string { return m.ever })
 	dropOutranked(clues, matches)
 	var isDisputed bool
-	v.used, isDisputed = bestExplaining(clues, matches)
+	v.used, isDisputed = bestExplaining(clues, matches, mayHaveGiven)
 
 	// wholeAge is the age of the latest reply that is known whole, and begunAge that of the latest whose opening has ever been given.
 	wholeAge := lookback
@@ -177,6 +183,21 @@ func (f *fingerprints) coversEveryReply(clues []clue, matches []match) bool {
 	return !slices.ContainsFunc(clues, func(c clue) bool { return c.age < settledAge && !known[c.age] })
 }
 
+// dropLastResorts removes the clues that are last resorts, and their matches, unless only such clues have a match.
+func dropLastResorts(clues []clue, matches []match) (keptClues []clue, keptMatches []match) {
+	isFound := func(m match) bool { return m.ever != nil }
+	for i, c := range clues {
+		if !c.lastResort {
+			keptClues = append(keptClues, c)
+			keptMatches = append(keptMatches, matches[i])
+		}
+	}
+	if !slices.ContainsFunc(keptMatches, isFound) && slices.ContainsFunc(matches, isFound) {
+		return clues, matches
+	}
+	return keptClues, keptMatches
+}
+
 // dropOutranked removes the matches of a reply's openings and loose clues, if some version knows it whole or by its call's ID.
 func dropOutranked(clues []clue, matches []match) {
 	isPartial := func(c clue) bool { return c.loose || c.ofOpening }
@@ -191,19 +212,29 @@ func dropOutranked(clues []clue, matches []match) {
 	}
 }
 
-// bestExplaining returns the versions that know the most of a conversation's replies, since a common exchange such as a
-// greeting may be known to any. Among equals, it returns those that have the most telling clues. But if they
-// know different replies, it returns them all, and reports that dispute.
-func bestExplaining(clues []clue, matches []match) (best []string, isDisputed bool) {
+// ages is a set of a conversation's replies, each of which is named by the age of its clues.
+type ages map[int]bool
+
+func (a ages) includes(other ages) bool {
+	for age := range other {
+		if !a[age] {
+			return false
+		}
+	}
+	return true
+}
+
+// repliesByVersion returns the replies for which each version has a clue. The function versionsOf says which versions of a match count.
+func repliesByVersion(clues []clue, matches []match, versionsOf func(match) []string) map[string]ages {
 	replies := 0
 	for _, c := range clues {
 		replies = max(replies, c.age+1)
 	}
-	known := make(map[string]map[int]bool)
+	known := make(map[string]ages)
 	for i, c := range clues {
-		for _, version := range matches[i].versions {
+		for _, version := range versionsOf(matches[i]) {
 			if known[version] == nil {
-				known[version] = make(map[int]bool)
+				known[version] = make(ages)
 			}
 			known[version][c.age] = true
 			for age := c.age; c.ofHistory && age < replies; age++ {
@@ -211,11 +242,26 @@ func bestExplaining(clues []clue, matches []match) (best []string, isDisputed bo
 			}
 		}
 	}
+	return known
+}
+
+// bestExplaining returns the versions that know the most of a conversation's replies, since a common exchange such as a
+// greeting may be known to any. Among equals, it returns those that have the most telling clues. But if they
+// know different replies, it returns them all, and reports that dispute. A version that knows a reply which they lack disputes
+// them too, if it has begun each of theirs alike, since the client may have cut those.
+func bestExplaining(clues []clue, matches []match, mayHaveGiven map[string]ages) (best []string, isDisputed bool) {
+	known := repliesByVersion(clues, matches, func(m match) []string { return m.versions })
 	for _, version := range slices.Sorted(maps.Keys(known)) {
 		switch {
 		case best == nil || len(known[version]) > len(known[best[0]]):
 			best = []string{version}
 		case len(known[version]) == len(known[best[0]]):
+			best = append(best, version)
+		}
+	}
+	for _, version := range slices.Sorted(maps.Keys(known)) {
+		most := known[best[0]]
+		if !slices.Contains(best, version) && !most.includes(known[version]) && mayHaveGiven[version].includes(most) {
 			best = append(best, version)
 		}
 	}

@@ -140,3 +140,52 @@ func TestAReplyThatIsCutToAnotherVersionsWholeReplyKeepsItsVersion(t *testing.T)
 	}
 	knownbug.Shows(t, "cut-reply-passes-for-another-versions", err)
 }
+
+func TestTwoRepliesThatAreCutToAnotherVersionsDoNotOutvoteAWholeOne(t *testing.T) {
+	for own, other := range map[string]string{"old": "new", "new": "old"} {
+		f := newFingerprints(t.TempDir(), false, nil)
+		talk := holdTalk(f, own, "Hi", "Hello!", "Plan my trip.", "Go to Peru.", "When?", "Go in the spring. It is dry.", "How?", "Fly, and then walk.")[2:]
+		others := holdTalk(f, other, "Plan a hike.", "Try Chile.", "When?", "Go in the spring.", "How?", "Fly")
+		talk[3].Content = others[3].Content
+		talk[5].Content = others[5].Content
+		if got := judgeNextTurn(f, talk); got.used != nil || !slices.Contains(got.suspects, own) {
+			t.Errorf("the %s version's conversation got %+v", own, got)
+		}
+		for _, kept := range [][]engine.Message{others, others[2:]} {
+			if got := judgeNextTurn(f, kept); !slices.Equal(got.used, []string{other}) {
+				t.Errorf("%d messages of the %s version's unchanged conversation got %+v", len(kept), other, got)
+			}
+		}
+	}
+}
+
+func TestAnEarlierEmptyReplyIsRecognisedIfNoOtherReplyIs(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		f := newFingerprints(t.TempDir(), false, nil)
+		talk := []engine.Message{{Role: "user", Content: "Plan my trip."}, {Role: "assistant"}}
+		trail := f.newTrail("m", "old", talk[:1])
+		trail.grow("")
+		trail.end(engine.Message{Role: "assistant", Reasoning: "Let me see."}, cutOff)
+		rewritten := []engine.Message{{Role: "user", Content: "Go on."}, {Role: "assistant", Content: "The user wrote this."}}
+		if got := judgeNextTurn(f, talk, rewritten); !slices.Equal(got.used, []string{"old"}) {
+			t.Errorf("with cutOff %v, got %+v", cutOff, got)
+		}
+	}
+}
+
+func TestAReplyThatEndedEmptyIsNotForgottenInATrimmedHistory(t *testing.T) {
+	dir := t.TempDir()
+	f := newFingerprints(dir, false, nil)
+	empty := holdTalk(f, "old", "Plan my trip.", "Go to Peru.", "Go on.", "")[2:]
+	fresh := holdTalk(f, "new", "Fix my code.", "Add a comma.")
+	f = newFingerprints(dir, false, nil)
+	// A new conversation whose first turn has failed looks the same.
+	if got := judgeNextTurn(f, empty); got.used != nil || !slices.Contains(got.suspects, "old") {
+		t.Errorf("the empty reply alone got %+v", got)
+	}
+	for _, talk := range [][]engine.Message{slices.Concat(fresh, empty), slices.Concat(empty, fresh)} {
+		if got := judgeNextTurn(f, talk); !slices.Equal(got.used, []string{"new"}) {
+			t.Errorf("%+v got %+v", talk, got)
+		}
+	}
+}
