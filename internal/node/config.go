@@ -46,6 +46,8 @@ type Config struct {
 	// Private keeps a chatter from telling anyone which slices it has or has used, so it cannot serve them either. The
 	// chatter stays private at later starts too, for as long as HoldsPrivateSlices is true.
 	Private bool
+	// Offline means that a chatter's user has chosen to show nothing of its chats. Paused is what stops its traffic.
+	Offline bool
 	// OwnedByService means that a chatter's folder belongs to a user who exists only to run Kestrel, and so does not chat.
 	OwnedByService bool
 	// Paused, unless it is empty, starts the node paused, and gives the reason. See Peer.SetPaused.

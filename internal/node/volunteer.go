@@ -26,6 +26,7 @@ func startVolunteer(n *Node) (*Volunteer, error) {
 	opts := store.Options{CapBytes: n.cfg.DiskBytes, HeadroomBytes: n.cfg.HeadroomBytes, SiblingDir: n.cfg.siblingSlicesDir(), Log: n.log}
 	if n.role == wire.Chatter {
 		opts = asCache(opts, n.cfg.DataDir)
+		opts.HideUse = n.cfg.Private || n.cfg.Offline
 		if n.cfg.Private {
 			opts.OrderFile = "" // The order would show which experts the latest chats have used.
 			opts.BeforeAdd = readPublicList(n.cfg.DataDir).strike

@@ -53,6 +53,8 @@ type entry struct {
 	// optional means that the slice was begun only because there was room to spare, so that it may be
 	// dropped unfinished to make room for a slice that is needed.
 	optional bool
+	// hidesUse means that only a pull counts as a use of the slice. See Options.HideUse.
+	hidesUse bool
 	// keepFile means that dropping the entry must not delete its file.
 	keepFile bool
 	// element is the entry's position in the list for its state. It is nil once the entry has been

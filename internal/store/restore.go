@@ -33,7 +33,7 @@ func (s *Store) restore() error {
 			// Keep only the first of the two.
 			s.unlink(item.Name())
 		default:
-			s.index.setState(&entry{slice: slice, have: allChunks(slice), renamed: true, durable: true}, whole)
+			s.index.setState(&entry{slice: slice, have: allChunks(slice), renamed: true, durable: true, hidesUse: s.opts.HideUse}, whole)
 		}
 	}
 	keys, _ := os.ReadFile(s.opts.OrderFile)

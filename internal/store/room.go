@@ -18,7 +18,7 @@ const maxAbandoned = 64
 // Pin protects slices from eviction until release is called, and marks them as recently used. A
 // slice can be pinned before it is in the store.
 func (s *Store) Pin(hashes ...manifest.Hash) (release func()) {
-	return s.hold(s.index.pins, hashes, true)
+	return s.hold(s.index.pins, hashes, showsUse)
 }
 
 // Rank says how late claimed slices are evicted.
@@ -36,7 +36,7 @@ const (
 // Claim is a weaker Pin: the slices are evicted only when nothing of a lower rank is left. So a long
 // task can keep its slices without ever making a chat wait for room.
 func (s *Store) Claim(rank Rank, hashes ...manifest.Hash) (release func()) {
-	release = s.hold(s.index.claims[rank], hashes, true)
+	release = s.hold(s.index.claims[rank], hashes, func(e *entry) bool { return rank == ForPull || showsUse(e) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.orderChanged = true
@@ -48,7 +48,7 @@ func (s *Store) Claim(rank Rank, hashes ...manifest.Hash) (release func()) {
 
 // Guard is like Claim at the rank ForTurn, but does not count as a use of the slices.
 func (s *Store) Guard(hashes ...manifest.Hash) (release func()) {
-	return s.hold(s.index.claims[ForTurn], hashes, false)
+	return s.hold(s.index.claims[ForTurn], hashes, func(*entry) bool { return false })
 }
 
 // PassThrough is for a task that is about to fetch slices which it needs only for a moment. The function
@@ -69,14 +69,16 @@ func (s *Store) PassThrough(hashes ...manifest.Hash) (evict func()) {
 	}
 }
 
-// hold adds one to each slice's count until release is called, and marks the slices as recently used if used is true.
-func (s *Store) hold(counts map[manifest.Hash]int, hashes []manifest.Hash, used bool) (release func()) {
+func showsUse(e *entry) bool { return !e.hidesUse }
+
+// hold adds one to each slice's count until release is called, and marks as recently used those for which used returns true.
+func (s *Store) hold(counts map[manifest.Hash]int, hashes []manifest.Hash, used func(*entry) bool) (release func()) {
 	hashes = slices.Clone(hashes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, h := range hashes {
 		counts[h]++
-		if e := s.index.entries[h]; e != nil && used {
+		if e := s.index.entries[h]; e != nil && used(e) {
 			s.index.byState[e.state].order.MoveToBack(e.element)
 		}
 	}

@@ -88,6 +88,9 @@ type Options struct {
 	Evict bool
 	// OrderFile, if it is set, is where the order in which slices were used is kept from one run to the next.
 	OrderFile string
+	// HideUse keeps chats from changing the order of the slices that were here at the start. Others may know that those were here,
+	// and could later tell from the survivors which were used.
+	HideUse bool
 	// SiblingDir, if it is set, is the folder of the same volunteer's other store. It need not exist.
 	SiblingDir string
 	// CheckCap, if it is set, is asked before slices are evicted down to a cap that the store is already

@@ -3,15 +3,20 @@ package chatter_test
 import (
 	"context"
 	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -69,4 +74,43 @@ func (c tappedConn) Write(p []byte) (int, error) {
 	c.tap.sent.Write(p)
 	c.tap.mu.Unlock()
 	return c.Conn.Write(p)
+}
+
+func TestWhatIsEvictedShowsNothingOfASecretChat(t *testing.T) {
+	t.Parallel()
+	for name, secret := range map[string]node.Config{"offline": {Offline: true, Paused: "offline"}, "private": {Private: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := nodetest.New(t)
+			u := newUser(t, s, node.Config{})
+			u.pull(u.model)
+			u.Close()
+			// survivors runs a copy of the chatter's folder, and returns the slices that stay when the cache is halved.
+			survivors := func(prompt string, restart bool) (left []bool) {
+				cfg := secret
+				cfg.DataDir = t.TempDir()
+				must(0, os.CopyFS(cfg.DataDir, os.DirFS(u.cfg.DataDir)))(t)
+				for i := range s.Model.Len() {
+					path := store.FileOf(filepath.Join(cfg.DataDir, node.SlicesDir), s.Model.Slice(i)).Path
+					must(0, os.Chtimes(path, time.Time{}, time.Unix(int64(1e9-i), 0)))(t)
+				}
+				v := newUser(t, s, cfg)
+				must(0, v.chat(v.model, prompt))(t)
+				if restart {
+					v.cfg = node.Config{DataDir: cfg.DataDir}
+					v.restart()
+				}
+				v.SetLimits(node.Limits{DiskBytes: s.Model.Bytes() / 2})
+				for i := range s.Model.Len() {
+					left = append(left, v.Store().Has(s.Model.Slice(i).Hash))
+				}
+				return left
+			}
+			for _, restart := range []bool{false, true} {
+				if a, b := survivors("Do I have a rare illness?", restart), survivors("hi", restart); !slices.Equal(a, b) {
+					t.Errorf("with restart %v, two prompts leave different slices:\n%v\n%v", restart, a, b)
+				}
+			}
+		})
+	}
 }

@@ -196,6 +196,7 @@ func (e *Enforcer) limit(cfg node.Config, role wire.Role) node.Config {
 	cfg.UpBytesPerS = l.UpBytesPerS
 	cfg.DownBytesPerS = l.DownBytesPerS
 	cfg.Paused = e.reason
+	cfg.Offline = e.limits.Offline
 	if e.limits.Offline {
 		// An offline node listens only on loopback, so that it never sends even a refusal to another machine.
 		cfg.Listen = "127.0.0.1:0"
