@@ -111,7 +111,7 @@ linters:
           files: ["!$test", "**/internal/httpd/**"]
           deny: [*cli]
         quic:
-          files: ["!**/internal/network/transport/**", "!**/test/strangers/**"] # an attacker brings its own
+          files: ["!**/internal/network/transport/**", "!**/test/strangers/**", "!**/test/quicmemory_linux_test.go"] # an attacker brings its own
           deny:
             - {pkg: github.com/apernet/quic-go, desc: only package transport depends on this fork}
         product:
