@@ -28,7 +28,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - With `monthly-cap` set, a garbled `traffic.json` stops even `run --offline` (seen). The error names the remedy. Commands that start no node should ignore such a count.
 - On a full disk, `pause` fails if no node is running, a chat takes 20 s to fail, and some errors lack the words of C7 (seen).
 - If `chatter/private` cannot be read at a start, the mark of a drive that is away should be forgotten. A copy of the folder of slices has the same mark, so `rm` in one should end the privacy of both.
-- `import --copy` compares each further version only with the first, so three may not fit together. Another user's chat may evict the owner's unfinished slices.
+- Another user's chat may evict the owner's unfinished slices. C4 lets those go first whenever room is needed, and no turn can use them, but I1 does not repeat that exception.
 - `service install` refuses weights that the user can read only through a group or an ACL, and checks nothing while a linked drive is unmounted. A confined service should not see a `--config` file that has been replaced.
 - Guests can still be shut out by a model that became whole with no mark of theirs, as when a fill ends after an upgrade.
 - A donor that is moved while its drive is full keeps its old path in `.donated`, and an earlier build's `leave` leaves that mark behind (both seen).

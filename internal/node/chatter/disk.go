@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -42,10 +43,16 @@ func (d disk) roomFor(m *manifest.Manifest, indexes []int) int64 {
 	return roomBytes + min(adoptableBytes, capBytes-roomBytes)
 }
 
-// fitsBeside reports whether the chatter could hold all of m, and keep its own copies of another version's slices.
-func (d disk) fitsBeside(m, other *manifest.Manifest) bool {
-	othersOwn := slices.DeleteFunc(d.unlinked(other, allSlices(other)), func(i int) bool { return m.Contains(other.Slice(i).Hash) })
-	return bytesOf(m, allSlices(m))+bytesOf(other, othersOwn) <= d.roomFor(m, allSlices(m))
+// fitsBeside reports whether the chatter could hold all of m, and keep its own copies of other versions' slices.
+func (d disk) fitsBeside(m *manifest.Manifest, others []*manifest.Manifest) bool {
+	bytes := bytesOf(m, allSlices(m))
+	counted := []*manifest.Manifest{m}
+	for _, other := range others {
+		isCounted := func(i int) bool { return inventory.AnyContains(counted, other.Slice(i).Hash) }
+		bytes += bytesOf(other, slices.DeleteFunc(d.unlinked(other, allSlices(other)), isCounted))
+		counted = append(counted, other)
+	}
+	return bytes <= d.roomFor(m, allSlices(m))
 }
 
 // reserve returns an error if the slices do not all fit on the disk together, beside those of other pulls. Otherwise it

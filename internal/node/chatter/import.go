@@ -71,15 +71,15 @@ func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model
 	readInPlace := func(from *foreignModel) bool {
 		return slices.ContainsFunc(from.manifest.HashesOf(from.publishedHeader()), c.cfg.Store.Linked)
 	}
-	var whole *manifest.Manifest
+	var whole []*manifest.Manifest
 	take := func(ctx context.Context, from *foreignModel) ([]int, error) {
-		if whole != nil && !c.disk.fitsBeside(from.manifest, whole) {
+		if len(whole) > 0 && !c.disk.fitsBeside(from.manifest, whole) {
 			return nil, fmt.Errorf("%s is copied, but there is no room beside it for the rest of %s, so keep the file; raise --cache, or remove that version with `kestrel rm --withdrawn`",
-				inventory.FullName(whole), inventory.FullName(from.manifest))
+				inventory.FullName(whole[0]), inventory.FullName(from.manifest))
 		}
 		matched, err := c.copy(ctx, from)
-		if m := from.manifest; err == nil && whole == nil && len(c.disk.missing(m, allSlices(m))) == 0 {
-			whole = m
+		if m := from.manifest; err == nil && len(c.disk.missing(m, allSlices(m))) == 0 {
+			whole = append(whole, m)
 		}
 		return matched, err
 	}

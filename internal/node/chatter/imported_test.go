@@ -273,3 +273,19 @@ func TestAFileThatIsReplacedDuringItsImportMakesNoCopyASpare(t *testing.T) {
 	u.SetLimits(node.Limits{})
 	u.wantOffline(u.model, published)
 }
+
+func TestCopyingThreeVersionsOfAFileFailsIfTheyDoNotFitTogether(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() * 5 / 2})
+	_, file := copyInto(t, "downloads", s.File)
+	for _, chunkBytes := range []int{300, 400} {
+		must(u.Import(t.Context(), u.model, file))(t)
+		u.awaitListing(must(s.Operator.Publish(t.Context(), s.File, publish.Options{Name: u.model, ChunkBytes: chunkBytes}))(t), true)
+	}
+	if _, err := u.Copy(t.Context(), u.model, file); err == nil || !strings.Contains(err.Error(), "keep the file") {
+		t.Errorf("the copy gave %v", err)
+	}
+	must(0, os.Remove(file))(t)
+	u.wantOffline(u.model, s.File)
+}
