@@ -40,10 +40,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## The chat page and the terminal
 
 - The chat page offers only the catalogue's models, so a withdrawn model that is whole on the disk cannot be chosen for a new conversation, although the APIs list it.
-- A torn last line in `history` swallows the next message too, and `history` drops a message's leading spaces (seen).
 - A message that fills all but one row of the terminal repeats its first line in the scrollback at each key (seen).
 - `unlimited` is refused as a flag, and `config` shows it as 0, which it then refuses (seen).
-- As root, `history` is still appended to through a hard link, where the kernel lets the folder's owner make one (seen).
 
 ## Prompts, tool calls and the APIs
 

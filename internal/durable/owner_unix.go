@@ -72,3 +72,14 @@ func GiveToOwnerAbove(dir string) {
 		return f.Chown(int(owner.Uid), int(owner.Gid))
 	})
 }
+
+// IsForeignLink reports whether a file in dir may be a hard link that the owner of dir has made to another user's file.
+func IsForeignLink(f *os.File, dir string) bool {
+	file, fileErr := f.Stat()
+	folder, folderErr := os.Stat(dir)
+	if fileErr != nil || folderErr != nil {
+		return true
+	}
+	stat := file.Sys().(*syscall.Stat_t)
+	return stat.Nlink > 1 && stat.Uid != folder.Sys().(*syscall.Stat_t).Uid
+}

@@ -10,3 +10,6 @@ func inheritFolderOwner(string) {}
 
 // GiveToOwnerAbove does nothing on Windows.
 func GiveToOwnerAbove(string) {}
+
+// IsForeignLink returns false on Windows, where only somebody who may write a file can link to it.
+func IsForeignLink(*os.File, string) bool { return false }

@@ -8,8 +8,11 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/reeflective/readline"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
 // history has the messages that Up and Ctrl-R find. It keeps their file itself, because the line editor's own reader stops for
@@ -48,13 +51,29 @@ func (h history) Write(message string) (int, error) {
 	if err != nil {
 		return h.Len(), err
 	}
-	err = json.NewEncoder(file).Encode(historyEntry{time.Now(), strings.TrimSpace(message)})
+	var line bytes.Buffer
+	if endsMidLine(file) {
+		line.WriteByte('\n')
+	}
+	_ = json.NewEncoder(&line).Encode(historyEntry{time.Now(), strings.TrimRightFunc(message, unicode.IsSpace)}) // Any entry can be encoded.
+	_, err = line.WriteTo(file)
 	return h.Len(), errors.Join(err, file.Close())
+}
+
+// endsMidLine reports whether a file's last line was torn, as by a full disk or a power cut.
+func endsMidLine(file *os.File) bool {
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return false
+	}
+	var last [1]byte
+	_, err = file.ReadAt(last[:], info.Size()-1)
+	return err != nil || last[0] != '\n'
 }
 
 // openToAppend opens the file. Root follows no link out of its folder, which under sudo may be another user's.
 func (h history) openToAppend() (*os.File, error) {
-	const flags = os.O_APPEND | os.O_CREATE | os.O_WRONLY
+	const flags = os.O_APPEND | os.O_CREATE | os.O_RDWR
 	if os.Geteuid() != 0 {
 		return os.OpenFile(h.path, flags, 0o600)
 	}
@@ -63,5 +82,9 @@ func (h history) openToAppend() (*os.File, error) {
 		return nil, err
 	}
 	defer folder.Close()
-	return folder.OpenFile(filepath.Base(h.path), flags, 0o600)
+	file, err := folder.OpenFile(filepath.Base(h.path), flags, 0o600)
+	if err == nil && durable.IsForeignLink(file, filepath.Dir(h.path)) {
+		return nil, errors.Join(errors.New("the history is a link to another user's file"), file.Close())
+	}
+	return file, err
 }
