@@ -105,6 +105,8 @@ type Enforcer struct {
 	running sync.WaitGroup
 	// otherLedgers are the files in which the machine's other processes count their traffic.
 	otherLedgers []string
+	// savesNothing means that the process is offline, and must leave an unreadable count for one that is not to find.
+	savesNothing bool
 	// saved is the ledger as it is on the disk. Only Open, run and Close use it.
 	saved ledger
 
@@ -126,13 +128,14 @@ type Enforcer struct {
 // folder. The counts in otherLedgers are those of the machine's other processes, which share the monthly cap.
 func Open(ledgerPath string, l Limits, log *slog.Logger, otherLedgers ...string) (*Enforcer, error) {
 	book, err := readLedger(ledgerPath)
-	if err != nil && l.MonthlyCap > 0 {
+	lostCount := err != nil && l.MonthlyCap > 0
+	if lostCount && !l.Offline {
 		// An unreadable count of traffic is an error only if there is a monthly cap. Counting from zero again could
 		// exceed that cap, which may cost the owner money.
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	e := &Enforcer{path: ledgerPath, otherLedgers: otherLedgers, log: log, stop: stop, saved: book, limits: l, ledger: book}
+	e := &Enforcer{path: ledgerPath, otherLedgers: otherLedgers, log: log, stop: stop, saved: book, limits: l, ledger: book, savesNothing: lostCount}
 	if l.MonthlyCap > 0 {
 		// No traffic may begin before it is known that its count can be saved.
 		e.ledger.add(time.Now(), 0, 0)
@@ -296,6 +299,9 @@ func (e *Enforcer) save() {
 }
 
 func (e *Enforcer) write(book ledger) {
+	if e.savesNothing {
+		return
+	}
 	err := book.save(e.path)
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -169,3 +169,16 @@ func TestACapStopsTrafficWhileItsCountCannotBeSaved(t *testing.T) {
 		}
 	})
 }
+
+func TestAGarbledCountStopsNoOfflineCommandAndIsKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "traffic.json")
+		if err := os.WriteFile(path, []byte("garbled"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		runFor(t, 2*time.Minute, path, Limits{MonthlyCap: 100, Offline: true})
+		if _, err := ReadStatus(path, Limits{}); err == nil {
+			t.Error("the count has begun again from zero")
+		}
+	})
+}
