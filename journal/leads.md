@@ -26,7 +26,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - `import` of one file and `import --copy` of an identical second file leave the copies first in line for eviction, since only the same file is forgotten. The first file is still imported and has the weights, so nothing is lost unless it is deleted afterwards. To forget it too would lose them when the copies are evicted.
 - A mirror's `Retry-After` of over 8 s is not saved for later commands, and a mirror in the volunteer's own network is passed over without a word.
 - On a full disk, `pause` fails if no node is running, a chat takes 20 s to fail, and some errors lack the words of C7 (seen).
-- If `chatter/private` cannot be read at a start, the mark of a drive that is away should be forgotten. A copy of the folder of slices has the same mark, so `rm` in one should end the privacy of both.
 - Another user's chat may evict the owner's unfinished slices. C4 lets those go first whenever room is needed, and no turn can use them, but I1 does not repeat that exception.
 - `service install` refuses weights that the user can read only through a group or an ACL, and checks nothing while a linked drive is unmounted. A confined service should not see a `--config` file that has been replaced.
 - Guests can still be shut out by a model that became whole with no mark of theirs, as when a fill ends after an upgrade.

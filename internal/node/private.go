@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -27,7 +28,7 @@ const PrivateFile = "private"
 // chatter need not be running. If the folder cannot be read, or another may have such slices, it returns true, to be safe.
 func HoldsPrivateSlices(dir string) bool {
 	here, elsewhere := findPrivateSlices(dir)
-	return here || elsewhere
+	return here || elsewhere || len(returnedMarks(dir)) > 0
 }
 
 // findPrivateSlices reports whether the chatter's folder of slices may have private ones, and whether a folder may that is
@@ -74,9 +75,13 @@ func readPublicList(dir string) *publicList {
 }
 
 // strike durably takes a slice off the list before it is fetched again, since that fetch is a private one. It spoils
-// the hash in place, which needs no room on the disk. If the list could not be read, it empties it.
+// the hash in place, which needs no room on the disk. If the list still cannot be read, it replaces it with a mark that no
+// folder has, since the list may have named a drive that is away.
 func (l *publicList) strike(slice manifest.Hash) error {
 	defer l.keepMarked()
+	if l.offsets == nil {
+		l.offsets = readPublicList(filepath.Dir(l.path)).offsets
+	}
 	offset, listed := l.offsets[slice.String()]
 	if !listed && l.offsets != nil {
 		return nil
@@ -86,7 +91,10 @@ func (l *publicList) strike(slice manifest.Hash) error {
 		if listed {
 			_, err = f.WriteAt([]byte{'-'}, offset)
 		} else {
-			err = f.Truncate(0)
+			text := markPrefix + rand.Text() + "\n"
+			if _, err = f.WriteString(text); err == nil {
+				err = f.Truncate(int64(len(text)))
+			}
 		}
 		err = errors.Join(err, f.Sync(), f.Close())
 	}
@@ -111,13 +119,16 @@ func (l *publicList) keepMarked() {
 // MayBePrivate reports whether the chatter in dir is private, or was when it last ran.
 func MayBePrivate(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, PrivateFile))
-	return !errors.Is(err, fs.ErrNotExist)
+	return !errors.Is(err, fs.ErrNotExist) || len(returnedMarks(dir)) > 0
 }
 
 // settlePrivacy reports whether the chatter in dir must be private, because its user asked or because it still holds
 // private slices. It records that on the disk, before the chatter can fetch anything. The caller must have locked dir.
 func settlePrivacy(dir string, asked bool) (private bool, err error) {
 	path := filepath.Join(dir, PrivateFile)
+	if !reviveMarks(dir) {
+		return true, nil
+	}
 	switch here, elsewhere := findPrivateSlices(dir); {
 	case here:
 		markSlices(dir)
@@ -132,7 +143,7 @@ func settlePrivacy(dir string, asked bool) (private bool, err error) {
 		// If the file that marks the chatter as private cannot be removed, the chatter may stay private without need,
 		// which does no harm.
 		if os.Remove(path) == nil && durable.SyncDir(dir) == nil {
-			removeMarks(dir, marks)
+			endMarks(dir, marks)
 		}
 		return false, nil
 	}

@@ -87,3 +87,43 @@ func TestPrivacyThatBeganWithoutTheDriveCoversIt(t *testing.T) {
 	start(false, true, errors.Join(os.RemoveAll(here), os.Rename(here+".drive", here)))
 	start(false, false, os.Remove(store.FileOf(here, secret).Path))
 }
+
+func TestPrivacyOutlastsAnUnreadableListWhileTheDriveIsAway(t *testing.T) {
+	dir := t.TempDir()
+	here := filepath.Join(dir, SlicesDir)
+	list := filepath.Join(dir, PrivateFile)
+	secret := manifest.Cut([]byte("weights"), 512).Slice()
+	file := store.FileOf(here, secret).Path
+	start := func(asked bool, err error) {
+		t.Helper()
+		if private, settleErr := settlePrivacy(dir, asked); !private || errors.Join(err, settleErr) != nil {
+			t.Fatalf("private is %v, with the error %v", private, errors.Join(err, settleErr))
+		}
+	}
+	start(true, nil)
+	start(false, errors.Join(os.WriteFile(file, nil, 0o600), os.Rename(here, here+".away"), os.Mkdir(here, 0o700), os.WriteFile(file, nil, 0o600)))
+	unread := &publicList{path: list}
+	start(false, errors.Join(unread.strike(secret.Hash), os.Remove(file)))
+	start(false, errors.Join(os.RemoveAll(here), os.Rename(here+".away", here)))
+}
+
+func TestACopyOfThePrivateSlicesIsStillPrivateAfterTheyAreDeleted(t *testing.T) {
+	dir := t.TempDir()
+	here := filepath.Join(dir, SlicesDir)
+	file := store.FileOf(here, manifest.Cut([]byte("weights"), 512).Slice()).Path
+	start := func(asked, want bool, err error) {
+		t.Helper()
+		if want && !asked && (!HoldsPrivateSlices(dir) || !MayBePrivate(dir)) {
+			t.Error("before the start, the chatter does not look private")
+		}
+		if got, settleErr := settlePrivacy(dir, asked); got != want || errors.Join(err, settleErr) != nil {
+			t.Fatalf("private is %v, with the error %v", got, errors.Join(err, settleErr))
+		}
+	}
+	start(true, true, nil)
+	start(false, false, errors.Join(os.WriteFile(file, nil, 0o600), os.CopyFS(here+".copy", os.DirFS(here)), os.Remove(file)))
+	start(false, true, errors.Join(os.RemoveAll(here), os.Rename(here+".copy", here)))
+	start(false, true, nil)
+	start(false, false, os.Remove(filepath.Join(dir, PrivateFile)))
+	start(false, false, nil)
+}

@@ -2,9 +2,12 @@ package node
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -84,8 +87,55 @@ func unmarkSlices(dir string) {
 		text = strings.ReplaceAll(text, mark, "")
 	}
 	if len(present) > 0 && durable.WriteFile(path, []byte(text), 0o600) == nil {
-		removeMarks(dir, present)
+		endMarks(dir, present)
 	}
+}
+
+// endedMarksFile lists the latest marks that have been taken off a folder. A folder that has one is a copy from before that,
+// and may still have private slices.
+const endedMarksFile = "private-ended"
+
+// maxEndedMarks is how many marks endedMarksFile keeps.
+const maxEndedMarks = 256
+
+func endedMarks(dir string) []string {
+	text, _ := os.ReadFile(filepath.Join(dir, endedMarksFile)) // There is none until privacy has ended once.
+	return strings.Fields(string(text))
+}
+
+func saveEndedMarks(dir string, marks []string) {
+	text := strings.Join(marks[max(len(marks)-maxEndedMarks, 0):], "\n")
+	_ = durable.WriteFile(filepath.Join(dir, endedMarksFile), []byte(text), 0o600) // Only a copy of the folder needs this.
+}
+
+// endMarks takes marks off a folder that has no private slices.
+func endMarks(dir string, marks []string) {
+	if len(marks) > 0 {
+		removeMarks(dir, marks)
+		saveEndedMarks(dir, append(endedMarks(dir), marks...))
+	}
+}
+
+// returnedMarks returns the ended marks that the folder of slices has.
+func returnedMarks(dir string) []string {
+	present, _ := marksIn(dir, []byte(strings.Join(endedMarks(dir), "\n")))
+	return present
+}
+
+// reviveMarks has PrivateFile name the returned marks again, and reports whether it has succeeded.
+func reviveMarks(dir string) bool {
+	returned := returnedMarks(dir)
+	if len(returned) == 0 {
+		return true
+	}
+	path := filepath.Join(dir, PrivateFile)
+	list, err := os.ReadFile(path)
+	unreadable := err != nil && !errors.Is(err, fs.ErrNotExist)
+	if unreadable || durable.WriteFile(path, fmt.Appendf(list, "\n%s\n", strings.Join(returned, "\n")), 0o600) != nil {
+		return false
+	}
+	saveEndedMarks(dir, slices.DeleteFunc(endedMarks(dir), func(mark string) bool { return slices.Contains(returned, mark) }))
+	return true
 }
 
 func removeMarks(dir string, marks []string) {
