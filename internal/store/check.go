@@ -12,7 +12,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// Check reads every durable slice, and drops the damaged ones. It returns only after every function
+// Check reads every durable slice, drops the damaged ones, and syncs those that it has not written itself.
+// It returns only after every function
 // given to Watch has been told of those drops, so a donor calls it before reporting what an old
 // disk holds. An error means that ctx ended, or that some slice could not be read for a temporary
 // reason, such as too many open files.
@@ -33,6 +34,9 @@ func (s *Store) Check(ctx context.Context) error {
 		if err := s.Verify(hash); first == nil && Inconclusive(err) {
 			first = err
 		}
+	}
+	if first == nil {
+		first = s.syncFound(ctx)
 	}
 	return cmp.Or(s.watchers.awaitDelivery(ctx), first)
 }
@@ -118,7 +122,7 @@ func (s *Store) WatchFiles(ctx context.Context, period time.Duration) {
 			}
 			// The files that are there at the start are left to Check.
 			suspect := err != nil || (last != nil && !at.Equal(before))
-			if suspect && Inconclusive(s.Verify(hash)) {
+			if suspect && (Inconclusive(s.Verify(hash)) || s.syncStored(hash) != nil) {
 				at = before // The file is looked at again next time.
 			}
 			written[hash] = at

@@ -64,6 +64,9 @@ func (s *Store) reread(h manifest.Hash) bool {
 		err = verifyFile(f, unread.slice)
 		f.Close()
 	}
+	if err == nil { // Somebody else may have just copied the file here.
+		err = errors.Join(s.syncFile(unread.slice), s.disk.Sync())
+	}
 
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
