@@ -56,7 +56,6 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		}
 		noteOwnDrive(cfg.DataDir)
 		claimSlices(cfg.DataDir)
-		n.forgetRetired(func(m *manifest.Manifest) bool { return v.inventory.Describe(m).LocalSlices > 0 })
 		fetched := openFetched(cfg.DataDir, cfg.Invite.Root, v.store.Modified)
 		ofOtherSwarm := func(h manifest.Hash) bool {
 			fetchedForThisSwarm := fetched.has(h) && len(n.metadata.Refs(h)) > 0

@@ -28,7 +28,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -164,24 +163,18 @@ func (n *Node) reportRivals() {
 	}
 }
 
-// forgetRetired deletes the manifest of each version that the catalogue no longer lists, unless keep returns true
-// for it. It does so again after every change of the catalogue, until the node stops. A chatter keeps them all,
+// forgetRetired deletes the manifest of each version that the catalogue no longer lists, now and after every change, until the node
+// stops. That suits trackers and seeds, which have no store of slices. A donor keeps each for its week. A chatter keeps them all,
 // since its user may have the weights on a drive that is unplugged, or in a file that is yet to be imported.
-func (n *Node) forgetRetired(keep func(*manifest.Manifest) bool) {
+func (n *Node) forgetRetired() {
 	n.tasks.Go(func() {
 		for range n.metadata.Watch(n.ctx) {
 			for _, retired := range n.metadata.Retired() {
-				if !keep(retired.Manifest) {
-					n.metadata.Forget(retired.ID())
-				}
+				n.metadata.Forget(retired.ID())
 			}
 		}
 	})
 }
-
-// keepNone keeps no manifest of a retired model. Trackers and seeds, which have no store of slices, pass it to
-// forgetRetired.
-func keepNone(*manifest.Manifest) bool { return false }
 
 // Self returns what others need to know to contact the node.
 func (n *Node) Self() wire.Peer { return n.host.Self() }

@@ -38,7 +38,7 @@ func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
 		s := &Seed{Peer: startPeer(n, origin, nil), operator: operator, origin: origin}
 		n.tasks.Go(func() { operator.Follow(n.ctx, n.log, s.serve) })
 		n.tasks.Go(s.watchOperator)
-		n.forgetRetired(keepNone)
+		n.forgetRetired()
 		return s, nil
 	})
 }

@@ -28,7 +28,7 @@ func StartTracker(ctx context.Context, cfg Config) (*Tracker, error) {
 			Build: cfg.Build, Host: n.host, Key: n.key, Metadata: n.metadata, NewSwarm: cfg.NewSwarm, Uplink: n.relayCap, Log: n.log,
 		})
 		n.run("tracker", t.tracker.Run)
-		n.forgetRetired(keepNone)
+		n.forgetRetired()
 		return t, nil
 	})
 }

@@ -79,8 +79,21 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 	}
 	if done {
 		d.sweptVersion.Store(version)
+		d.forgetExpired(now, retiredAt)
 	}
 	return done
+}
+
+// forgetExpired deletes the manifest of each retired version whose week is over, and of which the donor has no slice. Within the
+// week it keeps them all, since the slices may be on a drive that is away, and nobody would serve the manifest again.
+func (d *Donor) forgetExpired(now time.Time, retiredAt map[manifest.Hash]time.Time) {
+	for _, r := range d.cfg.Metadata.Retired() {
+		since, known := retiredAt[r.Hash()]
+		expired := known && now.Sub(since) >= KeepObsolete
+		if expired && !slices.ContainsFunc(d.cfg.Store.List(), r.Contains) {
+			d.cfg.Metadata.Forget(r.ID())
+		}
+	}
 }
 
 // unsweptBytes returns the size of the slices that belong to no listed model, and that no sweep has marked as obsolete yet.

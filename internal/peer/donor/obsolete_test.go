@@ -213,3 +213,24 @@ func TestOneRoundOfLeavingFindsAnyHolderOfAWithdrawnModel(t *testing.T) {
 		t.Errorf("it keeps %d slices that another donor has", left)
 	}
 }
+
+func TestARetiredManifestIsForgottenOnlyAfterItsWeek(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	d := s.Donors(1, 50)[0]
+	s.Publish("old", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	withdraw(t, s, d, "old")
+	for _, hash := range d.Store.List() {
+		d.Store.Remove(hash)
+	}
+	for _, c := range []struct {
+		after time.Duration
+		want  int
+	}{{donor.KeepObsolete - time.Hour, 1}, {donor.KeepObsolete, 0}} {
+		s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now().Add(c.after)) })
+		if got := len(d.Metadata.Retired()); got != c.want {
+			t.Errorf("after %v it has %d retired manifests, want %d", c.after, got, c.want)
+		}
+	}
+}
