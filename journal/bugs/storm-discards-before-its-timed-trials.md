@@ -10,7 +10,7 @@ The storm also excused a leaver for keeping a slice, if the other holder's disk 
 **Cause.** Both were added to make a failing storm pass. The excuse hid [a real bug](lost-retired-manifest-stops-leave.md). The `discard` answered one real fault of the test, but went much further.
 
 That fault is in the last repair, after a third of the donors have died. The rest have room for four copies of the lasting models, and a long storm retires more than fits in the fourth. The test then demanded room that only the loss of last copies could give, which D18 forbids.
-In a storm of nine donors and 300 faults, the six survivors had 2,052 places. Three copies of the listed models needed 1,740, and one of each retired slice 356. The repair stopped with 28 of the main model's slices at two copies, and the tracker said `no room`.
+In a storm of nine donors and 300 faults, the six survivors had 2,052 places. Three copies of the listed models needed 1,740, and one of each retired slice 356. The repair stopped exactly 44 copies short, and the tracker said `no room`.
 
 **Fix.** The workload is again what it was at cb4b95a, and the excuse is gone. Just before the last repair, the checker does that sum from what the disks hold. Only if it is negative does the operator run `discard`, and the bound stays the same. The report says when that has happened.
 
