@@ -68,8 +68,10 @@ type Donor struct {
 	reassurances atomic.Int64
 	// vacancy is nil until the owner wants all the disk back.
 	vacancy atomic.Pointer[vacancy]
-	// sweptVersion is the version of the catalogue under which slices were last marked as obsolete.
-	sweptVersion atomic.Uint64
+	// markedVersion is the version of the catalogue under which slices were last marked as obsolete. The field sweptVersion is
+	// the last one under which the donor also knew every listed slice.
+	markedVersion, sweptVersion atomic.Uint64
+	missing                     atomic.Pointer[missingSince]
 	// belowHeadroom means that the donor is deleting slices until the disk has its headroom free again.
 	belowHeadroom atomic.Bool
 

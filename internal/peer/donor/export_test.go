@@ -2,6 +2,7 @@ package donor
 
 import (
 	"context"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -28,4 +29,9 @@ func ShedOnto(ctx context.Context, d *Donor, witness wire.Peer) {
 	if len(victims) > 0 {
 		d.shedOnto(ctx, victims, witnessTimeout)
 	}
+}
+
+// OutwaitManifests makes the donor stop expecting the manifests that it lacks.
+func OutwaitManifests(d *Donor) {
+	d.missing.Store(&missingSince{d.cfg.Metadata.Catalog().Version, time.Now().Add(-manifestPatience)})
 }

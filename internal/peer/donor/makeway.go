@@ -89,7 +89,7 @@ func (d *Donor) makeWay(ctx context.Context) {
 		lackingBytes := d.lackingBytes()
 		signed := d.cfg.Metadata.Catalog()
 		// A model may have been listed again while this donor was out of touch.
-		if lackingBytes <= 0 || !d.cfg.Trackers.Corroborated() || len(d.cfg.Metadata.Missing()) > 0 {
+		if lackingBytes <= 0 || !d.cfg.Trackers.Corroborated() || d.awaitsManifest() {
 			return
 		}
 		if w.version != signed.Version {
@@ -99,7 +99,7 @@ func (d *Donor) makeWay(ctx context.Context) {
 			w.end()
 			return
 		}
-		if signed.DiscardsRetired() && d.cfg.Trackers.Current() {
+		if signed.DiscardsRetired() && d.cfg.Trackers.Current() && len(d.cfg.Metadata.Missing()) == 0 {
 			if hash := w.next(); d.mayMakeWay(hash) {
 				d.cfg.Store.Remove(hash)
 			}
@@ -131,7 +131,8 @@ func (w *wayMaker) end() {
 
 // mayMakeWay reports whether a slice is still obsolete under the catalogue with which the search began.
 func (d *Donor) mayMakeWay(hash manifest.Hash) bool {
-	return len(d.cfg.Metadata.Refs(hash)) == 0 && !d.ofOtherSwarm(hash) && d.cfg.Metadata.Catalog().Version == d.way.version
+	unlisted := len(d.cfg.Metadata.Refs(hash)) == 0 && !d.mayBeInMissingVersion(hash)
+	return unlisted && !d.ofOtherSwarm(hash) && d.cfg.Metadata.Catalog().Version == d.way.version
 }
 
 // nextCandidates takes enough of the untried slices to free the given room, and at least least of them if there are that many.

@@ -46,8 +46,9 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 	changed := meta.Changed()
 	version := meta.Catalog().Version
 	done = version > 0 && len(meta.Missing()) == 0 && d.cfg.Trackers.Current()
+	d.noteMissing(version)
 	// A mark by itself deletes no last copy, so a leader that names a wrong version must not hold it up.
-	marks := len(meta.Missing()) == 0 && !d.vacating() && d.cfg.Trackers.Corroborated()
+	marks := !d.awaitsManifest() && !d.vacating() && d.cfg.Trackers.Corroborated()
 	retiredAt := d.ages.update(meta.Retired(), version)
 	for _, hash := range d.cfg.Store.List() {
 		listed := len(meta.Refs(hash)) > 0
@@ -66,16 +67,19 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 				d.vacancy.Load().retired.Add(1)
 				d.cfg.Store.Remove(hash)
 			}
-		case listed || d.ofOtherSwarm(hash):
+		case listed || d.ofOtherSwarm(hash) || (!done && d.vacating()):
 			d.cfg.Store.SetObsolete(hash, false)
 		case !done && marks && d.retired(hash):
-			d.cfg.Store.SetObsolete(hash, true)
+			d.cfg.Store.SetObsolete(hash, !d.mayBeInMissingVersion(hash))
 		case !done:
 		case now.Sub(d.obsoleteSince(hash, retiredAt)) < KeepObsolete:
 			d.cfg.Store.SetObsolete(hash, !d.vacating()) // A donor that is vacating sheds only the slices that are not marked.
 		default:
 			d.cfg.Store.Remove(hash)
 		}
+	}
+	if done || marks {
+		d.markedVersion.Store(version)
 	}
 	if done {
 		d.sweptVersion.Store(version)

@@ -154,7 +154,7 @@ func (d *Donor) trimObsolete(ctx context.Context) {
 	}
 	d.cfg.Store.FreeAbandoned(shortBytes)
 	d.belowHeadroom.Store(shortBytes > 0)
-	if d.ExcessBytes() > 0 && d.sweptVersion.Load() == d.cfg.Metadata.Catalog().Version {
+	if d.ExcessBytes() > 0 && d.markedVersion.Load() == d.cfg.Metadata.Catalog().Version {
 		d.makeWay(ctx)
 	}
 }

@@ -1,0 +1,54 @@
+package donor_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
+)
+
+// listUnserved has the catalogue list a model whose manifest nobody serves, and discard the retired ones.
+func listUnserved(t *testing.T, s *trackertest.Swarm, d *trackertest.Node, name string) {
+	t.Helper()
+	s.Seed.Stop()
+	s.PublishAs("unserved", name, 2)
+	must(t, s.Folder.DiscardRetired())
+	envelope, err := s.Folder.Envelope()
+	must(t, err)
+	for _, n := range []*trackertest.Node{s.Trackers[0], d} {
+		_, err = n.Metadata.Offer(envelope)
+		must(t, err)
+	}
+	s.Await("the tracker has that catalogue", d.TrackerClient.Current)
+	donor.Sweep(d.Donor, time.Now())
+}
+
+func TestSpareRetiredCopiesMakeWayBesideAModelWhoseManifestNobodyHas(t *testing.T) {
+	t.Parallel()
+	s, old, d, witness := twoWithAWithdrawnModel(t)
+	listUnserved(t, s, d, "new")
+	last := old.Slice(3).Hash
+	witness.Store.Remove(last)
+	d.Store.SetLimits(1, 0)
+	s.Await("it has deleted the spare copies", func() bool { return len(kept(d, old)) <= 1 })
+	donor.TrimObsolete(d.Donor, t.Context())
+	if !d.Store.Has(last) {
+		t.Error("it has deleted a last copy, which the new model may share")
+	}
+}
+
+func TestAnEarlierVersionOfAModelWhoseManifestIsMissingDoesNotMakeWay(t *testing.T) {
+	t.Parallel()
+	s, old, d, _ := twoWithAWithdrawnModel(t)
+	listUnserved(t, s, d, "old")
+	donor.OutwaitManifests(d.Donor)
+	d.Store.SetLimits(1, 0)
+	for _, swept := range []bool{false, true} {
+		donor.TrimObsolete(d.Donor, t.Context())
+		if held := len(kept(d, old)); held != old.Len() {
+			t.Errorf("it holds %d of %d slices that the listed version may share (swept again: %v)", held, old.Len(), swept)
+		}
+		donor.Sweep(d.Donor, time.Now())
+	}
+}
