@@ -31,3 +31,12 @@ func CheckDrive(dir string) error {
 	}
 	return nil
 }
+
+// driveCheck returns the check of its drive for a donor that is starting in dir. It returns nil if the donor has found slices
+// without that drive, since the owner has then moved them off it.
+func driveCheck(dir string, found *store.Store) func() error {
+	if len(found.List()) > 0 && CheckDrive(dir) != nil {
+		return nil
+	}
+	return func() error { return CheckDrive(dir) }
+}

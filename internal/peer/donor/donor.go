@@ -44,6 +44,8 @@ type Config struct {
 	OfOtherSwarm func(manifest.Hash) bool
 	// AgesFile is where the donor saves how long it has kept each retired model. If it is empty, the time starts afresh at each start.
 	AgesFile string
+	// CheckDrive, if it is set, returns an error while the drive that should hold the slices is away.
+	CheckDrive func() error
 }
 
 // Donor carries out a tracker's orders.
@@ -77,6 +79,8 @@ type Donor struct {
 
 	// halted means that the owner's limits forbid fetching new copies just now.
 	halted atomic.Bool
+	// driveAway means that Config.CheckDrive last returned an error.
+	driveAway atomic.Bool
 
 	mu sync.Mutex
 	// busy holds the slices for which an order is being carried out.
@@ -115,7 +119,7 @@ func (d *Donor) space() store.Space {
 	if d.withholdsRetired() {
 		space = withoutRetired(space)
 	}
-	if d.halted.Load() || d.cfg.Store.WritesHang() || d.cfg.Store.WriteError() != nil {
+	if d.halted.Load() || d.driveAway.Load() || d.cfg.Store.WritesHang() || d.cfg.Store.WriteError() != nil {
 		space.LimitBytes = min(space.LimitBytes, space.UsedBytes)
 	}
 	return space
@@ -148,6 +152,7 @@ func (d *Donor) Run(ctx context.Context) error {
 	running.Go(func() { d.keepWithinCap(ctx) })
 	running.Go(func() { d.clear(work) })
 	running.Go(func() { d.watchWrites(work) })
+	running.Go(func() { d.watchDrive(work) })
 	running.Go(func() { d.cfg.Store.Scrub(work, scrubPeriod) })
 	running.Go(func() { d.cfg.Store.WatchFiles(work, watchPeriod) })
 	running.Go(func() { d.verifier.readAsked(work) })
@@ -259,6 +264,12 @@ func (d *Donor) fetch(ctx context.Context, class wire.Class, refs []manifest.Ref
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 
+	if !d.hasDrive() {
+		for _, ref := range refs {
+			d.finish(ref, false, &d.stored)
+		}
+		return
+	}
 	d.cfg.Trackers.Taking(refs...)
 	d.mu.Lock()
 	for _, ref := range refs {
