@@ -105,7 +105,7 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 	h := new(hosted)
 	trackerCfg := env.nodeConfig(wire.Tracker, invite, log)
 	trackerCfg.Listen = hosting.WithDefaultPort(trackerCfg.Listen, hosting.PortIfUnlisted(env.dir, invite))
-	h.tracker, err = opts.start(ctx, trackerCfg)
+	h.tracker, err = opts.start(ctx, env.dir, trackerCfg)
 	if err != nil {
 		return err
 	}

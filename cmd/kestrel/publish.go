@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/engine/sample"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -50,6 +51,9 @@ own.`,
 			m, err := p.publish(cmd.Context(), folder, args[0])
 			if err != nil {
 				return err
+			}
+			if _, passedOn := hosting.AwaitSeed(cmd.Context(), env.dir, folder); !passedOn {
+				env.note("The swarm will hear of it from the seed, which is not running yet, is paused or is out of reach.")
 			}
 			return env.report(m, func(w io.Writer) {
 				fmt.Fprintf(w, "Published %s: %s in %d slices. `kestrel status` shows when donors hold enough copies of it.\n",

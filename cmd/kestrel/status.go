@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -51,6 +52,7 @@ If a swarm is run from this data folder, status shows that one, unless you name 
 			if !env.json {
 				env.note("Swarm %v:\n", invite.Root)
 			}
+			addUnheardOf(env, invite, status)
 			if status.Models == nil {
 				status.Models = []wire.ModelStatus{}
 			}
@@ -59,6 +61,26 @@ If a swarm is run from this data folder, status shows that one, unless you name 
 	}
 	env.declareJSON(cmd)
 	return cmd
+}
+
+// addUnheardOf shows the versions that this folder has published, and that the tracker has not heard of, as having no
+// copies. The tracker would show an earlier version under the same name.
+func addUnheardOf(env *environment, invite catalog.Invite, s *wire.Status) {
+	folder, err := env.dir.OpenOperator()
+	if err != nil {
+		return // Only the operator can know more than the tracker.
+	}
+	for _, m := range folder.PublishedSince(invite.Root, s.CatalogVersion) {
+		row := wire.ModelStatus{Name: m.Name, Slices: m.Slices, Bytes: m.Bytes, ByCopies: []int{m.Slices}, AtRisk: m.Slices}
+		row.ByCause = make([]int, wire.Causes)
+		row.ByCause[wire.CauseNoSource] = m.Slices
+		if i := slices.IndexFunc(s.Models, func(earlier wire.ModelStatus) bool { return earlier.Name == m.Name }); i >= 0 {
+			s.Models[i] = row
+		} else {
+			s.Models = append(s.Models, row)
+		}
+		env.note("The tracker has not yet heard of the newest version of %s. The seed passes that on while it runs.", m.Name)
+	}
 }
 
 func writeStatus(w io.Writer, s *wire.Status) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/httpd/endpoint"
@@ -40,9 +41,12 @@ func (o *trackerOptions) flags(cmd *cobra.Command) {
 }
 
 // start starts the tracker that cfg describes, with these options.
-func (o *trackerOptions) start(ctx context.Context, cfg node.Config) (*node.Tracker, error) {
+func (o *trackerOptions) start(ctx context.Context, dir datadir.Dir, cfg node.Config) (*node.Tracker, error) {
 	cfg.Hosting = o.hosting
 	cfg.NewSwarm = o.newSwarm
+	if folder, err := dir.OpenOperator(); err == nil {
+		cfg.Restored = folder.IsCopy()
+	}
 	return hosting.StartTracker(ctx, cfg, o.unpaced)
 }
 
@@ -109,7 +113,7 @@ key.`,
 				return err
 			}
 			defer closeInto(&err, limiter)
-			n, err := opts.start(cmd.Context(), env.nodeConfig(wire.Tracker, invite, env.daemonLog()))
+			n, err := opts.start(cmd.Context(), env.dir, env.nodeConfig(wire.Tracker, invite, env.daemonLog()))
 			if err != nil {
 				return err
 			}

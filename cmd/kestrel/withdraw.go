@@ -18,7 +18,11 @@ again. Where they need the room they keep only one copy, which "kestrel discard"
 			if err != nil {
 				return err
 			}
-			return folder.Withdraw(args[0])
+			if err := folder.Withdraw(args[0]); err != nil {
+				return err
+			}
+			announceCatalog(cmd.Context(), env, folder)
+			return nil
 		},
 	}
 }

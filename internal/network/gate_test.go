@@ -178,7 +178,7 @@ func TestStrangersTrafficIsNotCountedAtATracker(t *testing.T) {
 
 	tracker.Handle(Tracker, echo)
 	peer := echoHost(t, Config{})
-	p, err := peer.LinkTo(tracker.Self()).requestTicket(t.Context(), tracker.id, tracker.sockets.Addr())
+	p, err := peer.LinkTo(tracker.Self()).requestTicket(t.Context(), tracker.id, tracker.sockets.Addr(), nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -25,6 +25,8 @@ const (
 	silentOverUDP
 	// silentOverTCP means that a session over TCP has gone silent. A firewall may have forgotten the connection.
 	silentOverTCP
+	// atFormerAddr means that the session is with an address from which the tracker has moved.
+	atFormerAddr
 )
 
 // ways is the set of methods (ticket, QUIC or TCP) that one attempt to reach a tracker may use.
@@ -52,6 +54,8 @@ func (s linkState) backoff() (_ ways, first, longest time.Duration) {
 		return byQUIC, 2 * time.Second, recheckEvery
 	case silentOverTCP:
 		return byTCP, firstSessionWait, longestSessionWait / 2
+	case atFormerAddr:
+		return byQUIC | byTCP, firstSessionWait, longestRefusedWait
 	default:
 		return byTCP, firstHandshakeWait, longestHandshakeWait
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"syscall"
 	"time"
 
@@ -47,12 +48,19 @@ type TrackerUser interface {
 type TrackerLink struct {
 	host  *Host
 	hurry chan struct{}
+	// relisted is signalled when the tracker's current addresses change.
+	relisted chan struct{}
 	// policy decides when to dial the tracker again. Only Run uses it.
 	policy redialPolicy
 
 	// The Host's lock guards the fields below.
 	tracker wire.Peer
-	ticket  *transport.SessionTicket
+	// former are those of the tracker's addresses that it has moved from. A server that was left running there still has
+	// the tracker's key, but no longer hears from the operator.
+	former []string
+	ticket *transport.SessionTicket
+	// ticketVia are the addresses that were dialled to get the ticket.
+	ticketVia []string
 	// tested is the address at which the tracker last managed to dial this node, if that result still holds in a new
 	// session.
 	tested netip.AddrPort
@@ -72,7 +80,9 @@ type TrackerLink struct {
 
 // LinkTo makes a peer one of the Host's trackers, until the link's Run returns.
 func (h *Host) LinkTo(tracker wire.Peer) *TrackerLink {
-	l := &TrackerLink{host: h, tracker: tracker, hurry: make(chan struct{}, 1), policy: newRedialPolicy()}
+	l := &TrackerLink{host: h, tracker: tracker, policy: newRedialPolicy()}
+	l.hurry = make(chan struct{}, 1)
+	l.relisted = make(chan struct{}, 1)
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.links[tracker.ID] = l
@@ -82,11 +92,29 @@ func (h *Host) LinkTo(tracker wire.Peer) *TrackerLink {
 	return l
 }
 
-// SetAddrs changes the addresses at which the tracker is dialled, from the next handshake on.
-func (l *TrackerLink) SetAddrs(addrs []string) {
+// SetAddrs changes the addresses at which the tracker is dialled, and says which of them are current. A session with
+// any other address lasts only until the tracker answers at a current one.
+func (l *TrackerLink) SetAddrs(addrs, current []string) {
 	l.host.mu.Lock()
 	defer l.host.mu.Unlock()
 	l.tracker.Addrs = addrs
+	l.former = addrsBeyond(addrs, current)
+	select {
+	case l.relisted <- struct{}{}:
+	default:
+	}
+}
+
+// addrs returns the tracker's current addresses, and those that it has moved from.
+func (l *TrackerLink) addrs() (current, former []string) {
+	l.host.mu.Lock()
+	defer l.host.mu.Unlock()
+	return addrsBeyond(l.tracker.Addrs, l.former), l.former
+}
+
+// addrsBeyond returns the addresses that are not among the others.
+func addrsBeyond(addrs, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool { return slices.Contains(others, addr) })
 }
 
 // Hurry makes the link dial the tracker now, if it is waiting to try again.
@@ -108,7 +136,7 @@ func (l *TrackerLink) Run(ctx context.Context, user TrackerUser) {
 
 	for use := byQUIC | byTCP; ctx.Err() == nil; {
 		began := time.Now()
-		p, err := l.dial(ctx, use)
+		p, err := l.dial(ctx, use, anyAddr)
 		for p != nil {
 			p, err = l.runSession(ctx, p, user)
 		}
@@ -160,19 +188,38 @@ func (l *TrackerLink) target() (wire.Peer, *transport.SessionTicket) {
 	return l.tracker, l.ticket
 }
 
-func (l *TrackerLink) setTicket(t *transport.SessionTicket) {
+func (l *TrackerLink) setTicket(t *transport.SessionTicket, via []string) {
 	l.host.mu.Lock()
 	defer l.host.mu.Unlock()
 	l.ticket = t
+	l.ticketVia = via
 }
 
+// A trackerStream is a stream to the tracker, with the addresses that were dialled to get it.
+type trackerStream struct {
+	*transport.Stream
+	via []string
+}
+
+// An addrChoice says which of a tracker's addresses a dial may use.
+type addrChoice bool
+
+const (
+	anyAddr     addrChoice = false
+	currentOnly addrChoice = true
+)
+
 // dial connects to the tracker by the given methods. The ticket is tried first, and a handshake starts a little later.
-func (l *TrackerLink) dial(ctx context.Context, use ways) (*transport.Stream, error) {
+func (l *TrackerLink) dial(ctx context.Context, use ways, choice addrChoice) (*trackerStream, error) {
 	h := l.host
 	if h.Paused() {
 		return nil, ErrPaused
 	}
-	tracker, ticket := l.target()
+	h.mu.Lock()
+	tracker := l.tracker
+	ticket := l.ticket
+	ticketVia := l.ticketVia
+	h.mu.Unlock()
 	if ticket == nil {
 		if err := h.connector.awaitName(ctx, tracker.ID, tracker.Addrs); err != nil {
 			return nil, err
@@ -181,35 +228,52 @@ func (l *TrackerLink) dial(ctx context.Context, use ways) (*transport.Stream, er
 	ctx, cancel := withRunningTimeout(ctx, fallbackWait+dialTimeout)
 	defer cancel()
 	var tries []try
+	var vias [][]string
 	if use&byTicket != 0 && ticket != nil {
 		tries = append(tries, try{0, func(ctx context.Context) (*transport.Stream, error) { return l.resume(ctx, tracker.ID, ticket) }})
+		vias = append(vias, ticketVia)
 	}
-	if handshake := l.handshaker(use); handshake != nil {
-		tries = append(tries, try{fallbackWait, func(ctx context.Context) (*transport.Stream, error) {
-			return h.connector.dialAddrs(ctx, tracker.ID, tracker.Addrs, handshake)
-		}})
+	addHandshake := func(addrs []string) {
+		if handshake := l.handshaker(use, addrs); handshake != nil {
+			tries = append(tries, try{fallbackWait, func(ctx context.Context) (*transport.Stream, error) {
+				return h.connector.dialAddrs(ctx, tracker.ID, addrs, handshake)
+			}})
+			vias = append(vias, addrs)
+		}
 	}
-	return first(ctx, tries...)
+	current, former := l.addrs()
+	addHandshake(current)
+	if choice == anyAddr && len(former) > 0 {
+		addHandshake(former)
+	}
+	p, winner, err := race(ctx, tries...)
+	if err != nil {
+		return nil, err
+	}
+	return &trackerStream{p, vias[winner]}, nil
 }
 
 // handshaker returns the dialer for a full handshake by the given methods, or nil if they allow only the ticket.
-func (l *TrackerLink) handshaker(use ways) dialer {
+func (l *TrackerLink) handshaker(use ways, via []string) dialer {
 	h := l.host
+	requestTicket := func(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
+		return l.requestTicket(ctx, id, addr, via)
+	}
 	switch use &^ byTicket {
 	case byQUIC:
-		return l.requestTicket
+		return requestTicket
 	case byTCP:
 		return h.connector.dialTCP
 	case byQUIC | byTCP:
 		return func(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
-			return h.connector.either(ctx, id, addr, l.requestTicket, h.connector.dialTCP)
+			return h.connector.either(ctx, id, addr, requestTicket, h.connector.dialTCP)
 		}
 	}
 	return nil
 }
 
 // requestTicket connects to the tracker over QUIC, asks it for a ticket, and begins a datagram session with that.
-func (l *TrackerLink) requestTicket(ctx context.Context, id wire.PeerID, addr netip.AddrPort) (*transport.Stream, error) {
+func (l *TrackerLink) requestTicket(ctx context.Context, id wire.PeerID, addr netip.AddrPort, via []string) (*transport.Stream, error) {
 	h := l.host
 	p, err := h.connector.dialQUIC(ctx, id, addr)
 	if err != nil {
@@ -221,7 +285,7 @@ func (l *TrackerLink) requestTicket(ctx context.Context, id wire.PeerID, addr ne
 	}
 	ticket, p, err := h.sockets.RedeemTicket(ctx, p)
 	if err == nil {
-		l.setTicket(ticket)
+		l.setTicket(ticket, via)
 	}
 	return p, err
 }
@@ -235,25 +299,25 @@ func (l *TrackerLink) resume(ctx context.Context, id wire.PeerID, ticket *transp
 	}
 	p, err := l.host.sockets.DialSession(ctx, ticket)
 	if errors.Is(err, datagram.ErrTicketExpired) {
-		l.setTicket(nil)
+		l.setTicket(nil, nil)
 	}
 	return p, err
 }
 
 // runSession runs a session on p until it ends. If it was ended in order to switch
-// between UDP and TCP, runSession returns the new stream.
-func (l *TrackerLink) runSession(ctx context.Context, p *transport.Stream, user TrackerUser) (better *transport.Stream, _ error) {
+// between UDP and TCP, or to another address, runSession returns the new stream.
+func (l *TrackerLink) runSession(ctx context.Context, p *trackerStream, user TrackerUser) (better *trackerStream, _ error) {
 	h := l.host
-	c, err := h.open(p, Tracker, Direct)
+	c, err := h.open(p.Stream, Tracker, Direct)
 	if err != nil {
 		return nil, err
 	}
-	s := l.attach(c, p.OverUDP())
+	s := l.attach(c, p.OverUDP(), p.via)
 	defer l.detach()
 
 	began := time.Now()
 	ctx, cancel := context.WithCancel(ctx)
-	found := make(chan *transport.Stream)
+	found := make(chan *trackerStream)
 	go func() {
 		better := l.watch(ctx, s)
 		s.moved.Store(better != nil && better.OverUDP())
@@ -268,41 +332,68 @@ func (l *TrackerLink) runSession(ctx context.Context, p *transport.Stream, user 
 	return better, nil
 }
 
-// watch returns a stream to replace the session's: over UDP if the session is on TCP, or over TCP if the session
-// has gone silent. It returns nil when ctx ends. A silent session is kept until TCP is seen to work,
-// because ending it makes the tracker forget this node's reports.
-func (l *TrackerLink) watch(ctx context.Context, s *TrackerSession) (better *transport.Stream) {
-	if !s.overUDP {
-		seek := func(find func(context.Context) *transport.Stream) try {
-			return try{0, func(ctx context.Context) (*transport.Stream, error) {
-				if p := find(ctx); p != nil {
-					return p, nil
-				}
-				return nil, ctx.Err()
-			}}
-		}
-		// Both searches fail only when ctx has ended.
-		better, _ = first(ctx,
-			seek(func(ctx context.Context) *transport.Stream {
-				return l.seekStream(ctx, overTCP, func() bool { return true })
-			}),
-			seek(func(ctx context.Context) *transport.Stream { return l.seekWhenSilent(ctx, s, silentOverTCP) }))
-		return better
+// watch returns a stream to replace the session's: over UDP if the session is on TCP, over TCP if the session has gone
+// silent, or to a current address if the tracker has moved. It returns nil when ctx ends. A session is kept until its
+// replacement is seen to work, because ending it makes the tracker forget this node's reports.
+func (l *TrackerLink) watch(ctx context.Context, s *TrackerSession) *trackerStream {
+	var searches []try
+	var found [3]*trackerStream
+	seek := func(find func(context.Context) *trackerStream) {
+		result := &found[len(searches)]
+		searches = append(searches, try{0, func(ctx context.Context) (*transport.Stream, error) {
+			if *result = find(ctx); *result != nil {
+				return (*result).Stream, nil
+			}
+			return nil, ctx.Err()
+		}})
 	}
-	return l.seekWhenSilent(ctx, s, silentOverUDP)
+	silent := silentOverUDP
+	if !s.overUDP {
+		silent = silentOverTCP
+		seek(func(ctx context.Context) *trackerStream {
+			return l.seekStream(ctx, s, overTCP, func() bool { return true })
+		})
+	}
+	seek(func(ctx context.Context) *trackerStream { return l.seekWhenSilent(ctx, s, silent) })
+	seek(func(ctx context.Context) *trackerStream { return l.seekWhenMoved(ctx, s) })
+	_, winner, err := race(ctx, searches...)
+	if err != nil {
+		return nil // The searches fail only when ctx has ended.
+	}
+	return found[winner]
+}
+
+// seekWhenMoved returns a stream to a current address of the tracker, once the session is with another. It returns nil
+// when ctx ends.
+func (l *TrackerLink) seekWhenMoved(ctx context.Context, s *TrackerSession) (better *trackerStream) {
+	moved := func() bool {
+		current, _ := l.addrs()
+		return !s.IsAt(current)
+	}
+	for better == nil && ctx.Err() == nil {
+		if moved() {
+			better = l.seekStream(ctx, s, atFormerAddr, moved)
+			continue
+		}
+		select {
+		case <-l.relisted:
+		case <-ctx.Done():
+		}
+	}
+	return better
 }
 
 // seekWhenSilent returns a new stream over TCP, once the session has gone silent and stayed so. It returns nil when ctx ends.
-func (l *TrackerLink) seekWhenSilent(ctx context.Context, s *TrackerSession, silent linkState) (better *transport.Stream) {
+func (l *TrackerLink) seekWhenSilent(ctx context.Context, s *TrackerSession, silent linkState) (better *trackerStream) {
 	for better == nil && ctx.Err() == nil {
 		s.awaitSilence(ctx)
-		better = l.seekStream(ctx, silent, func() bool { return s.silentFor() >= wire.Silence })
+		better = l.seekStream(ctx, s, silent, func() bool { return s.silentFor() >= wire.Silence })
 	}
 	return better
 }
 
 // seekStream keeps dialling the tracker, while the present session goes on, until it connects or wanted returns false.
-func (l *TrackerLink) seekStream(ctx context.Context, now linkState, wanted func() bool) *transport.Stream {
+func (l *TrackerLink) seekStream(ctx context.Context, s *TrackerSession, now linkState, wanted func() bool) *trackerStream {
 	wantedAfter := func(wait time.Duration) bool {
 		ctxtime.Sleep(ctx, wait)
 		return ctx.Err() == nil && wanted()
@@ -311,7 +402,11 @@ func (l *TrackerLink) seekStream(ctx context.Context, now linkState, wanted func
 	// between sessions.
 	policy := newRedialPolicy()
 	for wait, use := policy.next(now); wantedAfter(wait); wait, use = policy.next(now) {
-		p, err := l.dial(ctx, use)
+		choice := anyAddr
+		if current, _ := l.addrs(); now == atFormerAddr || s.IsAt(current) {
+			choice = currentOnly
+		}
+		p, err := l.dial(ctx, use, choice)
 		if err == nil && now == silentOverTCP && !wantedAfter(tcpGrace) {
 			p.Abort()
 			return nil
@@ -323,7 +418,7 @@ func (l *TrackerLink) seekStream(ctx context.Context, now linkState, wanted func
 			if !wantedAfter(udpGrace) {
 				return nil
 			}
-			p, err = l.dial(ctx, use)
+			p, err = l.dial(ctx, use, choice)
 		}
 		if err == nil {
 			return p
@@ -333,9 +428,10 @@ func (l *TrackerLink) seekStream(ctx context.Context, now linkState, wanted func
 }
 
 // attach makes c the link's session.
-func (l *TrackerLink) attach(c Conn, overUDP bool) *TrackerSession {
+func (l *TrackerLink) attach(c Conn, overUDP bool, via []string) *TrackerSession {
 	h := l.host
 	s := newTrackerSession(l, c, overUDP)
+	s.via = via
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	l.session = s

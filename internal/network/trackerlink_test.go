@@ -158,7 +158,7 @@ func TestADatagramSessionCarriesNoWeights(t *testing.T) {
 	tracker := w.tracker(Config{})
 	w.trackers = nil
 	peer := w.start(cone, Config{})
-	p, err := peer.LinkTo(tracker.Self()).requestTicket(t.Context(), tracker.id, tracker.sockets.Addr())
+	p, err := peer.LinkTo(tracker.Self()).requestTicket(t.Context(), tracker.id, tracker.sockets.Addr(), nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -33,6 +33,8 @@ type TrackerSession struct {
 	conn    Conn
 	overUDP bool
 	reader  *wire.Reader
+	// via are the addresses that were dialled to reach the tracker.
+	via []string
 	// recheck is the timer that asks the tracker for a new dial-back. The Host's lock guards it.
 	recheck *time.Timer
 
@@ -51,6 +53,9 @@ type TrackerSession struct {
 
 // From returns the address from which the tracker answers.
 func (s *TrackerSession) From() netip.AddrPort { return s.conn.From() }
+
+// IsAt reports whether the tracker was reached at one of the given addresses.
+func (s *TrackerSession) IsAt(addrs []string) bool { return len(addrsBeyond(s.via, addrs)) == 0 }
 
 func newTrackerSession(l *TrackerLink, c Conn, overUDP bool) *TrackerSession {
 	s := &TrackerSession{link: l, conn: c, overUDP: overUDP, heard: time.Now()}

@@ -1,10 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"sync/atomic"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -18,6 +22,10 @@ type Seed struct {
 	origin   *store.Origin
 	// lacksRecords is true while a listed model cannot be served because its records are damaged or missing.
 	lacksRecords atomic.Bool
+
+	mu sync.Mutex
+	// ownersPause is why the owner has paused the seed, or is empty.
+	ownersPause string
 }
 
 // StartSeed starts a seed that serves the models in cfg.OperatorDir.
@@ -35,7 +43,7 @@ func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
 		n.metadata.SetDiskPatience(holderDiskPatience)
 		origin := store.NewOrigin()
 		n.own(origin)
-		s := &Seed{Peer: startPeer(n, origin, nil), operator: operator, origin: origin}
+		s := &Seed{Peer: startPeer(n, origin, nil), operator: operator, origin: origin, ownersPause: cfg.Paused}
 		n.tasks.Go(func() { operator.Follow(n.ctx, n.log, s.serve) })
 		n.tasks.Go(s.watchOperator)
 		n.forgetRetired()
@@ -62,15 +70,42 @@ func (s *Seed) serve(snapshot publish.Snapshot) error {
 		}
 	}
 	errs := []error{s.origin.Set(sources...)}
-	_, err := s.metadata.Offer(snapshot.Envelope, manifests...)
+	_, err := s.metadata.Offer(s.toAnnounce(snapshot), manifests...)
 	errs = append(errs, err)
 	// The seed may have had this catalogue already, from a peer, but not its manifests.
 	for _, m := range manifests {
 		_, err := s.metadata.Add(m.Raw())
 		errs = append(errs, err)
 	}
+	s.pauseIfDue()
 	s.log.Info("the seed is serving the models in its catalogue", "version", snapshot.Catalog.Version, "models", len(snapshot.Sources))
 	return errors.Join(errs...)
+}
+
+// toAnnounce returns the folder's catalogue, unless that replaces a model with a version which the seed cannot serve. The
+// swarm then gets an interim one, as it does while the seed is down, so that chats go on with the earlier version.
+func (s *Seed) toAnnounce(snapshot publish.Snapshot) (envelope []byte) {
+	envelope = s.metadata.Envelope()
+	swarms := s.metadata.Catalog()
+	cannotServe := func(m catalog.Model) bool {
+		served, listed := swarms.Named(m.Name)
+		return listed && served.Manifest != m.Manifest && m.URL == "" && !s.origin.Serves(m.Manifest)
+	}
+	if !slices.ContainsFunc(snapshot.Catalog.Models, cannotServe) {
+		return snapshot.Envelope
+	}
+	ancestors := snapshot.Catalog.Ancestors
+	hasOtherChanges := swarms.HeldBack == nil || snapshot.Catalog.Version != swarms.Version+1 || !slices.Contains(ancestors, swarms.Stamp())
+	if !hasOtherChanges {
+		return envelope
+	}
+	copies := []publish.Copy{{Envelope: envelope}}
+	interim, heldBack, err := s.operator.WithCopies(func() []publish.Copy { return copies }).Interim()
+	if err != nil || heldBack == nil {
+		return snapshot.Envelope // The other changes may be urgent.
+	}
+	s.log.Warn("the swarm keeps its earlier version of some models until the seed can open their files", "models", heldBack)
+	return interim
 }
 
 // watchOperator logs an error whenever the swarm has a newer catalogue than the operator's folder, as after restoring
@@ -80,7 +115,46 @@ func (s *Seed) watchOperator() {
 		if err := s.CheckOperator(); errors.Is(err, publish.ErrBehind) {
 			s.log.Error("changes to the catalogue will not reach the swarm", "error", err)
 		}
+		s.pauseIfDue()
 	}
+}
+
+// SetPaused stops all of the seed's traffic at once, or resumes it if the reason is empty.
+func (s *Seed) SetPaused(reason string) {
+	s.mu.Lock()
+	s.ownersPause = reason
+	s.mu.Unlock()
+	s.pauseIfDue()
+}
+
+// pauseIfDue keeps the seed paused while its owner wants that, or its key is in use at another address.
+func (s *Seed) pauseIfDue() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reason := cmp.Or(s.ownersPause, s.whyReplaced())
+	if reason == *s.paused.Load() {
+		return
+	}
+	if reason != s.ownersPause {
+		s.log.Error("this seed has stopped serving", "reason", reason)
+	}
+	s.Peer.SetPaused(reason)
+}
+
+// whyReplaced says so if a catalogue that the operator's folder lacks has moved this seed to another address. The seed
+// there has the same id, so peers would take one for the other, and only that one has what is published from now on.
+func (s *Seed) whyReplaced() string {
+	id := s.Self().ID
+	swarms := s.metadata.Catalog()
+	addr := swarms.SeedAddrs[id]
+	if addr == "" || addr == s.cfg.Hosting.Advertised {
+		return ""
+	}
+	own, err := s.operator.Catalog()
+	if err != nil || own.SeedAddrs[id] == addr || own.Follows(swarms) {
+		return ""
+	}
+	return "the swarm's catalogue has moved this seed to " + addr + "; if it has not moved, run `kestrel catch-up --dry-run` here"
 }
 
 // CheckOperator returns an error if the catalogue in the operator's folder cannot be read, or lacks changes that the

@@ -25,7 +25,8 @@ func StartTracker(ctx context.Context, cfg Config) (*Tracker, error) {
 		n.metadata.SetDiskPatience(trackerDiskPatience)
 		t := &Tracker{Node: n}
 		t.tracker = tracker.New(tracker.Config{
-			Build: cfg.Build, Host: n.host, Key: n.key, Metadata: n.metadata, NewSwarm: cfg.NewSwarm, Uplink: n.relayCap, Log: n.log,
+			Build: cfg.Build, Host: n.host, Key: n.key, Metadata: n.metadata, Uplink: n.relayCap, Log: n.log,
+			NewSwarm: cfg.NewSwarm, Restored: cfg.Restored,
 		})
 		n.run("tracker", t.tracker.Run)
 		n.forgetRetired()

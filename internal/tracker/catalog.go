@@ -64,15 +64,17 @@ func enrolmentOf(access catalog.Access) index.Enrolment {
 
 // confirmCatalog tells the peers when the tracker becomes sure that its catalogue is the newest, or stops being sure. A
 // tracker may have restarted with an old disk, so it is sure only once it has heard from a seed or from the whole swarm. One that
-// has since lost its seeds and all its donors may be cut off from the operator.
+// has since lost its seeds and all its donors may be cut off from the operator. A seed that was restored with the tracker knows no
+// more than the tracker does.
 func (t *Tracker) confirmCatalog(now time.Time) {
 	if t.hadDonorAt.IsZero() || slices.ContainsFunc(t.index.Donors(), func(p *index.Peer) bool { return !p.Quiet() }) {
 		t.hadDonorAt = now
 	}
 	// A donor that only reconnects is not lost.
 	confirmed := t.state.Ready && now.Sub(t.hadDonorAt) < wire.Heartbeat
+	trustsSeeds := t.state.Ready || !now.Before(t.doubtsSeedsUntil)
 	for seed := range t.index.Seeds() {
-		confirmed = confirmed || t.sessions[seed.ID].version <= t.state.CatalogVersion
+		confirmed = confirmed || (trustsSeeds && t.sessions[seed.ID].version <= t.state.CatalogVersion)
 	}
 	confirmed = confirmed && (t.cfg.Metadata.Rival() == nil || t.cfg.Metadata.RivalIsRetired())
 	if confirmed != t.state.CatalogConfirmed {

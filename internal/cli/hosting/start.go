@@ -205,6 +205,16 @@ func AwaitCatalog(ctx context.Context, tracker *node.Tracker, folder *publish.Fo
 // Interim returns the catalogue to announce in place of the folder's, and the models that it holds back, if the swarm cannot get
 // those from this machine's seed. It returns no models if the folder's own catalogue can be announced.
 func Interim(ctx context.Context, dir datadir.Dir, folder *publish.Folder) (envelope []byte, heldBack []string, _ error) {
+	copies, passedOn := AwaitSeed(ctx, dir, folder)
+	if passedOn {
+		return nil, nil, nil
+	}
+	return folder.WithCopies(func() []publish.Copy { return copies }).Interim()
+}
+
+// AwaitSeed waits briefly for this machine's seed, if it is running, to tell the swarm of the folder's models, and reports
+// whether it has. It also returns the swarm's copies of the catalogue.
+func AwaitSeed(ctx context.Context, dir datadir.Dir, folder *publish.Folder) (_ []publish.Copy, passedOn bool) {
 	// A seed that hangs or is paused still has its folder locked, so it is given a few seconds to show that it works.
 	const patience = 6 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -224,10 +234,10 @@ func Interim(ctx context.Context, dir datadir.Dir, folder *publish.Folder) (enve
 		}
 		running := node.InUse(dir.Node(wire.Seed))
 		if running && slices.ContainsFunc(copies, listsAll) {
-			return nil, nil, nil
+			return copies, true
 		}
 		if !running || !ctxtime.Sleep(ctx, 50*time.Millisecond) {
-			return folder.WithCopies(func() []publish.Copy { return copies }).Interim()
+			return copies, false
 		}
 	}
 }

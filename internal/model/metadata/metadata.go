@@ -226,6 +226,19 @@ func (l *Store) Trackers() []wire.Peer {
 	return catalog.WithAddrsOf(c.Trackers, l.newest.Load().Trackers)
 }
 
+// CurrentAddrs returns a tracker's addresses, without those that only an invite from before the catalogue's charter has.
+// The tracker has moved from those.
+func (l *Store) CurrentAddrs(tracker wire.PeerID) []string {
+	trackers := l.Trackers()
+	if c := l.Catalog(); c.Epoch > l.newest.Load().Epoch && len(c.Trackers) > 0 {
+		trackers = c.Trackers
+	}
+	if i := slices.IndexFunc(trackers, func(t wire.Peer) bool { return t.ID == tracker }); i >= 0 {
+		return trackers[i].Addrs
+	}
+	return nil
+}
+
 // Seeds returns the seeds whose addresses are in the catalogue. If it has no addresses, or is older
 // than the invite, Seeds returns the invite's seeds.
 func (l *Store) Seeds() []wire.Peer {

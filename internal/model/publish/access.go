@@ -45,6 +45,8 @@ func (f *Folder) Ban(peers []wire.PeerID, networks []netip.Prefix) error {
 		}
 		d.BannedPeers = union(d.BannedPeers, peers...)
 		d.BannedNetworks = union(d.BannedNetworks, networks...)
+		d.precautions.BannedPeers = union(d.precautions.BannedPeers, peers...)
+		d.precautions.BannedNetworks = union(d.precautions.BannedNetworks, networks...)
 		return nil
 	})
 }
@@ -135,6 +137,8 @@ func (f *Folder) Enrol(name string) (catalog.Invite, error) {
 	return f.updateInvite(name, func(d *draft, key catalog.Key) error {
 		d.Enrolled = union(d.Enrolled, key)
 		d.TrustsEveryone = false
+		d.precautions.Enrolled = union(d.precautions.Enrolled, key)
+		d.precautions.Distrusts = true
 		return nil
 	})
 }
@@ -175,6 +179,7 @@ func (f *Folder) TrustEveryone(trust bool) error {
 			return errors.New("some donors are enrolled, so only they are trusted; first remove each with `kestrel enrol --remove NAME`")
 		}
 		d.TrustsEveryone = trust
+		d.precautions.Distrusts = !trust
 		return nil
 	})
 }

@@ -133,6 +133,23 @@ func withoutRetired(ours catalog.Catalog, copies []verifiedCopy) []verifiedCopy 
 	return slices.DeleteFunc(slices.Clone(copies), func(c verifiedCopy) bool { return newest.Retires(c.Charter) })
 }
 
+// PublishedSince returns the models that the folder lists, and that an earlier version of its catalogue did not. It
+// returns none if the folder is of another swarm, or that version is not earlier than its own.
+func (f *Folder) PublishedSince(root catalog.Key, version uint64) []catalog.Model {
+	ours, err := f.Catalog()
+	if err != nil || ours.Root != root || ours.Version <= version {
+		return nil
+	}
+	var then catalog.Catalog
+	if i := slices.IndexFunc(ours.Ancestors, func(s catalog.Stamp) bool { return s.Version == version }); i >= 0 {
+		then, _ = f.earlier(ours, ours.Ancestors[i]) // A version that is not kept counts as listing nothing.
+	}
+	return slices.DeleteFunc(ours.Models, func(m catalog.Model) bool {
+		_, listed := then.Model(m.ID())
+		return listed
+	})
+}
+
 // Unconfirmed reports whether the folder looks restored, and no tracker that has caught up with the swarm has its catalogue.
 func (f *Folder) Unconfirmed() bool {
 	copies := f.copies()

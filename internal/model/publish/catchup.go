@@ -64,7 +64,11 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		base, found := f.commonAncestor(d.parent, ahead[0].Catalog, d.restored)
 		descends := found && base.Stamp() == d.parent.Stamp() && ahead[0].Version > d.parent.Version
 		released := releaseHeldBack(d.parent, ahead)
-		merelyBehind := keep != Mine && len(ahead) == 1 && descends && !released
+		if keep == Swarms {
+			d.precautions = precautions{}
+		}
+		hasOwnChanges := !descends || released || !d.precautions.areIn(ahead[0].Catalog)
+		merelyBehind := keep != Mine && len(ahead) == 1 && !hasOwnChanges
 		if merelyBehind {
 			d.Catalog = ahead[0].Catalog
 		} else if err := d.join(ahead, keep); err != nil {
@@ -116,7 +120,7 @@ func (d *draft) adopt(newer verifiedCopy) error {
 	if err := durable.WriteFile(f.path(catalogFile), newer.Envelope, 0o644); err != nil {
 		return err
 	}
-	f.noteSaved(d.restored)
+	f.noteSaved(d.restored, d.precautions)
 	f.saveSpare(newer.Envelope)
 	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, newer.Ancestors)
 	if newer.Key != d.parent.Key {
@@ -196,7 +200,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	joined.Invites = without(joined.Invites, joined.Revoked...)
 	keepWithdrawn(joined.Models, d.parent, copies)
 	joined.SetParents(parents...)
-	d.Catalog = joined
+	d.Catalog = d.precautions.addTo(joined)
 	for _, theirs := range copies {
 		d.noteWithdrawals(theirs.Catalog)
 	}

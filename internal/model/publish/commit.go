@@ -31,6 +31,8 @@ type draft struct {
 	restored catalog.Stamp
 	// mayBeBehind means that the folder looks restored, and that no tracker has confirmed the parent.
 	mayBeBehind bool
+	// precautions are those that CatchUp must keep.
+	precautions precautions
 	// endsTheft means that the draft must be signed even if the catalogue is full. The folder may be behind a thief's
 	// catalogue, and then no other command can make room.
 	endsTheft bool
@@ -56,6 +58,9 @@ func (f *Folder) update(edit func(*draft) error) error {
 		d.mayBeBehind = d.restored != catalog.Stamp{} && !confirms(copies, d.parent)
 		if err := edit(d); err != nil {
 			return err
+		}
+		if !d.mayBeBehind {
+			d.precautions = precautions{}
 		}
 		retiresOne := slices.ContainsFunc(d.parent.Models, func(m catalog.Model) bool {
 			_, still := d.Model(m.ID())
@@ -89,7 +94,8 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		if err := f.finishRenewals(parent); err != nil {
 			return err
 		}
-		d := &draft{folder: f, parent: parent, parentEnvelope: envelope, restored: f.restoredWith(parent)}
+		own, _ := f.ownProvenance()
+		d := &draft{folder: f, parent: parent, parentEnvelope: envelope, restored: f.restoredWith(parent), precautions: own.Precautions}
 		// The draft is decoded again, so that it shares no list with its parent.
 		if d.Catalog, err = catalog.Inspect(envelope); err != nil {
 			return err
@@ -103,6 +109,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 			return err
 		}
 		d.forgetOldRevocations()
+		d.precautions.keepThoseIn(d.Catalog)
 		d.noteWithdrawals(d.parent)
 		d.HeldBack = nil // The folder's own catalogue is never an interim one.
 		signed, err := d.sign()
@@ -183,7 +190,7 @@ func (d *draft) save(signed []byte) error {
 		}
 		return err
 	}
-	f.noteSaved(d.restored)
+	f.noteSaved(d.restored, d.precautions)
 	f.saveSpare(signed)
 	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, append(d.Ancestors, d.restored))
 	var err error

@@ -26,6 +26,23 @@ type provenance struct {
 	// Restored is the catalogue with which the folder was last restored, or has since caught up. It is
 	// zero once the folder has overruled the swarm by declaring a theft.
 	Restored catalog.Stamp `json:"restored,omitzero"`
+	// Precautions are those that the operator has taken since, while the folder may have been behind.
+	Precautions precautions `json:"precautions,omitzero"`
+}
+
+// IsCopy reports whether the folder has been restored or copied since it last saved a catalogue.
+func (f *Folder) IsCopy() bool {
+	_, found := f.ownProvenance()
+	return !found
+}
+
+// ownProvenance returns what the folder itself has noted, and not what came with a backup.
+func (f *Folder) ownProvenance() (p provenance, found bool) {
+	text, _ := os.ReadFile(filepath.Join(f.dir, historyDir, provenanceFile))
+	if json.Unmarshal(text, &p) != nil || p.SavedNs != f.catalogChangedNs() {
+		return provenance{}, false
+	}
+	return p, true
 }
 
 // restoredWith returns the catalogue that the folder had when it was last restored, given the one that
@@ -47,8 +64,8 @@ func (f *Folder) restoredWith(current catalog.Catalog) catalog.Stamp {
 }
 
 // noteSaved records that the folder itself has just saved its catalogue.
-func (f *Folder) noteSaved(restored catalog.Stamp) {
-	text, _ := json.Marshal(provenance{f.catalogChangedNs(), restored})
+func (f *Folder) noteSaved(restored catalog.Stamp, taken precautions) {
+	text, _ := json.Marshal(provenance{f.catalogChangedNs(), restored, taken})
 	_ = durable.Mkdir(f.path(historyDir), 0o755)
 	_ = os.WriteFile(filepath.Join(f.dir, historyDir, provenanceFile), text, 0o644)
 }

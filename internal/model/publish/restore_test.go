@@ -208,3 +208,44 @@ func TestAWebAddressIsKeptWhileItsLocalCopyWaitsForTheSeed(t *testing.T) {
 		}
 	}
 }
+
+func TestCatchingUpKeepsThePrecautionsTakenInARestoredFolder(t *testing.T) {
+	banned := networks("10.0.0.0/8")
+	take := func(f *Folder) { check(t, f.Ban(nil, banned), f.TrustEveryone(false)) }
+	undo := func(f *Folder) { check(t, f.Lift(nil, banned), f.TrustEveryone(true)) }
+	kept := func(restored, swarm *Folder, keep Side) bool {
+		must(hearing(restored, swarm).CatchUp(keep, false))
+		c := must(restored.Catalog())
+		if isBanned := len(c.BannedNetworks) > 0; isBanned == c.TrustsEveryone {
+			t.Errorf("the bans are %v, and the trust in everyone is %v", c.BannedNetworks, c.TrustsEveryone)
+		}
+		return len(c.BannedNetworks) > 0
+	}
+	for _, inBackup := range []bool{true, false} {
+		swarm := newFolder(t)
+		if inBackup {
+			take(swarm)
+		}
+		restored := backUp(t, swarm)
+		if !inBackup {
+			take(swarm) // These are the very catalogues that the restored folder will sign.
+		}
+		undo(swarm)
+		take(restored)
+		if !inBackup && kept(backUp(t, restored), swarm, Unchosen) {
+			t.Error("precautions that came with a backup outlast the swarm's later changes")
+		}
+		if !kept(restored, swarm, Unchosen) {
+			t.Errorf("precautions are undone (in the backup too: %v)", inBackup)
+		}
+	}
+
+	swarm := newFolder(t)
+	take(swarm)
+	restored := backUp(t, swarm)
+	undo(swarm)
+	take(restored)
+	if kept(restored, swarm, Swarms) {
+		t.Error("the folder's precautions stay although only the swarm's changes are to")
+	}
+}

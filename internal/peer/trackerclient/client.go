@@ -201,12 +201,14 @@ func (c *Client) followTrackers(ctx context.Context, running *sync.WaitGroup) {
 	trackers := c.trackers.chosen()
 	links := make([]*link, len(trackers))
 	for i, tracker := range trackers {
+		current := c.metadata.CurrentAddrs(tracker.ID)
 		if known := c.trackers.linkTo(tracker.ID); known != nil {
 			links[i] = known
-			known.network.SetAddrs(tracker.Addrs)
+			known.network.SetAddrs(tracker.Addrs, current)
 			continue
 		}
 		l := &link{client: c, tracker: tracker.ID, network: c.host.LinkTo(tracker)}
+		l.network.SetAddrs(tracker.Addrs, current)
 		l.ctx, l.stop = context.WithCancel(ctx)
 		links[i] = l
 		running.Go(func() { l.network.Run(l.ctx, l) })

@@ -23,19 +23,22 @@ const (
 )
 
 // Fresh reports whether the node's catalogue is known to be the newest. That is so if a
-// tracker which has spoken lately has confirmed its own catalogue, and the node has that very one.
+// tracker which has spoken lately has confirmed its own catalogue, and the node has that very one. A server that
+// the tracker has moved from confirms nothing, since the operator's later changes go to the new one.
 func (c *Client) Fresh() bool {
 	own := c.metadata.Catalog().Stamp()
-	return c.anyState(func(state wire.State) bool {
+	return c.anySession(func(s *session) bool {
+		state := s.state
 		sameDigest := state.CatalogDigest == own.Digest || state.CatalogDigest == 0 // A tracker of protocol 8 sends none.
-		return state.CatalogConfirmed && state.CatalogVersion == own.Version && sameDigest
+		moved := s.conn != nil && !s.conn.IsAt(c.metadata.CurrentAddrs(s.link.tracker))
+		return state.CatalogConfirmed && state.CatalogVersion == own.Version && sameDigest && !moved
 	})
 }
 
 // InTouch reports whether any tracker is talking to the node. One that is still catching up
 // cannot confirm the catalogue, but it can find the holders of what the catalogue lists.
 func (c *Client) InTouch() bool {
-	return c.anyState(func(wire.State) bool { return true }) || c.TrackerDelivers()
+	return c.anySession(func(*session) bool { return true }) || c.TrackerDelivers()
 }
 
 // TrackerDelivers reports whether some tracker is in the middle of a long message, behind which its others must wait.
@@ -50,13 +53,13 @@ func (c *Client) TrackerDelivers() bool {
 	return false
 }
 
-// anyState reports whether some tracker has spoken lately, and its latest State satisfies matches.
-func (c *Client) anyState(matches func(wire.State) bool) bool {
+// anySession reports whether some tracker has spoken lately, and its session satisfies matches.
+func (c *Client) anySession(matches func(*session) bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for s := range c.trackers.sessions {
 		spokeLately := s.greeted && since(s.heardAt) < freshFor
-		if spokeLately && matches(s.state) {
+		if spokeLately && matches(s) {
 			return true
 		}
 	}

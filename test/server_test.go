@@ -1,0 +1,141 @@
+//go:build unix
+
+package test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// addSecondTracker starts a tracker on another machine, and has the swarm list it.
+func (s *swarm) addSecondTracker() *machine {
+	second := newMachine(s.t)
+	addr, err := loopback.FreeAddr()
+	check(s.t, err)
+	tracker := second.daemon("tracker", "--join", s.invite.String(), "--listen", addr)
+	s.operator.run("trackers", "--add", fmt.Sprintf("%x@%s", tracker.ID[:], addr))
+	eventually(s.t, "the second tracker has the catalogue", func() bool { return s.heard(second, wire.Tracker).Version == s.catalog().Version })
+	return second
+}
+
+func TestVolunteersFollowAServerThatMovesWhileTheOldOneRuns(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	volunteer := s.volunteer()
+	volunteer.donate(2)
+	s.awaitCopies(1, 1)
+
+	server := newMachine(t)
+	check(t, os.CopyFS(filepath.Join(server.data, "operator"), os.DirFS(filepath.Join(s.operator.data, "operator"))))
+	for _, role := range []string{"tracker", "seed"} {
+		key, err := os.ReadFile(filepath.Join(s.operator.data, role, "identity.key"))
+		check(t, err)
+		check(t, os.Mkdir(filepath.Join(server.data, role), 0o700))
+		check(t, os.WriteFile(filepath.Join(server.data, role, "identity.key"), key, 0o600))
+	}
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	server.run("trackers", "--add", fmt.Sprintf("%x@%s", s.tracker.ID[:], addr))
+	server.daemon("host")
+	was := s.catalog().Models[0].Manifest
+	file := generate(t, 2)
+	server.run("publish", file, "--name", model, "--no-profile")
+
+	eventually(t, "the donor has heard from the new server", func() bool { return s.heard(volunteer, wire.Donor).Models[0].Manifest != was })
+	eventually(t, "the old seed has stepped aside", func() bool { return strings.Contains(s.seed.stderr.String(), "has moved this seed") })
+	// This volunteer has the first invite, and so reaches the old server first.
+	s.volunteer().beginChat().wantReply(reference(t, file, prompt, tokens))
+}
+
+func TestStatusCountsNoCopiesOfAVersionThatTheTrackerHasNotHeardOf(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	s.donor(2)
+	s.awaitCopies(1, 1)
+	s.seed.kill()
+	s.operator.run("describe", model, "--license", "MIT")
+	if copies := s.status().Models[0].MinCopies; copies != 1 {
+		t.Errorf("after a change that leaves the version as it was, it has %d copies", copies)
+	}
+	s.operator.run("publish", generate(t, 2), "--name", model, "--no-profile")
+	if models := s.status().Models; len(models) != 1 || models[0].MinCopies != 0 {
+		t.Errorf("status says %+v", models)
+	}
+}
+
+func TestAWithdrawalInAPauseReachesASecondTracker(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	second := s.addSecondTracker()
+	s.operator.run("pause")
+	s.operator.run("withdraw", model, "--despite-pause")
+	eventually(t, "the second tracker has heard", func() bool { return len(s.heard(second, wire.Tracker).Models) == 0 })
+}
+
+func TestPublishReturnsOnceTheTrackerHasTheModel(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	for seed := 2; seed < 6; seed++ {
+		s.operator.run("publish", generate(t, seed), "--name", model, "--no-profile")
+		if s.heard(s.operator, wire.Tracker).Version != s.catalog().Version {
+			t.Fatal("the tracker still lists the replaced version")
+		}
+	}
+}
+
+func TestTheSeedAnnouncesNoReplacementWhoseFileIsAway(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	served := s.catalog().Models[0].Manifest
+	listed := func() bool { return s.heard(s.operator, wire.Tracker).Models[0].Manifest != served }
+	s.seed.kill()
+	file := generate(t, 2)
+	s.operator.run("publish", file, "--name", model, "--no-profile")
+	check(t, os.Rename(file, file+".away"))
+	seed := s.operator.daemon("seed")
+	eventually(t, "the seed has missed the file", func() bool { return strings.Contains(seed.stderr.String(), "cannot open the files") })
+	s.operator.run("ban", "198.51.100.0/24")
+	eventually(t, "the tracker has the ban", func() bool { return len(s.heard(s.operator, wire.Tracker).BannedNetworks) == 1 })
+	if listed() {
+		t.Fatal("the swarm has been told of a version that nobody can serve")
+	}
+	check(t, os.Rename(file+".away", file))
+	eventually(t, "the new version is announced", listed)
+}
+
+func TestARestoredServerDoesNotConfirmItsOwnCatalogue(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	confirmed := func() bool {
+		request := fmt.Sprintf(`{"model": %q, "max_tokens": 1, "messages": [{"role": "user", "content": %q}]}`, model, prompt)
+		response, err := http.Post(s.volunteer().daemon("serve").URL+"/v1/chat/completions", "application/json", strings.NewReader(request))
+		check(t, err)
+		defer response.Body.Close()
+		var reply struct{ Kestrel struct{ Confirmed *bool } }
+		check(t, json.NewDecoder(response.Body).Decode(&reply))
+		return *reply.Kestrel.Confirmed
+	}
+	eventually(t, "the seed has confirmed the catalogue", confirmed)
+	s.seed.kill()
+	s.tracker.kill()
+	folder := filepath.Join(s.operator.data, "operator")
+	backup := filepath.Join(t.TempDir(), "operator")
+	check(t, os.Rename(folder, backup))
+	check(t, os.CopyFS(folder, os.DirFS(backup)))
+	s.operator.daemon("host")
+	s.await("the seed has joined", func(status wire.Status) bool {
+		return slices.ContainsFunc(status.Peers, func(c wire.Census) bool { return c.Role == wire.Seed.String() })
+	})
+	if confirmed() {
+		t.Error("the backup's catalogue is confirmed before any volunteer has borne it out")
+	}
+}
