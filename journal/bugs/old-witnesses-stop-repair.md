@@ -8,7 +8,7 @@
 
 **Cause.** Room is made by an eviction, which needs three witnesses. An upgraded donor takes no word from an old one, so few of its spare copies can go.
 
-**Fix.** The tracker [no longer orders the hopeless evictions](old-witnesses-hold-up-new-model.md), but that was not enough. An old donor proves one kilobyte of a file that may have rotted or been deleted, so taking its word would bring back the loss of copies. A repair that waits loses nothing.
+**Fix.** The tracker [no longer orders the hopeless evictions](old-witnesses-hold-up-new-model.md), but that was not enough. An old donor proves one kilobyte of a file that may have rotted or been deleted, so taking its word would bring back the loss of copies. Nor would it do to download and verify the whole slice, since an old donor also serves a deleted file that it still has open, and does not say that it is about to delete its own copy. A repair that waits loses nothing.
 
 **Meanwhile.** Upgrade the remaining donors, or add disk.
 

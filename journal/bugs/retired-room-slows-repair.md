@@ -8,7 +8,7 @@
 
 **Cause.** Each retired slice that makes way needs a witness. After the first 512, a witness reads 10 slices or 20 MB a second for one network, whichever is less.
 
-**Fix.** There is none yet. The limit on slices keeps strangers from using up a donor's disk with seeks, and to delete with no witness lost data. With slices of 2 MB or more, the limit is above most uplinks.
+**Fix.** There is none yet. The limit on slices keeps strangers from using up a donor's disk with seeks, and its uplink with proofs, which do not wait in the upload queue. To delete with no witness lost data. With slices of 2 MB or more, the limit is above most uplinks.
 
 **Meanwhile.** Run `kestrel discard` once you are sure of the new version.
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -221,4 +222,26 @@ func TestAnInterruptedForceDeletesNoLastCopyThatItCouldSpare(t *testing.T) {
 	if lost := lostSlices(m, donors); lost > 0 {
 		t.Errorf("%d slices have no copy left", lost)
 	}
+}
+
+// Once its first allowance is used up, a witness must prove 250 slices in 3 s for a donor to shed 5,000 within its minute.
+func TestAWitnessKeepsUpWithALoweredCap(t *testing.T) {
+	t.Parallel()
+	const wanted = 250
+	_, m, donors := full(t, 2)
+	samples := slices.Repeat([]audit.Sample{{Ref: m.Ref(1), Slice: m.Slice(1)}}, wire.MaxHashedSpots)
+	claim := audit.Claim{Peer: donors[1].Host.Self(), Keeper: true, Samples: samples}
+	for range 512 / len(samples) {
+		donor.ExamineWitness(donors[0].Donor, t.Context(), claim)
+	}
+	proved := 0
+	for began := time.Now(); proved < wanted && time.Since(began) < 3*time.Second; time.Sleep(50 * time.Millisecond) {
+		testimony, _ := donor.ExamineWitness(donors[0].Donor, t.Context(), claim)
+		proved += len(testimony.Proved)
+	}
+	var err error
+	if proved < wanted {
+		err = fmt.Errorf("the witness proved %d slices in 3 s", proved)
+	}
+	knownbug.Shows(t, "witnesses-slow-a-lowered-cap", err)
 }
