@@ -318,3 +318,46 @@ func TestAGrammarDoesNotInventATimeZone(t *testing.T) {
 		wantExact(t, schema, `"`+local+`+01:00"`, `"`+local+`+"`)
 	}
 }
+
+func TestAnAnchorHoldsOnlyInItsOwnAlternative(t *testing.T) {
+	texts := []string{`""`, `"fix"`, `"fix:"`, `"fix: it"`, `"fixed"`, `"a fix"`, `"a/fix"`, `"a/fix: it"`, `"afix"`, `"feat"`, `" fix"`}
+	for _, pattern := range []string{`^(feat|fix)(:|$)`, `(^|/)fix$`, `(^|/)fix(:|$)`, `(^fix|feat)$`, `^(fix(:|$)|feat)`, `(^a/)?fix`, `fix(:$)?`, `^fix|feat$`} {
+		wantExact(t, `{"type": "string", "pattern": "`+pattern+`"}`, texts...)
+	}
+	// Here the grammar may allow more, which is left to the validation.
+	if !matcherOf(t, `{"type": "string", "pattern": "^fix(:|$)x*"}`).allows(`"fix: it"`) {
+		t.Error("the grammar cuts a valid value")
+	}
+}
+
+func TestAPatternsSpacesAndDigitsAreThoseOfItsWriter(t *testing.T) {
+	byHand := func(pattern string) string {
+		return `{"properties": {"v": {"type": "string", "pattern": "` + pattern + `"}}}`
+	}
+	byPydantic := func(pattern string) string {
+		return `{"properties": {"v": {"pattern": "` + pattern + `", "title": "V", "type": "string"}}}`
+	}
+	for _, test := range []struct{ schema, valid, invalid string }{
+		{byHand(`^[\\p{L}\\s]+$`), "山田\u3000太郎", "a1"},
+		{byHand(`^\\S+$`), `caf\u00e9`, "AB\u00a012"},
+		{byHand(`^[\\s-_]+$`), "\u202f-_", "A"},
+		{byHand(`^[^\\S\\n]$`), "\u00a0", `\n`},
+		{byHand(`^\\d+$`), "12", "١٢"},
+		{byHand(`^[\\s\\S]$`), `\u001b`, "ab"},
+		{byHand(`^.$`), `\u000B`, `\u000a`},
+		{byPydantic(`^\\d+\\s€$`), "١٢\u202f€", "12€"},
+		{byPydantic(`^\\D\\S$`), "a\ufeff", "١a"},
+		{`{"properties": {"v": {"format": "date", "title": "V", "type": "string"}}}`, "2020-01-01", "٢٠٢٠-01-01"},
+	} {
+		valid := `{"v":"` + test.valid + `"}`
+		invalid := `{"v":"` + test.invalid + `"}`
+		s := Parse(json.RawMessage(test.schema))
+		if s.Validate(valid) != nil || s.Validate(invalid) == nil {
+			t.Errorf("%v gave %v and %v", test, s.Validate(valid), s.Validate(invalid))
+		}
+		wantExact(t, test.schema, valid, invalid)
+	}
+	if s := Parse(json.RawMessage(byHand(`^(?!x)\\S+$`))); s.Validate(`{"v":"é"}`) != nil || s.Validate("{\"v\":\"a\u3000b\"}") == nil {
+		t.Error("a pattern that looks ahead has other spaces")
+	}
+}

@@ -16,6 +16,8 @@ import (
 // These are the members of classes of characters. The properties of emoji are those of Unicode 17.
 const (
 	unicodeWord = `\p{L}\p{M}\p{Nd}\p{Pc}`
+	// commonSpace has the spaces of both JavaScript and pydantic. It ends with a range, so that a hyphen after it begins none.
+	commonSpace = " \u00A0\u1680\u2028\u2029\u202F\u205F\u3000\t-\r\u2000-\u200A"
 
 	regionalIndicator = "\U0001F1E6-\U0001F1FF"
 	emojiComponent    = "\u0023\u002A\u0030-\u0039\u200D\u20E3\uFE0F\U0001F1E6-\U0001F1FF\U0001F3FB-\U0001F3FF\U0001F9B0-\U0001F9B3" +
@@ -91,21 +93,25 @@ func (s *Schema) spellOutBoundaries(pattern string) string {
 
 // membersOfEscape returns what an escape stands for within a class, or "" if it needs no rewriting.
 func (s *Schema) membersOfEscape(escape string) string {
-	// JSON Schema's patterns are JavaScript's, in which \w is only ASCII.
-	switch {
-	case escape == `\w` && s.byPydantic:
-		return unicodeWord
-	case escape == `\W` && s.byPydantic:
-		return outsideWords()
+	// JSON Schema's patterns are JavaScript's, in which \w and \d are only ASCII.
+	classes := map[string]string{`\s`: "\uFEFF" + commonSpace}
+	if s.byPydantic {
+		classes = map[string]string{`\s`: "\u0085" + commonSpace, `\w`: unicodeWord, `\d`: `\p{Nd}`}
+	}
+	if members := classes[strings.ToLower(escape)]; members != "" {
+		if isNegated := classes[escape] == ""; isNegated {
+			return outside(members)
+		}
+		return members
 	}
 	return map[string]string{
 		`\p{Regional_Indicator}`: regionalIndicator, `\p{Emoji_Component}`: emojiComponent, `\p{Extended_Pictographic}`: extendedPictographic,
 	}[escape]
 }
 
-// outsideWords returns the ranges of the characters that are not in unicodeWord, as the members of a class.
-func outsideWords() string {
-	class, _ := syntax.Parse("[^"+unicodeWord+"]", syntax.Perl) // The class is valid.
+// outside returns the ranges of the characters that are not among some, as the members of a class.
+func outside(some string) string {
+	class, _ := syntax.Parse("[^"+some+"]", syntax.Perl) // The class is valid.
 	var members strings.Builder
 	for i, r := range class.Rune {
 		if i%2 == 1 {

@@ -81,7 +81,7 @@ func (c *compiler) text(s shape, how spelling) Expr {
 	}
 	for _, n := range s {
 		if n.pattern != "" {
-			return c.pattern(n.pattern, how)
+			return c.pattern(c.schema.spellOut(n.pattern), how)
 		}
 	}
 	for _, n := range s {
@@ -104,12 +104,13 @@ func (c *compiler) chars(char Expr, minCount, maxCount int, how spelling) Expr {
 
 // pattern returns an expression for the strings in which a regular expression matches somewhere.
 func (c *compiler) pattern(expression string, how spelling) Expr {
-	re, err := syntax.Parse(inGoSyntax(c.schema.spellOut(expression)), syntax.Perl)
+	re, err := syntax.Parse(inGoSyntax(expression), syntax.Perl)
 	if err != nil {
 		c.note(fmt.Errorf("the schema's pattern is not a regular expression that Kestrel can parse: %w", err))
 		return never
 	}
-	return c.somewhere(re, how)
+	anyText := how.repeated(unbounded).anyChar() + "*"
+	return c.somewhere(re, how, anyText, anyText)
 }
 
 // patternToken matches the next part of a regular expression: an escape, a class, the opening of a
@@ -142,23 +143,46 @@ func inGoSyntax(expression string) string {
 	})
 }
 
-func (c *compiler) somewhere(re *syntax.Regexp, how spelling) Expr {
-	if re.Op == syntax.OpAlternate || re.Op == syntax.OpCapture {
-		var choices []Expr
-		for _, sub := range re.Sub {
-			choices = append(choices, c.somewhere(sub, how))
-		}
-		return OneOf(choices...)
-	}
-	before := how.repeated(unbounded).anyChar() + "*"
-	after := before
-	if hasAnchor(re, syntax.OpBeginText) {
+// somewhere returns an expression for a match of re between the texts before and after, which an anchor leaves out.
+func (c *compiler) somewhere(re *syntax.Regexp, how spelling, before, after Expr) Expr {
+	if needsAnchor(re, syntax.OpBeginText) {
 		before = Empty
 	}
-	if hasAnchor(re, syntax.OpEndText) {
+	if needsAnchor(re, syntax.OpEndText) {
 		after = Empty
 	}
+	mayBeAnchored := (before != Empty && hasAnchor(re, syntax.OpBeginText)) || (after != Empty && hasAnchor(re, syntax.OpEndText))
+	var parts []Expr
+	switch {
+	case !mayBeAnchored:
+	case re.Op == syntax.OpAlternate || re.Op == syntax.OpCapture:
+		for _, sub := range re.Sub {
+			parts = append(parts, c.somewhere(sub, how, before, after))
+		}
+		return OneOf(parts...)
+	case re.Op == syntax.OpConcat:
+		last := len(re.Sub) - 1
+		parts = append(parts, c.somewhere(re.Sub[0], how, before, Empty))
+		for _, sub := range re.Sub[1:last] {
+			parts = append(parts, c.regexp(sub, how))
+		}
+		return Sequence(append(parts, c.somewhere(re.Sub[last], how, Empty, after))...)
+	}
 	return Sequence(before, c.regexp(re, how), after)
+}
+
+// needsAnchor reports whether every match of re has the anchor.
+func needsAnchor(re *syntax.Regexp, anchor syntax.Op) bool {
+	needs := func(sub *syntax.Regexp) bool { return needsAnchor(sub, anchor) }
+	switch re.Op {
+	case syntax.OpAlternate:
+		return !slices.ContainsFunc(re.Sub, func(sub *syntax.Regexp) bool { return !needs(sub) })
+	case syntax.OpQuest, syntax.OpStar:
+		return false
+	case syntax.OpRepeat:
+		return re.Min > 0 && needs(re.Sub[0])
+	}
+	return re.Op == anchor || slices.ContainsFunc(re.Sub, needs)
 }
 
 func hasAnchor(re *syntax.Regexp, anchor syntax.Op) bool {
@@ -243,12 +267,32 @@ func class(ranges []rune, how spelling) Expr {
 				choices = append(choices, Literal(quoted[1:len(quoted)-1]))
 			}
 		}
-		if pair[0] <= unicode.MaxASCII+1 && pair[1] == unicode.MaxRune {
+		// A class that leaves out a few such characters leaves their escapes to the validation.
+		if pair[1] == unicode.MaxRune {
 			choices = append(choices, `("\\u" nonascii)`)
 		}
+	}
+	if !how.isBare() {
+		choices = append(choices, controlEscapes(holds)...)
 	}
 	if plain != "" {
 		choices = append(choices, Expr("["+plain+"]"))
 	}
 	return OneOf(choices...)
+}
+
+// controlEscapes returns expressions for the escapes, such as \u001b, of the control characters that a class holds.
+func controlEscapes(holds func(rune) bool) (choices []Expr) {
+	for high := range rune(2) {
+		var digits string
+		for low := range rune(16) {
+			if holds(16*high + low) {
+				digits += fmt.Sprintf("%x%X", low, low)
+			}
+		}
+		if digits != "" {
+			choices = append(choices, Sequence(Literal(fmt.Sprintf(`\u00%d`, high)), Expr("["+digits+"]")))
+		}
+	}
+	return choices
 }
