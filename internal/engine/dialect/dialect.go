@@ -22,6 +22,9 @@ type dialect struct {
 
 	think, calls           pair
 	answer, answerEnd, end string
+	// wrapper has the tags in which the model encloses each answer, if its template has such. Unlike answer and answerEnd, they
+	// are no part of a grammar.
+	wrapper pair
 	// shortGap is what the family writes after its reasoning, if that is less than a blank line.
 	shortGap string
 	// call is the pattern of a tool call, and argument is the pattern of one of its arguments. If
@@ -162,10 +165,17 @@ func dialectOf(template string) dialect {
 	at := slices.IndexFunc(all, func(d dialect) bool {
 		return strings.Contains(template, d.signature) && strings.Contains(template, d.versionSignature)
 	})
-	if at < 0 {
-		return unknownDialect(template)
+	d := unknownDialect(template)
+	if at >= 0 {
+		d = all[at]
 	}
-	return all[at]
+	// These are the tags of Hunyuan and of ERNIE.
+	for _, tags := range []pair{{"<answer>", "</answer>"}, {"<response>", "</response>"}} {
+		if strings.Contains(template, tags.open) && strings.Contains(template, tags.end) {
+			d.wrapper = tags
+		}
+	}
+	return d
 }
 
 // dsml returns the dialect for one version of DeepSeek's markup language. The versions differ only
@@ -208,13 +218,16 @@ func (d dialect) allMarks() []mark {
 		opener = d.call.opening()
 	}
 	marks := []mark{
-		{d.think.open, atStart, inReasoning},
+		{d.think.open, atStart | inContent, inReasoning},
 		{d.think.end, atStart | inReasoning, inContent},
 		{d.think.end, inContent, afterUnopenedReasoning},
 		{opener, atStart | inReasoning | inContent, inCalls},
 	}
 	if d.variant != "" && d.calls.open == "" {
 		marks = append(marks, mark{d.variant.opening(), atStart | inReasoning | inContent, inCalls})
+	}
+	if d.wrapper.open != "" {
+		marks = append(marks, mark{d.wrapper.open, atStart | inContent, inContent}, mark{d.wrapper.end, inContent, inContent})
 	}
 	for _, tag := range d.foreignTags {
 		marks = append(marks, mark{tag, atStart | inReasoning | inContent, inForeignMarkup})

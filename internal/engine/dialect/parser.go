@@ -80,6 +80,8 @@ type Parser struct {
 	brokeInLaterCall bool
 	// hasQuoted means that the content has quoted a call.
 	hasQuoted bool
+	// isWrapped means that the content has begun with the opening tag of the dialect's wrapper.
+	isWrapped bool
 	pieces    []engine.Piece
 }
 
@@ -220,7 +222,9 @@ func (p *Parser) Finish(cutShort bool) []engine.Piece {
 		p.readCalls(cutShort)
 		p.advanceAll()
 	}
-	p.pass(p.pending)
+	if !p.isWrapped || strings.TrimSpace(p.pending) != p.dialect.wrapper.end {
+		p.pass(p.pending)
+	}
 	if p.section == inHeader {
 		p.endHeader(cutShort)
 	}
@@ -258,6 +262,9 @@ func (p *Parser) advance() bool {
 		return true
 	}
 	p.pending = p.pending[len(found.text):]
+	if found.text == p.dialect.wrapper.open {
+		p.isWrapped = true
+	}
 	next := found.to
 	if p.section == inHeader {
 		if announced := p.endHeader(false); announced != inContent {
@@ -279,16 +286,42 @@ func (p *Parser) firstMark() (at int, found *mark) {
 		rest := p.pending[at:]
 		for i, m := range p.marks {
 			switch {
-			case m.from&p.section == 0:
-			case m.to == inCalls && p.section == inContent && p.isJSON && (p.begun || trimLeft(p.pending[:at]) != ""):
+			case m.from&p.section == 0 || m.text[0] != rest[0]:
+			case p.section == inContent && p.mustBeginContent(m) && (p.begun || trimLeft(p.pending[:at]) != ""):
 			case strings.HasPrefix(rest, m.text):
-				return at, &p.marks[i]
+				if isMarkup, isSettled := p.isMarkup(m, rest[len(m.text):]); !isSettled {
+					return at, nil
+				} else if isMarkup {
+					return at, &p.marks[i]
+				}
 			case strings.HasPrefix(m.text, rest):
 				return at, nil
 			}
 		}
 	}
 	return len(p.pending), nil
+}
+
+// mustBeginContent reports whether a mark is ordinary text once the content has begun.
+func (p *Parser) mustBeginContent(m mark) bool {
+	return m.to == inReasoning || m.text == p.dialect.wrapper.open || (m.to == inCalls && p.isJSON)
+}
+
+// isMarkup reports whether a mark has its effect, and is not only mentioned. That may not be settled by the text after it so far.
+func (p *Parser) isMarkup(m mark, after string) (isMarkup, isSettled bool) {
+	wrapper := p.dialect.wrapper
+	switch {
+	case m.text == wrapper.open && p.isWrapped, m.text == wrapper.end && !p.isWrapped:
+		return false, true
+	case m.text == wrapper.open, m.to == inReasoning && p.section == inContent:
+		// An answer about a tag may begin with that tag.
+		return !strings.HasPrefix(after, " "), after != ""
+	case m.text == wrapper.end:
+		// Only calls may follow this tag. Finish deals with one that ends the reply.
+		opening := p.dialect.call.opening()
+		return strings.HasPrefix(trimLeft(after), opening), !strings.HasPrefix(opening, trimLeft(after)) || trimLeft(after) == opening
+	}
+	return true, true
 }
 
 func (p *Parser) enter(next section) {

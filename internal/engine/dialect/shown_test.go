@@ -358,3 +358,19 @@ func TestACallThatMayOnlyBeShownIsNotMade(t *testing.T) {
 	}
 	knownbug.Shows(t, "call-that-may-only-be-shown-is-made", errors.Join(made...))
 }
+
+func TestReasoningIsSeparatedAlthoughThePromptHasClosedIt(t *testing.T) {
+	const template = "<tool_call><think></think>"
+	req := engine.Request{Messages: hello, Tools: tools}
+	thought := "I could do this:\n" + hermes("write", `{"text": "a"}`) + "No."
+	for _, step := range []int{1, 1000} {
+		p := begin(t, template, req).Parser
+		got := parse(p, "\n<think>\n"+thought+"\n</think>\n\nI will not.", step)
+		if got.Reasoning != thought || got.Content != "I will not." || got.Calls != nil || p.Err() != nil {
+			t.Errorf("got %+q and %v", got, p.Err())
+		}
+	}
+	for _, mention := range []string{"<think> opens reasoning.", "Write <think>Hm.</think>Yes."} {
+		expectCalls(t, template, req, mention, 0)
+	}
+}

@@ -61,3 +61,31 @@ func TestUnknownMarkupIsRefusedAndNeverContent(t *testing.T) {
 		})
 	}
 }
+
+func TestTheTagsAroundAnAnswerAreMarkup(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	for _, tag := range []string{"answer", "response"} {
+		named := strings.NewReplacer("TAG", tag).Replace
+		template := named("<tool_call>{% for m in messages %}<TAG>{{ m.content }}</TAG>{% endfor %}assistant")
+		for reply, want := range map[string]struct {
+			content string
+			calls   int
+		}{
+			"<think>Hm.</think>\n<TAG>\nParis.\n</TAG>\n":                 {"Paris.", 0},
+			"<TAG>Paris.</TAG>\n" + hermes("write", `{"text": "a"}`):      {"Paris.", 1},
+			"<TAG>Write <TAG>4</TAG> there.</TAG>":                        {"Write <TAG>4</TAG> there.", 0},
+			"<TAG><TAG>4</TAG></TAG>":                                     {"<TAG>4</TAG>", 0},
+			"<TAG> is a tag, and so is </TAG>":                            {"<TAG> is a tag, and so is </TAG>", 0},
+			"<think>I will write <TAG>4</TAG>.</think>Write <TAG>4</TAG>": {"Write <TAG>4</TAG>", 0},
+		} {
+			for _, step := range []int{1, 1000} {
+				p := begin(t, template, req).Parser
+				if got := parse(p, named(reply), step); got.Content != named(want.content) || len(got.Calls) != want.calls || p.Err() != nil {
+					t.Errorf("%q gave %+q and %v", named(reply), got, p.Err())
+				}
+			}
+		}
+		// A model whose template lacks the tags writes them only when it is asked to.
+		expectCalls(t, qwen3, req, named("<TAG>4</TAG>"), 0)
+	}
+}

@@ -1,0 +1,13 @@
+# Reasoning came as content, and a drafted call was made, if the request had turned reasoning off
+
+**Fixed.**
+
+**Found by** an outside test of the clients.
+
+**How it showed.** The model opened `<think>` all the same. The client got the tags and the reasoning as content, and was given a call that the model had only drafted there.
+
+**Cause.** The prompt had closed the reasoning, so the reply began in the content, where `<think>` opened nothing.
+
+**Fix.** `<think>` opens reasoning wherever no content has come before it. After closed reasoning it is only mentioned if a space follows it, since an answer about that tag may begin with it.
+
+**Test.** `TestReasoningIsSeparatedAlthoughThePromptHasClosedIt`
