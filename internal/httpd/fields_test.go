@@ -290,3 +290,24 @@ func TestAnUnknownPathUnderMessagesGetsAnthropicsError(t *testing.T) {
 		t.Errorf("got %d %s", w.Code, w.Body)
 	}
 }
+
+func TestReasoningHasWhatClientsNeedToSendItBack(t *testing.T) {
+	h := handler(chatFunc(func(_ context.Context, _ engine.Request, out chatter.Callbacks) error {
+		return errors.Join(out.Piece(engine.Piece{Reasoning: "Hm."}), out.Piece(engine.Piece{Content: "Yes."}))
+	}))
+	stream := postFields(h, messagesPath, `"stream": true`).Body.String()
+	thinking, rest, _ := strings.Cut(stream, "content_block_stop")
+	if !strings.Contains(thinking, `"signature_delta"`) || strings.Contains(rest, "signature") {
+		t.Errorf("Anthropic's stream is %s", stream)
+	}
+	for fields, want := range map[string]bool{
+		`"include": ["reasoning.encrypted_content"]`:                 true,
+		`"include": ["reasoning.encrypted_content"], "stream": true`: true,
+		`"include": null`: false,
+	} {
+		w := postFields(h, responsesPath, fields)
+		if w.Code != http.StatusOK || strings.Contains(w.Body.String(), `"encrypted_content"`) != want {
+			t.Errorf("%s: got %d %s", fields, w.Code, w.Body)
+		}
+	}
+}

@@ -71,6 +71,11 @@ func (a *answer) Piece(p engine.Piece) {
 }
 
 func (a *answer) closeBlock() {
+	if a.lastType == "thinking" {
+		// In a stream, clients take the signature only from this event.
+		delta := api.Object{"type": "signature_delta", "signature": signature}
+		a.send("content_block_delta", a.conn.WithVersion(api.Object{"index": a.blocks - 1, "delta": delta}))
+	}
 	if a.blocks > 0 {
 		a.send("content_block_stop", api.Object{"index": a.blocks - 1})
 	}
@@ -94,9 +99,11 @@ func (a *answer) send(kind string, fields api.Object) {
 
 func text(s string) api.Object { return api.Object{"type": "text", "text": s} }
 
-// thinking returns a block of reasoning. It has a dummy signature, because clients drop blocks that have none.
+// signature is the dummy that each block of reasoning has, because clients drop blocks that have none.
+const signature = "unsigned"
+
 func thinking(s string) api.Object {
-	return api.Object{"type": "thinking", "thinking": s, "signature": "unsigned"}
+	return api.Object{"type": "thinking", "thinking": s, "signature": signature}
 }
 
 func toolUse(call engine.Call, input string) api.Object {

@@ -2,6 +2,7 @@ package openai
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -98,6 +99,7 @@ func (r *response) last() *item {
 func (r *response) open(it item) {
 	r.closeLast()
 	it.isOutput = true
+	it.wantsEncrypted = slices.Contains(r.request.Include, "reasoning.encrypted_content")
 	r.output = append(r.output, it)
 	added := it.object([]api.Object{})
 	added["status"] = "in_progress"
@@ -175,6 +177,10 @@ func (it item) object(parts []api.Object) api.Object {
 	switch it.Type {
 	case itemReasoning:
 		o["summary"] = parts
+		if it.wantsEncrypted {
+			// A client that asks for this drops reasoning that lacks it. A dummy does, since the summary has all of the text.
+			o["encrypted_content"] = "unencrypted"
+		}
 	case itemMessage:
 		o["role"] = it.Role
 		o["content"] = parts

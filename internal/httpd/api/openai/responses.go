@@ -20,6 +20,7 @@ type responseRequest struct {
 	Input           input                 `json:"input"`
 	Previous        string                `json:"previous_response_id"`
 	Store           engine.Optional[bool] `json:"store"`
+	Include         []string              `json:"include"`
 	MaxOutputTokens engine.Optional[int]  `json:"max_output_tokens"`
 	Text            struct {
 		Format    format
@@ -60,6 +61,8 @@ type item struct {
 	// isOutput means that Kestrel has given the item its ID. Only then can it be referred to, since anyone could guess or
 	// reuse an ID that a client has chosen.
 	isOutput bool
+	// wantsEncrypted means that the client has asked for the encrypted_content of reasoning.
+	wantsEncrypted bool
 }
 
 // size returns about how many bytes the item takes in memory.
@@ -83,7 +86,7 @@ const itemReference = "item_reference"
 
 func (s *server) respond(c *api.Conn) error {
 	var r responseRequest
-	if err := c.Read(&r, harmless("include", "truncation", "client_metadata")...); err != nil {
+	if err := c.Read(&r, harmless("truncation", "client_metadata")...); err != nil {
 		return err
 	}
 	items, err := s.responses.expand(r.Previous, r.Input)
