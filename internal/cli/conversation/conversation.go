@@ -48,6 +48,10 @@ type Conversation struct {
 var errContextFull = errors.New("the reply is incomplete, because the conversation has filled the model's context; " +
 	"shorten the prompt, start a new conversation, or give a larger --context")
 
+// errOnlyReasoning means that a reply has left nothing in a pipe or a file, although the model has written something.
+var errOnlyReasoning = errors.New("the model ended its reply while it was still reasoning, so there is no answer; try again, " +
+	"or run it in a terminal to see the reasoning")
+
 // Version returns NAME@VERSION of the model that gave the conversation's replies, or "" if there have been none.
 func (c *Conversation) Version() string { return c.version }
 
@@ -206,6 +210,10 @@ func (c *Conversation) turn(ctx context.Context, before []engine.Message, prompt
 	reachedMaxTokens := req.MaxTokens > 0 && result.ReplyTokens >= req.MaxTokens
 	if err == nil && result.Finish == engine.FinishLength && !reachedMaxTokens {
 		err = errContextFull
+	}
+	hasOnlyReasoning := reply.Content == "" && reply.Reasoning != ""
+	if err == nil && hasOnlyReasoning && !reachedMaxTokens && !progress.IsTerminal(c.Out) {
+		err = errOnlyReasoning
 	}
 	needsNewline := err == nil || reply.Content+reply.Reasoning != ""
 	// Only a terminal gets a final newline. A pipe gets exactly the reply, as the API would give it.

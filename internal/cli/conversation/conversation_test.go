@@ -215,3 +215,17 @@ func TestASilentPipeIsNeitherAwaitedForEverNorTakenForEmpty(t *testing.T) {
 		})
 	}
 }
+
+func TestAPipeIsToldOfAReplyThatHasOnlyReasoning(t *testing.T) {
+	for content, wantsError := range map[string]bool{"": true, "4": false} {
+		talk := Conversation{
+			Out: io.Discard, Notes: io.Discard, Status: progress.NewLine(io.Discard),
+			Chat: func(_ context.Context, _ engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
+				return engine.Result{Finish: engine.FinishStop}, errors.Join(emit(engine.Piece{Reasoning: "It is 4."}), emit(engine.Piece{Content: content}))
+			},
+		}
+		if err := talk.Hold(t.Context(), "hello"); (err != nil) != wantsError {
+			t.Errorf("with the content %q, got %v", content, err)
+		}
+	}
+}
