@@ -37,7 +37,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## The chat page and the terminal
 
-- The chat page offers only the catalogue's models, so a withdrawn model that is whole on the disk cannot be chosen for a new conversation, although the APIs list it.
 - A message that fills all but one row of the terminal repeats its first line in the scrollback at each key (seen).
 - `unlimited` is refused as a flag, and `config` shows it as 0, which it then refuses (seen).
 

@@ -76,6 +76,9 @@ func TrimCache(dataDir, donorDir string, capBytes int64) error {
 	return cache.Close()
 }
 
+// WithdrawnHere returns the names of the withdrawn models of which the volunteer has slices.
+func (v *Volunteer) WithdrawnHere() []string { return v.inventory.WithdrawnHere() }
+
 // Store returns the slices that the volunteer keeps.
 func (v *Volunteer) Store() *store.Store { return v.store }
 

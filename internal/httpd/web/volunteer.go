@@ -28,8 +28,10 @@ type volunteer struct {
 }
 
 type volunteerState struct {
-	Models   []catalog.Model `json:"models"`
-	Trackers int             `json:"trackers"`
+	Models []catalog.Model `json:"models"`
+	// Withdrawn names the models that are no longer published, but are still on this machine. A name may come twice.
+	Withdrawn []string `json:"withdrawn"`
+	Trackers  int      `json:"trackers"`
 	// ShutOut is the reason why the trackers reject this machine. It is empty if they accept it.
 	ShutOut       string `json:"shut_out"`
 	SentBytes     int64  `json:"sent_bytes"`
@@ -62,11 +64,12 @@ func (v volunteer) state(*http.Request) (any, error) {
 	nodes := v.nodes()
 	first := volunteerOf(nodes[0])
 	s := volunteerState{
-		Models:   append([]catalog.Model{}, first.Metadata().Catalog().Models...),
-		Trackers: first.TrackerClient().Connected(),
-		ShutOut:  first.ShutOut(),
-		Traffic:  v.traffic(),
-		Paths:    make(map[string]int),
+		Models:    append([]catalog.Model{}, first.Metadata().Catalog().Models...),
+		Withdrawn: []string{},
+		Trackers:  first.TrackerClient().Connected(),
+		ShutOut:   first.ShutOut(),
+		Traffic:   v.traffic(),
+		Paths:     make(map[string]int),
 	}
 	for _, n := range nodes {
 		s.add(n)
@@ -84,6 +87,7 @@ func volunteerOf(n node.Member) *node.Volunteer {
 
 func (s *volunteerState) add(n node.Member) {
 	stats := volunteerOf(n).Stats()
+	s.Withdrawn = append(s.Withdrawn, volunteerOf(n).WithdrawnHere()...)
 	s.SentBytes += stats.SentBytes
 	s.ReceivedBytes += stats.ReceivedBytes
 	for path, neighbours := range stats.Paths {

@@ -239,3 +239,22 @@ func TestThePagePausesAndSetsLimits(t *testing.T) {
 		t.Errorf("the page is told %s", shown)
 	}
 }
+
+func TestThePageOffersAWithdrawnModelThatIsOnTheDisk(t *testing.T) {
+	t.Parallel()
+	swarm := nodetest.New(t)
+	chatter := swarm.StartChatter(node.Config{})
+	name := swarm.Model.Name()
+	if _, err := chatter.Pull(t.Context(), name, true); err != nil {
+		t.Fatal(err)
+	}
+	if err := swarm.Operator.Withdraw(name); err != nil {
+		t.Fatal(err)
+	}
+	swarm.Await("the chatter hears of the withdrawal", func() bool { return len(chatter.Metadata().Catalog().Models) == 0 })
+	page := browse(t, serve(t, "", volunteerSite(chatter)))
+	page.await("#model", "value", name)
+	page.say("hello")
+	page.await(".assistant", "textContent", reference(t, swarm.File, engine.Message{Role: "user", Content: "hello"}))
+	page.await("#about", "textContent", "withdrawn")
+}

@@ -79,6 +79,19 @@ func (inv *Inventory) List(ctx context.Context, describe func(*manifest.Manifest
 	return models, nil
 }
 
+// WithdrawnHere returns the names of the models that the catalogue no longer lists, and that have slices on the disk. It leaves
+// out versions that were signed with a stolen key.
+func (inv *Inventory) WithdrawnHere() (names []string) {
+	for _, r := range inv.cfg.Metadata.Retired() {
+		m := r.Manifest
+		_, listed := inv.cfg.Metadata.Catalog().Named(m.Name())
+		if !listed && !slices.Contains(names, m.Name()) && !inv.cfg.Metadata.Disowned(m.Hash()) && inv.Describe(m).LocalSlices > 0 {
+			names = append(names, m.Name())
+		}
+	}
+	return names
+}
+
 // Describe says what the catalogue says of one version of a model, and how much of it is on the disk.
 func (inv *Inventory) Describe(m *manifest.Manifest) Model {
 	model := Model{Model: catalog.Entry(m), Version: VersionOf(m.Hash()), Layers: m.Layers(), Experts: m.Experts()}

@@ -57,9 +57,13 @@ async function refresh() {
   else showLink("No tracker answers; what is on this machine still works", false);
   await limits.refresh(Boolean(state.donor));
 
-  chat.offer(state.models.map((m) => m.name));
+  chat.offer([...state.models.map((m) => m.name), ...state.withdrawn]);
   const model = state.models.find((m) => m.name === $("#model").value);
-  if (!model) return;
+  $(".map").style.visibility = model ? "" : "hidden";
+  if (!model) {
+    showUnlisted(state.withdrawn.includes($("#model").value));
+    return;
+  }
   const grid = await get(`ui/map?model=${encodeURIComponent(model.name)}`);
   showModel(model, grid);
   if (forecastFor !== model.name && !chat.isReplying()) {
@@ -75,6 +79,15 @@ function showModel(model, grid) {
   $("#local").textContent =
     `${number(grid.local_slices)} of ${count(model.slices, "slice")} · ${bytes(grid.local_bytes)} of ${bytes(model.bytes)} · ${share}%`;
   $("#about").textContent = [model.description, model.license && `Licence: ${model.license}`].filter(Boolean).join(" · ");
+}
+
+// showUnlisted takes away what the page has said of another model, when the catalogue lacks the one that is selected.
+function showUnlisted(isHere) {
+  $("#about").textContent = isHere ? "The operator has withdrawn this model. Only what is on this machine works." : "";
+  $("#local").textContent = "";
+  $("#caution").textContent = "";
+  $("#idle").hidden = true;
+  forecastFor = null;
 }
 
 // showForecast says what a first chat will cost, which users must know before they wait for it.
