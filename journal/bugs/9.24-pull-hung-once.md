@@ -14,6 +14,9 @@
 
 Both tests then passed 48 times each, eight at once on one core beside six busy loops, in 19 s at most.
 
+The cause might have gone before 0c4d4d6, so the first test was also run on c5a1a980, where it was written, on 55b2be3, and on the present code. Each passed 144 times, twelve at once on one core, in 12 s at most.
+Each also passed 84 times, six at once on one core, which 120 busy loops shared for much of the time. Those runs took up to 65 s on all three alike. So a machine that was four times as starved could reach the test's limit with no hang at all, but that was not shown.
+
 The waits of a pull were also read for a lost wake-up, and none was found. A fetch has a timer of its own, and fails once its patience has run out. Each wait for room looks again after 200 ms, and the wait for a sync is answered by the goroutine that syncs. The scheduler and the locks beneath those waits were not read in full.
 One wait can look like a hang and keep its promise: a seed that answers "busy" prolongs a fetch to five minutes, and the test gives up after four. Nothing shows that this was the cause. No test shows the bug, since it has never come again.
 
