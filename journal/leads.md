@@ -52,13 +52,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A pull claims no starvation while its node's chat waits, even for a slice that nobody has. It should then fail behind a busy holder.
 - A starving chat claims about 2,000 s at most before it gives up, so chats that are over 34 minutes late should still starve a newcomer.
 - On a downlink that switches between 100 kbit/s for 9 s and 40 Mbit/s for 1.5 s, a chat got only 8 MB in 100 s, but did not fail (seen). Starting slowly after a jam may be the reason.
-- With UDP blocked, a path that silently narrows to 1,400 bytes stalls the TCP session, and a chat fails (seen).
 - With `GOMEMLIMIT=24MiB` and slices of 20 MB, three honest chats took 47 s and not 3 s, since the guard on memory broke their connections (seen). At the default limit, slices of 700 MB broke none.
 - A newcomer's chat waited 71 s behind 14 others at a slow seed (seen). A larger crowd may make it fail.
 - A file that always gets 503 may be retried without end while another file of the same server answers.
-- Two turns on replaced versions took 21 and 27 s behind a symmetric NAT, which breaks A7 (seen). The wait before a relay may be paid again for each layer.
-- A pull claims no starvation while a chat of its node waits, even for a slice that nobody has. It should then fail behind a busy holder.
-- A web server that refuses 70% of requests at random fails a chat (seen).
 
 ## The operator's commands
 

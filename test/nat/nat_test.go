@@ -22,6 +22,7 @@ func TestBehindNAT(t *testing.T) {
 		"full volunteer":   fullVolunteerRelay,
 		"tracker relay":    trackerRelay,
 		"UDP blocked":      udpBlocked,
+		"narrow, no UDP":   narrowPathWithoutUDP,
 		"same router":      sameRouter,
 		"LAN swarm":        lanSwarm,
 		"IPv6 only":        ipv6Only,
@@ -96,6 +97,21 @@ func udpBlocked(s *swarm) {
 	s.awaitPeers("seed", "symmetric", 1)
 	s.awaitPeers("chatter", "dialable", 1)
 	chatter.chatsOver("reverse")
+}
+
+// The chatter's router drops large packets, and tells nobody.
+func narrowPathWithoutUDP(s *swarm) {
+	router := s.router(netns.Cone)
+	check(s.t, router.Nft("insert rule ip router forward meta l4proto udp drop"))
+	check(s.t, router.Nft("insert rule ip router forward meta length > 1280 drop"))
+	tracker, seed, chatter := s.open(), s.open(), s.behind(router)
+	for _, host := range []*netns.Host{tracker, seed, chatter} {
+		// Otherwise a batch of packets would cross the path as one.
+		check(s.t, host.IP("link set eth0 gso_max_segs 1"))
+	}
+	s.startTracker(tracker, tracker.Addr.String()).seed(seed)
+	s.awaitPeers("seed", "dialable", 1)
+	s.chatter(chatter).chatsOver("direct")
 }
 
 func sameRouter(s *swarm) {

@@ -14,6 +14,8 @@ const (
 	udpHeaderBytes  = 8
 	// tcpHeaderBytes includes the timestamp option.
 	tcpHeaderBytes = 32
+	// tcpPayloadBytes is what a segment holds beside that option.
+	tcpPayloadBytes = tcpSegmentBytes - 12
 
 	maxPacketPayloadBytes = 1452
 )
@@ -91,7 +93,8 @@ func (m *wireMeter) receivedTCP(bytes int, from netip.Addr) {
 
 // addTCP counts data in one direction, and an acknowledgement for every second packet in the other.
 func (m *wireMeter) addTCP(data, acks *atomic.Int64, bytes int, peer netip.Addr) {
-	headers := packetsFor(bytes) * (ipHeaderBytes(peer) + tcpHeaderBytes)
+	packets := (bytes + tcpPayloadBytes - 1) / tcpPayloadBytes
+	headers := packets * (ipHeaderBytes(peer) + tcpHeaderBytes)
 	m.add(data, bytes+headers)
 	m.add(acks, headers/2)
 }

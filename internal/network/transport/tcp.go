@@ -17,6 +17,9 @@ const (
 
 	// acceptPause is the wait after a failed accept, as when file descriptors run out.
 	acceptPause = 100 * time.Millisecond
+
+	// tcpSegmentBytes is the most data and options in a TCP packet. With the headers of IPv6 and TCP it makes 1,280 bytes.
+	tcpSegmentBytes = 1220
 )
 
 func (s *Sockets) listenTCP(addr *net.TCPAddr) error {
@@ -67,6 +70,9 @@ func (s *Sockets) DialTCP(ctx context.Context, id wire.PeerID, addr netip.AddrPo
 	defer end()
 	// Keep-alives are turned off here because tcpStream configures them.
 	d := net.Dialer{KeepAlive: -1}
+	if !addr.Addr().IsLoopback() {
+		d.Control = limitSegments
+	}
 	if ip := s.addr.Addr(); !ip.IsUnspecified() {
 		d.LocalAddr = &net.TCPAddr{IP: ip.AsSlice()}
 	}
