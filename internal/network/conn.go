@@ -100,12 +100,13 @@ type conn struct {
 func (h *Host) newConn(p *transport.Stream, o opening, caller bool) Conn {
 	addr := p.From()
 	from := addr.Addr()
-	h.countConn(from, +1)
+	withTracker := h.isTracker(p.Remote())
+	h.countConn(from, withTracker, +1)
 	c := &conn{Stream: p, edge: h.edge, path: o.Path, subnet: SubnetOf(from)}
 	h.introducers.noteConn(p.Remote(), c.subnet)
 	c.counts = h.traffic.open(o.Protocol, c.subnet)
 	c.release = sync.OnceFunc(func() {
-		h.countConn(from, -1)
+		h.countConn(from, withTracker, -1)
 		c.counts.conns.Add(-1)
 		if crossesNAT := o.Path == Punched || o.Path == Reverse; crossesNAT && p.OverUDP() {
 			h.connector.holes.add(p.Remote(), addr)
@@ -114,10 +115,13 @@ func (h *Host) newConn(p *transport.Stream, o opening, caller bool) Conn {
 	return h.edge.Wrap(c, Info{Protocol: o.Protocol, Caller: caller, ID: o.Token, Relay: p.Relay(), TCP: p.TCP()})
 }
 
-func (h *Host) countConn(from netip.Addr, change int) {
+func (h *Host) countConn(from netip.Addr, withTracker bool, change int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.conns.add(from, change)
+	if withTracker {
+		h.trackerConns += change
+	}
 }
 
 func (c *conn) Path() Path           { return c.path }

@@ -136,6 +136,19 @@ func TestOneSubnetCostsAVolunteerFewHandshakes(t *testing.T) {
 	})
 }
 
+func TestSessionsWithTrackersLeaveRoomForOnePeer(t *testing.T) {
+	w := newWorld(t)
+	w.tracker(Config{})
+	small := w.start(dialable, Config{MaxConns: 1})
+	caller := w.peers(dialable)[0]
+	awaitReach(t, small, dialable)
+	held := dial(t, caller, small.Self(), Direct)
+	defer held.Close()
+	if c, err := caller.Dial(t.Context(), small.Self(), Exchange, DialOptions{}); err == nil && errors.Join(roundTrip(c, 1), c.Close()) == nil {
+		t.Error("the Host took a second peer")
+	}
+}
+
 func TestAFullHostTurnsAwayAllButTrackers(t *testing.T) {
 	w := newWorld(t)
 	tracker := w.tracker(Config{})

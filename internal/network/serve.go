@@ -78,10 +78,11 @@ func (h *Host) isTracker(id wire.PeerID) bool {
 }
 
 // isFull reports whether the Host must refuse a peer for having too many connections, even after closing an idle one.
-// Its own trackers are never refused.
+// Its own trackers are never refused, and they never keep out the only other peer, or a donor's copies would be of no use.
 func (h *Host) isFull(caller wire.PeerID, from netip.Addr) bool {
 	h.mu.Lock()
-	full := !h.conns.accepts(from) && h.links[caller] == nil
+	hasPeers := h.conns.taken > h.trackerConns
+	full := hasPeers && !h.conns.accepts(from) && h.links[caller] == nil
 	closeIdle := h.closeIdle
 	callerConns := h.conns.bySubnet[SubnetOf(from)]
 	h.mu.Unlock()

@@ -10,6 +10,6 @@
 
 **Fix.** A chat waits only 3 s for a slice that no neighbour has, if all its neighbours are behind NAT or the version has been replaced. The turns of 14 s now take 7 to 11 s.
 
-**Cost.** A tracker relays somewhat more in those two cases: 3.8 MB for that turn on a replaced version, where it was 3.2 MB. Each layer that needs a new circuit still waits 3 s.
+**Cost.** A tracker relays somewhat more in those two cases: 3.8 MB for that turn on a replaced version, where it was 3.2 MB. Each layer that needs a new circuit still waits 3 s. The simulations of `walled-holders` and `walled-in` give the same waits as before.
 
 **Test.** Two stories in `internal/peer/schedule/testdata/scripts/helping.txt`.
