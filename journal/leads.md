@@ -59,9 +59,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## The operator's commands
 
 - An operator's command gives the whole catalogue 3 s to arrive (seen). Over a slow uplink, a folder on a machine with no tracker or seed should then miss that it is behind.
-- `withdraw --despite-pause` announces nothing, so a second tracker should not hear of it until the pause ends.
-- A seed that was given `--advertise` beside another tracker's address should be listed beside its own tracker again at each `host`.
-- After a restore, `catch-up` should lift again a ban that the backup has and that the swarm has since lifted, even if the operator repeats it first.
 - A server that moves with both node keys lost leaves the dead seed listed beside the new one (seen). Chats worked.
 
 ## Upgrades

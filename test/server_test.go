@@ -12,7 +12,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -137,5 +139,35 @@ func TestARestoredServerDoesNotConfirmItsOwnCatalogue(t *testing.T) {
 	})
 	if confirmed() {
 		t.Error("the backup's catalogue is confirmed before any volunteer has borne it out")
+	}
+}
+
+func TestACommandSaysThatATrackerKeepsARivalCatalogue(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	backup := t.TempDir()
+	check(t, os.CopyFS(backup, os.DirFS(filepath.Join(s.operator.data, "operator"))))
+	s.operator.run("ban", "198.51.100.0/24")
+	restored, err := publish.Open(backup)
+	check(t, err)
+	check(t, restored.Withdraw(model))
+	envelope, err := restored.Envelope()
+	check(t, err)
+	if err := node.Announce(t.Context(), restored, envelope); err == nil {
+		t.Error("a refused catalogue is reported as sent")
+	}
+}
+
+func TestHostKeepsAnAddressThatWasAdvertisedBesideAnotherTracker(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.addSecondTracker()
+	s.seed.kill()
+	s.tracker.kill()
+	forwarded := publish.SeedBeside(s.catalog().Trackers[1].Addrs[0])
+	s.operator.daemon("host", "--advertise", forwarded).kill()
+	s.operator.daemon("host")
+	if got := s.catalog().SeedAddrs[s.seed.ID]; got != forwarded {
+		t.Errorf("the seed is listed at %s, want %s", got, forwarded)
 	}
 }

@@ -24,11 +24,13 @@ changes that the trackers and this machine's seed have heard of, and prints them
 and wait until volunteers have connected.
 
 If you have signed changes in the restored folder meanwhile, catch-up joins them with the swarm's. Where both
-have changed the same model, the swarm's change stays. Joining needs the root key if both have changed the
-trackers or the signing key, or if the swarm's signing key is not in the folder. With --keep, only one side's
-changes stay. But an invite that either side has revoked stays revoked, and a seed or a tracker that either
-side has removed stays removed, unless the swarm would be left with no tracker. If the swarm has declared a
-theft since the backup, only --keep swarm is possible, and it also keeps the trackers that you have added.
+have replaced or withdrawn the same model, the swarm's change stays. Joining needs the root key if both have
+changed the trackers or the signing key, or if the swarm's signing key is not in the folder.
+
+With --keep, only one side's changes stay. But an invite that either side has revoked stays revoked, and a
+seed or a tracker that either side has removed stays removed, unless the swarm would be left with no
+tracker. If the swarm has declared a theft since the backup, only --keep swarm is possible, and it also
+keeps the trackers that you have added.
 
 Changes that were signed with a key which rotate-key has retired are taken only with --keep both or --keep
 swarm. Dismiss them with --keep mine.

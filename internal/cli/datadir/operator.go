@@ -152,6 +152,20 @@ func (d Dir) SetLastSeed(id wire.PeerID) {
 
 const lastSeedFile = "last-seed"
 
+// AdvertisedSeed returns the address that this machine's seed was last given by hand, or "".
+func (d Dir) AdvertisedSeed() string {
+	text, _ := os.ReadFile(d.path(advertisedSeedFile))
+	return string(text)
+}
+
+// SetAdvertisedSeed records what AdvertisedSeed returns.
+func (d Dir) SetAdvertisedSeed(addr string) {
+	// Without the record, an address beside another tracker's is only taken for a former one.
+	_ = durable.WriteFile(d.path(advertisedSeedFile), []byte(addr), 0o600)
+}
+
+const advertisedSeedFile = "advertised-seed"
+
 // NoteOwnSwarm records which swarm is run from this folder, if any is, for after the operator's folder has been moved away.
 func (d Dir) NoteOwnSwarm() {
 	folder, err := d.OpenOperator()

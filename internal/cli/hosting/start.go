@@ -106,7 +106,13 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		return nil, err
 	}
 	formerly := formerSeed(dir, c, id)
-	advertise = cmp.Or(advertise, followTracker(folder, c, publish.SeedAddress(c, id, formerly, ""), cfg))
+	byHand := advertise
+	listedAt := publish.SeedAddress(c, id, formerly, "")
+	beside, _ := folder.TrackerBeside(c, listedAt)
+	// Another tracker's machine may forward a port to this seed.
+	if forwarded := listedAt == dir.AdvertisedSeed() && beside.ID != cfg.BesideTracker && c.IsOperator(beside.ID); !forwarded {
+		advertise = cmp.Or(advertise, followTracker(folder, c, listedAt, cfg))
+	}
 	addr := publish.SeedAddress(c, id, formerly, advertise)
 	cfg.Invite = c.Invite()
 	cfg.Hosting.TrackerMayBeLocal = true
@@ -125,6 +131,9 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 			}
 		}
 		dir.SetLastSeed(id)
+		if byHand != "" {
+			dir.SetAdvertisedSeed(byHand)
+		}
 		return nil
 	}
 	return node.StartSeed(ctx, cfg)

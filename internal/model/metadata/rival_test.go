@@ -157,3 +157,24 @@ func TestANoticeOfATheftDisownsOnlyTheThiefsModels(t *testing.T) {
 		f.expect(f.next.Version, "a", "b")
 	}
 }
+
+func TestALaterCharterIsNoNewsOfAnUndatedTheft(t *testing.T) {
+	f := newFixture(t)
+	m := model(t, "a")
+	thefts := []catalog.Theft{{Key: f.signer.Key(), Genuine: []manifest.Hash{m.Hash()}}}
+	f.signer = catalog.NewSigner()
+	recharter := func(epoch uint64) {
+		if err := f.next.SetCharter(catalog.Charter{Epoch: epoch, Key: f.signer.Key(), Thefts: thefts}, f.root); err != nil {
+			t.Fatal(err)
+		}
+	}
+	recharter(1)
+	f.offer(f.sign(m), true, nil)
+	f.add(m, nil)
+	f.offer(f.sign(), true, nil)
+	recharter(2)
+	f.OfferTheftNotice(f.next.TheftNotice())
+	if f.Reinstated(m.Hash()) {
+		t.Error("a withdrawn version counts as the current one")
+	}
+}

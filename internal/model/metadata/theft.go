@@ -99,7 +99,13 @@ func (l *Store) RereadTheftMark() {
 // Reinstated reports whether a retired manifest is one that the operator listed on declaring a theft, of which the node has
 // only the notice. It is then the current version, as far as the node knows.
 func (l *Store) Reinstated(h manifest.Hash) bool {
-	noticeIsNewest := l.noticedCharter().LatestTheft() > l.Catalog().Epoch
+	noticed := l.noticedCharter()
+	own := l.Catalog()
+	// An earlier version of Kestrel did not date its thefts, so a later charter can seem to be news of one.
+	isNews := func(theft catalog.Theft) bool {
+		return !slices.ContainsFunc(own.Thefts, func(known catalog.Theft) bool { return known.Key == theft.Key && known.Epoch == theft.Epoch })
+	}
+	noticeIsNewest := noticed.LatestTheft() > own.Epoch && slices.ContainsFunc(noticed.Thefts, isNews)
 	return noticeIsNewest && slices.ContainsFunc(l.Retired(), func(r Retired) bool { return r.Hash() == h }) && !l.Disowned(h)
 }
 

@@ -328,7 +328,7 @@ func mergeTrackers(base, ours, theirs []wire.Peer) (merged []wire.Peer) {
 }
 
 // merge returns a catalogue with the changes that ours and theirs have each made to base. Where both
-// have changed the same model, theirs wins.
+// have changed the same model's weights, or its description, theirs wins.
 func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c := theirs
 	c.DiscardIn = 0 // One side may have retired a model since the other's discard.
@@ -349,11 +349,12 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c.SeedAddrs = mergeMaps(base.SeedAddrs, theirs.SeedAddrs, ours.SeedAddrs)
 	maps.DeleteFunc(c.SeedAddrs, func(id wire.PeerID, _ string) bool { return !slices.Contains(c.Seeds, id) })
 
-	models := mergeMaps(byName(base), byName(ours), byName(theirs))
+	models := mergeMaps(weightsByName(base), weightsByName(ours), weightsByName(theirs))
 	c.Models = nil
 	c.Profiles = make(map[manifest.Hash][]byte)
 	for _, name := range slices.Sorted(maps.Keys(models)) {
 		m := models[name]
+		m.About = mergeAbout(name, base, ours, theirs)
 		c.Models = append(c.Models, m)
 		for _, from := range []catalog.Catalog{ours, theirs} {
 			if profile := from.Profiles[m.Manifest]; profile != nil && c.ProfileBytes()+len(profile) <= catalog.MaxProfileBytes {
@@ -387,9 +388,23 @@ func mergeMaps[K, V comparable](base, ours, theirs map[K]V) map[K]V {
 	return merged
 }
 
-func byName(c catalog.Catalog) map[string]catalog.Model {
+// mergeAbout returns the description of a model that at least one side lists.
+func mergeAbout(name string, base, ours, theirs catalog.Catalog) catalog.About {
+	was, _ := base.Named(name)
+	own, weList := ours.Named(name)
+	other, theyList := theirs.Named(name)
+	if weList && (!theyList || other.About == was.About) {
+		return own.About
+	}
+	return other.About
+}
+
+// weightsByName returns a catalogue's models without their descriptions, so that a change to one of those cannot outweigh
+// a replacement or a withdrawal.
+func weightsByName(c catalog.Catalog) map[string]catalog.Model {
 	models := make(map[string]catalog.Model)
 	for _, m := range c.Models {
+		m.About = catalog.About{}
 		models[m.Name] = m
 	}
 	return models

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/knownbug"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -247,5 +248,19 @@ func TestCatchingUpKeepsThePrecautionsTakenInARestoredFolder(t *testing.T) {
 	take(restored)
 	if kept(restored, swarm, Swarms) {
 		t.Error("the folder's precautions stay although only the swarm's changes are to")
+	}
+}
+
+func TestADescriptionOutweighsNoChangeOfWeights(t *testing.T) {
+	swarm := newFolder(t)
+	publishTiny(t, swarm, "m", 1)
+	publishTiny(t, swarm, "n", 2)
+	restored := backUp(t, swarm)
+	license := func(about *catalog.About) { about.License = "MIT" }
+	check(t, swarm.Describe("m", license), swarm.Describe("n", license), restored.Withdraw("n"))
+	replacement := publishTiny(t, restored, "m", 3)
+	must(hearing(restored, swarm).CatchUp(Unchosen, false))
+	if models := must(restored.Catalog()).Models; len(models) != 1 || models[0].Manifest != replacement || models[0].License != "MIT" {
+		t.Errorf("the joined catalogue lists %+v", models)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -71,6 +72,21 @@ func announce(ctx context.Context, host *network.Host, tracker wire.Peer, envelo
 		if err == nil && status.CatalogVersion != version {
 			return fmt.Errorf("the tracker has version %d of the catalogue, and not version %d, which was sent to it", status.CatalogVersion, version)
 		}
+		if err == nil && hasRival(ctx, host, tracker, envelope) {
+			return fmt.Errorf("the tracker has another version %d of the catalogue, and keeps that; `kestrel catch-up --dry-run` shows how they differ", version)
+		}
 		return err
 	}
+}
+
+// hasRival reports whether a tracker says that its catalogue has the same version as the given one, but is not that one.
+func hasRival(ctx context.Context, host *network.Host, tracker wire.Peer, envelope []byte) bool {
+	sent, err := catalog.Inspect(envelope)
+	if err != nil {
+		return false
+	}
+	hello := &wire.Hello{Self: wire.Peer{ID: host.Self().ID, Role: wire.Chatter}, CatalogVersion: sent.Version}
+	isCatalog := func(m wire.Message) bool { return m.Kind() == wire.KindCatalog }
+	state, err := visitWith[*wire.State](ctx, host, tracker, isCatalog, hello)
+	return err == nil && state.CatalogVersion == sent.Version && state.CatalogDigest != 0 && state.CatalogDigest != sent.Stamp().Digest
 }
