@@ -138,14 +138,18 @@ func dialects() []dialect {
 			argument: "<parameter=$KEY>\n$VALUE\n</parameter>\n",
 			sampling: sampling(0.6, 0.95, 20),
 		},
+		{ // This entry is for models that have Llama 3's headers and Qwen3's calls, as rnj-1 does.
+			signature: "header_id|>", versionSignature: "<tool_call>", think: think, call: hermesCall,
+			sampling: sampling(0.6, 0.9, 0),
+		},
 		{ // This is Llama 3, which writes a tool call as JSON with no tags around it.
-			signature: "header_id|>", call: `{"name": "$NAME", "parameters": $JSON}`,
-			marks:   bareJSON(),
+			signature: "header_id|>", think: think, call: `{"name": "$NAME", "parameters": $JSON}`,
+			marks:   bareJSON(think),
 			oneCall: true, sampling: sampling(0.6, 0.9, 0),
 		},
 		{ // This entry is the markup for tool calls of Llama 4.
-			signature: "<|header_start|>", call: `{"name": "$NAME", "parameters": $JSON}`,
-			marks:    bareJSON(),
+			signature: "<|header_start|>", think: think, call: `{"name": "$NAME", "parameters": $JSON}`,
+			marks:    bareJSON(think),
 			sampling: sampling(0.6, 0.9, 0),
 		},
 		{ // This entry is the markup for reasoning and tool calls of Qwen3.
@@ -193,8 +197,13 @@ func dsml(calls, space string) dialect {
 	}
 }
 
-func bareJSON() []mark {
-	return []mark{{"{", atStart, inCalls}, {"[", atStart, inCalls}, {`[{"name":`, inContent, inCalls}, {`{"name":`, inContent, inCalls}}
+// bareJSON returns the marks of a family whose calls have no tags. Such a call is best told at the start of a reply, so the
+// reply starts again after its reasoning.
+func bareJSON(think pair) []mark {
+	return []mark{
+		{"{", atStart, inCalls}, {"[", atStart, inCalls}, {`[{"name":`, inContent, inCalls}, {`{"name":`, inContent, inCalls},
+		{think.open, atStart, inReasoning}, {think.end, atStart | inReasoning, atStart}, {think.end, inContent, afterUnopenedReasoning},
+	}
 }
 
 func sampling(temperature, topP float64, topK int) engine.Sampling {

@@ -285,7 +285,7 @@ func (d dialect) oneCallEach(messages []engine.Message) (split []engine.Message)
 		switch {
 		case len(m.Calls) == 0:
 			split = append(split, m)
-		case m.Content != "" && (d.think.open == "" || i < lastAnswer):
+		case m.Content != "" && (d.isBare() || i < lastAnswer):
 			split = append(split, engine.Message{Role: m.Role, Content: m.Content})
 			m.Content = ""
 		}

@@ -180,6 +180,10 @@ func (p *Parser) Feed(text string, control bool) []engine.Piece {
 	if p.section != inCalls && p.dialect.isForeignTag(text) {
 		p.enter(inForeignMarkup)
 	}
+	if p.dialect.isBare() && (text == p.dialect.think.open || text == p.dialect.think.end) {
+		// In such a family, any other control token announces a call.
+		control = false
+	}
 	isNewControl := control && text != "" && !slices.Contains(p.controls, text)
 	if isNewControl {
 		p.controls = append(p.controls, text)

@@ -3,6 +3,7 @@ package dialect
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -372,5 +373,41 @@ func TestReasoningIsSeparatedAlthoughThePromptHasClosedIt(t *testing.T) {
 	}
 	for _, mention := range []string{"<think> opens reasoning.", "Write <think>Hm.</think>Yes."} {
 		expectCalls(t, template, req, mention, 0)
+	}
+}
+
+func TestLlamasReasoningIsSeparated(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	const thought = "I could do this:\n" + llamaCall + "\nNo."
+	const shown = "Like so: `" + llamaCall + "`."
+	for _, template := range []string{"<|end_header_id|>", "<|header_start|>"} {
+		for answer, want := range map[string]struct {
+			content string
+			calls   int
+		}{
+			"I will not.":                           {"I will not.", 0},
+			shown:                                   {shown, 0},
+			llamaCall:                               {"", 1},
+			`{"type": "function", ` + llamaCall[1:]: {"", 1},
+		} {
+			for _, areControls := range []bool{false, true} {
+				p := begin(t, template, req).Parser
+				var got engine.Message
+				pieces := slices.Concat(p.Feed("<think>", areControls), p.Feed(thought, false), p.Feed("</think>", areControls), p.Feed("\n\n"+answer, false))
+				for _, piece := range append(pieces, p.Finish(false)...) {
+					got.Append(piece)
+				}
+				if got.Reasoning != thought || got.Content != want.content || len(got.Calls) != want.calls || p.Err() != nil {
+					t.Errorf("%q gave %+q and %v", answer, got, p.Err())
+				}
+			}
+		}
+	}
+}
+
+func TestATemplateWithLlamasHeadersMayHaveTagsForItsCalls(t *testing.T) {
+	p := begin(t, "<|end_header_id|><tool_call>", engine.Request{Messages: hello, Tools: tools}).Parser
+	if got := parse(p, "Let me see.\n"+hermes("write", `{"text": "a"}`), 1); got.Content != "Let me see." || len(got.Calls) != 1 {
+		t.Errorf("got %+q and %v", got, p.Err())
 	}
 }
