@@ -311,3 +311,34 @@ func TestReasoningHasWhatClientsNeedToSendItBack(t *testing.T) {
 		}
 	}
 }
+
+func TestOllamasCallsAreNumbered(t *testing.T) {
+	h := handler(chatFunc(func(_ context.Context, _ engine.Request, out chatter.Callbacks) error {
+		call := func() error { return out.Piece(engine.Piece{Call: &engine.Call{Name: "f", Arguments: "{}"}}) }
+		return errors.Join(call(), call())
+	}))
+	for _, fields := range []string{`"stream": true`, `"stream": false`} {
+		body := postFields(h, ollamaPath, fields).Body.String()
+		if got := strings.Join(regexp.MustCompile(`"index":\d+`).FindAllString(body, -1), " "); got != `"index":0 "index":1` {
+			t.Errorf("with %s, got %s", fields, body)
+		}
+	}
+}
+
+func TestAConversationByOllamasContextIsRefusedAndNotForgotten(t *testing.T) {
+	generate := func(fields string) *httptest.ResponseRecorder {
+		w := httptest.NewRecorder()
+		body := strings.NewReader(`{"model": "big", "prompt": "hello", ` + fields + "}")
+		handler(says(nil, "Hello.")).ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/api/generate", body))
+		return w
+	}
+	for _, fields := range []string{`"stream": true`, `"stream": false`} {
+		contexts := regexp.MustCompile(`"context":\[[^]]*\]`).FindAllString(generate(fields).Body.String(), -1)
+		if len(contexts) != 1 {
+			t.Fatalf("with %s, the answer has the contexts %q", fields, contexts)
+		}
+		if w := generate(contexts[0]); w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), "context") {
+			t.Errorf("the next turn got %d %s", w.Code, w.Body)
+		}
+	}
+}

@@ -75,9 +75,10 @@ type toolCall struct {
 }
 
 type function struct {
+	// Index numbers the calls of a reply. In a request it means nothing.
+	Index     int             `json:"index"`
 	Name      string          `json:"name"`
 	Arguments json.RawMessage `json:"arguments"`
-	_         api.Harmless    `fields:"index"`
 }
 
 type tool struct {
@@ -108,10 +109,12 @@ func (s server) chat(c *api.Conn) error {
 	if err := t.RefusePrefill(); err != nil {
 		return err
 	}
-	return s.reply(c, r.target, t, func(m engine.Message) api.Object {
+	calls := 0
+	return s.reply(c, r.target, t, func(m engine.Message, _ bool) api.Object {
 		said := message{Role: "assistant", Content: m.Content, Thinking: m.Reasoning}
 		for _, call := range m.Calls {
-			said.Calls = append(said.Calls, toolCall{ID: call.ID, Function: function{Name: call.Name, Arguments: json.RawMessage(call.Arguments)}})
+			said.Calls = append(said.Calls, toolCall{ID: call.ID, Function: function{Index: calls, Name: call.Name, Arguments: json.RawMessage(call.Arguments)}})
+			calls++
 		}
 		return api.Object{"message": said}
 	})
@@ -138,12 +141,18 @@ func (s server) generate(c *api.Conn) error {
 	default:
 		t.Messages = []engine.Message{user}
 	}
-	return s.reply(c, r.target, t, func(m engine.Message) api.Object {
-		return api.Object{"response": m.Content, "thinking": m.Reasoning}
+	return s.reply(c, r.target, t, func(m engine.Message, done bool) api.Object {
+		line := api.Object{"response": m.Content, "thinking": m.Reasoning}
+		if done && t.Messages != nil {
+			// A client sends this dummy back to go on with the conversation, and is refused. Without one, it would be answered
+			// with no history.
+			line["context"] = []int{-1}
+		}
+		return line
 	})
 }
 
-func (s server) reply(c *api.Conn, to target, t api.Turn, format func(engine.Message) api.Object) error {
+func (s server) reply(c *api.Conn, to target, t api.Turn, format func(m engine.Message, done bool) api.Object) error {
 	t.Model = s.resolve(c.Context(), to)
 	a := answer{c, to.Model, format}
 	switch {
@@ -168,19 +177,18 @@ func (s server) reply(c *api.Conn, to target, t api.Turn, format func(engine.Mes
 type answer struct {
 	conn   *api.Conn
 	model  string
-	format func(engine.Message) api.Object
+	format func(m engine.Message, done bool) api.Object
 }
 
-func (a answer) line(m engine.Message) api.Object {
-	line := a.format(m)
+func (a answer) line(m engine.Message, done bool) api.Object {
+	line := a.format(m, done)
 	line["created_at"] = time.Now().UTC()
-	line["done"] = false
+	line["done"] = done
 	return a.conn.WithModel(line, a.model)
 }
 
 func (a answer) whole(r api.Reply) api.Object {
-	line := a.line(r.Message)
-	line["done"] = true
+	line := a.line(r.Message, true)
 	line["done_reason"] = "stop"
 	if r.Finish == engine.FinishLength {
 		line["done_reason"] = "length"
@@ -199,7 +207,7 @@ func (a answer) Begin() {}
 func (a answer) Piece(p engine.Piece) {
 	var m engine.Message
 	m.Append(p)
-	a.conn.Line(a.line(m))
+	a.conn.Line(a.line(m, false))
 }
 
 // Idle sends an empty piece as a keep-alive, since Ollama's clients cannot parse an empty line.
