@@ -275,3 +275,15 @@ func TestAConversationThatIsDeletedInAnotherTabStaysDeleted(t *testing.T) {
 	first.want(`document.querySelector("#messages").children.length`, "0")
 	first.want(`Object.keys(localStorage).filter((key) => key.startsWith("conversation ")).length`, "0")
 }
+
+func TestATableThatWouldLoseACellIsShownAsText(t *testing.T) {
+	t.Parallel()
+	const header = "| Operator | Meaning |\n|---|---|\n"
+	page := pageThatReplies(t, func(_, _ string, out chatter.Callbacks) error {
+		return out.Piece(engine.Piece{Content: header + "| `a \\| b` | bits |\nnot | negation\n\n" + header + "| `a || b` | true if either is |"})
+	})
+	page.say("hello")
+	page.await("footer", "textContent", "Retry")
+	page.want(`[...document.querySelectorAll(".assistant td")].map((cell) => cell.textContent).join()`, "a | b,bits,not,negation")
+	page.want(`String(document.querySelector(".assistant").textContent.includes("a || b | true if either is"))`, "true")
+}

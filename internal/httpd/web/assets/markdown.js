@@ -6,10 +6,22 @@ import { Marked } from "./lib/marked.js";
 import purifier from "./lib/purify.js";
 import { copyButton, element } from "./page.js";
 
+// cellsIn counts the cells in a table's row, without the bars at its ends, or any that are escaped.
+const cellsIn = (row) => row.replace(/\\./g, "x").trim().replace(/^\||\|$/g, "").split("|").length;
+
 const markdown = new Marked({
   breaks: true,
   // HTML and link definitions are never recognised, so they are shown as the text that the model wrote.
-  tokenizer: { html() {}, tag() {}, def() {} },
+  tokenizer: {
+    html() {},
+    tag() {},
+    def() {},
+    // A table leaves out a row's surplus cells, so one that has any is shown as text. To return false lets it be a table.
+    table(source) {
+      const [header, , ...rows] = this.rules.block.table.exec(source)?.[0].split("\n") ?? [];
+      return rows.some((row) => cellsIn(row) > cellsIn(header)) ? undefined : false;
+    },
+  },
   renderer: {
     // An image is shown as a link, because loading it could leak the conversation to the image's server.
     image(token) { return this.link({ ...token, tokens: [{ type: "text", text: token.text || token.href }] }); },
