@@ -43,7 +43,7 @@ func nextVersion() []edit {
 		// A node's folder has a new format, in which the slices have moved.
 		{"internal/node/format.go", `const FolderFormat = \d+`, "$0 + 1"},
 		{"internal/node/folder.go", `SlicesDir += "slices"`, `SlicesDir = "weights"`},
-		{"internal/node/format.go", `(?m)^\t_ = os\.WriteFile.*$`, "$0\n" + `_ = os.Rename(filepath.Join(dir, "slices"), filepath.Join(dir, SlicesDir))`},
+		{"internal/node/format.go", `(?m)^\tdurable\.CreateEmpty.*$`, "$0\n" + `_ = os.Rename(filepath.Join(dir, "slices"), filepath.Join(dir, SlicesDir))`},
 	}
 }
 
