@@ -48,13 +48,12 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## The network
 
-- A web server that refuses 70% of requests at random, with 429 and no `Retry-After`, fails a chat (seen).
 - A pull claims no starvation while its node's chat waits, even for a slice that nobody has. It should then fail behind a busy holder.
 - A starving chat claims about 2,000 s at most before it gives up, so chats that are over 34 minutes late should still starve a newcomer.
 - On a downlink that switches between 100 kbit/s for 9 s and 40 Mbit/s for 1.5 s, a chat got only 8 MB in 100 s, but did not fail (seen). Starting slowly after a jam may be the reason.
 - With `GOMEMLIMIT=24MiB` and slices of 20 MB, three honest chats took 47 s and not 3 s, since the guard on memory broke their connections (seen). At the default limit, slices of 700 MB broke none.
 - A newcomer's chat waited 71 s behind 14 others at a slow seed (seen). A larger crowd may make it fail.
-- A file that always gets 503 may be retried without end while another file of the same server answers.
+- While one file of a web server always got 503, another of the same server came at a quarter of its speed, since the refusals lower their common limit on requests (seen). The chat on the busy file failed in the usual minute, and its retries were no more than one in 8 s afterwards.
 
 ## The operator's commands
 

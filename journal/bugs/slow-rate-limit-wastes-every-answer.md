@@ -11,7 +11,7 @@ So did a chat with a server that sent `Retry-After: 5`, but redirected the model
 And every refusal made the node forget the redirect, which then took half of the allowed requests.
 
 **Fix.** Where a server gives no `Retry-After`, the node's own backoff takes its place in [the rule for one that does](long-retry-after-fails-pull.md). An address that has brought the file's bytes is tried once more after a 429 with a short `Retry-After`.
-A server that refuses with 503 [still loses its redirect](redirect-halves-a-slow-rate-limit.md).
+A server that refuses with 503 [needed a further fix](redirect-halves-a-slow-rate-limit.md).
 
 **Cost.** A server that becomes busy for good, and gives no `Retry-After`, is reported as failing after up to 16 s, where it took 4 s. A redirect's target that answers 429 for good costs one more wait.
 Where each signed address served five requests, and then refused with `Retry-After: 15`, a chat took 195 s, where it had taken 90 s (one run).

@@ -26,11 +26,12 @@ func (f *File) isProvenTarget(u *url.URL) bool {
 	return u != f.address && u != f.mirror && u != f.retriedTarget
 }
 
-func (f *File) keepBusyTarget(target *url.URL) {
+func (f *File) keepBusyTarget(target *url.URL, hasWorked bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if !time.Now().Before(f.maintenanceUntil) {
 		f.busyTarget = target
+		f.targetHasWorked = hasWorked
 	}
 }
 
@@ -39,7 +40,7 @@ func (f *File) keepBusyTarget(target *url.URL) {
 func (f *File) noteMaintenance(u *url.URL) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if u == f.retriedTarget {
+	if u == f.retriedTarget && !f.targetHasWorked {
 		f.maintenanceUntil = time.Now().Add(maintenanceMemory)
 	}
 }

@@ -57,6 +57,8 @@ type File struct {
 	// busyTarget is where a redirect has led to the answer "busy", until it has been tried once more. A server that allows no burst
 	// refuses every request that follows its own redirect at once.
 	busyTarget *url.URL
+	// targetHasWorked means that the latest busyTarget had brought the file's bytes, and so is no page about maintenance.
+	targetHasWorked bool
 	// retriedTarget is the busyTarget that was last tried once more. It is nil if a request has succeeded since.
 	retriedTarget *url.URL
 	// maintenanceUntil is the time until which no busyTarget is kept, because the last one proved to be a page about maintenance.
@@ -370,10 +372,12 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 			if resp.StatusCode == http.StatusServiceUnavailable && retryAfter(resp.Header) > briefWait {
 				f.noteMaintenance(u)
 			}
-			// An address that has worked is kept through one 429. A 503 may mean that the redirect now leads elsewhere.
-			rationsAnswers := resp.StatusCode == http.StatusTooManyRequests && retryAfter(resp.Header) > 0 && f.isProvenTarget(u)
+			// An address that has worked is kept through one refusal. A 503 may mean that the redirect now leads elsewhere,
+			// so it is worth only a short wait.
+			worthAWait := resp.StatusCode == http.StatusTooManyRequests || retryAfter(resp.Header) <= maxBackoff
+			rationsAnswers := worthAWait && retryAfter(resp.Header) > 0 && f.isProvenTarget(u)
 			if mayLimitRate && (u != start || rationsAnswers) {
-				f.keepBusyTarget(u)
+				f.keepBusyTarget(u, u == start)
 			}
 			return nil, err
 		}

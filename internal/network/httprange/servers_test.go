@@ -332,6 +332,33 @@ func TestRandomRefusalsCostLittleMoreThanTheirWaits(t *testing.T) {
 	})
 }
 
+// An expert has three ranges, which must all come within a chat's patience of a minute.
+func TestAServerThatRefusesMostRequestsAtRandomStillFeedsAChat(t *testing.T) {
+	var late error
+	synctest.Test(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(1, 2))
+		f := fileAt(Config{}, "https://example.org/m", func(w http.ResponseWriter, r *http.Request) {
+			if random.IntN(10) < 7 {
+				w.WriteHeader(http.StatusTooManyRequests)
+				return
+			}
+			serveContents(w, r)
+		})
+		for range 10 {
+			began := time.Now()
+			for ranges := 0; ranges < 3; {
+				if _, err := read(t, f); err == nil {
+					ranges++
+				}
+			}
+			if took := time.Since(began); took > time.Minute {
+				late = fmt.Errorf("an expert took %v", took)
+			}
+		}
+	})
+	knownbug.Shows(t, "random-refusals-fail-a-chat", late)
+}
+
 func TestABusyOrWrongMirrorGivesWayToTheHub(t *testing.T) {
 	for _, busy := range []bool{true, false} {
 		var last string
@@ -419,7 +446,6 @@ func TestARedirectIsFollowedOnAServerThatAllowsNoBurst(t *testing.T) {
 }
 
 func TestARedirectThatHasWorkedOutlastsOneRefusal(t *testing.T) {
-	wasted := make(map[int]error)
 	for _, refusal := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable} {
 		synctest.Test(t, func(t *testing.T) {
 			var last time.Time
@@ -443,7 +469,7 @@ func TestARedirectThatHasWorkedOutlastsOneRefusal(t *testing.T) {
 				read(t, f)
 			}
 			if redirects != 1 {
-				wasted[refusal] = fmt.Errorf("with refusals of %d, the redirect took %d of the allowed requests", refusal, redirects)
+				t.Errorf("with refusals of %d, the redirect took %d of the allowed requests", refusal, redirects)
 			}
 
 			target = "/second"
@@ -456,12 +482,6 @@ func TestARedirectThatHasWorkedOutlastsOneRefusal(t *testing.T) {
 			}
 		})
 	}
-	if err := wasted[http.StatusTooManyRequests]; err != nil {
-		t.Error(err)
-	}
-	t.Run("503", func(t *testing.T) {
-		knownbug.Shows(t, "redirect-halves-a-slow-rate-limit", wasted[http.StatusServiceUnavailable])
-	})
 }
 
 func TestARedirectToAnAddressThatStaysBusyIsGivenUp(t *testing.T) {
