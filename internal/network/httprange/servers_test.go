@@ -338,13 +338,16 @@ func TestAServerThatRefusesMostRequestsAtRandomStillFeedsAChat(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 2))
 		f := fileAt(Config{}, "https://example.org/m", func(w http.ResponseWriter, r *http.Request) {
+			// With no delay, a refusal would come just as the last wait ends, and so would not double it.
+			time.Sleep(10 * time.Millisecond)
 			if random.IntN(10) < 7 {
 				w.WriteHeader(http.StatusTooManyRequests)
 				return
 			}
 			serveContents(w, r)
 		})
-		for range 10 {
+		const experts = 100
+		for range experts {
 			began := time.Now()
 			for ranges := 0; ranges < 3; {
 				if _, err := read(t, f); err == nil {
