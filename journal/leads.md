@@ -30,6 +30,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - `service install` refuses weights that the user can read only through a group or an ACL, and checks nothing while a linked drive is unmounted. A confined service should not see a `--config` file that has been replaced.
 - Guests can still be shut out by a model that became whole with no mark of theirs, as when a fill ends after an upgrade.
 - A donor that is moved while its drive is full keeps its old path in `.donated`, and an earlier build's `leave` leaves that mark behind (both seen).
+- After `pull --all`, the dense weights are the least recently used. A small eviction should therefore take them first, and leave a model that cannot start offline.
+- llama.cpp's libraries are in the user's cache folder, so a program that cleans caches should stop offline chats after `pull --all`.
 
 ## Versions and conversations
 
@@ -39,12 +41,19 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 - A message that fills all but one row of the terminal repeats its first line in the scrollback at each key (seen).
 - `unlimited` is refused as a flag, and `config` shows it as 0, which it then refuses (seen).
+- In the terminal, Shift-Left types a D (seen), and a line in which PageUp, Insert, F1 and F5 had been pressed was not sent (seen once).
+- If the page's connection breaks and the node then loses the reply, that turn shows its error. It should lack the note that later replies will not see it.
 
 ## Prompts, tool calls and the APIs
 
 - Vercel AI's Ollama provider puts `max_output_tokens` at the top level, which is refused (seen). Ollama has no such field, and the refusal names it.
 - A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's. The two are the same text, and [the reference](../docs/reference/engines.md#replies) gives the rule.
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning. The model has no lower one, as [the reference](../docs/reference/api.md#the-chat-apis) says.
+- A template that has a known family's signature is never searched for other tags, so a further family that borrows a signature should show its own markup as content.
+- A pattern with `(?m)` is refused (seen). Under a class such as `\p{L}`, a model can write `ü`, but should be unable to write it as an escape.
+- The `name` of a system message or of an assistant's is given to the chat template, and most templates should leave it out.
+- Ollama's `keep_alive: 0` gets the answer of a request to load the model (seen), and unloads nothing.
+- go-openai gives up after 300 lines that have no data, which should take 25 minutes of waiting for a first token.
 
 ## The network
 
@@ -73,3 +82,4 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A real systemd, a service of a user who is not root, and a real hub.
 - The check that `publish` makes of a model, on split models and on most architectures.
 - The outside storm's checker missed two of 29 forged records in one run: a second turn by another version, and a confirmation for a revoked chatter. It also dates a thief's change by the end of the command, which gave a false alarm.
+- Python's client packages, whole coding agents, and a real model's vocabulary. Only 15 real chat templates have been compared with Python's Jinja.

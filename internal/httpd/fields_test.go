@@ -342,3 +342,10 @@ func TestAConversationByOllamasContextIsRefusedAndNotForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestAResponseIsNotGivenWithoutTheLogProbabilitiesThatItAsksFor(t *testing.T) {
+	w := postFields(handler(says(nil, "Yes.")), responsesPath, `"include": ["message.output_text.logprobs"]`)
+	if w.Code != http.StatusBadRequest || !strings.Contains(w.Body.String(), "include") {
+		t.Errorf("got %d %s", w.Code, w.Body)
+	}
+}

@@ -22,6 +22,8 @@ type dialect struct {
 
 	think, calls           pair
 	answer, answerEnd, end string
+	// otherThink has the tags for reasoning that some of the family's models write in place of think.
+	otherThink pair
 	// wrapper has the tags in which the model encloses each answer, if its template has such. Unlike answer and answerEnd, they
 	// are no part of a grammar.
 	wrapper pair
@@ -104,8 +106,8 @@ func dialects() []dialect {
 			},
 			sampling: sampling(1, 0.95, 0),
 		},
-		{ // This entry is the markup for reasoning and tool calls of the Kimi K2 models.
-			signature: "<|im_middle|>", think: think,
+		{ // This entry is the markup for reasoning and tool calls of the Kimi K2 models. Kimi-VL has their signature too.
+			signature: "<|im_middle|>", think: think, otherThink: pair{"◁think▷", "◁/think▷"},
 			calls:    pair{"<|tool_calls_section_begin|>", "<|tool_calls_section_end|>"},
 			call:     "<|tool_call_begin|>functions.$NAME:$INDEX<|tool_call_argument_begin|>$JSON<|tool_call_end|>",
 			sampling: sampling(0.6, 1, 0),
@@ -234,6 +236,9 @@ func (d dialect) allMarks() []mark {
 	}
 	if d.variant != "" && d.calls.open == "" {
 		marks = append(marks, mark{d.variant.opening(), atStart | inReasoning | inContent, inCalls})
+	}
+	if d.otherThink.open != "" {
+		marks = append(marks, mark{d.otherThink.open, atStart, inReasoning}, mark{d.otherThink.end, inReasoning, inContent})
 	}
 	if d.wrapper.open != "" {
 		marks = append(marks, mark{d.wrapper.open, atStart | inContent, inContent}, mark{d.wrapper.end, inContent, inContent})

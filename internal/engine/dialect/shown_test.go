@@ -411,3 +411,17 @@ func TestATemplateWithLlamasHeadersMayHaveTagsForItsCalls(t *testing.T) {
 		t.Errorf("got %+q and %v", got, p.Err())
 	}
 }
+
+func TestReasoningIsSeparatedInASecondBlockAndInKimisOtherTags(t *testing.T) {
+	for template, reply := range map[string]string{
+		qwen3:           "<think>One.</think>\n\n<think>\nTwo.</think>\n\nYes.",
+		"<|im_middle|>": "◁think▷One.\n\nTwo.◁/think▷Yes.",
+	} {
+		for _, step := range []int{1, 1000} {
+			p := begin(t, template, engine.Request{Messages: hello}).Parser
+			if got := parse(p, reply, step); got.Reasoning != "One.\n\nTwo." || got.Content != "Yes." || p.Err() != nil {
+				t.Errorf("%q gave %+q and %v", reply, got, p.Err())
+			}
+		}
+	}
+}

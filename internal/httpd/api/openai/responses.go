@@ -109,6 +109,9 @@ func (s *server) respond(c *api.Conn) error {
 }
 
 func (r responseRequest) turn(items []item) (t api.Turn, err error) {
+	if slices.Contains(r.Include, "message.output_text.logprobs") {
+		return t, engine.Refuse("the field include asks for log probabilities, which Kestrel does not give")
+	}
 	t = r.settings.turn()
 	t.Effort = engine.Effort(r.Reasoning.Effort)
 	t.Messages, err = messagesOf(items)
