@@ -19,6 +19,16 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - While a donor withholds the room of a retired model, which lasts up to ten minutes, a lowered cap sheds listed slices without looking for retired spare copies again.
 - A tracker remembers the holders of only four retired versions, of all models together. Beyond that, a chat depends on what donors know of each other.
 - An interrupted `config disk --force` should leave the lower cap in force but unsaved, so that the old one returns at a restart.
+- `leave` deleted nothing for over a minute while all live donors were full, probably waiting for a dead donor that had had room (seen).
+- While a listed manifest is missing, `leave --delete-replaced` should still need witnesses, and no retired model's week ends.
+- A seed is a witness for a GGUF file that has just been copied, and that a power cut would still lose.
+- A donor that is started while a slice's file is still being moved into its folder should delete that file as too short. So should wrong bytes that a bad cable has left in the system's cache.
+- On a read-only disk, `leave` should blame the want of another copy, and advise `--force`.
+- A file system that reports no free space at all, such as ramfs, should make a donor shed everything but last copies.
+- A donor that changes network keeps its old one in the tracker's count until its session ends.
+- A seed called a slice damaged for a moment, when a command had deleted `HASH.chunks` just before the seed took up the new catalogue (seen).
+- In one outside storm, 73 of a chatter's files went at a remount after disk errors. The store logged no deletion, so the file system's own repair is suspected (seen).
+- On disks with 2% to spare, one outside storm did not reach three copies in 90 s (seen).
 
 ## A volunteer's disk
 

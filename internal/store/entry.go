@@ -3,8 +3,8 @@ package store
 import (
 	"container/list"
 	"errors"
-	"io"
 	"io/fs"
+	"os"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -110,19 +110,34 @@ func (s *Store) unlink(name string) {
 }
 
 // discard drops an entry whose file is damaged, or could not be saved. It deletes a
-// finished file only if that was read, and was wrong or too short. One that could not be read may
+// finished file only if that was read, and was wrong or too short, twice. One that could not be read may
 // be intact, as on a disk that resets, so it is left in place. Fetching the slice again replaces it.
 func (s *Store) discard(e *entry, cause error) {
 	s.opts.Log.Warn("a slice is damaged or could not be saved, so it is dropped; it will be fetched again if it is needed", "slice", e.slice.Hash, "err", cause)
+	spoiltFile := spoilt(cause) && !s.readsSoundAgain(e)
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.drop(func() []*entry {
-		e.keepFile = e.durable && !isAny(cause, manifest.ErrMismatch, io.EOF, io.ErrUnexpectedEOF)
+		e.keepFile = e.durable && !spoiltFile
 		if e.link != nil {
 			return s.failLinkLocked(e, cause)
 		}
 		return []*entry{e}
 	})
+}
+
+// readsSoundAgain reports whether the file that has an entry's final name verifies now. The wrong bytes may have come from a file
+// that was still open and has since been replaced, or from a fault on their way from the disk.
+func (s *Store) readsSoundAgain(e *entry) bool {
+	if e.link != nil {
+		return false
+	}
+	f, err := s.disk.Open(fileName(e.slice, true), os.O_RDONLY)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return verifyFile(f, e.slice) == nil
 }
 
 // Remove deletes the store's own copy of a slice, even if the slice is unfinished or pinned.

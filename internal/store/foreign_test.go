@@ -43,3 +43,21 @@ func TestFilesThatWereCopiedInAreSyncedBeforeTheyAreReported(t *testing.T) {
 		want(t, s.Check(t.Context()), syscall.EIO)
 	})
 }
+
+func TestASoundFileIsNotDeletedForTheRottenOneThatItReplaced(t *testing.T) {
+	x := newSample(1)
+	d := newMemDisk()
+	s := openMem(t, d, Options{})
+	mustAdd(t, s, x)
+	wantReadable(t, s, x) // The store now has the file open.
+	d.do("rot", func() error {
+		data := d.names[fileName(x.Slice, true)].data
+		data[len(data)/2] ^= 1
+		return nil
+	})
+	copyUnsynced(t, d, x)
+	_, err := s.ReadChunks(x.Slice, 0, x.Chunks(), nil)
+	want(t, err, ErrRotten)
+	s.reread(x.Hash)
+	wantReadable(t, s, x)
+}

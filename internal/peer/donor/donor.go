@@ -74,6 +74,8 @@ type Donor struct {
 	// the last one under which the donor also knew every listed slice.
 	markedVersion, sweptVersion atomic.Uint64
 	missing                     atomic.Pointer[missingSince]
+	// orphansSince holds when a sweep first found each orphan. The map is replaced, and never changed.
+	orphansSince atomic.Pointer[map[manifest.Hash]time.Time]
 	// belowHeadroom means that the donor is deleting slices until the disk has its headroom free again.
 	belowHeadroom atomic.Bool
 

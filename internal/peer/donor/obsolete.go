@@ -50,7 +50,9 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 	// A mark by itself deletes no last copy, so a leader that names a wrong version must not hold it up.
 	marks := !d.awaitsManifest() && !d.vacating() && d.cfg.Trackers.Corroborated()
 	retiredAt := d.ages.update(meta.Retired(), version)
-	for _, hash := range d.cfg.Store.List() {
+	stored := d.cfg.Store.List()
+	d.noteOrphans(stored)
+	for _, hash := range stored {
 		listed := len(meta.Refs(hash)) > 0
 		select {
 		case <-changed: // The models changed during the sweep, so some manifest may have been missing.
@@ -115,14 +117,15 @@ func (d *Donor) ofOtherSwarm(hash manifest.Hash) bool {
 	return d.cfg.OfOtherSwarm != nil && d.cfg.OfOtherSwarm(hash)
 }
 
-// obsoleteSince returns when the last model that had a slice was retired. If that model's manifest has been lost, it returns when this donor started.
+// obsoleteSince returns when the last model that had a slice was retired. If that model's manifest has been lost, it returns when this donor
+// first found the slice without one.
 func (d *Donor) obsoleteSince(hash manifest.Hash, retiredAt map[manifest.Hash]time.Time) time.Time {
 	for _, r := range d.cfg.Metadata.Retired() {
 		if r.Contains(hash) {
 			return cmp.Or(retiredAt[r.Hash()], time.Now())
 		}
 	}
-	return d.started
+	return cmp.Or((*d.orphansSince.Load())[hash], time.Now())
 }
 
 // warnOfOtherSwarms tells the owner if slices that were donated to another swarm take up some of the disk.

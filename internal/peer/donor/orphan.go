@@ -1,8 +1,10 @@
 package donor
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -30,6 +32,21 @@ func (d *Donor) ours(hash manifest.Hash) bool {
 
 // orphaned reports whether no manifest on this machine has a slice.
 func (d *Donor) orphaned(hash manifest.Hash) bool { return !d.ours(hash) && !d.ofOtherSwarm(hash) }
+
+// noteOrphans starts the week of each stored slice that has newly turned out to be an orphan. It may just have come with a drive.
+func (d *Donor) noteOrphans(stored []manifest.Hash) {
+	var before map[manifest.Hash]time.Time
+	if known := d.orphansSince.Load(); known != nil {
+		before = *known
+	}
+	since := make(map[manifest.Hash]time.Time)
+	for _, hash := range stored {
+		if !d.ours(hash) {
+			since[hash] = cmp.Or(before[hash], time.Now())
+		}
+	}
+	d.orphansSince.Store(&since)
+}
 
 // orphanSample returns the sample by which witnesses are asked for an orphan. It returns false for any other slice, and while a
 // listed model, which the donor has yet to hear of, may have this one.

@@ -113,3 +113,18 @@ func TestADonorRewritesARetiredManifestsRottenFilesAtItsStart(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOrphansWeekBeginsWhenItIsFound(t *testing.T) {
+	t.Parallel()
+	s, old, d, _ := twoWithAWithdrawnModel(t)
+	lost := time.Now()
+	d.Metadata.Forget(old.ID())
+	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, lost.Add(donor.KeepObsolete-time.Nanosecond)) })
+	if held := len(d.Store.List()); held != old.Len() {
+		t.Errorf("it holds %d of %d slices before their week is over", held, old.Len())
+	}
+	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now().Add(donor.KeepObsolete)) })
+	if held := len(d.Store.List()); held > 0 {
+		t.Errorf("it holds %d slices after their week", held)
+	}
+}

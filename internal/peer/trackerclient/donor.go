@@ -37,7 +37,14 @@ func (c *Client) Led() bool {
 func (c *Client) Current() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.trackers.leader != nil && c.trackers.leader.state.CatalogVersion == c.metadata.Catalog().Version
+	return c.trackers.leader != nil && c.sharesCatalog(c.trackers.leader.state)
+}
+
+// sharesCatalog reports whether a tracker has the node's catalogue. Two branches of a catalogue can have the same version.
+func (c *Client) sharesCatalog(state wire.State) bool {
+	own := c.metadata.Catalog().Stamp()
+	sameDigest := state.CatalogDigest == own.Digest || state.CatalogDigest == 0 // A tracker of protocol 8 sends none.
+	return state.CatalogVersion == own.Version && sameDigest
 }
 
 // Corroborated is like Current, but any tracker that has caught up will do. So it may be true under an old catalogue, but the
@@ -46,7 +53,7 @@ func (c *Client) Corroborated() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for s := range c.trackers.sessions {
-		if s.state.Ready && !s.silent && s.state.CatalogVersion == c.metadata.Catalog().Version {
+		if s.state.Ready && !s.silent && c.sharesCatalog(s.state) {
 			return true
 		}
 	}

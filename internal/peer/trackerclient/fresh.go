@@ -26,12 +26,10 @@ const (
 // tracker which has spoken lately has confirmed its own catalogue, and the node has that very one. A server that
 // the tracker has moved from confirms nothing, since the operator's later changes go to the new one.
 func (c *Client) Fresh() bool {
-	own := c.metadata.Catalog().Stamp()
 	return c.anySession(func(s *session) bool {
 		state := s.state
-		sameDigest := state.CatalogDigest == own.Digest || state.CatalogDigest == 0 // A tracker of protocol 8 sends none.
 		moved := s.conn != nil && !s.conn.IsAt(c.metadata.CurrentAddrs(s.link.tracker))
-		return state.CatalogConfirmed && state.CatalogVersion == own.Version && sameDigest && !moved
+		return state.CatalogConfirmed && c.sharesCatalog(state) && !moved
 	})
 }
 

@@ -75,3 +75,16 @@ func TestACatalogueThatIsOnItsWayIsWaitedFor(t *testing.T) {
 		freshen(0, "the next chat does not wait for it")
 	})
 }
+
+func TestATrackerOnAnotherBranchOfTheCatalogueBearsOutNoDeletion(t *testing.T) {
+	client, sessions := withSessions(t, 1)
+	own := client.metadata.Catalog().Stamp()
+	for _, digest := range []uint64{own.Digest, own.Digest + 1} {
+		sessions[0].noteHeard(time.Now())
+		sessions[0].handle(&wire.State{Ready: true, CatalogVersion: own.Version, CatalogDigest: digest}, time.Now())
+		client.trackers.leader = sessions[0]
+		if same := digest == own.Digest; client.Current() != same || client.Corroborated() != same {
+			t.Errorf("the digests are equal: %v; current: %v; corroborated: %v", same, client.Current(), client.Corroborated())
+		}
+	}
+}
