@@ -44,6 +44,8 @@ const (
 
 var (
 	classEscape = regexp.MustCompile(`(?s)\\p\{\w+\}|\\.`)
+	// escapeInClass matches an escape, together with any hyphen before it.
+	escapeInClass = regexp.MustCompile(`-?(` + classEscape.String() + `)`)
 	// patternPart matches the part with which a pattern begins: a class, an escape, or one character. As in
 	// most dialects, a class may begin with a closing bracket.
 	patternPart = regexp.MustCompile(`(?s)^(\[\^?\]?(\[:\^?\w+:\]|\\.|[^\]\\])*\]|` + classEscape.String() + `|.)`)
@@ -64,11 +66,22 @@ func (s *Schema) spellOut(pattern string) string {
 		if members := s.membersOfEscape(part); members != "" {
 			part = "[" + members + "]"
 		} else if part[0] == '[' {
-			part = classEscape.ReplaceAllStringFunc(part, func(escape string) string { return cmp.Or(s.membersOfEscape(escape), escape) })
+			part = escapeInClass.ReplaceAllStringFunc(part, s.spellOutInClass)
 		}
 		plain.WriteString(part)
 	}
 	return plain.String()
+}
+
+// spellOutInClass rewrites a match of escapeInClass. A class cannot end a range, so a hyphen before one must not begin a range
+// with its first member.
+func (s *Schema) spellOutInClass(text string) string {
+	escape, hasHyphen := strings.CutPrefix(text, "-")
+	members := s.membersOfEscape(escape)
+	if members != "" && hasHyphen {
+		return `\-` + members
+	}
+	return cmp.Or(members, text)
 }
 
 // spellOutBoundaries rewrites \b and \B in a pattern of pydantic's, whose words have the letters of every script. The result
