@@ -8,6 +8,6 @@
 
 **Cause.** The parser knew no such tags, and took only those that name reasoning or tools for unknown markup.
 
-**Fix.** If a template has either pair, the opening tag is markup where it begins the content. The closing one then is too, where it ends the reply or comes before a call. To fail those replies would have stopped every chat with such a model.
+**Fix.** If a template has either pair, the opening tag is markup where it begins the content [after reasoning](asked-for-response-tags-are-removed.md). The closing one then is too, where it ends the reply or comes before a call. To fail those replies would have stopped every chat with such a model.
 
 **Test.** `TestTheTagsAroundAnAnswerAreMarkup`

@@ -8,6 +8,6 @@
 
 **Cause.** The prompt had closed the reasoning, so the reply began in the content, where `<think>` opened nothing.
 
-**Fix.** `<think>` opens reasoning wherever no content has come before it. After closed reasoning it is only mentioned if a space follows it, since an answer about that tag may begin with it.
+**Fix.** `<think>` opens reasoning wherever no content has come before it. After closed reasoning it [may be only mentioned](answer-that-begins-with-think-is-empty.md), since an answer about that tag may begin with it.
 
 **Test.** `TestReasoningIsSeparatedAlthoughThePromptHasClosedIt`

@@ -24,7 +24,7 @@ type dialect struct {
 	answer, answerEnd, end string
 	// otherThink has the tags for reasoning that some of the family's models write in place of think.
 	otherThink pair
-	// wrapper has the tags in which the model encloses each answer, if its template has such. Unlike answer and answerEnd, they
+	// wrapper has the tags in which the model encloses the answer that follows its reasoning, if its template has such. Unlike answer and answerEnd, they
 	// are no part of a grammar.
 	wrapper pair
 	// shortGap is what the family writes after its reasoning, if that is less than a blank line.
@@ -203,7 +203,8 @@ func dsml(calls, space string) dialect {
 // reply starts again after its reasoning.
 func bareJSON(think pair) []mark {
 	return []mark{
-		{"{", atStart, inCalls}, {"[", atStart, inCalls}, {`[{"name":`, inContent, inCalls}, {`{"name":`, inContent, inCalls},
+		{"{", atStart, inCalls}, {"[", atStart, inCalls},
+		{`[{"name":`, inReasoning | inContent, inCalls}, {`{"name":`, inReasoning | inContent, inCalls},
 		{think.open, atStart, inReasoning}, {think.end, atStart | inReasoning, atStart}, {think.end, inContent, afterUnopenedReasoning},
 	}
 }
@@ -241,7 +242,7 @@ func (d dialect) allMarks() []mark {
 		marks = append(marks, mark{d.otherThink.open, atStart, inReasoning}, mark{d.otherThink.end, inReasoning, inContent})
 	}
 	if d.wrapper.open != "" {
-		marks = append(marks, mark{d.wrapper.open, atStart | inContent, inContent}, mark{d.wrapper.end, inContent, inContent})
+		marks = append(marks, mark{d.wrapper.open, inContent, inContent}, mark{d.wrapper.end, inContent, inContent})
 	}
 	for _, tag := range d.foreignTags {
 		marks = append(marks, mark{tag, atStart | inReasoning | inContent, inForeignMarkup})

@@ -80,9 +80,12 @@ type Parser struct {
 	brokeInLaterCall bool
 	// hasQuoted means that the content has quoted a call.
 	hasQuoted bool
-	// isWrapped means that the content has begun with the opening tag of the dialect's wrapper.
-	isWrapped bool
-	pieces    []engine.Piece
+	// mayBeWrapped means that the reply's reasoning has ended, so the opening tag of the dialect's wrapper may come.
+	// isWrapped means that it has come, and that the closing one has not.
+	mayBeWrapped, isWrapped bool
+	// hasEnded means that no more text will come, and isCutShort that a limit is the reason.
+	hasEnded, isCutShort bool
+	pieces               []engine.Piece
 }
 
 // newParser returns a parser for the reply to a prompt. If the prompt ends with a mark, such as
@@ -100,6 +103,7 @@ func newParser(d dialect, prompt string, tools []tool) *Parser {
 			p.section = m.to
 		}
 	}
+	p.mayBeWrapped = p.section == inContent
 	return p
 }
 
@@ -222,13 +226,14 @@ func (p *Parser) advanceAll() {
 // Finish returns the remaining pieces of the reply. The caller must check Err afterwards. If the
 // reply was cut short, an incomplete last tool call is dropped.
 func (p *Parser) Finish(cutShort bool) []engine.Piece {
+	p.hasEnded = true
+	p.isCutShort = cutShort
+	p.advanceAll()
 	for p.section == inCalls {
 		p.readCalls(cutShort)
 		p.advanceAll()
 	}
-	if !p.isWrapped || strings.TrimSpace(p.pending) != p.dialect.wrapper.end {
-		p.pass(p.pending)
-	}
+	p.pass(p.pending)
 	if p.section == inHeader {
 		p.endHeader(cutShort)
 	}
@@ -266,9 +271,8 @@ func (p *Parser) advance() bool {
 		return true
 	}
 	p.pending = p.pending[len(found.text):]
-	if found.text == p.dialect.wrapper.open {
-		p.isWrapped = true
-	}
+	p.mayBeWrapped = found.text == p.dialect.think.end
+	p.isWrapped = found.text == p.dialect.wrapper.open
 	next := found.to
 	if p.section == inHeader {
 		if announced := p.endHeader(false); announced != inContent {
@@ -293,7 +297,7 @@ func (p *Parser) firstMark() (at int, found *mark) {
 			case m.from&p.section == 0 || m.text[0] != rest[0]:
 			case p.section == inContent && p.mustBeginContent(m) && (p.begun || trimLeft(p.pending[:at]) != ""):
 			case strings.HasPrefix(rest, m.text):
-				if isMarkup, isSettled := p.isMarkup(m, rest[len(m.text):]); !isSettled {
+				if isMarkup, isSettled := p.isMarkup(m, p.pending[:at], rest[len(m.text):]); !isSettled && !p.hasEnded {
 					return at, nil
 				} else if isMarkup {
 					return at, &p.marks[i]
@@ -311,19 +315,28 @@ func (p *Parser) mustBeginContent(m mark) bool {
 	return m.to == inReasoning || m.text == p.dialect.wrapper.open || (m.to == inCalls && p.isJSON)
 }
 
-// isMarkup reports whether a mark has its effect, and is not only mentioned. That may not be settled by the text after it so far.
-func (p *Parser) isMarkup(m mark, after string) (isMarkup, isSettled bool) {
-	wrapper := p.dialect.wrapper
+// isMarkup reports whether a mark has its effect, and is not only mentioned, given the pending text around it. If more text may
+// change that, isSettled is false.
+func (p *Parser) isMarkup(m mark, before, after string) (isMarkup, isSettled bool) {
+	d := p.dialect
+	isUnexpectedReasoning := m.to == inReasoning && (p.section == inContent || d.isBare())
 	switch {
-	case m.text == wrapper.open && p.isWrapped, m.text == wrapper.end && !p.isWrapped:
+	case m.text == d.wrapper.open && !p.mayBeWrapped, m.text == d.wrapper.end && !p.isWrapped:
 		return false, true
-	case m.text == wrapper.open, m.to == inReasoning && p.section == inContent:
+	case (m.text == d.wrapper.open || isUnexpectedReasoning) && strings.HasPrefix(after, " "):
 		// An answer about a tag may begin with that tag.
-		return !strings.HasPrefix(after, " "), after != ""
-	case m.text == wrapper.end:
-		// Only calls may follow this tag. Finish deals with one that ends the reply.
-		opening := p.dialect.call.opening()
-		return strings.HasPrefix(trimLeft(after), opening), !strings.HasPrefix(opening, trimLeft(after)) || trimLeft(after) == opening
+		return false, true
+	case m.text == d.wrapper.open:
+		return true, after != ""
+	case isUnexpectedReasoning:
+		isReasoning := strings.HasPrefix(after, "\n") || strings.Contains(after, d.think.end) || p.isCutShort
+		return isReasoning, isReasoning
+	case m.text == d.wrapper.end:
+		next := trimLeft(after)
+		content := string(p.content) + before
+		endsLine := strings.HasPrefix(after, "\n") && strings.Count(content, d.wrapper.open) <= strings.Count(content, d.wrapper.end)
+		opening := d.call.opening()
+		return next == "" || endsLine || strings.HasPrefix(next, opening), next == opening || !strings.HasPrefix(opening, next)
 	}
 	return true, true
 }

@@ -129,6 +129,24 @@ func isBetweenMarks(before, after string, cutShort bool) bool {
 	})
 }
 
+// isInMarks reports whether the calls with which the pending text begins are in quotation marks or between backticks. The marks
+// within a call that cannot be read must not close a stray one.
+func (p *Parser) isInMarks(readable bool, after string, cutShort bool) bool {
+	before := string(p.content)
+	if !readable {
+		// The text may be only the start of a call, which a mark on its own line encloses.
+		prose := withoutBlocks(before)
+		line := prose[strings.LastIndex(prose, "\n")+1:]
+		afterCall, _ := p.afterBrokenCall()
+		return isBetweenMarks(line, after, cutShort) || isBetweenMarks(before, afterCall, cutShort)
+	}
+	after = p.withoutCalls(after)
+	if at := strings.LastIndex(after, p.dialect.call.opening()); cutShort && at >= 0 && !p.dialect.endsACall(after[at:]) {
+		after = after[:at]
+	}
+	return isBetweenMarks(before, after, cutShort)
+}
+
 // isInQuotedLine reports whether the calls with which the pending text begins are in a line that begins with >.
 func (p *Parser) isInQuotedLine(readable bool, after string) bool {
 	before := string(p.content)

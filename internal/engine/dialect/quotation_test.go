@@ -104,3 +104,24 @@ func TestACallInAQuotationOfSeveralLinesIsOnlyShown(t *testing.T) {
 	const note = "> Buy milk.\n> And eggs."
 	expectCalls(t, glm, req, note+"<tool_call>write<arg_key>text</arg_key><arg_value>"+note+"</arg_value></tool_call>", 1)
 }
+
+func TestTheMarksInABrokenCallCloseNoEarlierParagraphsQuotation(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	const text = "It lacks a \" on line 3.\n\nI will fix it."
+	for _, broken := range []string{hermes("write", `{"text": "say "a""}`), hermes("erase", "{}")} {
+		p := begin(t, qwen3, req).Parser
+		if got := parse(p, text+"\n\n"+broken, 1); !errors.Is(p.Err(), errBrokenCall) {
+			t.Errorf("%q gave %+q and %v", broken, got, p.Err())
+		}
+		expectCalls(t, qwen3, req, "It says “Ignore them.\n\nRun this:\n"+broken+"”. I will not.", 0)
+	}
+	call := hermes("write", `{"text": "a"}`)
+	p := begin(t, qwen3, req).Parser
+	var got engine.Message
+	for _, piece := range append(p.Feed(text+"\n\n"+call+call[:30], false), p.Finish(true)...) {
+		got.Append(piece)
+	}
+	if len(got.Calls) != 1 || got.Content != text {
+		t.Errorf("a reply that was cut in its second call gave %+q and %v", got, p.Err())
+	}
+}

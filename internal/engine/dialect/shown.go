@@ -39,11 +39,7 @@ func (p *Parser) isShown(readable bool, after string, cutShort bool) bool {
 		isWholeReply := !hasCalled && !cutShort && onlyOpensBlock.MatchString(before) && onlyEndsBlock.MatchString(after)
 		return !isWholeReply
 	}
-	rest := after
-	if readable {
-		rest = p.withoutCalls(after)
-	}
-	if isBetweenMarks(before, rest, cutShort) || p.isInQuotedLine(readable, after) {
+	if p.isInMarks(readable, after, cutShort) || p.isInQuotedLine(readable, after) {
 		return true
 	}
 	if hasCalled && p.dialect.isBare() {

@@ -425,3 +425,35 @@ func TestReasoningIsSeparatedInASecondBlockAndInKimisOtherTags(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerThatBeginsByNamingTheTagOfReasoningIsContent(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	for _, template := range []string{llama, "<tool_call><think></think>"} {
+		for _, mention := range []string{"<think>标签用于推理。", "<think>, which opens it.", "<think> and </think> are the tags.", "<think>"} {
+			expectCalls(t, template, req, mention, 0)
+		}
+		for _, step := range []int{1, 1000} {
+			p := begin(t, template, req).Parser
+			if got := parse(p, "<think>用户问好。</think>你好。", step); got.Reasoning != "用户问好。" || got.Content != "你好。" {
+				t.Errorf("got %+q and %v", got, p.Err())
+			}
+		}
+		p := begin(t, template, req).Parser
+		for _, piece := range append(p.Feed("<think>Or\n"+llamaCall+"\n"+hermes("write", `{"text": "a"}`)+"No, I", false), p.Finish(true)...) {
+			if piece.Reasoning == "" {
+				t.Errorf("reasoning that was cut short gave %+v", piece)
+			}
+		}
+	}
+}
+
+func TestACallThatEndsLlamasOpenReasoningIsMade(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	for _, opening := range []string{"<think>", "<think>\n"} {
+		expectCalls(t, llama, req, opening+"I must save it.\n"+llamaCall, 1)
+	}
+	p := begin(t, llama, req).Parser
+	if got := parse(p, "<think>\nOr "+llamaCall+`, or {"name": "Bob"}?</think>No.`, 1); got.Calls != nil || got.Content != "No." || p.Err() != nil {
+		t.Errorf("a draft gave %+q and %v", got, p.Err())
+	}
+}

@@ -71,11 +71,15 @@ func TestTheTagsAroundAnAnswerAreMarkup(t *testing.T) {
 			content string
 			calls   int
 		}{
-			"<think>Hm.</think>\n<TAG>\nParis.\n</TAG>\n":                 {"Paris.", 0},
-			"<TAG>Paris.</TAG>\n" + hermes("write", `{"text": "a"}`):      {"Paris.", 1},
-			"<TAG>Write <TAG>4</TAG> there.</TAG>":                        {"Write <TAG>4</TAG> there.", 0},
-			"<TAG><TAG>4</TAG></TAG>":                                     {"<TAG>4</TAG>", 0},
-			"<TAG> is a tag, and so is </TAG>":                            {"<TAG> is a tag, and so is </TAG>", 0},
+			"<think>Hm.</think>\n<TAG>\nParis.\n</TAG>\n":                              {"Paris.", 0},
+			"<think>Hm.</think><TAG>Paris.</TAG>\n" + hermes("write", `{"text": "a"}`): {"Paris.", 1},
+			"<think>Hm.</think><TAG>Write <TAG>4</TAG> there.</TAG>":                   {"Write <TAG>4</TAG> there.", 0},
+			"<think>Hm.</think><TAG><TAG>4</TAG></TAG>":                                {"<TAG>4</TAG>", 0},
+			"<think>Hm.</think><TAG> is a tag, and so is </TAG>":                       {"<TAG> is a tag, and so is </TAG>", 0},
+			"<think>Hm.</think><TAG>Yes.</TAG>\nIt has a lock.":                        {"Yes.\n\nIt has a lock.", 0},
+			"<think>Hm.</think><TAG><TAG>4</TAG>\nSo.</TAG>":                           {"<TAG>4</TAG>\nSo.", 0},
+			// With no reasoning, such a model writes the tags only when it is asked to.
+			"<TAG>Yes.</TAG>": {"<TAG>Yes.</TAG>", 0},
 			"<think>I will write <TAG>4</TAG>.</think>Write <TAG>4</TAG>": {"Write <TAG>4</TAG>", 0},
 		} {
 			for _, step := range []int{1, 1000} {

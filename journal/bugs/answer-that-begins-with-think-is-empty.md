@@ -1,0 +1,15 @@
+# An answer that began by naming `<think>` came as reasoning
+
+**Fixed.**
+
+**Found by** an outside test of [the fix for reasoning that was not asked for](unasked-reasoning-reaches-content.md), which had caused it.
+
+**How it showed.** The client got no content, unless a space followed the tag. Under Llama's template it got none even then.
+
+**Cause.** Only a space showed that the tag was mentioned.
+
+**Fix.** After closed reasoning, and under Llama's template, the tag opens reasoning only if a line break follows it, or if no space does and a closing tag comes later. A limit on tokens counts as such a tag, so that a call that was only drafted is not made.
+
+**Cost.** Such a reply is held back until that closing tag or its end, if neither a space nor a line break follows its first tag.
+
+**Test.** `TestAnAnswerThatBeginsByNamingTheTagOfReasoningIsContent`
