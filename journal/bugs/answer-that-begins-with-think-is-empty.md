@@ -8,8 +8,8 @@
 
 **Cause.** Only a space showed that the tag was mentioned.
 
-**Fix.** After closed reasoning, and under Llama's template, the tag opens reasoning only if a line break follows it, or if no space does and a closing tag comes later. A limit on tokens counts as such a tag, so that a call that was only drafted is not made.
+**Fix.** After closed reasoning, and under Llama's template, the tag opens reasoning only if a line break follows it, or if a closing tag comes later. A limit on tokens counts as such a tag, so that a call that was only drafted is not made.
 
-**Cost.** Such a reply is held back until that closing tag or its end, if neither a space nor a line break follows its first tag.
+**Cost.** Such a reply is held back until that closing tag or its end, if no line break follows its first tag. The tokens that were held back do not count as `reasoning_tokens`.
 
 **Test.** `TestAnAnswerThatBeginsByNamingTheTagOfReasoningIsContent`

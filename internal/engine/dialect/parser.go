@@ -323,18 +323,17 @@ func (p *Parser) isMarkup(m mark, before, after string) (isMarkup, isSettled boo
 	switch {
 	case m.text == d.wrapper.open && !p.mayBeWrapped, m.text == d.wrapper.end && !p.isWrapped:
 		return false, true
-	case (m.text == d.wrapper.open || isUnexpectedReasoning) && strings.HasPrefix(after, " "):
-		// An answer about a tag may begin with that tag.
-		return false, true
 	case m.text == d.wrapper.open:
-		return true, after != ""
+		// An answer about a tag may begin with that tag.
+		return !strings.HasPrefix(after, " "), after != ""
 	case isUnexpectedReasoning:
-		isReasoning := strings.HasPrefix(after, "\n") || strings.Contains(after, d.think.end) || p.isCutShort
+		isReasoning := strings.HasPrefix(strings.TrimLeft(after, " "), "\n") || strings.Contains(after, d.think.end) || p.isCutShort
 		return isReasoning, isReasoning
 	case m.text == d.wrapper.end:
 		next := trimLeft(after)
 		content := string(p.content) + before
-		endsLine := strings.HasPrefix(after, "\n") && strings.Count(content, d.wrapper.open) <= strings.Count(content, d.wrapper.end)
+		closesInner := strings.Count(content, strings.TrimSuffix(d.wrapper.open, ">")) > strings.Count(content, d.wrapper.end)
+		endsLine := strings.HasPrefix(after, "\n") && !closesInner && len(blocksOpenAfter(content)) == 0
 		opening := d.call.opening()
 		return next == "" || endsLine || strings.HasPrefix(next, opening), next == opening || !strings.HasPrefix(opening, next)
 	}

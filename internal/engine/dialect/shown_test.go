@@ -429,7 +429,7 @@ func TestReasoningIsSeparatedInASecondBlockAndInKimisOtherTags(t *testing.T) {
 func TestAnAnswerThatBeginsByNamingTheTagOfReasoningIsContent(t *testing.T) {
 	req := engine.Request{Messages: hello, Tools: tools}
 	for _, template := range []string{llama, "<tool_call><think></think>"} {
-		for _, mention := range []string{"<think>标签用于推理。", "<think>, which opens it.", "<think> and </think> are the tags.", "<think>"} {
+		for _, mention := range []string{"<think>标签用于推理。", "<think>, which opens it.", "<think> is the tag.", "<think>"} {
 			expectCalls(t, template, req, mention, 0)
 		}
 		for _, step := range []int{1, 1000} {
@@ -455,5 +455,18 @@ func TestACallThatEndsLlamasOpenReasoningIsMade(t *testing.T) {
 	p := begin(t, llama, req).Parser
 	if got := parse(p, "<think>\nOr "+llamaCall+`, or {"name": "Bob"}?</think>No.`, 1); got.Calls != nil || got.Content != "No." || p.Err() != nil {
 		t.Errorf("a draft gave %+q and %v", got, p.Err())
+	}
+}
+
+func TestReasoningThatBeginsWithASpaceIsSeparated(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	for template, call := range map[string]string{llama: llamaCall, "<tool_call><think></think>": hermes("write", `{"text": "a"}`)} {
+		for _, step := range []int{1, 1000} {
+			thought := "I could do this:\n" + call + "\nNo."
+			p := begin(t, template, req).Parser
+			if got := parse(p, "<think> "+thought+" </think> Hello!", step); got.Reasoning != thought || got.Content != "Hello!" || got.Calls != nil {
+				t.Errorf("got %+q and %v", got, p.Err())
+			}
+		}
 	}
 }

@@ -78,6 +78,8 @@ func TestTheTagsAroundAnAnswerAreMarkup(t *testing.T) {
 			"<think>Hm.</think><TAG> is a tag, and so is </TAG>":                       {"<TAG> is a tag, and so is </TAG>", 0},
 			"<think>Hm.</think><TAG>Yes.</TAG>\nIt has a lock.":                        {"Yes.\n\nIt has a lock.", 0},
 			"<think>Hm.</think><TAG><TAG>4</TAG>\nSo.</TAG>":                           {"<TAG>4</TAG>\nSo.", 0},
+			"<think>Hm.</think><TAG><TAG a=1>4</TAG>\nSo.</TAG>":                       {"<TAG a=1>4</TAG>\nSo.", 0},
+			"<think>Hm.</think><TAG>~~~\n</TAG>\n~~~</TAG>":                            {"~~~\n</TAG>\n~~~", 0},
 			// With no reasoning, such a model writes the tags only when it is asked to.
 			"<TAG>Yes.</TAG>": {"<TAG>Yes.</TAG>", 0},
 			"<think>I will write <TAG>4</TAG>.</think>Write <TAG>4</TAG>": {"Write <TAG>4</TAG>", 0},
