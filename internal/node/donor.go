@@ -66,7 +66,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v, fetched}, Log: n.log,
 			AgesFile:     filepath.Join(n.swarmDir, swarmdir.Ages),
 			OfOtherSwarm: ofOtherSwarm,
-			CheckDrive:   driveCheck(cfg.DataDir, v.store),
+			CheckDrive:   func() error { return CheckDrive(cfg.DataDir) },
 		})
 		n.run("donor", d.donor.Run)
 		return d, nil

@@ -9,14 +9,23 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
-// ownDriveFile is an empty file in a donor's folder. It says that the slices have been on another file system than that folder.
-// A drive that is not mounted leaves an empty folder, which nothing else tells from that of a donor with no slices.
+// ownDriveFile is a file in a donor's folder. It says that the slices have been on another file system than that folder, and holds
+// the path at which that was mounted, unless an earlier version wrote it. A drive that is not mounted leaves an empty folder,
+// which nothing else tells from that of a donor with no slices.
 const ownDriveFile = "slices-on-own-drive"
 
 // noteOwnDrive records it if the donor in dir keeps its slices on a drive of their own.
 func noteOwnDrive(dir string) {
-	if !store.SameDisk(dir, filepath.Join(dir, SlicesDir)) {
-		durable.CreateEmpty(filepath.Join(dir, ownDriveFile))
+	note := filepath.Join(dir, ownDriveFile)
+	slices := filepath.Join(dir, SlicesDir)
+	if store.SameDisk(dir, slices) || CheckDrive(dir) != nil {
+		return
+	}
+	mount := mountPointOf(slices)
+	if noted, err := os.ReadFile(note); err != nil || string(noted) != mount {
+		if durable.WriteFile(note, []byte(mount), 0o600) != nil {
+			durable.CreateEmpty(note) // A full disk still takes an empty file.
+		}
 	}
 }
 
@@ -24,19 +33,39 @@ func noteOwnDrive(dir string) {
 func CheckDrive(dir string) error {
 	note := filepath.Join(dir, ownDriveFile)
 	slices := filepath.Join(dir, SlicesDir)
-	_, noteErr := os.Stat(note)
-	_, slicesErr := os.Stat(slices)
-	if noteErr == nil && (slicesErr != nil || store.SameDisk(dir, slices)) {
+	if _, err := os.Stat(note); err != nil {
+		return nil //nolint:nilerr // No drive is expected.
+	}
+	mount, _ := os.ReadFile(note) // The other checks need no path.
+	if _, err := os.Stat(slices); err != nil || store.SameDisk(dir, slices) || inBareMountPoint(slices, string(mount)) {
 		return fmt.Errorf("the drive that this donor had at %s is not there; mount it, or delete the file %s if the slices have been moved off it", slices, note)
 	}
 	return nil
 }
 
-// driveCheck returns the check of its drive for a donor that is starting in dir. It returns nil if the donor has found slices
-// without that drive, since the owner has then moved them off it.
-func driveCheck(dir string, found *store.Store) func() error {
-	if len(found.List()) > 0 && CheckDrive(dir) != nil {
-		return nil
+// inBareMountPoint reports whether a folder lies at or under the path mount, where nothing is mounted now.
+func inBareMountPoint(folder, mount string) bool {
+	within, err := filepath.Rel(mount, realPath(folder))
+	isUnder := filepath.IsAbs(mount) && err == nil && filepath.IsLocal(within)
+	return isUnder && mountPointOf(mount) != mount
+}
+
+// mountPointOf returns the topmost folder of the file system that holds a folder.
+func mountPointOf(folder string) string {
+	path := realPath(folder)
+	for parent := filepath.Dir(path); parent != path && store.SameDisk(path, parent); parent = filepath.Dir(path) {
+		path = parent
 	}
-	return func() error { return CheckDrive(dir) }
+	return path
+}
+
+// realPath returns an absolute path with no links in it, as far as that can be found.
+func realPath(path string) string {
+	if absolute, err := filepath.Abs(path); err == nil {
+		path = absolute
+	}
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	return path
 }

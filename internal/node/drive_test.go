@@ -8,6 +8,9 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func TestADonorThatStartsWithoutItsSlicesKeepsARetiredManifest(t *testing.T) {
@@ -55,11 +58,47 @@ func TestADonorTakesNoCopiesWhileItsDriveIsAway(t *testing.T) {
 
 	os.Remove(note)
 	s.Await("a copy once no drive is expected", func() bool { return len(d.Store().List()) > 0 })
-	d.Close()
 
-	// Now it looks like a donor whose owner has moved its slices off the drive.
+	// The copies that it has now are like those that a fetch leaves in the mount point when the drive goes.
+	s.Await("it to fill", func() bool { return len(d.Store().List()) == s.Model.Len() })
+	d.Close()
 	expectDrive()
 	d = s.StartDonor(cfg)
-	d.Store().Remove(d.Store().List()[0])
-	s.Await("the moved donor to fill", func() bool { return len(d.Store().List()) == s.Model.Len() })
+	s.Await("it to check its disk", func() bool { return d.TrackerClient().Standing() == wire.Keeping })
+	sample := audit.Sample{Ref: s.Model.Ref(0), Slice: s.Model.Slice(0)}
+	vouches := func() bool {
+		testimony, _ := audit.ExamineWitness(t.Context(), other.Host(), audit.Claim{Peer: d.Self(), Keeper: true, Samples: []audit.Sample{sample}})
+		return len(testimony.Proved) > 0
+	}
+	if vouches() {
+		t.Error("it is a witness for a copy that the drive will hide")
+	}
+	os.Remove(note)
+	s.Await("it to be a witness again", vouches)
+}
+
+func TestADriveIsMissedEvenIfItsMountPointIsOnAThirdFileSystem(t *testing.T) {
+	dir := t.TempDir()
+	third, err := os.MkdirTemp("/dev/shm", "mount")
+	if err != nil {
+		t.Skip("there is no second file system:", err)
+	}
+	t.Cleanup(func() { os.RemoveAll(third) })
+	if store.SameDisk(dir, third) {
+		t.Skip("there is no second file system")
+	}
+	if third, err = filepath.EvalSymlinks(third); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Symlink(third, filepath.Join(dir, node.SlicesDir)); err != nil {
+		t.Fatal(err)
+	}
+	for mount, absent := range map[string]bool{third: true, filepath.Dir(third): false, "/another/drive": false, "": false} {
+		if err := os.WriteFile(filepath.Join(dir, "slices-on-own-drive"), []byte(mount), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if err := node.CheckDrive(dir); (err != nil) != absent {
+			t.Errorf("with a drive that was at %q: %v", mount, err)
+		}
+	}
 }

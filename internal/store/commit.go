@@ -126,9 +126,14 @@ func (c *committer) commit() (err error) {
 func (c *committer) syncAndRename(e *entry) error {
 	s := c.store
 	s.mu.Lock()
-	if e.dropped() || e.renamed {
+	if e.dropped() {
 		s.mu.Unlock()
 		return nil
+	}
+	if e.renamed { // This is a hard link to the sibling's file, which may just have been copied there.
+		s.mu.Unlock()
+		defer s.writes.begin()()
+		return s.syncFile(e.slice)
 	}
 	h := s.handles.borrowLocked(e)
 	s.mu.Unlock()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"sync/atomic"
 	"syscall"
 	"testing"
 )
@@ -40,7 +41,22 @@ func TestFilesThatWereCopiedInAreSyncedBeforeTheyAreReported(t *testing.T) {
 		copyUnsynced(t, d, x)
 		s := openMem(t, d, Options{})
 		d.fail("sync", syscall.EIO)
-		want(t, s.Check(t.Context()), syscall.EIO)
+		want(t, s.Check(t.Context()), nil)
+		if s.Durable(x.Hash) {
+			t.Error("a file that could not be synced counts")
+		}
+
+		// A second sync saves only what has been written again.
+		written := false
+		d.intercept(func(op string) error {
+			written = written || op == "write"
+			return nil
+		})
+		s.reread(x.Hash)
+		wantReadable(t, s, x)
+		if !written {
+			t.Error("it counts on a second sync alone")
+		}
 	})
 }
 
@@ -60,4 +76,42 @@ func TestASoundFileIsNotDeletedForTheRottenOneThatItReplaced(t *testing.T) {
 	want(t, err, ErrRotten)
 	s.reread(x.Hash)
 	wantReadable(t, s, x)
+}
+
+// syncCounter counts the syncs of the files on a disk.
+type syncCounter struct {
+	disk
+	syncs *atomic.Int64
+}
+
+type countedFile struct {
+	file
+	syncs *atomic.Int64
+}
+
+func (d syncCounter) Open(name string, flag int) (file, error) {
+	f, err := d.disk.Open(name, flag)
+	return countedFile{f, d.syncs}, err
+}
+
+func (f countedFile) Sync() error {
+	f.syncs.Add(1)
+	return f.file.Sync()
+}
+
+func TestAFileThatIsTakenFromTheSiblingIsSynced(t *testing.T) {
+	x := newSample(1)
+	sibling := t.TempDir()
+	mustAdd(t, openDir(t, sibling, Options{}), x)
+	folder, err := openFolder(t.TempDir())
+	want(t, err, nil)
+	var syncs atomic.Int64
+	s, err := open(syncCounter{folder, &syncs}, Options{SiblingDir: sibling})
+	want(t, err, nil)
+	defer s.Close()
+	s.Adopt(x.Slice, false)
+	want(t, s.Sync(t.Context()), nil)
+	if !s.Durable(x.Hash) || syncs.Load() == 0 {
+		t.Errorf("durable: %v, after %d syncs", s.Durable(x.Hash), syncs.Load())
+	}
 }

@@ -106,6 +106,9 @@ type Options struct {
 // Store is a folder of slices. It is safe for concurrent use, but only one
 // Store can use a folder at a time: see ErrShared.
 type Store struct {
+	// failedSyncs holds the hashes of the finished files whose last sync has failed.
+	failedSyncs sync.Map
+
 	// opts holds the store's options. Its CapBytes and HeadroomBytes can change, and mu guards them.
 	opts     Options
 	disk     disk

@@ -8,9 +8,9 @@
 
 **Cause.** Only [`leave` looked for the drive](leave-without-its-drive.md).
 
-**Fix.** A donor looks for it every second and before each fetch. While it is away the donor offers no room, takes no copy, and says why in its log. A donor that finds slices at its start without the drive goes on as before, since its owner has probably moved them.
+**Fix.** A donor looks for it every second and before each fetch. While it is away the donor offers no room, takes no copy, and says why in its log. It is [no witness either](drive-lost-mid-fetch-ends-drive-check.md).
 As for `leave`, it cannot tell if it has never run with its drive, or if the folder is bound from elsewhere on the same file system.
 
-**Cost.** An owner who gives up the drive with its slices must delete `donor/slices-on-own-drive` before the donor fills again.
+**Cost.** An owner who gives up the drive, or moves the slices off it, must delete `donor/slices-on-own-drive` before the donor fills again.
 
 **Test.** `TestADonorTakesNoCopiesWhileItsDriveIsAway`.

@@ -8,7 +8,7 @@
 
 **Cause.** A model whose manifest is missing may share slices with a retired one, so the donor deleted none. It waited for that manifest for ever, and still offered the room.
 
-**Fix.** It waits for 15 s. After that retired slices make way again, but only on a witness's word, even after a `discard`. The earlier versions of the model whose manifest is missing stay, since those are likely to share its slices, and their room is not offered.
+**Fix.** It waits for 15 s. After that retired slices make way again, but only on a witness's word, even after a `discard`. The versions that the missing one has replaced stay, since those are likely to share its slices, and their room is not offered.
 
 **Cost.** If a withdrawn model's weights are published under another name, and that manifest takes over 15 s to come, a full donor may meanwhile delete spare copies of them, which are then made again.
 

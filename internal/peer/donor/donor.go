@@ -145,6 +145,7 @@ func (d *Donor) Run(ctx context.Context) error {
 	d.mu.Unlock()
 
 	running.Go(func() {
+		d.hasDrive()
 		d.verifyDisk(work)
 		d.warnOfOtherSwarms()
 		d.verifier.readAllAfterDamage(work)

@@ -11,8 +11,8 @@ import (
 
 // A listed model whose manifest the donor lacks may share slices with a retired one. So no retired slice makes way while such a
 // manifest is likely to be on its way. But nobody may have it, if the seed has been down since the model was published. After
-// manifestPatience the retired slices therefore make way again, though only on a witness's word, and not those of an earlier
-// version of that very model.
+// manifestPatience the retired slices therefore make way again, though only on a witness's word, and not those of a version
+// that this very model has replaced. A replacement is announced only once a seed has it.
 const manifestPatience = 15 * time.Second
 
 // A missingSince says when the donor first found that it lacked a manifest that one version of the catalogue lists.
@@ -35,9 +35,12 @@ func (d *Donor) awaitsManifest() bool {
 	return !overdue && len(d.cfg.Metadata.Missing()) > 0
 }
 
-// mayBeInMissingVersion reports whether a slice is of a retired version of a model whose listed version's manifest is missing.
+// mayBeInMissingVersion reports whether a slice is of a version that has been replaced by one whose manifest is missing.
 func (d *Donor) mayBeInMissingVersion(hash manifest.Hash) bool {
-	return slices.ContainsFunc(d.cfg.Metadata.Missing(), func(entry catalog.Model) bool {
-		return slices.ContainsFunc(d.cfg.Metadata.Retired(), func(r metadata.Retired) bool { return r.Name() == entry.Name && r.Contains(hash) })
+	meta := d.cfg.Metadata
+	return slices.ContainsFunc(meta.Missing(), func(entry catalog.Model) bool {
+		return slices.ContainsFunc(meta.Retired(), func(r metadata.Retired) bool {
+			return r.Name() == entry.Name && meta.HasSuccessor(r) && r.Contains(hash)
+		})
 	})
 }

@@ -26,21 +26,29 @@ func listUnserved(t *testing.T, s *trackertest.Swarm, d *trackertest.Node, name 
 
 func TestSpareRetiredCopiesMakeWayBesideAModelWhoseManifestNobodyHas(t *testing.T) {
 	t.Parallel()
-	s, old, d, witness := twoWithAWithdrawnModel(t)
-	listUnserved(t, s, d, "new")
-	last := old.Slice(3).Hash
-	witness.Store.Remove(last)
-	d.Store.SetLimits(1, 0)
-	s.Await("it has deleted the spare copies", func() bool { return len(kept(d, old)) <= 1 })
-	donor.TrimObsolete(d.Donor, t.Context())
-	if !d.Store.Has(last) {
-		t.Error("it has deleted a last copy, which the new model may share")
+	for _, name := range []string{"new", "old"} {
+		t.Run("named "+name, func(t *testing.T) {
+			t.Parallel()
+			s, old, d, witness := twoWithAWithdrawnModel(t)
+			listUnserved(t, s, d, name)
+			last := old.Slice(3).Hash
+			witness.Store.Remove(last)
+			d.Store.SetLimits(1, 0)
+			s.Await("it has deleted the spare copies", func() bool { return len(kept(d, old)) <= 1 })
+			donor.TrimObsolete(d.Donor, t.Context())
+			if !d.Store.Has(last) {
+				t.Error("it has deleted a last copy, which the new model may share")
+			}
+		})
 	}
 }
 
 func TestAnEarlierVersionOfAModelWhoseManifestIsMissingDoesNotMakeWay(t *testing.T) {
 	t.Parallel()
-	s, old, d, _ := twoWithAWithdrawnModel(t)
+	s := trackertest.New(t, 1)
+	d := s.Donors(2, 100)[0]
+	old := s.Publish("old", 5)
+	s.AwaitRest(s.Trackers[0], 2, 1)
 	listUnserved(t, s, d, "old")
 	donor.OutwaitManifests(d.Donor)
 	d.Store.SetLimits(1, 0)

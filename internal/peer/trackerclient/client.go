@@ -98,6 +98,8 @@ type Client struct {
 	voucher  wire.Voucher
 	space    func() store.Space
 	finder   func(manifest.Hash) (manifest.Slice, bool)
+	// driveAway means that what the donor has now lies in the mount point of a drive that is away.
+	driveAway bool
 	// spareBytes is the room for repairs that are ordered by trackers which the donor does not follow.
 	spareBytes int64
 	// obsoleteBytes is the room that the donor offers in place of retired models.

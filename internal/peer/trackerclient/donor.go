@@ -147,6 +147,13 @@ func (c *Client) SetSpace(space func() store.Space) {
 	c.space = space
 }
 
+// SetDriveAway says whether the drive for the donor's slices is away. The donor is no witness while it is.
+func (c *Client) SetDriveAway(away bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.driveAway = away
+}
+
 // SetFinder sets the function by which the donor, as a witness, finds a slice whose manifest it lacks.
 func (c *Client) SetFinder(finder func(manifest.Hash) (manifest.Slice, bool)) {
 	c.mu.Lock()
@@ -213,7 +220,7 @@ func (c *Client) keeper() bool {
 	// Where donors are enrolled, one that does not know that it is enrolled may delete its copies at any time, so no other donor
 	// may rely on them.
 	mayWitness := c.metadata.Catalog().MayWitness(c.metadata.Ticket())
-	return c.standing == wire.Keeping && mayWitness
+	return c.standing == wire.Keeping && mayWitness && !c.driveAway
 }
 
 // Taking tells all trackers that the node has begun to fetch slices to keep, so
