@@ -45,7 +45,7 @@ func (o *trackerOptions) start(ctx context.Context, dir datadir.Dir, cfg node.Co
 	cfg.Hosting = o.hosting
 	cfg.NewSwarm = o.newSwarm
 	if folder, err := dir.OpenOperator(); err == nil {
-		cfg.Restored = folder.IsCopy()
+		cfg.Restored = folder.MayBeOld()
 	}
 	return hosting.StartTracker(ctx, cfg, o.unpaced)
 }

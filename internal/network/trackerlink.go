@@ -21,6 +21,9 @@ const (
 	// case a port on its router has been opened or closed.
 	recheckEvery = 10 * time.Minute
 
+	// lookUpEvery is the longest time for which a node does not look up its tracker's name, which may be pointed at a new server.
+	lookUpEvery = time.Minute
+
 	// probeTimeout is how long a peer waits for a tracker to answer its ticket.
 	probeTimeout = 2 * time.Second
 
@@ -368,19 +371,44 @@ func (l *TrackerLink) watch(ctx context.Context, s *TrackerSession) *trackerStre
 func (l *TrackerLink) seekWhenMoved(ctx context.Context, s *TrackerSession) (better *trackerStream) {
 	moved := func() bool {
 		current, _ := l.addrs()
-		return !s.IsAt(current)
+		return !s.IsAt(current) || l.nameLeadsElsewhere(ctx, s)
 	}
-	for better == nil && ctx.Err() == nil {
-		if moved() {
+	lookUp := time.NewTicker(lookUpEvery/2 + rand.N(lookUpEvery/2))
+	defer lookUp.Stop()
+	// A session that has only just been dialled is not looked up again, or a name with changing answers would end each at once.
+	current, _ := l.addrs()
+	for due := !s.IsAt(current); better == nil && ctx.Err() == nil; {
+		if due {
 			better = l.seekStream(ctx, s, atFormerAddr, moved)
+			due = false
 			continue
 		}
 		select {
 		case <-l.relisted:
+			current, _ = l.addrs()
+			due = !s.IsAt(current)
+		case <-lookUp.C:
+			due = moved()
 		case <-ctx.Done():
 		}
 	}
 	return better
+}
+
+// nameLeadsElsewhere reports whether the tracker was dialled by a name which no longer has the session's IP address.
+func (l *TrackerLink) nameLeadsElsewhere(ctx context.Context, s *TrackerSession) (elsewhere bool) {
+	if l.host.hosting.TrackerMayBeLocal {
+		return false // The session may be with this machine, under none of the tracker's addresses.
+	}
+	isSessions := func(addr netip.AddrPort) bool { return addr.Addr() == s.From().Addr().Unmap() }
+	for _, addr := range s.via {
+		found, err := l.host.resolver.resolve(ctx, addr)
+		if err != nil || slices.ContainsFunc(found, isSessions) {
+			return false
+		}
+		elsewhere = elsewhere || !ipOf(addr).IsValid()
+	}
+	return elsewhere
 }
 
 // seekWhenSilent returns a new stream over TCP, once the session has gone silent and stayed so. It returns nil when ctx ends.

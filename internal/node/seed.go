@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -46,6 +44,7 @@ func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
 		s := &Seed{Peer: startPeer(n, origin, nil), operator: operator, origin: origin, ownersPause: cfg.Paused}
 		n.tasks.Go(func() { operator.Follow(n.ctx, n.log, s.serve) })
 		n.tasks.Go(s.watchOperator)
+		n.tasks.Go(s.tellFormerServers)
 		n.forgetRetired()
 		return s, nil
 	})
@@ -70,7 +69,7 @@ func (s *Seed) serve(snapshot publish.Snapshot) error {
 		}
 	}
 	errs := []error{s.origin.Set(sources...)}
-	_, err := s.metadata.Offer(s.toAnnounce(snapshot), manifests...)
+	_, err := s.metadata.Offer(snapshot.Envelope, manifests...)
 	errs = append(errs, err)
 	// The seed may have had this catalogue already, from a peer, but not its manifests.
 	for _, m := range manifests {
@@ -80,32 +79,6 @@ func (s *Seed) serve(snapshot publish.Snapshot) error {
 	s.pauseIfDue()
 	s.log.Info("the seed is serving the models in its catalogue", "version", snapshot.Catalog.Version, "models", len(snapshot.Sources))
 	return errors.Join(errs...)
-}
-
-// toAnnounce returns the folder's catalogue, unless that replaces a model with a version which the seed cannot serve. The
-// swarm then gets an interim one, as it does while the seed is down, so that chats go on with the earlier version.
-func (s *Seed) toAnnounce(snapshot publish.Snapshot) (envelope []byte) {
-	envelope = s.metadata.Envelope()
-	swarms := s.metadata.Catalog()
-	cannotServe := func(m catalog.Model) bool {
-		served, listed := swarms.Named(m.Name)
-		return listed && served.Manifest != m.Manifest && m.URL == "" && !s.origin.Serves(m.Manifest)
-	}
-	if !slices.ContainsFunc(snapshot.Catalog.Models, cannotServe) {
-		return snapshot.Envelope
-	}
-	ancestors := snapshot.Catalog.Ancestors
-	hasOtherChanges := swarms.HeldBack == nil || snapshot.Catalog.Version != swarms.Version+1 || !slices.Contains(ancestors, swarms.Stamp())
-	if !hasOtherChanges {
-		return envelope
-	}
-	copies := []publish.Copy{{Envelope: envelope}}
-	interim, heldBack, err := s.operator.WithCopies(func() []publish.Copy { return copies }).Interim()
-	if err != nil || heldBack == nil {
-		return snapshot.Envelope // The other changes may be urgent.
-	}
-	s.log.Warn("the swarm keeps its earlier version of some models until the seed can open their files", "models", heldBack)
-	return interim
 }
 
 // watchOperator logs an error whenever the swarm has a newer catalogue than the operator's folder, as after restoring

@@ -129,11 +129,6 @@ func (o *Origin) served() []*openSource {
 	return o.sources
 }
 
-// Serves reports whether the files of a version of a model are open.
-func (o *Origin) Serves(version manifest.Hash) bool {
-	return slices.ContainsFunc(o.served(), func(s *openSource) bool { return s.Manifest.Hash() == version })
-}
-
 // Close closes the files.
 func (o *Origin) Close() error {
 	err := o.Set()

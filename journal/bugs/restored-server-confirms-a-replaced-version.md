@@ -8,8 +8,8 @@
 
 **Cause.** A tracker takes a seed's word that its catalogue is the newest, but this seed had been restored with it.
 
-**Fix.** A tracker that starts beside an operator's folder which has been copied since its last change takes no seed's word until it has caught up with the donors, or has waited the two minutes that it waits for them at most. If nobody who knows of the change comes in that time, nothing can tell the backup from a current copy. Nor can a snapshot of a whole disk be told from the disk.
+**Fix.** A tracker that starts beside an operator's folder which has been restored or copied takes no seed's word until it has caught up with the donors, or has waited the two minutes that it waits for them at most. If nobody who knows of the change comes in that time, nothing can tell the backup from a current copy. Nor can a snapshot of a whole disk be told from the disk.
 
-**Cost.** In a folder that has been restored, moved or given another owner, and has signed nothing since, replies are not confirmed for about 25 s after each start, or for two minutes if the swarm has no donor. One chat a minute waits 2 s meanwhile.
+**Cost.** In a folder that has been restored, moved or given another owner, and has made no change since with a tracker's word, replies are not confirmed for about 25 s after each start, or for two minutes if the swarm has no donor. One chat a minute waits 2 s meanwhile.
 
 **Test.** `TestARestoredServerDoesNotConfirmItsOwnCatalogue`, and the script of this name.

@@ -110,7 +110,7 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	listedAt := publish.SeedAddress(c, id, formerly, "")
 	beside, _ := folder.TrackerBeside(c, listedAt)
 	// Another tracker's machine may forward a port to this seed.
-	if forwarded := listedAt == dir.AdvertisedSeed() && beside.ID != cfg.BesideTracker && c.IsOperator(beside.ID); !forwarded {
+	if forwarded := listedAt == dir.AdvertisedSeed() && !dir.HasNode(wire.Tracker)(beside.ID) && c.IsOperator(beside.ID); !forwarded {
 		advertise = cmp.Or(advertise, followTracker(folder, c, listedAt, cfg))
 	}
 	addr := publish.SeedAddress(c, id, formerly, advertise)

@@ -120,7 +120,7 @@ func (d *draft) adopt(newer verifiedCopy) error {
 	if err := durable.WriteFile(f.path(catalogFile), newer.Envelope, 0o644); err != nil {
 		return err
 	}
-	f.noteSaved(d.restored, d.precautions)
+	f.noteSaved(d.provenance())
 	f.saveSpare(newer.Envelope)
 	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, newer.Ancestors)
 	if newer.Key != d.parent.Key {
@@ -355,6 +355,7 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	for _, name := range slices.Sorted(maps.Keys(models)) {
 		m := models[name]
 		m.About = mergeAbout(name, base, ours, theirs)
+		m.URL = mergeURL(m, base, ours, theirs)
 		c.Models = append(c.Models, m)
 		for _, from := range []catalog.Catalog{ours, theirs} {
 			if profile := from.Profiles[m.Manifest]; profile != nil && c.ProfileBytes()+len(profile) <= catalog.MaxProfileBytes {
@@ -399,12 +400,25 @@ func mergeAbout(name string, base, ours, theirs catalog.Catalog) catalog.About {
 	return other.About
 }
 
-// weightsByName returns a catalogue's models without their descriptions, so that a change to one of those cannot outweigh
-// a replacement or a withdrawal.
+// mergeURL returns the web address of a version of a model that at least one side lists.
+func mergeURL(m catalog.Model, base, ours, theirs catalog.Catalog) string {
+	was, _ := base.Named(m.Name)
+	own, _ := ours.Named(m.Name)
+	other, _ := theirs.Named(m.Name)
+	theyKeptIt := other.Manifest == was.Manifest && other.URL == was.URL
+	if own.Manifest == m.Manifest && (other.Manifest != m.Manifest || theyKeptIt) {
+		return own.URL
+	}
+	return other.URL
+}
+
+// weightsByName returns a catalogue's models without their descriptions and web addresses, so that a change to one of those
+// cannot outweigh a replacement or a withdrawal.
 func weightsByName(c catalog.Catalog) map[string]catalog.Model {
 	models := make(map[string]catalog.Model)
 	for _, m := range c.Models {
 		m.About = catalog.About{}
+		m.URL = ""
 		models[m.Name] = m
 	}
 	return models

@@ -33,6 +33,8 @@ type draft struct {
 	mayBeBehind bool
 	// precautions are those that CatchUp must keep.
 	precautions precautions
+	// unconfirmed is as in provenance.
+	unconfirmed bool
 	// endsTheft means that the draft must be signed even if the catalogue is full. The folder may be behind a thief's
 	// catalogue, and then no other command can make room.
 	endsTheft bool
@@ -61,6 +63,7 @@ func (f *Folder) update(edit func(*draft) error) error {
 		}
 		if !d.mayBeBehind {
 			d.precautions = precautions{}
+			d.unconfirmed = false
 		}
 		retiresOne := slices.ContainsFunc(d.parent.Models, func(m catalog.Model) bool {
 			_, still := d.Model(m.ID())
@@ -94,8 +97,8 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		if err := f.finishRenewals(parent); err != nil {
 			return err
 		}
-		own, _ := f.ownProvenance()
-		d := &draft{folder: f, parent: parent, parentEnvelope: envelope, restored: f.restoredWith(parent), precautions: own.Precautions}
+		own := f.ownProvenance()
+		d := &draft{folder: f, parent: parent, parentEnvelope: envelope, restored: f.restoredWith(parent), precautions: own.Precautions, unconfirmed: own.Unconfirmed}
 		// The draft is decoded again, so that it shares no list with its parent.
 		if d.Catalog, err = catalog.Inspect(envelope); err != nil {
 			return err
@@ -190,7 +193,7 @@ func (d *draft) save(signed []byte) error {
 		}
 		return err
 	}
-	f.noteSaved(d.restored, d.precautions)
+	f.noteSaved(d.provenance())
 	f.saveSpare(signed)
 	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, append(d.Ancestors, d.restored))
 	var err error

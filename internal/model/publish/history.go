@@ -28,21 +28,21 @@ type provenance struct {
 	Restored catalog.Stamp `json:"restored,omitzero"`
 	// Precautions are those that the operator has taken since, while the folder may have been behind.
 	Precautions precautions `json:"precautions,omitzero"`
+	// Unconfirmed means that no change since the restore was made with a tracker's word that the folder is current.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
-// IsCopy reports whether the folder has been restored or copied since it last saved a catalogue.
-func (f *Folder) IsCopy() bool {
-	_, found := f.ownProvenance()
-	return !found
-}
+// MayBeOld reports whether the folder has been restored or copied, and has not made a change since with a tracker's word
+// that it is current.
+func (f *Folder) MayBeOld() bool { return f.ownProvenance().Unconfirmed }
 
 // ownProvenance returns what the folder itself has noted, and not what came with a backup.
-func (f *Folder) ownProvenance() (p provenance, found bool) {
+func (f *Folder) ownProvenance() (p provenance) {
 	text, _ := os.ReadFile(filepath.Join(f.dir, historyDir, provenanceFile))
 	if json.Unmarshal(text, &p) != nil || p.SavedNs != f.catalogChangedNs() {
-		return provenance{}, false
+		return provenance{Unconfirmed: true}
 	}
-	return p, true
+	return p
 }
 
 // restoredWith returns the catalogue that the folder had when it was last restored, given the one that
@@ -63,9 +63,15 @@ func (f *Folder) restoredWith(current catalog.Catalog) catalog.Stamp {
 	return catalog.Stamp{Digest: 1}
 }
 
+// provenance returns what the folder is to note once the draft has been saved.
+func (d *draft) provenance() provenance {
+	return provenance{Restored: d.restored, Precautions: d.precautions, Unconfirmed: d.unconfirmed}
+}
+
 // noteSaved records that the folder itself has just saved its catalogue.
-func (f *Folder) noteSaved(restored catalog.Stamp, taken precautions) {
-	text, _ := json.Marshal(provenance{f.catalogChangedNs(), restored, taken})
+func (f *Folder) noteSaved(p provenance) {
+	p.SavedNs = f.catalogChangedNs()
+	text, _ := json.Marshal(p)
 	_ = durable.Mkdir(f.path(historyDir), 0o755)
 	_ = os.WriteFile(filepath.Join(f.dir, historyDir, provenanceFile), text, 0o644)
 }

@@ -70,7 +70,7 @@ func create(dir string, trackers []wire.Peer, first catalog.Catalog) (*Folder, e
 		if err := os.Rename(f.path(unfinishedFile), f.path(catalogFile)); err != nil {
 			return err
 		}
-		f.noteSaved(catalog.Stamp{}, precautions{})
+		f.noteSaved(provenance{})
 		return durable.SyncDir(dir)
 	})
 	if err != nil {

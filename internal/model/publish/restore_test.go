@@ -264,3 +264,21 @@ func TestADescriptionOutweighsNoChangeOfWeights(t *testing.T) {
 		t.Errorf("the joined catalogue lists %+v", models)
 	}
 }
+
+func TestAWebAddressOutweighsNoChangeOfWeights(t *testing.T) {
+	listing := func(version byte, url string) catalog.Catalog {
+		return catalog.Catalog{Models: []catalog.Model{{Name: "m", Manifest: manifest.Hash{version}, URL: url}}}
+	}
+	base := listing(1, "a")
+	for _, c := range []struct{ ours, theirs, want catalog.Catalog }{
+		{catalog.Catalog{}, listing(1, "b"), catalog.Catalog{}},
+		{listing(2, ""), listing(1, "b"), listing(2, "")},
+		{listing(1, "b"), listing(2, "a"), listing(2, "a")},
+		{listing(1, "b"), base, listing(1, "b")},
+		{listing(1, "b"), listing(1, "c"), listing(1, "c")},
+	} {
+		if got := merge(base, c.ours, c.theirs).Models; !slices.Equal(got, c.want.Models) {
+			t.Errorf("%+v and %+v were joined to %+v", c.ours.Models, c.theirs.Models, got)
+		}
+	}
+}

@@ -90,6 +90,33 @@ func (f *Folder) TrackerBeside(c catalog.Catalog, seedAddr string) (wire.Peer, b
 	return wire.Peer{}, false
 }
 
+// FormerTrackers returns c's trackers as the folder's history last had them at addresses that they have left, the latest first.
+func (f *Folder) FormerTrackers(c catalog.Catalog) (former []wire.Peer) {
+	// maxFormer is small because an address that was given up may be a stranger's by now.
+	const maxFormer = 3
+	epoch := c.Epoch
+	for _, stamp := range slices.Backward(c.Ancestors) {
+		if stamp.Version/catalog.EpochVersions == epoch {
+			continue // The trackers change only with the epoch.
+		}
+		epoch = stamp.Version / catalog.EpochVersions
+		old, _ := f.earlier(c, stamp) // A file that is missing or damaged lists no trackers.
+		for _, t := range old.Trackers {
+			listed := false
+			for _, known := range slices.Concat(c.Trackers, former) {
+				if known.ID == t.ID {
+					listed = true
+					t.Addrs = without(t.Addrs, known.Addrs...)
+				}
+			}
+			if listed && len(t.Addrs) > 0 && len(former) < maxFormer {
+				former = append(former, t)
+			}
+		}
+	}
+	return former
+}
+
 // RemoveSeed takes a seed off the catalogue, and bans its id.
 func (f *Folder) RemoveSeed(id wire.PeerID) error {
 	return f.update(func(d *draft) error {

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// tellFormerServers passes each catalogue on to the addresses that the trackers have moved from. A server that was left
+// running there has a tracker's key, and would go on confirming its old catalogue to everyone who has not heard of the move.
+func (s *Seed) tellFormerServers() {
+	var telling sync.WaitGroup
+	defer telling.Wait()
+	stop := func() {}
+	for c := range s.metadata.Watch(s.ctx) {
+		stop()
+		ctx, cancel := context.WithCancel(s.ctx)
+		stop = cancel
+		for _, server := range s.operator.FormerTrackers(c) {
+			telling.Go(func() { s.keepTelling(ctx, server) })
+		}
+	}
+	stop()
+}
+
+// keepTelling sends the catalogue to a former server until that has it. It gives up after a day, since most are gone for good.
+func (s *Seed) keepTelling(ctx context.Context, server wire.Peer) {
+	const longestWait = 5 * time.Minute
+	ctx, cancel := context.WithTimeout(ctx, 24*time.Hour)
+	defer cancel()
+	for wait := time.Second; !s.tell(ctx, server) && ctxtime.Sleep(ctx, wait); {
+		wait = min(2*wait, longestWait)
+	}
+}
+
+// tell reports whether a server has taken the catalogue. It uses a host of its own, since the seed's has a link to the
+// tracker with that id.
+func (s *Seed) tell(ctx context.Context, server wire.Peer) bool {
+	if s.host.Paused() {
+		return false
+	}
+	host, _, err := operatorHost(s.operator)
+	if err != nil {
+		return false
+	}
+	defer host.Close()
+	version := s.metadata.Catalog().Version
+	return trackerclient.Announce(ctx, host, []wire.Peer{server}, s.metadata.Envelope(), version) == nil
+}

@@ -1,0 +1,15 @@
+# One model's missing file held back the replacements of the others
+
+**Fixed.**
+
+**Found by** an outside test of the fixes to the operator's commands.
+
+**How it showed.** A model with a good file was replaced, and new conversations got the earlier version for as long as another model's file was away.
+
+**Cause.** A fix let the seed sign an interim catalogue, which holds back every replacement.
+
+**Fix.** The fix of [the version whose file is away](seed-announces-a-version-whose-file-is-away.md) is undone.
+
+**Cost.** That lesser bug is open again.
+
+**Test.** The script of this name.

@@ -1,0 +1,15 @@
+# A second seed that lacked a new model's file signed the replaced version back in
+
+**Fixed.**
+
+**Found by** an outside test of the fixes to the operator's commands.
+
+**How it showed.** The seed had been stopped during a `publish`, and started before the file was copied. The whole swarm went back to the earlier version.
+
+**Cause.** A fix let the seed sign an interim catalogue, and it took its own saved catalogue for the swarm's.
+
+**Fix.** The fix of [the version whose file is away](seed-announces-a-version-whose-file-is-away.md) is undone.
+
+**Cost.** That lesser bug is open again.
+
+**Test.** The script of this name.
