@@ -42,6 +42,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A donor that is moved while its drive is full keeps its old path in `.donated`, and an earlier build's `leave` leaves that mark behind (both seen).
 - After `pull --all`, the dense weights are the least recently used. A small eviction should therefore take them first, and leave a model that cannot start offline.
 - llama.cpp's libraries are in the user's cache folder, so a program that cleans caches should stop offline chats after `pull --all`.
+- With `monthly-cap` set, a garbled `traffic.json` stops even `list` (seen).
 
 ## Versions and conversations
 
@@ -64,6 +65,10 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - The `name` of a system message or of an assistant's is given to the chat template, and most templates should leave it out.
 - Ollama's `keep_alive: 0` gets the answer of a request to load the model (seen), and unloads nothing.
 - go-openai gives up after 300 lines that have no data, which should take 25 minutes of waiting for a first token.
+- A pattern's `.` passes the validation for a carriage return, which JavaScript's does not match (seen in a test).
+- An enclosed answer keeps its tags if a space follows `<answer>`, and its closing tag if the prompt has opened it (both seen, with made-up templates).
+- With reasoning turned off, an answer that begins with `<think></think>` loses those tags (seen). `</think>` also ends reasoning that Kimi-VL's tag has opened (seen).
+- The dummy `context` of Ollama's `generate` is -1, which a client that reads unsigned numbers should fail to decode.
 
 ## The network
 

@@ -12,4 +12,6 @@
 
 **Cost.** Such a new conversation is refused, if a replaced version once finished an empty reply to the same message. Replies that an earlier build gave lack the fingerprint for that.
 
+A conversation is also refused if it has an empty reply, if a replaced version once finished any reply to the very messages before that, and if none of its other replies is recognised, as when they came from another model. That is the same request as one whose client stopped the old version's reply on its way and rewrote the rest, so to answer it would weaken the promise again. It was already so where the empty reply came last. One recognised reply ends the doubt.
+
 **Test.** `TestAnEarlierEmptyReplyIsRecognisedIfNoOtherReplyIs`, `TestAReplyThatEndedEmptyIsNotForgottenInATrimmedHistory`
