@@ -187,29 +187,27 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [9.19-documents-contradict-each-other](bugs/9.19-documents-contradict-each-other.md): Some promises have conditions that the project had not set out to make.
 - [9.23-unsafe-defaults](bugs/9.23-unsafe-defaults.md): Some of an operator's defaults trust more than they should.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
-- [ban-waits-behind-a-manifest](bugs/ban-waits-behind-a-manifest.md): A ban takes more than seconds to reach the peers to which a slow tracker is sending a large manifest.
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
-- [call-in-other-quotation-marks-is-made](bugs/call-in-other-quotation-marks-is-made.md): A tool call that is only quoted is made, if the quotation is a sentence in straight single marks or runs over several lines.
-- [cut-reply-passes-for-another-versions](bugs/cut-reply-passes-for-another-versions.md): A conversation changes version if its client cuts a reply to exactly another version's whole reply.
+- [call-that-may-only-be-shown-is-made](bugs/call-that-may-only-be-shown-is-made.md): A tool call is made if its reply reads the same whether the call is shown or meant.
+- [cut-reply-passes-for-another-versions](bugs/cut-reply-passes-for-another-versions.md): A conversation changes version if its client cuts every reply to exactly another version's whole reply.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
-- [guest-evicts-a-turn-had-after-going-back](bugs/guest-evicts-a-turn-had-after-going-back.md): Another user's chat can evict a model that the owner has only chatted with under an earlier version.
-- [link-takes-a-withdrawn-name-for-a-prompt](bugs/link-takes-a-withdrawn-name-for-a-prompt.md): `run LINK MODEL` takes the name of a withdrawn model for a prompt, on a machine that has never used it.
-- [lost-retired-manifest-stops-leave](bugs/lost-retired-manifest-stops-leave.md): A donor that has lost both copies of a retired version's manifest keeps those slices when it leaves.
+- [halted-handshake-holds-a-full-queue](bugs/halted-handshake-holds-a-full-queue.md): A stranger's QUIC handshake can hold 0.6 MB, and not the 0.4 MB that SECURITY.md gave.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
+- [move-by-name-leaves-volunteers-at-the-old-server](bugs/move-by-name-leaves-volunteers-at-the-old-server.md): If a server is moved by its host name alone and the old one stays up, a new model can get no copies.
+- [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [old-witnesses-stop-repair](bugs/old-witnesses-stop-repair.md): In a half-upgraded swarm with full disks, repair can wait until the rest of the donors are upgraded.
-- [quoted-call-fails-the-reply](bugs/quoted-call-fails-the-reply.md): A tool call that is quoted on several lines fails the reply.
-- [redirect-halves-a-slow-rate-limit](bugs/redirect-halves-a-slow-rate-limit.md): A web server that redirects to itself, and limits its rate with 503, is used at half of that rate.
+- [random-refusals-fail-a-chat](bugs/random-refusals-fail-a-chat.md): A web server that refuses most requests at random, and does not say for how long, fails a chat.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
 - [restored-branch-calls-withdrawn-replaced](bugs/restored-branch-calls-withdrawn-replaced.md): A node that joined a restored server before `catch-up` can count a withdrawn version as replaced.
 - [retired-room-slows-repair](bugs/retired-room-slows-repair.md): While a replaced model fills the disks, the repair of thousands of small slices takes longer than its bound.
+- [seed-announces-a-version-whose-file-is-away](bugs/seed-announces-a-version-whose-file-is-away.md): The seed announces a replacement whose file it cannot open, and new chats then fail.
 - [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
-- [spare-that-rots-under-a-running-donor-is-not-mended](bugs/spare-that-rots-under-a-running-donor-is-not-mended.md): A spare manifest that rots while its donor runs is not mended, so a second fault loses a retired version's manifest.
+- [stopped-web-pull-loses-what-arrived](bugs/stopped-web-pull-loses-what-arrived.md): Stopping a download from a web server loses what had come of the unfinished slices.
 - [stranger-witnesses-a-retired-models-deletion](bugs/stranger-witnesses-a-retired-models-deletion.md): Where nobody is enrolled, a withdrawn or replaced model can make way on a stranger's word.
 - [stranger-witnesses-an-owners-deletion](bugs/stranger-witnesses-an-owners-deletion.md): Where nobody is enrolled and the seed is away, `leave` or a lower `disk` can delete a last copy on a stranger's word.
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
-- [unseen-donors-folder-is-emptied-by-another-donor](bugs/unseen-donors-folder-is-emptied-by-another-donor.md): A donor can delete the copies of a stopped donor that shares its folder of slices from out of its sight.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
-- [unwritable-count-forgets-the-monthly-cap](bugs/unwritable-count-forgets-the-monthly-cap.md): On a full disk where the count of traffic cannot be written over, each command forgets its traffic.
+- [witnesses-slow-a-lowered-cap](bugs/witnesses-slow-a-lowered-cap.md): A lowered `disk` takes over a minute if gigabytes, or over a thousand slices, rest on a few holders.
 
 ### Fixed
 
@@ -389,14 +387,20 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [11.2-share-waits-for-its-archive](bugs/11.2-share-waits-for-its-archive.md): On a busy machine `share` printed no link for minutes.
 - [11.3-probes-test-on-a-starved-machine](bugs/11.3-probes-test-on-a-starved-machine.md): `TestProbesCrossEveryPath` failed on a starved machine.
 - [11.3-silent-witness-test-fails-when-starved](bugs/11.3-silent-witness-test-fails-when-starved.md): `TestSilentWitnessIsPassedOver` could fail on a starved machine.
+- [adopted-copies-count-unsynced](bugs/adopted-copies-count-unsynced.md): A donor vouched for its owner's chat weights that had just been copied and had not reached the disk.
+- [anchor-in-a-group-cuts-the-value](bugs/anchor-in-a-group-cuts-the-value.md): A pattern with an anchor in only one alternative silently cut a value.
 - [angle-brackets-miscount-length](bugs/angle-brackets-miscount-length.md): In a required call between tags, a valid string with `<` in it could not be ended.
+- [answer-tags-reach-content](bugs/answer-tags-reach-content.md): The tags around an answer of Hunyuan or ERNIE came as content.
+- [answer-that-begins-with-think-is-empty](bugs/answer-that-begins-with-think-is-empty.md): An answer that began by naming `<think>` came as reasoning.
 - [argument-name-forges-a-message](bugs/argument-name-forges-a-message.md): The name of an earlier call's argument could still forge a system message.
+- [asked-for-response-tags-are-removed](bugs/asked-for-response-tags-are-removed.md): `<response>` tags that the user had asked for were removed.
 - [assistant-texts-run-together](bugs/assistant-texts-run-together.md): Two texts of the assistant's ran together if thinking or a call stood between them.
 - [background-pull-ends-at-republish](bugs/background-pull-ends-at-republish.md): A background pull ended without a word when the model was published again.
 - [background-pull-forgotten](bugs/background-pull-forgotten.md): A background pull could be forgotten.
 - [bad-mirror-hides-signed-address](bugs/bad-mirror-hides-signed-address.md): A volunteer's mirror that was busy, or sent wrong bytes, failed every chat.
 - [ban-goes-whole-after-a-tracker-was-late](bugs/ban-goes-whole-after-a-tracker-was-late.md): A tracker that had once been late with a change sent the next one whole.
 - [ban-near-tracker-breaks-relay](bugs/ban-near-tracker-breaks-relay.md): A ban in the tracker's own network broke every relayed connection.
+- [ban-waits-behind-a-manifest](bugs/ban-waits-behind-a-manifest.md): A ban took more than seconds to reach the peers to which a slow tracker was sending a large manifest.
 - [banned-friend-spends-monthly-cap](bugs/banned-friend-spends-monthly-cap.md): The page of a `share` served a banned network, which could use up the monthly cap.
 - [banned-node-hides-the-ban](bugs/banned-node-hides-the-ban.md): A banned node's `/healthz` and `leave` did not name the ban.
 - [bent-fence-runs-a-shown-call](bugs/bent-fence-runs-a-shown-call.md): A call that was shown in code was still made if the fences were miscounted, or the block had none.
@@ -409,8 +413,10 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [call-further-down-an-indented-block-is-made](bugs/call-further-down-an-indented-block-is-made.md): A call that was shown in an indented block was made unless it came first in that block.
 - [call-in-a-block-of-code-is-made](bugs/call-in-a-block-of-code-is-made.md): A call that the model only showed in a block of code was made.
 - [call-in-a-list-item-comes-as-content](bugs/call-in-a-list-item-comes-as-content.md): A real call came as content in an indented paragraph of a list, or between stray backticks.
+- [call-in-a-nested-list-comes-as-content](bugs/call-in-a-nested-list-comes-as-content.md): A real call came as content in a paragraph of a list within a list.
 - [call-in-code-after-chinese-is-made](bugs/call-in-code-after-chinese-is-made.md): A call that was only shown was made, in inline code after Chinese, in a list's code, or in a quoted sentence.
 - [call-in-open-reasoning-lost](bugs/call-in-open-reasoning-lost.md): A tool call that a model began without closing its reasoning was lost.
+- [call-in-other-quotation-marks-is-made](bugs/call-in-other-quotation-marks-is-made.md): A tool call that was only quoted was made, if the quotation was in other marks or ran over several lines.
 - [call-shown-after-a-real-one-is-made](bugs/call-shown-after-a-real-one-is-made.md): A shown call was made after a real one, at a limit on tokens, or in a quotation.
 - [cancel-fails-after-withdrawal](bugs/cancel-fails-after-withdrawal.md): `pull --cancel` failed once the model had been withdrawn.
 - [catch-up-adopts-older-catalogue](bugs/catch-up-adopts-older-catalogue.md): `catch-up` could take the folder back to an older charter.
@@ -419,6 +425,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [catch-up-forgets-where-it-parted](bugs/catch-up-forgets-where-it-parted.md): `catch-up` could lose track of where a folder and the swarm had parted, and then drop the folder's own changes.
 - [catch-up-inherits-a-thiefs-discard](bugs/catch-up-inherits-a-thiefs-discard.md): `catch-up` could take a thief's `discard` unseen.
 - [catch-up-leaves-old-key](bugs/catch-up-leaves-old-key.md): `catch-up` left a replaced signing key in the folder.
+- [catch-up-lifts-a-repeated-ban](bugs/catch-up-lifts-a-repeated-ban.md): `catch-up` lifted a ban that the operator had just made.
 - [catch-up-loses-tracker-changes](bugs/catch-up-loses-tracker-changes.md): `catch-up` and `rotate-key --stolen` kept one side's whole charter.
 - [catch-up-removes-a-seed-that-came-back](bugs/catch-up-removes-a-seed-that-came-back.md): `catch-up` removed a seed that had been let back in since the backup.
 - [catch-up-reopens-closed-swarm](bugs/catch-up-reopens-closed-swarm.md): `catch-up --keep mine` or `--keep swarm` brought revoked invites back, and could open a closed swarm.
@@ -428,10 +435,13 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [catch-up-then-rotation-undoes-changes](bugs/catch-up-then-rotation-undoes-changes.md): After `catch-up` from a partly up-to-date donor, `rotate-key` undid newer changes.
 - [catch-up-turns-replaced-into-withdrawn](bugs/catch-up-turns-replaced-into-withdrawn.md): After `catch-up`, a version that the swarm had only replaced counted as withdrawn.
 - [catch-up-turns-withdrawn-into-replaced](bugs/catch-up-turns-withdrawn-into-replaced.md): After `catch-up`, a withdrawn version counted as replaced.
+- [catch-up-undoes-a-withdrawal-for-a-description](bugs/catch-up-undoes-a-withdrawal-for-a-description.md): `catch-up` undid a withdrawal or a replacement for the sake of a description.
+- [catch-up-undoes-a-withdrawal-for-an-address](bugs/catch-up-undoes-a-withdrawal-for-an-address.md): `catch-up` undid a withdrawal or a replacement for the sake of a web address.
 - [changed-first-part-hides-all-parts](bugs/changed-first-part-hides-all-parts.md): If the first part of a split model changed on its web server, no other part was fetched.
 - [chatters-hide-witnesses](bugs/chatters-hide-witnesses.md): In a crowded swarm, `leave` and a lowered cap found no witness, although other donors had every slice.
 - [child-is-another-program](bugs/child-is-another-program.md): After the program's file was replaced or deleted, a running node could not start llama.cpp.
 - [cleared-setting-skips-defaults](bugs/cleared-setting-skips-defaults.md): Clearing a saved limit left the packaged service with none until its restart.
+- [closing-tag-in-a-code-block-ends-the-answer](bugs/closing-tag-in-a-code-block-ends-the-answer.md): A closing tag within an enclosed answer was taken for the answer's end.
 - [commands-ignore-offline](bugs/commands-ignore-offline.md): `status`, `doctor` and the operator's commands sent packets while traffic was stopped.
 - [commands-ignore-pause](bugs/commands-ignore-pause.md): The operator's commands used the network during a pause.
 - [common-exchange-changes-version](bugs/common-exchange-changes-version.md): A trimmed conversation moved to other weights if it began or ended with a common exchange.
@@ -446,6 +456,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [copy-leaves-old-header-in-file](bugs/copy-leaves-old-header-in-file.md): `import --copy` left a replaced version's header in the file.
 - [copy-of-a-new-version-takes-the-old](bugs/copy-of-a-new-version-takes-the-old.md): `import --copy` of a new version failed for want of room for the old one.
 - [copy-of-old-header-evicts-the-new](bugs/copy-of-old-header-evicts-the-new.md): `import --copy` evicted a slice of the listed version for a replaced version's header.
+- [copy-of-three-versions-evicts-one](bugs/copy-of-three-versions-evicts-one.md): `import --copy` reported success although a third version had evicted another.
 - [crowded-swarm-evicts-for-ever](bugs/crowded-swarm-evicts-for-ever.md): A donor that is too small for a needy slice deletes and fetches a spare copy for ever.
 - [cut-off-tracker-displaces-withdrawn-model](bugs/cut-off-tracker-displaces-withdrawn-model.md): A second tracker that had lost sight of some donors had a withdrawn model's last copies deleted.
 - [cut-seed-blocks-manifest](bugs/cut-seed-blocks-manifest.md): A peer that was cut off in mid-manifest kept a tracker from asking others in its network.
@@ -464,6 +475,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [deleted-conversation-comes-back](bugs/deleted-conversation-comes-back.md): A conversation that was deleted in one tab came back from another.
 - [denied-volunteer-misses-theft](bugs/denied-volunteer-misses-theft.md): A volunteer whom the trackers refused never heard of a theft, and went on running the thief's model.
 - [dialable-spares-take-repair-room](bugs/dialable-spares-take-repair-room.md): On nearly full disks, fourth copies on a donor that could be dialled took the room that a repair needed.
+- [discard-is-not-sent-without-a-seed](bugs/discard-is-not-sent-without-a-seed.md): `discard` did nothing while the seed was down.
 - [dismissed-catalogue-erases-lineage](bugs/dismissed-catalogue-erases-lineage.md): Dismissing a retired key's catalogue could erase the list of ancestors for good, so that a later restore undid changes.
 - [displacement-takes-last-copies-before-spare-ones](bugs/displacement-takes-last-copies-before-spare-ones.md): A withdrawn model lost some slices altogether, while others kept five or six copies.
 - [doctor-misses-old-host](bugs/doctor-misses-old-host.md): `doctor` said nothing of an old `host` that was still running.
@@ -471,12 +483,14 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [donor-hides-own-models](bugs/donor-hides-own-models.md): Under `donate`, the APIs hid a withdrawn model that the owner had pulled.
 - [donor-ignores-lowered-cache](bugs/donor-ignores-lowered-cache.md): Under `donate`, or with nothing running, a lowered `cache` deleted nothing.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
+- [drive-lost-mid-fetch-ends-drive-check](bugs/drive-lost-mid-fetch-ends-drive-check.md): A few slices in the bare mount point made a donor stop looking for its drive.
 - [dropped-call-changes-version](bugs/dropped-call-changes-version.md): With `parallel_tool_calls: false`, an unchanged conversation moved to other weights.
 - [earlier-call-arguments-changed](bugs/earlier-call-arguments-changed.md): The arguments of earlier calls were changed on their way back to the model.
 - [echoed-fields-refused](bugs/echoed-fields-refused.md): Two client packages were refused for fields that ask for nothing.
 - [emptied-donors-folder-locks-its-chatter-out](bugs/emptied-donors-folder-locks-its-chatter-out.md): A chatter filled a donor's emptied folder, and was then refused its own slices.
 - [empty-replies-change-the-version](bugs/empty-replies-change-the-version.md): Two empty replies handed a conversation to another version.
 - [empty-reply-gives-the-replaced-version](bugs/empty-reply-gives-the-replaced-version.md): A new conversation whose first reply was empty got the replaced version.
+- [empty-reply-is-forgotten](bugs/empty-reply-is-forgotten.md): A conversation changed version if its only unchanged reply was empty.
 - [empty-reply-refuses-conversation](bugs/empty-reply-refuses-conversation.md): A conversation was refused for good after a reply that was stopped before its first token.
 - [escaped-key-reaches-client](bugs/escaped-key-reaches-client.md): Kimi K3's parameter `R&D` reached the client as `R&amp;D`.
 - [example-in-argument-replaces-another](bugs/example-in-argument-replaces-another.md): Markup that a Qwen3.5 argument quoted replaced another argument.
@@ -490,6 +504,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [failed-install-changes-swarm](bugs/failed-install-changes-swarm.md): A failed `service install --join` put the earlier service back in the other swarm.
 - [failed-service-install-removes-the-service](bugs/failed-service-install-removes-the-service.md): A `service install` that failed left no service, and one with a typo said that it ran.
 - [failed-stream-never-names-its-version](bugs/failed-stream-never-names-its-version.md): A stream that waited, sent some text and then failed never named its version.
+- [failed-sync-is-retried-and-counts](bugs/failed-sync-is-retried-and-counts.md): A found file whose sync had failed counted after a second sync, which saved nothing.
 - [fence-within-code-hides-a-call](bugs/fence-within-code-hides-a-call.md): A real call came as content after a block of code that had three backticks within a line.
 - [fence-within-code-runs-a-shown-call](bugs/fence-within-code-runs-a-shown-call.md): A call that was shown in a block of code was made if the earlier text had a stray fence.
 - [file-replaced-during-import](bugs/file-replaced-during-import.md): A file that was replaced during its import cost the cache's copy of the model.
@@ -499,6 +514,8 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [flaky-web-server-is-throttled](bugs/flaky-web-server-is-throttled.md): A web server that failed one request in ten made the node throttle itself.
 - [force-deletes-last-before-spare](bugs/force-deletes-last-before-spare.md): `config disk --force` deleted a withdrawn model's last copies before its spare ones.
 - [force-outlives-its-command](bugs/force-outlives-its-command.md): `config disk --force` also forced a later, unforced change.
+- [forgotten-mark-ends-privacy](bugs/forgotten-mark-ends-privacy.md): A chatter forgot that a folder which was away had private slices.
+- [forked-catalogue-bears-out-a-deletion](bugs/forked-catalogue-bears-out-a-deletion.md): A tracker on another branch of the catalogue counted as having the donor's own.
 - [fresh-slice-is-not-watched](bugs/fresh-slice-is-not-watched.md): A slice that was overwritten within 20 s of its arrival went on counting as a copy.
 - [frozen-leave-skips-hand-over](bugs/frozen-leave-skips-hand-over.md): A `leave` that was stopped for 90 s gave up handing on as soon as it was continued.
 - [frozen-seed-gets-unserved-model-announced](bugs/frozen-seed-gets-unserved-model-announced.md): While the seed hung, `ban` announced a waiting `publish`, and new chats failed.
@@ -512,20 +529,24 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [full-screen-erases-the-reply](bugs/full-screen-erases-the-reply.md): Once a conversation filled the terminal, its prompt vanished and typing erased the last reply.
 - [full-stand-in-cuts-manifest](bugs/full-stand-in-cuts-manifest.md): A full stand-in hung up on a visitor in the middle of a manifest.
 - [gap-after-reasoning-stops-reply](bugs/gap-after-reasoning-stops-reply.md): A stop string matched the blank line after the reasoning, and emptied the reply.
+- [garbled-count-stops-offline-chats](bugs/garbled-count-stops-offline-chats.md): A garbled count of traffic stopped even `run --offline`.
 - [going-back-forgets-a-hosts-traffic](bugs/going-back-forgets-a-hosts-traffic.md): After going back to an earlier version, a host forgot the month's traffic.
 - [greeting-gets-useless-advice](bugs/greeting-gets-useless-advice.md): A new conversation with a made-up greeting was told to start a new one.
 - [guest-evicts-a-copied-import](bugs/guest-evicts-a-copied-import.md): Another user's chat evicted the copies of `import --copy`, if the file had once been imported in place.
 - [guest-evicts-a-model-pulled-after-going-back](bugs/guest-evicts-a-model-pulled-after-going-back.md): Another user's chat evicted a model that the owner had pulled with an earlier version.
 - [guest-evicts-a-pulled-version](bugs/guest-evicts-a-pulled-version.md): Another user's chat with a new version evicted slices of the version that the owner had pulled in full.
 - [guest-evicts-a-replaced-version](bugs/guest-evicts-a-replaced-version.md): Another user's chat evicted what the owner had of a replaced version.
+- [guest-evicts-a-turn-had-after-going-back](bugs/guest-evicts-a-turn-had-after-going-back.md): Another user's chat evicted a model that the owner had only chatted with under an earlier version.
 - [guest-evicts-the-owners-turn-after-upgrade](bugs/guest-evicts-the-owners-turn-after-upgrade.md): After an upgrade, another user's chat evicted what the owner's chats had fetched.
 - [guest-evicts-through-the-page](bugs/guest-evicts-through-the-page.md): Another user who chatted on the chat page counted as the owner, and evicted the owner's model.
 - [guest-is-shut-out-by-an-old-version](bugs/guest-is-shut-out-by-an-old-version.md): After a new header, another user's chats with a model failed for lack of room.
 - [harmony-recipient-reaches-content](bugs/harmony-recipient-reaches-content.md): The recipient in a gpt-oss header reached the content.
 - [healthz-advises-stolen-tracker](bugs/healthz-advises-stolen-tracker.md): After `--stolen-folder`, `/healthz` advised adding the tracker's stolen key again.
 - [heir-restart-skips-hand-over](bugs/heir-restart-skips-hand-over.md): `leave` stopped handing on if the donors that were taking its slices were restarted cleanly, or paused.
+- [history-loses-a-message-and-its-indentation](bugs/history-loses-a-message-and-its-indentation.md): `history` lost the message after a torn line, and every message's leading spaces.
 - [history-outlasts-going-private](bugs/history-outlasts-going-private.md): An open conversation went on saving its history after the machine had become private.
 - [honest-donors-waits-only-grow](bugs/honest-donors-waits-only-grow.md): An honest donor's wait after a failed audit only ever grew.
+- [host-forgets-an-advertised-address](bugs/host-forgets-an-advertised-address.md): `host` replaced a seed's advertised address that was beside another tracker's.
 - [hostile-tracker-fills-memory](bugs/hostile-tracker-fills-memory.md): A hostile tracker could fill a peer's memory with orders that were declined, or by listing a model many times.
 - [https-publish-falls-to-http](bugs/https-publish-falls-to-http.md): `publish` followed a redirect from HTTPS to HTTP, and sent the hub's token over it.
 - [hub-page-publishes-another-file](bugs/hub-page-publishes-another-file.md): The address of some of a hub's pages published another file than the one named.
@@ -535,6 +556,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [hung-drive-stops-other-chats](bugs/hung-drive-stops-other-chats.md): A network drive that stopped answering hung chats with other models.
 - [hung-file-stops-the-seed](bugs/hung-file-stops-the-seed.md): One model's file on a drive that hung stopped the seed from serving every other model.
 - [hung-sync-keeps-offering-room](bugs/hung-sync-keeps-offering-room.md): A donor whose syncs hung went on offering room, and held up `leave`.
+- [hyphen-before-space-class-makes-a-range](bugs/hyphen-before-space-class-makes-a-range.md): A hyphen before `\s` in a pattern's class made a range.
 - [idle-leader-keeps-retired-room](bugs/idle-leader-keeps-retired-room.md): Behind a first tracker that ordered nothing, or named a wrong catalogue, a replaced version's room was never used.
 - [ignored-request-fields](bugs/ignored-request-fields.md): Some fields of a request were accepted and then ignored.
 - [import-beside-copy-reports-less](bugs/import-beside-copy-reports-less.md): Beside `import --copy` or `rm`, an import reported less than the whole model.
@@ -568,11 +590,15 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [killed-export-mixes-parts](bugs/killed-export-mixes-parts.md): A killed export of a split model left parts of two versions that ran as one model.
 - [killed-export-through-a-service-leaves-its-file](bugs/killed-export-through-a-service-leaves-its-file.md): A killed export beside a confined service left its temporary file for good.
 - [killed-stolen-folder-is-not-finished](bugs/killed-stolen-folder-is-not-finished.md): After a killed `rotate-key --stolen-folder`, the invites could not be made again under their names.
+- [kimi-vl-reasoning-reaches-content](bugs/kimi-vl-reasoning-reaches-content.md): Kimi-VL's reasoning came as content.
 - [large-integer-shown-as-a-string](bugs/large-integer-shown-as-a-string.md): An earlier call's integer above 2^63 was shown to DeepSeek V4 and Kimi K3 as a string.
 - [late-donor-shows-as-no-room](bugs/late-donor-shows-as-no-room.md): While a slow donor was late with its orders, `status` gave the cause as `no room`.
 - [late-drive-ends-older-privacy](bugs/late-drive-ends-older-privacy.md): A first start without the drive still ended the privacy of an earlier version's folder.
 - [late-drive-ends-privacy](bugs/late-drive-ends-privacy.md): One command while the drive of the slices was away ended privacy for good.
+- [late-drive-forgets-a-retired-version](bugs/late-drive-forgets-a-retired-version.md): A donor that started once without its drive deleted its manifest of a replaced version.
 - [late-drive-loses-other-swarms-copies](bugs/late-drive-loses-other-swarms-copies.md): A donor whose drive was not mounted at its first start in a second swarm later deleted the first swarm's last copies.
+- [late-mount-hides-last-copies](bugs/late-mount-hides-last-copies.md): A donor without its drive took copies into the bare mount point, and the drive then hid the last ones.
+- [late-orphan-gets-no-week](bugs/late-orphan-gets-no-week.md): A donor that had run for a week deleted at once any slice that turned up with no manifest.
 - [later-calls-argument-hides-a-call](bugs/later-calls-argument-hides-a-call.md): A real call came as content if a later call's argument had a fence.
 - [later-system-message-erases-first](bugs/later-system-message-erases-first.md): A later system message erased the opening one.
 - [leaders-excuses-stop-rescue](bugs/leaders-excuses-stop-rescue.md): A first tracker that named false holders stopped another tracker's repairs.
@@ -598,12 +624,15 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [link-gives-another-models-reply-to-piped-text](bugs/link-gives-another-models-reply-to-piped-text.md): `run LINK MODEL < FILE` gave another model's reply if MODEL had been withdrawn.
 - [link-refuses-a-prompt-without-spaces](bugs/link-refuses-a-prompt-without-spaces.md): `run LINK PROMPT < FILE` refused a prompt in a language without spaces.
 - [link-refuses-local-model](bugs/link-refuses-local-model.md): `run LINK` refused to run a model that was on the disk, if the link could not be saved.
+- [link-takes-a-withdrawn-name-for-a-prompt](bugs/link-takes-a-withdrawn-name-for-a-prompt.md): `run LINK MODEL` took the name of a withdrawn model for a prompt, on a machine that had never used it.
 - [list-argument-becomes-string](bugs/list-argument-becomes-string.md): A list for a parameter that may be a list or a string arrived as a string.
 - [listed-name-of-whole-model-fails](bugs/listed-name-of-whole-model-fails.md): A pulled model's name stood for a withdrawn version that had been removed.
 - [llama-drops-an-opening-call](bugs/llama-drops-an-opening-call.md): Llama was not shown a call that opened a trimmed history.
 - [llama-list-is-lost-before-a-sentence](bugs/llama-list-is-lost-before-a-sentence.md): Llama's list of calls came as text if a sentence followed it, or a limit cut it short.
 - [llama-list-leaves-brackets](bugs/llama-list-leaves-brackets.md): Llama's JSON list of calls left its brackets in the content.
 - [llama-list-of-calls-is-text](bugs/llama-list-of-calls-is-text.md): Llama's JSON list of calls was passed on as text.
+- [llamas-call-after-unclosed-reasoning-is-lost](bugs/llamas-call-after-unclosed-reasoning-is-lost.md): A call that ended Llama's open reasoning was not made.
+- [llamas-family-shows-think-and-call-tags](bugs/llamas-family-shows-think-and-call-tags.md): Under Llama's headers, reasoning and the tags of calls came as content.
 - [long-call-changes-version](bugs/long-call-changes-version.md): A reply that was only a tool call was not recognised once its question was rewritten.
 - [long-catalogue-delays-a-ban](bugs/long-catalogue-delays-a-ban.md): A ban took more than seconds to reach everybody if the catalogue was long and the tracker's uplink was small for the swarm.
 - [long-catalogue-runs-old-version](bugs/long-catalogue-runs-old-version.md): On a slow link a long catalogue never arrived, and every new chat was answered by the replaced version.
@@ -614,6 +643,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [long-retry-after-fails-pull](bugs/long-retry-after-fails-pull.md): A web server that answered once in five seconds, and said so, failed a pull.
 - [loose-clue-outvotes-call-id](bugs/loose-clue-outvotes-call-id.md): A call with other arguments outvoted the very call, after a made-up greeting.
 - [loose-fence-runs-a-shown-call](bugs/loose-fence-runs-a-shown-call.md): A call that was shown in code was made if a fence shared its line with other text.
+- [lost-retired-manifest-stops-leave](bugs/lost-retired-manifest-stops-leave.md): A donor that had lost both copies of a retired version's manifest kept those slices when it left.
 - [lowered-cache-deadlocks-two-chats](bugs/lowered-cache-deadlocks-two-chats.md): Lowering the cache under two chats stalled both for 20 s, and failed one.
 - [lowered-cap-deletes-last-before-spare](bugs/lowered-cap-deletes-last-before-spare.md): A slightly lower `disk` deleted a withdrawn model's last copies before its spare ones.
 - [lying-tracker-displaces-withdrawn-model](bugs/lying-tracker-displaces-withdrawn-model.md): A lying tracker that donors followed could have a withdrawn or replaced model deleted within its week.
@@ -632,10 +662,13 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [min-length-frees-required-call](bugs/min-length-frees-required-call.md): After a string with a `minLength`, the grammar of a required call enforced nothing.
 - [mismatched-parts-are-published](bugs/mismatched-parts-are-published.md): `publish` signed parts of a split model that did not belong together.
 - [missed-relisting-shortens-the-week](bugs/missed-relisting-shortens-the-week.md): A donor that was off while a model was published and withdrawn again could delete it at once.
+- [missing-file-holds-back-other-models](bugs/missing-file-holds-back-other-models.md): One model's missing file held back the replacements of the others.
 - [moved-donors-never-make-room](bugs/moved-donors-never-make-room.md): Donors that had been in another swarm with the same file refused every eviction.
 - [moved-folder-never-retires-a-key](bugs/moved-folder-never-retires-a-key.md): In an operator's folder that was upgraded or moved, a key that was replaced before any tracker had caught up could still stop all signing.
 - [moved-server-keeps-old-seed-address](bugs/moved-server-keeps-old-seed-address.md): After the server's tracker was given a new address, invites still had the seed's old one.
+- [moved-tracker-leaves-volunteers-at-the-old-server](bugs/moved-tracker-leaves-volunteers-at-the-old-server.md): Volunteers stayed with the old server after its tracker had moved, and got replaced models as confirmed.
 - [moved-tracker-takes-seeds-address](bugs/moved-tracker-takes-seeds-address.md): Moving only the tracker signed in a false address for the seed.
+- [narrow-path-stalls-tcp](bugs/narrow-path-stalls-tcp.md): With UDP blocked, a path with a small MTU failed every chat.
 - [narrowed-path-stalls-a-connection](bugs/narrowed-path-stalls-a-connection.md): A path whose MTU shrank under a connection held a chat up for 41 s.
 - [nearly-full-disks-never-repair](bugs/nearly-full-disks-never-repair.md): Where nobody was enrolled and the disks were nearly full, a dead donor's slices sometimes stayed at two copies.
 - [needier-slices-block-room-they-cannot-use](bugs/needier-slices-block-room-they-cannot-use.md): Slices that found no room stopped the repair of others, on a donor that held all of them already.
@@ -651,14 +684,22 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [notice-calls-genuine-version-withdrawn](bugs/notice-calls-genuine-version-withdrawn.md): A machine that had only the notice of a theft called the current version withdrawn, and `rm --withdrawn` deleted it.
 - [nullable-is-ignored](bugs/nullable-is-ignored.md): `nullable: true` was ignored.
 - [num-ctx-is-ignored](bugs/num-ctx-is-ignored.md): Ollama's `num_ctx` was silently ignored.
+- [offline-chat-shows-in-what-is-evicted](bugs/offline-chat-shows-in-what-is-evicted.md): What a cache evicted showed which slices an offline or private chat had used.
 - [old-catalogue-conflicts-after-join](bugs/old-catalogue-conflicts-after-join.md): After `catch-up` had joined a backup from before an upgrade, a returning volunteer refused the swarm's catalogue.
 - [old-host-fails-every-setting](bugs/old-host-fails-every-setting.md): While a `host` of an earlier version ran, every `config NAME VALUE` failed.
 - [old-invite-captures-a-volunteer](bugs/old-invite-captures-a-volunteer.md): Joining with an old invite could tie a volunteer to an old server for good.
+- [old-seed-stays-with-its-own-tracker](bugs/old-seed-stays-with-its-own-tracker.md): After a move, the old seed stayed with the old tracker, and a new model got no copies.
+- [old-server-never-hears-of-the-move](bugs/old-server-never-hears-of-the-move.md): An old server that was down during a move never heard of it, and went on confirming replaced models.
+- [old-servers-seed-hides-the-new-one](bugs/old-servers-seed-hides-the-new-one.md): After a move, the old server's seed kept a new model from getting any copies.
+- [old-theft-revives-a-withdrawn-model](bugs/old-theft-revives-a-withdrawn-model.md): After a theft that 0c4d4d6 had declared, a withdrawn model could answer as the current one.
 - [old-witnesses-hold-up-new-model](bugs/old-witnesses-hold-up-new-model.md): In a half-upgraded swarm with full disks, a new version stayed at two copies.
+- [ollama-calls-have-no-index](bugs/ollama-calls-have-no-index.md): The calls in an answer of Ollama's API were not numbered.
+- [ollama-generate-forgets-the-conversation](bugs/ollama-generate-forgets-the-conversation.md): A conversation through Ollama's `generate` silently lost its history.
 - [ollama-pull-takes-another-version](bugs/ollama-pull-takes-another-version.md): Ollama's `pull` of `NAME@VERSION` fetched another version, and reported success.
 - [one-bad-web-byte-fails-other-chats](bugs/one-bad-web-byte-fails-other-chats.md): One wrong slice on a web server failed chats that did not need it.
 - [one-call-keeps-later-text](bugs/one-call-keeps-later-text.md): With `parallel_tool_calls: false`, the model's second call was dropped, and the text after it was kept.
 - [one-trackers-denial-fails-newcomer](bugs/one-trackers-denial-fails-newcomer.md): A tracker that lied about a ban could fail a newcomer at once, although the seed would have served it.
+- [one-wrong-read-deletes-a-sound-file](bugs/one-wrong-read-deletes-a-sound-file.md): One wrong reading deleted a slice's file, even if that file was sound.
 - [open-argument-takes-in-the-next](bugs/open-argument-takes-in-the-next.md): A Qwen3.5 argument whose tag was not closed took in the next argument.
 - [operator-shut-out-of-own-swarm](bugs/operator-shut-out-of-own-swarm.md): An operator who had joined their own swarm was shut out of it when that invite was revoked.
 - [other-arguments-change-version](bugs/other-arguments-change-version.md): An agent's conversation changed version once the new one had called the same tool.
@@ -671,6 +712,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [overwritten-import-evicts-other-model](bugs/overwritten-import-evicts-other-model.md): `pull` and `export` of a model whose imported file had been overwritten evicted every other model.
 - [overwritten-import-excuses-small-cache](bugs/overwritten-import-excuses-small-cache.md): A mistyped `cache` deleted a pulled model, if that had once been imported from a file that was since overwritten.
 - [own-chat-spends-monthly-cap](bugs/own-chat-spends-monthly-cap.md): A sharer's own chats counted twice against `monthly-cap`.
+- [own-chatter-on-the-old-server-confirms-a-replaced-version](bugs/own-chatter-on-the-old-server-confirms-a-replaced-version.md): After a move, a chatter on the old server got a replaced version as confirmed.
 - [own-node-vouches-as-local-tracker](bugs/own-node-vouches-as-local-tracker.md): An operator could open a volunteer's own network by naming the volunteer as a tracker on loopback.
 - [packaged-donor-returns-after-leave](bugs/packaged-donor-returns-after-leave.md): After `leave`, the packaged donor filled the disk again at the next boot.
 - [packaged-export-vanishes](bugs/packaged-export-vanishes.md): Beside a packaged service, `export` wrote into the service's private folder.
@@ -678,15 +720,18 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [page-drops-a-failed-reply](bugs/page-drops-a-failed-reply.md): The page dropped a reply that failed while no tab followed it.
 - [page-duplicated-tab-ends-a-waiting-reply](bugs/page-duplicated-tab-ends-a-waiting-reply.md): Duplicating a tab whose message was waiting made one tab end the other's reply.
 - [page-erases-words-on-a-proxy-error](bugs/page-erases-words-on-a-proxy-error.md): Behind nginx, a restart of Kestrel made the page erase the saved words of an unfinished reply.
+- [page-lacks-a-withdrawn-model](bugs/page-lacks-a-withdrawn-model.md): The chat page did not offer a withdrawn model that was on the disk.
 - [page-leaves-out-a-turn-under-way](bugs/page-leaves-out-a-turn-under-way.md): The page left a turn that was still under way out of the history of the next message.
 - [page-loses-indentation](bugs/page-loses-indentation.md): The chat page stripped the indentation of a message's first line.
 - [page-reload-drops-a-waiting-message](bugs/page-reload-drops-a-waiting-message.md): A message that waited for an earlier reply was never asked if the page was reloaded.
+- [page-table-drops-text](bugs/page-table-drops-text.md): The chat page left out part of a table's row.
 - [passing-eio-deletes-copies](bugs/passing-eio-deletes-copies.md): Two seconds of read errors deleted intact copies.
 - [password-of-a-script-is-refused](bugs/password-of-a-script-is-refused.md): A program that gave the key as a password was refused if it called itself Mozilla.
 - [paste-after-fg-is-cut](bugs/paste-after-fg-is-cut.md): Text that was pasted during a reply, after Ctrl-Z and `fg`, was cut or split.
 - [paste-during-reply-is-cut](bugs/paste-during-reply-is-cut.md): Text that was pasted during a reply was cut, or sent line by line.
 - [pasted-docstring-is-not-sent](bugs/pasted-docstring-is-not-sent.md): A pasted Python module that began with a docstring was not sent, or lost its quotes.
 - [pasted-message-is-taken-for-a-command](bugs/pasted-message-is-taken-for-a-command.md): A message that began with `/set`, `/show`, `/load` or `/save` could not be sent.
+- [pattern-space-is-only-ascii](bugs/pattern-space-is-only-ascii.md): A pattern's `\s` had only the spaces of ASCII.
 - [pattern-with-bracket-is-misread](bugs/pattern-with-bracket-is-misread.md): A pattern such as `^\[[^]]+\]$` forced replies that broke it, and failed valid calls.
 - [pause-lets-a-stale-folder-sign](bugs/pause-lets-a-stale-folder-sign.md): A pause or Ctrl-C made a command sign from a folder that was behind.
 - [pause-misses-starting-share](bugs/pause-misses-starting-share.md): `pause` missed a `share` that was starting, and a download from its page.
@@ -709,6 +754,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [prune-keeps-removed-twin](bugs/prune-keeps-removed-twin.md): `rm b` and then `rm --withdrawn` freed nothing if a withdrawn `a` was the same file.
 - [publish-deletes-withdrawn-last-copies](bugs/publish-deletes-withdrawn-last-copies.md): On disks that were full to the headroom, a `publish` deleted a withdrawn model's last copies.
 - [publish-fails-but-has-signed](bugs/publish-fails-but-has-signed.md): A `publish` whose last sync failed did not say that the model had been replaced.
+- [publish-returns-before-the-swarm-has-it](bugs/publish-returns-before-the-swarm-has-it.md): A conversation that began just after `publish` got the replaced version.
 - [publish-through-linked-folder](bugs/publish-through-linked-folder.md): In a folder that was entered through a symbolic link, `publish ../m.gguf` signed another file.
 - [pull-all-without-engine](bugs/pull-all-without-engine.md): `pull --all` said nothing of a missing llama.cpp, so no chat then worked offline.
 - [pull-beside-donor-evicts-and-fails](bugs/pull-beside-donor-evicts-and-fails.md): A pull that could not fit beside files shared with the donor evicted other models, and failed.
@@ -721,12 +767,15 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [python-list-becomes-string](bugs/python-list-becomes-string.md): An argument that was written as a Python list reached the client as a string.
 - [quic-guard-closes-honest-connections](bugs/quic-guard-closes-honest-connections.md): The guard on QUIC could close an honest connection that had many requests behind one lost packet.
 - [quit-key-leaves-no-echo](bugs/quit-key-leaves-no-echo.md): The terminal's quit key, pressed during a reply, left it without echo.
+- [quoted-call-fails-the-reply](bugs/quoted-call-fails-the-reply.md): A tool call that was quoted on several lines failed the reply.
 - [quoted-call-in-a-tag-is-made](bugs/quoted-call-in-a-tag-is-made.md): A call that Llama only quoted was made again, if a tag, a bracket or a comma ended its line.
 - [quoted-function-tag-fails-reply](bugs/quoted-function-tag-fails-reply.md): An answer that quoted `<function=NAME>` failed.
 - [quoted-json-becomes-a-call](bugs/quoted-json-becomes-a-call.md): Llama's prose that quoted the JSON of a call became a call.
 - [rate-limited-web-server-stalls-pull](bugs/rate-limited-web-server-stalls-pull.md): A web server that allows five requests a second and no burst failed a chat.
 - [read-error-deletes-a-file](bugs/read-error-deletes-a-file.md): A passing read error deleted a slice's file.
+- [reasoning-that-begins-with-a-space-is-content](bugs/reasoning-that-begins-with-a-space-is-content.md): Reasoning that began with a space came as content.
 - [recheck-swaps-another-models-file](bugs/recheck-swaps-another-models-file.md): A damaged slice in one model made the seed give up another model's sound file.
+- [redirect-halves-a-slow-rate-limit](bugs/redirect-halves-a-slow-rate-limit.md): A web server that redirected to itself, and limited its rate with 503, was used at half of that rate.
 - [redirected-conversation-cuts-messages](bugs/redirected-conversation-cuts-messages.md): With its output redirected, a conversation cut long lines and split messages of several lines.
 - [reference-reaches-another-client](bugs/reference-reaches-another-client.md): `item_reference` reached the input of another client.
 - [reference-without-a-type-is-refused](bugs/reference-without-a-type-is-refused.md): An `item_reference` that left out its `type` was refused.
@@ -734,11 +783,13 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [refusal-advises-what-does-not-help](bugs/refusal-advises-what-does-not-help.md): A refusal's first advice, to start a new conversation, did not help a client that rewrites its questions.
 - [refusal-names-the-wrong-version](bugs/refusal-names-the-wrong-version.md): A refusal advised a version that the conversation had not begun with.
 - [refusals-have-openais-form](bugs/refusals-have-openais-form.md): Some refusals had OpenAI's form in Anthropic's and Ollama's APIs.
+- [refused-ban-is-reported-as-sent](bugs/refused-ban-is-reported-as-sent.md): A ban that a tracker refused was reported as sent.
 - [refused-catalogue-counts-as-confirmed](bugs/refused-catalogue-counts-as-confirmed.md): A chatter that had refused a tracker's catalogue still called its own confirmed.
 - [refused-init-replaces-node-keys](bugs/refused-init-replaces-node-keys.md): A `share` or `init` that failed, because `operator/` was on a drive that was away, replaced the tracker's and the seed's keys.
 - [refused-leave-takes-last-copies-offline](bugs/refused-leave-takes-last-copies-offline.md): A `leave` that refused had already removed the donor's service, so the copies that it kept were served to nobody.
 - [refused-rm-ends-background-pull](bugs/refused-rm-ends-background-pull.md): `rm` cancelled a background pull although it was refused, and `rm --withdrawn` one that would have followed the new version.
 - [reinstall-after-upgrade-leaves-no-donor](bugs/reinstall-after-upgrade-leaves-no-donor.md): After an upgrade, a failed `service install` put back a service that could not start.
+- [relay-wait-is-paid-for-each-layer](bugs/relay-wait-is-paid-for-each-layer.md): A chat behind a symmetric NAT waited 10 s for each further holder that needed a tracker's relay.
 - [relayed-slices-fill-a-donor-for-good](bugs/relayed-slices-fill-a-donor-for-good.md): Where nobody was enrolled, slices that a donor relayed filled its disk with spare copies.
 - [remounted-drive-stays-uncounted](bugs/remounted-drive-stays-uncounted.md): After a donor's drive was unmounted for a moment, its copies were served to nobody.
 - [removal-without-the-drive-ends-older-privacy](bugs/removal-without-the-drive-ends-older-privacy.md): A chat and a removal without the drive ended the privacy of an earlier version's folder.
@@ -752,6 +803,8 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [replacement-shuts-out-the-page](bugs/replacement-shuts-out-the-page.md): After the operator replaced a model, another user's chats were refused with no clear remedy if the cache was full.
 - [reply-loses-indentation](bugs/reply-loses-indentation.md): A reply lost the indentation of its first line.
 - [rescue-is-slower-than-its-bound](bugs/rescue-is-slower-than-its-bound.md): Behind a first tracker that ordered nothing, a donor was given only 6 to 12 repairs a second.
+- [responses-ignore-a-request-for-encrypted-reasoning](bugs/responses-ignore-a-request-for-encrypted-reasoning.md): A client that asked for encrypted reasoning lost the model's reasoning.
+- [responses-ignore-a-request-for-log-probabilities](bugs/responses-ignore-a-request-for-log-probabilities.md): A request for log probabilities in `include` was ignored.
 - [responses-joins-two-messages](bugs/responses-joins-two-messages.md): `responses` ran two messages of the assistant together.
 - [restart-displaces-withdrawn-model](bugs/restart-displaces-withdrawn-model.md): While a donor with free room was restarting or on probation, a new model could delete a withdrawn one's last copies.
 - [restart-forgets-last-use](bugs/restart-forgets-last-use.md): After a restart the cache evicted the model that was used last, and kept one that was never used.
@@ -763,8 +816,12 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [restore-drops-waiting-publish](bugs/restore-drops-waiting-publish.md): After a restore, `catch-up` undid a `publish` that had been waiting for the seed.
 - [restore-revives-stolen-seed-key](bugs/restore-revives-stolen-seed-key.md): After `rotate-key --stolen-folder`, a restore signed the stolen seed key back into the catalogue.
 - [restore-revives-undone-waiting-version](bugs/restore-revives-undone-waiting-version.md): After a restore, `catch-up` brought back a waiting version that the operator had undone.
+- [restored-copies-count-unsynced](bugs/restored-copies-count-unsynced.md): A donor vouched for files that had been copied into its folder and had not reached the disk.
 - [restored-file-is-served-late](bugs/restored-file-is-served-late.md): A seed served a large file that was put back only as fast as it could read it again.
+- [restored-seed-undoes-a-replacement](bugs/restored-seed-undoes-a-replacement.md): A restored seed that lacked a new model's file signed the replaced version back in.
+- [restored-server-confirms-a-replaced-version](bugs/restored-server-confirms-a-replaced-version.md): A restored server confirmed its old catalogue before it had heard from the swarm.
 - [restored-server-never-meets-second-tracker](bugs/restored-server-never-meets-second-tracker.md): A restored server with a new tracker never heard that it was behind, if another tracker still ran or a theft had been declared.
+- [restored-server-that-signed-confirms-a-replaced-version](bugs/restored-server-that-signed-confirms-a-replaced-version.md): A restored server that had signed anything confirmed its old catalogue.
 - [restored-share-strands-friends](bugs/restored-share-strands-friends.md): A link with a swarm's new address said "Joined" and did nothing.
 - [restored-tracker-strands-volunteers](bugs/restored-tracker-strands-volunteers.md): Volunteers never dialled the new tracker of a server that was restored from an old backup.
 - [resumed-tracker-skips-catching-up](bugs/resumed-tracker-skips-catching-up.md): After `resume`, a tracker took itself to be up to date.
@@ -790,13 +847,17 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [run-ignores-context-variable](bugs/run-ignores-context-variable.md): Under `serve`, `KESTREL_CONTEXT` was silently ignored by `run`.
 - [run-refuses-a-continuing-name](bugs/run-refuses-a-continuing-name.md): `kestrel run NAME~VERSION` said that the model was unknown.
 - [running-serve-misses-theft](bugs/running-serve-misses-theft.md): A running `serve --offline` went on answering with a thief's model after `status` had heard of the theft.
+- [same-router-escapes-the-ration](bugs/same-router-escapes-the-ration.md): A member who named a peer's own router could aim that peer's dials at a third party without limit.
 - [schema-invents-time-zone](bugs/schema-invents-time-zone.md): Under a schema, a model was made to invent a time zone.
 - [schema-key-forges-a-message](bugs/schema-key-forges-a-message.md): A key in a tool's schema could still forge a message.
 - [second-catch-up-must-drop-changes](bugs/second-catch-up-must-drop-changes.md): After `catch-up` had joined a partly up-to-date donor's changes, the next one could not join the rest.
+- [second-seed-undoes-a-replacement](bugs/second-seed-undoes-a-replacement.md): A second seed that lacked a new model's file signed the replaced version back in.
 - [second-terminal-loses-its-chatter](bugs/second-terminal-loses-its-chatter.md): A second terminal's conversation failed with no remedy once the first had left.
 - [second-tracker-fills-disks-and-stops-repair](bugs/second-tracker-fills-disks-and-stops-repair.md): A lying tracker that no donor followed filled every disk with needless copies, and so stopped repair for good.
+- [seed-stays-behind-its-moved-tracker](bugs/seed-stays-behind-its-moved-tracker.md): A seed that had been advertised beside its own tracker did not move with it.
 - [seed-stopped-in-a-pause-gets-model-announced](bugs/seed-stopped-in-a-pause-gets-model-announced.md): A `publish` that a paused seed had saved was announced once that seed had been stopped.
 - [seed-swaps-sound-file-for-damaged](bugs/seed-swaps-sound-file-for-damaged.md): A seed closed the last sound copy of a model for a replacement that only a sample had verified.
+- [separate-home-hides-absent-drive](bugs/separate-home-hides-absent-drive.md): With the data folder on a file system of its own, neither a donor nor `leave` missed an absent drive.
 - [serve-still-crawls-on-a-replaced-version](bugs/serve-still-crawls-on-a-replaced-version.md): A `serve` that had met the donors earlier still took minutes for a turn on a replaced version.
 - [service-missed-by-other-path](bugs/service-missed-by-other-path.md): `leave` missed the service when the data folder was named through a symbolic link.
 - [service-path-with-percent](bugs/service-path-with-percent.md): `service install` did not escape `%` or `\` for systemd.
@@ -832,6 +893,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [small-mtu-blocks-quic](bugs/small-mtu-blocks-quic.md): A path with an MTU of 1,280 bytes, as behind many VPNs, carried no QUIC.
 - [space-does-not-send-clear](bugs/space-does-not-send-clear.md): A space did not send `/clear` to the model, as the help said that it would.
 - [spare-copies-outlive-withdrawn-model](bugs/spare-copies-outlive-withdrawn-model.md): Where donors were trusted, a new model deleted a withdrawn one while spare copies filled the disks.
+- [spare-that-rots-under-a-running-donor-is-not-mended](bugs/spare-that-rots-under-a-running-donor-is-not-mended.md): A spare manifest that rotted while its donor ran was not mended, so a second fault lost a retired version's manifest.
 - [split-address-with-a-query](bugs/split-address-with-a-query.md): `publish` refused a split model whose address has a query.
 - [split-import-lost-with-one-part](bugs/split-import-lost-with-one-part.md): With one file of an imported model missing, the others were ignored too.
 - [split-synthetic-model-differs](bugs/split-synthetic-model-differs.md): A synthetic model in parts gave one reply from the file and another in the swarm.
@@ -842,6 +904,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [stalled-handshakes-shut-out-newcomers](bugs/stalled-handshakes-shut-out-newcomers.md): Strangers who stalled their QUIC handshakes kept newcomers from a tracker and a seed.
 - [start-deletes-export-named-files](bugs/start-deletes-export-named-files.md): A start deleted any file in the chatter's folder whose name began with `export-`.
 - [status-asks-for-donors-that-it-has](bugs/status-asks-for-donors-that-it-has.md): After a tracker's key was replaced, `status` asked for three more donors while three were proving themselves.
+- [status-calls-an-uncopied-version-ready](bugs/status-calls-an-uncopied-version-ready.md): `status` called a version ready to announce that no donor had.
 - [status-forgets-theft](bugs/status-forgets-theft.md): `status` and `doctor` saved nothing of a theft that a tracker told them of.
 - [status-refuses-banned-operator](bugs/status-refuses-banned-operator.md): `status` was refused to an operator whose own network was banned.
 - [status-waits-for-a-dead-tracker](bugs/status-waits-for-a-dead-tracker.md): After a new signing key, every `status` waited three seconds for a tracker that was down.
@@ -859,9 +922,13 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [stopped-reply-dispels-doubt](bugs/stopped-reply-dispels-doubt.md): After a private restart, an old conversation went to a new version that had begun a reply alike and been stopped.
 - [stopped-response-is-unknown](bugs/stopped-response-is-unknown.md): After the user stopped a reply, every later turn that referred to it got a 404.
 - [stopped-retry-erases-the-reply](bugs/stopped-retry-erases-the-reply.md): A `/retry` that was stopped while reasoning erased the earlier reply.
+- [storm-discards-before-its-timed-trials](bugs/storm-discards-before-its-timed-trials.md): The storm ran `discard` before all its timed trials, and never checked a retired version's last copies.
+- [storm-ends-before-an-attack-has-hit](bugs/storm-ends-before-an-attack-has-hit.md): A storm failed because its only attack on manifests came while a tracker was down.
 - [stranger-makes-share-upload](bugs/stranger-makes-share-upload.md): A stranger could make a `share` upload six times what it sent.
 - [stranger-on-trial-holds-up-leave](bugs/stranger-on-trial-holds-up-leave.md): A stranger who never finishes its trial can keep `leave` waiting while chats use the leaver.
+- [stray-quote-turns-a-broken-call-into-content](bugs/stray-quote-turns-a-broken-call-into-content.md): A stray quotation mark made a broken call come as content.
 - [streamed-blocks-change-a-reply](bugs/streamed-blocks-change-a-reply.md): A streamed Anthropic reply of text, thinking and more text came back changed.
+- [streamed-thinking-has-no-signature](bugs/streamed-thinking-has-no-signature.md): Clients of Anthropic's streams lost the model's reasoning.
 - [strict-tool-fails-valid-call](bugs/strict-tool-fails-valid-call.md): A strict tool's call failed although pydantic or zod, which wrote its schema, accept it.
 - [string-argument-still-becomes-number](bugs/string-argument-still-becomes-number.md): A string still arrived as a number under five kinds of schema.
 - [suddenly-slow-holder-delivers-nothing](bugs/suddenly-slow-holder-delivers-nothing.md): A chat failed when the path from its only holder had just become much slower.
@@ -883,13 +950,17 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [tie-between-versions-changes-version](bugs/tie-between-versions-changes-version.md): A trimmed conversation changed version if another had begun with its first exchange.
 - [tool-runner-refused](bugs/tool-runner-refused.md): The agent loop of Anthropic's package failed at its first request.
 - [top-p-zero-is-no-limit](bugs/top-p-zero-is-no-limit.md): `run --top-p 0` sampled from every token.
+- [tracker-takes-a-donors-only-connection](bugs/tracker-takes-a-donors-only-connection.md): A donor with a very low `max-connections` counted as a copy, but refused every peer.
 - [two-attacks-reach-their-bar](bugs/two-attacks-reach-their-bar.md): Members who claimed to be late slowed a chat more than an honest crowd does.
+- [two-cut-replies-outvote-a-whole-one](bugs/two-cut-replies-outvote-a-whole-one.md): Two cut replies handed a trimmed conversation to another version.
 - [two-exports-take-the-headroom](bugs/two-exports-take-the-headroom.md): Two exports, or an export and a download, could take the headroom.
 - [two-wrong-answers-return-to-the-mirror](bugs/two-wrong-answers-return-to-the-mirror.md): Two wrong answers at once turned a node back to the mirror that sent them.
 - [typed-tab-is-dropped](bugs/typed-tab-is-dropped.md): The line editor dropped a typed Tab.
 - [unanswered-eviction-stays-open](bugs/unanswered-eviction-stays-open.md): An order to evict a slice that the donor was still busy with kept its place for ten minutes.
+- [unasked-reasoning-reaches-content](bugs/unasked-reasoning-reaches-content.md): Reasoning came as content, and a drafted call was made, if the request had turned reasoning off.
 - [unbroken-line-swallows-next](bugs/unbroken-line-swallows-next.md): A Qwen3.5 argument swallowed the next, if both tags followed its value on one line.
 - [unclean-path-counts-as-chat](bugs/unclean-path-counts-as-chat.md): A path with an escaped `..` counted as a chat API, though the router sent it elsewhere.
+- [unclosed-reasoning-is-an-empty-success](bugs/unclosed-reasoning-is-an-empty-success.md): `run` wrote nothing and succeeded if the model ended within its reasoning.
 - [uncounted-copies-displace-withdrawn-model](bugs/uncounted-copies-displace-withdrawn-model.md): Donors that were not enrolled deleted a withdrawn model's last copies to make spare copies.
 - [unfollowed-tracker-never-evicts](bugs/unfollowed-tracker-never-evicts.md): Behind a first tracker that ordered nothing, repair on full disks waited for room.
 - [unlisted-tracker-moves-the-seed](bugs/unlisted-tracker-moves-the-seed.md): With the tracker's key lost, `host` moved to the default ports and did not say what to do.
@@ -900,6 +971,10 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [unreadable-part-deleted](bugs/unreadable-part-deleted.md): An unfinished slice that could not be opened at a start was deleted.
 - [unreadable-record-changes-version](bugs/unreadable-record-changes-version.md): One unreadable file of fingerprints hid all the others, and conversations changed version.
 - [unreadable-record-fails-other-models](bugs/unreadable-record-fails-other-models.md): One unreadable file of fingerprints failed requests for every other model.
+- [unseen-donors-folder-is-emptied-by-another-donor](bugs/unseen-donors-folder-is-emptied-by-another-donor.md): A donor deleted the copies of a stopped donor that shared its folder of slices from out of its sight.
+- [unserved-model-freezes-retired-room](bugs/unserved-model-freezes-retired-room.md): While a listed model's manifest could not be had, no retired copy made way, so repair and lowered caps waited for the seed.
+- [unserved-version-freezes-retired-room](bugs/unserved-version-freezes-retired-room.md): A model that reused a withdrawn name while the seed was down still kept the old copies from making way.
+- [unwritable-count-forgets-the-monthly-cap](bugs/unwritable-count-forgets-the-monthly-cap.md): On a full disk where the count of traffic could not be written over, each command forgot its traffic.
 - [upgrade-drops-packaged-invite](bugs/upgrade-drops-packaged-invite.md): After the upgrade, a packaged donor dropped the working invite in its defaults for an old one that `join` had saved.
 - [upgrade-locks-guests-out](bugs/upgrade-locks-guests-out.md): After an upgrade, a model that only other users had fetched shut them out of the rest.
 - [upgrade-ties-the-page-to-one-model](bugs/upgrade-ties-the-page-to-one-model.md): After the upgrade, a packaged service's page was refused every model but the last one used.
@@ -918,6 +993,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [web-backoff-outlasts-patience](bugs/web-backoff-outlasts-patience.md): After a web server had answered 503 for 45 s, a chat failed although the server was back.
 - [web-overhead-escapes-the-caps](bugs/web-overhead-escapes-the-caps.md): Handshakes with a web server, and answers that were not read, escaped `max-download` and `monthly-cap`.
 - [web-search-is-ignored](bugs/web-search-is-ignored.md): `web_search_options: {}` was accepted and ignored.
+- [withdrawal-in-a-pause-is-not-sent](bugs/withdrawal-in-a-pause-is-not-sent.md): A withdrawal did not reach a second tracker while the seed was paused.
 - [withdrawal-revives-replaced-version](bugs/withdrawal-revives-replaced-version.md): After a withdrawal, a version that had been replaced answered to the bare name.
 - [withdrawn-copies-block-later-leavers](bugs/withdrawn-copies-block-later-leavers.md): After a withdrawal, `leave` found no other copy of slices that running donors held.
 - [withdrawn-model-displaced-beside-free-room](bugs/withdrawn-model-displaced-beside-free-room.md): A new model's copies deleted a withdrawn model, although other donors had room for them ten times over.

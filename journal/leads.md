@@ -82,6 +82,12 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## The operator's commands
 
 - An operator's command gives the whole catalogue 3 s to arrive (seen). Over a slow uplink, a folder on a machine with no tracker or seed should then miss that it is behind.
+- A server that is rolled back by a snapshot of its disk does not look restored. A plain `rotate-key` should then retire the key of the swarm's newer changes.
+- Root's `host`, in a service's folder that has no `seed/`, left that to root, and the service did not start (seen).
+- A name that 0c4d4d6 withdrew, or that was withdrawn after a backup, has no record in the folder. To use it again should turn `withdrawn` into `replaced`.
+- A replacement that 0c4d4d6 signed while the seed was down should be announced by the first `ban` after the upgrade, although nobody serves it.
+- `invite NAME` in a folder that is behind should print an invite that the swarm has revoked, since it signs nothing.
+- If `trackers --add` is run on the old server, which is then restarted, its seed takes the new address for its own and should not pause.
 - A server that moves with both node keys lost leaves the dead seed listed beside the new one (seen). Chats worked.
 
 ## Upgrades

@@ -160,8 +160,10 @@ func TestARestoredServerDoesNotConfirmItsOwnCatalogue(t *testing.T) {
 	s.await("the seed has joined", func(status wire.Status) bool {
 		return slices.ContainsFunc(status.Peers, func(c wire.Census) bool { return c.Role == wire.Seed.String() })
 	})
-	if confirmed() {
-		t.Error("the backup's catalogue is confirmed before any volunteer has borne it out")
+	for range 3 {
+		if confirmed() {
+			t.Fatal("the backup's catalogue is confirmed before any volunteer has borne it out")
+		}
 	}
 }
 
@@ -207,5 +209,16 @@ func TestASeedThatWasAdvertisedBesideItsOwnTrackerMovesWithIt(t *testing.T) {
 	s.operator.daemon("seed", "--listen", publish.SeedBeside(moved))
 	if got := s.catalog().SeedAddrs[s.seed.ID]; got != publish.SeedBeside(moved) {
 		t.Errorf("the seed is listed at %s, and its tracker at %s", got, moved)
+	}
+}
+
+func TestADiscardReachesTheTrackerWhileTheSeedIsDown(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.seed.kill()
+	s.operator.run("withdraw", model)
+	s.operator.run("discard")
+	if !s.heard(s.operator, wire.Tracker).DiscardsRetired() {
+		t.Error("the tracker has not heard of it")
 	}
 }

@@ -20,7 +20,11 @@ So run it after such a change.`,
 			if err != nil {
 				return err
 			}
-			return folder.DiscardRetired()
+			if err := folder.DiscardRetired(); err != nil {
+				return err
+			}
+			announceCatalog(cmd.Context(), env, folder)
+			return nil
 		},
 	}
 }

@@ -48,6 +48,13 @@ func (s *Seed) tell(ctx context.Context, server wire.Peer) bool {
 		return false
 	}
 	defer host.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		for !s.host.Paused() && ctxtime.Sleep(ctx, 50*time.Millisecond) {
+		}
+		cancel()
+	}()
 	version := s.metadata.Catalog().Version
 	return trackerclient.Announce(ctx, host, []wire.Peer{server}, s.metadata.Envelope(), version) == nil
 }
