@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
@@ -496,4 +497,30 @@ func TestNoCopyIsEvictedForASliceThatIsLargerThanTheDisk(t *testing.T) {
 	if evictions > 0 {
 		t.Errorf("%d copies were evicted for a slice that fits on no disk", evictions)
 	}
+}
+
+func TestAnIdleDonorDelaysARepairByItsStatedTimeEvenIfTheHoldersAreBusy(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner.Policy = placement.Policy{Headroom: 3, Ample: 3}
+	donors := w.donors(3, 10, dialable)
+	w.publish(1)
+	w.settle()
+	w.donors(2, 10, dialable)
+	w.Leave(w.seed)
+	w.Leave(donors[2])
+	for _, holder := range donors[:2] {
+		vitals := holder.Vitals
+		vitals.Load = 1
+		vitals.UpBytesPerS = sliceBytes / 50
+		w.Report(holder, &wire.Report{Vitals: vitals}, w.now)
+	}
+	began := w.now
+	for w.plan(); len(w.plan()) == 0 && w.now.Sub(began) < time.Hour; {
+		w.pass(time.Second)
+	}
+	var err error
+	if took := w.now.Sub(began); took > 41*time.Second {
+		err = fmt.Errorf("the repair was given to another donor only after %v", took)
+	}
+	knownbug.Shows(t, "some-repairs-outlast-their-bound", err)
 }
