@@ -174,9 +174,8 @@ func (s *Store) saveTable(table *linkTable, tail []byte) error {
 	return nil
 }
 
-// ForgetCopied stops counting on some imported files for those of the slices of which the store has a durable copy of its
-// own. Such a copy is then evicted no sooner than any other slice, so the user may delete the files.
-func (s *Store) ForgetCopied(paths []string, hashes []manifest.Hash) error {
+// readsAnyOf returns a function that reports whether a table reads from one of some files. Its caller must hold Store.mu.
+func readsAnyOf(paths []string) func(*linkTable) bool {
 	var files []fs.FileInfo
 	for _, path := range paths {
 		if info, err := os.Stat(path); err == nil {
@@ -186,10 +185,31 @@ func (s *Store) ForgetCopied(paths []string, hashes []manifest.Hash) error {
 	isAmongFiles := func(seen fs.FileInfo) bool {
 		return seen != nil && slices.ContainsFunc(files, func(info fs.FileInfo) bool { return os.SameFile(seen, info) })
 	}
+	return func(t *linkTable) bool { return slices.ContainsFunc(t.seen, isAmongFiles) }
+}
+
+// ReadFrom returns the slices that the store reads from some imported files, and so has no copies of.
+func (s *Store) ReadFrom(paths []string) map[manifest.Hash]bool {
+	readsFiles := readsAnyOf(paths)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	found := make(map[manifest.Hash]bool)
+	for e := range s.index.byState[linked].all() {
+		if readsFiles(e.link.table) {
+			found[e.slice.Hash] = true
+		}
+	}
+	return found
+}
+
+// ForgetCopied stops counting on some imported files for those of the slices of which the store has a durable copy of its
+// own. Such a copy is then evicted no sooner than any other slice, so the user may delete the files.
+func (s *Store) ForgetCopied(paths []string, hashes []manifest.Hash) error {
+	readsFiles := readsAnyOf(paths)
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.mu.Lock()
-	tables := slices.DeleteFunc(slices.Clone(s.imports), func(t *linkTable) bool { return !slices.ContainsFunc(t.seen, isAmongFiles) })
+	tables := slices.DeleteFunc(slices.Clone(s.imports), func(t *linkTable) bool { return !readsFiles(t) })
 	copied := make(map[manifest.Hash]bool)
 	for _, h := range hashes {
 		e := s.index.entries[h]

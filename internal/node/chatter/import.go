@@ -69,7 +69,7 @@ func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, 
 func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model, error) {
 	// The file may have the only copy of a retired version's header, which can take several slices.
 	readInPlace := func(from *foreignModel) bool {
-		return slices.ContainsFunc(from.manifest.HashesOf(from.publishedHeader()), c.cfg.Store.Linked)
+		return slices.ContainsFunc(from.manifest.HashesOf(from.publishedHeader()), c.cfg.Store.Linked) || c.dependsOn(ctx, from)
 	}
 	var whole []*manifest.Manifest
 	take := func(ctx context.Context, from *foreignModel) ([]int, error) {
@@ -84,6 +84,18 @@ func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model
 		return matched, err
 	}
 	return c.importing(ctx, model, path, take, readInPlace)
+}
+
+// dependsOn reports whether the chatter reads some of a version's slices from the user's files, whatever header those have.
+func (c *Chatter) dependsOn(ctx context.Context, from *foreignModel) bool {
+	m := from.manifest
+	inPlace := func() []int {
+		linked := c.cfg.Store.ReadFrom(from.paths())
+		return slices.DeleteFunc(allSlices(m), func(i int) bool { return !linked[m.Slice(i).Hash] })
+	}
+	// The files may have been written over since their import. A slice that cannot be checked still counts.
+	_ = c.disk.settleDoubts(ctx, m, inPlace())
+	return len(inPlace()) > 0
 }
 
 func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, err error) {
@@ -131,7 +143,7 @@ func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, 
 
 // importing does what Import and Copy share: it opens the user's files, and finds out which version of the model they
 // are. It tries the listed version first. If the files lack some of that, it also tries each retired version whose
-// header they have. It takes such a version in any case if needed returns true for it. It describes the version that they match best.
+// header they have. It takes any retired version if needed returns true for it. It describes the version that they match best.
 func (c *Chatter) importing(ctx context.Context, model, path string, take taker, needed func(*foreignModel) bool) (inventory.Model, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
@@ -152,7 +164,7 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker,
 	c.cfg.Inventory.Freshen(ctx)
 	retired := slices.DeleteFunc(c.resolver.versions(model), func(m *manifest.Manifest) bool {
 		from := foreignModel{manifest: m, files: files}
-		return namesVersion(model) || c.cfg.Inventory.Listed(m) || c.cfg.Metadata.Disowned(m.Hash()) || !from.hasPublishedHeader()
+		return namesVersion(model) || c.cfg.Inventory.Listed(m) || c.cfg.Metadata.Disowned(m.Hash()) || (!from.hasPublishedHeader() && !needed(&from))
 	})
 	var best *manifest.Manifest
 	fewestLacking := math.MaxInt
@@ -179,10 +191,11 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker,
 		}
 	}
 	for _, m := range retired {
-		if fewestLacking == 0 && !needed(&foreignModel{manifest: m, files: files}) {
+		from := &foreignModel{manifest: m, files: files}
+		if mayMatchBetter := fewestLacking > 0 && from.hasPublishedHeader(); !mayMatchBetter && !needed(from) {
 			continue
 		}
-		// The files have this version's header, so a failure here says more than the listed version's.
+		// The files have this version's header or are needed for it, so a failure here says more than the listed version's.
 		if err := try(m); err != nil {
 			return inventory.Model{}, err
 		}

@@ -289,3 +289,28 @@ func TestCopyingThreeVersionsOfAFileFailsIfTheyDoNotFitTogether(t *testing.T) {
 	must(0, os.Remove(file))(t)
 	u.wantOffline(u.model, s.File)
 }
+
+func TestCopyingTakesAReplacedVersionThatWasImportedUnderAnotherHeader(t *testing.T) {
+	t.Parallel()
+	for _, overwritten := range []bool{false, true} {
+		s := nodetest.New(t)
+		u := newUser(t, s, node.Config{})
+		_, file := copyInto(t, "downloads", s.File)
+		data := must(os.ReadFile(file))(t)
+		data[strings.Index(string(data), "general.name")+24] ^= 1
+		must(0, os.WriteFile(file, data, 0o600))(t)
+		must(u.Import(t.Context(), u.model, file))(t)
+		if overwritten {
+			// The file then has nothing of the first version, which must not fail the copy.
+			_, other := u.publishOther(u.model, 1)
+			must(0, os.WriteFile(file, must(os.ReadFile(other))(t), 0o600))(t)
+			u.SetLimits(node.Limits{DiskBytes: s.Model.Bytes() * 3 / 2})
+			must(u.Copy(t.Context(), u.model, file))(t)
+			continue
+		}
+		u.awaitListing(must(s.Operator.Publish(t.Context(), file, publish.Options{Name: u.model, ChunkBytes: 300}))(t), true)
+		must(u.Copy(t.Context(), u.model, file))(t)
+		must(0, os.Remove(file))(t)
+		u.wantOffline(inventory.FullName(s.Model), s.File)
+	}
+}
