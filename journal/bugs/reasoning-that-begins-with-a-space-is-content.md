@@ -10,6 +10,6 @@
 
 **Fix.** A later closing tag makes it reasoning, whatever follows the opening one.
 
-**Cost.** If an answer begins by naming `<think>` and later names `</think>`, the text between them comes as reasoning, as it does at the start of any other family's reply.
+**Cost.** If an answer begins by naming `<think>` and later names `</think>`, the text between them comes as reasoning, as it does at the start of any other family's reply. [A later fix](answer-that-names-both-tags-loses-its-start.md) spares a sentence that goes on from both.
 
 **Test.** `TestReasoningThatBeginsWithASpaceIsSeparated`

@@ -327,8 +327,7 @@ func (p *Parser) isMarkup(m mark, before, after string) (isMarkup, isSettled boo
 		// An answer about a tag may begin with that tag.
 		return !strings.HasPrefix(after, " "), after != ""
 	case isUnexpectedReasoning:
-		isReasoning := strings.HasPrefix(strings.TrimLeft(after, " "), "\n") || strings.Contains(after, d.think.end) || p.isCutShort
-		return isReasoning, isReasoning
+		return p.opensReasoning(after)
 	case m.text == d.wrapper.end:
 		next := trimLeft(after)
 		content := string(p.content) + before

@@ -21,6 +21,10 @@ var (
 	endOfThought = regexp.MustCompile(`[\pL\pN.!?。！？]\n*$`)
 	// leadsToMention matches the end of a text that goes on to mention a tag.
 	leadsToMention = regexp.MustCompile(`([ \t]|[:：]\s*)$`)
+	// restOfMention matches words that go on from a tag which begins a sentence. They are too plain to hold a call.
+	restOfMention = regexp.MustCompile(`^,? \p{Ll}[^\n<{]*$`)
+	// sentenceGoesOn matches the start of the text after a tag that stands within a sentence.
+	sentenceGoesOn = regexp.MustCompile(`^([.,]| [a-z])`)
 	// startOfAnswer matches what may follow the end of reasoning, and not a tag that is mentioned.
 	startOfAnswer = regexp.MustCompile(`^[\r\n[:alnum:]]`)
 )
@@ -132,6 +136,22 @@ func (p *Parser) passShown(bytes int) {
 	p.pass(p.pending[:bytes])
 	p.pending = p.pending[bytes:]
 	p.content = append(p.content[:before], standIn...)
+}
+
+// opensReasoning reports whether the tag that opens reasoning does so where none is expected, given the text after it. It may
+// instead begin an answer about that tag. If more text may change that, isSettled is false.
+func (p *Parser) opensReasoning(after string) (opens, isSettled bool) {
+	thought, rest, isClosed := strings.Cut(after, p.dialect.think.end)
+	mayBeMention := restOfMention.MatchString(thought)
+	switch {
+	case strings.HasPrefix(strings.TrimLeft(after, " "), "\n"):
+		return true, true
+	case !isClosed:
+		return p.isCutShort && !mayBeMention, false
+	case mayBeMention:
+		return !sentenceGoesOn.MatchString(rest), rest != "" && rest != " "
+	}
+	return true, true
 }
 
 // readStrayEnd deals with the tag that ends reasoning, when it begins the pending text of the content.

@@ -429,7 +429,7 @@ func TestReasoningIsSeparatedInASecondBlockAndInKimisOtherTags(t *testing.T) {
 func TestAnAnswerThatBeginsByNamingTheTagOfReasoningIsContent(t *testing.T) {
 	req := engine.Request{Messages: hello, Tools: tools}
 	for _, template := range []string{llama, "<tool_call><think></think>"} {
-		for _, mention := range []string{"<think>标签用于推理。", "<think>, which opens it.", "<think> is the tag.", "<think>"} {
+		for _, mention := range []string{"<think>标签用于推理。", "<think>, which opens it.", "<think> is the tag.", "<think> and </think> are the tags.", "<think>"} {
 			expectCalls(t, template, req, mention, 0)
 		}
 		for _, step := range []int{1, 1000} {
@@ -466,6 +466,29 @@ func TestReasoningThatBeginsWithASpaceIsSeparated(t *testing.T) {
 			p := begin(t, template, req).Parser
 			if got := parse(p, "<think> "+thought+" </think> Hello!", step); got.Reasoning != thought || got.Content != "Hello!" || got.Calls != nil {
 				t.Errorf("got %+q and %v", got, p.Err())
+			}
+		}
+	}
+}
+
+func TestASentenceThatGoesOnFromTheTagOfReasoningIsContent(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	for _, template := range []string{llama, "<tool_call><think></think>"} {
+		expectCalls(t, template, req, "<think> opens it, and </think> ends it.", 0)
+		expectCalls(t, template, req, "<think> and </think>.", 0)
+		for reply, want := range map[string]string{"<think> is the tag": "<think> is the tag", "<think> The user": "", "<think> so {": ""} {
+			p := begin(t, template, req).Parser
+			var got engine.Message
+			for _, piece := range append(p.Feed(reply, false), p.Finish(true)...) {
+				got.Append(piece)
+			}
+			if got.Content != want {
+				t.Errorf("%q was cut short, and gave %+q", reply, got)
+			}
+		}
+		for _, reply := range []string{"<think> they greet me </think> Hi", "<think> they greet me </think>\nhi", "<think> they greet me </think>", "<think> Hm. </think> hi"} {
+			if got := parse(begin(t, template, req).Parser, reply, 1); got.Reasoning == "" {
+				t.Errorf("%q gave %+q", reply, got)
 			}
 		}
 	}
