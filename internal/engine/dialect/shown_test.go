@@ -493,3 +493,16 @@ func TestASentenceThatGoesOnFromTheTagOfReasoningIsContent(t *testing.T) {
 		}
 	}
 }
+
+func TestUnexpectedReasoningIsAlwaysToldFromAnAnswerAboutItsTags(t *testing.T) {
+	var wrong []error
+	for reply, isReasoning := range map[string]bool{
+		"<think> the user wants one word. </think> yes": true,
+		"<think> opens it.\n</think> ends it.":          false,
+	} {
+		if got := parse(begin(t, llama, engine.Request{Messages: hello}).Parser, reply, 1); (got.Reasoning != "") != isReasoning {
+			wrong = append(wrong, fmt.Errorf("%q gave %+q", reply, got))
+		}
+	}
+	knownbug.Shows(t, "lower-case-reasoning-is-content", errors.Join(wrong...))
+}
