@@ -54,6 +54,9 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		if err != nil {
 			return nil, err
 		}
+		if len(v.store.List()) > 0 {
+			forgetFormerDrive(cfg.DataDir)
+		}
 		noteOwnDrive(cfg.DataDir)
 		claimSlices(cfg.DataDir)
 		fetched := openFetched(cfg.DataDir, cfg.Invite.Root, v.store.Modified)
@@ -66,7 +69,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v, fetched}, Log: n.log,
 			AgesFile:     filepath.Join(n.swarmDir, swarmdir.Ages),
 			OfOtherSwarm: ofOtherSwarm,
-			CheckDrive:   func() error { return CheckDrive(cfg.DataDir) },
+			CheckDrive:   func() error { return watchOwnDrive(cfg.DataDir) },
 		})
 		n.run("donor", d.donor.Run)
 		return d, nil

@@ -18,10 +18,10 @@ const ownDriveFile = "slices-on-own-drive"
 func noteOwnDrive(dir string) {
 	note := filepath.Join(dir, ownDriveFile)
 	slices := filepath.Join(dir, SlicesDir)
+	mount := mountPointOf(slices) // This comes first, so that a drive which goes meanwhile fails the check.
 	if store.SameDisk(dir, slices) || CheckDrive(dir) != nil {
 		return
 	}
-	mount := mountPointOf(slices)
 	if noted, err := os.ReadFile(note); err != nil || string(noted) != mount {
 		if durable.WriteFile(note, []byte(mount), 0o600) != nil {
 			durable.CreateEmpty(note) // A full disk still takes an empty file.
@@ -37,17 +37,41 @@ func CheckDrive(dir string) error {
 		return nil //nolint:nilerr // No drive is expected.
 	}
 	mount, _ := os.ReadFile(note) // The other checks need no path.
-	if _, err := os.Stat(slices); err != nil || store.SameDisk(dir, slices) || inBareMountPoint(slices, string(mount)) {
+	_, err := os.Stat(slices)
+	if err == nil && mountPointOf(slices) == string(mount) {
+		return nil
+	}
+	if err != nil || store.SameDisk(dir, slices) || inBareMountPoint(slices, string(mount)) {
 		return fmt.Errorf("the drive that this donor had at %s is not there; mount it, or delete the file %s if the slices have been moved off it", slices, note)
 	}
 	return nil
 }
 
+// watchOwnDrive is like CheckDrive, and also notes a drive that has been mounted since the donor started.
+func watchOwnDrive(dir string) error {
+	noteOwnDrive(dir)
+	return CheckDrive(dir)
+}
+
+// forgetFormerDrive is for a donor that has found slices at its start. If those lie outside its drive's mount point, they are no
+// strays, and the owner has moved them.
+func forgetFormerDrive(dir string) {
+	note := filepath.Join(dir, ownDriveFile)
+	mount, _ := os.ReadFile(note) // Without a path the drive is still expected.
+	if filepath.IsAbs(string(mount)) && !isUnder(filepath.Join(dir, SlicesDir), string(mount)) {
+		_ = os.Remove(note) // If it stays, the log tells the owner to delete it.
+	}
+}
+
 // inBareMountPoint reports whether a folder lies at or under the path mount, where nothing is mounted now.
 func inBareMountPoint(folder, mount string) bool {
+	return isUnder(folder, mount) && mountPointOf(mount) != mount
+}
+
+// isUnder reports whether a folder lies at or under the absolute path mount.
+func isUnder(folder, mount string) bool {
 	within, err := filepath.Rel(mount, realPath(folder))
-	isUnder := filepath.IsAbs(mount) && err == nil && filepath.IsLocal(within)
-	return isUnder && mountPointOf(mount) != mount
+	return filepath.IsAbs(mount) && err == nil && filepath.IsLocal(within)
 }
 
 // mountPointOf returns the topmost folder of the file system that holds a folder.

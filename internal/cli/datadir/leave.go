@@ -91,6 +91,10 @@ func (d Dir) RemoveDonor(force bool) error {
 	if err != nil {
 		return fmt.Errorf("the donated slices cannot be listed, so they have been kept: %w", err)
 	}
+	// The drive may have gone during the hand-over, and the listing then shows none of its slices.
+	if err := node.CheckDrive(d.Node(wire.Donor)); err != nil && !force {
+		return fmt.Errorf("%w. It may still hold last copies, so run `kestrel leave` again once it is back", err)
+	}
 	if err := checkNoneLeft(files); err != nil && !force {
 		return err
 	}

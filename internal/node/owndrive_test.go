@@ -1,0 +1,39 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/store"
+)
+
+func TestADriveThatComesAfterTheStartIsNoted(t *testing.T) {
+	dir := t.TempDir()
+	if _, err := os.Stat("/dev/shm"); err != nil || store.SameDisk(dir, "/dev/shm") {
+		t.Skip("there is no second file system")
+	}
+	slices := filepath.Join(dir, SlicesDir)
+	os.Symlink("/dev/shm", slices)
+	if err := watchOwnDrive(dir); err != nil {
+		t.Fatal(err)
+	}
+	os.Remove(slices)
+	os.Mkdir(slices, 0o700)
+	if watchOwnDrive(dir) == nil {
+		t.Error("the drive is not missed")
+	}
+}
+
+func TestADonorWhoseFoldersHaveMovedOntoOneDiskExpectsNoDrive(t *testing.T) {
+	dir := t.TempDir()
+	slices := filepath.Join(dir, SlicesDir)
+	os.Mkdir(slices, 0o700)
+	for mount, away := range map[string]bool{mountPointOf(slices): false, t.TempDir(): false, realPath(slices): true} {
+		os.WriteFile(filepath.Join(dir, ownDriveFile), []byte(mount), 0o600)
+		forgetFormerDrive(dir)
+		if err := CheckDrive(dir); (err != nil) != away {
+			t.Errorf("with a drive that was at %s: %v", mount, err)
+		}
+	}
+}
