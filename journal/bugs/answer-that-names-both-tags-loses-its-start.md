@@ -10,6 +10,6 @@
 
 **Fix.** The tags are only mentioned if the sentence goes on from each: a word in lower case follows the first, the text between them is one line with no call, and such a word, a comma or a full stop follows the second. A limit may cut that sentence short.
 
-**Cost.** Unexpected reasoning of one line comes as content if it and its answer both begin with a space and a small letter. A script that has no spaces or no small letters cannot mention both tags in this way.
+**Cost.** Unexpected reasoning of one line comes as content if it and its answer both begin with a space and a small letter, or if it begins so and a limit cuts it short. That is [an open bug](lower-case-reasoning-is-content.md). A script that has no spaces or no small letters cannot mention both tags in this way.
 
 **Test.** `TestASentenceThatGoesOnFromTheTagOfReasoningIsContent`, `TestAnAnswerThatBeginsByNamingTheTagOfReasoningIsContent`

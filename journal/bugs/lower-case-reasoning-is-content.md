@@ -4,7 +4,7 @@
 
 **Found by** an outside test of [the fix for answers that name both tags](answer-that-names-both-tags-loses-its-start.md).
 
-**How it showed.** Under Llama's template, or after closed reasoning, `<think> the user wants one word. </think> yes` is all content, tags included. An answer that begins with `<think>` and names `</think>` on a later line has its start passed on as reasoning.
+**How it showed.** Under Llama's template, or after closed reasoning, `<think> the user wants one word. </think> yes` is all content, tags included. So is such reasoning if a limit on tokens cuts it within its first line. An answer that begins with `<think>` and names `</think>` on a later line has its start passed on as reasoning.
 
 **Cause.** The two have the same form, and only their meaning tells them apart. The parser goes by small letters and line breaks.
 
