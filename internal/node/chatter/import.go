@@ -72,6 +72,12 @@ func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model
 		return slices.ContainsFunc(from.manifest.HashesOf(from.publishedHeader()), c.cfg.Store.Linked) || c.dependsOn(ctx, from)
 	}
 	var whole []*manifest.Manifest
+	var releases []func()
+	defer func() {
+		for _, release := range releases {
+			release()
+		}
+	}()
 	take := func(ctx context.Context, from *foreignModel) ([]int, error) {
 		if len(whole) > 0 && !c.disk.fitsBeside(from.manifest, whole) {
 			return nil, fmt.Errorf("%s is copied, but there is no room beside it for the rest of %s, so keep the file; raise --cache, or remove that version with `kestrel rm --withdrawn`",
@@ -80,6 +86,8 @@ func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model
 		matched, err := c.copy(ctx, from)
 		if m := from.manifest; err == nil && len(c.disk.missing(m, allSlices(m))) == 0 {
 			whole = append(whole, m)
+			// A later version must take its room from one that was copied only in part.
+			releases = append(releases, c.cfg.Store.Claim(store.ForPull, m.HashesOf(allSlices(m))...))
 		}
 		return matched, err
 	}
@@ -92,6 +100,10 @@ func (c *Chatter) dependsOn(ctx context.Context, from *foreignModel) bool {
 	inPlace := func() []int {
 		linked := c.cfg.Store.ReadFrom(from.paths())
 		return slices.DeleteFunc(allSlices(m), func(i int) bool { return !linked[m.Slice(i).Hash] })
+	}
+	// A version whose header is not here has never been imported, and may only share its weights with one that has.
+	if _, err := m.ReadHeaders(func(i int) ([]byte, error) { return c.cfg.Store.Read(m.Slice(i), nil) }); errors.Is(err, store.ErrMissing) {
+		return false
 	}
 	// The files may have been written over since their import. A slice that cannot be checked still counts.
 	_ = c.disk.settleDoubts(ctx, m, inPlace())
@@ -166,6 +178,16 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker,
 		from := foreignModel{manifest: m, files: files}
 		return namesVersion(model) || c.cfg.Inventory.Listed(m) || c.cfg.Metadata.Disowned(m.Hash()) || (!from.hasPublishedHeader() && !needed(&from))
 	})
+	// The files' own versions go first. Another that shares their weights may then need nothing more.
+	var own, others []*manifest.Manifest
+	for _, m := range retired {
+		if from := (foreignModel{manifest: m, files: files}); from.hasPublishedHeader() {
+			own = append(own, m)
+		} else {
+			others = append(others, m)
+		}
+	}
+	retired = slices.Concat(own, others)
 	var best *manifest.Manifest
 	fewestLacking := math.MaxInt
 	var releases []func()

@@ -314,3 +314,27 @@ func TestCopyingTakesAReplacedVersionThatWasImportedUnderAnotherHeader(t *testin
 		u.wantOffline(inventory.FullName(s.Model), s.File)
 	}
 }
+
+func TestCopyingNeedsNoOtherVersionThatOnlySharesTheWeights(t *testing.T) {
+	t.Parallel()
+	for _, hasHeader := range []bool{false, true} {
+		s := nodetest.New(t)
+		u := newUser(t, s, node.Config{})
+		_, file := copyInto(t, "downloads", s.File)
+		must(u.Import(t.Context(), u.model, file))(t)
+		middle, _ := u.publishNewHeader()
+		u.pull(u.model)
+		for i := range middle.Len() {
+			if hash := middle.Slice(i).Hash; !hasHeader && !s.Model.Contains(hash) {
+				u.Store().Remove(hash)
+			}
+		}
+		u.publishOther(u.model, 1)
+		u.SetPaused("offline")
+		if m := must(u.Copy(t.Context(), u.model, file))(t); m.Name+"@"+m.Version != inventory.FullName(s.Model) {
+			t.Errorf("the file was taken for the version %s", m.Version)
+		}
+		must(0, os.Remove(file))(t)
+		u.wantOffline(inventory.FullName(s.Model), s.File)
+	}
+}
