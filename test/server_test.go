@@ -58,6 +58,24 @@ func TestAnOldServerThatMissedTheMoveHearsOfItAndOfLaterChanges(t *testing.T) {
 	eventually(t, "the old seed has stepped aside", func() bool { return strings.Contains(s.seed.stderr.String(), "has moved this seed") })
 	server.run("describe", model, "--license", "later")
 	eventually(t, "the old tracker has a later change", func() bool { return s.heard(s.operator, wire.Tracker).Models[0].License == "later" })
+
+	s.seed.kill()
+	s.operator.run("catch-up")
+	again := s.operator.daemon("seed", "--listen", "127.0.0.1:0")
+	eventually(t, "the old seed stays aside", func() bool { return strings.Contains(again.stderr.String(), "has moved this seed") })
+}
+
+func TestAServerThatMovedWithAnOldBackupHearsOfThatFromTheOldOne(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.tracker.kill()
+	s.seed.kill()
+	server := s.moveServer()
+	s.startTracker()
+	s.operator.run("ban", "198.51.100.0/24")
+	host := server.daemon("host")
+	eventually(t, "the new server knows", func() bool { return strings.Contains(host.stderr.String(), "behind the swarm") })
+	wantWords(t, server.run("catch-up", "--dry-run"), "198.51.100.0/24")
 }
 
 func TestVolunteersFollowAServerThatMovesWhileTheOldOneRuns(t *testing.T) {

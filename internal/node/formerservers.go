@@ -56,5 +56,13 @@ func (s *Seed) tell(ctx context.Context, server wire.Peer) bool {
 		cancel()
 	}()
 	version := s.metadata.Catalog().Version
-	return trackerclient.Announce(ctx, host, []wire.Peer{server}, s.metadata.Envelope(), version) == nil
+	if trackerclient.Announce(ctx, host, []wire.Peer{server}, s.metadata.Envelope(), version) == nil {
+		return true
+	}
+	// The server may have changes that this one's backup lacked. The seed then reports the folder as behind.
+	envelopes, _, _ := trackerclient.Catalogs(ctx, host, server) // A server that does not answer has sent none.
+	for _, envelope := range envelopes {
+		_, _ = s.metadata.Offer(envelope) // One that conflicts is kept as the rival, and a forged one is dropped.
+	}
+	return false
 }

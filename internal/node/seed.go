@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -120,6 +123,11 @@ func (s *Seed) whyReplaced() string {
 	id := s.Self().ID
 	swarms := s.metadata.Catalog()
 	addr := swarms.SeedAddrs[id]
+	mark := filepath.Join(s.cfg.DataDir, movedToFile)
+	reason := "the swarm's catalogue has moved this seed to " + addr
+	if movedTo, _ := os.ReadFile(mark); addr != "" && string(movedTo) == addr {
+		return reason + "; if that is this machine, delete " + mark + " and start again"
+	}
 	if addr == "" || addr == s.cfg.Hosting.Advertised {
 		return ""
 	}
@@ -127,8 +135,15 @@ func (s *Seed) whyReplaced() string {
 	if err != nil || own.SeedAddrs[id] == addr || own.Follows(swarms) {
 		return ""
 	}
-	return "the swarm's catalogue has moved this seed to " + addr + "; if it has not moved, run `kestrel catch-up --dry-run` here"
+	// A restored folder may be on the very machine that the seed moved to. Any other has been left behind, even if it catches up.
+	if !s.operator.MayBeOld() {
+		_ = durable.WriteFile(mark, []byte(addr), 0o600) // Without the mark, the seed is paused until the folder catches up.
+	}
+	return reason + "; if it has not moved, run `kestrel catch-up --dry-run` here"
 }
+
+// movedToFile holds the address at which another machine has taken this seed's place.
+const movedToFile = "moved-to"
 
 // CheckOperator returns an error if the catalogue in the operator's folder cannot be read, or lacks changes that the
 // swarm's has.

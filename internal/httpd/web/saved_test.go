@@ -139,6 +139,26 @@ func TestAMessageWaitsForTheReplyBeforeIt(t *testing.T) {
 	second.awaitSaved("chat 1 began and ended|chat 2 (wait, chat 1 began and ended, two)")
 }
 
+func TestAMessageIsNotSentWithoutAReplyWhoseConnectionBroke(t *testing.T) {
+	t.Parallel()
+	chatter := &scripted{goOn: make(chan struct{})}
+	first := pageWith(t, chatter)
+	first.say("wait")
+	first.await(".assistant", "textContent", "chat 1 began")
+	second := first.another()
+	second.text(`window.fetch = ((real) => (url, options) =>
+			String(url).includes("whole=1") ? Promise.reject(new TypeError("broken")) : real(url, options))(fetch); ""`)
+	second.click("#conversations li button:first-child")
+	second.await(".user", "textContent", "wait")
+	second.text(`document.querySelector("#prompt").value = "two"`)
+	second.click("#send")
+	second.await("#messages .error", "textContent", "broken")
+	second.do(chromedp.Reload())
+	second.await(".user", "textContent", "two")
+	chatter.goOn <- struct{}{}
+	second.awaitSaved("chat 1 began and ended|chat 2 (wait, chat 1 began and ended, two)")
+}
+
 func TestAReplyThatIsAboutToBeAskedForHasNoRetryInAnotherTab(t *testing.T) {
 	t.Parallel()
 	page := scriptedPage(t)

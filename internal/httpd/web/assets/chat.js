@@ -80,6 +80,7 @@ async function wholeReply(id, replyId) {
   }
 }
 
+// collectReply returns the error if its connection breaks, in which case the node may still have the reply.
 async function collectReply(id, { replyId, ...unfinished }) {
   const turn = { ...unfinished, content: "", reasoning: "", error: undefined };
   try {
@@ -92,7 +93,8 @@ async function collectReply(id, { replyId, ...unfinished }) {
       // The turn stays as it was saved unless the error is the reply's own, and not that of a connection, a proxy or a password.
       const isFromNode = error.status === undefined || (error.isJSON && ![401, 403].includes(error.status));
       const losesText = turn.content.length < unfinished.content.length || turn.reasoning.length < unfinished.reasoning.length;
-      if (error instanceof TypeError || !isFromNode || losesText) return;
+      if (error instanceof TypeError) return error;
+      if (!isFromNode || losesText) return;
       Object.assign(turn, { error: error.message, cutShort: false });
     }
     const conversation = conversations.load(id);
@@ -107,7 +109,7 @@ async function collectReply(id, { replyId, ...unfinished }) {
 }
 
 // requestFor returns the request for a turn's reply. It first waits for any earlier reply that is still under way, which the
-// model must see too. It throws if signal is aborted meanwhile.
+// model must see too. It throws if signal is aborted meanwhile, or the connection for such a reply breaks, as it does at a reload.
 async function requestFor(conversation, turn, signal) {
   const upToTurn = () => conversation.turns.slice(0, conversation.turns.indexOf(turn) + 1);
   collect(conversation);
@@ -115,7 +117,9 @@ async function requestFor(conversation, turn, signal) {
   if (awaited.length > 0) {
     turn.waiting = true;
     save(conversation);
-    await Promise.race([Promise.all(awaited), new Promise((go) => signal.addEventListener("abort", go))]);
+    const aborted = new Promise((go) => signal.addEventListener("abort", () => go([])));
+    const broken = (await Promise.race([Promise.all(awaited), aborted])).find(Boolean);
+    if (broken) throw broken;
     conversations.refresh(conversation, turn);
   }
   if (turn.waiting) {
