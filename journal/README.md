@@ -192,6 +192,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [cut-reply-passes-for-another-versions](bugs/cut-reply-passes-for-another-versions.md): A conversation changes version if its client cuts every reply to exactly another version's whole reply.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
 - [halted-handshake-holds-a-full-queue](bugs/halted-handshake-holds-a-full-queue.md): A stranger's QUIC handshake can hold 0.6 MB, and not the 0.4 MB that SECURITY.md gave.
+- [lower-case-reasoning-is-content](bugs/lower-case-reasoning-is-content.md): Reasoning that was not expected can be confused with an answer that begins by naming its tags.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
 - [move-by-name-leaves-volunteers-at-the-old-server](bugs/move-by-name-leaves-volunteers-at-the-old-server.md): If a server is moved by its host name alone and the old one stays up, a new model can get no copies.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
@@ -201,6 +202,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [restored-branch-calls-withdrawn-replaced](bugs/restored-branch-calls-withdrawn-replaced.md): A node that joined a restored server before `catch-up` can count a withdrawn version as replaced.
 - [retired-room-slows-repair](bugs/retired-room-slows-repair.md): While a replaced model fills the disks, the repair of thousands of small slices takes longer than its bound.
 - [seed-announces-a-version-whose-file-is-away](bugs/seed-announces-a-version-whose-file-is-away.md): The seed announces a replacement whose file it cannot open, and new chats then fail.
+- [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle donor and busy holders, or a tracker that orders nothing.
 - [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
 - [stopped-web-pull-loses-what-arrived](bugs/stopped-web-pull-loses-what-arrived.md): Stopping a download from a web server loses what had come of the unfinished slices.
 - [stranger-witnesses-a-retired-models-deletion](bugs/stranger-witnesses-a-retired-models-deletion.md): Where nobody is enrolled, a withdrawn or replaced model can make way on a stranger's word.
@@ -392,6 +394,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [angle-brackets-miscount-length](bugs/angle-brackets-miscount-length.md): In a required call between tags, a valid string with `<` in it could not be ended.
 - [answer-tags-reach-content](bugs/answer-tags-reach-content.md): The tags around an answer of Hunyuan or ERNIE came as content.
 - [answer-that-begins-with-think-is-empty](bugs/answer-that-begins-with-think-is-empty.md): An answer that began by naming `<think>` came as reasoning.
+- [answer-that-names-both-tags-loses-its-start](bugs/answer-that-names-both-tags-loses-its-start.md): An answer that began by naming both tags of reasoning lost its start.
 - [argument-name-forges-a-message](bugs/argument-name-forges-a-message.md): The name of an earlier call's argument could still forge a system message.
 - [asked-for-response-tags-are-removed](bugs/asked-for-response-tags-are-removed.md): `<response>` tags that the user had asked for were removed.
 - [assistant-texts-run-together](bugs/assistant-texts-run-together.md): Two texts of the assistant's ran together if thinking or a call stood between them.
@@ -437,6 +440,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [catch-up-turns-withdrawn-into-replaced](bugs/catch-up-turns-withdrawn-into-replaced.md): After `catch-up`, a withdrawn version counted as replaced.
 - [catch-up-undoes-a-withdrawal-for-a-description](bugs/catch-up-undoes-a-withdrawal-for-a-description.md): `catch-up` undid a withdrawal or a replacement for the sake of a description.
 - [catch-up-undoes-a-withdrawal-for-an-address](bugs/catch-up-undoes-a-withdrawal-for-an-address.md): `catch-up` undid a withdrawal or a replacement for the sake of a web address.
+- [catch-up-wakes-the-old-seed](bugs/catch-up-wakes-the-old-seed.md): After a move, `catch-up` on the old server set its seed against the new one.
 - [changed-first-part-hides-all-parts](bugs/changed-first-part-hides-all-parts.md): If the first part of a split model changed on its web server, no other part was fetched.
 - [chatters-hide-witnesses](bugs/chatters-hide-witnesses.md): In a crowded swarm, `leave` and a lowered cap found no witness, although other donors had every slice.
 - [child-is-another-program](bugs/child-is-another-program.md): After the program's file was replaced or deleted, a running node could not start llama.cpp.
@@ -452,6 +456,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [confined-service-cannot-read-its-copies](bugs/confined-service-cannot-read-its-copies.md): A service that was installed again could not read its copies on a linked drive.
 - [confined-service-misses-monthly-cap](bugs/confined-service-misses-monthly-cap.md): A confined service did not count what root's seed had sent toward the monthly cap.
 - [copies-in-one-network-never-make-room](bugs/copies-in-one-network-never-make-room.md): Copies that did not count, because their network had two already, never made room.
+- [copy-leaves-an-imported-version-in-the-file](bugs/copy-leaves-an-imported-version-in-the-file.md): `import --copy` left a replaced version in the file, if that had been imported under another header.
 - [copy-leaves-end-of-old-header-in-file](bugs/copy-leaves-end-of-old-header-in-file.md): `import --copy` left part of a replaced version's header in the file.
 - [copy-leaves-old-header-in-file](bugs/copy-leaves-old-header-in-file.md): `import --copy` left a replaced version's header in the file.
 - [copy-of-a-new-version-takes-the-old](bugs/copy-of-a-new-version-takes-the-old.md): `import --copy` of a new version failed for want of room for the old one.
@@ -483,7 +488,9 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [donor-hides-own-models](bugs/donor-hides-own-models.md): Under `donate`, the APIs hid a withdrawn model that the owner had pulled.
 - [donor-ignores-lowered-cache](bugs/donor-ignores-lowered-cache.md): Under `donate`, or with nothing running, a lowered `cache` deleted nothing.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
+- [drive-lost-during-leave-is-thanked](bugs/drive-lost-during-leave-is-thanked.md): `leave` reported success when the drive with the slices went while it ran.
 - [drive-lost-mid-fetch-ends-drive-check](bugs/drive-lost-mid-fetch-ends-drive-check.md): A few slices in the bare mount point made a donor stop looking for its drive.
+- [drive-mounted-after-the-start-is-never-noted](bugs/drive-mounted-after-the-start-is-never-noted.md): A drive that was mounted after its donor had started was never missed.
 - [dropped-call-changes-version](bugs/dropped-call-changes-version.md): With `parallel_tool_calls: false`, an unchanged conversation moved to other weights.
 - [earlier-call-arguments-changed](bugs/earlier-call-arguments-changed.md): The arguments of earlier calls were changed on their way back to the model.
 - [echoed-fields-refused](bugs/echoed-fields-refused.md): Two client packages were refused for fields that ask for nothing.
@@ -663,6 +670,8 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [mismatched-parts-are-published](bugs/mismatched-parts-are-published.md): `publish` signed parts of a split model that did not belong together.
 - [missed-relisting-shortens-the-week](bugs/missed-relisting-shortens-the-week.md): A donor that was off while a model was published and withdrawn again could delete it at once.
 - [missing-file-holds-back-other-models](bugs/missing-file-holds-back-other-models.md): One model's missing file held back the replacements of the others.
+- [move-from-an-old-backup-is-never-noticed](bugs/move-from-an-old-backup-is-never-noticed.md): A server that had moved with an old backup never heard that it was behind.
+- [moved-donor-counts-but-is-no-witness](bugs/moved-donor-counts-but-is-no-witness.md): A donor whose folders had been brought onto one disk took its drive to be away.
 - [moved-donors-never-make-room](bugs/moved-donors-never-make-room.md): Donors that had been in another swarm with the same file refused every eviction.
 - [moved-folder-never-retires-a-key](bugs/moved-folder-never-retires-a-key.md): In an operator's folder that was upgraded or moved, a key that was replaced before any tracker had caught up could still stop all signing.
 - [moved-server-keeps-old-seed-address](bugs/moved-server-keeps-old-seed-address.md): After the server's tracker was given a new address, invites still had the seed's old one.
@@ -791,6 +800,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [reinstall-after-upgrade-leaves-no-donor](bugs/reinstall-after-upgrade-leaves-no-donor.md): After an upgrade, a failed `service install` put back a service that could not start.
 - [relay-wait-is-paid-for-each-layer](bugs/relay-wait-is-paid-for-each-layer.md): A chat behind a symmetric NAT waited 10 s for each further holder that needed a tracker's relay.
 - [relayed-slices-fill-a-donor-for-good](bugs/relayed-slices-fill-a-donor-for-good.md): Where nobody was enrolled, slices that a donor relayed filled its disk with spare copies.
+- [reload-sends-a-message-without-the-reply-before-it](bugs/reload-sends-a-message-without-the-reply-before-it.md): The chat page could send a waiting message without the turn before it.
 - [remounted-drive-stays-uncounted](bugs/remounted-drive-stays-uncounted.md): After a donor's drive was unmounted for a moment, its copies were served to nobody.
 - [removal-without-the-drive-ends-older-privacy](bugs/removal-without-the-drive-ends-older-privacy.md): A chat and a removal without the drive ended the privacy of an earlier version's folder.
 - [removed-seed-is-counted](bugs/removed-seed-is-counted.md): `status` counted a seed that had been removed from the catalogue.
