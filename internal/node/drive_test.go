@@ -44,7 +44,8 @@ func TestADonorTakesNoCopiesWhileItsDriveIsAway(t *testing.T) {
 	}
 	note := filepath.Join(cfg.DataDir, "slices-on-own-drive")
 	expectDrive := func() {
-		if err := os.WriteFile(note, nil, 0o600); err != nil {
+		dir, _ := filepath.EvalSymlinks(cfg.DataDir)
+		if err := os.WriteFile(note, []byte(filepath.Join(dir, node.SlicesDir)), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -15,12 +15,12 @@ func TestADriveThatComesAfterTheStartIsNoted(t *testing.T) {
 	}
 	slices := filepath.Join(dir, SlicesDir)
 	os.Symlink("/dev/shm", slices)
-	if err := watchOwnDrive(dir); err != nil {
+	if err := watchOwnDrive(dir, true); err != nil {
 		t.Fatal(err)
 	}
 	os.Remove(slices)
 	os.Mkdir(slices, 0o700)
-	if watchOwnDrive(dir) == nil {
+	if watchOwnDrive(dir, true) == nil {
 		t.Error("the drive is not missed")
 	}
 }
@@ -34,6 +34,17 @@ func TestADonorWhoseFoldersHaveMovedOntoOneDiskExpectsNoDrive(t *testing.T) {
 		forgetFormerDrive(dir)
 		if err := CheckDrive(dir); (err != nil) != away {
 			t.Errorf("with a drive that was at %s: %v", mount, err)
+		}
+	}
+}
+
+func TestSlicesBesideAnEarlierVersionsNoteOfADriveHaveBeenMoved(t *testing.T) {
+	dir := t.TempDir()
+	os.Mkdir(filepath.Join(dir, SlicesDir), 0o700)
+	os.WriteFile(filepath.Join(dir, ownDriveFile), nil, 0o600)
+	for _, foundSlices := range []bool{false, true} {
+		if err := watchOwnDrive(dir, foundSlices); (err == nil) != foundSlices {
+			t.Errorf("found slices: %v; %v", foundSlices, err)
 		}
 	}
 }
