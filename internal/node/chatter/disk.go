@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
-	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -43,14 +42,13 @@ func (d disk) roomFor(m *manifest.Manifest, indexes []int) int64 {
 	return roomBytes + min(adoptableBytes, capBytes-roomBytes)
 }
 
-// fitsBeside reports whether the chatter could hold all of m, and keep its own copies of other versions' slices.
-func (d disk) fitsBeside(m *manifest.Manifest, others []*manifest.Manifest) bool {
+// fitsBeside reports whether the chatter could hold all of m, and keep some other slices, whose sizes are given.
+func (d disk) fitsBeside(m *manifest.Manifest, others map[manifest.Hash]int) bool {
 	bytes := bytesOf(m, allSlices(m))
-	counted := []*manifest.Manifest{m}
-	for _, other := range others {
-		isCounted := func(i int) bool { return inventory.AnyContains(counted, other.Slice(i).Hash) }
-		bytes += bytesOf(other, slices.DeleteFunc(d.unlinked(other, allSlices(other)), isCounted))
-		counted = append(counted, other)
+	for hash, size := range others {
+		if !m.Contains(hash) {
+			bytes += int64(size)
+		}
 	}
 	return bytes <= d.roomFor(m, allSlices(m))
 }

@@ -1,6 +1,7 @@
 package chatter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,7 +72,9 @@ func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model
 	readInPlace := func(from *foreignModel) bool {
 		return slices.ContainsFunc(from.manifest.HashesOf(from.publishedHeader()), c.cfg.Store.Linked) || c.dependsOn(ctx, from)
 	}
-	var whole []*manifest.Manifest
+	// kept has the size of each slice that a later version must leave: all that were copied, and the rest of a whole version.
+	kept := make(map[manifest.Hash]int)
+	var first *manifest.Manifest
 	var releases []func()
 	defer func() {
 		for _, release := range releases {
@@ -79,17 +82,25 @@ func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model
 		}
 	}()
 	take := func(ctx context.Context, from *foreignModel) ([]int, error) {
-		if len(whole) > 0 && !c.disk.fitsBeside(from.manifest, whole) {
+		m := from.manifest
+		if first != nil && !c.disk.fitsBeside(m, kept) {
 			return nil, fmt.Errorf("%s is copied, but there is no room beside it for the rest of %s, so keep the file; raise --cache, or remove that version with `kestrel rm --withdrawn`",
-				inventory.FullName(whole[0]), inventory.FullName(from.manifest))
+				inventory.FullName(first), inventory.FullName(m))
 		}
 		matched, err := c.copy(ctx, from)
-		if m := from.manifest; err == nil && len(c.disk.missing(m, allSlices(m))) == 0 {
-			whole = append(whole, m)
-			// A later version must take its room from one that was copied only in part.
-			releases = append(releases, c.cfg.Store.Claim(store.ForPull, m.HashesOf(allSlices(m))...))
+		if err != nil {
+			return nil, err
 		}
-		return matched, err
+		first = cmp.Or(first, m)
+		keep := matched
+		if len(c.disk.missing(m, allSlices(m))) == 0 {
+			keep = c.disk.unlinked(m, allSlices(m))
+		}
+		for _, i := range keep {
+			kept[m.Slice(i).Hash] = m.SliceBytes(i)
+		}
+		releases = append(releases, c.cfg.Store.Claim(store.ForPull, m.HashesOf(keep)...))
+		return matched, nil
 	}
 	return c.importing(ctx, model, path, take, readInPlace)
 }

@@ -338,3 +338,22 @@ func TestCopyingNeedsNoOtherVersionThatOnlySharesTheWeights(t *testing.T) {
 		u.wantOffline(inventory.FullName(s.Model), s.File)
 	}
 }
+
+func TestCopyingCountsAVersionThatTheFileHasOnlyInPart(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	u := newUser(t, s, node.Config{DiskBytes: s.Model.Bytes() * 5 / 2})
+	_, file := copyInto(t, "downloads", s.File)
+	_, tuned := copyInto(t, "tuned", s.File)
+	data := must(os.ReadFile(tuned))(t)
+	data[len(data)-100] ^= 1
+	must(0, os.WriteFile(tuned, data, 0o600))(t)
+	for i, source := range []string{tuned, s.File} {
+		must(u.Import(t.Context(), u.model, file))(t)
+		u.awaitListing(must(s.Operator.Publish(t.Context(), source, publish.Options{Name: u.model, ChunkBytes: 300 + 100*i}))(t), true)
+	}
+	if _, err := u.Copy(t.Context(), u.model, file); err == nil || !strings.Contains(err.Error(), "keep the file") {
+		t.Errorf("the copy gave %v", err)
+	}
+	u.wantOffline(u.model, s.File)
+}
