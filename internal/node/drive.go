@@ -19,7 +19,7 @@ func noteOwnDrive(dir string) {
 	note := filepath.Join(dir, ownDriveFile)
 	slices := filepath.Join(dir, SlicesDir)
 	mount := mountPointOf(slices) // This comes first, so that a drive which goes meanwhile fails the check.
-	if store.SameDisk(dir, slices) || CheckDrive(dir) != nil {
+	if !store.DifferentDisks(dir, slices) || CheckDrive(dir) != nil {
 		return
 	}
 	if noted, err := os.ReadFile(note); err != nil || string(noted) != mount {

@@ -48,3 +48,13 @@ func TestSlicesBesideAnEarlierVersionsNoteOfADriveHaveBeenMoved(t *testing.T) {
 		}
 	}
 }
+
+func TestADeletedFolderOfSlicesIsNotTakenForADrive(t *testing.T) {
+	dir := t.TempDir()
+	for range 2 {
+		if err := watchOwnDrive(dir, true); err != nil {
+			t.Fatal(err)
+		}
+		os.Mkdir(filepath.Join(dir, SlicesDir), 0o700)
+	}
+}

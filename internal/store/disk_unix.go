@@ -35,3 +35,9 @@ func tryLock(folder *os.File) (taken bool) {
 }
 
 func unlock(folder *os.File) { _ = unix.Flock(int(folder.Fd()), unix.LOCK_UN) }
+
+// DifferentDisks reports whether two folders are surely on different file systems. It is false if either cannot be looked at.
+func DifferentDisks(a, b string) bool {
+	var first, second unix.Stat_t
+	return unix.Stat(a, &first) == nil && unix.Stat(b, &second) == nil && first.Dev != second.Dev
+}

@@ -38,3 +38,10 @@ func SameDisk(a, b string) bool {
 func tryLock(*os.File) (taken bool) { return false }
 
 func unlock(*os.File) {}
+
+// DifferentDisks reports whether two folders are surely on different file systems. It is false if either cannot be looked at.
+func DifferentDisks(a, b string) bool {
+	first, firstErr := filepath.Abs(a)
+	second, secondErr := filepath.Abs(b)
+	return firstErr == nil && secondErr == nil && !SameDisk(first, second)
+}
