@@ -54,8 +54,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		if err != nil {
 			return nil, err
 		}
-		foundSlices := len(v.store.List()) > 0
-		if foundSlices {
+		if len(v.store.List()) > 0 {
 			forgetFormerDrive(cfg.DataDir)
 		}
 		noteOwnDrive(cfg.DataDir)
@@ -70,7 +69,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v, fetched}, Log: n.log,
 			AgesFile:     filepath.Join(n.swarmDir, swarmdir.Ages),
 			OfOtherSwarm: ofOtherSwarm,
-			CheckDrive:   func() error { return watchOwnDrive(cfg.DataDir, foundSlices) },
+			CheckDrive:   func() error { return watchOwnDrive(cfg.DataDir) },
 		})
 		n.run("donor", d.donor.Run)
 		return d, nil

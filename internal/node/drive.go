@@ -48,12 +48,8 @@ func CheckDrive(dir string) error {
 }
 
 // watchOwnDrive is like CheckDrive, and also notes a drive that has been mounted since the donor started.
-// An earlier version noted no path, so a donor that has found slices beside such a note takes them to have been moved.
-func watchOwnDrive(dir string, foundSlices bool) error {
+func watchOwnDrive(dir string) error {
 	noteOwnDrive(dir)
-	if mount, err := os.ReadFile(filepath.Join(dir, ownDriveFile)); foundSlices && err == nil && len(mount) == 0 {
-		return nil
-	}
 	return CheckDrive(dir)
 }
 

@@ -44,8 +44,7 @@ func TestADonorTakesNoCopiesWhileItsDriveIsAway(t *testing.T) {
 	}
 	note := filepath.Join(cfg.DataDir, "slices-on-own-drive")
 	expectDrive := func() {
-		dir, _ := filepath.EvalSymlinks(cfg.DataDir)
-		if err := os.WriteFile(note, []byte(filepath.Join(dir, node.SlicesDir)), 0o600); err != nil {
+		if err := os.WriteFile(note, nil, 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}

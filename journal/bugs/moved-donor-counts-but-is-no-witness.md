@@ -8,8 +8,8 @@
 
 **Cause.** [The fix for stray slices](drive-lost-mid-fetch-ends-drive-check.md) took slices on the data folder's disk to mean an absent drive, whatever their path.
 
-**Fix.** The drive is there if the slices are on what is mounted at the noted path. And a donor that starts with slices outside that path forgets the drive. If only an earlier version has noted the drive, with no path, a donor that finds slices goes on as that version did.
+**Fix.** The drive is there if the slices are on what is mounted at the noted path. And a donor that starts with slices outside that path forgets the drive.
 
-**Cost.** An owner who has moved the slices into the very mount point must still delete `donor/slices-on-own-drive`. One whose mount point has strays from an earlier version is protected only once it has run with its drive.
+**Cost.** An owner who has moved the slices into the very mount point, or before this version had noted its path, must still delete `donor/slices-on-own-drive`.
 
-**Test.** `TestADonorWhoseFoldersHaveMovedOntoOneDiskExpectsNoDrive` and `TestSlicesBesideAnEarlierVersionsNoteOfADriveHaveBeenMoved`.
+**Test.** `TestADonorWhoseFoldersHaveMovedOntoOneDiskExpectsNoDrive`.
