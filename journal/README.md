@@ -190,6 +190,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
 - [call-that-may-only-be-shown-is-made](bugs/call-that-may-only-be-shown-is-made.md): A tool call is made if its reply reads the same whether the call is shown or meant.
 - [cut-reply-passes-for-another-versions](bugs/cut-reply-passes-for-another-versions.md): A conversation changes version if its client cuts every reply to exactly another version's whole reply.
+- [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
 - [halted-handshake-holds-a-full-queue](bugs/halted-handshake-holds-a-full-queue.md): A stranger's QUIC handshake can hold 0.6 MB, and not the 0.4 MB that SECURITY.md gave.
 - [lower-case-reasoning-is-content](bugs/lower-case-reasoning-is-content.md): Reasoning that was not expected can be confused with an answer that begins by naming its tags.
@@ -456,10 +457,12 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [confined-service-cannot-read-its-copies](bugs/confined-service-cannot-read-its-copies.md): A service that was installed again could not read its copies on a linked drive.
 - [confined-service-misses-monthly-cap](bugs/confined-service-misses-monthly-cap.md): A confined service did not count what root's seed had sent toward the monthly cap.
 - [copies-in-one-network-never-make-room](bugs/copies-in-one-network-never-make-room.md): Copies that did not count, because their network had two already, never made room.
+- [copy-fails-for-another-versions-header](bugs/copy-fails-for-another-versions-header.md): `import --copy` failed for want of the header of a version that only shared the file's weights.
 - [copy-leaves-an-imported-version-in-the-file](bugs/copy-leaves-an-imported-version-in-the-file.md): `import --copy` left a replaced version in the file, if that had been imported under another header.
 - [copy-leaves-end-of-old-header-in-file](bugs/copy-leaves-end-of-old-header-in-file.md): `import --copy` left part of a replaced version's header in the file.
 - [copy-leaves-old-header-in-file](bugs/copy-leaves-old-header-in-file.md): `import --copy` left a replaced version's header in the file.
 - [copy-of-a-new-version-takes-the-old](bugs/copy-of-a-new-version-takes-the-old.md): `import --copy` of a new version failed for want of room for the old one.
+- [copy-of-a-partial-version-evicts-a-whole-one](bugs/copy-of-a-partial-version-evicts-a-whole-one.md): `import --copy` reported success although a version that the file had in part left no room for the others.
 - [copy-of-old-header-evicts-the-new](bugs/copy-of-old-header-evicts-the-new.md): `import --copy` evicted a slice of the listed version for a replaced version's header.
 - [copy-of-three-versions-evicts-one](bugs/copy-of-three-versions-evicts-one.md): `import --copy` reported success although a third version had evicted another.
 - [crowded-swarm-evicts-for-ever](bugs/crowded-swarm-evicts-for-ever.md): A donor that is too small for a needy slice deletes and fetches a spare copy for ever.
@@ -478,6 +481,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [default-flag-refused](bugs/default-flag-refused.md): Under `serve`, `run` refused a flag that had `serve`'s own default value.
 - [delete-replaced-deletes-withdrawn-model](bugs/delete-replaced-deletes-withdrawn-model.md): `leave --delete-replaced` deleted a withdrawn model whose name had been used again.
 - [deleted-conversation-comes-back](bugs/deleted-conversation-comes-back.md): A conversation that was deleted in one tab came back from another.
+- [deleted-folder-passes-for-a-drive](bugs/deleted-folder-passes-for-a-drive.md): A donor whose folder of slices was deleted took it for an absent drive, and never filled again.
 - [denied-volunteer-misses-theft](bugs/denied-volunteer-misses-theft.md): A volunteer whom the trackers refused never heard of a theft, and went on running the thief's model.
 - [dialable-spares-take-repair-room](bugs/dialable-spares-take-repair-room.md): On nearly full disks, fourth copies on a donor that could be dialled took the room that a repair needed.
 - [discard-is-not-sent-without-a-seed](bugs/discard-is-not-sent-without-a-seed.md): `discard` did nothing while the seed was down.
