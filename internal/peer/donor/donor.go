@@ -76,6 +76,8 @@ type Donor struct {
 	missing                     atomic.Pointer[missingSince]
 	// orphansSince holds when a sweep first found each orphan. The map is replaced, and never changed.
 	orphansSince atomic.Pointer[map[manifest.Hash]time.Time]
+	// notingOrphans keeps a sweep that began before a manifest was lost from replacing the map of a later one.
+	notingOrphans sync.Mutex
 	// belowHeadroom means that the donor is deleting slices until the disk has its headroom free again.
 	belowHeadroom atomic.Bool
 

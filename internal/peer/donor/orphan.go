@@ -35,6 +35,8 @@ func (d *Donor) orphaned(hash manifest.Hash) bool { return !d.ours(hash) && !d.o
 
 // noteOrphans starts the week of each stored slice that has newly turned out to be an orphan. It may just have come with a drive.
 func (d *Donor) noteOrphans(stored []manifest.Hash) {
+	d.notingOrphans.Lock()
+	defer d.notingOrphans.Unlock()
 	var before map[manifest.Hash]time.Time
 	if known := d.orphansSince.Load(); known != nil {
 		before = *known
