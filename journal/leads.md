@@ -5,6 +5,11 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Copies, repair and leaving
 
+- If a drive goes while an heir is still fetching, `leave` has not ended after 300 s (seen).
+- A file that is replaced under a running donor can be proved for up to 20 s before it is synced. One file whose sync keeps failing should keep its donor from counting.
+- A drive with another donor's slices that is mounted after the start is not checked. A data folder that is renamed while its drive is away, with strays in the mount point, should forget the drive.
+- With the seed dead and three donors at `max-connections 1`, 7 of 16 private chatters failed (seen).
+- In a short storm, one turn took 69 s after its version was replaced, and was answered rightly (seen).
 - A donor whose whole disk could hold a needy slice, but whose free and surplus room could not, may still evict and fetch a spare copy for ever.
 - Surplus copies now go before a retired model, one eviction for each needy slice in a round. Large slices therefore wait while small ones are evicted on every donor (seen: 17 s for seven slices of 1 MB, among spare copies of 21 kB).
 - A donor's time of owing runs on after an order is called off, so ten minutes later a new slice should no longer wait for its free room. That can cost a retired model only its spare copies.
@@ -32,6 +37,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## A volunteer's disk
 
+- Under a tight cap, `import --copy` can evict an old version's slices that were downloaded and are not in the file, even when it is refused (seen). C10 allows that. It also leaves a disowned version, and any other model, in the file.
+- Experts that a chatter fetched only for others could make a model the owner's at a guest's first chat.
 - Three models and exports, in a cache with room for one expert, had turns of up to 18 s (seen). None failed or was wrong. In a repeat with turns of 14 s, no single download took over 0.7 s, so the time probably goes in the retries by which a chat and the exports share that room.
 - `import` of one file and `import --copy` of an identical second file leave the copies first in line for eviction, since only the same file is forgotten. The first file is still imported and has the weights, so nothing is lost unless it is deleted afterwards. To forget it too would lose them when the copies are evicted.
 - A mirror's `Retry-After` of over 8 s is not saved for later commands, and a mirror in the volunteer's own network is passed over without a word.
@@ -88,6 +95,11 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A replacement that 0c4d4d6 signed while the seed was down should be announced by the first `ban` after the upgrade, although nobody serves it.
 - `invite NAME` in a folder that is behind should print an invite that the swarm has revoked, since it signs nothing.
 - If `trackers --add` is run on the old server, which is then restarted, its seed takes the new address for its own and should not pause.
+- A seed tries a former server for a day, at last every five minutes. One that returns later, or between two tries, should confirm its old catalogue meanwhile.
+- After a move, `status --join` with the old invite asks the old tracker, and shows no copies (seen).
+- A restored seed that has paused itself is reported by `/healthz` only as behind (seen).
+- `status` in a restored folder that has signed a rival version should still show the tracker's version of a name as ready.
+- `advertised-seed` is not in the guide's backup, so after a restore `host` should replace such an address once.
 - A server that moves with both node keys lost leaves the dead seed listed beside the new one (seen). Chats worked.
 
 ## Upgrades
