@@ -388,7 +388,7 @@ func (l *TrackerLink) seekWhenMoved(ctx context.Context, s *TrackerSession) (bet
 			current, _ = l.addrs()
 			due = !s.IsAt(current)
 		case <-lookUp.C:
-			due = moved()
+			due = l.nameLeadsElsewhere(ctx, s)
 		case <-ctx.Done():
 		}
 	}
