@@ -10,8 +10,9 @@ import "net/netip"
 // Version 8 adds Request.StarvationMs.
 // Version 9 adds Hello.CatalogHash, Catalog.Patch, State.CatalogDigest, Denied.CatalogDigest, Denied.TheftNotice, Challenge.Whole, Verified,
 // Challenge.Hashes, GetManifest.InParts, ManifestPart, Report.ObsoleteBytes and Status.KeepsSurplus.
+// Version 10 adds what testdata/frames-10.txt has beyond frames-9.txt.
 const (
-	Version = 9
+	Version = 10
 	// OldestVersion is the oldest protocol version that this one can talk to.
 	OldestVersion = 7
 )
