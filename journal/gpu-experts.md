@@ -25,6 +25,10 @@ In RAM an absent expert is an unreadable page. A GPU has none, so something else
 | without the check of the log | **"ww", and no error** |
 | without the gate's stops | the error "an expert was used before it had reached the GPU" |
 
+That test later stopped testing anything. It relied on a prompt's pass being optimistic, and [prompts then began always to stop](gpu-speed.md). With the check of the log taken out it still passed, and nobody took the check out again to see.
+It now samples a reply of 100 tokens from a one-letter prompt, so that experts go on arriving after passes have become optimistic. It also puts the last expert out of reach, and wants an error after a true start of the reply.
+On the software device, without the check, 2 characters of the 100 are wrong with both layers' experts on the GPU, and 1 with one layer's. Neither gives an error.
+
 ## Not stopping
 
 Reading a layer's picks means waiting for the GPU, once for each layer of each token. A complete layer needs no stop, but a swarm's models are seldom complete. The log makes it safe to guess: after a pass that found everything

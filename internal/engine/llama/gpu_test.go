@@ -5,6 +5,7 @@ package llama_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -91,32 +92,47 @@ func TestADraftLeavesNoTraceOnAGPUWhoseExpertsAreInRAM(t *testing.T) {
 
 // TestAnAbsentExpertOnAGPUIsNeverUsed tests optimistic passes, which do not stop to check that
 // their experts are on the GPU. Only the log of picks then prevents a reply that was computed with
-// zeros for an absent expert.
+// zeros for an absent expert. A pass is optimistic only within a reply, after a token that fetched
+// nothing. So the prompt is short, and most experts arrive during a long reply.
 func TestAnAbsentExpertOnAGPUIsNeverUsed(t *testing.T) {
-	cfg, _, _ := onAGPU(t)
-	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 2, Experts: 64}.Write(t)
-	w := openWeights(t, path)
-	whole := closing(t, llama.NewFile(cfg, path))
-	e := w.engine(t, cfg)
-	known := engine.Request{Prompt: "a", MaxTokens: 2}
-	warmUp := func() {
-		chat(t, e, known)
-		chat(t, e, known)
+	base, device, _ := onAGPU(t)
+	archs := []string{llamatest.Qwen3MoE, llamatest.Mixtral, llamatest.DeepSeek2, llamatest.GPTOSS}
+	if strings.Contains(device, "llvmpipe") {
+		archs = archs[:1]
 	}
+	req := anyCharacters(100)
+	req.Messages = nil
+	req.Prompt = "a"
+	for _, arch := range archs {
+		path := llamatest.Model{Arch: arch, Layers: 2, Experts: 64}.Write(t)
+		for _, layersOnGPU := range []int{2, 1} {
+			t.Run(fmt.Sprint(arch, " with the experts of ", layersOnGPU, " layers"), func(t *testing.T) {
+				cfg := base
+				cfg.GPUExperts = engine.Given(layersOnGPU)
+				want := chat(t, closing(t, llama.NewFile(cfg, path)), req)
+				w := openWeights(t, path)
+				expect(t, w.engine(t, cfg), req, want)
 
-	warmUp()
-	asks := len(w.asks)
-	other := engine.Request{Prompt: "b", MaxTokens: 2}
-	expect(t, e, other, chat(t, whole, other))
-	if len(w.asks) == asks {
-		t.Error("the chat fetched no other experts")
-	}
-
-	warmUp()
-	errNoHolder := errors.New("no reachable holder")
-	w.onAcquire = func(context.Context) error { return errNoHolder }
-	if got, err := try(t.Context(), e, engine.Request{Prompt: "c", MaxTokens: 2}); !errors.Is(err, errNoHolder) || got.text != "" {
-		t.Errorf("without its experts, a chat gave %q and %v", got.text, err)
+				// The last expert that the reply needs on the GPU is now out of reach. By then nearly every
+				// pass is optimistic.
+				lastAsk := len(w.asks) - 1
+				for w.Layer(w.asks[lastAsk][0]) != 1 {
+					lastAsk--
+				}
+				w = openWeights(t, path)
+				errNoHolder := errors.New("no reachable holder")
+				w.onAcquire = func(context.Context) error {
+					if len(w.asks) >= lastAsk {
+						return errNoHolder
+					}
+					return nil
+				}
+				got, err := try(t.Context(), w.engine(t, cfg), req)
+				if !errors.Is(err, errNoHolder) || got.text == "" || !strings.HasPrefix(want.text, got.text) {
+					t.Errorf("without an expert, a chat gave %q and %v; want a start of %q, and then the error", got.text, err, want.text)
+				}
+			})
+		}
 	}
 }
 
