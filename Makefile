@@ -68,6 +68,7 @@ test-deps:
 
 lint: $(GOLANGCI_LINT) ## Check style, and that packages import only downwards.
 	$(GOLANGCI_LINT) run
+	scripts/lint-scripts.sh
 
 cross: ## Check that the product builds without cgo on every platform.
 	@for platform in $(PLATFORMS); do \

@@ -17,6 +17,9 @@ jobs:
       options: --privileged --shm-size 1g # some tests make network namespaces, and mount small disks
     steps:
       - uses: actions/checkout@v4
+        with:
+          fetch-depth: 0 # the linters look only at scripts that were added after an earlier commit
+      - uses: mamba-org/setup-micromamba@v2 # which installs those linters
       - run: git config --global --add safe.directory "$PWD"
       - run: .ci/run
 
