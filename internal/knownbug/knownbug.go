@@ -8,7 +8,7 @@ import "testing"
 func Shows(t testing.TB, name string, err error) {
 	t.Helper()
 	if err == nil {
-		t.Fatalf("the bug %s no longer shows; make this an ordinary test, and correct its page and the README's known issues", name)
+		t.Fatalf("the bug %s no longer shows; make this an ordinary test, and correct its page and docs/known-issues.md", name)
 	}
 	t.Logf("expected failure, %s: %v", name, err)
 }
