@@ -25,6 +25,9 @@ func TestANumberAlwaysDrawsTheSameSwarm(t *testing.T) {
 		{"101", nil, "drawn-101.yaml", "4638cf31a2d1fd00"},
 		{"102", []string{"--loss"}, "drawn-102.yaml", "d5856f9ae54b638a"},
 		{"101", []string{"--large"}, "large-101.yaml", "b6ae3290f9d3b3b1"},
+		{"401", []string{"--flat"}, "flat-day-401.yaml", "39b678b0209c3576"},
+		{"403", []string{"--flat"}, "flat-flagship-403.yaml", "0499fe3c34dbb066"},
+		{"404", []string{"--flat", "--large"}, "flat-large-launch-404.yaml", "8478c6f2eb31c8a7"},
 	} {
 		dir := t.TempDir()
 		args := append([]string{"../../scripts/draw-swarm", tc.number, dir}, tc.flags...)
