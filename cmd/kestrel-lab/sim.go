@@ -124,6 +124,7 @@ func (f *simFlags) plan(cmd *cobra.Command, path string) (*plan.Plan, error) {
 func (f *simFlags) profiled(verb func(*cobra.Command, []string) error) func(*cobra.Command, []string) error {
 	return func(cmd *cobra.Command, args []string) error {
 		defer debug.SetGCPercent(debug.SetGCPercent(300))
+		useHugePages()
 		if f.cpuProfile == "" {
 			return verb(cmd, args)
 		}
