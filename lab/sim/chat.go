@@ -147,7 +147,7 @@ func (c *chat) poll(p *poller, pause time.Duration) {
 			c.filler.demand = demand
 			n.sched.Counted(c.model.id, demand)
 		}
-		if list := likely(demand); c.poller == p && demand != nil && !slices.Equal(list, p.listed) {
+		if list := c.model.likely(demand); c.poller == p && demand != nil && !slices.Equal(list, p.listed) {
 			p.listed = list
 			pause = quickPoll
 			n.prefetch(c.model, list)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
@@ -20,6 +21,8 @@ type model struct {
 	all []uint32
 	// seeded holds, for each slice, the chunks that a seed has sent at least once.
 	seeded []manifest.ChunkSet
+	// lastLikely is what schedule.Likely last returned, and lastDemand is what it was given.
+	lastDemand, lastLikely []wire.Demand
 }
 
 func newModel(id manifest.ModelID, spec *scenario.Model, chunkKiB int) (*model, error) {

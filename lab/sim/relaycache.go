@@ -33,9 +33,12 @@ func (f facts) Fits(bytes int64) bool {
 
 // chargeRelayCache counts a newly stored slice against the quota, unless the slice is for the node's own use.
 func (n *node) chargeRelayCache(ref manifest.Ref, claimed bool) {
+	if claimed {
+		return
+	}
 	c := &n.chat
 	guessed := c.poller != nil && slices.ContainsFunc(c.poller.listed, func(d wire.Demand) bool { return c.model.ref(d.Index) == ref })
-	if !claimed && !guessed && !n.sched.Fills(ref) {
+	if !guessed && !n.sched.Fills(ref) {
 		n.relayCacheQuota.paidOffAt = max(n.relayCacheQuota.paidOffAt, n.w.now) + relayCacheRefill
 	}
 }

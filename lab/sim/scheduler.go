@@ -27,8 +27,16 @@ func (n *node) lost(ref manifest.Ref)                   { n.sched.Lost(ref, mani
 func (n *node) connected(id wire.PeerID) bool           { return n.sched.Connected(id, n.w.host(id).network()) }
 func (n *node) prefetch(m *model, likely []wire.Demand) { n.sched.Prefetch(m.id, n.fitting(m, likely)) }
 
-// likely returns the slices that a chatter prefetches, given the swarm's counts.
-func likely(demand []wire.Demand) []wire.Demand { return schedule.Likely(demand) }
+// likely returns the slices that a chatter prefetches, given the swarm's counts. A tracker sends the same list to all who ask within a
+// short time and never changes it, so the last answer is kept for the next chatter.
+func (m *model) likely(demand []wire.Demand) []wire.Demand {
+	isSameList := len(demand) > 0 && len(demand) == len(m.lastDemand) && &demand[0] == &m.lastDemand[0]
+	if !isSameList {
+		m.lastDemand = demand
+		m.lastLikely = schedule.Likely(demand)
+	}
+	return m.lastLikely
+}
 
 // frame is the payload that stands for a run of chunks.
 type frame struct {
