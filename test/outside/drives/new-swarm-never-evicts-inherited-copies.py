@@ -13,7 +13,7 @@ def scenario():
     swarm.operator.do("enrol", "--everyone")
     swarm.start("--unpaced")
     donors = [swarm.member(f"d{i}", ip=f"127.26.{i + 1}.1").donate(cap) for i in range(8)]
-    need(lambda: swarm.least("m") >= 4 and swarm.status()["at_rest"], 90, "full disks")
+    need(lambda: swarm.least("m") >= 4 and swarm.status()["at_rest"], 90, "four copies")
     names = set().union(*[d.slices() for d in donors])
     if not CONTROL:
         for node in [swarm.tracker, swarm.seed, *donors]:
@@ -26,10 +26,18 @@ def scenario():
         swarm.start("--unpaced")
         for d in donors:
             d.command[-1] = invite
-            d.donate(cap)
+            d.donate(cap + 50000)  # A donor needs room for a trial slice, or it counts only after ten minutes.
         need(lambda: swarm.status()["donors"] == 8 and swarm.least("m") >= 3, 60, "all donors to count in the new swarm")
-    for _ in range(2):
-        donors.pop().kill()
+    # The tracker leaves a little of each disk free, which is sometimes enough for the whole repair. So the owners take that back.
+    held = {d: sum(int(name.split("-")[1]) for name in d.slices()) for d in donors}
+    for d in donors:
+        d.do("config", "disk", str(held[d]))
+    dead = max(itertools.combinations(donors, 2), key=lambda two: sum(k < 3 for k in copies(set(donors) - set(two), names).values()))
+    for d in dead:
+        d.kill()
+        donors.remove(d)
+    if min(copies(donors, names).values()) >= 3 or sum(held[d] for d in donors) < 3 * os.path.getsize(model):
+        raise SetUp(f"no slice needs repair, or there is no room for it: {histogram(donors, names)}")
     repaired = wait(lambda: min(copies(donors, names).values()) >= 3, 70)
     return not repaired, f"two of eight donors died; slices by copies {histogram(donors, names)}; {swarm.brief()}"
 
