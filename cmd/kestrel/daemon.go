@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/httpd/endpoint"
 	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
@@ -97,11 +98,19 @@ func stayUp(ctx context.Context, env *environment, n node.Member, server *endpoi
 	if err != nil {
 		return err
 	}
+	awaitStop(ctx, env, n)
+	return nil
+}
+
+// awaitStop returns when the command is asked to stop, and logs by whom, or when node n fails, which its Close reports.
+func awaitStop(ctx context.Context, env *environment, n node.Member) {
 	select {
 	case <-ctx.Done():
 	case <-n.Done():
 	}
-	return nil
+	if reason, asked := errors.AsType[interrupt.Reason](context.Cause(ctx)); asked {
+		env.daemonLog().Info("shutting down", "reason", reason.Error())
+	}
 }
 
 // closeInto closes c, and adds any failure to *err. That error matters, because a node that has failed reports why only from

@@ -14,13 +14,27 @@ type catcherKey struct{}
 // A catcher holds the cancel function that the next Ctrl-C calls. It holds nil when Ctrl-C should end the program.
 type catcher = atomic.Pointer[context.CancelFunc]
 
+// A Reason says why the program was asked to stop. As the cause of a context, it matches context.Canceled.
+type Reason string
+
+func (r Reason) Error() string { return string(r) }
+
+// Unwrap returns context.Canceled.
+func (Reason) Unwrap() error { return context.Canceled }
+
+var reasons = map[os.Signal]Reason{
+	os.Interrupt:    "stopped by Ctrl-C (SIGINT)",
+	syscall.SIGTERM: "stopped by another program (SIGTERM)",
+	syscall.SIGHUP:  "stopped because its terminal or shell has closed (SIGHUP)",
+}
+
 // Context returns a context that ends on SIGTERM, when the terminal closes, or on a Ctrl-C that no call of Catch has
-// claimed. A second SIGTERM or Ctrl-C then kills the program at once.
+// claimed. Its cause is a Reason that names the signal. A second SIGTERM or Ctrl-C then kills the program at once.
 //
 // From then on a write to a closed pipe returns an error, so that the command can end cleanly instead of being killed.
 func Context() context.Context {
 	next := new(catcher)
-	ctx, cancel := context.WithCancel(context.WithValue(context.Background(), catcherKey{}, next))
+	ctx, cancel := context.WithCancelCause(context.WithValue(context.Background(), catcherKey{}, next))
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, os.Interrupt, syscall.SIGTERM)
 	unheeded := make(chan os.Signal, 1)
@@ -30,15 +44,16 @@ func Context() context.Context {
 		signal.Notify(unheeded, syscall.SIGHUP) // A closing terminal and its shell each send one.
 	}
 	go func() {
-		defer cancel()
-		defer signal.Stop(signals)
-		for <-signals == os.Interrupt {
+		got := <-signals
+		for ; got == os.Interrupt; got = <-signals {
 			catch := next.Swap(nil)
 			if catch == nil {
-				return
+				break
 			}
 			(*catch)()
 		}
+		signal.Stop(signals)
+		cancel(reasons[got])
 	}()
 	return ctx
 }

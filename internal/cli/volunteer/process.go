@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
 	"github.com/kestrel-commons/kestrel/internal/cli/maxprocs"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -50,7 +51,7 @@ type Process struct {
 	cfg      Config
 	enforcer *limits.Enforcer
 	lock     io.Closer
-	stop     context.CancelFunc
+	stop     context.CancelCauseFunc
 
 	// mu guards donor, chatter, cfg.Invite, and the values behind cfg.Flags and cfg.Limits.
 	mu sync.Mutex
@@ -73,14 +74,14 @@ func Open(ctx context.Context, cfg Config) (*Process, context.Context, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithCancelCause(ctx)
 	go maxprocs.Adapt(ctx)
 	return &Process{cfg: cfg, enforcer: enforcer, lock: lock, stop: stop}, ctx, nil
 }
 
 // Close unlocks the data folder. The caller must have closed the nodes first.
 func (p *Process) Close() error {
-	p.stop()
+	p.stop(nil)
 	p.enforcer.Close()
 	// A command that was run with sudo must not lock the folder's owner out of it.
 	durable.GiveToOwnerAbove(p.cfg.Dir.Node(wire.Chatter))
@@ -219,7 +220,7 @@ func (p *Process) useInvite(text string) (applied bool, _ error) {
 
 // Stop ends the context that Open returned.
 func (p *Process) Stop(context.Context) error {
-	p.stop()
+	p.stop(interrupt.Reason("stopped by another kestrel command, such as leave"))
 	return nil
 }
 
