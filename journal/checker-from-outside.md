@@ -29,3 +29,8 @@ when the repair did not happen.
   before is still bad or gone. It must give the right reply, or say `no reachable holder`. In the one long storm since, no repeat was refused.
 - It missed the planted bug for promise 5 at first: on a quiet LAN every donor had reported within 0.3 s, so a tracker that skipped catching up was right by luck.
   Half the donors are now kept from it for some seconds.
+- It ran every node in the checker's own process group. Four storms of five then failed on 9144a3cb, because seven nodes exited cleanly and unasked just as the shell that had started the storms ended.
+  When a shell ends, its job becomes an orphaned process group, and if a member is stopped the kernel sends SIGHUP and SIGCONT. A storm nearly always has a node stopped, by a pause or by starvation.
+  We doubted that cause, since POSIX sends SIGHUP to the whole group, which would have ended the checker too. But the kernel that we ran on (7.3.0, in a virtual machine) sends SIGCONT to all and SIGHUP only to the stopped members, as a small C program showed.
+  Nodes now log why they stop. With that, we ended the shell while three nodes were stopped: those three logged SIGHUP within 10 ms, and no other process noticed. The two late exits fit donors, which take up to 8 s to hand over.
+  A first try under `nohup` showed nothing, and Pdeathsig was a wrong guess, since it sends SIGKILL. The nodes did right, so the fix is the checker's: each runs in a session of its own.

@@ -134,7 +134,7 @@ func judge(record []event, slack time.Duration) *verdict {
 		case e.Claim != nil:
 			v.claim(e)
 		case e.Exit != nil:
-			v.breaks(survives, e, "it ended by itself: %s", e.Exit.Status)
+			v.breaks(survives, e, "it ended by itself: %s: %s", e.Exit.Status, e.Exit.Said)
 		case e.Forgery != nil:
 			v.breaks(verified, e, "it stored wrong bytes as %s", e.Forgery.Slice)
 		case e.Deletion != nil && e.Deletion.Passing:

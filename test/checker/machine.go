@@ -87,6 +87,21 @@ func watchProcess(cmd *exec.Cmd, died func(error)) *process {
 	return p
 }
 
+// whyStopped returns the line of a log in which the last process that was started says why it stopped, or else its last line.
+func whyStopped(log string) (why string) {
+	_, latest, _ := strings.Cut(log[max(0, strings.LastIndex(log, " starting kestrel")):], "\n")
+	for line := range strings.Lines(latest) {
+		if why = strings.TrimSpace(line); strings.Contains(line, `msg="shutting down"`) {
+			break
+		}
+	}
+	return why
+}
+
+// ownSession keeps a node out of the checker's process group. When the shell that started the checker ends while a member
+// of that group is paused, the kernel sends SIGHUP and SIGCONT, and a node takes SIGHUP as an order to stop.
+func ownSession() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }
+
 // newMachine plugs a machine in, behind a router unless nat is empty.
 func (s *swarm) newMachine(name, role string, nat netns.NAT) (_ *machine, err error) {
 	m := &machine{swarm: s, name: name, role: role}
@@ -126,6 +141,7 @@ func (m *machine) dial(_ context.Context, network, addr string) (conn net.Conn, 
 
 func (m *machine) command(ctx context.Context, program string, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, program, args...)
+	cmd.SysProcAttr = ownSession()
 	cmd.Env = []string{
 		"HOME=" + m.dir, "KESTREL_DATA=" + m.dir, "KESTREL_HEADROOM=0",
 		"GOMAXPROCS=2", "GORACE=halt_on_error=1 atexit_sleep_ms=0",
@@ -191,7 +207,7 @@ func (m *machine) start(flags ...string) {
 	}
 	p := watchProcess(cmd, func(err error) {
 		if s.life.Err() == nil {
-			s.record.add(event{Node: m.name, Exit: &exit{fmt.Sprint(err)}})
+			s.record.add(event{Node: m.name, Exit: &exit{Status: fmt.Sprint(err), Said: whyStopped(m.said())}})
 		}
 	})
 	m.process = p

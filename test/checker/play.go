@@ -140,7 +140,7 @@ func (p *player) start() error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	p.process = watchProcess(cmd, func(err error) { p.record.add(event{Node: p.Name, Exit: &exit{fmt.Sprint(err)}}) })
+	p.process = watchProcess(cmd, func(err error) { p.record.add(event{Node: p.Name, Exit: &exit{Status: fmt.Sprint(err)}}) })
 	return nil
 }
 

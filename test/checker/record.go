@@ -103,6 +103,8 @@ type fault struct {
 // An exit is a process that ended by itself.
 type exit struct {
 	Status string `json:"status"`
+	// Said is the reason that the process gave in its log.
+	Said string `json:"said,omitempty"`
 }
 
 // A claim compares a tracker's count of copies with what the disks really hold. Element n of each list is the number of
