@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -33,7 +34,20 @@ const (
 
 // backOff stops requests for as long as the server asked, or else for an exponential backoff, and returns the wait.
 func (f *File) backOff(asked time.Duration) time.Duration {
+	isNews := f.wait() <= 0
+	f.holdBack(asked)
+	if asked > 0 {
+		f.client.saveWaits()
+	}
+	if isNews {
+		f.client.announceWait(asked)
+	}
+	return f.wait()
+}
+
+func (f *File) holdBack(asked time.Duration) {
 	f.mu.Lock()
+	defer f.mu.Unlock()
 	now := time.Now()
 	// The backoff doubles only once for requests that were refused together.
 	if now.After(f.busyUntil) {
@@ -43,13 +57,15 @@ func (f *File) backOff(asked time.Duration) time.Duration {
 		f.busyUntil = until
 		f.askedWait = asked
 	}
-	f.mu.Unlock()
-	if asked > 0 {
-		f.client.saveWaits()
-	}
-	return f.wait()
 }
 
+func (c *Client) announceWait(wait time.Duration) {
+	if c.cfg.Waiting != nil && wait > briefWait && wait <= maxWait {
+		c.cfg.Waiting(wait)
+	}
+}
+
+// retryAfter returns how long a busy server has asked to be left alone, or zero if it has not said.
 func retryAfter(h http.Header) time.Duration {
 	if seconds, err := strconv.ParseUint(h.Get("Retry-After"), 10, 31); err == nil {
 		return time.Duration(seconds) * time.Second
@@ -57,7 +73,23 @@ func retryAfter(h http.Header) time.Duration {
 	if at, err := http.ParseTime(h.Get("Retry-After")); err == nil {
 		return max(time.Until(at), 0)
 	}
-	return 0
+	return quotaReset(h)
+}
+
+// quotaReset returns when the last of the quotas that are used up is renewed, according to the RateLimit header of
+// draft-ietf-httpapi-ratelimit-headers-09. Hugging Face sends that, as in `"resolvers";r=0;t=55`.
+func quotaReset(h http.Header) (wait time.Duration) {
+	for quota := range strings.SplitSeq(strings.Join(h.Values("RateLimit"), ","), ",") {
+		parameters := make(map[string]string)
+		for parameter := range strings.SplitSeq(quota, ";") {
+			name, value, _ := strings.Cut(strings.TrimSpace(parameter), "=")
+			parameters[name] = value
+		}
+		if seconds, err := strconv.ParseUint(parameters["t"], 10, 31); err == nil && parameters["r"] == "0" {
+			wait = max(wait, time.Duration(seconds+1)*time.Second) // The seconds may have been rounded down.
+		}
+	}
+	return wait
 }
 
 // wait returns how much longer requests for the file must be held back.

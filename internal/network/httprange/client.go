@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -32,7 +33,7 @@ const (
 // Config holds a Client's settings. The zero value may connect to any address, and has no access token.
 type Config struct {
 	// Permit, if set, is called with each IP address just before it is dialled, and may forbid it. So neither DNS
-	// nor a redirect can bypass the check. A Client with a Permit uses no proxy, because a proxy could bypass it.
+	// nor a redirect can bypass the check. File proxy.go says how it is kept behind the user's proxy.
 	Permit func(netip.Addr) error
 	// Halted, if set, returns an error while the Client must not download anything.
 	Halted func() error
@@ -42,6 +43,11 @@ type Config struct {
 	Silence time.Duration
 	// KeepTLS refuses a redirect from https to http. It is for a caller that has no hashes to check the bytes against.
 	KeepTLS bool
+	// Verifies means that the caller checks every byte against hashes. A file whose commit has gone from the hub may then
+	// be read from the repository's main branch.
+	Verifies bool
+	// Waiting, if set, is called when a server has asked for no requests for more than a few seconds.
+	Waiting func(time.Duration)
 	// PermitPlain, if set, is called with the IP address that has answered a request over plain HTTP, and may refuse the
 	// answer. The address is zero if a proxy hides it.
 	PermitPlain func(netip.Addr) error
@@ -54,9 +60,9 @@ type Config struct {
 
 // A Client makes HTTP range requests. It is safe for concurrent use.
 type Client struct {
-	cfg       Config
-	transport *http.Transport
-	overhead  overhead
+	cfg        Config
+	transports []*http.Transport
+	overhead   overhead
 
 	mu sync.Mutex
 	// files has each File by its address, and servers has the slots of each host that those addresses name.
@@ -70,35 +76,46 @@ func NewClient(cfg Config) *Client {
 	if cfg.Halted == nil {
 		cfg.Halted = func() error { return nil }
 	}
-	dialer := new(net.Dialer)
-	transport := &http.Transport{
-		Protocols:              new(http.Protocols),
-		DisableCompression:     true,
-		MaxIdleConnsPerHost:    MaxRequests,
-		IdleConnTimeout:        time.Minute,
-		TLSHandshakeTimeout:    cfg.Silence,
-		MaxResponseHeaderBytes: maxHeaderBytes,
-	}
-	// Use only HTTP/1, because HTTP/2 would put every request on one connection.
-	transport.Protocols.SetHTTP1(true)
+	c := &Client{cfg: cfg, files: map[string]*File{}, servers: map[string]*slots{}}
+	var transport http.RoundTripper
 	if cfg.Permit == nil {
-		transport.Proxy = http.ProxyFromEnvironment
+		transport = c.newTransport(new(net.Dialer), http.ProxyFromEnvironment)
 	} else {
-		dialer.Control = func(_, address string, _ syscall.RawConn) error {
+		permit := func(_, address string, _ syscall.RawConn) error {
 			addr, err := netip.ParseAddrPort(address)
 			if err != nil {
 				return err
 			}
 			return cfg.Permit(addr.Addr())
 		}
+		transport = &vettedProxy{
+			permit: cfg.Permit, choose: proxyFromEnvironment, lookUp: net.DefaultResolver.LookupNetIP, lookups: map[string]lookup{},
+			direct:  c.newTransport(&net.Dialer{Control: permit}, nil),
+			proxied: c.newTransport(new(net.Dialer), chosenProxy),
+		}
 	}
 	if cfg.Transport == nil {
-		cfg.Transport = transport
+		c.cfg.Transport = transport
 	}
-	c := &Client{cfg: cfg, transport: transport, files: map[string]*File{}, servers: map[string]*slots{}}
-	transport.DialContext = c.overhead.dialWith(dialer)
 	c.loadWaits()
 	return c
+}
+
+func (c *Client) newTransport(dialer *net.Dialer, proxy func(*http.Request) (*url.URL, error)) *http.Transport {
+	transport := &http.Transport{
+		Proxy:                  proxy,
+		DialContext:            c.overhead.dialWith(dialer),
+		Protocols:              new(http.Protocols),
+		DisableCompression:     true,
+		MaxIdleConnsPerHost:    MaxRequests,
+		IdleConnTimeout:        time.Minute,
+		TLSHandshakeTimeout:    c.cfg.Silence,
+		MaxResponseHeaderBytes: maxHeaderBytes,
+	}
+	// Use only HTTP/1, because HTTP/2 would put every request on one connection.
+	transport.Protocols.SetHTTP1(true)
+	c.transports = append(c.transports, transport)
+	return transport
 }
 
 // leavesTLS reports whether a redirect must be refused because it leads from https to http.
@@ -106,14 +123,32 @@ func (c *Client) leavesTLS(from, to *url.URL) bool {
 	return c.cfg.KeepTLS && from.Scheme == "https" && to.Scheme != "https"
 }
 
+// Halted reports whether the Client may not download anything now.
+func (c *Client) Halted() bool { return c.cfg.Halted() != nil }
+
 // Close closes the connections that are not in use.
 func (c *Client) Close() error {
-	c.transport.CloseIdleConnections()
+	for _, transport := range c.transports {
+		transport.CloseIdleConnections()
+	}
 	return nil
 }
 
 // send makes one request, and follows no redirect.
 func (c *Client) send(ctx context.Context, method string, u *url.URL, byteRange string) (*http.Response, error) {
+	if c.cfg.Hub.serves(u) {
+		return c.sendAsUser(ctx, method, u, byteRange)
+	}
+	return c.sendWith(ctx, method, u, byteRange, "")
+}
+
+// discard closes an answer whose body is not wanted, and keeps its connection if the body is short.
+func discard(resp *http.Response) {
+	_, _ = io.CopyN(io.Discard, resp.Body, drainBytes)
+	resp.Body.Close()
+}
+
+func (c *Client) sendWith(ctx context.Context, method string, u *url.URL, byteRange, token string) (*http.Response, error) {
 	if err := c.cfg.Halted(); err != nil {
 		return nil, err
 	}
@@ -125,8 +160,8 @@ func (c *Client) send(ctx context.Context, method string, u *url.URL, byteRange 
 	if byteRange != "" {
 		req.Header.Set("Range", byteRange)
 	}
-	if c.cfg.Hub.Token != "" && c.cfg.Hub.serves(u) {
-		req.Header.Set("Authorization", "Bearer "+c.cfg.Hub.Token)
+	if token != "" {
+		req.Header.Set("Authorization", "Bearer "+token)
 	}
 	resp, err := c.roundTrip(req)
 	if err != nil && !errors.Is(err, ErrForbidden) {

@@ -31,9 +31,10 @@ var (
 	ErrRefused = errors.New("the web server refused the request")
 
 	// errCrowded reports a server that has answered "busy" while other requests were under way.
-	errCrowded = fmt.Errorf("%w with this machine's other requests", ErrBusy)
-	errNoTLS   = fmt.Errorf("%w: the https address redirects to plain http, on which anybody could change what is sent", ErrRefused)
-	errSilent  = errors.New("the web server has stopped sending, or has not answered at all")
+	errCrowded      = fmt.Errorf("%w with this machine's other requests", ErrBusy)
+	errNoTLS        = fmt.Errorf("%w: the https address redirects to plain http, on which anybody could change what is sent", ErrRefused)
+	errRedirectLoop = fmt.Errorf("%w: the address redirects more than %d times", ErrRefused, maxRedirects)
+	errSilent       = errors.New("the web server has stopped sending, or has not answered at all")
 )
 
 // File is a file on a web server. It is safe for concurrent use.
@@ -135,9 +136,11 @@ type Route struct {
 	SentAt time.Time
 }
 
+type routeKey struct{}
+
 // watch returns a context whose HTTP requests record their server and start time in r.
 func (r *Route) watch(ctx context.Context) context.Context {
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+	return httptrace.WithClientTrace(context.WithValue(ctx, routeKey{}, r), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		// If the address does not parse, Server stays zero.
 		addr, _ := netip.ParseAddrPort(info.Conn.RemoteAddr().String())
 		*r = Route{Server: addr.Addr().Unmap(), SentAt: time.Now()}
@@ -252,23 +255,28 @@ func (f *File) getOnce(ctx context.Context, offset, length int64) (_ *Range, err
 // request sends a range request to where the last redirects led. If that address has
 // expired, it follows the redirects again from the start.
 func (f *File) request(ctx context.Context, byteRange string) (*http.Response, error) {
-	tried := f.lastLocation()
-	if tried != nil {
-		resp, err := f.follow(ctx, tried, byteRange)
-		retryIsUseless := tried == f.address || errors.Is(err, ErrBusy) || ctx.Err() != nil
-		if err == nil || retryIsUseless {
-			return resp, err
+	var tried *url.URL
+	// The second try is for a location that another request has found while this one waited for the lock. That may
+	// fail too, if it is good for only one request, and this one then follows the redirects itself.
+	for tries := 0; ; tries++ {
+		if location := f.lastLocation(); location != nil && location != tried {
+			tried = location
+			resp, err := f.follow(ctx, location, byteRange)
+			retryIsUseless := location == f.address || errors.Is(err, ErrBusy) || ctx.Err() != nil
+			if err == nil || retryIsUseless {
+				return resp, err
+			}
 		}
-	}
-	select {
-	case f.locating <- struct{}{}:
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
-	// Another request has followed the redirects while this one waited, so use its result.
-	if location := f.lastLocation(); location != tried && location != nil {
+		select {
+		case f.locating <- struct{}{}:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+		foundMeanwhile := f.lastLocation() != nil && f.lastLocation() != tried
+		if tries > 0 || !foundMeanwhile {
+			break
+		}
 		<-f.locating
-		return f.follow(ctx, location, byteRange)
 	}
 	defer func() { <-f.locating }()
 	if target := f.takeBusyTarget(); target != nil {
@@ -354,7 +362,7 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 		if f.wait() > 0 {
 			return nil, ErrBusy
 		}
-		resp, err := f.client.send(ctx, http.MethodGet, u, byteRange)
+		resp, err := f.ask(ctx, u, byteRange)
 		if err != nil {
 			return nil, err
 		}
@@ -362,8 +370,13 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 			f.found(start, u)
 			return resp, nil
 		}
-		_, _ = io.CopyN(io.Discard, resp.Body, drainBytes)
-		resp.Body.Close()
+		discard(resp)
+		if resp.StatusCode == http.StatusNotFound && f.client.cfg.Verifies {
+			if moved := onMainBranch(u); moved != nil {
+				u = moved
+				continue
+			}
+		}
 		next, err := resp.Location()
 		if err != nil || resp.StatusCode/100 != 3 {
 			err = f.explain(u, resp)
@@ -386,7 +399,7 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 		}
 		u = next
 	}
-	return nil, fmt.Errorf("%w: the address redirects more than %d times", ErrRefused, maxRedirects)
+	return nil, errRedirectLoop
 }
 
 // found records that a request to start was answered at location, so that later requests can skip the redirects.
@@ -405,23 +418,32 @@ func (f *File) found(start, location *url.URL) {
 
 // explain turns an answer without the file's bytes into an error.
 func (f *File) explain(u *url.URL, resp *http.Response) error {
-	if code := resp.StatusCode; code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
+	if code := resp.StatusCode; isBusy(code) {
 		if f.mirror != nil && !f.mirrorFailed.Load() && f.givesUpOnMirror(retryAfter(resp.Header)) {
 			return fmt.Errorf("the mirror %s is busy (%s)", f.mirror.Host, status(code))
 		}
 		if f.slots.refused() && retryAfter(resp.Header) == 0 {
 			return errCrowded
 		}
+		if isResolver(u) && code == http.StatusTooManyRequests {
+			for _, sibling := range f.unresolvedSiblings() {
+				sibling.holdBack(retryAfter(resp.Header))
+			}
+		}
 		return fmt.Errorf("%w (%s), so no more requests go to that server for %v", ErrBusy, status(code), f.backOff(retryAfter(resp.Header)).Round(time.Second/10))
 	}
-	return f.client.refusal(u, resp.StatusCode)
+	return f.client.refusal(u, resp)
 }
 
-func (c *Client) refusal(u *url.URL, code int) error {
-	denied := code == http.StatusUnauthorized || code == http.StatusForbidden
-	switch {
-	case denied && c.cfg.Hub.serves(u):
-		return fmt.Errorf("%w (%s); if the model is gated, accept its terms on that site and set HF_TOKEN", ErrRefused, status(code))
+func isBusy(code int) bool {
+	return code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable
+}
+
+func (c *Client) refusal(u *url.URL, resp *http.Response) error {
+	code := resp.StatusCode
+	switch advice := hubAdvice(resp); {
+	case advice != "" && c.cfg.Hub.hosts(u):
+		return fmt.Errorf("%w (%s); %s", ErrRefused, status(code), advice)
 	case code/100 == 5 || code == http.StatusRequestTimeout:
 		return fmt.Errorf("the web server answered with an error (%s)", status(code))
 	default:
@@ -432,51 +454,3 @@ func (c *Client) refusal(u *url.URL, code int) error {
 // status returns the standard text of an HTTP status. The server's own text
 // could be anything, so it is not shown in a terminal.
 func status(code int) string { return fmt.Sprint(code, " ", http.StatusText(code)) }
-
-// body reads a response's bytes. Its timeout runs only during a read, so
-// that a slow caller is never blamed on the server.
-type body struct {
-	ctx      context.Context
-	file     *File
-	from     io.ReadCloser
-	left     int64
-	watchdog *time.Timer
-	// end cancels the request, and frees its slot.
-	end func()
-}
-
-// failed forgets the redirect that led to a failed request, unless the failure says nothing against it.
-func (b *body) failed(err error) {
-	if !errors.Is(err, context.Canceled) && !errors.Is(err, errCrowded) {
-		b.file.ForgetRedirect()
-	}
-}
-
-func (b *body) Read(p []byte) (int, error) {
-	if b.left == 0 {
-		return 0, io.EOF
-	}
-	if err := b.file.client.cfg.Halted(); err != nil {
-		return 0, err
-	}
-	b.watchdog.Reset(b.file.client.cfg.Silence)
-	defer b.watchdog.Stop()
-	n, err := b.from.Read(p[:min(int64(len(p)), b.left)])
-	b.left -= int64(n)
-	b.file.client.overhead.receivedBytes.Add(-int64(n))
-	switch {
-	case err == nil || b.left == 0:
-		return n, nil
-	case errors.Is(err, io.EOF):
-		err = io.ErrUnexpectedEOF
-	default:
-		err = cmp.Or(context.Cause(b.ctx), err)
-	}
-	b.failed(err)
-	return n, err
-}
-
-func (b *body) Close() error {
-	defer b.end()
-	return b.from.Close()
-}

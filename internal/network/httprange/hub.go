@@ -9,14 +9,16 @@ import (
 	"net/url"
 	"os"
 	"path"
-	"path/filepath"
 	"strings"
 )
 
 // HubPrefix begins the name of a model on the Hub: hf:OWNER/REPO:QUANTISATION or hf:OWNER/REPO/FILE. REPO may end in @REVISION.
 const HubPrefix = "hf:"
 
-const defaultEndpoint = "https://huggingface.co"
+const (
+	defaultEndpoint = "https://huggingface.co"
+	mainBranch      = "main"
+)
 
 // Hub is Hugging Face, or a mirror of it.
 type Hub struct {
@@ -24,19 +26,16 @@ type Hub struct {
 	Endpoint string
 	// Token is the user's access token, which gated and private models need.
 	Token string
+	// TokenFile has the token, if Token is empty. It need not exist.
+	TokenFile string
 }
 
-// HubFromEnvironment returns the user's own settings, found where Hugging Face's tools keep them.
-func HubFromEnvironment() Hub {
-	hub := Hub{Endpoint: os.Getenv("HF_ENDPOINT"), Token: os.Getenv("HF_TOKEN")}
-	if home, err := os.UserHomeDir(); err == nil && hub.Token == "" {
-		saved, _ := os.ReadFile(filepath.Join(cmp.Or(os.Getenv("HF_HOME"), filepath.Join(home, ".cache", "huggingface")), "token"))
-		hub.Token = strings.TrimSpace(string(saved))
-	}
-	return hub
-}
+func (h Hub) endpoint() string { return strings.TrimRight(cmp.Or(h.Endpoint, defaultEndpoint), "/") }
 
-func (h Hub) endpoint() string { return strings.TrimSuffix(cmp.Or(h.Endpoint, defaultEndpoint), "/") }
+// hosts reports whether u is anywhere on the hub's own site.
+func (h Hub) hosts(u *url.URL) bool {
+	return strings.HasPrefix(u.Scheme+"://"+u.Host+u.EscapedPath(), h.endpoint()+"/")
+}
 
 // serves reports whether u downloads a file from the hub. Addresses come from a catalogue, which must not be able to
 // spend the user's token on another server, or on the rest of the hub's API.
@@ -65,7 +64,19 @@ func (h Hub) mirrorOf(u *url.URL) *url.URL {
 
 // IsRemote reports whether a name is a URL or a model on the hub, and not a path on this machine.
 func IsRemote(name string) bool {
-	return strings.HasPrefix(name, HubPrefix) || strings.HasPrefix(name, "http://") || strings.HasPrefix(name, "https://")
+	return strings.HasPrefix(name, HubPrefix) || strings.HasPrefix(name, "http://") || strings.HasPrefix(name, "https://") || lacksScheme(name)
+}
+
+// lacksScheme reports whether a name is an address on the hub without its https://, which is how Ollama names a model.
+func lacksScheme(name string) bool {
+	host, _, _ := strings.Cut(name, "/")
+	_, err := os.Lstat(host)
+	return isHubHost(host) && err != nil
+}
+
+func isHubHost(host string) bool {
+	host = strings.TrimPrefix(strings.ToLower(host), "www.")
+	return host == "huggingface.co" || host == "hf.co"
 }
 
 // Locate returns a permanent download URL for a file, given a URL, an `hf:` name or the address
@@ -74,7 +85,10 @@ func IsRemote(name string) bool {
 func (c *Client) Locate(ctx context.Context, name string) (address string, err error) {
 	hub := c.cfg.Hub
 	address = name
-	if onHub, ok := hub.parseName(name); ok {
+	if lacksScheme(name) {
+		address = "https://" + name
+	}
+	if onHub, ok := hub.parseName(address); ok {
 		address, err = c.fileAddress(ctx, onHub)
 		if err != nil {
 			return "", fmt.Errorf("%s: %w", name, err)
@@ -95,30 +109,15 @@ func (c *Client) Locate(ctx context.Context, name string) (address string, err e
 	return hub.endpoint() + "/" + strings.Join(parts, "/"), nil
 }
 
-// commitOf asks the hub which commit a file's address stands for. A repository that was renamed redirects first.
+// commitOf asks the hub which commit a file's address stands for.
 func (c *Client) commitOf(ctx context.Context, u *url.URL) (string, error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.cfg.Silence, errSilent)
-	defer cancel()
-	for range maxRedirects {
-		resp, err := c.send(ctx, http.MethodHead, u, "")
-		if err != nil {
-			return "", err
-		}
-		resp.Body.Close()
-		if resp.StatusCode >= http.StatusBadRequest {
-			return "", c.refusal(u, resp.StatusCode)
-		}
-		if commit, err := hex.DecodeString(resp.Header.Get("X-Repo-Commit")); err == nil && len(commit) > 0 {
-			return hex.EncodeToString(commit), nil
-		}
-		next, err := resp.Location()
-		if err != nil {
-			break
-		}
-		if c.leavesTLS(u, next) {
-			return "", errNoTLS
-		}
-		u = next
+	header, _, err := c.askHub(ctx, http.MethodHead, u)
+	if err != nil {
+		return "", err
 	}
-	return "", fmt.Errorf("%w to say which commit of the repository the file belongs to", ErrRefused)
+	commit, err := hex.DecodeString(header.Get(commitHeader))
+	if err != nil || len(commit) == 0 {
+		return "", fmt.Errorf("%w to say which commit of the repository the file belongs to", ErrRefused)
+	}
+	return hex.EncodeToString(commit), nil
 }

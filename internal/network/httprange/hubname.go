@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"path"
@@ -14,17 +13,26 @@ import (
 	"strings"
 )
 
-const (
-	// usualQuantisation is the one chosen from a repository that has several, if the user names none.
-	usualQuantisation = "Q4_K_M"
+// usualQuantisation is the one chosen from a repository that has several, if the user names none.
+const usualQuantisation = "Q4_K_M"
 
-	maxListingBytes = 16 << 20
+var (
+	// specialRevision matches the revisions that an `hf:` name may have with their slashes unescaped.
+	specialRevision = regexp.MustCompile(`@refs/(pr/\d+|convert/[\w.-]+)`)
+	laterPart       = regexp.MustCompile(`-0*([2-9]|[1-9]\d+)-of-\d{5}\.gguf$`)
+	// companion matches the files that go with a model: projectors, importance matrices and draft heads. As in llama.cpp,
+	// the case of a draft head's mark matters, because a whole model that includes one has "MTP" in its name.
+	companion = regexp.MustCompile(`(?i:mmproj|imatrix[^-_]*\.gguf$|^imatrix)|(mtp|eagle3|dflash|dspark)-`)
 )
+
+// otherKinds begin the names of repositories that are not models.
+var otherKinds = []string{"datasets", "spaces", "kernels", "buckets"}
 
 // A hubName is a model on the hub, as a user has written or pasted it.
 type hubName struct {
 	// repo is the repository, as OWNER/REPO.
-	repo     string
+	repo string
+	// revision is escaped as one segment of a path.
 	revision string
 	// path is a file in the repository, or a folder to choose one from. It may be empty.
 	path         string
@@ -40,10 +48,26 @@ func (h Hub) parseName(text string) (n hubName, ok bool) {
 	if !ok {
 		return h.parsePage(text)
 	}
-	parts := append(strings.SplitN(strings.TrimPrefix(rest, "//"), "/", 3), "", "")
-	repo, quantisation, _ := strings.Cut(parts[1], ":")
-	repo, revision, _ := strings.Cut(repo, "@")
-	return hubName{repo: path.Join(parts[0], repo), revision: cmp.Or(revision, "main"), path: parts[2], quantisation: quantisation}, true
+	rest = strings.TrimPrefix(strings.Trim(rest, "/"), "models/")
+	rest = specialRevision.ReplaceAllStringFunc(rest, url.PathEscape)
+	parts := append(strings.SplitN(rest, "/", 3), "", "")
+	n = repoName(parts[0], parts[1])
+	n.path = cmp.Or(parts[2], n.path)
+	return n, true
+}
+
+// repoName parses what follows a repository's owner: REPO[@REVISION][:TAG]. As in Ollama, the tag is a quantisation,
+// the name of a file, or "latest".
+func repoName(owner, rest string) hubName {
+	rest, tag, _ := strings.Cut(rest, ":")
+	repo, revision, _ := strings.Cut(rest, "@")
+	n := hubName{repo: path.Join(owner, strings.TrimSuffix(repo, ".git")), revision: cmp.Or(revision, mainBranch)}
+	if path.Ext(tag) == ".gguf" {
+		n.path = tag
+	} else if tag != "latest" {
+		n.quantisation = tag
+	}
+	return n
 }
 
 // parsePage reads the address of a repository's page, or of the page of one of its folders or files.
@@ -53,7 +77,7 @@ func (h Hub) parsePage(address string) (n hubName, ok bool) {
 		return n, false
 	}
 	rest, ok := strings.CutPrefix(u.Scheme+"://"+u.Host+u.EscapedPath(), h.endpoint()+"/")
-	if !ok && !slices.Contains([]string{"huggingface.co", "hf.co"}, strings.TrimPrefix(u.Host, "www.")) {
+	if !ok && !isHubHost(u.Host) {
 		return n, false
 	}
 	if !ok {
@@ -61,11 +85,11 @@ func (h Hub) parsePage(address string) (n hubName, ok bool) {
 		rest = u.EscapedPath()
 	}
 	parts := append(strings.SplitN(strings.Trim(rest, "/"), "/", 5), "", "", "", "")
-	if parts[0] == "datasets" || parts[0] == "spaces" {
+	if slices.Contains(otherKinds, parts[0]) {
 		return n, false
 	}
-	repo, quantisation, _ := strings.Cut(strings.Replace(parts[1], "%3A", ":", 1), ":")
-	n = hubName{repo: path.Join(parts[0], repo), revision: "main", path: u.Query().Get("show_file_info"), quantisation: quantisation}
+	n = repoName(parts[0], strings.Replace(parts[1], "%3A", ":", 1))
+	n.path = cmp.Or(u.Query().Get("show_file_info"), n.path)
 	if slices.Contains([]string{"tree", "blob", "resolve", "raw", "blame", "commit", "commits"}, parts[2]) {
 		// The revision stays escaped, since it may have slashes of its own, as refs/pr/1 does.
 		n.revision = cmp.Or(parts[3], n.revision)
@@ -82,6 +106,9 @@ func (c *Client) fileAddress(ctx context.Context, n hubName) (string, error) {
 	if !strings.Contains(n.repo, "/") {
 		return "", fmt.Errorf("that is not the name of a model; write %sOWNER/REPO:%s, or %[1]sOWNER/REPO/FILE.gguf", HubPrefix, usualQuantisation)
 	}
+	if kind, _, _ := strings.Cut(n.repo, "/"); slices.Contains(otherKinds, kind) {
+		return "", fmt.Errorf("%s names only models, and not %s; give the address from which the file is downloaded", HubPrefix, kind)
+	}
 	if n.otherPage {
 		return "", fmt.Errorf("that page does not say which file to take; give the address of the file's own page, or write %s%s:%s", HubPrefix, n.repo, usualQuantisation)
 	}
@@ -95,45 +122,21 @@ func (c *Client) fileAddress(ctx context.Context, n hubName) (string, error) {
 			return "", err
 		}
 	}
-	return url.JoinPath(c.cfg.Hub.endpoint(), n.repo, "resolve", n.revision, n.path)
+	return url.JoinPath(c.cfg.Hub.endpoint(), n.repo, "resolve", n.revision, (&url.URL{Path: n.path}).EscapedPath())
 }
 
 // listFiles asks the hub's API for the files of a repository.
 func (c *Client) listFiles(ctx context.Context, n hubName) (files []string, _ error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.cfg.Silence, errSilent)
-	defer cancel()
-	address, err := url.JoinPath(c.cfg.Hub.endpoint(), "api/models", n.repo, "revision", n.revision)
+	hub, err := url.Parse(c.cfg.Hub.endpoint() + "/")
 	if err != nil {
 		return nil, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	_, body, err := c.askHub(ctx, http.MethodGet, hub.JoinPath("api/models", n.repo, "revision", n.revision))
 	if err != nil {
-		return nil, err
-	}
-	if token := c.cfg.Hub.Token; token != "" {
-		req.Header.Set("Authorization", "Bearer "+token)
-	}
-	checkRedirect := func(next *http.Request, earlier []*http.Request) error {
-		switch {
-		case len(earlier) >= maxRedirects:
-			return http.ErrUseLastResponse
-		case c.leavesTLS(earlier[len(earlier)-1].URL, next.URL):
-			return errNoTLS
-		case next.URL.Scheme != req.URL.Scheme || next.URL.Host != req.URL.Host:
-			next.Header.Del("Authorization") // Package http would keep it for another port, scheme or subdomain.
-		}
-		return nil
-	}
-	resp, err := (&http.Client{Transport: c.cfg.Transport, CheckRedirect: checkRedirect}).Do(req)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("%w to list the repository's files (%s); check the name, and for a private model set HF_TOKEN", ErrRefused, status(resp.StatusCode))
+		return nil, fmt.Errorf("listing the repository's files: %w", err)
 	}
 	var listing struct{ Siblings []struct{ Rfilename string } }
-	if err := json.NewDecoder(io.LimitReader(resp.Body, maxListingBytes)).Decode(&listing); err != nil {
+	if err := json.Unmarshal(body, &listing); err != nil {
 		return nil, fmt.Errorf("reading the repository's list of files: %w", err)
 	}
 	for _, file := range listing.Siblings {
@@ -145,14 +148,17 @@ func (c *Client) listFiles(ctx context.Context, n hubName) (files []string, _ er
 // choose picks, among a repository's files, the one model that the user's name refers to. It returns that model's file,
 // or its first part.
 func (n hubName) choose(files []string) (string, error) {
-	laterPart := regexp.MustCompile(`-0*([2-9]|[1-9]\d+)-of-\d{5}\.gguf$`)
-	notAModel := regexp.MustCompile(`(?i)mmproj|imatrix[^-_]*\.gguf$|^imatrix`)
-	models := slices.DeleteFunc(files, func(file string) bool {
+	files = slices.DeleteFunc(files, func(file string) bool {
 		inFolder := n.path == "" || strings.HasPrefix(file, n.path+"/")
-		return !inFolder || path.Ext(file) != ".gguf" || laterPart.MatchString(file) || notAModel.MatchString(path.Base(file))
+		return !inFolder || path.Ext(file) != ".gguf" || laterPart.MatchString(file)
 	})
-	if len(models) == 0 {
+	if len(files) == 0 {
 		return "", fmt.Errorf("the repository has no model in GGUF format; look for a repository with a name like %s-GGUF", path.Base(n.repo))
+	}
+	models := slices.DeleteFunc(slices.Clone(files), func(file string) bool { return companion.MatchString(path.Base(file)) })
+	if len(models) == 0 {
+		return "", fmt.Errorf("by their names, the repository's files only go with a model, as a projector or a draft head does; "+
+			"if one is a whole model, name it:%s", n.list(files))
 	}
 	if len(models) == 1 && n.quantisation == "" {
 		return models[0], nil
@@ -167,9 +173,13 @@ func (n hubName) choose(files []string) (string, error) {
 	if len(matches) > 0 {
 		models = matches
 	}
-	choices := ""
-	for _, file := range models {
-		choices += fmt.Sprintf("\n  %q", HubPrefix+n.repo+strings.TrimSuffix("@"+n.revision, "@main")+"/"+file)
+	return "", fmt.Errorf("%d of the repository's models have the quantisation %s; choose one of these:%s", len(matches), quantisation, n.list(models))
+}
+
+// list returns the `hf:` names of some of the repository's files, each on a new line.
+func (n hubName) list(files []string) (names string) {
+	for _, file := range files {
+		names += fmt.Sprintf("\n  %q", HubPrefix+n.repo+strings.TrimSuffix("@"+n.revision, "@"+mainBranch)+"/"+file)
 	}
-	return "", fmt.Errorf("%d of the repository's models have the quantisation %s; choose one of these:%s", len(matches), quantisation, choices)
+	return names
 }

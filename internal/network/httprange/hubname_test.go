@@ -17,6 +17,9 @@ func TestNamesAndPagesOnTheHub(t *testing.T) {
 		},
 		"one":   {"model.gguf", "mmproj-model.gguf", "model.imatrix.gguf"},
 		"sizes": {"S-Q4_K_M.gguf", "L-Q4_K_M.gguf"},
+		"heads": {"MTP/mtp-H-Q4_K_M.gguf", "H-mtp-Q8_0.gguf", "eagle3-H-Q8_0.gguf", "dflash-H-Q8_0.gguf", "dspark-H-Q8_0.gguf", "H-MTP-Q8_0.gguf"},
+		"draft": {"dflash-D-Q4_K_M.gguf"},
+		"odd":   {"100% #1.gguf"},
 		"plain": {"model.safetensors"},
 	}
 	mux := http.NewServeMux()
@@ -61,6 +64,21 @@ func TestNamesAndPagesOnTheHub(t *testing.T) {
 		"https://huggingface.co/me/many/commit/v2":            "/me/many/resolve/bb/M-Q4_K_M.gguf",
 		"https://huggingface.co/me/many/tree/refs%2Fpr%2F1":   "/me/many/resolve/cc/M-Q4_K_M.gguf",
 		"https://huggingface.co/me/many/discussions/1":        "which file to take",
+
+		"hf:me/heads":      "/me/heads/resolve/aa/H-MTP-Q8_0.gguf",
+		"hf:me/heads:Q8_0": "/me/heads/resolve/aa/H-MTP-Q8_0.gguf",
+		"hf:me/draft":      `"hf:me/draft/dflash-D-Q4_K_M.gguf"`,
+		"hf:me/odd":        "/me/odd/resolve/aa/100%25%20%231.gguf",
+
+		"hf://models/me/many@v2/M-Q4_K.gguf": "/me/many/resolve/bb/M-Q4_K.gguf",
+		"hf://me/many@refs/pr/1/M-Q4_K.gguf": "/me/many/resolve/cc/M-Q4_K.gguf",
+		"hf:me/many@refs/pr/1:Q4_K":          "/me/many/resolve/cc/M-Q4_K.gguf",
+		"hf:me/many/Q8_0/":                   "/me/many/resolve/aa" + firstOfTen,
+		"hf.co/me/many:Q4_K":                 "/me/many/resolve/aa/M-Q4_K.gguf",
+		"hf.co/me/many:latest":               "/me/many/resolve/aa/M-Q4_K_M.gguf",
+		"huggingface.co/me/many:M.f16.gguf":  "/me/many/resolve/aa/M.f16.gguf",
+		"https://huggingface.co/me/one.git":  "/me/one/resolve/aa/model.gguf",
+		"hf://datasets/me/many/M-Q4_K.gguf":  "names only models",
 
 		"hf:me/many:Q2_K": `"hf:me/many/M-Q4_K.gguf"`,
 		"hf:me/sizes":     "2 of the repository's models have the quantisation Q4_K_M",

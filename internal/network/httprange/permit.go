@@ -47,9 +47,13 @@ func vouchesFor(tracker string, lan netip.Prefix) bool {
 	if ip, err := netip.ParseAddr(host); err == nil {
 		return ip.IsLoopback() || lan.Contains(ip.Unmap())
 	}
+	return host == "localhost" || (isLocalName(host) && lan.Addr().IsGlobalUnicast())
+}
+
+// isLocalName reports whether a name in lower case is one that cannot be registered on the Internet.
+func isLocalName(host string) bool {
 	hasSuffix := func(suffix string) bool { return strings.HasSuffix(host, suffix) }
-	localName := !strings.Contains(host, ".") || slices.ContainsFunc([]string{".local", ".lan", ".internal", ".home.arpa"}, hasSuffix)
-	return host == "localhost" || (localName && lan.Addr().IsGlobalUnicast())
+	return !strings.Contains(host, ".") || slices.ContainsFunc([]string{".local", ".lan", ".internal", ".home.arpa"}, hasSuffix)
 }
 
 // localNetworkOf reports whether ip is private or on one of this machine's own networks, and returns that network.

@@ -227,16 +227,16 @@ func TestAVolunteersMirrorIsTriedBeforeTheHub(t *testing.T) {
 		var asked []string
 		cfg := Config{Hub: Hub{Endpoint: "https://mirror.example", Token: "secret"}}
 		f := fileAt(cfg, "https://huggingface.co/me/repo/resolve/aa/m.gguf", func(w http.ResponseWriter, r *http.Request) {
-			asked = append(asked, r.URL.Host+" "+r.Header.Get("Authorization"))
+			asked = append(asked, r.Method+" "+r.URL.Host+" "+r.Header.Get("Authorization"))
 			if r.URL.Host == "mirror.example" && !mirrorHasIt {
 				http.NotFound(w, r)
 				return
 			}
 			serveContents(w, r)
 		})
-		want := "[mirror.example Bearer secret mirror.example Bearer secret]"
+		want := "[HEAD mirror.example Bearer secret GET mirror.example Bearer secret GET mirror.example Bearer secret]"
 		if !mirrorHasIt {
-			want = "[mirror.example Bearer secret huggingface.co  huggingface.co ]"
+			want = "[HEAD mirror.example Bearer secret HEAD huggingface.co  GET huggingface.co  GET huggingface.co ]"
 		}
 		_, first := read(t, f)
 		_, second := read(t, f)
