@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"net/url"
+	"regexp"
 	"strings"
 )
 
@@ -17,13 +18,20 @@ func IsInvite(text string) bool {
 	// Every real invite is longer than this many characters, because it holds at least the root key and one
 	// tracker's id.
 	const minInviteLength = 64
-	_, isLink := cutLink(text)
+	text, isLink := cutLink(text)
 	return isLink || (strings.HasPrefix(text, "kestrel") && len(text) > minInviteLength)
 }
 
-// cutLink returns the invite that a link contains. If text is not a link, it returns text
-// unchanged.
+// pastedInvite finds an invite in a link, or among the brackets, quotes and full stops that mail and chat programs
+// leave around one. None of those are in an invite's alphabet. An invite may have been wrapped over several lines.
+var pastedInvite = regexp.MustCompile(`(?:^|[^\w-]|%2[Ff])(kestrel\d[\w\r\n-]{64,})`)
+
+// cutLink returns the invite that a link or a pasted text contains. If it has none, it returns what stands in an
+// invite's place, so that the error can say what is wrong with that.
 func cutLink(text string) (invite string, isLink bool) {
+	if found := pastedInvite.FindStringSubmatch(text); found != nil {
+		return found[1], found[1] != text
+	}
 	u, err := url.Parse(text)
 	isWebAddress := err == nil && (u.Scheme == "http" || u.Scheme == "https")
 	if !isWebAddress {
