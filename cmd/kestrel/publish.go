@@ -4,14 +4,17 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/engine/sample"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -98,9 +101,15 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 	if err != nil {
 		return catalog.Model{}, err
 	}
+	warned := false
 	return node.Publish(ctx, folder, where, publish.Options{
 		Name: p.name, ChunkBytes: int(p.chunk), Profiler: profiler, TrustHTTP: p.trustHTTP,
 		Check: func(ctx context.Context, model gguf.Model) error {
+			// Such a model is still published, since volunteers may have a newer kestrel, and can export it for other programs.
+			if err := checkArchitecture(model); err != nil && !warned {
+				warned = true
+				env.note("Volunteers with this version of Kestrel will not be able to chat with the model: %v.", err)
+			}
 			if err := sample.Check(ctx, cfg, model); err != nil {
 				return fmt.Errorf("the model is not published, because no volunteer could run it: %w", err)
 			}
@@ -109,9 +118,22 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 		Progress: func(done, total int64) {
 			status.Show(fmt.Sprintf("hashing · %s of %s", units.Bytes(done), units.Bytes(total)))
 		},
+		Waiting: func(wait time.Duration) {
+			status.Clear()
+			env.note("The web server is busy or limits this machine's requests, so Kestrel waits %v for it.", wait.Round(time.Second))
+		},
 		Rereading: func() {
 			status.Clear()
 			env.note("The web server does not say whether the file has changed (it sends no strong ETag), so Kestrel reads it a second time to check.")
 		},
 	})
+}
+
+// checkArchitecture returns an error if no engine of this program knows a model's architecture.
+func checkArchitecture(model gguf.Model) error {
+	name, _ := model[0].Metadata.String(gguf.KeyArchitecture)
+	if name == manifest.SynthArchitecture {
+		return nil
+	}
+	return libs.CheckArchitecture(name)
 }

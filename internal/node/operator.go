@@ -26,11 +26,10 @@ func refuseFar(ip netip.Addr) error {
 	return nil
 }
 
-// publishingClient returns a client for reading a model that has no hashes yet. If trustHTTP is true, it reads over plain
-// HTTP from anywhere.
-func publishingClient(trustHTTP bool) *httprange.Client {
-	cfg := httprange.Config{Hub: httprange.HubFromEnvironment(), KeepTLS: true, PermitPlain: refuseFar}
-	if trustHTTP {
+// publishingClient returns a client for reading a model that has no hashes yet.
+func publishingClient(opts publish.Options) *httprange.Client {
+	cfg := httprange.Config{Hub: httprange.HubFromEnvironment(), KeepTLS: true, PermitPlain: refuseFar, Waiting: opts.Waiting}
+	if opts.TrustHTTP {
 		cfg.PermitPlain = nil
 	}
 	return httprange.NewClient(cfg)
@@ -40,7 +39,7 @@ func publishingClient(trustHTTP bool) *httprange.Client {
 // address that will go on pointing at the same file.
 func LocateModel(ctx context.Context, where string, trustHTTP bool) (string, error) {
 	if httprange.IsRemote(where) {
-		client := publishingClient(trustHTTP)
+		client := publishingClient(publish.Options{TrustHTTP: trustHTTP})
 		defer client.Close()
 		return client.Locate(ctx, where)
 	}
@@ -61,7 +60,7 @@ func Publish(ctx context.Context, folder *publish.Folder, where string, opts pub
 		}
 		return catalog.Entry(m), nil
 	}
-	client := publishingClient(opts.TrustHTTP)
+	client := publishingClient(opts)
 	defer client.Close()
 	address, err := client.Locate(ctx, where)
 	if err != nil {

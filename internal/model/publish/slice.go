@@ -44,6 +44,8 @@ type Options struct {
 	// Rereading, if set, is called before a model on a web server is read a second time to check
 	// that it has not changed. Progress then starts again from zero.
 	Rereading func()
+	// Waiting, if set, is called when a web server has asked for no requests for a while.
+	Waiting func(time.Duration)
 	// Check, if set, is given the model before it is hashed. If it returns an error, the model is not
 	// published.
 	Check func(context.Context, gguf.Model) error
