@@ -123,7 +123,7 @@ func (f *File) awaitBackoff(ctx context.Context) error {
 			return fmt.Errorf("%w, and has asked for no requests for another %v", ErrBusy, wait.Round(time.Minute))
 		}
 		if !ctxtime.Sleep(ctx, wait) {
-			return fmt.Errorf("%w: %w", ErrBusy, context.Cause(ctx))
+			return fmt.Errorf("%w, and has asked for no requests for another %v (%w)", ErrBusy, f.wait().Round(time.Second), context.Cause(ctx))
 		}
 	}
 	return nil
