@@ -18,8 +18,12 @@ func (b bitset) remove(i uint32)   { b[i/64] &^= 1 << (i % 64) }
 // It starts at the word that holds the slice numbered from, and wraps round.
 func members(words int, from uint32, word func(w int) uint64) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
+		first := int(from/64) % max(words, 1)
 		for k := range words {
-			w := (k + int(from/64)) % words
+			w := first + k
+			if w >= words {
+				w -= words
+			}
 			for rest := word(w); rest != 0; rest &= rest - 1 {
 				if !yield(uint32(64*w + bits.TrailingZeros64(rest))) {
 					return
@@ -31,4 +35,17 @@ func members(words int, from uint32, word func(w int) uint64) iter.Seq[uint32] {
 
 func (b bitset) all() iter.Seq[uint32] {
 	return members(len(b), 0, func(w int) uint64 { return b[w] })
+}
+
+// minus yields the slices that are in b and not in other.
+func (b bitset) minus(other bitset) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for w, word := range b {
+			for rest := word &^ other[w]; rest != 0; rest &= rest - 1 {
+				if !yield(uint32(64*w + bits.TrailingZeros64(rest))) {
+					return
+				}
+			}
+		}
+	}
 }

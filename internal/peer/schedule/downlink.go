@@ -54,6 +54,9 @@ func (l *downlink) add(bytes, heldS float64) {
 
 // capacity returns the bytes a second that the downlink is known or expected to carry.
 func (l *downlink) capacity() float64 {
+	if measured := l.rates.DownCapacityBytesPerS; measured > 0 {
+		return l.measuredOr(measured)
+	}
 	assumed := firstSources * l.typicalRate() * (1 - l.bytes/l.chunkBytes/firstChunks)
 	return l.measuredOr(max(l.peak, assumed))
 }

@@ -164,8 +164,9 @@ func (g *gossip) piggyback(n *neighbour) {
 // It includes those that the neighbour has announced itself, because nobody announces the loss of a slice.
 func (g *gossip) tell(n *neighbour, v *view) bool {
 	m := v.model
-	whole := slices.Collect(members(len(m.held), 0, func(w int) uint64 { return m.held[w] &^ v.told[w] }))
-	for _, index := range whole {
+	var whole []uint32
+	for index := range m.held.minus(v.told) {
+		whole = append(whole, index)
 		v.told.add(index)
 	}
 	parts := g.newParts(v)
@@ -183,23 +184,24 @@ func (g *gossip) tell(n *neighbour, v *view) bool {
 
 // newParts returns the unfinished slices that have grown since a neighbour was last told, and, with no chunks, those that were given up.
 // A slice that is relayed from memory never becomes whole, so if it were not withdrawn, the neighbour would remember it for ever.
-func (g *gossip) newParts(v *view) (parts []wire.Part) {
+func (g *gossip) newParts(v *view) []wire.Part {
 	m := v.model
-	for index := range members(len(m.held), 0, func(w int) uint64 { return v.toldPart[w] &^ m.wanted[w] }) {
+	parts := make([]wire.Part, 0, 32) // This stays on the stack, so that the list is allocated once, at its final size.
+	for index := range v.toldPart.minus(m.wanted) {
 		v.toldPart.remove(index)
 		if !m.held.has(index) {
 			parts = append(parts, wire.Part{Index: index})
 		}
 	}
 	for _, w := range g.wants.order {
-		hasGrown := w.opened && w.gainedAt > v.toldAt
-		isNews := w.model == m && hasGrown && !v.holds.has(w.ref.Index)
+		hasGrown := w.gainedAt > v.toldAt && w.opened
+		isNews := hasGrown && w.model == m && !v.holds.has(w.ref.Index)
 		if isNews {
 			v.toldPart.add(w.ref.Index)
 			parts = append(parts, wire.Part{Index: w.ref.Index, Chunks: w.have})
 		}
 	}
-	return parts
+	return append([]wire.Part(nil), parts...)
 }
 
 func split[T any](list []T, limit int) (head, rest []T) {

@@ -109,6 +109,10 @@ func (l *slowLink) fits(chunkS float64) int {
 // review begins the limit if too many sources are sending and none will finish a chunk in time,
 // and returns those that should be hung up on.
 func (l *slowLink) review() (excess []*neighbour) {
+	waitedS := l.now.since(l.crowdedAt)
+	if l.crowdedAt == 0 || waitedS < crowdedS {
+		return nil
+	}
 	var senders []*neighbour
 	for _, n := range l.neighbours {
 		if l.isSending(n) {
@@ -117,8 +121,7 @@ func (l *slowLink) review() (excess []*neighbour) {
 	}
 	// If not even one chunk could come in time, then it is the sources that send too little, and others should be asked.
 	worthSharing := l.best.rate(l.now)*hopelessChunkS > l.chunkBytes
-	waitedS := l.now.since(l.crowdedAt)
-	crowded := l.crowdedAt != 0 && waitedS >= crowdedS && len(senders) > l.fits(worstChunkS)
+	crowded := len(senders) > l.fits(worstChunkS)
 	isOnCourse := func(n *neighbour) bool { return min(n.gotBytes, l.chunkBytes)*onCourseS > l.chunkBytes*waitedS }
 	if !worthSharing || !crowded || slices.ContainsFunc(senders, isOnCourse) {
 		return nil
