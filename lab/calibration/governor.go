@@ -54,6 +54,21 @@ type Governor struct {
 
 	// heldBytes have crossed the link already, but the real governor would still be pacing them. They crossed at linkBytesPerS.
 	heldBytes, linkBytesPerS float64
+
+	// step is the span that was last observed.
+	step interval
+}
+
+// interval is a span of time, with what remains after it of each quantity that decays. Most spans are alike, so that is worked out once.
+type interval struct {
+	span    time.Duration
+	seconds float64
+	// load, cut and climb are what remains with the time constants LoadSpan, cutTime and climbTime.
+	load, cut, climb float64
+}
+
+func newInterval(span time.Duration) interval {
+	return interval{span, span.Seconds(), remaining(span, LoadSpan), remaining(span, cutTime), remaining(span, climbTime)}
 }
 
 // NewDownGovernor returns the model for a downlink that has carried nothing yet.
@@ -74,56 +89,61 @@ func (g *Governor) Observe(now, span time.Duration, bytes float64, full bool) {
 		g.rest(idle)
 	}
 	g.steppedAt = now
+	if g.step.span != span {
+		g.step = newInterval(span)
+	}
 
 	// The real governor would have let no more than its rate into the link, and so would have learnt no faster.
-	bytesPerS := bytes / span.Seconds()
+	bytesPerS := bytes / g.step.seconds
 	g.heldBytes += bytes
 	g.linkBytesPerS = bytesPerS
-	g.carry(span)
+	g.carry(&g.step)
 
 	if overran := full && bytesPerS <= g.BytesPerS*1.01; !overran {
 		g.queuedFor = 0
-		g.grow(span)
+		g.grow(&g.step)
 		return
 	}
 	g.heldBytes = 0
 	g.queuedFor += span
 	switch {
 	case g.CapacityBytesPerS == 0 && g.queuedFor < overshootTime:
-		g.grow(span)
+		g.grow(&g.step)
 	case g.queuedFor >= noticeTime:
-		g.BytesPerS = max(bytesPerS, g.BytesPerS*remaining(span, cutTime))
-		g.CapacityBytesPerS = bytesPerS + (cmp.Or(g.CapacityBytesPerS, bytesPerS)-bytesPerS)*remaining(span, cutTime)
-		g.calm *= remaining(span, cutTime)
+		g.BytesPerS = max(bytesPerS, g.BytesPerS*g.step.cut)
+		g.CapacityBytesPerS = bytesPerS + (cmp.Or(g.CapacityBytesPerS, bytesPerS)-bytesPerS)*g.step.cut
+		g.calm *= g.step.cut
 	}
 }
 
 // rest passes a time in which the link carried nothing. The real governor would have spent it on the bytes that it had held back.
 func (g *Governor) rest(idle time.Duration) {
-	for ; idle >= tick && g.heldBytes > 0; idle -= tick {
-		g.carry(tick)
-		g.grow(tick)
+	if idle >= tick && g.heldBytes > 0 {
+		for step := newInterval(tick); idle >= tick && g.heldBytes > 0; idle -= tick {
+			g.carry(&step)
+			g.grow(&step)
+		}
 	}
 	g.carriedBytesPerS *= remaining(idle, LoadSpan)
 	g.queuedFor = 0
 }
 
 // carry lets through as many of the held bytes as the governor and the link allow in a span.
-func (g *Governor) carry(span time.Duration) {
-	bytes := min(g.heldBytes, min(g.BytesPerS, g.linkBytesPerS)*span.Seconds())
+func (g *Governor) carry(step *interval) {
+	bytes := min(g.heldBytes, min(g.BytesPerS, g.linkBytesPerS)*step.seconds)
 	g.heldBytes -= bytes
-	bytesPerS := bytes / span.Seconds()
-	g.carriedBytesPerS = bytesPerS + (g.carriedBytesPerS-bytesPerS)*remaining(span, LoadSpan)
+	bytesPerS := bytes / step.seconds
+	g.carriedBytesPerS = bytesPerS + (g.carriedBytesPerS-bytesPerS)*step.load
 }
 
 // grow raises the rate after a span in which no queue was noticed.
-func (g *Governor) grow(span time.Duration) {
+func (g *Governor) grow(step *interval) {
 	if inUse := g.carriedBytesPerS > g.BytesPerS/2; inUse {
-		g.calm = min(1, g.calm+span.Seconds()/calmTime.Seconds())
+		g.calm = min(1, g.calm+step.seconds/calmTime.Seconds())
 	}
 	wanted := g.carriedBytesPerS * (1 + minHeadroom + maxHeadroom*g.calm*g.calm)
 	// The real governor hears of each rise only a round trip and a measurement later, which bounds how fast it climbs.
-	g.BytesPerS = max(g.BytesPerS, min(wanted, g.BytesPerS/remaining(span, climbTime)))
+	g.BytesPerS = max(g.BytesPerS, min(wanted, g.BytesPerS/step.climb))
 	if g.carriedBytesPerS > outgrown*g.CapacityBytesPerS {
 		g.CapacityBytesPerS = 0
 	}

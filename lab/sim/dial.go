@@ -93,7 +93,7 @@ func (n *node) broker(peer *process) *host {
 // join offers the scheduler a new connection. If there are two to the same peer, both ends keep the same one.
 func (n *node) join(s *socket) {
 	id := s.far.owner.self.ID
-	if old := n.peers[id]; old != nil {
+	if old := n.peers[hostID(id)]; old != nil {
 		crossed := s.caller != old.caller && s.made-old.made <= crossingTime
 		if crossed && s.caller != (bytes.Compare(n.self.ID[:], id[:]) < 0) {
 			s.close()
@@ -103,11 +103,13 @@ func (n *node) join(s *socket) {
 		n.hangUp(id)
 		n.sched.Disconnected(id)
 	}
-	n.peers[id] = s
+	n.peers[hostID(id)] = s
+	n.neighbours.add(hostID(id))
+	s.written = func() { n.written(s) }
 	s.receive = func(payload any) {
 		if _, last := payload.(hangUp); last {
 			n.sched.Disconnected(id)
-			delete(n.peers, id)
+			n.forget(id)
 			return
 		}
 		n.receive(s, payload)
@@ -118,8 +120,13 @@ func (n *node) join(s *socket) {
 }
 
 func (n *node) hangUp(id wire.PeerID) {
-	n.peers[id].close()
-	delete(n.peers, id)
+	n.peers[hostID(id)].close()
+	n.forget(id)
+}
+
+func (n *node) forget(id wire.PeerID) {
+	n.peers[hostID(id)] = nil
+	n.neighbours.remove(hostID(id))
 }
 
 // carry routes a connection through this tracker's relay, until circuitLife has passed.

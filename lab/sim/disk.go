@@ -27,6 +27,9 @@ type file struct {
 	part *part
 }
 
+// isOpen reports whether the slice is being downloaded, and has room reserved.
+func (f *file) isOpen() bool { return f.part != nil && f.part.reservedBytes > 0 }
+
 // part is an unfinished slice.
 type part struct {
 	chunks manifest.ChunkSet
@@ -60,7 +63,7 @@ func (d *disk) chunks(ref manifest.Ref) (chunks manifest.ChunkSet) {
 // begin reserves room for a slice, and reports whether there was any.
 func (d *disk) begin(ref manifest.Ref, bytes int) bool {
 	f := d.file(ref)
-	if f.whole || (f.part != nil && f.part.reservedBytes > 0) {
+	if f.whole || f.isOpen() {
 		return true
 	}
 	if d.freeBytes() < int64(bytes) {

@@ -27,15 +27,23 @@ type event struct {
 type eventQueue struct {
 	now   time.Duration
 	wheel [wheelTicks][]event
-	// due is scratch space, in which advance holds the events of the current tick.
-	due []event
+	// spare holds emptied slots' memory, the latest last. Reusing that first keeps the wheel in the processor's cache.
+	spare [][]event
 }
 
 // at adds an event at the tick nearest to t, and no sooner than the next one.
 func (a *eventQueue) at(t time.Duration, act action) {
 	t = max(t.Round(tick), a.now+tick)
-	slot := &a.wheel[t/tick%wheelTicks]
-	*slot = append(*slot, event{t, act})
+	a.add(event{t, act})
+}
+
+func (a *eventQueue) add(e event) {
+	slot := &a.wheel[e.at/tick%wheelTicks]
+	if last := len(a.spare) - 1; *slot == nil && last >= 0 {
+		*slot = a.spare[last]
+		a.spare = a.spare[:last]
+	}
+	*slot = append(*slot, e)
 }
 
 func (a *eventQueue) after(d time.Duration, do func()) { a.at(a.now+d, call(do)) }
@@ -44,15 +52,20 @@ func (a *eventQueue) after(d time.Duration, do func()) { a.at(a.now+d, call(do))
 func (a *eventQueue) advance() {
 	a.now += tick
 	slot := &a.wheel[a.now/tick%wheelTicks]
-	a.due, *slot = *slot, a.due[:0]
-	for _, e := range a.due {
+	due := *slot
+	if due == nil {
+		return
+	}
+	*slot = nil
+	for _, e := range due {
 		if e.at == a.now {
 			e.run()
 		} else {
-			*slot = append(*slot, e)
+			a.add(e)
 		}
 	}
-	clear(a.due)
+	clear(due)
+	a.spare = append(a.spare, due[:0])
 }
 
 // clock returns the time as the product sees it.

@@ -165,7 +165,7 @@ func (e *explainer) cause(n *node, ref manifest.Ref) Cause {
 		if h.Role == scenario.Seed || !h.keeps(ref) {
 			continue
 		}
-		isNeighbour := n.peers[h.self.ID] != nil
+		isNeighbour := n.peers[h.ID] != nil
 		isIdle := e.hosts[h.ID].upShare < busyShare
 		isReachable := isNeighbour || n.reaches(h.self)
 		held = true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
@@ -12,13 +13,15 @@ import (
 // node is the process of a seed, donor or chatter. It is everything that surrounds a scheduler.
 type node struct {
 	*process
-	scheduler
+	sched *schedule.Scheduler
 	// awake means that something has happened to the node in this tick, so its scheduler must act.
 	awake bool
 	// alarm is when the scheduler is next woken.
 	alarm time.Duration
 
-	peers       map[wire.PeerID]*socket
+	// peers holds the connection to each neighbour, indexed by its host's ID. neighbours is the set of those that have one.
+	peers       []*socket
+	neighbours  bitset
 	unpunchable map[wire.PeerID]bool
 	fetches     map[manifest.Ref][]*fetch
 	// queued lists the fetches that no chat waits for, which queue behind others.
@@ -35,8 +38,8 @@ type node struct {
 
 func newNode(p *process) *node {
 	n := &node{
-		process: p,
-		peers:   map[wire.PeerID]*socket{}, unpunchable: map[wire.PeerID]bool{}, fetches: map[manifest.Ref][]*fetch{},
+		process: p, peers: make([]*socket, len(p.w.hosts)), neighbours: newBitset(len(p.w.hosts)),
+		unpunchable: map[wire.PeerID]bool{}, fetches: map[manifest.Ref][]*fetch{},
 	}
 	n.chat.node = n
 	n.donor.node = n
@@ -157,10 +160,8 @@ func (n *node) fitting(m *model, indexes []wire.Demand) []wire.Demand {
 
 // exit ends the process in good order.
 func (n *node) exit() {
-	for _, h := range n.w.hosts { // Ranging over the map of peers would make runs differ.
-		if s := n.peers[h.self.ID]; s != nil {
-			s.close()
-		}
+	for id := range n.neighbours.all() {
+		n.peers[id].close()
 	}
 	for _, s := range n.sessions {
 		if s.socket != nil {

@@ -12,14 +12,7 @@ import (
 // This file does for the scheduler what package exchange does in a real node.
 // Only this file and misbehaviours.go know the exchange protocol.
 
-type scheduler struct {
-	sched *schedule.Scheduler
-	// opened holds the wanted slices whose chunk hashes have arrived.
-	opened map[manifest.Ref]bool
-}
-
 func (n *node) startScheduler() {
-	n.opened = map[manifest.Ref]bool{}
 	n.sched = schedule.New(schedule.Config{Effects: effects{n}, Facts: facts{n}, Rand: n.rng, Tuning: n.w.Settings.Schedule}, n.w.clock())
 }
 
@@ -74,20 +67,26 @@ func (n *node) store(from wire.PeerID, f *frame) {
 		n.sched.Arrived(from, f.ref, f.chunks, f.heldMs, true)
 		return
 	}
-	if wanted, claimed := n.sched.Wanted(f.ref); wanted && f.hashes && !n.opened[f.ref] {
-		if n.open(f.ref, claimed) {
-			n.opened[f.ref] = true
-			n.chargeRelayCache(f.ref, claimed)
-			n.sched.Opened(f.ref, n.disk.chunks(f.ref))
-		} else {
-			n.sched.NoRoom(f.ref)
-		}
+	if f.hashes && !n.disk.file(f.ref).isOpen() {
+		n.takeHashes(f.ref)
 	}
-	kept := n.opened[f.ref]
+	kept := n.disk.file(f.ref).isOpen()
 	whole := kept && n.put(f.ref, f.chunks)
 	n.sched.Arrived(from, f.ref, f.chunks, f.heldMs, kept)
 	if whole {
 		n.finish(f.ref)
+	}
+}
+
+// takeHashes begins to store a slice whose chunk hashes have arrived, if it is wanted.
+func (n *node) takeHashes(ref manifest.Ref) {
+	switch wanted, claimed := n.sched.Wanted(ref); {
+	case !wanted:
+	case n.open(ref, claimed):
+		n.chargeRelayCache(ref, claimed)
+		n.sched.Opened(ref, n.disk.chunks(ref))
+	default:
+		n.sched.NoRoom(ref)
 	}
 }
 
@@ -107,22 +106,21 @@ func (e effects) HangUp(id wire.PeerID) { e.node.hangUp(id) }
 func (e effects) Dial(p wire.Peer, allowRelay bool) { e.node.dial(p, allowRelay) }
 
 func (e effects) Send(to wire.PeerID, m wire.Message) {
-	e.node.send(e.node.peers[to], e.node.tamperer.falsify(m))
+	e.node.send(e.node.peers[hostID(to)], e.node.tamperer.falsify(m))
 }
 
 func (e effects) Forget(ref manifest.Ref) {
 	n := e.node
-	delete(n.opened, ref)
 	n.disk.abandon(n.disk.file(ref))
 }
 
 func (e effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
 	n := e.node
-	s := n.peers[to]
+	s := n.peers[hostID(to)]
 	slice := n.w.slice(a.Ref)
 	if !n.sched.InTransit(a.Ref) && !n.readable(a.Ref) {
 		n.after(0, func() {
-			if n.peers[to] == s {
+			if !s.closed {
 				n.sched.Unsent(to, a.Ref, a.Chunks)
 				n.sched.Written(to)
 			}
@@ -140,8 +138,8 @@ func (e effects) Upload(to wire.PeerID, a wire.Ask, heldMs int) {
 
 // written tells the scheduler that the transport has taken a batch.
 func (n *node) written(s *socket) {
-	if id := s.far.owner.self.ID; n.peers[id] == s {
-		n.sched.Written(id)
+	if !s.closed {
+		n.sched.Written(s.far.owner.self.ID)
 	}
 }
 

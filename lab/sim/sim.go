@@ -223,7 +223,10 @@ func (w *world) rand(purpose string, keys ...int) *rand.Rand {
 	return rand.New(rand.NewPCG(w.plan.Rand(purpose, keys...).Uint64(), uint64(w.Luck)))
 }
 
-func (w *world) host(id wire.PeerID) *host { return w.hosts[binary.BigEndian.Uint32(id[:])] }
+// hostID returns the place of a peer in world.hosts.
+func hostID(id wire.PeerID) int { return int(binary.BigEndian.Uint32(id[:])) }
+
+func (w *world) host(id wire.PeerID) *host { return w.hosts[hostID(id)] }
 
 func (w *world) slice(ref manifest.Ref) manifest.Slice { return w.models[ref.Model].slices[ref.Index] }
 

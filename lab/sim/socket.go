@@ -24,6 +24,8 @@ type socket struct {
 	far   *socket
 	// receive is called in the owner's process with each payload that arrives.
 	receive func(payload any)
+	// written is called in the owner's process whenever the transport has taken a batch.
+	written func()
 	// caller means that this end dialled the connection.
 	caller bool
 	made   time.Duration
@@ -120,7 +122,7 @@ func (s *socket) writeBatch(f *frame, bytes int) {
 func (s *socket) admit(limitBytes float64) {
 	for len(s.batches) > 0 && s.queued <= limitBytes {
 		s.batches = slices.Delete(s.batches, 0, 1)
-		s.owner.fire(func() { s.owner.node.written(s) })
+		s.owner.fire(s.written)
 		if len(s.batches) > 0 {
 			next := s.batches[0]
 			f := next.payload.(*frame)
