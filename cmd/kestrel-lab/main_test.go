@@ -125,6 +125,9 @@ func TestMishapsCostNoAnswer(t *testing.T) {
 	if len(r.Deaths) < 6 || r.RepairS.Max == report.Forever() {
 		t.Errorf("the deaths were not all seen and repaired: %+v", r.Deaths)
 	}
+	if shares := r.InAnyTurn.Shares; shares["needed"] <= shares["repeated"] || shares["to-donors"] <= 0 || shares["idle:silent"] <= 0 {
+		t.Errorf("the uplinks were used like this: %v", r.InAnyTurn)
+	}
 }
 
 func TestAPlantedWrongReplyIsCaught(t *testing.T) {

@@ -83,6 +83,7 @@ func (f *simFlags) addTo(cmd *cobra.Command) {
 	flags.StringVar(&f.links, "links", "emulated", "the kind of links: emulated or calibrated; a scenario with packet loss or buffers always uses calibrated ones")
 	flags.BoolVar(&f.noProfile, "no-profile", false, noProfileHelp)
 	flags.IntVar(&f.Luck, "luck", 0, "a second random seed, which changes the nodes' own choices but not the swarm that is drawn")
+	flags.Float64Var(&f.UntilS, "until", 0, "stop after this many of the scenario's seconds; open turns then count with the least excess that they could still have")
 	flags.StringSliceVar(&f.settings, "set", nil, "change tunable numbers, as in placement.hot=24,placement.ample=8")
 	flags.Float64Var(&f.exaggerate, "exaggerate", 0, "have this share of chatters lie about their waits and links")
 	flags.StringVar(&f.cacheDir, "cache", f.cacheDir, "where to cache the slices that each turn needs and the ideal swarms' waits; empty turns the cache off")
@@ -93,6 +94,9 @@ func (f *simFlags) addTo(cmd *cobra.Command) {
 func (f *simFlags) options(more ...string) (sim.Options, error) {
 	opts := f.Options
 	opts.Settings.Profile = !f.noProfile
+	if !(opts.UntilS >= 0) {
+		return opts, fmt.Errorf("--until takes a number of seconds above zero, not %v", opts.UntilS)
+	}
 	opts.Calibrated = f.links == "calibrated"
 	if !opts.Calibrated && f.links != "emulated" {
 		return opts, fmt.Errorf("the simulation has no %q links; use --links emulated or --links calibrated", f.links)

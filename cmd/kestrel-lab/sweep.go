@@ -33,7 +33,7 @@ func newSweep() *cobra.Command {
 	f.addTo(cmd)
 	flags := cmd.Flags()
 	flags.IntVar(&f.seeds, "seeds", 1, "run each scenario with this many seeds, counting up from its own")
-	flags.BoolVar(&f.Explain, "explain", false, "also show what the turns waited for")
+	flags.BoolVar(&f.Explain, "explain", false, "also show what the turns waited for, and why uplinks idled")
 	flags.IntVar(&f.worst, "worst", 10, "how many of the swarms that did worst to list one by one")
 	flags.StringVar(&f.out, "out", "", "write the results to this file")
 	flags.StringVar(&f.against, "against", "", "compare the results with those in this file")

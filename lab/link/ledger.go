@@ -39,6 +39,15 @@ type Queues struct {
 	UpBacklog, DownBacklog time.Duration
 }
 
+// Delivery is some weights of one slice that have arrived. They are counted at the run's scale.
+type Delivery struct {
+	From, To int
+	Ref      manifest.Ref
+	Bytes    int64
+	// FreshBytes is the part of Bytes that had never arrived there before. It is counted only for a chatter.
+	FreshBytes int64
+}
+
 // ledger counts what arrives.
 type ledger struct {
 	// roles holds each node's role, indexed by node.
@@ -49,6 +58,10 @@ type ledger struct {
 	sent []tallies
 	// seeded holds the distinct chunks that any seed has sent.
 	seeded tallies
+	// received holds the distinct chunks that each chatter has received, indexed by node.
+	received []tallies
+	// deliveries lists the weights that have arrived and that Net.TakeDeliveries has not returned yet.
+	deliveries []Delivery
 }
 
 // tallies holds the distinct chunks that were sent of each slice.
@@ -75,6 +88,7 @@ func newLedger(nodes []plan.Node) ledger {
 	for _, n := range nodes {
 		l.roles = append(l.roles, n.Role)
 		l.sent = append(l.sent, make(tallies))
+		l.received = append(l.received, make(tallies))
 	}
 	return l
 }
@@ -96,6 +110,11 @@ func (l *ledger) add(r route, s size) {
 	}
 	if s.count > 0 {
 		l.sent[r.from.id].add(s)
+		d := Delivery{From: int(r.from.id), To: int(r.to.id), Ref: s.ref, Bytes: weights}
+		if l.roles[r.to.id] == scenario.Chatter {
+			d.FreshBytes = l.received[r.to.id].add(s)
+		}
+		l.deliveries = append(l.deliveries, d)
 		if l.roles[r.from.id] == scenario.Seed {
 			from.DistinctSent += l.seeded.add(s)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
+	"github.com/kestrel-commons/kestrel/lab/uplinks"
 )
 
 // Record is all that was observed in one run. Times are on the run's clock,
@@ -32,6 +33,8 @@ type Record struct {
 
 	// SeedDistinctBytes is how many bytes of weights the seeds sent, counting each chunk only once.
 	SeedDistinctBytes int64
+	// Uplinks says what became of the honest uplinks. It is empty on kernel links.
+	Uplinks uplinks.Ledger
 	// Lag is the p99 of how late the links' timers were.
 	Lag time.Duration
 }

@@ -60,6 +60,7 @@ type Report struct {
 	Events    []Mark  `json:"events"`
 
 	Traffic
+	Uplinks
 	Household
 	Host Host `json:"host"`
 
@@ -114,6 +115,7 @@ func New(rec *Record) *Report {
 		Events:    append([]Mark{}, rec.Marks...),
 
 		Traffic:   trafficOf(rec),
+		Uplinks:   uplinksOf(&rec.Uplinks),
 		Household: householdOf(rec),
 		Host:      hostOf(rec),
 		record:    rec,

@@ -47,6 +47,7 @@ func (r *Report) remarks() []string {
 		fmt.Sprintf("slowest 1%% of turns, mean excess %v s: %s", r.Slowest.MeanExcessS, strings.Join(causes, ", ")),
 		fmt.Sprintf("all nodes together took %.0f µs of CPU for each chunk that they received", r.Host.ChunkUs),
 	}
+	lines = append(lines, r.sentences()...)
 	for _, role := range slices.Sorted(maps.Keys(r.Host.ByRole)) {
 		c := r.Host.ByRole[role]
 		lines = append(lines, fmt.Sprintf("a %s cost %v s of CPU, %.1f MB and %.1f threads", role, c.CPUS, c.PeakMB, c.Threads))

@@ -7,13 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/report"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
 // play starts the clock, and runs the scenario to its end.
-func (s *swarm) play(ctx context.Context) error {
+func (s *swarm) play(ctx context.Context, needs [][]plan.Need) error {
 	sc := s.plan.Scenario
 	s.clock.restart()
 	s.zeroTime = time.Now()
@@ -37,6 +38,10 @@ func (s *swarm) play(ctx context.Context) error {
 		s.loop.await(e.AtS, func() { s.injectFault(i) })
 	}
 	s.loop.every(1, s.sample)
+	if log, ok := s.fabric.(deliveryLog); ok {
+		a := &accountant{s: s, needs: needs, firstTurn: map[int]map[manifest.Ref]int{}}
+		s.loop.every(1, func() { a.look(log.TakeDeliveries(), s.clock.nowS()) })
+	}
 	s.loop.every(progressS, s.showProgress)
 	return s.loop.run(ctx, func() bool {
 		return s.clock.nowS() >= sc.LimitS || !s.busy() && !s.census.Repairing()

@@ -174,7 +174,7 @@ func (s *swarm) observe(ctx context.Context, ref *workload.Reference) error {
 	if err := s.settle(ctx); err != nil {
 		return err
 	}
-	if err := s.play(ctx); err != nil {
+	if err := s.play(ctx, ref.Needs); err != nil {
 		return err
 	}
 	s.conclude(ref)

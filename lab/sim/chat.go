@@ -50,6 +50,13 @@ func (h *host) planTurns() {
 	for i, need := range h.needs {
 		floorS := need.FloorS(h.w.plan.Scenario.Model(h.Chat.Model), h.Link)
 		h.turns = append(h.turns, Turn{Node: h.ID, Turn: i, BeganS: h.w.plan.Scenario.LimitS, FloorS: floorS, Failed: true})
+		needed := newBitset(h.w.slices)
+		for _, miss := range need {
+			for _, ref := range h.w.model(h.Chat.Model).refs(miss) {
+				needed.add(h.w.serial(ref))
+			}
+		}
+		h.neededSlices = append(h.neededSlices, needed)
 	}
 }
 
@@ -174,4 +181,18 @@ func (c *chat) endTurn(ok bool) {
 		planned.ThinkS = 0
 	}
 	n.after(seconds(planned.ThinkS), func() { c.nextOrLeave(0) })
+}
+
+// leastStallS returns the stall that the turn in progress would have if the rest of its slices came at the downlink's full rate.
+func (c *chat) leastStallS() float64 {
+	n := c.node
+	missingBytes := 0
+	for serial := range n.neededSlices[c.turn.Turn].all() {
+		ref := c.model.ref(uint32(serial - c.model.firstSerial))
+		if slice := n.w.slice(ref); !n.disk.has(ref) {
+			missingBytes += slice.Bytes - spanBytes(slice, n.disk.chunks(ref))
+		}
+	}
+	computedS := float64(c.layers) * c.model.spec.TokenMs / 1000 / float64(c.model.spec.Layers)
+	return max(0, n.w.nowS()-c.turn.BeganS-computedS) + float64(missingBytes)/n.down.nominalBytesPerS
 }

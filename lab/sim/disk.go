@@ -17,6 +17,8 @@ type disk struct {
 	usedBytes int64
 	// oldest lists the complete slices on the disk, the oldest first.
 	oldest []manifest.Ref
+	// losses counts the times that a complete slice was removed or has rotted.
+	losses int
 }
 
 // file is one slice on a disk.
@@ -102,6 +104,7 @@ func (d *disk) finish(ref manifest.Ref) {
 func (d *disk) remove(ref manifest.Ref, bytes int) {
 	*d.file(ref) = file{}
 	d.usedBytes -= int64(bytes)
+	d.losses++
 	d.oldest = slices.DeleteFunc(d.oldest, func(r manifest.Ref) bool { return r == ref })
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
 )
 
@@ -73,9 +74,17 @@ type Sample struct {
 
 // explainer samples the swarm at intervals to find why chats wait. It keeps the counts of the previous sample.
 type explainer struct {
-	w       *world
-	hosts   []seen
-	traffic Traffic
+	w        *world
+	holdings *holdings
+	hosts    []seen
+	traffic  Traffic
+
+	// serving is the set of volunteers that would answer an ask, and idle is the set of hosts whose uplinks are not busy.
+	serving, idle bitset
+	// meeting holds, for each kind of reach, the set of hosts to which a node of that kind may have a direct path.
+	meeting map[wire.Reach]bitset
+	// reachable is the set of hosts that the chatter being looked at can reach.
+	reachable bitset
 }
 
 type seen struct {
@@ -84,14 +93,24 @@ type seen struct {
 	upShare float64
 }
 
-func (w *world) explain() {
-	e := &explainer{w: w, hosts: make([]seen, len(w.hosts))}
-	w.after(lookPeriod, e.look)
+func newExplainer(w *world, x *holdings) *explainer {
+	e := &explainer{
+		w: w, holdings: x, hosts: make([]seen, len(w.hosts)),
+		serving: newBitset(len(w.hosts)), idle: newBitset(len(w.hosts)), meeting: map[wire.Reach]bitset{},
+	}
+	for _, reach := range []wire.Reach{wire.ReachDialable, wire.ReachCone, wire.ReachSymmetric} {
+		e.meeting[reach] = newBitset(len(w.hosts))
+		for _, h := range w.hosts {
+			if reach.Meets(h.self.Reach) {
+				e.meeting[reach].add(h.ID)
+			}
+		}
+	}
+	return e
 }
 
 func (e *explainer) look() {
 	w := e.w
-	w.after(lookPeriod, e.look)
 	if second := int((w.now - w.zero - tick) / time.Second); second == len(w.result.Timeline) {
 		w.result.Timeline = append(w.result.Timeline, Sample{})
 	}
@@ -102,6 +121,8 @@ func (e *explainer) look() {
 	s.SeedBytes += t.SeedBytes - e.traffic.SeedBytes
 	s.SeedDistinctBytes += t.SeedDistinctBytes - e.traffic.SeedDistinctBytes
 	e.traffic = t
+	clear(e.serving)
+	clear(e.idle)
 	for _, h := range w.hosts {
 		e.lookAtUplink(h, s)
 	}
@@ -115,6 +136,9 @@ func (e *explainer) lookAtUplink(h *host, s *Sample) {
 	used := h.up.usedBytes - last.upBytes
 	last.upBytes = h.up.usedBytes
 	last.upShare += (used/h.up.bytesPerS/lookPeriod.Seconds() - last.upShare) * lookPeriod.Seconds() / busySpan.Seconds()
+	if last.upShare < busyShare {
+		e.idle.add(h.ID)
+	}
 	if !h.serves() {
 		return
 	}
@@ -127,6 +151,7 @@ func (e *explainer) lookAtUplink(h *host, s *Sample) {
 	default:
 		s.ChattersUp.add(&h.up, used)
 	}
+	e.serving.add(h.ID)
 	if h.NAT == scenario.Open {
 		s.DialableUp.add(&h.up, used)
 	}
@@ -146,6 +171,7 @@ func (e *explainer) lookAtDownlink(h *host, s *Sample) {
 	cause := Joining
 	if n.chat.waiting != nil {
 		cause = Unasked
+		e.findReachable(n)
 		for _, ref := range n.chat.waiting.missing {
 			cause = min(cause, e.cause(n, ref))
 		}
@@ -158,32 +184,38 @@ func (e *explainer) lookAtDownlink(h *host, s *Sample) {
 	s.Waiting += lookPeriod.Seconds()
 }
 
+// findReachable sets e.reachable to a chatter's neighbours, and the hosts that node.reaches allows.
+func (e *explainer) findReachable(n *node) {
+	e.reachable = append(e.reachable[:0], e.meeting[n.self.Reach]...)
+	for id := range n.unpunchable {
+		e.reachable.remove(hostID(id))
+	}
+	for w, word := range n.neighbours {
+		e.reachable[w] |= word
+	}
+}
+
 // cause says why a chatter has not yet received a slice.
 func (e *explainer) cause(n *node, ref manifest.Ref) Cause {
-	var held, reachable, connected, idle, connectedIdle bool
-	for _, h := range e.w.hosts {
-		if h.Role == scenario.Seed || !h.keeps(ref) {
-			continue
-		}
-		isNeighbour := n.peers[h.ID] != nil
-		isIdle := e.hosts[h.ID].upShare < busyShare
-		isReachable := isNeighbour || n.reaches(h.self)
-		held = true
-		reachable = reachable || isReachable
-		connected = connected || isNeighbour
-		idle = idle || (isIdle && isReachable)
-		connectedIdle = connectedIdle || (isIdle && isNeighbour)
+	var held, reachable, connected, idle, connectedIdle uint64
+	for w, holders := range e.holdings.holders[e.w.serial(ref)] {
+		holders &= e.serving[w]
+		held |= holders
+		reachable |= holders & e.reachable[w]
+		connected |= holders & n.neighbours[w]
+		idle |= holders & e.reachable[w] & e.idle[w]
+		connectedIdle |= holders & n.neighbours[w] & e.idle[w]
 	}
 	switch {
-	case !held:
+	case held == 0:
 		return OnlySeed
-	case !reachable:
+	case reachable == 0:
 		return Unreachable
-	case !connected:
+	case connected == 0:
 		return Unconnected
-	case !idle:
+	case idle == 0:
 		return HoldersBusy
-	case !connectedIdle:
+	case connectedIdle == 0:
 		return WrongPeers
 	case len(n.chat.waiting.missing) == 1:
 		return Tail

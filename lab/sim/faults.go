@@ -115,6 +115,7 @@ func (h *host) rot(share float64, i int) {
 		for k := range files {
 			if files[k].whole && rng.Float64() < share {
 				files[k].rotten = true
+				h.disk.losses++
 			}
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/calibration"
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
+	"github.com/kestrel-commons/kestrel/lab/uplinks"
 )
 
 // host is one machine: its link, its disk, and the process that runs on it.
@@ -39,6 +40,10 @@ type host struct {
 	turns    []Turn
 	needs    []plan.Need
 	nextTurn int
+	// neededSlices holds, for each turn, the serial numbers of the slices that it is the first to need.
+	neededSlices []bitset
+	// delivered says what became of the weights that have arrived from the host since the accountant's last look.
+	delivered uplinks.Account
 	// sentBytes is how many bytes of weights the host has sent since the scenario's clock started.
 	sentBytes int64
 	// circuits lists the ends of the connections that the host relays, if it is a tracker.

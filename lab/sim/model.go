@@ -17,6 +17,8 @@ type model struct {
 	dense  int
 	bytes  int64
 	slices []manifest.Slice
+	// firstSerial is the serial number of the model's first slice: see world.serial.
+	firstSerial int
 	// all lists the index of every slice of the model.
 	all []uint32
 	// seeded holds, for each slice, the chunks that a seed has sent at least once.

@@ -3,6 +3,7 @@ package sim
 import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/lab/scenario"
+	"github.com/kestrel-commons/kestrel/lab/uplinks"
 )
 
 // Result is the outcome of a run.
@@ -16,6 +17,9 @@ type Result struct {
 	RepairsS []float64
 	RunS     float64
 	Traffic
+	Uplinks uplinks.Ledger
+	// UntilS is Options.UntilS if that stopped the run, and otherwise zero.
+	UntilS float64
 	// Timeline has one sample for each second. It is empty unless Options.Explain was set.
 	Timeline []Sample
 }
@@ -31,8 +35,10 @@ type Turn struct {
 	// FirstTokenS is the time from the request to the reply's first token.
 	FirstTokenS float64 `json:"first_token_s"`
 	Failed      bool    `json:"failed,omitempty"`
-	// Struck says that a fault hit the chatter itself, which leaves the turn out of the figures.
+	// Struck says that a fault hit the chatter itself, or that the run was stopped before the turn began. That leaves the turn out of the figures.
 	Struck bool `json:"struck,omitempty"`
+	// Open says that the run was stopped early, during the turn. StallS is then the least that the turn could still have had.
+	Open bool `json:"open,omitempty"`
 	// LostS divides the excess among its causes, if the run was explained.
 	LostS *[Causes]float64 `json:"lost_s,omitempty"`
 }
@@ -108,6 +114,9 @@ func (w *world) countWeights(s *socket, ref manifest.Ref, chunks manifest.ChunkS
 func (w *world) conclude() Result {
 	r := w.result
 	r.RunS = w.nowS()
+	if w.stoppedEarly() {
+		r.UntilS = w.UntilS
+	}
 	for _, unfinished := range w.repairs {
 		r.RepairsS = append(r.RepairsS, r.RunS-unfinished.fromS)
 	}
@@ -119,7 +128,12 @@ func (w *world) conclude() Result {
 			if i < h.nextTurn {
 				r.NeededBytes += int64(1e6 * h.needs[i].MB(w.model(h.Chat.Model).spec))
 			} else {
-				t.Struck = h.process != nil && (!h.live() || h.process.pauses > 0)
+				t.Struck = w.stoppedEarly() || (h.process != nil && (!h.live() || h.process.pauses > 0))
+			}
+			if w.stoppedEarly() && h.live() && h.process.node.chat.turn == &h.turns[i] {
+				t.Open = true
+				t.Failed = false
+				t.StallS = h.process.node.chat.leastStallS()
 			}
 			if t.Failed {
 				t.StallS = max(w.plan.Scenario.LimitS-t.BeganS, t.FloorS)

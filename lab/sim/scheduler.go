@@ -51,7 +51,8 @@ func (n *node) receive(s *socket, payload any) {
 			n.sched.Cheated(from)
 			return
 		}
-		n.store(from, m)
+		fate := n.fateOf(m.ref) // Storing the chunks may end the turn.
+		s.far.owner.countDelivery(m, fate, n.store(from, m))
 	case wire.Message:
 		if r, ok := m.(*wire.Refuse); ok && r.Busy && s.far.owner.Role == scenario.Seed {
 			n.extendDeadlines(r.Ref, (*fetch).seedBusy)
@@ -61,21 +62,26 @@ func (n *node) receive(s *socket, payload any) {
 	}
 }
 
-func (n *node) store(from wire.PeerID, f *frame) {
+// store takes sound chunks, and returns how many of their bytes were new to the disk.
+func (n *node) store(from wire.PeerID, f *frame) (freshBytes int) {
 	if n.sched.InTransit(f.ref) {
 		n.sched.Opened(f.ref, manifest.ChunkSet{})
 		n.sched.Arrived(from, f.ref, f.chunks, f.heldMs, true)
-		return
+		return 0
 	}
 	if f.hashes && !n.disk.file(f.ref).isOpen() {
 		n.takeHashes(f.ref)
 	}
 	kept := n.disk.file(f.ref).isOpen()
+	if kept {
+		freshBytes = spanBytes(n.w.slice(f.ref), f.chunks.Minus(n.disk.chunks(f.ref)))
+	}
 	whole := kept && n.put(f.ref, f.chunks)
 	n.sched.Arrived(from, f.ref, f.chunks, f.heldMs, kept)
 	if whole {
 		n.finish(f.ref)
 	}
+	return freshBytes
 }
 
 // takeHashes begins to store a slice whose chunk hashes have arrived, if it is wanted.

@@ -44,8 +44,10 @@ type Options struct {
 	Calibrated bool
 	// Luck is a second random seed. It changes the nodes' own choices, and nothing of the plan.
 	Luck int
-	// Explain fills in Turn.LostS and Result.Timeline. It changes nothing else but the time taken.
+	// Explain fills in Turn.LostS, Result.Timeline and the reasons for which uplinks idled. It changes nothing else but the time taken.
 	Explain bool
+	// UntilS stops the run early, at that time on the scenario's clock, unless it is zero. See Turn.Open.
+	UntilS float64
 }
 
 // DefaultOptions returns those that match a run in the lab.
@@ -63,6 +65,8 @@ type world struct {
 	// models holds every model, indexed by ModelID.
 	models    []*model
 	published []*model
+	// slices is how many slices all models have together.
+	slices int
 	// hosts holds every host, indexed by its node's ID.
 	hosts    []*host
 	trackers []*host
@@ -93,6 +97,8 @@ func Run(p *plan.Plan, needs [][]plan.Need, opts Options) (Result, error) {
 		if err != nil {
 			return Result{}, err
 		}
+		m.firstSerial = w.slices
+		w.slices += m.Len()
 		w.models = append(w.models, m)
 	}
 	for i := range p.Nodes {
@@ -181,13 +187,37 @@ func (w *world) play() {
 	for i, e := range w.plan.Scenario.Events {
 		w.await(e.AtS, func() { w.injectFault(i) })
 	}
-	if w.Explain {
-		w.explain()
-	}
+	w.observe()
 	w.runUntil(func() bool {
 		w.checkRepairs()
-		return w.nowS() >= w.plan.Scenario.LimitS || (!w.busy() && len(w.repairs) == 0)
+		return w.nowS() >= w.plan.Scenario.LimitS || w.stoppedEarly() || (!w.busy() && len(w.repairs) == 0)
 	})
+}
+
+// stoppedEarly reports whether the run has reached Options.UntilS before its own limit.
+func (w *world) stoppedEarly() bool {
+	return w.UntilS > 0 && w.nowS() >= w.UntilS && w.nowS() < w.plan.Scenario.LimitS
+}
+
+// observe starts to look at the swarm at intervals.
+func (w *world) observe() {
+	accountant := newAccountant(w)
+	var x *holdings
+	var e *explainer
+	if w.Explain {
+		x = newHoldings(w)
+		e = newExplainer(w, x)
+	}
+	var look func()
+	look = func() {
+		w.after(lookPeriod, look)
+		if w.Explain {
+			x.update()
+			e.look()
+		}
+		accountant.look(x)
+	}
+	w.after(lookPeriod, look)
 }
 
 // await schedules an event, and keeps the run from ending until it has happened.

@@ -151,9 +151,7 @@ func TestEvents(t *testing.T) {
 }
 
 func TestALoneChatIsAsSlowAsTheSeed(t *testing.T) {
-	opts := sim.DefaultOptions()
-	opts.Explain = true
-	r := run(t, opts, "count: 40", "count: 1", "count: 8", "count: 0", "turns: 2", "turns: 1", "count: 1, links: [{down: 200, up: 200", "count: 1, links: [{down: 200, up: 20")
+	r := run(t, explained(), lone...)
 	turn := r.Turns[0]
 	leastS := float64(r.NeededBytes) * 8 / 20e6
 	if turn.StallS < leastS-1 || turn.StallS > 1.2*leastS {

@@ -41,6 +41,9 @@ func Compare(before, after []Outcome) (Comparison, error) {
 	var c Comparison
 	for _, b := range before {
 		i := slices.IndexFunc(after, func(a Outcome) bool { return a.Name == b.Name && a.Seed == b.Seed })
+		if i >= 0 && after[i].UntilS != b.UntilS {
+			return c, fmt.Errorf("%s was stopped at different times in the two sweeps; run both with the same --until", b.label())
+		}
 		if i >= 0 {
 			c.pairs = append(c.pairs, pair{b.label(), withLiarsOf(b, after[i]).Totals(), withLiarsOf(after[i], b).Totals()})
 		}
@@ -125,6 +128,9 @@ func (c Comparison) Print(w io.Writer, extremes int) {
 // verdict says whether a change is clear. A bootstrap of a few swarms cannot tell.
 func (c Comparison) verdict(ch Change) string {
 	const fewest = 8
+	if ch.Name == efficiencyName {
+		ch = Change{Low: -ch.High, High: -ch.Low}
+	}
 	switch {
 	case len(c.pairs) < fewest:
 		return ""

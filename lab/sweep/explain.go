@@ -24,6 +24,8 @@ func (s *Swarm) Explain(w io.Writer, r sim.Result, slowest int) {
 		excess := fmt.Sprintf("%.1f", t.ExcessS())
 		if t.Failed {
 			excess = "failed"
+		} else if t.Open {
+			excess = ">" + excess
 		}
 		fmt.Fprintf(table, "\n%s\t%d\t%s\t%s\t%.1f\t%.1f\t%s\t%.1f\t%.1f\t",
 			n.Name(), t.Turn.Turn, n.Link, n.NAT, t.BeganS, t.FloorS, excess, t.IdealStallS-t.FloorS, t.BestStallS-t.FloorS)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/lab/sim"
+	"github.com/kestrel-commons/kestrel/lab/uplinks"
 )
 
 // Totals holds the figures of one swarm, or their sums over several.
@@ -20,11 +21,16 @@ type Totals struct {
 	// RepairS is how many seconds a swarm's longest repair took.
 	RepairS float64
 	sim.Traffic
+	// PeakBytes is the capacity of the uplinks at the peak, and PeakNeededBytes is how much of it the current turns needed.
+	PeakBytes, PeakNeededBytes float64
 }
 
 // Totals returns the swarm's figures.
 func (o *Outcome) Totals() Totals {
 	t := Totals{Swarms: 1, Turns: len(o.Turns), Traffic: o.Traffic, Repairing: min(len(o.RepairsS), 1), RepairS: Percentile(o.RepairsS, 100)}
+	peak := o.Uplinks.Peak.Total()
+	t.PeakBytes = peak.CapacityBytes
+	t.PeakNeededBytes = peak.Bytes[uplinks.Needed]
 	var excess, ideal, best, first, later []float64
 	for _, turn := range o.Turns {
 		if turn.Failed {
@@ -63,13 +69,21 @@ func (t *Totals) add(u Totals) {
 	t.LaterP50S += u.LaterP50S
 	t.Repairing += u.Repairing
 	t.RepairS += u.RepairS
+	t.PeakBytes += u.PeakBytes
+	t.PeakNeededBytes += u.PeakNeededBytes
 	t.Add(u.Traffic)
 }
 
 // MarginS is the p99 excess less the yardstick.
 func (t Totals) MarginS() float64 { return t.P99S - t.YardstickS }
 
-// A figure is a ratio of sums over swarms. For all of them, less is better.
+// EfficiencyPercent is the share of the uplinks that carried what the current turns needed at the peak, or zero if there was none.
+func (t Totals) EfficiencyPercent() float64 { return 100 * ratio(t.PeakNeededBytes, t.PeakBytes) }
+
+// efficiencyName names the only figure of which more is better.
+const efficiencyName = "efficiency, %"
+
+// A figure is a ratio of sums over swarms.
 type figure struct {
 	name string
 	of   func(Totals) float64
@@ -83,6 +97,7 @@ func figures() []figure {
 		{"margin, s", func(t Totals) float64 { return ratio(t.MarginS(), t.Swarms) }},
 		{"first turns' median excess, s", func(t Totals) float64 { return ratio(t.FirstP50S, t.Swarms) }},
 		{"later turns' median excess, s", func(t Totals) float64 { return ratio(t.LaterP50S, t.Swarms) }},
+		{efficiencyName, Totals.EfficiencyPercent},
 		{"seed repeats", func(t Totals) float64 { return ratio(t.SeedBytes, t.SeedDistinctBytes) }},
 		{"seed share, %", func(t Totals) float64 { return 100 * ratio(t.SeedToChatterBytes, t.ChatterBytes) }},
 		{"tracker share, %", func(t Totals) float64 { return 100 * ratio(t.CircuitBytes, t.ChatterBytes) }},

@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 	"text/tabwriter"
+
+	"github.com/kestrel-commons/kestrel/lab/uplinks"
 )
 
 // newTable returns a writer whose tab-ended cells are aligned on the right.
@@ -22,12 +24,17 @@ func Summarise(w io.Writer, outcomes []Outcome, worst int) {
 	var rows []row
 	var all Totals
 	var tookS float64
-	var profiled int
+	var profiled, stopped int
+	var ledger uplinks.Ledger
 	for i := range outcomes {
 		o := &outcomes[i]
 		rows = append(rows, row{o, o.Totals()})
 		tookS += o.TookS
 		all.add(rows[i].Totals)
+		ledger.Add(&o.Uplinks)
+		if o.UntilS > 0 {
+			stopped++
+		}
 		if o.Profile {
 			profiled++
 		}
@@ -36,19 +43,23 @@ func Summarise(w io.Writer, outcomes []Outcome, worst int) {
 
 	table := newTable(w)
 	if worst > 0 {
-		fmt.Fprintln(table, "swarm/seed\tnodes\tp99\tyardstick\tmargin\tmean\tideal\tfailed\trepeats\toverfetch\trepair\ttook\t")
+		fmt.Fprintln(table, "swarm/seed\tnodes\tp99\tyardstick\tmargin\tmean\tideal\tfailed\tefficiency\trepeats\toverfetch\trepair\ttook\t")
 	}
 	for _, r := range rows[:min(worst, len(rows))] {
 		t := r.Totals
-		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%d\t%.2f\t%.2f\t%.0f\t%.1f\t\n", r.label(), r.Nodes, t.P99S, t.YardstickS, t.MarginS(),
-			t.MeanS, t.IdealMeanS, t.Failed, ratio(t.SeedBytes, t.SeedDistinctBytes), ratio(t.ChatterBytes, t.NeededBytes), t.RepairS, r.TookS)
+		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%d\t%.0f\t%.2f\t%.2f\t%.0f\t%.1f\t\n", r.label(), r.Nodes, t.P99S, t.YardstickS, t.MarginS(),
+			t.MeanS, t.IdealMeanS, t.Failed, t.EfficiencyPercent(), ratio(t.SeedBytes, t.SeedDistinctBytes), ratio(t.ChatterBytes, t.NeededBytes), t.RepairS, r.TookS)
 	}
 	table.Flush()
 	if len(rows) > 1 {
 		printCauses(w, outcomes)
 	}
+	printUplinks(w, &ledger)
 	fmt.Fprintf(w, "\nswarms: %d, turns: %d, simulated in %.0f s of one core\n", all.Swarms, all.Turns, tookS)
 	fmt.Fprintf(w, "swarms with a usage profile: %d\n", profiled)
+	if stopped > 0 {
+		fmt.Fprintf(w, "swarms that were stopped early: %d. Their open turns count with the least excess that they could still have had.\n", stopped)
+	}
 	for _, f := range figures() {
 		fmt.Fprintf(w, "%-30s %8.3f\n", f.name, f.of(all))
 	}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/lab/plan"
 	"github.com/kestrel-commons/kestrel/lab/sim"
+	"github.com/kestrel-commons/kestrel/lab/uplinks"
 )
 
 // Outcome is how one swarm did.
@@ -27,10 +28,13 @@ type Outcome struct {
 	// Profile says that some model was published with a usage profile.
 	Profile bool `json:"profile"`
 	// TookS is how many seconds of real time the simulation took.
-	TookS    float64     `json:"took_s"`
-	RepairsS []float64   `json:"repairs_s"`
-	Traffic  sim.Traffic `json:"traffic"`
-	Turns    []Turn      `json:"turns"`
+	TookS    float64        `json:"took_s"`
+	RepairsS []float64      `json:"repairs_s"`
+	Traffic  sim.Traffic    `json:"traffic"`
+	Uplinks  uplinks.Ledger `json:"uplinks"`
+	// UntilS is the time at which the run was stopped early, or zero if it was not.
+	UntilS float64 `json:"until_s,omitempty"`
+	Turns  []Turn  `json:"turns"`
 }
 
 // Turn is a turn that counts, with its stalls in the two ideal swarms.

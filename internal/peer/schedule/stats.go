@@ -41,3 +41,8 @@ func (s *Scheduler) Stats() Stats {
 
 // Load returns the capacity of the uplink as measured so far, and the share of it that is in use.
 func (s *Scheduler) Load() (upBytesPerS int64, load float64) { return s.upload.link.report() }
+
+// Serving reports whether any neighbour's ask is waiting here, or has been answered with chunks that the transport has not taken yet.
+func (s *Scheduler) Serving() bool {
+	return len(s.upload.requesters) > 0 || s.upload.link.unwritten > 0
+}
