@@ -34,8 +34,9 @@ The settings have the same names as the flags in kestrel donate --help.
 
 For max-upload, max-download, monthly-cap and cache, the value unlimited means no limit, and is saved as 0.
 
-If you lower a donor's disk, it deletes the copies that the swarm needs least, within a minute. If it holds
-the only known copy of a slice, it keeps that until another donor has one, unless you add --force.`,
+If you lower a donor's disk, it deletes the copies that the swarm needs least, within a minute. It keeps
+each until the swarm's seed, the model's web server or a donor that the operator trusts has proved its own copy,
+unless you add --force.`,
 		Example: "  kestrel config\n  kestrel config max-upload 5Mbit\n  kestrel config quiet-hours 18:00-23:00\n  kestrel config --unset max-upload",
 		Args:    takes(0, 2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -307,8 +308,8 @@ func describeVolunteer(w io.Writer, status control.Status) {
 		fmt.Fprintf(w, "This machine keeps %s for the swarm as a donor.\n", units.Bytes(status.DonatedBytes))
 	}
 	if status.ExcessBytes > 0 {
-		fmt.Fprintf(w, "The donor is %s over its disk limit, because it keeps each slice until another copy of it is found. "+
-			"To delete them now, run `kestrel config disk SIZE --force`.\n",
+		fmt.Fprintf(w, "The donor is %s over its disk limit, because it keeps each slice until another copy of it is proved "+
+			"by the swarm's seed, the model's web server or a donor that the operator trusts. To delete them now, run `kestrel config disk SIZE --force`.\n",
 			units.Bytes(status.ExcessBytes))
 	}
 	if t.Paused != "" {

@@ -35,9 +35,10 @@ func newLeaveCommand(env *environment) *cobra.Command {
 		Use:   "leave",
 		Short: "Stop donating: pass your copies to other donors, and free the disk",
 		Long: `Leave stops the donor, lets other donors download the slices that would otherwise have too few copies, and
-then deletes each donated slice once another holder has verified its own copy. It does that in every swarm
-that this machine has donated to. It keeps a slice of which no other copy is found, or that it cannot read,
-unless you add --force. For a week, that also goes for a version that the operator has withdrawn or replaced.
+then deletes each donated slice once the swarm's seed, the model's web server or a donor that the operator trusts
+has proved its own copy. It does that in every swarm that this machine has donated to. It keeps a slice that
+none of those proves, or that it cannot read, unless you add --force. For a week, that also goes for a version
+that the operator has withdrawn or replaced.
 The weights that your own chats have downloaded are not deleted.`,
 		Example: "  kestrel leave",
 		Args:    takes(0, 0),
@@ -161,7 +162,7 @@ func handOverAll(ctx context.Context, env *environment, deleteReplaced bool) (fi
 		}
 	}
 	if orphans > 0 && ctx.Err() == nil {
-		env.note("Kept %d slices whose model is unknown, because this donor has lost its manifest. No other donor has proved that it has them, "+
+		env.note("Kept %d slices whose model is unknown, because this donor has lost its manifest. No holder that the operator trusts has proved that it has them, "+
 			"so they may be the last copies. A donor deletes such slices once they have been kept for a week without a restart.", orphans)
 	}
 	return firstErr

@@ -68,6 +68,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		d.donor = donor.New(donor.Config{
 			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v, fetched}, Log: n.log,
 			AgesFile:     filepath.Join(n.swarmDir, swarmdir.Ages),
+			Web:          v.exchange,
 			OfOtherSwarm: ofOtherSwarm,
 			CheckDrive:   func() error { return watchOwnDrive(cfg.DataDir) },
 		})

@@ -32,6 +32,8 @@ type Peer struct {
 	// web downloads from models' web servers. A chatter shares it with a donor in the same process.
 	web          *httprange.Client
 	localTracker localTracker
+	// served remembers the files of the versions that a seed has served. It is nil for other peers.
+	served *store.Served
 	// paused holds the reason why the node is paused, or an empty string if it is not.
 	paused atomic.Pointer[string]
 }
@@ -50,12 +52,16 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 	}
 	p.localTracker.path = filepath.Join(p.swarmDir, localTrackerFile)
 	p.localTracker.invited = p.cfg.Invite.Trackers
+	if p.role == wire.Seed {
+		p.served = store.OpenServed(filepath.Join(p.swarmDir, servedDir))
+	}
 	p.trackerClient = trackerclient.New(trackerclient.Config{
 		Answered: p.localTracker.answeredAt,
 		Host:     p.host, Metadata: p.metadata, Holdings: holdings, Private: p.cfg.Private, Patience: p.cfg.Patience, Log: p.log,
 		Build:       p.cfg.Build,
 		PeersPath:   filepath.Join(p.swarmDir, swarmdir.Peers),
 		VoucherFile: filepath.Join(p.swarmDir, swarmdir.Voucher),
+		Served:      p.served, Upload: p.up,
 	})
 	standIns := standin.Config{
 		Host: p.host, Metadata: p.metadata, Holdings: holdings, Trackers: p.trackerClient, Private: p.cfg.Private, Log: p.log,

@@ -71,6 +71,9 @@ func (s *Seed) serve(snapshot publish.Snapshot) error {
 			sources = append(sources, store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes})
 		}
 	}
+	if err := s.served.SetListed(sources); err != nil {
+		s.log.Warn("the seed cannot record its models' files, so after a restart it may not prove a retired version to donors that need its room", "error", err)
+	}
 	errs := []error{s.origin.Set(sources...)}
 	_, err := s.metadata.Offer(snapshot.Envelope, manifests...)
 	errs = append(errs, err)
@@ -141,6 +144,9 @@ func (s *Seed) whyReplaced() string {
 	}
 	return reason + "; if it has not moved, run `kestrel catch-up --dry-run` here"
 }
+
+// servedDir, in a swarm's folder, has a seed's records of the versions that it has served.
+const servedDir = "served"
 
 // movedToFile holds the address at which another machine has taken this seed's place.
 const movedToFile = "moved-to"

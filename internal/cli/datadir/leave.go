@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -136,7 +137,7 @@ func checkNoneLeft(files []store.File) error {
 		return fmt.Errorf("this donor kept %s of weights, because some could not be read and passed on (%w); make them readable and try again, or delete them with `kestrel leave --force`",
 			keptBytes, unreadable)
 	case keptBytes > 0:
-		return fmt.Errorf("this donor kept %s of weights, because no other copy of them could be found, or its holders run too old a Kestrel to verify it; try again later, or delete them with `kestrel leave --force`", keptBytes)
+		return fmt.Errorf("this donor kept %s of weights, because %w; try again later, or free the disk now with `kestrel leave --force`", keptBytes, donor.ErrUnanchored)
 	}
 	return nil
 }

@@ -71,8 +71,12 @@ func (a Access) IsEnrolled(ticket Key) bool {
 	return slices.Contains(a.Enrolled, ticket) && a.Honours(ticket)
 }
 
-// MayWitness reports whether a donor with this ticket may act as a witness: one whose own copy of a
-// slice lets another donor delete theirs.
+// Trusts reports whether the operator answers for a donor with this ticket, so that its proof of a
+// slice is enough for another donor to delete its own copy. By default no donor is trusted.
+func (a Access) Trusts(ticket Key) bool { return a.Evicts() && a.MayWitness(ticket) }
+
+// MayWitness reports whether a donor with this ticket may be one of an eviction's three witnesses.
+// That is never enough for a deletion, which also needs a holder that the operator answers for.
 func (a Access) MayWitness(ticket Key) bool { return !a.Enrols() || a.IsEnrolled(ticket) }
 
 // EnrolledInvites returns how many enrolled invites have not been revoked.

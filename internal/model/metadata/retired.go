@@ -16,6 +16,8 @@ type Retired struct {
 	*manifest.Manifest
 	// Since is when this node learnt that the version was retired.
 	Since time.Time
+	// URL is the address that the last catalogue to list the version gave for it, if it was on a web server.
+	URL string
 
 	// envelope is the last signed catalogue that listed the manifest. It proves that the operator
 	// published the manifest.
@@ -101,7 +103,8 @@ func (s *state) has(h manifest.Hash) bool {
 // first, as they would be if they were retired now.
 func (s *state) withProofs() (all []Retired) {
 	for _, m := range s.models {
-		all = append(all, Retired{Manifest: m, Since: time.Now(), envelope: s.envelope, listedIn: s.catalog.Version, listedBy: s.catalog.Key})
+		entry, _ := s.catalog.Model(m.ID())
+		all = append(all, Retired{Manifest: m, Since: time.Now(), URL: entry.URL, envelope: s.envelope, listedIn: s.catalog.Version, listedBy: s.catalog.Key})
 	}
 	return append(all, s.retired...)
 }
@@ -189,7 +192,8 @@ func (f *folder) loadRecord(name string, h manifest.Hash, root catalog.Key) (r R
 		return Retired{}, nil, false
 	}
 	then, err := catalog.Verify(record.Envelope, root)
-	r = Retired{Since: record.Since, envelope: record.Envelope, listedIn: then.Version, listedBy: then.Key}
+	entry, _ := then.Model(h.ModelID())
+	r = Retired{Since: record.Since, URL: entry.URL, envelope: record.Envelope, listedIn: then.Version, listedBy: then.Key}
 	return r, record.Raw, err == nil && lists(then, h)
 }
 

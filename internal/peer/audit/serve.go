@@ -1,8 +1,11 @@
 package audit
 
 import (
+	"context"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
@@ -21,13 +24,21 @@ const (
 	sampleBurst = 64
 )
 
-// A witness reads whole slices, which has a limit of its own for each subnet. A slice counts as one read for each readBytes that
-// it has, or part of that.
-const (
-	readBytes = 2 << 20
-	readsPerS = 10
-	readBurst = 512
-)
+// A readLimit is how much a witness reads for one subnet. A slice counts as one read for each readBytes that it has, or part of that.
+type readLimit struct {
+	readBytes int
+	perS      rate.Limit
+	burst     int
+}
+
+// donorReads keeps strangers from wearing a volunteer's disk.
+func donorReads() readLimit { return readLimit{readBytes: 2 << 20, perS: 10, burst: 512} }
+
+// seedReads is about what an SSD reads, since by default every deletion in the swarm waits for a seed (journal/whom-to-trust.md).
+func seedReads() readLimit { return readLimit{readBytes: 4 << 20, perS: 128, burst: 1024} }
+
+// proofBytes is the most that one proof takes of the uplink.
+const proofBytes = 3000
 
 // scanBytes is roughly how much a witness reads at a time.
 const scanBytes = 1 << 20
@@ -44,6 +55,10 @@ type Node struct {
 	Dropped func(manifest.Hash) bool
 	// Find, if it is set, returns a slice that it may prove as a witness although it lacks the challenger's manifest.
 	Find func(manifest.Hash) (manifest.Slice, bool)
+	// Served, if it is set, has the files from which a seed proves the slices of retired versions.
+	Served *store.Served
+	// Upload, if it is set, is the owner's cap on the rate of upload. A seed's proofs are many enough to count against it.
+	Upload *rate.Limiter
 }
 
 // prover answers audits, by sending proofs that this node has the slices that were asked about.
@@ -52,7 +67,9 @@ type prover struct {
 	holdings store.Reader
 	node     Node
 	samples  *network.SubnetLimiter
+	limit    readLimit
 	reads    *network.SubnetLimiter
+	upload   *network.Cap
 }
 
 // Serve makes host answer challenges from the slices in holdings.
@@ -60,8 +77,14 @@ func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, node
 	p := &prover{
 		meta: meta, holdings: holdings, node: node,
 		samples: network.NewSubnetLimiter(samplesPerS, sampleBurst),
-		reads:   network.NewSubnetLimiter(readsPerS, readBurst),
+		limit:   donorReads(),
+		upload:  network.NewCap(nil),
 	}
+	if host.Self().Role == wire.Seed {
+		p.limit = seedReads()
+		p.upload = network.NewCap(node.Upload)
+	}
+	p.reads = network.NewSubnetLimiter(p.limit.perS, p.limit.burst)
 	host.Handle(network.Proof, p.serve)
 }
 
@@ -107,34 +130,34 @@ func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.M
 		if !ok || (c.Keeper && !p.keeps(c, slice)) {
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched})
 		}
-		proved, err := p.prove(slice, spot)
+		made, err := p.prove(slice, spot.Offset)
 		if err != nil {
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched})
 		}
-		messages = append(messages, proved...)
+		messages = append(messages, made.messages(slice, spot)...)
 	}
 	return messages
 }
 
 // testify answers a donor that wants to delete its own copies. Each slice's answer is sent as soon as the slice has been read.
 func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+	defer cancel()
 	for i, spot := range c.Spots {
-		slice, known := p.meta.KeptSlice(spot.Ref)
-		if !known && i < len(c.Hashes) && p.node.Find != nil {
-			slice, known = p.node.Find(c.Hashes[i])
-		}
-		kept := known && p.keeps(c, slice)
+		slice, read := p.reading(c, i)
 		// A donor that leaves may ask about many slices that this donor lacks, which costs no reading. Others count those
 		// questions too, since what they hold tells of their owners' chats.
-		if (kept || !p.node.Keeper()) && !p.reads.Allow(to.Subnet()) {
+		if (read != nil || !p.node.Keeper()) && !p.reads.Allow(to.Subnet()) {
 			return wire.Write(to, &wire.Refuse{Ref: spot.Ref, Busy: true})
 		}
 		answer := []wire.Message{&wire.Refuse{Ref: spot.Ref}}
-		if kept {
-			p.reads.Charge(to.Subnet(), (slice.Bytes-1)/readBytes)
-			// The last step is to ask again whether the slice is kept, because its deletion may have begun during the reading.
-			if proved, err := p.prove(slice, spot); err == nil && p.verify(slice) == nil && p.keeps(c, slice) {
-				answer = append([]wire.Message{&wire.Verified{Ref: spot.Ref}}, proved...)
+		if read != nil && spot.Offset < slice.Bytes {
+			p.reads.Charge(to.Subnet(), (slice.Bytes-1)/p.limit.readBytes)
+			if err := p.upload.Wait(ctx, to.Subnet(), proofBytes, proofBytes); err != nil {
+				return err
+			}
+			if made, err := read(); err == nil {
+				answer = append([]wire.Message{&wire.Verified{Ref: spot.Ref}}, made.messages(slice, spot)...)
 			}
 		}
 		if err := wire.Write(to, answer...); err != nil {
@@ -144,6 +167,44 @@ func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
 	return nil
 }
 
+// reading returns the slice of a challenge's spot i, and a function that verifies all of it and makes the proof. The function is nil
+// if the challenger may not rely on this node for that slice.
+func (p *prover) reading(c *wire.Challenge, i int) (manifest.Slice, func() (proof, error)) {
+	spot := c.Spots[i]
+	slice, known := p.meta.KeptSlice(spot.Ref)
+	if !known && i < len(c.Hashes) && p.node.Find != nil {
+		slice, known = p.node.Find(c.Hashes[i])
+	}
+	if known && p.keeps(c, slice) {
+		return slice, func() (proof, error) {
+			made, err := p.prove(slice, spot.Offset)
+			if err == nil {
+				err = p.verify(slice)
+			}
+			if err == nil { // Reopening syncs the file, which may have been written to during the reading.
+				err = p.holdings.Reopen(slice.Hash)
+			}
+			// The last step is to ask again whether the slice is kept, because its deletion may have begun during the reading.
+			if err == nil && !p.keeps(c, slice) {
+				err = store.ErrMissing
+			}
+			return made, err
+		}
+	}
+	if p.node.Served != nil && i < len(c.Hashes) && !c.Keeper {
+		if slice, known := p.node.Served.Find(c.Hashes[i]); known {
+			return slice, func() (proof, error) {
+				hashes, chunk, err := p.node.Served.Sample(slice.Hash, spot.Offset)
+				if err != nil {
+					return proof{}, err
+				}
+				return prove(hashes, chunk, spot.Offset), nil
+			}
+		}
+	}
+	return manifest.Slice{}, nil
+}
+
 // keeps reports whether the challenger may rely on this node's copy of a slice. A deletion that ends between the checks has made
 // the slice cease to be durable, so that check comes last.
 func (p *prover) keeps(c *wire.Challenge, slice manifest.Slice) bool {
@@ -151,19 +212,23 @@ func (p *prover) keeps(c *wire.Challenge, slice manifest.Slice) bool {
 	return qualifies && !p.node.Deleting(slice.Hash) && p.holdings.Durable(slice.Hash)
 }
 
-// prove returns the messages that prove one position in a slice, from the file that has the slice's name now.
-func (p *prover) prove(slice manifest.Slice, spot wire.Spot) ([]wire.Message, error) {
-	if !p.holdings.Durable(slice.Hash) || spot.Offset >= slice.Bytes {
-		return nil, store.ErrMissing
+// prove makes the proof for one position in a slice, from the file that has the slice's name now.
+func (p *prover) prove(slice manifest.Slice, offset int) (proof, error) {
+	if !p.holdings.Durable(slice.Hash) || offset >= slice.Bytes {
+		return proof{}, store.ErrMissing
 	}
 	if err := p.holdings.Reopen(slice.Hash); err != nil {
-		return nil, err
+		return proof{}, err
 	}
-	made, err := p.read(slice, spot.Offset)
+	return p.read(slice, offset)
+}
+
+// messages returns a proof as it is sent.
+func (p proof) messages(slice manifest.Slice, spot wire.Spot) []wire.Message {
 	return []wire.Message{
-		&wire.Hashes{Ref: spot.Ref, Data: made.path},
-		&wire.Chunks{Ref: spot.Ref, First: spot.Offset / slice.ChunkBytes, Count: 1, Data: made.leaf},
-	}, err
+		&wire.Hashes{Ref: spot.Ref, Data: p.path},
+		&wire.Chunks{Ref: spot.Ref, First: spot.Offset / slice.ChunkBytes, Count: 1, Data: p.leaf},
+	}
 }
 
 // verify reads all of a slice. The holdings check every chunk that is read against its hash.

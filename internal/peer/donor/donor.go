@@ -2,7 +2,7 @@
 //
 // A donor fetches the slices that its tracker assigns. The store and the tracker client make sure that a slice is reported
 // only once it is verified and safely on the disk. Trackers may be wrong, or may disagree, so the donor checks
-// for itself that other copies exist before it deletes a slice. The file witness.go has that rule.
+// for itself that a copy which the operator answers for exists before it deletes a slice. The file grounds.go has that rule.
 package donor
 
 import (
@@ -35,6 +35,8 @@ type Config struct {
 	Metadata *metadata.Store
 	Store    *store.Store
 	Fetcher  Fetcher
+	// Web asks models' web origins for their proofs. If it is nil, they are no anchors.
+	Web WebVerifier
 	// Log receives warnings and debugging messages. It may be nil.
 	Log *slog.Logger
 

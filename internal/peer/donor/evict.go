@@ -106,12 +106,18 @@ func (d *Donor) evictWith(ctx context.Context, series *evictor, e wire.Eviction)
 	if len(proofs) < wire.Floor {
 		return false
 	}
+	if !anyFromAnchor(signed, proofs...) { // The catalogue is from a program that is too old to say whom to trust.
+		yield()
+		if proof, found := d.findAnchorsProof(ctx, claims[0].Samples[0]); found {
+			proofs = append(proofs, proof)
+		}
+	}
 	if d.cfg.Metadata.Catalog().Version != signed.Version {
 		// Keep the slice, because the catalogue has changed meanwhile. This donor may now be enrolled, and another may have deleted
 		// its own copy on the strength of this one.
 		return false
 	}
-	return d.removeOn(slice.Hash, proofs...)
+	return d.remove(slice.Hash, grounds{proofs: proofs})
 }
 
 // gatherProofs returns the testimony of up to three (wire.Floor) of the given donors that they have a slice. It examines only that

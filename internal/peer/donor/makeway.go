@@ -16,12 +16,13 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A donor offers the room of a withdrawn or replaced model to its tracker, but deletes one of those slices only on a witness's
-// word (witness.go), whether for an order or for its owner's limits. So no tracker, however wrong, can have the last copy deleted
+// A donor offers the room of a withdrawn or replaced model to its tracker, but deletes one of those slices only on an anchor's
+// proof (grounds.go), whether for an order or for its owner's limits. So no tracker, however wrong, can have the last copy deleted
 // within its week. The operator can, by signing a catalogue that discards the retired models, and the owner can force it.
 //
-// The donor goes through its obsolete slices once, as far as room is needed. Those that are then left seem to be last copies,
-// so it stops offering their room for a while.
+// A seed or a web origin proves such a slice, but only donors serve it to the conversations that began with that version. So the
+// donor first goes through its obsolete slices for those that another donor keeps, and only then through the rest, as far as room is
+// needed. Those that are then left seem to be last copies, so it stops offering their room for a while.
 
 const (
 	// minWithholding and maxWithholding bound how long that is. It doubles for as long as no slice can be deleted.
@@ -42,8 +43,10 @@ type wayMaker struct {
 	version uint64
 	// untried lists the slices that the search has yet to come to, the next one last.
 	untried []manifest.Hash
-	// failed holds the witnesses that have not answered during the search.
-	failed map[wire.PeerID]bool
+	// lastResort means that the search is going through the slices a second time, for those that no other donor may keep.
+	lastResort bool
+	// failed holds the anchors that have not answered during the search.
+	failed map[anchorID]bool
 	pause  time.Duration
 }
 
@@ -95,13 +98,17 @@ func (d *Donor) makeWay(ctx context.Context) {
 		if w.version != signed.Version {
 			w.begin(signed.Version, d.cfg.Store.Obsolete())
 		}
+		if len(w.untried) == 0 && !w.lastResort {
+			w.untried = shuffled(d.cfg.Store.Obsolete())
+			w.lastResort = true
+		}
 		if len(w.untried) == 0 {
 			w.end()
 			return
 		}
 		if signed.DiscardsRetired() && d.cfg.Trackers.Current() && len(d.cfg.Metadata.Missing()) == 0 {
 			if hash := w.next(); d.mayMakeWay(hash) {
-				d.cfg.Store.Remove(hash)
+				d.remove(hash, grounds{waiver: operatorDiscarded})
 			}
 			continue
 		}
@@ -110,11 +117,15 @@ func (d *Donor) makeWay(ctx context.Context) {
 }
 
 func (w *wayMaker) begin(version uint64, obsolete []manifest.Hash) {
-	// In a random order, two donors seldom need each other as witnesses for one slice at the same time.
-	rand.Shuffle(len(obsolete), func(i, j int) { obsolete[i], obsolete[j] = obsolete[j], obsolete[i] })
 	w.version = version
-	w.untried = obsolete
-	w.failed = make(map[wire.PeerID]bool)
+	w.untried = shuffled(obsolete) // In a random order, two donors seldom need each other as witnesses for one slice at the same time.
+	w.lastResort = false
+	w.failed = make(map[anchorID]bool)
+}
+
+func shuffled[T any](list []T) []T {
+	rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	return list
 }
 
 func (w *wayMaker) next() manifest.Hash {
@@ -156,7 +167,7 @@ func (d *Donor) obsoleteSample(hash manifest.Hash) (audit.Sample, bool) {
 	return d.orphanSample(hash)
 }
 
-// makeWayFrom asks the candidates' other holders in turn, and deletes those that one of them proves, while room is lacking.
+// makeWayFrom asks the candidates' anchors in turn, and deletes those that one of them proves, while room is lacking.
 func (d *Donor) makeWayFrom(ctx context.Context, candidates []holding) {
 	refs := make([]manifest.Ref, len(candidates))
 	for i, c := range candidates {
@@ -165,27 +176,20 @@ func (d *Donor) makeWayFrom(ctx context.Context, candidates []holding) {
 	lookup, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
 	lists, _ := d.cfg.Trackers.Holders(lookup, refs) // If no tracker answers, every copy counts as the last.
-	holders := make(map[manifest.Ref][]wire.Source)
-	var witnesses []wire.Source
+	var anchors []anchor
+	samples := make(map[anchorID][]audit.Sample)
 	for i, list := range lists {
-		holders[refs[i]] = list
-		for _, s := range list {
-			if !slices.ContainsFunc(witnesses, func(w wire.Source) bool { return w.ID == s.ID }) {
-				witnesses = append(witnesses, s)
+		for _, a := range d.anchorsInSearch(candidates[i].Slice.Hash, list) {
+			if len(samples[a.id()]) == 0 {
+				anchors = append(anchors, a)
 			}
+			samples[a.id()] = append(samples[a.id()], candidates[i].Sample)
 		}
 	}
-	rand.Shuffle(len(witnesses), func(i, j int) { witnesses[i], witnesses[j] = witnesses[j], witnesses[i] })
-	for _, w := range witnesses {
-		var samples []audit.Sample
-		for _, c := range candidates {
-			named := slices.ContainsFunc(holders[c.Ref], func(s wire.Source) bool { return s.ID == w.ID })
-			if named && d.cfg.Store.Has(c.Slice.Hash) {
-				samples = append(samples, c.Sample)
-			}
-		}
-		if len(samples) > 0 && !d.way.failed[w.ID] && d.lackingBytes() > 0 {
-			d.way.failed[w.ID] = d.makeWayOn(ctx, w.Peer, samples) != nil && ctx.Err() == nil
+	for _, a := range shuffled(anchors) {
+		left := slices.DeleteFunc(samples[a.id()], func(s audit.Sample) bool { return !d.cfg.Store.Has(s.Slice.Hash) })
+		if len(left) > 0 && !d.way.failed[a.id()] && d.lackingBytes() > 0 {
+			d.way.failed[a.id()] = d.makeWayOn(ctx, a, left) != nil && ctx.Err() == nil
 		}
 	}
 	if d.lackingBytes() <= 0 { // Those that are left were not needed, and need not be last copies.
@@ -195,13 +199,32 @@ func (d *Donor) makeWayFrom(ctx context.Context, candidates []holding) {
 	}
 }
 
-// makeWayOn deletes those of some slices that a witness proves, while room is lacking. It returns an error if the witness
+// anchorsInSearch returns the anchors to ask about a slice at this stage of the search. Where donors are trusted, they are asked
+// first, and the origins as a last resort. Elsewhere no donor's proof counts, and the holder that ranks highest for a slice leaves it
+// until last.
+func (d *Donor) anchorsInSearch(hash manifest.Hash, holders []wire.Source) []anchor {
+	anchors := d.anchorsOf(hash, holders)
+	if d.cfg.Metadata.Catalog().Evicts() {
+		return slices.DeleteFunc(anchors, func(a anchor) bool { return (a.onWeb() || d.isSeed(a.peer.ID)) != d.way.lastResort })
+	}
+	self := d.cfg.Host.Self().ID
+	outranked := slices.ContainsFunc(holders, func(h wire.Source) bool { return !d.isSeed(h.ID) && wire.Outranks(hash, h.ID, self) })
+	if outranked || d.way.lastResort {
+		return anchors
+	}
+	return nil
+}
+
+// makeWayOn deletes those of some slices that an anchor proves, while room is lacking. It returns an error if the anchor
 // stops answering.
-func (d *Donor) makeWayOn(ctx context.Context, witness wire.Peer, samples []audit.Sample) error {
-	claim := audit.Claim{Peer: witness, Keeper: !slices.Contains(d.cfg.Metadata.Catalog().Seeds, witness.ID), Patience: witnessTimeout}
+func (d *Donor) makeWayOn(ctx context.Context, a anchor, samples []audit.Sample) error {
 	for heard := time.Now(); d.lackingBytes() > 0; {
-		claim.Samples = samples
-		err := d.makeWayOnClaim(ctx, claim)
+		err := d.askAnchor(ctx, a, samples, witnessTimeout, func(hash manifest.Hash, proof audit.Testimony) bool {
+			if d.lackingBytes() > 0 && d.mayMakeWay(hash) && d.remove(hash, grounds{proofs: []audit.Testimony{proof}}) {
+				d.way.pause = 0
+			}
+			return d.lackingBytes() > 0
+		})
 		var excused *audit.ExcusedError
 		if !errors.As(err, &excused) {
 			return err
@@ -215,21 +238,4 @@ func (d *Donor) makeWayOn(ctx context.Context, witness wire.Peer, samples []audi
 		}
 	}
 	return nil
-}
-
-func (d *Donor) makeWayOnClaim(ctx context.Context, claim audit.Claim) error {
-	var hashes []manifest.Hash
-	for _, s := range claim.Samples {
-		hashes = append(hashes, s.Slice.Hash)
-	}
-	defer d.cfg.Trackers.Deleting(hashes...)()
-	ctx, cancel := context.WithTimeout(ctx, challengeTimeout)
-	defer cancel()
-	testimony, err := d.examineWitness(ctx, claim)
-	for _, s := range testimony.Proved {
-		if d.lackingBytes() > 0 && d.mayMakeWay(s.Slice.Hash) && d.removeOn(s.Slice.Hash, testimony) {
-			d.way.pause = 0
-		}
-	}
-	return err
 }

@@ -42,6 +42,7 @@ func TestARetiredModelMakesWayWithAllButItsLastCopies(t *testing.T) {
 	old := s.Publish("m", 10)
 	donors := s.Donors(6, old.Len())
 	s.AwaitRest(s.Trackers[0], len(donors), 1)
+	deleteSeedsFile(t, s, "m")
 
 	fresh := s.PublishAs("other weights", "m", 12)
 	awaitCopiesOrLack(s, fresh, false)
@@ -81,6 +82,7 @@ func TestOnlyTheOperatorGivesUpARetiredModelsLastCopies(t *testing.T) {
 	donors := s.Donors(wire.Floor, old.Len()+2)
 	s.AwaitRest(s.Trackers[0], wire.Floor, 1)
 	must(t, s.Folder.DiscardRetired()) // That does not cover a version that is retired later.
+	deleteSeedsFile(t, s, "m")
 
 	fresh := s.PublishAs("other weights", "m", 11)
 	awaitCopiesOrLack(s, fresh, true)
@@ -100,14 +102,18 @@ func TestWhereNobodyIsTrustedNoRetiredModelMakesWayOnAStrangersWord(t *testing.T
 	honest, stranger := donors[0], donors[1]
 	stranger.Donor.Halt("it only answers as a witness")
 	must(t, s.Folder.TrustEveryone(false))
+	deleteSeedsFile(t, s, "m")
 
 	fresh := s.PublishAs("other weights", "m", 11)
-	s.Await("the honest donor has a slice of the new version", func() bool { return lostSlices(fresh, donors[:1]) < fresh.Len() })
-	var err error
+	s.Await("the honest donor has a slice of the new version, or has withdrawn its room", func() bool {
+		refused := honest.Donor.Stats().Failed > 0 && honest.Store.ObsoleteBytes() > 0 && donor.Space(honest.Donor).ObsoleteBytes == 0
+		return refused || lostSlices(fresh, donors[:1]) < fresh.Len()
+	})
 	if lost := lostSlices(old, []*trackertest.Node{honest}); lost > 0 {
-		err = fmt.Errorf("%d slices of the replaced version are left only with a donor that nobody vouches for", lost)
+		t.Fatalf("%d slices of the replaced version are left only with a donor that nobody vouches for", lost)
 	}
-	knownbug.Shows(t, "stranger-witnesses-a-retired-models-deletion", err)
+	must(t, s.Folder.DiscardRetired())
+	s.Await("a discard frees the room", func() bool { return lostSlices(fresh, donors[:1]) < fresh.Len() })
 }
 
 func TestTheOwnersLimitsTakeARetiredModelsSpareCopiesAndThenListedOnes(t *testing.T) {

@@ -61,13 +61,18 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 		}
 		switch {
 		case done && d.vacating() && d.retired(hash):
-			// For its week, a retired version is deleted only as a listed one is, on a witness's word.
-			needsWitness := len(d.guardedRefs(hash)) > 0 && now.Sub(d.obsoleteSince(hash, retiredAt)) < KeepObsolete
-			if needsWitness {
+			// For its week, a retired version is deleted only as a listed one is, on an anchor's proof.
+			var g grounds
+			if len(d.guardedRefs(hash)) == 0 {
+				g.waiver = ownerForced
+			} else if now.Sub(d.obsoleteSince(hash, retiredAt)) >= KeepObsolete {
+				g.waiver = weekOver
+			}
+			if g.waiver == noWaiver {
 				d.cfg.Store.SetObsolete(hash, false)
 			} else if !d.keptForOtherSwarm(hash) {
 				d.vacancy.Load().retired.Add(1)
-				d.cfg.Store.Remove(hash)
+				d.remove(hash, g)
 			}
 		case listed || d.ofOtherSwarm(hash) || (!done && d.vacating()):
 			d.cfg.Store.SetObsolete(hash, false)
@@ -77,7 +82,7 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 		case now.Sub(d.obsoleteSince(hash, retiredAt)) < KeepObsolete:
 			d.cfg.Store.SetObsolete(hash, !d.vacating()) // A donor that is vacating sheds only the slices that are not marked.
 		default:
-			d.cfg.Store.Remove(hash)
+			d.remove(hash, grounds{waiver: weekOver})
 		}
 	}
 	if done || marks {

@@ -11,11 +11,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
+// withdraw withdraws a model whose file the operator has deleted, so that only the donors have it.
 func withdraw(t *testing.T, s *trackertest.Swarm, d *trackertest.Node, name string) {
 	t.Helper()
+	deleteSeedsFile(t, s, name)
 	if err := s.Folder.Withdraw(name); err != nil {
 		t.Fatal(err)
 	}
@@ -208,7 +209,7 @@ func TestOneRoundOfLeavingFindsAnyHolderOfAWithdrawnModel(t *testing.T) {
 
 	leaver.Donor.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
 	s.Await("it has swept", func() bool { return donor.Sweep(leaver.Donor, time.Now()) })
-	donor.Shed(leaver.Donor, t.Context(), make(map[wire.PeerID]int))
+	donor.Shed(t.Context(), leaver.Donor)
 	if left := leaver.Donor.SlicesToVacate(); left > 0 {
 		t.Errorf("it keeps %d slices that another donor has", left)
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // twoWithAWithdrawnModel returns two donors that each have all of a withdrawn model, which takes several challenges to prove.
@@ -31,7 +30,7 @@ func vacateOnce(t *testing.T, s *trackertest.Swarm, d *trackertest.Node) {
 	t.Helper()
 	d.Donor.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
 	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now()) })
-	donor.Shed(d.Donor, t.Context(), make(map[wire.PeerID]int))
+	donor.Shed(t.Context(), d.Donor)
 }
 
 func TestALeaverKeepsOnlyLastCopiesWhoeverHasLostARetiredManifest(t *testing.T) {

@@ -20,13 +20,12 @@ import (
 )
 
 // An owner who lowers the disk cap, or raises the headroom, gets the space back, even if some slices are then left with fewer than
-// wire.Floor copies. The trackers repair those. The donor deletes the slices with the most other copies first, and keeps only the
-// swarm's last copies.
+// wire.Floor copies. The trackers repair those. The donor deletes the slices with the most other copies first.
 //
-// This is called shedding, and it is done in rounds. Each slice to be deleted needs one witness (witness.go), which is another
-// donor or a seed. Where donors are enrolled, only an enrolled donor can be a witness.
+// This is called shedding, and it is done in rounds. Each slice to be deleted needs the proof of one anchor (grounds.go). While
+// there is none the donor keeps its files and fetches nothing, and tries again in each round.
 //
-// The slices of a withdrawn or replaced model go first, as they do for an order (makeway.go), so their last copies are kept too.
+// The slices of a withdrawn or replaced model go first, as they do for an order (makeway.go).
 
 const (
 	capCheckEvery = time.Second
@@ -65,7 +64,9 @@ const (
 type holding struct {
 	audit.Sample
 	holders []wire.Source
-	witness wire.Peer
+	// lookedUp means that a tracker has answered. Until one does, nothing says which slices the swarm needs least.
+	lookedUp bool
+	anchor   anchor
 }
 
 // ExcessBytes returns how many bytes the donor stores beyond its disk cap, or beyond what leaves the headroom free.
@@ -100,7 +101,7 @@ func (d *Donor) Force(ctx context.Context) {
 	}
 	for _, hash := range append(victims, all...) {
 		if usedBytes, capBytes := d.cfg.Store.Usage(); usedBytes > capBytes {
-			d.cfg.Store.Remove(hash)
+			d.remove(hash, grounds{waiver: ownerForced})
 		}
 	}
 }
@@ -117,7 +118,7 @@ func (d *Donor) makeWayBriefly(ctx context.Context) {
 
 // keepWithinCap deletes slices whenever the donor stores more than its owner allows, until ctx ends.
 func (d *Donor) keepWithinCap(ctx context.Context) {
-	failures := make(map[wire.PeerID]int) // failures counts, for each peer, the rounds in which it has failed to prove its copies.
+	failures := make(map[anchorID]int) // failures counts, for each anchor, the rounds in which it has failed to prove its copies.
 	var warned time.Time
 	for {
 		pause := capCheckEvery
@@ -126,8 +127,8 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 			pause += rand.N(maxShedPause)
 			if stuck := d.shed(ctx, failures); stuck && !d.vacating() && time.Since(warned) > warnEvery {
 				warned = time.Now()
-				d.cfg.Log.Warn("this donor is over its disk cap or its headroom, because no other copy of the remaining slices can be found; "+
-					"they will be deleted once other donors have them, or a week after their model was withdrawn, "+
+				d.cfg.Log.Warn("this donor is over its disk cap or its headroom, and keeps the slices that are left, because "+ErrUnanchored.Error()+"; "+
+					"they will be deleted once one is, or a week after their model was withdrawn, "+
 					"or at once if you run `kestrel config disk SIZE --force`", "excess", units.Bytes(d.ExcessBytes()))
 			}
 		}
@@ -160,7 +161,7 @@ func (d *Donor) trimObsolete(ctx context.Context) {
 }
 
 // shed runs one round of deleting slices to get under the disk cap. It returns true if it found no slice that it could safely delete.
-func (d *Donor) shed(ctx context.Context, failures map[wire.PeerID]int) (stuck bool) {
+func (d *Donor) shed(ctx context.Context, failures map[anchorID]int) (stuck bool) {
 	excessBytes := d.ExcessBytes()
 	// Listed slices go in place of obsolete ones only once those have turned out to be last copies.
 	if !d.vacating() && !d.withholdsRetired() {
@@ -176,18 +177,18 @@ func (d *Donor) shed(ctx context.Context, failures map[wire.PeerID]int) (stuck b
 	if len(victims) == 0 {
 		clear(failures) // Peers that failed to prove their copies get another chance in the next round.
 	}
-	d.shedOntoWitnesses(ctx, victims, failures)
+	d.shedOntoAnchors(ctx, victims, failures)
 	if d.vacating() && d.ExcessBytes() >= excessBytes {
 		d.canvass(ctx)
 	}
 	return len(victims) == 0
 }
 
-// shedOntoWitnesses deletes the slices that their witnesses prove, and counts a failure for each witness that proves none.
-func (d *Donor) shedOntoWitnesses(ctx context.Context, victims []holding, failures map[wire.PeerID]int) {
-	byWitness := make(map[wire.PeerID][]holding)
+// shedOntoAnchors deletes the slices that their anchors prove, and counts a failure for each anchor that proves none.
+func (d *Donor) shedOntoAnchors(ctx context.Context, victims []holding, failures map[anchorID]int) {
+	byAnchor := make(map[anchorID][]holding)
 	for _, h := range victims {
-		byWitness[h.witness.ID] = append(byWitness[h.witness.ID], h)
+		byAnchor[h.anchor.id()] = append(byAnchor[h.anchor.id()], h)
 	}
 	var (
 		mu        sync.Mutex
@@ -195,14 +196,14 @@ func (d *Donor) shedOntoWitnesses(ctx context.Context, victims []holding, failur
 	)
 	examining.SetLimit(witnessesAtOnce)
 	slow := maps.Clone(failures)
-	for id, theirs := range byWitness {
+	for id, theirs := range byAnchor {
 		patience := witnessTimeout
 		if slow[id] > 0 {
 			patience = challengeTimeout
 		}
 		examining.Go(func() error {
 			if err := d.shedOnto(ctx, theirs, patience); err != nil {
-				d.cfg.Log.Debug("another donor did not prove that it has the slices that this donor wants to delete", "witness", id, "error", err)
+				d.cfg.Log.Debug("a holder did not prove that it has the slices that this donor wants to delete", "holder", theirs[0].anchor, "error", err)
 				mu.Lock()
 				defer mu.Unlock()
 				failures[id]++
@@ -213,46 +214,31 @@ func (d *Donor) shedOntoWitnesses(ctx context.Context, victims []holding, failur
 	_ = examining.Wait() // No goroutine of the group returns an error.
 }
 
-// shedOnto deletes those of some slices that their witness proves. It returns an error if the witness proves none.
+// shedOnto deletes those of some slices that their anchor proves. It returns an error if the anchor proves none.
 func (d *Donor) shedOnto(ctx context.Context, victims []holding, patience time.Duration) error {
-	witness := victims[0].witness
-	claim := audit.Claim{Peer: witness, Keeper: !slices.Contains(d.cfg.Metadata.Catalog().Seeds, witness.ID), Patience: patience}
-	proved := 0
+	a := victims[0].anchor
+	provedAny := false
 	var err error
 	for len(victims) > 0 && err == nil && d.ExcessBytes() > 0 {
-		claim.Samples = nil
-		for bytes := 0; len(victims) > 0 && len(claim.Samples) < wire.MaxHashedSpots && bytes < witnessBatchBytes; victims = victims[1:] {
-			claim.Samples = append(claim.Samples, victims[0].Sample)
+		var samples []audit.Sample
+		for bytes := 0; len(victims) > 0 && len(samples) < wire.MaxHashedSpots && bytes < witnessBatchBytes; victims = victims[1:] {
+			samples = append(samples, victims[0].Sample)
 			bytes += victims[0].Slice.Bytes
 		}
-		var n int
-		n, err = d.shedClaim(ctx, claim)
-		proved += n
+		err = d.askAnchor(ctx, a, samples, patience, func(hash manifest.Hash, proof audit.Testimony) bool {
+			provedAny = true
+			d.removing.Lock()
+			defer d.removing.Unlock()
+			if d.ExcessBytes() > 0 && !d.keptForOtherSwarm(hash) { // The owner may have raised the cap again.
+				d.remove(hash, grounds{proofs: []audit.Testimony{proof}})
+			}
+			return d.ExcessBytes() > 0
+		})
 	}
-	if proved > 0 {
+	if provedAny {
 		return nil
 	}
 	return cmp.Or(err, errors.New("it lacks the slices, or is deleting them too"))
-}
-
-// shedClaim deletes the slices of a claim that the witness proves, and returns how many it proved.
-func (d *Donor) shedClaim(ctx context.Context, claim audit.Claim) (proved int, _ error) {
-	var hashes []manifest.Hash
-	for _, s := range claim.Samples {
-		hashes = append(hashes, s.Slice.Hash)
-	}
-	defer d.cfg.Trackers.Deleting(hashes...)()
-	ctx, cancel := context.WithTimeout(ctx, challengeTimeout)
-	defer cancel()
-	testimony, err := d.examineWitness(ctx, claim)
-	d.removing.Lock()
-	defer d.removing.Unlock()
-	for _, s := range testimony.Proved {
-		if d.ExcessBytes() > 0 && !d.keptForOtherSwarm(s.Slice.Hash) { // The owner may have raised the cap again.
-			d.removeOn(s.Slice.Hash, testimony)
-		}
-	}
-	return len(testimony.Proved), err
 }
 
 // samplesOf returns a sample for each version by which a witness may know a stored slice. Retired versions and orphans count only
@@ -294,36 +280,41 @@ func (d *Donor) bestSuppliedFirst(ctx context.Context) []holding {
 	lists, _ := d.cfg.Trackers.Holders(ctx, refs) // If no tracker answers, no holders are listed, and so every copy counts as the last.
 	for i, list := range lists {
 		held[i].holders = list
+		held[i].lookedUp = true
 	}
 	slices.SortStableFunc(held, func(a, b holding) int { return len(b.holders) - len(a.holders) })
 	return held
 }
 
-// chooseVictims picks enough slices to free excessBytes. It takes the first ones in held that have a witness, which is another
-// holder that can prove its copy. It prefers the witnesses that have failed least, and then gives each its share in turn.
-func (d *Donor) chooseVictims(held []holding, excessBytes int64, failures map[wire.PeerID]int) (victims []holding) {
-	// chosen counts, for each other holder, the slices that are to be deleted on the strength of its copies.
-	chosen := make(map[wire.PeerID]int)
+// chooseVictims picks enough slices to free excessBytes. It takes the first ones in held that have an anchor. It prefers the anchors
+// that have failed least, and then gives each its share in turn.
+func (d *Donor) chooseVictims(held []holding, excessBytes int64, failures map[anchorID]int) (victims []holding) {
+	// chosen counts, for each anchor, the slices that are to be deleted on the strength of its copies.
+	chosen := make(map[anchorID]int)
 	usedBytes, capBytes := d.cfg.Store.Usage()
 	onlyForHeadroom := usedBytes+d.cfg.Store.ObsoleteBytes() <= capBytes && !d.vacating()
+	needsRelay := func(a anchor) bool { return !a.onWeb() && !d.cfg.Host.Reaches(a.peer) }
 	for _, h := range held {
-		if excessBytes <= 0 {
+		if excessBytes <= 0 || !h.lookedUp {
 			break
 		}
-		candidates := slices.DeleteFunc(slices.Clone(h.holders), func(s wire.Source) bool { return failures[s.ID] >= witnessChances })
-		needsRelay := func(s wire.Source) bool { return !d.cfg.Host.Reaches(s.Peer) }
-		if direct := slices.DeleteFunc(slices.Clone(candidates), needsRelay); len(direct) > 0 {
-			candidates = direct
+		candidates := slices.DeleteFunc(d.anchorsOf(h.Slice.Hash, h.holders), func(a anchor) bool { return failures[a.id()] >= witnessChances })
+		for _, costly := range []func(anchor) bool{anchor.onWeb, needsRelay} {
+			if cheap := slices.DeleteFunc(slices.Clone(candidates), costly); len(cheap) > 0 {
+				candidates = cheap
+			}
 		}
 		// A file that the owner's chats use too stays on the disk when the donor deletes it.
 		freesNothing := onlyForHeadroom && d.cfg.Store.FreeableBytes(h.Slice.Hash) == 0
 		if len(candidates) == 0 || freesNothing {
 			continue
 		}
-		h.witness = slices.MinFunc(candidates, func(a, b wire.Source) int {
-			return cmp.Or(failures[a.ID]-failures[b.ID], chosen[a.ID]/witnessShare-chosen[b.ID]/witnessShare, chosen[b.ID]-chosen[a.ID])
-		}).Peer
-		chosen[h.witness.ID]++
+		h.anchor = slices.MinFunc(candidates, func(x, y anchor) int {
+			a := x.id()
+			b := y.id()
+			return cmp.Or(failures[a]-failures[b], chosen[a]/witnessShare-chosen[b]/witnessShare, chosen[b]-chosen[a])
+		})
+		chosen[h.anchor.id()]++
 		excessBytes -= int64(h.Slice.Bytes)
 		victims = append(victims, h)
 	}

@@ -25,8 +25,7 @@ func TestTwoDonorsSheddingAtOnceKeepOneCopy(t *testing.T) {
 	for _, d := range donors {
 		d.Store.SetLimits(1, 0)
 		shedding.Go(func() {
-			failures := map[wire.PeerID]int{s.Seed.ID: 9} // The tracker may still list the stopped seed, so it is ruled out as a witness.
-			donor.Shed(d.Donor, t.Context(), failures)
+			donor.Shed(t.Context(), d.Donor, s.Seed.ID) // The tracker may still list the stopped seed, so it is ruled out as a witness.
 		})
 	}
 	shedding.Wait()
@@ -60,7 +59,7 @@ func TestADonorThatStartsOverItsCapDeletesAWithdrawnModelFirst(t *testing.T) {
 		return err == nil && len(lists) > 0 && len(lists[0]) > 0
 	})
 	restarted := donor.New(donor.Config{Host: other.Host, Trackers: other.TrackerClient, Metadata: d.Metadata, Store: slices})
-	donor.Shed(restarted, t.Context(), map[wire.PeerID]int{d.ID: 9})
+	donor.Shed(t.Context(), restarted, d.ID)
 	for i := range live.Len() {
 		if !slices.Has(live.Slice(i).Hash) {
 			t.Fatalf("it deleted slice %d of the live model", i)
@@ -82,7 +81,7 @@ func TestForceEndsWithItsCommand(t *testing.T) {
 	d.Store.SetLimits(1, 0)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second) // The timeout ends the wait for a tracker.
 	defer cancel()
-	donor.Shed(d.Donor, ctx, map[wire.PeerID]int{})
+	donor.Shed(ctx, d.Donor)
 	if held := len(kept(d, m)); held != 8 {
 		t.Errorf("it has %d slices, want 8", held)
 	}

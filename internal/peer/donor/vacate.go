@@ -9,7 +9,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // Terms say what a donor whose owner wants all the disk back may delete.
@@ -29,7 +28,7 @@ type vacancy struct {
 	retired atomic.Int64
 }
 
-// Vacate makes the donor delete each slice of the swarm's models that has another copy, and each of a retired version whose week
+// Vacate makes the donor delete each slice of the swarm's models that an anchor proves, and each of a retired version whose week
 // is over. It keeps those that another swarm has yet to be handed.
 func (d *Donor) Vacate(terms Terms) { d.vacancy.Store(&vacancy{Terms: terms}) }
 
@@ -68,7 +67,7 @@ func (d *Donor) SlicesToVacate() (n int) {
 	return n
 }
 
-// canvass asks every peer that may have a copy of a remaining slice, by each version that has the slice. A tracker can only guess
+// canvass asks every anchor that may have a copy of a remaining slice, by each version that has the slice. A tracker can only guess
 // who has a retired version, and the owner's patience would end before the guesses had been tried one round at a time.
 func (d *Donor) canvass(ctx context.Context) {
 	var samples []audit.Sample
@@ -82,11 +81,13 @@ func (d *Donor) canvass(ctx context.Context) {
 	lists, _ := d.cfg.Trackers.PossibleHolders(ctx, refs) // If no tracker answers, nobody is asked in this round.
 	var victims []holding
 	for i, list := range lists {
-		for _, source := range list {
-			victims = append(victims, holding{Sample: samples[i], witness: source.Peer})
+		for _, a := range d.anchorsOf(samples[i].Slice.Hash, list) {
+			if !a.onWeb() { // A web origin is no guess, and the round has just asked it.
+				victims = append(victims, holding{Sample: samples[i], anchor: a})
+			}
 		}
 	}
-	d.shedOntoWitnesses(ctx, victims, make(map[wire.PeerID]int))
+	d.shedOntoAnchors(ctx, victims, make(map[anchorID]int))
 }
 
 // guardedRefs returns a reference to every slice with the given hash in the retired versions whose last copies Vacate keeps.
@@ -107,7 +108,7 @@ func (d *Donor) withdrawn(id manifest.ModelID) bool {
 	})
 }
 
-// RetiredKept counts the slices that belong only to retired versions, and that Vacate has kept for want of another copy. One
+// RetiredKept counts the slices that belong only to retired versions, and that Vacate has kept for want of an anchor. One
 // that a withdrawn model has counts as withdrawn, even if a replaced version has it too.
 func (d *Donor) RetiredKept() (withdrawn, replaced int) {
 	for _, hash := range d.cfg.Store.List() {

@@ -5,12 +5,11 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 )
 
-// One rule covers every deletion of a listed model's slice, unless the owner forces it. An eviction needs wire.Floor witnesses,
-// and shedding needs one.
+// A witness is a peer that proves its copy of a slice which this donor is to delete. An eviction needs wire.Floor of them, and
+// any other deletion needs one anchor (grounds.go). Donors that are each other's witnesses keep to these steps.
 //
 //  1. The donor marks the slice as one that it is deleting. From then on it is nobody's witness for that slice.
 //  2. Each witness opens its file of that very slice by name, verifies all of it, and proves it, unless it has marked the slice too.
@@ -21,8 +20,7 @@ import (
 
 var errNotEnrolled = errors.New("the other donor's copy does not count, because the operator has not enrolled that donor")
 
-// examineWitness returns what a peer proves of a claim. That is nothing unless the peer is a seed, or a donor whose copies can
-// justify a deletion.
+// examineWitness returns what a peer proves of a claim. That is nothing if the peer is a donor that enrolment leaves out.
 func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) (audit.Testimony, error) {
 	// A witness may have lost a retired version's manifest. For a listed slice it must know the model, or it would not keep the copy.
 	claim.Samples = slices.Clone(claim.Samples)
@@ -35,12 +33,4 @@ func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) (audit.Te
 		return audit.Testimony{}, errNotEnrolled
 	}
 	return t, err
-}
-
-// removeOn deletes a slice that the witnesses have proved, and reports whether it did. It keeps the slice if any testimony has
-// gone stale, as it does if this process is paused or its disk hangs.
-func (d *Donor) removeOn(hash manifest.Hash, testimonies ...audit.Testimony) bool {
-	return d.cfg.Store.RemoveIf(hash, func() bool {
-		return !slices.ContainsFunc(testimonies, func(t audit.Testimony) bool { return !t.Fresh() })
-	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -13,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
@@ -143,17 +141,26 @@ func TestAWitnessThatProvesOnlySamplesIsWorthNothing(t *testing.T) {
 
 func TestStaleTestimonyDeletesNothing(t *testing.T) {
 	t.Parallel()
-	_, m, donors := full(t, 1)
-	var ancient audit.Testimony
-	if donor.RemoveOn(donors[0].Donor, m.Slice(0).Hash, ancient) || !donors[0].Store.Has(m.Slice(0).Hash) {
+	s, m, donors := full(t, 1)
+	d := donors[0]
+	claim := audit.Claim{Peer: s.Seed.Host.Self(), Samples: []audit.Sample{{Ref: m.Ref(0), Slice: m.Slice(0)}}}
+	fresh, err := donor.ExamineWitness(d.Donor, t.Context(), claim)
+	must(t, err)
+	stale := fresh
+	stale.At = fresh.At.Add(-audit.Timeout)
+	if donor.RemoveOn(d.Donor, m.Slice(0).Hash, stale) || !d.Store.Has(m.Slice(0).Hash) {
 		t.Error("the slice was deleted")
+	}
+	if donor.RemoveOn(d.Donor, m.Slice(1).Hash, fresh) || donor.RemoveOn(d.Donor, m.Slice(1).Hash) {
+		t.Error("a slice was deleted that nobody has proved")
+	}
+	if !donor.RemoveOn(d.Donor, m.Slice(0).Hash, fresh) {
+		t.Error("the same testimony deletes nothing while it is fresh, so the test shows nothing")
 	}
 }
 
-// An older Kestrel cannot sign whom to trust, and its tracker orders evictions all the same.
-func TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted(t *testing.T) {
-	t.Parallel()
-	s, m, donors := full(t, 5)
+// signAsOlderProgram gives donors a catalogue like that of a Kestrel which cannot say whom to trust.
+func signAsOlderProgram(t *testing.T, s *trackertest.Swarm, donors []*trackertest.Node) {
 	must(t, s.Folder.TrustEveryone(false))
 	older, err := s.Folder.Catalog()
 	must(t, err)
@@ -166,6 +173,13 @@ func TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted(t *testing.T) 
 		_, err = d.Metadata.Offer(envelope)
 		must(t, err)
 	}
+}
+
+// An older Kestrel cannot sign whom to trust, and its tracker orders evictions all the same.
+func TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted(t *testing.T) {
+	t.Parallel()
+	s, m, donors := full(t, 5)
+	signAsOlderProgram(t, s, donors)
 	for i := range m.Len() {
 		var evicting sync.WaitGroup
 		for _, d := range donors {
@@ -211,9 +225,8 @@ func TestWhereNobodyIsTrustedNoLastCopyIsShedOnAStrangersWord(t *testing.T) {
 	owner.Store.SetLimits(1, 0)
 	donor.ShedOnto(t.Context(), owner.Donor, stranger.Host.Self())
 	if lost := m.Len() - len(kept(owner, m)); lost > 0 {
-		err = fmt.Errorf("%d slices are left only with a donor that nobody vouches for", lost)
+		t.Errorf("%d slices are left only with a donor that nobody vouches for", lost)
 	}
-	knownbug.Shows(t, "stranger-witnesses-an-owners-deletion", err)
 }
 
 func TestASliceThatAnotherSwarmListsTooIsNotDeletedOnThisSwarmsWord(t *testing.T) {

@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -50,6 +52,10 @@ type Config struct {
 
 	// VoucherFile is where a donor keeps its wire.Voucher. If it is empty, the voucher is not saved.
 	VoucherFile string
+
+	// Served and Upload are for a seed's proofs. See audit.Node.
+	Served *store.Served
+	Upload *rate.Limiter
 }
 
 // Client talks to the trackers for one node. It is safe for concurrent use, and may be used before Run is called.
@@ -72,6 +78,8 @@ type Client struct {
 	cleared    chan []wire.Eviction
 	book       *addressBook
 
+	served      *store.Served
+	upload      *rate.Limiter
 	voucherFile string
 	// holdersAsked counts the calls of Holders.
 	holdersAsked atomic.Uint64
@@ -142,6 +150,8 @@ func New(cfg Config) *Client {
 		transfers:  make(map[wire.PeerID]transfer),
 
 		answered:    cfg.Answered,
+		served:      cfg.Served,
+		upload:      cfg.Upload,
 		voucherFile: cfg.VoucherFile,
 		voucher:     loadVoucher(cfg.VoucherFile),
 	}
@@ -156,6 +166,7 @@ func (c *Client) Run(ctx context.Context) error {
 	defer c.holdings.Watch(c.noteEvent)()
 	audit.Serve(c.host, c.metadata, c.holdings, audit.Node{
 		Keeper: c.keeper, Checking: c.checking, Deleting: c.isDeleting, Dropped: c.droppedLately, Find: c.findSlice,
+		Served: c.served, Upload: c.upload,
 	})
 	running.Go(func() {
 		c.book.keepSaved(ctx, func(err error) {

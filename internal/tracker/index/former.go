@@ -64,7 +64,8 @@ func (x *Index) formerDonors(asker *Peer, ref manifest.Ref, whole bool) (sources
 
 // possibleKeepers returns the counted donors that may have a slice of a model that is not in the index. A holder may have been away
 // when the model left, and a restart forgets them all. So it fills the list with guesses, since a donor that lacks the slice just
-// refuses to prove it. A guess is said to have all of the slice only if no better holder is known.
+// refuses to prove it. A guess is said to have all of the slice only if no better holder is known. The seeds come last, since
+// each proves a retired version for as long as it has the file.
 func (x *Index) possibleKeepers(asker *Peer, ref manifest.Ref) []wire.Source {
 	keepers := slices.DeleteFunc(x.formerDonors(asker, ref, true), func(s wire.Source) bool { return !x.peers[s.ID].Counted() })
 	noneKnown := len(keepers) == 0
@@ -75,5 +76,11 @@ func (x *Index) possibleKeepers(asker *Peer, ref manifest.Ref) []wire.Source {
 			keepers = append(keepers, p.source(noneKnown))
 		}
 	}
-	return keepers
+	var seeds []wire.Source
+	for p := range x.Seeds() {
+		if p != asker && len(seeds) < wire.MaxSources/4 {
+			seeds = append(seeds, p.source(true))
+		}
+	}
+	return append(keepers[:min(len(keepers), wire.MaxSources-len(seeds))], seeds...)
 }

@@ -3,6 +3,7 @@ package trackertest
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -57,6 +58,7 @@ type Node struct {
 	key      ed25519.PrivateKey
 	capBytes int64
 	edge     *edge
+	served   *store.Served
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 	closers  []io.Closer
@@ -110,7 +112,9 @@ func (n *Node) Start() *Node {
 		holdings = n.Disguise(holdings)
 	}
 	n.Holdings = holdings
-	n.TrackerClient = trackerclient.New(trackerclient.Config{Host: n.Host, Metadata: n.Metadata, Holdings: holdings, VoucherFile: filepath.Join(n.Dir, "voucher")})
+	n.TrackerClient = trackerclient.New(trackerclient.Config{
+		Host: n.Host, Metadata: n.Metadata, Holdings: holdings, VoucherFile: filepath.Join(n.Dir, "voucher"), Served: n.served,
+	})
 	n.Exchange = exchange.New(exchange.Config{Host: n.Host, Trackers: n.TrackerClient, Metadata: n.Metadata, Reader: holdings, Store: n.Store})
 	if n.role == wire.Donor {
 		n.Donor = donor.New(donor.Config{Host: n.Host, Trackers: n.TrackerClient, Metadata: n.Metadata, Store: n.Store, Fetcher: gated{n.Exchange, n.Gate}})
@@ -131,6 +135,8 @@ func (n *Node) openHoldings(ctx context.Context) store.Reader {
 	}
 	origin := store.NewOrigin()
 	meta := n.Metadata
+	served := store.OpenServed(filepath.Join(n.Dir, "served"))
+	n.served = served
 	n.closers = append(n.closers, origin)
 	n.running.Go(func() {
 		n.swarm.Folder.Follow(ctx, slog.New(slog.DiscardHandler), func(snapshot publish.Snapshot) error {
@@ -144,7 +150,7 @@ func (n *Node) openHoldings(ctx context.Context) store.Reader {
 				}
 				sources = append(sources, store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes})
 			}
-			return origin.Set(sources...)
+			return errors.Join(served.SetListed(sources), origin.Set(sources...))
 		})
 	})
 	return origin

@@ -1,0 +1,178 @@
+package donor_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// distrust makes a swarm one in which no donor is trusted, as a new one is, and tells some donors.
+func distrust(t *testing.T, s *trackertest.Swarm, donors ...*trackertest.Node) {
+	t.Helper()
+	must(t, s.Folder.TrustEveryone(false))
+	envelope, err := s.Folder.Envelope()
+	must(t, err)
+	for _, d := range donors {
+		_, err = d.Metadata.Offer(envelope)
+		must(t, err)
+	}
+}
+
+// deleteSeedsFile deletes the operator's file of a model, so that the seed is no anchor for it.
+func deleteSeedsFile(t *testing.T, s *trackertest.Swarm, name string) {
+	t.Helper()
+	for _, path := range s.Files {
+		if filepath.Base(path) == name+".gguf" {
+			must(t, os.RemoveAll(path))
+		}
+	}
+}
+
+// untrusted returns donors that each hold all of a model, in a swarm that trusts none of them.
+func untrusted(t *testing.T, n int) (*trackertest.Swarm, *manifest.Manifest, []*trackertest.Node) {
+	s := trackertest.New(t, 1)
+	donors := s.Donors(n, 50)
+	m := s.Publish("m", 5)
+	awaitWhole(s, m, donors)
+	s.AwaitRest(s.Trackers[0], n, 1)
+	distrust(t, s, donors...)
+	return s, m, donors
+}
+
+func TestWithNoAnchorADonorKeepsItsFilesUntilOneReturns(t *testing.T) {
+	t.Parallel()
+	for name, ask := range map[string]func(*trackertest.Node){
+		"cap":      func(d *trackertest.Node) { d.Store.SetLimits(1, 0) },
+		"headroom": func(d *trackertest.Node) { d.Store.SetLimits(0, 1<<60) },
+		"leave": func(d *trackertest.Node) {
+			d.Donor.Resign()
+			d.Donor.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, m, donors := untrusted(t, 3)
+			d := donors[0]
+			s.Seed.Stop()
+			ask(d)
+			donor.TrimObsolete(d.Donor, t.Context())
+			donor.Shed(t.Context(), d.Donor, s.Seed.ID)
+			if held := len(kept(d, m)); held < m.Len() {
+				t.Fatalf("it kept only %d of %d slices", held, m.Len())
+			}
+			if space := donor.Space(d.Donor); name != "leave" && space.LimitBytes > space.UsedBytes {
+				t.Errorf("it offers room: %+v", space)
+			}
+			s.Seed.Start()
+			s.Await("it has finished", func() bool { return len(d.Store.List()) == 0 })
+		})
+	}
+}
+
+func TestUnderACatalogueThatCannotSayWhomToTrustAnEvictionNeedsAnAnchor(t *testing.T) {
+	t.Parallel()
+	s, m, donors := full(t, 4)
+	s.Seed.Stop()
+	signAsOlderProgram(t, s, donors)
+	lowest := ranked(m.Slice(0), donors)[wire.Floor]
+	evict(t, lowest, m.Ref(0), donors...)
+	if !lowest.Store.Has(m.Slice(0).Hash) {
+		t.Error("it deleted its copy on the word of three donors that nobody vouches for")
+	}
+}
+
+func TestAProofFromADonorThatHasSinceLostItsTrustDeletesNothing(t *testing.T) {
+	t.Parallel()
+	s, m, donors := full(t, 2)
+	d := donors[0]
+	claim := audit.Claim{Peer: donors[1].Host.Self(), Keeper: true}
+	for i := range 2 {
+		claim.Samples = append(claim.Samples, audit.Sample{Ref: m.Ref(i), Slice: m.Slice(i)})
+	}
+	proof, err := donor.ExamineWitness(d.Donor, t.Context(), claim)
+	must(t, err)
+	before := donor.RemoveOn(d.Donor, m.Slice(0).Hash, proof)
+	distrust(t, s, d)
+	if after := donor.RemoveOn(d.Donor, m.Slice(1).Hash, proof); !before || after {
+		t.Errorf("deleted is %v while the witness was trusted, and %v afterwards", before, after)
+	}
+}
+
+func TestASeedProvesARetiredVersionForAsLongAsItHasTheFile(t *testing.T) {
+	t.Parallel()
+	s, m, donors := untrusted(t, 1)
+	d := donors[0]
+	s.Seed.Stop() // It misses the withdrawal, and so must find the file by its own record.
+	must(t, s.Folder.Withdraw("m"))
+	s.Seed.Start()
+	s.Await("the donor has heard of it", func() bool { return d.Store.ObsoleteBytes() == m.Bytes() })
+
+	claim := audit.Claim{Peer: s.Seed.Host.Self()}
+	for i := range m.Len() {
+		claim.Samples = append(claim.Samples, audit.Sample{Ref: m.Ref(i), Slice: m.Slice(i)})
+	}
+	proved := func() int {
+		testimony, err := donor.ExamineWitness(d.Donor, t.Context(), claim)
+		must(t, err)
+		return len(testimony.Proved)
+	}
+	away := s.Files[0] + ".away"
+	must(t, os.Rename(s.Files[0], away))
+	if n := proved(); n > 0 {
+		t.Errorf("it proved %d slices of a file that has gone", n)
+	}
+
+	const rotten = 4
+	data, err := os.ReadFile(away)
+	must(t, err)
+	data[m.Extents(rotten)[0].Offset]++
+	must(t, os.WriteFile(s.Files[0], data, 0o600))
+	if n := proved(); n != m.Len()-1 {
+		t.Errorf("it proved %d of %d slices, of which one is rotten", n, m.Len())
+	}
+	d.Store.SetLimits(1, 0)
+	s.Await("the donor has deleted what the seed has", func() bool { return len(d.Store.List()) <= 1 })
+	donor.TrimObsolete(d.Donor, t.Context())
+	if got := kept(d, m); !slices.Equal(got, []int{rotten}) {
+		t.Errorf("it kept slices %v, want only the one that has rotted at the seed", got)
+	}
+}
+
+func TestAReplacedVersionMakesWayOnTheSeedsProofAndItsLastDonatedCopiesGoLast(t *testing.T) {
+	t.Parallel()
+	for _, trusted := range []bool{false, true} {
+		t.Run(fmt.Sprint("trusted=", trusted), func(t *testing.T) {
+			t.Parallel()
+			s := trackertest.New(t, 1)
+			old := s.Publish("m", 20)
+			donors := s.Donors(wire.Floor, old.Len())
+			s.AwaitRest(s.Trackers[0], len(donors), 1)
+			must(t, s.Folder.TrustEveryone(trusted))
+
+			awaitCopiesOrLack(s, s.PublishAs("small", "m", 4), false)
+			if lost := lostSlices(old, donors); lost > 0 {
+				t.Errorf("%d of the replaced version's slices have left the donors, beside spare copies", lost)
+			}
+			awaitCopiesOrLack(s, s.PublishAs("large", "m", 20), false)
+		})
+	}
+}
+
+func TestASeedProvesFasterThanADonor(t *testing.T) {
+	t.Parallel()
+	s, m, donors := full(t, 1)
+	claim := audit.Claim{Peer: s.Seed.Host.Self(), Samples: slices.Repeat([]audit.Sample{{Ref: m.Ref(1), Slice: m.Slice(1)}}, wire.MaxSpots)}
+	for proved := 0; proved < 1024; proved += wire.MaxSpots {
+		if _, err := donor.ExamineWitness(donors[0].Donor, t.Context(), claim); err != nil {
+			t.Fatalf("after %d slices: %v", proved, err)
+		}
+	}
+}
