@@ -14,7 +14,7 @@ import (
 
 func TestLeaveHandsOverInTheSwarmThatWasDonatedTo(t *testing.T) {
 	t.Parallel()
-	first := newReadySwarm(t)
+	first := newReadySwarm(t).trustEveryone()
 	second := newSwarmOf(t, generate(t, 2))
 	leaver := first.donor(1.1)
 	first.awaitCopies(1, 1)
@@ -33,7 +33,7 @@ func TestLeaveHandsOverInTheSwarmThatWasDonatedTo(t *testing.T) {
 
 func TestLeaveKeepsWhatItCannotReadAndWhatIsNotItsOwn(t *testing.T) {
 	t.Parallel()
-	s := newReadySwarm(t)
+	s := newReadySwarm(t).trustEveryone()
 	leaver := s.donor(1.1)
 	s.awaitCopies(1, 1)
 	s.seed.kill()
@@ -127,9 +127,10 @@ func TestALeaveThatRefusesLeavesAPausedDonorRunning(t *testing.T) {
 
 func TestLeaveKeepsTheLastCopiesOfAWithdrawnModel(t *testing.T) {
 	t.Parallel()
-	s := newReadySwarm(t)
+	s := newReadySwarm(t).trustEveryone()
 	first, last := s.donor(1.1).on, s.donor(1.1).on
 	s.awaitCopies(2, 2)
+	s.deleteFile()
 	s.operator.run("withdraw", model)
 	s.awaitCatalog()
 	first.run("leave")
@@ -144,11 +145,12 @@ func TestLeaveKeepsTheLastCopiesOfAWithdrawnModel(t *testing.T) {
 
 func TestLeaveKeepsTheLastCopiesOfAReplacedVersion(t *testing.T) {
 	t.Parallel()
-	s := newReadySwarm(t)
+	s := newReadySwarm(t).trustEveryone()
 	first, last := s.donor(1.1), s.donor(1.1)
 	s.awaitCopies(2, 2)
 	last.on.run("config", "no-idle-fetch", "true") // It takes nothing of the new version, which would need the old one's room.
 	first.kill()
+	s.deleteFile()
 	s.operator.run("publish", generate(t, 2), "--name", model)
 	s.awaitCatalog()
 	first.on.run("leave")
@@ -167,6 +169,7 @@ func TestLeaveKeepsTheLastCopiesOfAWithdrawnModelAfterATheft(t *testing.T) {
 	s := newReadySwarm(t)
 	m := s.donor(1.1).on
 	s.awaitCopies(1, 1)
+	s.deleteFile()
 	s.operator.run("withdraw", model)
 	s.operator.run("rotate-key", "--stolen")
 	s.awaitCatalog()
@@ -194,6 +197,7 @@ func TestLeaveThatDeletesReplacedVersionsSparesOtherLastCopies(t *testing.T) {
 	s := newReadySwarm(t)
 	m := s.donor(1.1).on
 	s.awaitCopies(1, 1)
+	s.deleteFile()
 	s.operator.run("withdraw", model)
 	s.awaitCatalog()
 	m.begin("leave", "--delete-replaced", "--patience", "5s").fail("no other copy", "--force")
@@ -222,7 +226,7 @@ func TestLeaveDeletesNothingBeforeATrackerHasHadItCopied(t *testing.T) {
 
 func TestLeaveHandsASliceOnInEverySwarmThatListsIt(t *testing.T) {
 	t.Parallel()
-	first := newReadySwarm(t)
+	first := newReadySwarm(t).trustEveryone()
 	second := newSwarmOf(t, first.file, "--new-swarm")
 	leaver := first.donor(1.1)
 	first.awaitCopies(1, 1)

@@ -95,7 +95,7 @@ func TestALoweredDiskBeatsTheFloorAndSurplusGoesFirst(t *testing.T) {
 
 func TestTheSwarmsLastCopyIsKeptUntilItIsHandedOnOrForced(t *testing.T) {
 	t.Parallel()
-	s := newReadySwarm(t)
+	s := newReadySwarm(t).trustEveryone()
 	a, b := s.donor(1.1), s.donor(1.1)
 	s.awaitCopies(2, 2)
 	all := distinct(a)
@@ -173,7 +173,7 @@ func TestAChatterKeepsToItsMonthlyCap(t *testing.T) {
 
 func TestLeaveHandsCopiesOnAndGivesTheDiskBack(t *testing.T) {
 	t.Parallel()
-	s := newReadySwarm(t)
+	s := newReadySwarm(t).trustEveryone()
 	leaver := s.donor(1.1)
 	s.awaitCopies(1, 1)
 	s.seed.kill()
