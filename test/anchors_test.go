@@ -3,10 +3,15 @@
 package test
 
 import (
+	"bytes"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -55,17 +60,33 @@ func TestAWebOriginIsAnAnchorOnlyForTheSlicesThatItServesRight(t *testing.T) {
 	s := unpublishedWebSwarm(t, "")
 	s.tracker.kill()
 	s.startTracker("--new-swarm")
-	s.publishFrom(s.web.url("tiny.gguf"))
+	hash := s.publishFrom(s.web.url("tiny.gguf")).Manifest
+	m, err := manifest.Parse(readFile(t, filepath.Join(s.operator.data, "operator", "models", hash.String()+".manifest")), hash)
+	check(t, err)
 	d := s.donor(1.1)
 	s.awaitCopies(1, 1)
 
-	s.spoil(modelBytes / 4)
-	d.on.run("config", "disk", share(0.01))
-	eventually(t, "it has deleted what the server has", func() bool {
-		return strings.Contains(d.stderr.String(), "no other copy") && d.on.heldBytes(wire.Donor) < modelBytes/4
+	s.spoil(modelBytes / 60)
+	served := readFile(t, filepath.Join(s.web.root, "tiny.gguf"))
+	var wrong []manifest.Hash
+	for i := range m.Len() {
+		data := make([]byte, m.Slice(i).Bytes)
+		check(t, manifest.ReadExtents([]*bytes.Reader{bytes.NewReader(served)}, m.Extents(i), 0, data))
+		if manifest.Cut(data, chunkBytes).Slice() != m.Slice(i) {
+			wrong = append(wrong, m.Slice(i).Hash)
+		}
+	}
+	sentBefore := s.web.sentBytes()
+	d.on.run("config", "disk", share(0.1)) // That is less than the wrong slices take.
+	eventually(t, "it has deleted all that it may", func() bool {
+		return strings.Contains(d.stderr.String(), "no other copy") && len(d.on.slices(wire.Donor)) <= len(wrong)
 	})
-	if spoilt := len(d.on.slices(wire.Donor)); spoilt < 4 {
-		t.Errorf("it kept %d slices, although the server sends at least 4 wrong", spoilt)
+	kept := d.on.slices(wire.Donor)
+	if len(kept) < len(wrong) || slices.ContainsFunc(kept, func(f store.File) bool { return !slices.Contains(wrong, f.Slice.Hash) }) {
+		t.Errorf("it kept %d slices, and not just the %d that the server sends wrong", len(kept), len(wrong))
+	}
+	if sent := s.web.sentBytes() - sentBefore; sent > modelBytes*11/10 {
+		t.Errorf("it downloaded %d bytes, so it asked for wrong slices again", sent)
 	}
 
 	s.operator.run("withdraw", model)

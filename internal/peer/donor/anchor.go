@@ -16,12 +16,6 @@ var ErrUnanchored = errors.New("no other copy of them was proved by the swarm's 
 
 var errUntrusted = errors.New("the other donor's copy does not count, because the operator has not said to trust that donor")
 
-// A WebVerifier downloads slices from a model's web server, and keeps none of them.
-type WebVerifier interface {
-	// VerifyOnWeb calls sound with the index of each slice as soon as all of it has come right, until sound returns false.
-	VerifyOnWeb(ctx context.Context, m *manifest.Manifest, url string, indexes []int, sound func(index int) (more bool)) error
-}
-
 // An anchor is somebody to ask for the proof that a deletion needs (grounds.go). Only its answer shows whether a donor is one.
 type anchor struct {
 	// peer is a seed or a donor, unless url is set.
@@ -74,7 +68,7 @@ func (d *Donor) anchorsOf(hash manifest.Hash, holders []wire.Source) (anchors []
 			anchors = append(anchors, anchor{url: r.URL, model: r.Manifest})
 		}
 	}
-	return anchors
+	return slices.DeleteFunc(anchors, func(a anchor) bool { return a.onWeb() && !d.webRests.over(a.url, hash) })
 }
 
 // askAnchor has an anchor prove some slices, at most wire.MaxHashedSpots, and calls proved for each that it does, until that returns
@@ -88,14 +82,7 @@ func (d *Donor) askAnchor(ctx context.Context, a anchor, samples []audit.Sample,
 	}
 	defer d.cfg.Trackers.Deleting(hashes...)()
 	if a.onWeb() {
-		var indexes []int
-		for _, hash := range hashes {
-			indexes = append(indexes, int(a.model.Refs(hash)[0].Index))
-		}
-		return d.cfg.Web.VerifyOnWeb(ctx, a.model, a.url, indexes, func(i int) bool {
-			served := audit.Sample{Ref: a.model.Ref(i), Slice: a.model.Slice(i)}
-			return proved(served.Slice.Hash, audit.Testimony{FromWeb: true, Proved: []audit.Sample{served}, At: time.Now()})
-		})
+		return d.askWeb(ctx, a, hashes, proved)
 	}
 	ctx, cancel := context.WithTimeout(ctx, challengeTimeout)
 	defer cancel()

@@ -62,6 +62,7 @@ type Donor struct {
 	// removing is held while slices are shed, so that no more are deleted than the owner's limits need.
 	removing sync.Mutex
 	way      wayMaker
+	webRests webRests
 
 	// unwritable limits the warnings that the disk refuses writes.
 	unwritable rate.Sometimes

@@ -1,0 +1,95 @@
+package donor
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+)
+
+// A web origin proves a slice by sending all of it. A donor that is over its limits asks in every round, so a server that sends
+// other bytes must not be asked again soon, or it would fill the owner's link for good.
+const (
+	// wrongSliceRest is how long a slice that came wrong is not asked for again.
+	wrongSliceRest = 10 * time.Minute
+	// minWebRest and maxWebRest bound how long a server is left alone after it has sent only wrong slices. That doubles each time.
+	minWebRest = 2 * time.Second
+	maxWebRest = time.Hour
+)
+
+// A WebVerifier downloads slices from a model's web server, and keeps none of them.
+type WebVerifier interface {
+	// VerifyOnWeb calls sound with the index of each slice as soon as all of it has come right, until sound returns false. It returns
+	// manifest.ErrMismatch if all the other slices have come too, and were wrong.
+	VerifyOnWeb(ctx context.Context, m *manifest.Manifest, url string, indexes []int, sound func(index int) (more bool)) error
+}
+
+// askWeb is askAnchor for a web origin.
+func (d *Donor) askWeb(ctx context.Context, a anchor, hashes []manifest.Hash, proved func(manifest.Hash, audit.Testimony) (more bool)) error {
+	unproved := make(map[manifest.Hash]bool)
+	var indexes []int
+	for _, hash := range hashes {
+		unproved[hash] = true
+		indexes = append(indexes, int(a.model.Refs(hash)[0].Index))
+	}
+	anyRight := false
+	err := d.cfg.Web.VerifyOnWeb(ctx, a.model, a.url, indexes, func(i int) bool {
+		served := audit.Sample{Ref: a.model.Ref(i), Slice: a.model.Slice(i)}
+		anyRight = true
+		delete(unproved, served.Slice.Hash)
+		return proved(served.Slice.Hash, audit.Testimony{FromWeb: true, Proved: []audit.Sample{served}, At: time.Now()})
+	})
+	if !errors.Is(err, manifest.ErrMismatch) {
+		return err
+	}
+	d.webRests.note(a.url, unproved, anyRight)
+	if anyRight {
+		return nil
+	}
+	return err
+}
+
+// webRests remembers what web origins have sent wrong. It is safe for concurrent use.
+type webRests struct {
+	mu sync.Mutex
+	// until holds when each slice may be asked for again. The zero hash stands for all of a server's.
+	until map[webSlice]time.Time
+	// pauses holds each server's last rest.
+	pauses map[string]time.Duration
+}
+
+type webSlice struct {
+	url  string
+	hash manifest.Hash
+}
+
+func (r *webRests) note(url string, wrong map[manifest.Hash]bool, anyRight bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.until == nil {
+		r.until = make(map[webSlice]time.Time)
+		r.pauses = make(map[string]time.Duration)
+	}
+	maps.DeleteFunc(r.until, func(_ webSlice, until time.Time) bool { return time.Until(until) <= 0 })
+	for hash := range wrong {
+		r.until[webSlice{url, hash}] = time.Now().Add(wrongSliceRest)
+	}
+	if anyRight {
+		delete(r.pauses, url)
+		return
+	}
+	r.pauses[url] = min(max(2*r.pauses[url], minWebRest), maxWebRest)
+	r.until[webSlice{url: url}] = time.Now().Add(r.pauses[url])
+}
+
+// over reports whether a server may be asked for a slice.
+func (r *webRests) over(url string, hash manifest.Hash) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	return now.After(r.until[webSlice{url, hash}]) && now.After(r.until[webSlice{url: url}])
+}
