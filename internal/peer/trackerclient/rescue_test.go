@@ -1,7 +1,9 @@
 package trackerclient_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -103,7 +105,8 @@ func TestALyingLeaderDisplacesNoWithdrawnModel(t *testing.T) {
 	d := s.Donors(1, old.Len())[0]
 	s.AwaitRest(s.Trackers[0], 1, 1)
 	d.Donor.Halt("the other model is to get its copies elsewhere")
-	if err := s.Folder.Withdraw("old"); err != nil {
+	// With its file, the seed would have a copy too.
+	if err := errors.Join(os.Remove(s.Files[0]), s.Folder.Withdraw("old")); err != nil {
 		t.Fatal(err)
 	}
 	s.Await("the tracker has heard", func() bool { return len(s.Trackers[0].Tracker.Status().Models) == 0 })
