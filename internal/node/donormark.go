@@ -69,6 +69,13 @@ func slicesAreInside(dir string) bool {
 	return err == nil && info.IsDir() && !store.MayBeMounted(path)
 }
 
+// hasClaimFromDrive reports whether an ordinary folder of slices has the claim that its donor made on a link or a mount. It
+// has then been copied from there.
+func hasClaimFromDrive(dir string) bool {
+	ours, _ := claimsOn(dir)
+	return slicesAreInside(dir) && slices.ContainsFunc(ours, func(claim string) bool { return !strings.HasSuffix(claim, insideSuffix) })
+}
+
 // claimSlices marks the slices of the donor in dir as its own. If that fails, the next start tries again.
 func claimSlices(dir string) {
 	if claim := ownClaim(dir); claim != "" {

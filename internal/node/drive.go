@@ -58,9 +58,21 @@ func watchOwnDrive(dir string) error {
 func forgetFormerDrive(dir string) {
 	note := filepath.Join(dir, ownDriveFile)
 	mount, _ := os.ReadFile(note) // Without a path the drive is still expected.
-	if filepath.IsAbs(string(mount)) && !isUnder(filepath.Join(dir, SlicesDir), string(mount)) {
+	elsewhere := filepath.IsAbs(string(mount)) && !isUnder(filepath.Join(dir, SlicesDir), string(mount))
+	if elsewhere && !mayBeRenamedMountPoint(dir, string(mount)) {
 		_ = os.Remove(note) // If it stays, the log tells the owner to delete it.
 	}
+}
+
+// mayBeRenamedMountPoint reports whether the donor's folder of slices may be the bare mount point that was at the path mount,
+// which has moved with a folder above it.
+func mayBeRenamedMountPoint(dir, mount string) bool {
+	folder := realPath(filepath.Join(dir, SlicesDir))
+	if filepath.Base(folder) != filepath.Base(mount) || hasClaimFromDrive(dir) {
+		return false
+	}
+	_, err := os.Lstat(mount)
+	return err != nil || filepath.Base(filepath.Dir(folder)) == filepath.Base(filepath.Dir(mount))
 }
 
 // inBareMountPoint reports whether a folder lies at or under the path mount, where nothing is mounted now.
