@@ -1,7 +1,6 @@
 package chatter
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,105 +62,11 @@ func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, 
 			}
 		}
 	}
-	return matched, c.saveManifest(m)
-}
-
-// Copy is like Import, but copies the slices, so that the file is not needed afterwards.
-func (c *Chatter) Copy(ctx context.Context, model, path string) (inventory.Model, error) {
-	// The file may have the only copy of a retired version's header, which can take several slices.
-	readInPlace := func(from *foreignModel) bool {
-		return slices.ContainsFunc(from.manifest.HashesOf(from.publishedHeader()), c.cfg.Store.Linked) || c.dependsOn(ctx, from)
-	}
-	// kept has the size of each slice that a later version must leave: all that were copied, and the rest of a whole version.
-	kept := make(map[manifest.Hash]int)
-	var first *manifest.Manifest
-	var releases []func()
-	defer func() {
-		for _, release := range releases {
-			release()
-		}
-	}()
-	take := func(ctx context.Context, from *foreignModel) ([]int, error) {
-		m := from.manifest
-		if first != nil && !c.disk.fitsBeside(m, kept) {
-			return nil, fmt.Errorf("%s is copied, but there is no room beside it for the rest of %s, so keep the file; raise --cache, or remove that version with `kestrel rm --withdrawn`",
-				inventory.FullName(first), inventory.FullName(m))
-		}
-		matched, err := c.copy(ctx, from)
-		if err != nil {
-			return nil, err
-		}
-		first = cmp.Or(first, m)
-		keep := matched
-		if len(c.disk.missing(m, allSlices(m))) == 0 {
-			keep = c.disk.unlinked(m, allSlices(m))
-		}
-		for _, i := range keep {
-			kept[m.Slice(i).Hash] = m.SliceBytes(i)
-		}
-		releases = append(releases, c.cfg.Store.Claim(store.ForPull, m.HashesOf(keep)...))
-		return matched, nil
-	}
-	return c.importing(ctx, model, path, take, readInPlace)
-}
-
-// dependsOn reports whether the chatter reads some of a version's slices from the user's files, whatever header those have.
-func (c *Chatter) dependsOn(ctx context.Context, from *foreignModel) bool {
-	m := from.manifest
-	inPlace := func() []int {
-		linked := c.cfg.Store.ReadFrom(from.paths())
-		return slices.DeleteFunc(allSlices(m), func(i int) bool { return !linked[m.Slice(i).Hash] })
-	}
-	// A version whose header is not here has never been imported, and may only share its weights with one that has.
-	if _, err := m.ReadHeaders(func(i int) ([]byte, error) { return c.cfg.Store.Read(m.Slice(i), nil) }); errors.Is(err, store.ErrMissing) {
-		return false
-	}
-	// The files may have been written over since their import. A slice that cannot be checked still counts.
-	_ = c.disk.settleDoubts(ctx, m, inPlace())
-	return len(inPlace()) > 0
-}
-
-func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, err error) {
-	m := from.manifest
-	c.disk.lost(m, allSlices(m))
-	release, err := c.disk.reserve(m, allSlices(m))
-	if err != nil {
+	if err := c.saveManifest(m); err != nil {
 		return nil, err
 	}
-	defer release()
-	copySlices := func(indexes []int) ([]int, error) {
-		return c.fetcher.eachMatch(ctx, from, indexes, func(link store.Link, data []byte) error {
-			return c.disk.room.Yield(ctx, func() error { return c.cfg.Store.Copy(link.Hashes.Slice(), data) })
-		})
-	}
-	matched, err = copySlices(allSlices(m))
-	if err != nil {
-		return nil, err
-	}
-	for i, data := range from.header {
-		if err := c.cfg.Store.Copy(m.Slice(i), data); err != nil {
-			return nil, err
-		}
-	}
-	// A copy that has been evicted meanwhile may have given way to an earlier import of this very file.
-	notCopied := func() []int {
-		return slices.DeleteFunc(slices.Clone(matched), func(i int) bool {
-			return c.cfg.Store.Has(m.Slice(i).Hash) && !c.cfg.Store.Linked(m.Slice(i).Hash)
-		})
-	}
-	err = c.complete(ctx, m, matched, func([]int) (err error) {
-		if left := notCopied(); len(left) > 0 {
-			_, err = copySlices(left)
-		}
-		return err
-	})
-	if left := notCopied(); err == nil && len(left) > 0 {
-		err = fmt.Errorf("%d slices of %s were evicted while the others were being copied, so keep the file; try again, or raise --cache", len(left), m.Name())
-	}
-	if err != nil {
-		return nil, err
-	}
-	return matched, c.cfg.Store.ForgetCopied(from.paths(), m.HashesOf(matched))
+	c.markOwned(m)
+	return matched, nil
 }
 
 // importing does what Import and Copy share: it opens the user's files, and finds out which version of the model they
@@ -264,7 +169,6 @@ func (c *Chatter) importVersion(ctx context.Context, from *foreignModel, take ta
 	if err != nil {
 		return 0, err
 	}
-	c.markOwned(m)
 	found := slices.AppendSeq(matched, maps.Keys(from.header))
 	slices.Sort(found)
 	// The slices that the files lack count as being here only if their own files are intact.
