@@ -2,6 +2,7 @@ package node
 
 import (
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/time/rate"
 
@@ -26,6 +27,8 @@ func startVolunteer(n *Node) (*Volunteer, error) {
 	opts := store.Options{CapBytes: n.cfg.DiskBytes, HeadroomBytes: n.cfg.HeadroomBytes, SiblingDir: n.cfg.siblingSlicesDir(), Log: n.log}
 	if n.role == wire.Chatter {
 		opts = asCache(opts, n.cfg.DataDir)
+		ofOtherSwarms := modelsInUse(n.cfg.DataDir, n.swarmDir)
+		opts.Models = func() []*manifest.Manifest { return append(n.metadata.All(), ofOtherSwarms()...) }
 		opts.HideUse = n.cfg.Private || n.cfg.Offline
 		if n.cfg.Private {
 			opts.OrderFile = "" // The order would show which experts the latest chats have used.
@@ -56,6 +59,15 @@ func asCache(opts store.Options, dataDir string) store.Options {
 	return opts
 }
 
+// modelsInUse returns a function that lists the models of a node's swarms, except the one whose folder is given. It reads them
+// once, since they do not change while the node's folder is locked.
+func modelsInUse(dataDir, exceptSwarmDir string) func() []*manifest.Manifest {
+	return sync.OnceValue(func() []*manifest.Manifest {
+		models, _ := swarmdir.InUse(dataDir, exceptSwarmDir) // Without them, slices are evicted in the order of use alone.
+		return models
+	})
+}
+
 // TrimCache brings the cache of the chatter in dataDir within a cap. It fails if that chatter is running. The same
 // owner's donor, if any, is in donorDir.
 func TrimCache(dataDir, donorDir string, capBytes int64) error {
@@ -67,7 +79,7 @@ func TrimCache(dataDir, donorDir string, capBytes int64) error {
 	if err := CheckFormat(dataDir); err != nil {
 		return err
 	}
-	opts := store.Options{CapBytes: capBytes, SiblingDir: filepath.Join(donorDir, SlicesDir)}
+	opts := store.Options{CapBytes: capBytes, SiblingDir: filepath.Join(donorDir, SlicesDir), Models: modelsInUse(dataDir, "")}
 	cache, err := store.Open(filepath.Join(dataDir, SlicesDir), asCache(opts, dataDir))
 	if err != nil {
 		return err

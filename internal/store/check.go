@@ -122,7 +122,7 @@ func (s *Store) WatchFiles(ctx context.Context, period time.Duration) {
 			}
 			// The files that are there at the start are left to Check.
 			suspect := err != nil || (last != nil && !at.Equal(before))
-			if suspect && (Inconclusive(s.Verify(hash)) || s.syncStored(hash) != nil) {
+			if suspect && (Inconclusive(s.Verify(hash)) || s.syncStored(ctx, hash) != nil) {
 				at = before // The file is looked at again next time.
 			}
 			written[hash] = at
@@ -154,9 +154,9 @@ func (s *Store) takeInStrays(ctx context.Context) {
 	s.mu.Lock()
 	for _, item := range listing {
 		slice, final, ok := parseName(item.Name())
-		known := s.index.entries[slice.Hash] != nil || s.unread[slice.Hash] != nil
+		known := s.index.entries[slice.Hash] != nil || s.index.quarantined[slice.Hash] != nil
 		if ok && final && !known {
-			s.unread[slice.Hash] = &unreadFile{slice: slice}
+			s.index.setQuarantined(slice.Hash, &quarantinedFile{slice: slice, takesRoom: !s.opts.Evict})
 			strays = append(strays, slice.Hash)
 		}
 	}

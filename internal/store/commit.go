@@ -113,6 +113,9 @@ func (c *committer) commit() (err error) {
 	for _, e := range batch {
 		if !e.dropped() {
 			e.durable = true
+			if s.index.hasReplaced(e) {
+				s.index.setQuarantined(e.slice.Hash, nil)
+			}
 			s.writeFailure = writeFailure{}
 			s.watchers.announce(Event{e.slice.Hash, Stored})
 		}
@@ -157,9 +160,11 @@ func (c *committer) syncAndRename(e *entry) error {
 	if err == nil {
 		err = s.disk.Rename(fileName(e.slice, false), fileName(e.slice, true))
 	}
+	synced := s.versionOfFile(e.slice)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e.renamed = err == nil
 	e.written = written
+	e.synced = synced
 	return err
 }

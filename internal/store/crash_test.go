@@ -160,7 +160,7 @@ func TestAFileThatCannotBeReadIsGivenUp(t *testing.T) {
 		y := newSample(2)
 		mustAdd(t, openMem(t, d, Options{}), x, y)
 		d = d.crash(false, false)
-		s := openMem(t, d, Options{})
+		s := openMem(t, d, Options{Evict: true})
 		d.fail("open", cause)
 		_, err := s.Read(x.Slice, nil)
 		want(t, err, ErrRotten)

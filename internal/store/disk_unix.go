@@ -41,3 +41,11 @@ func DifferentDisks(a, b string) bool {
 	var first, second unix.Stat_t
 	return unix.Stat(a, &first) == nil && unix.Stat(b, &second) == nil && first.Dev != second.Dev
 }
+
+func versionOf(path string) fileVersion {
+	var stat unix.Stat_t
+	if unix.Stat(path, &stat) != nil {
+		return fileVersion{}
+	}
+	return fileVersion{inode: stat.Ino, bytes: stat.Size, changedNs: stat.Ctim.Nano()}
+}

@@ -45,3 +45,5 @@ func DifferentDisks(a, b string) bool {
 	second, secondErr := filepath.Abs(b)
 	return firstErr == nil && secondErr == nil && !SameDisk(first, second)
 }
+
+func versionOf(string) fileVersion { return fileVersion{} }

@@ -55,8 +55,10 @@ type entry struct {
 	optional bool
 	// hidesUse means that only a pull counts as a use of the slice. See Options.HideUse.
 	hidesUse bool
-	// keepFile means that dropping the entry must not delete its file.
-	keepFile bool
+	// synced describes the file as it was when it was last verified and synced. It is zero if that is not known.
+	synced fileVersion
+	// quarantine, if it is set, takes over the file when the entry is dropped, so that the file is not deleted.
+	quarantine *quarantinedFile
 	// element is the entry's position in the list for its state. It is nil once the entry has been
 	// dropped.
 	element *list.Element
@@ -81,10 +83,10 @@ func (s *Store) drop(choose func() []*entry) {
 		if e == nil || e.dropped() {
 			continue
 		}
-		if e.link == nil && !e.keepFile {
-			names = append(names, e.name())
+		if e.quarantine != nil {
+			s.index.setQuarantined(e.slice.Hash, e.quarantine)
 		} else if e.link == nil {
-			s.unread[e.slice.Hash] = &unreadFile{slice: e.slice}
+			names = append(names, e.name())
 		}
 		s.index.remove(e)
 		if !s.linkLocked(e.slice.Hash) {
@@ -109,18 +111,20 @@ func (s *Store) unlink(name string) {
 	}
 }
 
-// discard drops an entry whose file is damaged, or could not be saved. It deletes a
-// finished file only if that was read, and was wrong or too short, twice. One that could not be read may
-// be intact, as on a disk that resets, so it is left in place. Fetching the slice again replaces it.
+// discard drops an entry whose file is damaged, or could not be saved. A finished file that was donated goes into
+// quarantine, as does one that has replaced such a file. So does a cached one, unless it was read, and was wrong or too short, twice.
 func (s *Store) discard(e *entry, cause error) {
 	s.opts.Log.Warn("a slice is damaged or could not be saved, so it is dropped; it will be fetched again if it is needed", "slice", e.slice.Hash, "err", cause)
-	spoiltFile := spoilt(cause) && !s.readsSoundAgain(e)
+	donated := !s.opts.Evict
+	mayBeIntact := donated || !spoilt(cause) || s.readsSoundAgain(e)
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.drop(func() []*entry {
-		e.keepFile = e.durable && !spoiltFile
-		if e.link != nil {
+		switch {
+		case e.link != nil:
 			return s.failLinkLocked(e, cause)
+		case e.durable && mayBeIntact, donated && s.index.hasReplaced(e):
+			e.quarantine = &quarantinedFile{slice: e.slice, takesRoom: donated && !errors.Is(cause, fs.ErrNotExist)}
 		}
 		return []*entry{e}
 	})
@@ -140,12 +144,8 @@ func (s *Store) readsSoundAgain(e *entry) bool {
 	return verifyFile(f, e.slice) == nil
 }
 
-// Remove deletes the store's own copy of a slice, even if the slice is unfinished or pinned.
-func (s *Store) Remove(h manifest.Hash) {
-	s.namesMu.Lock()
-	defer s.namesMu.Unlock()
-	s.drop(func() []*entry { return []*entry{s.index.entries[h]} })
-}
+// Remove deletes the store's own copy of a slice, even if the slice is unfinished, pinned or in quarantine.
+func (s *Store) Remove(h manifest.Hash) { s.RemoveIf(h, func() bool { return true }) }
 
 // Delete deletes slices, and forgets any imports of them. It returns how much disk space that has
 // freed. It deletes nothing if any of them is in use, and stops at a file that cannot be deleted.
@@ -161,7 +161,7 @@ func (s *Store) Delete(hashes map[manifest.Hash]bool) (freedBytes int64, err err
 		if e := s.index.entries[h]; e != nil && e.link == nil {
 			own = append(own, e)
 		}
-		if f := s.unread[h]; f != nil {
+		if f := s.index.quarantined[h]; f != nil {
 			own = append(own, &entry{slice: f.slice, renamed: true})
 		}
 	}
@@ -191,6 +191,7 @@ func (s *Store) RemoveIf(h manifest.Hash, safe func() bool) (removed bool) {
 	removed = safe()
 	if removed {
 		s.drop(func() []*entry { return []*entry{s.index.entries[h]} })
+		s.removeQuarantined(h, func() bool { return true })
 	}
 	return removed
 }

@@ -7,8 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"runtime"
-	"syscall"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,34 +22,98 @@ const syncsAtOnce = 16
 
 var errNotSynced = errors.New("the disk has not taken the file")
 
-// syncFound syncs the finished files that the store has not written since it was opened.
-func (s *Store) syncFound(ctx context.Context) error {
-	var syncing errgroup.Group
-	syncing.SetLimit(syncsAtOnce)
-	for _, hash := range s.List() {
-		if ctx.Err() == nil && s.writtenAt(hash).IsZero() {
-			syncing.Go(func() error { return s.syncStored(hash) })
-		}
-	}
-	return errors.Join(syncing.Wait(), context.Cause(ctx))
+// A fileVersion changes whenever a file is written or replaced, even by a program that gives it its old time back. It is zero
+// if the file cannot be looked at, or the system does not tell.
+type fileVersion struct {
+	inode            uint64
+	bytes, changedNs int64
 }
 
-// syncStored syncs a slice's finished file, if the store has one. If the disk fails to take the file, it drops the slice, and
-// leaves the file for Recover.
-func (s *Store) syncStored(hash manifest.Hash) error {
+func (s *Store) versionOfFile(slice manifest.Slice) fileVersion {
+	return versionOf(FileOf(s.disk.Name(), slice).Path)
+}
+
+// syncIfChanged syncs the file of a durable slice, and its folder, unless it is the very file that was last synced. A proof
+// therefore waits for the disk only if somebody else has touched the file.
+func (s *Store) syncIfChanged(hash manifest.Hash) error {
 	s.mu.Lock()
 	e := s.index.entries[hash]
-	hasOwnFile := e != nil && e.durable && e.link == nil
+	if e == nil || !e.durable {
+		s.mu.Unlock()
+		return nil
+	}
+	synced := e.synced
 	s.mu.Unlock()
-	if !hasOwnFile {
+	if e.link != nil {
+		return s.handleError(e, e.link.table.syncer.sync(e.link.paths()))
+	}
+	if synced != (fileVersion{}) && synced == s.versionOfFile(e.slice) {
 		return nil
 	}
 	err := s.syncFile(e.slice)
 	if errors.Is(err, errNotSynced) {
-		s.discard(e, err)
-		return nil
+		return s.handleError(e, err)
+	} else if err != nil {
+		return err
 	}
-	return err
+	return s.disk.Sync()
+}
+
+// syncFound syncs the finished files that the store has not written since it was opened. They must have been verified.
+func (s *Store) syncFound(ctx context.Context) error {
+	found := slices.DeleteFunc(s.List(), func(h manifest.Hash) bool { return !s.writtenAt(h).IsZero() })
+	return s.syncStored(ctx, found...)
+}
+
+// syncStored syncs the finished files that the store has for some verified slices, and then the folder. If the disk fails to take
+// a file, it drops the slice, and leaves the file for Recover.
+func (s *Store) syncStored(ctx context.Context, hashes ...manifest.Hash) error {
+	var syncing errgroup.Group
+	syncing.SetLimit(syncsAtOnce)
+	versions := make(map[*entry]fileVersion, len(hashes))
+	for _, hash := range hashes {
+		s.mu.Lock()
+		e := s.index.entries[hash]
+		hasOwnFile := e != nil && e.durable && e.link == nil
+		s.mu.Unlock()
+		if !hasOwnFile || ctx.Err() != nil {
+			continue
+		}
+		versions[e] = s.versionOfFile(e.slice)
+		syncing.Go(func() error {
+			err := s.syncFile(e.slice)
+			if errors.Is(err, errNotSynced) {
+				s.discard(e, err)
+				return nil
+			}
+			return err
+		})
+	}
+	if err := errors.Join(syncing.Wait(), context.Cause(ctx)); err != nil || len(versions) == 0 {
+		return err
+	}
+	if err := s.disk.Sync(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for e, version := range versions {
+		e.synced = version
+	}
+	return nil
+}
+
+// verifyAndSync returns nil if the file that has a slice's final name is sound, and would survive a power cut.
+func (s *Store) verifyAndSync(slice manifest.Slice) error {
+	f, err := s.disk.Open(fileName(slice, true), os.O_RDONLY)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if err := verifyFile(f, slice); err != nil {
+		return err
+	}
+	return errors.Join(s.syncFile(slice), s.disk.Sync())
 }
 
 // syncFile syncs the file that has a slice's final name. It is no error if there is none, or if it cannot be written at all.
@@ -60,18 +123,14 @@ func (s *Store) syncFile(slice manifest.Slice) error {
 			return fmt.Errorf("%w: %s", errNotSynced, err.Error())
 		}
 	}
-	flag := os.O_RDONLY
-	if runtime.GOOS == "windows" { // Windows syncs only a file that is open for writing.
-		flag = os.O_RDWR
-	}
-	f, err := s.disk.Open(fileName(slice, true), flag)
+	f, err := s.disk.Open(fileName(slice, true), syncFlag())
 	if isAny(err, fs.ErrNotExist, fs.ErrPermission) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	defer f.Close()
-	if err := f.Sync(); err != nil && !isAny(err, errors.ErrUnsupported, syscall.EROFS, syscall.EINVAL) {
+	if err := f.Sync(); err != nil && !cannotSync(err) {
 		s.failedSyncs.Store(slice.Hash, true)
 		_ = s.rewrite(slice) // This is for the next process, which will not know of the failure.
 		return fmt.Errorf("%w: %w", errNotSynced, err)

@@ -19,6 +19,11 @@ type index struct {
 	claims [ranks]map[manifest.Hash]int
 	// passing holds the slices that are to be evicted when a call of PassThrough ends.
 	passing map[manifest.Hash]bool
+	// quarantined holds the finished files that are on the disk, but do not count as copies.
+	quarantined map[manifest.Hash]*quarantinedFile
+	// quarantinedBytes is how much of the cap those files take. It leaves out any whose slice has an entry, so that a
+	// replacement can have the room of the file that it replaces.
+	quarantinedBytes int64
 	// closed means that the store has been closed, so find fails.
 	closed bool
 }
@@ -29,6 +34,8 @@ func newIndex() index {
 		pins:    make(map[manifest.Hash]int),
 		claims:  [ranks]map[manifest.Hash]int{{}, {}},
 		passing: make(map[manifest.Hash]bool),
+
+		quarantined: make(map[manifest.Hash]*quarantinedFile),
 	}
 }
 
@@ -81,6 +88,7 @@ func (x *index) setState(e *entry, to state) {
 	e.state = to
 	e.element = l.order.PushBack(e)
 	l.bytes += int64(e.slice.Bytes)
+	x.quarantinedBytes -= x.quarantinedRoom(e.slice.Hash)
 	x.entries[e.slice.Hash] = e
 }
 
@@ -94,6 +102,7 @@ func (x *index) remove(e *entry) {
 	l.bytes -= int64(e.slice.Bytes)
 	e.element = nil
 	delete(x.entries, e.slice.Hash)
+	x.quarantinedBytes += x.quarantinedRoom(e.slice.Hash)
 }
 
 // heldBytes returns the total size of the slices that have files in the store's folder.
@@ -101,37 +110,7 @@ func (x *index) heldBytes() (bytes int64) {
 	for i := range x.byState {
 		bytes += x.byState[i].bytes
 	}
-	return bytes - x.byState[linked].bytes
-}
-
-// evictable yields the entries that may be dropped to make room, starting with the one to drop first.
-// A pin does not protect the copy of a slice that can also be read from an imported file.
-func (x *index) evictable(alsoWhole bool, imported func(manifest.Hash) bool) iter.Seq[*entry] {
-	type step struct {
-		from state
-		// claimed is the highest rank of an entry's claims, or unclaimed.
-		claimed Rank
-	}
-	steps := []step{{obsolete, unclaimed}}
-	if alsoWhole {
-		steps = append(steps, step{whole, unclaimed}, step{filling, unclaimed}, step{whole, ForTurn}, step{whole, ForPull})
-	}
-	return func(yield func(*entry) bool) {
-		for e := range x.byState[abandoned].all() {
-			if !yield(e) {
-				return
-			}
-		}
-		for _, step := range steps {
-			for e := range x.byState[step.from].all() {
-				pinned := x.pins[e.slice.Hash] > 0 && !imported(e.slice.Hash)
-				protected := pinned || (step.from == filling && !e.optional)
-				if !protected && x.rank(e.slice.Hash) == step.claimed && !yield(e) {
-					return
-				}
-			}
-		}
-	}
+	return bytes - x.byState[linked].bytes + x.quarantinedBytes
 }
 
 // rank returns the highest rank at which a slice is claimed, or unclaimed.

@@ -61,6 +61,8 @@ type linkTable struct {
 	hasFailures bool
 	// look is the check of the files that is under way, if there is one. Store.mu guards it.
 	look *look
+
+	syncer fileSyncer
 }
 
 type linkedSlice struct {

@@ -7,7 +7,7 @@ import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 // its name.
 func (s *Store) Locate(slice manifest.Slice) (manifest.Location, error) {
 	l := manifest.Location{Slice: slice}
-	if err := s.Reopen(slice.Hash); err != nil {
+	if err := s.reopen(slice.Hash); err != nil {
 		return l, err
 	}
 	err := s.use(slice, allChunks(slice), func(h *handle) error {

@@ -74,10 +74,18 @@ func (s *Store) CheckName(hash manifest.Hash) error {
 	return s.handleError(e, err)
 }
 
-// Reopen implements Reader. It makes the next use of a slice find its file by name, so that an open file cannot hide that
+// Reopen implements Reader.
+func (s *Store) Reopen(hash manifest.Hash) error {
+	if err := s.reopen(hash); err != nil {
+		return err
+	}
+	return s.syncIfChanged(hash)
+}
+
+// reopen makes the next use of a slice find its file by name, so that an open file cannot hide that
 // the name is gone. A file that does not have its final name yet has to stay open, so its name is
 // checked at once.
-func (s *Store) Reopen(hash manifest.Hash) error {
+func (s *Store) reopen(hash manifest.Hash) error {
 	s.forgetHandle(hash)
 	if s.Durable(hash) {
 		return nil

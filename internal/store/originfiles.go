@@ -22,7 +22,11 @@ func (o *Origin) Reopen(h manifest.Hash) error {
 		if !s.Manifest.Contains(h) {
 			continue
 		}
-		if err := o.checkNames(s); err != nil {
+		err := o.checkNames(s)
+		if err == nil {
+			err = s.syncer.sync(s.Paths)
+		}
+		if err != nil {
 			return sliceError(h, fmt.Errorf("%w: %s", ErrMissing, err.Error()))
 		}
 	}

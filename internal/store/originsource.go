@@ -20,6 +20,7 @@ var errHung = errors.New("its drive does not answer")
 type openSource struct {
 	Source
 	limiter ioLimiter
+	syncer  fileSyncer
 	// overdue counts the calls that unlessHung has given up on, and that have not yet returned.
 	overdue atomic.Int32
 

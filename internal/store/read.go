@@ -32,7 +32,7 @@ func (s *Store) ReadChunks(slice manifest.Slice, first, count int, buf []byte) (
 // finished file again, so it fails for a file that has been deleted or replaced since it was last
 // opened.
 func (s *Store) Read(slice manifest.Slice, buf []byte) ([]byte, error) {
-	if err := s.Reopen(slice.Hash); err != nil {
+	if err := s.reopen(slice.Hash); err != nil {
 		return nil, err
 	}
 	return s.ReadChunks(slice, 0, slice.Chunks(), buf)

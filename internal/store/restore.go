@@ -29,11 +29,9 @@ func (s *Store) restore() error {
 		case !final:
 			unfinished = append(unfinished, slice)
 		case s.index.entries[slice.Hash] != nil:
-			// Another file in the folder has the same slice hash in its name, but different sizes.
-			// Keep only the first of the two.
-			s.unlink(item.Name())
+			s.chooseTwin(s.index.entries[slice.Hash], slice)
 		default:
-			s.index.setState(&entry{slice: slice, have: allChunks(slice), renamed: true, durable: true, hidesUse: s.opts.HideUse}, whole)
+			s.restoreWhole(slice)
 		}
 	}
 	keys, _ := os.ReadFile(s.opts.OrderFile)
@@ -76,6 +74,23 @@ func (s *Store) restore() error {
 		}
 	}
 	return nil
+}
+
+func (s *Store) restoreWhole(slice manifest.Slice) {
+	s.index.setState(&entry{slice: slice, have: allChunks(slice), renamed: true, durable: true, hidesUse: s.opts.HideUse}, whole)
+}
+
+// chooseTwin handles a second file that has the hash of an entry in its name, but other sizes. It deletes one of the two only if
+// the other is sound and synced.
+func (s *Store) chooseTwin(first *entry, second manifest.Slice) {
+	switch {
+	case s.verifyAndSync(first.slice) == nil:
+		s.unlink(fileName(second, true))
+	case s.verifyAndSync(second) == nil:
+		s.index.remove(first)
+		s.unlink(first.name())
+		s.restoreWhole(second)
+	}
 }
 
 // intactChunks returns the chunks in an unfinished slice's file that match their hashes. An error

@@ -238,8 +238,20 @@ func (s *Store) SetFloor(bytes int64) {
 }
 
 // Trim deletes slices, in the order in which Begin would evict them, until the store is within its
-// cap or nothing more may be deleted.
-func (s *Store) Trim() { s.free(0, s.index.evictable(s.opts.Evict, s.importedLocked)) }
+// cap or nothing more may be deleted. It begins with the files in quarantine, and asks for no other copy, so a donor calls
+// it only when its owner forces a cap.
+func (s *Store) Trim() {
+	for _, h := range s.Quarantined() {
+		s.RemoveQuarantinedIf(h, s.overCap)
+	}
+	s.free(0, s.evictable(s.opts.Evict))
+}
+
+func (s *Store) overCap() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.index.heldBytes() > s.opts.CapBytes
+}
 
 // FreeAbandoned is like Trim, but deletes only abandoned slices, and goes on until it has also deleted the given number of bytes.
 func (s *Store) FreeAbandoned(bytes int64) { s.free(bytes, s.index.byState[abandoned].all()) }
@@ -253,12 +265,15 @@ func (s *Store) free(bytes int64, candidates iter.Seq[*entry]) {
 	}
 	s.drop(func() (victims []*entry) {
 		overCap := max(s.index.heldBytes()-s.opts.CapBytes, bytes)
+		if overCap <= 0 {
+			return nil
+		}
 		for e := range candidates {
+			victims = append(victims, e)
+			overCap -= int64(e.slice.Bytes)
 			if overCap <= 0 {
 				break
 			}
-			victims = append(victims, e)
-			overCap -= int64(e.slice.Bytes)
 		}
 		return victims
 	})
@@ -327,17 +342,17 @@ func (s *Store) makeRoomSparing(need room, evict bool, spared func(manifest.Hash
 		}
 		shared = s.sibling.list()
 	}
+	candidates := s.evictable(evict)
 	s.drop(func() (victims []*entry) {
 		overCap := s.index.heldBytes() + need.capBytes - max(s.opts.CapBytes, s.floorBytes)
 		overDisk := s.index.owedBytes() + need.diskBytes + s.opts.HeadroomBytes - freeBytes
 		if need.diskBytes == 0 {
 			overDisk = 0
 		}
-
-		for e := range s.index.evictable(evict, s.importedLocked) {
-			if overCap <= 0 && overDisk <= 0 {
-				break
-			}
+		if overCap <= 0 && overDisk <= 0 {
+			return nil // Looking for even one victim may mean passing every claimed slice.
+		}
+		for e := range candidates {
 			freedBytes := e.writtenBytes()
 			switch {
 			case e.state == obsolete:
@@ -354,6 +369,9 @@ func (s *Store) makeRoomSparing(need room, evict bool, spared func(manifest.Hash
 			victims = append(victims, e)
 			overCap -= int64(e.slice.Bytes)
 			overDisk -= freedBytes
+			if overCap <= 0 && overDisk <= 0 {
+				break
+			}
 		}
 		switch {
 		case overCap > 0:

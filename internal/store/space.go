@@ -47,10 +47,10 @@ func (s *Store) LackingBytes(wanted map[manifest.Hash]int) int64 {
 	var wantedBytes int64
 	for h, bytes := range wanted {
 		if e := s.index.entries[h]; e == nil || e.state == abandoned {
-			wantedBytes += int64(bytes)
+			wantedBytes += int64(bytes) - s.index.quarantinedRoom(h)
 		}
 	}
-	if wantedBytes == 0 || err != nil {
+	if wantedBytes <= 0 || err != nil {
 		return 0
 	}
 	space := s.spaceLocked(freeBytes, nil)
@@ -67,9 +67,10 @@ func (s *Store) spaceLocked(freeBytes int64, err error) Space {
 		UsedBytes:     s.index.byState[whole].bytes + s.index.byState[filling].bytes,
 		ObsoleteBytes: s.index.byState[obsolete].bytes,
 	}
-	space.LimitBytes = min(s.opts.CapBytes, space.UsedBytes)
+	capBytes := max(s.opts.CapBytes-s.index.quarantinedBytes, 0)
+	space.LimitBytes = min(capBytes, space.UsedBytes)
 	if err == nil {
-		space.LimitBytes = min(s.opts.CapBytes, max(space.UsedBytes+space.ObsoleteBytes+spareBytes, 0))
+		space.LimitBytes = min(capBytes, max(space.UsedBytes+space.ObsoleteBytes+spareBytes, 0))
 		space.ShortBytes = max(s.opts.HeadroomBytes-freeBytes, 0)
 	}
 	return space

@@ -67,6 +67,7 @@ type Reader interface {
 	// Reopen makes later reads of a slice use the file that has the slice's name now. A file that is
 	// already open can still be read after it has been deleted or replaced, so call Reopen before
 	// telling anyone that the slice is safe here. If the file is gone, Reopen or the next read fails.
+	// Reopen also syncs the file, which may have been restored from a backup a moment ago.
 	Reopen(manifest.Hash) error
 
 	// Watch calls f for each later event, in order, until stop is called. No lock is held during
@@ -96,6 +97,9 @@ type Options struct {
 	// CheckCap, if it is set, is asked before slices are evicted down to a cap that the store is already
 	// over. If it returns an error, nothing is evicted, and whatever needed the room fails with that error.
 	CheckCap func(s *Store, capBytes int64) error
+	// Models, if it is set, returns the models whose slices may be in the store, so that each one's dense weights are evicted
+	// after its experts. It is called before a slice is added, so it must be quick, and must not use the store.
+	Models func() []*manifest.Manifest
 	// BeforeAdd, if it is set, is called before a slice gets a file in the folder, and never twice at
 	// once. If it returns an error, the slice is not stored.
 	BeforeAdd func(manifest.Hash) error
@@ -145,8 +149,6 @@ type Store struct {
 	imports []*linkTable
 	// copying counts the calls of Copy that are under way for each slice. Its links are not used meanwhile.
 	copying map[manifest.Hash]int
-	// unread holds the files that Recover tries again.
-	unread map[manifest.Hash]*unreadFile
 	// orderChanged means that a slice has been claimed since SaveOrder was last called.
 	orderChanged bool
 	// floorBytes is what SetFloor was last given.
@@ -187,7 +189,6 @@ func open(d disk, opts Options) (*Store, error) {
 		sibling: sibling{dir: opts.SiblingDir},
 		index:   newIndex(),
 		copying: make(map[manifest.Hash]int),
-		unread:  make(map[manifest.Hash]*unreadFile),
 	}
 	s.commits = newCommitter(s)
 	s.handles = handleCache{disk: d, mu: &s.mu}
@@ -280,18 +281,25 @@ func (s *Store) Usage() (usedBytes, capBytes int64) {
 	return s.index.byState[whole].bytes + s.index.byState[filling].bytes, s.opts.CapBytes
 }
 
+// UnknownFreeBytes stands for the free space of a disk that reports no size, as some network and memory file systems do. It is
+// more than any cap, so such a disk counts as full only once it has refused a write.
+const UnknownFreeBytes = 1 << 56
+
 // FreeBytes returns how much more this user may write to the disk that holds
-// dir, which must exist.
+// dir, which must exist, or UnknownFreeBytes.
 func FreeBytes(dir string) (int64, error) {
 	free, _, err := DiskBytes(dir)
 	return free, err
 }
 
-// DiskBytes is like FreeBytes, and also returns the size of the disk.
+// DiskBytes is like FreeBytes, and also returns the size of the disk, which is zero if it is not known.
 func DiskBytes(dir string) (freeBytes, totalBytes int64, err error) {
 	freeBytes, totalBytes, err = diskBytes(dir)
 	if err != nil {
 		return 0, 0, &os.PathError{Op: "measuring free space", Path: dir, Err: err}
+	}
+	if totalBytes == 0 {
+		freeBytes = UnknownFreeBytes
 	}
 	return freeBytes, totalBytes, nil
 }

@@ -246,27 +246,32 @@ func TestRotIsNeverServed(t *testing.T) {
 	}
 	for damageName, damage := range damages {
 		for finderName, find := range finders {
-			t.Run(damageName+"/"+finderName, func(t *testing.T) {
-				synctest.Test(t, func(t *testing.T) {
-					dir := t.TempDir()
-					sound := newSample(3)
-					s := openDir(t, dir, Options{})
-					mustAdd(t, s, x, sound)
-					s.Close()
-					s = openDir(t, dir, Options{})
-					events := expectEvents(t, s)
+			for kind, isCache := range map[string]bool{"cache": true, "donation": false} {
+				t.Run(damageName+"/"+finderName+"/"+kind, func(t *testing.T) {
+					synctest.Test(t, func(t *testing.T) {
+						dir := t.TempDir()
+						sound := newSample(3)
+						s := openDir(t, dir, Options{})
+						mustAdd(t, s, x, sound)
+						s.Close()
+						s = openDir(t, dir, Options{Evict: isCache})
+						events := expectEvents(t, s)
 
-					damage(t, FileOf(dir, x.Slice).Path)
-					find(t, s)
-					events(Event{x.Hash, Dropped})
-					if files, _ := Survey(dir); len(files) != 1 || s.Has(x.Hash) {
-						t.Fatalf("the slice is still there: %v", files)
-					}
-					mustAdd(t, s, x)
-					events(Event{x.Hash, Stored})
-					wantReadable(t, s, x)
+						damage(t, FileOf(dir, x.Slice).Path)
+						find(t, s)
+						events(Event{x.Hash, Dropped})
+						if files, _ := Survey(dir); len(files) != 1+len(s.Quarantined()) || s.Has(x.Hash) {
+							t.Fatalf("the slice is still there: %v", files)
+						}
+						if kept := len(s.Quarantined()) > 0; kept != (!isCache && damageName != "deleted") {
+							t.Errorf("the file was kept: %v; only a donated one should be", kept)
+						}
+						mustAdd(t, s, x)
+						events(Event{x.Hash, Stored})
+						wantReadable(t, s, x)
+					})
 				})
-			})
+			}
 		}
 	}
 }

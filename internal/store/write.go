@@ -30,9 +30,10 @@ func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	})
 	s.mu.Lock()
 	have, err = s.index.resume(slice, !evict)
+	need := room{capBytes: int64(slice.Bytes) - s.index.quarantinedRoom(slice.Hash), diskBytes: int64(slice.Bytes)}
 	s.mu.Unlock()
 	if errors.Is(err, ErrMissing) {
-		err = s.makeRoom(room{capBytes: int64(slice.Bytes), diskBytes: int64(slice.Bytes)}, evict && s.opts.Evict)
+		err = s.makeRoom(need, evict && s.opts.Evict)
 		if err == nil {
 			err = s.create(hashes, !evict)
 			s.noteWriteError(err)

@@ -33,6 +33,9 @@ func checkDisk(cfg Config) Finding {
 	switch room := units.Bytes(free - cfg.HeadroomBytes); {
 	case err != nil:
 		return found("disk", Warning, "cannot tell how much disk space is free in %s: %v", dir, err)
+	case free == store.UnknownFreeBytes:
+		return found("disk", Warning, "the disk that holds %s does not report its size, so --headroom cannot be kept there", dir).
+			advise("Set --cache and --disk to no more than that disk can hold.")
 	case room <= 0:
 		return found("disk", Failed, "%s has %s free, which is less than --headroom says to leave free", cfg.DataDir, units.Bytes(free)).advise(elsewhere)
 	case room < ampleRoom:

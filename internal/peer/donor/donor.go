@@ -163,6 +163,7 @@ func (d *Donor) Run(ctx context.Context) error {
 	running.Go(func() { d.cfg.Store.Scrub(work, scrubPeriod) })
 	running.Go(func() { d.cfg.Store.WatchFiles(work, watchPeriod) })
 	running.Go(func() { d.verifier.readAsked(work) })
+	running.Go(func() { d.emptyQuarantine(ctx, work) })
 	for {
 		select {
 		case <-ctx.Done():

@@ -1,0 +1,158 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// A finished file that fails its check may still be the swarm's last copy. It may be on its way in from another drive, or
+// its disk may be resetting. So it goes into quarantine: it stays where it is, is neither served nor reported, and is read again
+// from time to time. It leaves quarantine when
+//
+//   - it verifies, and then counts again;
+//   - the slice has been fetched again, and the new file, verified and synced, takes its name;
+//   - the caller removes it, having had proof of another copy.
+//
+// A donated file in quarantine counts against the cap, except while its replacement is being written.
+
+// A file in quarantine is read again after firstReread, and then after twice as long each time, up to maxReread.
+const (
+	firstReread = 10 * time.Second
+	maxReread   = time.Hour
+)
+
+// A quarantinedFile is a finished file that is not in the index, because it could not be verified. Store.mu guards it.
+type quarantinedFile struct {
+	slice manifest.Slice
+	// takesRoom means that the file counts against the cap. It never changes.
+	takesRoom bool
+	// pause is how long was waited before dueAt, which is when the file is next read.
+	pause time.Duration
+	dueAt time.Time
+}
+
+// setQuarantined records the file that a slice has in quarantine, or that it has none if f is nil.
+func (x *index) setQuarantined(h manifest.Hash, f *quarantinedFile) {
+	x.quarantinedBytes -= x.quarantinedRoom(h)
+	delete(x.quarantined, h)
+	if f != nil {
+		x.quarantined[h] = f
+	}
+	x.quarantinedBytes += x.quarantinedRoom(h)
+}
+
+// quarantinedRoom returns a slice's part of index.quarantinedBytes.
+func (x *index) quarantinedRoom(h manifest.Hash) int64 {
+	if f := x.quarantined[h]; f != nil && f.takesRoom && x.entries[h] == nil {
+		return int64(f.slice.Bytes)
+	}
+	return 0
+}
+
+// hasReplaced reports whether an entry, which may be nil, has a file that has taken the name of one in quarantine.
+func (x *index) hasReplaced(e *entry) bool {
+	if e == nil || e.link != nil || !e.renamed {
+		return false
+	}
+	f := x.quarantined[e.slice.Hash]
+	return f != nil && f.slice == e.slice
+}
+
+// ListWithQuarantined returns what List and Quarantined do, which is every slice that has a finished file to be deleted one day.
+func (s *Store) ListWithQuarantined() []manifest.Hash { return append(s.Quarantined(), s.List()...) }
+
+// Quarantined lists the slices whose donated files have failed their check, and are still on the disk.
+func (s *Store) Quarantined() (found []manifest.Hash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for h, f := range s.index.quarantined {
+		if f.takesRoom {
+			found = append(found, h)
+		}
+	}
+	return found
+}
+
+// RemoveQuarantinedIf is like RemoveIf, for a file that Quarantined lists. It leaves one that has come to count again.
+func (s *Store) RemoveQuarantinedIf(h manifest.Hash, safe func() bool) (removed bool) {
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
+	return s.removeQuarantined(h, safe)
+}
+
+// removeQuarantined is RemoveQuarantinedIf, for a caller that holds s.namesMu.
+func (s *Store) removeQuarantined(h manifest.Hash, safe func() bool) (removed bool) {
+	s.mu.Lock()
+	f := s.index.quarantined[h]
+	replaced := s.index.hasReplaced(s.index.entries[h])
+	s.mu.Unlock()
+	if f == nil || replaced || !safe() {
+		return false
+	}
+	if err := s.disk.Remove(fileName(f.slice, true)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.index.setQuarantined(h, nil)
+	return true
+}
+
+// Recover reads the files in quarantine again, from time to time, until ctx ends. Those that
+// prove intact count again. So a disk that drops out for a moment costs no copy, and needs no restart.
+func (s *Store) Recover(ctx context.Context) {
+	for range ctxtime.Tick(ctx, firstReread) {
+		var due []manifest.Hash
+		s.mu.Lock()
+		for h, f := range s.index.quarantined {
+			if !time.Now().Before(f.dueAt) {
+				f.pause = min(max(2*f.pause, firstReread), maxReread)
+				f.dueAt = time.Now().Add(f.pause)
+				due = append(due, h)
+			}
+		}
+		s.mu.Unlock()
+		for _, h := range due {
+			if ctx.Err() == nil {
+				s.reread(h)
+			}
+		}
+	}
+}
+
+// reread reads a slice's file, if that is in quarantine, and reports whether the store now has the slice again.
+func (s *Store) reread(h manifest.Hash) bool {
+	s.mu.Lock()
+	f := s.index.quarantined[h]
+	s.mu.Unlock()
+	if f == nil {
+		return false
+	}
+	err := s.verifyAndSync(f.slice) // Somebody else may have just copied the file here.
+
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	e := s.index.entries[h]
+	switch {
+	case s.index.quarantined[h] != f || s.index.hasReplaced(e):
+	case errors.Is(err, fs.ErrNotExist):
+		s.index.setQuarantined(h, nil)
+	case err == nil && e == nil:
+		s.index.setQuarantined(h, nil)
+		s.index.setState(&entry{slice: f.slice, have: allChunks(f.slice), renamed: true, durable: true}, whole)
+		s.watchers.announce(Event{h, Stored})
+		return true
+	case !f.takesRoom && !s.opts.Evict: // The file was missing, and has come back.
+		back := *f
+		back.takesRoom = true
+		s.index.setQuarantined(h, &back)
+	}
+	return false
+}

@@ -1,0 +1,27 @@
+# What a donor does with a file that fails its check
+
+**Decision (stands).** The file stays on the disk in quarantine, and counts as no copy. The donor fetches the slice again by itself, and the new file takes the old one's name.
+If it cannot, it deletes the file on an anchor's proof. [The store's reference](../docs/reference/store.md#quarantine) has the details.
+
+## The problem
+
+The store deleted a file that read wrong or short twice, and kept only one that gave a read error. [A donor that started during a move](bugs/start-deletes-a-file-being-moved.md) thereby destroyed a last copy.
+No reading of a file tells rot from a copy that is under way.
+
+## Options
+
+None of these was measured. They differ in what they can lose.
+
+| option | why not |
+|---|---|
+| Delete only a file that has not changed for some minutes | A move can pause for any time, and `cp -p` and `rsync` set old times. |
+| Rename the file aside | A program that has yet to finish with that name would write a second file, or fail. |
+| Keep it outside the cap, as unreadable files were | A donor whose disk has spoilt everything would take twice its cap. |
+| Keep it inside the cap, and leave the repair to the tracker | A full donor then offers no room, so the tracker never orders the slice. With three full donors and no seed, the slice would stay at two copies. |
+| Ask an anchor first, and fetch only if none answers | A disk that resets for ten seconds would lose every file that was read meanwhile. Fetching first never lowers the number of copies. |
+
+The cost of the choice is that the tracker may repair the slice elsewhere at the same time, which leaves a fourth copy until its room is needed.
+
+## A wrong guess
+
+The first version kept every file that had its final name. A new slice whose folder could not be synced then stayed on a full disk, although it had never been reported. Such a file is now kept only if it has replaced one in quarantine.
