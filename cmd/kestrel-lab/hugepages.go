@@ -21,6 +21,6 @@ func useHugePages() {
 		return
 	}
 	size := min(maxHugeBytes, uint64(machine.Totalram)*uint64(machine.Unit)/4) //nolint:unconvert // Totalram has 32 bits on some machines.
-	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // Without huge pages, the simulation is only slower.
+	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE)                   // Without huge pages, the simulation is only slower.
 	runtime.GC()
 }
