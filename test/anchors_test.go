@@ -25,7 +25,7 @@ func (s *swarm) trustEveryone() *swarm {
 // deleteFile deletes the operator's file of the model, so that the seed cannot prove that version once it is retired.
 func (s *swarm) deleteFile() { check(s.t, os.Remove(s.file)) }
 
-func TestLeaveWithNoAnchorHandsOnAndKeepsTheFiles(t *testing.T) {
+func TestLeaveWithNoAnchorHandsOnAndKeepsTheFilesUntilOneReturns(t *testing.T) {
 	t.Parallel()
 	s := newReadySwarm(t)
 	m := s.donor(1.1).on
@@ -39,8 +39,24 @@ func TestLeaveWithNoAnchorHandsOnAndKeepsTheFiles(t *testing.T) {
 	if kept, handedOn := m.heldBytes(wire.Donor), stranger.on.heldBytes(wire.Donor); kept != modelBytes || handedOn != modelBytes {
 		t.Fatalf("of %d bytes, it kept %d and handed on %d", modelBytes, kept, handedOn)
 	}
+
+	m.donate(1.1).kill() // A size on the command line calls the leaving off.
+	if status := m.run("config"); strings.Contains(status, "leaving") {
+		t.Errorf("it still says: %s", status)
+	}
+	m.run("config", "disk", share(1.1))
+	m.begin("leave", "--patience", "3s").fail("no other copy")
+	d := m.daemon("donate")
+	wantWords(t, m.run("config"), "is leaving", "--force")
 	s.startSeed()
+	eventually(t, "the donor has finished", func() bool { return strings.Contains(d.stderr.String(), "has finished leaving") })
+	if held := m.heldBytes(wire.Donor); held > 0 {
+		t.Errorf("it still has %d bytes", held)
+	}
 	m.run("leave")
+	if _, err := os.Stat(filepath.Join(m.data, "donor")); err == nil {
+		t.Error("the donor's folder is still there")
+	}
 }
 
 func TestASeedsFileLetsADonorLeaveWithARetiredVersion(t *testing.T) {

@@ -143,6 +143,9 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 		return fmt.Errorf("saving %s for the next start: %w", name, err)
 	}
 	noteReach(env, name, value)
+	if setsDisk && !force && node.CancelLeaving(env.dir.Node(wire.Donor)) && running != nil {
+		env.note("The donor that is running is leaving the swarm. Restart it, and it will stay.")
+	}
 	if overCache && running == nil && unheard == nil {
 		if err := node.TrimCache(env.dir.Node(wire.Chatter), env.dir.Node(wire.Donor), int64(checked.node.limits.Cache)); err != nil {
 			return fmt.Errorf("the setting cache is saved, but no weights have been deleted yet: %w", err)
@@ -293,11 +296,11 @@ func showSettings(ctx context.Context, env *environment) error {
 			}
 		})
 		fmt.Fprintln(w)
-		describeVolunteer(w, status)
+		describeVolunteer(w, status, node.IsLeaving(env.dir.Node(wire.Donor)))
 	})
 }
 
-func describeVolunteer(w io.Writer, status control.Status) {
+func describeVolunteer(w io.Writer, status control.Status, leaving bool) {
 	if status.Command != "" {
 		fmt.Fprintf(w, "These are the settings of the `kestrel %s` that is running.\n", status.Command)
 	}
@@ -307,7 +310,9 @@ func describeVolunteer(w io.Writer, status control.Status) {
 	if status.DonatedBytes > 0 {
 		fmt.Fprintf(w, "This machine keeps %s for the swarm as a donor.\n", units.Bytes(status.DonatedBytes))
 	}
-	if status.ExcessBytes > 0 {
+	if leaving {
+		fmt.Fprintln(w, "The donor is leaving, and keeps each slice only until it is safe to delete. To free the disk now, run `kestrel leave --force`.")
+	} else if status.ExcessBytes > 0 {
 		fmt.Fprintf(w, "The donor is %s over its disk limit, because it keeps each slice until another copy of it is proved "+
 			"by the swarm's seed, the model's web server or a donor that the operator trusts. To delete them now, run `kestrel config disk SIZE --force`.\n",
 			units.Bytes(status.ExcessBytes))

@@ -3,12 +3,14 @@ package main
 import (
 	"context"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func newDonateCommand(env *environment) *cobra.Command {
@@ -60,6 +62,11 @@ func runDonate(ctx context.Context, env *environment) (err error) {
 		return err
 	}
 	defer closeInto(&err, donor)
+	if dir := env.dir.Node(wire.Donor); slices.Contains(env.typedSettings, "disk") {
+		node.CancelLeaving(dir)
+	} else if node.IsLeaving(dir) {
+		donor.FinishLeaving()
+	}
 	chatter := p.LazyChatter(ctx)
 	defer closeInto(&err, chatter)
 	return serveVolunteer(ctx, env, p, donor, chatter.Get, func() []node.Member {

@@ -38,8 +38,8 @@ func newLeaveCommand(env *environment) *cobra.Command {
 then deletes each donated slice once the swarm's seed, the model's web server or a donor that the operator trusts
 has proved its own copy. It does that in every swarm that this machine has donated to. It keeps a slice that
 none of those proves, or that it cannot read, unless you add --force. For a week, that also goes for a version
-that the operator has withdrawn or replaced.
-The weights that your own chats have downloaded are not deleted.`,
+that the operator has withdrawn or replaced. If the donor is then started again without --disk, it finishes by
+itself once that is safe. The weights that your own chats have downloaded are not deleted.`,
 		Example: "  kestrel leave",
 		Args:    takes(0, 0),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runLeave(cmd.Context(), env, o) },
@@ -75,6 +75,11 @@ func runLeave(ctx context.Context, env *environment, o leaveOptions) error {
 	freedBytes := env.dir.DonatedBytes() - env.dir.SharedBytes()
 	if err == nil {
 		err = vacate(ctx, env, o)
+	}
+	if errors.Is(err, donor.ErrUnanchored) {
+		node.MarkLeaving(dir)
+		env.note("A donor that runs on this data folder will take no new copies, and will delete the rest once that is safe. " +
+			"To stay a donor after all, give it a size again, as in `kestrel donate --disk 20GB`.")
 	}
 	// The copies that are kept may be the swarm's last, so somebody must go on serving them.
 	switch {

@@ -38,6 +38,8 @@ var errNoTracker = errors.New("this donor kept its weights, because no tracker i
 type Donor struct {
 	*Volunteer
 	donor *donor.Donor
+	// ofOtherSwarm reports whether a slice was donated to another swarm.
+	ofOtherSwarm func(manifest.Hash) bool
 }
 
 // StartDonor starts a donor that keeps up to cfg.DiskBytes of slices.
@@ -64,7 +66,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 			fetchedForThisSwarm := fetched.has(h) && len(n.metadata.Refs(h)) > 0
 			return !fetchedForThisSwarm && v.inventory.OfOtherSwarm(h)
 		}
-		d := &Donor{Volunteer: v}
+		d := &Donor{Volunteer: v, ofOtherSwarm: ofOtherSwarm}
 		d.donor = donor.New(donor.Config{
 			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v, fetched}, Log: n.log,
 			AgesFile:     filepath.Join(n.swarmDir, swarmdir.Ages),
@@ -141,7 +143,7 @@ func (d *Donor) Close() error {
 	return d.closeErr
 }
 
-// Leave makes the donor hand the swarm's slices over to other donors, and delete each one once there are other copies. It gives
+// Leave makes the donor hand the swarm's slices over to other donors, and delete each one once an anchor has proved it. It gives
 // up on the rest when it has been unable to delete anything for as long as patience. It keeps the slices that another
 // swarm still needs.
 func (d *Donor) Leave(ctx context.Context, patience time.Duration, terms donor.Terms) error {

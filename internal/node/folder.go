@@ -33,7 +33,7 @@ const (
 
 // OwnsName reports whether a donor may have made the file or folder with this name in its own folder.
 func OwnsName(name string) bool {
-	own := []string{KeyFile, SlicesDir, lockFile, portFile, linkSpeedFile, webWaitsFile, fetchedFile, inheritedFile, ownDriveFile}
+	own := []string{KeyFile, SlicesDir, lockFile, portFile, linkSpeedFile, webWaitsFile, fetchedFile, inheritedFile, ownDriveFile, leavingFile}
 	isMark := strings.HasPrefix(name, formatPrefix) || strings.HasPrefix(name, claimPrefix)
 	return slices.Contains(own, name) || swarmdir.OwnsName(name) || isMark || strings.HasSuffix(name, durable.TempSuffix)
 }

@@ -96,13 +96,17 @@ func (p *prover) serve(conn network.Conn) {
 	r.Weights = wire.RefuseWeights
 	m, _ := r.Read()
 	var err error
-	switch c, ok := m.(*wire.Challenge); {
-	case !ok:
-		return
-	case c.Whole:
-		err = p.testify(conn, c)
+	switch m := m.(type) {
+	case *wire.Have:
+		err = wire.Write(conn, p.inventory(conn, m.Model)...)
+	case *wire.Challenge:
+		if m.Whole {
+			err = p.testify(conn, m)
+		} else {
+			err = wire.Write(conn, p.answer(conn, m)...)
+		}
 	default:
-		err = wire.Write(conn, p.answer(conn, c)...)
+		return
 	}
 	if err == nil {
 		_, _ = r.Read() // Wait for the other end to hang up, since closing first could cut the answer short.

@@ -176,3 +176,84 @@ func TestASeedProvesFasterThanADonor(t *testing.T) {
 		}
 	}
 }
+
+func TestALoweredCapWithNoAnchorHasItsExcessCopiedAndNoMore(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	distrust(t, s)
+	m := s.Publish("m", 5)
+	donors := s.Donors(wire.Floor, m.Len())
+	awaitWhole(s, m, donors)
+	s.Seed.Stop()
+	d := donors[0]
+	heir := s.Donors(1, m.Len()-1)[0] // With so little room in the swarm, no spare copy is made.
+	s.AwaitRest(s.Trackers[0], len(donors)+1, 1)
+	before := len(kept(heir, m))
+
+	const excess = 5
+	d.Store.SetLimits(m.Bytes()-excess*trackertest.SliceBytes, 0)
+	s.Await("the excess has three other copies, and every copy counts again", func() bool {
+		return len(kept(heir, m)) >= excess && s.Trackers[0].Tracker.Status().Models[0].ByCopies[wire.Floor+1] >= excess
+	})
+	if own, copied := len(kept(d, m)), len(kept(heir, m)); own < m.Len() || copied > excess || before >= excess {
+		t.Errorf("it has %d of %d slices, and the heir has gone from %d to %d", own, m.Len(), before, copied)
+	}
+	d.Donor.Force(t.Context())
+	for i := range m.Len() {
+		if hash := m.Slice(i).Hash; !d.Store.Has(hash) && !heir.Store.Has(hash) {
+			t.Errorf("when forced, it left slice %d with two copies", i)
+		}
+	}
+}
+
+// There are more spare copies than a witness proves in a short search.
+func TestAForcedCapTakesSpareCopiesFirstHoweverManyThereAre(t *testing.T) {
+	t.Parallel()
+	for _, trusted := range []bool{false, true} {
+		t.Run(fmt.Sprint("trusted=", trusted), func(t *testing.T) {
+			t.Parallel()
+			s := trackertest.New(t, 1)
+			old := s.Publish("old", 400)
+			donors := s.Donors(2, old.Len())
+			awaitWhole(s, old, donors)
+			s.AwaitRest(s.Trackers[0], len(donors), 1)
+			d, other := donors[0], donors[1]
+			must(t, s.Folder.TrustEveryone(trusted))
+			withdraw(t, s, d, "old")
+			s.Await("the other donor has heard of it", func() bool { return len(other.Metadata.Retired()) > 0 })
+			const last = 40
+			for i := range last {
+				other.Store.Remove(old.Slice(i * 20).Hash)
+			}
+
+			d.Store.SetLimits(last*trackertest.SliceBytes, 0)
+			d.Donor.Force(t.Context())
+			if lost := lostSlices(old, donors); lost > 0 || d.Donor.ExcessBytes() > 0 {
+				t.Errorf("%d slices have no copy left, and it is %d bytes over its cap", lost, d.Donor.ExcessBytes())
+			}
+		})
+	}
+}
+
+func TestAForcedCapTakesAListedModelsSpareCopiesBeforeARetiredOnesLast(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	d := s.Donors(1, 50)[0]
+	old := s.Publish("old", 5)
+	s.AwaitRest(s.Trackers[0], 1, 1)
+	withdraw(t, s, d, "old")
+	s.Donors(wire.Floor-1, 50)
+	s.Publish("live", 5)
+	s.Await("the listed model has its copies", func() bool {
+		models := s.Trackers[0].Tracker.Status().Models
+		return len(models) == 1 && models[0].MinCopies == wire.Floor
+	})
+	s.Seed.Stop()
+	distrust(t, s, d)
+
+	d.Store.SetLimits(old.Bytes(), 0)
+	d.Donor.Force(t.Context())
+	if held := len(kept(d, old)); held < old.Len() || d.Donor.ExcessBytes() > 0 {
+		t.Errorf("it kept %d of %d last copies, and is %d bytes over its cap", held, old.Len(), d.Donor.ExcessBytes())
+	}
+}

@@ -28,8 +28,23 @@ const (
 	// minWithholding and maxWithholding bound how long that is. It doubles for as long as no slice can be deleted.
 	minWithholding = 5 * time.Second
 	maxWithholding = 10 * time.Minute
+	// inventoryPatience is how long an order for a copy waits for other donors to say which retired slices they keep.
+	inventoryPatience = 2 * time.Second
 	// excusePause is how long a witness is left alone after it has said that it is asked too often.
 	excusePause = time.Second / 2
+)
+
+// A stage is one pass of a search through the obsolete slices.
+type stage int
+
+const (
+	notBegun stage = iota
+	// outranked takes the slices that a donor of higher rank keeps, so that donors who all need room do not take the same ones.
+	outranked
+	// spareAnywhere takes those that any other donor keeps.
+	spareAnywhere
+	// lastResort takes those that only a seed or a web origin may have.
+	lastResort
 )
 
 // A wayMaker is the state of a donor's search for obsolete slices that it may delete.
@@ -43,8 +58,7 @@ type wayMaker struct {
 	version uint64
 	// untried lists the slices that the search has yet to come to, the next one last.
 	untried []manifest.Hash
-	// lastResort means that the search is going through the slices a second time, for those that no other donor may keep.
-	lastResort bool
+	stage   stage
 	// failed holds the anchors that have not answered during the search.
 	failed map[anchorID]bool
 	pause  time.Duration
@@ -96,11 +110,12 @@ func (d *Donor) makeWay(ctx context.Context) {
 			return
 		}
 		if w.version != signed.Version {
-			w.begin(signed.Version, d.cfg.Store.Obsolete())
+			w.begin(signed.Version)
 		}
-		if len(w.untried) == 0 && !w.lastResort {
-			w.untried = shuffled(d.cfg.Store.Obsolete())
-			w.lastResort = true
+		if len(w.untried) == 0 && w.stage < lastResort {
+			w.stage++
+			w.untried = d.slicesOfStage(ctx, w.stage)
+			continue
 		}
 		if len(w.untried) == 0 {
 			w.end()
@@ -116,11 +131,34 @@ func (d *Donor) makeWay(ctx context.Context) {
 	}
 }
 
-func (w *wayMaker) begin(version uint64, obsolete []manifest.Hash) {
+func (w *wayMaker) begin(version uint64) {
 	w.version = version
-	w.untried = shuffled(obsolete) // In a random order, two donors seldom need each other as witnesses for one slice at the same time.
-	w.lastResort = false
+	w.untried = nil
+	w.stage = notBegun
 	w.failed = make(map[anchorID]bool)
+}
+
+// slicesOfStage returns the slices to try in a stage, the first one last. Where donors are trusted, their proofs show which slices
+// are spare. Elsewhere an origin proves them all, and the order rests on the other donors' word.
+func (d *Donor) slicesOfStage(ctx context.Context, s stage) []manifest.Hash {
+	// In a random order, two donors seldom need each other as witnesses for one slice at the same time.
+	obsolete := shuffled(d.cfg.Store.Obsolete())
+	trusts := d.cfg.Metadata.Catalog().Evicts()
+	if trusts && s == outranked {
+		return nil
+	}
+	if trusts || s == lastResort {
+		return obsolete
+	}
+	keepers := d.retiredKeepers(ctx, obsolete, inventoryPatience)
+	if self := d.cfg.Host.Self().ID; s == outranked {
+		for hash, ids := range keepers {
+			keepers[hash] = slices.DeleteFunc(ids, func(id wire.PeerID) bool { return !wire.Outranks(hash, id, self) })
+		}
+	}
+	chosen := mostKeptFirst(obsolete, keepers)
+	slices.Reverse(chosen)
+	return chosen
 }
 
 func shuffled[T any](list []T) []T {
@@ -200,19 +238,13 @@ func (d *Donor) makeWayFrom(ctx context.Context, candidates []holding) {
 }
 
 // anchorsInSearch returns the anchors to ask about a slice at this stage of the search. Where donors are trusted, they are asked
-// first, and the origins as a last resort. Elsewhere no donor's proof counts, and the holder that ranks highest for a slice leaves it
-// until last.
+// first, and the origins as a last resort.
 func (d *Donor) anchorsInSearch(hash manifest.Hash, holders []wire.Source) []anchor {
 	anchors := d.anchorsOf(hash, holders)
-	if d.cfg.Metadata.Catalog().Evicts() {
-		return slices.DeleteFunc(anchors, func(a anchor) bool { return (a.onWeb() || d.isSeed(a.peer.ID)) != d.way.lastResort })
-	}
-	self := d.cfg.Host.Self().ID
-	outranked := slices.ContainsFunc(holders, func(h wire.Source) bool { return !d.isSeed(h.ID) && wire.Outranks(hash, h.ID, self) })
-	if outranked || d.way.lastResort {
+	if !d.cfg.Metadata.Catalog().Evicts() {
 		return anchors
 	}
-	return nil
+	return slices.DeleteFunc(anchors, func(a anchor) bool { return (a.onWeb() || d.isSeed(a.peer.ID)) != (d.way.stage == lastResort) })
 }
 
 // makeWayOn deletes those of some slices that an anchor proves, while room is lacking. It returns an error if the anchor

@@ -39,10 +39,10 @@ const (
 	// sweepPatience is how long a donor that is over its cap waits to learn whether some of its slices are obsolete, before it
 	// deletes listed ones in their place. It is longer than a tracker takes to catch up.
 	sweepPatience = 3 * time.Minute
-	// forceLookupTimeout is how long a forced deletion waits for a tracker to say which slices have other copies.
-	forceLookupTimeout = 3 * time.Second
-	// forceSearchTimeout is how long it first looks for spare copies of retired models.
-	forceSearchTimeout = 5 * time.Second
+	// stuckPausePerSlice lengthens the pause after a round that has deleted nothing, up to maxStuckPause. Each round looks up
+	// every slice, and an anchor may be away for days.
+	stuckPausePerSlice = time.Millisecond
+	maxStuckPause      = 20 * time.Second
 
 	// witnessTimeout is how long a witness may take to accept a connection, and then over each slice.
 	witnessTimeout = 8 * time.Second
@@ -82,38 +82,9 @@ func (d *Donor) ExcessBytes() int64 {
 	return max(heldBytes-capBytes, 0)
 }
 
-// Force deletes slices until the donor is within its disk cap, even if they are the swarm's last copies. The retired models go
-// before the listed ones, and the last copies of each go last, as far as a short search can tell.
-func (d *Donor) Force(ctx context.Context) {
-	d.makeWayBriefly(ctx)
-	if ctx.Err() != nil { // The owner has interrupted the command, so the search may have been cut short.
-		return
-	}
-	d.cfg.Store.Trim()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), forceLookupTimeout)
-	defer cancel()
-	all := d.cfg.Store.List()
-	victims := slices.DeleteFunc(slices.Clone(all), func(h manifest.Hash) bool { return !d.retired(h) || d.ofOtherSwarm(h) })
-	for _, h := range d.bestSuppliedFirst(ctx) {
-		if len(h.holders) > 0 {
-			victims = append(victims, h.Slice.Hash)
-		}
-	}
-	for _, hash := range append(victims, all...) {
-		if usedBytes, capBytes := d.cfg.Store.Usage(); usedBytes > capBytes {
-			d.remove(hash, grounds{waiver: ownerForced})
-		}
-	}
-}
-
-// makeWayBriefly is like makeWay, but returns after forceSearchTimeout, even if another search is holding it up.
-func (d *Donor) makeWayBriefly(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, forceSearchTimeout)
-	go func() {
-		defer cancel()
-		d.makeWay(ctx)
-	}()
-	<-ctx.Done()
+func (d *Donor) overCap() bool {
+	usedBytes, capBytes := d.cfg.Store.Usage()
+	return usedBytes+d.cfg.Store.ObsoleteBytes() > capBytes
 }
 
 // keepWithinCap deletes slices whenever the donor stores more than its owner allows, until ctx ends.
@@ -123,7 +94,7 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 	for {
 		pause := capCheckEvery
 		d.trimObsolete(ctx)
-		if d.ExcessBytes() > 0 {
+		if excessBytes := d.ExcessBytes(); excessBytes > 0 {
 			pause += rand.N(maxShedPause)
 			if stuck := d.shed(ctx, failures); stuck && !d.vacating() && time.Since(warned) > warnEvery {
 				warned = time.Now()
@@ -131,8 +102,12 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 					"they will be deleted once one is, or a week after their model was withdrawn, "+
 					"or at once if you run `kestrel config disk SIZE --force`", "excess", units.Bytes(d.ExcessBytes()))
 			}
+			if d.ExcessBytes() >= excessBytes {
+				pause += min(time.Duration(len(d.cfg.Store.List()))*stuckPausePerSlice, maxStuckPause)
+			}
 		}
 		if d.ExcessBytes() == 0 {
+			d.handOn(nil)
 			clear(failures)
 			warned = time.Time{}
 		}
@@ -171,16 +146,22 @@ func (d *Donor) shed(ctx context.Context, failures map[anchorID]int) (stuck bool
 		excessBytes -= d.unsweptBytes()
 	}
 	if excessBytes <= 0 {
+		d.handOn(nil)
 		return false
 	}
-	victims := d.chooseVictims(d.bestSuppliedFirst(ctx), excessBytes, failures)
+	before := d.ExcessBytes()
+	held := d.bestSuppliedFirst(ctx, d.cfg.Trackers.Holders)
+	victims := d.chooseVictims(held, excessBytes, failures)
 	if len(victims) == 0 {
 		clear(failures) // Peers that failed to prove their copies get another chance in the next round.
 	}
 	d.shedOntoAnchors(ctx, victims, failures)
-	if d.vacating() && d.ExcessBytes() >= excessBytes {
+	if d.ExcessBytes() < before {
+		held = nil
+	} else if d.vacating() {
 		d.canvass(ctx)
 	}
+	d.handOn(held)
 	return len(victims) == 0
 }
 
@@ -271,13 +252,13 @@ func (d *Donor) holdings() (held []holding) {
 }
 
 // bestSuppliedFirst returns the donor's holdings, beginning with those for which a tracker lists the most other holders.
-func (d *Donor) bestSuppliedFirst(ctx context.Context) []holding {
+func (d *Donor) bestSuppliedFirst(ctx context.Context, holders func(context.Context, []manifest.Ref) ([][]wire.Source, error)) []holding {
 	held := d.holdings()
 	refs := make([]manifest.Ref, len(held))
 	for i, h := range held {
 		refs[i] = h.Ref
 	}
-	lists, _ := d.cfg.Trackers.Holders(ctx, refs) // If no tracker answers, no holders are listed, and so every copy counts as the last.
+	lists, _ := holders(ctx, refs) // If no tracker answers, no holders are listed, and so every copy counts as the last.
 	for i, list := range lists {
 		held[i].holders = list
 		held[i].lookedUp = true

@@ -81,6 +81,8 @@ type Client struct {
 	served      *store.Served
 	upload      *rate.Limiter
 	voucherFile string
+	// unreported is the set that SetUnreported was last given.
+	unreported atomic.Pointer[map[manifest.Hash]bool]
 	// holdersAsked counts the calls of Holders.
 	holdersAsked atomic.Uint64
 	answered     func(wire.PeerID, netip.AddrPort)

@@ -242,14 +242,14 @@ func (c *Client) buildNews(known, listed []manifest.ModelID, fresh []*manifest.M
 	held := func(n *wire.News) *[]uint32 { return &n.Held }
 
 	for _, m := range fresh {
-		for _, hash := range c.holdings.List() { // Most peers hold little of a model, so this is quicker than going over all its slices.
+		for _, hash := range slices.DeleteFunc(c.holdings.List(), c.isUnreported) { // Most peers hold little of a model, so this is quicker than going over all its slices.
 			for ref := range m.Places(hash) {
 				note(ref, known, held)
 			}
 		}
 	}
 	for ref := range pending.touched {
-		if slice, ok := c.metadata.Slice(ref); ok && c.holdings.Durable(slice.Hash) {
+		if slice, ok := c.metadata.Slice(ref); ok && c.holdings.Durable(slice.Hash) && !c.isUnreported(slice.Hash) {
 			note(ref, known, held)
 		} else {
 			note(ref, known, func(n *wire.News) *[]uint32 { return &n.Dropped })
