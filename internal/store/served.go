@@ -30,6 +30,7 @@ const (
 type Served struct {
 	dir     string
 	readers chan struct{}
+	syncer  fileSyncer
 
 	mu sync.Mutex
 	// versions lists the listed versions, and then the retired ones, the latest first. It is replaced, and never changed.
@@ -141,9 +142,6 @@ func (s *Served) sampleOf(v Source, index, offset int) (hashes manifest.ChunkHas
 			return hashes, nil, err
 		}
 		defer f.Close()
-		if err := f.Sync(); err != nil {
-			return hashes, nil, err
-		}
 		files[e.File] = f
 	}
 	slice := v.Manifest.Slice(index)
@@ -161,5 +159,8 @@ func (s *Served) sampleOf(v Source, index, offset int) (hashes manifest.ChunkHas
 		}
 	}
 	hashes, err := slice.VerifyHashes(sums)
+	if err == nil { // The sync comes last, because the file may have been written to during the reading.
+		err = s.syncer.sync(v.Paths)
+	}
 	return hashes, sampled, err
 }

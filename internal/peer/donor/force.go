@@ -20,7 +20,8 @@ const (
 // other holders' word can tell, and a retired version's before a listed one's.
 func (d *Donor) Force(ctx context.Context) {
 	d.makeWayBriefly(ctx)
-	if !d.overCap() {
+	if !d.overCap() && ctx.Err() == nil {
+		d.cfg.Store.Trim()
 		return
 	}
 	retired := slices.DeleteFunc(d.cfg.Store.List(), func(h manifest.Hash) bool { return !d.retired(h) || d.ofOtherSwarm(h) })

@@ -12,7 +12,8 @@ import (
 // is a holder that the operator answers for: a seed, a donor that the operator trusts, or the model's web origin. Any other
 // donor may be a stranger who proves a slice and then throws it away, and no check can tell (journal/whom-to-trust.md).
 //
-// Every deletion passes through Donor.remove. Its callers may ask for more, such as a hand-over or an eviction's three witnesses.
+// Every deletion is decided by grounds.suffice, except that Force has the store trim itself. Callers may ask for more, such as a
+// hand-over or an eviction's three witnesses.
 
 // A waiver is a reason to delete a slice although it may be the last copy.
 type waiver int

@@ -151,7 +151,7 @@ func (d *Donor) slicesOfStage(ctx context.Context, s stage) []manifest.Hash {
 		return obsolete
 	}
 	keepers := d.retiredKeepers(ctx, obsolete, inventoryPatience)
-	if self := d.cfg.Host.Self().ID; s == outranked {
+	if self := d.cfg.Host.Self().ID; s < spareAnywhere {
 		for hash, ids := range keepers {
 			keepers[hash] = slices.DeleteFunc(ids, func(id wire.PeerID) bool { return !wire.Outranks(hash, id, self) })
 		}

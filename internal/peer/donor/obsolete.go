@@ -50,7 +50,7 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 	// A mark by itself deletes no last copy, so a leader that names a wrong version must not hold it up.
 	marks := !d.awaitsManifest() && !d.vacating() && d.cfg.Trackers.Corroborated()
 	retiredAt := d.ages.update(meta.Retired(), version)
-	stored := d.cfg.Store.List()
+	stored := d.cfg.Store.ListWithQuarantined()
 	d.noteOrphans(stored)
 	for _, hash := range stored {
 		listed := len(meta.Refs(hash)) > 0
@@ -101,7 +101,7 @@ func (d *Donor) forgetExpired(now time.Time, retiredAt map[manifest.Hash]time.Ti
 	for _, r := range d.cfg.Metadata.Retired() {
 		since, known := retiredAt[r.Hash()]
 		expired := known && now.Sub(since) >= KeepObsolete
-		if expired && !slices.ContainsFunc(d.cfg.Store.List(), r.Contains) {
+		if expired && !slices.ContainsFunc(d.cfg.Store.ListWithQuarantined(), r.Contains) {
 			d.cfg.Metadata.Forget(r.ID())
 		}
 	}

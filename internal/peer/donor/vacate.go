@@ -58,7 +58,7 @@ func (d *Donor) HandedOn(hash manifest.Hash) (handedOn bool) {
 // SlicesToVacate counts the donor's slices of the swarm's models, listed or retired, that have not been handed on. Once it is
 // vacating, orphans count too.
 func (d *Donor) SlicesToVacate() (n int) {
-	for _, hash := range d.cfg.Store.List() {
+	for _, hash := range d.cfg.Store.ListWithQuarantined() {
 		wanted := d.ours(hash) || (d.vacating() && d.orphaned(hash))
 		if wanted && !d.HandedOn(hash) {
 			n++
