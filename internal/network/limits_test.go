@@ -99,6 +99,26 @@ func TestAdmission(t *testing.T) {
 	}
 }
 
+func TestACarriersSessionsAreLimitedOnlyByAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAdmission(trackerConns, 1, trackerShare)
+		const addresses = 20
+		admitted := 0
+		for i := range 2 * addresses * maxPerAddress {
+			time.Sleep(10 * time.Millisecond)
+			if _, ok := a.AdmitSession(netip.AddrFrom4([4]byte{203, 0, 113, byte(i % addresses)})); ok {
+				admitted++
+			}
+		}
+		if admitted != addresses*maxPerAddress {
+			t.Errorf("admitted %d sessions from %d addresses", admitted, addresses)
+		}
+		if _, ok := a.Admit(netip.MustParseAddr("203.0.113.200"), false); !ok {
+			t.Error("the sessions keep another customer from its handshake")
+		}
+	})
+}
+
 func TestHandshakesAreRationed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		a := newAdmission(trackerConns, 1, trackerShare)

@@ -1,9 +1,13 @@
 package network
 
 import (
+	"errors"
+	"io"
 	"math/rand/v2"
+	"syscall"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -27,7 +31,14 @@ const (
 	silentOverTCP
 	// atFormerAddr means that the session is with an address from which the tracker has moved.
 	atFormerAddr
+	// trackerFull means that the tracker has said that it has no room for this peer.
+	trackerFull
 )
+
+// isRefusal reports whether a dial reached a node that would not admit it. Over TCP, such a node hangs up.
+func isRefusal(err error) bool {
+	return transport.IsTurnedAway(err) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
+}
 
 // ways is the set of methods (ticket, QUIC or TCP) that one attempt to reach a tracker may use.
 type ways uint8
@@ -48,6 +59,9 @@ func (s linkState) backoff() (_ ways, first, longest time.Duration) {
 		return byQUIC | byTCP, firstSessionWait, longestSessionWait
 	case turnedAway:
 		return byQUIC | byTCP, time.Second, longestRefusedWait
+	case trackerFull:
+		// A peer that came back at once would displace the next idle one, and so on without end.
+		return byTicket | byQUIC | byTCP, longestRefusedWait, longestRefusedWait
 	case hasTicket:
 		return byTicket, firstSessionWait, longestSessionWait
 	case overTCP:

@@ -3,11 +3,9 @@ package network
 import (
 	"context"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -163,7 +161,9 @@ func (l *TrackerLink) unlink() {
 // methods to try. Failure is the last attempt's error, or nil.
 func (l *TrackerLink) waitToRedial(ctx context.Context, failure error) ways {
 	now := noTicket
-	if _, ticket := l.target(); ticket != nil {
+	if errors.Is(failure, ErrTrackerFull) {
+		now = trackerFull
+	} else if _, ticket := l.target(); ticket != nil {
 		now = hasTicket
 	} else if isRefusal(failure) {
 		now = turnedAway
@@ -178,11 +178,6 @@ func (l *TrackerLink) waitToRedial(ctx context.Context, failure error) ways {
 		use |= byQUIC | byTCP
 	}
 	return use
-}
-
-// isRefusal reports whether a dial reached a node that would not admit it. Over TCP, such a node hangs up.
-func isRefusal(err error) bool {
-	return transport.IsTurnedAway(err) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
 }
 
 func (l *TrackerLink) target() (wire.Peer, *transport.SessionTicket) {
@@ -332,6 +327,9 @@ func (l *TrackerLink) runSession(ctx context.Context, p *trackerStream, user Tra
 	better = <-found
 	l.policy.noteSession(time.Since(began))
 	h.log.Debug("a session with a tracker has ended", "tracker", c.Remote(), "err", err)
+	if better == nil && errors.Is(err, ErrTrackerFull) {
+		return nil, err
+	}
 	return better, nil
 }
 

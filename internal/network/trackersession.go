@@ -26,6 +26,10 @@ const (
 // ErrMovedToUDP ends a session over TCP, when another is about to begin over UDP.
 var ErrMovedToUDP = errors.New("the session with the tracker has moved from TCP to UDP")
 
+// ErrTrackerFull ends a session with a tracker that has no room for this node.
+var ErrTrackerFull = errors.New("the swarm's tracker is full, and this machine's network already has its share of the places there; " +
+	"nothing is wrong with this machine, which keeps trying, and the operator can add a tracker")
+
 // A TrackerSession is a peer's conversation with a tracker. The Host's own messages, about reachability and calls,
 // share it with those of its user, who never sees them. One goroutine may read while others write.
 type TrackerSession struct {
@@ -133,6 +137,8 @@ func (s *TrackerSession) Read() (wire.Message, error) {
 			h.connector.answer(s.locate(tracker), s, m)
 		case *wire.Reply:
 			h.connector.calls.replied(s.Tracker(), m)
+		case *wire.Full:
+			return nil, ErrTrackerFull
 		case nil:
 			return nil, s.explain(err)
 		default:

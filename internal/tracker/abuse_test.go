@@ -2,13 +2,13 @@ package tracker_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"runtime"
 	"testing"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
-	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -41,12 +41,15 @@ func TestOneMachineWithManyNamesCannotCrowdOthersOut(t *testing.T) {
 	m := s.Publish("m", 10)
 	s.Await("the seed has joined", func() bool { return len(s.Trackers[0].Metadata.Models()) == 1 })
 
+	const maxPeers = 256
+	tr := s.Trackers[0].Tracker
+	tr.SetMaxPeers(maxPeers)
 	var admitted []network.Conn
 	beat := time.Now()
 	for range 1000 {
 		conn, self := stranger(t, s.Invite.Trackers[0])
 		wire.Write(conn, &wire.Hello{Self: self})
-		if _, err := wire.NewReader(conn).Read(); err == nil {
+		if m, err := wire.NewReader(conn).Read(); err == nil && m.Kind() != wire.KindFull {
 			admitted = append(admitted, conn)
 		}
 		// Send heartbeats, or some sessions would time out and make room for others.
@@ -57,8 +60,9 @@ func TestOneMachineWithManyNamesCannotCrowdOthersOut(t *testing.T) {
 			beat = time.Now()
 		}
 	}
-	if len(admitted) == 0 || len(admitted) > tracker.DefaultPeersPerNetwork {
-		t.Errorf("the tracker admitted %d peers from one network", len(admitted))
+	// On a slow machine, some have been idle for long enough to give way to others.
+	if kept := len(admitted) - int(tr.Turnaways().Displaced); kept <= 0 || kept > maxPeers {
+		t.Errorf("the tracker kept %d peers from one network", kept)
 	}
 	for _, conn := range admitted {
 		// This peer asks as fast as it can, and reads none of the answers.
@@ -72,6 +76,27 @@ func TestOneMachineWithManyNamesCannotCrowdOthersOut(t *testing.T) {
 	honest.Listen = "127.0.1.1:0"
 	if _, err := honest.Start().TrackerClient.Model(t.Context(), m.Name()); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAPeerIsToldThatTheTrackerIsFullAndGetsInLater(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	m := s.Publish("m", 10)
+	s.Await("the seed has joined", func() bool { return len(s.Trackers[0].Metadata.Models()) == 1 })
+	tr := s.Trackers[0].Tracker
+	tr.SetMaxPeers(1)
+	client := s.Add(wire.Chatter, 1).Start().TrackerClient
+	s.Await("the chatter knows why it is out", func() bool { return errors.Is(client.Trouble(), network.ErrTrackerFull) })
+
+	fetched := make(chan error, 1)
+	go func() {
+		_, err := client.Model(t.Context(), m.Name())
+		fetched <- err
+	}()
+	tr.SetMaxPeers(2)
+	if err := <-fetched; err != nil || client.ShutOut() != nil {
+		t.Errorf("with room again, the chatter got %v, and is shut out by %v", err, client.ShutOut())
 	}
 }
 

@@ -17,14 +17,21 @@ import (
 // A tracker's rate limits are kept by subnet, because an attacker can make new peer ids for
 // free. A subnet that asks for too much is slowed down, and no other is.
 
-// DefaultPeersPerNetwork is how many sessions one subnet may have with a
-// tracker. It is enough for a campus behind one address.
-const DefaultPeersPerNetwork = 256
+// maxUnplacedSessions is how many of a subnet's sessions may be without a place among the tracker's peers (capacity.go):
+// those of visitors, of peers that are denied, and of peers whose Hello has not arrived yet.
+const maxUnplacedSessions = 256
+
+// A subnet's rate limits are enough for peersPerAllowance peers. One that has more peers gets a multiple of them, but at most
+// maxAllowances, since an attacker can make up its peers.
+const (
+	peersPerAllowance = 2048
+	maxAllowances     = 4
+)
 
 // A tracker rate-limits each subnet's work in units. One unit is about the cost of looking up
 // one slice: a few microseconds of CPU and a kilobyte of traffic.
 const (
-	// unitsPerSecond is the work that one subnet may cause. It is scaled up with Config.PeersPerNetwork.
+	// unitsPerSecond is the work that one subnet may cause.
 	unitsPerSecond = 20_000
 	burstUnits     = 2 * unitsPerSecond
 	// bytesPerUnit is how many bytes the tracker sends for one unit of work.
@@ -58,13 +65,13 @@ type allowance struct {
 	uncountedBytes atomic.Int64
 }
 
-// admit counts a new session and returns its subnet's allowance, or nil if the subnet has too many sessions.
+// admit counts a new session and returns its subnet's allowance, or nil if the subnet has too many sessions without a place.
 func (t *Tracker) admit(network netip.Prefix) *allowance {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	a := t.networks[network]
 	if a == nil {
-		scale := max(t.cfg.PeersPerNetwork/DefaultPeersPerNetwork, 1)
+		scale := t.cfg.Crowding
 		a = &allowance{
 			work: rate.NewLimiter(rate.Limit(scale*unitsPerSecond), scale*burstUnits),
 			sent: rate.NewLimiter(rate.Limit(scale*sentBytesPerS), burstSentBytes),
@@ -73,11 +80,18 @@ func (t *Tracker) admit(network netip.Prefix) *allowance {
 		}
 		t.networks[network] = a
 	}
-	if a.sessions >= t.cfg.PeersPerNetwork {
+	if a.sessions-t.occupancy.count(network) >= t.cfg.Crowding*maxUnplacedSessions {
 		return nil
 	}
 	a.sessions++
 	return a
+}
+
+// scaleTo sets the rate limits for a subnet that has so many peers.
+func (a *allowance) scaleTo(peers, crowding int) {
+	scale := max(min(1+peers/peersPerAllowance, maxAllowances), crowding)
+	a.work.SetLimit(rate.Limit(scale * unitsPerSecond))
+	a.sent.SetLimit(rate.Limit(scale * sentBytesPerS))
 }
 
 // release takes a session that has ended off its subnet's count. The caller holds the lock.

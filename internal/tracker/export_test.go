@@ -131,3 +131,10 @@ func (t *Tracker) Responder(from wire.PeerID) func(request []byte) bool {
 		return false
 	}
 }
+
+// SetMaxPeers changes how many peers a running tracker has room for.
+func (t *Tracker) SetMaxPeers(peers int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.occupancy.capacity = peers
+}

@@ -47,6 +47,9 @@ const KindVerified Kind = 57
 // KindManifestPart is the kind of the messages in which a tracker sends a long manifest.
 const KindManifestPart Kind = 58
 
+// KindFull is the kind of the message in which a tracker says that it has no room for a peer.
+const KindFull Kind = 63
+
 // KindAttach is the kind of the first message that a peer sends to a stand-in.
 const KindAttach Kind = 96
 
@@ -117,6 +120,8 @@ func (k Kind) message() Message {
 		return new(Voucher)
 	case KindVerified:
 		return new(Verified)
+	case KindFull:
+		return new(Full)
 	case KindDenied:
 		return new(Denied)
 	case KindGetPeers:

@@ -58,6 +58,7 @@ func trackerMessages() []wire.Message {
 			Verify:  []wire.Slices{{Model: 2, Indexes: []uint32{1, 7}}},
 			Recheck: true, Release: true,
 		},
+		&wire.Full{},
 		&wire.Denied{Why: wire.Uninvited, CatalogVersion: 9},
 		&wire.GetPeers{Network: network},
 		&wire.Peers{

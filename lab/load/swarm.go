@@ -90,7 +90,7 @@ func beTracker(ctx context.Context, o options) error {
 	}
 	defer host.Close()
 	t := tracker.New(tracker.Config{
-		Host: host, Key: key, Metadata: meta, PeersPerNetwork: o.crowding * tracker.DefaultPeersPerNetwork, Log: slog.Default(),
+		Host: host, Key: key, Metadata: meta, Crowding: o.crowding, Log: slog.Default(),
 	})
 	go logCatchUp(ctx, t)
 	return t.Run(ctx)

@@ -115,6 +115,10 @@ func (s scrape) swarm(t *tracker.Tracker) {
 	s.add("swarm_newcomers", "New donors that are on probation, whose copies do not count yet.", float64(status.Newcomers))
 	s.add("swarm_uncounted_donors", "Donors that are past their probation, but whose copies do not count, because the operator has not enrolled them.", float64(status.Uncounted))
 	s.add("swarm_suspects", "Peers that have failed an audit.", float64(status.Suspects))
+	turnaways := t.Turnaways()
+	for how, count := range map[string]int64{"refused": turnaways.Refused, "displaced": turnaways.Displaced} {
+		s.add("swarm_turned_away_total", "Times that a peer was turned away because this tracker was full.", float64(count), label{"how", how})
+	}
 	s.add("swarm_disk_bytes", "Disk given by donors.", float64(status.DiskBytes))
 	s.add("swarm_free_bytes", "Disk given by donors and not yet used.", float64(status.FreeBytes))
 	s.add("swarm_orders", "Copies of slices that donors have been told to fetch, and have not finished.", float64(status.Orders))

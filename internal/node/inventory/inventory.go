@@ -3,6 +3,7 @@
 package inventory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/standin"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
@@ -51,14 +53,14 @@ func (inv *Inventory) List(ctx context.Context, describe func(*manifest.Manifest
 	}
 	inv.Freshen(ctx)
 	for changed := inv.cfg.Metadata.Changed(); inv.cfg.Metadata.Catalog().Version == 0; changed = inv.cfg.Metadata.Changed() {
-		if err := inv.cfg.Trackers.ShutOut(); err != nil {
+		if err := inv.cfg.Trackers.ShutOut(); trackerclient.IsLasting(err) {
 			return nil, err
 		}
 		select {
 		case <-changed:
 		case <-time.After(time.Second / 4):
 		case <-timeout:
-			return nil, errors.New("no tracker has sent the list of models; `kestrel doctor` may tell why")
+			return nil, cmp.Or(inv.cfg.Trackers.ShutOut(), errors.New("no tracker has sent the list of models; `kestrel doctor` may tell why"))
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		}

@@ -10,10 +10,16 @@ import (
 
 // ShutOut returns an error if all the trackers that can be reached refuse this node, because it is banned, its invite is revoked,
 // or one end's protocol is too old for the other. Waiting does not fix any of those, though the node keeps asking in case somebody does.
+// The error may also be network.ErrTrackerFull, which waiting can fix.
 func (c *Client) ShutOut() (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.trackers.shutOut()
+}
+
+// IsLasting reports whether an error from ShutOut is one that waiting does not fix.
+func IsLasting(refusal error) bool {
+	return refusal != nil && !errors.Is(refusal, network.ErrTrackerFull)
 }
 
 func (set *linkSet) shutOut() (err error) {
@@ -36,8 +42,11 @@ func (set *linkSet) noteRefusal(l *link, refusal error) {
 	l.refusal = refusal
 }
 
-// refusalIn returns an error if a dial failed because the tracker's protocol version is incompatible. For any other failure it returns nil.
+// refusalIn returns an error if the tracker is full, or its protocol version is incompatible. For any other failure it returns nil.
 func refusalIn(failure error) error {
+	if errors.Is(failure, network.ErrTrackerFull) {
+		return network.ErrTrackerFull
+	}
 	if mismatch, ok := errors.AsType[*network.VersionError](failure); ok {
 		return fmt.Errorf("cannot talk to the tracker: %w", mismatch)
 	}

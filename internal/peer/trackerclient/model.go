@@ -48,8 +48,10 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 		if ctx.Err() == nil {
 			trouble = err
 		}
-		if err := c.ShutOut(); err != nil {
-			return nil, err
+		if refusal := c.ShutOut(); IsLasting(refusal) {
+			return nil, refusal
+		} else if refusal != nil {
+			trouble = refusal
 		}
 
 		// A model counts as unknown only if there is a catalogue, and the tracker has heard from the seed that it is the newest.
