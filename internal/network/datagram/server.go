@@ -125,16 +125,25 @@ func (s *Server) retry(r request, secret secret, fresh cookie) {
 func replyControl(request []byte) []byte {
 	var v4 ipv4.ControlMessage
 	if v4.Parse(request) == nil && v4.Dst != nil {
-		return (&ipv4.ControlMessage{Src: v4.Dst}).Marshal()
+		return SourceControl(v4.Dst)
 	}
 	var v6 ipv6.ControlMessage
-	switch {
-	case v6.Parse(request) != nil || v6.Dst == nil:
+	if v6.Parse(request) != nil {
 		return nil
-	case len(v6.Dst.To4()) == net.IPv4len:
-		return (&ipv4.ControlMessage{Src: v6.Dst}).Marshal()
+	}
+	return SourceControl(v6.Dst)
+}
+
+// SourceControl returns a socket control message that sends a packet from one of the machine's addresses, or nil if source
+// names none. Without it, a socket that listens on all of them sends from the one that the route prefers.
+func SourceControl(source net.IP) []byte {
+	switch {
+	case source == nil || source.IsUnspecified():
+		return nil
+	case source.To4() != nil:
+		return (&ipv4.ControlMessage{Src: source}).Marshal()
 	default:
-		return (&ipv6.ControlMessage{Src: v6.Dst}).Marshal()
+		return (&ipv6.ControlMessage{Src: source}).Marshal()
 	}
 }
 

@@ -81,7 +81,8 @@ func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
 	switch {
 	case probes && p.quic != nil:
 		f.addr = probeAddr{p.quic.sockets, p.quic.probeToken()}
-		f.sendProbe = func(m governor.Probe) { f.addr.sockets.sendProbe(p.from(), f.addr.token, m) }
+		source := p.quic.sourceControl()
+		f.sendProbe = func(m governor.Probe) { f.addr.sockets.sendProbe(p.from(), source, f.addr.token, m) }
 	case probes:
 		framed := &framedConn{Conn: p.Conn, heard: func(m governor.Probe) { pc.hear(f, m) }}
 		f.Conn = framed

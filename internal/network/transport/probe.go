@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/network/datagram"
 	"github.com/kestrel-commons/kestrel/internal/network/governor"
 )
 
@@ -29,10 +30,19 @@ func (c *QUICConn) probeToken() (token probeToken) {
 	return token
 }
 
-func (s *Sockets) sendProbe(to netip.AddrPort, token probeToken, m governor.Probe) {
+// sourceControl returns the socket control message that sends a probe from the address that the connection's own packets
+// come from. A server may have been dialled at a second address, and the peer's NAT drops what comes from any other.
+func (c *QUICConn) sourceControl() []byte {
+	if !c.sockets.addr.Addr().IsUnspecified() {
+		return nil
+	}
+	return datagram.SourceControl(addrPortOf(c.raw.LocalAddr()).Addr().AsSlice())
+}
+
+func (s *Sockets) sendProbe(to netip.AddrPort, control []byte, token probeToken, m governor.Probe) {
 	body := m.Encode()
 	// A probe that cannot be sent is treated as lost.
-	_, _, _ = s.socket.WriteMsgUDPAddrPort(slices.Concat([]byte{probeMark}, token[:], body[:]), nil, to)
+	_, _, _ = s.socket.WriteMsgUDPAddrPort(slices.Concat([]byte{probeMark}, token[:], body[:]), control, to)
 }
 
 func isProbe(packet []byte) bool { return len(packet) == probePacketBytes && packet[0] == probeMark }
