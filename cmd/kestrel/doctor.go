@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/doctor"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -28,6 +30,7 @@ func newDoctorCommand(env *environment) *cobra.Command {
 				Stopped: env.stopReason(env.node.limits), Listen: env.node.listen,
 				DataDir: string(env.dir), HeadroomBytes: int64(env.node.limits.Headroom), Llama: env.node.engine.llamaConfig(env.quietLog()),
 			})
+			findings = append(findings, checkWebServers(cmd.Context(), env)...)
 			err := env.report(map[string]any{"findings": findings}, func(w io.Writer) {
 				for _, f := range findings {
 					fmt.Fprintf(w, "%s\t%s\t%s\n", f.Verdict, f.Subject, f.Found)
@@ -45,6 +48,27 @@ func newDoctorCommand(env *environment) *cobra.Command {
 	env.node.declareChatter(cmd)
 	env.declareJSON(cmd)
 	return cmd
+}
+
+// checkWebServers tests the web servers at which this data folder's swarm has published models, if it runs one.
+func checkWebServers(ctx context.Context, env *environment) (findings []doctor.Finding) {
+	folder, err := env.dir.OpenOperator()
+	if err != nil || env.stopReason(env.node.limits) != "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	results := node.CheckWebServers(ctx, folder)
+	for _, model := range slices.Sorted(maps.Keys(results)) {
+		finding := doctor.Finding{Subject: "origin", Verdict: doctor.OK, Found: "the web server of " + model + " still has its files"}
+		if err := results[model]; err != nil {
+			finding.Verdict = doctor.Warning
+			finding.Found = fmt.Sprintf("the web server of %s does not give it: %v", model, err)
+			finding.Advice = "Volunteers can get only the slices that other volunteers hold. Fix the server, or publish the model from another address or a file."
+		}
+		findings = append(findings, finding)
+	}
+	return findings
 }
 
 // hostedBuilds returns what doctor.Config.Hosted holds.

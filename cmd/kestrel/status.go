@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -53,6 +54,7 @@ If a swarm is run from this data folder, status shows that one, unless you name 
 				env.note("Swarm %v:\n", invite.Root)
 			}
 			addUnheardOf(env, invite, status)
+			noteWebProblems(ctx, env)
 			if status.Models == nil {
 				status.Models = []wire.ModelStatus{}
 			}
@@ -61,6 +63,18 @@ If a swarm is run from this data folder, status shows that one, unless you name 
 	}
 	env.declareJSON(cmd)
 	return cmd
+}
+
+// noteWebProblems passes on what the seed that runs on this data folder has found wrong with models' web servers.
+func noteWebProblems(ctx context.Context, env *environment) {
+	seed, found := control.FindProcess(ctx, env.dir.Node(wire.Seed))
+	if !found {
+		return
+	}
+	status, _ := seed.Status(ctx) // A seed that does not answer has nothing to add.
+	for _, problem := range status.WebProblems {
+		env.note("%s\n", problem)
+	}
 }
 
 // addUnheardOf shows the versions that this folder has published, and that the tracker has not heard of, as having no

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/peer/webseed"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -23,6 +24,7 @@ type Seed struct {
 	origin   *store.Origin
 	// lacksRecords is true while a listed model cannot be served because its records are damaged or missing.
 	lacksRecords atomic.Bool
+	webWatch     *webseed.Watch
 
 	mu sync.Mutex
 	// ownersPause is why the owner has paused the seed, or is empty.
@@ -45,6 +47,8 @@ func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
 		origin := store.NewOrigin()
 		n.own(origin)
 		s := &Seed{Peer: startPeer(n, origin, nil), operator: operator, origin: origin, ownersPause: cfg.Paused}
+		s.webWatch = webseed.NewWatch(s.web, s.webOrigins, n.log)
+		n.tasks.Go(func() { s.webWatch.Run(n.ctx) })
 		n.tasks.Go(func() { operator.Follow(n.ctx, n.log, s.serve) })
 		n.tasks.Go(s.watchOperator)
 		n.tasks.Go(s.tellFormerServers)

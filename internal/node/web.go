@@ -2,15 +2,21 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network/httprange"
+	"github.com/kestrel-commons/kestrel/internal/peer/webseed"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -37,6 +43,48 @@ func (p *Peer) webClient() *httprange.Client {
 	p.own(client)
 	return client
 }
+
+// webOrigins returns the listed models that were published at a web server.
+func (p *Peer) webOrigins() []webseed.Origin {
+	return webOrigins(p.metadata.Catalog(), p.metadata.Models())
+}
+
+func webOrigins(listed catalog.Catalog, models []*manifest.Manifest) (origins []webseed.Origin) {
+	for _, m := range models {
+		if entry, _ := listed.Model(m.ID()); entry.URL != "" {
+			origins = append(origins, webseed.Origin{Name: entry.Name, Model: m, Address: entry.URL})
+		}
+	}
+	return origins
+}
+
+// CheckWebServers asks the web servers of an operator's models whether they still have them. It returns, by the model's
+// name, nil or what is wrong.
+func CheckWebServers(ctx context.Context, folder *publish.Folder) map[string]error {
+	snapshot, _ := folder.Snapshot() // That leaves out the models whose records are damaged, which the seed reports.
+	var models []*manifest.Manifest
+	for _, source := range snapshot.Sources {
+		models = append(models, source.Manifest)
+	}
+	client := httprange.NewClient(httprange.Config{Hub: httprange.HubFromEnvironment(), Verifies: true})
+	defer client.Close()
+	results := make(map[string]error)
+	var mu sync.Mutex
+	var checks sync.WaitGroup
+	for _, origin := range webOrigins(snapshot.Catalog, models) {
+		checks.Go(func() {
+			err := origin.Probe(ctx, client)
+			mu.Lock()
+			defer mu.Unlock()
+			results[origin.Name] = err
+		})
+	}
+	checks.Wait()
+	return results
+}
+
+// WebProblems returns a sentence for each model whose web server no longer gives it.
+func (s *Seed) WebProblems() []string { return s.webWatch.Problems() }
 
 // permitWebServer allows an address in the machine's own network only if the swarm's trackers are there too. The invite must
 // say so, since the user chose that. And one must really have answered there, since anybody can write such an invite.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spf13/pflag"
 
@@ -27,6 +28,8 @@ type Limiter struct {
 	log      *slog.Logger
 	enforcer *limits.Enforcer
 	servers  []*control.Server
+	// seed is nil unless one has been added.
+	seed atomic.Pointer[node.Seed]
 
 	// mu guards the values behind flags and limits.
 	mu     sync.Mutex
@@ -58,6 +61,9 @@ type Limited interface {
 func (l *Limiter) Add(n Limited) {
 	role := n.Self().Role
 	l.enforcer.Add(n, role)
+	if seed, ok := n.(*node.Seed); ok {
+		l.seed.Store(seed)
+	}
 	server, err := control.Offer(l.dir.Node(role), nil, l, nil)
 	if err != nil {
 		l.log.Warn("cannot open the socket through which other kestrel commands change this one's limits", "error", err)
@@ -78,7 +84,11 @@ func (l *Limiter) Close() error {
 func (l *Limiter) Status(context.Context) (control.Status, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return control.Status{Build: l.Build, Settings: settings.Given(l.flags), Traffic: l.enforcer.Status()}, nil
+	status := control.Status{Build: l.Build, Settings: settings.Given(l.flags), Traffic: l.enforcer.Status()}
+	if seed := l.seed.Load(); seed != nil {
+		status.WebProblems = seed.WebProblems()
+	}
+	return status, nil
 }
 
 // LiveSettings names the settings that a tracker and a seed take without a restart.

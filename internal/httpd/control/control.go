@@ -57,6 +57,8 @@ type Status struct {
 	Build string `json:"build,omitzero"`
 	// ShutOut is the reason why the trackers reject this donor. It is empty if they accept it.
 	ShutOut string `json:"shut_out,omitzero"`
+	// WebProblems has, from a seed, a sentence for each model whose web server no longer gives it.
+	WebProblems []string `json:"web_problems,omitzero"`
 }
 
 // fileName is the file in the data folder that tells other commands how to reach the running process.

@@ -114,6 +114,8 @@ func problemOfSeed(n *node.Seed) string {
 		return "the files with a model's hashes are damaged or missing; publish it again"
 	case n.Origin().Damaged() > 0:
 		return "some slices are damaged or missing; restore the model's files"
+	case len(n.WebProblems()) > 0:
+		return "a model's web server no longer gives it; `kestrel status` on this machine says which, and why"
 	}
 	return ""
 }

@@ -29,9 +29,9 @@ func (s *Server) versions(ctx context.Context) ([]httprange.Version, error) {
 	return versions, nil
 }
 
-// CheckSlice fetches a whole slice of the Server's model, and returns an error unless it matches the manifest.
+// checkSlice fetches a whole slice of the Server's model, and returns an error unless it matches the manifest.
 // The bytes are not kept, and count as the client's overhead.
-func (s *Server) CheckSlice(ctx context.Context, m *manifest.Manifest, index int) error {
+func (s *Server) checkSlice(ctx context.Context, m *manifest.Manifest, index int) error {
 	files := make([]fileReader, len(s.files))
 	for i := range files {
 		files[i] = fileReader{ctx: ctx, server: s, file: i}

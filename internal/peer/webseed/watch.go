@@ -18,7 +18,7 @@ import (
 const (
 	// watchInterval is the time between two checks of a server that is known to work, or to have lost the model.
 	watchInterval = 5 * time.Minute
-	// watchRetry is the time before a server's first check, and between checks while that is in doubt.
+	// watchRetry is the time between checks while that is in doubt.
 	watchRetry = time.Minute
 	// patientChecks is how many checks in a row must fail before a server that is busy or silent is reported. Together
 	// they outlast the five minutes for which Hugging Face counts requests.
@@ -32,6 +32,15 @@ type Origin struct {
 	Name    string
 	Model   *manifest.Manifest
 	Address string
+}
+
+// Probe returns an error unless the server has each of the model's files, with its published size.
+func (o Origin) Probe(ctx context.Context, client *httprange.Client) error {
+	server, err := NewServer(client, o.Model, o.Address)
+	if err == nil {
+		_, err = server.versions(ctx)
+	}
+	return err
 }
 
 // A Watch finds out when a web server no longer has a model that was published at it, so that the operator can be told.
@@ -88,7 +97,8 @@ func (w *Watch) Run(ctx context.Context) {
 		for _, o := range w.origins() {
 			state := known[o.key()]
 			if state == nil {
-				state = new(watched)
+				// A model that has just been published has just been read.
+				state = &watched{nextAt: time.Now().Add(watchInterval - watchRetry)}
 			}
 			listed[o.key()] = state
 			if !time.Now().Before(state.nextAt) {
@@ -147,7 +157,7 @@ func (w *Watch) check(ctx context.Context, o Origin, state *watched) error {
 	if err != nil || slices.Equal(versions, state.sampled) {
 		return err
 	}
-	if err := server.CheckSlice(ctx, o.Model, o.Model.Len()-1); err != nil {
+	if err := server.checkSlice(ctx, o.Model, o.Model.Len()-1); err != nil {
 		return err
 	}
 	state.sampled = versions
