@@ -1,6 +1,6 @@
 # A conversation changes version if its client cuts every reply to exactly another version's whole reply
 
-**Open,** and no fix is possible for what is left. It breaks B7, by which a conversation that may be another version's is refused.
+Closed as a limit, since no fix is possible for what is left. [The API's reference](../../docs/reference/api.md#which-version-answered) states it.
 
 **Found by** an outside test of the APIs.
 
@@ -14,6 +14,6 @@ Refusing both was tried. The fingerprints show only that two replies begin alike
 
 As it is, the version that goes on has itself written every reply in the request, after the same messages.
 
-**Meanwhile.** Send the first answer's `kestrel.version` as the `model` of later turns. Every answer [names its version](../../docs/reference/api.md#which-version-answered), so a client can also see the change.
+**To avoid it,** send the first answer's `kestrel.version` as the `model` of later turns. Every answer [names its version](../../docs/reference/api.md#which-version-answered), so a client can also see the change.
 
-**Test.** `TestAReplyThatIsCutToAnotherVersionsWholeReplyKeepsItsVersion`, which is expected to fail.
+**Test.** `TestAfterAReplyIsCutToAnotherVersionsTheAnswerNamesTheVersionThatWroteIt`

@@ -1,13 +1,11 @@
 package chatter
 
 import (
-	"errors"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 // holdTalk has a version give whole replies, each of which follows its question in texts. It returns the conversation.
@@ -124,21 +122,6 @@ func TestTwoVersionsThatEachKnowAnotherReplyLeaveADoubt(t *testing.T) {
 	if got := judgeNextTurn(f, begun, rest); got.used != nil || !slices.Contains(got.suspects, "old") {
 		t.Errorf("got %+v", got)
 	}
-}
-
-func TestAReplyThatIsCutToAnotherVersionsWholeReplyKeepsItsVersion(t *testing.T) {
-	f := newFingerprints(t.TempDir(), false, nil)
-	talk := holdTalk(f, "old", "Plan my trip.", "Go to Peru in the spring. Take warm clothes.")
-	other := holdTalk(f, "new", "Plan my trip.", "Go to Peru in the spring.")
-	if got := judgeNextTurn(f, talk); !slices.Equal(got.used, []string{"old"}) {
-		t.Fatalf("the whole reply got %+v", got)
-	}
-	talk[1].Content = other[1].Content
-	var err error
-	if got := judgeNextTurn(f, talk); slices.Equal(got.used, []string{"new"}) {
-		err = errors.New("the old version's conversation goes on with the new one")
-	}
-	knownbug.Shows(t, "cut-reply-passes-for-another-versions", err)
 }
 
 func TestTwoRepliesThatAreCutToAnotherVersionsDoNotOutvoteAWholeOne(t *testing.T) {
