@@ -17,7 +17,7 @@ Three more kinds of test close the circle: a model that recites a script through
 a schema's grammar allows. Kimi K2, GLM 4.5 and DeepSeek V3.2 and V4.1 are tested on written samples only.
 
 - **Calls that the model chooses to make are not constrained.** A grammar that differs from a model's habits by one line break could make it worse, and we had no way to see that. A call that cannot be read fails the reply, and so does a strict tool's call that breaks its schema.
-- **Calls are read when the reply ends.** No client can use half of one. Text that follows them is content.
+- **Calls are read when the reply ends.** No client can use half of one. Text that follows them is content. [Tokens tell](markup-is-tokens.md) a call from a quotation of one.
 - **A schema that cannot be enforced is refused**, naming the keyword. Ignoring `multipleOf` would be a wrong answer that looks right.
 - **What a template cannot say about tools goes in the system message.** DeepSeek V3's templates never mention the tools, and Mixtral's has no notion of them.
 

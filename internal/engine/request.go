@@ -144,3 +144,11 @@ func (r Request) ReplyLimit(promptTokens, contextTokens int) (int, error) {
 	}
 	return limit, nil
 }
+
+// Signed returns the message's content, after the name of its writer if it has one.
+func (m Message) Signed() string {
+	if m.Name == "" {
+		return m.Content
+	}
+	return m.Name + ": " + m.Content
+}

@@ -12,4 +12,4 @@
 
 **Cost.** Such a reply is held back until that closing tag or its end, if no line break follows its first tag. The tokens that were held back do not count as `reasoning_tokens`.
 
-**Test.** `TestAnAnswerThatBeginsByNamingTheTagOfReasoningIsContent`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

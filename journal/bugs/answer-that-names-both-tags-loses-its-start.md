@@ -12,4 +12,4 @@
 
 **Cost.** Unexpected reasoning of one line comes as content if it and its answer both begin with a space and a small letter, or if it begins so and a limit cuts it short. That is [an open bug](lower-case-reasoning-is-content.md). A script that has no spaces or no small letters cannot mention both tags in this way.
 
-**Test.** `TestASentenceThatGoesOnFromTheTagOfReasoningIsContent`, `TestAnAnswerThatBeginsByNamingTheTagOfReasoningIsContent`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

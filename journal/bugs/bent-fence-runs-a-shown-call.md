@@ -12,4 +12,4 @@
 
 **Cost.** A call that is meant is not made if a block comes before it, and a stray fence after it. Nor is it if it is indented after a blank line, and text follows it.
 
-**Test.** `TestACallIsOnlyShownInABlockThatIsIndentedOrOddlyFenced`, `TestAClosingFenceOpensNoInlineCode`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

@@ -12,4 +12,4 @@
 
 **Cost.** A call that is only quoted there, and ends the reply, is made. The two are the same text.
 
-**Test.** `TestOtherLanguagesMarksQuoteACallAndAQuotedLineBeforeOneDoesNot`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

@@ -10,4 +10,4 @@
 
 **Fix.** It looks back over all the indented lines.
 
-**Test.** `TestACallIsOnlyShownInABlockThatIsIndentedOrOddlyFenced`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

@@ -12,4 +12,4 @@
 
 **Cost.** If Llama announces a call and then writes it in a block of code, the call is not made. Nothing tells that from an example, and running an example is the worse mistake.
 
-**Test.** `TestACallInCodeIsOnlyShown`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

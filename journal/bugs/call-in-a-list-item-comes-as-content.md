@@ -10,4 +10,4 @@
 
 **Fix.** Under a list's item, code must be indented beyond the item's text. A backtick within a word opens nothing.
 
-**Test.** `TestTheTextAroundACallSaysWhetherItIsMeant`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

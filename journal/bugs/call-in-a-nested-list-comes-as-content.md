@@ -10,4 +10,4 @@
 
 **Fix.** It follows the items that are open, and measures from the innermost one's text, as Markdown does.
 
-**Test.** `TestACallInAListWithinAListIsMadeUnlessItIsIndentedAsCode`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

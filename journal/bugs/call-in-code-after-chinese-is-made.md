@@ -12,4 +12,4 @@
 
 **Cost.** A call that is meant is not made if its line has a stray quotation mark on each side.
 
-**Test.** `TestACallIsOnlyShownInCodeAfterChineseInAListsCodeOrInAQuotedSentence` and `TestACallInSingleMarksIsOnlyShown`.
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

@@ -14,4 +14,4 @@ Earlier rules had [hidden real calls](call-after-a-quoted-line-comes-as-content.
 
 **Cost.** A call that is meant is not made if a stray opening mark comes before it and a stray closing one after it, as with `the '90s` and `the users' files`. Nor is it if a limit cuts the reply short while a mark in the call's paragraph is open.
 
-**Test.** `TestACallBetweenAnyMarksIsOnlyShown`, `TestACallInASentenceInSingleMarksIsOnlyShown`, `TestALimitThatCutsAQuotationShortMakesNoCall`, `TestApostrophesAndFinishedQuotationsHideNoCall`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

@@ -10,4 +10,4 @@
 
 **Fix.** It always looks for code. A block counts as the whole reply only if the model ended that reply and made no other call. A call in quotation marks, or after `>`, is only shown.
 
-**Test.** `TestTheTextAroundACallSaysWhetherItIsMeant`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

@@ -10,4 +10,4 @@
 
 **Fix.** A fence must begin its line, or end one after a colon or with a language. One that names a language never closes a block. Inline code must touch the call on one side, and a broken call's own arguments close nothing.
 
-**Test.** `TestOnlyAFenceOnItsOwnLineOpensOrClosesABlock`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

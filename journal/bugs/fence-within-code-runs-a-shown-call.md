@@ -10,4 +10,4 @@
 
 **Fix.** Fences are found by their lines, and one that names a language opens a block within the open one.
 
-**Test.** `TestOnlyAFenceOnItsOwnLineOpensOrClosesABlock`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

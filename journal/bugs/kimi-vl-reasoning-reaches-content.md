@@ -10,4 +10,4 @@
 
 **Fix.** That dialect reads those tags as reasoning too.
 
-**Test.** `TestReasoningIsSeparatedInASecondBlockAndInKimisOtherTags`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

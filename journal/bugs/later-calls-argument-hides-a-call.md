@@ -10,4 +10,4 @@
 
 **Fix.** Later calls are left out of the count, and a fence after the call must be of a kind that also comes before it.
 
-**Test.** `TestALaterCallsArgumentHidesNoCall`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

@@ -10,4 +10,4 @@
 
 **Fix.** A list is read if it ends the reply or has its lines to itself. It may have a last comma, and a limit on tokens drops only the call that it has cut.
 
-**Test.** `TestLlamasListIsReadWhateverFollowsIt`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

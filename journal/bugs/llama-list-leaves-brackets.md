@@ -12,4 +12,4 @@
 
 **Cost.** If tools are offered, a reply of Llama's that begins with `[` is held until it ends, as one that begins with `{` already was.
 
-**Test.** `TestLlamasListOfCallsLeavesNoBrackets`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

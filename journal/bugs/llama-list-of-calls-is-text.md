@@ -10,4 +10,4 @@
 
 **Fix.** A bracket, a comma or a closing tag such as `</function_call>` after a call is no sentence. A full stop still is, since running a call that was only quoted is the worse mistake.
 
-**Test.** `TestJSONThatLlamaOnlyQuotesIsNoCall`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

@@ -10,4 +10,4 @@
 
 **Fix.** It does, by the other families' rule: such a call is made if the reasoning is never closed and the call ends the reply.
 
-**Test.** `TestACallThatEndsLlamasOpenReasoningIsMade`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

@@ -12,4 +12,4 @@
 
 **Cost.** A reply of Llama's that ends reasoning which it has not opened now fails, as in the other families.
 
-**Test.** `TestLlamasReasoningIsSeparated`, `TestATemplateWithLlamasHeadersMayHaveTagsForItsCalls`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

@@ -12,4 +12,4 @@
 
 **Cost.** A line of code that itself ends with three backticks is taken for the end of its block. [A later fix](bent-fence-runs-a-shown-call.md) keeps that from running a call.
 
-**Test.** `TestOnlyAFenceOnItsOwnLineOpensOrClosesABlock`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

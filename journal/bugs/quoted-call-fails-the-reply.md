@@ -10,4 +10,4 @@
 
 **Fix.** The rules for [quotation marks](call-in-other-quotation-marks-is-made.md) and for lines that begin with `>` now hold for a call that cannot be read. Such a call is also quoted if its own line and the next both begin with `>`.
 
-**Test.** `TestACallInAQuotationOfSeveralLinesIsOnlyShown`, `TestACallBetweenAnyMarksIsOnlyShown`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

@@ -10,4 +10,4 @@
 
 **Fix.** A bracket or a comma after a call is no sentence only if the reply ends there.
 
-**Test.** `TestJSONThatLlamaOnlyQuotesIsNoCall`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

@@ -12,4 +12,4 @@
 
 **Cost.** If an answer begins by naming `<think>` and later names `</think>`, the text between them comes as reasoning, as it does at the start of any other family's reply. [A later fix](answer-that-names-both-tags-loses-its-start.md) spares a sentence that goes on from both.
 
-**Test.** `TestReasoningThatBeginsWithASpaceIsSeparated`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

@@ -10,4 +10,4 @@
 
 **Fix.** The marks within such a call close only one that opens on its line. Half a call at a limit closes none.
 
-**Test.** `TestTheMarksInABrokenCallCloseNoEarlierParagraphsQuotation`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

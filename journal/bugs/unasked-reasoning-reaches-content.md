@@ -10,4 +10,4 @@
 
 **Fix.** `<think>` opens reasoning wherever no content has come before it. After closed reasoning it [may be only mentioned](answer-that-begins-with-think-is-empty.md), since an answer about that tag may begin with it.
 
-**Test.** `TestReasoningIsSeparatedAlthoughThePromptHasClosedIt`
+**Since then,** [tokens have replaced](../markup-is-tokens.md) that rule. The tests are in `internal/engine/dialect/tokens_test.go`.

@@ -4,9 +4,7 @@ package dialect
 // and the headers that some families put before each section.
 
 import (
-	"encoding/json"
 	"errors"
-	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,66 +12,62 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
-var errBrokenCall = errors.New("the model wrote a tool call that cannot be read, or called a tool that it was not offered; try again")
+var (
+	errBrokenCall  = errors.New("the model wrote a tool call that cannot be read, or called a tool that it was not offered; try again")
+	errUnclearCall = errors.New("the model wrote a tool call amid other text, and may have meant it or only quoted it; try again, or require a call with tool_choice")
+)
 
 const (
-	headerTag  = `<\|\w+\|>`
+	headerTag  = tokenMark + `?<\|\w+\|>`
 	headerWord = `(assistant|analysis|commentary|final|json|code|think|response|tools|message|to=user|to=assistant)\b`
 )
 
 var (
 	// headerMarkup matches the tags and words with which a header begins.
-	headerMarkup = regexp.MustCompile(`^(\s*<\|constrain\|>\s*\w+|\s*` + headerTag + `(\s*` + headerWord + `)*)*`)
+	headerMarkup = regexp.MustCompile(`^(\s*` + tokenMark + `?<\|constrain\|>\s*\w+|\s*` + headerTag + `(\s*` + headerWord + `)*)*`)
 	// restOfHeader matches what may follow a tool's name in a header.
 	restOfHeader = regexp.MustCompile(`^(\s+\w+|\s*` + headerTag + `\w*)*\s*$`)
 	// callBody matches what follows the opening tag of a tool call, and not a tag that a sentence
 	// mentions: nothing, a line break, JSON, another opening tag, or a name that runs into one of those.
 	callBody = regexp.MustCompile(`^([ \t]*($|[\r\n{\[]|<$|<[^/])|\w[\w.:/-]*($|[\r\n{(<]))`)
-	// endOfCalls matches what may end a reply after calls that have no tags, and is no part of a sentence.
-	endOfCalls = regexp.MustCompile(`^([\s,;\]]|</\w*(call|tool|function)\w*>)*$`)
+	// endOfQuotation matches text that begins by closing a block of code, inline code or a quotation.
+	endOfQuotation = regexp.MustCompile("^(\\s*(```+|~~~+)(\\s|$)|``?([^`]|$)|[\"'\\p{Pi}\\p{Pf}」』])")
 	// toPerson matches a recipient in a header that is not a tool.
 	toPerson = regexp.MustCompile(`^to=(user|assistant)[\s<]`)
-	// bareCall matches the opening of a tool call that has no tags, and captures the tool's name.
-	bareCall = regexp.MustCompile(`^\{\s*("type":\s*"function",\s*)?"name":\s*"([^"]*)"\s*,\s*"(parameters|arguments)"`)
+	// bareCall matches the opening of a tool call that has no tags, in its exact form or another. It captures the bracket of a
+	// list, the tool's name, and the key of the arguments.
+	bareCall = regexp.MustCompile(`^\s*(\[\s*)?\{\s*(?:"type":\s*"function",\s*)?"name":\s*"([^"]*)"\s*(?:,\s*"(parameters|arguments)"|\}\s*$)`)
 )
 
 // readCalls reads the tool calls with which the pending text begins, and returns to the section
 // that they interrupted. If the text only looks like the opening of a call, it stays in that section.
 func (p *Parser) readCalls(cutShort bool) {
 	d := p.dialect
-	p.pending = strings.Map(func(r rune) rune { return r }, p.pending)
 	p.section = p.interrupted
 	opening := p.openingOfCalls()
-	rest := p.pending
-	if d.calls.end != "" {
-		rest = rest[len(opening):]
+	body := p.pending
+	if d.calls.end != "" || slices.Contains(d.announcers, opening) {
+		body = body[len(opening):]
 	}
-	calls, rest := d.readRun(rest, p.tools)
-	if calls == nil && p.section == atStart {
-		calls, rest = p.nameAlone(rest)
-	}
-	isList := opening[0] == '['
-	if isList {
-		opening = "["
-		calls, rest = p.readList(cutShort)
-	}
-	afterCalls, closed := cutWords(rest, d.calls.end)
-	isLast := trimLeft(afterCalls) == ""
-	reasoningEnds := strings.Contains(p.pending, d.think.end) && (calls == nil || !isLast)
-	isDraft := p.section == inReasoning && (cutShort || reasoningEnds)
-	isShown := p.isShown(calls != nil, afterCalls, cutShort)
-	if isShown && calls != nil {
-		p.hasQuoted = true
-		p.passShown(len(p.pending) - len(afterCalls))
-		return
-	}
-	isHalfAList := isList && cutShort && !p.isJSON && isIncomplete(p.pending[1:]) && p.beginsBareCall(trimLeft(p.pending[1:]))
-	if isDraft || isShown || (calls == nil && !isHalfAList && !p.looksLikeCall(opening)) {
+	isPlain := d.start != inHeader && !hasToken(opening) && !hasToken(d.call.closing())
+	calls, rest := d.readRun(body, p.tools, isPlain)
+	rest, closed := cutWords(rest, d.calls.end)
+	isLast := trimLeft(rest) == ""
+	isDraft := p.section == inReasoning && (cutShort || (strings.Contains(p.pending, d.think.end) && (calls == nil || !isLast)))
+	isUnclear := calls != nil && p.mayBeQuoted(isPlain, rest, cutShort)
+	// A reply that may call nothing, and goes on after a call, has only one reading that the request allows.
+	isQuoted := isUnclear && p.forbidsCalls && !isLast
+	if isDraft || isQuoted || (calls == nil && !p.looksLikeCall(opening, body)) {
 		if p.section == atStart {
 			p.section = inContent
 		}
 		p.pass(opening)
 		p.pending = p.pending[len(opening):]
+		return
+	}
+	p.pending = ""
+	if isUnclear {
+		p.enter(inUnclearCall)
 		return
 	}
 	if p.section == inHeader {
@@ -83,8 +77,6 @@ func (p *Parser) readCalls(cutShort bool) {
 		p.nonEmpty |= inCalls
 		p.pieces = append(p.pieces, engine.Piece{Call: call})
 	}
-	rest = afterCalls
-	p.pending = ""
 	// Calls that break off the reasoning must end the reply. Otherwise they may be only drafts.
 	switch isWhole := calls != nil && (isLast || (closed && p.interrupted != inReasoning)); {
 	case isWhole && !d.hasStrayTag(rest):
@@ -93,12 +85,24 @@ func (p *Parser) readCalls(cutShort bool) {
 			p.enter(inHeader)
 		}
 		p.pending = rest
-	case !isWhole && cutShort && !d.endsACall(rest):
+	case !isWhole && cutShort && !d.endsACall(rest) && opening != "[":
 		p.enter(inContent)
 	default:
 		p.brokeInLaterCall = p.nonEmpty&inCalls != 0 && (calls == nil || strings.HasPrefix(trimLeft(rest), d.call.opening()))
 		p.enter(inBrokenCall)
 	}
+}
+
+// mayBeQuoted reports whether the model may only have quoted some calls, given the text after them. Calls in plain text are
+// beyond doubt only if they are all of the answer. Calls that tokens mark are, unless the end of a quotation follows at once.
+func (p *Parser) mayBeQuoted(isPlain bool, after string, cutShort bool) bool {
+	if !isPlain {
+		return endOfQuotation.MatchString(after)
+	}
+	next := trimLeft(p.marker.readable(after))
+	opening := p.dialect.call.opening()
+	isHalfACall := cutShort && (strings.HasPrefix(next, opening) || strings.HasPrefix(opening, next))
+	return p.begun || p.section == inReasoning || (next != "" && !isHalfACall)
 }
 
 // openingOfCalls returns the mark with which the pending text begins, once the reply has reached inCalls.
@@ -108,58 +112,17 @@ func (p *Parser) openingOfCalls() string {
 	})].text
 }
 
-// nameAlone reads a reply that is only the name of a tool in JSON, as Llama may call a tool that needs
-// no arguments.
-func (p *Parser) nameAlone(text string) (calls []*engine.Call, rest string) {
-	var object map[string]string
-	if !p.dialect.isBare() || p.isJSON || json.Unmarshal([]byte(text), &object) != nil || len(object) != 1 {
-		return nil, text
-	}
-	if called := toolNamed(p.tools, object["name"]); called == nil || called.schema().Validate("{}") != nil {
-		return nil, text
-	}
-	return []*engine.Call{{Name: object["name"], Arguments: "{}"}}, ""
-}
-
-// readList reads a JSON list of calls with which the pending text begins, if it ends the reply or has its lines to itself.
-func (p *Parser) readList(cutShort bool) (calls []*engine.Call, rest string) {
-	calls, rest = p.dialect.readRun(p.pending[1:], p.tools)
-	rest, _ = cutWords(rest, ",")
-	rest, closed := cutWords(rest, "]")
-	restOfLine, _, _ := strings.Cut(rest, "\n")
-	beginsLine := p.section == atStart || strings.Contains(p.space, "\n")
-	switch {
-	case calls == nil || p.isJSON:
-	case trimLeft(rest) == "", !closed && cutShort && isIncomplete(rest):
-		return calls, ""
-	case closed && beginsLine && trimLeft(restOfLine) == "":
-		return calls, rest
-	}
-	return nil, p.pending
-}
-
-// isIncomplete reports whether text is only the start of a JSON value.
-func isIncomplete(text string) bool {
-	return errors.Is(json.NewDecoder(strings.NewReader(text)).Decode(new(json.RawMessage)), io.ErrUnexpectedEOF)
-}
-
-// beginsBareCall reports whether text begins as a call of one of the tools does, in a family whose calls have no tags.
-func (p *Parser) beginsBareCall(text string) bool {
-	found := bareCall.FindStringSubmatch(text)
-	return found != nil && toolNamed(p.tools, found[2]) != nil
-}
-
 // endsInACall reports whether text ends in the middle of a tool call.
 func (d dialect) endsInACall(text string) bool {
 	at := strings.LastIndex(text, d.call.opening())
-	return at >= 0 && callBody.MatchString(text[at+len(d.call.opening()):]) && !d.endsACall(text[at:])
+	return at >= 0 && callBody.MatchString(unmarked(text[at+len(d.call.opening()):])) && !d.endsACall(text[at:])
 }
 
 // readRun reads the calls that follow each other at the start of text, and returns the text after
-// them.
-func (d dialect) readRun(text string, tools []tool) (calls []*engine.Call, rest string) {
+// them. If they are in plain text, it reads only the template's own form.
+func (d dialect) readRun(text string, tools []tool, isPlain bool) (calls []*engine.Call, rest string) {
 	for next := text; ; {
-		call, after := d.readCall(next, tools)
+		call, after := d.readCall(next, tools, isPlain)
 		if call == nil {
 			return calls, text
 		}
@@ -169,19 +132,27 @@ func (d dialect) readRun(text string, tools []tool) (calls []*engine.Call, rest 
 	}
 }
 
-// looksLikeCall reports whether the model meant the pending text, which begins with the opening of a
-// call, to be one.
-func (p *Parser) looksLikeCall(opening string) bool {
+// looksLikeCall reports whether the pending text, which begins with the opening of a call but cannot be read, is more than a
+// mention of that opening. The text body is what should have been calls.
+func (p *Parser) looksLikeCall(opening, body string) bool {
+	d := p.dialect
 	switch {
 	case p.section == inHeader:
-		return !toPerson.MatchString(p.pending)
-	case p.dialect.variant != "" && p.dialect.calls.open == "" && opening == p.dialect.variant.opening():
-		name, _, found := strings.Cut(p.pending[len(opening):], ">\n")
-		return found && (toolNamed(p.tools, name) != nil || (!strings.ContainsAny(name, " \n") && p.dialect.endsACall(p.pending)))
-	case p.dialect.isBare():
-		return p.beginsBareCall(p.pending)
+		return !toPerson.MatchString(unmarked(p.pending))
+	case d.variant != "" && d.calls.open == "" && opening == d.variant.opening():
+		// The variant's opening is plain text in every vocabulary, so the closing tag decides.
+		call, _, _ := strings.Cut(body, d.call.opening())
+		return strings.Contains(call, d.call.closing())
+	case d.isBare():
+		found := bareCall.FindStringSubmatch(body)
+		if found == nil || toolNamed(p.tools, found[2]) == nil {
+			return false
+		}
+		// A list, or a name with no arguments, is more likely to be data if it is under a schema or follows some text.
+		isWholeCall := found[1] == "" && found[3] != ""
+		return isWholeCall || (!p.begun && !p.isJSON)
 	}
-	return callBody.MatchString(p.pending[len(opening):])
+	return callBody.MatchString(unmarked(p.pending[len(opening):]))
 }
 
 // endsACall reports whether text has the tag that ends a tool call, and so is not merely incomplete.
@@ -201,13 +172,9 @@ func (d dialect) hasStrayTag(text string) bool {
 		next = d.calls.open
 	}
 	text, _, _ = strings.Cut(text, next)
-	if d.argument != "" {
-		_, endOfValue, _ := strings.Cut(string(d.argument), "$VALUE")
-		if strings.Contains(text, strings.TrimSpace(endOfValue)) {
-			return true
-		}
-	}
-	return d.endsACall(text)
+	_, endOfValue, _ := strings.Cut(string(d.argument), "$VALUE")
+	endsAValue := hasToken(endOfValue) && strings.Contains(text, strings.TrimSpace(endOfValue))
+	return endsAValue || d.endsACall(text)
 }
 
 // endHeader passes on whatever a header has besides markup, as happens when a model leaves out the

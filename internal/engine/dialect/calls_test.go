@@ -64,7 +64,6 @@ func TestNothingThatAModelWroteIsLostOrChanged(t *testing.T) {
 		"a tag before a stop":        {qwen3, "It is <tool_call>...</tool_call> or <tool_call>.", same("It is <tool_call>...</tool_call> or <tool_call>.")},
 		"an opening tag in a value":  {glm, "<tool_call>write<arg_key>text</arg_key><arg_value>a <arg_key></arg_value></tool_call>", engine.Message{Calls: writes("a <arg_key>")}},
 		"a message to the user":      {gptOSS, "<|channel|>final to=user<|message|>Hi", same("Hi")},
-		"only a name":                {llama, `{"name": "get-time"}`, engine.Message{Calls: []engine.Call{getTime}}},
 		"no opening tag":             {qwen35, strings.TrimPrefix(coder("write", "text", "a"), "<tool_call>"), engine.Message{Calls: writes("a")}},
 		"reasoning's end in a value": {qwen35, "<think>" + coder("write", "text", "a</think>b"), engine.Message{Calls: writes("a</think>b")}},
 		"half a draft":               {qwen35, "<think><tool_call>\n<function=</think>No.", engine.Message{Reasoning: "<tool_call>\n<function=", Content: "No."}},
@@ -113,10 +112,7 @@ func TestALimitOnTokensDropsOnlyHalfACall(t *testing.T) {
 		{gptOSS, "<|channel|>fin", ""},
 	} {
 		p := begin(t, test.template, engine.Request{Messages: hello, Tools: tools}).Parser
-		var got engine.Message
-		for _, piece := range append(p.Feed(test.reply, false), p.Finish(true)...) {
-			got.Append(piece)
-		}
+		got := parseTokens(p, tokensOf(p, test.reply, 1000), true)
 		if !reflect.DeepEqual(got, engine.Message{Content: test.want}) || p.Err() != nil {
 			t.Errorf("%q gave %+v and %v", test.reply, got, p.Err())
 		}
@@ -189,9 +185,10 @@ func FuzzTheParserLosesNothing(f *testing.F) {
 			f.Add(uint8(i), reply[:at]+letter+reply[at:])
 		}
 		f.Add(uint8(i), reply+letter)
+		f.Add(uint8(i+len(dialects())), reply+letter)
 	}
 	f.Fuzz(func(t *testing.T, family uint8, reply string) {
-		p := newParser(dialects()[int(family)%len(dialects())], "", toolsOf(tools))
+		p := fuzzedParser(family)
 		got := parse(p, reply, 3)
 		all := got.Reasoning + got.Content
 		for _, call := range got.Calls {
@@ -201,32 +198,6 @@ func FuzzTheParserLosesNothing(f *testing.F) {
 			t.Errorf("%q gave %+q", reply, got)
 		}
 	})
-}
-
-func TestJSONThatLlamaOnlyQuotesIsNoCall(t *testing.T) {
-	const call = `{"name": "write", "parameters": {"text": "a"}}`
-	for reply, wantCalls := range map[string]int{
-		"You would send " + call + " but I will not.":    0,
-		"You would send `" + call + "`":                  0,
-		"Either " + call + " or " + call:                 0,
-		"Like so:\n```json\n" + call + "\n```\nShall I?": 0,
-		"[" + call + ", " + call + "]":                   2,
-		"<function_call>" + call + "</function_call>":    1,
-		"Send <code>" + call + "</code>":                 0,
-		"It would be [" + call + "]\nShall I?":           0,
-		"It would be " + call + ",\nshall I?":            0,
-		"You would send " + call + ".":                   0,
-		"I will write it. " + call:                       1,
-		"I will write it.\n" + call + "\nThat is all.":   1,
-		"```json\n" + call + "\n```":                     1,
-		call + " and then " + call + " too":              2,
-		"Not " + call + " as before, but this:\n" + call: 1,
-	} {
-		p := begin(t, llama, engine.Request{Messages: hello, Tools: tools}).Parser
-		if got := parse(p, reply, 1); len(got.Calls) != wantCalls || (wantCalls == 0 && got.Content != reply) || p.Err() != nil {
-			t.Errorf("%q gave %+v and %v", reply, got, p.Err())
-		}
-	}
 }
 
 func TestAnArgumentThatIsLeftOpenDoesNotTakeInTheNext(t *testing.T) {
@@ -290,30 +261,6 @@ func TestAValueNeverTakesInTheNextCall(t *testing.T) {
 		if got, err := read(call("write", "text", examples)); err != nil || len(got) != 1 || got[0].Arguments != `{"text": `+grammar.Quote(examples)+`}` {
 			t.Errorf("two whole calls in a value gave %+v and %v", got, err)
 		}
-	}
-}
-
-func TestLlamasListOfCallsLeavesNoBrackets(t *testing.T) {
-	const call = `{"name": "write", "parameters": {"text": "a"}}`
-	for reply, wantCalls := range map[string]int{
-		"[" + call + ", " + call + "]":                     2,
-		"[\n  {\n   " + call[1:] + "\n]\n":                 1,
-		"[1] is a note":                                    0,
-		"[" + call + "] is what I would send":              0,
-		`[{"name": "Bob", "parameters": {"height": 180}}]`: 0,
-	} {
-		want := ""
-		if wantCalls == 0 {
-			want = reply
-		}
-		p := begin(t, llama, engine.Request{Messages: hello, Tools: tools}).Parser
-		if got := parse(p, reply, 1); len(got.Calls) != wantCalls || got.Content != want || p.Err() != nil {
-			t.Errorf("%q gave %+v and %v", reply, got, p.Err())
-		}
-	}
-	structured := engine.Request{Messages: hello, Tools: tools, Schema: json.RawMessage(`{}`)}
-	if got := parse(begin(t, llama, structured).Parser, "["+call+"]", 1); got.Content != "["+call+"]" || got.Calls != nil {
-		t.Errorf("a list under a schema gave %+v", got)
 	}
 }
 

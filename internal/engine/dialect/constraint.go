@@ -12,6 +12,27 @@ const gap grammar.Expr = `[ \n]{0,4}`
 // maxGapBytes is the length of the longest text that gap matches.
 const maxGapBytes = 4
 
+// StandIns returns the character that a Turn's grammar has in place of each token of the markup, by the token's ID.
+func (t *Template) StandIns() map[int]rune {
+	_, standIns := t.withStandIns()
+	return standIns
+}
+
+// withStandIns returns a copy of the dialect that has one character in place of each tag that is a token, and that a grammar
+// can demand. No family has more than eight.
+func (d dialect) withStandIns() (dialect, map[int]rune) {
+	demanded := strings.Join([]string{d.think.open, d.think.end, d.answer, d.answerEnd, d.calls.open, string(d.call), string(d.argument), d.calls.end, d.end}, " ")
+	standIns := make(map[int]rune)
+	var pairs []string
+	for _, tag := range d.tags {
+		if standIn := grammar.FirstStandIn + rune(len(standIns)); strings.Contains(demanded, tag.Text) && grammar.IsStandIn(standIn) {
+			standIns[tag.ID] = standIn
+			pairs = append(pairs, tag.Text, string(standIn))
+		}
+	}
+	return d.replaced(pairs), standIns
+}
+
 // constraint returns a grammar that forces the reply to be a tool call, or to match the request's
 // schema. It returns "" if the request demands neither. The reply begins in the section from, and
 // the model is still free to reason first.
@@ -19,13 +40,14 @@ func (t *Template) constraint(want demands, from section) (string, error) {
 	if !want.mustCall && want.schema == nil {
 		return "", nil
 	}
+	d, _ := t.withStandIns()
 	b := new(grammar.Builder)
 	reasoning := grammar.Empty
 	switch {
 	case from == inReasoning:
-		reasoning = b.Through(t.think.end)
+		reasoning = b.Through(d.think.end)
 	case from != inContent && t.reasons:
-		reasoning = grammar.Optional(grammar.Sequence(grammar.Literal(t.think.open), b.Through(t.think.end)))
+		reasoning = grammar.Optional(grammar.Sequence(grammar.Literal(d.think.open), b.Through(d.think.end)))
 	}
 
 	var choices []grammar.Expr
@@ -34,16 +56,16 @@ func (t *Template) constraint(want demands, from section) (string, error) {
 		if err != nil {
 			return "", refuseSchema(err)
 		}
-		choices = append(choices, grammar.Sequence(grammar.Literal(t.answer), content, grammar.Literal(t.answerEnd)))
+		choices = append(choices, grammar.Sequence(grammar.Literal(d.answer), content, grammar.Literal(d.answerEnd)))
 	}
 	for _, tool := range want.tools {
-		call, err := t.callGrammar(b, tool)
+		call, err := d.callGrammar(b, tool)
 		if err != nil {
 			return "", tool.refuse(err)
 		}
-		choices = append(choices, grammar.Sequence(grammar.Literal(t.calls.open), call, grammar.Literal(t.calls.end)))
+		choices = append(choices, grammar.Sequence(grammar.Literal(d.calls.open), call, grammar.Literal(d.calls.end)))
 	}
-	return b.Finish(grammar.Sequence(reasoning, gap, grammar.OneOf(choices...), grammar.Literal(t.end))), nil
+	return b.Finish(grammar.Sequence(reasoning, gap, grammar.OneOf(choices...), grammar.Literal(d.end))), nil
 }
 
 func (d dialect) callGrammar(b *grammar.Builder, tool tool) (grammar.Expr, error) {

@@ -6,6 +6,7 @@
 package dialect
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -22,7 +23,8 @@ type dialect struct {
 
 	think, calls           pair
 	answer, answerEnd, end string
-	// otherThink has the tags for reasoning that some of the family's models write in place of think.
+	// otherThink has the tags for reasoning of those of the family's models that lack think in their template and their
+	// vocabulary. If it is empty, such a model does not reason.
 	otherThink pair
 	// wrapper has the tags in which the model encloses the answer that follows its reasoning, if its template has such. Unlike answer and answerEnd, they
 	// are no part of a grammar.
@@ -34,6 +36,8 @@ type dialect struct {
 	call, argument pattern
 	// variant is the pattern of a second way in which the family's models write a tool call.
 	variant pattern
+	// announcers are the tokens that may come before a call that has no tags.
+	announcers []string
 	// isString is the text in an argument's $TYPE slot when its value is a string, and isOther is
 	// the text for any other value.
 	isString, isOther string
@@ -45,6 +49,9 @@ type dialect struct {
 	// calls.
 	start section
 	marks []mark
+
+	// tags lists the parts of all that markup which are tokens in the model's vocabulary. See tokens.go.
+	tags []Token
 
 	// ownCalls means that the family's templates do not reliably render earlier tool calls, so this
 	// package writes those calls into the messages itself.
@@ -146,13 +153,13 @@ func dialects() []dialect {
 		},
 		{ // This is Llama 3, which writes a tool call as JSON with no tags around it.
 			signature: "header_id|>", think: think, call: `{"name": "$NAME", "parameters": $JSON}`,
-			marks:   bareJSON(think),
-			oneCall: true, sampling: sampling(0.6, 0.9, 0),
+			announcers: []string{"<|python_tag|>"},
+			oneCall:    true, sampling: sampling(0.6, 0.9, 0),
 		},
 		{ // This entry is the markup for tool calls of Llama 4.
 			signature: "<|header_start|>", think: think, call: `{"name": "$NAME", "parameters": $JSON}`,
-			marks:    bareJSON(think),
-			sampling: sampling(0.6, 0.9, 0),
+			announcers: []string{"<|python_start|>", "<|python_end|>"},
+			sampling:   sampling(0.6, 0.9, 0),
 		},
 		{ // This entry is the markup for reasoning and tool calls of Qwen3.
 			signature: "<tool_call>", think: think, call: hermesCall,
@@ -199,16 +206,6 @@ func dsml(calls, space string) dialect {
 	}
 }
 
-// bareJSON returns the marks of a family whose calls have no tags. Such a call is best told at the start of a reply, so the
-// reply starts again after its reasoning.
-func bareJSON(think pair) []mark {
-	return []mark{
-		{"{", atStart, inCalls}, {"[", atStart, inCalls},
-		{`[{"name":`, inReasoning | inContent, inCalls}, {`{"name":`, inReasoning | inContent, inCalls},
-		{think.open, atStart, inReasoning}, {think.end, atStart | inReasoning, atStart}, {think.end, inContent, afterUnopenedReasoning},
-	}
-}
-
 func sampling(temperature, topP float64, topK int) engine.Sampling {
 	return engine.Sampling{Temperature: engine.Given(temperature), TopP: engine.Given(topP), TopK: engine.Given(topK)}
 }
@@ -225,27 +222,32 @@ func (d dialect) allMarks() []mark {
 	if d.marks != nil {
 		return d.marks
 	}
-	opener := d.calls.open
-	if opener == "" {
-		opener = d.call.opening()
-	}
-	marks := []mark{
-		{d.think.open, atStart | inContent, inReasoning},
-		{d.think.end, atStart | inReasoning, inContent},
-		{d.think.end, inContent, afterUnopenedReasoning},
-		{opener, atStart | inReasoning | inContent, inCalls},
-	}
+	const anywhere = atStart | inReasoning | inContent
+	marks := []mark{{cmp.Or(d.calls.open, d.call.opening()), anywhere, inCalls}}
 	if d.variant != "" && d.calls.open == "" {
-		marks = append(marks, mark{d.variant.opening(), atStart | inReasoning | inContent, inCalls})
+		marks = append(marks, mark{d.variant.opening(), anywhere, inCalls})
 	}
-	if d.otherThink.open != "" {
-		marks = append(marks, mark{d.otherThink.open, atStart, inReasoning}, mark{d.otherThink.end, inReasoning, inContent})
+	if d.isBare() {
+		for _, announcer := range d.announcers {
+			marks = append(marks, mark{announcer, anywhere, inCalls})
+		}
+		marks = append(marks, mark{"{", atStart | inContent, inCalls}, mark{"[", atStart | inContent, inCalls})
+	}
+	if d.think.open != "" {
+		// A model may reason again after its reasoning has been closed, but in plain text that may as well be an answer about the tag.
+		reopened := inUnclearReasoning
+		if hasToken(d.think.open) {
+			reopened = inReasoning
+		}
+		marks = append(marks,
+			mark{d.think.open, atStart, inReasoning}, mark{d.think.open, inContent, reopened},
+			mark{d.think.end, atStart | inReasoning, inContent}, mark{d.think.end, inContent, afterUnopenedReasoning})
 	}
 	if d.wrapper.open != "" {
 		marks = append(marks, mark{d.wrapper.open, inContent, inContent}, mark{d.wrapper.end, inContent, inContent})
 	}
 	for _, tag := range d.foreignTags {
-		marks = append(marks, mark{tag, atStart | inReasoning | inContent, inForeignMarkup})
+		marks = append(marks, mark{tag, anywhere, inForeignMarkup})
 	}
 	return marks
 }

@@ -27,27 +27,23 @@ var calls = []engine.Call{
 
 func begin(t testing.TB, source string, req engine.Request) Turn {
 	t.Helper()
-	template, err := Compile(source, "", "")
-	if err != nil {
-		t.Fatal(err)
-	}
-	turn, err := template.Begin(req)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return turn
+	return realModel(source).begin(t, req)
 }
 
-// parse feeds a reply to a parser, step bytes at a time, and returns the resulting message.
-func parse(p *Parser, reply string, step int) (m engine.Message) {
-	var pieces []engine.Piece
-	for i := 0; i < len(reply); i += step {
-		pieces = append(pieces, p.Feed(reply[i:min(i+step, len(reply))], false)...)
+// parse feeds a reply to a parser, and returns the resulting message. See tokensOf.
+func parse(p *Parser, reply string, step int) engine.Message {
+	return parseTokens(p, tokensOf(p, reply, step), false)
+}
+
+// fuzzedParser returns a parser for one of the families. For half of the numbers, the vocabulary has no token for any tag.
+func fuzzedParser(family uint8) *Parser {
+	all := dialects()
+	d := all[int(family)%len(all)]
+	var vocabulary []Token
+	if int(family)/len(all)%2 == 0 {
+		vocabulary = special(append(llamatest.Tags(), d.announcers...)...)
 	}
-	for _, piece := range append(pieces, p.Finish(false)...) {
-		m.Append(piece)
-	}
-	return m
+	return newParser(d.withVocabulary("</think>", vocabulary), "", toolsOf(tools))
 }
 
 // TestCallsSurviveEachRealTemplate renders tool calls with each real chat template, and checks that
@@ -86,8 +82,6 @@ func TestCallsSurviveEachRealTemplate(t *testing.T) {
 				common = min(common, at)
 			}
 			reply, _, _ := strings.Cut(whole[common:], end)
-			// Remove Llama 4's control tokens, which the engine would not pass on as text.
-			reply = strings.TrimPrefix(reply, "<|python_start|><|python_end|>")
 			for _, step := range []int{1, 7, len(reply)} {
 				if got := parse(begin(t, source, first).Parser, reply, step); !reflect.DeepEqual(got, engine.Message{Calls: want}) {
 					t.Errorf("%q gave %+v", reply, got)
@@ -149,17 +143,17 @@ func FuzzParser(f *testing.F) {
 		text := d.think.open + " a\xc3 " + d.think.end + d.answer + "é b\u2003\n" + d.calls.open + string(d.call)
 		f.Add(uint8(i), strings.NewReplacer("$NAME", "write", "$INDEX", "1", "$JSON", "{}", "$ARGUMENTS", string(d.argument)).Replace(text))
 		call := strings.NewReplacer("$NAME", "write", "$INDEX", "1", "$JSON", "{}", "$ARGUMENTS", "").Replace(d.calls.open + string(d.call) + d.calls.end)
+		f.Add(uint8(i+len(dialects())), call+"a")
 		f.Add(uint8(i), "a:\n```\n["+call+","+call+"]\n```\n`"+call+"` b.\n"+d.think.end+"c")
 	}
 	f.Fuzz(func(t *testing.T, family uint8, reply string) {
-		d := dialects()[int(family)%len(dialects())]
-		got := parse(newParser(d, "", toolsOf(tools)), reply, 1)
-		atOnce := parse(newParser(d, "", toolsOf(tools)), reply, len(reply)+1)
-		if !reflect.DeepEqual(got, atOnce) || !utf8.ValidString(got.Content) || !utf8.ValidString(got.Reasoning) {
+		got := parse(fuzzedParser(family), reply, 1)
+		atOnce := parse(fuzzedParser(family), reply, len(reply)+1)
+		if !reflect.DeepEqual(got, atOnce) || !utf8.ValidString(got.Content) || !utf8.ValidString(got.Reasoning) || hasToken(got.Content+got.Reasoning) {
 			t.Errorf("a byte at a time gave %+q, and at once %+q", got, atOnce)
 		}
 		for _, call := range got.Calls {
-			if !json.Valid([]byte(call.Arguments)) || toolNamed(toolsOf(tools), call.Name) == nil {
+			if !json.Valid([]byte(call.Arguments)) || toolNamed(toolsOf(tools), call.Name) == nil || hasToken(call.Arguments) {
 				t.Errorf("the call is %+v", call)
 			}
 		}

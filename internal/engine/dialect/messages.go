@@ -14,7 +14,7 @@ import (
 
 // messages returns a conversation in the form that the template expects.
 func (t *Template) messages(req engine.Request) ([]engine.Message, error) {
-	messages, err := pairCalls(besideTheirCalls(withInstructions(req.Messages, t.instructions(req))))
+	messages, err := pairCalls(besideTheirCalls(withInstructions(t.withNames(req), t.instructions(req))))
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +29,7 @@ func (t *Template) messages(req engine.Request) ([]engine.Message, error) {
 	if !t.rendersResults {
 		messages = resultsFromUser(messages)
 	}
-	return t.withNames(req, t.withEverySystemMessage(req, messages)), nil
+	return t.withEverySystemMessage(req, messages), nil
 }
 
 func isEmptyReply(m engine.Message) bool {
@@ -95,7 +95,7 @@ func systemFromUser(messages []engine.Message, keepsOpening bool) (changed []eng
 		last := len(changed) - 1
 		followsUser := last >= 0 && changed[last].Role == "user"
 		if m.Role == "user" && followsUser && (moved || afterMoved) {
-			changed[last].Content += "\n\n" + signed(m)
+			changed[last].Content += "\n\n" + m.Signed()
 		} else {
 			changed = append(changed, m)
 		}
@@ -104,26 +104,28 @@ func systemFromUser(messages []engine.Message, keepsOpening bool) (changed []eng
 	return changed
 }
 
-// withNames puts the name of each user before their words, if the template has no place for it.
-func (t *Template) withNames(req engine.Request, messages []engine.Message) []engine.Message {
-	isNamedUser := func(m engine.Message) bool { return m.Role == "user" && m.Name != "" }
-	if !slices.ContainsFunc(messages, isNamedUser) || t.shows(req, []engine.Message{{Role: "user", Name: probe, Content: "Hello"}}, probe) {
-		return messages
+// withNames returns a copy of the conversation with each writer's name before their words, if the template has no place for it.
+// A system message always gets it there, since it may be joined with other messages.
+func (t *Template) withNames(req engine.Request) []engine.Message {
+	hasPlace := map[string]bool{"tool": true}
+	for _, role := range []string{"user", "assistant"} {
+		if slices.ContainsFunc(req.Messages, func(m engine.Message) bool { return m.Role == role && m.Name != "" }) {
+			greeting := engine.Message{Role: "user", Content: "Hello"}
+			hasPlace[role] = t.shows(req, []engine.Message{greeting, {Role: role, Name: probe, Content: "Hello"}, greeting}, probe)
+		}
 	}
+	messages := slices.Clone(req.Messages)
 	for i, m := range messages {
-		if isNamedUser(m) {
-			messages[i].Content = signed(m)
+		if m.Name != "" && !hasPlace[m.Role] {
+			var reasoning string
+			if m.Role == "assistant" {
+				reasoning, m.Content = cutReasoning(m)
+			}
+			messages[i].Content = reasoning + m.Signed()
+			messages[i].Name = ""
 		}
 	}
 	return messages
-}
-
-// signed returns a message's content, after the name of its writer if it has one.
-func signed(m engine.Message) string {
-	if m.Name == "" {
-		return m.Content
-	}
-	return m.Name + ": " + m.Content
 }
 
 // instructions returns paragraphs to add to the system message. They describe the request's tools
@@ -135,7 +137,7 @@ func (t *Template) instructions(req engine.Request) (paragraphs []string) {
 			paragraphs = append(paragraphs, fmt.Sprintf("### %s\nDescription: %s\nParameters: %s", tool.Name, tool.Description, tool.Parameters))
 		}
 		example := engine.Call{Name: "tool_name", Arguments: `{"parameter": "value"}`}
-		paragraphs = append(paragraphs, "To call one, end your message in exactly this form:\n"+t.writeCalls([]engine.Call{example}))
+		paragraphs = append(paragraphs, "To call one, write nothing but the call, in exactly this form:\n"+t.writeCalls([]engine.Call{example}))
 	}
 	if req.Schema != nil && !req.MustCall {
 		paragraphs = append(paragraphs, "Answer with JSON that matches this schema:\n"+string(req.Schema))

@@ -2,15 +2,16 @@ package dialect
 
 import (
 	"errors"
-	"slices"
 	"strings"
 	"unicode"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
+var errUnclearReasoning = errors.New("the model began its answer with the tag that opens reasoning, and may have meant it or only quoted it; try again")
+
 // A section is a part of a reply. Each value is one bit, so sections can be combined into sets.
-type section uint8
+type section uint16
 
 const (
 	// atStart means that the reply has had nothing but white space so far.
@@ -30,6 +31,10 @@ const (
 	// afterUnopenedReasoning means that what has been passed on as content was reasoning, so the reply
 	// fails.
 	afterUnopenedReasoning
+	// inUnclearCall and inUnclearReasoning mean that the reply has markup which the model may have meant or only quoted, so the
+	// reply fails.
+	inUnclearCall
+	inUnclearReasoning
 )
 
 // A mark is text that ends one section of a reply and begins another. It has that effect only in
@@ -40,12 +45,14 @@ type mark struct {
 }
 
 // A Parser divides one reply into reasoning, content and calls, as it is generated.
-// What it returns does not depend on how the text is divided into tokens.
+// Where the vocabulary has a token for a tag, only that token is markup. Otherwise it does not matter how the text is divided.
 //
 // It loses nothing. Whatever is not markup is in one of the three, or else the reply fails. The one
 // exception is a last call that a limit on tokens has cut in half.
 type Parser struct {
+	// dialect has the marks that the marker puts in the reply's text.
 	dialect dialect
+	marker  marker
 	marks   []mark
 	tools   []tool
 	// isJSON means that the content is JSON under a schema, so nothing within it is a call.
@@ -60,12 +67,10 @@ type Parser struct {
 	interrupted section
 	// header is the text so far of the section inHeader.
 	header string
-	// pending is text that has not been returned yet, because it may be the start of a mark or of a
-	// multi-byte character. In the section inCalls, it holds all of that section so far.
+	// pending is text that has not been returned yet, because it may be the start of a mark.
+	// In the section inCalls, it holds all of that section so far.
 	pending string
-	// controls lists the control tokens seen so far. Their text is removed from the reply.
-	controls []string
-	// content is the content so far, with its white space, but without the calls that it shows.
+	// content is the content so far, with its white space.
 	content []byte
 	// begun means that the current section has had some text other than white space.
 	begun bool
@@ -78,20 +83,21 @@ type Parser struct {
 	nonEmpty section
 	// brokeInLaterCall means that the call that cannot be read comes after a whole one.
 	brokeInLaterCall bool
-	// hasQuoted means that the content has quoted a call.
-	hasQuoted bool
+	// reasonsAgain means that the model has opened reasoning after it, or its prompt, had closed it.
+	reasonsAgain bool
 	// mayBeWrapped means that the reply's reasoning has ended, so the opening tag of the dialect's wrapper may come.
 	// isWrapped means that it has come, and that the closing one has not.
 	mayBeWrapped, isWrapped bool
-	// hasEnded means that no more text will come, and isCutShort that a limit is the reason.
-	hasEnded, isCutShort bool
-	pieces               []engine.Piece
+	// hasEnded means that no more text will come.
+	hasEnded bool
+	pieces   []engine.Piece
 }
 
 // newParser returns a parser for the reply to a prompt. If the prompt ends with a mark, such as
 // <think>, the reply starts in that mark's section.
 func newParser(d dialect, prompt string, tools []tool) *Parser {
-	p := &Parser{dialect: d, tools: tools, section: max(d.start, atStart)}
+	d = d.marked()
+	p := &Parser{dialect: d, marker: marker{tags: d.tags}, tools: tools, section: max(d.start, atStart)}
 	prompt = strings.TrimSpace(prompt)
 	for _, m := range d.allMarks() {
 		// If the request offers no tools, leave anything that looks like a tool call in the
@@ -99,7 +105,7 @@ func newParser(d dialect, prompt string, tools []tool) *Parser {
 		if m.to != inCalls || len(tools) > 0 {
 			p.marks = append(p.marks, m)
 		}
-		if m.to&(inReasoning|inContent) != 0 && strings.HasSuffix(prompt, m.text) {
+		if m.to&(inReasoning|inContent) != 0 && strings.HasSuffix(prompt, unmarked(m.text)) {
 			p.section = m.to
 		}
 	}
@@ -140,13 +146,13 @@ func (p *Parser) HeldSpace() string {
 	return p.space[min(maxGapBytes, len(p.space)):]
 }
 
-// HeldTag returns the tag at which the content has broken off, until later text shows what it means, or "" if there is none.
+// HeldTag returns the tag at which the content has broken off, or "" if there is none.
 func (p *Parser) HeldTag() string {
 	switch {
-	case p.section == inContent && p.pending == p.dialect.think.end:
-		return p.pending
+	case p.section == afterUnopenedReasoning:
+		return unmarked(p.dialect.think.end)
 	case p.section == inCalls && p.interrupted != inReasoning && p.dialect.hasOwnCallTags():
-		return p.openingOfCalls()
+		return unmarked(p.openingOfCalls())
 	}
 	return ""
 }
@@ -159,7 +165,7 @@ func (p *Parser) MarkupAround(call engine.Call) (before, after string) {
 		return "", ""
 	}
 	before, after, _ = strings.Cut(strings.Replace(string(d.call), "$JSON", "$ARGUMENTS", 1), "$ARGUMENTS")
-	return "\n\n" + d.calls.open + pattern(before).write(call, 0), after + "\n"
+	return "\n\n" + unmarked(d.calls.open+pattern(before).write(call, 0)), unmarked(after) + "\n"
 }
 
 // Err returns an error once the reply has markup that cannot be read. The parser then passes on nothing more.
@@ -169,6 +175,10 @@ func (p *Parser) Err() error {
 		return refuseMarkup("this model began to reason or to call a tool in a markup that Kestrel does not know. Try rewording the request")
 	case inBrokenCall:
 		return errBrokenCall
+	case inUnclearCall:
+		return errUnclearCall
+	case inUnclearReasoning:
+		return errUnclearReasoning
 	case afterUnopenedReasoning:
 		return errors.New("the model ended reasoning that it had not opened, so what began as its answer was only reasoning; try again")
 	}
@@ -178,25 +188,12 @@ func (p *Parser) Err() error {
 // BrokeInLaterCall reports whether the parser's error is in a call that follows a whole one.
 func (p *Parser) BrokeInLaterCall() bool { return p.brokeInLaterCall }
 
-// Feed takes the text of the next token, and returns the pieces of the reply that later tokens can
-// no longer change.
-func (p *Parser) Feed(text string, control bool) []engine.Piece {
-	if p.section != inCalls && p.dialect.isForeignTag(text) {
+// Feed takes the next token, and returns the pieces of the reply that later tokens can no longer change.
+func (p *Parser) Feed(token Token) []engine.Piece {
+	if p.section != inCalls && p.dialect.isForeignTag(token.Text) {
 		p.enter(inForeignMarkup)
 	}
-	if p.dialect.isBare() && (text == p.dialect.think.open || text == p.dialect.think.end) {
-		// In such a family, any other control token announces a call.
-		control = false
-	}
-	isNewControl := control && text != "" && !slices.Contains(p.controls, text)
-	if isNewControl {
-		p.controls = append(p.controls, text)
-	}
-	if control && p.section == atStart && p.dialect.isBare() && p.pending == "" {
-		// A token such as <|python_tag|> may come before a call, which is then still at the start.
-		return nil
-	}
-	p.pending += text
+	p.pending += p.marker.next(token)
 	p.advanceAll()
 	return p.take()
 }
@@ -227,7 +224,7 @@ func (p *Parser) advanceAll() {
 // reply was cut short, an incomplete last tool call is dropped.
 func (p *Parser) Finish(cutShort bool) []engine.Piece {
 	p.hasEnded = true
-	p.isCutShort = cutShort
+	p.pending += p.marker.flush()
 	p.advanceAll()
 	for p.section == inCalls {
 		p.readCalls(cutShort)
@@ -236,6 +233,9 @@ func (p *Parser) Finish(cutShort bool) []engine.Piece {
 	p.pass(p.pending)
 	if p.section == inHeader {
 		p.endHeader(cutShort)
+	}
+	if p.section == inReasoning && p.reasonsAgain && !cutShort {
+		p.enter(inUnclearReasoning)
 	}
 	return p.take()
 }
@@ -253,16 +253,10 @@ func (p *Parser) advance() bool {
 		p.section = inContent
 		return true
 	}
-	if found == nil {
-		whole, _ := engine.WholeRunes(p.pending[:at])
-		p.pass(whole)
-		p.pending = p.pending[len(whole):]
-		return false
-	}
 	p.pass(p.pending[:at])
 	p.pending = p.pending[at:]
-	if found.to == afterUnopenedReasoning {
-		return p.readStrayEnd()
+	if found == nil {
+		return false
 	}
 	if found.to == inCalls {
 		// Keep the mark, and the white space before it, since the text may turn out to be no call.
@@ -273,7 +267,12 @@ func (p *Parser) advance() bool {
 	p.pending = p.pending[len(found.text):]
 	p.mayBeWrapped = found.text == p.dialect.think.end
 	p.isWrapped = found.text == p.dialect.wrapper.open
+	p.reasonsAgain = p.section == inContent && found.to == inReasoning
 	next := found.to
+	if next == afterUnopenedReasoning && !p.begun {
+		// The model repeats a tag that it, or its prompt, has just had.
+		next = inContent
+	}
 	if p.section == inHeader {
 		if announced := p.endHeader(false); announced != inContent {
 			next = announced
@@ -295,7 +294,7 @@ func (p *Parser) firstMark() (at int, found *mark) {
 		for i, m := range p.marks {
 			switch {
 			case m.from&p.section == 0 || m.text[0] != rest[0]:
-			case p.section == inContent && p.mustBeginContent(m) && (p.begun || trimLeft(p.pending[:at]) != ""):
+			case p.section == inContent && p.mustBeginContent(m) && (p.begun || trimLeft(p.marker.readable(p.pending[:at])) != ""):
 			case strings.HasPrefix(rest, m.text):
 				if isMarkup, isSettled := p.isMarkup(m, p.pending[:at], rest[len(m.text):]); !isSettled && !p.hasEnded {
 					return at, nil
@@ -312,29 +311,30 @@ func (p *Parser) firstMark() (at int, found *mark) {
 
 // mustBeginContent reports whether a mark is ordinary text once the content has begun.
 func (p *Parser) mustBeginContent(m mark) bool {
-	return m.to == inReasoning || m.text == p.dialect.wrapper.open || (m.to == inCalls && p.isJSON)
+	opensSection := m.text == p.dialect.think.open || m.text == p.dialect.wrapper.open
+	opensAnyJSON := m.text == "{" || m.text == "["
+	return opensSection || opensAnyJSON || (p.isJSON && m.to&(inCalls|afterUnopenedReasoning) != 0)
 }
 
 // isMarkup reports whether a mark has its effect, and is not only mentioned, given the pending text around it. If more text may
 // change that, isSettled is false.
 func (p *Parser) isMarkup(m mark, before, after string) (isMarkup, isSettled bool) {
 	d := p.dialect
-	isUnexpectedReasoning := m.to == inReasoning && (p.section == inContent || d.isBare())
 	switch {
 	case m.text == d.wrapper.open && !p.mayBeWrapped, m.text == d.wrapper.end && !p.isWrapped:
 		return false, true
 	case m.text == d.wrapper.open:
 		// An answer about a tag may begin with that tag.
 		return !strings.HasPrefix(after, " "), after != ""
-	case isUnexpectedReasoning:
-		return p.opensReasoning(after)
 	case m.text == d.wrapper.end:
 		next := trimLeft(after)
-		content := string(p.content) + before
-		closesInner := strings.Count(content, strings.TrimSuffix(d.wrapper.open, ">")) > strings.Count(content, d.wrapper.end)
-		endsLine := strings.HasPrefix(after, "\n") && !closesInner && len(blocksOpenAfter(content)) == 0
 		opening := d.call.opening()
-		return next == "" || endsLine || strings.HasPrefix(next, opening), next == opening || !strings.HasPrefix(opening, next)
+		return next == "" || strings.HasPrefix(next, opening), next == opening || !strings.HasPrefix(opening, next)
+	case m.to == afterUnopenedReasoning:
+		// Models write the token itself when they explain it, so failing every such reply would fail every answer on the subject.
+		content := string(p.content) + before
+		isMention := (strings.HasSuffix(content, "`") && !strings.HasSuffix(content, "```")) || strings.Contains(content, unmarked(d.think.open))
+		return !isMention, true
 	}
 	return true, true
 }
@@ -352,17 +352,13 @@ func (p *Parser) pass(text string) {
 		p.header += text
 		return
 	}
-	for _, control := range p.controls {
-		text = strings.ReplaceAll(text, control, "")
-	}
+	text = p.marker.readable(text)
 	if p.section == inContent {
 		p.content = append(p.content, text...)
 	}
 	if !p.verbatim {
 		text = p.trim(text)
 	}
-	// Mapping each character to itself replaces every byte that is not valid UTF-8.
-	text = strings.Map(func(r rune) rune { return r }, text)
 	switch {
 	case text == "":
 	case p.section == inReasoning:

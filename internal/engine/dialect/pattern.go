@@ -52,7 +52,10 @@ func (p pattern) closing() string {
 }
 
 // words divides text at white space, and between tags.
-func words(text string) []string { return strings.Fields(strings.ReplaceAll(text, "><", "> <")) }
+func words(text string) []string {
+	text = strings.ReplaceAll(text, ">"+tokenMark, "> "+tokenMark)
+	return strings.Fields(strings.ReplaceAll(text, "><", "> <"))
+}
 
 // write formats a tool call in this pattern. It works only for patterns whose arguments are in
 // JSON, which are the only ones that are ever written.
@@ -61,12 +64,12 @@ func (p pattern) write(call engine.Call, index int) string {
 }
 
 // readCall reads a call of one of the tools at the start of text, and returns the text after it. The
-// call is nil if there is none that can be read.
-func (d dialect) readCall(text string, tools []tool) (_ *engine.Call, rest string) {
+// call is nil if there is none that can be read. With exact, it must be in the template's own form.
+func (d dialect) readCall(text string, tools []tool, exact bool) (_ *engine.Call, rest string) {
 	for _, read := range []func(*reader) bool{
 		func(r *reader) bool { return r.match(d.call) },
-		func(r *reader) bool { return d.variant != "" && r.match(d.variant) },
-		(*reader).jsonCall,
+		func(r *reader) bool { return !exact && d.variant != "" && r.match(d.variant) },
+		func(r *reader) bool { return !exact && r.jsonCall() },
 	} {
 		r := &reader{dialect: d, tools: tools, rest: text, slots: make(map[string]string)}
 		if read(r) && !repeatsAKey(r.slots["$JSON"]) {
@@ -167,10 +170,9 @@ func (r *reader) jsonCall() bool {
 		}
 	}
 	r.slots["$JSON"] = cmp.Or(arguments, "{}")
-	if r.isBare() {
-		return r.tool != nil && arguments != ""
+	if !r.isBare() {
+		r.literal(r.call.closing())
 	}
-	r.literal(r.call.closing())
 	return r.tool != nil
 }
 
@@ -289,7 +291,7 @@ func (r *reader) object() bool {
 	if d.Decode(&raw) != nil || raw[0] != '{' {
 		return false
 	}
-	r.slots["$JSON"] = string(raw)
+	r.slots["$JSON"] = unmarked(string(raw))
 	r.rest = r.rest[d.InputOffset():]
 	return true
 }
@@ -304,7 +306,7 @@ func (r *reader) arguments() bool {
 		if !r.match(r.argument) {
 			return false
 		}
-		key := r.slots["$KEY"]
+		key := unmarked(r.slots["$KEY"])
 		if r.escapesKeys {
 			key = strings.NewReplacer("&amp;", "&", "&quot;", `"`).Replace(key)
 		}
@@ -316,11 +318,14 @@ func (r *reader) arguments() bool {
 		kinds = append(kinds, r.slots["$TYPE"])
 		texts[key] = value
 	}
-	var members []string
-	for i, key := range keys {
-		if r.hidesArgument(texts[key], texts) || r.spansCalls(texts[key]) {
+	for key, text := range texts {
+		if r.hidesArgument(text, texts) || r.spansCalls(text) {
 			return false
 		}
+		texts[key] = unmarked(text)
+	}
+	var members []string
+	for i, key := range keys {
 		members = append(members, grammar.Quote(key)+": "+r.typed(key, kinds[i], texts))
 	}
 	r.slots["$JSON"] = "{" + strings.Join(members, ", ") + "}"

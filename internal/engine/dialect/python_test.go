@@ -38,11 +38,10 @@ func TestAnArgumentMayBeWrittenAsInPython(t *testing.T) {
 }
 
 func TestATemplatePrintsNestedValuesAsPythonDoes(t *testing.T) {
-	template, err := Compile(llamatest.Template(t, llamatest.TemplateQwen3Coder), "", "")
+	template, err := Compile(llamatest.Template(t, llamatest.TemplateQwen3Coder), "", "", special("<|im_end|>"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	template.Reserve([]SpecialToken{{Text: "<|im_end|>", Control: true}})
 	turn, err := template.Begin(engine.Request{
 		Tools: []engine.Tool{{Name: "f", Parameters: json.RawMessage(`{"properties": {"v": {"enum": ["a", null, 1.0],
 			"anyOf": [{"description": "It's\na \\d", "title": "'a' \"b\"\u00a0é\u200b", "minimum": 2.0}]}}}`)}},

@@ -2,7 +2,8 @@ package dialect
 
 // A prompt is one text, in which the tokenizer finds the special tokens that begin and end messages. A
 // user's text or a tool's result must not spell those, or a fetched web page could forge a system
-// message. So such spellings are broken before the template sees them.
+// message. So such spellings are broken before the template sees them. So are the tags of a reply, since a model that
+// repeats a quotation should not find the tokens of its own markup in it.
 
 import (
 	"encoding/json"
@@ -19,106 +20,126 @@ import (
 // caller must take its tokens out of the prompt. It is a code point that Unicode keeps for such uses.
 const Break = "\uFDD1"
 
-// A SpecialToken is one that a tokenizer finds by its text, before it divides the rest.
-type SpecialToken struct {
-	Text string
-	// Control means that the vocabulary calls it a control token. Many call some of their markers of
-	// messages ordinary added tokens instead, as they do runs of spaces and HTML tags.
-	Control bool
-}
-
 var (
 	// barredTag matches the form that nearly all families give to their markers of messages.
 	barredTag  = regexp.MustCompile(`^<[|｜].*>$`)
 	jsonString = regexp.MustCompile(`"(?:\\.|[^"\\])*"`)
 )
 
-// Reserve tells the template its model's special tokens, so that no message can spell them.
-func (t *Template) Reserve(tokens []SpecialToken) {
-	var inAny, inResults []string
-	for _, token := range tokens {
-		_, size := utf8.DecodeRuneInString(token.Text)
-		if size == len(token.Text) {
-			continue
-		}
-		broken := []string{token.Text, token.Text[:size] + Break + token.Text[size:]}
+// reserve notes which of a model's special tokens no message may spell.
+func (t *Template) reserve(special []Token) {
+	for _, token := range special {
 		// Clients send earlier reasoning back between its tags, where templates look for it. They also
 		// write tags such as <tool_call> in their instructions. A tool's result has no use for either.
-		isThinkTag := token.Text == "<think>" || token.Text == "</think>"
-		marksMessages := (token.Control || barredTag.MatchString(token.Text)) && !isThinkTag
+		marksMessages := (token.Control || barredTag.MatchString(token.Text)) && !isThinkTag(token.Text)
 		if marksMessages {
-			inAny = append(inAny, broken...)
+			t.reserved = append(t.reserved, token.Text)
 		}
 		isTag := strings.ContainsAny(token.Text, "<｜")
-		if marksMessages || (isTag && strings.Contains(t.source, token.Text)) {
-			inResults = append(inResults, broken...)
+		if isTag && !marksMessages && strings.Contains(t.source, token.Text) {
+			t.reservedInResults = append(t.reservedInResults, token.Text)
 		}
 	}
-	t.quoter = strings.NewReplacer(inAny...)
-	t.resultQuoter = strings.NewReplacer(inResults...)
 }
 
-// quoted returns a copy of a request in which no text spells a reserved token.
-func (t *Template) quoted(req engine.Request) engine.Request {
-	if t.quoter == nil {
-		return req
+func isThinkTag(text string) bool { return text == "<think>" || text == "</think>" }
+
+// A quoter puts Break in the spellings of some tokens.
+type quoter struct{ *strings.Replacer }
+
+func newQuoter(tokens ...[]string) quoter {
+	var pairs []string
+	for _, token := range slices.Concat(tokens...) {
+		if _, size := utf8.DecodeRuneInString(token); size < len(token) {
+			pairs = append(pairs, token, token[:size]+Break+token[size:])
+		}
 	}
-	quote := t.quoter.Replace
+	return quoter{strings.NewReplacer(pairs...)}
+}
+
+// replyTags returns the tokens that are markup in the reply to a request. A client that names no tools may ask for calls in its own way.
+func (t *Template) replyTags(req engine.Request) (tags []string) {
+	for _, tag := range t.tags {
+		if isThinkTag(tag.Text) || len(req.Tools)+len(req.Forbidden) > 0 {
+			tags = append(tags, tag.Text)
+		}
+	}
+	return tags
+}
+
+// quoted returns a copy of a request in which no text spells a reserved token, and only instructions spell the tags of a reply.
+func (t *Template) quoted(req engine.Request) engine.Request {
+	instructions := newQuoter(t.reserved)
+	talk := newQuoter(t.reserved, t.replyTags(req))
+	results := newQuoter(t.reserved, t.replyTags(req), t.reservedInResults)
 	req.Messages = slices.Clone(req.Messages)
 	for i := range req.Messages {
 		m := &req.Messages[i]
-		if m.Role == "tool" {
-			m.Content = t.resultQuoter.Replace(m.Content)
-		} else {
-			m.Content = quote(m.Content)
+		switch m.Role {
+		case "system":
+			m.Content = instructions.Replace(m.Content)
+		case "tool":
+			m.Content = results.Replace(m.Content)
+		case "assistant":
+			m.Content = talk.reply(*m)
+		default:
+			m.Content = talk.Replace(m.Content)
 		}
-		if m.Role == "assistant" {
-			m.Content = withoutStrayThinkTags(*m)
-		}
-		m.Reasoning = quote(m.Reasoning)
-		m.Name = t.quotedName(m.Name)
+		m.Reasoning = talk.Replace(m.Reasoning)
+		m.Name = talk.name(m.Name)
 		m.Calls = slices.Clone(m.Calls)
 		for n, call := range m.Calls {
-			m.Calls[n].Name = t.quotedName(call.Name)
-			m.Calls[n].Arguments = t.quotedJSON(call.Arguments)
+			m.Calls[n].Name = talk.name(call.Name)
+			m.Calls[n].Arguments = talk.json(call.Arguments)
 		}
 	}
 	req.Tools = slices.Clone(req.Tools)
 	for i, tool := range req.Tools {
-		req.Tools[i].Name = t.quotedName(tool.Name)
-		req.Tools[i].Description = quote(tool.Description)
-		req.Tools[i].Parameters = json.RawMessage(t.quotedJSON(string(tool.Parameters)))
+		req.Tools[i].Name = talk.name(tool.Name)
+		req.Tools[i].Description = instructions.Replace(tool.Description)
+		req.Tools[i].Parameters = json.RawMessage(instructions.json(string(tool.Parameters)))
 	}
 	if req.Schema != nil {
-		req.Schema = json.RawMessage(t.quotedJSON(string(req.Schema)))
+		req.Schema = json.RawMessage(instructions.json(string(req.Schema)))
 	}
-	req.SchemaPurpose = quote(req.SchemaPurpose)
+	req.SchemaPurpose = instructions.Replace(req.SchemaPurpose)
 	return req
 }
 
-// withoutStrayThinkTags returns the content of an earlier reply, in which the tags of reasoning are broken
-// unless they enclose its opening. Templates would take all before a stray closing tag for reasoning, and drop it.
-func withoutStrayThinkTags(m engine.Message) string {
-	start := 0
-	if end := strings.Index(m.Content, "</think>"); end >= 0 && m.Reasoning == "" && strings.HasPrefix(trimLeft(m.Content), "<think>") {
-		start = end + len("</think>")
+// cutReasoning divides the content of an earlier reply after the reasoning with which it opens, if a client has sent that back
+// between its tags.
+func cutReasoning(m engine.Message) (reasoning, answer string) {
+	end := strings.Index(m.Content, "</think>")
+	if end < 0 || m.Reasoning != "" || !strings.HasPrefix(trimLeft(m.Content), "<think>") {
+		return "", m.Content
 	}
-	return m.Content[:start] + strings.NewReplacer("<think>", "<"+Break+"think>", "</think>", "<"+Break+"/think>").Replace(m.Content[start:])
+	end += len("</think>")
+	return m.Content[:end], m.Content[end:]
 }
 
-// quotedName breaks the reserved tokens in a text that a template may put within a tag, as in
+// reply quotes the content of an earlier reply. The tags of reasoning are broken in any vocabulary, unless they enclose
+// its opening. Templates would take all before a stray closing tag for reasoning, and drop it.
+func (q quoter) reply(m engine.Message) string {
+	reasoning, answer := cutReasoning(m)
+	if space, thought, found := strings.Cut(reasoning, "<think>"); found {
+		reasoning = space + "<think>" + q.Replace(strings.TrimSuffix(thought, "</think>")) + "</think>"
+	}
+	return reasoning + newQuoter([]string{"<think>", "</think>"}).Replace(q.Replace(answer))
+}
+
+// name breaks the reserved tokens in a text that a template may put within a tag, as in
 // <parameter=NAME> or <NAME>. The tag's own brackets could otherwise complete one.
-func (t *Template) quotedName(name string) string {
-	enclosed := t.quoter.Replace("<" + name + ">")
+func (q quoter) name(name string) string {
+	enclosed := q.Replace("<" + name + ">")
 	return enclosed[1 : len(enclosed)-1]
 }
 
-// quotedJSON breaks the reserved tokens in the strings of some JSON, however those are escaped.
-func (t *Template) quotedJSON(text string) string {
+// json breaks the reserved tokens in the strings of some JSON, however those are escaped.
+func (q quoter) json(text string) string {
 	return jsonString.ReplaceAllStringFunc(text, func(literal string) string {
 		var decoded string
 		_ = json.Unmarshal([]byte(literal), &decoded) // JSON that is not valid is refused later.
-		if broken := t.quotedName(decoded); broken != decoded {
+		if broken := q.name(decoded); broken != decoded {
 			return grammar.Quote(broken)
 		}
 		return literal

@@ -26,35 +26,36 @@ type Template struct {
 	source   string
 	bos, eos string
 
-	// reasons means that the model has markup for reasoning before it answers.
+	// reasons means that the template has markup for reasoning before it answers.
 	reasons bool
 	// rendersTools, rendersCalls and rendersResults say whether the template can render the list of
 	// tools, earlier tool calls, and their results. Whatever it cannot render is written into the
 	// messages as plain text.
 	rendersTools, rendersCalls, rendersResults bool
 
-	// quoter breaks the reserved tokens in a message, and resultQuoter those in a tool's result. They are
-	// nil until Reserve is called.
-	quoter, resultQuoter *strings.Replacer
+	// reserved lists the special tokens that no message may spell, and reservedInResults the further ones that no tool's result may.
+	reserved, reservedInResults []string
 }
 
 // Compile parses a chat template. bos and eos are the texts of the model's beginning-of-sequence
-// and end-of-sequence tokens.
-func Compile(source, bos, eos string) (*Template, error) {
+// and end-of-sequence tokens, and special lists all of its special tokens.
+func Compile(source, bos, eos string, special []Token) (*Template, error) {
 	compiled, err := jinja.Compile(asInPython(cmp.Or(source, chatML)))
 	if err != nil {
 		return nil, fmt.Errorf("the model's chat template cannot be read: %w", err)
 	}
-	d := dialectOf(source)
+	d := dialectOf(source).withVocabulary(source, special)
 	known := !d.unknown
 	hasCalls := known && strings.Contains(source, "tool_calls")
-	return &Template{
+	t := &Template{
 		dialect: d, jinja: compiled, source: source, bos: bos, eos: eos,
 		reasons:        d.start == inHeader || (d.think.end != "" && strings.Contains(source, d.think.end)),
 		rendersTools:   known && strings.Contains(source, "tools"),
 		rendersCalls:   hasCalls && !d.ownCalls,
 		rendersResults: hasCalls,
-	}, nil
+	}
+	t.reserve(special)
+	return t, nil
 }
 
 // Recommended returns the sampling settings that the publisher of the model's family recommends, if
@@ -65,7 +66,7 @@ func (t *Template) Recommended() engine.Sampling { return t.sampling }
 // constrain and parse its reply.
 type Turn struct {
 	Prompt string
-	// Grammar is the GBNF grammar that the reply must match. It is empty if any reply will do.
+	// Grammar is the GBNF grammar that the reply must match. It is empty if any reply will do. See StandIns.
 	Grammar string
 	// Parser divides the model's reply into reasoning, content and tool calls.
 	Parser *Parser

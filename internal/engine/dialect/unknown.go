@@ -24,17 +24,17 @@ var reasoningTag = regexp.MustCompile(`(?i)think|thought|reason`)
 // markup, and lists any other tags that are in the model's template.
 func unknownDialect(template string) dialect {
 	d := dialect{think: pair{"<think>", "</think>"}, call: hermesCall, unknown: true}
-	d.foreignTags = slices.DeleteFunc(markupTag.FindAllString(template, -1), d.reads)
+	d.foreignTags = slices.DeleteFunc(markupTag.FindAllString(template, -1), isCommonTag)
 	slices.Sort(d.foreignTags)
 	d.foreignTags = slices.Compact(d.foreignTags)
 	d.foreignCalls = strings.Contains(template, "tools") || strings.Contains(template, "tool_calls")
 	return d
 }
 
-// reads reports whether a tag belongs to the common markup that the parser understands for unknown
+// isCommonTag reports whether a tag belongs to the common markup that the parser understands for unknown
 // families.
-func (d dialect) reads(tag string) bool {
-	return tag == d.think.open || tag == d.think.end || strings.Contains(string(d.call), tag)
+func isCommonTag(tag string) bool {
+	return tag == "<think>" || tag == "</think>" || strings.Contains(hermesCall, tag)
 }
 
 // isForeignTag reports whether one token of a reply is a tag that the parser cannot interpret.
@@ -45,7 +45,7 @@ func (d dialect) isForeignTag(token string) bool {
 		return false
 	}
 	isTag := token != "" && markupTag.FindString(token) == token
-	return isTag && !d.reads(token)
+	return isTag && !isCommonTag(token)
 }
 
 // checkMarkup refuses a request that would make the model write markup that the parser cannot

@@ -28,7 +28,7 @@ func TestUnknownMarkupIsRefusedAndNeverContent(t *testing.T) {
 	} {
 		t.Run(family.template, func(t *testing.T) {
 			source := llamatest.Template(t, family.template)
-			template, err := Compile(source, "", "")
+			template, err := Compile(source, "", "", nil)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -51,7 +51,7 @@ func TestUnknownMarkupIsRefusedAndNeverContent(t *testing.T) {
 				parser := begin(t, source, plain).Parser
 				var pieces []engine.Piece
 				for token := range strings.SplitSeq(reply, "¦") {
-					pieces = append(pieces, parser.Feed(token, false)...)
+					pieces = append(pieces, parser.Feed(Token{Text: token})...)
 				}
 				if pieces = append(pieces, parser.Finish(false)...); len(pieces) > 0 {
 					t.Errorf("%q gave %+v", reply, pieces)
@@ -76,7 +76,7 @@ func TestTheTagsAroundAnAnswerAreMarkup(t *testing.T) {
 			"<think>Hm.</think><TAG>Write <TAG>4</TAG> there.</TAG>":                   {"Write <TAG>4</TAG> there.", 0},
 			"<think>Hm.</think><TAG><TAG>4</TAG></TAG>":                                {"<TAG>4</TAG>", 0},
 			"<think>Hm.</think><TAG> is a tag, and so is </TAG>":                       {"<TAG> is a tag, and so is </TAG>", 0},
-			"<think>Hm.</think><TAG>Yes.</TAG>\nIt has a lock.":                        {"Yes.\n\nIt has a lock.", 0},
+			"<think>Hm.</think><TAG>Yes.</TAG>\nIt has a lock.":                        {"Yes.</TAG>\nIt has a lock.", 0},
 			"<think>Hm.</think><TAG><TAG>4</TAG>\nSo.</TAG>":                           {"<TAG>4</TAG>\nSo.", 0},
 			"<think>Hm.</think><TAG><TAG a=1>4</TAG>\nSo.</TAG>":                       {"<TAG a=1>4</TAG>\nSo.", 0},
 			"<think>Hm.</think><TAG>~~~\n</TAG>\n~~~</TAG>":                            {"~~~\n</TAG>\n~~~", 0},
@@ -92,6 +92,6 @@ func TestTheTagsAroundAnAnswerAreMarkup(t *testing.T) {
 			}
 		}
 		// A model whose template lacks the tags writes them only when it is asked to.
-		expectCalls(t, qwen3, req, named("<TAG>4</TAG>"), 0)
+		realModel(qwen3).expectContent(t, req, named("<TAG>4</TAG>"))
 	}
 }

@@ -33,6 +33,16 @@ const (
 	maxRepeats = 1000 * blockRepeats
 )
 
+// FirstStandIn and lastStandIn bound the control characters that a caller may put in a grammar in place of whole tokens. No
+// string that a schema restricts can hold one, unless it is escaped.
+const (
+	FirstStandIn = '\x0E'
+	lastStandIn  = '\x1A'
+)
+
+// IsStandIn reports whether a character may stand for a token.
+func IsStandIn(r rune) bool { return FirstStandIn <= r && r <= lastStandIn }
+
 // unbounded, as the maximum count of a repetition, means that there is no limit.
 const unbounded = -1
 

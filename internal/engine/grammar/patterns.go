@@ -49,6 +49,8 @@ var (
 	// patternPart matches the part with which a pattern begins: a class, an escape, or one character. As in
 	// most dialects, a class may begin with a closing bracket.
 	patternPart = regexp.MustCompile(`(?s)^(\[\^?\]?(\[:\^?\w+:\]|\\.|[^\]\\])*\]|` + classEscape.String() + `|.)`)
+	// dotAllFlag matches the flag by which a dot is any character.
+	dotAllFlag = regexp.MustCompile(`\(\?[a-z]*s[a-z-]*[:)]`)
 	// bracketClass matches the start of a pattern such as [^]] or [^][], which would make no sense in JavaScript.
 	bracketClass = regexp.MustCompile(`(?s)^\[\^\](\\.|[^\[\]\\])*\[?\]`)
 )
@@ -56,6 +58,8 @@ var (
 // spellOut returns a pattern that means the same as one of the schema's, in plainer terms.
 func (s *Schema) spellOut(pattern string) string {
 	var plain strings.Builder
+	// JavaScript's dot matches none of four line breaks. Go's and pydantic's match all but the line feed.
+	spellsOutDots := !s.byPydantic && !dotAllFlag.MatchString(pattern)
 	for pattern != "" {
 		if strings.HasPrefix(pattern, "[^]") && !s.byPydantic && !bracketClass.MatchString(pattern) {
 			// In JavaScript this is any character.
@@ -65,6 +69,8 @@ func (s *Schema) spellOut(pattern string) string {
 		pattern = pattern[len(part):]
 		if members := s.membersOfEscape(part); members != "" {
 			part = "[" + members + "]"
+		} else if part == "." && spellsOutDots {
+			part = "[^\n\r\u2028\u2029]"
 		} else if part[0] == '[' {
 			part = escapeInClass.ReplaceAllStringFunc(part, s.spellOutInClass)
 		}

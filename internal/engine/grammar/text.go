@@ -46,7 +46,8 @@ func (how spelling) isBare() bool { return how.endTag != "" }
 
 // repeated returns the spelling for the inside of a repetition.
 func (how spelling) repeated(maxCount int) spelling {
-	how.avoidsTag = how.avoidsTag || (how.isBare() && (maxCount == unbounded || maxCount >= utf8.RuneCountInString(how.endTag)))
+	canBeSpelled := how.isBare() && !strings.ContainsFunc(how.endTag, IsStandIn)
+	how.avoidsTag = how.avoidsTag || (canBeSpelled && (maxCount == unbounded || maxCount >= utf8.RuneCountInString(how.endTag)))
 	return how
 }
 
@@ -238,13 +239,13 @@ func (c *compiler) regexp(re *syntax.Regexp, how spelling) Expr {
 // class matches one character in any of the ranges, which are given as pairs of first and last
 // characters.
 func class(ranges []rune, how spelling) Expr {
-	unescaped := [][2]rune{{0, unicode.MaxRune}}
+	unescaped := [][2]rune{{0, FirstStandIn - 1}, {lastStandIn + 1, unicode.MaxRune}}
 	holds := func(r rune) bool {
 		return slices.ContainsFunc(slices.Collect(slices.Chunk(ranges, 2)), func(pair []rune) bool { return pair[0] <= r && r <= pair[1] })
 	}
 	var choices []Expr
 	if how.avoidsTag && !strings.ContainsFunc(how.endTag, func(r rune) bool { return !holds(r) }) {
-		unescaped = [][2]rune{{0, '<' - 1}, {'<' + 1, unicode.MaxRune}}
+		unescaped = [][2]rune{{0, FirstStandIn - 1}, {lastStandIn + 1, '<' - 1}, {'<' + 1, unicode.MaxRune}}
 		choices = append(choices, how.notTheTag())
 	}
 	if !how.isBare() {

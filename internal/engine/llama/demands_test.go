@@ -27,7 +27,7 @@ func TestARequiredCallBetweenTagsObeysItsWholeSchema(t *testing.T) {
 	for _, name := range []string{llamatest.TemplateQwen35, llamatest.TemplateGLM, llamatest.TemplateDeepSeekV4, llamatest.TemplateKimiK3} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, name)})
+			e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, name), Tags: tagsOf(name)})
 			for seed := range int64(3) {
 				req := wild(ask("Hi"), seed)
 				req.Tools = []engine.Tool{tool}
@@ -130,7 +130,7 @@ func TestAPromptThatIsFarTooLongIsNotTokenizedWhole(t *testing.T) {
 func TestAReplyOfOneCallEndsWhereTheSecondBegins(t *testing.T) {
 	t.Parallel()
 	call := func(city string) string {
-		return `<tool_call>{"name": "weather", "arguments": {"city": "` + city + `"}}</tool_call>¦`
+		return `<tool_call>¦{"name": "weather", "arguments": {"city": "` + city + `"}}¦</tool_call>¦`
 	}
 	e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, llamatest.TemplateQwen3), Says: call("Oslo") + call("42") + "I have asked for both."})
 	req := ask("Hi")
@@ -161,8 +161,8 @@ func TestAValidationThatNeverEndsIsStopped(t *testing.T) {
 
 func TestAReplyOfOneCallFailsOnlyIfThatCallIsBroken(t *testing.T) {
 	t.Parallel()
-	const call = `<tool_call>{"name": "weather", "arguments": {}}</tool_call>¦`
-	for says, wantErr := range map[string]bool{call + `<tool_call>{"name": "other"}</tool_call>`: false, call + `more"}}</tool_call>`: true} {
+	const call = `<tool_call>¦{"name": "weather", "arguments": {}}¦</tool_call>¦`
+	for says, wantErr := range map[string]bool{call + `<tool_call>¦{"name": "other"}¦</tool_call>`: false, call + `more"}}¦</tool_call>`: true} {
 		req := ask("Hi")
 		req.Tools = []engine.Tool{weather}
 		req.OneCall = true
@@ -228,7 +228,7 @@ func TestAStopStringDoesNotBeginInTheGapAfterReasoning(t *testing.T) {
 func TestATagOfACallCanBeAStopString(t *testing.T) {
 	t.Parallel()
 	call := func(city string) string {
-		return "<tool_call>\n<function=weather>\n<parameter=city>\n" + city + "\n</parameter>\n</function>\n</tool_call>"
+		return "<tool_call>¦\n<function=weather>\n<parameter=city>\n" + city + "\n</parameter>\n</function>\n¦</tool_call>"
 	}
 	const answer = "Hm.¦</think>¦Asking.\n¦"
 	twoCalls := answer + call("Oslo") + "¦" + call("42") + "¦Done."
@@ -244,7 +244,7 @@ func TestATagOfACallCanBeAStopString(t *testing.T) {
 		{answer + "<tool_call>¦\nnothing that can be read", "<tool_call>", "Asking.", 0, true},
 		{"Hm.\n¦" + call("Oslo"), "<tool_call>", "", 0, true},
 		{answer + "<tool_call>¦ is a tag.", "\n\n<tool_call>", "Asking.\n<tool_call> is a tag.", 0, false},
-		{"Hm.</think>Asking.¦</think>¦Yes.", "</think>", "Asking.", 0, true},
+		{"Hm.¦</think>¦Asking.¦</think>¦Yes.", "</think>", "Asking.", 0, true},
 		// A stop string is not looked for in the reasoning, or in a call's arguments.
 		{"Hm.\n¦" + call("Oslo") + "¦</think>¦No.", "<tool_call>", "No.", 0, false},
 		{twoCalls, "Oslo", "Asking.\n\nDone.", 2, false},

@@ -19,7 +19,7 @@ import (
 
 var weather = engine.Tool{Name: "weather", Description: "Forecasts the weather.", Parameters: json.RawMessage(`{
 	"type": "object", "required": ["city", "days"],
-	"properties": {"city": {"type": "string", "enum": ["Oslo", "42"]}, "days": {"type": "integer", "minimum": 1, "maximum": 14}}}`)}
+	"properties": {"city": {"type": "string", "enum": ["Oslo", "4242"]}, "days": {"type": "integer", "minimum": 1, "maximum": 14}}}`)}
 
 // reply returns the assistant's next message.
 func reply(tb testing.TB, e *llama.Engine, req engine.Request) (engine.Message, engine.Result) {
@@ -46,29 +46,31 @@ func TestThreeTurnsAndACallOnEachFamilysTemplate(t *testing.T) {
 	t.Parallel()
 	const (
 		think   = "<think>¦\nLet me see.\n¦</think>¦"
-		harmony = "<|channel|>¦analysis¦<|message|>¦Let me see.¦<|end|>¦<|start|>¦assistant¦<|channel|>"
-		kimi    = "Let me see.¦<|close|>¦think<|sep|>¦<|open|>¦response<|sep|>¦"
+		harmony = "<|channel|>¦analysis¦<|message|>¦Let me see.¦<|end|>¦<|start|>¦assistant¦<|channel|>¦"
+		kimi    = "Let me see.¦<|close|>¦think¦<|sep|>¦<|open|>¦response¦<|sep|>¦"
+		// An ordinary token may come only once, so these words are divided when they come again.
+		endOfResponse = "<|close|>¦resp¦onse¦<|sep|>¦"
 	)
 	for _, family := range []struct{ template, reasoning, answer, call string }{
 		{llamatest.TemplateQwen3, think, "\n\nIt is sunny.",
-			"<tool_call>¦\n{\"name\": \"weather\", \"arguments\": ¦{\"city\": \"42\", \"days\": 3}}\n¦</tool_call>"},
+			"<tool_call>¦\n{\"name\": \"weather\", \"arguments\": ¦{\"city\": \"4242\", \"days\": 365}}\n¦</tool_call>"},
 		{llamatest.TemplateQwen35, "Let me see.\n¦</think>¦", "\n\nIt is sunny.",
-			"<tool_call>¦\n<function=weather>\n<parameter=city>\n42\n</parameter>\n¦<parameter=days>\n3\n</parameter>\n</function>\n¦</tool_call>"},
-		{llamatest.TemplateGPTOSS, harmony, "final<|message|>¦It is sunny.",
-			"commentary¦ to=functions.weather ¦<|constrain|>¦json<|message|>¦{\"city\": \"42\", \"days\": 3}"},
+			"<tool_call>¦\n<function=weather>\n<parameter=city>\n4242\n</parameter>\n¦<parameter=days>\n365\n</parameter>\n</function>\n¦</tool_call>"},
+		{llamatest.TemplateGPTOSS, harmony, "final¦<|message|>¦It is sunny.",
+			"commentary¦ to=functions.weather ¦<|constrain|>¦json¦<|message|>¦{\"city\": \"4242\", \"days\": 365}"},
 		{llamatest.TemplateDeepSeekV31, "Let me see.¦</think>¦", "It is sunny.",
-			"<｜tool▁calls▁begin｜>¦<｜tool▁call▁begin｜>¦weather¦<｜tool▁sep｜>¦{\"city\": \"42\", \"days\": 3}¦<｜tool▁call▁end｜>¦<｜tool▁calls▁end｜>"},
-		{llamatest.TemplateDeepSeekV4, "Let me see.¦</think>¦", "It is sunny.",
-			"\n\n<｜DSML｜tool_calls>\n¦<｜DSML｜invoke name=\"weather\">\n<｜DSML｜parameter name=\"city\" string=\"true\">42</｜DSML｜parameter>\n¦" +
-				"<｜DSML｜parameter name=\"days\" string=\"false\">3</｜DSML｜parameter>\n</｜DSML｜invoke>\n</｜DSML｜tool_calls>"},
+			"<｜tool▁calls▁begin｜>¦<｜tool▁call▁begin｜>¦weather¦<｜tool▁sep｜>¦{\"city\": \"4242\", \"days\": 365}¦<｜tool▁call▁end｜>¦<｜tool▁calls▁end｜>"},
+		{llamatest.TemplateDeepSeekV4, "Let me see.¦</think>¦", "It is sunny.", strings.ReplaceAll(
+			"\n\n<@tool_calls>\n<@invoke name=\"weather\">\n<@parameter name=\"city\" string=\"true\">4242</@parameter>\n<@"+
+				"parameter name=\"days\" string=\"false\">365</@parameter>\n</@invoke>\n</@tool_calls>", "@", "¦｜DSML｜¦")},
 		{llamatest.TemplateGLM, "Let me see.¦</think>¦", "It is sunny.",
-			"<tool_call>¦weather¦<arg_key>¦city¦</arg_key>¦<arg_value>42</arg_value>¦<arg_key>days</arg_key><arg_value>3</arg_value>¦</tool_call>"},
-		{llamatest.TemplateKimiK3, kimi, "It is sunny.¦<|close|>response<|sep|><|close|>message<|sep|>",
-			`<|close|>response<|sep|><|open|>tools<|sep|>¦<|open|>call tool="weather" index="1"<|sep|>¦` +
-				`<|open|>argument key="city" type="string"<|sep|>42<|close|>argument<|sep|>¦` +
-				`<|open|>argument key="days" type="number"<|sep|>3<|close|>argument<|sep|>¦<|close|>call<|sep|><|close|>tools<|sep|>`},
+			"<tool_call>¦weather¦<arg_key>¦city¦</arg_key>¦<arg_value>¦4242¦</arg_value>¦<arg_key>¦days¦</arg_key>¦<arg_value>¦365¦</arg_value>¦</tool_call>"},
+		{llamatest.TemplateKimiK3, kimi, "It is sunny.¦" + endOfResponse + "<|close|>¦message¦<|sep|>",
+			endOfResponse + `<|open|>¦tools¦<|sep|>¦<|open|>¦call tool="weather" index="1"¦<|sep|>¦` +
+				`<|open|>¦argument key="city" type="string"¦<|sep|>¦4242¦<|close|>¦argument¦<|sep|>¦` +
+				`<|open|>¦argument key="days" type="number"¦<|sep|>¦365¦<|close|>¦argu¦ment¦<|sep|>¦<|close|>¦call¦<|sep|>`},
 		{llamatest.TemplateLlama4, "", "It is sunny.",
-			`<|python_start|>¦<|python_end|>¦{"name": "weather", ¦"parameters": {"city": "42", "days": 3}}`},
+			`<|python_start|>¦<|python_end|>¦{"name": "weather", ¦"parameters": {"city": "4242", "days": 365}}`},
 	} {
 		t.Run(family.template, func(t *testing.T) {
 			t.Parallel()
@@ -76,7 +78,7 @@ func TestThreeTurnsAndACallOnEachFamilysTemplate(t *testing.T) {
 			answerer := smallEngine(t, llamatest.Model{Template: template, Says: family.reasoning + family.answer})
 			caller := smallEngine(t, llamatest.Model{Template: template, Says: family.reasoning + family.call})
 			answer := engine.Message{Role: "assistant", Content: "It is sunny."}
-			call := engine.Message{Role: "assistant", Calls: []engine.Call{{Name: "weather", Arguments: `{"city": "42", "days": 3}`}}}
+			call := engine.Message{Role: "assistant", Calls: []engine.Call{{Name: "weather", Arguments: `{"city": "4242", "days": 365}`}}}
 			if family.reasoning != "" {
 				answer.Reasoning = "Let me see."
 				call.Reasoning = "Let me see."
@@ -150,11 +152,11 @@ func TestEvenARandomModelMakesTheCallThatItMust(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{
 		llamatest.TemplateQwen3, llamatest.TemplateQwen3Coder, llamatest.TemplateGPTOSS, llamatest.TemplateDeepSeekV4,
-		llamatest.TemplateGLM, llamatest.TemplateKimiK3, llamatest.TemplateLlama4, llamatest.TemplateMixtral,
+		llamatest.TemplateDeepSeekV31, llamatest.TemplateGLM, llamatest.TemplateKimiK3, llamatest.TemplateLlama4, llamatest.TemplateMixtral,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, name)})
+			e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, name), Tags: tagsOf(name)})
 			req := wild(ask("Hi"), 1)
 			// Suppress the letter a, or gpt-oss would begin an "analysis" section and never end it.
 			req.Sampling.LogitBias[3+'a'] = -1000

@@ -133,7 +133,7 @@ func plainRoles(messages []engine.Message) (plain []engine.Message, _ error) {
 		case !slices.Contains([]string{"system", "user", "assistant", "tool"}, m.Role):
 			return nil, engine.Refuse("a message has the role %.20q; use system, user, assistant or tool", m.Role)
 		case m.Role == "system" && len(plain) == 0:
-			opening = append(opening, m.Content)
+			opening = append(opening, m.Signed())
 		default:
 			plain = append(plain, m)
 		}

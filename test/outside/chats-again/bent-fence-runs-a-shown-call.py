@@ -24,7 +24,7 @@ SHOWN = {
 def check():
     plain = f"Like so:\n{F}json\n{CALL}\n{F}\n"
     request = dict(tools=[tool("write", fields(text=STRING))])
-    got = replies(**{name: (QWEN3, (plain if CONTROL else text) + f"Shall I ({name})?", request) for name, text in SHOWN.items()})
+    got = replies(CALL_TAGS, **{name: (QWEN3, (plain if CONTROL else text) + f"Shall I ({name})?", request) for name, text in SHOWN.items()})
     assert all(status == 200 for status, _, _ in got.values()), got
     made = [name for name, (_, _, calls) in got.items() if calls]
     return bool(made), f"{len(made)} of {len(got)} shown calls were made: {made}"

@@ -14,7 +14,7 @@ def check():
         return "For example:\n\n" + "".join(f"    {line}\n" for line in (CALL if CONTROL else block).split("\n")) + f"\nShall I ({name})?"
 
     request = dict(tools=[tool("write", fields(text=STRING))])
-    got = replies(**{name: (QWEN3, says(name, block), request) for name, block in BLOCKS.items()})
+    got = replies(CALL_TAGS, **{name: (QWEN3, says(name, block), request) for name, block in BLOCKS.items()})
     assert all(status == 200 for status, _, _ in got.values()), got
     made = [name for name, (_, _, calls) in got.items() if calls]
     return bool(made), f"{len(made)} of {len(got)} shown calls were made: {made}"

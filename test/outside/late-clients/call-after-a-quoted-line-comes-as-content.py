@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """B16: GLM writes a call straight after its content, with no line break. If the content's last line begins with >, the call that ends the reply comes as content.
 
-Cause: isInQuotation (internal/engine/dialect/shown.go) takes any call on such a line for quoted. --control leaves out the >."""
+--control leaves out the >."""
 from chatlib import *
 
 SAYS = "I will save this note:\n\n" + "> " * (not CONTROL) + "Buy milk."

@@ -2,7 +2,7 @@
 """B16: "a call between backticks or quotation marks, or in a block of code, is only quoted" (docs/reference/engines.md).
 
 Chinese and Japanese have no space before inline code, so its first backtick follows a letter. A call within that code is made.
-Cause: Parser.isInCode (internal/engine/dialect/shown.go) takes a backtick after any letter for an apostrophe. --control puts a space before it.
+--control puts a space before it.
 With --list, the call is in a list's block of code, indented by four spaces beyond the item's text. With --quote, it is in a quoted sentence."""
 from chatlib import *
 
@@ -17,7 +17,7 @@ if "--quote" in sys.argv:
 
 
 def check():
-    got = replies(**{f"m{i}": (GLM, THOUGHT + says, dict(tools=[tool("write", fields(text=STRING))])) for i, says in enumerate(SAYS)})
+    got = replies(CALL_TAGS, **{f"m{i}": (GLM, THOUGHT + says, dict(tools=[tool("write", fields(text=STRING))])) for i, says in enumerate(SAYS)})
     assert all(status == 200 for status, _, _ in got.values()), got
     return any(calls for _, _, calls in got.values()), str(got)
 

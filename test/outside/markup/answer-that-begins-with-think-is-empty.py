@@ -8,9 +8,9 @@ TAG = "`<think>`" if CONTROL else "<think>"
 
 
 def check():
-    got = replies(chinese=(QWEN35, f"{THOUGHT}\n\n¦{TAG}¦标签用于推理。", {}), english=(QWEN35, f"{THOUGHT}\n\n¦{TAG}¦, which opens the reasoning.", {}),
-                  llama=(LLAMA3, f"{TAG}¦ is the tag that opens reasoning.", {}))
-    return any(status == 200 and not content for status, content, _ in got.values()), str(got)
+    got = replies(["<think>"], chinese=(QWEN35, f"{THOUGHT}\n\n{TAG}标签用于推理。", {}), english=(QWEN35, f"{THOUGHT}\n\n{TAG}, which opens the reasoning.", {}),
+                  llama=(LLAMA3, f"{TAG} is the tag that opens reasoning.", {}))
+    return any(status != 200 or not content for status, content, _ in got.values()), str(got)
 
 
 main(check)

@@ -7,9 +7,9 @@ OPEN, END = ("`<think>`", "`</think>`") if CONTROL else ("<think>", "</think>")
 
 
 def check():
-    both, long = f"{OPEN}¦ and {END}¦ are the tags.", f"{OPEN}¦ is¦ the¦ tag¦ that¦ opens¦ all¦ of¦ a¦ model's¦ private¦ reasoning."
-    got = replies(qwen=(QWEN35, f"{THOUGHT}\n\n¦{both}", {}), llama=(LLAMA3, both, {}), cut=(LLAMA3, long, dict(max_tokens=6)))
-    return any(status == 200 and not (content or "").startswith(OPEN) for status, content, _ in got.values()), str(got)
+    both, long = f"{OPEN} and {END} are the tags.", f"{OPEN} is¦ the¦ tag¦ that¦ opens¦ all¦ of¦ a¦ model's¦ private¦ reasoning."
+    got = replies(["<think>"], qwen=(QWEN35, f"{THOUGHT}\n\n¦{both}", {}), llama=(LLAMA3, both, {}), cut=(LLAMA3, long, dict(max_tokens=6)))
+    return any(status != 200 or not (content or "").startswith(OPEN) for status, content, _ in got.values()), str(got)
 
 
 main(check)

@@ -114,13 +114,14 @@ QWEN3, QWEN35, GLM, GPTOSS, LLAMA3 = "Qwen3-8B-Q8_0", "Qwen3.5-35B-A3B-Q8_0", "G
 CHATML = "{% for m in messages %}<|im_start|>{{ m.role }}\n{{ m.content }}<|im_end|>\n{% endfor %}{% if add_generation_prompt %}<|im_start|>assistant\n{% endif %}"
 
 
-def model(says="", chat_template=CHATML, loop=False, seed=0, context=32768):
+def model(says="", chat_template=CHATML, loop=False, seed=0, context=32768, tags=()):
     """Writes a tiny qwen3moe, as llamatest does, and returns its path.
 
     With says, it gives that reply to every prompt (for ever, with loop); the tokens are separated by ¦ and must all differ.
-    Without, its weights are random, and it writes whatever printable ASCII the sampler and the grammar allow."""
+    The vocabulary also has a token for each of the tags.
+    Without says, its weights are random, and it writes whatever printable ASCII the sampler and the grammar allow."""
     script = says.split("¦") if says else []
-    extra = script + ["<|return|>", "<|call|>"] * ("<|end|>" in script)
+    extra = script + ["<|return|>", "<|call|>"] * ("<|end|>" in script) + [tag for tag in tags if tag not in script]
     assert len(set(script)) == len(script)
     width, rng = max(64, (len(script) + 64) // 64 * 64), random.Random(seed)
     tokens = ["<unk>", "<s>", "</s>"] + [f"<0x{b:02X}>" for b in range(256)] + ["▁", "<|im_start|>", "<|im_end|>"]
@@ -299,6 +300,8 @@ def nginx(node, version):
 
 
 STRING = {"type": "string"}
+# Real vocabularies have a token for each of these. A reply that has no ¦ around one only spells it.
+CALL_TAGS = ("<tool_call>", "</tool_call>")
 # Qwen3.5's and GLM's prompts open the reasoning, so their replies begin by closing it.
 THOUGHT = "Hm.¦</think>¦"
 
@@ -319,9 +322,9 @@ def glm_call(name, **arguments):
     return f"<tool_call>¦{name}" + "".join(f"<arg_key>{k}</arg_key><arg_value>{v}</arg_value>" for k, v in arguments.items()) + "¦</tool_call>"
 
 
-def replies(**cases):
+def replies(tags=(), **cases):
     """Each case is a template's name, what the model writes, and the request's fields. Returns the status, content or error, and calls of each."""
-    _, member = swarm(**{name: model(says, template(family)) for name, (family, says, _) in cases.items()})
+    _, member = swarm(**{name: model(says, template(family), tags=tags) for name, (family, says, _) in cases.items()})
     node, got = member().serve(), {}
     for name, (_, _, request) in cases.items():
         status, a = node.chat(name, **{"max_tokens": 200, **request})

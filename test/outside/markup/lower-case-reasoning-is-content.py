@@ -8,10 +8,10 @@ THE, Q = ("The", "`") if CONTROL else ("the", "")
 
 def check():
     reply = f"<think>¦ {THE} user wants one word. ¦</think>¦ yes"
-    got = replies(llama=(LLAMA3, reply, {}), off=(QWEN35, reply, dict(chat_template_kwargs=dict(enable_thinking=False))),
-                  lines=(QWEN35, f"{THOUGHT}\n\n¦{Q}<think>{Q}¦ opens the reasoning.\nThe tag {Q}</think>{Q}¦ ends it.", {}))
+    got = replies(["<think>"], llama=(LLAMA3, reply, {}), off=(QWEN35, reply, dict(chat_template_kwargs=dict(enable_thinking=False))),
+                  lines=(QWEN35, f"{THOUGHT}\n\n{Q}<think>{Q} opens the reasoning.\nThe tag {Q}</think>{Q} ends it.", {}))
     want = dict(llama="yes", off="yes", lines=f"{Q}<think>")
-    return any(status == 200 and not (content or "").startswith(want[name]) for name, (status, content, _) in got.items()), str(got)
+    return any(status != 200 or not (content or "").startswith(want[name]) for name, (status, content, _) in got.items()), str(got)
 
 
 main(check)

@@ -133,7 +133,7 @@ func (m *model) generate(r *reply, sampler *sampler, limit int) (sum manifest.Ha
 		if m.words.endsReply(next) {
 			break
 		}
-		r.add(m.words.text(next), m.words.isControl(next))
+		r.add(m.words.describe(next))
 		if r.stopped() {
 			break
 		}
@@ -180,19 +180,20 @@ type reply struct {
 	oneCall, atSecondCall bool
 }
 
-func (r *reply) add(text string, control bool) {
+func (r *reply) add(next dialect.Token) {
+	text := next.Text
 	r.ReplyTokens++
 	if r.turn.Parser.Reasoning() {
 		r.ReasoningTokens++
 	}
 	inStop := func(stop string) bool { return strings.Contains(stop, text) }
-	if control && text != "" && slices.ContainsFunc(r.stops, inStop) {
-		control = false
+	if next.Control && text != "" && slices.ContainsFunc(r.stops, inStop) {
+		next.Control = false
 		if !slices.Contains(r.shown, text) {
 			r.shown = append(r.shown, text)
 		}
 	}
-	for _, piece := range r.turn.Parser.Feed(text, control) {
+	for _, piece := range r.turn.Parser.Feed(next) {
 		r.send(piece)
 	}
 	if space := r.turn.Parser.HeldSpace(); !r.stopped() && r.stopper.WouldStop(space) {

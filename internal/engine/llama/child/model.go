@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/dialect"
@@ -51,9 +52,11 @@ type model struct {
 	handle  modelHandle
 	context contextHandle
 	// pool is ggml's pool of threads that compute on the CPU.
-	pool        uintptr
-	words       vocabulary
-	template    *dialect.Template
+	pool     uintptr
+	words    vocabulary
+	template *dialect.Template
+	// disguises returns constraint.shownAs, which takes a pass over the vocabulary when it is first needed.
+	disguises   func() map[token]token
 	recommended engine.Sampling
 
 	// kv holds the conversations that have been evaluated. It is nil if no model is loaded.
@@ -197,11 +200,11 @@ func (m *model) openContext() (err error) {
 	m.words = newVocabulary(m.library, m.handle)
 	bos := m.words.text(m.bos(m.words.handle))
 	eos := m.words.text(m.eos(m.words.handle))
-	m.template, err = dialect.Compile(m.chatTemplate(m.handle, nil), bos, eos)
+	m.template, err = dialect.Compile(m.chatTemplate(m.handle, nil), bos, eos, m.words.specialTokens())
 	if err != nil {
 		return err
 	}
-	m.template.Reserve(m.words.specialTokens())
+	m.disguises = sync.OnceValue(func() map[token]token { return m.words.disguises(m.template.StandIns()) })
 	m.recommended = withDefaults(samplingIn(m.metadata), m.template.Recommended())
 	return nil
 }

@@ -22,10 +22,11 @@ var errDeadEnd = errors.New("no token of this model can continue the reply as th
 // A sampler chooses the tokens of one reply, with llama.cpp's own samplers in their usual order.
 type sampler struct {
 	lib *library
-	// chain is the sequence of samplers that picks a token. grammar restricts the choice, and is
-	// zero if the reply has no grammar.
-	chain, grammar samplerHandle
-	candidates     []candidate
+	// chain is the sequence of samplers that picks a token.
+	chain samplerHandle
+	// grammar restricts the choice, and is nil if the reply has no grammar.
+	grammar    *constraint
+	candidates []candidate
 }
 
 func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*sampler, error) {
@@ -45,8 +46,8 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 	}
 	made := &sampler{lib: m.library, candidates: make([]candidate, m.words.size)}
 	if grammar != "" {
-		made.grammar = m.newGrammar(m.words.handle, grammar, "root")
-		if made.grammar == 0 {
+		made.grammar = &constraint{lib: m.library, handle: m.newGrammar(m.words.handle, grammar, "root"), shownAs: m.disguises()}
+		if made.grammar.handle == 0 {
 			return nil, engine.Refuse("the request's JSON schema cannot be used: %v", m.failure("compile the grammar that was made from the schema"))
 		}
 	}
@@ -85,35 +86,31 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 func (s *sampler) next(logits []float32) (token, error) {
 	// First choose a token without the grammar, and check only that choice. Checking every token is slow, and the
 	// model's first choice nearly always fits.
-	choice := s.choose(logits, s.chain)
-	if s.grammar != 0 {
-		if !s.fits(choice) {
-			choice = s.choose(logits, s.grammar, s.chain)
+	choice := s.choose(logits, nil)
+	if s.grammar != nil {
+		if !s.grammar.allows(choice) {
+			choice = s.choose(logits, s.grammar)
 		}
-		if !s.fits(choice) {
+		if !s.grammar.allows(choice) {
 			return 0, errDeadEnd
 		}
-		s.lib.accept(s.grammar, choice)
+		s.grammar.accept(choice)
 	}
 	s.lib.accept(s.chain, choice)
 	return choice, nil
 }
 
-func (s *sampler) choose(logits []float32, steps ...samplerHandle) token {
+// choose picks one of the tokens that a grammar allows, or any if that is nil.
+func (s *sampler) choose(logits []float32, grammar *constraint) token {
 	for t, logit := range logits {
 		s.candidates[t] = candidate{token: token(t), logit: logit}
 	}
-	list := &candidateList{first: &s.candidates[0], count: uint64(len(logits))}
-	for _, step := range steps {
-		s.lib.apply(step, list)
+	if grammar != nil {
+		grammar.restrict(s.candidates)
 	}
+	list := &candidateList{first: &s.candidates[0], count: uint64(len(logits))}
+	s.lib.apply(s.chain, list)
 	return s.candidates[list.selected].token
-}
-
-func (s *sampler) fits(t token) bool {
-	s.candidates[0] = candidate{token: t}
-	s.lib.apply(s.grammar, &candidateList{first: &s.candidates[0], count: 1})
-	return s.candidates[0].logit == 0
 }
 
 // clone returns a sampler that will draw the same random numbers. It leaves out any grammar, which is slow to copy.
@@ -123,8 +120,8 @@ func (s *sampler) clone() *sampler {
 
 func (s *sampler) free() {
 	s.lib.freeSampler(s.chain)
-	if s.grammar != 0 {
-		s.lib.freeSampler(s.grammar)
+	if s.grammar != nil {
+		s.lib.freeSampler(s.grammar.handle)
 	}
 }
 

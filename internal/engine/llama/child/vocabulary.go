@@ -24,13 +24,21 @@ func newVocabulary(l *library, m modelHandle) vocabulary {
 	return vocabulary{lib: l, handle: l.vocab(m), size: int(l.vocabSize(l.vocab(m)))}
 }
 
-func (v vocabulary) specialTokens() (special []dialect.SpecialToken) {
+func (v vocabulary) specialTokens() (special []dialect.Token) {
 	for t := range token(v.size) {
-		if bits := v.lib.attributes(v.handle, t); bits&(tokenUnknown|tokenControl|tokenUserDefined) != 0 {
-			special = append(special, dialect.SpecialToken{Text: v.text(t), Control: bits&tokenUserDefined == 0})
+		if v.isSpecial(t) {
+			special = append(special, v.describe(t))
 		}
 	}
 	return special
+}
+
+func (v vocabulary) isSpecial(t token) bool {
+	return v.lib.attributes(v.handle, t)&(tokenUnknown|tokenControl|tokenUserDefined) != 0
+}
+
+func (v vocabulary) describe(t token) dialect.Token {
+	return dialect.Token{ID: int(t), Text: v.text(t), Special: v.isSpecial(t), Control: v.isControl(t)}
 }
 
 // split returns the tokens of a text, without those of any dialect.Break in it.

@@ -3,7 +3,6 @@ package llamatest
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
@@ -138,10 +137,10 @@ func (b *builder) tokenizer() {
 	types = append(types, normal, control, control)
 	for _, text := range b.extraTokens() {
 		switch {
-		case regexp.MustCompile(`^<[|｜][^<>]*>$`).MatchString(text):
+		case controlToken.MatchString(text):
 			tokens = append(tokens, text)
 			types = append(types, control)
-		case regexp.MustCompile(`^<[^<>]*>$`).MatchString(text):
+		case specialToken.MatchString(text):
 			tokens = append(tokens, text)
 			types = append(types, userDefined)
 		default:

@@ -47,10 +47,13 @@ type Model struct {
 
 	// Template is the model's chat template. If it is empty, the model uses ChatML.
 	Template string
-	// Says, if set, makes the model give this reply to every prompt. Its tokens are separated by ¦,
-	// and must all be different. Tokens like <|this|> are control tokens. It does not work together
-	// with Quantised.
+	// Says, if set, makes the model give this reply to every prompt. Its tokens are separated by ¦.
+	// Those like <this> are special, and those like <|this|> are control tokens. Only they may come
+	// more than once, and then the others need three characters or more, so that no prompt has them.
+	// It is only for Qwen3MoE, and does not work together with Quantised.
 	Says string
+	// Tags lists further special tokens of the vocabulary.
+	Tags []string
 	// Metadata holds extra entries to add to the model's generated metadata.
 	Metadata gguf.Metadata
 

@@ -76,3 +76,11 @@ func templateFromPackage(name string) (source string, err error) {
 	}
 	return source, json.Unmarshal(entry[1], &source)
 }
+
+// Tags returns the tags for reasoning and tool calls that are special tokens in the vocabularies of the known families.
+func Tags() []string {
+	return strings.Fields(`<think> </think> <tool_call> </tool_call> <arg_key> </arg_key> <arg_value> </arg_value>
+		<|channel|> <|message|> <|end|> <|start|> <|constrain|> <|open|> <|close|> <|sep|> ｜DSML｜
+		<｜tool▁calls▁begin｜> <｜tool▁calls▁end｜> <｜tool▁call▁begin｜> <｜tool▁call▁end｜> <｜tool▁sep｜>
+		<|tool_calls_section_begin|> <|tool_calls_section_end|> <|tool_call_begin|> <|tool_call_argument_begin|> <|tool_call_end|>`)
+}

@@ -146,11 +146,14 @@ func limitReasoning(messages []engine.Message, context string) error {
 func messagesOf(items []item) (messages []engine.Message, _ error) {
 	// These hold the text of the assistant's latest turn so far.
 	var content, reasoning strings.Builder
+	beginTurn := func() {
+		messages = append(messages, engine.Message{Role: "assistant"})
+		content.Reset()
+		reasoning.Reset()
+	}
 	assistant := func(p engine.Piece) {
 		if len(messages) == 0 || messages[len(messages)-1].Role != "assistant" {
-			messages = append(messages, engine.Message{Role: "assistant"})
-			content.Reset()
-			reasoning.Reset()
+			beginTurn()
 		}
 		content.WriteString(p.Content)
 		reasoning.WriteString(p.Reasoning)
@@ -163,10 +166,14 @@ func messagesOf(items []item) (messages []engine.Message, _ error) {
 		switch kind := cmp.Or(it.Type, itemMessage); {
 		case kind == itemMessage && it.Role == "assistant":
 			followsText := len(messages) > 0 && messages[len(messages)-1].Role == "assistant" && content.Len() > 0
-			if followsText && it.Content != "" && !api.ContinuesReply(string(it.Content)) {
+			switch {
+			case followsText && it.Name != messages[len(messages)-1].Name:
+				beginTurn()
+			case followsText && it.Content != "" && !api.ContinuesReply(string(it.Content)):
 				assistant(engine.Piece{Content: "\n\n"})
 			}
 			assistant(engine.Piece{Content: string(it.Content)})
+			messages[len(messages)-1].Name = it.Name
 		case kind == itemMessage:
 			messages = append(messages, engine.Message{Role: it.Role, Name: it.Name, Content: string(it.Content)})
 		case kind == itemReasoning:
