@@ -83,12 +83,9 @@ func (d *Donor) finish(ref manifest.Ref, ok bool, successes *atomic.Int64) {
 	}
 }
 
+// fetch brings slices into the store. It sets no time limit: the Fetcher gives up when nothing arrives, and a fetch that is advancing
+// must go on however slow its source is, or what that has sent would be wasted.
 func (d *Donor) fetch(ctx context.Context, class wire.Class, refs []manifest.Ref) {
-	// Give up the fetch after this timeout, because by then the tracker has given the order to another donor.
-	const timeout = 5 * time.Minute
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-
 	if !d.hasDrive() {
 		for _, ref := range refs {
 			d.finish(ref, false, &d.stored)

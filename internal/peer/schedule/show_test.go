@@ -69,6 +69,8 @@ func (n *node) measure(c command, what string) string {
 		return "the last slice"
 	case "uplink":
 		return n.uplinkUse()
+	case "load":
+		return n.advertisedLoad()
 	case "stored":
 		return fmt.Sprint(slices.Sorted(slices.Values(n.completed)))
 	}
@@ -87,6 +89,18 @@ func (n *node) uplinkUse() string {
 		return "full"
 	}
 	return fmt.Sprintf("%.0f%% used", 100*share)
+}
+
+// advertisedLoad says what load the node would report.
+func (n *node) advertisedLoad() string {
+	switch _, load := n.Load(); {
+	case load >= 0.9:
+		return "full"
+	case load < 0.1:
+		return "light"
+	default:
+		return fmt.Sprintf("%.2f", load)
+	}
 }
 
 // under returns words if a count is below a limit, and otherwise the count.

@@ -40,7 +40,7 @@ type uplink struct {
 	*state
 	// recent measures the rate at which the transport takes chunks.
 	recent rateMeter
-	// busy measures the share of the time for which asks, other than extra copies, were waiting for the uplink.
+	// busy measures the share of the time for which asks were waiting for the uplink. Only a seed counts extra copies.
 	busy rateMeter
 
 	// peak is the highest rate at which the transport has taken chunks, and peakAt is when that was.
@@ -191,7 +191,7 @@ func (u *uplink) batchTo(n *neighbour, chunkBytes float64) int {
 	return min(u.batchFor(u.rate(), chunkBytes), n.maxBatch)
 }
 
-// load returns the share of the last second or so for which chats' asks had to wait.
+// load returns the share of the last second or so for which asks had to wait.
 func (u *uplink) load() float64 { return min(1, u.busy.rate(u.now)) }
 
 // estimate returns the uplink capacity to advertise, or zero if nothing is known. Until the uplink has been saturated, the estimate errs on the

@@ -1,6 +1,13 @@
 package index
 
-import "time"
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
 
 // failingAfter is how many orders from a web server must fail in a row before it is taken to be down.
 const failingAfter = 4
@@ -8,14 +15,25 @@ const failingAfter = 4
 // An Origin is where a slice comes from when no volunteer has it: the seeds, or one model's web server. Each pool has its own
 // record of each, so that an origin that fails, or a donor that says so, holds back no other.
 type Origin struct {
-	// pace measures how many fetches from the origin finish in a second.
+	// pace measures how many fetches from the origin finish in paceSpan.
 	pace meter
 	// failures counts the orders from a web server that have failed since one last succeeded.
 	failures int
+
+	// finished counts the fetches from the origin that have ever finished.
+	finished int
+	// movedAt is when a fetch from the origin last finished, or lost its place because none had for a long time.
+	movedAt time.Time
+	// slow is how many fetches from the origin are held up by their donors, or were lately. It fades, and does
+	// not fall with each that finishes, because the next donor is likely to be as slow.
+	slow meter
 }
 
-// Pace returns about how many fetches from the origin finished in the last second.
-func (o *Origin) Pace(now time.Time) int { return int(o.pace.read(now)) }
+// Pace returns about how many fetches from the origin finished in the last paceSpan.
+func (o *Origin) Pace(now time.Time) int { return int(o.pace.read(now, paceSpan)) }
+
+// Slow returns how many fetches from the origin are held up by their donors, and so need no place in its window.
+func (o *Origin) Slow(now time.Time) int { return int(math.Round(o.slow.read(now, slowMemory))) }
 
 // Failing reports whether the origin is a web server that seems to be down.
 func (o *Origin) Failing() bool { return o.failures >= failingAfter }
@@ -29,36 +47,106 @@ func (pool *Pool) Origin(s *Slice, web bool) *Origin {
 }
 
 // Origin returns where a task that is FromSeed gets its slice.
-func (t *Task) Origin() *Origin { return t.Donor.pool.Origin(t.Slice, t.FromWeb) }
+func (t *Task) Origin() *Origin { return t.origin }
 
-// OccupiesOrigin reports whether t is a fetch from an origin that may still be under way. That includes an overdue repair, since
-// ordering more from an origin that is slow would only take up more donors. But if the seeds are idle, it is the donor that is slow.
-func (x *Index) OccupiesOrigin(t *Task, now time.Time) bool {
-	age := now.Sub(t.began)
-	if !t.FromSeed || age >= originPatience {
+// originOf returns the record that a task which is FromSeed belongs to. A donor on probation is a stranger, like an uncounted one.
+func (x *Index) originOf(t *Task) *Origin {
+	if t.Trial {
+		return x.uncounted.Origin(t.Slice, t.FromWeb)
+	}
+	return t.Donor.pool.Origin(t.Slice, t.FromWeb)
+}
+
+// NeedsOrigin reports whether t is a fetch from an origin, of a slice that no volunteer has gained since.
+func (t *Task) NeedsOrigin() bool { return t.FromSeed && t.Slice.Volunteers(1) == 0 }
+
+// waitsItsTurn reports whether t is a first copy that takes long only because its origin is busy. Such a task is never overdue,
+// since a second donor would wait for the same uplink.
+func (t *Task) waitsItsTurn() bool {
+	firstCopy := t.Class == wire.ClassExtra && !t.Trial
+	return firstCopy && t.NeedsOrigin() && !t.slow
+}
+
+// AwaitsTrial reports whether a donor on probation is fetching s from an origin, and is not known to be slow.
+func (x *Index) AwaitsTrial(s *Slice) bool {
+	if s.trials == 0 {
 		return false
 	}
-	return t.FromWeb || age < idleSeedPatience || !x.seedsIdle()
+	return slices.ContainsFunc(x.donors, func(p *Peer) bool {
+		t := p.Task(s)
+		return t != nil && t.Trial && !t.Overdue && !t.slow
+	})
 }
 
 const (
-	// originPatience is a little longer than a donor takes to give up on an origin that sends nothing.
-	originPatience = Patience + 10*time.Second
-	// idleSeedPatience is how long a fetch keeps its place at seeds that are idle. It lets them report the load that it brings.
-	idleSeedPatience = 6 * time.Second
-	// idleSeedLoad is the share of its uplink in use below which a seed is idle.
-	idleSeedLoad = 0.5
+	// busySeedLoad is the share of the time for which asks must wait at a seed, for it to have no unused uplink.
+	busySeedLoad = 0.9
+	// startTime is how long a donor may need to look a slice up, dial the seed and get up to speed.
+	startTime = 2 * time.Second
+	// paceSpan is how much of an origin's time may be on order, beyond a few slices. It is about what an ordinary donor
+	// takes over a slice while it also passes others on, so an origin whose donors are that quick never runs out of orders.
+	paceSpan = 8 * time.Second
+	// slowMemory is the time constant with which an origin's count of slow fetches fades.
+	slowMemory = 45 * time.Second
 )
 
-// seedsIdle reports whether there are seeds, and each is using little of its uplink.
-func (x *Index) seedsIdle() (idle bool) {
-	for p := range x.Seeds() {
-		if p.Load >= idleSeedLoad {
-			return false
+// findSlowFetches marks the fetches from origins that their donors hold up. Each goes on, but gives up its place in the window.
+func (x *Index) findSlowFetches(now time.Time) {
+	fetches := make(map[*Origin][]*Task)
+	for _, p := range x.donors {
+		for _, t := range p.tasks {
+			if t.NeedsOrigin() {
+				fetches[t.origin] = append(fetches[t.origin], t)
+			}
 		}
-		idle = true
 	}
-	return idle
+	spareAt := x.seedsSpareAt(now)
+	for o, tasks := range fetches {
+		slices.SortStableFunc(tasks, func(a, b *Task) int { return a.began.Compare(b.began) })
+		slow := 0
+		for _, t := range tasks {
+			t.rivals = cmp.Or(t.rivals, len(tasks))
+			t.slow = t.slow || o.heldUpByDonor(t, spareAt, now)
+			if t.slow {
+				slow++
+			}
+		}
+		o.slow = meter{count: max(o.slow.read(now, slowMemory), float64(slow)), at: now}
+	}
+}
+
+// heldUpByDonor reports whether t is slow although o could serve it. The time seedsSpareAt is when the seeds were
+// last known to have unused uplink.
+func (o *Origin) heldUpByDonor(t *Task, seedsSpareAt, now time.Time) bool {
+	overtaken := o.finished-t.finishedBefore > 2*t.rivals
+	switch {
+	case !t.FromWeb && seedsSpareAt.Sub(t.began) >= startTime:
+		return true
+	case now.Sub(t.began) < Patience:
+		return false
+	case overtaken:
+		return true
+	case now.Sub(o.movedAt) >= Patience:
+		// A web server reports no load, and chats may fill a seed. Only one more order can tell whether the origin or the donors are slow.
+		o.movedAt = now
+		return true
+	}
+	return false
+}
+
+// seedsSpareAt returns the latest time at which all seeds were known to have unused uplink, or zero if one has none.
+func (x *Index) seedsSpareAt(now time.Time) (at time.Time) {
+	for p := range x.Seeds() {
+		if p.Load >= busySeedLoad {
+			return time.Time{}
+		}
+		// A seed whose report is late is taken to be as it last said.
+		knownAt := now.Add(-max(0, min(now.Sub(p.reported), wire.Heartbeat)))
+		if at.IsZero() || knownAt.Before(at) {
+			at = knownAt
+		}
+	}
+	return at
 }
 
 // OnWeb reports whether a web server should have s.

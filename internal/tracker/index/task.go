@@ -34,7 +34,7 @@ const (
 	fullLoad = 0.8
 	// repairShare is the share of a full uplink that repairs are promised.
 	repairShare = 0.25
-	// maxSendingTime is a little less than a donor spends on one order.
+	// maxSendingTime bounds that wait, so that a repair which is stuck is still given to another donor.
 	maxSendingTime = 4 * time.Minute
 )
 
@@ -50,6 +50,8 @@ type Task struct {
 	FromSeed bool
 	// FromWeb means that no seed had it either, so it must come from its model's web server.
 	FromWeb bool
+	// New means that the slice had never had all its promised copies when it was ordered.
+	New bool
 	// Shift means that the copy is made only so that another donor can delete its own.
 	Shift bool
 	// Trial means that the donor is on probation, so the planner does not count on this copy.
@@ -61,6 +63,15 @@ type Task struct {
 	began   time.Time
 	// sending is how much longer than usual a repair may take, because its holders are slow.
 	sending time.Duration
+
+	// origin is nil unless the task is FromSeed.
+	origin *Origin
+	// finishedBefore is how many fetches from the origin had finished when the task began.
+	finishedBefore int
+	// rivals is how many fetches the origin had just after that.
+	rivals int
+	// slow means that the task is a fetch from an origin, and that its donor has been found to hold it up.
+	slow bool
 }
 
 // Tasks returns what p has been told to do. The caller must not change the list.
@@ -88,7 +99,7 @@ func (p *Peer) OwingFor(now time.Time) time.Duration {
 }
 
 // Pace returns about how many tasks p finished in the last second.
-func (p *Peer) Pace(now time.Time) int { return int(p.pace.read(now)) }
+func (p *Peer) Pace(now time.Time) int { return int(p.pace.read(now, time.Second)) }
 
 // Tasks returns how many tasks all donors have in hand, overdue ones included.
 func (x *Index) Tasks() int { return x.tasks }
@@ -98,6 +109,10 @@ func (x *Index) Tasks() int { return x.tasks }
 func (x *Index) Begin(task Task, now time.Time) {
 	t := &task
 	t.began = now
+	if t.FromSeed {
+		t.origin = x.originOf(t)
+		t.finishedBefore = t.origin.finished
+	}
 	t.Donor.tasks = append(t.Donor.tasks, t)
 	if !t.Trial {
 		t.Slice.tasks = append(t.Slice.tasks, t)
@@ -180,13 +195,14 @@ func (x *Index) finish(p *Peer, s *Slice, now time.Time) {
 		return
 	}
 	x.end(t)
-	p.pace.mark(now)
+	p.pace.mark(now, time.Second)
 	p.owingSince = time.Time{}
 	p.delivered = p.delivered || (t.Trial && p.probation && p.Holds(s))
 	if t.FromSeed {
-		origin := t.Origin()
-		origin.pace.mark(now)
-		origin.failures = 0
+		t.origin.pace.mark(now, paceSpan)
+		t.origin.failures = 0
+		t.origin.finished++
+		t.origin.movedAt = now
 	}
 }
 
@@ -198,6 +214,7 @@ func (s *Slice) repairPatience() time.Duration {
 }
 
 func (x *Index) ageTasks(now time.Time) {
+	x.findSlowFetches(now)
 	owed := sync.OnceValue(x.owedBytes)
 	for _, p := range x.donors {
 		x.endTasks(p, func(t *Task) bool {
@@ -212,7 +229,7 @@ func (x *Index) ageTasks(now time.Time) {
 					t.sending = max(t.sending, x.sendingTime(t.Slice, owed()))
 				}
 			}
-			if age >= patience+t.sending {
+			if age >= patience+t.sending && !t.waitsItsTurn() {
 				if t.Evict && !t.Overdue {
 					p.pool.evictionFailedAt = now
 				}
@@ -258,22 +275,23 @@ func (x *Index) sendingTime(s *Slice, owedBytes map[*Peer]int64) time.Duration {
 	return time.Duration(min(slices.Min(waitsS), maxSendingTime.Seconds()) * float64(time.Second))
 }
 
-// A meter is an exponentially decaying count of events, which reads about the number in the last second.
+// A meter is an exponentially decaying count of events, which reads about the number in the last span of time.
+// Every call on one meter must give the same span.
 type meter struct {
 	count float64
 	at    time.Time
 }
 
-func (m *meter) read(now time.Time) float64 {
-	const forgotten = 10 * time.Second
+func (m *meter) read(now time.Time, span time.Duration) float64 {
+	const forgottenSpans = 10
 	age := now.Sub(m.at)
-	if age >= forgotten {
+	if age >= forgottenSpans*span {
 		return 0
 	}
-	return m.count * math.Exp(-age.Seconds())
+	return m.count * math.Exp(-age.Seconds()/span.Seconds())
 }
 
-func (m *meter) mark(now time.Time) {
-	m.count = m.read(now) + 1
+func (m *meter) mark(now time.Time, span time.Duration) {
+	m.count = m.read(now, span) + 1
 	m.at = now
 }

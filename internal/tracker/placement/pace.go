@@ -15,27 +15,14 @@ func (p Policy) slots(pace int) [lanes]int {
 	const extras = 2
 	const unpaced = 8
 	const limit = 128
-	if p.Unpaced {
-		return [lanes]int{min(unpaced+pace, limit), min(unpaced+pace, limit), min(unpaced+pace, limit)}
+	slots := [lanes]int{repairLane: repairs, extraLane: extras, newLane: repairs, originLane: extras}
+	for lane, few := range slots {
+		if p.Unpaced {
+			few = unpaced
+		}
+		slots[lane] = min(few+pace, limit)
 	}
-	return [lanes]int{repairLane: min(repairs+pace, limit), extraLane: min(extras+pace, limit), newLane: min(repairs+pace, limit)}
-}
-
-// window returns how many slices that only an origin has may be on order from it at once. The number
-// is small, so that each slice is soon complete and can be passed on. A web server that is failing gets
-// one order, to find out when it is back.
-func (p Policy) window(origin *index.Origin, now time.Time) int {
-	const few = 8
-	const unpaced = 512
-	const limit = 2048
-	if origin.Failing() {
-		return 1
-	}
-	pace := origin.Pace(now)
-	if p.Unpaced {
-		return min(unpaced+pace, limit)
-	}
-	return min(few+pace, limit)
+	return slots
 }
 
 // Copies beyond Policy.Headroom are made only while all copying together uses

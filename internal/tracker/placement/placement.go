@@ -101,9 +101,8 @@ type round struct {
 	// affordable is how many copies of every slice the donors' disks have room for.
 	affordable int
 	// tight means that nothing may be evicted, and that the donors' disks are nearly full.
-	tight bool
-	// fetching counts, for each origin, the slices that are on order from it.
-	fetching map[*index.Origin]int
+	tight  bool
+	window window
 	// promised counts the evictions under way whose disk space has not yet been set aside for some slice's new
 	// copy.
 	promised int
@@ -162,22 +161,14 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 }
 
 func (p *Planner) newRound(x *index.Index, pool *index.Pool, now time.Time) *round {
-	r := &round{
+	return &round{
 		Planner: p, x: x, pool: pool, now: now, catalog: sizeOf(x),
-		fetching: make(map[*index.Origin]int),
+		window:   p.Policy.newWindow(x, now),
 		promised: pool.Clearing(),
 		unmet:    p.Policy.Ample,
 		roomless: p.Policy.Ample,
 		keepsAll: p.Policy.KeepsSurplus,
 	}
-	for _, donor := range x.Donors() {
-		for _, t := range donor.Tasks() {
-			if x.OccupiesOrigin(t, now) && (donor.Counted() || pool.Has(donor)) {
-				r.fetching[pool.Origin(t.Slice, t.FromWeb)]++
-			}
-		}
-	}
-	return r
 }
 
 // orderCopies gives orders to the pool's donors, for the neediest slices first.
@@ -294,10 +285,10 @@ const (
 func (r *round) place(s *index.Slice, level int) outcome {
 	underWay := r.underWay(s)
 	volunteers := s.Volunteers(1 + underWay/fanOut)
-	task := index.Task{Slice: s, Class: wire.ClassExtra, FromSeed: volunteers == 0}
+	task := index.Task{Slice: s, Class: wire.ClassExtra, FromSeed: volunteers == 0, New: r.pool.PeakCopies(s) < r.floor}
 	task.FromWeb = task.FromSeed && !r.x.OnSeed(s)
 	origin := r.pool.Origin(s, task.FromWeb)
-	originMustWait := task.FromSeed && (underWay > 0 || r.fetching[origin] >= r.Policy.window(origin, r.now))
+	originMustWait := task.FromSeed && (underWay > 0 || !r.window.hasPlace(r.pool, s, task.FromWeb) || r.waitsForTrial(s))
 	switch {
 	case task.FromWeb && !s.OnWeb(), originMustWait && origin.Failing():
 		return sourceless
@@ -343,7 +334,7 @@ func (r *round) place(s *index.Slice, level int) outcome {
 		return missed
 	}
 	if task.FromSeed {
-		r.fetching[origin]++
+		r.window.take(r.pool, s, task.FromWeb)
 	}
 	if taker == nil {
 		r.cramped = true
@@ -353,6 +344,10 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	r.order(taker, Order{Task: task})
 	return placed
 }
+
+// waitsForTrial reports whether s, which only an origin has, is left to the donor that is fetching it as its trial. A slice that
+// needs repair waits for no stranger.
+func (r *round) waitsForTrial(s *index.Slice) bool { return !r.lostCopy(s) && r.x.AwaitsTrial(s) }
 
 // underWay returns how many copies of s are being fetched that this round must wait for. Counted
 // donors never wait for uncounted ones, which could stall on purpose.

@@ -18,13 +18,15 @@ const (
 
 // lanes is the number of separate limits on a donor's tasks. Repairs have their
 // own, so that they never queue behind extra copies, nor behind a new model's, which may come from a slow source.
-const lanes = 3
+const lanes = 4
 
 const (
 	repairLane = iota
 	extraLane
 	// newLane is for the promised copies of slices that have never had them all, where those go at a repair's priority.
 	newLane
+	// originLane is for first copies, so that the origin does not idle while donors wait for each other's uplinks.
+	originLane
 )
 
 func lane(class wire.Class) int {
@@ -34,10 +36,13 @@ func lane(class wire.Class) int {
 	return extraLane
 }
 
-// copyLane returns the lane for fetching a copy of s.
-func (r *round) copyLane(s *index.Slice, class wire.Class) int {
-	if class == wire.ClassRepair && r.pool.PeakCopies(s) < r.floor {
+// copyLane returns the lane for fetching a copy of s, from an origin or from volunteers.
+func (r *round) copyLane(s *index.Slice, class wire.Class, fromOrigin bool) int {
+	switch {
+	case class == wire.ClassRepair && r.pool.PeakCopies(s) < r.floor:
 		return newLane
+	case class == wire.ClassExtra && fromOrigin:
+		return originLane
 	}
 	return lane(class)
 }
@@ -46,7 +51,7 @@ func (r *round) taskLane(t *index.Task) int {
 	if t.Evict {
 		return lane(t.Class)
 	}
-	return r.copyLane(t.Slice, t.Class)
+	return r.copyLane(t.Slice, t.Class, t.FromSeed)
 }
 
 // taker is a donor that takes this tracker's orders.
@@ -77,7 +82,7 @@ type takers struct {
 
 // enlist finds the donors that can be given orders, among those that heed them. It skips any that has just failed a
 // task or is late with a repair, so that no slice waits for it. An origin or a chatter promises no speed, so a donor is
-// not blamed for being late with a slice that only those have.
+// not blamed for being late with a slice that only those have. Nor is it for a new slice, whose few holders have many to pass on.
 func (r *round) enlist(heeds func(*index.Peer) bool) {
 	r.roster = slices.Grow(r.roster[:0], len(r.x.Donors()))
 	r.takers.all = r.roster
@@ -99,7 +104,7 @@ func (r *round) enlist(heeds func(*index.Peer) bool) {
 			t.slots[r.taskLane(task)]--
 			isRepair := !task.Evict && task.Class == wire.ClassRepair
 			fromDonors := !task.FromSeed && r.pool.PeakCopies(task.Slice) > 0
-			late = late || (task.Overdue && isRepair && fromDonors)
+			late = late || (task.Overdue && isRepair && fromDonors && !task.New)
 			if !task.Evict {
 				t.roomBytes -= task.Slice.Bytes()
 			}
@@ -213,7 +218,7 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 		return allowed && !t.reserved && (!v.onlyDialable || dialable(t.Peer))
 	}
 
-	lane := r.copyLane(s, class)
+	lane := r.copyLane(s, class, s.Volunteers(1) == 0)
 	idle := &r.takers.idle[lane]
 	for tries := 0; tries < sampledTakers && len(*idle) > 0; {
 		i := r.rng.IntN(len(*idle))

@@ -9,11 +9,11 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A trial is an order given to a donor on probation, one at a time, to test it. The rest of the plan ignores trials,
-// and no trial waits for another, so a donor that never finishes its trial delays nobody.
+// A trial is an order given to a donor on probation, one at a time, to test it. The rest of the plan does not count on trials, so
+// a donor that never finishes its trial delays nobody for long. One that needs an origin takes a place in that origin's window.
 const (
 	// costlyTrials is how many test orders for new donors one round of planning may give, if the slice must come
-	// from the seed or from holders that are busy with other copies.
+	// from holders that are busy with other copies.
 	costlyTrials = 2
 	// maxOverdueTrials is how many test orders a new donor may be late with, and still get another.
 	maxOverdueTrials = 3
@@ -25,18 +25,20 @@ func (r *round) orderTrials() {
 	if len(candidates) == 0 {
 		return
 	}
-	cheap, costly := r.trialSlices(len(candidates))
+	sources := r.trialSlices(len(candidates))
 	allowed := costlyTrials
 	if r.Policy.Unpaced {
 		allowed = len(candidates)
 	}
 	for _, p := range candidates {
 		switch {
-		case r.tryOn(p, &cheap):
+		case r.tryOn(p, &sources[atFreeHolders]), r.tryOn(p, &sources[atSeeds]):
 		case allowed == 0:
 			r.waiting = true
-		case r.tryOn(p, &costly):
+		case r.tryOn(p, &sources[atBusyHolders]):
 			allowed--
+		default:
+			r.tryOn(p, &sources[atWebServers])
 		}
 	}
 }
@@ -67,45 +69,69 @@ func (r *round) awaitingTrial(heeds func(*index.Peer) bool) []*index.Peer {
 	return candidates
 }
 
-// trialSlices lists enough slices for n trial orders, those with fewest copies first. The cheap ones are held by
-// volunteers that are free to send them, and the costly ones need the seed or a busy holder.
-func (r *round) trialSlices(n int) (cheap, costly []*index.Slice) {
+// These constants are the places that a trial's slice can come from, in the order of preference. Web servers come last,
+// because nothing shows that one is up.
+const (
+	atFreeHolders = iota
+	atSeeds
+	atBusyHolders
+	atWebServers
+	trialSources
+)
+
+// trialSlices lists enough slices for n trial orders from each kind of source, those with fewest copies first.
+func (r *round) trialSlices(n int) (sources [trialSources][]*index.Slice) {
 	// The lists have spare entries, because a donor may hold some of the slices already.
 	const spare = 256
-	// Slices that only a web server has come last, and models take turns, because nothing shows that a server is up.
-	var byNeed [3][heats * wire.Floor * 2][]*index.Slice
+	// Models take turns, so that one whose web server is down holds back no other.
+	var byNeed [trialSources][heats * wire.Floor * 2][]*index.Slice
 	for _, model := range r.rng.Perm(len(r.x.Models())) {
 		m := r.x.Models()[model]
 		start := r.rng.IntN(max(len(m.Slices), 1))
 		for i := range m.Slices {
 			s := &m.Slices[(start+i)%len(m.Slices)]
 			underWay := r.underWay(s) + s.Trials()
-			volunteers := s.Volunteers(1 + underWay/fanOut)
-			onlyOnWeb := volunteers == 0 && !r.x.OnSeed(s)
-			if onlyOnWeb && !s.OnWeb() {
+			source, ok := r.trialSource(s, underWay)
+			if !ok {
 				continue
 			}
-			lists := &byNeed[0]
-			// A new donor's test order must not slow down a repair by fetching from the same holders.
-			beingRepaired := underWay > 0 && r.lostCopy(s)
-			switch {
-			case onlyOnWeb:
-				lists = &byNeed[2]
-			case underWay >= fanOut*volunteers || beingRepaired:
-				lists = &byNeed[1]
-			}
+			lists := &byNeed[source]
 			need := min(heats*(r.x.Copies(s)+underWay)+heats-1-heat(s), len(lists)-1)
 			if len(lists[need]) < n+spare {
 				lists[need] = append(lists[need], s)
 			}
 		}
 	}
-	return slices.Concat(byNeed[0][:]...), slices.Concat(slices.Concat(byNeed[1][:]...), slices.Concat(byNeed[2][:]...))
+	for source := range sources {
+		sources[source] = slices.Concat(byNeed[source][:]...)
+	}
+	return sources
+}
+
+// trialSource returns where a trial would get s, which some donors are fetching already. It reports false if s is no use for one now.
+func (r *round) trialSource(s *index.Slice, underWay int) (source int, ok bool) {
+	volunteers := s.Volunteers(1 + underWay/fanOut)
+	// A new donor's test order must not slow down a repair by fetching from the same holders.
+	beingRepaired := underWay > 0 && r.lostCopy(s)
+	switch {
+	case volunteers == 0 && r.x.OnSeed(s):
+		return atSeeds, true
+	case volunteers == 0:
+		return atWebServers, s.OnWeb()
+	case underWay < fanOut*volunteers && !beingRepaired:
+		return atFreeHolders, true
+	}
+	// A new model's first few slices must not be everybody's trial, which their few holders would take minutes to send.
+	isNew := r.pool.PeakCopies(s) < r.floor && r.x.Seeded(s)
+	return atBusyHolders, !isNew || s.Trials() < fanOut*volunteers
 }
 
 // tryOn orders p, a new donor on probation, to fetch the first slice of a list that suits it, and takes that off the
 // list.
 func (r *round) tryOn(p *index.Peer, list *[]*index.Slice) bool {
+	for len(*list) > 0 && !r.mayTry((*list)[0]) { // Once a window is full, this spares each further donor the search.
+		*list = (*list)[1:]
+	}
 	roomBytes := p.FreeBytes
 	for _, t := range p.Tasks() {
 		roomBytes -= t.Slice.Bytes()
@@ -114,7 +140,7 @@ func (r *round) tryOn(p *index.Peer, list *[]*index.Slice) bool {
 	i := slices.IndexFunc(*list, func(s *index.Slice) bool {
 		mayDisplace := func() bool { return mayCount && r.mayDisplace(s, r.pool.Copies(s)+r.pool.Incoming(s)) }
 		fits := s.Bytes() <= roomBytes-p.ObsoleteBytes || (s.Bytes() <= roomBytes && mayDisplace())
-		return fits && !p.Holds(s) && p.Task(s) == nil
+		return fits && lacks(p, s) && r.mayTry(s)
 	})
 	if i < 0 {
 		return false
@@ -123,7 +149,11 @@ func (r *round) tryOn(p *index.Peer, list *[]*index.Slice) bool {
 	(*list)[i] = (*list)[0]
 	*list = (*list)[1:]
 
-	task := index.Task{Donor: p, Slice: s, Class: wire.ClassExtra, Trial: true}
+	task := index.Task{Donor: p, Slice: s, Class: wire.ClassExtra, Trial: true, FromSeed: s.Volunteers(1) == 0}
+	if task.FromSeed {
+		task.FromWeb = !r.x.OnSeed(s)
+		r.window.take(r.x.Uncounted(), s, task.FromWeb)
+	}
 	maySpreadAtOnce := r.x.Copies(s) < wire.Floor && s.Volunteers(1) > 0 && !s.InUse(r.now)
 	if maySpreadAtOnce || r.lostCopy(s) || r.rescuing {
 		task.Class = wire.ClassRepair
@@ -131,4 +161,14 @@ func (r *round) tryOn(p *index.Peer, list *[]*index.Slice) bool {
 	r.x.Begin(task, r.now)
 	r.orders = append(r.orders, Order{Task: task})
 	return true
+}
+
+// mayTry reports whether s may be ordered as a trial now. If it needs an origin, that must have a place, and not be sending it already.
+func (r *round) mayTry(s *index.Slice) bool {
+	if s.Volunteers(1) > 0 {
+		return true
+	}
+	hasPlace := r.window.hasPlace(r.x.Uncounted(), s, !r.x.OnSeed(s))
+	r.waiting = r.waiting || !hasPlace
+	return hasPlace && r.underWay(s) == 0 && !r.x.AwaitsTrial(s)
 }
