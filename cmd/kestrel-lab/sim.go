@@ -50,6 +50,9 @@ func newSim() *cobra.Command {
 			w := cmd.OutOrStdout()
 			outcome.TookS = time.Since(began).Seconds()
 			swarm.Explain(w, result, slowest)
+			for i, atS := range result.SpreadS {
+				fmt.Fprintf(w, "every new slice had %d of its copies on donors at %.0f s\n", i+1, atS)
+			}
 			fmt.Fprintf(w, "\nlone miss: p50 %.2f s, p99 %.2f s\n\n", sweep.Percentile(result.LoneMissesS, 50), sweep.Percentile(result.LoneMissesS, 99))
 			sweep.Summarise(w, []sweep.Outcome{outcome}, 1)
 			return nil

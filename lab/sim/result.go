@@ -15,7 +15,9 @@ type Result struct {
 	LoneMissesS []float64
 	// RepairsS holds the seconds that it took to replace each lost donor's copies. An unfinished repair counts until the run's end.
 	RepairsS []float64
-	RunS     float64
+	// SpreadS holds the times at which every slice of the models published during the run first had one copy on a donor, two and three.
+	SpreadS []float64
+	RunS    float64
 	Traffic
 	Uplinks uplinks.Ledger
 	// UntilS is Options.UntilS if that stopped the run, and otherwise zero.

@@ -47,8 +47,12 @@ func Summarise(w io.Writer, outcomes []Outcome, worst int) {
 	}
 	for _, r := range rows[:min(worst, len(rows))] {
 		t := r.Totals
-		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%d\t%.0f\t%.2f\t%.2f\t%.0f\t%.1f\t\n", r.label(), r.Nodes, t.P99S, t.YardstickS, t.MarginS(),
-			t.MeanS, t.IdealMeanS, t.Failed, t.EfficiencyPercent(), ratio(t.SeedBytes, t.SeedDistinctBytes), ratio(t.ChatterBytes, t.NeededBytes), t.RepairS, r.TookS)
+		efficiency := "no peak"
+		if t.PeakBytes > 0 {
+			efficiency = fmt.Sprintf("%.0f%%", t.EfficiencyPercent())
+		}
+		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%d\t%s\t%.2f\t%.2f\t%.0f\t%.1f\t\n", r.label(), r.Nodes, t.P99S, t.YardstickS, t.MarginS(),
+			t.MeanS, t.IdealMeanS, t.Failed, efficiency, ratio(t.SeedBytes, t.SeedDistinctBytes), ratio(t.ChatterBytes, t.NeededBytes), t.RepairS, r.TookS)
 	}
 	table.Flush()
 	if len(rows) > 1 {

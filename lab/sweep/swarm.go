@@ -112,7 +112,7 @@ func (s *Swarm) neededMB() (mb float64) {
 func (s *Swarm) Outcome(r sim.Result) Outcome {
 	o := Outcome{
 		Name: s.Plan.Scenario.Name, Seed: s.Plan.Seed, Nodes: len(s.Plan.Nodes), Profile: r.Profile,
-		RepairsS: r.RepairsS, Traffic: r.Traffic, Uplinks: r.Uplinks, UntilS: r.UntilS,
+		RepairsS: r.RepairsS, SpreadS: r.SpreadS, Traffic: r.Traffic, Uplinks: r.Uplinks, UntilS: r.UntilS,
 	}
 	limitS := s.Plan.Scenario.LimitS
 	for _, t := range r.Turns {

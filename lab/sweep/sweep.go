@@ -30,6 +30,7 @@ type Outcome struct {
 	// TookS is how many seconds of real time the simulation took.
 	TookS    float64        `json:"took_s"`
 	RepairsS []float64      `json:"repairs_s"`
+	SpreadS  []float64      `json:"spread_s,omitempty"`
 	Traffic  sim.Traffic    `json:"traffic"`
 	Uplinks  uplinks.Ledger `json:"uplinks"`
 	// UntilS is the time at which the run was stopped early, or zero if it was not.
