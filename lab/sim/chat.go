@@ -183,16 +183,21 @@ func (c *chat) endTurn(ok bool) {
 	n.after(seconds(planned.ThinkS), func() { c.nextOrLeave(0) })
 }
 
-// leastStallS returns the stall that the turn in progress would have if the rest of its slices came at the downlink's full rate.
-func (c *chat) leastStallS() float64 {
+// missingBytes returns how much the turn in progress needs and has yet to get.
+func (c *chat) missingBytes() (bytes int) {
 	n := c.node
-	missingBytes := 0
 	for serial := range n.neededSlices[c.turn.Turn].all() {
 		ref := c.model.ref(uint32(serial - c.model.firstSerial))
 		if slice := n.w.slice(ref); !n.disk.has(ref) {
-			missingBytes += slice.Bytes - spanBytes(slice, n.disk.chunks(ref))
+			bytes += slice.Bytes - spanBytes(slice, n.disk.chunks(ref))
 		}
 	}
+	return bytes
+}
+
+// leastStallS returns the stall that the turn in progress would have if the rest of its slices came at the downlink's full rate.
+func (c *chat) leastStallS() float64 {
+	n := c.node
 	computedS := float64(c.layers) * c.model.spec.TokenMs / 1000 / float64(c.model.spec.Layers)
-	return max(0, n.w.nowS()-c.turn.BeganS-computedS) + float64(missingBytes)/n.down.nominalBytesPerS
+	return max(0, n.w.nowS()-c.turn.BeganS-computedS) + float64(c.missingBytes())/n.down.nominalBytesPerS
 }

@@ -50,7 +50,7 @@ func (t Turn) ExcessS() float64 { return t.StallS - t.FloorS }
 
 // Traffic counts what crossed the links, at real size.
 type Traffic struct {
-	// NeededBytes is the size of the slices that the engines needed, in all the turns that began.
+	// NeededBytes is the size of the slices that the engines needed, in all the turns that began. Of an open turn, only what has come counts.
 	NeededBytes int64 `json:"needed_bytes"`
 	// ChatterBytes is how many bytes of weights chatters received.
 	ChatterBytes int64 `json:"chatter_bytes"`
@@ -136,6 +136,7 @@ func (w *world) conclude() Result {
 				t.Open = true
 				t.Failed = false
 				t.StallS = h.process.node.chat.leastStallS()
+				r.NeededBytes -= int64(h.process.node.chat.missingBytes())
 			}
 			if t.Failed {
 				t.StallS = max(w.plan.Scenario.LimitS-t.BeganS, t.FloorS)

@@ -74,6 +74,9 @@ func TestAnEarlyStopKeepsEndedTurnsAndBoundsOpenOnes(t *testing.T) {
 			}
 		}
 	}
+	if stopped.NeededBytes > stopped.ChatterBytes {
+		t.Errorf("the turns count as having needed %d bytes so far, but only %d came", stopped.NeededBytes, stopped.ChatterBytes)
+	}
 	if stopped.RunS != opts.UntilS || min(ended, open, unbegun) == 0 {
 		t.Errorf("after %v s, %d turns had ended, %d were open and %d had not begun", stopped.RunS, ended, open, unbegun)
 	}

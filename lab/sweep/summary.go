@@ -55,9 +55,7 @@ func Summarise(w io.Writer, outcomes []Outcome, worst int) {
 			t.MeanS, t.IdealMeanS, t.Failed, efficiency, ratio(t.SeedBytes, t.SeedDistinctBytes), ratio(t.ChatterBytes, t.NeededBytes), t.RepairS, r.TookS)
 	}
 	table.Flush()
-	if len(rows) > 1 {
-		printCauses(w, outcomes)
-	}
+	printCauses(w, outcomes)
 	printUplinks(w, &ledger)
 	fmt.Fprintf(w, "\nswarms: %d, turns: %d, simulated in %.0f s of one core\n", all.Swarms, all.Turns, tookS)
 	fmt.Fprintf(w, "swarms with a usage profile: %d\n", profiled)
