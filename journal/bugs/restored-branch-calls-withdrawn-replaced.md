@@ -1,6 +1,6 @@
-# A node that joined a restored server before `catch-up` can count a withdrawn version as replaced
+# A node that joined a restored server before `catch-up` could count a withdrawn version as replaced
 
-**Open.**
+**Fixed.**
 
 **Found by** a review of [the fix for the opposite mistake](catch-up-turns-replaced-into-withdrawn.md).
 
@@ -8,8 +8,8 @@
 
 **Cause.** `name_reused_in` is one number, and the two sides of a fork count their versions apart. No number is right for both.
 
-**Fix.** None yet. To raise the number withdrew versions that the swarm had only replaced, which was worse. A node could instead compare the number with the one in the catalogue that listed the version, but would then call a version withdrawn that the restored folder had itself published, and end its conversations. An exact fix needs the catalogue to name the withdrawn manifests, for as long as any node may keep them.
+**Fix.** The catalogue [names the withdrawn manifests](../retired-versions.md), and a join takes their union. To raise the number instead had withdrawn versions that the swarm had only replaced, which was worse.
 
-**Meanwhile** catch up before you sign anything in a restored folder.
+**Cost.** About 160 bytes of catalogue for each of the last 256 retired versions. An earlier build refuses to sign a catalogue that has any.
 
-**Test.** `TestAJoinKeepsAVersionWithdrawnThatARestoredFolderListedAgain`, which is expected to fail.
+**Test.** `TestAJoinKeepsAVersionWithdrawnThatARestoredFolderListedAgain`, and the others in `publish/retired_test.go`.

@@ -82,6 +82,9 @@ type Catalog struct {
 	// Follows.
 	Ancestors []Stamp `json:"ancestors,omitempty"`
 
+	// Retired names the latest versions of models that have been replaced or withdrawn, the oldest first. See HasSuccessor.
+	Retired []RetiredVersion `json:"retired,omitempty"`
+
 	// HeldBack names versions of models that the operator has published, but that this catalogue leaves
 	// out because no seed is running. Only an operator's folder that is catching up reads it.
 	HeldBack []manifest.Hash `json:"held_back,omitempty"`
@@ -115,7 +118,7 @@ type Model struct {
 	// In that case the seeds do not hold its weights.
 	URL string `json:"url,omitzero"`
 	// NameReusedIn is the version of the catalogue in which the name was given to other weights after it had been
-	// withdrawn, or zero if it never was. What only earlier catalogues listed under the name stays withdrawn.
+	// withdrawn, or zero if it never was. It stands in for Catalog.Retired for the versions which that does not name.
 	NameReusedIn uint64 `json:"name_reused_in,omitzero"`
 	About
 }

@@ -56,8 +56,7 @@ func (l *Store) Replaced(id manifest.ModelID) (*manifest.Manifest, bool) {
 
 // HasSuccessor reports whether a retired version has given way to one that is listed. A later model that only reuses its name is none.
 func (l *Store) HasSuccessor(r Retired) bool {
-	entry, named := l.Catalog().Named(r.Name())
-	return named && r.listedIn >= entry.NameReusedIn
+	return l.Catalog().HasSuccessor(r.Name(), r.Hash(), r.listedIn)
 }
 
 // KeptSlice is like Slice, but also knows the slices of the retired manifests, which donors keep for a while.

@@ -138,9 +138,12 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	var addedTrackers []wire.Peer
 	for i, theirs := range copies {
 		base, found := d.folder.commonAncestor(d.parent, theirs.Catalog, d.restored)
+		var parted catalog.Catalog
 		if found {
+			parted = base
 			bannedEarlier = union(bannedEarlier, base.BannedPeers...)
 		}
+		theirs.Catalog = withRetired(theirs.Catalog, parted.Models)
 		hasNewCharter := theirs.Epoch > base.Epoch && !d.folder.mayHaveHad(d.parent, theirs.Charter)
 		switch {
 		case found && keep == Mine && hasNewCharter:
@@ -172,7 +175,13 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 			return err
 		}
 		parents = append(parents, theirs.Catalog)
+		// A withdrawal stands whichever side is kept, unless that side lists the version.
+		retired := mergeRetired(parted, joined, theirs.Catalog)
 		joined = merge(base, joined, theirs.Catalog)
+		if dismissed := keep == Mine && d.parent.Retires(theirs.Charter); dismissed {
+			retired = d.parent.Retired
+		}
+		joined.Retired = retired
 	}
 	// A revocation is never undone, whichever side is kept. Nor is the removal of a seed or a tracker, whose key may have been
 	// stolen. A retired key's changes count only if they are taken.
@@ -198,13 +207,15 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		joined.Trackers = rest
 	}
 	joined.Invites = without(joined.Invites, joined.Revoked...)
-	keepWithdrawn(joined.Models, d.parent, copies)
 	joined.SetParents(parents...)
 	d.Catalog = d.precautions.addTo(joined)
 	for _, theirs := range copies {
 		d.noteWithdrawals(theirs.Catalog)
 	}
 	d.Version++
+	for _, theirs := range withoutRetired(d.parent, copies) {
+		retire(&d.Catalog, theirs.Models...)
+	}
 	d.removeSeeds(removedSeeds...)
 	d.banStolen(removedSeeds...)
 	if d.Closed {
@@ -227,22 +238,6 @@ func trackersBeyond(trackers, others []wire.Peer) []wire.Peer {
 	return slices.DeleteFunc(slices.Clone(trackers), func(t wire.Peer) bool {
 		return slices.ContainsFunc(others, func(other wire.Peer) bool { return other.ID == t.ID })
 	})
-}
-
-// keepWithdrawn raises the NameReusedIn that joined models have from ours above the version of each copy that had not heard of
-// the reuse. The sides count their versions apart, so that copy may have listed the withdrawn version in a later one.
-// A reuse by the swarm is left as it is, since to raise it would withdraw the versions that the swarm has only replaced.
-func keepWithdrawn(joined []catalog.Model, ours catalog.Catalog, copies []verifiedCopy) {
-	for i, m := range joined {
-		if own, _ := ours.Named(m.Name); own.NameReusedIn != m.NameReusedIn {
-			continue
-		}
-		for _, side := range copies {
-			if theirs, _ := side.Named(m.Name); theirs.NameReusedIn < m.NameReusedIn && theirs.Manifest != m.Manifest {
-				joined[i].NameReusedIn = max(joined[i].NameReusedIn, side.Version+1)
-			}
-		}
-	}
 }
 
 // sealJoinedCharter gives the draft the charter of the side that has the newest, if that says what the
@@ -349,11 +344,18 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c.SeedAddrs = mergeMaps(base.SeedAddrs, theirs.SeedAddrs, ours.SeedAddrs)
 	maps.DeleteFunc(c.SeedAddrs, func(id wire.PeerID, _ string) bool { return !slices.Contains(c.Seeds, id) })
 
+	c.Retired = mergeRetired(base, ours, theirs)
 	models := mergeMaps(weightsByName(base), weightsByName(ours), weightsByName(theirs))
 	c.Models = nil
 	c.Profiles = make(map[manifest.Hash][]byte)
 	for _, name := range slices.Sorted(maps.Keys(models)) {
-		m := models[name]
+		// If the other side has withdrawn the version that wins, its own takes that one's place.
+		candidates := []catalog.Model{models[name], weightsByName(theirs)[name], weightsByName(ours)[name]}
+		i := slices.IndexFunc(candidates, func(m catalog.Model) bool { return m.Name == name && !c.Withdraws(m.Manifest) })
+		if i < 0 {
+			continue
+		}
+		m := candidates[i]
 		m.About = mergeAbout(name, base, ours, theirs)
 		m.URL = mergeURL(m, base, ours, theirs)
 		c.Models = append(c.Models, m)

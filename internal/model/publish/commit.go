@@ -103,6 +103,8 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		if d.Catalog, err = catalog.Inspect(envelope); err != nil {
 			return err
 		}
+		d.parent = withRetired(parent, f.unlistedEntries())
+		d.Retired = slices.Clone(d.parent.Retired)
 		d.Version++
 		d.SetParents(parent)
 		d.DiscardIn = 0 // A discard holds only where an edit renews it.
@@ -114,6 +116,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		d.forgetOldRevocations()
 		d.precautions.keepThoseIn(d.Catalog)
 		d.noteWithdrawals(d.parent)
+		retire(&d.Catalog, d.parent.Models...)
 		d.HeldBack = nil // The folder's own catalogue is never an interim one.
 		signed, err := d.sign()
 		if err != nil {
@@ -130,10 +133,7 @@ func (d *draft) noteWithdrawals(earlier catalog.Catalog) {
 		_, listed := d.Named(m.Name)
 		return !listed
 	}
-	known := slices.Clone(earlier.Models)
-	for _, record := range d.folder.nameRecords() {
-		known = append(known, record.Unlisted...)
-	}
+	known := slices.Concat(earlier.Models, d.folder.unlistedEntries())
 	d.HasWithdrawn = d.HasWithdrawn || earlier.HasWithdrawn || slices.ContainsFunc(known, isGone)
 }
 
@@ -148,6 +148,11 @@ func (d *draft) sign() (_ []byte, err error) {
 		}
 	}
 	signed, err := d.Sign(signer)
+	// The record of old versions must not keep a full catalogue from taking a ban.
+	for errors.Is(err, catalog.ErrTooLong) && len(d.Retired) > 0 {
+		d.Retired = d.Retired[(len(d.Retired)+1)/2:]
+		signed, err = d.Sign(signer)
+	}
 	if d.endsTheft && errors.Is(err, catalog.ErrTooLong) {
 		d.after = append(d.after, func() error {
 			d.folder.warn(errMadeRoom)

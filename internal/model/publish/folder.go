@@ -141,6 +141,7 @@ func (f *Folder) add(entry catalog.Model, metadata gguf.Metadata, profile popula
 func (d *draft) list(entry catalog.Model, metadata gguf.Metadata, profile popularity.Profile) {
 	d.describe(&entry, metadata)
 	entry.NameReusedIn = d.nameReusedIn(entry)
+	d.takeBackWithdrawal(entry)
 	encoded := d.Profiles[entry.Manifest]
 	if profile.Exists() {
 		encoded = profile.Encode()

@@ -26,7 +26,7 @@ func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
 			served, _ := theirs.Named(m.Name)
 			// A version that this folder has never listed is one that CatchUp has dismissed.
 			wasOurs := slices.ContainsFunc(f.entriesOf(d.parent, m.Name), func(entry catalog.Model) bool { return entry.Manifest == served.Manifest })
-			withdrawn := m.NameReusedIn > served.NameReusedIn
+			withdrawn := !d.HasSuccessor(m.Name, served.Manifest, theirs.Version)
 			if wasOurs && !withdrawn && !slices.ContainsFunc(copies, func(c Copy) bool { return c.Lists(d.Root, m) }) {
 				interim.Models[i] = served
 				heldBack = append(heldBack, m.Name)
@@ -35,6 +35,7 @@ func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
 		if heldBack == nil {
 			return errUnchanged
 		}
+		retire(&interim)
 		interim.Profiles = theirs.Profiles
 		interim.HeldBack = f.waitingVersions(d.parent, theirs, heldBack)
 		signer, err := f.loadSigner(d.Key)

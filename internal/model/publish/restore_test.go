@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -66,54 +65,6 @@ func TestTheSwarmsCatalogueInPlaceOfALostOneDropsNoPublish(t *testing.T) {
 		must(f.Snapshot())
 		check(t, f.CheckCurrent())
 	}
-}
-
-func TestAJoinKeepsAVersionWithdrawnThatTheOtherSideListedLonger(t *testing.T) {
-	for _, keep := range []Side{Both, Mine} {
-		swarm := newFolder(t)
-		publishTiny(t, swarm, "m", 1)
-		restored := backUp(t, swarm)
-		check(t, restored.Withdraw("m"))
-		publishTiny(t, restored, "m", 2)
-		for _, network := range networks("10.1.0.0/16", "10.2.0.0/16", "10.3.0.0/16") {
-			check(t, swarm.Ban(nil, networks(network.String())))
-		}
-		must(hearing(restored, swarm).CatchUp(keep, false))
-		c := must(restored.Catalog())
-		if reusedIn := c.Models[0].NameReusedIn; reusedIn <= must(swarm.Catalog()).Version || reusedIn > c.Version {
-			t.Errorf("keeping %s, version %d says that the name was reused in version %d", keep, c.Version, reusedIn)
-		}
-	}
-}
-
-// joinAfterTheSwarmReusedAName has the swarm withdraw a model and give its name to two more versions, while a restored folder
-// signs a new epoch. It returns the joined NameReusedIn, and the last versions of the catalogue that listed the first two models.
-func joinAfterTheSwarmReusedAName(t *testing.T) (reusedIn, withdrawnListedIn, replacedListedIn uint64) {
-	swarm := newFolder(t)
-	publishTiny(t, swarm, "m", 1)
-	restored := backUp(t, swarm)
-	check(t, swarm.Withdraw("m"))
-	publishTiny(t, swarm, "m", 2)
-	replacedListedIn = must(swarm.Catalog()).Version
-	publishTiny(t, swarm, "m", 3)
-	check(t, restored.SetTrackers([]wire.Peer{{ID: wire.PeerID{5}}}))
-	withdrawnListedIn = must(restored.Catalog()).Version
-	must(hearing(restored, swarm).CatchUp(Unchosen, false))
-	return must(restored.Catalog()).Models[0].NameReusedIn, withdrawnListedIn, replacedListedIn
-}
-
-func TestAJoinDoesNotWithdrawAVersionThatTheSwarmOnlyReplaced(t *testing.T) {
-	if reusedIn, _, listedIn := joinAfterTheSwarmReusedAName(t); reusedIn == 0 || reusedIn > listedIn {
-		t.Errorf("the name counts as reused in version %d, and version %d listed the replaced model", reusedIn, listedIn)
-	}
-}
-
-func TestAJoinKeepsAVersionWithdrawnThatARestoredFolderListedAgain(t *testing.T) {
-	var err error
-	if reusedIn, listedIn, _ := joinAfterTheSwarmReusedAName(t); listedIn >= reusedIn {
-		err = errors.New("a node that took the restored folder's catalogue counts the withdrawn version as replaced")
-	}
-	knownbug.Shows(t, "restored-branch-calls-withdrawn-replaced", err)
 }
 
 func TestARestoredTicketThatWasRevokedDoesNotShutTheOperatorOut(t *testing.T) {

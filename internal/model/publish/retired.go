@@ -1,0 +1,97 @@
+package publish
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// retire brings c's list of retired versions up to date, given entries that were listed before it, the oldest first. A version that
+// c lists is not retired, and every version of a name that c does not list is withdrawn.
+func retire(c *catalog.Catalog, earlier ...catalog.Model) {
+	c.Retired = slices.Clone(c.Retired)
+	for _, m := range earlier {
+		if _, known := c.RetiredVersion(m.Manifest); !known {
+			c.Retired = append(c.Retired, catalog.RetiredVersion{Name: m.Name, Manifest: m.Manifest})
+		}
+	}
+	c.Retired = slices.DeleteFunc(c.Retired, func(r catalog.RetiredVersion) bool {
+		_, listed := c.Model(r.Manifest.ModelID())
+		return listed
+	})
+	for i, r := range c.Retired {
+		if _, named := c.Named(r.Name); !named && r.WithdrawnIn == 0 {
+			c.Retired[i].WithdrawnIn = c.Version
+		}
+	}
+	c.Retired = c.Retired[max(0, len(c.Retired)-catalog.MaxRetired):]
+}
+
+// takeBackWithdrawal undoes the withdrawal of a name, if the entry that is about to be listed is the one that was withdrawn. The
+// versions that it had replaced count as replaced again.
+func (d *draft) takeBackWithdrawal(entry catalog.Model) {
+	withdrawn, _ := d.RetiredVersion(entry.Manifest)
+	earlier := d.folder.entriesOf(d.parent, entry.Name)
+	if len(earlier) == 0 || earlier[0].Manifest != entry.Manifest {
+		return
+	}
+	for i, r := range d.Retired {
+		if r.Name == entry.Name && r.WithdrawnIn == withdrawn.WithdrawnIn {
+			d.Retired[i].WithdrawnIn = 0
+		}
+	}
+}
+
+// withRetired returns c with a list of retired versions. If 9144a3cb or an earlier build signed c, it has none, and gets one from
+// entries that were listed before it, the oldest first.
+func withRetired(c catalog.Catalog, earlier []catalog.Model) catalog.Catalog {
+	if len(c.Retired) > 0 {
+		return c
+	}
+	reusedIn := make(map[string]uint64)
+	for _, m := range slices.Concat(earlier, c.Models) {
+		reusedIn[m.Name] = m.NameReusedIn
+	}
+	for _, m := range earlier {
+		if m.NameReusedIn < reusedIn[m.Name] {
+			// The name was withdrawn at the latest just before it was used again.
+			c.Retired = append(c.Retired, catalog.RetiredVersion{Name: m.Name, Manifest: m.Manifest, WithdrawnIn: reusedIn[m.Name] - 1})
+		}
+	}
+	retire(&c, earlier...)
+	return c
+}
+
+// unlistedEntries returns the entries that the folder has replaced or withdrawn, the oldest of each name first.
+func (f *Folder) unlistedEntries() (entries []catalog.Model) {
+	records := f.nameRecords()
+	for _, name := range slices.Sorted(maps.Keys(records)) {
+		slices.Reverse(records[name].Unlisted)
+		entries = append(entries, records[name].Unlisted...)
+	}
+	return entries
+}
+
+// mergeRetired returns the versions that either side has retired. One is withdrawn if either side says so, unless that withdrawal
+// is already in base, and the other side has since taken it back by publishing again.
+func mergeRetired(base, ours, theirs catalog.Catalog) (merged []catalog.RetiredVersion) {
+	standingWithdrawal := func(h manifest.Hash, side, other catalog.Catalog) uint64 {
+		was, _ := base.RetiredVersion(h)
+		now, _ := side.RetiredVersion(h)
+		_, otherLists := other.Model(h.ModelID())
+		_, otherRetires := other.RetiredVersion(h)
+		takenBack := now == was && (otherLists || otherRetires) && !other.Withdraws(h)
+		if takenBack {
+			return 0
+		}
+		return now.WithdrawnIn
+	}
+	for _, r := range slices.Concat(theirs.Retired, ours.Retired) {
+		r.WithdrawnIn = cmp.Or(standingWithdrawal(r.Manifest, theirs, ours), standingWithdrawal(r.Manifest, ours, theirs))
+		merged = union(merged, r)
+	}
+	return merged
+}
