@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -50,19 +51,22 @@ func (s *Seed) tell(ctx context.Context, server wire.Peer) bool {
 	defer host.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() {
-		for !s.host.Paused() && ctxtime.Sleep(ctx, 50*time.Millisecond) {
-		}
-		cancel()
-	}()
+	go cancelAtPause(ctx, cancel, s.host)
 	version := s.metadata.Catalog().Version
 	if trackerclient.Announce(ctx, host, []wire.Peer{server}, s.metadata.Envelope(), version) == nil {
 		return true
 	}
 	// The server may have changes that this one's backup lacked. The seed then reports the folder as behind.
-	envelopes, _, _ := trackerclient.Catalogs(ctx, host, server) // A server that does not answer has sent none.
+	envelopes, _, _ := trackerclient.Catalogs(ctx, host, server, visitDialTimeout) // A server that does not answer has sent none.
 	for _, envelope := range envelopes {
 		_, _ = s.metadata.Offer(envelope) // One that conflicts is kept as the rival, and a forged one is dropped.
 	}
 	return false
+}
+
+// cancelAtPause calls cancel once the node's own host is paused, for a visit that uses another. It returns when ctx ends.
+func cancelAtPause(ctx context.Context, cancel context.CancelFunc, own *network.Host) {
+	for !own.Paused() && ctxtime.Sleep(ctx, 50*time.Millisecond) {
+	}
+	cancel()
 }

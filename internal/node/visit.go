@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -45,6 +46,9 @@ func temporaryHost(listen string, ticket catalog.Signer, trackers []wire.Peer) (
 	return network.New(network.Config{Key: key, Ticket: ticket.Private(), Listen: listen, Trackers: trackers, NoRelay: true})
 }
 
+// visitDialTimeout is how long a visitor tries to reach a tracker.
+const visitDialTimeout = 10 * time.Second
+
 // Heard is what a swarm's trackers have said of its catalogue.
 type Heard struct {
 	// Envelopes holds the signed catalogues that the trackers have. They have not been verified.
@@ -64,7 +68,16 @@ func AskCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Si
 }
 
 // AskCatalogsUntil is like AskCatalogs, but waits for no more trackers once it has heard enough.
-func AskCatalogsUntil(ctx context.Context, invite catalog.Invite, identity catalog.Signer, enough func(Heard) bool) (heard Heard, _ error) {
+func AskCatalogsUntil(ctx context.Context, invite catalog.Invite, identity catalog.Signer, enough func(Heard) bool) (Heard, error) {
+	return askCatalogs(ctx, invite, identity, visitDialTimeout, enough)
+}
+
+// AskReachableCatalogs is like AskCatalogs, but waits only for the trackers that are reached within dialTimeout.
+func AskReachableCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Signer, dialTimeout time.Duration) (Heard, error) {
+	return askCatalogs(ctx, invite, identity, dialTimeout, func(Heard) bool { return false })
+}
+
+func askCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Signer, dialTimeout time.Duration, enough func(Heard) bool) (heard Heard, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	host, err := network.New(network.Config{Key: identity.Private(), Ticket: invite.Ticket.Private(), NoRelay: true})
@@ -76,7 +89,7 @@ func AskCatalogsUntil(ctx context.Context, invite catalog.Invite, identity catal
 	var visits sync.WaitGroup
 	for _, tracker := range invite.Trackers {
 		visits.Go(func() {
-			envelopes, ready, err := trackerclient.Catalogs(ctx, host, tracker)
+			envelopes, ready, err := trackerclient.Catalogs(ctx, host, tracker, dialTimeout)
 			mu.Lock()
 			defer mu.Unlock()
 			heard.Envelopes = append(heard.Envelopes, envelopes...)

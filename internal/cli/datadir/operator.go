@@ -48,7 +48,7 @@ func (d Dir) OpenOperatorWithSwarm(ctx context.Context) (*publish.Folder, *Copie
 }
 
 const (
-	// askTimeout is how long a command waits for the trackers' catalogues. Signing works without them.
+	// askTimeout is how long a command waits for a tracker. Signing works without one.
 	askTimeout = 3 * time.Second
 	// askAgainAfter is for how long their answers are used, so that a short command asks only once.
 	askAgainAfter = 5 * time.Second
@@ -110,9 +110,8 @@ func (c *Copies) ask(saved []publish.Copy) {
 	if err != nil {
 		identity = catalog.NewSigner()
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, askTimeout)
-	defer cancel()
-	c.heard, _ = node.AskCatalogs(ctx, invite, identity) // A machine that cannot open a socket hears nothing.
+	// A catalogue that is slow to arrive must not pass for a tracker's silence, so only the dial has so short a limit.
+	c.heard, _ = node.AskReachableCatalogs(c.ctx, invite, identity, askTimeout) // A machine that cannot open a socket hears nothing.
 }
 
 // Answered reports whether any tracker answered when they were last asked.

@@ -31,10 +31,10 @@ func Peers(ctx context.Context, host *network.Host, trackers []wire.Peer, within
 // Catalogs returns the signed catalogues that a tracker has: its own, and for the operator also one that conflicts with it.
 // They have not been verified. It also reports whether the tracker has caught up with the swarm.
 // The error is a *wire.Denied if the tracker does not admit the host.
-func Catalogs(ctx context.Context, host *network.Host, tracker wire.Peer) (envelopes [][]byte, ready bool, _ error) {
+func Catalogs(ctx context.Context, host *network.Host, tracker wire.Peer, dialTimeout time.Duration) (envelopes [][]byte, ready bool, _ error) {
 	const maxCatalogs = 4
 	hello := &wire.Hello{Self: wire.Peer{ID: host.Self().ID, Role: wire.Chatter}}
-	state, err := visitWith[*wire.State](ctx, host, tracker, func(m wire.Message) bool {
+	state, err := visitWith[*wire.State](ctx, host, tracker, dialTimeout, func(m wire.Message) bool {
 		c, ok := m.(*wire.Catalog)
 		if ok {
 			envelopes = append(envelopes, c.Envelope)
@@ -87,6 +87,6 @@ func hasRival(ctx context.Context, host *network.Host, tracker wire.Peer, envelo
 	}
 	hello := &wire.Hello{Self: wire.Peer{ID: host.Self().ID, Role: wire.Chatter}, CatalogVersion: sent.Version}
 	isCatalog := func(m wire.Message) bool { return m.Kind() == wire.KindCatalog }
-	state, err := visitWith[*wire.State](ctx, host, tracker, isCatalog, hello)
+	state, err := visitWith[*wire.State](ctx, host, tracker, visitTimeout, isCatalog, hello)
 	return err == nil && state.CatalogVersion == sent.Version && state.CatalogDigest != 0 && state.CatalogDigest != sent.Stamp().Digest
 }
