@@ -138,7 +138,7 @@ func TestAnUpgradeKeepsTheLinkOfAShare(t *testing.T) {
 	check(t, err)
 	sharer := newMachine(t)
 	// Earlier versions left an open swarm, and this folder.
-	oldLink := mustParseInvite(t, sharer.run("init", addr)).Link(addr)
+	oldLink := initAsEarlierVersion(t, sharer, addr).Link(addr)
 	check(t, os.Mkdir(filepath.Join(sharer.data, "release"), 0o700))
 	sharer.begin("share", generate(t, 1), "--address", addr, "--no-profile", "--releases", t.TempDir()).firstLine()
 

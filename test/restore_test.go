@@ -219,7 +219,7 @@ func TestOnlyItsLinkOpensAShare(t *testing.T) {
 		check(t, err)
 		sharer := newMachine(t)
 		if isOld { // Earlier versions left an open swarm, and this folder.
-			sharer.run("init", addr)
+			initAsEarlierVersion(t, sharer, addr)
 			check(t, os.Mkdir(filepath.Join(sharer.data, "release"), 0o700))
 		}
 		sharing := sharer.begin("share", generate(t, 1), "--address", addr, "--no-profile", "--releases", t.TempDir())
@@ -238,7 +238,11 @@ func TestOnlyItsLinkOpensAShare(t *testing.T) {
 
 func TestShareLeavesOpenASwarmThatInitMade(t *testing.T) {
 	t.Parallel()
-	operator, _, _ := newHost(t)
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	operator := newMachine(t)
+	initAsEarlierVersion(t, operator, addr)
+	operator.run("publish", generate(t, 1), "--no-profile")
 	folder, backup := filepath.Join(operator.data, "operator"), t.TempDir()
 	check(t, os.CopyFS(backup, os.DirFS(folder)))
 	for range 2 {

@@ -42,6 +42,8 @@ type hosted struct {
 	tracker *node.Tracker
 	seed    *node.Seed
 	page    *endpoint.Server
+	// offer returns the archives that the swarm's page offers. It waits while one is being packed.
+	offer func() release.Offer
 }
 
 func newHostCommand(env *environment) *cobra.Command {
@@ -102,7 +104,7 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 	}
 	defer closeInto(&err, limiter)
 
-	h := new(hosted)
+	h := &hosted{offer: offer}
 	trackerCfg := env.nodeConfig(wire.Tracker, invite, log)
 	trackerCfg.Listen = hosting.WithDefaultPort(trackerCfg.Listen, hosting.PortIfUnlisted(env.dir, invite))
 	h.tracker, err = opts.start(ctx, env.dir, trackerCfg)

@@ -19,13 +19,14 @@ func newInviteCommand(env *environment) *cobra.Command {
 		Use:   "invite [NAME]",
 		Short: "Print an invite to your swarm, or revoke one",
 		Long: `An invite is the string that people need to join your swarm. It holds the swarm's public key and the addresses
-of its trackers and seed. Every swarm starts with an invite named "public". If you give each person or group
+of its trackers and seed. Kestrel init makes an invite named "public". If you give each person or group
 an invite with its own name, you can later revoke that invite alone.
 
 To revoke an invite whose name this machine has lost, give its key from --list, or the invite itself.
 
-Revoking an invite locks out everyone who uses it, until they join with another. They keep their data. Anyone
-who has any invite can work out the public one, so revoke that too if the swarm is for invited people only.`,
+Revoking an invite locks out everyone who uses it, until they join with another. They keep their data. No
+invite can be worked out from another. The exception is the public invite of a swarm that an earlier version
+made, and --revoke tells you if yours is one.`,
 		Example: "  kestrel invite\n  kestrel invite forum\n  kestrel invite --revoke forum\n  kestrel invite --revoke public",
 		Args:    takes(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -129,8 +130,11 @@ func reportOwnInvite(env *environment, folder *publish.Folder) error {
 	if err != nil {
 		return err
 	}
-	if invite.Ticket.Key() != (catalog.Key{}) {
+	switch _, err := folder.NamedInvite(publish.PublicInvite); {
+	case errors.Is(err, publish.ErrRevoked):
 		env.note("The public invite is revoked, so this one is for your own machines only. Print a volunteer's with `kestrel invite NAME`.")
+	case err != nil:
+		env.note("This invite is not for volunteers: %v.", err)
 	}
 	return reportInvite(env, invite)
 }

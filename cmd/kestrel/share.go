@@ -10,11 +10,13 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
 	"github.com/kestrel-commons/kestrel/internal/cli/outside"
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/httpd/release"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
@@ -39,7 +41,8 @@ func newShareCommand(env *environment) *cobra.Command {
 		Short: "Share a model with friends, and print one link for them",
 		Long: `Share does everything that is needed to offer a model to friends: it creates a swarm, publishes the model,
 runs the tracker and the seed, and prints a link. The link opens a page from which a friend can download
-Kestrel. The friend then joins and chats with kestrel run LINK. Nobody can join without the link.
+Kestrel. The friend then joins and chats with kestrel run LINK. Nobody can join without the link. Send the
+checksum that share prints with it, so that the friend can check the download.
 
 The model is a GGUF file, hf:OWNER/REPO:QUANTISATION, or the address of a page on Hugging Face; see kestrel
 publish --help. If you name no model, share offers the models that you shared before.
@@ -197,6 +200,45 @@ func (s *sharer) pack() (release.Offer, error) {
 	return release.Pack(s.env.dir.PackedRelease(), program, engineDir)
 }
 
+// tellChecksums prints the checksums of the archives that the link's page offers, for the message that has the link. If they
+// are not ready, it prints them when they are.
+func (s *sharer) tellChecksums(ctx context.Context, h *hosted) {
+	offered := make(chan release.Offer, 1)
+	go func() {
+		// An offer from --releases may be on a web server, which is not asked during a pause.
+		for s.host.releases != "" && h.tracker.Host().Paused() {
+			if !ctxtime.Sleep(ctx, time.Second) {
+				return
+			}
+		}
+		offered <- h.offer()
+	}()
+	tell := func(offer release.Offer) {
+		if len(offer.Archives) == 0 {
+			return
+		}
+		text := "\nSend this with the link. Its page is plain HTTP, so only your message can show that a download is genuine.\n\n" +
+			"Before you run the download, check that its SHA-256 checksum is:"
+		for _, archive := range offer.Archives {
+			text += "\n" + archive.SHA256 + "  " + archive.Name
+		}
+		s.env.note("%s", text)
+	}
+	select {
+	case offer := <-offered:
+		tell(offer)
+	case <-time.After(time.Second):
+		s.env.note("\nThe checksum of the download is not ready yet. It will be printed here, for you to send with the link.")
+		go func() {
+			select {
+			case offer := <-offered:
+				tell(offer)
+			case <-ctx.Done():
+			}
+		}()
+	}
+}
+
 // announce prints the link, and what the operator should know about it.
 func (s *sharer) announce(ctx context.Context, h *hosted, folder *publish.Folder, site outside.Site) error {
 	env := s.env
@@ -216,8 +258,9 @@ func (s *sharer) announce(ctx context.Context, h *hosted, folder *publish.Folder
 	if err := env.report(map[string]string{"link": link, "url": h.page.URL()}, func(w io.Writer) { fmt.Fprintln(w, link) }); err != nil {
 		return err
 	}
+	s.tellChecksums(ctx, h)
 	if !c.Closed {
-		env.note("\nThis swarm was made by `kestrel init`, so anyone who finds its port can join too, until you run `kestrel invite --revoke public`.")
+		env.note("\nThis swarm was made by an earlier version's `kestrel init`, so anyone who finds its port can join too, until you run `kestrel invite --revoke public`.")
 	}
 	env.note("\n%s\n", site.Outlook)
 	if site.Local != "" {

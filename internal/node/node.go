@@ -120,6 +120,9 @@ func (n *Node) open() error {
 	if err != nil {
 		return err
 	}
+	if n.role == wire.Donor {
+		n.metadata.SaveTicket()
+	}
 	n.shareCatalogWithSibling()
 	n.tasks.Go(n.reportRivals)
 	if n.cfg.UpBytesPerS > 0 || n.role == wire.Tracker {

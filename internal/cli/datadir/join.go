@@ -83,8 +83,8 @@ func (d Dir) vet(ctx context.Context, given catalog.Invite, keepTicket, online b
 		online = len(heard.Admitted) > 0 || heard.Denial != nil
 	}
 	losesEnrolment := newest.IsEnrolled(savedTicket) && !newest.IsEnrolled(ticket)
-	prefersSaved := keepTicket || ticket == catalog.Key{} || losesEnrolment
-	if prefersSaved && savedTicket != ticket && savedTicket != (catalog.Key{}) {
+	prefersSaved := keepTicket || isPublic(newest, ticket) || losesEnrolment
+	if prefersSaved && savedTicket != ticket && wasJoined && !isPublic(newest, savedTicket) {
 		named := given
 		named.Ticket = saved.Ticket
 		if invite, err := d.confirm(ctx, named, saved, newest, online); !errors.Is(err, errRevoked) {
@@ -159,6 +159,11 @@ func (d Dir) askAbout(ctx context.Context, invite catalog.Invite, newest catalog
 	heard, err := node.AskCatalogs(ctx, invite, catalog.NewSigner())
 	d.rememberThefts(invite.Root, heard)
 	return heard, err
+}
+
+// isPublic reports whether a ticket is that of the swarm's public invite, or there is no ticket.
+func isPublic(c catalog.Catalog, ticket catalog.Key) bool {
+	return ticket == c.PublicTicket || ticket == catalog.Key{}
 }
 
 // isRevoked reports whether a catalogue says that an invite has been revoked, which is never undone.

@@ -64,10 +64,9 @@ func (d Dir) DonatedSwarms(named string) (donations []Donation) {
 			donations = append(donations, Donation{known[i], listed[root]})
 			continue
 		}
-		// The donor was given its invite by --join, which saves nothing. Its copy of the catalogue has the public one.
-		signed, _ := os.ReadFile(metadata.CatalogPath(filepath.Join(swarmdir.Find(d.Node(wire.Donor), root), swarmdir.Library)))
-		if c, err := catalog.Verify(signed, root); err == nil {
-			donations = append(donations, Donation{c.Invite(), listed[root]})
+		// The donor was given its invite by --join, which saves nothing. Its own folder has what is needed to get in.
+		if invite, err := metadata.SavedInvite(filepath.Join(swarmdir.Find(d.Node(wire.Donor), root), swarmdir.Library), root); err == nil {
+			donations = append(donations, Donation{invite, listed[root]})
 		}
 	}
 	return donations

@@ -53,7 +53,10 @@ func TestAnOpenSwarmIsClosedOnlyIfShareMayHaveMadeIt(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			home := Home{Dir: datadir.Dir(t.TempDir())}
-			folder, err := InitSwarm(home.Dir, []string{"203.0.113.1:4100"}, "203.0.113.1:4101", false)
+			// Earlier versions made a swarm whose public invite has no ticket.
+			_, keyErr := node.Identity(home.Dir.Node(wire.Tracker))
+			folder, err := publish.Init(home.Dir.Operator(), nil, nil)
+			err = errors.Join(keyErr, err)
 			for _, step := range tc.steps {
 				time.Sleep(20 * time.Millisecond) // A file system's clock is coarse.
 				err = errors.Join(err, os.Mkdir(filepath.Join(string(home.Dir), step), 0o700))

@@ -19,8 +19,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// InitSwarm makes the operator's folder, with this machine as the swarm's tracker and seed. A closed swarm admits only
-// the holders of named invites.
+// InitSwarm makes the operator's folder, with this machine as the swarm's tracker and seed. A closed swarm has no
+// public invite.
 func InitSwarm(dir datadir.Dir, trackerAddrs []string, seedAddr string, closed bool) (folder *publish.Folder, _ error) {
 	lock, err := dir.LockToInit()
 	if err != nil {
@@ -41,11 +41,7 @@ func InitSwarm(dir datadir.Dir, trackerAddrs []string, seedAddr string, closed b
 		return nil, err
 	}
 	trackers := []wire.Peer{trackerAt(trackerID, trackerAddrs...)}
-	if closed {
-		folder, err = publish.InitClosed(dir.Operator(), trackers, seedID, seedAddr)
-	} else {
-		folder, err = publish.Init(dir.Operator(), trackers, []wire.PeerID{seedID}, seedAddr)
-	}
+	folder, err = publish.InitClosed(dir.Operator(), trackers, seedID, seedAddr, !closed)
 	if err == nil {
 		dir.SetLastSeed(seedID)
 	}

@@ -174,7 +174,7 @@ type swarmSummary struct {
 	Chatters, Donors int
 	Disk, Lack       units.Bytes
 	Models           []modelSummary
-	// Invite is the swarm's public invite. It is empty if the swarm is by invitation only.
+	// Invite is the swarm's public invite. It is empty if the swarm has none, or this tracker was not started with it.
 	Invite string
 
 	catalogVersion uint64
@@ -194,8 +194,8 @@ type modelSummary struct {
 
 func summarise(c catalog.Catalog, library *metadata.Store, status wire.Status) swarmSummary {
 	s := swarmSummary{Donors: status.Donors, Disk: units.Bytes(status.DiskBytes), Lack: units.Bytes(status.Lack.Bytes), catalogVersion: c.Version}
-	if c.Version > 0 && !c.Closed {
-		s.Invite = c.Invite().String()
+	if invite, ok := library.PublicInvite(); ok {
+		s.Invite = invite.String()
 	}
 	for _, peers := range status.Peers {
 		if peers.Role == wire.Chatter.String() {

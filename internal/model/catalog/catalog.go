@@ -69,6 +69,10 @@ type Catalog struct {
 	Seeds   []wire.PeerID `json:"seeds"`
 	Access  `json:"access,omitzero"`
 
+	// PublicTicket is the key of the public invite's ticket, which Access treats like any other. If it is zero, the public
+	// invite has no ticket, so anybody can work it out from another invite, or from a visit to the tracker.
+	PublicTicket Key `json:"public_ticket,omitzero"`
+
 	// Profiles maps a manifest's hash to that model's usage profile, if it has one, as package
 	// popularity encodes it. Profiles are not in the manifests, so that changing one does not make
 	// a new version of the model.
@@ -181,7 +185,10 @@ func (c Catalog) ProfileBytes() (n int) {
 	return n
 }
 
-// Invite returns the swarm's public invite, with the trackers and seeds that this catalogue lists.
+// HasPublicInvite reports whether the public invite is valid. It is not once it has been revoked, or if the swarm never had one.
+func (c Catalog) HasPublicInvite() bool { return c.Honours(c.PublicTicket) }
+
+// Invite returns an invite without a ticket, with the trackers and seeds that this catalogue lists.
 func (c Catalog) Invite() Invite {
 	return Invite{Root: c.Root, Epoch: c.Epoch, Trackers: c.Trackers, Seeds: c.DialableSeeds()}
 }

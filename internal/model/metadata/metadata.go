@@ -210,9 +210,18 @@ func (l *Store) Catalog() catalog.Catalog { return l.current.Load().catalog }
 // no catalogue yet.
 func (l *Store) Envelope() []byte { return l.current.Load().envelope }
 
-// Ticket returns the public key of the ticket in this node's invite. It returns zero for the public
-// invite, which has no ticket.
+// Ticket returns the public key of the ticket in this node's invite, or zero if that has no ticket.
 func (l *Store) Ticket() catalog.Key { return l.invite.Ticket.Key() }
+
+// PublicInvite returns the swarm's public invite, if that is valid. A node knows one that has a ticket only if it was given it.
+func (l *Store) PublicInvite() (catalog.Invite, bool) {
+	c := l.Catalog()
+	invite := c.Invite()
+	if l.Ticket() == c.PublicTicket {
+		invite.Ticket = l.invite.Ticket
+	}
+	return invite, c.Version > 0 && c.HasPublicInvite() && invite.Ticket.Key() == c.PublicTicket
+}
 
 // Trackers returns the trackers that the catalogue lists, or those in the invite if the invite is
 // newer. So a node that was offline while all of its trackers were replaced can rejoin with a new

@@ -19,7 +19,7 @@ import (
 
 // These are the names of the invites that the operator does not name.
 const (
-	// PublicInvite is the name of the invite that every swarm starts with. It has no ticket.
+	// PublicInvite is the name of the invite that every swarm starts with, unless kestrel share made it.
 	PublicInvite = "public"
 	// OperatorInvite is the name of the invite that the operator's own chatters and donors use. It
 	// is created when the public invite is revoked.
@@ -73,10 +73,9 @@ func lift[T comparable](banned *[]T, items []T) error {
 // OperatorInvite if the public one has been revoked.
 func (f *Folder) Invite() (catalog.Invite, error) {
 	c, err := f.Catalog()
-	invite := c.Invite()
-	if c.Closed {
-		// It is no error if the key of the operator's own invite is missing. Seeds and trackers do
-		// not need one, and must be able to start without it.
+	// It is no error if the ticket is missing. Seeds and trackers do not need one, and must be able to start without it.
+	invite, noPublic := f.publicInvite(c)
+	if noPublic != nil {
 		var renewed bool
 		if invite.Ticket, renewed = f.nextTicket(c, OperatorInvite); !renewed {
 			invite.Ticket, _ = loadKey(f.ticketPath(OperatorInvite))
@@ -85,19 +84,34 @@ func (f *Folder) Invite() (catalog.Invite, error) {
 	return invite, err
 }
 
+// publicInvite returns c's public invite. With an error, it returns one that has no ticket.
+func (f *Folder) publicInvite(c catalog.Catalog) (catalog.Invite, error) {
+	invite := c.Invite()
+	if !c.HasPublicInvite() {
+		return invite, fmt.Errorf("cannot use the invite named %q: %w", PublicInvite, ErrRevoked)
+	}
+	if c.PublicTicket == (catalog.Key{}) {
+		return invite, nil
+	}
+	ticket, _ := f.loadTicket(PublicInvite) // The zero key of a missing ticket does not match.
+	if ticket.Key() != c.PublicTicket {
+		return invite, fmt.Errorf("the public invite still works, but cannot be printed, because %s is missing or damaged; "+
+			"restore that from a backup, or make another invite with `kestrel invite NAME`", f.ticketPath(PublicInvite))
+	}
+	invite.Ticket = ticket
+	return invite, nil
+}
+
 // NamedInvite returns the invite with a name, and makes it if there is none yet.
 func (f *Folder) NamedInvite(name string) (catalog.Invite, error) {
 	c, err := f.Catalog()
 	if err != nil {
 		return catalog.Invite{}, err
 	}
-	invite := c.Invite()
-	if name == PublicInvite && c.Closed {
-		return catalog.Invite{}, fmt.Errorf("cannot use the invite named %q: %w", name, ErrRevoked)
-	}
 	if name == PublicInvite {
-		return invite, nil
+		return f.publicInvite(c)
 	}
+	invite := c.Invite()
 	if invite.Ticket, err = f.loadTicket(name); err == nil && slices.Contains(c.Invites, invite.Ticket.Key()) {
 		return invite, nil
 	}
@@ -105,7 +119,7 @@ func (f *Folder) NamedInvite(name string) (catalog.Invite, error) {
 }
 
 // LinkInvite returns the invite named ShareInvite. If there has never been one and closeIfFirst is
-// true, it also revokes the public invite, and reports whether that was still valid.
+// true, it also revokes a public invite that has no ticket, and reports whether that was still valid.
 func (f *Folder) LinkInvite(closeIfFirst bool) (invite catalog.Invite, closed bool, _ error) {
 	c, err := f.Catalog()
 	if err != nil {
@@ -120,7 +134,7 @@ func (f *Folder) LinkInvite(closeIfFirst bool) (invite catalog.Invite, closed bo
 	first := !slices.Contains(c.Revoked, ticket.Key())
 	invite, err = f.updateInvite(ShareInvite, func(d *draft, _ catalog.Key) error {
 		closed = first && closeIfFirst && !d.Closed
-		if d.Closed || closed {
+		if !d.HasPublicInvite() || closed {
 			return d.close()
 		}
 		return nil
@@ -195,6 +209,9 @@ func (f *Folder) Revoke(name string) error {
 		if err != nil {
 			return err
 		}
+		if key == d.PublicTicket {
+			return d.close()
+		}
 		d.revoke(key)
 		if own, err := f.loadTicket(OperatorInvite); err == nil && own.Key() == key {
 			// The operator needs an invite once the public one has been revoked.
@@ -208,6 +225,9 @@ func (f *Folder) Revoke(name string) error {
 // close revokes the public invite, and gives the operator one to use instead.
 func (d *draft) close() error {
 	d.Closed = true
+	if slices.Contains(d.Invites, d.PublicTicket) {
+		d.revoke(d.PublicTicket)
+	}
 	_, err := d.admit(OperatorInvite)
 	return err
 }
@@ -244,13 +264,13 @@ func (d *draft) forgetOldRevocations() {
 
 // revokeAll revokes every named invite, and frees their names.
 func (d *draft) revokeAll() {
-	d.revoke(d.Invites...)
+	d.revoke(without(d.Invites, d.PublicTicket)...)
 	for _, key := range d.folder.tickets() {
 		d.revoke(key)
 	}
 	d.folder.removeDamagedTickets()
 	d.after = append(d.after, func() error { return d.folder.freeNames(d.Catalog) })
-	if d.Closed {
+	if !d.HasPublicInvite() {
 		// If the operator's ticket cannot be read, the swarm is made safe all the same.
 		_ = d.close()
 	}
@@ -363,11 +383,11 @@ func (f *Folder) Invites() ([]InviteState, error) {
 	if err != nil {
 		return nil, err
 	}
-	states := []InviteState{{Name: PublicInvite, Revoked: c.Closed}}
+	states := []InviteState{{Name: PublicInvite, Revoked: !c.HasPublicInvite()}}
 	state := func(name string, key catalog.Key) InviteState {
 		return InviteState{Name: name, Revoked: !c.Honours(key), Enrolled: slices.Contains(c.Enrolled, key)}
 	}
-	nameless := union(slices.Clone(c.Invites), c.Enrolled...)
+	nameless := union(without(c.Invites, c.PublicTicket), c.Enrolled...)
 	for name, key := range f.tickets() {
 		states = append(states, state(name, key))
 		nameless = without(nameless, key)
@@ -380,13 +400,16 @@ func (f *Folder) Invites() ([]InviteState, error) {
 	return states, nil
 }
 
-// tickets yields the name and the public key of each ticket that can be read, in the order of the names.
+// tickets yields the name and the public key of each named invite's ticket that can be read, in the order of the names.
 func (f *Folder) tickets() iter.Seq2[string, catalog.Key] {
 	return func(yield func(string, catalog.Key) bool) {
 		files, _ := os.ReadDir(f.path(invitesDir)) // An invite whose ticket cannot be read is known by its key.
 		for _, file := range files {
 			name, isTicket := strings.CutSuffix(file.Name(), ticketSuffix)
-			if ticket, err := f.loadTicket(name); isTicket && err == nil && !yield(name, ticket.Key()) {
+			if !isTicket || name == PublicInvite {
+				continue
+			}
+			if ticket, err := f.loadTicket(name); err == nil && !yield(name, ticket.Key()) {
 				return
 			}
 		}

@@ -101,7 +101,7 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		// A catalogue that was taken as it is may not list the operator's invite. If the folder lacks the signing key
 		// with which to mend that, RotateKey does.
 		_ = f.WithWarnings(func(error) {}).update(func(d *draft) error {
-			if own, _ := f.loadTicket(OperatorInvite); !d.Closed || d.Honours(own.Key()) {
+			if own, _ := f.loadTicket(OperatorInvite); d.HasPublicInvite() || d.Honours(own.Key()) {
 				return errUnchanged
 			}
 			return d.close()
@@ -218,7 +218,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	}
 	d.removeSeeds(removedSeeds...)
 	d.banStolen(removedSeeds...)
-	if d.Closed {
+	if !d.HasPublicInvite() {
 		// The operator's own invite may have been the other side's. If its ticket is damaged, the rest is joined all the same.
 		_ = d.close()
 	}
@@ -465,7 +465,7 @@ func facts(c catalog.Catalog) (lines []string) {
 	for _, n := range c.BannedNetworks {
 		say("ban of %v", n)
 	}
-	for _, key := range c.Invites {
+	for _, key := range without(c.Invites, c.PublicTicket) {
 		say("invite %v", key)
 	}
 	for _, key := range c.Enrolled {
@@ -477,7 +477,7 @@ func facts(c catalog.Catalog) (lines []string) {
 	if c.DiscardsRetired() {
 		say(discardFact)
 	}
-	if !c.Closed {
+	if c.HasPublicInvite() {
 		say("invite %s", PublicInvite)
 	}
 	return lines

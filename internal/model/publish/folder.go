@@ -7,7 +7,7 @@
 //	catalog.spare            a second copy of it
 //	signing-KEY.pem          the signing key, needed only to change the catalogue
 //	root.pem                 the root key, until the operator moves it somewhere safer
-//	invites/NAME.pem         the ticket of each named invite
+//	invites/NAME.pem         the ticket of each invite
 //	names.json               what each model's name has stood for, and which texts came from its file
 //	history/STAMP            the catalogues that this one descends from, for CatchUp
 //	models/HASH.manifest     a model's manifest

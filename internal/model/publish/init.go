@@ -17,24 +17,32 @@ import (
 // there, nobody has been told of the swarm, so those keys are of no value.
 const unfinishedFile = "catalog.unfinished"
 
-// Init creates a new swarm in dir, with a root key, a signing key, and a catalogue without models.
-// If seedAddrs are given, they are the addresses of the seeds, in the same order.
+// Init creates a new swarm in dir, with a root key, a signing key, and a catalogue without models. Its public invite has no
+// ticket, so it admits anybody, as suits a lab. If seedAddrs are given, they are the addresses of the seeds, in the same order.
 func Init(dir string, trackers []wire.Peer, seeds []wire.PeerID, seedAddrs ...string) (*Folder, error) {
 	first := catalog.Catalog{Seeds: seeds, SeedAddrs: make(map[wire.PeerID]string)}
 	for i, addr := range seedAddrs {
 		first.SeedAddrs[seeds[i]] = addr
 	}
-	return create(dir, trackers, first)
+	return create(dir, trackers, first, catalog.Signer{})
 }
 
-// InitClosed is like Init, for a swarm with one seed that admits only the holders of named invites.
-func InitClosed(dir string, trackers []wire.Peer, seed wire.PeerID, seedAddr string) (*Folder, error) {
+// InitClosed is like Init, for a swarm with one seed that admits only the holders of tickets, so that no invite reveals another.
+// It has a public invite only if withPublic is true.
+func InitClosed(dir string, trackers []wire.Peer, seed wire.PeerID, seedAddr string, withPublic bool) (*Folder, error) {
 	first := catalog.Catalog{Seeds: []wire.PeerID{seed}, SeedAddrs: map[wire.PeerID]string{seed: seedAddr}}
 	first.Closed = true
-	return create(dir, trackers, first)
+	var public catalog.Signer
+	if withPublic {
+		public = catalog.NewSigner()
+		first.PublicTicket = public.Key()
+		first.Invites = []catalog.Key{public.Key()}
+	}
+	return create(dir, trackers, first, public)
 }
 
-func create(dir string, trackers []wire.Peer, first catalog.Catalog) (*Folder, error) {
+// create makes a swarm's keys, and signs its first catalogue. The public invite's ticket may be zero.
+func create(dir string, trackers []wire.Peer, first catalog.Catalog, public catalog.Signer) (*Folder, error) {
 	root := catalog.NewSigner()
 	signer := catalog.NewSigner()
 	if err := first.SetCharter(catalog.Charter{Key: signer.Key(), Trackers: asTrackers(trackers)}, root); err != nil {
@@ -67,6 +75,11 @@ func create(dir string, trackers []wire.Peer, first catalog.Catalog) (*Folder, e
 		if err := errors.Join(saveKey(f.rootPath, root), saveKey(f.signerPath(signer.Key()), signer)); err != nil {
 			return err
 		}
+		if public.Private() != nil {
+			if err := f.saveTicket(PublicInvite, public); err != nil {
+				return err
+			}
+		}
 		if err := os.Rename(f.path(unfinishedFile), f.path(catalogFile)); err != nil {
 			return err
 		}
@@ -88,6 +101,9 @@ func (f *Folder) unfinishedKeys() (paths []string) {
 	}
 	if root, err := loadKey(f.path(RootFile)); err == nil && root.Key() == c.Root {
 		paths = append(paths, f.path(RootFile))
+	}
+	if public, err := f.loadTicket(PublicInvite); err == nil && public.Key() == c.PublicTicket {
+		paths = append(paths, f.ticketPath(PublicInvite))
 	}
 	return append(paths, f.signerPath(c.Key))
 }

@@ -80,10 +80,10 @@ func (f *Folder) RotateKey() error {
 	return f.update(func(d *draft) error {
 		charter := d.Charter
 		charter.Epoch++
-		if !d.mayBeBehind {
+		if d.confirmed {
 			charter.RetiredBefore = charter.Epoch
 		}
-		if d.Closed {
+		if !d.HasPublicInvite() {
 			// A restored folder may lack the operator's invite. If its ticket is damaged, the key is replaced all the same.
 			_ = d.close()
 		}

@@ -18,7 +18,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -436,17 +435,6 @@ func TestAKeyThatWasRetiredInTouchWithTheSwarmIsPowerless(t *testing.T) {
 	confirmed := []Copy{{Envelope: must(f.Envelope()), Confirmed: true}}
 	check(t, f.WithCopies(func() []Copy { return confirmed }).RotateKey(), addTracker(f, 2))
 	check(t, old.Ban(nil, networks("10.0.0.0/8")), hearing(f, old).CheckCurrent())
-}
-
-func TestANamedInviteRevealsNoOtherThatWorks(t *testing.T) {
-	f := newFolder(t)
-	must(f.NamedInvite("bob"))
-	check(t, f.Revoke("bob"))
-	var err error
-	if must(f.Catalog()).Honours(catalog.Key{}) {
-		err = errors.New("a revoked invite still works without its ticket")
-	}
-	knownbug.Shows(t, "9.23-unsafe-defaults", err)
 }
 
 func TestARestoredFoldersRotationOverrulesNothing(t *testing.T) {

@@ -22,7 +22,7 @@ def test():
         op.do("catch-up")
     share(op)
     shut = wait(lambda: "revoked" in donor.log(), 20)
-    closed = op.signed().get("access", {}).get("closed", False)
+    closed = op.attempt("invite").returncode != 0
     return closed, f"the public invite is revoked: {closed}; the donor is shut out: {shut}"
 
 
