@@ -29,8 +29,8 @@ type draft struct {
 	parentEnvelope []byte
 	// restored is the catalogue with which the folder was last restored. See provenance.
 	restored catalog.Stamp
-	// mayBeBehind means that the folder looks restored, and that no tracker has confirmed the parent.
-	mayBeBehind bool
+	// confirmed means that a tracker which has caught up with the swarm has the parent.
+	confirmed bool
 	// precautions are those that CatchUp must keep.
 	precautions precautions
 	// unconfirmed is as in provenance.
@@ -57,11 +57,11 @@ func (f *Folder) update(edit func(*draft) error) error {
 			return err
 		}
 		someRefuse = len(aheadOf(d.parent, copies)) > 0
-		d.mayBeBehind = d.restored != catalog.Stamp{} && !confirms(copies, d.parent)
+		d.confirmed = confirms(copies, d.parent)
 		if err := edit(d); err != nil {
 			return err
 		}
-		if !d.mayBeBehind {
+		if d.confirmed || d.restored == (catalog.Stamp{}) {
 			d.precautions = precautions{}
 			d.unconfirmed = false
 		}

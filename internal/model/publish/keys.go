@@ -74,8 +74,8 @@ func asTrackers(peers []wire.Peer) (trackers []wire.Peer) {
 // if the old key is lost. Existing invites go on working.
 //
 // It undoes nothing: a node that has other changes under the old key keeps them, and reports them. They
-// stop the operator's commands only if the folder may be an old backup, in which case they are likely
-// to be the operator's own.
+// also stop the operator's commands, unless a tracker that has caught up confirmed the folder. Without that
+// they may be the operator's own, since a disk that was rolled back to a snapshot shows no sign of it.
 func (f *Folder) RotateKey() error {
 	return f.update(func(d *draft) error {
 		charter := d.Charter

@@ -468,7 +468,7 @@ func TestKeepingMyChangesRevivesNoKey(t *testing.T) {
 
 func TestARetiredKeyStopsNothingAndARotationUndoesNothing(t *testing.T) {
 	for name, prepare := range map[string]func(*Folder) *Folder{
-		"with no tracker": func(f *Folder) *Folder { return f },
+		"in its own folder": inTouch,
 		"in a moved folder": func(f *Folder) *Folder {
 			moved := backUp(t, f)
 			return moved.WithCopies(func() []Copy { return []Copy{{Envelope: must(f.Envelope()), Confirmed: true}} })
@@ -510,7 +510,7 @@ func TestKeepingTheSwarmsChangesRevivesNoKey(t *testing.T) {
 	f := newFolder(t)
 	old := backUp(t, f)
 	retired := must(f.Catalog()).Key
-	check(t, f.RotateKey(), old.Ban(nil, networks("10.0.0.0/8")), saveKey(f.signerPath(retired), must(old.Signer())))
+	check(t, inTouch(f).RotateKey(), old.Ban(nil, networks("10.0.0.0/8")), saveKey(f.signerPath(retired), must(old.Signer())))
 	must(hearing(f, old).CatchUp(Swarms, false))
 	if must(f.Catalog()).Key == retired {
 		t.Error("the retired key signs again")
@@ -690,7 +690,7 @@ func TestADismissedModelIsNotKeptWhileTheSeedIsDown(t *testing.T) {
 func TestADismissedCataloguesFalseAncestorsHideNoLaterFork(t *testing.T) {
 	f := newFolder(t)
 	old := backUp(t, f)
-	check(t, f.RotateKey(), old.update(func(d *draft) error {
+	check(t, inTouch(f).RotateKey(), old.update(func(d *draft) error {
 		d.Ancestors = []catalog.Stamp{{Version: 1 << 60}}
 		return nil
 	}))
