@@ -44,10 +44,15 @@ func (o *trackerOptions) flags(cmd *cobra.Command) {
 func (o *trackerOptions) start(ctx context.Context, dir datadir.Dir, cfg node.Config) (*node.Tracker, error) {
 	cfg.Hosting = o.hosting
 	cfg.NewSwarm = o.newSwarm
-	if folder, err := dir.OpenOperator(); err == nil {
+	folder, noFolder := dir.OpenOperator()
+	if noFolder == nil {
 		cfg.Restored = folder.MayBeOld()
 	}
-	return hosting.StartTracker(ctx, cfg, o.unpaced)
+	n, err := hosting.StartTracker(ctx, cfg, o.unpaced)
+	if err == nil && noFolder == nil {
+		n.YieldToSuccessor(folder, dir.HasNode(wire.Seed))
+	}
+	return n, err
 }
 
 func releasesFlag(cmd *cobra.Command, where *string) {

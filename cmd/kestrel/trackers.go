@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func newTrackersCommand(env *environment) *cobra.Command {
@@ -20,7 +19,10 @@ func newTrackersCommand(env *environment) *cobra.Command {
 		Long: `A swarm keeps working as long as any one tracker does, so it is worth running a second on another machine.
 Start it there with kestrel tracker --join INVITE, which prints its id, and then add it here with --add.
 Volunteers learn of a change from the trackers that they already know, so add a new tracker before you remove
-the last old one. Adding or removing a tracker needs the root key.`,
+the last old one. Adding or removing a tracker needs the root key.
+
+After moving the server with its keys, run --add on the new machine, even if its host name stays the same. The
+old server then stops by itself.`,
 		Example: "  kestrel trackers --add ID@second.example.org\n  kestrel trackers --remove ID",
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -29,11 +31,13 @@ the last old one. Adding or removing a tracker needs the root key.`,
 				return err
 			}
 			if add != "" || remove != "" {
-				err := root.of(folder).ChangeTrackers(func(trackers []wire.Peer) ([]wire.Peer, error) {
-					return hosting.ChangeTrackers(trackers, add, remove)
-				})
+				newSeedKey, err := hosting.SignTrackers(env.dir, root.of(folder), add, remove)
 				if err != nil {
 					return root.explain(err)
+				}
+				if newSeedKey {
+					env.note("This folder has moved under the same name, so its seed has a new key. Start or restart `kestrel host` here, and back up seed/identity.key again. " +
+						"The old server stops by itself once the name leads here.")
 				}
 				if swarm.Answered() {
 					announceCatalog(cmd.Context(), env, folder, swarm.Trackers()...)

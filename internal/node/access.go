@@ -12,12 +12,12 @@ import (
 // It follows every change of the catalogue.
 func (n *Node) enforceAccess() {
 	enforced := n.metadata.Catalog()
-	n.host.SetGate(gateOf(enforced))
+	n.host.SetGate(n.gateOf(enforced))
 	n.host.SetSeeds(n.metadata.Seeds())
 	n.tasks.Go(func() {
 		for c := range n.metadata.Watch(n.ctx) {
 			if c.Version != enforced.Version {
-				n.host.SetGate(gateOf(c))
+				n.host.SetGate(n.gateOf(c))
 				n.host.SetSeeds(n.metadata.Seeds())
 				enforced = c
 			}
@@ -26,8 +26,11 @@ func (n *Node) enforceAccess() {
 }
 
 // gateOf returns the check that decides, by a catalogue, whether a peer may connect.
-func gateOf(c catalog.Catalog) network.Gate {
+func (n *Node) gateOf(c catalog.Catalog) network.Gate {
 	return func(id wire.PeerID, addr netip.Addr, ticket network.Ticket) wire.Denial {
+		if onPeer := n.onPeer.Load(); onPeer != nil {
+			(*onPeer)(id)
+		}
 		return c.Denies(id, addr, catalog.Key(ticket))
 	}
 }

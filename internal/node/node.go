@@ -25,6 +25,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -70,6 +71,8 @@ type Node struct {
 	// have neither unless they start with a limit.
 	relayCap  *network.Cap
 	relayRate *rate.Limiter
+	// onPeer, if set, is called with the id of each peer whose access is checked.
+	onPeer atomic.Pointer[func(wire.PeerID)]
 
 	// ctx ends when the node stops, and its cause says why.
 	ctx    context.Context

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker"
@@ -17,6 +18,12 @@ const trackerDiskPatience = 5 * time.Second
 type Tracker struct {
 	*Node
 	tracker *tracker.Tracker
+
+	// mu orders the changes of the pause.
+	mu sync.Mutex
+	// replaced ends once another server has taken this one's place. See YieldToSuccessor.
+	replaced     context.Context
+	markReplaced func()
 }
 
 // StartTracker starts a tracker.
@@ -24,6 +31,9 @@ func StartTracker(ctx context.Context, cfg Config) (*Tracker, error) {
 	return start(ctx, wire.Tracker, cfg, func(n *Node) (*Tracker, error) {
 		n.metadata.SetDiskPatience(trackerDiskPatience)
 		t := &Tracker{Node: n}
+		replaced, cancel := context.WithCancelCause(context.Background())
+		t.replaced = replaced
+		t.markReplaced = func() { cancel(ErrReplaced) }
 		t.tracker = tracker.New(tracker.Config{
 			Build: cfg.Build, Host: n.host, Key: n.key, Metadata: n.metadata, Uplink: n.relayCap, Log: n.log,
 			NewSwarm: cfg.NewSwarm, Restored: cfg.Restored,
@@ -44,10 +54,14 @@ func (t *Tracker) RelayedBytes() int64 { return t.host.RelayedBytes() }
 // SetLimits applies a new limit on the rate at which the tracker relays, and sends manifests.
 func (t *Tracker) SetLimits(l Limits) { setRate(t.relayRate, l.UpBytesPerS) }
 
-// SetPaused stops all of the tracker's traffic at once, or resumes it if the reason is empty.
+// SetPaused stops all of the tracker's traffic at once, or resumes it if the reason is empty. A tracker that has
+// been replaced stays paused.
 func (t *Tracker) SetPaused(reason string) {
-	t.host.SetPaused(reason != "")
-	if reason != "" {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	paused := reason != "" || t.replaced.Err() != nil
+	t.host.SetPaused(paused)
+	if paused {
 		t.tracker.NotePause()
 	}
 }

@@ -1,6 +1,6 @@
-# If a server is moved by its host name alone and the old one stays up, a new model can get no copies
+# If a server was moved by its host name alone and the old one stayed up, a new model could get no copies
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside test of the fixes to the operator's commands.
 
@@ -8,10 +8,9 @@
 
 **Cause.** No node looked the name up again while its session lasted. The two servers have the same keys and the same listed addresses, so no catalogue can tell them apart.
 
-**Fix.** A node now looks its tracker's name up once a minute, and follows it. Volunteers then get the new version. But the old seed cannot tell this from a home connection's change of address, so it goes on, and donors take it for the new one. A chatter in the old server's own data folder stays there too, and can get a replaced version.
+**Fix.** A node looks its tracker's name up once a minute, and follows it. That left the old seed, which donors took for the new one, and a chatter in the old server's own data folder.
+So `trackers --add` on the new machine now gives the seed a new key, and the old server [stops once it finds that at its own name](../moving-a-name.md).
 
-**Cost.** One lookup a minute for each tracker that has a name.
+**Cost.** Each node makes one lookup a minute for each tracker that has a name, and an operator's tracker dials its own name every 20 s.
 
-**Meanwhile.** Stop the old server when you point the name at the new one.
-
-**Test.** `TestAPeerFollowsItsTrackersNameToANewServer` for what is fixed, and the script of this name, which is expected to fail, for the rest.
+**Test.** `TestAPeerFollowsItsTrackersNameToANewServer`, `TestAServerThatWasLeftBehindByAMoveOfItsNameStopsAnswering`, `TestAServerGoesOnUnlessItsNameLeadsToACatalogueThatRetiresItsSeed`, and the script of this name.

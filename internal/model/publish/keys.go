@@ -43,24 +43,37 @@ func (f *Folder) SetTrackers(trackers []wire.Peer) error {
 // Nodes learn of the change from a tracker that they already know, so keep an old tracker running
 // until they have.
 func (f *Folder) ChangeTrackers(change func([]wire.Peer) ([]wire.Peer, error)) error {
+	return f.update(func(d *draft) error { return d.changeTrackers(change) })
+}
+
+// MoveServer is like ChangeTrackers, and also replaces the key of the seed that has moved with a tracker. It bans the former
+// key, by which the server that was left behind knows to stop.
+func (f *Folder) MoveServer(change func([]wire.Peer) ([]wire.Peer, error), formerSeed, freshSeed wire.PeerID) error {
 	return f.update(func(d *draft) error {
-		trackers, err := change(d.Trackers)
-		if err != nil {
-			return err
-		}
-		for _, t := range trackers {
-			if !d.IsOperator(t.ID) && slices.Contains(d.BannedPeers, t.ID) {
-				return fmt.Errorf("tracker %v is banned, perhaps because its key was stolen; give it a new key by deleting tracker/identity.key, or lift the ban", t.ID)
-			}
-		}
-		if len(trackers) == 0 {
-			return errors.New("a swarm needs at least one tracker")
-		}
-		charter := d.Charter
-		charter.Epoch++
-		charter.Trackers = asTrackers(trackers)
-		return d.recharter(charter)
+		d.addSeed(freshSeed, d.SeedAddrs[formerSeed])
+		d.removeSeeds(formerSeed)
+		d.banStolen(formerSeed)
+		return d.changeTrackers(change)
 	})
+}
+
+func (d *draft) changeTrackers(change func([]wire.Peer) ([]wire.Peer, error)) error {
+	trackers, err := change(d.Trackers)
+	if err != nil {
+		return err
+	}
+	for _, t := range trackers {
+		if !d.IsOperator(t.ID) && slices.Contains(d.BannedPeers, t.ID) {
+			return fmt.Errorf("tracker %v is banned, perhaps because its key was stolen; give it a new key by deleting tracker/identity.key, or lift the ban", t.ID)
+		}
+	}
+	if len(trackers) == 0 {
+		return errors.New("a swarm needs at least one tracker")
+	}
+	charter := d.Charter
+	charter.Epoch++
+	charter.Trackers = asTrackers(trackers)
+	return d.recharter(charter)
 }
 
 func asTrackers(peers []wire.Peer) (trackers []wire.Peer) {

@@ -1,0 +1,168 @@
+package hosting
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A server is the data folder of a swarm whose tracker is listed as localhost. That name leads to whichever copy of the folder
+// runs its tracker at 127.0.0.1.
+type server struct {
+	t      *testing.T
+	dir    datadir.Dir
+	folder *publish.Folder
+	port   string
+}
+
+func (s server) check(errs ...error) {
+	s.t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func newServer(t *testing.T) server {
+	s := server{t: t, dir: datadir.Dir(t.TempDir())}
+	addr, err := loopback.FreeAddr()
+	s.check(err)
+	_, s.port, _ = net.SplitHostPort(addr)
+	s.folder, err = InitSwarm(s.dir, []string{"localhost:" + s.port}, "localhost:1", false)
+	s.check(err)
+	return s
+}
+
+func (s server) copied() server {
+	was := s.dir
+	s.dir = datadir.Dir(s.t.TempDir())
+	s.check(os.CopyFS(string(s.dir), os.DirFS(string(was))))
+	var err error
+	s.folder, err = s.dir.OpenOperator()
+	s.check(err)
+	return s
+}
+
+// readdress gives the tracker the address that it has, and reports whether that gave the seed a new key.
+func (s server) readdress() bool {
+	id, err := node.Identity(s.dir.Node(wire.Tracker))
+	s.check(err)
+	newSeedKey, err := SignTrackers(s.dir, s.folder, fmt.Sprintf("%x@localhost:%s", id[:], s.port), "")
+	s.check(err)
+	return newSeedKey
+}
+
+// startTracker starts the tracker at an address, with the catalogue of a folder.
+func (s server) startTracker(listen string, heard *publish.Folder) *node.Tracker {
+	invite, err := s.folder.Invite()
+	s.check(err)
+	tracker, err := StartTracker(s.t.Context(), node.Config{DataDir: s.dir.Node(wire.Tracker), Invite: invite, Listen: listen}, false)
+	s.check(err)
+	s.t.Cleanup(func() { tracker.Close() })
+	envelope, err := heard.Envelope()
+	s.check(err)
+	_, err = tracker.Metadata().Offer(envelope)
+	s.check(err)
+	return tracker
+}
+
+func (s server) await(what string, done func() bool) {
+	s.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+// These are the addresses to which the name leads, with the listed port, and does not lead.
+const (
+	atName    = "127.0.0.1:"
+	elsewhere = "127.0.0.1:0"
+)
+
+func TestAServerThatWasLeftBehindByAMoveOfItsNameStopsAnswering(t *testing.T) {
+	old := newServer(t)
+	moved := old.copied()
+	if !moved.readdress() {
+		t.Fatal("the moved server's seed has kept its key")
+	}
+	c, err := moved.folder.Catalog()
+	old.check(err)
+	if len(c.Seeds) != 1 || !moved.dir.HasNode(wire.Seed)(c.Seeds[0]) || c.SeedAddrs[c.Seeds[0]] != "localhost:1" {
+		t.Fatalf("the seeds are %v at %v", c.Seeds, c.SeedAddrs)
+	}
+	moved.startTracker(atName, moved.folder)
+
+	tracker := old.startTracker(elsewhere, old.folder)
+	seed, err := StartSeed(t.Context(), old.dir, node.Config{DataDir: old.dir.Node(wire.Seed), OperatorDir: old.dir.Operator(), Listen: elsewhere}, "")
+	old.check(err)
+	defer seed.Close()
+	limited := PausedWith(seed, tracker)
+	tracker.YieldToSuccessor(old.folder, old.dir.HasNode(wire.Seed))
+	old.await("the old server to stop", func() bool { return tracker.Host().Paused() && seed.Host().Paused() })
+
+	tracker.SetPaused("")
+	limited.SetPaused("")
+	if !tracker.Host().Paused() || !seed.Host().Paused() {
+		t.Error("the end of an owner's pause has woken the old server")
+	}
+}
+
+func TestAServerGoesOnUnlessItsNameLeadsToACatalogueThatRetiresItsSeed(t *testing.T) {
+	for name, start := range map[string]func(own, other server) *node.Tracker{
+		"the name leads to a copy that has signed other changes": func(own, other server) *node.Tracker {
+			other.check(other.folder.TrustEveryone(true))
+			other.startTracker(atName, other.folder)
+			return own.startTracker(elsewhere, own.folder)
+		},
+		"the name still leads to the old server, which has signed since": func(own, other server) *node.Tracker {
+			own.check(os.Remove(filepath.Join(own.dir.Operator(), "history", "provenance.json")))
+			own.readdress()
+			other.check(other.folder.TrustEveryone(true))
+			other.startTracker(atName, other.folder)
+			return own.startTracker(elsewhere, own.folder)
+		},
+		"the name leads here, and a thief has retired the seed": func(own, other server) *node.Tracker {
+			other.readdress()
+			return own.startTracker(atName, other.folder)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			own := newServer(t)
+			tracker := start(own, own.copied())
+			tracker.YieldToSuccessor(own.folder, own.dir.HasNode(wire.Seed))
+			select {
+			case <-tracker.Replaced().Done():
+				t.Error("the server has stopped")
+			case <-time.After(3 * time.Second):
+			}
+		})
+	}
+}
+
+func TestAnOldServerTakesTheNewerCatalogueThatItsNameLeadsTo(t *testing.T) {
+	old := newServer(t)
+	moved := old.copied()
+	old.check(moved.folder.TrustEveryone(true))
+	moved.startTracker(atName, moved.folder)
+	tracker := old.startTracker(elsewhere, old.folder)
+	tracker.YieldToSuccessor(old.folder, old.dir.HasNode(wire.Seed))
+	old.await("the newer catalogue", func() bool { return tracker.Metadata().Catalog().TrustsEveryone })
+}
+
+func TestRepeatingATrackersAddressOnItsOwnServerKeepsTheSeedsKey(t *testing.T) {
+	if newServer(t).readdress() {
+		t.Error("the seed of a server that has not moved has a new key")
+	}
+}
