@@ -136,7 +136,11 @@ func TestSavedSettingsComeBeforeAPackagedUnits(t *testing.T) {
 
 func TestAPauseWhileShareStartsHolds(t *testing.T) {
 	t.Parallel()
-	operator, _, _ := newHost(t)
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	operator := newMachine(t)
+	initAsEarlierVersion(t, operator, addr) // Share says that it closes such a swarm, which shows how far its start has got.
+	operator.run("publish", generate(t, 1), "--name", model, "--no-profile")
 	// The archive is a pipe that nobody reads, which holds the start up for some seconds.
 	check(t, os.Mkdir(filepath.Join(operator.data, "release"), 0o700))
 	archive := fmt.Sprintf("kestrel-%s-%s.tar.gz", runtime.GOOS, runtime.GOARCH)

@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -40,6 +41,21 @@ func (d *daemon) statusBytes(field string) (bytes int) {
 	return bytes << 10
 }
 
+// memberExtension returns the extension with which a certificate for a key shows that its holder has the daemon's own invite.
+func (d *daemon) memberExtension(key ed25519.PublicKey) pkix.Extension {
+	var given string
+	for _, setting := range d.on.env {
+		if text, isInvite := strings.CutPrefix(setting, "KESTREL_JOIN="); isInvite {
+			given = text
+		}
+	}
+	invite, err := datadir.Dir(d.on.data).Invite(given)
+	check(d.t, err)
+	ticket := invite.Ticket.Key()
+	pass := ed25519.Sign(invite.Ticket.Private(), append([]byte("kestrel invite pass\x00"), key...))
+	return pkix.Extension{Id: asn1.ObjectIdentifier{1, 3, 6, 1, 3, 4100}, Value: slices.Concat([]byte{0, wire.Version, 0, wire.Version}, ticket[:], pass)}
+}
+
 // intrude opens a connection whose certificate lists some empty URIs, and sends bytes on it. It ignores a refusal.
 func (d *daemon) intrude(uris int, protocol network.Protocol, sent []byte) {
 	d.intrudeFrom(net.IPv4(127, 250, 9, 1), uris, protocol, sent)
@@ -47,7 +63,7 @@ func (d *daemon) intrude(uris int, protocol network.Protocol, sent []byte) {
 
 func (d *daemon) intrudeFrom(ip net.IP, uris int, protocol network.Protocol, sent []byte) {
 	public, key, _ := ed25519.GenerateKey(nil)
-	blank := &x509.Certificate{ExtraExtensions: []pkix.Extension{{Id: asn1.ObjectIdentifier{1, 3, 6, 1, 3, 4100}, Value: []byte{0, wire.Version, 0, wire.Version}}}}
+	blank := &x509.Certificate{ExtraExtensions: []pkix.Extension{d.memberExtension(public)}}
 	if uris > 0 {
 		names, _ := asn1.Marshal(asn1.RawValue{Tag: asn1.TagSequence, IsCompound: true, Bytes: bytes.Repeat([]byte{0x86, 0}, uris)})
 		blank.ExtraExtensions = append(blank.ExtraExtensions, pkix.Extension{Id: asn1.ObjectIdentifier{2, 5, 29, 17}, Value: names})

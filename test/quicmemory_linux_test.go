@@ -10,7 +10,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
-	"encoding/asn1"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -29,7 +28,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/network/transport"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // These tests hold real processes to SECURITY.md's figures for QUIC, with no allowance for garbage. The processes collect
@@ -195,7 +193,7 @@ func (d *distantSocket) WriteTo(p []byte, to net.Addr) (int, error) {
 // one byte, and returns how many more the daemon takes.
 func (d *daemon) leaveGap(ip net.IP, protocol network.Protocol, earnBytes int) (_ *quic.Conn, behindGap int, _ error) {
 	public, key, _ := ed25519.GenerateKey(nil)
-	blank := &x509.Certificate{ExtraExtensions: []pkix.Extension{{Id: asn1.ObjectIdentifier{1, 3, 6, 1, 3, 4100}, Value: []byte{0, wire.Version, 0, wire.Version}}}}
+	blank := &x509.Certificate{ExtraExtensions: []pkix.Extension{d.memberExtension(public)}}
 	der, _ := x509.CreateCertificate(rand.Reader, blank, blank, public, key)
 	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: ip})
 	if err != nil {

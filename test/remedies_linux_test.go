@@ -98,12 +98,12 @@ func TestTheOperatorFindsAndBansANetwork(t *testing.T) {
 	good, bad := s.volunteerAt("127.8.0.1").donate(2), s.volunteerAt("127.9.0.2").donate(2)
 	s.awaitCopies(2, 2)
 	wantWords(t, s.operator.run("peers", "127.9.0.2"), "127.9.0.0/24", fmt.Sprintf("%x", bad.ID[:]), "counted as a donor")
-	outsider := s.stranger("127.7.0.1", catalog.Signer{})
+	outsider := s.stranger("127.7.0.1", s.invite.Ticket)
 	if _, err := trackerclient.Peers(t.Context(), outsider, s.invite.Trackers, evil); err == nil {
 		t.Error("a stranger was told who is in the swarm")
 	}
 
-	newName := s.stranger("127.9.0.77", catalog.Signer{})
+	newName := s.stranger("127.9.0.77", s.invite.Ticket)
 	s.awaitAnswers(newName, true, good, s.seed)
 	wantWords(t, s.operator.run("ban", "127.9.0.1"), evil.String())
 	s.awaitAnswers(newName, false, good, s.seed)
@@ -251,7 +251,7 @@ func BenchmarkBan(b *testing.B) {
 	var slowest time.Duration
 	for round := 0; b.Loop(); round++ {
 		ip := fmt.Sprintf("127.9.%d.1", round)
-		attacker := s.stranger(ip, catalog.Signer{})
+		attacker := s.stranger(ip, s.invite.Ticket)
 		var conns []network.Conn
 		for _, d := range nodes {
 			conn, err := attacker.Dial(b.Context(), d.peer(), network.Proof, network.DialOptions{})

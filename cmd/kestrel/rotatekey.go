@@ -29,8 +29,8 @@ func newRotateKeyCommand(env *environment) *cobra.Command {
 key is old, lost or stolen. Existing invites keep working. It then prints the public invite or, if you have
 revoked that, the secret one that your own machines use.
 
-It first waits up to 40 s for a running tracker to catch up. If this folder has been restored, or its disk
-rolled back, the swarm may have changes of yours under the old key.
+The old key is also retired if a tracker that has caught up confirms this folder. Otherwise the swarm may have
+changes of yours under that key. In a folder that has been restored or moved, it waits up to 40 s for that.
 
 With --stolen, the swarm goes back to the catalogue in this data folder, which undoes whatever the thief has
 signed with this key or any earlier one. The trackers stay as the root key last set them. Any other version of
@@ -93,14 +93,14 @@ and seed new keys, removes every other seed, and revokes every named invite. Res
 	return cmd
 }
 
-// rotateKey replaces a signing key that was not stolen. The old key is retired only on the word of a
-// tracker that has caught up, so it gives one that is running the time for that.
+// rotateKey replaces a signing key that was not stolen. The old key is retired only on the word of a tracker that has
+// caught up, so a folder that looks restored gives one that is running the time for that.
 func rotateKey(ctx context.Context, env *environment, folder *publish.Folder, swarm *datadir.Copies) error {
 	// A tracker catches up 25 s after the first donor has redialled.
 	const patience = 40 * time.Second
 	undecided := func() bool { return folder.Unconfirmed() && folder.CheckCurrent() == nil }
 	if undecided() && swarm.Answered() {
-		env.note("Waiting up to %v for a tracker to catch up, and to confirm that this folder has all of the swarm's changes.", patience)
+		env.note("Waiting up to %v for a tracker to catch up, since this folder has been restored or moved.", patience)
 		for deadline := time.Now().Add(patience); undecided() && time.Now().Before(deadline); {
 			if !ctxtime.Sleep(ctx, time.Second) {
 				return context.Cause(ctx)

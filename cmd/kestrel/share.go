@@ -267,6 +267,6 @@ func (s *sharer) announce(ctx context.Context, h *hosted, folder *publish.Folder
 		env.note("`kestrel run LINK` also works on your home network. But a browser on that network may need this link instead:\n%s\n", invite.Link(site.Local))
 	}
 	env.note("Watch the swarm at %s. Ctrl-C stops it, and `kestrel share` starts it again.", h.page.URL())
-	<-ctx.Done()
+	awaitStop(ctx, env, h.tracker)
 	return nil
 }

@@ -113,7 +113,9 @@ func operatorHost(folder *publish.Folder) (*network.Host, catalog.Catalog, error
 		return nil, c, err
 	}
 	c.Trackers = WithLocalAddrs(c.Trackers)
-	host, err := network.New(network.Config{Key: signer.Private(), NoRelay: true})
+	// The ticket gets the host in at a tracker that knows another signing key.
+	invite, _ := folder.Invite() // The catalogue has just been read.
+	host, err := network.New(network.Config{Key: signer.Private(), Ticket: invite.Ticket.Private(), NoRelay: true})
 	return host, c, err
 }
 

@@ -10,6 +10,6 @@
 
 **Fix.** Only the swarm can tell, so every rotation now needs the word of a tracker that has caught up before it retires the old key. We had thought that [a wrong guess](retired-key-stops-the-operator.md) cost only a warning.
 
-**Cost.** `rotate-key` waits up to 40 s for a tracker that has not caught up, as in a swarm without donors. If it gets no word, it replaces the key all the same, and says that the old one is not retired.
+**Cost.** While `host` is stopped, or the swarm has no donors, `rotate-key` gets no such word. It replaces the key all the same, and says that the old one is not retired.
 
 **Test.** `TestARotationAfterARollbackRetiresNoneOfTheSwarmsChanges`.

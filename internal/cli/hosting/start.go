@@ -110,7 +110,10 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		advertise = cmp.Or(advertise, followTracker(folder, c, listedAt, cfg))
 	}
 	addr := publish.SeedAddress(c, id, formerly, advertise)
-	cfg.Invite = c.Invite()
+	// With a ticket, a seed that the swarm does not list is still admitted, and so hears what its folder lacks.
+	if cfg.Invite, err = folder.Invite(); err != nil {
+		return nil, err
+	}
 	cfg.Hosting.TrackerMayBeLocal = true
 	cfg.Hosting.OnThisMachine = dir.HasNode(wire.Chatter, wire.Donor)
 	cfg.Hosting.Advertised = addr

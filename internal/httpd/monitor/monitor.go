@@ -59,6 +59,8 @@ func problemOf(member node.Member) string {
 	switch n := member.(type) {
 	case *node.Tracker:
 		switch split := n.Split(); {
+		case n.Replaced().Err() != nil:
+			return node.ErrReplaced.Error()
 		case n.Host().Paused():
 			return "this node is paused by its owner's settings"
 		case !n.Listed() && slices.Contains(n.Metadata().Catalog().BannedPeers, n.Self().ID):

@@ -47,8 +47,8 @@ type Invite struct {
 	// whether its catalogue or the invite is newer, and to refuse catalogues signed with older
 	// keys.
 	Epoch uint64
-	// Ticket is the private key that proves possession of a named invite, which the operator can
-	// revoke without affecting other invites. The public invite has no ticket.
+	// Ticket is the private key that proves possession of an invite, which the operator can
+	// revoke without affecting other invites. The public invite of a swarm that 9144a3cb made has none.
 	Ticket Signer
 }
 

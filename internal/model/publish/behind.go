@@ -150,11 +150,11 @@ func (f *Folder) PublishedSince(root catalog.Key, version uint64) []catalog.Mode
 	})
 }
 
-// Unconfirmed reports whether no tracker that has caught up with the swarm has the folder's catalogue.
+// Unconfirmed reports whether the folder looks restored, and no tracker that has caught up with the swarm has its catalogue.
 func (f *Folder) Unconfirmed() bool {
 	copies := f.copies()
 	ours, err := f.Catalog()
-	return err == nil && !confirms(copies, ours)
+	return err == nil && f.restoredWith(ours) != catalog.Stamp{} && !confirms(copies, ours)
 }
 
 // confirms reports whether some tracker that has heard from the swarm has exactly the catalogue c.
