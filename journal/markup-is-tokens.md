@@ -38,7 +38,7 @@ The three rules are for the real token. An opening tag that no call follows is c
 or a quotation mark closes straight after it. Each looks at the characters beside the tag.
 
 For plain text, we first meant to allow words before a call, since Qwen3's template has that form. But "A call looks like this:" is such words, and no rule tells it from "Let me see."
-So a model that is taught to call tools is now told to write nothing else. The price is that Llama's "I will look. {call}", its lists of calls and a bare name now fail, where they were made.
+So a model that is taught to call tools in plain text is now told to write nothing else. The price is that Llama's "I will look. {call}", its lists of calls and a bare name now fail, where they were made.
 `tool_choice: "required"` always gets the exact form. After `<|python_tag|>` or `<|python_end|>` the token has settled it, and other spellings of one call are still read.
 
 A model tends to repeat the tokens that it is shown. So a tag that a user, a tool or an earlier reply quotes now reaches it as ordinary text. Before, a spelled tag in a reply came back in the next turn as the real token.
@@ -61,6 +61,18 @@ A grammar of characters lets a model spell a required call, which the parser wou
 | **a control character in place of each tag** | The grammar stays one of characters. The sampler shows it that character's token in place of the tag's, and rules out ordinary tokens that have one. No family needs more than 8 of the 13 |
 
 The cost is one pass over the vocabulary at a model's first grammar. A JSON string under a grammar cannot hold a tag's token, so the model must spell it there.
+
+## What a second reading found
+
+| reply or request | what happened | now |
+|---|---|---|
+| JSON with a tool's name after a closed call | [It was made as a second call](bugs/json-after-a-call-is-made.md) | content |
+| a call, and then `</think>` that nothing opened | [The draft was made](bugs/draft-in-unopened-reasoning-is-made.md) | fails |
+| a mention of a tag that the vocabulary calls a control token | [The tag was dropped](bugs/control-tag-is-dropped-from-content.md) | shown |
+| a tool named `think` | [Stray bytes reached the model under BPE](bugs/tool-named-think-is-garbled.md) | whole |
+| an indented call in plain text | It failed, although only its white space differed | made |
+
+The stand-ins held on a generated byte-level BPE vocabulary, for six families. A model that would write a stand-in's character is refused that token, so the character never passes for a tag. No published vocabulary has been tried.
 
 ## The test models
 

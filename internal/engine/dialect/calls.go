@@ -121,11 +121,17 @@ func (d dialect) endsInACall(text string) bool {
 // readRun reads the calls that follow each other at the start of text, and returns the text after
 // them. If they are in plain text, it reads only the template's own form.
 func (d dialect) readRun(text string, tools []tool, isPlain bool) (calls []*engine.Call, rest string) {
+	closing := d.call.closing()
+	isOutsideTags := false
 	for next := text; ; {
 		call, after := d.readCall(next, tools, isPlain)
-		if call == nil {
+		written := trimLeft(next[:len(next)-len(after)])
+		isClosed := hasToken(closing) && strings.HasSuffix(written, closing)
+		// Models put several objects within one pair of tags, but JSON that no tag marks is only text.
+		if call == nil || (isOutsideTags && !isClosed && !strings.HasPrefix(written, d.call.opening())) {
 			return calls, text
 		}
+		isOutsideTags = d.calls.end == "" && (isClosed || d.start == inHeader)
 		calls = append(calls, call)
 		text = after
 		next = strings.TrimLeft(trimLeft(after), ",;")

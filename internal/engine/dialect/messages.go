@@ -116,7 +116,9 @@ func (t *Template) withNames(req engine.Request) []engine.Message {
 	}
 	messages := slices.Clone(req.Messages)
 	for i, m := range messages {
-		if m.Name != "" && !hasPlace[m.Role] {
+		// A name before such a call would show the model a form that fails its reply, or a reply that is only the name.
+		isOnlyAPlainCall := m.Content == "" && len(m.Calls) > 0 && t.callsInPlainText()
+		if m.Name != "" && !hasPlace[m.Role] && !isOnlyAPlainCall {
 			var reasoning string
 			if m.Role == "assistant" {
 				reasoning, m.Content = cutReasoning(m)
@@ -137,7 +139,11 @@ func (t *Template) instructions(req engine.Request) (paragraphs []string) {
 			paragraphs = append(paragraphs, fmt.Sprintf("### %s\nDescription: %s\nParameters: %s", tool.Name, tool.Description, tool.Parameters))
 		}
 		example := engine.Call{Name: "tool_name", Arguments: `{"parameter": "value"}`}
-		paragraphs = append(paragraphs, "To call one, write nothing but the call, in exactly this form:\n"+t.writeCalls([]engine.Call{example}))
+		how := "end your message"
+		if t.callsInPlainText() {
+			how = "write nothing but the call,"
+		}
+		paragraphs = append(paragraphs, "To call one, "+how+" in exactly this form:\n"+t.writeCalls([]engine.Call{example}))
 	}
 	if req.Schema != nil && !req.MustCall {
 		paragraphs = append(paragraphs, "Answer with JSON that matches this schema:\n"+string(req.Schema))

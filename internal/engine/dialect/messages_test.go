@@ -331,8 +331,13 @@ func TestEveryWritersNameReachesTheModel(t *testing.T) {
 		llamatest.TemplateGLM, llamatest.TemplateKimiK3, llamatest.TemplateLlama3, llamatest.TemplateLlama4, llamatest.TemplateMixtral,
 	} {
 		prompt := begin(t, llamatest.Template(t, name), req).Prompt
+		callsInPlainText := name == llamatest.TemplateLlama3 || name == llamatest.TemplateLlama4 || name == llamatest.TemplateMixtral
 		for _, m := range req.Messages[:6] {
-			if count := strings.Count(prompt, m.Name); count != 1 {
+			want := 1
+			if m.Calls != nil && callsInPlainText {
+				want = 0
+			}
+			if count := strings.Count(prompt, m.Name); count != want {
 				t.Errorf("%s has %s %d times", name, m.Name, count)
 			}
 		}

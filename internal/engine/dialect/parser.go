@@ -269,7 +269,7 @@ func (p *Parser) advance() bool {
 	p.isWrapped = found.text == p.dialect.wrapper.open
 	p.reasonsAgain = p.section == inContent && found.to == inReasoning
 	next := found.to
-	if next == afterUnopenedReasoning && !p.begun {
+	if next == afterUnopenedReasoning && p.nonEmpty&(inContent|inCalls) == 0 {
 		// The model repeats a tag that it, or its prompt, has just had.
 		next = inContent
 	}

@@ -183,10 +183,10 @@ func (r *reader) literal(text string) (ok bool) {
 }
 
 // cutWords returns text without a prefix, allowing white space before each of the prefix's tags and
-// words. If text does not begin so, it is returned as it is.
+// words, and after a brace. If text does not begin so, it is returned as it is.
 func cutWords(text, prefix string) (rest string, found bool) {
 	rest = text
-	for _, word := range words(prefix) {
+	for _, word := range words(strings.ReplaceAll(prefix, "{", "{ ")) {
 		if rest, found = strings.CutPrefix(trimLeft(rest), word); !found {
 			return text, false
 		}

@@ -45,16 +45,25 @@ func (t *Template) reserve(special []Token) {
 func isThinkTag(text string) bool { return text == "<think>" || text == "</think>" }
 
 // A quoter puts Break in the spellings of some tokens.
-type quoter struct{ *strings.Replacer }
+type quoter struct {
+	*strings.Replacer
+	// reserved breaks only those that mark messages.
+	reserved *strings.Replacer
+}
 
-func newQuoter(tokens ...[]string) quoter {
+// newQuoter returns a quoter of the reserved tokens and of some tags.
+func (t *Template) newQuoter(tags ...string) quoter {
+	return quoter{breaker(slices.Concat(t.reserved, tags)), breaker(t.reserved)}
+}
+
+func breaker(tokens []string) *strings.Replacer {
 	var pairs []string
-	for _, token := range slices.Concat(tokens...) {
+	for _, token := range tokens {
 		if _, size := utf8.DecodeRuneInString(token); size < len(token) {
 			pairs = append(pairs, token, token[:size]+Break+token[size:])
 		}
 	}
-	return quoter{strings.NewReplacer(pairs...)}
+	return strings.NewReplacer(pairs...)
 }
 
 // replyTags returns the tokens that are markup in the reply to a request. A client that names no tools may ask for calls in its own way.
@@ -69,9 +78,9 @@ func (t *Template) replyTags(req engine.Request) (tags []string) {
 
 // quoted returns a copy of a request in which no text spells a reserved token, and only instructions spell the tags of a reply.
 func (t *Template) quoted(req engine.Request) engine.Request {
-	instructions := newQuoter(t.reserved)
-	talk := newQuoter(t.reserved, t.replyTags(req))
-	results := newQuoter(t.reserved, t.replyTags(req), t.reservedInResults)
+	instructions := t.newQuoter()
+	talk := t.newQuoter(t.replyTags(req)...)
+	results := t.newQuoter(slices.Concat(t.replyTags(req), t.reservedInResults)...)
 	req.Messages = slices.Clone(req.Messages)
 	for i := range req.Messages {
 		m := &req.Messages[i]
@@ -124,13 +133,16 @@ func (q quoter) reply(m engine.Message) string {
 	if space, thought, found := strings.Cut(reasoning, "<think>"); found {
 		reasoning = space + "<think>" + q.Replace(strings.TrimSuffix(thought, "</think>")) + "</think>"
 	}
-	return reasoning + newQuoter([]string{"<think>", "</think>"}).Replace(q.Replace(answer))
+	return reasoning + breaker([]string{"<think>", "</think>"}).Replace(q.Replace(answer))
 }
 
 // name breaks the reserved tokens in a text that a template may put within a tag, as in
 // <parameter=NAME> or <NAME>. The tag's own brackets could otherwise complete one.
+//
+// A word such as "think" is left whole, although brackets would make it a tag of a reply. Its Break would come
+// first, where byte-level BPE can join it to the template's text, and it could then not be taken out.
 func (q quoter) name(name string) string {
-	enclosed := q.Replace("<" + name + ">")
+	enclosed := q.reserved.Replace("<" + q.Replace(name+">"))
 	return enclosed[1 : len(enclosed)-1]
 }
 

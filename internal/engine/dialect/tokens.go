@@ -19,8 +19,8 @@ type Token struct {
 	Text string
 	// Special means that the tokenizer finds the token by its text, before it divides the rest.
 	Special bool
-	// Control means that the token is special, and is never shown to a reader. Many vocabularies call some of their
-	// markers of messages only special, as they do runs of spaces and HTML tags.
+	// Control means that the token is special, and that the vocabulary would hide it from a reader. Many vocabularies call
+	// some of their markers of messages only special, as they do runs of spaces and HTML tags.
 	Control bool
 }
 
@@ -76,6 +76,12 @@ func (d dialect) marked() dialect {
 	return d.replaced(pairs)
 }
 
+// callsInPlainText reports whether the model has no token in the markup of a call, so that no words may stand beside one.
+func (d dialect) callsInPlainText() bool {
+	d = d.marked()
+	return !hasToken(d.calls.open + string(d.call))
+}
+
 // replaced returns a copy of the dialect whose markup has the second text of each pair in place of the first.
 func (d dialect) replaced(pairs []string) dialect {
 	replacer := strings.NewReplacer(pairs...)
@@ -100,7 +106,8 @@ type marker struct {
 // next returns the text that a token adds.
 func (m *marker) next(token Token) string {
 	isTag := token.Special && slices.ContainsFunc(m.tags, func(tag Token) bool { return tag.ID == token.ID })
-	isControl := token.Control && token.Text != ""
+	// Vocabularies differ on whether a tag such as <think> is a control token. Where it is no markup, a reader must see it.
+	isControl := token.Control && token.Text != "" && (!isTag || barredTag.MatchString(token.Text))
 	if !isTag && !isControl {
 		var whole string
 		whole, m.partial = engine.WholeRunes(m.partial + token.Text)

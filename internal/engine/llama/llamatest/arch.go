@@ -148,7 +148,20 @@ func (b *builder) tokenizer() {
 			types = append(types, normal)
 		}
 	}
-	b.put("tokenizer.ggml.model", "llama")
+	if b.BPE {
+		for i, kind := range types {
+			if kind == byteToken {
+				tokens[i] = string([]byte{byte(i - firstByteToken)})
+				types[i] = normal
+			}
+			if types[i] == normal {
+				tokens[i] = inBPE(strings.ReplaceAll(tokens[i], "▁", " "))
+			}
+		}
+		tokens[firstByteToken+256] = b.describeBPE()
+	} else {
+		b.put("tokenizer.ggml.model", "llama")
+	}
 	b.put("tokenizer.ggml.tokens", tokens)
 	b.put("tokenizer.ggml.token_type", types)
 	b.put("tokenizer.chat_template", cmp.Or(b.Template, chatTemplate))

@@ -54,6 +54,8 @@ type Model struct {
 	Says string
 	// Tags lists further special tokens of the vocabulary.
 	Tags []string
+	// BPE makes the vocabulary one of byte-level BPE, as most large models have, and not SentencePiece.
+	BPE bool
 	// Metadata holds extra entries to add to the model's generated metadata.
 	Metadata gguf.Metadata
 
