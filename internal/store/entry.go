@@ -44,6 +44,8 @@ type entry struct {
 
 	have  manifest.ChunkSet
 	state state
+	// unverified holds the chunks that KeepUnverified has saved. If there are any, the entry is abandoned and have is empty.
+	unverified manifest.ChunkSet
 	// renamed means that the file has its final name. Changing it requires Store.namesMu as well as
 	// Store.mu.
 	renamed bool

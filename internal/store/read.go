@@ -43,7 +43,7 @@ func (s *Store) Read(slice manifest.Slice, buf []byte) ([]byte, error) {
 func (s *Store) use(slice manifest.Slice, need manifest.ChunkSet, f func(*handle) error) error {
 	s.mu.Lock()
 	e, err := s.index.find(slice.Hash)
-	if err == nil && (!sameShape(e.slice, slice) || !need.Minus(e.have).Empty()) {
+	if err == nil && (!sameShape(e.slice, slice) || !e.unverified.Empty() || !need.Minus(e.have).Empty()) {
 		err = ErrMissing
 	}
 	if err != nil {

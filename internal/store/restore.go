@@ -61,11 +61,14 @@ func (s *Store) restore() error {
 		var err error
 		if s.index.entries[slice.Hash] == nil {
 			e.have, err = intactChunks(s.disk, slice)
+			if e.have.Empty() {
+				e.unverified = unverifiedChunks(s.disk, slice)
+			}
 		}
 		switch {
 		case err != nil:
 			s.opts.Log.Warn("an unfinished slice cannot be read, so its file is left for a later start", "err", err)
-		case e.have.Empty():
+		case e.have.Empty() && e.unverified.Empty():
 			s.unlink(e.name())
 		case e.have == allChunks(slice):
 			s.commits.enqueueLocked(e)

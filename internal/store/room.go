@@ -155,12 +155,17 @@ func (s *Store) Abandon(h manifest.Hash) {
 		if e.have.Empty() {
 			return []*entry{e}
 		}
-		s.index.setState(e, abandoned)
-		if kept := &s.index.byState[abandoned].order; kept.Len() > maxAbandoned {
-			return []*entry{kept.Front().Value.(*entry)}
-		}
-		return nil
+		return s.index.abandon(e)
 	})
+}
+
+// abandon makes e the newest of the abandoned entries, and returns any that must be dropped because there are too many.
+func (x *index) abandon(e *entry) []*entry {
+	x.setState(e, abandoned)
+	if kept := &x.byState[abandoned].order; kept.Len() > maxAbandoned {
+		return []*entry{kept.Front().Value.(*entry)}
+	}
+	return nil
 }
 
 // SetObsolete marks or unmarks a whole slice as obsolete. An obsolete slice can still be read, but
@@ -390,5 +395,5 @@ func (s *Store) makeRoomSparing(need room, evict bool, spared func(manifest.Hash
 // writtenBytes estimates the disk space that a slice's file takes. The file is sparse, so only the
 // chunks written so far count.
 func (e *entry) writtenBytes() int64 {
-	return min(int64(e.have.Len())*int64(e.slice.ChunkBytes), int64(e.slice.Bytes))
+	return min(int64(e.have.Union(e.unverified).Len())*int64(e.slice.ChunkBytes), int64(e.slice.Bytes))
 }

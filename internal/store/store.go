@@ -12,6 +12,7 @@
 // cannot pass off a wrong byte.
 //
 // A slice can also stay in a file that the user already has: see Link.
+// Chunks that cannot be verified yet may wait on the disk, where no read finds them: see KeepUnverified.
 // Two stores on one disk can share a slice's file: see Adopt.
 //
 // An Origin serves the same slices straight from the operator's GGUF files.

@@ -23,7 +23,7 @@ func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.drop(func() []*entry {
-		if e := s.index.entries[slice.Hash]; e != nil && e.state == abandoned && !sameShape(e.slice, slice) {
+		if e := s.index.entries[slice.Hash]; e != nil && e.state == abandoned && (!sameShape(e.slice, slice) || !e.unverified.Empty()) {
 			return []*entry{e}
 		}
 		return nil

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -10,8 +11,8 @@ import (
 )
 
 // A web server sends no chunk hashes, so its chunks wait in memory until a peer sends the hashes, or the whole slice has arrived.
-// The scheduler counts waiting chunks as received, so that it does not ask for them again. They reach the disk, an engine
-// or a peer only once they have been verified.
+// The scheduler counts waiting chunks as received, so that it does not ask for them again. They reach an engine
+// or a peer only once they have been verified. File unverified.go keeps them when a download stops.
 
 // assembly holds the unverified chunks that a web server has sent of one slice. The Exchange's lock guards it until it is sealed.
 type assembly struct {
@@ -21,6 +22,25 @@ type assembly struct {
 	// sealed means that the chunks that a web server has sent of this slice are being verified and stored, so no more may be
 	// added.
 	sealed bool
+	// spoilt means that the server has sent wrong bytes, so these chunks are not worth saving.
+	spoilt bool
+
+	// restored means that some chunks are from an earlier attempt, so a mismatch says nothing of the server as it is now.
+	restored bool
+	// heldAsks are the asks that wait while those chunks are being read. It is nil at any other time.
+	heldAsks []wire.Ask
+	// unsaved has the chunks that are about to be saved, by number, and endSaveDelay makes that happen now.
+	unsaved      map[int][]byte
+	endSaveDelay context.CancelFunc
+	// evicts means that other slices may be deleted to make room for the saved chunks.
+	evicts bool
+}
+
+// newAssembly begins a slice's assembly. It runs under the lock.
+func (l *webLink) newAssembly(ref manifest.Ref) *assembly {
+	a := &assembly{Assembly: webseed.NewAssembly(l.model.Slice(int(ref.Index))), from: l}
+	l.x.assemblies[ref] = a
+	return a
 }
 
 // Arrived implements webseed.Receiver.
@@ -72,8 +92,7 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 			return
 		}
 		if a == nil {
-			a = &assembly{Assembly: webseed.NewAssembly(l.model.Slice(c.Slice))}
-			x.assemblies[m.Ref] = a
+			a = l.newAssembly(m.Ref)
 		}
 		ticks := 0
 		if l.server.mismatches == 0 {
@@ -84,14 +103,18 @@ func (l *webLink) assemble(m *wire.Chunks, c webseed.Chunk) (taken bool) {
 		a.have = a.have.Union(m.Set())
 		x.sched.FromWeb.Arrived(m.Ref, m.Set(), m.HeldMs, true)
 		if !a.Add(c, sum) {
+			x.saveSoon(m.Ref, a, c.Number, c.Data)
 			return
 		}
 		var err error
 		hashes, err = a.Hashes()
 		whole = err == nil
-		if whole {
+		switch {
+		case whole:
 			l.server.sliceVerified()
-		} else {
+		case a.restored:
+			x.discardAssembly(m.Ref)
+		default:
 			l.sentWrongBytes(m.Ref, err)
 		}
 	})
@@ -122,10 +145,10 @@ func (x *Exchange) storeAssembly(ref manifest.Ref) {
 	}
 	x.do(func() {
 		if x.assemblies[ref] == a {
-			delete(x.assemblies, ref)
+			x.endAssembly(ref)
 		}
 		x.recheck(x.models[ref.Model].Slice(int(ref.Index)).Hash)
-		if mismatch != nil {
+		if mismatch != nil && !a.restored {
 			a.from.sentWrongBytes(ref, mismatch)
 		}
 	})
@@ -136,10 +159,17 @@ func (x *Exchange) storeAssembly(ref manifest.Ref) {
 func (x *Exchange) discardAssemblies(model manifest.ModelID) {
 	for ref, a := range x.assemblies {
 		if ref.Model == model && !a.sealed {
-			delete(x.assemblies, ref)
-			x.sched.Lost(ref, manifest.ChunkSet{})
+			x.discardAssembly(ref)
 		}
 	}
+}
+
+// discardAssembly drops a slice's unverified chunks, from the disk too. It runs under the lock.
+func (x *Exchange) discardAssembly(ref manifest.Ref) {
+	x.assemblies[ref].spoilt = true
+	x.endAssembly(ref)
+	x.cfg.Store.DropUnverified(x.models[ref.Model].Slice(int(ref.Index)).Hash)
+	x.sched.Lost(ref, manifest.ChunkSet{})
 }
 
 // assembled returns the chunks of a slice that wait in memory. It runs under the lock.

@@ -53,7 +53,7 @@ func (x effects) Forget(ref manifest.Ref) {
 		x.cfg.Store.Abandon(in.hashes.Slice().Hash)
 	}
 	delete(x.incoming, ref)
-	delete(x.assemblies, ref)
+	x.endAssembly(ref)
 }
 
 func (x effects) Dial(p wire.Peer, allowRelay bool) {

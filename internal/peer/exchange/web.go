@@ -91,7 +91,7 @@ func (x webServers) Dial(model manifest.ModelID) {
 }
 
 func (x webServers) Request(model manifest.ModelID, r *wire.Request) {
-	x.web[model].link.session.Request(r)
+	x.web[model].link.request(r)
 }
 
 func (x webServers) Ping(model manifest.ModelID) {
