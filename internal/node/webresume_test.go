@@ -94,7 +94,8 @@ func TestAStoppedDownloadFromTheWebResumes(t *testing.T) {
 			must(synth.Generate(path, spec))
 			file, err := os.ReadFile(path)
 			must(err)
-			s := nodetest.Publish(t, path, publish.Options{Name: "m", ChunkBytes: chunkBytes})
+			// The seed is slow, or it might send all that it was first asked for before the chatter could cancel any of that.
+			s := nodetest.Publish(t, path, publish.Options{Name: "m", ChunkBytes: chunkBytes}, func(c *node.Config) { c.UpBytesPerS = sliceBytes / 3 })
 			must(s.Operator.AddURL(s.Model, "http://site.invalid/m.gguf"))
 			s.Await("the seed has let go of the file", func() bool {
 				entry, _ := s.Tracker.Metadata().Catalog().Model(s.Model.ID())
@@ -139,7 +140,7 @@ func TestAStoppedDownloadFromTheWebResumes(t *testing.T) {
 			if test.peerFinishes {
 				_, err := s.Operator.Publish(t.Context(), path, publish.Options{Name: "m", ChunkBytes: chunkBytes})
 				must(err)
-				site.serve(file, 0)
+				site.serve(nil, 0)
 			}
 			if test.restarts {
 				chatter = s.StartChatter(cfg)
