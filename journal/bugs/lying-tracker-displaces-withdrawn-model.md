@@ -14,6 +14,6 @@ If none does, the order fails, and the donor stops offering that room for a whil
 Keeping every retired copy for the week would have been simpler. But trusted donors fill their disks with spare copies, so a new version would then have found no room at all.
 
 **Cost.** For a week, one copy of a retired model takes room that the listed ones may need, for repair too. That adds up if models are replaced often, so [a long storm may need a `discard`](storm-discards-before-its-timed-trials.md). A copy that displaces a retired slice waits for a witness, which reads at most 10 slices or 20 MB a second for one network after the first 512. That [can slow a repair](retired-room-slows-repair.md).
-The catalogue has a new field, `discard_in`, while that command holds. A donor of an earlier build still deletes with no witness. Where nobody is enrolled, [the witness may be a stranger](stranger-witnesses-a-retired-models-deletion.md).
+The catalogue has a new field, `discard_in`, while that command holds. A donor of an earlier build still deletes with no witness. The witness [must now be an anchor](stranger-witnesses-a-retired-models-deletion.md). That may be the seed, so while the operator has the file, a lying tracker can clear the donors of that version.
 
 **Test.** `TestALyingLeaderDisplacesNoWithdrawnModel` and `TestOnlyTheOperatorGivesUpARetiredModelsLastCopies`. `TestARetiredModelMakesWayWithAllButItsLastCopies` guards the other side.

@@ -10,6 +10,6 @@
 
 **Fix.** Donors do not refuse under a catalogue that the old program has signed. [Under a later one they do](lying-tracker-evicts-last-copies.md).
 
-**Cost.** Under such a catalogue, strangers can have copies evicted as before, unless donors are enrolled.
+**Cost.** Under such a catalogue, strangers can have copies evicted as before, unless donors are enrolled, but only while [a seed or a web server proves the slice too](../whom-to-trust.md#every-deletion-needs-an-anchor).
 
 **Test.** `TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted`.

@@ -1,11 +1,14 @@
 package donor_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
@@ -157,7 +160,7 @@ func TestAReplacedVersionMakesWayOnTheSeedsProofAndItsLastDonatedCopiesGoLast(t 
 			s.AwaitRest(s.Trackers[0], len(donors), 1)
 			must(t, s.Folder.TrustEveryone(trusted))
 
-			awaitCopiesOrLack(s, s.PublishAs("small", "m", 4), false)
+			awaitCopiesOrLack(s, s.PublishAs("small", "m", 8), false)
 			if lost := lostSlices(old, donors); lost > 0 {
 				t.Errorf("%d of the replaced version's slices have left the donors, beside spare copies", lost)
 			}
@@ -255,5 +258,36 @@ func TestAForcedCapTakesAListedModelsSpareCopiesBeforeARetiredOnesLast(t *testin
 	d.Donor.Force(t.Context())
 	if held := len(kept(d, old)); held < old.Len() || d.Donor.ExcessBytes() > 0 {
 		t.Errorf("it kept %d of %d last copies, and is %d bytes over its cap", held, old.Len(), d.Donor.ExcessBytes())
+	}
+}
+
+func TestASeedsProofsCountAgainstItsCapOnUpload(t *testing.T) {
+	t.Parallel()
+	s, m, donors := full(t, 1)
+	never := func() bool { return false }
+	none := func(manifest.Hash) bool { return false }
+	twoProofs := rate.NewLimiter(1, 6000)
+	audit.Serve(s.Seed.Host, s.Seed.Metadata, s.Seed.Holdings, audit.Node{Keeper: never, Checking: never, Deleting: none, Dropped: none, Upload: twoProofs})
+	claim := audit.Claim{Peer: s.Seed.Host.Self(), Samples: slices.Repeat([]audit.Sample{{Ref: m.Ref(1), Slice: m.Slice(1)}}, wire.MaxSpots)}
+	if testimony, err := donor.ExamineWitness(donors[0].Donor, t.Context(), claim); err == nil || len(testimony.Proved) > 2 {
+		t.Errorf("it sent %d proofs", len(testimony.Proved))
+	}
+}
+
+func TestOnlyADonorSaysWhichRetiredSlicesItKeeps(t *testing.T) {
+	t.Parallel()
+	s, old, asker, other := twoWithAWithdrawnModel(t)
+	other.Store.Remove(old.Slice(3).Hash)
+	indexes, err := audit.Inventory(t.Context(), asker.Host, other.Host.Self(), old)
+	if err != nil || len(indexes) != old.Len()-1 || slices.Contains(indexes, 3) {
+		t.Errorf("it lists %v: %v", indexes, err)
+	}
+	chatter := s.Add(wire.Chatter, 1).Start()
+	s.Await("the chatter answers", func() bool {
+		_, err = audit.Inventory(t.Context(), asker.Host, chatter.Host.Self(), old)
+		return err == nil || errors.Is(err, wire.ErrMalformed)
+	})
+	if err == nil {
+		t.Error("a chatter has listed its slices")
 	}
 }

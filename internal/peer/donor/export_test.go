@@ -16,7 +16,6 @@ var (
 	Sweep = (*Donor).sweep
 
 	ExamineWitness = (*Donor).examineWitness
-	OnAnchorsProof = (*Donor).onAnchorsProof
 	TrimObsolete   = (*Donor).trimObsolete
 	Space          = (*Donor).space
 )

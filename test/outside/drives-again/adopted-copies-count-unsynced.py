@@ -17,6 +17,7 @@ def sh(*args):
 
 def scenario():
     swarm = Swarm(m=generate("m", 3, 30, 1, "--dense", "40kB")).start("--unpaced")
+    swarm.operator.do("enrol", "--everyone")  # Otherwise no donor is a witness.
     mover, leaver = swarm.member("mover"), swarm.member("leaver").donate("20MB")
     need(lambda: swarm.least("m") == 1, 90, "a copy")
     mover.do("pull", "m", "--all")

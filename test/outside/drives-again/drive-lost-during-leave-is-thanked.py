@@ -10,6 +10,7 @@ import lib
 
 def scenario():
     swarm = Swarm(m=generate("m", 3, 30, 2, "--dense", "40kB")).start("--unpaced")
+    swarm.operator.do("enrol", "--everyone")  # Otherwise no donor is a witness.
     leaver, drive = swarm.member("leaver"), f"{ROOT}/drive"
     folder = f"{leaver.dir}/donor/slices"
     tmpfs(drive, "100m")

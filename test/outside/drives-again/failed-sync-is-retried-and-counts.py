@@ -16,6 +16,7 @@ def sh(*args):
 
 def scenario():
     swarm = Swarm(m=generate("m", 3, 30, 1, "--dense", "40kB")).start("--unpaced")
+    swarm.operator.do("enrol", "--everyone")  # Otherwise no donor is a witness.
     mover, leaver = [swarm.member(name).donate("20MB", "--headroom", "1MB") for name in ("mover", "leaver")]
     need(lambda: swarm.least("m") == 2, 90, "two copies")
     read = lambda d, n: subprocess.run(["cat", f"{d.dir}/donor/slices/{n}"], capture_output=True).stdout

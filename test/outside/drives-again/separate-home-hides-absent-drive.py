@@ -12,6 +12,7 @@ import lib
 
 def scenario():
     swarm = Swarm(first=generate("first", 1, 8, 1, "--dense", "21kB")).start("--unpaced")
+    swarm.operator.do("enrol", "--everyone")  # Otherwise no donor is a witness.
     if not CONTROL:
         tmpfs(f"{ROOT}/heir", "100m")
     heir, point = swarm.member("heir"), f"{ROOT}/mnt"

@@ -17,6 +17,7 @@ def sh(*args):
 def scenario():
     model = generate("m", 3, 30, 1, "--dense", "40kB")
     swarm = Swarm(m=model).start("--unpaced")
+    swarm.operator.do("enrol", "--everyone")  # Otherwise no donor is a witness.
     mover, leaver = [swarm.member(name).donate("20MB", "--headroom", "1MB") for name in ("mover", "leaver")]
     need(lambda: swarm.least("m") == 2, 90, "two copies")
     names = leaver.slices()

@@ -10,6 +10,7 @@ import lib
 
 def scenario():
     swarm = Swarm().start("--unpaced")
+    swarm.operator.do("enrol", "--everyone")  # Otherwise no donor is a witness.
     heir, point = swarm.member("heir"), f"{ROOT}/mnt"
     mount = lambda: subprocess.run(["mount", "--bind", f"{ROOT}/drive", point], check=True)
     tmpfs(f"{ROOT}/drive", "100m")

@@ -10,6 +10,7 @@ from lib import *
 
 def scenario():
     swarm = Swarm(first=generate("first", 1, 8, 1, "--dense", "21kB")).start("--unpaced")
+    swarm.operator.do("enrol", "--everyone")  # Otherwise no donor is a witness.
     moved, leaver, drive = swarm.member("moved"), swarm.member("leaver").donate("20MB"), f"{ROOT}/drive"
     tmpfs(drive, "100m")
     os.makedirs(f"{drive}/slices"), os.makedirs(f"{moved.dir}/donor")

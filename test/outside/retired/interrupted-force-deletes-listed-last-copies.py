@@ -22,6 +22,7 @@ def scenario():
     swarm.publish("old", old)
     time.sleep(3)
     rest("old")
+    os.remove(old)  # Otherwise the seed has a copy too.
     swarm.operator.do("withdraw", "old")
     time.sleep(6)
     swarm.seed.stop()

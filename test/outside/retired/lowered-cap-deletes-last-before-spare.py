@@ -12,6 +12,8 @@ def scenario():
     old = generate("old", 4, 30, 1, "--dense", "40kB")
     size = os.path.getsize(old)
     swarm = Swarm(old=old).start()
+    if CONTROL:
+        swarm.operator.do("enrol", "--everyone")  # Otherwise no donor is a witness.
     big = swarm.member("big", ip="127.9.1.1").donate(int(size * 1.05))
     small = swarm.member("small", ip="127.9.2.1").donate(int(size * 0.6))
     need(lambda: swarm.least("old") >= 1 and swarm.status()["at_rest"], 90, "rest")

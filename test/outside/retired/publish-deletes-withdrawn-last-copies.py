@@ -13,12 +13,14 @@ def scenario():
     old, second = generate("old", 2, 50, 1, "--dense", "40kB", "--slice", "100kB"), generate("second", 2, 60, 2, "--dense", "40kB", "--slice", "100kB")
     third = generate("third", *((2, 50) if CONTROL else (60, 250)), 3, "--dense", "40kB", "--slice", "2kB")
     swarm = Swarm(old=old).start()
+    swarm.operator.do("enrol", "--everyone")  # Otherwise no donor is a witness.
     donors = [swarm.member(f"d{i}", ip=f"127.9.{i + 1}.1") for i in range(4)]
     for d in donors:
         tmpfs(d.dir, 12500000)
         d.donate("12MB", "--headroom", "2MB")
     need(lambda: swarm.least("old") >= 3, 90, "three copies")
     names = set().union(*[d.slices() for d in donors])
+    os.remove(old)  # Otherwise the seed has a copy too.
     swarm.operator.do("withdraw", "old")
     swarm.publish("second", second)
     need(lambda: swarm.status().get("lack", {}).get("bytes") and not swarm.status().get("orders"), 120, "full disks")

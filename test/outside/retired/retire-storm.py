@@ -31,7 +31,12 @@ def scenario():
         n.busy = threading.Lock()
     need(lambda: min(swarm.least("a"), swarm.least("b")) >= 3, 90, "three copies")
 
+    links = {}  # The file of a retired version is deleted, or the seed would have a copy too.
+
     def hashes(path, name):
+        links[name] = f"{ROOT}/{name}-{time.time_ns()}.gguf"
+        os.link(path, links[name])
+        path = links[name]
         raw = open(f"{swarm.operator.dir}/operator/models/{swarm.publish(name, path)['manifest']}.manifest", "rb").read().split(b"\n", 2)[2]
         return {raw[i:i + 32].hex() for i in range(0, len(raw), 32)}
     listed = dict(a=hashes(files[0], "a"), b=hashes(files[1], "b"))
@@ -87,6 +92,8 @@ def scenario():
         if time.time() > change:
             change, name = time.time() + rng.uniform(15, 35), rng.choice("ab")
             old = listed.pop(name, set())
+            if old:
+                os.remove(links.pop(name))
             retired_at.update(dict.fromkeys(old, time.time()))
             if old and rng.random() < 0.25:
                 swarm.operator.do("withdraw", name)

@@ -9,9 +9,11 @@ def scenario():
     rng = random.Random(sys.argv[1])
     a, b, c = (generate(f"m{n}", 4, 30, n, "--dense", "40kB") for n in (1, 2, 3))
     swarm = Swarm(a=a, b=b).start("--unpaced")
+    swarm.operator.do("enrol", "--everyone")  # Otherwise no donor is a witness.
     donors = [swarm.member(f"d{i}", ip=f"127.19.{i + 1}.1").donate(os.path.getsize(a) * 5) for i in range(6)]
     need(lambda: min(swarm.least("a"), swarm.least("b")) >= 3, 90, "three copies")
     names = set().union(*[d.slices() for d in donors])
+    os.remove(a), os.remove(b)  # Otherwise the seed has a copy too.
     swarm.operator.do("withdraw", "a"), swarm.publish("b", c)
     time.sleep(rng.choice([0.5, 5]))
     for d in donors:

@@ -10,10 +10,12 @@ from lib import *
 
 
 def scenario():
-    swarm = Swarm(m=generate("m", 2, 10, 1)).start()
+    path = generate("m", 2, 10, 1)
+    swarm = Swarm(m=path).start()
     donor = swarm.member("donor").donate("50MB")
     need(lambda: swarm.least("m") >= 1, 60, "one copy")
     names, name = donor.slices(), "other" if CONTROL else "m"
+    os.remove(path)  # Otherwise the seed has a copy too.
     swarm.operator.do("withdraw", "m")
     time.sleep(2)
     swarm.publish(name, generate("other", 1, 4, 2))

@@ -10,10 +10,12 @@ from lib import *
 
 
 def scenario():
-    swarm = Swarm(m=generate("m", 2, 10, 1), other=generate("other", 1, 4, 2)).start()
+    path = generate("m", 2, 10, 1)
+    swarm = Swarm(m=path, other=generate("other", 1, 4, 2)).start()
     donor = swarm.member("donor").donate("50MB")
     need(lambda: min(swarm.least("m"), swarm.least("other")) >= 1, 60, "one copy")
     slices = swarm.model("m")["slices"]
+    os.remove(path)  # Otherwise the seed has a copy too.
     swarm.operator.do("withdraw", "m")
     swarm.operator.do("rotate-key", *["--stolen"] * (not CONTROL))
     time.sleep(3)

@@ -13,12 +13,14 @@ from liar import start_liar
 def scenario():
     first, old = generate("first", 4, 25, 1, "--dense", "40kB"), generate("old", 2, 20, 2, "--dense", "40kB")
     swarm = Swarm(old=old).start()
+    swarm.operator.do("enrol", "--everyone")  # Otherwise no donor is a witness.
     start_liar(swarm)
     small = [swarm.member(f"small{i}").donate(int(os.path.getsize(old) * 1.05)) for i in range(3)]
     need(lambda: swarm.least("old") >= 3, 60, "three copies of the old model")
     names = small[0].slices()
     for d in small:
         d.do("config", "no-idle-fetch", "true")  # They take nothing while the other model gets its copies.
+    os.remove(old)  # Otherwise the seed has a copy too.
     swarm.operator.do("withdraw", "old")
     swarm.publish("first", first)
     large = [swarm.member(f"large{i}").donate(os.path.getsize(first) * 4) for i in range(3)]
