@@ -94,7 +94,12 @@ So it stops reporting just those slices that are to go and that have exactly two
 By default every deletion now waits for the seed, which read 20 MB or ten slices a second for one network. That is 42 minutes for 50 GB. It now reads 512 MB or 128 slices.
 One donor left a swarm of one seed, on loopback, on four cores of a busy machine. Each run was cut off after 120 s.
 
-MEASURED
+| `leave`, two runs each | 9144a3cb | now |
+|---|---|---|
+| 642 slices of 2.5 MB | 80 s, 81 s | 4 s, 5 s |
+| 6,200 slices of 20 kB | 1,683 and 1,668 deleted in 120 s | all in 46 s, 44 s |
+
+The first fits the 4 GB that a seed reads at once. The second shows the steady limit, at which 50 GB in slices of 2.5 MB would take under three minutes, if the disk keeps up.
 
 The limit is also what a stranger can use up: 3 Mbit/s of the seed's uplink from one network, and much of a disk's speed. So a seed's proofs now count against its `max-upload`.
 We thought of a high limit only while the seed is idle, but a seed is busiest just after a replacement, when donors need the old version's room.

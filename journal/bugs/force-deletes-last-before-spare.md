@@ -9,7 +9,7 @@
 **Cause.** A forced deletion took retired slices in the order of a list.
 
 **Fix.** It first deleted those for which it found a witness within 5 s, and then the rest as before. That held only for small models, since a witness reads ten slices a second after the first 512:
-with 761 spare slices and 40 last copies, FORCELOST of the last copies still went. It also took a retired version's last copies before a listed model's spare ones.
+with 761 spare slices and 40 last copies, 36 of the last copies still went. It also took a retired version's last copies before a listed model's spare ones.
 
 Now it also asks the other donors which slices of that version they keep, which takes one round trip for each. The order is: a retired version's spare copies, listed slices that two other donors have,
 a retired version's last copies, listed slices with any other holder, and the listed last copies. A tracker's time to answer is counted for each lookup, where all of them together had 3 s.
