@@ -92,7 +92,8 @@ func TestAWebOriginIsAnAnchorOnlyForTheSlicesThatItServesRight(t *testing.T) {
 			wrong = append(wrong, m.Slice(i).Hash)
 		}
 	}
-	sentBefore := s.web.sentBytes()
+	sentBefore, countedBefore := s.web.sentBytes(), d.on.config().Traffic.ReceivedBytes
+	d.on.run("config", "max-download", "500kB")
 	d.on.run("config", "disk", share(0.1)) // That is less than the wrong slices take.
 	eventually(t, "it has deleted all that it may", func() bool {
 		return strings.Contains(d.stderr.String(), "no other copy") && len(d.on.slices(wire.Donor)) <= len(wrong)
@@ -101,7 +102,9 @@ func TestAWebOriginIsAnAnchorOnlyForTheSlicesThatItServesRight(t *testing.T) {
 	if len(kept) < len(wrong) || slices.ContainsFunc(kept, func(f store.File) bool { return !slices.Contains(wrong, f.Slice.Hash) }) {
 		t.Errorf("it kept %d slices, and not just the %d that the server sends wrong", len(kept), len(wrong))
 	}
-	if sent := s.web.sentBytes() - sentBefore; sent > modelBytes*11/10 {
+	sent := s.web.sentBytes() - sentBefore
+	eventually(t, "the download has been counted", func() bool { return d.on.config().Traffic.ReceivedBytes-countedBefore >= sent })
+	if sent > modelBytes*11/10 {
 		t.Errorf("it downloaded %d bytes, so it asked for wrong slices again", sent)
 	}
 
