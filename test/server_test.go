@@ -4,7 +4,6 @@ package test
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -13,7 +12,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -145,11 +143,9 @@ func TestTheSeedAnnouncesNoReplacementWhoseFileIsAway(t *testing.T) {
 	eventually(t, "the seed has missed the file", func() bool { return strings.Contains(seed.stderr.String(), "cannot open the files") })
 	s.operator.run("ban", "198.51.100.0/24")
 	eventually(t, "the tracker has the ban", func() bool { return len(s.heard(s.operator, wire.Tracker).BannedNetworks) == 1 })
-	var err error
 	if listed() {
-		err = errors.New("the swarm has been told of a version that nobody can serve")
+		t.Error("the swarm has been told of a version that nobody can serve")
 	}
-	knownbug.Shows(t, "seed-announces-a-version-whose-file-is-away", err)
 	check(t, os.Rename(file+".away", file))
 	eventually(t, "the new version is announced", listed)
 }

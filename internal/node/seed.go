@@ -79,12 +79,14 @@ func (s *Seed) serve(snapshot publish.Snapshot) error {
 		s.log.Warn("the seed cannot record its models' files, so after a restart it may not prove a retired version to donors that need its room", "error", err)
 	}
 	errs := []error{s.origin.Set(sources...)}
-	_, err := s.metadata.Offer(snapshot.Envelope, manifests...)
-	errs = append(errs, err)
+	envelope, waiting := s.operator.WithCopies(s.swarmsCatalogs).Servable(snapshot, s.Self().ID)
+	_, err := s.metadata.Offer(envelope, manifests...)
+	errs = append(errs, waiting, err)
 	// The seed may have had this catalogue already, from a peer, but not its manifests.
 	for _, m := range manifests {
-		_, err := s.metadata.Add(m.Raw())
-		errs = append(errs, err)
+		if _, err := s.metadata.Add(m.Raw()); waiting == nil {
+			errs = append(errs, err)
+		}
 	}
 	s.pauseIfDue()
 	s.log.Info("the seed is serving the models in its catalogue", "version", snapshot.Catalog.Version, "models", len(snapshot.Sources))

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -108,6 +109,25 @@ func askCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Si
 	}
 	visits.Wait()
 	return heard, nil
+}
+
+// swarmsCatalogs returns the seed's own copy of the catalogue, and those of the trackers that answer.
+func (s *Seed) swarmsCatalogs() []publish.Copy {
+	const dialTimeout = 3 * time.Second
+	var heard Heard
+	if signer, err := s.operator.Signer(); err == nil && !s.host.Paused() {
+		ctx, cancel := context.WithCancel(s.ctx)
+		defer cancel()
+		go cancelAtPause(ctx, cancel, s.host)
+		invite := s.cfg.Invite
+		invite.Trackers = WithLocalAddrs(s.metadata.Trackers())
+		heard, _ = AskReachableCatalogs(ctx, invite, signer, dialTimeout) // A machine that cannot open a socket hears nothing.
+	}
+	copies := []publish.Copy{{Envelope: s.metadata.Envelope()}}
+	for _, envelope := range heard.Envelopes {
+		copies = append(copies, publish.Copy{Envelope: envelope})
+	}
+	return copies
 }
 
 // OfferCatalog sends a signed catalogue of the given version to the invite's trackers, without joining the swarm.

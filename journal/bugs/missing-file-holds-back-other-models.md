@@ -8,8 +8,6 @@
 
 **Cause.** A fix let the seed sign an interim catalogue, which holds back every replacement.
 
-**Fix.** The fix of [the version whose file is away](seed-announces-a-version-whose-file-is-away.md) is undone.
-
-**Cost.** That lesser bug is open again.
+**Fix.** A seed [holds back](seed-announces-a-version-whose-file-is-away.md) only the models whose files are away.
 
 **Test.** The script of this name.

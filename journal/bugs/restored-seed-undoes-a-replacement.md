@@ -8,8 +8,6 @@
 
 **Cause.** That of [the second seed](second-seed-undoes-a-replacement.md).
 
-**Fix.** The fix of [the version whose file is away](seed-announces-a-version-whose-file-is-away.md) is undone.
-
-**Cost.** That lesser bug is open again.
+**Fix.** A seed [holds a version back](seed-announces-a-version-whose-file-is-away.md) only if its operator's folder is no copy, and has no record of announcing it.
 
 **Test.** The script of this name.

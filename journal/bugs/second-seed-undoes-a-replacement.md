@@ -8,8 +8,6 @@
 
 **Cause.** A fix let the seed sign an interim catalogue, and it took its own saved catalogue for the swarm's.
 
-**Fix.** The fix of [the version whose file is away](seed-announces-a-version-whose-file-is-away.md) is undone.
-
-**Cost.** That lesser bug is open again.
+**Fix.** A seed [holds a version back](seed-announces-a-version-whose-file-is-away.md) only if it is the swarm's only seed.
 
 **Test.** The script of this name.

@@ -13,10 +13,16 @@ import (
 // Interim then signs a catalogue that has every other change, but the trackers' versions of those models, and
 // returns their names too. The folder's catalogue is signed again to descend from it, and waits for the seed.
 func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
+	return f.interim(func(catalog.Model) bool { return true })
+}
+
+// interim is like Interim, but holds back only the models for which mayHoldBack returns true.
+func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte, heldBack []string, _ error) {
 	copies := f.copies()
 	err := f.commit(catalog.CheckRewritable, func(d *draft) error {
 		envelope = d.parentEnvelope
-		theirs := newestOf(copies, d.Root)
+		newest := newestOf(copies, d.Root)
+		theirs := newest.Catalog
 		if !slices.Contains(d.parent.Ancestors, theirs.Stamp()) || lacksTheft(theirs.Charter, d.Charter) {
 			return errUnchanged
 		}
@@ -27,12 +33,19 @@ func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
 			// A version that this folder has never listed is one that CatchUp has dismissed.
 			wasOurs := slices.ContainsFunc(f.entriesOf(d.parent, m.Name), func(entry catalog.Model) bool { return entry.Manifest == served.Manifest })
 			withdrawn := !d.HasSuccessor(m.Name, served.Manifest, theirs.Version)
-			if wasOurs && !withdrawn && !slices.ContainsFunc(copies, func(c Copy) bool { return c.Lists(d.Root, m) }) {
+			announced := slices.ContainsFunc(copies, func(c Copy) bool { return c.Lists(d.Root, m) })
+			if wasOurs && !withdrawn && !announced && mayHoldBack(m) {
 				interim.Models[i] = served
 				heldBack = append(heldBack, m.Name)
 			}
 		}
 		if heldBack == nil {
+			return errUnchanged
+		}
+		// A seed asks again whenever the folder changes, and signing changes the folder.
+		signedForParent := theirs.HeldBack != nil && theirs.Version+1 == d.parent.Version
+		if signedForParent && len(changes(theirs, interim)) == 0 {
+			envelope = newest.Envelope
 			return errUnchanged
 		}
 		retire(&interim)
@@ -114,10 +127,10 @@ func hasHeardOf(c catalog.Catalog, m catalog.Model) bool {
 
 // newestOf returns the newest genuine copy, or zero if there is none. One that this machine's nodes have saved stands
 // in for a tracker that is slow to answer.
-func newestOf(copies []Copy, root catalog.Key) (newest catalog.Catalog) {
+func newestOf(copies []Copy, root catalog.Key) (newest verifiedCopy) {
 	for _, copied := range copies {
 		if c, err := catalog.Verify(copied.Envelope, root); err == nil && c.Version > newest.Version {
-			newest = c
+			newest = verifiedCopy{copied, c}
 		}
 	}
 	return newest

@@ -1,0 +1,88 @@
+package publish
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A lone seed is the only one of a folder that newPublicFolder has made, with the catalogue that it last announced.
+type loneSeed struct{ saved []byte }
+
+func (s *loneSeed) announce(f *Folder) catalog.Catalog {
+	knowing := f.WithCopies(func() []Copy { return []Copy{{Envelope: s.saved}} })
+	s.saved, _ = knowing.Servable(must(f.Snapshot()), wire.PeerID{2})
+	return must(catalog.Inspect(s.saved))
+}
+
+// replaceWithFile publishes a new version of "m", and returns its hash and its file.
+func replaceWithFile(t *testing.T, f *Folder) (manifest.Hash, string) {
+	file := tiny(7).Write(t)
+	return must(f.Publish(t.Context(), file, Options{Name: "m"})).Hash(), file
+}
+
+func versionOf(c catalog.Catalog, name string) manifest.Hash {
+	m, _ := c.Named(name)
+	return m.Manifest
+}
+
+func TestOnlyTheReplacementWhoseFileIsAwayWaits(t *testing.T) {
+	f := newPublicFolder(t)
+	var seed loneSeed
+	served := publishTiny(t, f, "m", 1)
+	publishTiny(t, f, "n", 2)
+	seed.announce(f)
+	waiting, file := replaceWithFile(t, f)
+	other := publishTiny(t, f, "n", 3)
+	check(t, os.Rename(file, file+".away"), f.Ban(nil, networks("10.0.0.0/8")))
+
+	interim := seed.announce(f)
+	if versionOf(interim, "m") != served || versionOf(interim, "n") != other || len(interim.BannedNetworks) != 1 {
+		t.Fatalf("the seed announces %q", facts(interim))
+	}
+	signed := must(f.Envelope())
+	if again := seed.announce(f); again.Stamp() != interim.Stamp() || !bytes.Equal(must(f.Envelope()), signed) {
+		t.Error("the seed signs again although nothing has changed")
+	}
+	check(t, f.Ban(nil, networks("192.0.2.0/24")))
+	if interim = seed.announce(f); versionOf(interim, "m") != served || len(interim.BannedNetworks) != 2 {
+		t.Errorf("after another ban, the seed announces %q", facts(interim))
+	}
+	check(t, os.Rename(file+".away", file))
+	if c := seed.announce(f); versionOf(c, "m") != waiting || !c.Follows(interim) {
+		t.Error("the replacement does not go out once its file is back")
+	}
+}
+
+func TestASeedHoldsBackNothingThatTheSwarmMayHaveHad(t *testing.T) {
+	for name, prepare := range map[string]func(f *Folder) *Folder{
+		"the folder is a copy": func(f *Folder) *Folder { return backUp(t, f) },
+		"there is another seed": func(f *Folder) *Folder {
+			check(t, f.ListSeed(wire.PeerID{3}, wire.PeerID{}, ""))
+			return f
+		},
+		"the seed has announced it, and has come back with an old disk": func(f *Folder) *Folder {
+			new(loneSeed).announce(f)
+			return f
+		},
+		"the earlier version may be a thief's": func(f *Folder) *Folder {
+			check(t, f.RotateStolenKey())
+			return f
+		},
+	} {
+		f := newPublicFolder(t)
+		var seed loneSeed
+		publishTiny(t, f, "m", 1)
+		seed.announce(f)
+		replacement, file := replaceWithFile(t, f)
+		f = prepare(f)
+		check(t, os.Remove(file))
+		if versionOf(seed.announce(f), "m") != replacement {
+			t.Errorf("if %s, the earlier version is signed back in", name)
+		}
+	}
+}
