@@ -51,9 +51,9 @@ func TestAllOfACrowdsUplinkIsAccountedFor(t *testing.T) {
 
 func TestAnEarlyStopKeepsEndedTurnsAndBoundsOpenOnes(t *testing.T) {
 	opts := sim.DefaultOptions()
-	whole := run(t, opts, "over_s: 20", "over_s: 60")
+	whole := run(t, opts, "count: 40", "count: 16", "over_s: 20", "over_s: 60")
 	opts.UntilS = 40
-	stopped := run(t, opts, "over_s: 20", "over_s: 60")
+	stopped := run(t, opts, "count: 40", "count: 16", "over_s: 20", "over_s: 60")
 	var ended, open, unbegun int
 	for i, turn := range stopped.Turns {
 		switch full := whole.Turns[i]; {
