@@ -11,12 +11,10 @@ package manifest
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"strings"
 	"sync"
 )
@@ -47,9 +45,8 @@ type Manifest struct {
 	raw          []byte
 	// hashes is the last part of raw, which holds each slice's hash.
 	hashes []byte
-	// byHash returns the slices' indexes, sorted by their hashes. It sorts them when it is first
-	// called.
-	byHash func() []uint32
+	// byHash returns the table by which slices are found. It builds that when it is first called.
+	byHash func() *hashTable
 }
 
 // New makes the manifest of a model whose slices have the given hashes.
@@ -76,7 +73,7 @@ func Parse(raw []byte, want Hash) (*Manifest, error) {
 	if err := m.parse(); err != nil {
 		return nil, fmt.Errorf("cannot parse manifest %.12s: %w", want, err)
 	}
-	m.byHash = sync.OnceValue(m.sortByHash)
+	m.byHash = sync.OnceValue(m.buildHashTable)
 	return m, nil
 }
 
@@ -170,15 +167,18 @@ func (m *Manifest) HashesOf(indexes []int) []Hash {
 
 // Refs returns a reference to each of the model's slices that has the hash h. There are several if
 // some slices have identical contents.
-func (m *Manifest) Refs(h Hash) []Ref { return slices.Collect(m.Places(h)) }
+func (m *Manifest) Refs(h Hash) (refs []Ref) {
+	for ref := range m.Places(h) {
+		refs = append(refs, ref)
+	}
+	return refs
+}
 
 // Places yields the same references as Refs, one at a time. Use it if you may not need them all,
 // because a lookup table full of zeros has tens of thousands of identical slices.
 func (m *Manifest) Places(h Hash) iter.Seq[Ref] {
 	return func(yield func(Ref) bool) {
-		order := m.byHash()
-		at, _ := slices.BinarySearchFunc(order, h[:], func(i uint32, h []byte) int { return bytes.Compare(m.hashOf(i), h) })
-		for _, i := range order[at:] {
+		for _, i := range m.candidates(h) {
 			if Hash(m.hashOf(i)) != h || !yield(m.Ref(int(i))) {
 				return
 			}
@@ -188,23 +188,8 @@ func (m *Manifest) Places(h Hash) iter.Seq[Ref] {
 
 // Contains reports whether any of the model's slices has the hash h.
 func (m *Manifest) Contains(h Hash) bool {
-	for range m.Places(h) {
-		return true
-	}
-	return false
+	found := m.candidates(h)
+	return len(found) > 0 && Hash(m.hashOf(found[0])) == h
 }
 
 func (m *Manifest) hashOf(i uint32) []byte { return m.hashes[i*HashBytes:][:HashBytes] }
-
-// sortByHash returns the slices' indexes in the order of their hashes, for binary search. That
-// takes 4 bytes for each slice, where a map would take about 80.
-func (m *Manifest) sortByHash() []uint32 {
-	order := make([]uint32, m.Len())
-	for i := range order {
-		order[i] = uint32(i)
-	}
-	slices.SortFunc(order, func(a, b uint32) int {
-		return cmp.Or(bytes.Compare(m.hashOf(a), m.hashOf(b)), cmp.Compare(a, b))
-	})
-	return order
-}
