@@ -121,13 +121,17 @@ func (x *Index) SetModels(layouts ...Layout) {
 			next[i] = newModel(layout, &x.chatterTable)
 		}
 	}
+	linked := x.models
 	for _, m := range x.models {
 		if !slices.Contains(next, m) {
 			x.withdraw(m)
+			linked = nil // Its twins may now be alone, so all are linked afresh.
+			x.repeatedBytes = 0
 		}
 	}
-	if !slices.Equal(x.models, next) {
-		x.repeatedBytes = findTwins(next)
+	added := slices.DeleteFunc(slices.Clone(next), func(m *Model) bool { return slices.Contains(linked, m) })
+	if len(added) > 0 {
+		x.repeatedBytes += findTwins(linked, added)
 	}
 	x.models = next
 }
@@ -135,10 +139,24 @@ func (x *Index) SetModels(layouts ...Layout) {
 // RepeatedBytes returns how much of the models' total size is in slices that they list more than once.
 func (x *Index) RepeatedBytes() int64 { return x.repeatedBytes }
 
-// findTwins links the slices that have the same hash, and returns the size of all but the first of each.
-func findTwins(models []*Model) (repeatedBytes int64) {
-	first := make(map[manifest.Hash]*Slice)
-	for _, m := range models {
+// findTwins links the added models' slices to those that have the same hash, and returns the size of all but the first of each.
+// Manifests arrive one at a time, so it spends as little as it can on the models that are linked already.
+func findTwins(linked, added []*Model) (repeatedBytes int64) {
+	first := make(map[manifest.Hash]*Slice, len(added[0].Slices))
+	for _, m := range added {
+		for i := range m.Slices {
+			first[m.Slices[i].Hash()] = nil
+		}
+	}
+	for _, m := range linked {
+		for i := range m.Slices {
+			hash := m.Slices[i].Hash()
+			if earlier, wanted := first[hash]; wanted && earlier == nil {
+				first[hash] = &m.Slices[i]
+			}
+		}
+	}
+	for _, m := range added {
 		for i := range m.Slices {
 			s := &m.Slices[i]
 			s.twins = nil
