@@ -241,10 +241,11 @@ func (c *Client) buildNews(known, listed []manifest.ModelID, fresh []*manifest.M
 	}
 	held := func(n *wire.News) *[]uint32 { return &n.Held }
 
+	// A model's slices are looked up one by one, because a list of all that a seed of many models holds is far longer.
 	for _, m := range fresh {
-		for _, hash := range slices.DeleteFunc(c.holdings.List(), c.isUnreported) { // Most peers hold little of a model, so this is quicker than going over all its slices.
-			for ref := range m.Places(hash) {
-				note(ref, known, held)
+		for i := range m.Len() {
+			if hash := m.Slice(i).Hash; c.holdings.Durable(hash) && !c.isUnreported(hash) {
+				note(m.Ref(i), known, held)
 			}
 		}
 	}
