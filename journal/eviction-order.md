@@ -16,3 +16,5 @@ Dense weights arrive first, so after `pull --all` [the smallest eviction took th
 
 The store instead moves a model's dense weights behind its last expert when they reach the front of the list. That is one pass over the list, and is not needed again until those experts have gone or been used.
 An expert that another model can run with, because all of that one's dense weights are here, does not hold them back.
+
+In a private process, experts that a chat has fetched thus keep that model's dense weights for longer. That shows only that the chat fetched something, which the number of evictions shows already.

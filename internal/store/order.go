@@ -1,6 +1,9 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
+	"os"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
@@ -33,15 +36,40 @@ func (s *Store) SaveOrder() {
 	}
 }
 
-// restoreOrder puts the slices that the saved keys list in that order, ahead of those that have arrived since.
-func (x *index) restoreOrder(keys []byte) {
-	byKey := make(map[string]*entry)
-	for e := range x.byState[whole].all() {
-		byKey[orderKey(e.slice.Hash)] = e
+// restoreOrder puts the slices that Options.OrderFile lists in that order, ahead of those that have arrived since. Only for the
+// latter does it ask the disk when each file was written.
+func (s *Store) restoreOrder() {
+	keys, _ := os.ReadFile(s.opts.OrderFile)
+	slicesInOrder := &s.index.byState[whole]
+	unlisted := make(map[string]*entry)
+	for e := range slicesInOrder.all() {
+		unlisted[orderKey(e.slice.Hash)] = e
 	}
-	for _, key := range slices.Backward(slices.Collect(slices.Chunk(keys, orderKeyBytes))) {
-		if e := byKey[string(key)]; e != nil {
-			x.byState[whole].order.MoveToFront(e.element)
+	for key := range slices.Chunk(keys, orderKeyBytes) {
+		if e := unlisted[string(key)]; e != nil {
+			slicesInOrder.order.MoveToBack(e.element)
+			delete(unlisted, string(key))
 		}
+	}
+	type arrival struct {
+		*entry
+		atNs int64
+	}
+	arrivals := make([]arrival, 0, len(unlisted))
+	for _, e := range unlisted {
+		a := arrival{entry: e}
+		if info, err := s.disk.Stat(e.name()); err == nil {
+			a.atNs = info.ModTime().UnixNano()
+		}
+		arrivals = append(arrivals, a)
+	}
+	slices.SortFunc(arrivals, func(a, b arrival) int {
+		if a.atNs != b.atNs {
+			return cmp.Compare(a.atNs, b.atNs)
+		}
+		return bytes.Compare(a.slice.Hash[:], b.slice.Hash[:])
+	})
+	for _, a := range arrivals {
+		slicesInOrder.order.MoveToBack(a.element)
 	}
 }

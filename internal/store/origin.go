@@ -100,26 +100,41 @@ func (o *Origin) replaceSources(all []*openSource) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	before := o.heldLocked()
+	before := o.sources
 	o.sources = opened
 	o.unopened = unopened
+	o.announceLocked(Stored, opened, before)
+	o.announceLocked(Dropped, before, opened)
 	// A damaged slice stays so until it has been verified again. That is tried at once, because the
 	// files may have been replaced.
-	maps.DeleteFunc(o.rotten, func(h manifest.Hash, _ bool) bool {
-		return !slices.ContainsFunc(opened, func(s *openSource) bool { return s.Manifest.Contains(h) })
-	})
+	maps.DeleteFunc(o.rotten, func(h manifest.Hash, _ bool) bool { return !anyContains(opened, h) })
 	if o.recheckTimer != nil && o.recheckTimer.Stop() {
 		o.recheckTimer.Reset(0)
 	}
-	for h := range o.heldLocked() {
-		if !before[h] {
-			o.watchers.announce(Event{h, Stored})
+}
+
+// announceLocked sends an event for each sound slice that is in some models, and in none of the others.
+func (o *Origin) announceLocked(kind Kind, sources, others []*openSource) {
+	changed := slices.DeleteFunc(slices.Clone(sources), func(s *openSource) bool { return slices.Contains(others, s) })
+	for h := range hashesOf(changed) {
+		if !o.rotten[h] && !anyContains(others, h) {
+			o.watchers.announce(Event{h, kind})
 		}
-		delete(before, h)
 	}
-	for h := range before {
-		o.watchers.announce(Event{h, Dropped})
+}
+
+func anyContains(sources []*openSource, h manifest.Hash) bool {
+	return slices.ContainsFunc(sources, func(s *openSource) bool { return s.Manifest.Contains(h) })
+}
+
+func hashesOf(sources []*openSource) map[manifest.Hash]bool {
+	hashes := make(map[manifest.Hash]bool)
+	for _, s := range sources {
+		for i := range s.Manifest.Len() {
+			hashes[s.Manifest.Slice(i).Hash] = true
+		}
 	}
+	return hashes
 }
 
 // served returns the models that are being served. The caller must not change the list.
@@ -152,7 +167,7 @@ func (o *Origin) Has(h manifest.Hash) bool {
 }
 
 func (o *Origin) holdsLocked(h manifest.Hash) bool {
-	return !o.rotten[h] && slices.ContainsFunc(o.sources, func(s *openSource) bool { return s.Manifest.Contains(h) })
+	return !o.rotten[h] && anyContains(o.sources, h)
 }
 
 // Durable implements Reader.
@@ -160,9 +175,10 @@ func (o *Origin) Durable(h manifest.Hash) bool { return o.Has(h) }
 
 // List implements Reader.
 func (o *Origin) List() []manifest.Hash {
+	hashes := slices.Collect(maps.Keys(hashesOf(o.served())))
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return slices.Collect(maps.Keys(o.heldLocked()))
+	return slices.DeleteFunc(hashes, func(h manifest.Hash) bool { return o.rotten[h] })
 }
 
 // Damaged returns how many slices have failed their verification, or lie in files that could not be
@@ -175,18 +191,6 @@ func (o *Origin) Damaged() int {
 		damaged += s.Manifest.Len()
 	}
 	return damaged + len(o.rotten)
-}
-
-func (o *Origin) heldLocked() map[manifest.Hash]bool {
-	held := make(map[manifest.Hash]bool)
-	for _, s := range o.sources {
-		for i := range s.Manifest.Len() {
-			if h := s.Manifest.Slice(i).Hash; !o.rotten[h] {
-				held[h] = true
-			}
-		}
-	}
-	return held
 }
 
 // Hashes implements Reader.

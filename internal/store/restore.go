@@ -2,11 +2,8 @@ package store
 
 import (
 	"io"
-	"io/fs"
 	"os"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -17,9 +14,6 @@ func (s *Store) restore() error {
 	listing, err := s.disk.List()
 	if err != nil {
 		return err
-	}
-	if s.opts.Evict {
-		sortByAge(listing)
 	}
 	var unfinished []manifest.Slice
 	for _, item := range listing {
@@ -34,8 +28,9 @@ func (s *Store) restore() error {
 			s.restoreWhole(slice)
 		}
 	}
-	keys, _ := os.ReadFile(s.opts.OrderFile)
-	s.index.restoreOrder(keys)
+	if s.opts.Evict {
+		s.restoreOrder()
+	}
 	for _, item := range listing {
 		switch name := item.Name(); {
 		case strings.HasSuffix(name, indexSuffix):
@@ -59,6 +54,7 @@ func (s *Store) restore() error {
 	for _, slice := range unfinished {
 		e := &entry{slice: slice}
 		var err error
+		s.yieldToReplacement(slice)
 		if s.index.entries[slice.Hash] == nil {
 			e.have, err = intactChunks(s.disk, slice)
 			if e.have.Empty() {
@@ -96,6 +92,19 @@ func (s *Store) chooseTwin(first *entry, second manifest.Slice) {
 	}
 }
 
+// yieldToReplacement puts a slice's finished file back into quarantine if it is damaged, and its unfinished file is whole. The last
+// run then ended just before the one took the other's name.
+func (s *Store) yieldToReplacement(slice manifest.Slice) {
+	old := s.index.entries[slice.Hash]
+	if old == nil || old.link != nil || old.slice != slice {
+		return
+	}
+	if have, _ := intactChunks(s.disk, slice); have == allChunks(slice) && s.verifyAndSync(slice) != nil {
+		s.index.remove(old)
+		s.index.setQuarantined(slice.Hash, &quarantinedFile{slice: slice, takesRoom: !s.opts.Evict})
+	}
+}
+
 // intactChunks returns the chunks in an unfinished slice's file that match their hashes. An error
 // means that the file may have intact chunks that cannot be read just now.
 func intactChunks(d disk, slice manifest.Slice) (have manifest.ChunkSet, err error) {
@@ -123,17 +132,3 @@ func intactChunks(d disk, slice manifest.Slice) (have manifest.ChunkSet, err err
 
 // spoilt reports whether a read has shown that a file has the wrong bytes, or too few.
 func spoilt(err error) bool { return isAny(err, manifest.ErrMismatch, io.EOF, io.ErrUnexpectedEOF) }
-
-// sortByAge sorts a folder's listing with the oldest file first. That stands in for the order of use
-// of the slices that Options.OrderFile does not list.
-func sortByAge(listing []fs.DirEntry) {
-	written := make(map[string]time.Time, len(listing))
-	for _, item := range listing {
-		if info, err := item.Info(); err == nil {
-			written[item.Name()] = info.ModTime()
-		}
-	}
-	slices.SortStableFunc(listing, func(a, b fs.DirEntry) int {
-		return written[a.Name()].Compare(written[b.Name()])
-	})
-}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"io/fs"
 	"os"
 	"sync"
 	"time"
@@ -19,9 +20,13 @@ const (
 	// sharingSuffix ends the temporary name of a new hard link that is about to replace a duplicate
 	// file.
 	sharingSuffix = ".sharing"
-	// siblingListingAge is how long SiblingHas relies on one listing of the sibling store's folder
-	// before it lists the folder again.
+	// siblingListingAge is the least time for which SiblingHas relies on one listing of the sibling store's folder.
+	// After that it lists the folder again if that has changed.
 	siblingListingAge = time.Second
+	// siblingListingShare bounds the part of the time that is spent listing a large folder: one part in so many.
+	siblingListingShare = 20
+	// timeGranularity is how coarse a file system's times can be.
+	timeGranularity = 2 * time.Second
 )
 
 // A sibling is a store's view of the same volunteer's other store.
@@ -33,6 +38,10 @@ type sibling struct {
 	// finished is the set of finished slices that the folder held at the time listedAt.
 	finished map[manifest.Hash]bool
 	listedAt time.Time
+	// folder describes the folder as it was just before that listing.
+	folder fs.FileInfo
+	// dueAt is when the folder is next looked at.
+	dueAt time.Time
 }
 
 // SiblingHas reports whether the sibling store recently held a slice, so that Adopt is likely to
@@ -48,17 +57,28 @@ func (sib *sibling) list() map[manifest.Hash]bool {
 	}
 	sib.mu.Lock()
 	defer sib.mu.Unlock()
-	if time.Since(sib.listedAt) > siblingListingAge {
-		// The error is ignored, so the other store's folder counts as empty if it cannot be read.
-		files, _ := Survey(sib.dir)
+	if time.Now().Before(sib.dueAt) {
+		return sib.finished
+	}
+	began := time.Now()
+	folder, _ := os.Stat(sib.dir) // It is nil if the folder is missing.
+	// A change in the same tick as the last one would leave the folder's time as it was.
+	unchanged := folder != nil && sameVersion(folder, sib.folder) && sib.listedAt.Sub(folder.ModTime()) > timeGranularity
+	if !unchanged {
+		files, err := Survey(sib.dir)
+		if err != nil { // The folder counts as empty until it can be read.
+			folder = nil
+		}
 		sib.finished = make(map[manifest.Hash]bool, len(files))
 		for _, f := range files {
 			if f.Final {
 				sib.finished[f.Slice.Hash] = true
 			}
 		}
-		sib.listedAt = time.Now()
+		sib.folder = folder
+		sib.listedAt = began
 	}
+	sib.dueAt = time.Now().Add(max(siblingListingAge, siblingListingShare*time.Since(began)))
 	return sib.finished
 }
 
