@@ -44,9 +44,8 @@ func TestLeaveWithNoAnchorHandsOnAndKeepsTheFilesUntilOneReturns(t *testing.T) {
 	if status := m.run("config"); strings.Contains(status, "leaving") {
 		t.Errorf("it still says: %s", status)
 	}
-	m.run("config", "disk", share(1.1))
 	m.begin("leave", "--patience", "3s").fail("no other copy")
-	d := m.daemon("donate")
+	d := m.daemon("donate") // No size has ever been saved, and none is needed.
 	wantWords(t, m.run("config"), "is leaving", "--force")
 	s.startSeed()
 	eventually(t, "the donor has finished", func() bool { return strings.Contains(d.stderr.String(), "has finished leaving") })

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"math"
 	"os"
 	"slices"
 
@@ -49,7 +50,11 @@ func runDonate(ctx context.Context, env *environment) (err error) {
 		return nil
 	}
 	_ = os.Remove(env.dir.LeftFile()) // The mark counts only while no size has been given or saved.
-	if err := checkDisk(env, env.node.limits.Disk); err != nil {
+	dir := env.dir.Node(wire.Donor)
+	leaving := node.IsLeaving(dir) && !slices.Contains(env.typedSettings, "disk")
+	if leaving { // It takes no new copies, so it needs no size, and may never have saved one.
+		env.node.limits.Disk = math.MaxInt64
+	} else if err := checkDisk(env, env.node.limits.Disk); err != nil {
 		return err
 	}
 	p, ctx, err := env.openVolunteer(ctx, env.daemonLog())
@@ -62,10 +67,10 @@ func runDonate(ctx context.Context, env *environment) (err error) {
 		return err
 	}
 	defer closeInto(&err, donor)
-	if dir := env.dir.Node(wire.Donor); slices.Contains(env.typedSettings, "disk") {
-		node.CancelLeaving(dir)
-	} else if node.IsLeaving(dir) {
+	if leaving {
 		donor.FinishLeaving()
+	} else {
+		node.CancelLeaving(dir)
 	}
 	chatter := p.LazyChatter(ctx)
 	defer closeInto(&err, chatter)

@@ -3,7 +3,9 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -18,6 +20,8 @@ const replacementWait = time.Second
 
 // Reopen implements Reader.
 func (o *Origin) Reopen(h manifest.Hash) error {
+	var sound []*openSource
+	var failure error
 	for _, s := range o.served() {
 		if !s.Manifest.Contains(h) {
 			continue
@@ -27,10 +31,29 @@ func (o *Origin) Reopen(h manifest.Hash) error {
 			err = s.syncer.sync(s.Paths)
 		}
 		if err != nil {
-			return sliceError(h, fmt.Errorf("%w: %s", ErrMissing, err.Error()))
+			failure = err
+		} else {
+			sound = append(sound, s)
 		}
 	}
-	return nil
+	// Models may share the slice. Later reads may come from the files that have failed, so another model's must be verified here.
+	if failure == nil || slices.ContainsFunc(sound, func(s *openSource) bool { return o.verifyAndSync(s, h) == nil }) {
+		return nil
+	}
+	return sliceError(h, fmt.Errorf("%w: %s", ErrMissing, failure.Error()))
+}
+
+// verifyAndSync returns nil if one model's own files have a slice, and would keep it through a power cut.
+func (o *Origin) verifyAndSync(s *openSource, h manifest.Hash) error {
+	index := int(s.Manifest.Refs(h)[0].Index)
+	hashes, err := o.chunkHashes(s, index)
+	if err == nil {
+		err = s.readSlice(index, func(r io.ReaderAt) error { return verify(r, hashes) })
+	}
+	if err == nil {
+		err = s.syncer.sync(s.Paths)
+	}
+	return err
 }
 
 // namelessSlices counts the slices of the models whose open files are not known to have their names still.

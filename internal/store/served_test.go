@@ -3,6 +3,7 @@ package store
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"testing"
 )
@@ -37,4 +38,19 @@ func TestASeedRemembersTheLatestRetiredVersionsAndPassesOverDamagedRecords(t *te
 			t.Errorf("found is %v for version %d", found, i)
 		}
 	}
+}
+
+func TestASeedProvesASharedSliceFromTheModelWhoseFileIsStillThere(t *testing.T) {
+	if runtime.GOOS == "windows" {
+		t.Skip("Windows does not delete a file that the seed has open")
+	}
+	gone, samples := newSource(t, 1)
+	twin, _ := newSource(t, 1)
+	o := NewOrigin()
+	defer o.Close()
+	want(t, o.Set(gone, twin), nil)
+	want(t, os.Remove(gone.Paths[0]), nil)
+	want(t, o.Reopen(samples[4].Hash), nil)
+	want(t, os.Truncate(twin.Paths[0], 10), nil)
+	want(t, o.Reopen(samples[4].Hash), ErrMissing) // The deleted file can still be read, and is no copy.
 }

@@ -291,3 +291,20 @@ func TestOnlyADonorSaysWhichRetiredSlicesItKeeps(t *testing.T) {
 		t.Error("a chatter has listed its slices")
 	}
 }
+
+func TestADiscardLetsADonorLeaveWithARetiredVersionsLastCopies(t *testing.T) {
+	t.Parallel()
+	s, m, donors := untrusted(t, 1)
+	d := donors[0]
+	withdraw(t, s, d, "m")
+	vacateOnce(t, s, d)
+	if held := len(d.Store.List()); held < m.Len() {
+		t.Fatalf("it kept only %d of %d last copies", held, m.Len())
+	}
+	must(t, s.Folder.DiscardRetired())
+	s.Await("it has heard", func() bool { return d.Metadata.Catalog().DiscardsRetired() })
+	vacateOnce(t, s, d)
+	if held := len(d.Store.List()); held > 0 {
+		t.Errorf("it still keeps %d slices", held)
+	}
+}

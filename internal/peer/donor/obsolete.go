@@ -44,7 +44,8 @@ func (d *Donor) followCatalog(ctx context.Context) {
 func (d *Donor) sweep(now time.Time) (done bool) {
 	meta := d.cfg.Metadata
 	changed := meta.Changed()
-	version := meta.Catalog().Version
+	signed := meta.Catalog()
+	version := signed.Version
 	done = version > 0 && len(meta.Missing()) == 0 && d.cfg.Trackers.Current()
 	d.noteMissing(version)
 	// A mark by itself deletes no last copy, so a leader that names a wrong version must not hold it up.
@@ -63,9 +64,12 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 		case done && d.vacating() && d.retired(hash):
 			// For its week, a retired version is deleted only as a listed one is, on an anchor's proof.
 			var g grounds
-			if len(d.guardedRefs(hash)) == 0 {
+			switch {
+			case len(d.guardedRefs(hash)) == 0:
 				g.waiver = ownerForced
-			} else if now.Sub(d.obsoleteSince(hash, retiredAt)) >= KeepObsolete {
+			case signed.DiscardsRetired() && meta.Catalog().Version == version:
+				g.waiver = operatorDiscarded
+			case now.Sub(d.obsoleteSince(hash, retiredAt)) >= KeepObsolete:
 				g.waiver = weekOver
 			}
 			if g.waiver == noWaiver {
