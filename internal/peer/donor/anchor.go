@@ -128,7 +128,7 @@ func (d *Donor) findAnchorsProof(ctx context.Context, sample audit.Sample) (proo
 func (d *Donor) onAnchorsProof(ctx context.Context, hash manifest.Hash, remove func(safe func() bool) bool) (removed bool) {
 	for _, m := range d.cfg.Metadata.All() {
 		refs := m.Refs(hash)
-		if len(refs) == 0 || d.ofOtherSwarm(hash) {
+		if len(refs) == 0 {
 			continue
 		}
 		defer d.cfg.Trackers.Deleting(hash)()
