@@ -31,4 +31,4 @@ The cost: an attacker with a whole /24 or /48 can now use a tracker's free room,
 ## A server's second address
 
 QUIC and datagram sessions answer from the address that was dialled, but the governor's probes left from the machine's default one. The peer's NAT dropped them, and the governor never sped up.
-They now leave from the connection's own address: 100 MB takes 1.2 s from a second address, and 1.1 s from the default one.
+They now leave from the connection's own address: 100 MB takes 1.3 s from either address, and took 16.4 s from the second (medians of three).
