@@ -10,6 +10,7 @@ import lib
 
 def scenario():
     swarm = Swarm(first=generate("first", 1, 8, 1, "--dense", "21kB")).start("--unpaced")
+    swarm.operator.do("enrol", "--everyone")  # Otherwise no donor is a witness.
     heir = swarm.member("heir")
     point = f"{heir.dir}/donor/slices"
     mount = lambda: subprocess.run(["mount", "--bind", f"{ROOT}/drive", point], check=True)
