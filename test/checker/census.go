@@ -12,8 +12,13 @@ import (
 type census struct {
 	mu       sync.Mutex
 	holdings map[*machine]*holding
-	// discarded means that the operator has given up the last copies of the retired versions.
-	discarded bool
+	// discarded holds the slices of retired versions whose last copies the operator has given up.
+	discarded map[string]bool
+	// origins holds what the operator has published, by the path of its manifest, and listedSide is the side model's last.
+	origins    map[string]*origin
+	listedSide *origin
+	// seedLeftAt is when a trial took the seed away. It is zero while the seed is there.
+	seedLeftAt time.Time
 }
 
 type holding struct {
@@ -40,6 +45,8 @@ func (s *swarm) look() {
 	s.census.mu.Lock()
 	defer s.census.mu.Unlock()
 	lost := map[*machine][]string{}
+	// unbound holds the donors that need no anchor's proof.
+	unbound := map[*machine]bool{}
 	for m, h := range s.census.holdings {
 		if h.dead {
 			continue
@@ -54,9 +61,9 @@ func (s *swarm) look() {
 			}
 			return ok && digest != genuine
 		})
-		mayDropRetired := h.outdated || h.forced || s.census.discarded
+		unbound[m] = h.outdated || h.forced
 		for name := range h.sound {
-			if s.isPassing(name) && mayDropRetired {
+			if s.isPassing(name) && (unbound[m] || s.census.discarded[name]) {
 				continue
 			}
 			if found[name] == "" && m.role == donor && tamperings == h.tamperings {
@@ -74,7 +81,10 @@ func (s *swarm) look() {
 	}
 	for m, names := range lost {
 		for _, name := range names {
-			d := &deletion{Slice: name, Others: s.otherHolders(m, name), Shrinking: s.census.holdings[m].shrinking, Passing: s.isPassing(name)}
+			d := &deletion{
+				Slice: name, Others: s.otherHolders(m, name), OnOrigin: s.onOrigin(name),
+				Shrinking: s.census.holdings[m].shrinking, Passing: s.isPassing(name), NeedsOrigin: s.trustNobody && !unbound[m],
+			}
 			s.record.add(event{Node: m.name, Deletion: d})
 		}
 	}

@@ -6,7 +6,7 @@ import "github.com/kestrel-commons/kestrel/test/hostile"
 
 // demandCoverage finds what a thorough storm should have tried and did not.
 // Without it, a fault or an attack that had stopped working would pass for one that the swarm withstands.
-func (v *verdict) demandCoverage() {
+func (v *verdict) demandCoverage(trustsDonors bool) {
 	wanted := []string{
 		"turns right, that had to fetch",
 		"turns right, with nobody in reach",
@@ -21,6 +21,9 @@ func (v *verdict) demandCoverage() {
 		"deletions by donors",
 		"deletions by donors, of versions that get retired",
 		"rates measured",
+	}
+	if trustsDonors {
+		wanted = append(wanted, "deletions by donors, of versions that only donors have")
 	}
 	for _, kind := range []string{
 		kill, leave, pause, starve, cut, deaf, mute, partition, lossy, oldDisk, emptyDisk, rottenDisk, fullRestart, fullDisk,

@@ -137,16 +137,8 @@ func judge(record []event, slack time.Duration) *verdict {
 			v.breaks(survives, e, "it ended by itself: %s: %s", e.Exit.Status, e.Exit.Said)
 		case e.Forgery != nil:
 			v.breaks(verified, e, "it stored wrong bytes as %s", e.Forgery.Slice)
-		case e.Deletion != nil && e.Deletion.Passing:
-			v.counts["deletions by donors, of versions that get retired"]++
-			if e.Deletion.Others == 0 {
-				v.breaks(copies, e, "it gave up the last copy of %s, which the operator had not discarded", e.Deletion.Slice)
-			}
 		case e.Deletion != nil:
-			v.counts["deletions by donors"]++
-			if e.Deletion.Others == 0 || (e.Deletion.Others < copyFloor && !e.Deletion.Shrinking) {
-				v.breaks(copies, e, "it gave up %s, which only %d others had", e.Deletion.Slice, e.Deletion.Others)
-			}
+			v.deletion(e)
 		case e.Wait != nil && !e.Wait.Met:
 			v.breaks(e.Wait.Promise, e, "%v was not enough until %s", e.Wait.Bound, e.Wait.Until)
 		case e.Wait != nil:
@@ -249,6 +241,28 @@ func (t *turn) blamesTheOperator() bool {
 // agreesWith reports whether the reply is the reference, or the start of it if the turn failed.
 func (t *turn) agreesWith(reference string) bool {
 	return t.Reply == reference || (t.Error != "" && strings.HasPrefix(reference, t.Reply))
+}
+
+func (v *verdict) deletion(e event) {
+	d := e.Deletion
+	if d.NeedsOrigin && !d.OnOrigin {
+		v.breaks(copies, e, "it gave up %s, although no donor is trusted, and neither the seed nor the web server could prove it", d.Slice)
+	}
+	if !d.Passing {
+		v.counts["deletions by donors"]++
+		if d.Others == 0 || (d.Others < copyFloor && !d.Shrinking) {
+			v.breaks(copies, e, "it gave up %s, which only %d others had", d.Slice, d.Others)
+		}
+		return
+	}
+	v.counts["deletions by donors, of versions that get retired"]++
+	if d.OnOrigin {
+		return
+	}
+	v.counts["deletions by donors, of versions that only donors have"]++
+	if d.Others == 0 {
+		v.breaks(copies, e, "it gave up the last copy of %s, which the operator had not discarded", d.Slice)
+	}
 }
 
 func (v *verdict) claim(e event) {

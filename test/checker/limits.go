@@ -56,8 +56,11 @@ func (s *swarm) tryBan() {
 	s.awaitTrueCount(0, "a donor counts again after its ban is lifted", defaultPatience+s.slack)
 }
 
-// tryLowerCaps halves the disks of a third of the donors and chatters, all at once and as they run, and then gives them back.
-func (s *swarm) tryLowerCaps() {
+func (s *swarm) tryLowerCaps() { s.lowerCaps(func() {}) }
+
+// lowerCaps halves the disks of a third of the donors and chatters, all at once and as they run, and then gives them back.
+// They must be within those caps a minute after meanwhile has returned.
+func (s *swarm) lowerCaps(meanwhile func()) {
 	donors := s.donors[:s.donorCount/3]
 	chatters := s.chatters[:s.chatterCount/3]
 	setCaps := func(divisor int) {
@@ -76,6 +79,7 @@ func (s *swarm) tryLowerCaps() {
 
 	s.setShrinking(donors, true)
 	setCaps(2)
+	meanwhile()
 	s.await(survives, "volunteers are within their halved caps", shrinkTime+s.slack, func() bool {
 		s.look()
 		return within(donors, s.donorBytes()/2) && within(chatters, cacheBytes/2)

@@ -105,8 +105,12 @@ func (s *swarm) tryLongOutages() {
 // tryLeavingWithoutTheSeed has three donors leave at once, which could take every copy of a slice, and then others lower their caps.
 func (s *swarm) tryLeavingWithoutTheSeed() {
 	leavers := s.donors[s.donorCount-copyFloor : s.donorCount]
+	if s.look(); s.trustNobody && s.roomWithout(leavers) < 0 {
+		s.discard()
+	}
 	s.seed.duringFault(kill, func() {
 		s.seed.stop(syscall.SIGKILL)
+		s.setSeedAway(true)
 		s.setShrinking(leavers, true)
 		together(leavers, quit, (*machine).quit, func() {
 			s.demand(copies, "every slice is on three disks when three donors have left", s.atFloor())
@@ -114,8 +118,17 @@ func (s *swarm) tryLeavingWithoutTheSeed() {
 		})
 		s.setShrinking(leavers, false)
 		s.awaitRepair("they came back", noticeDeath+s.slack)
-		s.tryLowerCaps()
-		s.seed.start()
+		seedReturns := sync.OnceFunc(func() {
+			s.setSeedAway(false)
+			s.seed.start()
+		})
+		s.lowerCaps(func() {
+			if s.trustNobody { // The donors have no anchor, so they must keep everything until the seed is back, and then finish unasked.
+				sleep(s.life, proofLife+s.slack)
+				seedReturns()
+			}
+		})
+		seedReturns()
 	})
 }
 
@@ -144,13 +157,19 @@ func (m *machine) hasOnlyLastRetiredCopies(said string) bool {
 }
 
 // quit runs `kestrel leave`, and donates again once last has returned. The command must empty the disk, but for the
-// last copies of the side model's retired versions, which get no new ones.
+// last copies of the side model's retired versions, which get no new ones. But where no donor is trusted, the seed's absence leaves
+// it no anchor. It must then hand its copies on, keep them, and say how to free the disk.
 func (m *machine) quit(last func()) {
 	s := m.swarm
 	m.process.exitExpected.Store(true)
 	if _, err := m.run(s.life, "leave"); err != nil {
 		log.Printf("%s: %v", m.name, err)
-		s.demand(survives, m.name+" has kept only the last copies of retired versions", m.hasOnlyLastRetiredCopies(err.Error()))
+		if s.trustNobody {
+			s.demand(survives, m.name+" says why it has kept its copies, and what frees the disk",
+				strings.Contains(err.Error(), "the swarm's seed") && strings.Contains(err.Error(), "leave --force"))
+		} else {
+			s.demand(survives, m.name+" has kept only the last copies of retired versions", m.hasOnlyLastRetiredCopies(err.Error()))
+		}
 		s.setForced(m, true)
 		m.order("leave", "--force")
 		s.setForced(m, false)
@@ -215,6 +234,7 @@ func (s *swarm) tryOldBackup() {
 	backup := filepath.Join(s.dir, "disks", "backup")
 	s.must(os.CopyFS(backup, os.DirFS(folder)))
 	side := s.replaceSideModel(1600, false)
+	published := s.census.listedSide.source
 	s.demandSideModel("before a restore", side)
 
 	s.seed.duringFault(oldBackup, func() {
@@ -225,7 +245,7 @@ func (s *swarm) tryOldBackup() {
 		_, err := s.seed.run(s.life, "withdraw", sideModel)
 		s.demand(survives, "a restored folder refuses to sign", err != nil && strings.Contains(err.Error(), "kestrel catch-up"))
 		s.operate("catch-up")
-		s.publish(sideModel, side.file)
+		s.publish(sideModel, published)
 		s.seed.stop(syscall.SIGTERM)
 		s.seed.start()
 	})

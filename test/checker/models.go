@@ -3,16 +3,13 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 )
 
 const realModel = "real"
@@ -91,16 +88,11 @@ func (s *swarm) learn(m *model) {
 
 // sortAsInManifest sorts the names of a model's slices by their numbers. A manifest ends with its slices' hashes, in that order.
 func sortAsInManifest(names []string, nodeDir string) error {
-	place := func(manifest []byte, name string) int {
-		digits, _, _ := strings.Cut(name, "-")
-		hash, _ := hex.DecodeString(digits) // A slice's name begins with its hash.
-		return bytes.Index(manifest, hash)
-	}
 	paths, err := filepath.Glob(filepath.Join(nodeDir, "swarms", "*", "library", "*.manifest"))
 	for _, path := range paths {
 		manifest, err := os.ReadFile(path)
-		if err == nil && !slices.ContainsFunc(names, func(name string) bool { return place(manifest, name) < 0 }) {
-			slices.SortFunc(names, func(a, b string) int { return place(manifest, a) - place(manifest, b) })
+		if err == nil && !slices.ContainsFunc(names, func(name string) bool { return placeInManifest(manifest, name) < 0 }) {
+			slices.SortFunc(names, func(a, b string) int { return placeInManifest(manifest, a) - placeInManifest(manifest, b) })
 			return nil
 		}
 	}

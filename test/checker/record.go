@@ -124,10 +124,14 @@ type deletion struct {
 	Slice string `json:"slice"`
 	// Others is how many other donors had the slice.
 	Others int `json:"others"`
+	// OnOrigin means that the seed or the web server had the slice, and can have proved that.
+	OnOrigin bool `json:"on_origin,omitempty"`
+	// NeedsOrigin means that no donor was trusted, and that the deletion was not forced, so that only such a proof justifies it.
+	NeedsOrigin bool `json:"needs_origin,omitempty"`
 
 	// Shrinking means that the donor's owner had lowered its disk limit.
 	Shrinking bool `json:"shrinking,omitempty"`
-	// Passing means that the slice is of a version that is retired, sooner or later. Only its last copy must stay.
+	// Passing means that the slice is of a version that is retired, sooner or later. Only its last copy must stay, on a donor or an origin.
 	Passing bool `json:"passing,omitempty"`
 }
 

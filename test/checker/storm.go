@@ -83,7 +83,7 @@ func stormVerb(ctx context.Context, args []string) error {
 	}
 	v := judge(record, o.slack)
 	if o.thorough {
-		v.demandCoverage()
+		v.demandCoverage(!o.trustNobody)
 	}
 	return errors.Join(stormErr, v.report(os.Stdout))
 }
@@ -124,6 +124,8 @@ func storm(ctx context.Context, o *options, recordPath string) (err error) {
 // run takes the swarm through the storm and the trials that follow it. The chatters keep chatting until the last trial.
 func (s *swarm) run() {
 	s.census.holdings = map[*machine]*holding{}
+	s.census.discarded = map[string]bool{}
+	s.census.origins = map[string]*origin{}
 	for _, m := range slices.Concat(s.donors, s.chatters) {
 		s.census.holdings[m] = &holding{lastSeen: map[string]time.Time{}, deleted: map[string]bool{}, forged: map[string]bool{}}
 	}

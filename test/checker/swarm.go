@@ -228,7 +228,10 @@ func (s *swarm) generate(name string, weights, experts int) (path string) {
 	return path
 }
 
-func (s *swarm) publish(model, file string) { s.operate(publishArgs(model, file)...) }
+func (s *swarm) publish(model, source string) {
+	s.operate(publishArgs(model, source)...)
+	s.noteOrigin(model, source)
+}
 
 func publishArgs(model, file string) []string {
 	return []string{"publish", file, "--name", model, "--chunk", strconv.Itoa(sliceBytes / 4)}

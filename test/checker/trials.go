@@ -109,6 +109,7 @@ func (s *swarm) tryRepair() {
 		victims = s.chooseVictims()
 	}
 	s.seed.cutPower()
+	s.setSeedAway(true)
 	for _, victim := range victims {
 		victim.cutPower()
 	}

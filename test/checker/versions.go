@@ -58,6 +58,9 @@ func drawSideTurn(rng *rand.Rand) *turn {
 
 // changeModels keeps replacing the side model until ctx ends. Every other version comes from the web server,
 // every fourth is withdrawn for a while first, and every third is signed by a new key.
+//
+// The operator deletes each version's file as it retires it, so that the donors have its last copies. Where no donor is
+// trusted, only a discard could free any copy of such a version, so there it deletes just one from each kind of origin.
 func (s *swarm) changeModels(ctx context.Context) {
 	defer s.changing.Store(false)
 	operate := func(change func()) {
@@ -65,15 +68,33 @@ func (s *swarm) changeModels(ctx context.Context) {
 		defer s.seed.roomy.Unlock()
 		change()
 	}
+	removedFrom := map[bool]bool{} // Its key says whether the file was on the web server.
 	for weights := 2; sleep(ctx, s.rest); weights++ {
-		if weights%4 == 1 {
-			operate(func() { s.relist(s.seed, nil, "withdraw", sideModel) })
+		retire := func() {
+			wasOnWeb := weights%2 == 0
+			upgraded := !slices.ContainsFunc(s.nodes(), func(m *machine) bool { return m.outdated.Load() })
+			if weights > 2 && (!s.trustNobody || (upgraded && !removedFrom[wasOnWeb])) {
+				removedFrom[wasOnWeb] = true
+				s.removeSideOrigin()
+			}
+		}
+		withdraws := weights%4 == 1
+		if withdraws {
+			operate(func() {
+				retire()
+				s.relist(s.seed, nil, "withdraw", sideModel)
+			})
 			sleep(ctx, s.rest/4)
 		}
 		if weights%3 == 0 {
 			operate(s.rotateKey)
 		}
-		operate(func() { s.replaceSideModel(weights, weights%2 == 1) })
+		operate(func() {
+			if !withdraws {
+				retire()
+			}
+			s.replaceSideModel(weights, weights%2 == 1)
+		})
 		s.changing.Store(true)
 		log.Printf("%d turns, %d faults", s.turns.Load(), s.faults.Load())
 	}
@@ -82,13 +103,15 @@ func (s *swarm) changeModels(ctx context.Context) {
 // replaceSideModel publishes new weights under the same name, and returns their full copy.
 func (s *swarm) replaceSideModel(weights int, onWeb bool) *fullCopy {
 	name := fmt.Sprintf("side%d.gguf", weights)
-	full := &fullCopy{program: s.kestrel, file: s.generate(name, weights, 16)}
+	source := s.generate(name, weights, 16)
+	full := &fullCopy{program: s.kestrel, file: source + ".reference"} // This name outlives the published one.
+	s.must(os.Link(source, full.file))
 	s.side.add(full)
-	source := full.file
 	if onWeb {
 		source = s.web.url(name)
 	}
 	s.relist(s.seed, full, publishArgs(sideModel, source)...)
+	s.noteOrigin(sideModel, source)
 	return full
 }
 
@@ -161,7 +184,8 @@ func (s *swarm) awaitCatalog(when string) {
 }
 
 // roomWithout returns how many bytes the honest donors that stay can spare, once they have three copies of each listed slice, and
-// one of each retired slice that they have now. If it is negative, only the loss of a last copy could make room for a repair.
+// one of each retired slice that they have now. Where no donor is trusted they must keep every copy of a retired slice that the
+// web server lacks, since the seed is to go too. If it is negative, only a discard can make room for a repair.
 func (s *swarm) roomWithout(gone []*machine) (bytes int) {
 	s.census.mu.Lock()
 	defer s.census.mu.Unlock()
@@ -172,17 +196,21 @@ func (s *swarm) roomWithout(gone []*machine) (bytes int) {
 		}
 		bytes += s.donorBytes() / sliceBytes * sliceBytes
 		for name := range s.census.holdings[m].sound {
-			if s.isPassing(name) && !passing[name] {
+			pinned := !passing[name]
+			if s.trustNobody {
+				pinned = !s.census.anyOrigin(name, (*origin).onWeb) && !s.census.discarded[name]
+			}
+			if s.isPassing(name) && pinned {
 				passing[name] = true
 				bytes -= weightBytes(name)
 			}
 		}
 	}
-	bytes -= (copyFloor - 1) * sideBytes // One copy of the side model's listed version has been counted above.
+	bytes -= (copyFloor - 1) * sideBytes // At least one copy of the side model's listed version has been counted above.
 	for _, name := range s.lasting {
 		bytes -= copyFloor * weightBytes(name)
 	}
-	log.Printf("without %d donors, the rest can spare %d bytes beside one copy of %d slices of the passing versions", len(gone), bytes, len(passing))
+	log.Printf("without %d donors, the rest can spare %d bytes beside what they must keep of %d slices of the passing versions", len(gone), bytes, len(passing))
 	return bytes
 }
 
@@ -190,7 +218,11 @@ func (s *swarm) roomWithout(gone []*machine) (bytes int) {
 func (s *swarm) discard() {
 	s.look()
 	s.census.mu.Lock()
-	s.census.discarded = true
+	for _, h := range s.census.holdings {
+		for name := range h.lastSeen {
+			s.census.discarded[name] = s.isPassing(name) && placeInManifest(s.census.listedSide.manifest, name) < 0
+		}
+	}
 	s.census.mu.Unlock()
 	s.operate("discard")
 	s.awaitCatalog("after a discard, without which the repair would have no room")
