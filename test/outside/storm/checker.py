@@ -12,6 +12,7 @@ HARMLESS = ("udp", "loss", "move")  # Ways of cutting that leave a path, and so 
 # Whether each kind of fault parts a node from the others. A record with any other kind is refused, since a guess would excuse or blame wrongly.
 PARTS = dict(restart=True, freeze=True, cut=True, pause=True, leave=True, rot=False, engine=False, full=False, hang=False)
 LOOK = 2.5  # How stale a look at a disk can be, in seconds.
+PROOF = 30  # How long an anchor's proof can justify a deletion.
 HEAR = 13  # How long a node that can reach a tracker may take to be in touch again (E5), or to notice that it is not.
 
 
@@ -159,6 +160,23 @@ class Judge:
         if slow := any(e["stolen"] > 0.5 for e in self.of["machine"] if a <= e["t"] <= b + 6):
             self.notes["times not judged, since the machine was starved"] += 1
         return slow
+
+    def on_seed(self, h, a, b):
+        """Whether the file of some version with a slice was where the seed looks for it, at any time in a..b."""
+        for version in (v for v in self.versions if h in self.slices[v]):
+            steps = [e for e in self.of["file"] if e["version"] == version]
+            if any(e["there"] and e["t"] <= b and after["t"] >= a for e, after in zip(steps, steps[1:] + [dict(t=INF)])):
+                return True
+        return False
+
+    def always_on_seed(self, h, a, b):
+        return self.on_seed(h, a, a) and self.on_seed(h, b, b)
+
+    def seed_proved(self, node, h, t):
+        """Whether a seed can have given the proof for a deletion that was noted at t. A thief's seed is one for those who have his catalogue."""
+        a = self.earliest(node, "donor", t) - PROOF
+        thiefs = any(c["by"] == "thief" and any(h in self.slices[v] for v in c["listed"].values()) for c in self.may_know(node, a, t))
+        return thiefs or self.on_seed(h, a, t) and self.linked("nobody" if self.hit(node, a, t, "leave") else node, "host", a, t) > 0
 
     def tampered(self, node, t):
         return any(f.get("disk", "same") != "same" or f.get("hurt") for f in self.hit(node, t - LOOK, t))
@@ -461,7 +479,9 @@ class Judge:
             self.judge_handover(e)
         else:
             self.check("D17", "kept" in e["said"] and (left or self.hit(e["node"], e["t"], e["t"] + 1)), "leave failed", e, e["said"][-300:])
-            self.check("D17", self.linked(e["node"] + "'s leave", "host", e["began"], e["t"]) < e["t"] - e["began"] - 1 or len(self.listings(e["began"], e["t"])) > 1, "kept copies that the seed has", e, e["said"][-200:])
+            # Where no donor is trusted, nobody can prove a retired version whose file the operator has deleted.
+            unanchored = self.trust == "default" and not any(self.always_on_seed(h, e["began"], e["t"]) for h in left)
+            self.check("D17", unanchored or self.linked(e["node"] + "'s leave", "host", e["began"], e["t"]) < e["t"] - e["began"] - 1 or len(self.listings(e["began"], e["t"])) > 1, "kept copies that the seed has", e, e["said"][-200:])
 
     def judge_handover(self, e):
         """With the host up, no slice that stays listed is left short of copies that an untouched donor with room for everything lacks."""
@@ -501,8 +521,9 @@ class Judge:
         for e in self.of["cap"]:
             node, a = e["node"], e["t"]
             if e["key"] == "disk" and self.cap(node, "disk", a + 10, a + 70, max) == e["bytes"] and self.linked(node, "host", a, a + 65) > 64 and a + 70 < self.ending:
-                held = sum(self.size[h] for h in self.held[node, "donor"] if self.kept(node, "donor", h, a + 62, a + 62))
-                self.check("C13", held <= e["bytes"], "over a lowered cap after a minute", e, f"{held} > {e['bytes']}")
+                kept = [h for h in self.held[node, "donor"] if self.kept(node, "donor", h, a + 62, a + 62)]
+                held, unanchored = sum(self.size[h] for h in kept), self.trust == "default" and not any(self.always_on_seed(h, a, a + 62) for h in kept)
+                self.check("C13", held <= e["bytes"] or unanchored, "over a lowered cap after a minute", e, f"{held} > {e['bytes']}")
 
     def judge_evictions(self, e, had):
         node, t = e["node"], e["t"]
@@ -520,11 +541,14 @@ class Judge:
         known = [set().union(*[self.slices[v] for v in c["listed"].values()]) for c in self.may_know(node, t - LOOK, t)] if self.linked(node, "host", t - HEAR, t) < HEAR - 1 else recent
         for h in e["went"]:
             others = [d for d in self.donors if d != node and (self.has(d, "donor", h, t, t) or self.has(d, "donor", h, t - 30, t) and any(f.get("disk", "same") != "same" or f.get("hurt") or f["what"] in ("leave", "full") for f in self.hit(d, t - 30, t)) or self.has(d, "donor", h, t - 30, t) and self.cap(d, "disk", t - 30, t, min) < self.cap(d, "disk", 0, 0, min))]
+            proved = self.seed_proved(node, h, t)
+            if self.trust == "default":
+                self.check("A13 anchors", proved or self.discarded(node, h, t), "deleted a copy with no anchor in reach", e, f"{h}: left on {others}")
             if not all(h in s for s in recent + known):
                 grown = had + sum(self.size[x] for x in e["came"])
                 surplus = len(others) >= 3 and any(h in s for s in recent + known)  # It may have been evicted while it was listed.
                 self.check("D18", leaving or surplus or grown > 0.9 * cap - 3e6, "deleted a retired slice with room to spare", e, f"{h}: {had} of {cap}")
-                if not others and not any(h in s for s in recent + known):
+                if not others and not proved and not any(h in s for s in recent + known):
                     self.judge_last_retired_copy(e, h)
                 if not others and not leaving and had <= cap and not any(h in s for s in recent):
                     self.check("D18", len(roomy := self.roomy(t, recent[-1])) < 3, "deleted a retired slice's last copy beside free room", e, f"{h}: {roomy}")
@@ -534,10 +558,12 @@ class Judge:
                 self.check("D8 C14", len(others) >= 3, "evicted below three copies", e, f"{h}: left on {others}")
                 self.check("D14", len(self.invites(others, t - 30, t)) >= 3, "evicted below three enrolled copies", e, f"{h}: left on {others}")
 
+    def discarded(self, node, h, t):
+        return any(c.get("discards") and all(h not in self.slices[v] for v in c["listed"].values()) for c in self.may_know(node, t - LOOK, t))
+
     def judge_last_retired_copy(self, e, h):
         """No order, limit or `leave` may delete it, unless the donor may be going by a discard."""
-        node, t = e["node"], e["t"]
-        discards = any(c.get("discards") and all(h not in self.slices[v] for v in c["listed"].values()) for c in self.may_know(node, t - LOOK, t))
+        discards = self.discarded(e["node"], h, e["t"])
         if discards:
             self.notes["excused: a retired slice's last copy was discarded"] += 1
         self.check("D17 D18 last", discards, "deleted a retired slice's last copy", e, h)
@@ -597,11 +623,12 @@ class Judge:
             had_three = {h for h in listed if h in had_three or len(holders[h] & live) >= 3}
             lacking = {h for h in had_three if len(holders[h] & (live | partly)) < 3 and (holders[h] & live or not self.hit("host", t, t))}
             total = sum(self.size[h] for h in listed)
-            # Until a discard, a retired slice's only copy keeps its room.
+            # Until a discard, a retired slice's only copy keeps its room. Where no donor is trusted, so does any that the seed cannot prove.
             pinned = collections.Counter()
             for h in () if self.listings(t, t)[-1].get("discards") else holders.keys() - listed:
-                if len(having := holders[h] & live) == 1:
-                    pinned[min(having)] += self.size[h]
+                having, provable = holders[h] & live, self.on_seed(h, t, t) and not self.hit("host", t, t)
+                for d in having if not provable and (len(having) == 1 or self.trust == "default") else ():
+                    pinned[d] += self.size[h]
             room = sum(min(total, self.cap(d, "disk", t, t, min) - pinned[d]) for d in live) >= 3.3 * total
             since = {h: since.get(h, t) for h in lacking} if ready and room else {}
             waited = t - max(min(since.values()), events[bisect.bisect(events, t) - 1]) if since else 0
@@ -770,6 +797,12 @@ def doctor(record):
         r.sort(key=lambda e: e["t"])
         for e in r:
             e.pop("discards", None)
+        r[:] = [e for e in r if e["kind"] != "file" or h not in clean.slices[e["version"]]]
+    def shed_without_the_seed(r):
+        """In a swarm that trusts no donor, one deletes a spare copy while the seed is away."""
+        find(r, "trust").update(trust="default")
+        inject(r, "host", "freeze", clean.ending - 55, clean.ending - 1)
+        lose(r, 3)
     def refuse(r):
         e = find(r, "turn", lambda e: calm(e) and e["node"] != "c5" and e["api"] == "openai" and len(e["messages"]) == 3 and len(e["messages"][1]["content"]) > 16 and lib.parse(e["api"], e["stream"], e)["done"])
         own = lib.parse(e["api"], e["stream"], e)["version"]
@@ -795,6 +828,7 @@ def doctor(record):
         ("C12", "a donor over its cap", bloat),
         ("D8 C14", "evictions down to two copies", lambda r: lose(r, 2)),
         ("D17 D18 last", "a retired slice's last copy deleted", lose_retired),
+        ("A13 anchors", "a deletion on strangers' word", shed_without_the_seed),
         ("A6 A8 at the end", "two copies at the end", lambda r: lose(r, 2)),
         ("A5 D1 D2 D12 D14", "status counts a copy more of each slice", lambda r: (m := status(r)).update(by_copies=[0] + m["by_copies"])),
         ("A5 D1 D2 D12 D14", "status counts a banned donor", lambda r: inject(r, "d0", "cut", clean.ending - 30, clean.ending - 1, way="ban")),

@@ -95,7 +95,7 @@ class Storm:
         self.disks["host"] = lib.Disk(w, self.host.dir)
         self.host.do("init", f"{self.host.ip}:{PORT}", check=True)
         for name in ("synth", "big", "fl"):
-            self.operate("publish", f"{w.dir}/{name}0.gguf", "--name", name, "--json")
+            self.publish(name, 0)
         for n in w.nodes.values():
             n.settings, n.busy, n.expected, n.backup, n.gate = None, threading.Lock(), False, None, threading.Event()
         self.start(self.host, "host")
@@ -331,9 +331,22 @@ class Storm:
              discards=catalog.get("discard_in") == catalog["version"], listed=listed(catalog), described={m["name"]: m.get("description") for m in catalog.get("models") or []})
         return catalog["version"] - ("keeps the earlier version" in done.stderr)  # The first version that has the change.
 
+    def publish(self, name, n, *flags):
+        """Publishes a link to a version's file. The seed proves a retired version while it has the file, so the operator keeps only those of version 2."""
+        link = lambda k: f"{self.world.dir}/{name}{k}.published.gguf"
+        version = lambda k: next(v for v, path in self.files.items() if path == f"{self.world.dir}/{name}{k}.gguf")
+        if not os.path.exists(link(n)):
+            note("file", version=version(n), there=True)
+            os.link(self.files[version(n)], link(n))
+        self.operate("publish", link(n), "--name", name, "--json", *flags)
+        for k in {0, 1} - {n}:
+            if os.path.exists(link(k)):
+                os.remove(link(k))
+                note("file", version=version(k), there=False)
+
     def operator(self):
         rng = random.Random(f"{SEED}operator")
-        publish = lambda name, n: self.operate("publish", f"{self.world.dir}/{name}{n}.gguf", "--name", name, "--json", *["--no-profile"] * rng.randrange(2))
+        publish = lambda name, n: self.publish(name, n, *["--no-profile"] * rng.randrange(2))
         current = dict(synth=0, big=0, fl=0)
         while not over.wait(rng.uniform(12, 45) / (1 + 2 * TIGHT)):
             if self.calm.is_set():
