@@ -622,6 +622,8 @@ class Storm:
             note("left", node=n.name, code=done.returncode)
             over.wait(min(seconds, 20))
             self.configure(n)
+            if done.returncode:  # Otherwise the donor would go on leaving.
+                n.do("config", "disk", n.settings["disk"], check=True)
             self.start(n)
             n.gate.set()
 
