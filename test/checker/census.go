@@ -4,6 +4,7 @@ package main
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 )
@@ -24,6 +25,8 @@ type census struct {
 type holding struct {
 	// sound holds the digest of each intact slice that was on the disk at the last look, by name.
 	sound map[string]string
+	// damaged holds the names of the finished files that were on the disk at the last look, and that the checker had spoiled.
+	damaged []string
 	// lastSeen holds when each slice was last seen intact on the disk, and so could have been reported to a tracker.
 	lastSeen map[string]time.Time
 	// deleted holds the slices that the node has given up of its own accord, and has not had again since.
@@ -45,6 +48,7 @@ func (s *swarm) look() {
 	s.census.mu.Lock()
 	defer s.census.mu.Unlock()
 	lost := map[*machine][]string{}
+	lostDamaged := map[*machine][]string{}
 	// unbound holds the donors that need no anchor's proof.
 	unbound := map[*machine]bool{}
 	for m, h := range s.census.holdings {
@@ -52,7 +56,7 @@ func (s *swarm) look() {
 			continue
 		}
 		outdated := m.outdated.Load()
-		found, tamperings := m.survey()
+		found, damaged, tamperings := m.survey()
 		maps.DeleteFunc(found, func(name, digest string) bool {
 			genuine, ok := s.genuine[name]
 			if ok && digest != genuine && !h.forged[name] {
@@ -62,6 +66,12 @@ func (s *swarm) look() {
 			return ok && digest != genuine
 		})
 		unbound[m] = h.outdated || h.forced
+		for _, name := range h.damaged {
+			excused := unbound[m] || s.census.discarded[name]
+			if m.role == donor && !excused && m.hasGivenUp(name, h.tamperings) {
+				lostDamaged[m] = append(lostDamaged[m], name)
+			}
+		}
 		for name := range h.sound {
 			if s.isPassing(name) && (unbound[m] || s.census.discarded[name]) {
 				continue
@@ -76,14 +86,15 @@ func (s *swarm) look() {
 			delete(h.deleted, name)
 		}
 		h.sound = found
+		h.damaged = damaged
 		h.tamperings = tamperings
 		h.outdated = outdated
 	}
-	for m, names := range lost {
-		for _, name := range names {
+	for m, h := range s.census.holdings {
+		for i, name := range slices.Concat(lost[m], lostDamaged[m]) {
 			d := &deletion{
-				Slice: name, Others: s.otherHolders(m, name), OnOrigin: s.onOrigin(name),
-				Shrinking: s.census.holdings[m].shrinking, Passing: s.isPassing(name), NeedsOrigin: s.trustNobody && !unbound[m],
+				Slice: name, Others: s.otherHolders(m, name), OnOrigin: s.onOrigin(name), NeedsOrigin: s.trustNobody && !unbound[m],
+				Shrinking: h.shrinking, Passing: s.isPassing(name), Damaged: i >= len(lost[m]),
 			}
 			s.record.add(event{Node: m.name, Deletion: d})
 		}
@@ -134,11 +145,11 @@ func (s *swarm) holders(has func(*machine, *holding) bool) (n int) {
 func (s *swarm) byCopies(names []string, has func(m *machine, h *holding, slice string) bool) []int {
 	s.census.mu.Lock()
 	defer s.census.mu.Unlock()
-	slices := make([]int, len(s.donors)+1)
+	counts := make([]int, len(s.donors)+1)
 	for _, name := range names {
-		slices[s.holders(func(m *machine, h *holding) bool { return has(m, h, name) })]++
+		counts[s.holders(func(m *machine, h *holding) bool { return has(m, h, name) })]++
 	}
-	return slices
+	return counts
 }
 
 func onDisk(_ *machine, h *holding, slice string) bool { return !h.dead && h.sound[slice] != "" }

@@ -43,13 +43,26 @@ func mountDrive(dir, role string) (*drive, error) {
 // enlarge makes room on the drive for a user who sets no limit on its cache.
 func (d *drive) enlarge() error { return syscall.Mount("", d.dir, "", syscall.MS_REMOUNT, "size=512m") }
 
-// survey returns the digests of the finished slices, less those that the checker has spoiled.
-func (d *drive) survey() (digests map[string]string, tamperings int) {
+// survey returns the digests of the finished slices, less those that the checker has spoiled, which it names.
+func (d *drive) survey() (digests map[string]string, damaged []string, tamperings int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	digests = readSlices(filepath.Join(d.nodeDir, "slices"))
-	maps.DeleteFunc(digests, func(_, digest string) bool { return d.rotten[digest] })
-	return digests, d.tamperings
+	for name, digest := range digests {
+		if d.rotten[digest] {
+			damaged = append(damaged, name)
+			delete(digests, name)
+		}
+	}
+	return digests, damaged, d.tamperings
+}
+
+// hasGivenUp reports whether a slice's file is gone, although the checker has changed nothing since it counted its tamperings.
+func (d *drive) hasGivenUp(slice string, tamperings int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_, err := os.Stat(filepath.Join(d.nodeDir, "slices", slice))
+	return errors.Is(err, fs.ErrNotExist) && d.tamperings == tamperings
 }
 
 // heldBytes adds up the finished slices.

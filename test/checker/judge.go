@@ -248,6 +248,13 @@ func (v *verdict) deletion(e event) {
 	if d.NeedsOrigin && !d.OnOrigin {
 		v.breaks(copies, e, "it gave up %s, although no donor is trusted, and neither the seed nor the web server could prove it", d.Slice)
 	}
+	if d.Damaged {
+		v.counts["deletions by donors, of damaged files"]++
+		if d.Others == 0 && !d.OnOrigin {
+			v.breaks(copies, e, "it gave up its damaged file of %s, which nobody else had", d.Slice)
+		}
+		return
+	}
 	if !d.Passing {
 		v.counts["deletions by donors"]++
 		if d.Others == 0 || (d.Others < copyFloor && !d.Shrinking) {

@@ -91,6 +91,8 @@ func TestJudge(t *testing.T) {
 		"a retired copy on a stranger's word": {[]event{{Deletion: &deletion{Others: 5, Passing: true, NeedsOrigin: true}}}, []promise{copies}},
 		"shrinking on a stranger's word":      {[]event{{Deletion: &deletion{Others: 5, Shrinking: true, NeedsOrigin: true}}}, []promise{copies}},
 		"a last copy beside the seed":         {[]event{{Deletion: &deletion{Shrinking: true, OnOrigin: true}}}, []promise{copies}},
+		"a damaged spare copy goes":           {record: []event{{Deletion: &deletion{Others: 1, Damaged: true}}}},
+		"a damaged last copy goes":            {[]event{{Deletion: &deletion{Damaged: true}}}, []promise{copies}},
 		"an intact disk":                      {record: []event{genuine, listed, {Disk: &disk{Slices: map[string]string{"x": "1"}}}}},
 		"a torn slice":                        {[]event{genuine, listed, {Disk: &disk{Slices: map[string]string{"x": "0"}}}}, []promise{verified}},
 		"a lost slice":                        {[]event{genuine, listed, {Disk: &disk{Slices: map[string]string{"y": "2"}}}}, []promise{copies}},

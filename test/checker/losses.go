@@ -48,6 +48,7 @@ func (s *swarm) awaitRepair(after string, bound time.Duration) {
 func (s *swarm) tryVanishingFiles() {
 	s.seed.duringFault(vanish, func() {
 		s.must(os.Rename(s.seedFile, s.seedFile+".away"))
+		s.setFileAway(s.seedFile, true)
 		rng := s.rng("vanish", "")
 		for _, i := range rng.Perm(len(s.main.slices))[:20] {
 			name := s.main.slices[i]
@@ -58,6 +59,7 @@ func (s *swarm) tryVanishingFiles() {
 			}
 		}
 		s.awaitRepair("files vanished and rotted", fileCheckTime+noticeDeath+s.slack)
+		s.setFileAway(s.seedFile, false)
 		s.must(os.Rename(s.seedFile+".away", s.seedFile))
 	})
 }
@@ -141,9 +143,9 @@ func (m *machine) hasOnlyLastRetiredCopies(said string) bool {
 		n, _ := strconv.Atoi(match[1])
 		retired += n
 	}
-	kept, _ := m.survey()
+	kept, _, _ := m.survey()
 	for _, d := range s.donors[:s.donorCount-copyFloor] {
-		theirs, _ := d.survey()
+		theirs, _, _ := d.survey()
 		for name, digest := range kept {
 			if slices.Contains(s.lasting, name) || (d.misbehaviour == "" && theirs[name] == digest) {
 				log.Printf("%s has kept slice %s needlessly; %s has it: %v", m.name, name, d.name, theirs[name] == digest)

@@ -66,6 +66,18 @@ func (s *swarm) removeSideOrigin() {
 	}
 }
 
+// setFileAway tells the census that a published file has been moved away, or is about to be put back.
+func (s *swarm) setFileAway(path string, away bool) {
+	s.look()
+	s.census.mu.Lock()
+	defer s.census.mu.Unlock()
+	for _, o := range s.census.origins {
+		if o.path == path {
+			o.removed = away
+		}
+	}
+}
+
 // setSeedAway tells the census that the seed has been stopped for longer than any random fault lasts, or is about to return.
 func (s *swarm) setSeedAway(away bool) {
 	s.look()
@@ -79,11 +91,8 @@ func (s *swarm) setSeedAway(away bool) {
 
 // onOrigin reports whether the seed or the web server can have proved a slice. The caller holds the census's lock.
 func (s *swarm) onOrigin(slice string) bool {
-	seedIsThere := s.census.seedLeftAt.IsZero()
-	if !s.isPassing(slice) {
-		return seedIsThere // The trials ask for no deletion of such a slice until the seed has left.
-	}
-	seedWasThere := seedIsThere || time.Since(s.census.seedLeftAt) < proofLife
+	// Only a retired slice can be on its way out when a trial takes the seed away.
+	seedWasThere := s.census.seedLeftAt.IsZero() || (s.isPassing(slice) && time.Since(s.census.seedLeftAt) < proofLife)
 	return s.census.anyOrigin(slice, func(o *origin) bool { return o.onWeb() || seedWasThere })
 }
 

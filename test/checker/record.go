@@ -119,7 +119,7 @@ type claim struct {
 	AtLeast int `json:"at_least,omitempty"`
 }
 
-// A deletion is a sound slice that a donor gave up.
+// A deletion is a slice that a donor gave up.
 type deletion struct {
 	Slice string `json:"slice"`
 	// Others is how many other donors had the slice.
@@ -129,6 +129,8 @@ type deletion struct {
 	// NeedsOrigin means that no donor was trusted, and that the deletion was not forced, so that only such a proof justifies it.
 	NeedsOrigin bool `json:"needs_origin,omitempty"`
 
+	// Damaged means that the file had failed its check. It may go only once some other holder has the slice.
+	Damaged bool `json:"damaged,omitempty"`
 	// Shrinking means that the donor's owner had lowered its disk limit.
 	Shrinking bool `json:"shrinking,omitempty"`
 	// Passing means that the slice is of a version that is retired, sooner or later. Only its last copy must stay, on a donor or an origin.
