@@ -54,6 +54,7 @@ func (s *swarm) tryStolenKey() {
 
 	s.relist(s.seed, ours, "rotate-key", "--stolen", "--root", s.rootKey())
 	s.awaitSideModel("every chatter has the operator's model again", ours)
+	s.disownOrigins()
 	for weights := 2002; weights < 2006; weights++ {
 		s.thief.run(s.life, publishArgs(sideModel, forge(weights).file)...) //nolint:errcheck // the thief may well be refused
 	}

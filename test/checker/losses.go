@@ -107,7 +107,7 @@ func (s *swarm) tryLongOutages() {
 // tryLeavingWithoutTheSeed has three donors leave at once, which could take every copy of a slice, and then others lower their caps.
 func (s *swarm) tryLeavingWithoutTheSeed() {
 	leavers := s.donors[s.donorCount-copyFloor : s.donorCount]
-	if s.look(); s.trustNobody && s.roomWithout(leavers) < 0 {
+	if s.trustNobody && s.needsDiscard(leavers) {
 		s.discard()
 	}
 	s.seed.duringFault(kill, func() {

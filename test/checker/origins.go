@@ -21,6 +21,8 @@ type origin struct {
 	source, path string
 	manifest     []byte
 	removed      bool
+	// disowned means that a stolen key could have signed the source, so that donors no longer ask the web server for a proof.
+	disowned bool
 }
 
 func (o *origin) onWeb() bool { return o.source != o.path }
@@ -63,6 +65,15 @@ func (s *swarm) removeSideOrigin() {
 	if o := s.census.listedSide; !o.removed {
 		s.must(os.Remove(o.path))
 		o.removed = true
+	}
+}
+
+// disownOrigins tells the census that the operator has answered a theft.
+func (s *swarm) disownOrigins() {
+	s.census.mu.Lock()
+	defer s.census.mu.Unlock()
+	for _, o := range s.census.origins {
+		o.disowned = true
 	}
 }
 

@@ -104,7 +104,7 @@ func (s *swarm) chooseVictims() (victims []*machine) {
 // The bytes to copy take no time to speak of, so the bound is the time to notice.
 func (s *swarm) tryRepair() {
 	victims := s.chooseVictims()
-	if s.roomWithout(victims) < 0 {
+	if s.needsDiscard(victims) {
 		s.discard()
 		victims = s.chooseVictims()
 	}
