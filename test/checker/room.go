@@ -70,11 +70,14 @@ func (s *swarm) untrustedLack(gone []*machine) (bytes int) {
 			room[m] = freeBytes
 		}
 	}
-	for name, have := range holders {
-		takers := slices.DeleteFunc(slices.Collect(maps.Keys(room)), func(m *machine) bool { return slices.Contains(have, m) })
-		slices.SortFunc(takers, func(a, b *machine) int { return room[b] - room[a] })
+	for _, name := range slices.Sorted(maps.Keys(holders)) {
+		takers := slices.DeleteFunc(slices.Clone(s.donors), func(m *machine) bool {
+			_, stays := room[m]
+			return !stays || slices.Contains(holders[name], m)
+		})
+		slices.SortStableFunc(takers, func(a, b *machine) int { return room[b] - room[a] })
 		missing := copyFloor - (len(room) - len(takers))
-		for _, m := range takers[:max(0, missing)] {
+		for _, m := range takers[:min(max(0, missing), len(takers))] {
 			if room[m] < weightBytes(name) {
 				bytes += weightBytes(name)
 			} else {
