@@ -46,11 +46,13 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [tracker-failover](tracker-failover.md): When one of six trackers dies and comes back.
 - [stand-ins](stand-ins.md): Seeds and donors do a tracker's lookups and introductions while none answers.
 - [remembered-peers](remembered-peers.md): Chatting with no tracker, after a restart.
+- [tracker-admission](tracker-admission.md): Who gets a place on a tracker, and a server's second address.
 
 ## Web servers
 
 - [web-seed](web-seed.md): A web server as one more source, one bar to the first token, and files used in place.
 - [pacing-the-web](pacing-the-web.md): Keeping a download from a web server from spoiling a call.
+- [real-hub](real-hub.md): How Kestrel talks to Hugging Face, watches an origin, and uses a proxy.
 
 ## Keeping copies
 
@@ -61,8 +63,10 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [stuck-repair](stuck-repair.md): Repair that stuck beside surplus copies.
 - [established-donors](established-donors.md): Which donors count.
 - [enrolled-donors](enrolled-donors.md): The operator vouches for the donors that keep the floor.
-- [whom-to-trust](whom-to-trust.md): Why no spare copy is deleted until the operator says whom to trust.
 - [cheap-audits](cheap-audits.md): Cheap audits, and finding rot.
+- [whom-to-trust](whom-to-trust.md): Why a deletion needs an anchor, and no spare copy is evicted until the operator says whom to trust.
+- [retired-versions](retired-versions.md): How a catalogue says what has been withdrawn.
+- [damaged-files](damaged-files.md): What a donor does with a file that fails its check.
 
 ## Trust and abuse
 
@@ -73,6 +77,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [hostile-bars](hostile-bars.md): How much an attack may slow a chat.
 - [hostile-members](hostile-members.md): Attacks by members, and sharing among networks.
 - [networks-not-names](networks-not-names.md): Why a tracker counts networks, and not identities.
+- [public-invite](public-invite.md): Why the public invite has a ticket.
+- [moving-a-name](moving-a-name.md): How a server learns that its name has moved.
 
 ## A volunteer's machine
 
@@ -85,6 +91,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [model-versions](model-versions.md): Which version a model's name stands for.
 - [several-swarms](several-swarms.md): One machine in several swarms.
 - [other-peoples-clients](other-peoples-clients.md): Working in the chat programs that people use.
+- [eviction-order](eviction-order.md): In which order a cache evicts.
 
 ## Engines
 
@@ -99,6 +106,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [engine-switches](engine-switches.md): Which of the engine's switches are off by default, what each gains, and when to turn it on.
 - [replies](replies.md): Reasoning and tool calls in real models' replies.
 - [synthetic-engine](synthetic-engine.md): An engine that needs weights as a real one does, and costs almost nothing.
+- [markup-is-tokens](markup-is-tokens.md): Telling a model's markup from a quotation of it.
 
 ## Measuring
 
@@ -110,6 +118,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [why-real-links-were-slower](why-real-links-were-slower.md): Why kernel links were slower than emulated ones.
 - [calibrated-links](calibrated-links.md): Adding what packets cost to the emulation.
 - [simulation](simulation.md): A simulation that can be believed.
+- [simulation-speed](simulation-speed.md): Making the simulation faster with identical results, and why not by more.
 
 ## Testing
 
@@ -185,29 +194,19 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [9.17-dials-at-third-parties](bugs/9.17-dials-at-third-parties.md): A member can aim a few QUIC handshakes at a third party's IPv6 address, and a lying downloader can fill a router's buffer.
 - [9.18-housemate-behind-a-shallow-buffer](bugs/9.18-housemate-behind-a-shallow-buffer.md): Behind a router with a shallow buffer, a housemate's upload gets less of the link than it should.
 - [9.19-documents-contradict-each-other](bugs/9.19-documents-contradict-each-other.md): Some promises have conditions that the project had not set out to make.
-- [9.23-unsafe-defaults](bugs/9.23-unsafe-defaults.md): Some of an operator's defaults trust more than they should.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
-- [call-that-may-only-be-shown-is-made](bugs/call-that-may-only-be-shown-is-made.md): A tool call is made if its reply reads the same whether the call is shown or meant.
-- [cut-reply-passes-for-another-versions](bugs/cut-reply-passes-for-another-versions.md): A conversation changes version if its client cuts every reply to exactly another version's whole reply.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
 - [halted-handshake-holds-a-full-queue](bugs/halted-handshake-holds-a-full-queue.md): A stranger's QUIC handshake can hold 0.6 MB, and not the 0.4 MB that SECURITY.md gave.
-- [lower-case-reasoning-is-content](bugs/lower-case-reasoning-is-content.md): Reasoning that was not expected can be confused with an answer that begins by naming its tags.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
-- [move-by-name-leaves-volunteers-at-the-old-server](bugs/move-by-name-leaves-volunteers-at-the-old-server.md): If a server is moved by its host name alone and the old one stays up, a new model can get no copies.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [old-witnesses-stop-repair](bugs/old-witnesses-stop-repair.md): In a half-upgraded swarm with full disks, repair can wait until the rest of the donors are upgraded.
 - [random-refusals-fail-a-chat](bugs/random-refusals-fail-a-chat.md): A web server that refuses most requests at random, and does not say for how long, fails a chat.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
-- [restored-branch-calls-withdrawn-replaced](bugs/restored-branch-calls-withdrawn-replaced.md): A node that joined a restored server before `catch-up` can count a withdrawn version as replaced.
 - [retired-room-slows-repair](bugs/retired-room-slows-repair.md): While a replaced model fills the disks, the repair of thousands of small slices takes longer than its bound.
-- [seed-announces-a-version-whose-file-is-away](bugs/seed-announces-a-version-whose-file-is-away.md): The seed announces a replacement whose file it cannot open, and new chats then fail.
 - [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle donor and busy holders, or a tracker that orders nothing.
 - [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
-- [stopped-web-pull-loses-what-arrived](bugs/stopped-web-pull-loses-what-arrived.md): Stopping a download from a web server loses what had come of the unfinished slices.
-- [stranger-witnesses-a-retired-models-deletion](bugs/stranger-witnesses-a-retired-models-deletion.md): Where nobody is enrolled, a withdrawn or replaced model can make way on a stranger's word.
-- [stranger-witnesses-an-owners-deletion](bugs/stranger-witnesses-an-owners-deletion.md): Where nobody is enrolled and the seed is away, `leave` or a lower `disk` can delete a last copy on a stranger's word.
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
 - [witnesses-slow-a-lowered-cap](bugs/witnesses-slow-a-lowered-cap.md): A lowered `disk` takes over a minute if gigabytes, or over a thousand slices, rest on a few holders.
@@ -378,6 +377,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [9.20-another-swarms-copies-dropped-for-room](bugs/9.20-another-swarms-copies-dropped-for-room.md): A donor that moved to another swarm deleted the first swarm's copies for room, with no witness.
 - [9.21-fill-leaves-out-tables](bugs/9.21-fill-leaves-out-tables.md): Fetching the rest of a model left out its lookup table.
 - [9.22-trimmed-history-changes-version](bugs/9.22-trimmed-history-changes-version.md): A conversation lost its version when its history was trimmed or edited, or after 4,096 other replies.
+- [9.23-unsafe-defaults](bugs/9.23-unsafe-defaults.md): Some of an operator's defaults trusted more than they should.
 - [9.24-software-vulkan-crashes](bugs/9.24-software-vulkan-crashes.md): llama.cpp crashed on the software device of Mesa 22's Vulkan driver.
 - [10.1-test-of-strangers-enrolled-its-donors](bugs/10.1-test-of-strangers-enrolled-its-donors.md): The test of diskless strangers had been changed to enrol its donors.
 - [10.3-planner-test-exempts-symmetric-nat](bugs/10.3-planner-test-exempts-symmetric-nat.md): The planner's test exempted swarms with symmetric NAT.
@@ -422,6 +422,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [call-in-open-reasoning-lost](bugs/call-in-open-reasoning-lost.md): A tool call that a model began without closing its reasoning was lost.
 - [call-in-other-quotation-marks-is-made](bugs/call-in-other-quotation-marks-is-made.md): A tool call that was only quoted was made, if the quotation was in other marks or ran over several lines.
 - [call-shown-after-a-real-one-is-made](bugs/call-shown-after-a-real-one-is-made.md): A shown call was made after a real one, at a limit on tokens, or in a quotation.
+- [call-that-may-only-be-shown-is-made](bugs/call-that-may-only-be-shown-is-made.md): A tool call is made if its reply reads the same whether the call is shown or meant.
 - [cancel-fails-after-withdrawal](bugs/cancel-fails-after-withdrawal.md): `pull --cancel` failed once the model had been withdrawn.
 - [catch-up-adopts-older-catalogue](bugs/catch-up-adopts-older-catalogue.md): `catch-up` could take the folder back to an older charter.
 - [catch-up-after-theft-drops-live-tracker](bugs/catch-up-after-theft-drops-live-tracker.md): After a theft and a restore, `catch-up` put a dead tracker in place of the live one.
@@ -456,6 +457,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [config-saves-unusable-value](bugs/config-saves-unusable-value.md): `config patience 0s` was saved, and every later command failed.
 - [confined-service-cannot-read-its-copies](bugs/confined-service-cannot-read-its-copies.md): A service that was installed again could not read its copies on a linked drive.
 - [confined-service-misses-monthly-cap](bugs/confined-service-misses-monthly-cap.md): A confined service did not count what root's seed had sent toward the monthly cap.
+- [control-tag-is-dropped-from-content](bugs/control-tag-is-dropped-from-content.md): A tag that the vocabulary calls a control token is dropped from the content.
 - [copies-in-one-network-never-make-room](bugs/copies-in-one-network-never-make-room.md): Copies that did not count, because their network had two already, never made room.
 - [copy-fails-for-another-versions-header](bugs/copy-fails-for-another-versions-header.md): `import --copy` failed for want of the header of a version that only shared the file's weights.
 - [copy-leaves-an-imported-version-in-the-file](bugs/copy-leaves-an-imported-version-in-the-file.md): `import --copy` left a replaced version in the file, if that had been imported under another header.
@@ -467,6 +469,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [copy-of-three-versions-evicts-one](bugs/copy-of-three-versions-evicts-one.md): `import --copy` reported success although a third version had evicted another.
 - [crowded-swarm-evicts-for-ever](bugs/crowded-swarm-evicts-for-ever.md): A donor that is too small for a needy slice deletes and fetches a spare copy for ever.
 - [cut-off-tracker-displaces-withdrawn-model](bugs/cut-off-tracker-displaces-withdrawn-model.md): A second tracker that had lost sight of some donors had a withdrawn model's last copies deleted.
+- [cut-reply-passes-for-another-versions](bugs/cut-reply-passes-for-another-versions.md): A conversation changes version if its client cuts every reply to exactly another version's whole reply.
 - [cut-seed-blocks-manifest](bugs/cut-seed-blocks-manifest.md): A peer that was cut off in mid-manifest kept a tracker from asking others in its network.
 - [damaged-catalogue-runs-old-version](bugs/damaged-catalogue-runs-old-version.md): With one damaged file, an offline chat got the replaced version although the new one was whole.
 - [damaged-slice-finds-no-room](bugs/damaged-slice-finds-no-room.md): A damaged slice failed a chat at once if the cache was crowded.
@@ -485,6 +488,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [denied-volunteer-misses-theft](bugs/denied-volunteer-misses-theft.md): A volunteer whom the trackers refused never heard of a theft, and went on running the thief's model.
 - [dialable-spares-take-repair-room](bugs/dialable-spares-take-repair-room.md): On nearly full disks, fourth copies on a donor that could be dialled took the room that a repair needed.
 - [discard-is-not-sent-without-a-seed](bugs/discard-is-not-sent-without-a-seed.md): `discard` did nothing while the seed was down.
+- [disk-with-no-size-sheds-copies](bugs/disk-with-no-size-sheds-copies.md): A donor on a disk that reports no size deleted its copies.
 - [dismissed-catalogue-erases-lineage](bugs/dismissed-catalogue-erases-lineage.md): Dismissing a retired key's catalogue could erase the list of ancestors for good, so that a later restore undid changes.
 - [displacement-takes-last-copies-before-spare-ones](bugs/displacement-takes-last-copies-before-spare-ones.md): A withdrawn model lost some slices altogether, while others kept five or six copies.
 - [doctor-misses-old-host](bugs/doctor-misses-old-host.md): `doctor` said nothing of an old `host` that was still running.
@@ -492,6 +496,8 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [donor-hides-own-models](bugs/donor-hides-own-models.md): Under `donate`, the APIs hid a withdrawn model that the owner had pulled.
 - [donor-ignores-lowered-cache](bugs/donor-ignores-lowered-cache.md): Under `donate`, or with nothing running, a lowered `cache` deleted nothing.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
+- [dot-matches-a-carriage-return](bugs/dot-matches-a-carriage-return.md): A pattern's `.` passes the validation for a carriage return.
+- [draft-in-unopened-reasoning-is-made](bugs/draft-in-unopened-reasoning-is-made.md): A call that is drafted in reasoning which was never opened is made.
 - [drive-lost-during-leave-is-thanked](bugs/drive-lost-during-leave-is-thanked.md): `leave` reported success when the drive with the slices went while it ran.
 - [drive-lost-mid-fetch-ends-drive-check](bugs/drive-lost-mid-fetch-ends-drive-check.md): A few slices in the bare mount point made a donor stop looking for its drive.
 - [drive-mounted-after-the-start-is-never-noted](bugs/drive-mounted-after-the-start-is-never-noted.md): A drive that was mounted after its donor had started was never missed.
@@ -590,6 +596,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [join-leaves-a-secret-invite-readable](bugs/join-leaves-a-secret-invite-readable.md): `kestrel join` copied a named invite into a running node's settings file, which others could read.
 - [join-misses-running-settings-file](bugs/join-misses-running-settings-file.md): `kestrel join` left a revoked invite in the file of a donor that ran with `--config`.
 - [join-setting-outranks-join](bugs/join-setting-outranks-join.md): A `join` in the settings file outranked a later `kestrel join`, which still said that it had joined.
+- [json-after-a-call-is-made](bugs/json-after-a-call-is-made.md): Plain JSON after a closed call is made as a second call.
 - [junk-uses-a-hosts-monthly-cap](bugs/junk-uses-a-hosts-monthly-cap.md): Junk sent to a tracker used up its host's monthly cap.
 - [keep-mine-after-two-moves-revives-key](bugs/keep-mine-after-two-moves-revives-key.md): `catch-up --keep mine` revived a retired key if the folder's epoch had passed the swarm's.
 - [keep-mine-revives-retired-key](bugs/keep-mine-revives-retired-key.md): `catch-up --keep mine` appointed a retired or stolen signing key again.
@@ -655,6 +662,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [loose-clue-outvotes-call-id](bugs/loose-clue-outvotes-call-id.md): A call with other arguments outvoted the very call, after a made-up greeting.
 - [loose-fence-runs-a-shown-call](bugs/loose-fence-runs-a-shown-call.md): A call that was shown in code was made if a fence shared its line with other text.
 - [lost-retired-manifest-stops-leave](bugs/lost-retired-manifest-stops-leave.md): A donor that had lost both copies of a retired version's manifest kept those slices when it left.
+- [lower-case-reasoning-is-content](bugs/lower-case-reasoning-is-content.md): Reasoning that was not expected can be confused with an answer that begins by naming its tags.
 - [lowered-cache-deadlocks-two-chats](bugs/lowered-cache-deadlocks-two-chats.md): Lowering the cache under two chats stalled both for 20 s, and failed one.
 - [lowered-cap-deletes-last-before-spare](bugs/lowered-cap-deletes-last-before-spare.md): A slightly lower `disk` deleted a withdrawn model's last copies before its spare ones.
 - [lying-tracker-displaces-withdrawn-model](bugs/lying-tracker-displaces-withdrawn-model.md): A lying tracker that donors followed could have a withdrawn or replaced model deleted within its week.
@@ -670,10 +678,12 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [mention-of-tag-fails-reply](bugs/mention-of-tag-fails-reply.md): A reply that only mentioned a tag could fail.
 - [message-forges-control-tokens](bugs/message-forges-control-tokens.md): A user's text or a tool's result could forge a system message.
 - [message-is-left-out-after-reasoning](bugs/message-is-left-out-after-reasoning.md): A message was left out of the conversation if its reply ended while the model was reasoning.
+- [message-name-is-dropped](bugs/message-name-is-dropped.md): The `name` of a system message or of an assistant's never reaches the model.
 - [min-length-frees-required-call](bugs/min-length-frees-required-call.md): After a string with a `minLength`, the grammar of a required call enforced nothing.
 - [mismatched-parts-are-published](bugs/mismatched-parts-are-published.md): `publish` signed parts of a split model that did not belong together.
 - [missed-relisting-shortens-the-week](bugs/missed-relisting-shortens-the-week.md): A donor that was off while a model was published and withdrawn again could delete it at once.
 - [missing-file-holds-back-other-models](bugs/missing-file-holds-back-other-models.md): One model's missing file held back the replacements of the others.
+- [move-by-name-leaves-volunteers-at-the-old-server](bugs/move-by-name-leaves-volunteers-at-the-old-server.md): If a server was moved by its host name alone and the old one stayed up, a new model could get no copies.
 - [move-from-an-old-backup-is-never-noticed](bugs/move-from-an-old-backup-is-never-noticed.md): A server that had moved with an old backup never heard that it was behind.
 - [moved-donor-counts-but-is-no-witness](bugs/moved-donor-counts-but-is-no-witness.md): A donor whose folders had been brought onto one disk took its drive to be away.
 - [moved-donors-never-make-room](bugs/moved-donors-never-make-room.md): Donors that had been in another swarm with the same file refused every eviction.
@@ -798,6 +808,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [refusals-have-openais-form](bugs/refusals-have-openais-form.md): Some refusals had OpenAI's form in Anthropic's and Ollama's APIs.
 - [refused-ban-is-reported-as-sent](bugs/refused-ban-is-reported-as-sent.md): A ban that a tracker refused was reported as sent.
 - [refused-catalogue-counts-as-confirmed](bugs/refused-catalogue-counts-as-confirmed.md): A chatter that had refused a tracker's catalogue still called its own confirmed.
+- [refused-copy-evicts](bugs/refused-copy-evicts.md): An `import --copy` that was refused had already evicted an older version.
 - [refused-init-replaces-node-keys](bugs/refused-init-replaces-node-keys.md): A `share` or `init` that failed, because `operator/` was on a drive that was away, replaced the tracker's and the seed's keys.
 - [refused-leave-takes-last-copies-offline](bugs/refused-leave-takes-last-copies-offline.md): A `leave` that refused had already removed the donor's service, so the copies that it kept were served to nobody.
 - [refused-rm-ends-background-pull](bugs/refused-rm-ends-background-pull.md): `rm` cancelled a background pull although it was refused, and `rm --withdrawn` one that would have followed the new version.
@@ -809,6 +820,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [removal-without-the-drive-ends-older-privacy](bugs/removal-without-the-drive-ends-older-privacy.md): A chat and a removal without the drive ended the privacy of an earlier version's folder.
 - [removed-seed-is-counted](bugs/removed-seed-is-counted.md): `status` counted a seed that had been removed from the catalogue.
 - [removed-tracker-holds-model-back](bugs/removed-tracker-holds-model-back.md): A removed tracker that still ran could make a ban go out with an earlier version of a model.
+- [renamed-folder-forgets-its-drive](bugs/renamed-folder-forgets-its-drive.md): A data folder that was renamed while its drive was away forgot the drive.
 - [replaced-catalogue-drops-waiting-publish](bugs/replaced-catalogue-drops-waiting-publish.md): Copying the tracker's catalogue over a lost one dropped a `publish` that was waiting for the seed.
 - [replaced-turn-not-kept](bugs/replaced-turn-not-kept.md): A turn on a replaced version could not fetch its lost weights again, although donors had them.
 - [replaced-version-fails-on-a-slow-link](bugs/replaced-version-fails-on-a-slow-link.md): A conversation on a replaced version failed on a link that needs over 15 s for a chunk.
@@ -830,6 +842,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [restore-drops-waiting-publish](bugs/restore-drops-waiting-publish.md): After a restore, `catch-up` undid a `publish` that had been waiting for the seed.
 - [restore-revives-stolen-seed-key](bugs/restore-revives-stolen-seed-key.md): After `rotate-key --stolen-folder`, a restore signed the stolen seed key back into the catalogue.
 - [restore-revives-undone-waiting-version](bugs/restore-revives-undone-waiting-version.md): After a restore, `catch-up` brought back a waiting version that the operator had undone.
+- [restored-branch-calls-withdrawn-replaced](bugs/restored-branch-calls-withdrawn-replaced.md): A node that joined a restored server before `catch-up` could count a withdrawn version as replaced.
 - [restored-copies-count-unsynced](bugs/restored-copies-count-unsynced.md): A donor vouched for files that had been copied into its folder and had not reached the disk.
 - [restored-file-is-served-late](bugs/restored-file-is-served-late.md): A seed served a large file that was put back only as fast as it could read it again.
 - [restored-seed-undoes-a-replacement](bugs/restored-seed-undoes-a-replacement.md): A restored seed that lacked a new model's file signed the replaced version back in.
@@ -856,6 +869,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [rm-with-full-cache-leaves-nothing-offline](bugs/rm-with-full-cache-leaves-nothing-offline.md): With a full cache, `rm MODEL@OLD` deleted the old header and could not store a longer new one.
 - [roots-service-reads-every-file](bugs/roots-service-reads-every-file.md): The service that root installed was less confined than the packaged one.
 - [rotate-key-prints-secret-invite](bugs/rotate-key-prints-secret-invite.md): In a closed swarm, `rotate-key` passed off the operator's secret invite as "the new invite".
+- [rotation-after-a-rollback-confirms-a-replaced-version](bugs/rotation-after-a-rollback-confirms-a-replaced-version.md): After a disk was rolled back to a snapshot, `rotate-key` let the tracker confirm a replaced version.
 - [rotation-after-restore-undoes-changes](bugs/rotation-after-restore-undoes-changes.md): `rotate-key` on a restored server undid newer changes, once one out-of-date donor had connected.
 - [rotten-imports-still-stop-chats](bugs/rotten-imports-still-stop-chats.md): Chats failed if a file that had been imported under several names rotted.
 - [run-ignores-context-variable](bugs/run-ignores-context-variable.md): Under `serve`, `KESTREL_CONTEXT` was silently ignored by `run`.
@@ -868,6 +882,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [second-seed-undoes-a-replacement](bugs/second-seed-undoes-a-replacement.md): A second seed that lacked a new model's file signed the replaced version back in.
 - [second-terminal-loses-its-chatter](bugs/second-terminal-loses-its-chatter.md): A second terminal's conversation failed with no remedy once the first had left.
 - [second-tracker-fills-disks-and-stops-repair](bugs/second-tracker-fills-disks-and-stops-repair.md): A lying tracker that no donor followed filled every disk with needless copies, and so stopped repair for good.
+- [seed-announces-a-version-whose-file-is-away](bugs/seed-announces-a-version-whose-file-is-away.md): The seed announced a replacement whose file it could not open, and new chats then failed.
 - [seed-stays-behind-its-moved-tracker](bugs/seed-stays-behind-its-moved-tracker.md): A seed that had been advertised beside its own tracker did not move with it.
 - [seed-stopped-in-a-pause-gets-model-announced](bugs/seed-stopped-in-a-pause-gets-model-announced.md): A `publish` that a paused seed had saved was announced once that seed had been stopped.
 - [seed-swaps-sound-file-for-damaged](bugs/seed-swaps-sound-file-for-damaged.md): A seed closed the last sound copy of a model for a replacement that only a sample had verified.
@@ -893,6 +908,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [show-refuses-a-continuing-name](bugs/show-refuses-a-continuing-name.md): `/api/show` gave 404 for `NAME~VERSION`, which `/api/chat` takes.
 - [shown-call-fails-under-tool-choice-none](bugs/shown-call-fails-under-tool-choice-none.md): Under `"tool_choice": "none"`, a reply that showed the form of a call failed.
 - [shut-out-peers-hide-the-fork](bugs/shut-out-peers-hide-the-fork.md): In a closed swarm, volunteers whose invites were newer than a restored backup could not report the fork.
+- [slow-catalogue-lets-a-stale-folder-sign](bugs/slow-catalogue-lets-a-stale-folder-sign.md): Over a slow link, a folder that was behind the swarm signed a change.
 - [slow-donors-hold-the-seed](bugs/slow-donors-hold-the-seed.md): Slow donors could hold all of the seed's places for first copies.
 - [slow-holders-are-hung-up-on](bugs/slow-holders-are-hung-up-on.md): A node with a fast link hung up on holders that were slow themselves.
 - [slow-holders-get-double-orders](bugs/slow-holders-get-double-orders.md): On slow and busy uplinks, repairs were ordered twice, and took longer than the bound.
@@ -904,6 +920,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [small-cache-wipes-by-other-model](bugs/small-cache-wipes-by-other-model.md): A cache that was too small for a pulled model still deleted it, at a smaller model's first chat.
 - [small-donors-stop-all-eviction](bugs/small-donors-stop-all-eviction.md): Two small donors in other networks stopped all eviction in a swarm that was all in one.
 - [small-donors-stop-third-copies](bugs/small-donors-stop-third-copies.md): Two small donors in other networks kept a swarm that was all in one at two copies.
+- [small-eviction-takes-dense-weights](bugs/small-eviction-takes-dense-weights.md): A small eviction left a pulled model unable to start.
 - [small-mtu-blocks-quic](bugs/small-mtu-blocks-quic.md): A path with an MTU of 1,280 bytes, as behind many VPNs, carried no QUIC.
 - [space-does-not-send-clear](bugs/space-does-not-send-clear.md): A space did not send `/clear` to the model, as the help said that it would.
 - [spare-copies-outlive-withdrawn-model](bugs/spare-copies-outlive-withdrawn-model.md): Where donors were trusted, a new model deleted a withdrawn one while spare copies filled the disks.
@@ -916,6 +933,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [stale-obsolete-mark-deletes-last-copies](bugs/stale-obsolete-mark-deletes-last-copies.md): A donor that had missed the undoing of a withdrawal deleted the listed model's last copies.
 - [stale-tracker-confirms-old-model](bugs/stale-tracker-confirms-old-model.md): A tracker that was cut off from the operator had a replaced model answer as the newest.
 - [stalled-handshakes-shut-out-newcomers](bugs/stalled-handshakes-shut-out-newcomers.md): Strangers who stalled their QUIC handshakes kept newcomers from a tracker and a seed.
+- [start-deletes-a-file-being-moved](bugs/start-deletes-a-file-being-moved.md): A donor deleted a file that was still being moved in.
 - [start-deletes-export-named-files](bugs/start-deletes-export-named-files.md): A start deleted any file in the chatter's folder whose name began with `export-`.
 - [status-asks-for-donors-that-it-has](bugs/status-asks-for-donors-that-it-has.md): After a tracker's key was replaced, `status` asked for three more donors while three were proving themselves.
 - [status-calls-an-uncopied-version-ready](bugs/status-calls-an-uncopied-version-ready.md): `status` called a version ready to announce that no donor had.
@@ -936,10 +954,13 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [stopped-reply-dispels-doubt](bugs/stopped-reply-dispels-doubt.md): After a private restart, an old conversation went to a new version that had begun a reply alike and been stopped.
 - [stopped-response-is-unknown](bugs/stopped-response-is-unknown.md): After the user stopped a reply, every later turn that referred to it got a 404.
 - [stopped-retry-erases-the-reply](bugs/stopped-retry-erases-the-reply.md): A `/retry` that was stopped while reasoning erased the earlier reply.
+- [stopped-web-pull-loses-what-arrived](bugs/stopped-web-pull-loses-what-arrived.md): Stopping a download from a web server lost what had come of the unfinished slices.
 - [storm-discards-before-its-timed-trials](bugs/storm-discards-before-its-timed-trials.md): The storm ran `discard` before all its timed trials, and never checked a retired version's last copies.
 - [storm-ends-before-an-attack-has-hit](bugs/storm-ends-before-an-attack-has-hit.md): A storm failed because its only attack on manifests came while a tracker was down.
 - [stranger-makes-share-upload](bugs/stranger-makes-share-upload.md): A stranger could make a `share` upload six times what it sent.
 - [stranger-on-trial-holds-up-leave](bugs/stranger-on-trial-holds-up-leave.md): A stranger who never finishes its trial can keep `leave` waiting while chats use the leaver.
+- [stranger-witnesses-a-retired-models-deletion](bugs/stranger-witnesses-a-retired-models-deletion.md): Where nobody was enrolled, a withdrawn or replaced model could make way on a stranger's word.
+- [stranger-witnesses-an-owners-deletion](bugs/stranger-witnesses-an-owners-deletion.md): Where nobody was enrolled and the seed was away, `leave` or a lower `disk` could delete a last copy on a stranger's word.
 - [stray-quote-turns-a-broken-call-into-content](bugs/stray-quote-turns-a-broken-call-into-content.md): A stray quotation mark made a broken call come as content.
 - [streamed-blocks-change-a-reply](bugs/streamed-blocks-change-a-reply.md): A streamed Anthropic reply of text, thinking and more text came back changed.
 - [streamed-thinking-has-no-signature](bugs/streamed-thinking-has-no-signature.md): Clients of Anthropic's streams lost the model's reasoning.
@@ -962,6 +983,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [thief-revives-removed-tracker](bugs/thief-revives-removed-tracker.md): A thief of the signing key could make `rotate-key --stolen` list a removed tracker again.
 - [think-tag-cuts-earlier-reply](bugs/think-tag-cuts-earlier-reply.md): An earlier reply that mentioned `</think>` lost all that came before the tag.
 - [tie-between-versions-changes-version](bugs/tie-between-versions-changes-version.md): A trimmed conversation changed version if another had begun with its first exchange.
+- [tool-named-think-is-garbled](bugs/tool-named-think-is-garbled.md): A tool named `think` reaches the model with stray bytes before its name.
 - [tool-runner-refused](bugs/tool-runner-refused.md): The agent loop of Anthropic's package failed at its first request.
 - [top-p-zero-is-no-limit](bugs/top-p-zero-is-no-limit.md): `run --top-p 0` sampled from every token.
 - [tracker-takes-a-donors-only-connection](bugs/tracker-takes-a-donors-only-connection.md): A donor with a very low `max-connections` counted as a copy, but refused every peer.
@@ -1012,6 +1034,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [withdrawn-copies-block-later-leavers](bugs/withdrawn-copies-block-later-leavers.md): After a withdrawal, `leave` found no other copy of slices that running donors held.
 - [withdrawn-model-displaced-beside-free-room](bugs/withdrawn-model-displaced-beside-free-room.md): A new model's copies deleted a withdrawn model, although other donors had room for them ten times over.
 - [withdrawn-version-is-fetched-again](bugs/withdrawn-version-is-fetched-again.md): A withdrawn version was fetched again once its name had been given to other weights.
+- [witness-proves-an-unsynced-file](bugs/witness-proves-an-unsynced-file.md): A seed or a donor was a witness with a file that a power cut would have lost.
 - [woken-donor-deletes-on-old-evidence](bugs/woken-donor-deletes-on-old-evidence.md): A donor that woke from a pause went on deleting on old evidence.
 - [wrong-clock-skips-the-week](bugs/wrong-clock-skips-the-week.md): A wrong clock could make a donor delete a withdrawn model at once.
 - [zero-limit-means-no-limit](bugs/zero-limit-means-no-limit.md): `config max-upload 0` lifted the limit, where its owner wanted no uploads.
