@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -48,6 +49,19 @@ func (o originPolicy) usesOrigin(n *neighbour, w *want) bool {
 // copiesForDonor reports whether a want is a repair or a donor's extra copy. An origin supplies only the swarm's first copy of those.
 func (o originPolicy) copiesForDonor(w *want) bool {
 	return w.class == wire.ClassRepair || (w.class == wire.ClassExtra && o.download.role == wire.Donor)
+}
+
+// hasOnlyOrigin reports whether a repair or a pull must count on its origin alone, whoever else claims to have the slice. That is so
+// if it has stalled, and none of those has lately delivered anything. A seed then sends it even while it has new slices to send.
+func (o originPolicy) hasOnlyOrigin(w *want) bool {
+	d := o.download
+	if !w.lastResort || w.awaited() || w.class == wire.ClassExtra {
+		return false
+	}
+	delivers := func(n *neighbour) bool {
+		return !n.isOrigin() && n.view(w.model).hasSome(w.ref.Index) && d.now.since(n.deliveredAt) < stuckS
+	}
+	return !slices.ContainsFunc(d.neighbours, delivers)
 }
 
 // usesSeed reports whether a seed with the given uplink may be asked for a want. A seed is the only way in

@@ -66,6 +66,8 @@ type peerRecord struct {
 	gave, took           int
 	lacked, askedToRelay bool
 	referredTo           []wire.PeerID
+	// toldSole means that the peer is a seed, and that the node has said that no volunteer could supply some ask.
+	toldSole bool
 	// lastSponsor is the sponsor that the node named in its last Request to the peer.
 	lastSponsor wire.Sponsor
 }
@@ -85,6 +87,7 @@ type link struct {
 	urgencyMs int
 	sponsor   wire.Sponsor
 	relay     bool
+	elsewhere int64
 
 	// prefetches lists the slices that the peer is prefetching beside its wants, in order.
 	prefetches []int
@@ -194,6 +197,7 @@ func (p *peer) enqueue(r *wire.Request) {
 	}
 	for _, a := range r.Asks {
 		p.asked = true
+		p.toldSole = p.toldSole || (p.Role == wire.Seed && !a.Chunks.Empty() && a.ElsewhereBytesPerS == 0)
 		switch {
 		case a.Chunks.Empty():
 			l.reclass(a)
@@ -266,7 +270,7 @@ func (l *link) askFor(r *wire.Request, list []int, class wire.Class) []int {
 	list = slices.DeleteFunc(list, func(index int) bool { return l.got[index] == allChunks() })
 	for _, index := range list[:min(len(list), 2)] {
 		if chunks := allChunks().Minus(l.got[index]).Minus(l.pending[index]); !chunks.Empty() {
-			r.Asks = append(r.Asks, wire.Ask{Ref: ref(index), Chunks: chunks, Class: class, Hashes: true, Relay: l.relay})
+			r.Asks = append(r.Asks, wire.Ask{Ref: ref(index), Chunks: chunks, Class: class, Hashes: true, Relay: l.relay, ElsewhereBytesPerS: l.elsewhere})
 			l.pending[index] = l.pending[index].Union(chunks)
 		}
 	}

@@ -25,7 +25,8 @@ import (
 //	change NAME [is=] [rate=] [has=]    connect NAME    disconnect NAME
 //	want slices=SLICES [class=]    unwant slices=SLICES    likely slices=SLICES    fill slices=SLICES
 //	hurry slices=SLICES    lose slices=SLICES    gain slices=SLICES
-//	ask NAME slices=SLICES [class=] [waited=] [sponsor=NUMBER] [own-wait=] [relay] [prefetching=SLICES]    the peer asks the node
+//	ask NAME slices=SLICES [class=] [waited=] [sponsor=NUMBER] [own-wait=] [relay] [prefetching=SLICES]
+//	         [elsewhere=BYTES-A-SECOND]    the peer asks the node
 //	wish NAME [needed=SLICES] [likely=SLICES] [waited=] for=TIME
 //	run for=TIME
 //	await slices=SLICES within=TIME
@@ -243,6 +244,7 @@ func (n *node) direct(c command) {
 			p.link.sponsor = wire.Sponsor(c.number("sponsor", 0))
 			p.link.ownUrgencyMs = int(c.duration("own-wait").Milliseconds())
 			p.link.relay = c.HasArg("relay")
+			p.link.elsewhere = int64(c.number("elsewhere", 0))
 			p.say(&wire.Follow{Model: model})
 			p.ask()
 		case "wish":

@@ -28,6 +28,8 @@ func (n *node) show(c command, what string) string {
 		return n.who(func(p *peer) bool { return p.wished })
 	case "relays": // These peers have been asked to relay a slice.
 		return n.who(func(p *peer) bool { return p.askedToRelay })
+	case "sole-source": // The node has told these peers that nobody else can supply a slice.
+		return n.who(func(p *peer) bool { return p.toldSole })
 	case "sources":
 		return n.who(func(p *peer) bool { return p.gave > 0 })
 	case "served":
