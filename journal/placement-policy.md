@@ -28,7 +28,7 @@ The rows are from the code as of cf38a54. The last was run again at 4fcafd3, wit
 that is ready. Nothing depends on their agreeing; a split costs only spare copies.
 
 **Windows instead of rates.** A fixed 8 slices in flight from the seed suits 1 Gbit/s, and by our reckoning would take minutes over a model on loopback. Every window
-is a small constant plus what finished in the last second.
+is a small constant plus what finished in the last second. An origin's window [has since changed](off-the-seed.md).
 
 **A wrong guess: fewest first fills disks evenly.** The first test on sockets, six donors with room for 3.2 copies, came to rest with three slices at two copies. Donors
 that had the manifest a second earlier had filled up, and the only room left was on donors that already held those slices. No eviction helps, as nothing has four copies.

@@ -41,8 +41,9 @@ func (w *world) timeRepairs(hosts ...*host) {
 	}
 }
 
-// checkRepairs records the repairs that have ended.
+// checkRepairs records the repairs that have ended, and how far the new models have spread.
 func (w *world) checkRepairs() {
+	w.checkSpread()
 	w.repairs = slices.DeleteFunc(w.repairs, func(r *repair) bool {
 		r.short = slices.DeleteFunc(r.short, func(ref manifest.Ref) bool { return w.copies(ref, wire.Floor) == wire.Floor })
 		if len(r.short) == 0 {
@@ -50,4 +51,17 @@ func (w *world) checkRepairs() {
 		}
 		return len(r.short) == 0
 	})
+}
+
+// checkSpread records when the models that were published during the run first have one copy of every slice, two, and three.
+func (w *world) checkSpread() {
+	next := len(w.result.SpreadS) + 1
+	lacksCopies := func(m *model) bool {
+		isShort := func(i uint32) bool { return w.copies(m.ref(i), next) < next }
+		return m.spec.Published.Timed && slices.ContainsFunc(m.all, isShort)
+	}
+	anyNew := slices.ContainsFunc(w.models, func(m *model) bool { return m.spec.Published.Timed })
+	if anyNew && next <= wire.Floor && !slices.ContainsFunc(w.models, lacksCopies) {
+		w.result.SpreadS = append(w.result.SpreadS, w.nowS())
+	}
 }

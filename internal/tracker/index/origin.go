@@ -12,10 +12,14 @@ import (
 // failingAfter is how many orders from a web server must fail in a row before it is taken to be down.
 const failingAfter = 4
 
+// PaceSpan is how much of an origin's time may be on order, beyond a few slices. It is about what an ordinary donor
+// takes over a slice while it also passes others on, so an origin whose donors are that quick never runs out of orders.
+const PaceSpan = 8 * time.Second
+
 // An Origin is where a slice comes from when no volunteer has it: the seeds, or one model's web server. Each pool has its own
 // record of each, so that an origin that fails, or a donor that says so, holds back no other.
 type Origin struct {
-	// pace measures how many fetches from the origin finish in paceSpan.
+	// pace measures how many fetches from the origin finish in PaceSpan.
 	pace meter
 	// failures counts the orders from a web server that have failed since one last succeeded.
 	failures int
@@ -29,8 +33,8 @@ type Origin struct {
 	slow meter
 }
 
-// Pace returns about how many fetches from the origin finished in the last paceSpan.
-func (o *Origin) Pace(now time.Time) int { return int(o.pace.read(now, paceSpan)) }
+// Pace returns about how many fetches from the origin finished in the last PaceSpan.
+func (o *Origin) Pace(now time.Time) int { return int(o.pace.read(now, PaceSpan)) }
 
 // Slow returns how many fetches from the origin are held up by their donors, and so need no place in its window.
 func (o *Origin) Slow(now time.Time) int { return int(math.Round(o.slow.read(now, slowMemory))) }
@@ -60,6 +64,9 @@ func (x *Index) originOf(t *Task) *Origin {
 // NeedsOrigin reports whether t is a fetch from an origin, of a slice that no volunteer has gained since.
 func (t *Task) NeedsOrigin() bool { return t.FromSeed && t.Slice.Volunteers(1) == 0 }
 
+// Slow reports whether t is a fetch from an origin that its donor has been found to hold up.
+func (t *Task) Slow() bool { return t.slow }
+
 // waitsItsTurn reports whether t is a first copy that takes long only because its origin is busy. Such a task is never overdue,
 // since a second donor would wait for the same uplink.
 func (t *Task) waitsItsTurn() bool {
@@ -83,9 +90,6 @@ const (
 	busySeedLoad = 0.9
 	// startTime is how long a donor may need to look a slice up, dial the seed and get up to speed.
 	startTime = 2 * time.Second
-	// paceSpan is how much of an origin's time may be on order, beyond a few slices. It is about what an ordinary donor
-	// takes over a slice while it also passes others on, so an origin whose donors are that quick never runs out of orders.
-	paceSpan = 8 * time.Second
 	// slowMemory is the time constant with which an origin's count of slow fetches fades.
 	slowMemory = 45 * time.Second
 )

@@ -199,7 +199,7 @@ func (x *Index) finish(p *Peer, s *Slice, now time.Time) {
 	p.owingSince = time.Time{}
 	p.delivered = p.delivered || (t.Trial && p.probation && p.Holds(s))
 	if t.FromSeed {
-		t.origin.pace.mark(now, paceSpan)
+		t.origin.pace.mark(now, PaceSpan)
 		t.origin.failures = 0
 		t.origin.finished++
 		t.origin.movedAt = now

@@ -28,6 +28,7 @@ func (r *round) survey() {
 				s.DistrustForeign()
 			}
 			r.noteSurplus(s)
+			r.noteNew(s)
 			if priority, wanted := r.priority(s); wanted {
 				r.needs[priority] = append(r.needs[priority], s)
 			}

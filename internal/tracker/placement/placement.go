@@ -103,6 +103,7 @@ type round struct {
 	// tight means that nothing may be evicted, and that the donors' disks are nearly full.
 	tight  bool
 	window window
+	launch launch
 	// promised counts the evictions under way whose disk space has not yet been set aside for some slice's new
 	// copy.
 	promised int
@@ -164,6 +165,7 @@ func (p *Planner) newRound(x *index.Index, pool *index.Pool, now time.Time) *rou
 	return &round{
 		Planner: p, x: x, pool: pool, now: now, catalog: sizeOf(x),
 		window:   p.Policy.newWindow(x, now),
+		launch:   newLaunch(),
 		promised: pool.Clearing(),
 		unmet:    p.Policy.Ample,
 		roomless: p.Policy.Ample,
@@ -292,17 +294,15 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	switch {
 	case task.FromWeb && !s.OnWeb(), originMustWait && origin.Failing():
 		return sourceless
-	case originMustWait, r.pool.TwinIncoming(s):
+	case originMustWait, r.holdsBack(s, level), r.pool.TwinIncoming(s):
 		return deferred
 	case !task.FromSeed && underWay >= fanOut*volunteers:
 		return deferred
 	}
 	// A copy of a slice that has fewer than three is a repair, which is guaranteed a share of any uplink. There are
-	// two exceptions, in which the seed has the slice and chats need the uplinks more. One is a slice's very first
-	// copy. The other, while chats are using the model, is every copy until the slice first has three.
-	spreading := r.pool.PeakCopies(s) < r.floor && r.x.Seeded(s) && s.InUse(r.now)
+	// two exceptions, in which an origin has the slice: its very first copy, and the others while they yield (launch.go).
 	firstCopy := task.FromSeed && r.pool.PeakCopies(s) <= 0
-	isRepair := level < r.floor && !spreading && !firstCopy
+	isRepair := level < r.floor && !r.yields(s) && !firstCopy
 	// Donors take nothing but repairs from a tracker that they do not follow.
 	if isRepair || r.rescuing {
 		task.Class = wire.ClassRepair
@@ -341,6 +341,9 @@ func (r *round) place(s *index.Slice, level int) outcome {
 		return deferred
 	}
 	task.Donor = taker.Peer
+	if task.FromSeed {
+		r.launch.owed[task.Donor]++
+	}
 	r.order(taker, Order{Task: task})
 	return placed
 }

@@ -99,6 +99,7 @@ func (r *round) enlist(heeds func(*index.Peer) bool) {
 			continue
 		}
 		t := taker{Peer: p, roomBytes: p.FreeBytes, slots: r.Policy.slots(p.Pace(r.now))}
+		t.slots[originLane] += r.firstCopySlots(p)
 		late := false
 		for _, task := range p.Tasks() {
 			t.slots[r.taskLane(task)]--
@@ -265,7 +266,11 @@ func (r *round) worth(t *taker, s *index.Slice) float64 {
 		// reach all the holders and has little else to do.
 		worth *= math.Pow(r.reach(t, s), 6) / float64(1+len(t.Tasks())*len(t.Tasks()))
 	} else {
-		worth *= r.x.Uplink(t.Peer)
+		if s.Volunteers(1) == 0 {
+			worth *= r.firstCopyWorth(t)
+		} else {
+			worth *= r.x.Uplink(t.Peer)
+		}
 		if dialable(t.Peer) {
 			worth *= 2
 		}

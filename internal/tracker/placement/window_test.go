@@ -114,3 +114,31 @@ func TestFirstCopiesGoOnWhileDonorsWaitForEachOther(t *testing.T) {
 		t.Errorf("the slices with 0, 1, 2... copies are %v", status.ByCopies)
 	}
 }
+
+func TestDonorsThatBoastOfTheirUplinksAndStallHoldFewFirstCopies(t *testing.T) {
+	w := newWorld(t, 1)
+	donors := w.donors(25, 1000, dialable)
+	liars := donors[:5]
+	for _, p := range donors {
+		vitals := p.Vitals
+		vitals.UpBytesPerS = sliceBytes / 8
+		if slices.Contains(liars, p) {
+			vitals.UpBytesPerS = 1e9
+		}
+		w.Report(p, &wire.Report{Vitals: vitals}, w.now)
+	}
+	w.publish(1000)
+	held := 0
+	for range 50 {
+		for _, o := range w.ordersWithin(time.Second, 0) {
+			if !slices.Contains(liars, o.Donor) {
+				w.obey([]placement.Order{o})
+			} else if o.FromSeed {
+				held++
+			}
+		}
+	}
+	if held > fewPlaces+2*len(liars) { // They may fill the first window, and then the two slots that any donor has.
+		t.Errorf("%d liars hold %d first copies", len(liars), held)
+	}
+}
