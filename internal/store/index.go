@@ -21,8 +21,8 @@ type index struct {
 	passing map[manifest.Hash]bool
 	// quarantined holds the finished files that are on the disk, but do not count as copies.
 	quarantined map[manifest.Hash]*quarantinedFile
-	// quarantinedBytes is how much of the cap those files take. It leaves out any whose slice has an entry, so that a
-	// replacement can have the room of the file that it replaces.
+	// quarantinedBytes is how much of the cap those files take. It leaves out any that is being replaced, so that the
+	// replacement can have its room.
 	quarantinedBytes int64
 	// closed means that the store has been closed, so find fails.
 	closed bool
@@ -90,6 +90,7 @@ func (x *index) setState(e *entry, to state) {
 	l.bytes += int64(e.slice.Bytes)
 	x.quarantinedBytes -= x.quarantinedRoom(e.slice.Hash)
 	x.entries[e.slice.Hash] = e
+	x.quarantinedBytes += x.quarantinedRoom(e.slice.Hash)
 }
 
 // remove takes e out of the index, if it is there.
@@ -101,6 +102,7 @@ func (x *index) remove(e *entry) {
 	l.order.Remove(e.element)
 	l.bytes -= int64(e.slice.Bytes)
 	e.element = nil
+	x.quarantinedBytes -= x.quarantinedRoom(e.slice.Hash)
 	delete(x.entries, e.slice.Hash)
 	x.quarantinedBytes += x.quarantinedRoom(e.slice.Hash)
 }

@@ -48,7 +48,9 @@ func (x *index) setQuarantined(h manifest.Hash, f *quarantinedFile) {
 
 // quarantinedRoom returns a slice's part of index.quarantinedBytes.
 func (x *index) quarantinedRoom(h manifest.Hash) int64 {
-	if f := x.quarantined[h]; f != nil && f.takesRoom && x.entries[h] == nil {
+	e := x.entries[h]
+	beingReplaced := e != nil && e.state != abandoned
+	if f := x.quarantined[h]; f != nil && f.takesRoom && !beingReplaced {
 		return int64(f.slice.Bytes)
 	}
 	return 0
@@ -137,6 +139,12 @@ func (s *Store) reread(h manifest.Hash) bool {
 
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
+	s.drop(func() []*entry {
+		if e := s.index.entries[h]; err == nil && e != nil && e.state == abandoned {
+			return []*entry{e}
+		}
+		return nil
+	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e := s.index.entries[h]
@@ -149,6 +157,9 @@ func (s *Store) reread(h manifest.Hash) bool {
 		s.index.setState(&entry{slice: f.slice, have: allChunks(f.slice), renamed: true, durable: true}, whole)
 		s.watchers.announce(Event{h, Stored})
 		return true
+	case err == nil && e.state == filling: // The replacement may yet be given up.
+		f.pause = 0
+		f.dueAt = time.Time{}
 	case !f.takesRoom && !s.opts.Evict: // The file was missing, and has come back.
 		back := *f
 		back.takesRoom = true

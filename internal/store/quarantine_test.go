@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"io"
 	"os"
 	"slices"
 	"syscall"
@@ -125,4 +127,71 @@ func TestOfTwoFilesWithOneHashTheSoundOneIsKept(t *testing.T) {
 	twin.Bytes = 100 // Its name is listed first.
 	want(t, os.WriteFile(FileOf(dir, twin).Path, slices.Repeat([]byte{1}, 200), 0o600), nil)
 	wantReadable(t, openDir(t, dir, Options{}), x)
+}
+
+func TestAFileThatIsSoundAgainCountsAlthoughItsReplacementWasGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		x := newSample(1)
+		s := openDir(t, dir, Options{})
+		mustAdd(t, s, x)
+		finish := cutShort(t, dir, x)
+		want(t, s.Check(t.Context()), nil)
+		go s.Recover(t.Context())
+		want(t, add(s, x, 2), nil)
+		finish()
+		time.Sleep(3 * maxReread)
+
+		s.Abandon(x.Hash)
+		time.Sleep(time.Minute)
+		wantReadable(t, s, x)
+		if files, _ := Survey(dir); len(files) != 1 {
+			t.Errorf("%v are left", files)
+		}
+	})
+}
+
+func TestAnAbandonedReplacementGivesItsRoomBackToTheFileInQuarantine(t *testing.T) {
+	dir := t.TempDir()
+	x := newSample(1)
+	s := openDir(t, dir, Options{CapBytes: sampleBytes})
+	mustAdd(t, s, x)
+	cutShort(t, dir, x)
+	want(t, s.Check(t.Context()), nil)
+	want(t, add(s, x, 2), nil)
+	s.Abandon(x.Hash)
+
+	want(t, add(s, newSample(2), 4), ErrFull)
+	if usedBytes, _ := s.Usage(); usedBytes != sampleBytes {
+		t.Errorf("it says that it uses %d bytes", usedBytes)
+	}
+	mustAdd(t, s, x)
+	if usedBytes, _ := s.Usage(); usedBytes != sampleBytes {
+		t.Errorf("after the replacement it says that it uses %d bytes", usedBytes)
+	}
+}
+
+func TestADonatedFileThatCannotBeReadIsKeptWhateverTheCause(t *testing.T) {
+	// This is Linux's EUCLEAN, which has no name on other systems.
+	const unclean = syscall.Errno(117)
+	for _, cause := range []error{io.ErrUnexpectedEOF, syscall.EIO, syscall.EBADMSG, syscall.EACCES, syscall.EISDIR, unclean, errors.New("unheard of")} {
+		d := newMemDisk()
+		x, y := newSample(1), newSample(2)
+		mustAdd(t, openMem(t, d, Options{}), x, y)
+		d = d.crash(false, false)
+		s := openMem(t, d, Options{})
+		d.fail("open", cause)
+		_, err := s.Read(x.Slice, nil)
+		want(t, err, ErrRotten)
+		want(t, s.Check(t.Context()), nil)
+		if held := len(s.List()); held > 0 {
+			t.Errorf("%v: %d unreadable slices are still listed", cause, held)
+		}
+		d.intercept(nil)
+		mustAdd(t, s, x)
+		wantReadable(t, s, x)
+		if !openMem(t, d.crash(true, true), Options{}).Has(y.Hash) {
+			t.Errorf("%v: the file was deleted", cause)
+		}
+	}
 }

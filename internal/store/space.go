@@ -20,7 +20,7 @@ const (
 
 // Space says how much a store holds, and how much it really has room for.
 type Space struct {
-	// UsedBytes is the size of the slices that Usage counts.
+	// UsedBytes is the size of the slices that Usage counts, without the files in quarantine.
 	UsedBytes int64
 	// ObsoleteBytes is the size of the obsolete slices, which the caller may delete when their room is needed.
 	ObsoleteBytes int64

@@ -273,13 +273,13 @@ func (s *Store) List() []manifest.Hash {
 	return hashes
 }
 
-// Usage returns the size of the slices in the store, and the store's cap, which is math.MaxInt64 if
-// there is none. Abandoned and obsolete slices are not counted, because they make way when
-// their room is needed.
+// Usage returns the size of the slices in the store and of the donated files in quarantine, and the store's
+// cap, which is math.MaxInt64 if there is none. Abandoned and obsolete slices are not counted, because
+// they make way when their room is needed.
 func (s *Store) Usage() (usedBytes, capBytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.index.byState[whole].bytes + s.index.byState[filling].bytes, s.opts.CapBytes
+	return s.index.byState[whole].bytes + s.index.byState[filling].bytes + s.index.quarantinedBytes, s.opts.CapBytes
 }
 
 // UnknownFreeBytes stands for the free space of a disk that reports no size, as some network and memory file systems do. It is

@@ -73,12 +73,16 @@ func (d *Donor) replace(ctx context.Context, hashes []manifest.Hash) {
 	_ = d.cfg.Store.Sync(ctx) // A slice that could not be saved leaves its old file in quarantine.
 }
 
-// removeQuarantined deletes those of some files that are still in quarantine, and whose slices an anchor proves.
+// removeQuarantined deletes those of some files that are still in quarantine, and whose slices an anchor proves. Like a sound
+// file, one that several swarms list goes only when the donor has left them all.
 func (d *Donor) removeQuarantined(ctx context.Context, hashes []manifest.Hash) {
 	for _, hash := range hashes {
-		if d.cfg.Store.Has(hash) || !d.ours(hash) || d.ofOtherSwarm(hash) {
+		staysForOtherSwarm := d.HandedOn(hash) || (!d.vacating() && d.ofOtherSwarm(hash))
+		if d.cfg.Store.Has(hash) || !d.ours(hash) || staysForOtherSwarm {
 			continue
 		}
-		d.onAnchorsProof(ctx, hash, func(safe func() bool) bool { return d.cfg.Store.RemoveQuarantinedIf(hash, safe) })
+		d.onAnchorsProof(ctx, hash, func(safe func() bool) bool {
+			return !d.keptForOtherSwarm(hash) && d.cfg.Store.RemoveQuarantinedIf(hash, safe)
+		})
 	}
 }

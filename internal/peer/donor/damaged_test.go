@@ -1,0 +1,63 @@
+package donor_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
+)
+
+func quarantine(t *testing.T, s *store.Store, slice manifest.Slice) {
+	t.Helper()
+	must(t, os.Truncate(store.FileOf(s.Dir(), slice).Path, 1))
+	must(t, s.Check(t.Context()))
+}
+
+func TestADonorWhoseDamagedFilesAreOverItsCapSaysSo(t *testing.T) {
+	t.Parallel()
+	s, m, donors := untrusted(t, 1)
+	s.Seed.Stop()
+	d := donors[0]
+	d.Donor.Halt("it is to fetch no replacement")
+	quarantine(t, d.Store, m.Slice(3))
+	d.Store.SetLimits(m.Bytes()-trackertest.SliceBytes, 0)
+	if excess := d.Donor.ExcessBytes(); excess != trackertest.SliceBytes {
+		t.Errorf("it says that it is %d bytes over its cap", excess)
+	}
+}
+
+func TestADamagedFileThatTwoSwarmsListGoesOnceBothHaveItsSlice(t *testing.T) {
+	t.Parallel()
+	s, m, donors := full(t, 1)
+	d, slice := donors[0], m.Slice(3)
+	files, err := store.Open(t.TempDir(), store.Options{})
+	must(t, err)
+	defer files.Close()
+	data, err := d.Store.Read(slice, nil)
+	must(t, err)
+	must(t, files.Add(slice, data))
+	must(t, files.Sync(t.Context()))
+	quarantine(t, files, slice)
+	moved := donor.New(donor.Config{
+		Host: d.Host, Trackers: d.TrackerClient, Metadata: d.Metadata, Store: files,
+		OfOtherSwarm: func(manifest.Hash) bool { return true },
+	})
+	try := func() (kept bool) {
+		donor.RemoveQuarantined(moved, t.Context(), []manifest.Hash{slice.Hash})
+		return len(files.Quarantined()) > 0
+	}
+	if !try() {
+		t.Fatal("it was deleted on one swarm's word")
+	}
+
+	moved.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return true }})
+	s.Await("the first swarm has done with it", func() bool { return !try() || moved.HandedOn(slice.Hash) })
+	if len(files.Quarantined()) == 0 || moved.SlicesToVacate() > 0 {
+		t.Fatal("on leaving, it did not both keep the file for the other swarm and have done with it in this one")
+	}
+	moved.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
+	s.Await("the last swarm deletes it", func() bool { return !try() })
+}
