@@ -28,8 +28,13 @@ const minHandOverPatience = 90 * time.Second
 // meanwhile, and so falls silent. This is long enough for a slow disk, and half of a chat's patience.
 const holderDiskPatience = 30 * time.Second
 
-// leavePoll is how often a donor that is leaving checks its progress.
-const leavePoll = 100 * time.Millisecond
+// leavePoll is how often a donor that is leaving checks its progress. A check goes over all of its slices, so one that has many
+// waits leavePollShare times as long as the last check took, up to maxLeavePoll.
+const (
+	leavePoll      = 100 * time.Millisecond
+	leavePollShare = 10
+	maxLeavePoll   = time.Second
+)
 
 var errNoTracker = errors.New("this donor kept its weights, because no tracker is ready to have them copied, and no other copy may exist; " +
 	"try again later, or delete them with `kestrel leave --force`")
@@ -184,10 +189,13 @@ func (d *Donor) handOver(ctx context.Context, patience time.Duration) (done bool
 // when ctx ends. It counts polls instead of reading the clock, so that time for which the process was stopped does not count.
 func whileChanging(ctx context.Context, patience time.Duration, measure func() (figure int64, more bool)) {
 	last, more := measure()
-	for still := time.Duration(0); more && still < patience && ctxtime.Sleep(ctx, leavePoll); {
+	pause := leavePoll
+	for still := time.Duration(0); more && still < patience && ctxtime.Sleep(ctx, pause); {
+		still += pause
+		began := time.Now()
 		var figure int64
 		figure, more = measure()
-		still += leavePoll
+		pause = min(max(leavePoll, leavePollShare*time.Since(began)), maxLeavePoll)
 		if figure != last {
 			last = figure
 			still = 0
