@@ -67,6 +67,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [whom-to-trust](whom-to-trust.md): Why a deletion needs an anchor, and no spare copy is evicted until the operator says whom to trust.
 - [retired-versions](retired-versions.md): How a catalogue says what has been withdrawn.
 - [damaged-files](damaged-files.md): What a donor does with a file that fails its check.
+- [off-the-seed](off-the-seed.md): Getting a new model off its seed at the speed of its uplink.
 
 ## Trust and abuse
 
@@ -92,6 +93,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [several-swarms](several-swarms.md): One machine in several swarms.
 - [other-peoples-clients](other-peoples-clients.md): Working in the chat programs that people use.
 - [eviction-order](eviction-order.md): In which order a cache evicts.
+- [time-per-slice](time-per-slice.md): Every command at 15,000 and 150,000 slices.
 
 ## Engines
 

@@ -6,8 +6,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## Copies, repair and leaving
 
 - If a drive goes while an heir is still fetching, `leave` has not ended after 300 s (seen).
-- A file that is replaced under a running donor can be proved for up to 20 s before it is synced. One file whose sync keeps failing should keep its donor from counting.
-- A drive with another donor's slices that is mounted after the start is not checked. A data folder that is renamed while its drive is away, with strays in the mount point, should forget the drive.
+- One file whose sync keeps failing should keep its donor from counting.
+- A drive with another donor's slices that is mounted after the start is not checked.
 - With the seed dead and three donors at `max-connections 1`, 7 of 16 private chatters failed (seen).
 - In a short storm, one turn took 69 s after its version was replaced, and was answered rightly (seen).
 - A donor whose whole disk could hold a needy slice, but whose free and surplus room could not, may still evict and fetch a spare copy for ever.
@@ -19,25 +19,29 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Where nobody was trusted, disks ended 51% to 62% full, since spare copies are made while a model's first three are still arriving (seen).
 - While the tracker is of 10a2536 or older and a model has been withdrawn, an upgraded donor's `leave` keeps slices that others have too (seen).
 - With a retired model on full disks, up to 15 slices stayed at two copies for 30 to 50 s beside surplus copies, since orders kept going to donors that offered the room of last copies again (seen).
-- A donor asks the witnesses for retired slices one after another, so among hundreds of far donors that search should outlast its order. `--force` gives it only 5 s, so with gigabytes it should still take last copies before spare ones.
-- Retired slices make way at random, so some are down to one copy while others have five (seen). One donor's death then ends that version.
+- A donor asks the witnesses for retired slices one after another, so among hundreds of far donors that search should outlast its order.
+- Where donors are trusted, retired slices make way at random, so some are down to one copy while others have five (seen). One donor's death then ends that version.
 - While a donor withholds the room of a retired model, which lasts up to ten minutes, a lowered cap sheds listed slices without looking for retired spare copies again.
 - A tracker remembers the holders of only four retired versions, of all models together. Beyond that, a chat depends on what donors know of each other.
 - An interrupted `config disk --force` should leave the lower cap in force but unsaved, so that the old one returns at a restart.
 - `leave` deleted nothing for over a minute while all live donors were full, probably waiting for a dead donor that had had room (seen).
 - While a listed manifest is missing, `leave --delete-replaced` should still need witnesses, and no retired model's week ends.
-- A seed is a witness for a GGUF file that has just been copied, and that a power cut would still lose.
-- A donor that is started while a slice's file is still being moved into its folder should delete that file as too short. So should wrong bytes that a bad cable has left in the system's cache.
 - On a read-only disk, `leave` should blame the want of another copy, and advise `--force`.
-- A file system that reports no free space at all, such as ramfs, should make a donor shed everything but last copies.
 - A donor that changes network keeps its old one in the tracker's count until its session ends.
 - A seed called a slice damaged for a moment, when a command had deleted `HASH.chunks` just before the seed took up the new catalogue (seen).
 - In one outside storm, 73 of a chatter's files went at a remount after disk errors. The store logged no deletion, so the file system's own repair is suspected (seen).
 - On disks with 2% to spare, one outside storm did not reach three copies in 90 s (seen).
+- A seed proves a replaced version but does not upload it, so a conversation on that version fails once the donors have needed all of its room.
+- A web origin's proofs take up to three requests for each expert, so a large `leave` should meet a hub's limit on requests.
+- A stranger can make a seed read 512 MB a second, and send 3 Mbit/s of proofs outside the upload queue, for each network. Only `max-upload` bounds that further.
+- Under a lowered cap with no anchor, a slice whose two other donors are strangers that refuse to serve it is unreported by its one real holder for as long as they are listed.
+- With no anchor, `leave` waits for all of its patience before it says so.
+- A seed does not follow a retired version's file that is moved.
+- Each round of shedding looks up the holders of every slice: 70 slices a second at 150,000, and 170 at 15,000 (seen).
 
 ## A volunteer's disk
 
-- Under a tight cap, `import --copy` can evict an old version's slices that were downloaded and are not in the file, even when it is refused (seen). C10 allows that. It also leaves a disowned version, and any other model, in the file.
+- Under a tight cap, `import --copy` can evict an old version's slices that were downloaded and are not in the file (seen). C10 allows that. It also leaves a disowned version, and any other model, in the file.
 - Experts that a chatter fetched only for others could make a model the owner's at a guest's first chat.
 - Three models and exports, in a cache with room for one expert, had turns of up to 18 s (seen). None failed or was wrong. In a repeat with turns of 14 s, no single download took over 0.7 s, so the time probably goes in the retries by which a chat and the exports share that room.
 - `import` of one file and `import --copy` of an identical second file leave the copies first in line for eviction, since only the same file is forgotten. The first file is still imported and has the weights, so nothing is lost unless it is deleted afterwards. To forget it too would lose them when the copies are evicted.
@@ -47,9 +51,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - `service install` refuses weights that the user can read only through a group or an ACL, and checks nothing while a linked drive is unmounted. A confined service should not see a `--config` file that has been replaced.
 - Guests can still be shut out by a model that became whole with no mark of theirs, as when a fill ends after an upgrade.
 - A donor that is moved while its drive is full keeps its old path in `.donated`, and an earlier build's `leave` leaves that mark behind (both seen).
-- After `pull --all`, the dense weights are the least recently used. A small eviction should therefore take them first, and leave a model that cannot start offline.
 - llama.cpp's libraries are in the user's cache folder, so a program that cleans caches should stop offline chats after `pull --all`.
 - With `monthly-cap` set, a garbled `traffic.json` stops even `list` (seen).
+- A refused `import --copy` of a file with another header still fetches the published header, which can evict that many bytes.
 
 ## Versions and conversations
 
@@ -69,13 +73,21 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning. The model has no lower one, as [the reference](../docs/reference/api.md#the-chat-apis) says.
 - A template that has a known family's signature is never searched for other tags, so a further family that borrows a signature should show its own markup as content.
 - A pattern with `(?m)` is refused (seen). Under a class such as `\p{L}`, a model can write `ü`, but should be unable to write it as an escape.
-- The `name` of a system message or of an assistant's is given to the chat template, and most templates should leave it out.
 - Ollama's `keep_alive: 0` gets the answer of a request to load the model (seen), and unloads nothing.
 - go-openai gives up after 300 lines that have no data, which should take 25 minutes of waiting for a first token.
-- A pattern's `.` passes the validation for a carriage return, which JavaScript's does not match (seen in a test).
 - An enclosed answer keeps its tags if a space follows `<answer>`, and its closing tag if the prompt has opened it (both seen, with made-up templates).
-- With reasoning turned off, an answer that begins with `<think></think>` loses those tags (seen). `</think>` also ends reasoning that Kimi-VL's tag has opened (seen).
+- With reasoning turned off, an answer that begins with `<think></think>` loses those tags (seen).
 - The dummy `context` of Ollama's `generate` is -1, which a client that reads unsigned numbers should fail to decode.
+- Nobody has measured how often a trained model quotes a call with the real token, or means one that it spells. Others' reports show the first.
+- A model may copy the "NAME: " that is put before an earlier reply which has a `name`.
+- Only generated vocabularies have been tried. The noncharacter that breaks a quoted tag would stay in the prompt if a BPE merge joined it to a neighbour, as one can before a name such as `|im_start|`.
+- Llama's whole-answer `{"type": "function", "name": ...}`, a list of calls (even after `<|python_tag|>`) and a call with a trailing `;` fail the reply (seen). Nobody has measured how often Llama writes them.
+- A call in plain text fails if words follow it, even words after a stop string.
+- An earlier turn that has words and a call shows a model with plain-text calls a form that fails if it is copied.
+- A closing `</answer>` with words after it stays in the content, even if it is a token (seen in plain text).
+- A real call is made if a limit on tokens cuts its quotation's closing fence short (seen).
+- A spelled `<think>` with a real `</think>` leaves the reasoning in the content (seen; the reference says so).
+- A model's U+FDD2 comes as U+FFFD (seen).
 
 ## The network
 
@@ -85,11 +97,14 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - With `GOMEMLIMIT=24MiB` and slices of 20 MB, three honest chats took 47 s and not 3 s, since the guard on memory broke their connections (seen). At the default limit, slices of 700 MB broke none.
 - A newcomer's chat waited 71 s behind 14 others at a slow seed (seen). A larger crowd may make it fail.
 - While one file of a web server always got 503, another of the same server came at a quarter of its speed, since the refusals lower their common limit on requests (seen). The chat on the busy file failed in the usual minute, and its retries were no more than one in 8 s afterwards.
+- The hub's limit can last five minutes, and a pull gives up after its patience of one.
+- A seed that stands in for the trackers still takes 256 members from one network, and one IP address still gets 256 connections to a tracker.
+- `HF_PROFILE` is not read, and a token from a browser login is not renewed.
+- `share` waits out the hub's limit silently while it looks a name up (`publish` says so).
+- A tracker that lacks many manifests asks for one every 500 ms. With 49 missing, the first chat took 19 s (seen).
 
 ## The operator's commands
 
-- An operator's command gives the whole catalogue 3 s to arrive (seen). Over a slow uplink, a folder on a machine with no tracker or seed should then miss that it is behind.
-- A server that is rolled back by a snapshot of its disk does not look restored. A plain `rotate-key` should then retire the key of the swarm's newer changes.
 - Root's `host`, in a service's folder that has no `seed/`, left that to root, and the service did not start (seen).
 - A name that 0c4d4d6 withdrew, or that was withdrawn after a backup, has no record in the folder. To use it again should turn `withdrawn` into `replaced`.
 - A replacement that 0c4d4d6 signed while the seed was down should be announced by the first `ban` after the upgrade, although nobody serves it.
@@ -101,6 +116,12 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - `status` in a restored folder that has signed a rival version should still show the tracker's version of a name as ready.
 - `advertised-seed` is not in the guide's backup, so after a restore `host` should replace such an address once.
 - A server that moves with both node keys lost leaves the dead seed listed beside the new one (seen). Chats worked.
+- After a move by name without `trackers --add`, the two seeds still share an id, so a new model should get no copies until the old server is stopped.
+- With several seeds, or in a restored folder, a replacement whose file is away is still announced.
+- While one model waits for its file, `publish` of another says that the seed is out of reach, although its change does go out (seen). That model has no usage profile meanwhile.
+- A tracker on a disk that was rolled back to a snapshot should take its seed's word at once, and confirm an old catalogue until a donor connects.
+- The lab and the in-process tests still make swarms whose public invite has no ticket (`publish.Init`), so they leave out one signature in each handshake.
+- Sending a long catalogue to a tracker still has 10 s, so over a slow uplink a command should report that the tracker did not get it.
 
 ## Upgrades
 
@@ -116,3 +137,4 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - The check that `publish` makes of a model, on split models and on most architectures.
 - The outside storm's checker missed two of 29 forged records in one run: a second turn by another version, and a confirmation for a revoked chatter. It also dates a thief's change by the end of the command, which gave a false alarm.
 - Python's client packages, whole coding agents, and a real model's vocabulary. Only 15 real chat templates have been compared with Python's Jinja.
+- A full tracker has been tested with up to 256 places, not 60,000; `make load-test` has not been run since.

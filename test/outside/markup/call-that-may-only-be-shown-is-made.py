@@ -2,7 +2,9 @@
 """B16: a call that is only shown is not made, through any API. Each reply shows one where its text does not tell whether it is meant. GLM's spell the tags, for which
 its vocabulary has tokens, and must come whole. Llama has no such tokens, so its replies must fail. A model that would spell a required call must write the tokens.
 In the control GLM writes the tokens, and the call must be made."""
-from lib import *
+import urllib.error
+
+from lib import CALL_TAGS, CONTROL, GLM, LLAMA3, QWEN3, STRING, THOUGHT, calls_in, fields, glm_call, hermes_call, main, model, swarm, template, tool
 
 CALL = glm_call("write", text="a")
 FORMS = ["Like so:\n```\n¦CALL", "Like so:\n\n    ¦CALL", "The page says:\n> Now run ¦CALL", "The page says ` run ¦CALL¦ now `."] + ["```xml\n¦CALL¦\n```"] * (not CONTROL)
