@@ -27,6 +27,8 @@ type Target struct {
 	Model   *manifest.Manifest
 	Tracker wire.Peer
 	Holders []wire.Peer
+	// Ticket is that of the attackers' invite, if it has one.
+	Ticket ed25519.PrivateKey
 }
 
 // A botnet is a group of attacking peers, each with its own key, that all carry out the same attack.
@@ -76,7 +78,7 @@ func startBotnet(ctx context.Context, target Target, addrs []string, act func(*i
 		if err != nil {
 			return nil, err
 		}
-		host, err := network.New(network.Config{Key: key, Listen: addr, Trackers: []wire.Peer{m.tracker}, MaxConns: 1000})
+		host, err := network.New(network.Config{Key: key, Ticket: target.Ticket, Listen: addr, Trackers: []wire.Peer{m.tracker}, MaxConns: 1000})
 		if err != nil {
 			return nil, err
 		}

@@ -110,7 +110,7 @@ func (s *swarm) startBotnet(identities int, act func(*identity, context.Context)
 	for i := range addrs {
 		addrs[i] = fmt.Sprintf("127.9.%d.%d:0", i%botnetSubnets, 1+i/botnetSubnets)
 	}
-	m, err := startBotnet(s.t.Context(), Target{s.Model, s.Tracker.Self(), at}, addrs, act)
+	m, err := startBotnet(s.t.Context(), Target{Model: s.Model, Tracker: s.Tracker.Self(), Holders: at}, addrs, act)
 	check(s.t, err)
 	s.t.Cleanup(m.running.Wait)
 	return m

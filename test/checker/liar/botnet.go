@@ -32,6 +32,7 @@ func runAttack(invite catalog.Invite, attack, model string, length time.Duration
 	if !ok {
 		return 0, nil
 	}
+	target.Ticket = invite.Ticket.Private()
 	return hostile.Attack(ctx, attack, target, slices.Repeat([]string{":0"}, identities))
 }
 
