@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/spf13/pflag"
 
@@ -28,14 +27,17 @@ type Limiter struct {
 	log      *slog.Logger
 	enforcer *limits.Enforcer
 	servers  []*control.Server
-	// seed is nil unless one has been added.
-	seed atomic.Pointer[node.Seed]
 
-	// mu guards the values behind flags and limits.
+	// mu guards the values behind flags and limits, and seed.
 	mu     sync.Mutex
 	flags  *pflag.FlagSet
 	limits *limits.Limits
+	// seed is nil unless one has been added.
+	seed webWatcher
 }
+
+// A webWatcher is a seed, alone or as PausedWith returns it.
+type webWatcher interface{ WebProblems() []string }
 
 // NewLimiter returns a Limiter that counts traffic in the file of the node with the given role. The flags fill in l.
 func NewLimiter(dir datadir.Dir, role wire.Role, flags *pflag.FlagSet, l *limits.Limits, log *slog.Logger) (*Limiter, error) {
@@ -61,8 +63,10 @@ type Limited interface {
 func (l *Limiter) Add(n Limited) {
 	role := n.Self().Role
 	l.enforcer.Add(n, role)
-	if seed, ok := n.(*node.Seed); ok {
-		l.seed.Store(seed)
+	if seed, ok := n.(webWatcher); ok {
+		l.mu.Lock()
+		l.seed = seed
+		l.mu.Unlock()
 	}
 	server, err := control.Offer(l.dir.Node(role), nil, l, nil)
 	if err != nil {
@@ -85,8 +89,8 @@ func (l *Limiter) Status(context.Context) (control.Status, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	status := control.Status{Build: l.Build, Settings: settings.Given(l.flags), Traffic: l.enforcer.Status()}
-	if seed := l.seed.Load(); seed != nil {
-		status.WebProblems = seed.WebProblems()
+	if l.seed != nil {
+		status.WebProblems = l.seed.WebProblems()
 	}
 	return status, nil
 }
