@@ -15,6 +15,7 @@ The options were weighed by reasoning. The last has a test for each way in which
 
 **Which machine answered.** Both trackers have one key, and volunteers soon carry the new catalogue to the old one, so neither the key nor the catalogue tells them apart.
 The visitor uses an id that is made for the visit. If the tracker's own gate sees that id, the name leads here, and the visit ends before any catalogue is sent.
+If the other machine refuses that visitor, the signing key visits. We first missed this: an operator who revoked the public invite just after the move left the old server running, and still admitting that invite.
 
 **Retired is not the same as absent.** Before the name has moved, the new server visits the old one, whose catalogue lacks the new seed. So the catalogue must ban the seed, or descend from one that listed it.
 

@@ -82,9 +82,18 @@ func (t *Tracker) visitOwnName(operator *publish.Folder) (envelopes [][]byte) {
 	}
 	invite.Trackers = []wire.Peer{named}
 
+	heard := t.visitAnother(invite, catalog.NewSigner())
+	// The other machine may have revoked this folder's invite, or banned this network. It always admits the signing key.
+	if signer, err := operator.Signer(); err == nil && heard.Denial != nil {
+		heard = t.visitAnother(invite, signer)
+	}
+	return heard.Envelopes
+}
+
+// visitAnother asks an invite's trackers for their catalogues, and hears nothing if the visitor turns up at this very tracker.
+func (t *Tracker) visitAnother(invite catalog.Invite, visitor catalog.Signer) Heard {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
-	visitor := catalog.NewSigner()
 	endIfOwnVisit := func(id wire.PeerID) {
 		if id == wire.PeerID(visitor.Key()) {
 			cancel()
@@ -95,9 +104,9 @@ func (t *Tracker) visitOwnName(operator *publish.Folder) (envelopes [][]byte) {
 	go cancelAtPause(ctx, cancel, t.host)
 	heard, _ := AskCatalogs(ctx, invite, visitor) // A machine that cannot open a socket hears nothing.
 	if ctx.Err() != nil {
-		return nil
+		return Heard{}
 	}
-	return heard.Envelopes
+	return heard
 }
 
 // HasHostName reports whether a host:port has a name, and not an IP address.

@@ -166,3 +166,14 @@ func TestRepeatingATrackersAddressOnItsOwnServerKeepsTheSeedsKey(t *testing.T) {
 		t.Error("the seed of a server that has not moved has a new key")
 	}
 }
+
+func TestAnOldServerStopsAlthoughTheNewOneHasRevokedItsInvite(t *testing.T) {
+	old := newServer(t)
+	moved := old.copied()
+	moved.readdress()
+	old.check(moved.folder.Revoke(publish.PublicInvite))
+	moved.startTracker(atName, moved.folder)
+	tracker := old.startTracker(elsewhere, old.folder)
+	tracker.YieldToSuccessor(old.folder, old.dir.HasNode(wire.Seed))
+	old.await("the old server to stop", tracker.Host().Paused)
+}
