@@ -15,6 +15,7 @@ The two sides of a fork count their versions apart, so three fixes in turn moved
 
 **The number stays,** as the answer for a version that the list does not name: one that an earlier build retired without a record, or one that is more than 256 retirements old. Volunteers who run 9144a3cb go on reading it too.
 A folder of 9144a3cb gets its list at its next change, from `names.json`.
+If that build signed the catalogue at which two sides parted, a join makes a list for that too, from the history. At first it had none, and random forks showed two faults: an old withdrawal looked new, and undid a later `publish`; and a name that the swarm had withdrawn kept its earlier versions as replaced.
 
 **Size.** An entry is about 160 bytes when signed, so the list is 41 kB at most. A full catalogue drops the oldest entries before it refuses a ban.
 

@@ -140,10 +140,10 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		base, found := d.folder.commonAncestor(d.parent, theirs.Catalog, d.restored)
 		var parted catalog.Catalog
 		if found {
+			base, theirs.Catalog = d.folder.withRetiredAtFork(base, joined, theirs.Catalog)
 			parted = base
 			bannedEarlier = union(bannedEarlier, base.BannedPeers...)
 		}
-		theirs.Catalog = withRetired(theirs.Catalog, parted.Models)
 		hasNewCharter := theirs.Epoch > base.Epoch && !d.folder.mayHaveHad(d.parent, theirs.Charter)
 		switch {
 		case found && keep == Mine && hasNewCharter:

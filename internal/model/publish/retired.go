@@ -65,6 +65,33 @@ func withRetired(c catalog.Catalog, earlier []catalog.Model) catalog.Catalog {
 	return c
 }
 
+// withRetiredAtFork is withRetired for the catalogue at which two sides parted, and for theirs. The history tells what was listed
+// before that.
+func (f *Folder) withRetiredAtFork(base, ours, theirs catalog.Catalog) (_, _ catalog.Catalog) {
+	var earlier []catalog.Model
+	for _, stamp := range append(slices.Clone(base.Ancestors), base.Stamp()) {
+		c, _ := f.earlier(base, stamp) // A catalogue that is not kept counts as listing nothing.
+		for _, m := range c.Models {
+			earlier = slices.DeleteFunc(earlier, func(e catalog.Model) bool { return e.Manifest == m.Manifest })
+			earlier = append(earlier, m)
+		}
+	}
+	theirs = withRetired(theirs, earlier)
+	if len(base.Retired) > 0 {
+		return base, theirs
+	}
+	// Each side has made up its own number for a withdrawal that an earlier build signed, so the base takes that number.
+	base = withRetired(base, earlier)
+	for i, r := range base.Retired {
+		if r.WithdrawnIn != 0 {
+			own, _ := ours.RetiredVersion(r.Manifest)
+			other, _ := theirs.RetiredVersion(r.Manifest)
+			base.Retired[i].WithdrawnIn = cmp.Or(own.WithdrawnIn, other.WithdrawnIn, r.WithdrawnIn)
+		}
+	}
+	return base, theirs
+}
+
 // unlistedEntries returns the entries that the folder has replaced or withdrawn, the oldest of each name first.
 func (f *Folder) unlistedEntries() (entries []catalog.Model) {
 	records := f.nameRecords()

@@ -177,3 +177,40 @@ func TestOnlyTheLatestRetiredVersionsAreNamed(t *testing.T) {
 		t.Errorf("%d versions are named, or not the latest", len(c.Retired))
 	}
 }
+
+func TestAJoinKeepsWhatWasPublishedAgainSinceAnEarlierBuildWithdrewIt(t *testing.T) {
+	for _, inRestored := range []bool{false, true} {
+		swarm := newFolder(t)
+		version := publishTiny(t, swarm, "m", 1)
+		check(t, swarm.Withdraw("m"))
+		signAsEarlierBuild(t, swarm)
+		restored := backUp(t, swarm)
+		publisher, other := swarm, restored
+		if inRestored {
+			publisher, other = restored, swarm
+		}
+		publishTiny(t, publisher, "m", 1)
+		check(t, other.Ban(nil, networks("10.0.0.0/8")))
+		signAsEarlierBuild(t, other)
+		check(t, other.Ban(nil, networks("192.0.2.0/24")))
+		must(hearing(restored, swarm).CatchUp(Unchosen, false))
+		if m, _ := must(restored.Catalog()).Named("m"); m.Manifest != version {
+			t.Errorf("the join has withdrawn the model again (published in the restored folder: %v)", inRestored)
+		}
+	}
+}
+
+func TestAJoinWithdrawsTheReplacedVersionsOfANameThatAnEarlierBuildWithdrew(t *testing.T) {
+	swarm := newFolder(t)
+	first := publishTiny(t, swarm, "m", 1)
+	node := follow(t, swarm)
+	publishTiny(t, swarm, "m", 2)
+	signAsEarlierBuild(t, swarm)
+	restored := backUp(t, swarm)
+	check(t, swarm.Withdraw("m"))
+	publishTiny(t, swarm, "m", 3)
+	signAsEarlierBuild(t, swarm)
+	check(t, restored.Ban(nil, networks("10.0.0.0/8")))
+	must(hearing(restored, swarm).CatchUp(Unchosen, false))
+	node.want(restored, first, "withdrawn")
+}
