@@ -26,9 +26,10 @@ The cost of the choice is that the tracker may repair the slice elsewhere at the
 
 The first version kept every file that had its final name. A new slice whose folder could not be synced then stayed on a full disk, although it had never been reported. Such a file is now kept only if it has replaced one in quarantine.
 
-Three more showed on the real programs:
+Four more showed on the real programs:
 
 - We took any unfinished replacement for one that would finish. When its source died half-way and the old file then became whole, that last copy was still not counted 170 s later, and would not have been before a restart.
   The abandoned replacement now goes as soon as the old file verifies, and has no claim on its room.
 - We counted the quarantine only in the room that a donor offers. A donor with 3.4 MB under a cap of 1.7 MB, and no anchor, said that it kept 900 kB, and not why the disk was full. Those files now count wherever the cap does.
 - We never deleted a damaged file that another swarm lists too. In a `leave`, each swarm then left it to the other, for ever. It now follows the rule for a sound file.
+- `discard` freed only sound files, so a retired version's damaged ones kept a donor at twice its cap, which could last the week. They now go at the next sweep.

@@ -3,6 +3,7 @@ package donor_test
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
@@ -60,4 +61,24 @@ func TestADamagedFileThatTwoSwarmsListGoesOnceBothHaveItsSlice(t *testing.T) {
 	}
 	moved.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
 	s.Await("the last swarm deletes it", func() bool { return !try() })
+}
+
+func TestADiscardFreesARetiredVersionsDamagedFiles(t *testing.T) {
+	t.Parallel()
+	s, m, donors := untrusted(t, 1)
+	d := donors[0]
+	withdraw(t, s, d, "m")
+	quarantine(t, d.Store, m.Slice(3))
+	sweep := func() (damaged int) {
+		s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now()) })
+		return len(d.Store.Quarantined())
+	}
+	if sweep() == 0 {
+		t.Fatal("it deleted what may be the last copy")
+	}
+	must(t, s.Folder.DiscardRetired())
+	s.Await("it has heard", func() bool { return d.Metadata.Catalog().DiscardsRetired() })
+	if damaged, sound := sweep(), len(kept(d, m)); damaged > 0 || sound < m.Len()-1 {
+		t.Errorf("it keeps %d damaged files, and %d of %d sound ones whose room nobody needs", damaged, sound, m.Len()-1)
+	}
 }

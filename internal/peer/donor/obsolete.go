@@ -47,6 +47,7 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 	signed := meta.Catalog()
 	version := signed.Version
 	done = version > 0 && len(meta.Missing()) == 0 && d.cfg.Trackers.Current()
+	discarded := func() bool { return signed.DiscardsRetired() && meta.Catalog().Version == version }
 	d.noteMissing(version)
 	// A mark by itself deletes no last copy, so a leader that names a wrong version must not hold it up.
 	marks := !d.awaitsManifest() && !d.vacating() && d.cfg.Trackers.Corroborated()
@@ -67,7 +68,7 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 			switch {
 			case len(d.guardedRefs(hash)) == 0:
 				g.waiver = ownerForced
-			case signed.DiscardsRetired() && meta.Catalog().Version == version:
+			case discarded():
 				g.waiver = operatorDiscarded
 			case now.Sub(d.obsoleteSince(hash, retiredAt)) >= KeepObsolete:
 				g.waiver = weekOver
@@ -83,6 +84,9 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 		case !done && marks && d.retired(hash):
 			d.cfg.Store.SetObsolete(hash, !d.mayBeInMissingVersion(hash))
 		case !done:
+		case discarded() && d.retired(hash) && !d.cfg.Store.Has(hash):
+			// A file in quarantine is never offered as room, so it cannot wait until that is needed.
+			d.cfg.Store.RemoveQuarantinedIf(hash, discarded)
 		case now.Sub(d.obsoleteSince(hash, retiredAt)) < KeepObsolete:
 			d.cfg.Store.SetObsolete(hash, !d.vacating()) // A donor that is vacating sheds only the slices that are not marked.
 		default:
