@@ -221,3 +221,19 @@ func TestTheTokenIsFoundWhereTheHubsToolsKeepIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerThatTakesOnlyGETIsReadAtAnAddressLikeAResolvers(t *testing.T) {
+	// An address that is signed for GET answers 403 to any other method.
+	for _, code := range []int{http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusNotImplemented} {
+		f := fileAt(Config{}, "https://models.example/me/repo/resolve/main/m.gguf", func(w http.ResponseWriter, r *http.Request) {
+			if r.Method != http.MethodGet {
+				w.WriteHeader(code)
+				return
+			}
+			serveContents(w, r)
+		})
+		if _, err := read(t, f); err != nil {
+			t.Errorf("with %d for HEAD: %v", code, err)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"slices"
 )
 
 // Hugging Face and its mirrors keep no large file themselves. A resolver, an address of the form
@@ -21,11 +22,13 @@ var commitID = regexp.MustCompile(`^[0-9a-f]{40}$`)
 func isResolver(u *url.URL) bool { return resolverPath.MatchString(u.EscapedPath()) }
 
 // ask makes one request in a chain of redirects. A resolver is asked as the hub's own client asks it, with HEAD and no
-// range. Only one that turns out to have the bytes itself is then sent the range.
+// range. Only one that turns out to have the bytes itself, or to refuse HEAD, is then sent the range.
 func (f *File) ask(ctx context.Context, u *url.URL, byteRange string) (*http.Response, error) {
 	if isResolver(u) && u != f.lastLocation() {
 		resp, err := f.client.send(ctx, http.MethodHead, u, "")
-		if err != nil || (resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusMethodNotAllowed) {
+		// An address that is signed for GET answers 403 to any other method.
+		needsGet := []int{http.StatusOK, http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusNotImplemented}
+		if err != nil || !slices.Contains(needsGet, resp.StatusCode) {
 			return resp, err
 		}
 		resp.Body.Close()
