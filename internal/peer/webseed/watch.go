@@ -34,13 +34,20 @@ type Origin struct {
 	Address string
 }
 
-// Probe returns an error unless the server has each of the model's files, with its published size.
+// Probe returns an error unless the server has each of the model's files, with its published size. A model that is quantised
+// again keeps its size, so one slice is checked too, if that comes before ctx ends.
 func (o Origin) Probe(ctx context.Context, client *httprange.Client) error {
 	server, err := NewServer(client, o.Model, o.Address)
 	if err == nil {
 		_, err = server.versions(ctx)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	if err := server.checkSlice(ctx, o.Model, o.Model.Len()-1); ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
 
 // A Watch finds out when a web server no longer has a model that was published at it, so that the operator can be told.
