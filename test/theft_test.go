@@ -111,7 +111,9 @@ func TestStatusAnswersAnOperatorWhoseNetworkIsBanned(t *testing.T) {
 func TestATrackerWhoseKeyWasReplacedAsksForARestart(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t)
-	s.operator.run("rotate-key", "--stolen-folder")
+	rotating := s.operator.begin("rotate-key", "--stolen-folder")
+	rotating.succeed()
+	wantWords(t, rotating.stderr.String(), "--revoke public")
 	response, err := http.Get(s.tracker.URL + "/healthz")
 	wantWords(t, fetch(t, response, err), "restart")
 }

@@ -149,6 +149,9 @@ func replaceStolenFolder(ctx context.Context, env *environment, folder *publish.
 		env.note("The tracker at %s is still trusted. If the thief may have its key, run: kestrel trackers --remove %x", strings.Join(t.Addrs, " "), t.ID[:])
 	}
 	env.note("%s", afterStolenFolder)
+	if c, err := folder.Catalog(); err == nil && c.HasPublicInvite() {
+		env.note("The thief has the public invite too, and it still works. If the swarm is for invited people only, run `kestrel invite --revoke public`.")
+	}
 	if _, err := os.Stat(filepath.Join(env.dir.Operator(), publish.RootFile)); err == nil {
 		env.note("The root key is in the data folder. If the thief has that too, nothing can shut them out, and you must start a new swarm.")
 	}
