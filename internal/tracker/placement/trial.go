@@ -118,12 +118,14 @@ func (r *round) trialSource(s *index.Slice, underWay int) (source int, ok bool) 
 		return atSeeds, true
 	case volunteers == 0:
 		return atWebServers, s.OnWeb()
+	case r.holdsBack(s, r.pool.Copies(s)+underWay-fanOut):
+		// A new model's first few slices must not be everybody's trial. Those copies would be no use, and would take the links
+		// and disks that the rest of the model needs.
+		return 0, false
 	case underWay < fanOut*volunteers && !beingRepaired:
 		return atFreeHolders, true
 	}
-	// A new model's first few slices must not be everybody's trial, which their few holders would take minutes to send.
-	isNew := r.pool.PeakCopies(s) < r.floor && r.x.Seeded(s)
-	return atBusyHolders, !isNew || s.Trials() < fanOut*volunteers
+	return atBusyHolders, true
 }
 
 // tryOn orders p, a new donor on probation, to fetch the first slice of a list that suits it, and takes that off the

@@ -142,3 +142,16 @@ func TestDonorsThatBoastOfTheirUplinksAndStallHoldFewFirstCopies(t *testing.T) {
 		t.Errorf("%d liars hold %d first copies", len(liars), held)
 	}
 }
+
+func TestANewModelsFirstSlicesAreNotEverybodysTrial(t *testing.T) {
+	w := newWorld(t, 1)
+	m := w.publish(100)
+	for _, p := range w.donors(wire.Floor, 2, dialable) {
+		w.tell(p, wire.News{Model: m.Name, Held: m.All()[:2]})
+	}
+	w.newcomers(200, 100, 1)
+	surplus := slices.DeleteFunc(w.ordersWithin(30*time.Second, 1), func(o placement.Order) bool { return o.FromSeed })
+	if len(surplus) == 0 || len(surplus) > 2*2 {
+		t.Errorf("%d trials were given for two slices that have their copies", len(surplus))
+	}
+}
