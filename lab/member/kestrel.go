@@ -10,8 +10,10 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
@@ -87,6 +89,7 @@ type kestrel struct {
 	rates func() network.Rates
 
 	// pager, stopwatch and engine run a chatter's model. They are nil until its first turn.
+	model     *manifest.Manifest
 	pager     *pager.Pager
 	stopwatch *Stopwatch
 	engine    *synth.Engine
@@ -183,6 +186,7 @@ func (k *kestrel) Chat(ctx context.Context, turn workload.Turn) (outcome Outcome
 	}
 	before := k.Stats().Waits
 	end := k.pager.Turn()
+	k.pager.Prompt(chatter.PromptTokens(k.model, turn.Request))
 	outcome.ReplySHA256, err = turn.Play(ctx, k.engine, k.pager.Token)
 	end()
 	for cause, w := range k.Stats().Waits {
@@ -202,6 +206,7 @@ func (k *kestrel) load(ctx context.Context) (err error) {
 	if !ok {
 		return errors.New("the model was withdrawn")
 	}
+	k.model = m
 	k.stopwatch = &Stopwatch{Weights: k.pager}
 	k.engine = synth.New(m, k.stopwatch, synth.Options{TokenTime: k.spec.TokenTime})
 	k.chatter.Store().Watch(func(e store.Event) { // The watch lasts until the store is closed.

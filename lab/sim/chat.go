@@ -93,6 +93,7 @@ func (c *chat) nextOrLeave(delay time.Duration) {
 	n.nextTurn++
 	n.after(delay, func() {
 		n.sched.BeginTurn()
+		n.sched.Prompt(c.model.id, n.Chat.Turns[c.turn.Turn].PromptTokens)
 		c.filler.beginTurn()
 		c.compute()
 	})

@@ -36,6 +36,7 @@ func (c *chat) writeUpTo(tokens int) {
 	f := c.filler
 	review := false
 	for ; f.tokens < tokens; f.tokens++ {
+		c.node.sched.Token(c.model.id)
 		review = f.policy.Token() || review
 	}
 	if !review || !c.node.w.Settings.IdleFetch {

@@ -73,6 +73,7 @@ func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifes
 	defer c.idle.use(m)()
 	endTurn := model.pager.Turn()
 	defer endTurn()
+	model.pager.Prompt(PromptTokens(m, req))
 	wait := c.disk.newWait(m, req)
 	req.OnAcquire = func(slices []int) { wait.Ask(slices, time.Now()) }
 	endWait := c.waits.add(wait)

@@ -2,6 +2,7 @@ package chatter
 
 import (
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -37,7 +38,7 @@ func (d disk) newWait(m *manifest.Manifest, req engine.Request) *estimate.Wait {
 		}
 		return int64(max(slice.Bytes-d.store.Have(slice.Hash).Len()*slice.ChunkBytes, 0))
 	}
-	return estimate.NewWait(m.Layout, lackingBytes, expertShare(m, promptTokens(req)))
+	return estimate.NewWait(m.Layout, lackingBytes, expertShare(m, PromptTokens(m, req)))
 }
 
 // FirstToken estimates the remaining wait of the oldest chat that is waiting for weights before its first token. It
@@ -63,14 +64,19 @@ func expertShare(m *manifest.Manifest, tokens int) float64 {
 	return estimate.ExpertShare(tokens)
 }
 
-// promptTokens guesses how many tokens a prompt has. They cannot be counted, because the tokenizer is part of the
-// weights, which may not have been downloaded yet.
-func promptTokens(req engine.Request) int {
+// PromptTokens guesses how many tokens a prompt has. They cannot be counted, because the tokenizer is part of the
+// weights, which may not have been downloaded yet. A synthetic model takes each word for a token.
+func PromptTokens(m *manifest.Manifest, req engine.Request) int {
 	const bytesPerToken = 4
-	const tokensPerMessage = 8
-	tokens := len(req.Prompt) / bytesPerToken
+	tokensPerMessage := 8
+	tokensOf := func(text string) int { return len(text) / bytesPerToken }
+	if m.Engine() == manifest.EngineSynth {
+		tokensPerMessage = 0
+		tokensOf = func(text string) int { return strings.Count(text, " ") + 1 }
+	}
+	tokens := tokensOf(req.Prompt)
 	for _, message := range req.Messages {
-		tokens += tokensPerMessage + len(message.Content)/bytesPerToken
+		tokens += tokensPerMessage + tokensOf(message.Content)
 	}
 	return tokens
 }

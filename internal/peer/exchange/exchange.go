@@ -253,6 +253,17 @@ func (x *Exchange) recheck(h manifest.Hash) {
 // then keeps it waiting, the sooner other peers serve it.
 func (x *Exchange) BeginTurn() { x.do(x.sched.BeginTurn) }
 
+// Prompt reports which model the turn uses, and about how many tokens its prompt has. A private node keeps the length to itself.
+func (x *Exchange) Prompt(model manifest.ModelID, tokens int) {
+	if x.cfg.Private {
+		tokens = 0
+	}
+	x.do(func() { x.sched.Prompt(model, tokens) })
+}
+
+// Token reports that a chat has written a token of its reply.
+func (x *Exchange) Token(model manifest.ModelID) { x.do(func() { x.sched.Token(model) }) }
+
 // EndTurn reports that a chat has finished its reply.
 func (x *Exchange) EndTurn() { x.do(x.sched.EndTurn) }
 

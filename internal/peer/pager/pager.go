@@ -27,6 +27,8 @@ type Exchange interface {
 	Fill(model manifest.ModelID, groups [][]uint32)
 	Used(refs ...manifest.Ref)
 	BeginTurn()
+	Prompt(model manifest.ModelID, tokens int)
+	Token(model manifest.ModelID)
 	EndTurn()
 }
 

@@ -114,6 +114,8 @@ func (s *swarm) Counted(_ manifest.ModelID, demand []wire.Demand) {
 	s.counted = demand
 }
 
+func (s *swarm) Prompt(manifest.ModelID, int)                      {}
+func (s *swarm) Token(manifest.ModelID)                            {}
 func (s *swarm) BeginTurn()                                        {}
 func (s *swarm) EndTurn()                                          {}
 func (s *swarm) Prefetch(_ manifest.ModelID, likely []wire.Demand) { s.listed <- likely }

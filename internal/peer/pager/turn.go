@@ -63,8 +63,14 @@ func (p *Pager) Turn() (end func()) {
 	}
 }
 
+// Prompt reports about how many tokens the prompt has, of the turn that has just begun.
+func (p *Pager) Prompt(tokens int) { p.cfg.Exchange.Prompt(p.cfg.Manifest.ID(), tokens) }
+
 // Token reports that a chat has written a token of its reply.
-func (p *Pager) Token() { p.cfg.Filler.token(p.cfg.Manifest) }
+func (p *Pager) Token() {
+	p.cfg.Exchange.Token(p.cfg.Manifest.ID())
+	p.cfg.Filler.token(p.cfg.Manifest)
+}
 
 func (p *Pager) startPrefetch() {
 	p.mu.Lock()

@@ -30,6 +30,8 @@ type Tuning struct {
 	FullShare float64
 	// RateSpanS is the time over which a source's delivery rate is averaged.
 	RateSpanS float64
+	// DealTrust is how many times its measured rate a source may be expected to send, on its own word, when a few chunks are dealt out.
+	DealTrust float64
 	// HedgeS is how much time must be gained for an awaited chunk to be moved to another source.
 	HedgeS float64
 	// LazyHedgeS is how much time must be gained for a chunk to be moved to another source while the downlink is full. It is more
@@ -39,6 +41,14 @@ type Tuning struct {
 	EndgameS float64
 	// CarriedShare is the share of one turn's final lateness that is added to the urgency of the next turn.
 	CarriedShare float64
+	// StopS is how much more than a round trip a reply is expected to lose at each stop for a missing expert.
+	StopS float64
+	// ReplyTokens is how long a reply is expected to be, until this node has written some.
+	ReplyTokens float64
+	// ReplyTailShare is the share of that length that a reply is always expected to have left, however long it has gone on.
+	ReplyTailShare float64
+	// MissesPerVariety is how many new experts a chat needs whenever its length grows e-fold, for each expert on which chats differ.
+	MissesPerVariety float64
 	// UnmeasuredGain is how many times its peak rate a downlink is assumed to carry if it has never been saturated.
 	// It is used only to work out how late a chat is.
 	UnmeasuredGain float64
@@ -133,6 +143,7 @@ func DefaultTuning() Tuning {
 
 		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, RateSpanS: 2.5,
 		HedgeS: 0.2, LazyHedgeS: 1.5, EndgameS: 0.15, CarriedShare: 0.4, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
+		DealTrust: 4, StopS: 0.08, ReplyTokens: 32, ReplyTailShare: 0.3, MissesPerVariety: 1.5,
 
 		SureChance: 0.78, LikelyChance: 0.5, MaxGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
 

@@ -41,6 +41,10 @@ const restateS = 2.0
 type turn struct {
 	// open counts the turns that are in progress.
 	open int
+	// model is the model of the latest turn, or nil if that is not known.
+	model *model
+	// stopsS is how much later the turn will get in the stops that its reply has ahead, as of the last plan.
+	stopsS float64
 	// waitedS is how long the current turn has waited for slices.
 	waitedS float64
 	// bytes counts what the current turn has fetched of slices that it awaited or is sure to need.
@@ -65,12 +69,16 @@ func (t *turn) inProgress() bool { return t.open > 0 }
 // lateS returns how much longer the turn has waited than its own downlink needed for the bytes that it has fetched.
 func (t *turn) lateS() float64 { return max(0, t.waitedS-t.bytes/max(t.capacity, 1)) }
 
+// finalLateS returns how late the turn is expected to end if it is served first from now on.
+func (t *turn) finalLateS() float64 { return t.lateS() + t.stopsS }
+
 func (t *turn) wait(seconds float64) {
 	t.waitedS += seconds
 	t.waits[t.cause].Time += time.Duration(seconds * float64(time.Second))
 }
 
-// urgencyS returns the urgency of this node's own chat, by which its sources rank it. It is mostly how late the turn is.
+// urgencyS returns the urgency of this node's own chat, by which its sources rank it. It is mostly how late the turn
+// will be at its end if it is served first from now on.
 //
 // A later turn inherits some lateness, so it does not start at the back of the queue. It needs far less than a first turn,
 // so serving it sooner delays the others by little.
@@ -83,11 +91,18 @@ func (d *downloader) urgencyS() float64 {
 		return 0
 	}
 	t.capacity = d.link.potential()
-	urgencyS := t.lateS() + d.CarriedShare*t.earlierS
+	urgencyS := t.finalLateS() + d.CarriedShare*t.earlierS
 	if t.leads {
 		urgencyS += d.LeaderS
 	}
 	return urgencyS + d.starvationS()
+}
+
+// forecastStops works out what the stops of the turn's reply will add to its lateness.
+func (d *downloader) forecastStops() {
+	if t := &d.turn; t.model != nil {
+		t.stopsS = d.stopsLeft(t.model) * (d.link.rttS + d.StopS)
+	}
 }
 
 // starvationS returns the part of the chat's urgency that comes from having had no chunk for a long time. One chunk ends it.
