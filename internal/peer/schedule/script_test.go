@@ -24,7 +24,7 @@ import (
 //	          [load=PERCENT] [late-receipts=TIME] [slow-handshake=TIME] [hides]
 //	change NAME [is=] [rate=] [has=]    connect NAME    disconnect NAME
 //	want slices=SLICES [class=]    unwant slices=SLICES    likely slices=SLICES    fill slices=SLICES
-//	hurry slices=SLICES    lose slices=SLICES    gain slices=SLICES
+//	hurry slices=SLICES    lose slices=SLICES    gain slices=SLICES    end-turn
 //	ask NAME slices=SLICES [class=] [waited=] [sponsor=NUMBER] [own-wait=] [relay] [prefetching=SLICES]
 //	         [elsewhere=BYTES-A-SECOND]    the peer asks the node
 //	wish NAME [needed=SLICES] [likely=SLICES] [waited=] for=TIME
@@ -129,6 +129,9 @@ func (n *node) obey(c command) string {
 		}
 	case "want", "unwant", "hurry", "likely", "fill", "lose", "gain":
 		n.chat(c)
+	case "end-turn":
+		n.chatting = false
+		n.EndTurn()
 	case "run":
 		n.run(c.duration("for"), never)
 	case "await":

@@ -61,7 +61,7 @@ func (f *finder) findSources() {
 	d := f.download
 	linkHasRoom := !d.link.full()
 	if linkHasRoom {
-		f.scout()
+		f.download.prefetch.scout()
 	}
 	var lookups [classes][]manifest.Ref
 	for _, w := range d.wants.order {
@@ -126,38 +126,6 @@ func (f *finder) shortfall(w *want, linkHasRoom bool) float64 {
 		return f.typicalRate()/3 - w.supply
 	}
 	return 0
-}
-
-// scout starts to fetch the next few likely slices that no neighbour has, so that their holders are looked up and dialled before the chat needs them.
-func (f *finder) scout() {
-	d := f.download
-	class := wire.ClassExtra
-	limit := f.Scouts
-	if d.turn.inProgress() {
-		class = wire.ClassPrefetch
-	}
-	for _, w := range d.wants.unasked[class] {
-		if w.class == class && w.nearby.Empty() {
-			limit--
-		}
-	}
-	for _, m := range f.models {
-		if !m.guessing {
-			continue
-		}
-		for index := range d.prefetch.unwantedLikely(m, class, nil) {
-			if limit <= 0 {
-				return
-			}
-			if m.copies[index] == 0 {
-				d.prefetch.openGuess(m, index)
-				limit--
-			}
-		}
-		if class == wire.ClassExtra {
-			d.prefetch.scoutFill(m, limit)
-		}
-	}
 }
 
 // discover asks a tracker for peers with uplink to spare, whatever they hold, if this node is going to fetch a lot.

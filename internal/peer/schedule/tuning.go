@@ -61,8 +61,21 @@ type Tuning struct {
 
 	// SureChance is the chance of being used above which a slice is prefetched during a turn, at almost the chat's own priority.
 	SureChance float64
-	// LikelyChance is the chance of being used above which a slice is prefetched over links that would otherwise be idle.
+	// LikelyChance is the chance of being used within HorizonTokens above which a popular slice may be prefetched at all.
 	LikelyChance float64
+	// HorizonTokens is how many more tokens a user is assumed to have the model write.
+	HorizonTokens float64
+	// PromptShare is how long a first prompt is assumed to be, as a share of a typical whole chat, until its picks tell.
+	PromptShare float64
+	// ReplyShare is how readily ReplyTokens of a reply are assumed to use a slice that the prompt skipped, as a share of how
+	// readily the prompt used others like it.
+	ReplyShare float64
+	// PriorSlices is how many of a chat's own picks weigh as much as those two assumptions.
+	PriorSlices float64
+	// TurnPrice is the share of an unsure guess's time in the downlink by which it delays this node's own turn.
+	TurnPrice float64
+	// ContendedPrice is added to the price of an unsure guess at a source that other chats need.
+	ContendedPrice float64
 	// MaxGuesses bounds how many slices are prefetched at once, because every plan looks at each of them.
 	MaxGuesses int
 	// SpareLoad is the highest load at which a source counts as having uplink to spare.
@@ -145,7 +158,8 @@ func DefaultTuning() Tuning {
 		HedgeS: 0.2, LazyHedgeS: 1.5, EndgameS: 0.15, CarriedShare: 0.4, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
 		DealTrust: 4, StopS: 0.08, ReplyTokens: 32, ReplyTailShare: 0.3, MissesPerVariety: 1.5,
 
-		SureChance: 0.78, LikelyChance: 0.5, MaxGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
+		SureChance: 0.78, LikelyChance: 0.5, HorizonTokens: 250, PromptShare: 0.75, ReplyShare: 0.3, PriorSlices: 4,
+		TurnPrice: 0.8, ContendedPrice: 0.8, MaxGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
 
 		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5,
 		RepairShare: 0.25, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 0.25, SeedHeavyTotal: 2.0 / 3, HeavyGapS: 30,
