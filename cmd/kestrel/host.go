@@ -128,7 +128,7 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 	defer closeInto(&err, h.seed)
 	env.limit(ctx, limiter, hosting.PausedWith(h.seed, h.tracker))
 
-	h.page, err = env.http.listen(trackerHTTP, site(web.Tracker(ctx, h.tracker), monitor.Always(h.tracker, h.seed)))
+	h.page, err = env.http.listen(trackerHTTP, site(web.Tracker(ctx, h.tracker, h.seed), monitor.Always(h.tracker, h.seed)))
 	if err != nil {
 		return err
 	}

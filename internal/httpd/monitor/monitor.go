@@ -41,17 +41,23 @@ func Mount(mux *http.ServeMux, nodes Nodes) {
 type health Nodes
 
 func (h health) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
-	problems := []string{}
-	for _, n := range h() {
-		if problem := problemOf(n); problem != "" {
-			problems = append(problems, n.Self().Role.String()+": "+problem)
-		}
-	}
+	problems := Problems(h()...)
 	w.Header().Set("Content-Type", "application/json")
 	if len(problems) > 0 {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}
 	_ = json.NewEncoder(w).Encode(map[string]any{"ok": len(problems) == 0, "problems": problems})
+}
+
+// Problems says why each of some nodes cannot do its whole job. It leaves out those that can.
+func Problems(nodes ...node.Member) []string {
+	problems := []string{}
+	for _, n := range nodes {
+		if problem := problemOf(n); problem != "" {
+			problems = append(problems, n.Self().Role.String()+": "+problem)
+		}
+	}
+	return problems
 }
 
 // problemOf says why a node cannot do its whole job, or returns "" if it can.

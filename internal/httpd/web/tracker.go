@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/httpd/monitor"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -19,25 +20,29 @@ const (
 	loadSamples  = int(time.Hour / loadInterval)
 )
 
-// Tracker returns the page of a tracker, whose load it records until ctx ends.
+// Tracker returns the page of a tracker, whose load it records until ctx ends. It also shows the problems of the tracker,
+// and of any nodes that run beside it.
 // The page has only counts: no volunteer's address or id reaches this package.
-func Tracker(ctx context.Context, n *node.Tracker) http.Handler {
-	t := &trackerPage{node: n}
+func Tracker(ctx context.Context, n *node.Tracker, beside ...node.Member) http.Handler {
+	t := &trackerPage{node: n, members: append([]node.Member{n}, beside...)}
 	go t.load.record(ctx, n.Tracker().SeedBytesPerS, n.Host().RelayedBytes)
 	return selfContained(newSite("tracker.html", t.state, t.grid))
 }
 
 type trackerPage struct {
-	node *node.Tracker
-	load history
+	node    *node.Tracker
+	members []node.Member
+	load    history
 }
 
 func (t *trackerPage) state(*http.Request) (any, error) {
 	return struct {
-		Status        wire.Status `json:"status"`
-		Load          []load      `json:"load"`
-		LoadIntervalS float64     `json:"load_interval_s"`
-	}{t.node.Tracker().Status(), t.load.all(), loadInterval.Seconds()}, nil
+		Status        wire.Status    `json:"status"`
+		Load          []load         `json:"load"`
+		LoadIntervalS float64        `json:"load_interval_s"`
+		Problems      []string       `json:"problems"`
+		Unseeded      map[string]int `json:"unseeded"`
+	}{t.node.Tracker().Status(), t.load.all(), loadInterval.Seconds(), monitor.Problems(t.members...), t.node.Tracker().Unseeded()}, nil
 }
 
 func (t *trackerPage) grid(r *http.Request) (any, error) {

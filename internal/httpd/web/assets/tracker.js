@@ -28,9 +28,14 @@ for (const figure of document.querySelectorAll(".chart")) figure.append($("#char
 poll(refresh, () => 2000);
 
 async function refresh() {
-  const { status, load, load_interval_s: intervalS } = await get("ui/state");
-  if (status.ready) showLink(`Catalogue version ${status.catalog_version}`, true);
-  else showLink("Catching up with the swarm: these counts are still too low", false);
+  const { status, load, load_interval_s: intervalS, problems, unseeded } = await get("ui/state");
+  for (const [name, slices] of Object.entries(status.ready ? unseeded : {})) {
+    problems.push(`No seed offers ${count(slices, "slice")} of ${name}. Check that the seed is running, and has the model's files or can reach its web server.`);
+  }
+  $("#problems").replaceChildren(...problems.map((problem) => element("p", problem.replaceAll("`", ""), "error")));
+  if (!status.ready) showLink("Catching up with the swarm: these counts are still too low", false);
+  else if (problems.length > 0) showLink(`${count(problems.length, "problem")} · catalogue version ${status.catalog_version}`, false);
+  else showLink(`Catalogue version ${status.catalog_version}`, true);
   showTotals(status);
   showPaths(status.peers);
   showChart($("#seed"), load.map((l) => l.seed_bytes_per_s), intervalS);
@@ -62,6 +67,10 @@ function showTotals(status) {
     : "none is enrolled, so anyone with an invite is trusted as a donor";
   showFigure("donors", number(status.donors), `in ${count(status.networks, "network")}${suspects}; ${enrolment}`);
   showFigure("disk", bytes(status.disk_bytes), `${bytes(status.free_bytes)} still free`);
+  const { lack } = status;
+  const remedy = `${count(lack.donors, "more donor")} with ${bytes(lack.donor_bytes)} each would give 3 copies of everything`;
+  if (lack.bytes > 0) showFigure("lack", bytes(lack.bytes), remedy);
+  else showFigure("lack", "–", status.ready ? "donors give enough" : "not known yet");
   showFigure("risk", status.ready ? number(sum(status.models, "at_risk")) : "–", "with fewer than 3 copies");
   showFigure("orders", number(status.orders), status.at_rest ? "donors have nothing left to copy" : "onto donors' disks");
 }
