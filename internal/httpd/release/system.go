@@ -50,9 +50,17 @@ func (a Archive) System() string {
 // Command returns the shell command that unpacks the archive and starts its program, on the archive's system.
 func (a Archive) Command() string {
 	if a.OS == "windows" {
-		return "tar xf " + a.Name + `; .\` + a.folder() + `\kestrel`
+		return "tar xf " + a.Name + "; " + a.Program()
 	}
-	return "tar xf " + a.Name + " && " + a.folder() + "/kestrel"
+	return "tar xf " + a.Name + " && " + a.Program()
+}
+
+// Program returns what to type to start the unpacked program, which is not on the PATH.
+func (a Archive) Program() string {
+	if a.OS == "windows" {
+		return `.\` + a.folder() + `\kestrel`
+	}
+	return a.folder() + "/kestrel"
 }
 
 // ChecksumCommand returns the shell command that prints the archive's SHA-256, on the archive's system.

@@ -118,8 +118,8 @@ type publicPage struct {
 	node     *node.Tracker
 	offer    release.Offer
 	template *template.Template
-	// amongFriends is true for the page of kestrel share. Such a swarm is expected to have no donors, so the page does not
-	// warn of that.
+	// amongFriends is true for the page of kestrel share. Such a swarm is expected to have few donors or none, so the page
+	// does not warn of that.
 	amongFriends bool
 
 	mu           sync.Mutex
@@ -136,8 +136,7 @@ type visit struct {
 	Site    string
 	// Pending means that the download is still being packed.
 	Pending bool
-	// ShowsCopies says whether the page shows counts of donors and copies. It is false for a swarm among friends that has no
-	// donors.
+	// ShowsCopies says whether the page judges the swarm by its copies. It is false for a swarm among friends.
 	ShowsCopies bool
 }
 
@@ -146,7 +145,7 @@ func (p *publicPage) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if invite, ok := r.Context().Value(linkInviteKey{}).(string); ok {
 		v.Invite = invite
 	}
-	v.ShowsCopies = !p.amongFriends || v.Donors > 0
+	v.ShowsCopies = !p.amongFriends
 	v.Archive, v.Others = p.offer.For(r.UserAgent())
 	if v.Pending {
 		w.Header().Set("Refresh", "10")
