@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/spf13/pflag"
 
@@ -37,6 +38,18 @@ func (env *environment) rereadSettings() error {
 	})
 	env.savedAtStart = now
 	return errors.Join(errs...)
+}
+
+// overrides returns, for each setting that outranks a saved one, the flag or the variable that gave it, with its value.
+func (env *environment) overrides() map[string]string {
+	overrides := make(map[string]string)
+	for name, value := range env.given {
+		overrides[name] = settings.Variable(name) + "=" + value
+		if slices.Contains(env.typedSettings, name) {
+			overrides[name] = "--" + name + "=" + value
+		}
+	}
+	return overrides
 }
 
 // nextSettings returns the settings that a volunteer's command would start with now, and the limits among them.

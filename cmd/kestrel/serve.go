@@ -67,6 +67,7 @@ func serveVolunteer(ctx context.Context, env *environment, p *volunteer.Process,
 		Change: func(ctx context.Context, name, value string) error {
 			return changeSetting(ctx, env, name, value, false)
 		},
+		Overrides: env.overrides(),
 	}.Mount(mux)
 	httpd.MountAPIs(mux, p.Backend(running, chatter))
 	// The control socket must open before the page does, because the page changes settings through it, as other commands do.

@@ -72,6 +72,11 @@ func IsSetting(flag *pflag.Flag) bool {
 
 const variablePrefix = "KESTREL_"
 
+// Variable returns the environment variable that stands for a setting.
+func Variable(name string) string {
+	return variablePrefix + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
+}
+
 // NameOf returns the name of the setting that an environment variable stands for, or "" if the variable does not start with
 // KESTREL_.
 func NameOf(variable string) string {
@@ -86,7 +91,7 @@ func NameOf(variable string) string {
 func FromEnvironment(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.VisitAll(func(flag *pflag.Flag) {
-		variable := variablePrefix + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		variable := Variable(flag.Name)
 		unset := IsSetting(flag) && !flag.Changed
 		if value := os.Getenv(variable); value != "" && unset {
 			if err := flags.Set(flag.Name, value); err != nil {

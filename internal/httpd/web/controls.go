@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -20,6 +21,9 @@ type Controls struct {
 	Settings func(context.Context) (map[string]string, error)
 	// Change applies a setting and saves it, as kestrel config does. An empty value is the default.
 	Change func(ctx context.Context, name, value string) error
+	// Overrides has, for each setting that a flag or a variable gave at the start, that flag or variable with its value.
+	// It will outrank a saved value at the next start too.
+	Overrides map[string]string
 }
 
 // pageSettings returns the settings that the page may see and change. The rest are withheld, since some of them are secrets.
@@ -58,5 +62,19 @@ func (c Controls) setLimit(r *http.Request) (any, error) {
 	if !slices.Contains(pageSettings(), name) {
 		return nil, fmt.Errorf("the setting %q cannot be changed from this page; use `kestrel config`", name)
 	}
-	return struct{}{}, c.Change(r.Context(), name, r.FormValue("value"))
+	value := r.FormValue("value")
+	if err := checkUnit(name, value); err != nil {
+		return nil, err
+	}
+	return map[string]string{"override": c.Overrides[name]}, c.Change(r.Context(), name, value)
+}
+
+// checkUnit refuses a size or a speed that is only a number. That would count bytes, which nobody who fills in the form means.
+func checkUnit(name, value string) error {
+	unit := map[string]string{"max-upload": "Mbit", "max-download": "Mbit", "monthly-cap": "GB", "cache": "GB", "disk": "GB"}[name]
+	isNumber := strings.Trim(value, "0123456789., ") == ""
+	if unit != "" && isNumber && strings.ContainsAny(value, "123456789") {
+		return fmt.Errorf("%[1]s needs a unit, such as %[1]s%[2]s", value, unit)
+	}
+	return nil
 }

@@ -45,10 +45,12 @@ type volunteerState struct {
 }
 
 type waiting struct {
-	Slices    int   `json:"slices"`
-	Bytes     int64 `json:"bytes"`
-	Peers     int   `json:"peers"`
-	BytesPerS int64 `json:"bytes_per_s"`
+	Slices int   `json:"slices"`
+	Bytes  int64 `json:"bytes"`
+	Peers  int   `json:"peers"`
+	// ReceivedBytes leaves out what a donor in the same process has received.
+	ReceivedBytes  int64 `json:"received_bytes"`
+	LimitBytesPerS int64 `json:"limit_bytes_per_s"`
 
 	FirstToken *estimate.FirstToken `json:"first_token"`
 	ShutOut    string               `json:"shut_out"`
@@ -98,7 +100,7 @@ func (s *volunteerState) add(n node.Member) {
 		used, capBytes := n.Store().Usage()
 		s.Donor = &donation{len(n.Store().List()), used, capBytes}
 	case *node.Chatter:
-		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.DownBytesPerS, n.FirstToken(), n.ShutOut()}
+		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.ReceivedBytes, n.DownloadLimit(), n.FirstToken(), n.ShutOut()}
 	}
 }
 

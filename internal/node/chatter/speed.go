@@ -21,6 +21,9 @@ const (
 	assumedBytesPerS = 12_500_000
 )
 
+// DownloadLimit returns the owner's limit on the speed of downloads, in bytes a second. Zero means no limit.
+func (c *Chatter) DownloadLimit() int64 { return c.cfg.DownloadCap.BytesPerS() }
+
 // expectedSpeed returns how fast weights will probably download. If that is only the assumed speed, known is false.
 func (f *fetcher) expectedSpeed() (bytesPerS int64, known bool) {
 	text, _ := os.ReadFile(filepath.Join(f.cfg.DataDir, speedFile))

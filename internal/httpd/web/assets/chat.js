@@ -7,6 +7,8 @@ import { $, ask, button, copyButton, count, element } from "./page.js";
 // events dispatches "change" when the model changes, and when a reply begins or ends.
 export const events = new EventTarget();
 export const isReplying = () => replying !== null;
+// isAwaitingReply returns whether the conversation that is open is waiting for a reply, whichever tab asked for it.
+export const isAwaitingReply = () => current.turns.some(isUnderWay);
 
 // replying is { conversation, turn, controller } while a reply is in progress, and otherwise null.
 let replying = null;
@@ -20,6 +22,7 @@ const collecting = new Map();
 const lost = new Set();
 
 const readSettings = () => Object.fromEntries(new FormData($("#settings form")));
+const isReplyingHere = () => replying?.conversation.id === current.id;
 const changed = () => events.dispatchEvent(new Event("change"));
 
 // offer sets the models to choose from. A conversation keeps its model, even one that has since been withdrawn.
@@ -30,7 +33,21 @@ export function offer(names) {
     $("#model").replaceChildren(...choices.map((name) => new Option(name)));
   }
   $("#model").value = current.model;
-  $("#send").disabled = !current.model;
+  showSend();
+}
+
+// showSend offers Stop only in the conversation that is being answered. A tab follows one reply at a time, so the others wait.
+function showSend() {
+  const isBusyElsewhere = isReplying() && !isReplyingHere();
+  $("#send").textContent = isReplyingHere() ? "Stop" : "Send";
+  $("#send").disabled = !current.model || isBusyElsewhere;
+  $("#elsewhere").hidden = !isBusyElsewhere;
+}
+
+// checkSettings returns whether the settings are valid. If not, it points at the one that is wrong.
+function checkSettings() {
+  if (!$("#settings form").checkValidity()) $("#settings").open = true;
+  return $("#settings form").reportValidity();
 }
 
 function show(conversation) {
@@ -183,7 +200,7 @@ function showList() {
 function showConversation() {
   $("#messages").replaceChildren(...current.turns.map((turn) => showTurn(turn, $("#turn").content.firstElementChild.cloneNode(true))));
   $("#messages").scrollTop = $("#messages").scrollHeight;
-  $("#send").textContent = replying ? "Stop" : "Send";
+  showSend();
   showList();
 }
 
@@ -254,6 +271,7 @@ function converse(turn) {
 }
 
 function retry() {
+  if (!checkSettings()) return;
   const last = current.turns.pop();
   const { replyId, ...earlier } = conversations.kept(last);
   converse({ id: last.id, attempt: (last.attempt ?? 0) + 1, prompt: last.prompt, earlier: earlier.content ? earlier : undefined });
@@ -294,7 +312,7 @@ async function follow(conversation, method) {
   save(conversation);
   // If this fails, the node deletes the reply after two minutes.
   if (!mayGoOn) ask(path, { method: "DELETE", keepalive: true }).catch(() => {});
-  $("#send").textContent = "Send";
+  showSend();
   if (turn === current.turns.at(-1)) showLastTurn();
   else showConversation();
   showList();
@@ -305,13 +323,20 @@ $("#compose").onsubmit = (event) => {
   event.preventDefault();
   // The indentation of the first line stays, since it matters in code.
   const prompt = $("#prompt").value.trimEnd().replace(/^\s*\n/, "");
-  if (replying) {
+  if (isReplyingHere()) {
     replying.controller.abort();
-  } else if (prompt) {
+  } else if (prompt && checkSettings()) {
     $("#prompt").value = "";
     converse({ id: conversations.newId(), prompt });
   }
 };
+
+// The first click of a double click turns Send into Stop, or back, so the second must do nothing.
+$("#send").onclick = (event) => {
+  if (event.detail > 1) event.preventDefault();
+};
+
+$("#elsewhere button").onclick = () => open(replying.conversation);
 
 $("#prompt").onkeydown = (event) => {
   if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;

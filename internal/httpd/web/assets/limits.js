@@ -23,12 +23,17 @@ export async function refresh(isDonor) {
 // change sends a setting's new value to the node, and returns whether the node accepted it.
 async function change(name, value) {
   let refusal = "";
+  let override = "";
   try {
-    await ask("ui/limits", { method: "POST", body: new URLSearchParams({ name, value }) });
+    const response = await ask("ui/limits", { method: "POST", body: new URLSearchParams({ name, value }) });
+    ({ override } = await response.json());
   } catch (error) {
     refusal = error.message.replaceAll("`", "");
   }
   $("#refusal").textContent = refusal;
+  $("#overridden").hidden = !override;
+  $("#overridden").textContent = `Kestrel was started with ${override}, which outranks what is saved. Leave that out at the next start, or this change is undone.`;
+  if (refusal || override) $(refusal ? "#refusal" : "#overridden").scrollIntoView({ block: "nearest" });
   events.dispatchEvent(new Event("change"));
   return !refusal;
 }
@@ -37,5 +42,7 @@ form.onchange = async ({ target: field }) => {
   $("#saved").textContent = "";
   const taken = await change(field.name, field.value.trim());
   field.ariaInvalid = taken ? null : "true";
-  if (taken) $("#saved").textContent = "Saved, and in force now.";
+  if (!taken) return;
+  $("#saved").textContent = "Saved, and in force now.";
+  $("#saved").scrollIntoView({ block: "nearest" });
 };

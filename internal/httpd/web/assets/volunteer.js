@@ -4,6 +4,7 @@ import * as chat from "./chat.js";
 import * as limits from "./limits.js";
 import { SliceMap } from "./map.js";
 import { $, ask, bytes, count, duration, get, number, poll, showFigure, showLink } from "./page.js";
+import { Speedometer } from "./speed.js";
 
 const map = new SliceMap($(".map"), $(".legend"), [
   { from: 0, colour: "--empty", label: "not downloaded" },
@@ -28,12 +29,14 @@ let idleRefusal = "";
 let typing = false;
 // last holds the previous answer from ui/state, and the time at which it came.
 let last = null;
+const speedometer = new Speedometer();
 
 const refreshNow = poll(refresh, () => (chat.isReplying() ? 300 : 1500));
 chat.events.addEventListener("change", () => {
   forecastFor = null;
   idleRefusal = "";
   typing = false;
+  $("#progress").hidden = !chat.isAwaitingReply();
   refreshNow();
 });
 limits.events.addEventListener("change", () => refreshNow());
@@ -49,7 +52,8 @@ async function refresh() {
   const seconds = last ? (performance.now() - last.at) / 1000 : Infinity;
   const rate = (key) => Math.max(0, state[key] - (last?.state[key] ?? 0)) / seconds;
   showGiving(state, rate("sent_bytes"), rate("received_bytes"));
-  showWaiting(state);
+  const bytesPerS = speedometer.read(state.waiting.received_bytes, state.waiting.limit_bytes_per_s);
+  showWaiting(state, bytesPerS);
   last = { state, at: performance.now() };
   if (state.traffic.paused) showLink(state.traffic.paused.replaceAll("`", ""), false);
   else if (state.shut_out) showLink(`Shut out: ${state.shut_out.replaceAll("`", "")}`, false);
@@ -66,6 +70,7 @@ async function refresh() {
   }
   const grid = await get(`ui/map?model=${encodeURIComponent(model.name)}`);
   showModel(model, grid);
+  showIdle(model, grid, bytesPerS);
   if (forecastFor !== model.name && !chat.isReplying()) {
     await showForecast(model, grid);
     forecastFor = model.name;
@@ -74,7 +79,6 @@ async function refresh() {
 
 function showModel(model, grid) {
   map.show(grid);
-  showIdle(model, grid);
   const share = ((100 * grid.local_bytes) / model.bytes).toFixed(1);
   $("#local").textContent =
     `${number(grid.local_slices)} of ${count(model.slices, "slice")} · ${bytes(grid.local_bytes)} of ${bytes(model.bytes)} · ${share}%`;
@@ -125,16 +129,18 @@ async function setIdleGoal(goal) {
   refreshNow();
 }
 
-function showIdle(model, grid) {
+function showIdle(model, grid, bytesPerS) {
+  const leftBytes = model.bytes - grid.local_bytes;
+  const timeLeft = bytesPerS > 0 ? ` About ${duration(leftBytes / bytesPerS)} left, at ${bytes(bytesPerS)}/s.` : "";
   const whole = grid.idle_goal === "whole";
   const doing = {
     likely: "Fetching what your next message is likely to need.",
-    fill: "Your chats need most of this model, so the rest is fetched while your connection is idle.",
-    whole: grid.idle_halted ? `Waiting to fetch the rest: ${grid.idle_halted}.` : "Fetching the rest while your connection is idle.",
+    fill: `Your chats need most of this model, so the rest is fetched while your connection is idle.${timeLeft}`,
+    whole: grid.idle_halted ? `Waiting to fetch the rest: ${grid.idle_halted}.` : `Fetching the rest while your connection is idle.${timeLeft}`,
   };
   $("#idle").hidden = grid.local_slices === model.slices;
   $("#idle span").textContent = (idleRefusal || (doing[grid.idle_goal] ?? "")).replaceAll("`", "");
-  $("#idle button").textContent = whole ? "Stop" : `Fetch the other ${bytes(model.bytes - grid.local_bytes)} in the background`;
+  $("#idle button").textContent = whole ? "Stop" : `Fetch the other ${bytes(leftBytes)} in the background`;
   $("#idle button").onclick = () => setIdleGoal(whole ? "" : "whole");
 }
 
@@ -154,17 +160,18 @@ function showGiving(state, upRate, downRate) {
 
 // showWaiting shows the progress toward the first token. Once the reply has begun, it shows what any pause in the reply is
 // waiting for.
-function showWaiting({ waiting }) {
+function showWaiting({ waiting }, bytesPerS) {
   const first = waiting.first_token;
-  const flowing = waiting.peers > 0 && waiting.bytes_per_s > 0;
-  const leftS = first ? first.left_s : waiting.bytes / waiting.bytes_per_s;
+  const flowing = bytesPerS > 0;
+  const leftS = first?.left_s || (flowing ? (first?.left_bytes ?? waiting.bytes) / bytesPerS : 0);
   const parts = first
     ? [`First token: ${Math.floor(100 * first.share)}%`, `${bytes(first.left_bytes)} to go`]
     : [`Waiting for ${count(waiting.slices, "slice")}`, bytes(waiting.bytes)];
   if (leftS > 0 && (flowing || (first && waiting.slices === 0))) parts.push(`about ${duration(leftS)}`);
-  if (flowing) parts.push(`${bytes(waiting.bytes_per_s)}/s from ${count(waiting.peers, "source")}`);
+  if (flowing) parts.push(`${bytes(bytesPerS)}/s${waiting.peers > 0 ? ` from ${count(waiting.peers, "source")}` : ""}`);
   else if (waiting.slices > 0) parts.push(waiting.shut_out || "looking for a source");
   $("#waiting").textContent = first || waiting.slices > 0 ? parts.join(" · ") : "";
+  $("#progress").hidden = !chat.isAwaitingReply();
   $("#first-token").hidden = !first;
   $("#first-token").value = first?.share ?? 0;
 }
