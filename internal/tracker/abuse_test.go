@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -37,11 +38,16 @@ func TestOneMachineWithManyNamesCannotCrowdOthersOut(t *testing.T) {
 		t.Skip("needs a second loopback network")
 	}
 	t.Parallel()
+	t.Run("the tracker is full", func(t *testing.T) { floodWithManyNames(t, 256) })
+	t.Run("the tracker has room for them all", func(t *testing.T) { floodWithManyNames(t, tracker.DefaultMaxPeers) })
+}
+
+// floodWithManyNames has one machine join under 1,000 names and flood a tracker, which must still serve another network.
+func floodWithManyNames(t *testing.T, maxPeers int) {
 	s := trackertest.New(t, 1)
 	m := s.Publish("m", 10)
 	s.Await("the seed has joined", func() bool { return len(s.Trackers[0].Metadata.Models()) == 1 })
 
-	const maxPeers = 256
 	tr := s.Trackers[0].Tracker
 	tr.SetMaxPeers(maxPeers)
 	var admitted []network.Conn

@@ -33,3 +33,18 @@ func TestARotationAfterARollbackRetiresNoneOfTheSwarmsChanges(t *testing.T) {
 		t.Error("catching up has not taken the replacement")
 	}
 }
+
+func TestARotationWithNoTrackerUndoesNothingAndItsOldKeyCanStillBeRetired(t *testing.T) {
+	f := newFolder(t)
+	old := backUp(t, f)
+	check(t, f.RotateKey(), old.Ban(nil, networks("10.0.0.0/8")))
+	if must(f.Catalog()).Follows(must(old.Catalog())) {
+		t.Error("the nodes that have the other changes would drop them")
+	}
+	f = hearing(f, old)
+	must(f.CatchUp(Mine, false))
+	if c := must(f.Catalog()); len(c.BannedNetworks) != 0 || !c.Follows(must(old.Catalog())) {
+		t.Errorf("the old key's change is not dismissed: access is %+v", c.Access)
+	}
+	check(t, old.Ban(nil, networks("10.1.0.0/16", "11.0.0.0/8")), f.Ban(nil, networks("192.0.2.0/24")))
+}
