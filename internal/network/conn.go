@@ -39,6 +39,8 @@ const (
 	_
 	// ticketRequest asks a tracker for the ticket with which a peer can begin a datagram session.
 	ticketRequest
+	// lane is the protocol of a TCP connection that carries the weights of a QUIC connection while that is fast.
+	lane
 )
 
 // Path says how a connection got to its peer: directly, through NAT, or by a relay.

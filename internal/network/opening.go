@@ -19,7 +19,7 @@ type opening struct {
 	// Probes asks the governors at both ends to measure the path's delay by probing each other.
 	Probes bool
 	// Token identifies the request for a connection that this stream answers, if the stream was dialled back.
-	// Otherwise it is a random id of the connection.
+	// On a lane it names the connection that the lane is for. Otherwise it is a random id of the connection.
 	Token uint64
 	// Target is the peer that the caller asks a relay to connect it to. It is set only on the first leg of a
 	// relayed connection.

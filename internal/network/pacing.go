@@ -113,5 +113,9 @@ func (h *Host) pace(p *transport.Stream, o opening) *transport.Stream {
 	if !needsPacing {
 		return p
 	}
-	return h.pacer.Pace(p, SubnetOf(p.From().Addr()), o.Probes)
+	subnet := SubnetOf(p.From().Addr())
+	if o.Protocol == Exchange && o.Probes {
+		return h.pacer.PaceWithLane(p, subnet, h.laneDialer(p, o.Path))
+	}
+	return h.pacer.Pace(p, subnet, o.Probes)
 }

@@ -47,6 +47,8 @@ func (h *Host) serve(p *transport.Stream) {
 		h.serveDenied(p, o, why)
 	case o.Protocol == callBack:
 		h.connector.calls.connected(o.Token, p)
+	case o.Protocol == lane:
+		h.sockets.AcceptLane(p, o.Token)
 	case o.Protocol == addressObserver && p.OverUDP():
 		serveObserver(h.newConn(p, o, false))
 	case h.isFull(p.Remote(), p.From().Addr()):

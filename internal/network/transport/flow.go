@@ -30,6 +30,8 @@ type flow struct {
 	subnetLock *subnetLock
 	// quic is the underlying QUIC connection, or nil over TCP.
 	quic *QUICConn
+	// lane is nil unless the flow can move to a lane.
+	lane *laneKeeper
 	// acks reports the connection's acknowledgements. It is nil on systems that do not expose TCP's.
 	acks ackSource
 	// addr matches incoming UDP probes to this flow. It is zero over TCP.
@@ -42,6 +44,8 @@ type flow struct {
 	read atomic.Int64
 	// counted is how many received bytes the governor has been told about. The pacer's lock guards it.
 	counted int64
+	// reservedBytes counts the bytes of all its bursts. The pacer's lock guards it.
+	reservedBytes int64
 	// wroteAt is when the flow last reserved a burst. The pacer's lock guards it.
 	wroteAt time.Duration
 	// timer times the writer's waits. Only the writer uses it.
@@ -63,7 +67,7 @@ func (f *flow) report(now time.Duration) {
 	g := f.pacer.governor
 	g.Received(f.peer, f.newlyReceived())
 	if f.quic != nil {
-		g.SetPackets(now, f.peer, f.quic.window.packets())
+		g.SetPackets(now, f.peer, f.packets())
 		if f.quic.window.crawl.applies() && now-f.wroteAt < maxSendTime {
 			g.NoteCrawl(now)
 		}
@@ -73,8 +77,24 @@ func (f *flow) report(now time.Duration) {
 	mayBeSending := f.quic != nil || now-f.wroteAt < maxSendTime
 	if f.acks != nil && mayBeSending {
 		bytes, roundTrip := f.acks.takeAcks()
+		if f.lane != nil {
+			bytes, roundTrip = f.lane.addAcks(bytes, roundTrip)
+		}
 		g.Acknowledged(now, f.peer, bytes, roundTrip)
 	}
+	if f.lane != nil {
+		f.steerLane(now)
+	}
+}
+
+// packets returns the packets that a QUIC connection and its lane have sent and lost. The pacer's lock must be held.
+func (f *flow) packets() governor.Packets {
+	total := f.quic.window.packets()
+	if f.lane != nil {
+		total.Sent += f.lane.packets.Sent
+		total.Lost += f.lane.packets.Lost
+	}
+	return total
 }
 
 // updateWindow lets QUIC retransmit lost packets at the governor's rate, even while the writer is blocked. An idle
@@ -95,6 +115,9 @@ func (f *flow) newlyReceived() int {
 	total := f.read.Load()
 	if f.quic != nil {
 		total = f.quic.payloadReceived()
+	}
+	if f.lane != nil {
+		total += f.lane.conn.laneReadBytes.Load()
 	}
 	bytes := max(0, total-f.counted)
 	f.counted = total
@@ -163,10 +186,11 @@ func (f *flow) reserve(bytes int) (burst int, wait time.Duration) {
 	f.wroteAt = now
 	if f.quic != nil {
 		// Report lost packets now, so that this burst does not have to wait for the next tick to allow for them.
-		pc.governor.SetPackets(now, f.peer, f.quic.window.packets())
+		pc.governor.SetPackets(now, f.peer, f.packets())
 		f.quic.follow(pc.governor.RateTo(f.peer))
 	}
 	burst, at := pc.governor.Reserve(now, f.peer, bytes)
+	f.reservedBytes += int64(burst)
 	return burst, at - now
 }
 

@@ -76,7 +76,7 @@ func (c *framedConn) Write(b []byte) (written int, err error) {
 	defer c.writing.Unlock()
 	for written < len(b) {
 		length := min(len(b)-written, math.MaxUint16)
-		if err := c.writeFrame(length, b[written:written+length]); err != nil {
+		if err := writeFrame(c.Conn, length, b[written:written+length]); err != nil {
 			return written, err
 		}
 		written += length
@@ -84,9 +84,18 @@ func (c *framedConn) Write(b []byte) (written int, err error) {
 	return written, nil
 }
 
-func (c *framedConn) writeFrame(length int, body []byte) error {
-	frame := binary.BigEndian.AppendUint16(make([]byte, 0, frameHeaderBytes+len(body)), uint16(length))
-	_, err := c.Conn.Write(append(frame, body...))
+// writeFrame writes a frame's header and body in one call, so that they can share a packet.
+func writeFrame(w io.Writer, header int, body []byte) error {
+	var frame []byte
+	// A peer that stalls a short write must not hold a whole scratch.
+	if len(body) > tlsRecordBytes {
+		buf := scratchPool.Get().(*scratch)
+		defer scratchPool.Put(buf)
+		frame = buf[:0]
+	} else {
+		frame = make([]byte, 0, frameHeaderBytes+len(body))
+	}
+	_, err := w.Write(append(binary.BigEndian.AppendUint16(frame, uint16(header)), body...))
 	return err
 }
 
@@ -122,7 +131,7 @@ func (c *framedConn) writeProbes() {
 		if m != nil {
 			body := m.Encode()
 			// If this write fails, the caller's next write fails too and reports the error.
-			_ = c.writeFrame(0, body[:])
+			_ = writeFrame(c.Conn, 0, body[:])
 		}
 	}
 

@@ -23,7 +23,10 @@ type Pacer struct {
 	byAddr      map[probeAddr]*flow
 	subnetLocks map[netip.Prefix]*subnetLock
 	// slowUntil holds the peers whose connections have lately jammed, with the time until which new ones start slowly.
-	slowUntil map[wire.PeerID]time.Duration
+	slowUntil  map[wire.PeerID]time.Duration
+	laneBounds LaneBounds
+	// noLaneUntil holds the peers whose lanes have lately stalled, with the time until which they get no other.
+	noLaneUntil map[wire.PeerID]time.Duration
 	// timer fires for the governor's next tick. It is nil until the first tick.
 	timer   *time.Timer
 	ticking bool
@@ -53,6 +56,8 @@ func NewPacer(manner governor.Manner) *Pacer {
 		flows:       make(map[*flow]struct{}),
 		subnetLocks: make(map[netip.Prefix]*subnetLock),
 		byAddr:      make(map[probeAddr]*flow),
+		laneBounds:  defaultLaneBounds(),
+		noLaneUntil: make(map[wire.PeerID]time.Duration),
 		slowUntil:   make(map[wire.PeerID]time.Duration),
 	}
 }
@@ -77,7 +82,14 @@ func (pc *Pacer) now() time.Duration { return time.Since(pc.epoch) }
 // Pace returns a rate-controlled stream to use in place of p. It shares the uplink equally with other subnets. Both ends
 // must pass the same value of probes; without probes, the governor measures no delays through this peer.
 func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
-	f := &flow{Conn: p.Conn, pacer: pc, quic: p.quic, ended: make(chan struct{}), sendProbe: func(governor.Probe) {}}
+	return pc.pace(p, subnet, probes, nil)
+}
+
+func (pc *Pacer) pace(p *Stream, subnet netip.Prefix, probes bool, lane *laneKeeper) *Stream {
+	f := &flow{Conn: p.Conn, pacer: pc, quic: p.quic, lane: lane, ended: make(chan struct{}), sendProbe: func(governor.Probe) {}}
+	if lane != nil {
+		f.Conn = lane.conn
+	}
 	switch {
 	case probes && p.quic != nil:
 		f.addr = probeAddr{p.quic.sockets, p.quic.probeToken()}
@@ -108,6 +120,9 @@ func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
 	if pc.subnetLocks[subnet] == nil {
 		pc.subnetLocks[subnet] = &subnetLock{subnet: subnet}
 	}
+	if lane != nil {
+		lane.choice = laneChoice{LaneBounds: pc.laneBounds, lastAt: pc.now()}
+	}
 	f.peer = pc.governor.Add(f, subnet)
 	if pc.now() < pc.slowUntil[p.remote] {
 		pc.governor.StartSlowly(pc.now(), f.peer)
@@ -125,8 +140,14 @@ func (pc *Pacer) Pace(p *Stream, subnet netip.Prefix, probes bool) *Stream {
 	end := sync.OnceFunc(func() { pc.remove(f) })
 	return &Stream{
 		Conn: f, remote: p.remote, ticket: p.ticket, quic: p.quic, tcp: p.tcp, from: p.from, unpaced: p,
-		finish: func() error { end(); return p.finish() },
-		abort:  func() { end(); p.abort() },
+		finish: func() error {
+			end()
+			if lane != nil {
+				lane.conn.finishLane()
+			}
+			return p.finish()
+		},
+		abort: func() { end(); p.abort() },
 	}
 }
 

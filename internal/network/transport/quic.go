@@ -157,7 +157,11 @@ func (s *Sockets) DialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrP
 	if err != nil {
 		return nil, err
 	}
-	return s.firstStream(ctx, raw, raw.OpenStreamSync)
+	p, err := s.firstStream(ctx, raw, raw.OpenStreamSync)
+	if err == nil {
+		p.quic.dialled = true
+	}
+	return p, err
 }
 
 // Knock sends addr a one-byte packet, which opens this node's NAT to packets from there.
@@ -202,6 +206,8 @@ type QUICConn struct {
 	raw     *quic.Conn
 	guard   *quicGuard
 	sockets *Sockets
+	// dialled means that this node made the connection.
+	dialled bool
 
 	window governedWindow
 	// installing guards governedAt.

@@ -37,3 +37,28 @@ func (a *tcpAcks) takeAcks() (bytes int, roundTrip time.Duration) {
 	})
 	return bytes, roundTrip
 }
+
+// tcpStateOf returns what the kernel knows of a connection's sending, which is nothing once it is closed.
+func tcpStateOf(c *net.TCPConn) (state tcpState) {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return state
+	}
+	_ = raw.Control(func(fd uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil {
+			return
+		}
+		roundTrip := time.Duration(max(info.Rtt, 1)) * time.Microsecond
+		state = tcpState{
+			open:            info.State == unix.BPF_TCP_ESTABLISHED,
+			ackedBytes:      info.Bytes_acked,
+			sentPackets:     info.Data_segs_out,
+			repeatedPackets: info.Total_retrans,
+			windowBytesPerS: float64(info.Snd_cwnd) * float64(info.Snd_mss) / roundTrip.Seconds(),
+			inFlight:        info.Unacked > 0,
+			backlog:         info.Notsent_bytes > 0,
+		}
+	})
+	return state
+}

@@ -21,6 +21,12 @@ const (
 	maxCertificateBytes = 1 << 10
 )
 
+// These are the names by which two ends agree, in their handshake, on whether a QUIC stream of weights can move to a lane (laned.go).
+const (
+	lanedProtocol = "kestrel+lane"
+	plainProtocol = "kestrel"
+)
+
 var errLongHandshake = errors.New("the peer's TLS handshake is longer than any kestrel's")
 
 // A handshakeConn fails a TLS handshake that needs more than maxHandshakeBytes, before the excess is parsed.
@@ -57,9 +63,8 @@ func newTLSConfig(key, ticket ed25519.PrivateKey) (*tls.Config, error) {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: key}},
-		// QUIC requires an ALPN protocol name.
-		NextProtos: []string{"kestrel"},
-		ClientAuth: tls.RequireAnyClientCert,
+		NextProtos:   []string{lanedProtocol, plainProtocol},
+		ClientAuth:   tls.RequireAnyClientCert,
 		// Only the checks of certificate chains and names are skipped. The peer's key is still checked, in the
 		// function expecting.
 		InsecureSkipVerify:     true,
@@ -95,7 +100,8 @@ func (s *Sockets) expecting(id wire.PeerID) *tls.Config {
 // peer it expects; the other side passes nil.
 func (s *Sockets) Secure(ctx context.Context, p *Stream, want *wire.PeerID) (*Stream, error) {
 	var c *tls.Conn
-	limited := &handshakeConn{Conn: p.Conn}
+	records := &recordGatherer{Conn: p.Conn}
+	limited := &handshakeConn{Conn: records}
 	if want == nil {
 		c = tls.Server(limited, s.tls)
 	} else {
@@ -111,7 +117,7 @@ func (s *Sockets) Secure(ctx context.Context, p *Stream, want *wire.PeerID) (*St
 		p.abort()
 		return nil, err
 	}
-	p.Conn = c
+	p.Conn = &gatheringTLS{Conn: c, records: records}
 	p.remote = remote.id
 	p.ticket = remote.ticket
 	return s.adopt(p)

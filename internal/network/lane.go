@@ -1,0 +1,24 @@
+package network
+
+import (
+	"context"
+
+	"github.com/kestrel-commons/kestrel/internal/network/transport"
+)
+
+// laneDialer returns the way to give a QUIC stream a lane, which is a TCP connection that carries its weights while it is fast.
+// It returns nil for a punched path, which only UDP can take.
+func (h *Host) laneDialer(p *transport.Stream, path Path) transport.LaneDialer {
+	if path == Punched {
+		return nil
+	}
+	// The handshake has just proved that the peer is at this address. QUIC might later follow it to one that is not its own.
+	addr := p.From()
+	return func(ctx context.Context, token uint64) (*transport.Stream, error) {
+		tcp, err := h.connector.dialTCP(ctx, p.Remote(), addr)
+		if err != nil {
+			return nil, err
+		}
+		return tcp, opening{Protocol: lane, Path: path, Token: token}.send(tcp)
+	}
+}

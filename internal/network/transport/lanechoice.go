@@ -1,0 +1,120 @@
+package transport
+
+import "time"
+
+// TCP is cheap, but it slows down at a lost packet, starts slowly after each pause, and on a long path is limited by the
+// system's buffers. So weights take a lane only while a path is fast and short, and TCP is seen to keep up on it.
+// journal/fast-links.md has the measurements.
+const (
+	// laneSpan is the time over which a connection's rate is measured.
+	laneSpan = 100 * time.Millisecond
+	// quicBytesPerS is about the most that a QUIC connection carries on a fast core.
+	quicBytesPerS = 1.6e9 / 8
+
+	// A lane that has not kept up is next tried after firstLaneRest, and each further time after twice as long.
+	firstLaneRest = 2 * time.Second
+	maxLaneRest   = 10 * time.Minute
+
+	// laneStallTime is how long a lane may deliver nothing of what it has sent. The stream cannot go on without those bytes.
+	laneStallTime = 3 * time.Second
+)
+
+// LaneBounds say which connections are worth a lane.
+type LaneBounds struct {
+	// FastBytesPerS is the rate at which a connection takes its lane. It leaves it again at half of that.
+	FastBytesPerS float64
+	// MaxRoundTrip is the longest path that gets one.
+	MaxRoundTrip time.Duration
+}
+
+// defaultLaneBounds leaves to QUIC the rates at which it needs a small part of a core, and the paths on which the system's
+// default buffers would hold TCP below what QUIC carries.
+func defaultLaneBounds() LaneBounds {
+	return LaneBounds{FastBytesPerS: 250e6 / 8, MaxRoundTrip: 10 * time.Millisecond}
+}
+
+// tcpState is what the kernel knows of the sending side of a TCP connection. It is zero if that is nothing.
+type tcpState struct {
+	open       bool
+	ackedBytes uint64
+	// sentPackets counts the packets with data, and repeatedPackets those of them that were repeats.
+	sentPackets, repeatedPackets uint32
+	// windowBytesPerS is the rate that the congestion window allows.
+	windowBytesPerS float64
+	// inFlight means that packets await their acknowledgement, and backlog that bytes await their first sending.
+	inFlight, backlog bool
+}
+
+// laneFacts describe a connection at one moment.
+type laneFacts struct {
+	// sentBytes and receivedBytes are totals, over both carriers.
+	sentBytes, receivedBytes int64
+	minRoundTrip             time.Duration
+	// allowedBytesPerS is the rate at which the governor lets the connection send.
+	allowedBytesPerS float64
+	// lane is zero until both ends have the lane.
+	lane tcpState
+}
+
+// A laneChoice decides which carrier a connection's writes take. It is pure.
+type laneChoice struct {
+	LaneBounds
+
+	// wanted means that the connection has been fast in either direction, and so is worth a lane.
+	wanted bool
+	// taken means that writes are to go over the lane.
+	taken bool
+	// stalled means that the lane has stopped delivering, so that the connection must be closed.
+	stalled bool
+
+	// last holds the facts at lastAt, when the current span began.
+	last   laneFacts
+	lastAt time.Duration
+	// deliveredAt is when the lane was last seen to deliver, or to have nothing in flight.
+	deliveredAt     time.Duration
+	rest, restUntil time.Duration
+}
+
+// isDue reports whether it is time for the next call of step.
+func (c *laneChoice) isDue(now time.Duration) bool { return now-c.lastAt >= laneSpan }
+
+// step ends a span, and updates the decisions.
+func (c *laneChoice) step(now time.Duration, f laneFacts) {
+	span := now - c.lastAt
+	sending := float64(f.sentBytes-c.last.sentBytes) / span.Seconds()
+	receiving := float64(f.receivedBytes-c.last.receivedBytes) / span.Seconds()
+	repeated := f.lane.repeatedPackets != c.last.lane.repeatedPackets
+	delivering := !c.last.lane.inFlight || !f.lane.inFlight || f.lane.ackedBytes != c.last.lane.ackedBytes
+	c.last = f
+	c.lastAt = now
+
+	if delivering {
+		c.deliveredAt = now
+	}
+	c.stalled = now-c.deliveredAt >= laneStallTime
+	short := f.minRoundTrip <= c.MaxRoundTrip
+	c.wanted = c.wanted || (short && max(sending, receiving) >= c.FastBytesPerS)
+
+	slow := sending < c.FastBytesPerS/2
+	heldByLoss := repeated && f.lane.windowBytesPerS < min(f.allowedBytesPerS, quicBytesPerS)
+	// A receiver that has stopped reading also leaves a backlog, but with nothing in flight.
+	heldByPath := slow && f.lane.backlog && f.lane.inFlight
+	switch {
+	case !c.taken:
+		c.taken = f.lane.open && short && sending >= c.FastBytesPerS && now >= c.restUntil
+	case heldByLoss || heldByPath:
+		c.taken = false
+		c.beginRest(now)
+	case slow || !f.lane.open:
+		c.taken = false
+	}
+}
+
+func (c *laneChoice) beginRest(now time.Duration) {
+	// A lane that has gone without fault for longer than its last rest begins afresh.
+	if now-c.restUntil > c.rest {
+		c.rest = 0
+	}
+	c.rest = min(max(2*c.rest, firstLaneRest), maxLaneRest)
+	c.restUntil = now + c.rest
+}
