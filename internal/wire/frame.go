@@ -99,18 +99,26 @@ func cutShort(err error) error {
 
 // Append appends m's frame to buf.
 func Append(buf []byte, m Message) []byte {
-	var weights []byte
-	if chunks, ok := m.(*Chunks); ok {
-		weights = chunks.Data
-	}
+	return append(AppendHead(buf, m), weightsOf(m)...)
+}
+
+// AppendHead appends m's frame to buf, up to where its weights begin.
+func AppendHead(buf []byte, m Message) []byte {
 	start := len(buf)
 	c := codec{buf: buf}
 	m.fields(&c)
 
 	header := append(make([]byte, 0, 1+2*binary.MaxVarintLen32), byte(m.Kind()))
 	header = binary.AppendUvarint(header, uint64(len(c.buf)-start))
-	header = binary.AppendUvarint(header, uint64(len(weights)))
-	return append(slices.Insert(c.buf, start, header...), weights...)
+	header = binary.AppendUvarint(header, uint64(len(weightsOf(m))))
+	return slices.Insert(c.buf, start, header...)
+}
+
+func weightsOf(m Message) []byte {
+	if chunks, ok := m.(*Chunks); ok {
+		return chunks.Data
+	}
+	return nil
 }
 
 // Write sends the messages in one call of w.Write.
