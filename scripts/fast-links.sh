@@ -8,6 +8,7 @@
 #   four     four volunteers that hold the model, each in its own network; curl fetches a quarter from each
 #   lan      one seed, in a swarm that has only private addresses
 #   no-udp   as one, with UDP dropped
+#   no-tcp   as one, with Kestrel's TCP dropped, so that it keeps to QUIC as on a punched or long path
 #   lossy    as one, with 0.5% of the chatter's packets dropped, after the kernel has merged them
 #
 # A program may be a pair, HOLDERS:CHATTER, to mix two versions. ROUNDS (3) and LAYERS (12, of 336 MB) set the size.
@@ -22,7 +23,7 @@ export LC_ALL=C PATH=$PATH:/usr/sbin:/sbin
 usage() { sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2; }
 [ $# -ge 2 ] || usage
 case $1 in
-one | no-udp | lossy) net=198.18 holders=(1) ;;
+one | no-udp | no-tcp | lossy) net=198.18 holders=(1) ;;
 four) net=198.18 holders=(2 3 4 5) ;;
 lan) net=192.168 holders=(1) ;;
 *) usage ;;
@@ -108,6 +109,7 @@ printf '%s\n' "${transfers[@]}" >transfers
 drop() { on 9 nft "add table ip f; add chain ip f in { type filter hook input priority 0; }; add rule ip f in $1 drop"; }
 case $case in
 no-udp) drop 'ip protocol udp' ;;
+no-tcp) drop 'tcp sport 22100-22199' ;;
 lossy) drop 'numgen random mod 200 0' ;;
 esac
 
