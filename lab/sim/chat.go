@@ -152,7 +152,6 @@ func (c *chat) poll(p *poller, pause time.Duration) {
 	}
 	n.client.getDemand(c.model.id, func(demand []wire.Demand) {
 		if demand != nil {
-			c.filler.demand = demand
 			n.sched.Counted(c.model.id, demand)
 		}
 		if list := c.model.likely(demand); c.poller == p && demand != nil && !slices.Equal(list, p.listed) {

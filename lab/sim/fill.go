@@ -3,14 +3,11 @@ package sim
 import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/fill"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // filler does for a chatter what pager.Filler does in a real node.
 type filler struct {
 	policy *fill.Policy
-	// demand holds the swarm's latest counts of how often each slice is used.
-	demand []wire.Demand
 	// tokens is how many tokens the engine has written in this turn.
 	tokens int
 }
@@ -42,11 +39,11 @@ func (c *chat) writeUpTo(tokens int) {
 	if !review || !c.node.w.Settings.IdleFetch {
 		return
 	}
-	var order [][]uint32
+	var rest []uint32
 	if c.hasRoomForAll(c.model) {
-		order = f.policy.Order(f.demand)
+		rest = f.policy.Slices()
 	}
-	c.node.sched.Fill(c.model.id, order)
+	c.node.sched.Fill(c.model.id, rest)
 }
 
 // hasRoomForAll reports whether the rest of a model fits on the disk without an eviction.

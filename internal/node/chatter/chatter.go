@@ -88,7 +88,7 @@ func New(ctx context.Context, cfg Config) *Chatter {
 	}
 	c.fetcher = &fetcher{Exchange: cfg.Exchange, cfg: &c.cfg, disk: c.disk}
 	c.prefetcher = pager.NewPrefetcher(c.fetcher, cfg.Trackers)
-	c.filler = pager.NewFiller(pager.FillerConfig{Exchange: c.fetcher, Prefetcher: c.prefetcher, Store: cfg.Store})
+	c.filler = pager.NewFiller(pager.FillerConfig{Exchange: c.fetcher, Store: cfg.Store})
 	c.idle = newIdler(c)
 	return c
 }

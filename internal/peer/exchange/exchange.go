@@ -287,10 +287,10 @@ func (x *Exchange) Counted(model manifest.ModelID, demand []wire.Demand) {
 	x.do(func() { x.sched.Counted(model, demand) })
 }
 
-// Fill replaces the list of the rest of a model's slices, which are fetched when there is nothing else to fetch, and only from
-// sources with uplink to spare. An earlier group of slices goes first. No stored slice is ever evicted to make room for them.
-func (x *Exchange) Fill(model manifest.ModelID, groups [][]uint32) {
-	x.do(func() { x.sched.Fill(model, groups) })
+// Fill replaces the list of the rest of a model's slices, which may be fetched on a guess although few chats use them.
+// No stored slice is ever evicted to make room for them.
+func (x *Exchange) Fill(model manifest.ModelID, indexes []uint32) {
+	x.do(func() { x.sched.Fill(model, indexes) })
 }
 
 // Discover connects to some peers that have a model's popular slices, unless there are enough

@@ -1,4 +1,5 @@
-// Package fill decides whether a chatter should fetch the rest of a model while its downlink is idle, and in what order.
+// Package fill decides whether a chatter should fetch the rest of a model while its downlink is idle. The scheduler
+// then decides when each slice is worth fetching.
 //
 // An engine stops at every expert that it lacks, and the link idles for a round trip each time. A chat with a real model
 // does that thousands of times, and ends up needing most of the model. Fetching the rest in those gaps costs little,
@@ -8,24 +9,14 @@
 // The package does no I/O, so a node and the simulation run the same policy.
 package fill
 
-import (
-	"cmp"
-	"math"
-	"slices"
-
-	"github.com/kestrel-commons/kestrel/internal/wire"
-)
+import "math"
 
 // DefaultHorizonTokens is how many more tokens a user is assumed to have the model write. The rest of a model
 // is worth fetching if an expert that is unused so far has a better than even chance of being used within that many.
 const DefaultHorizonTokens = 250
 
-const (
-	// reviewTokens is how many tokens are written before the order of fetching is worked out again.
-	reviewTokens = 16
-	// layerGroups is how many groups the layers are ranked into. Within a group, the scheduler is free to take what each source has.
-	layerGroups = 4
-)
+// reviewTokens is how many tokens are written before the caller checks again that the rest of the model fits on the disk.
+const reviewTokens = 16
 
 // Shape says where a model's experts are among its slices: they come last, layer after layer.
 // The pages of a lookup table play no part in the decision, since a chat reads very few of them. A node fetches them last.
@@ -44,9 +35,8 @@ type Policy struct {
 	horizonTokens float64
 
 	// used says for each expert whether a chat has used it. Experts are numbered from the first one of the first layer.
-	used        []bool
-	usedInLayer []int
-	unused      int
+	used   []bool
+	unused int
 
 	// replying means that the turn's prompt has been read. A prompt has many tokens in one pass, so the experts that it uses are not counted in firstUses.
 	replying bool
@@ -64,7 +54,7 @@ func New(shape Shape, horizonTokens float64) *Policy {
 	experts := shape.Layers * shape.Experts
 	return &Policy{
 		shape: shape, horizonTokens: horizonTokens,
-		used: make([]bool, experts), usedInLayer: make([]int, shape.Layers), unused: experts,
+		used: make([]bool, experts), unused: experts,
 	}
 }
 
@@ -79,14 +69,13 @@ func (p *Policy) Used(slice int) {
 		return
 	}
 	p.used[expert] = true
-	p.usedInLayer[expert/p.shape.Experts]++
 	p.unused--
 	if p.replying {
 		p.firstUses++
 	}
 }
 
-// Token reports that the engine has written a token. It returns true if it is time to call Order again.
+// Token reports that the engine has written a token. It returns true if it is time to call Slices again.
 func (p *Policy) Token() (review bool) {
 	if !p.replying {
 		p.replying = true
@@ -104,37 +93,14 @@ func (p *Policy) Token() (review bool) {
 	return p.worthwhile != wasWorthwhile || (p.worthwhile && p.tokens%reviewTokens == 0)
 }
 
-// Order returns the slices of all experts in groups, the likeliest group first, or nil if they are not worth fetching.
-//
-// The first group has the experts that the swarm's counts list as popular. The rest are grouped by layer. The more of a layer's
-// experts a chat has used, the more evenly that layer spreads its tokens, and so the likelier its other experts are to be needed.
-func (p *Policy) Order(popular []wire.Demand) [][]uint32 {
+// Slices returns the slices of all experts, or nil if they are not worth fetching.
+func (p *Policy) Slices() []uint32 {
 	if !p.worthwhile {
 		return nil
 	}
-	groups := make([][]uint32, 1+layerGroups)
-	isPopular := make(map[uint32]bool)
-	for _, use := range popular {
-		isPopular[use.Index] = true
+	indexes := make([]uint32, len(p.used))
+	for expert := range indexes {
+		indexes[expert] = uint32(p.shape.FirstExpert + expert)
 	}
-	for rank, layer := range p.flattestFirst() {
-		for expert := range p.shape.Experts {
-			slice := uint32(p.shape.FirstExpert + layer*p.shape.Experts + expert)
-			group := 1 + rank*layerGroups/p.shape.Layers
-			if isPopular[slice] {
-				group = 0
-			}
-			groups[group] = append(groups[group], slice)
-		}
-	}
-	return groups
-}
-
-func (p *Policy) flattestFirst() []int {
-	layers := make([]int, p.shape.Layers)
-	for i := range layers {
-		layers[i] = i
-	}
-	slices.SortStableFunc(layers, func(a, b int) int { return cmp.Compare(p.usedInLayer[b], p.usedInLayer[a]) })
-	return layers
+	return indexes
 }

@@ -2,10 +2,7 @@ package fill
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
-
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // chat plays a prompt and a reply in which each layer picks two experts for a token, and
@@ -53,28 +50,9 @@ func TestOnlyAFlatlyRoutedModelIsFilled(t *testing.T) {
 			if c.want && beganAt != 1 || !c.want && beganAt >= 0 {
 				t.Errorf("the fill began at token %d", beganAt)
 			}
-			if filled := p.Order(nil) != nil; filled != c.want {
+			if filled := p.Slices() != nil; filled != c.want {
 				t.Errorf("filled: %v", filled)
 			}
 		})
-	}
-}
-
-func TestPopularExpertsGoFirstAndThenTheFlattestLayers(t *testing.T) {
-	const dense, experts, flatLayer = 3, 64, 2
-	rng := rand.New(rand.NewPCG(1, 2))
-	p := New(Shape{FirstExpert: dense, Layers: 4, Experts: experts}, DefaultHorizonTokens)
-	chat(p, 1, 20, func(layer int) int {
-		if layer == flatLayer {
-			return rng.IntN(experts)
-		}
-		return rng.IntN(8)
-	})
-	groups := p.Order([]wire.Demand{{Index: 1}, {Index: 40}, {Index: 9999}})
-	if !slices.Equal(groups[0], []uint32{40}) || groups[1][0] != dense+flatLayer*experts {
-		t.Errorf("the order begins %v, %v", groups[0], groups[1])
-	}
-	if all := slices.Concat(groups...); len(all) != 4*experts || slices.Min(all) != dense {
-		t.Errorf("the order has %d slices, from %d", len(all), slices.Min(all))
 	}
 }

@@ -11,9 +11,8 @@ import (
 
 // FillerConfig describes a Filler.
 type FillerConfig struct {
-	Exchange   Exchange
-	Prefetcher *Prefetcher
-	Store      *store.Store
+	Exchange Exchange
+	Store    *store.Store
 }
 
 // A Filler has the exchange fetch the rest of a model whenever the downlink is idle. It does so only while package fill finds that
@@ -110,49 +109,46 @@ func (f *Filler) update(m *manifest.Manifest, change func(*filling) (review bool
 
 // review gives the exchange an up-to-date list of the slices of a model to fetch while the downlink is idle.
 func (f *Filler) review(state *filling) {
-	order := f.order(state)
-	if order != nil || state.active {
-		f.cfg.Exchange.Fill(state.manifest.ID(), order)
+	rest := f.rest(state)
+	if rest != nil || state.active {
+		f.cfg.Exchange.Fill(state.manifest.ID(), rest)
 	}
-	state.active = order != nil
+	state.active = rest != nil
 }
 
-// order returns the missing slices that are to be fetched while the downlink is idle, in groups with the likeliest first. It
-// returns nil if there are none.
-func (f *Filler) order(state *filling) [][]uint32 {
+// rest returns the missing slices that are to be fetched while the downlink is idle, or nil if there are none.
+func (f *Filler) rest(state *filling) []uint32 {
 	if f.disabled || !state.allowed {
 		return nil
 	}
 	m := state.manifest
-	groups := state.policy.Order(f.cfg.Prefetcher.counts(m.ID()))
-	if groups == nil {
+	experts := state.policy.Slices()
+	if experts == nil {
 		return nil
 	}
-	// The pages of lookup tables come last, since a chat reads few of them. But without them a new prompt fails offline.
+	// A chat reads few pages of a lookup table, but without them a new prompt fails offline.
 	var pages []uint32
 	for i := m.Dense(); i < m.FirstExpert(); i++ {
 		pages = append(pages, uint32(i))
 	}
-	var missingBytes int64
-	missing := func(group []uint32) []uint32 {
-		group = slices.DeleteFunc(group, func(index uint32) bool { return f.has(m.Slice(int(index)).Hash) })
-		for _, index := range group {
-			missingBytes += int64(m.SliceBytes(int(index)))
-		}
-		return group
-	}
-	for i, group := range groups {
-		groups[i] = missing(group)
-	}
-	expertBytes := missingBytes
-	pages = missing(pages)
+	experts, expertBytes := f.missing(m, experts)
+	pages, pageBytes := f.missing(m, pages)
 	switch {
-	case len(pages) > 0 && f.cfg.Store.Fits(missingBytes):
-		return append(groups, pages)
-	case expertBytes > 0 && f.cfg.Store.Fits(expertBytes):
-		return groups
+	case len(pages) > 0 && f.cfg.Store.Fits(expertBytes+pageBytes):
+		return append(experts, pages...)
+	case len(experts) > 0 && f.cfg.Store.Fits(expertBytes):
+		return experts
 	}
 	return nil
+}
+
+// missing removes the slices that are on the disk from a list, and returns the others and their size.
+func (f *Filler) missing(m *manifest.Manifest, indexes []uint32) (missing []uint32, bytes int64) {
+	missing = slices.DeleteFunc(indexes, func(index uint32) bool { return f.has(m.Slice(int(index)).Hash) })
+	for _, index := range missing {
+		bytes += int64(m.SliceBytes(int(index)))
+	}
+	return missing, bytes
 }
 
 func (f *Filler) has(slice manifest.Hash) bool {

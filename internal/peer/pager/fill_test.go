@@ -1,7 +1,6 @@
 package pager
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
@@ -33,8 +32,8 @@ func TestTheRestOfAModelIncludesItsLookupTable(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		order := NewFiller(FillerConfig{Store: s, Prefetcher: NewPrefetcher(nil, nil)}).order(state)
-		if got := len(slices.Concat(order...)); got != want {
+		rest := NewFiller(FillerConfig{Store: s}).rest(state)
+		if got := len(rest); got != want {
 			t.Errorf("with a cap of %d bytes it fetches %d slices, want %d", capBytes, got, want)
 		}
 		s.Close()

@@ -24,7 +24,7 @@ type Exchange interface {
 	Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error
 	Counted(model manifest.ModelID, demand []wire.Demand)
 	Prefetch(model manifest.ModelID, likely []wire.Demand)
-	Fill(model manifest.ModelID, groups [][]uint32)
+	Fill(model manifest.ModelID, indexes []uint32)
 	Used(refs ...manifest.Ref)
 	BeginTurn()
 	Prompt(model manifest.ModelID, tokens int)

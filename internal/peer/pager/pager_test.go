@@ -71,7 +71,7 @@ func newSwarm(t *testing.T, room int) *swarm {
 func (s *swarm) pager(t *testing.T) *pager.Pager {
 	t.Helper()
 	prefetcher := pager.NewPrefetcher(s, s)
-	filler := pager.NewFiller(pager.FillerConfig{Exchange: s, Prefetcher: prefetcher, Store: s.store})
+	filler := pager.NewFiller(pager.FillerConfig{Exchange: s, Store: s.store})
 	p, err := pager.New(pager.Config{Manifest: s.manifest, Store: s.store, Exchange: s, Trackers: s, Prefetcher: prefetcher, Filler: filler})
 	if err != nil {
 		t.Fatal(err)
@@ -79,7 +79,7 @@ func (s *swarm) pager(t *testing.T) *pager.Pager {
 	return p
 }
 
-func (s *swarm) Fill(manifest.ModelID, [][]uint32) {}
+func (s *swarm) Fill(manifest.ModelID, []uint32) {}
 
 func (s *swarm) Fetch(ctx context.Context, _ wire.Class, refs ...manifest.Ref) error {
 	s.mu.Lock()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -34,8 +33,6 @@ type Prefetcher struct {
 type poll struct {
 	users int
 	stop  func()
-	// latest holds the counts from the last poll. It is nil until a tracker has answered.
-	latest atomic.Pointer[[]wire.Demand]
 }
 
 // NewPrefetcher returns a Prefetcher that is doing nothing yet.
@@ -52,7 +49,7 @@ func (p *Prefetcher) Start(model manifest.ModelID) (stop func()) {
 		ctx, cancel := context.WithCancel(context.Background())
 		var done sync.WaitGroup
 		running = &poll{stop: func() { cancel(); done.Wait() }}
-		done.Go(func() { p.poll(ctx, model, running) })
+		done.Go(func() { p.poll(ctx, model) })
 		p.polls[model] = running
 	}
 	running.users++
@@ -67,24 +64,13 @@ func (p *Prefetcher) Start(model manifest.ModelID) (stop func()) {
 	}
 }
 
-// counts returns the swarm's latest counts for a model that is being prefetched.
-func (p *Prefetcher) counts(model manifest.ModelID) []wire.Demand {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if running := p.polls[model]; running != nil && running.latest.Load() != nil {
-		return *running.latest.Load()
-	}
-	return nil
-}
-
 // poll keeps the exchange's list of likely slices current until ctx ends.
-func (p *Prefetcher) poll(ctx context.Context, model manifest.ModelID, running *poll) {
+func (p *Prefetcher) poll(ctx context.Context, model manifest.ModelID) {
 	defer p.exchange.Prefetch(model, nil)
 
 	var listed []wire.Demand
 	for pause := quickPoll; ; pause = min(2*pause, slowPoll) {
 		if demand, err := p.trackers.Demand(ctx, model); err == nil {
-			running.latest.Store(&demand)
 			p.exchange.Counted(model, demand)
 			if likely := schedule.Likely(demand); !slices.Equal(likely, listed) {
 				p.exchange.Prefetch(model, likely)

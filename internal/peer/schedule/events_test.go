@@ -299,7 +299,7 @@ func TestTheFillLeavesASourceWhereAsksWaitBehindOthers(t *testing.T) {
 
 		const rest = 3
 		l.Receive(other, &wire.Have{Whole: []uint32{rest}})
-		l.Fill(ref.Model, [][]uint32{{rest}})
+		l.Fill(ref.Model, []uint32{rest})
 		l.runLate(time.Second, 0)
 		if fills, _ := l.Wanted(manifest.Ref{Index: rest}); fills != wantFill {
 			t.Errorf("after the source had kept an ask waiting for %v, the fill used it: %v; want %v", held, fills, wantFill)

@@ -6,19 +6,17 @@ import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 // slices are then guesses like any others, so each is fetched when it is worth its price.
 
 // Fill replaces the slices of a model that may be fetched on a guess although few chats use them.
-func (s *Scheduler) Fill(id manifest.ModelID, groups [][]uint32) {
+func (s *Scheduler) Fill(id manifest.ModelID, indexes []uint32) {
 	m := s.model(id)
 	if m == nil {
 		return
 	}
 	m.fill = nil
-	if len(groups) > 0 {
+	if len(indexes) > 0 {
 		m.fill = newBitset(m.slices)
 	}
-	for _, group := range groups {
-		for _, index := range group {
-			m.fill.add(index)
-		}
+	for _, index := range indexes {
+		m.fill.add(index)
 	}
 	s.download.prefetch.reconsider(m)
 }

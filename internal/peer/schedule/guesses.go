@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// tiersPerUnit is how finely guesses are ranked by their worth, and tiers is how many ranks there are. The last has no upper bound.
+	// tiersPerUnit is how finely guesses are ranked by their worth, and tiers is how many ranks there are.
+	// The first is for slices that are worth nothing to a turn, and the last has no upper bound.
 	tiersPerUnit = 10
-	tiers        = 2*tiersPerUnit + 1
+	tiers        = 2*tiersPerUnit + 2
 )
 
 // guesses holds the slices of one model that may be fetched on a guess, and what each was worth at the last appraisal.
@@ -63,7 +64,7 @@ func (g *guesses) rank(held bitset, stopWorth float64) {
 	}
 	g.filledTiers = 0
 	add := func(index uint32, c chances) {
-		tier := min(int((c.inTurn+c.inReply*stopWorth)*tiersPerUnit), tiers-1)
+		tier := min(int(math.Ceil((c.inTurn+c.inReply*stopWorth)*tiersPerUnit)), tiers-1)
 		if g.byWorth[tier] == nil {
 			g.byWorth[tier] = make(bitset, len(held))
 		}
@@ -89,8 +90,13 @@ func (g *guesses) rank(held bitset, stopWorth float64) {
 	g.guessing = g.filledTiers != 0
 }
 
-// lowestTier returns the first tier whose slices are all worth a price.
-func lowestTier(price float64) int { return int(math.Ceil(price*tiersPerUnit - 1e-9)) }
+// lowestTier returns the first tier whose slices are all worth a price, which is rounded to the width of a tier.
+func lowestTier(price float64) int {
+	if price == 0 {
+		return 0
+	}
+	return int(math.Round(price*tiersPerUnit)) + 1
+}
 
 // tiersWorth yields the tiers whose slices are worth a price, the most valuable first.
 func (g *guesses) tiersWorth(price float64) iter.Seq[bitset] {

@@ -211,7 +211,7 @@ func (n *node) chat(c command) {
 		}
 	}
 	if c.Cmd == "fill" {
-		n.Fill(model, [][]uint32{indexes(c.slices("slices"))})
+		n.Fill(model, indexes(c.slices("slices")))
 	}
 	if c.Cmd == "likely" {
 		n.Prefetch(model, likely)
