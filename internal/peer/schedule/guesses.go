@@ -16,7 +16,9 @@ const (
 
 // guesses holds the slices of one model that may be fetched on a guess, and what each was worth at the last appraisal.
 type guesses struct {
-	*forecast
+	forecast *forecast
+	// used is the set of slices that the engine has asked for. The forecast keeps it up to date.
+	used bitset
 	// popular lists the slices that most chats use, as many as fit on the disk.
 	popular []wire.Demand
 	// fill is the set of all the model's missing slices. It is nil unless the whole model is being fetched.
@@ -41,7 +43,7 @@ type guesses struct {
 }
 
 func newGuesses(f *forecast, slices int) guesses {
-	return guesses{forecast: f, likely: newBitset(slices), sure: newBitset(slices), guessedBytes: map[uint32]float64{}}
+	return guesses{forecast: f, used: f.used, likely: newBitset(slices), sure: newBitset(slices), guessedBytes: map[uint32]float64{}}
 }
 
 func (g *guesses) hasCandidates() bool { return len(g.popular) > 0 || g.fill != nil }
