@@ -107,7 +107,9 @@ func (f *flow) steerLane(now time.Duration) {
 		minRoundTrip: f.quic.raw.ConnectionStats().MinRTT, allowedBytesPerS: pc.governor.RateTo(f.peer),
 	}
 	if k.conn.isReady() {
-		facts.lane = tcpStateOf(k.conn.lane.Load().tcp)
+		lane := k.conn.lane.Load()
+		facts.lane = tcpStateOf(lane.tcp)
+		facts.moved = lane.From().Addr() != k.stream.From().Addr()
 	}
 	if facts.lane.open {
 		k.packets = governor.Packets{Sent: facts.lane.sentPackets, Lost: facts.lane.repeatedPackets}

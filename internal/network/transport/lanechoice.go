@@ -54,6 +54,8 @@ type laneFacts struct {
 	allowedBytesPerS float64
 	// lane is zero until both ends have the lane.
 	lane tcpState
+	// moved means that QUIC reaches the peer at another IP address than the lane does, so that the lane may be dead.
+	moved bool
 }
 
 // A laneChoice decides which carrier a connection's writes take. It is pure.
@@ -95,17 +97,18 @@ func (c *laneChoice) step(now time.Duration, f laneFacts) {
 	short := f.minRoundTrip <= c.MaxRoundTrip
 	c.wanted = c.wanted || (short && max(sending, receiving) >= c.FastBytesPerS)
 
+	usable := f.lane.open && !f.moved
 	slow := sending < c.FastBytesPerS/2
 	heldByLoss := repeated && f.lane.windowBytesPerS < min(f.allowedBytesPerS, quicBytesPerS)
 	// A receiver that has stopped reading also leaves a backlog, but with nothing in flight.
 	heldByPath := slow && f.lane.backlog && f.lane.inFlight
 	switch {
 	case !c.taken:
-		c.taken = f.lane.open && short && sending >= c.FastBytesPerS && now >= c.restUntil
+		c.taken = usable && short && sending >= c.FastBytesPerS && now >= c.restUntil
 	case heldByLoss || heldByPath:
 		c.taken = false
 		c.beginRest(now)
-	case slow || !f.lane.open:
+	case slow || !usable:
 		c.taken = false
 	}
 }

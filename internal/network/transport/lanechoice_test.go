@@ -89,6 +89,15 @@ func TestWhenALaneIsLeftAndWhetherItRests(t *testing.T) {
 	}
 }
 
+func TestALaneToAPeersFormerAddressIsNotTaken(t *testing.T) {
+	w := newLaneWorld()
+	w.facts.moved = true
+	w.send(900)
+	if w.taken {
+		t.Error("it is taken")
+	}
+}
+
 func TestALossyLaneIsTriedEverMoreSeldom(t *testing.T) {
 	w := newLaneWorld()
 	w.facts.lane.windowBytesPerS = 5e6
