@@ -14,7 +14,7 @@ const (
 	// maxBatch is how many packets may gather while the reader pauses. Even a small socket buffer holds that many.
 	maxBatch = 96
 
-	// maxRun is how many packets are handed to QUIC before the reader waits for it, for up to runPause. QUIC drops packets
+	// maxRun is how many packets are handed to QUIC before the reader pauses for runPause. QUIC drops packets
 	// when 256 wait for one connection, which a backlog after a stall would exceed.
 	maxRun   = 160
 	runPause = 200 * time.Microsecond
@@ -40,11 +40,10 @@ type batchingSocket struct {
 	// take handles a packet of a datagram session, and reports false for any other packet.
 	take func(packet, control []byte, from netip.AddrPort) bool
 	// probed handles a probe, and reports whether it belongs to a connection.
-	probed   func(packet []byte, held time.Duration) bool
-	tracker  bool
-	backlog  backlogClock
-	muted    muteList
-	handover *handover
+	probed  func(packet []byte, held time.Duration) bool
+	tracker bool
+	backlog backlogClock
+	muted   muteList
 
 	// packets counts the packets read since countedFrom.
 	packets     int
@@ -83,7 +82,6 @@ func (s *batchingSocket) ReadBatch(messages []ipv4.Message, flags int) (kept int
 			kept++
 		}
 	}
-	s.handover.handed(kept)
 	return kept, nil
 }
 
@@ -96,7 +94,6 @@ func (s *batchingSocket) ReadFrom(b []byte) (int, net.Addr, error) {
 		}
 		s.count(began, 1, 1)
 		if !s.divert(b[:n], nil, from, 0) {
-			s.handover.handed(1)
 			return n, from, nil
 		}
 	}
@@ -125,8 +122,7 @@ func (s *batchingSocket) gather() time.Time {
 		s.pause(min(s.gatherTime, untilNext(governor.Beat)))
 	case s.run > maxRun && !s.tracker:
 		s.run = 0
-		s.pause(0)
-		s.handover.await(runPause)
+		s.pause(runPause)
 	}
 	return time.Now()
 }

@@ -65,7 +65,7 @@ func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	socket := &batchingSocket{udpSocket: system, meter: &s.meter, take: s.takeDatagram, probed: s.receiveProbe, tracker: s.tracker, handover: newHandover()}
+	socket := &batchingSocket{udpSocket: system, meter: &s.meter, take: s.takeDatagram, probed: s.receiveProbe, tracker: s.tracker}
 	s.socket = socket
 	s.ticketKey = keys[64:]
 	s.datagramClient = datagram.NewClient(socket, s.addr)
@@ -178,7 +178,6 @@ type streamSource func(context.Context) (*quic.Stream, error)
 // connection if that fails. Closing the stream closes the connection.
 func (s *Sockets) firstStream(ctx context.Context, raw *quic.Conn, next streamSource) (*Stream, error) {
 	guard := guardOf(raw.Context())
-	guard.handover.Store(s.socket.handover)
 	guard.attach(raw, &s.socket.muted)
 	remote, err := certified(raw.ConnectionState().TLS.PeerCertificates)
 	var stream *quic.Stream

@@ -54,8 +54,6 @@ type quicGuard struct {
 	trip    context.CancelFunc
 	// retried means that the peer has answered this node's dial by asking it to prove its address.
 	retried atomic.Bool
-	// handover is told of each packet, once the handshake has ended.
-	handover atomic.Pointer[handover]
 	// paced is the connection, once the governor controls it.
 	paced atomic.Pointer[QUICConn]
 
@@ -109,9 +107,6 @@ func (g *quicGuard) RecordEvent(event qlogwriter.Event) {
 		g.timer.sent(packet)
 	case qlog.PacketReceived:
 		g.meter.current().receivedUDP(packet.Raw.Length, g.peer)
-		if h := g.handover.Load(); h != nil {
-			h.handled()
-		}
 		if packet.Header.PacketType == qlog.PacketTypeRetry {
 			g.retried.Store(true)
 		}
