@@ -124,12 +124,7 @@ func (s *swarm) gather(ctx context.Context, donors int, diskBytes int64) error {
 }
 
 func (s *swarm) command(machine int, folder string, args ...string) *exec.Cmd {
-	argv := append([]string{s.program, "--data", filepath.Join(s.dir, folder)}, args...)
-	if machine >= firstDonor {
-		// Hundreds of donors share a few cores. They must not hold up the links or the seed, which would have their own.
-		argv = append([]string{"nice"}, argv...)
-	}
-	return s.links.Command(machine, argv)
+	return s.links.Command(machine, append([]string{s.program, "--data", filepath.Join(s.dir, folder)}, args...))
 }
 
 // operate runs one of the operator's commands on the tracker's machine, and returns what it printed.
