@@ -59,7 +59,7 @@ func TestBadInput(t *testing.T) {
 		{"an unknown model, through serve", busy, []string{"run", "absent", prompt}, []string{"unknown model", "absent"}},
 
 		{"a second serve", busy, []string{"serve"}, []string{"in use"}},
-		{"donate beside serve", busy, []string{"donate", "--disk", "1GB"}, []string{"in use"}},
+		{"donate on terms that serve lacks", busy, []string{"donate", "--disk", "1GB", "--private"}, []string{"in use"}},
 		{"another swarm's folder", busy, []string{"run", "--join", stranger.String(), model, prompt}, []string{"in use"}},
 		{"a second tracker", s.operator, []string{"tracker", "--listen", "127.0.0.1:0"}, []string{"in use"}},
 

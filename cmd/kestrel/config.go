@@ -130,7 +130,7 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	}
 	switch {
 	case setsDisk && command == "serve":
-		env.note("This data folder is used by `kestrel serve`, which donates nothing. To donate, run `kestrel donate` in its place, or `kestrel service install` again.")
+		env.note("This data folder is used by `kestrel serve`, which donates nothing. To donate, run `kestrel donate`, or `kestrel service install` again.")
 	case !applied && name != "disk":
 		env.note("The kestrel that is running on this data folder keeps its old %s until it is restarted.", name)
 	}

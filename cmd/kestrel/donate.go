@@ -25,10 +25,12 @@ It also offers the chat page and the APIs, as kestrel serve does. Weights for yo
 --cache, and not by --disk. Weights that are both donated and used by your chats are stored only once.
 
 While it runs, kestrel config changes its limits, kestrel pause stops its traffic, and kestrel leave ends the
-donation and frees the disk.`,
+donation and frees the disk.
+
+If kestrel serve is running on the data folder, donate asks that to donate too, and exits.`,
 		Example: "  kestrel donate --disk 20GB\n  kestrel donate --disk 200GB --max-upload 10Mbit --monthly-cap 500GB",
 		Args:    takes(0, 0),
-		RunE:    func(cmd *cobra.Command, _ []string) error { return runDonate(cmd.Context(), env) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return runVolunteer(cmd.Context(), env, runDonate) },
 	}
 	declareDonorFlags(env, cmd)
 	return cmd
@@ -36,11 +38,15 @@ donation and frees the disk.`,
 
 // declareDonorFlags declares every setting that a volunteer has.
 func declareDonorFlags(env *environment, cmd *cobra.Command) {
+	declareDisk(env, cmd)
+	env.node.declareChatter(cmd)
+	declareAPIFlags(env, cmd)
+}
+
+func declareDisk(env *environment, cmd *cobra.Command) {
 	cmd.Flags().Var(&env.node.limits.Disk, "disk", "how much disk to donate to the swarm, such as 20GB")
 	settings.Declare(cmd.Flags(), "disk")
 	hideZeroDefaults(cmd, "disk")
-	env.node.declareChatter(cmd)
-	declareAPIFlags(env, cmd)
 }
 
 func runDonate(ctx context.Context, env *environment) (err error) {
@@ -56,6 +62,8 @@ func runDonate(ctx context.Context, env *environment) (err error) {
 		env.node.limits.Disk = math.MaxInt64
 	} else if err := checkDisk(env, env.node.limits.Disk); err != nil {
 		return err
+	} else if asked, err := donateThroughServe(ctx, env); asked || err != nil {
+		return err
 	}
 	p, ctx, err := env.openVolunteer(ctx, env.daemonLog())
 	if err != nil {
@@ -67,6 +75,7 @@ func runDonate(ctx context.Context, env *environment) (err error) {
 		return err
 	}
 	defer closeInto(&err, donor)
+	env.donation.donor, env.donation.leaving = donor, leaving
 	if leaving {
 		donor.FinishLeaving()
 	} else {

@@ -64,6 +64,10 @@ type environment struct {
 
 	// cmd is the command that is running.
 	cmd *cobra.Command
+	// runsAs is the name of the command whose work the process does. Serve does that of donate once its owner donates.
+	runsAs string
+	// donation is nil unless the command serves the volunteer's page.
+	donation *donation
 	// typedSettings names the settings that were typed on the command line, as opposed to those from environment variables
 	// or the settings file.
 	typedSettings []string
@@ -113,11 +117,16 @@ func (env *environment) openVolunteer(ctx context.Context, log *slog.Logger) (*v
 
 // openVolunteerIn is like openVolunteer, for a swarm that need not be the current one.
 func (env *environment) openVolunteerIn(ctx context.Context, invite catalog.Invite, log *slog.Logger) (*volunteer.Process, context.Context, error) {
+	var donate func(size string) error
+	if d := env.donation; d != nil {
+		donate = func(size string) error { return d.start(size, false) }
+	}
 	return volunteer.Open(ctx, volunteer.Config{
 		Dir:        env.dir,
 		Invite:     invite,
 		Log:        log,
-		Command:    env.cmd.Name(),
+		Command:    env.runsAs,
+		Donate:     donate,
 		Build:      buildVersion(),
 		Flags:      env.cmd.Flags(),
 		Limits:     &env.node.limits,
@@ -206,6 +215,7 @@ func (env *environment) note(format string, args ...any) {
 // and then from the settings file.
 func (env *environment) configure(cmd *cobra.Command) error {
 	env.cmd = cmd
+	env.runsAs = cmd.Name()
 	env.stdout = cmd.OutOrStdout()
 	env.stderr = cmd.ErrOrStderr()
 	cmd.LocalNonPersistentFlags().VisitAll(func(flag *pflag.Flag) {

@@ -24,7 +24,7 @@ Ollama's API. It stays connected to the swarm between chats. While it runs, othe
 data folder work through it, and use its settings.`,
 		Example: "  kestrel serve\n  kestrel serve --http 0.0.0.0:8080 --api-key SECRET\n  kestrel serve --http localhost:11434   # in Ollama's place",
 		Args:    takes(0, 0),
-		RunE:    func(cmd *cobra.Command, _ []string) error { return runServe(cmd.Context(), env) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return runVolunteer(cmd.Context(), env, runServe) },
 	}
 	env.node.declareChatter(cmd)
 	declareAPIFlags(env, cmd)
@@ -68,6 +68,7 @@ func serveVolunteer(ctx context.Context, env *environment, p *volunteer.Process,
 			return changeSetting(ctx, env, name, value, false)
 		},
 		Overrides: env.overrides(),
+		Donation:  env.donation,
 	}.Mount(mux)
 	httpd.MountAPIs(mux, p.Backend(running, chatter))
 	// The control socket must open before the page does, because the page changes settings through it, as other commands do.
@@ -77,5 +78,8 @@ func serveVolunteer(ctx context.Context, env *environment, p *volunteer.Process,
 		return err
 	}
 	defer server.Close()
+	if ctx, err = env.donation.serving(ctx, server.URL()); err != nil {
+		return err
+	}
 	return stayUp(ctx, env, n, server, fmt.Sprintf("Point chat programs at %s/v1. Ctrl-C stops it.", server.URL()))
 }

@@ -41,6 +41,8 @@ type Config struct {
 	Limits *limits.Limits
 	// Reread brings Flags up to date with the saved settings. It is called once the data folder is locked.
 	Reread func() error
+	// Donate, unless it is nil, makes the command start donating disk of the given size.
+	Donate func(size string) error
 	// NodeConfig describes the node that has a role, as Flags stand at the time of the call.
 	NodeConfig func(wire.Role) node.Config
 }
@@ -170,16 +172,19 @@ func (p *Process) Status(context.Context) (control.Status, error) {
 
 // Change applies a setting at once, or returns false if the setting needs a restart. An empty value means the default.
 func (p *Process) Change(ctx context.Context, name, value string, force bool) (applied bool, _ error) {
+	if name == DonateSetting && p.cfg.Donate != nil {
+		err := p.cfg.Donate(value)
+		return err == nil, err
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if name == InviteSetting {
 		return p.useInvite(value)
 	}
 	flag := p.cfg.Flags.Lookup(name)
-	live := []string{"disk", "cache", "headroom", "max-upload", "max-download", "monthly-cap", "quiet-hours", "paused", "no-idle-fetch", "no-fill"}
 	defaultsPath, _ := p.cfg.Flags.GetString("defaults") // The path is empty for a command that lacks the flag.
 	switch {
-	case flag == nil || !slices.Contains(live, name):
+	case flag == nil || !slices.Contains(LiveSettings(), name):
 		return false, nil
 	case name == "disk" && value == "" && settings.Saved(defaultsPath, name) == "":
 		return false, errors.New("the setting disk cannot be unset while a donor is running; to stop donating and free the disk, run `kestrel leave`")
@@ -193,6 +198,14 @@ func (p *Process) Change(ctx context.Context, name, value string, force bool) (a
 	}
 	return true, nil
 }
+
+// LiveSettings returns the settings that Change applies at once.
+func LiveSettings() []string {
+	return []string{"disk", "cache", "headroom", "max-upload", "max-download", "monthly-cap", "quiet-hours", "paused", "no-idle-fetch", "no-fill"}
+}
+
+// DonateSetting is the name by which Change takes a size of disk that the process is to start donating.
+const DonateSetting = "donate"
 
 // InviteSetting is the name by which Change takes a new invite to the process's swarm.
 const InviteSetting = "invite"

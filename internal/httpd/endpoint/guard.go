@@ -59,7 +59,7 @@ func (g guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// header reveals it. If there is a key, the site is stopped by not knowing it.
 		refuse(w, r, http.StatusForbidden, "foreign_host", "this server was reached as %.100q; use localhost instead, or start Kestrel with --api-key", r.Host)
 	case g.key == "" && isOwnersOnly(r) && !fromOwner(r):
-		refuse(w, r, http.StatusForbidden, "another_user", "only the user who runs this kestrel may delete or pull a model, or change a limit; "+
+		refuse(w, r, http.StatusForbidden, "another_user", "only the user who runs this kestrel may delete or pull a model, donate, or change a limit; "+
 			"use the command kestrel as that user, or start Kestrel with --api-key")
 	case !fromAnotherSite(r):
 		g.checkKey(w, r)

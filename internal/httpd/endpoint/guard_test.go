@@ -60,6 +60,8 @@ func TestAnAllowedOriginGetsOnlyTheChatAPIs(t *testing.T) {
 		{"https://chat.friend.example", "/v1/models/owner/name", "k", 200},
 		{"https://chat.friend.example", "/api/delete", "k", 403},
 		{"https://chat.friend.example", "/api/pull", "k", 403},
+		{"https://chat.friend.example", "/ui/remove", "k", 403},
+		{"https://chat.friend.example", "/ui/donation", "k", 403},
 		{"https://chat.friend.example", "/v1/models/../../api/delete", "k", 403},
 		{"https://chat.friend.example", "/ui/map", "k", 403},
 		{"https://chat.friend.example", "/v1/../ui/map", "k", 403},

@@ -10,9 +10,9 @@ import (
 // isOwnersOnly reports whether a request removes or downloads a model, or changes a limit.
 func isOwnersOnly(r *http.Request) bool {
 	switch path.Clean(r.URL.Path) {
-	case "/api/delete", "/api/pull":
+	case "/api/delete", "/api/pull", "/ui/remove":
 		return true
-	case "/ui/limits":
+	case "/ui/limits", "/ui/donation":
 		return r.Method != http.MethodGet
 	case "/ui/idle":
 		return r.FormValue("goal") != "likely" // The page asks for that much by itself, for any chat.

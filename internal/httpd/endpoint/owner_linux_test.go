@@ -36,6 +36,9 @@ func TestOnlyTheOwnerDeletesWeightsWithoutAKey(t *testing.T) {
 		{nobody, "POST /ui/limits?name=cache", "403"},
 		{nobody, "POST /ui/limits?name=paused", "403"},
 		{nobody, "POST /api/pull", "403"},
+		{nobody, "POST /ui/remove", "403"},
+		{nobody, "POST /ui/donation", "403"},
+		{nobody, "DELETE /ui/donation", "403"},
 		{owner, "POST /api/chat", "200"},
 		{nobody, "POST /api/chat", "202"}, // It is let in, as a guest.
 		{nobody, "PUT /ui/replies/1", "202"},

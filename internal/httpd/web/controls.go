@@ -11,7 +11,8 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
-// Controls serves the actions on the volunteer's page: chatting, starting a background download, and changing limits.
+// Controls serves the actions on the volunteer's page: chatting, starting a background download, removing a model,
+// donating, and changing limits.
 type Controls struct {
 	// API answers OpenAI's chat completions.
 	API http.Handler
@@ -24,6 +25,18 @@ type Controls struct {
 	// Overrides has, for each setting that a flag or a variable gave at the start, that flag or variable with its value.
 	// It will outrank a saved value at the next start too.
 	Overrides map[string]string
+	// Donation is nil if the process cannot start or stop donating.
+	Donation Donation
+}
+
+// Donation starts and stops the donating of disk.
+type Donation interface {
+	// Start begins to donate disk of a size, such as 20GB. The page may be away for a moment after it has returned.
+	Start(size string) error
+	// Stop makes the donor pass its copies on, and delete each once that is safe. It does not wait for that.
+	Stop() error
+	// Leaving reports whether the donor has been stopped in that way.
+	Leaving() bool
 }
 
 // pageSettings returns the settings that the page may see and change. The rest are withheld, since some of them are secrets.
@@ -37,6 +50,33 @@ func (c Controls) Mount(mux *http.ServeMux) {
 	mux.Handle("POST /ui/idle", jsonHandler(c.setIdleGoal))
 	mux.Handle("GET /ui/limits", jsonHandler(c.limits))
 	mux.Handle("POST /ui/limits", jsonHandler(c.setLimit))
+	mux.Handle("POST /ui/remove", jsonHandler(c.remove))
+	mux.Handle("GET /ui/donation", jsonHandler(c.donation))
+	if c.Donation != nil {
+		mux.Handle("POST /ui/donation", jsonHandler(c.donate))
+		mux.Handle("DELETE /ui/donation", jsonHandler(func(*http.Request) (any, error) { return nil, c.Donation.Stop() }))
+	}
+}
+
+// remove does what kestrel rm does, and returns the bytes freed.
+func (c Controls) remove(r *http.Request) (any, error) {
+	n, err := c.Chatter()
+	if err != nil {
+		return nil, err
+	}
+	return n.Remove(r.Context(), r.FormValue("model"))
+}
+
+func (c Controls) donation(*http.Request) (any, error) {
+	return map[string]bool{"leaving": c.Donation != nil && c.Donation.Leaving()}, nil
+}
+
+func (c Controls) donate(r *http.Request) (any, error) {
+	size := r.FormValue("size")
+	if err := checkUnit("disk", size); err != nil {
+		return nil, err
+	}
+	return nil, c.Donation.Start(size)
 }
 
 // setIdleGoal sets how much of a model the chatter downloads in the background, while the link is idle.

@@ -126,10 +126,12 @@ const (
 
 type volunteerGrid struct {
 	grid
-	LocalSlices int            `json:"local_slices"`
-	LocalBytes  int64          `json:"local_bytes"`
-	IdleGoal    inventory.Goal `json:"idle_goal"`
-	IdleHalted  string         `json:"idle_halted"`
+	LocalSlices int   `json:"local_slices"`
+	LocalBytes  int64 `json:"local_bytes"`
+	// Fetched means that the owner's chats have some of the model, which can be removed.
+	Fetched    bool           `json:"fetched"`
+	IdleGoal   inventory.Goal `json:"idle_goal"`
+	IdleHalted string         `json:"idle_halted"`
 	// FirstReplyBytes is how much a first chat needs by the end of its reply. The page shows it when no chatter is running
 	// to make a full forecast.
 	FirstReplyBytes int64 `json:"first_reply_bytes"`
@@ -153,6 +155,7 @@ func (v volunteer) grid(r *http.Request) (any, error) {
 		for _, n := range nodes {
 			g.Cells[i] = max(g.Cells[i], whereIs(n, slice))
 		}
+		g.Fetched = g.Fetched || g.Cells[i] == fetched
 		if g.Cells[i] == donated || g.Cells[i] == fetched {
 			g.LocalSlices++
 			g.LocalBytes += int64(slice.Bytes)

@@ -1,6 +1,7 @@
 // This script draws the volunteer's page: a chat, beside a map of the slices that are on this machine.
 
 import * as chat from "./chat.js";
+import { showDonation, showRemove } from "./disk.js";
 import * as limits from "./limits.js";
 import { SliceMap } from "./map.js";
 import { $, ask, bytes, count, duration, get, number, poll, showFigure, showLink } from "./page.js";
@@ -59,7 +60,9 @@ async function refresh() {
   else if (state.shut_out) showLink(`Shut out: ${state.shut_out.replaceAll("`", "")}`, false);
   else if (state.trackers > 0) showLink(`Connected to ${count(state.trackers, "tracker")}`, true);
   else showLink("No tracker answers; what is on this machine still works", false);
-  await limits.refresh(Boolean(state.donor));
+  const { leaving } = await get("ui/donation");
+  showDonation(ask, state.donor, leaving);
+  await limits.refresh(Boolean(state.donor) && !leaving);
 
   chat.offer([...state.models.map((m) => m.name), ...state.withdrawn]);
   const model = state.models.find((m) => m.name === $("#model").value);
@@ -70,6 +73,8 @@ async function refresh() {
   }
   const grid = await get(`ui/map?model=${encodeURIComponent(model.name)}`);
   showModel(model, grid);
+  // A donor's process starts its chatter only on demand, and until then cannot tell what the owner's chats have fetched.
+  showRemove(ask, grid.fetched || state.donor ? model.name : "");
   showIdle(model, grid, bytesPerS);
   if (forecastFor !== model.name && !chat.isReplying()) {
     await showForecast(model, grid);
@@ -91,6 +96,7 @@ function showUnlisted(isHere) {
   $("#local").textContent = "";
   $("#caution").textContent = "";
   $("#idle").hidden = true;
+  showRemove(ask, isHere ? $("#model").value : "");
   forecastFor = null;
 }
 
@@ -152,7 +158,7 @@ function showGiving(state, upRate, downRate) {
   showFigure("sent", bytes(traffic.sent_bytes), `${bytes(upRate)}/s`);
   showFigure("received", bytes(traffic.received_bytes), `${bytes(downRate)}/s`);
   if (donor) showFigure("kept", bytes(donor.used_bytes), `${count(donor.slices, "slice")}; the limit is ${bytes(donor.cap_bytes)}`);
-  else showFigure("kept", "–", "to give disk, run kestrel donate");
+  else showFigure("kept", "–", "not donating");
   const paths = Object.entries(state.paths).filter(([, n]) => n > 0);
   const total = paths.reduce((sum, [, n]) => sum + n, 0);
   showFigure("neighbours", number(total), paths.map(([path, n]) => `${n} ${pathWords[path] ?? path}`).join("; ") || "none needed yet");

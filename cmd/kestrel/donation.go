@@ -1,0 +1,186 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/httpd/control"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A donation starts and stops donating in a process that serves the volunteer's page. A chatter that has a donor beside it
+// shares that donor's links from its start, so to begin donating the process closes its nodes and runs as kestrel donate does.
+type donation struct {
+	env *environment
+
+	mu sync.Mutex
+	// donor is the donor that is running, if any, and leaving means that it has been told to give its copies up.
+	donor   *node.Donor
+	leaving bool
+	// closeNodes ends the present run. It is nil until the page is served.
+	closeNodes context.CancelFunc
+	// nextSize is the size with which the process is to run next, or is empty.
+	nextSize string
+}
+
+// runVolunteer calls run, and then runs a donor for as often as the owner asks for one.
+func runVolunteer(ctx context.Context, env *environment, run func(context.Context, *environment) error) error {
+	for restarted := false; ; restarted = true {
+		d := &donation{env: env}
+		env.donation = d
+		err := run(ctx, env)
+		d.mu.Lock()
+		size, served := d.nextSize, d.closeNodes != nil
+		d.mu.Unlock()
+		switch {
+		case ctx.Err() != nil:
+			return err
+		case err != nil && restarted && !served && env.runsAs == "donate":
+			env.daemonLog().Error("cannot start donating, so this kestrel only serves chats", "error", err)
+			env.runsAs, run = "serve", runServe
+			continue
+		case err != nil || size == "":
+			return err
+		}
+		if env.cmd.Flags().Lookup("disk") == nil {
+			declareDisk(env, env.cmd)
+		}
+		if err := env.cmd.Flags().Set("disk", size); err != nil {
+			return err
+		}
+		env.diskIsDefault = false
+		node.CancelLeaving(env.dir.Node(wire.Donor))
+		env.runsAs, run = "donate", runDonate
+	}
+}
+
+// serving notes that the page is served at address, where it stays when the nodes restart. The context that it returns ends
+// when they are to do so.
+func (d *donation) serving(ctx context.Context, address string) (context.Context, error) {
+	page, err := url.Parse(address)
+	if err != nil {
+		return nil, err
+	}
+	host := page.Hostname()
+	if given, _, err := net.SplitHostPort(d.env.http.addr); err == nil {
+		host = given
+	}
+	d.env.http.addr = net.JoinHostPort(host, page.Port())
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	ctx, d.closeNodes = context.WithCancel(ctx)
+	return ctx, nil
+}
+
+// start makes the process restart its nodes as a donor of the given size. With save, later commands get that size too.
+func (d *donation) start(size string, save bool) error {
+	var parsed units.Bytes
+	if err := parsed.Set(size); err != nil {
+		return err
+	}
+	if err := checkDisk(d.env, parsed); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case d.closeNodes == nil:
+		return errors.New("this kestrel is still starting; try again in a moment")
+	case d.donor != nil && !d.leaving:
+		return errors.New("this machine is donating already")
+	}
+	if save {
+		if err := settings.Save(d.env.configPath, map[string]string{"disk": size}); err != nil {
+			return err
+		}
+	}
+	d.nextSize = size
+	d.closeNodes()
+	return nil
+}
+
+// Start implements web.Donation.
+func (d *donation) Start(size string) error { return d.start(size, true) }
+
+// Stop implements web.Donation. The donor leaves as one does that kestrel leave could not finish with, and so goes on
+// leaving after a restart.
+func (d *donation) Stop() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.donor == nil {
+		return errors.New("this machine is not donating")
+	}
+	if !d.leaving {
+		d.leaving = true
+		node.MarkLeaving(d.env.dir.Node(wire.Donor))
+		d.donor.FinishLeaving()
+	}
+	return nil
+}
+
+// Leaving implements web.Donation.
+func (d *donation) Leaving() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.leaving
+}
+
+// donateThroughServe asks a kestrel serve that has the data folder to donate. It reports false if there is none, or if that
+// could not do what this command was told to.
+func donateThroughServe(ctx context.Context, env *environment) (asked bool, _ error) {
+	running, found := env.findRunning(ctx)
+	if !found {
+		return false, nil
+	}
+	status, err := running.Status(ctx)
+	if err != nil {
+		return false, err
+	}
+	// A service must fail, so that it is started again once the folder is free.
+	_, hasService := installedService(env, "donate")
+	needsRestart := slices.ContainsFunc(env.typedSettings, func(name string) bool { return !slices.Contains(volunteer.LiveSettings(), name) })
+	if status.Command != "serve" || status.Settings["join"] != env.join || hasService || env.defaultsPath != "" || needsRestart {
+		return false, nil
+	}
+	given := settings.Given(env.cmd.Flags())
+	for _, name := range env.typedSettings {
+		if _, err := running.Change(ctx, name, given[name], false); err != nil {
+			return false, err
+		}
+	}
+	if asked, err := running.Change(ctx, volunteer.DonateSetting, given["disk"], false); !asked {
+		return false, err
+	}
+	if err := awaitDonor(ctx, env); err != nil {
+		return true, err
+	}
+	env.note("The `kestrel serve` that is running on this data folder now donates %s too, for as long as it runs. Next time, run this command in its place.", env.node.limits.Disk)
+	return true, nil
+}
+
+// awaitDonor waits up to a minute for the process that has the data folder to answer as a donor.
+func awaitDonor(ctx context.Context, env *environment) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for ctxtime.Sleep(ctx, 100*time.Millisecond) {
+		var status control.Status
+		if running, found := env.findRunning(ctx); found {
+			status, _ = running.Status(ctx) // The process does not answer while its nodes restart.
+		}
+		if status.Command == "donate" {
+			return nil
+		}
+	}
+	return fmt.Errorf("the `kestrel serve` on this data folder has not begun to donate, and its log says why: %w", ctx.Err())
+}

@@ -1,0 +1,61 @@
+// This module runs the buttons that fill and free this machine's disk: donating, and removing a model.
+
+/** @typedef {(path: string, options: RequestInit) => Promise<unknown>} Ask */
+
+/** @param {string} id */
+const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+
+/**
+ * act sends a request, and shows any refusal in the element with the given id.
+ * @param {string} id
+ * @param {() => Promise<unknown>} request
+ */
+async function act(id, request) {
+  byId(id).textContent = "";
+  try {
+    await request();
+  } catch (error) {
+    byId(id).textContent = /** @type {Error} */ (error).message.replaceAll("`", "");
+    byId(id).scrollIntoView({ block: "nearest" });
+  }
+}
+
+/**
+ * showDonation offers to start donating, or to stop.
+ * @param {Ask} ask
+ * @param {{ slices: number } | null} donor
+ * @param {boolean} isLeaving
+ */
+export function showDonation(ask, donor, isLeaving) {
+  const isDonating = donor !== null && !isLeaving;
+  byId("donate").hidden = isDonating;
+  byId("leave").hidden = !isDonating;
+  byId("leaving").hidden = !isLeaving;
+  byId("leaving").textContent = donor?.slices
+    ? "Donating has stopped. Each copy is passed on, and deleted once the swarm has proved that it has another. Leave Kestrel running until then; kestrel leave says why any remain."
+    : "Donating has stopped, and the disk is free again. Thank you.";
+  byId("donate").onsubmit = (event) => {
+    event.preventDefault();
+    const size = /** @type {HTMLInputElement} */ (byId("donate-size")).value.trim();
+    act("donate-refusal", () => ask("ui/donation", { method: "POST", body: new URLSearchParams({ size }) }));
+  };
+  byId("leave").onclick = () => {
+    if (confirm("Stop donating, and delete the copies that this machine keeps for the swarm?")) {
+      act("donate-refusal", () => ask("ui/donation", { method: "DELETE" }));
+    }
+  };
+}
+
+/**
+ * showRemove offers to delete what chats have fetched of a model, unless model is empty.
+ * @param {Ask} ask
+ * @param {string} model
+ */
+export function showRemove(ask, model) {
+  byId("remove").hidden = !model;
+  byId("remove").onclick = () => {
+    if (confirm(`Delete what your chats have fetched of ${model}? Donated copies, imported files and your conversations stay.`)) {
+      act("remove-refusal", () => ask("ui/remove", { method: "POST", body: new URLSearchParams({ model }) }));
+    }
+  };
+}
