@@ -81,7 +81,10 @@ type forecast struct {
 	laterPrompt, token rate
 	// unusedHazard is the sum of the hazards of all unused experts, as of the last call of review.
 	unusedHazard float64
-	outlook      outlook
+	// spreads holds, for each layer, how many of its experts the chats have used, as a multiple of the mean. The more a layer
+	// spreads its tokens, the likelier its other experts are. The list is empty until the first prompt has been read.
+	spreads []float64
+	outlook outlook
 
 	// ahead is the first slice of the layers that the current turn's prompt has not reached. Slices are numbered in the order of the layers.
 	ahead uint32
@@ -214,10 +217,33 @@ func (f *forecast) review(replyTokens float64) {
 			f.unusedHazard += f.hazard(f.counts[index])
 		}
 	}
+	if f.pastFirstPrompt {
+		f.measureSpreads()
+	}
 	perToken := f.token.estimate(f.ReplyShare/f.ReplyTokens, f.PriorSlices)
 	f.outlook = outlook{prompt: 1, reply: perToken * replyTokens, horizon: perToken * f.HorizonTokens}
 	if f.pastFirstPrompt {
 		f.outlook.prompt = f.laterPrompt.estimate(perToken*f.ReplyTokens, f.PriorSlices)
+	}
+}
+
+// measureSpreads works out each layer's spread from the experts that have been used so far.
+func (f *forecast) measureSpreads() {
+	f.spreads = make([]float64, max(0, f.layerOf(uint32(len(f.counts)-1))+1))
+	var total, layers float64
+	for index := range f.used.all() {
+		if index < f.firstExpert {
+			continue
+		}
+		layer := f.layerOf(index)
+		if f.spreads[layer] == 0 {
+			layers++
+		}
+		f.spreads[layer]++
+		total++
+	}
+	for layer, used := range f.spreads {
+		f.spreads[layer] = (used + f.PriorSlices) / (total/max(layers, 1) + f.PriorSlices)
 	}
 }
 
@@ -239,6 +265,9 @@ func (f *forecast) chances(index uint32) chances {
 		return chances{} // A chat reads very few pages of a lookup table.
 	}
 	hazard := f.hazard(c)
+	if c.asked == 0 && len(f.spreads) > 0 {
+		hazard *= f.spreads[f.layerOf(index)]
+	}
 	skippedByPrompt := 1.0
 	if index >= f.ahead {
 		skippedByPrompt = math.Exp(-hazard * f.outlook.prompt)

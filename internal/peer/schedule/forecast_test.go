@@ -104,3 +104,16 @@ func TestOnlyRightGuessesCountAsProgress(t *testing.T) {
 		t.Errorf("a chunk of %d bytes counts as %v if the prompt uses its slice, and as %v if not", loneChunkBytes, right, wrong)
 	}
 }
+
+func TestUnlistedExpertsAreLikelierInALayerThatSpreadsItsTokens(t *testing.T) {
+	const narrow, wide = forecastExperts - 1, 2*forecastExperts - 1
+	f := prompted(0, 0, 0, func(e int) bool { return e < 10 })
+	f.wroteToken()
+	for expert := range uint32(50) {
+		f.use(forecastExperts + expert)
+	}
+	f.review(1)
+	if inNarrow, inWide := f.chances(narrow).inReply, f.chances(wide).inReply; inWide < 2*inNarrow {
+		t.Errorf("the chance is %.3f where 10 experts have been used, and %.3f where 50 have", inNarrow, inWide)
+	}
+}
