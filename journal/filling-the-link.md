@@ -1,7 +1,7 @@
 # Fetching the rest of a model while the engine is stopped
 
-**Decision.** Once a reply shows that it keeps needing new experts, a chatter fetches the rest of the model at the lowest class, if all of it fits
-and only from sources that no other chat is using. We call that a *fill*. This stands.
+**Decision.** Once a reply shows that it keeps needing new experts, a chatter fetches the rest of the model at the lowest class, if all of it fits.
+We call that a *fill*. This stands, but when each of its slices is fetched, and from whom, is now decided [as for any guess](guessing.md).
 
 ## The problem
 
