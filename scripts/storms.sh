@@ -42,7 +42,7 @@ failed=0
 for storm in "${storms[@]}"; do
 	wait "$storm" || failed=$((failed + 1))
 done
-grep -H -e 'are on three disks again' -e 'no donor has room' -e 'of its cap' -e BROKEN -e 'NOT SHOWN' -e '^checker:' "${reports[@]}" || true
+grep -H -e 'are on three disks again' -e 'of its cap' -e BROKEN -e 'NOT SHOWN' -e '^checker:' "${reports[@]}" || true
 awk '
 	/^ *[0-9]+ turns right$/ { turns += $1 }
 	/^ *[0-9]+ turns right, before the last node was upgraded$/ { turns -= $1 }

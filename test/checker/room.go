@@ -44,7 +44,8 @@ func (s *swarm) roomWithout(gone []*machine) (bytes int) {
 	return bytes
 }
 
-// untrustedLack returns how many bytes of missing copies find no room on the honest donors that stay, where none is trusted.
+// untrustedLack returns how many bytes of missing copies find no room on the honest donors that stay, where none is trusted. With
+// the seed away they may delete nothing but the retired slices that the web server proves.
 func (s *swarm) untrustedLack(gone []*machine) (bytes int) {
 	s.census.mu.Lock()
 	defer s.census.mu.Unlock()
@@ -54,13 +55,19 @@ func (s *swarm) untrustedLack(gone []*machine) (bytes int) {
 		if m.misbehaviour != "" {
 			continue
 		}
+		stays := !slices.Contains(gone, m)
+		freeBytes := s.donorBytes()
 		for name := range s.census.holdings[m].sound {
-			if s.isListed(name) {
+			listed := !s.isPassing(name) || placeInManifest(s.census.listedSide.manifest, name) >= 0
+			if listed {
 				holders[name] = append(holders[name], m)
 			}
+			if listed || !s.census.anyOrigin(name, func(o *origin) bool { return o.onWeb() && !o.disowned }) {
+				freeBytes -= weightBytes(name)
+			}
 		}
-		if !slices.Contains(gone, m) {
-			room[m] = s.untrustedRoom(m)
+		if stays {
+			room[m] = freeBytes
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(holders)) {
@@ -80,47 +87,6 @@ func (s *swarm) untrustedLack(gone []*machine) (bytes int) {
 	}
 	log.Printf("without %d donors, %d bytes of copies find no room, and the rest would have %v free", len(gone), bytes, slices.Sorted(maps.Values(room)))
 	return bytes
-}
-
-// untrustedRoom returns the room that a donor has while no donor is trusted and the seed is away. It may then delete nothing but the
-// retired slices that the web server proves, and those that the operator has discarded. The caller holds the census's lock.
-func (s *swarm) untrustedRoom(m *machine) int {
-	h := s.census.holdings[m]
-	bytes := s.donorBytes()
-	for _, name := range slices.AppendSeq(slices.Clone(h.damaged), maps.Keys(h.sound)) {
-		onWeb := s.census.anyOrigin(name, func(o *origin) bool { return o.onWeb() && !o.disowned })
-		mayGo := !s.isListed(name) && (onWeb || s.census.discarded[name])
-		if !mayGo {
-			bytes -= weightBytes(name)
-		}
-	}
-	return bytes
-}
-
-// isListed reports whether a slice is of a version that the catalogue lists now. The caller holds the census's lock.
-func (s *swarm) isListed(slice string) bool {
-	return !s.isPassing(slice) || placeInManifest(s.census.listedSide.manifest, slice) >= 0
-}
-
-// roomIsUsedUp reports whether no live, honest donor has room for a short slice that it lacks, at the last look. Untrusted donors
-// cannot move copies, so the last room may be left with those that already have the short slices, although all could have fitted.
-func (s *swarm) roomIsUsedUp() bool {
-	s.census.mu.Lock()
-	defer s.census.mu.Unlock()
-	short := slices.DeleteFunc(slices.Clone(s.lasting), func(name string) bool {
-		return s.holders(func(m *machine, h *holding) bool { return onDisk(m, h, name) }) >= copyFloor
-	})
-	for _, m := range s.donors {
-		h := s.census.holdings[m]
-		if h.dead || m.misbehaviour != "" {
-			continue
-		}
-		room := s.untrustedRoom(m)
-		if slices.ContainsFunc(short, func(name string) bool { return h.sound[name] == "" && weightBytes(name) <= room }) {
-			return false
-		}
-	}
-	return true
 }
 
 // discard has the operator give up the retired versions' last copies, as the guide says to do when disk is lacking.

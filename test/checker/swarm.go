@@ -66,9 +66,6 @@ type swarm struct {
 	// changing means that the side model is being replaced again and again.
 	changing atomic.Bool
 
-	// outOfRoom means that the last repair has ended short of three copies, because the untrusted donors were full.
-	outOfRoom bool
-
 	turns, faults atomic.Int64
 	// haveHit holds the name of each attack that has reached a node.
 	haveHit sync.Map

@@ -43,13 +43,12 @@ func (s *swarm) awaitTrueCount(tracker int, what string, bound time.Duration) {
 }
 
 // countsTruly reports whether a tracker counts every copy of an honest donor, and none that is not on a live donor's disk.
-// It must count three of everything, unless it has unmasked more liars than the first, whose orders the donors follow,
-// or the disks have no room for that.
+// It must count three of everything, unless it has unmasked more liars than the first, whose orders the donors follow.
 func (s *swarm) countsTruly(tracker int) bool {
 	st := s.ask(tracker)
 	knowsOfMoreLiars := tracker > 0 && st.Suspects > s.ask(0).Suspects
 	s.look()
-	return st.Ready && (knowsOfMoreLiars || s.outOfRoom || least(st.counted()) >= copyFloor) && len(s.overcounted(st, onDisk)) == 0 &&
+	return st.Ready && (knowsOfMoreLiars || least(st.counted()) >= copyFloor) && len(s.overcounted(st, onDisk)) == 0 &&
 		!exceeds(s.byCopies(s.main.slices, onHonestDisk), st.counted()) && !exceeds(st.counted(), s.byCopies(s.main.slices, onDisk))
 }
 
@@ -119,19 +118,8 @@ func (s *swarm) tryRepair() {
 		short += n
 	}
 	what := fmt.Sprintf("%d slices are on three disks again, after %d donors and the seed died", short, len(victims))
-	repaired := func() bool {
-		s.outOfRoom = false
-		if s.atFloor() {
-			return true
-		}
-		s.outOfRoom = s.trustNobody && s.roomIsUsedUp()
-		return s.outOfRoom
-	}
-	if !s.await(copies, what, noticeDeath+s.slack, repaired) || s.outOfRoom {
+	if !s.await(copies, what, noticeDeath+s.slack, s.atFloor) {
 		s.logShortSlices()
-	}
-	if s.outOfRoom {
-		s.demand(copies, fmt.Sprintf("the slices by their copies are only %v, but no donor has room for more", s.byCopies(s.lasting, onDisk)), true)
 	}
 	for i, m := range s.trackers {
 		s.awaitTrueCount(i, m.name+" counts only the living", noticeDeath+s.slack)
