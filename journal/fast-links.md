@@ -55,6 +55,18 @@ The bar of 5 Gbit/s at 30 ms is **missed** by design, and was not measured, sinc
 To see a lane fail, we forced CUBIC and dropped 3.3% of packets. The CPU was then QUIC's, 10.4 and 9.2, so the stream did go back. It ran at 0.59 and 0.43 Gbit/s, where the build before had 0.74 and 0.51.
 That is within this machine's noise, but both rounds were slower, so the failed tries may cost up to a fifth in the first ten seconds on such a path.
 
+### Home links
+
+Five trials of `go run ./lab/household -program PROGRAM -seconds 12`, one run each, on the same busy cores. We did not run the others, `make hostile` or `home-links`.
+
+| | before | after |
+|---|---|---|
+| `up-call`: Mbit/s, and ms added at p50 and p95 | 14.6; 14, 34 | 14.4; 14, 34 |
+| `down-call` | 223; 13, 31 | 222; 12, 22 |
+| `up-call-no-udp` | 12.2; 11, 31 | 12.2; 11, 43 |
+| `down-call-shallow`: Mbit/s, and the call's loss | 71; 0.1% | 66; 0.3% |
+| `slice`: seconds, which both miss the bar of 3 here | 4.7 | 4.8 |
+
 ### Each change by itself
 
 | change | case | without | with | |
