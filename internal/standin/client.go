@@ -105,6 +105,9 @@ func (c *Client) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer c.cfg.Holdings.Watch(c.noteChange)()
+	if c.role == wire.Donor {
+		running.Go(func() { c.collectManifests(ctx) })
+	}
 	for {
 		var next <-chan time.Time
 		if pause := c.tend(ctx, &running); pause > 0 {

@@ -278,6 +278,28 @@ func (c *Client) fetchManifest(ctx context.Context, name string) error {
 	}
 }
 
+// collectManifests asks stand-ins for the manifests that a donor lacks, whenever it is attached to any, until ctx ends.
+// Without a model's manifest it could neither serve that model nor stand in for the trackers about it.
+func (c *Client) collectManifests(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := c.cfg.Metadata.Changed()
+		missing := c.cfg.Metadata.Missing()
+		for _, entry := range missing {
+			if advisers := c.advisers(entry.ID()); len(advisers) > 0 {
+				advisers[rand.IntN(len(advisers))].fetchManifest(ctx, entry.Name)
+			}
+		}
+		if len(missing) > 0 {
+			ctxtime.Sleep(ctx, tendEvery)
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+}
+
 // fetchManifest asks the stand-in for a manifest, and waits a while for the answer, which the link's reader stores.
 func (l *link) fetchManifest(ctx context.Context, name string) {
 	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
