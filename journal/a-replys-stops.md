@@ -1,6 +1,6 @@
 # A reply's stops
 
-**Decision, which stands.** A chat's urgency is the lateness that its turn will *end* with: what it has lost so far, and what the stops of its reply will cost. A wait that fits in the
+**Decision, which stands.** A chat's urgency is the lateness that its turn will *end* with: what it has lost so far, and what the stops of its reply will cost. A stop that fits in the
 downlink is dealt out at once, each chunk to the source that could deliver it soonest. A chatter that has been late itself believes others who claim to be as late.
 
 **Problem.** With flat routing a reply stops hundreds of times for one or two experts. `real-launch` had a p99 excess of 270 s where a perfect swarm has 89.
@@ -46,6 +46,8 @@ With prefetching on, four launches give 285 without the forecast and 264 with it
 
 The prompt's length shows in the urgency. A private chatter therefore states a typical one.
 
+`CarriedShare` stays at 0.4. At zero, with prefetching, four launches go from 264 s to 252 and 24 small swarms from 1,309 to 1,279, but their means rise by 1% and 2%.
+
 ## The cost of a stop
 
 Sources were asked for a little at a time, by a measured rate that dated from when the chat was at the back of the queue. So a stop took several round trips.
@@ -53,11 +55,11 @@ Sources were asked for a little at a time, by a measured rate that dated from wh
 | the cut-down launch, with no curb, `CarriedShare=0`, and an oracle of the rate of stops | p99 | top | mean | a stop | overfetch |
 |---|--:|--:|--:|--:|--:|
 | not dealt | 88 | 85 | 51.2 | 0.159 | 1.088 |
-| dealt, in replies | 79 | 73 | 46.3 | 0.135 | 1.068 |
+| **dealt, in replies** | 79 | 73 | 46.3 | 0.135 | 1.068 |
 | and no endgame at busy sources | 80 | 72 | 44.4 | 0.136 | 1.034 |
 | and no endgame at all (the base of the rows below) | 76 | 71 | 44.4 | 0.134 | 1.024 |
 | not dealt | 87 | 80 | 47.4 | 0.159 | 1.027 |
-| **dealt in prompts too, which needs no rule for replies** | 74 | 69 | 43.8 | 0.135 | 1.025 |
+| dealt in prompts too, which needs no rule for replies | 74 | 69 | 43.8 | 0.135 | 1.025 |
 | no regard to recent waits at a source; three times as much | 74; 76 | 70; 72 | 44.6; 44.4 | 0.136; 0.137 | |
 | slow sources taken at 70% of their uplink | 76 | 71 | 44.2 | 0.136 | |
 | no source taken at over 30% of the downlink; over 15%, and slow ones at their whole uplink | 78; 104 | 75; 87 | 47.5; 54.0 | 0.152; 0.197 | |
@@ -65,6 +67,10 @@ Sources were asked for a little at a time, by a measured rate that dated from wh
 On the final code with no forecast, where a stop costs 0.131 s, these gained nothing: taking the seed for half as fast (0.143), adding each source's measured trip (0.138), ignoring the node's own
 uploads to a source (0.140), dealing at every event (0.130), and dealing twice the downlink's room (0.129). Dealing by measured rates alone costs 0.187 against 0.163.
 A source's word is believed up to four times its measured rate, which costs nothing against believing it fully (0.163 and 0.167).
+
+**Dealing in prompts was a mistake.** It shipped first, as the simpler rule, and the figures from the final code on this page include it. With prefetching, `donor-exodus` on seeds 101 to 103 then gave 238 s in sum,
+against 204 with no dealing and 194 at 9144a3cb. We guessed that slow holders were being dealt seconds of work before better ones were dialled. But dealing at most half a second ahead gave 248, and we did not find the cause.
+So only replies are dealt, which gives 202. Not counting a source as silent while it owes only extra copies gained nothing either (107 to 108 s, over the four idle swarms below, with prefetching).
 
 **In an idle swarm a stop costs 0.074 s,** over the drawn days 405 and 409 and flagships 407 and 415. That needs the endgame: without it, day 409 goes from 13 s to 26. Less slack in the deadline changed nothing there,
 and dealing three times the room gave 0.071.

@@ -9,9 +9,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A chat that awaits little, as a reply does at each stop, cannot afford to ask its sources for more as they deliver: every such
+// A reply awaits little at each stop, and cannot afford to ask its sources for more as they deliver: every such
 // step costs a round trip, and the wait ends with the slowest source. So when all that is left to ask for fits in the downlink, it is
 // dealt out at once, each chunk to the source that could deliver it soonest. All the sources then finish at about the same time.
+// A prompt waits too seldom to gain by that, and loses where holders are few and slow (journal/a-replys-stops.md).
 
 // hand is one source's part in a deal.
 type hand struct {
@@ -23,9 +24,9 @@ type hand struct {
 	chunkS, nextS float64
 }
 
-// deal asks for all the awaited chunks that have not been asked for, if the downlink has room for them all.
+// deal asks for all the chunks that a reply awaits and that have not been asked for, if the downlink has room for them all.
 func (d *downloader) deal() {
-	if d.cpu.overloaded() || d.slow.limited() {
+	if !d.turn.replying() || d.cpu.overloaded() || d.slow.limited() {
 		return
 	}
 	room := d.link.room(wire.ClassDemand)

@@ -79,16 +79,23 @@ func TestUrgencyIncludesTheStopsAhead(t *testing.T) {
 	}
 }
 
-func TestALoneMissIsAskedForAtOnce(t *testing.T) {
-	n := newChatter(t)
-	source := n.addHolder("alice", 200)
-	source.manner = silent // So whatever it is asked for stays in its queue.
-	source.load = 1
-	n.BeginTurn()
-	n.Want(ref(0), wire.ClassDemand)
-	n.run(time.Second, func() bool { return source.asked })
-	if queue := source.link.queue; len(queue) != 1 || queue[0].Chunks != allChunks() {
-		t.Errorf("the first request asks for %v, and not for the whole slice", queue)
+func TestOnlyAReplysMissIsAskedForAtOnce(t *testing.T) {
+	for _, replying := range []bool{false, true} {
+		n := newChatter(t)
+		source := n.addHolder("alice", 200)
+		source.manner = silent // So whatever it is asked for stays in its queue.
+		source.load = 1
+		n.BeginTurn()
+		n.Prompt(model, 20)
+		if replying {
+			n.Token(model)
+		}
+		n.Want(ref(0), wire.ClassDemand)
+		n.run(time.Second, func() bool { return source.asked })
+		queue := source.link.queue
+		if len(queue) == 0 || (queue[0].Chunks == allChunks()) != replying {
+			t.Errorf("with replying = %t, the first request asks for %v", replying, queue)
+		}
 	}
 }
 

@@ -66,6 +66,9 @@ func (t *turn) begin() { *t = turn{open: t.open + 1, earlierS: t.lateS(), waits:
 
 func (t *turn) inProgress() bool { return t.open > 0 }
 
+// replying reports whether the latest turn has written a token.
+func (t *turn) replying() bool { return t.model != nil && t.model.stops.written > 0 }
+
 // lateS returns how much longer the turn has waited than its own downlink needed for the bytes that it has fetched.
 func (t *turn) lateS() float64 { return max(0, t.waitedS-t.bytes/max(t.capacity, 1)) }
 
