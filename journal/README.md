@@ -26,6 +26,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [push-trees](push-trees.md): Pushing a scarce slice down a tree, which gains nothing.
 - [filling-the-link](filling-the-link.md): Fetching the rest of a model while the engine is stopped.
 - [idle-link](idle-link.md): Using the link while the user types and reads.
+- [guessing](guessing.md): Fetching ahead as one rule of worth against price, with chances learnt from the chat's own picks.
+- [a-replys-stops](a-replys-stops.md): Urgency counts the stops that a reply has ahead, and a stop is dealt out at once.
 
 ## The network
 
@@ -38,6 +40,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [download-cap](download-cap.md): A cap on downloads is kept by when a node asks.
 - [sharing-from-home](sharing-from-home.md): One command and one link, behind a router with no hairpin NAT.
 - [relays](relays.md): Circuits, or volunteers that fetch and pass on.
+- [fast-links](fast-links.md): A TCP lane beside a fast QUIC connection.
 
 ## Trackers
 
@@ -94,6 +97,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [other-peoples-clients](other-peoples-clients.md): Working in the chat programs that people use.
 - [eviction-order](eviction-order.md): In which order a cache evicts.
 - [time-per-slice](time-per-slice.md): Every command at 15,000 and 150,000 slices.
+- [donating-from-the-page](donating-from-the-page.md): How `serve` becomes a donor, and stops being one.
 
 ## Engines
 
@@ -595,6 +599,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [join-accepts-saved-revoked-invite](bugs/join-accepts-saved-revoked-invite.md): `join` said "Joined" with a saved invite that had been revoked.
 - [join-drops-new-link-silently](bugs/join-drops-new-link-silently.md): `join` threw a moved swarm's new link away if the host was off.
 - [join-fails-beside-shut-out-donor](bugs/join-fails-beside-shut-out-donor.md): `join` with a fresh invite saved nothing beside a donor whose invite was revoked.
+- [join-from-an-earlier-builds-catalogue-undoes-a-publish](bugs/join-from-an-earlier-builds-catalogue-undoes-a-publish.md): After an upgrade, `catch-up` undid a `publish`, or revived a withdrawn version.
 - [join-leaves-a-secret-invite-readable](bugs/join-leaves-a-secret-invite-readable.md): `kestrel join` copied a named invite into a running node's settings file, which others could read.
 - [join-misses-running-settings-file](bugs/join-misses-running-settings-file.md): `kestrel join` left a revoked invite in the file of a donor that ran with `--config`.
 - [join-setting-outranks-join](bugs/join-setting-outranks-join.md): A `join` in the settings file outranked a later `kestrel join`, which still said that it had joined.

@@ -38,6 +38,12 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - With no anchor, `leave` waits for all of its patience before it says so.
 - A seed does not follow a retired version's file that is moved.
 - Each round of shedding looks up the holders of every slice: 70 slices a second at 150,000, and 170 at 15,000 (seen).
+- After a web server has sent wrong bytes, a donor asks for those slices again only after ten minutes, so a lowered cap can lag that long behind a mended server (seen: nothing freed 130 s after). So it does for a `Retry-After` of 600 s.
+- A damaged file whose manifest is lost is never put to an anchor by its hash, so it waits out the orphan's week. A restarted donor that is leaving does free it.
+- A damaged file of a retired version that is found after a `discard` waits for the hourly sweep.
+- A donor judges anchors by the newest catalogue that it has. If it and all of its trackers are cut off from a revocation, it still takes that donor's proof.
+- One donor fills at 170 slices a second on loopback, whatever their size (seen).
+- In one storm on an overloaded machine, the last repair took 30.5 s against a bound of 30, in three waves of displacing retired copies (seen).
 
 ## A volunteer's disk
 
@@ -65,6 +71,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - `unlimited` is refused as a flag, and `config` shows it as 0, which it then refuses (seen).
 - In the terminal, Shift-Left types a D (seen), and a line in which PageUp, Insert, F1 and F5 had been pressed was not sent (seen once).
 - If the page's connection breaks and the node then loses the reply, that turn shows its error. It should lack the note that later replies will not see it.
+- A `serve` that was told to donate does not donate after its next start, and starting to donate ends a reply in progress (seen). The data folder is unlocked for a moment then, and the process should exit if another command takes it.
+- A tab follows one reply at a time, so Send waits in its other conversations (seen).
 
 ## Prompts, tool calls and the APIs
 
@@ -88,6 +96,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A real call is made if a limit on tokens cuts its quotation's closing fence short (seen).
 - A spelled `<think>` with a real `</think>` leaves the reasoning in the content (seen; the reference says so).
 - A model's U+FDD2 comes as U+FFFD (seen).
+- The APIs answer `max_tokens: 1.5` with Go's own error about JSON (seen).
 
 ## The network
 
@@ -102,6 +111,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - `HF_PROFILE` is not read, and a token from a browser login is not renewed.
 - `share` waits out the hub's limit silently while it looks a name up (`publish` says so).
 - A tracker that lacks many manifests asks for one every 500 ms. With 49 missing, the first chat took 19 s (seen).
+- Behind `HTTP_PROXY`, a plain HTTP origin is asked for by IP address. A proxy that takes the host from the request line, as HTTP says it must, then misses a name-based site, and the error is a 404 that does not name the proxy (seen with a stand-in).
 
 ## The operator's commands
 
@@ -122,10 +132,18 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A tracker on a disk that was rolled back to a snapshot should take its seed's word at once, and confirm an old catalogue until a donor connects.
 - The lab and the in-process tests still make swarms whose public invite has no ticket (`publish.Init`), so they leave out one signature in each handshake.
 - Sending a long catalogue to a tracker still has 10 s, so over a slow uplink a command should report that the tracker did not get it.
+- An invite with a line of text after it, or wrapped with spaces or `> `, is refused as "cut short or mistyped". One in `_underscores_`, or with a capital K, is refused too.
+- `trackers --add` on a moved folder, run before the name has moved, bans the old seed at once, while it is still the only one.
+- An old server still does not stop if the new one has both revoked its invite and rotated the signing key before the name moves.
+- A listed tracker that trickles its catalogue holds up each of the operator's commands for three minutes, `trackers --remove` too.
+- A full tracker treats an operator's visit like any chatter's. It displaces a peer, or is refused and then passes for silence before signing.
 
 ## Upgrades
 
 - 55b2be3 calls a current invite malformed, instead of asking for an upgrade. Only that program's own text could change this, since an invite with a new prefix would be refused by every later version that is still in use.
+- In a swarm that this version made, a 9144a3cb donor that was started with `--join` cannot `leave`: it waits, says that its invite is revoked, and keeps its files. `leave --join INVITE` works, and so does one start on this version.
+- 9144a3cb's `kestrel invite`, in a folder that this version made, says that the public invite is revoked. Its signing commands do say to upgrade.
+- A join no longer raises `name_reused_in`, so a volunteer on 9144a3cb may call a version replaced that a restored folder withdrew.
 
 ## Not tried from outside
 
@@ -138,3 +156,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - The outside storm's checker missed two of 29 forged records in one run: a second turn by another version, and a confirmation for a revoked chatter. It also dates a thief's change by the end of the command, which gave a false alarm.
 - Python's client packages, whole coding agents, and a real model's vocabulary. Only 15 real chat templates have been compared with Python's Jinja.
 - A full tracker has been tested with up to 256 places, not 60,000; `make load-test` has not been run since.
+- test/outside/server/operator-fuzz.py and fault-matrix.py read `closed` as "the public invite is revoked", which it no longer means.
+- The checker takes a disowned version's web address for an anchor, although donors do not.
+- Donating and removing a model from the page, above all under an installed service; and the TCP lane under attack.

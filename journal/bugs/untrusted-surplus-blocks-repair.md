@@ -8,6 +8,9 @@
 
 **Cause.** Until the operator says whom to trust, no copy is evicted or moved. Spare copies may have been made by an older Kestrel, [by restarts](restarts-fill-disks-for-good.md), [before a larger model was published](spare-copies-starve-second-model.md), or [on a large donor](big-donor-pins-fourth-copies.md).
 
+Where the missing copies only just fit, a repair can also use the room badly. In a storm with seed 270331, on b70aa7c7, all of them fitted with 0.4 MB to spare, and two slices stayed at two copies.
+The last room probably lay with donors that already held those slices, since `worth` in `placement/taker.go` does not look ahead; that was inferred, and not seen on the disks. The storm's check stays as it is.
+
 **Fix.** Honest witnesses and a stranger's names can send the very same messages, so [whatever frees the room in one swarm deletes a last real copy in another](../whom-to-trust.md). `status` now counts only the room that a repair can use when it says how much disk is lacking, and names both remedies.
 
 **Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them. More disk helps too, and `kestrel status` says how much.
