@@ -26,6 +26,9 @@ Wrong guesses:
   on takes up to 14 s over one, and the load is reported every 5 s. Counting the last 8 s of finishes needs no report, and costs nothing now that the seed serves in order.
 - **Overtaken means that twice as many have finished as are under way.** As the window drains, that marks honest fetches: 33 orders for 30 slices. Taking the most that were ever under way let five stalled
   fetches keep their slices for minutes. It is now the number at the time of the order.
+- **An origin that finishes something each minute needs no further order.** One real donor with a fast uplink, whose download fell to 20 kB/s, was given all 13 slices of a web model. It finished one every 50 s,
+  so none was overtaken, and 3 had spread after 200 s. A web server now gets one more order a minute while an old one is open, and if that finishes first, all the old ones lose their places.
+  That order needs a place of its own: with only the freed one, a window that had shrunk below its orders took 111 to 186 s. A seed that chats fill does not, since it serves in its own order.
 - **A donor that is late with a copy should rest.** Four donors that wait for each other's uplinks then all rest, and so does the seed. That now holds only for real repairs.
 - **Give the window to all alike.** Strangers could then stall on purpose at a seed that chats fill. They get the places that counted donors leave.
 
@@ -97,7 +100,7 @@ Each was run once, on four cores of a busy machine. The bars are 1.15 and 1.2.
 |---|---|--:|--:|
 | 30 Mbit/s, 168 s | 4 | 1.05 / 1.11 | 1.05 / 1.18 |
 | | 40 | 1.31 / 1.32 | 1.05 / 1.08 |
-| | 200, short of CPU | | 1.12 / 1.19 |
+| | 200, short of CPU | no expert whole after 200 s | 1.12 / 1.19, and 1.12 again |
 | | 10, and 10 that trickle | | 1.28 / not within 1.9 |
 | 300 Mbit/s, 112 s | 4, whose uplinks cannot make three copies in time | | 1.12 |
 | | 40 | 1.22 | 1.10 / 1.30 |

@@ -26,11 +26,27 @@ type Origin struct {
 
 	// finished counts the fetches from the origin that have ever finished.
 	finished int
-	// movedAt is when a fetch from the origin last finished, or lost its place because none had for a long time.
+	// newestBegan is when the newest of those was ordered that no volunteer can have supplied.
+	newestBegan time.Time
+	// movedAt is when a fetch from the seeds last finished, or when one from the origin last lost its place to find out who is slow.
 	movedAt time.Time
+	// probeDue means that a fetch has lost its place for that reason, and that none has been ordered since.
+	probeDue bool
 	// slow is how many fetches from the origin are held up by their donors, or were lately. It fades, and does
 	// not fall with each that finishes, because the next donor is likely to be as slow.
 	slow meter
+}
+
+func (o *Origin) noteFinished(t *Task, now time.Time) {
+	o.pace.mark(now, PaceSpan)
+	o.failures = 0
+	o.finished++
+	if !t.FromWeb { // A donor that trickles also finishes a fetch now and then, and only another order can show that a web server is faster.
+		o.movedAt = now
+	}
+	if t.Slice.Volunteers(2) < 2 && t.began.After(o.newestBegan) {
+		o.newestBegan = t.began
+	}
 }
 
 // Pace returns about how many fetches from the origin finished in the last PaceSpan.
@@ -38,6 +54,9 @@ func (o *Origin) Pace(now time.Time) int { return int(o.pace.read(now, PaceSpan)
 
 // Slow returns how many fetches from the origin are held up by their donors, and so need no place in its window.
 func (o *Origin) Slow(now time.Time) int { return int(math.Round(o.slow.read(now, slowMemory))) }
+
+// ProbeDue reports whether one more order is needed to tell whether the origin or its donors are slow, however many it has.
+func (o *Origin) ProbeDue() bool { return o.probeDue }
 
 // Failing reports whether the origin is a web server that seems to be down.
 func (o *Origin) Failing() bool { return o.failures >= failingAfter }
@@ -122,7 +141,9 @@ func (x *Index) findSlowFetches(now time.Time) {
 // heldUpByDonor reports whether t is slow although o could serve it. The time seedsSpareAt is when the seeds were
 // last known to have unused uplink.
 func (o *Origin) heldUpByDonor(t *Task, seedsSpareAt, now time.Time) bool {
-	overtaken := o.finished-t.finishedBefore > 2*t.rivals
+	// A web server keeps no queue, so one fetch that began much later and has finished shows that it is not to blame.
+	outrun := t.FromWeb && o.newestBegan.Sub(t.began) >= Patience
+	overtaken := outrun || o.finished-t.finishedBefore > 2*t.rivals
 	switch {
 	case !t.FromWeb && seedsSpareAt.Sub(t.began) >= startTime:
 		return true
@@ -133,6 +154,7 @@ func (o *Origin) heldUpByDonor(t *Task, seedsSpareAt, now time.Time) bool {
 	case now.Sub(o.movedAt) >= Patience:
 		// A web server reports no load, and chats may fill a seed. Only one more order can tell whether the origin or the donors are slow.
 		o.movedAt = now
+		o.probeDue = true
 		return true
 	}
 	return false

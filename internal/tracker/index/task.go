@@ -112,6 +112,7 @@ func (x *Index) Begin(task Task, now time.Time) {
 	if t.FromSeed {
 		t.origin = x.originOf(t)
 		t.finishedBefore = t.origin.finished
+		t.origin.probeDue = false
 	}
 	t.Donor.tasks = append(t.Donor.tasks, t)
 	if !t.Trial {
@@ -199,10 +200,7 @@ func (x *Index) finish(p *Peer, s *Slice, now time.Time) {
 	p.owingSince = time.Time{}
 	p.delivered = p.delivered || (t.Trial && p.probation && p.Holds(s))
 	if t.FromSeed {
-		t.origin.pace.mark(now, PaceSpan)
-		t.origin.failures = 0
-		t.origin.finished++
-		t.origin.movedAt = now
+		t.origin.noteFinished(t, now)
 	}
 }
 

@@ -49,8 +49,11 @@ func (w window) hasPlace(pool *index.Pool, s *index.Slice, web bool) bool {
 		fetching += w.fetching[counted]
 		places += counted.Pace(w.now) + counted.Slow(w.now)
 	}
-	if own.Failing() {
+	switch {
+	case own.Failing():
 		places = 1
+	case own.ProbeDue(): // The window may have shrunk below what is on order, so that a freed place would not be enough.
+		places = limit
 	}
 	return fetching < min(places, limit)
 }
