@@ -56,9 +56,16 @@ func (r *round) holdsBack(s *index.Slice, level int) bool {
 }
 
 // firstCopyWorth returns a donor's weight in the draw for a first copy. The other copies have to come through its uplink, so
-// the draw all but goes to the donor that would have passed the slice on soonest.
-func (r *round) firstCopyWorth(t *taker) float64 {
+// the draw all but goes to the donor that would have passed the slice on soonest. But its downlink may be slow whatever its
+// uplink, so one that owes a good share of the model of s is the last resort.
+func (r *round) firstCopyWorth(t *taker, s *index.Slice) float64 {
 	const sharpness = 4
+	const few = 2
+	const shares = 8
+	i := slices.IndexFunc(r.x.Models(), func(m *index.Model) bool { return len(m.Slices) > 0 && m.Slices[0].Ref().Model == s.Ref().Model })
+	if r.launch.owed[t.Peer] >= few+len(r.x.Models()[i].Slices)/shares {
+		return 0
+	}
 	return math.Pow(r.x.Uplink(t.Peer)/float64(1+r.launch.owed[t.Peer]), sharpness)
 }
 

@@ -267,7 +267,7 @@ func (r *round) worth(t *taker, s *index.Slice) float64 {
 		worth *= math.Pow(r.reach(t, s), 6) / float64(1+len(t.Tasks())*len(t.Tasks()))
 	} else {
 		if s.Volunteers(1) == 0 {
-			worth *= r.firstCopyWorth(t)
+			worth *= r.firstCopyWorth(t, s)
 		} else {
 			worth *= r.x.Uplink(t.Peer)
 		}

@@ -155,3 +155,28 @@ func TestANewModelsFirstSlicesAreNotEverybodysTrial(t *testing.T) {
 		t.Errorf("%d trials were given for two slices that have their copies", len(surplus))
 	}
 }
+
+func TestAFastUplinkDoesNotWinASmallModelsFirstCopies(t *testing.T) {
+	w := newWorld(t, 1)
+	for i, p := range w.donors(5, 100, dialable) {
+		vitals := p.Vitals
+		vitals.UpBytesPerS = sliceBytes / 16
+		if i == 0 {
+			vitals.UpBytesPerS = 100 * sliceBytes
+		}
+		w.Report(p, &wire.Report{Vitals: vitals}, w.now)
+	}
+	w.publish(13)
+	given := make(map[*index.Peer]int)
+	for _, o := range w.plan() {
+		given[o.Donor]++
+	}
+	for _, n := range given {
+		if 2*n > fewPlaces {
+			t.Errorf("one donor has %d of the window's %d places", n, fewPlaces)
+		}
+	}
+	if len(given) == 0 {
+		t.Error("no first copy was ordered")
+	}
+}
