@@ -53,6 +53,8 @@ These are simulated, once each, with slices of 21 MB and no chats. Every model t
 
 With a seed of 30 Mbit/s and a least time of 342 s, the window alone took 40 donors from 380 s to 345, and 200 from 391 to 345. The simulation understates the fault, having no trials.
 
+With five random seeds, the mixed swarm had three copies after 184, 190, 226, 284 and 290 s (1.09 to 1.72), so the 184 above was a lucky draw. We suspect fast donors that never fill their uplinks, and so count as ordinary ones.
+
 The mixed swarm misled us. We took its holders' queues for the cause, and limited the orders to each holder: three copies then took over 450 s. The real cause was that its seven fast, dialable donors
 had two slots each, which were always waiting at the seed, so most first copies went to uplinks of 10 and 25 Mbit/s. With that fixed, the limit gained nothing (184 s),
 and ordering one copy at a time from a busy holder lost (203 s). Neither was kept. Five donors that boasted of their uplinks and then stalled could hold 90 first copies in those slots. A donor that
@@ -113,6 +115,6 @@ which is met, and 1.06 at 300, where dips in the seed's rate and the last slice'
 They take up to 22 s, probably because a holder still has one or two slices to pass on, and its two receivers trade little. That tail does not grow with the model, so it matters only for small ones.
 Four donors at 30 Mbit/s took 10 s longer to three copies than before. We have not found out why; copies that are extras have half the slots.
 
-**Not measured.** A gigabit launch needs more than four cores, so its three copies are only simulated: 1.09 with mixed links, and 1.15 with 200 homes. With 200 donors at 300 Mbit/s the cores were full in all three tries,
+**Not measured.** A gigabit launch needs more than four cores, so its three copies are only simulated: 1.09 to 1.72 with mixed links, and 1.15 with 200 homes. With 200 donors at 300 Mbit/s the cores were full in all three tries,
 and the seed fell to between 5 and 50 Mbit/s, with 100 to 300 orders out. The simulation gives 1.03 for that swarm, also with probation. We think that starved donors answer late and the seed's governor backs off, but have not shown it.
 Running the donors under `nice` did not help, and let other work starve them. This needs a run on more cores.
