@@ -58,13 +58,19 @@ On flagships 407 and 415, D gives 23.5 and 26.3 s. A claim on the seed alone giv
 E's overfetch there is 1.15 and 1.06, where D's is 1.45. Its cost is that fewer second turns find their slices waiting: day 405's mean went from 6.5 to 8.9 s, and was 8.2 before.
 A neighbour that overstates its urgency can keep a chatter from unsure guesses, but gains nothing that it would not get as the most urgent chat.
 
-| p99 excess, s | seeds | 9144a3cb | D |
-|---|---|--:|--:|
-| `real-day` | 101 to 103, summed | 266 | 56 |
-| `flagship` | 101 | 261 | 203; 166 with no guesses between turns and no fill |
-| `launch-small` | 101 | 20.0 | 20.1 |
+Both D and E include [the forecast of stops](a-replys-stops.md).
 
-With C, 24 small drawn swarms sum to 1,381 s against 9144a3cb's 1,380. On seed 101, `real-routing` gives 81.3 against 78.2, and `cold-tail` 6.1 against 6.3.
+| p99 excess, s | seeds | 9144a3cb | D | E | E's share |
+|---|---|--:|--:|--:|--:|
+| `real-day` | 101 to 103, summed | 266 | 56 | 56 | 0.21 |
+| `flagship` | 101 | 261 | 203 | 168 | 0.64 |
+| `real-launch` | 101 | 315 | | 233 | 0.74 |
+| `real-routing` | 101 | 78.2 | | 75.9 | 0.97 |
+| `home-links` | 101 to 103, summed | 226 | | 221 | 0.98 |
+| `launch-small` | 101 | 20.0 | 20.1 | | |
+
+With C, 24 small drawn swarms sum to 1,381 s against 9144a3cb's 1,380, and `cold-tail` gives 6.1 against 6.3 on seed 101.
+On `flagship`, D with no fill and no guesses between turns gives 166 s, so E leaves nothing to gain there by guessing less between turns.
 
 ## Wrong guesses
 
@@ -77,13 +83,15 @@ With C, 24 small drawn swarms sum to 1,381 s against 9144a3cb's 1,380. On seed 1
 
 ## What is not in the rule
 
-- **The endgame.** Pricing its second asks by the source's load lost 5%. It already asks only into idle time.
+- **The endgame.** Pricing its second asks by the source's load lost 5%. It already asks only into idle time. On `flagship`, a third of the endgame (0.05 s) cut the surplus from 51 to 34 s,
+  but p99 excess rose from 168 to 191.
 - **Drafts.** The engine's drafts are right 95% of the time, which is above any price, and the simulation has none to tune on. Their bytes now count as progress once the engine uses them.
 - **Whether to fill at all** stays in package `fill`, since it decides what the user is shown and how much disk is taken.
 
 ## Where the seconds still go, and what to try
 
-On the quick set the slowest turns lose 23 s to busy holders, 9 to surplus and 7 to slices that only the seed has. On flat models, guessing is now only about level with not guessing, whose 373 s was measured before the forecast of stops.
+On `flagship` the slowest turns lose 93 s to busy holders and 51 to surplus, and on `real-launch` 186 and 23.
+On the quick set they lose 23 s to busy holders, 9 to surplus and 7 to slices that only the seed has. On flat models, guessing is now only about level with not guessing, whose 373 s was measured before the forecast of stops.
 A right guess in every gap would do better than both, so there is more to gain:
 
 - Size the lowest class's bytes in flight by their worth, and time them to arrive in the gap. Now they are all or nothing.
