@@ -107,8 +107,19 @@ Donors and seeds have no chat, and keep the old curb. Lifting it everywhere woul
 With `--exaggerate 0.2` and prefetching, the honest chats of `launch-small` at a quarter of its size have the same p99 to the digit on four seeds, and four launches give 327 s with the old curb and 317 with the new.
 A liar that knew an uploader's own lateness could claim just under 30 s more. It could already do the same with the least late chat that waits there.
 
+## Where `real-launch` stands
+
+| seeds 101, 102 and 103 | p99 | share of 9144a3cb's | sum of means | overfetch |
+|---|---|--:|--:|--:|
+| 9144a3cb | 315, 278, 357 | | 437 | 1.27 |
+| c3729aa6, which has the new rule for guesses too | 235, 218, 295 | 0.79 | 424 | 1.12 |
+| the same with `MaxGuesses=0`, `EndgameS=0` and `CarriedShare=0` | 222, 196, 257 | 0.71 | 403 | 1.02 |
+
+The aim was 0.7. We did not run those three settings one at a time here.
+
 ## What we would try next
 
+- Ask for nothing twice, and guess nothing, at a source that is busy. That is what the last row above suggests.
 - Learn replies' lengths from the swarm, as a tracker learns which slices are used. The oracle was about 12 s better than the forecast, and the slowest turns are still the long replies.
 - Let the transport give one connection a larger share of the uplink. The governor paces all connections together, so on real links it could, though the emulated links would not show it.
 - The level itself, which is two thirds of what is left, falls only with the uplinks' efficiency.
