@@ -34,6 +34,8 @@ type downlink struct {
 
 	// fresh counts, for each priority class, the bytes that have been requested recently (after staleAt) and have not arrived yet.
 	fresh [classes]float64
+	// contested is the part of fresh that was asked of busy sources.
+	contested [classes]float64
 	// staleAt is the time up to which unanswered requests count as stale. They are assumed to be queued at their sources, and no
 	// longer count against the downlink.
 	staleAt instant
@@ -93,10 +95,26 @@ func (l *downlink) room(class wire.Class) float64 {
 	return min(room, l.roomUnderCap(class))
 }
 
+// roomAt returns how many more bytes one source may be asked for in a class. Requests that wait at busy sources cannot crowd an idle
+// one out. So idle uplinks fill the downlink first, and busy ones are left to the chats that have no others.
+func (l *downlink) roomAt(n *neighbour, class wire.Class) float64 {
+	room := l.room(class)
+	if class == wire.ClassExtra || l.isContested(n) {
+		return room
+	}
+	for _, bytes := range l.contested[:class+1] {
+		room += bytes
+	}
+	return min(room, l.roomUnderCap(class))
+}
+
 // countAsk adds bytes to what is counted against the downlink for an ask, unless the ask is stale. The bytes are negative if the ask has shrunk.
 func (l *downlink) countAsk(a ask, bytes float64) {
 	if a.at > l.staleAt {
 		l.fresh[a.class] += bytes
+		if a.contested {
+			l.contested[a.class] += bytes
+		}
 	}
 }
 
@@ -104,6 +122,7 @@ func (l *downlink) countAsk(a ask, bytes float64) {
 func (l *downlink) expireAsks() {
 	l.staleAt = l.now.plus(-l.StaleAskS - l.rttS)
 	l.fresh = [classes]float64{}
+	l.contested = [classes]float64{}
 	for _, n := range l.neighbours {
 		for _, a := range n.asks {
 			l.countAsk(a, a.want.bytes(a.chunks))

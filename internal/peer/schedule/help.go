@@ -18,6 +18,10 @@ const (
 	// minFanOut is how many times over a chatter's uplink must be able to pass on each chunk that it receives, before it may claim
 	// its neighbours' urgency as its own during its own turn.
 	minFanOut = 1.5
+	// minOutbidFanOut takes the place of minFanOut for a neighbour that outbids the others. An uplink about as fast as the downlink will do.
+	minOutbidFanOut = 0.7
+	// fewHolders is how many neighbours must have a slice for it to be too common to fetch early for a single neighbour.
+	fewHolders = 6
 	// abandonS is how long a relayed slice may go without a chunk coming in or going out before it is given up.
 	abandonS = 30.0
 	// forgivenShare is the rate at which a helper's debt is written off, as a share of its uplink. The debt is what it must upload
@@ -46,6 +50,9 @@ const (
 	relayForOne
 	// relayForMany means that several neighbours want the slice, so each fetched chunk is sent on more than once.
 	relayForMany
+	// relayEarly means that this node's own chat is sure to need the slice, and fetches it now because a neighbour waits for it.
+	// That costs the swarm nothing, and the chat nothing for as long as it has other slices to wait for.
+	relayEarly
 )
 
 // helper puts an idle uplink to use. It fetches the slices that neighbours wish for, and serves their chunks as they arrive.
@@ -70,7 +77,9 @@ type helper struct {
 	updatedAt instant
 	// relays counts the slices that were being fetched for neighbours when updateRelays last ran.
 	relays int
-	votes  map[manifest.Ref]votes
+	// chatBlocked means that this node's own engine was waiting for slices when updateRelays last ran.
+	chatBlocked bool
+	votes       map[manifest.Ref]votes
 }
 
 // votes counts the neighbours that wish for a slice.
@@ -134,8 +143,13 @@ func (h *helper) claim(ownS float64) (urgencyS float64, sponsor wire.Sponsor) {
 		return ownS, 0
 	}
 	idle := h.uplink() - h.link.recent.rate(h.now)
+	neededFanOut := minFanOut
+	if h.relays > 0 && h.outbids(h.mostUrgent.urgencyS) {
+		idle = h.uplink()
+		neededFanOut = minOutbidFanOut
+	}
 	fanOut := min(float64(h.underSupplied), idle/max(h.download.link.recent.rate(h.now), h.typicalRate()))
-	if h.download.turn.inProgress() && fanOut < minFanOut {
+	if h.download.turn.inProgress() && fanOut < neededFanOut {
 		return ownS, 0
 	}
 	bonusS := h.SpreaderS * math.Log2(max(fanOut, 1))
@@ -163,7 +177,7 @@ func (h *helper) repay(bytes float64) { h.debt = max(0, h.debt-bytes) }
 // borrow adds bytes that were fetched for neighbours to the helper's debt, which is what it must upload in return.
 func (h *helper) borrow(w *want, bytes float64) {
 	cost := relayCost
-	if w.relayReason == relayForMany {
+	if w.relayReason != relayForOne {
 		cost = spreadCost
 	}
 	h.debt += cost * bytes
@@ -177,12 +191,13 @@ func (h *helper) updateRelays() {
 	d := h.download
 	h.repay(forgivenShare * h.uplink() * h.now.since(h.updatedAt))
 	h.updatedAt = h.now
+	h.chatBlocked = d.turn.inProgress() && slices.ContainsFunc(d.wants.order, func(w *want) bool { return w.callers[wire.ClassDemand] > 0 })
 	wished := h.countVotes()
 	openBytes := h.reviewRelays()
 	hasCredit := func() bool {
 		return openBytes < h.uplink()*h.WishS && h.debt/spreadCost+openBytes < h.uplink()*h.RelayCreditS
 	}
-	if !hasCredit() || h.link.load() > h.BusyLoad {
+	if !hasCredit() {
 		return
 	}
 	for _, ref := range h.worthFetching(wished) {
@@ -200,7 +215,9 @@ func (h *helper) updateRelays() {
 		w.inTransit = transit
 		w.fetchedFor = h.votes[ref].mostUrgent.network
 		h.mostUrgent = h.mostUrgent.moreUrgent(h.votes[ref].mostUrgent)
-		if v := h.votes[ref]; v.needed == 1 && v.likely == 0 {
+		if v := h.votes[ref]; !transit && h.needsAnyway(ref) {
+			w.relayReason = relayEarly
+		} else if v.needed == 1 && v.likely == 0 {
 			w.relayReason = relayForOne
 			w.skipped = v.had
 		}
@@ -260,6 +277,10 @@ func (h *helper) reviewRelays() (openBytes float64) {
 		if w.relayedForOne() {
 			w.skipped = v.had
 		}
+		if w.relayReason == relayEarly && !h.needsAnyway(w.ref) {
+			w.relayReason = relayForMany
+			h.download.classify(w)
+		}
 		wishLapsed := !wished && !w.missing().Empty()
 		switch idleS := h.now.since(w.lastUsed()); {
 		case w.relayReason == notRelayed:
@@ -302,12 +323,20 @@ func (h *helper) worthFetching(wished []manifest.Ref) []manifest.Ref {
 	return refs
 }
 
+// needsAnyway reports whether this node's own chat is sure to need a slice, and is waiting for its downloads in any case.
+func (h *helper) needsAnyway(ref manifest.Ref) bool {
+	return h.chatBlocked && h.modelOf(ref).sure.has(ref.Index)
+}
+
 // isWorthFetching reports whether enough neighbours wish for a slice, and fetching it would not get in the way of this node's own chat.
+// A busy uplink takes on only what costs nothing, and only for a neighbour that outbids those whom it is serving.
 func (h *helper) isWorthFetching(ref manifest.Ref, v votes) bool {
 	d := h.download
 	m := h.modelOf(ref)
+	early := h.needsAnyway(ref) && h.outbids(v.mostUrgent.urgencyS)
+	wanted := v.needed > 0 || v.likely >= h.SpreadWishes || (early && m.copies[ref.Index] < fewHolders)
 	switch w := d.wants.byRef[ref]; {
-	case v.needed == 0 && v.likely < h.SpreadWishes:
+	case !wanted, !early && h.link.load() > h.BusyLoad:
 		return false
 	case w != nil:
 		return w.relayReason == notRelayed

@@ -147,6 +147,11 @@ type Tuning struct {
 	NewcomerS float64
 	// BusyLoad is the load above which an uplink is too busy to take on work for others.
 	BusyLoad float64
+	// OutbidS is how far a chat's urgency must exceed that of its neighbours' chats before busy chatters fetch slices early for it.
+	OutbidS float64
+	// OutbidHelpers is how many helpers such a chat tells what it is going to need. They all borrow its urgency, so too many would
+	// crowd it out at the few holders.
+	OutbidHelpers int
 }
 
 // DefaultTuning returns the numbers that the product runs with.
@@ -167,6 +172,6 @@ func DefaultTuning() Tuning {
 
 		DialsPerS: 0.6, BurstS: 50, MeshSize: 40, Scouts: 4, HavesPerS: 12,
 
-		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, RelayCreditS: 1.5, NewcomerS: 15, BusyLoad: 0.7,
+		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, RelayCreditS: 1.5, NewcomerS: 15, BusyLoad: 0.7, OutbidS: 6, OutbidHelpers: 4,
 	}
 }

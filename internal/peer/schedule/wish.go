@@ -48,7 +48,8 @@ func (x *wisher) wish() {
 	}
 	m.wishedAt = x.now
 
-	helpers := x.helpers()
+	outbids := x.outbids(d.urgencyS())
+	helpers := x.helpers(outbids)
 	wishes := make([]wire.Wish, len(helpers))
 	for _, w := range needed {
 		for _, i := range x.relays(w, helpers) {
@@ -59,7 +60,11 @@ func (x *wisher) wish() {
 		wish := &wishes[i]
 		wish.Model = m.id
 		wish.UrgencyMs = int(1000 * d.urgencyS())
-		if n.load < x.BusyLoad {
+		mayFetch := !x.isContested(n)
+		if outbids {
+			mayFetch = i < x.OutbidHelpers
+		}
+		if mayFetch {
 			wish.Likely = likely
 		}
 		if len(wish.Needed)+len(wish.Likely) > 0 {
@@ -104,10 +109,17 @@ func (x *wisher) likely(m *model) (indexes []uint32) {
 }
 
 // helpers returns the neighbours to send wishes to, which are the volunteers with the most idle uplink. The most idle comes first.
-func (x *wisher) helpers() []*neighbour {
+// If the chat outbids the others, all of a chatter's uplink counts as idle. A busy donor's does not, since it would refuse.
+func (x *wisher) helpers(outbids bool) []*neighbour {
+	available := func(n *neighbour) float64 {
+		if outbids && n.peer.Role == wire.Chatter {
+			return x.uplinkOf(n)
+		}
+		return x.idle(n)
+	}
 	cannotHelp := func(n *neighbour) bool { return n.isOrigin() || n.noHelp || x.now < n.backoffUntil }
 	helpers := slices.DeleteFunc(slices.Clone(x.neighbours), cannotHelp)
-	slices.SortStableFunc(helpers, func(a, b *neighbour) int { return cmp.Compare(x.idle(b), x.idle(a)) })
+	slices.SortStableFunc(helpers, func(a, b *neighbour) int { return cmp.Compare(available(b), available(a)) })
 	return helpers[:min(len(helpers), x.Helpers)]
 }
 
