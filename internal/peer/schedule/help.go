@@ -144,7 +144,7 @@ func (h *helper) claim(ownS float64) (urgencyS float64, sponsor wire.Sponsor) {
 	}
 	idle := h.uplink() - h.link.recent.rate(h.now)
 	neededFanOut := minFanOut
-	if h.relays > 0 && h.outbids(h.mostUrgent.urgencyS) {
+	if h.relays > 0 && h.yieldsTo(h.mostUrgent) {
 		idle = h.uplink()
 		neededFanOut = minOutbidFanOut
 	}
@@ -323,6 +323,12 @@ func (h *helper) worthFetching(wished []manifest.Ref) []manifest.Ref {
 	return refs
 }
 
+// yieldsTo reports whether this node's uplink counts as idle to a neighbour, because the neighbour outbids the others. A slow uplink
+// never does: it would take more from the few holders of a slice than it could pass on.
+func (h *helper) yieldsTo(sender wishSender) bool {
+	return h.outbids(sender.urgencyS) && h.download.link.isMatchedBy(h.link.estimate())
+}
+
 // needsAnyway reports whether this node's own chat is sure to need a slice, and is waiting for its downloads in any case.
 func (h *helper) needsAnyway(ref manifest.Ref) bool {
 	return h.chatBlocked && h.modelOf(ref).sure.has(ref.Index)
@@ -333,7 +339,7 @@ func (h *helper) needsAnyway(ref manifest.Ref) bool {
 func (h *helper) isWorthFetching(ref manifest.Ref, v votes) bool {
 	d := h.download
 	m := h.modelOf(ref)
-	early := h.needsAnyway(ref) && h.outbids(v.mostUrgent.urgencyS)
+	early := h.needsAnyway(ref) && h.yieldsTo(v.mostUrgent)
 	wanted := v.needed > 0 || v.likely >= h.SpreadWishes || (early && m.copies[ref.Index] < fewHolders)
 	switch w := d.wants.byRef[ref]; {
 	case !wanted, !early && h.link.load() > h.BusyLoad:

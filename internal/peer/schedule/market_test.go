@@ -103,17 +103,20 @@ func TestABusyChatterFetchesEarlyForAChatThatOutbidsItsCustomers(t *testing.T) {
 
 func TestOnlyAChatThatOutbidsTheOthersWishesAtBusyChatters(t *testing.T) {
 	for name, c := range map[string]struct {
-		others time.Duration
-		wished bool
+		others     time.Duration
+		chunksPerS int
+		wished     bool
 	}{
-		"it is much later than its neighbours": {time.Second, true},
-		"its neighbours are as late":           {60 * time.Second, false},
+		"it is much later than its neighbours": {time.Second, 400, true},
+		"the busy chatter is slow":             {time.Second, 4, false},
+		"its neighbours are as late":           {60 * time.Second, 400, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newChatter(t)
 			busy := n.addPeer("busy")
 			busy.Role = wire.Chatter
 			busy.load = 1
+			busy.uplink.chunksPerS = c.chunksPerS
 			busy.connect()
 			busy.say(&wire.Follow{Model: model, UrgencyMs: int(c.others.Milliseconds())})
 			n.addHolder("source", 2).load = 1

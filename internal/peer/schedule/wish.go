@@ -48,7 +48,7 @@ func (x *wisher) wish() {
 	}
 	m.wishedAt = x.now
 
-	outbids := x.outbids(d.urgencyS())
+	outbids := x.outbids(d.urgencyS()) && slices.ContainsFunc(x.neighbours, x.isFastChatter)
 	helpers := x.helpers(outbids)
 	wishes := make([]wire.Wish, len(helpers))
 	for _, w := range needed {
@@ -109,10 +109,10 @@ func (x *wisher) likely(m *model) (indexes []uint32) {
 }
 
 // helpers returns the neighbours to send wishes to, which are the volunteers with the most idle uplink. The most idle comes first.
-// If the chat outbids the others, all of a chatter's uplink counts as idle. A busy donor's does not, since it would refuse.
+// If the chat outbids the others, all of a fast chatter's uplink counts as idle. A busy donor's does not, since it would refuse.
 func (x *wisher) helpers(outbids bool) []*neighbour {
 	available := func(n *neighbour) float64 {
-		if outbids && n.peer.Role == wire.Chatter {
+		if outbids && x.isFastChatter(n) {
 			return x.uplinkOf(n)
 		}
 		return x.idle(n)
@@ -121,6 +121,11 @@ func (x *wisher) helpers(outbids bool) []*neighbour {
 	helpers := slices.DeleteFunc(slices.Clone(x.neighbours), cannotHelp)
 	slices.SortStableFunc(helpers, func(a, b *neighbour) int { return cmp.Compare(available(b), available(a)) })
 	return helpers[:min(len(helpers), x.Helpers)]
+}
+
+// isFastChatter reports whether a neighbour is a chatter whose uplink could about fill this node's downlink.
+func (x *wisher) isFastChatter(n *neighbour) bool {
+	return n.peer.Role == wire.Chatter && x.download.link.isMatchedBy(n.uplink)
 }
 
 // idle returns how much of its advertised uplink a neighbour is not using. A fully loaded uplink still counts for a little, so that faster ones rank higher.
