@@ -172,6 +172,6 @@ func DefaultTuning() Tuning {
 
 		DialsPerS: 0.6, BurstS: 50, MeshSize: 40, Scouts: 4, HavesPerS: 12,
 
-		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, RelayCreditS: 1.5, NewcomerS: 15, BusyLoad: 0.7, OutbidS: 6, OutbidHelpers: 4,
+		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, RelayCreditS: 1.5, NewcomerS: 15, BusyLoad: 0.7, OutbidS: 6, OutbidHelpers: 1,
 	}
 }
