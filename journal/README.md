@@ -28,6 +28,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [idle-link](idle-link.md): Using the link while the user types and reads.
 - [guessing](guessing.md): Fetching ahead as one rule of worth against price, with chances learnt from the chat's own picks.
 - [a-replys-stops](a-replys-stops.md): Urgency counts the stops that a reply has ahead, and a stop is dealt out at once.
+- [going-rate](going-rate.md): Filling a downlink from idle uplinks first, and letting a late chat recruit a busy chatter.
 
 ## The network
 
