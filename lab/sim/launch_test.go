@@ -36,8 +36,7 @@ func TestAModelLeavesItsSeedOnceAndWithoutAPause(t *testing.T) {
 		"donors that cannot keep up": {slices: 180, donors: 4, links: home, oneS: 108},
 		"donors that trickle": {slices: 180, donors: 20, oneS: 150, threeS: 160,
 			links: "{share: 0.5, down: 300, up: 100, delay_ms: 8}, {share: 0.5, down: 0.5, up: 0.5, delay_ms: 8}"},
-		// Three copies take from 115 to 200 s here, depending on the draw, so they have no limit.
-		"a few fast uplinks": {slices: 300, donors: 24, oneS: 108,
+		"a few fast uplinks": {slices: 300, donors: 24, oneS: 108, threeS: 135,
 			links: "{share: 0.8, down: 300, up: 15, delay_ms: 15}, {share: 0.2, down: 500, up: 500, delay_ms: 8}"},
 		"slow downlinks": {slices: 120, donors: 30, links: "{down: 25, up: 25, delay_ms: 8}", oneS: 125, threeS: 150},
 	} {
