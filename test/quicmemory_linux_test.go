@@ -33,7 +33,7 @@ import (
 // These tests hold real processes to SECURITY.md's figures for QUIC, with no allowance for garbage. The processes collect
 // garbage very often, and log what is left each time.
 
-var collection = regexp.MustCompile(`->(\d+) MB, \d+ MB goal, (\d+) MB stacks`)
+var collection = regexp.MustCompile(`(\d+)->\d+->(\d+) MB, \d+ MB goal, (\d+) MB stacks`)
 
 // newWeighedSwarm returns a swarm and a volunteer's machine, on which heldBytes works.
 func newWeighedSwarm(t *testing.T) (*swarm, *machine) {
@@ -53,9 +53,12 @@ func newWeighedSwarm(t *testing.T) (*swarm, *machine) {
 func (d *daemon) heldBytes(attack func()) (grown int) {
 	weighings := func() (bytes []int) {
 		for _, match := range collection.FindAllStringSubmatch(d.stderr.String(), -1) {
-			heap, _ := strconv.Atoi(match[1])
-			stacks, _ := strconv.Atoi(match[2])
-			bytes = append(bytes, (heap+stacks)<<20)
+			heapAtStart, _ := strconv.Atoi(match[1])
+			marked, _ := strconv.Atoi(match[2])
+			stacks, _ := strconv.Atoi(match[3])
+			// A collection marks all that is allocated while it runs, garbage too, which is megabytes on a busy machine.
+			// No more can have been live at its start than the whole heap.
+			bytes = append(bytes, (min(heapAtStart, marked)+stacks)<<20)
 		}
 		return bytes
 	}
