@@ -44,6 +44,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A donor judges anchors by the newest catalogue that it has. If it and all of its trackers are cut off from a revocation, it still takes that donor's proof.
 - One donor fills at 170 slices a second on loopback, whatever their size (seen).
 - In one storm on an overloaded machine, the last repair took 30.5 s against a bound of 30, in three waves of displacing retired copies (seen).
+- Where nobody is trusted, [a repair can strand the last room](bugs/untrusted-surplus-blocks-repair.md) (seen). That did not show in 100 swarms of placement alone. Donors offer the room of retired copies that no anchor can prove, so the tracker may plan with room that is not there.
+- A donor whose download fell to 20 kB/s delayed a small web model's three copies to 68, 124 and 126 s, against 64 s before [first copies had one window](off-the-seed.md) (seen). One donor's share has been capped since, and that was not timed. A seed that chats keep busy should have the same tail.
+- With 200 donors on four full cores, a 300 Mbit/s seed fell to between 5 and 50 Mbit/s (seen). That may be only the lack of CPU; `go run ./lab/launch -donors 200 -seed-mbit 300 -slices 200` on 16 quiet cores would tell.
 
 ## A volunteer's disk
 
@@ -112,6 +115,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - `share` waits out the hub's limit silently while it looks a name up (`publish` says so).
 - A tracker that lacks many manifests asks for one every 500 ms. With 49 missing, the first chat took 19 s (seen).
 - Behind `HTTP_PROXY`, a plain HTTP origin is asked for by IP address. A proxy that takes the host from the request line, as HTTP says it must, then misses a name-based site, and the error is a 404 that does not name the proxy (seen with a stand-in).
+- Outbidding has been measured only on a fifth of `launch-night`. Run the whole with `schedule.OutbidS=1000` too, and remove the rule if that wins ([going-rate](going-rate.md)).
+- With CUBIC and 3.3% loss, a connection that tried [a lane](fast-links.md) and went back to QUIC was 16 to 20% slower than one that never tried (seen).
 
 ## The operator's commands
 
