@@ -32,6 +32,8 @@ type donation struct {
 	closeNodes context.CancelFunc
 	// nextSize is the size with which the process is to run next, or is empty.
 	nextSize string
+	// saved has the settings that were saved when nextSize was set.
+	saved map[string]string
 }
 
 // runVolunteer calls run, and then runs a donor for as often as the owner asks for one.
@@ -41,7 +43,7 @@ func runVolunteer(ctx context.Context, env *environment, run func(context.Contex
 		env.donation = d
 		err := run(ctx, env)
 		d.mu.Lock()
-		size, served := d.nextSize, d.closeNodes != nil
+		size, saved, served := d.nextSize, d.saved, d.closeNodes != nil
 		d.mu.Unlock()
 		switch {
 		case ctx.Err() != nil:
@@ -58,6 +60,10 @@ func runVolunteer(ctx context.Context, env *environment, run func(context.Contex
 		}
 		if err := env.cmd.Flags().Set("disk", size); err != nil {
 			return err
+		}
+		// These were applied as they were saved. Reading them again would undo what kestrel donate has asked for since.
+		for _, name := range volunteer.LiveSettings() {
+			env.savedAtStart[name] = saved[name]
 		}
 		env.diskIsDefault = false
 		node.CancelLeaving(env.dir.Node(wire.Donor))
@@ -105,7 +111,7 @@ func (d *donation) start(size string, save bool) error {
 			return err
 		}
 	}
-	d.nextSize = size
+	d.nextSize, d.saved = size, d.env.savedSettings()
 	d.closeNodes()
 	return nil
 }
@@ -149,8 +155,7 @@ func donateThroughServe(ctx context.Context, env *environment) (asked bool, _ er
 	}
 	// A service must fail, so that it is started again once the folder is free.
 	_, hasService := installedService(env, "donate")
-	needsRestart := slices.ContainsFunc(env.typedSettings, func(name string) bool { return !slices.Contains(volunteer.LiveSettings(), name) })
-	if status.Command != "serve" || status.Settings["join"] != env.join || hasService || env.defaultsPath != "" || needsRestart {
+	if status.Command != "serve" || hasService || !canTakeTerms(env, status.Settings) {
 		return false, nil
 	}
 	given := settings.Given(env.cmd.Flags())
@@ -167,6 +172,23 @@ func donateThroughServe(ctx context.Context, env *environment) (asked bool, _ er
 	}
 	env.note("The `kestrel serve` that is running on this data folder now donates %s too, for as long as it runs. Next time, run this command in its place.", env.node.limits.Disk)
 	return true, nil
+}
+
+// canTakeTerms reports whether a process with the settings theirs can donate as this command was told to, by flags, variables
+// and files. Of those, it is passed only the size, and flags that apply at once.
+func canTakeTerms(env *environment, theirs map[string]string) bool {
+	mine := settings.Given(env.cmd.Flags())
+	for name := range env.given {
+		switch {
+		case slices.Contains(env.typedSettings, name):
+			if !slices.Contains(volunteer.LiveSettings(), name) {
+				return false
+			}
+		case name != "data" && name != "verbose" && name != "disk" && mine[name] != theirs[name]:
+			return false
+		}
+	}
+	return mine["join"] == theirs["join"] && mine["config"] == theirs["config"] && env.defaultsPath == ""
 }
 
 // awaitDonor waits up to a minute for the process that has the data folder to answer as a donor.
