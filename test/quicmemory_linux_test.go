@@ -14,10 +14,12 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net"
+	"net/http"
 	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -49,26 +51,50 @@ func newWeighedSwarm(t *testing.T) (*swarm, *machine) {
 	return s, volunteer
 }
 
+// A weighing is what one collection says of the heap and stacks. Marked includes all that was allocated while it ran, garbage
+// too, which is megabytes on a busy machine. Live is the most that can have been live at its start.
+type weighing struct{ live, marked int }
+
+func (d *daemon) weighings() (all []weighing) {
+	for _, match := range collection.FindAllStringSubmatch(d.stderr.String(), -1) {
+		heapAtStart, _ := strconv.Atoi(match[1])
+		marked, _ := strconv.Atoi(match[2])
+		stacks, _ := strconv.Atoi(match[3])
+		all = append(all, weighing{live: (min(heapAtStart, marked) + stacks) << 20, marked: (marked + stacks) << 20})
+	}
+	return all
+}
+
 // heldBytes runs an attack, and returns the most by which the daemon's live heap and stacks have grown meanwhile, to within 2 MiB.
 func (d *daemon) heldBytes(attack func()) (grown int) {
-	weighings := func() (bytes []int) {
-		for _, match := range collection.FindAllStringSubmatch(d.stderr.String(), -1) {
-			heapAtStart, _ := strconv.Atoi(match[1])
-			marked, _ := strconv.Atoi(match[2])
-			stacks, _ := strconv.Atoi(match[3])
-			// A collection marks all that is allocated while it runs, garbage too, which is megabytes on a busy machine.
-			// No more can have been live at its start than the whole heap.
-			bytes = append(bytes, (min(heapAtStart, marked)+stacks)<<20)
-		}
-		return bytes
-	}
-	before := weighings()
+	before := d.weighings()
 	attack()
-	after := weighings()
+	after := d.weighings()
 	if len(before) == 0 || len(after) == len(before) {
 		d.t.Fatal("the process has logged no garbage collections")
 	}
-	return slices.Max(after[len(before):]) - before[len(before)-1]
+	most := 0
+	for _, w := range after[len(before):] {
+		most = max(most, w.live)
+	}
+	// What is allocated during a collection, and kept, shows in the next one, so the last needs another.
+	if last := after[len(after)-1]; last.marked > most {
+		d.collectAgain(len(after))
+		most = max(most, min(last.marked, d.weighings()[len(after)].marked))
+	}
+	return most - before[len(before)-1].live
+}
+
+// collectAgain has the daemon's page make garbage, until it has logged more collections than those given.
+func (d *daemon) collectAgain(collections int) {
+	for deadline := time.Now().Add(hang); len(d.weighings()) == collections; {
+		if time.Now().After(deadline) {
+			d.t.Fatal("the process has logged no further garbage collection")
+		}
+		response, err := http.Get(d.URL + "/?" + strings.Repeat("x", 16<<10))
+		check(d.t, err)
+		response.Body.Close()
+	}
 }
 
 func (d *daemon) udpAddr() *net.UDPAddr { return &net.UDPAddr{IP: net.ParseIP(d.on.ip), Port: d.Port} }
