@@ -285,7 +285,7 @@ func (c *Client) collectManifests(ctx context.Context) {
 		changed := c.cfg.Metadata.Changed()
 		missing := c.cfg.Metadata.Missing()
 		for _, entry := range missing {
-			if advisers := c.advisers(entry.ID()); len(advisers) > 0 {
+			if advisers := c.advisers(entry.ID()); len(advisers) > 0 && !c.cfg.Trackers.AwaitsTransfer() {
 				advisers[rand.IntN(len(advisers))].fetchManifest(ctx, entry.Name)
 			}
 		}
