@@ -152,6 +152,7 @@ These pages are in `archive/`. They are logs of runs, or describe code that is g
 
 ### Logs of runs, and tables of targets
 
+- [flat-routing-in-the-lab](archive/flat-routing-in-the-lab.md): The first changes for flat routing, old against new in the lab.
 - [third-round-runs](archive/third-round-runs.md): Every lab run behind the third round's bars for p99 excess.
 - [second-round-bars](archive/second-round-bars.md): Every target of the second round, beside its figure.
 - [faults-and-separate-machines](archive/faults-and-separate-machines.md): What random faults, and separate machines, found.
