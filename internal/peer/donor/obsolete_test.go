@@ -197,6 +197,11 @@ func TestOneRoundOfLeavingFindsAnyHolderOfAWithdrawnModel(t *testing.T) {
 	leaver, emptied, away := donors[0], donors[1], donors[2]
 	s.Publish("m", 5)
 	s.AwaitRest(s.Trackers[0], 3, 1)
+	// A donor that returns without its voucher is on probation, which it cannot pass while no model is listed.
+	s.Await("the donor that is to go has saved its voucher", func() bool {
+		_, err := os.Stat(filepath.Join(away.Dir, "voucher"))
+		return err == nil
+	})
 	away.Stop()
 	s.AwaitRest(s.Trackers[0], 2, 1)
 	withdraw(t, s, leaver, "m")
