@@ -7,6 +7,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 - `make check` fails seed 270331 at 06ceb93a. For 75 s after every tracker had been paused, the first counted too few copies, and had one donor on probation and no order out (seen). That donor may have been given no trial.
 - It also fails seed 270334. A `leave` kept 18 files, and called 17 of them retired (seen). The other may be in quarantine.
+- `TestOneRoundOfLeavingFindsAnyHolderOfAWithdrawnModel` hangs about once in 60 runs at its last `AwaitRest`, where one failure showed a donor on probation (seen). Waiting for the voucher did not end that. The donor may forfeit it by an audit that its stop cuts off.
 - If a drive goes while an heir is still fetching, `leave` has not ended after 300 s (seen).
 - One file whose sync keeps failing should keep its donor from counting.
 - A drive with another donor's slices that is mounted after the start is not checked.
