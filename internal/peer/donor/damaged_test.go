@@ -82,3 +82,20 @@ func TestADiscardFreesARetiredVersionsDamagedFiles(t *testing.T) {
 		t.Errorf("it keeps %d damaged files, and %d of %d sound ones whose room nobody needs", damaged, sound, m.Len()-1)
 	}
 }
+
+func TestALeaverAccountsForTheDamagedFilesThatItKeeps(t *testing.T) {
+	t.Parallel()
+	s, m, donors := untrusted(t, 1)
+	d := donors[0]
+	withdraw(t, s, d, "m")
+	quarantine(t, d.Store, m.Slice(3))
+	d.Donor.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
+	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now()) })
+	if withdrawn, _ := d.Donor.RetiredKept(); withdrawn != m.Len() {
+		t.Errorf("it keeps %d files, and calls %d withdrawn", m.Len(), withdrawn)
+	}
+	d.Metadata.Forget(m.ID())
+	if orphans := d.Donor.OrphansKept(); orphans != m.Len() {
+		t.Errorf("without the manifest it keeps %d files, and calls %d orphans", m.Len(), orphans)
+	}
+}

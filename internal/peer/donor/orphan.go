@@ -53,14 +53,18 @@ func (d *Donor) noteOrphans(stored []manifest.Hash) {
 // orphanSample returns the sample by which witnesses are asked for an orphan. It returns false for any other slice, and while a
 // listed model, which the donor has yet to hear of, may have this one.
 func (d *Donor) orphanSample(hash manifest.Hash) (audit.Sample, bool) {
-	swept := d.sweptVersion.Load()
-	knowsListed := swept > 0 && swept == d.cfg.Metadata.Catalog().Version && len(d.cfg.Metadata.Missing()) == 0
-	if !knowsListed || !d.orphaned(hash) {
+	if !d.knowsListed() || !d.orphaned(hash) {
 		return audit.Sample{}, false
 	}
 	slice, stored := d.cfg.Store.Find(hash)
 	// The reference is to no model, so a tracker answers with guesses. Its index only tells the samples apart.
 	return audit.Sample{Ref: manifest.Ref{Index: binary.BigEndian.Uint32(hash[:])}, Slice: slice}, stored
+}
+
+// knowsListed reports whether the donor has the manifest of every model in the newest catalogue.
+func (d *Donor) knowsListed() bool {
+	swept := d.sweptVersion.Load()
+	return swept > 0 && swept == d.cfg.Metadata.Catalog().Version && len(d.cfg.Metadata.Missing()) == 0
 }
 
 // findForWitness returns a slice that another donor has asked for by its hash. What was donated only to another swarm is no copy
@@ -70,10 +74,10 @@ func (d *Donor) findForWitness(hash manifest.Hash) (manifest.Slice, bool) {
 	return slice, stored && (d.ours(hash) || d.orphaned(hash))
 }
 
-// OrphansKept counts the slices that no manifest on this machine has.
+// OrphansKept counts the slices, sound or damaged, that no manifest on this machine has.
 func (d *Donor) OrphansKept() (n int) {
-	for _, hash := range d.cfg.Store.List() {
-		if _, ok := d.orphanSample(hash); ok {
+	for _, hash := range d.cfg.Store.ListWithQuarantined() {
+		if d.knowsListed() && d.orphaned(hash) {
 			n++
 		}
 	}

@@ -108,10 +108,10 @@ func (d *Donor) withdrawn(id manifest.ModelID) bool {
 	})
 }
 
-// RetiredKept counts the slices that belong only to retired versions, and that Vacate has kept for want of an anchor. One
+// RetiredKept counts the slices, sound or damaged, that belong only to retired versions, and that Vacate has kept for want of an anchor. One
 // that a withdrawn model has counts as withdrawn, even if a replaced version has it too.
 func (d *Donor) RetiredKept() (withdrawn, replaced int) {
-	for _, hash := range d.cfg.Store.List() {
+	for _, hash := range d.cfg.Store.ListWithQuarantined() {
 		switch refs := d.guardedRefs(hash); {
 		case len(refs) == 0 || !d.retired(hash) || d.HandedOn(hash):
 		case slices.ContainsFunc(refs, func(ref manifest.Ref) bool { return d.withdrawn(ref.Model) }):
