@@ -42,6 +42,8 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 			inv.count++
 			s.addHolder(p)
 			x.finish(p, s, now)
+		} else if p.probation { // A donor with no room is tried on a slice that it has.
+			x.finish(p, s, now)
 		}
 	}
 	for s := range m.each(news.Dropped) {

@@ -100,6 +100,8 @@ type round struct {
 	surplus surplus
 	// affordable is how many copies of every slice the donors' disks have room for.
 	affordable int
+	// largestBytes is the size of the largest slice. It is known once trialSlices has run.
+	largestBytes int64
 	// tight means that nothing may be evicted, and that the donors' disks are nearly full.
 	tight  bool
 	window window

@@ -143,7 +143,10 @@ func (r *round) rescueNew() {
 
 // rescueTrials gives new donors a missing copy as their trial. Until they have had one, no repair can go to them.
 func (r *round) rescueTrials() {
-	candidates := r.awaitingTrial(func(p *index.Peer) bool { return !p.Following && (p.Enrolled() || !r.x.Enrols()) })
+	candidates := r.awaitingTrial(func(p *index.Peer) bool {
+		mayCount := p.Enrolled() || !r.x.Enrols()
+		return !p.Following && mayCount && p.FreeBytes > 0
+	})
 	var short []*index.Slice
 	if len(candidates) > 0 {
 		short = r.short()

@@ -11,6 +11,8 @@ import (
 
 // A trial is an order given to a donor on probation, one at a time, to test it. The rest of the plan does not count on trials, so
 // a donor that never finishes its trial delays nobody for long. One that needs an origin takes a place in that origin's window.
+//
+// A tracker sees only that the donor answers the order, and then passes audits. So a donor with no room is ordered a slice that it has.
 const (
 	// costlyTrials is how many test orders for new donors one round of planning may give, if the slice must come
 	// from holders that are busy with other copies.
@@ -37,10 +39,22 @@ func (r *round) orderTrials() {
 			r.waiting = true
 		case r.tryOn(p, &sources[atBusyHolders]):
 			allowed--
-		default:
-			r.tryOn(p, &sources[atWebServers])
+		case r.tryOn(p, &sources[atWebServers]):
+		case p.FreeBytes-p.ObsoleteBytes < r.largestBytes:
+			r.tryOnHeld(p)
 		}
 	}
+}
+
+// tryOnHeld orders p, a donor on probation, to keep one of its own slices.
+func (r *round) tryOnHeld(p *index.Peer) {
+	held := slices.DeleteFunc(slices.Collect(p.Holdings()), func(s *index.Slice) bool { return p.Task(s) != nil })
+	if len(held) == 0 {
+		return
+	}
+	task := index.Task{Donor: p, Slice: held[r.rng.IntN(len(held))], Class: wire.ClassExtra, Trial: true}
+	r.x.Begin(task, r.now)
+	r.orders = append(r.orders, Order{Task: task})
 }
 
 // awaitingTrial returns the donors that can be given a trial order now, among those that heed it. Their order is random,
@@ -56,7 +70,7 @@ func (r *round) awaitingTrial(heeds func(*index.Peer) bool) []*index.Peer {
 		case !onTrial:
 		case mustWait:
 			r.waiting = true
-		case p.FreeBytes > 0 && p.Claims() < r.catalog.slices:
+		case (p.FreeBytes > 0 || p.Claims() > 0) && p.Claims() < r.catalog.slices:
 			candidates = append(candidates, p)
 			names[p.Network]++
 		}
@@ -90,6 +104,7 @@ func (r *round) trialSlices(n int) (sources [trialSources][]*index.Slice) {
 		start := r.rng.IntN(max(len(m.Slices), 1))
 		for i := range m.Slices {
 			s := &m.Slices[(start+i)%len(m.Slices)]
+			r.largestBytes = max(r.largestBytes, s.Bytes())
 			underWay := r.underWay(s) + s.Trials()
 			source, ok := r.trialSource(s, underWay)
 			if !ok {

@@ -82,3 +82,28 @@ func TestNewcomerGetsOneTrialAndIsNoWitness(t *testing.T) {
 		}
 	}
 }
+
+func TestANewcomerWithNoEmptyRoomIsTriedOnASliceThatItHas(t *testing.T) {
+	for name, retiredBytes := range map[string]int64{"full": 0, "full of a retired model": 5 * sliceBytes} {
+		w := newWorld(t, 1)
+		w.donors(3, 40, dialable)
+		m := w.publish(20)
+		w.settle()
+		p := w.newcomers(1, 10, 1)[0]
+		w.tell(p, wire.News{Model: m.Name, Held: m.All()[:5]})
+		vitals := p.Vitals
+		vitals.FreeBytes = retiredBytes
+		vitals.ObsoleteBytes = retiredBytes
+		w.Report(p, &wire.Report{Vitals: vitals}, w.now)
+
+		orders := w.plan()
+		if len(orders) != 1 || !orders[0].Trial || !p.Holds(orders[0].Slice) || p.Delivered() {
+			t.Fatalf("%s: its orders are %+v", name, orders)
+		}
+		answer := wire.News{Model: m.Name, Held: []uint32{orders[0].Slice.Ref().Index}}
+		w.Report(p, &wire.Report{Vitals: vitals, News: []wire.News{answer}}, w.now)
+		if !p.Delivered() {
+			t.Errorf("%s: its answer did not end the trial", name)
+		}
+	}
+}
