@@ -9,7 +9,7 @@ Twelve that passed each challenge on to a real holder were named as witnesses, a
 
 **What we built.** A donor begins on probation. It is a source for chats and may help in a rush, but its copies do not count, its tasks hold back no
 order, and it is never named as a witness. The tracker gives it one *trial* order. When it has reported that slice and passed two audits it is established, and the tracker
-signs a *voucher* for it. The donor saves the voucher and shows it to every tracker. A donor that cannot be given a trial, because its disk is full or it has every
+signs a *voucher* for it. The donor saves the voucher and shows it to every tracker. A donor that cannot be given a trial, because it has every
 slice, is established by passing every audit for ten minutes on one connection.
 
 A record with anything against the peer now survives a redial, and hanging up during an audit counts as no answer. A suspect that drops all its claims is
@@ -24,7 +24,7 @@ Only the tracker that donors follow gives orders, and no tracker keeps anything 
 | each tracker saves its own list | The other trackers never order anything, so they would count no copy until they took over. A wiped tracker would be as blind. |
 | believe a donor that says that another tracker ordered its copy | The attackers said just that. |
 | believe those that are there while the tracker catches up | Anyone who stays connected is there at the next restart. |
-| audits alone, for long enough | Every restart would show an empty swarm for that long. It remains as the way in for full donors. |
+| audits alone, for long enough | Every restart would show an empty swarm for that long. It remains as the way in for a donor that has every slice. |
 | **a signed voucher that the donor carries** | Trackers still keep nothing and never talk to each other. It costs 96 bytes in a Hello and one signature check. |
 
 ## Trials
@@ -32,6 +32,24 @@ Only the tracker that donors follow gives orders, and no tracker keeps anything 
 In a new swarm everyone is on probation, so trials must not wait for each other: with a shared window, eight idle identities would stop the swarm from ever starting.
 Instead each donor has one trial at a time, for the neediest slice that a volunteer is free to send. Trials that must come from the seed or from busy holders are limited to
 eight a second, and drawn by network, so 250 names on one network have the chance of one. `TestNewSwarmFillsBesideNewcomersThatSitOnTheirTrials` covers that.
+
+### A donor with no room
+
+A full donor used to get no trial, and waited the ten minutes. We took that for rare, since such a donor has a voucher. Then the checker's seed 270331 failed: a donor with at least 130 slices stayed on probation with no order out.
+The storm's rot spoils one file in three, the voucher included. Rotten slices used to be deleted, which made room for a trial. They now stay in quarantine, and where nobody is trusted the rest of a disk fills with retired versions.
+The storm's logs were not kept, so that is inferred. `TestAFullDonorWhoseVoucherIsDamagedCountsAgainAndDeletesNothing` shows the same state. We first blamed the new limits on a launch's trials, which leave other models' slices free for one.
+
+| option | why not, or why |
+|---|---|
+| trackers remember whom they have established | They restart too. |
+| the trial takes a retired version's room | It would cost a copy and need an anchor, and a disk that is full of listed slices would still wait. |
+| establish a full donor by a few quick audits | Claims alone would then count again. |
+| **order a slice that the donor already has** | A tracker never sees the fetch, only the answer and the audits. So a liar must do just what it had to before. |
+
+### A donor that stops during an audit
+
+A node closes its store a moment before its host. An audit that came in that moment was answered with "I lack it", which made the donor a suspect. If it came back with nothing listed to claim, its voucher was void.
+That hung one test in 7 of 180 runs on an overloaded core, and the tracker's log had just seven such answers. A node that is stopping now says that it is busy, which counts like hanging up.
 
 ## Measured
 

@@ -47,7 +47,7 @@ const scanBytes = 1 << 20
 type Node struct {
 	// Keeper reports whether it is a donor that intends to keep its slices.
 	Keeper func() bool
-	// Checking reports whether it is a donor that has not yet verified what it found on its disk.
+	// Checking reports whether it is a donor that has not yet verified what it found on its disk, or a node that is stopping.
 	Checking func() bool
 	// Deleting reports whether it may be about to delete a slice.
 	Deleting func(manifest.Hash) bool
@@ -117,8 +117,8 @@ func (p *prover) serve(conn network.Conn) {
 // prove, it ends with a refusal.
 func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.Message) {
 	fromTracker := slices.ContainsFunc(p.meta.Trackers(), func(t wire.Peer) bool { return t.ID == from.Remote() })
-	// A donor that is still checking its disk has promised nothing yet, so a tracker must not count a missing slice as a failed audit.
-	unvouched := fromTracker && p.node.Checking()
+	// A donor that is checking its disk, or is stopping, promises nothing, so a tracker must not count a missing slice as a failed audit.
+	unvouched := func() bool { return fromTracker && p.node.Checking() }
 	for _, spot := range c.Spots {
 		if !fromTracker && !p.samples.Allow(from.Subnet()) {
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})
@@ -132,11 +132,11 @@ func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.M
 		}
 		// A donor of protocol version 8 or older asks for a keeper, but not for the whole slice, before it deletes a copy.
 		if !ok || (c.Keeper && !p.keeps(c, slice)) {
-			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched})
+			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched()})
 		}
 		made, err := p.prove(slice, spot.Offset)
 		if err != nil {
-			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched})
+			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched()})
 		}
 		messages = append(messages, made.messages(slice, spot)...)
 	}

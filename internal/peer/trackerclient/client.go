@@ -166,8 +166,10 @@ func (c *Client) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer c.holdings.Watch(c.noteEvent)()
+	// A node that is stopping may close its store while its host still answers audits.
+	unready := func() bool { return c.checking() || ctx.Err() != nil }
 	audit.Serve(c.host, c.metadata, c.holdings, audit.Node{
-		Keeper: c.keeper, Checking: c.checking, Deleting: c.isDeleting, Dropped: c.droppedLately, Find: c.findSlice,
+		Keeper: c.keeper, Checking: unready, Deleting: c.isDeleting, Dropped: c.droppedLately, Find: c.findSlice,
 		Served: c.served, Upload: c.upload,
 	})
 	running.Go(func() {
