@@ -196,7 +196,7 @@ func handOver(ctx context.Context, env *environment, invite catalog.Invite, term
 
 	stop := progress.NewLine(env.stderr).Keep(ctx, func(context.Context) string {
 		sentBytes, _ := leaver.Traffic()
-		usedBytes, _ := leaver.Store().Usage()
+		usedBytes, _ := leaver.Store().Room.Usage()
 		return fmt.Sprintf("Passing copies to other donors: %s sent, %s still here", units.Bytes(sentBytes), units.Bytes(usedBytes))
 	})
 	err = leaver.Leave(ctx, env.node.patience, terms)

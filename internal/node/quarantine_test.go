@@ -25,7 +25,7 @@ func startWithDamagedFile(t *testing.T, s *nodetest.Swarm, stopped func(dir stri
 	}
 	stopped(cfg.DataDir)
 	d = s.StartDonor(cfg)
-	s.Await("it to find the damage", func() bool { return len(d.Store().Quarantined()) > 0 })
+	s.Await("it to find the damage", func() bool { return len(d.Store().Quarantine.List()) > 0 })
 	return d, file
 }
 
@@ -52,7 +52,7 @@ func TestADonorThatMayNotFetchDeletesADamagedFileOnAnAnchorsProof(t *testing.T) 
 		os.WriteFile(filepath.Join(dir, "slices-on-own-drive"), nil, 0o600) // A donor that misses its drive fetches nothing.
 	})
 	s.Seed.SetPaused("")
-	s.Await("the file to go", func() bool { return len(d.Store().Quarantined()) == 0 })
+	s.Await("the file to go", func() bool { return len(d.Store().Quarantine.List()) == 0 })
 	if err := file.Verify(); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("the file gives %v", err)
 	}

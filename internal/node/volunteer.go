@@ -40,7 +40,7 @@ func startVolunteer(n *Node) (*Volunteer, error) {
 		return nil, err
 	}
 	n.own(slices)
-	n.tasks.Go(func() { slices.Recover(n.ctx) })
+	n.tasks.Go(func() { slices.Quarantine.Recover(n.ctx) })
 	v := &Volunteer{Peer: startPeer(n, slices, slices), store: slices}
 	v.inventory = inventory.New(inventory.Config{
 		Metadata: n.metadata, Store: slices, Trackers: v.trackers, Paused: v.Paused,
@@ -54,7 +54,7 @@ func asCache(opts store.Options, dataDir string) store.Options {
 	opts.Evict = true
 	opts.OrderFile = filepath.Join(dataDir, lastUsedFile)
 	opts.CheckCap = func(s *store.Store, capBytes int64) error {
-		return chatter.CheckCache(dataDir, s.Dir(), capBytes, s.Imported)
+		return chatter.CheckCache(dataDir, s.Dir(), capBytes, s.Imports.Imported)
 	}
 	return opts
 }
@@ -84,7 +84,7 @@ func TrimCache(dataDir, donorDir string, capBytes int64) error {
 	if err != nil {
 		return err
 	}
-	cache.Trim()
+	cache.Cache.Trim()
 	return cache.Close()
 }
 
@@ -111,11 +111,11 @@ type Limits struct {
 // SetLimits applies new limits. The rates change at once. A node that is over its new disk cap deletes slices within a
 // minute, but keeps those that a chat is using, and a donor keeps the swarm's last copies.
 func (v *Volunteer) SetLimits(l Limits) {
-	_, oldCap := v.store.Usage()
-	v.store.SetLimits(l.DiskBytes, l.HeadroomBytes)
+	_, oldCap := v.store.Room.Usage()
+	v.store.Room.SetLimits(l.DiskBytes, l.HeadroomBytes)
 	// A donor trims its own store, once it knows that the slices are still obsolete.
-	if _, newCap := v.store.Usage(); newCap < oldCap && v.role != wire.Donor {
-		v.store.Trim()
+	if _, newCap := v.store.Room.Usage(); newCap < oldCap && v.role != wire.Donor {
+		v.store.Cache.Trim()
 	}
 	setRate(v.up, l.UpBytesPerS)
 	v.down.Set(l.DownBytesPerS)

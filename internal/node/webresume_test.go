@@ -129,7 +129,7 @@ func TestAStoppedDownloadFromTheWebResumes(t *testing.T) {
 			if test.restarts {
 				must(chatter.Close())
 			} else {
-				s.Await("the chunks are saved", func() bool { return len(chatter.Store().Unverified(slice))*chunkBytes >= arrivedBytes })
+				s.Await("the chunks are saved", func() bool { return len(chatter.Store().Unverified.Read(slice))*chunkBytes >= arrivedBytes })
 			}
 
 			// The server would stall again before it had sent the whole slice.

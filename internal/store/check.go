@@ -12,17 +12,25 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
+// A Checker looks for damage to a store's files.
+type Checker struct {
+	store *Store
+	// rot is the channel that Rot returns.
+	rot chan struct{}
+}
+
 // Check reads every durable slice, drops the damaged ones, and syncs those that it has not written itself.
 // It returns only after every function
 // given to Watch has been told of those drops, so a donor calls it before reporting what an old
 // disk holds. An error means that ctx ended, or that some slice could not be read for a temporary
 // reason, such as too many open files.
-func (s *Store) Check(ctx context.Context) error {
+func (c *Checker) Check(ctx context.Context) error {
+	s := c.store
 	// Clear the signal on the Rot channel at the end, so that damage found by this check does not
 	// trigger another check.
 	defer func() {
 		select {
-		case <-s.rot:
+		case <-c.rot:
 		default:
 		}
 	}()
@@ -36,14 +44,14 @@ func (s *Store) Check(ctx context.Context) error {
 		}
 	}
 	if first == nil {
-		first = s.syncFound(ctx)
+		first = s.found.syncAll(ctx)
 	}
 	return cmp.Or(s.watchers.awaitDelivery(ctx), first)
 }
 
 // Rot returns a channel that signals bit rot. It gets a value when a durable slice has been found
 // damaged since the last Check.
-func (s *Store) Rot() <-chan struct{} { return s.rot }
+func (c *Checker) Rot() <-chan struct{} { return c.rot }
 
 // scrubBytesPerS is the fastest that Scrub reads. In a large store, this limit makes one pass take
 // longer than the period asked for.
@@ -51,13 +59,14 @@ const scrubBytesPerS = 500_000
 
 // Scrub verifies every slice about once in each period, at an even pace, until ctx ends. Without
 // scrubbing, a damaged slice that nobody asks for would count as a good copy for ever.
-func (s *Store) Scrub(ctx context.Context, period time.Duration) {
+func (c *Checker) Scrub(ctx context.Context, period time.Duration) {
+	s := c.store
 	// Pace the pass as if the store held at least minSteps slices. A nearly empty store then
 	// finishes its pass early, and soon gets to the slices that have arrived meanwhile.
 	const minSteps = 100
 	for {
 		hashes := s.List()
-		usedBytes, _ := s.Usage()
+		usedBytes, _ := s.Room.Usage()
 		meanBytes := usedBytes / int64(max(len(hashes), 1))
 		pause := max(period/time.Duration(max(len(hashes), minSteps)), time.Duration(meanBytes)*(time.Second/scrubBytesPerS))
 		// Shuffle the slices. In a fixed order, a machine that never stays up for a whole period
@@ -110,7 +119,8 @@ func Inconclusive(err error) bool {
 
 // WatchFiles looks at the name and time of every slice's file once in each period, until ctx ends,
 // and verifies those that have gone, been written to or come back. That reads no weights from a sound disk.
-func (s *Store) WatchFiles(ctx context.Context, period time.Duration) {
+func (c *Checker) WatchFiles(ctx context.Context, period time.Duration) {
+	s := c.store
 	var last map[manifest.Hash]time.Time
 	for {
 		written := make(map[manifest.Hash]time.Time, len(last))
@@ -118,17 +128,17 @@ func (s *Store) WatchFiles(ctx context.Context, period time.Duration) {
 			at, err := s.Modified(hash)
 			before, seen := last[hash]
 			if !seen {
-				before = s.writtenAt(hash)
+				before = c.writtenAt(hash)
 			}
 			// The files that are there at the start are left to Check.
 			suspect := err != nil || (last != nil && !at.Equal(before))
-			if suspect && (Inconclusive(s.Verify(hash)) || s.syncStored(ctx, hash) != nil) {
+			if suspect && (Inconclusive(s.Verify(hash)) || s.found.syncStored(ctx, hash) != nil) {
 				at = before // The file is looked at again next time.
 			}
 			written[hash] = at
 		}
 		last = written
-		s.takeInStrays(ctx)
+		s.Quarantine.takeInStrays(ctx)
 		if !ctxtime.Sleep(ctx, period) {
 			return
 		}
@@ -136,7 +146,8 @@ func (s *Store) WatchFiles(ctx context.Context, period time.Duration) {
 }
 
 // writtenAt returns the time that a slice's file had when the store finished it, or zero if that is not known.
-func (s *Store) writtenAt(hash manifest.Hash) (written time.Time) {
+func (c *Checker) writtenAt(hash manifest.Hash) (written time.Time) {
+	s := c.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if e := s.index.entries[hash]; e != nil {
@@ -147,7 +158,8 @@ func (s *Store) writtenAt(hash manifest.Hash) (written time.Time) {
 
 // takeInStrays verifies the finished files that the index lacks, and adds the sound ones. They appear
 // when a disk that was unmounted for a while comes back.
-func (s *Store) takeInStrays(ctx context.Context) {
+func (q *Quarantine) takeInStrays(ctx context.Context) {
+	s := q.store
 	var strays []manifest.Hash
 	s.namesMu.Lock()
 	listing, _ := s.disk.List() // A folder that cannot be listed is tried again next time.
@@ -164,7 +176,7 @@ func (s *Store) takeInStrays(ctx context.Context) {
 	s.namesMu.Unlock()
 	for _, hash := range strays {
 		if ctx.Err() == nil {
-			s.reread(hash)
+			q.reread(hash)
 		}
 	}
 }

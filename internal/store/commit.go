@@ -93,7 +93,7 @@ func (c *committer) commit() (err error) {
 	}
 	fail := func(cause error, entries ...*entry) {
 		err = fmt.Errorf("saving a slice: %w", cause)
-		s.noteWriteError(cause)
+		s.Writes.noteError(cause)
 		for _, e := range entries {
 			s.discard(e, err)
 		}
@@ -103,7 +103,7 @@ func (c *committer) commit() (err error) {
 			fail(err, e)
 		}
 	}
-	endWrite := s.writes.begin()
+	endWrite := s.Writes.begin()
 	if err := s.disk.Sync(); err != nil {
 		fail(err, batch...)
 	}
@@ -116,7 +116,7 @@ func (c *committer) commit() (err error) {
 			if s.index.hasReplaced(e) {
 				s.index.setQuarantined(e.slice.Hash, nil)
 			}
-			s.writeFailure = writeFailure{}
+			s.Writes.failure = writeFailure{}
 			s.watchers.announce(Event{e.slice.Hash, Stored})
 		}
 	}
@@ -135,13 +135,13 @@ func (c *committer) syncAndRename(e *entry) error {
 	}
 	if e.renamed { // This is a hard link to the sibling's file, which may just have been copied there.
 		s.mu.Unlock()
-		defer s.writes.begin()()
-		return s.syncFile(e.slice)
+		defer s.Writes.begin()()
+		return s.found.syncFile(e.slice)
 	}
 	h := s.handles.borrowLocked(e)
 	s.mu.Unlock()
 	defer s.handles.release(h)
-	defer s.writes.begin()()
+	defer s.Writes.begin()()
 	err := s.handles.load(h)
 	var written time.Time
 	if err == nil {
@@ -160,7 +160,7 @@ func (c *committer) syncAndRename(e *entry) error {
 	if err == nil {
 		err = s.disk.Rename(fileName(e.slice, false), fileName(e.slice, true))
 	}
-	synced := s.versionOfFile(e.slice)
+	synced := s.found.versionOfFile(e.slice)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e.renamed = err == nil

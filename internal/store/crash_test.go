@@ -105,7 +105,7 @@ func TestFullDisk(t *testing.T) {
 					want(t, s.Sync(t.Context()), syscall.ENOSPC)
 					events(Event{x.Hash, Dropped})
 				}
-				if used, _ := s.Usage(); used != sampleBytes || len(d.names) != 1 {
+				if used, _ := s.Room.Usage(); used != sampleBytes || len(d.names) != 1 {
 					t.Errorf("%d bytes in %d files are left", used, len(d.names))
 				}
 				wantReadable(t, s, old)
@@ -140,7 +140,7 @@ func TestRunningOutOfDescriptorsLosesNothing(t *testing.T) {
 	d.fail("open", syscall.EMFILE)
 	_, err := s.Read(x.Slice, nil)
 	want(t, err, syscall.EMFILE)
-	want(t, s.Check(t.Context()), syscall.EMFILE)
+	want(t, s.Checker.Check(t.Context()), syscall.EMFILE)
 	d.intercept(nil)
 	wantReadable(t, s, x)
 }
@@ -164,7 +164,7 @@ func TestAFileThatCannotBeReadIsGivenUp(t *testing.T) {
 		d.fail("open", cause)
 		_, err := s.Read(x.Slice, nil)
 		want(t, err, ErrRotten)
-		want(t, s.Check(t.Context()), nil)
+		want(t, s.Checker.Check(t.Context()), nil)
 		if held := len(s.List()); held > 0 {
 			t.Errorf("%v: %d unreadable slices are still listed", cause, held)
 		}

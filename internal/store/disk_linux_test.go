@@ -10,7 +10,7 @@ func TestADiskThatReportsNoSizeIsNotFull(t *testing.T) {
 	d.free = free
 	s := openMem(t, d, Options{CapBytes: 2 * sampleBytes, HeadroomBytes: 1 << 30})
 	mustAdd(t, s, newSample(1))
-	if space := s.Space(); space.ShortBytes > 0 || space.LimitBytes != 2*sampleBytes {
+	if space := s.Room.Space(); space.ShortBytes > 0 || space.LimitBytes != 2*sampleBytes {
 		t.Errorf("its room is %+v", space)
 	}
 }

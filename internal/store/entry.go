@@ -91,7 +91,7 @@ func (s *Store) drop(choose func() []*entry) {
 			names = append(names, e.name())
 		}
 		s.index.remove(e)
-		if !s.linkLocked(e.slice.Hash) {
+		if !s.Imports.linkLocked(e.slice.Hash) {
 			s.watchers.announce(Event{e.slice.Hash, Dropped})
 		}
 		if h := e.handle; s.handles.retireLocked(h) {
@@ -124,7 +124,7 @@ func (s *Store) discard(e *entry, cause error) {
 	s.drop(func() []*entry {
 		switch {
 		case e.link != nil:
-			return s.failLinkLocked(e, cause)
+			return s.Imports.failLinkLocked(e, cause)
 		case e.durable && mayBeIntact, donated && s.index.hasReplaced(e):
 			e.quarantine = &quarantinedFile{slice: e.slice, takesRoom: donated && !errors.Is(cause, fs.ErrNotExist)}
 		}
@@ -149,9 +149,10 @@ func (s *Store) readsSoundAgain(e *entry) bool {
 // Remove deletes the store's own copy of a slice, even if the slice is unfinished, pinned or in quarantine.
 func (s *Store) Remove(h manifest.Hash) { s.RemoveIf(h, func() bool { return true }) }
 
-// Delete deletes slices, and forgets any imports of them. It returns how much disk space that has
+// Remove deletes slices, and forgets any imports of them. It returns how much disk space that has
 // freed. It deletes nothing if any of them is in use, and stops at a file that cannot be deleted.
-func (s *Store) Delete(hashes map[manifest.Hash]bool) (freedBytes int64, err error) {
+func (c *Cache) Remove(hashes map[manifest.Hash]bool) (freedBytes int64, err error) {
+	s := c.store
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	var own []*entry
@@ -172,7 +173,7 @@ func (s *Store) Delete(hashes map[manifest.Hash]bool) (freedBytes int64, err err
 		return 0, err
 	}
 	for _, e := range own {
-		bytes := s.FreeableBytes(e.slice.Hash)
+		bytes := s.Room.FreeableBytes(e.slice.Hash)
 		if err := s.disk.Remove(e.name()); err == nil {
 			freedBytes += bytes
 		} else if !errors.Is(err, fs.ErrNotExist) {
@@ -181,7 +182,7 @@ func (s *Store) Delete(hashes map[manifest.Hash]bool) (freedBytes int64, err err
 		s.drop(func() []*entry { return []*entry{e} })
 	}
 	// The lists of imports come last, since shortening one needs room on the disk.
-	return freedBytes, s.forgetImports(s.imports, hashes)
+	return freedBytes, s.Imports.forget(s.Imports.tables, hashes)
 }
 
 // RemoveIf is like Remove, but first calls safe, and reports what that returned. The call comes
@@ -193,7 +194,7 @@ func (s *Store) RemoveIf(h manifest.Hash, safe func() bool) (removed bool) {
 	removed = safe()
 	if removed {
 		s.drop(func() []*entry { return []*entry{s.index.entries[h]} })
-		s.removeQuarantined(h, func() bool { return true })
+		s.Quarantine.remove(h, func() bool { return true })
 	}
 	return removed
 }

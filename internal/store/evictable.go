@@ -11,7 +11,8 @@ import (
 // evictable yields the entries that may be dropped to make room, starting with the one to drop first. A pin does not protect the
 // copy of a slice that can also be read from an imported file. The caller must hold s.mu while it goes over the entries, but not
 // while it calls evictable.
-func (s *Store) evictable(alsoWhole bool) iter.Seq[*entry] {
+func (c *Cache) evictable(alsoWhole bool) iter.Seq[*entry] {
+	s := c.store
 	type step struct {
 		from state
 		// claimed is the highest rank of an entry's claims, or unclaimed.
@@ -39,10 +40,10 @@ func (s *Store) evictable(alsoWhole bool) iter.Seq[*entry] {
 			for el := order.Front(); el != nil; el = after(order, passed) {
 				e := el.Value.(*entry)
 				h := e.slice.Hash
-				pinned := x.pins[h] > 0 && !s.importedLocked(h)
+				pinned := x.pins[h] > 0 && !s.Imports.importedLocked(h)
 				protected := pinned || (step.from == filling && !e.optional)
 				if !protected && x.rank(h) == step.claimed {
-					if step.from == whole && !s.importedLocked(h) && dense.postpone(e) {
+					if step.from == whole && !s.Imports.importedLocked(h) && dense.postpone(e) {
 						continue
 					}
 					if !yield(e) {

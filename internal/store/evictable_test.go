@@ -75,9 +75,9 @@ func TestTheOrderInWhichModelsAreEvicted(t *testing.T) {
 				s := openMem(t, newMemDisk(), Options{Evict: true, Models: func() []*manifest.Manifest { return models }})
 				mustAdd(t, s, slices.Concat(c.stored...)...)
 				held := func(x sample) bool { return s.Has(x.Hash) }
-				for used, _ := s.Usage(); used > stepBytes; used, _ = s.Usage() {
-					s.SetLimits(used-stepBytes, 0)
-					s.Trim()
+				for used, _ := s.Room.Usage(); used > stepBytes; used, _ = s.Room.Usage() {
+					s.Room.SetLimits(used-stepBytes, 0)
+					s.Cache.Trim()
 					first := slices.IndexFunc(c.evicted, func(group []sample) bool { return slices.ContainsFunc(group, held) })
 					for _, x := range slices.Concat(c.evicted[first+1:]...) {
 						if first >= 0 && !held(x) {

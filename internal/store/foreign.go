@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,6 +23,13 @@ const syncsAtOnce = 16
 
 var errNotSynced = errors.New("the disk has not taken the file")
 
+// foundFiles syncs the finished files that the store may not have written itself.
+type foundFiles struct {
+	store *Store
+	// failedSyncs holds the hashes of the finished files whose last sync has failed.
+	failedSyncs sync.Map
+}
+
 // A fileVersion changes whenever a file is written or replaced, even by a program that gives it its old time back. It is zero
 // if the file cannot be looked at, or the system does not tell.
 type fileVersion struct {
@@ -29,13 +37,14 @@ type fileVersion struct {
 	bytes, changedNs int64
 }
 
-func (s *Store) versionOfFile(slice manifest.Slice) fileVersion {
-	return versionOf(FileOf(s.disk.Name(), slice).Path)
+func (ff *foundFiles) versionOfFile(slice manifest.Slice) fileVersion {
+	return versionOf(FileOf(ff.store.disk.Name(), slice).Path)
 }
 
 // syncIfChanged syncs the file of a durable slice, and its folder, unless it is the very file that was last synced. A proof
 // therefore waits for the disk only if somebody else has touched the file.
-func (s *Store) syncIfChanged(hash manifest.Hash) error {
+func (ff *foundFiles) syncIfChanged(hash manifest.Hash) error {
+	s := ff.store
 	s.mu.Lock()
 	e := s.index.entries[hash]
 	if e == nil || !e.durable {
@@ -47,10 +56,10 @@ func (s *Store) syncIfChanged(hash manifest.Hash) error {
 	if e.link != nil {
 		return s.handleError(e, e.link.table.syncer.sync(e.link.paths()))
 	}
-	if synced != (fileVersion{}) && synced == s.versionOfFile(e.slice) {
+	if synced != (fileVersion{}) && synced == ff.versionOfFile(e.slice) {
 		return nil
 	}
-	err := s.syncFile(e.slice)
+	err := ff.syncFile(e.slice)
 	if errors.Is(err, errNotSynced) {
 		return s.handleError(e, err)
 	} else if err != nil {
@@ -59,15 +68,16 @@ func (s *Store) syncIfChanged(hash manifest.Hash) error {
 	return s.disk.Sync()
 }
 
-// syncFound syncs the finished files that the store has not written since it was opened. They must have been verified.
-func (s *Store) syncFound(ctx context.Context) error {
-	found := slices.DeleteFunc(s.List(), func(h manifest.Hash) bool { return !s.writtenAt(h).IsZero() })
-	return s.syncStored(ctx, found...)
+// syncAll syncs the finished files that the store has not written since it was opened. They must have been verified.
+func (ff *foundFiles) syncAll(ctx context.Context) error {
+	found := slices.DeleteFunc(ff.store.List(), func(h manifest.Hash) bool { return !ff.store.Checker.writtenAt(h).IsZero() })
+	return ff.syncStored(ctx, found...)
 }
 
 // syncStored syncs the finished files that the store has for some verified slices, and then the folder. If the disk fails to take
 // a file, it drops the slice, and leaves the file for Recover.
-func (s *Store) syncStored(ctx context.Context, hashes ...manifest.Hash) error {
+func (ff *foundFiles) syncStored(ctx context.Context, hashes ...manifest.Hash) error {
+	s := ff.store
 	var syncing errgroup.Group
 	syncing.SetLimit(syncsAtOnce)
 	versions := make(map[*entry]fileVersion, len(hashes))
@@ -79,9 +89,9 @@ func (s *Store) syncStored(ctx context.Context, hashes ...manifest.Hash) error {
 		if !hasOwnFile || ctx.Err() != nil {
 			continue
 		}
-		versions[e] = s.versionOfFile(e.slice)
+		versions[e] = ff.versionOfFile(e.slice)
 		syncing.Go(func() error {
-			err := s.syncFile(e.slice)
+			err := ff.syncFile(e.slice)
 			if errors.Is(err, errNotSynced) {
 				s.discard(e, err)
 				return nil
@@ -104,8 +114,8 @@ func (s *Store) syncStored(ctx context.Context, hashes ...manifest.Hash) error {
 }
 
 // verifyAndSync returns nil if the file that has a slice's final name is sound, and would survive a power cut.
-func (s *Store) verifyAndSync(slice manifest.Slice) error {
-	f, err := s.disk.Open(fileName(slice, true), os.O_RDONLY)
+func (ff *foundFiles) verifyAndSync(slice manifest.Slice) error {
+	f, err := ff.store.disk.Open(fileName(slice, true), os.O_RDONLY)
 	if err != nil {
 		return err
 	}
@@ -113,17 +123,17 @@ func (s *Store) verifyAndSync(slice manifest.Slice) error {
 	if err := verifyFile(f, slice); err != nil {
 		return err
 	}
-	return errors.Join(s.syncFile(slice), s.disk.Sync())
+	return errors.Join(ff.syncFile(slice), ff.store.disk.Sync())
 }
 
 // syncFile syncs the file that has a slice's final name. It is no error if there is none, or if it cannot be written at all.
-func (s *Store) syncFile(slice manifest.Slice) error {
-	if _, failed := s.failedSyncs.Load(slice.Hash); failed {
-		if err := s.rewrite(slice); err != nil {
+func (ff *foundFiles) syncFile(slice manifest.Slice) error {
+	if _, failed := ff.failedSyncs.Load(slice.Hash); failed {
+		if err := ff.rewrite(slice); err != nil {
 			return fmt.Errorf("%w: %s", errNotSynced, err.Error())
 		}
 	}
-	f, err := s.disk.Open(fileName(slice, true), syncFlag())
+	f, err := ff.store.disk.Open(fileName(slice, true), syncFlag())
 	if isAny(err, fs.ErrNotExist, fs.ErrPermission) {
 		return nil
 	} else if err != nil {
@@ -131,18 +141,18 @@ func (s *Store) syncFile(slice manifest.Slice) error {
 	}
 	defer f.Close()
 	if err := f.Sync(); err != nil && !cannotSync(err) {
-		s.failedSyncs.Store(slice.Hash, true)
-		_ = s.rewrite(slice) // This is for the next process, which will not know of the failure.
+		ff.failedSyncs.Store(slice.Hash, true)
+		_ = ff.rewrite(slice) // This is for the next process, which will not know of the failure.
 		return fmt.Errorf("%w: %w", errNotSynced, err)
 	}
-	s.failedSyncs.Delete(slice.Hash)
+	ff.failedSyncs.Delete(slice.Hash)
 	return nil
 }
 
 // rewrite writes a finished file's bytes over themselves. The system reports a failed write only once, and does not try it again, so
 // without this the next sync would succeed and save nothing.
-func (s *Store) rewrite(slice manifest.Slice) error {
-	f, err := s.disk.Open(fileName(slice, true), os.O_RDWR)
+func (ff *foundFiles) rewrite(slice manifest.Slice) error {
+	f, err := ff.store.disk.Open(fileName(slice, true), os.O_RDWR)
 	if err != nil {
 		return err
 	}

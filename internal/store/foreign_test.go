@@ -25,14 +25,14 @@ func TestFilesThatWereCopiedInAreSyncedBeforeTheyAreReported(t *testing.T) {
 		d := newMemDisk()
 		copyUnsynced(t, d, x)
 		s := openMem(t, d, Options{})
-		want(t, s.Check(t.Context()), nil)
+		want(t, s.Checker.Check(t.Context()), nil)
 		wantReadable(t, openMem(t, d.crash(false, false), Options{}), x)
 	})
 	t.Run("while it runs", func(t *testing.T) {
 		d := newMemDisk()
 		s := openMem(t, d, Options{})
 		copyUnsynced(t, d, x)
-		s.takeInStrays(t.Context())
+		s.Quarantine.takeInStrays(t.Context())
 		wantReadable(t, s, x)
 		wantReadable(t, openMem(t, d.crash(false, false), Options{}), x)
 	})
@@ -41,7 +41,7 @@ func TestFilesThatWereCopiedInAreSyncedBeforeTheyAreReported(t *testing.T) {
 		copyUnsynced(t, d, x)
 		s := openMem(t, d, Options{})
 		d.fail("sync", syscall.EIO)
-		want(t, s.Check(t.Context()), nil)
+		want(t, s.Checker.Check(t.Context()), nil)
 		if s.Durable(x.Hash) {
 			t.Error("a file that could not be synced counts")
 		}
@@ -52,7 +52,7 @@ func TestFilesThatWereCopiedInAreSyncedBeforeTheyAreReported(t *testing.T) {
 			written = written || op == "write"
 			return nil
 		})
-		s.reread(x.Hash)
+		s.Quarantine.reread(x.Hash)
 		wantReadable(t, s, x)
 		if !written {
 			t.Error("it counts on a second sync alone")
@@ -74,7 +74,7 @@ func TestASoundFileIsNotDeletedForTheRottenOneThatItReplaced(t *testing.T) {
 	copyUnsynced(t, d, x)
 	_, err := s.ReadChunks(x.Slice, 0, x.Chunks(), nil)
 	want(t, err, ErrRotten)
-	s.reread(x.Hash)
+	s.Quarantine.reread(x.Hash)
 	wantReadable(t, s, x)
 }
 
@@ -109,7 +109,7 @@ func TestAFileThatIsTakenFromTheSiblingIsSynced(t *testing.T) {
 	s, err := open(syncCounter{folder, &syncs}, Options{SiblingDir: sibling})
 	want(t, err, nil)
 	defer s.Close()
-	s.Adopt(x.Slice, false)
+	s.Sibling.Adopt(x.Slice, false)
 	want(t, s.Sync(t.Context()), nil)
 	if !s.Durable(x.Hash) || syncs.Load() == 0 {
 		t.Errorf("durable: %v, after %d syncs", s.Durable(x.Hash), syncs.Load())

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
 
 // A pull claims all of its slices, so a search for victims at each one would pass all that came before it.
@@ -12,7 +14,7 @@ func TestASliceThatFitsStartsNoSearchForVictims(t *testing.T) {
 	s, err := open(newMemDisk(), Options{Evict: true, CapBytes: 2 * sampleBytes})
 	want(t, err, nil)
 	x, y := newSample(1), newSample(2)
-	s.Claim(ForPull, x.Hash, y.Hash)
+	s.Cache.Hold(retain.Pull, x.Hash, y.Hash)
 	mustAdd(t, s, x)
 	s.mu.Lock()
 	order := &s.index.byState[whole].order
@@ -20,7 +22,7 @@ func TestASliceThatFitsStartsNoSearchForVictims(t *testing.T) {
 	s.mu.Unlock()
 
 	mustAdd(t, s, y)
-	s.Trim()
+	s.Cache.Trim()
 	s.mu.Lock()
 	order.Remove(trap)
 	s.mu.Unlock()
@@ -35,13 +37,13 @@ func TestASiblingsFolderIsListedAgainOnlyIfItHasChanged(t *testing.T) {
 			want(t, os.WriteFile(FileOf(dir, x.Slice).Path, nil, 0o600), nil)
 			want(t, os.Chtimes(dir, time.Time{}, at), nil)
 		}
-		sib := sibling{dir: dir}
+		sib := Sibling{dir: dir}
 		first := time.Now()
 		add(x, first)
 		sib.list()
 		add(y, first) // The folder's time is too coarse to show this.
 		time.Sleep(time.Minute)
-		if !sib.has(x.Hash) || !sib.has(y.Hash) {
+		if !sib.Has(x.Hash) || !sib.Has(y.Hash) {
 			t.Fatal("a slice that came just after a listing is not found")
 		}
 
@@ -53,7 +55,7 @@ func TestASiblingsFolderIsListedAgainOnlyIfItHasChanged(t *testing.T) {
 		z := newSample(3)
 		add(z, time.Now())
 		time.Sleep(time.Minute)
-		if !sib.has(z.Hash) {
+		if !sib.Has(z.Hash) {
 			t.Error("a new slice is not found")
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -29,6 +30,20 @@ const (
 	indexSuffix   = ".links"
 	maxTableBytes = 1 << 28
 )
+
+// Imports keeps track of the slices that a store reads from the user's own files.
+type Imports struct {
+	store *Store
+	// copies is held for reading by each call of Copy, so that taking it waits for them. It is taken before Store.namesMu.
+	copies sync.RWMutex
+
+	// Store.mu guards the fields below.
+
+	// tables lists the tables of imported slices, oldest first. Changing the list requires Store.namesMu too.
+	tables []*linkTable
+	// copying counts the calls of Copy that are under way for each slice. Its links are not used meanwhile.
+	copying map[manifest.Hash]int
+}
 
 // Link says where a slice lies in some files outside the store.
 type Link struct {
@@ -95,17 +110,17 @@ func (link *linkedSlice) paths() (paths []string) {
 //
 // The argument checked describes each file as it was before the caller read the slices from it. No copy is given up for
 // a file that has changed since then, or that is not described.
-func (s *Store) Link(paths []string, checked []fs.FileInfo, links []Link) error {
-	return s.link(paths, checked, links, true)
+func (im *Imports) Link(paths []string, checked []fs.FileInfo, links []Link) error {
+	return im.link(paths, checked, links, true)
 }
 
 // LinkAhead is like Link, for files that are about to replace others under the same paths. It keeps the
 // earlier imports of those paths, so the slices can be read whether or not the replacement happens.
-func (s *Store) LinkAhead(paths []string, checked []fs.FileInfo, links []Link) error {
-	return s.link(paths, checked, links, false)
+func (im *Imports) LinkAhead(paths []string, checked []fs.FileInfo, links []Link) error {
+	return im.link(paths, checked, links, false)
 }
 
-func (s *Store) link(paths []string, checked []fs.FileInfo, links []Link, supersede bool) error {
+func (im *Imports) link(paths []string, checked []fs.FileInfo, links []Link, supersede bool) error {
 	table := &linkTable{Paths: paths, ImportedAt: time.Now()}
 	for _, info := range checked {
 		table.Stamps = append(table.Stamps, stampOf(info))
@@ -115,30 +130,31 @@ func (s *Store) link(paths []string, checked []fs.FileInfo, links []Link, supers
 		table.Slices = append(table.Slices, linkedSlice{Slice: link.Hashes.Slice(), Extents: link.Extents})
 		hashes = append(hashes, link.Hashes.Bytes()...)
 	}
-	return s.addTable(table, hashes, supersede)
+	return im.addTable(table, hashes, supersede)
 }
 
 // LinkBytes keeps a slice as if it were imported: outside the cap, and safe from eviction. It is for
 // the few slices without which an imported file cannot be used, although the file lacks them.
-func (s *Store) LinkBytes(slice manifest.Slice, data []byte) error {
+func (im *Imports) LinkBytes(slice manifest.Slice, data []byte) error {
 	hashes := manifest.Cut(data, slice.ChunkBytes)
 	if hashes.Slice() != slice {
 		return manifest.ErrMismatch
 	}
-	return s.addTable(&linkTable{Inline: true, Slices: []linkedSlice{{Slice: slice}}}, slices.Concat(hashes.Bytes(), data), true)
+	return im.addTable(&linkTable{Inline: true, Slices: []linkedSlice{{Slice: slice}}}, slices.Concat(hashes.Bytes(), data), true)
 }
 
 // addTable saves a table and begins to use it. If supersede is true, it takes the place of any
 // earlier import of the same slices from the same files.
-func (s *Store) addTable(table *linkTable, tail []byte, supersede bool) error {
-	if err := s.saveTable(table, tail); err != nil {
+func (im *Imports) addTable(table *linkTable, tail []byte, supersede bool) error {
+	s := im.store
+	if err := im.saveTable(table, tail); err != nil {
 		return err
 	}
 	seen := table.stat(s.disk)
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
-	repeated := slices.DeleteFunc(slices.Clone(s.imports), func(old *linkTable) bool { return !supersede || !table.repeats(old) })
-	s.replaceTables(repeated, table, seen)
+	repeated := slices.DeleteFunc(slices.Clone(im.tables), func(old *linkTable) bool { return !supersede || !table.repeats(old) })
+	im.replaceTables(repeated, table, seen)
 	for _, old := range repeated {
 		s.unlink(old.name)
 	}
@@ -157,7 +173,8 @@ func (t *linkTable) repeats(old *linkTable) bool {
 }
 
 // saveTable writes a new index file, in which tail follows the table.
-func (s *Store) saveTable(table *linkTable, tail []byte) error {
+func (im *Imports) saveTable(table *linkTable, tail []byte) error {
+	s := im.store
 	if slices.ContainsFunc(table.Paths, func(path string) bool { return !utf8.ValidString(path) }) {
 		for _, path := range table.Paths {
 			table.RawPaths = append(table.RawPaths, []byte(path))
@@ -191,7 +208,8 @@ func readsAnyOf(paths []string) func(*linkTable) bool {
 }
 
 // ReadFrom returns the slices that the store reads from some imported files, and so has no copies of.
-func (s *Store) ReadFrom(paths []string) map[manifest.Hash]bool {
+func (im *Imports) ReadFrom(paths []string) map[manifest.Hash]bool {
+	s := im.store
 	readsFiles := readsAnyOf(paths)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -206,23 +224,25 @@ func (s *Store) ReadFrom(paths []string) map[manifest.Hash]bool {
 
 // ForgetCopied stops counting on some imported files for those of the slices of which the store has a durable copy of its
 // own. Such a copy is then evicted no sooner than any other slice, so the user may delete the files.
-func (s *Store) ForgetCopied(paths []string, hashes []manifest.Hash) error {
+func (im *Imports) ForgetCopied(paths []string, hashes []manifest.Hash) error {
+	s := im.store
 	readsFiles := readsAnyOf(paths)
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.mu.Lock()
-	tables := slices.DeleteFunc(slices.Clone(s.imports), func(t *linkTable) bool { return !readsFiles(t) })
+	tables := slices.DeleteFunc(slices.Clone(im.tables), func(t *linkTable) bool { return !readsFiles(t) })
 	copied := make(map[manifest.Hash]bool)
 	for _, h := range hashes {
 		e := s.index.entries[h]
 		copied[h] = e != nil && e.link == nil && e.durable
 	}
 	s.mu.Unlock()
-	return s.forgetImports(tables, copied)
+	return im.forget(tables, copied)
 }
 
-// forgetImports takes slices out of some tables, on the disk too. The caller must hold s.namesMu.
-func (s *Store) forgetImports(tables []*linkTable, hashes map[manifest.Hash]bool) error {
+// forget takes slices out of some tables, on the disk too. The caller must hold s.namesMu.
+func (im *Imports) forget(tables []*linkTable, hashes map[manifest.Hash]bool) error {
+	s := im.store
 	for _, old := range slices.Clone(tables) {
 		var kept []*linkedSlice
 		for h, link := range old.byHash {
@@ -235,7 +255,7 @@ func (s *Store) forgetImports(tables []*linkTable, hashes map[manifest.Hash]bool
 		}
 		var rest *linkTable
 		if len(kept) > 0 {
-			table, err := s.saveSubset(old, kept)
+			table, err := im.saveSubset(old, kept)
 			if diskFull(err) {
 				s.opts.Log.Warn("there is no room to shorten a list of imported slices, so all of its slices stay imported", "err", err)
 				continue
@@ -250,14 +270,14 @@ func (s *Store) forgetImports(tables []*linkTable, hashes map[manifest.Hash]bool
 		s.mu.Lock()
 		seen := slices.Clone(old.seen)
 		s.mu.Unlock()
-		s.replaceTables([]*linkTable{old}, rest, seen)
+		im.replaceTables([]*linkTable{old}, rest, seen)
 	}
 	return nil
 }
 
 // saveSubset saves a new table that has only some of an old one's slices.
-func (s *Store) saveSubset(old *linkTable, kept []*linkedSlice) (*linkTable, error) {
-	index, err := s.disk.Open(old.name, os.O_RDONLY)
+func (im *Imports) saveSubset(old *linkTable, kept []*linkedSlice) (*linkTable, error) {
+	index, err := im.store.disk.Open(old.name, os.O_RDONLY)
 	if err != nil {
 		return nil, err
 	}
@@ -272,11 +292,12 @@ func (s *Store) saveSubset(old *linkTable, kept []*linkedSlice) (*linkTable, err
 		table.Slices = append(table.Slices, linkedSlice{Slice: link.Slice, Extents: link.Extents})
 		all = append(all, hashes...)
 	}
-	return table, s.saveTable(table, all)
+	return table, im.saveTable(table, all)
 }
 
 // Linked reports whether a slice is in a file outside the store.
-func (s *Store) Linked(h manifest.Hash) bool {
+func (im *Imports) Linked(h manifest.Hash) bool {
+	s := im.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e := s.index.entries[h]
@@ -293,7 +314,8 @@ func writeIndex(d disk, name string, index []byte) error {
 }
 
 // loadLinks reads an index file that an earlier run saved. One that cannot be read is left for a later start.
-func (s *Store) loadLinks(name string) {
+func (im *Imports) loadLinks(name string) {
+	s := im.store
 	table, err := readTable(s.disk, name)
 	if err != nil {
 		s.opts.Log.Warn("cannot read a list of imported slices; import the model again", "file", name, "err", err)
@@ -302,8 +324,8 @@ func (s *Store) loadLinks(name string) {
 	if info, err := s.disk.Stat(name); err == nil && table.ImportedAt.IsZero() {
 		table.ImportedAt = info.ModTime()
 	}
-	s.imports = append(s.imports, table)
-	slices.SortStableFunc(s.imports, func(a, b *linkTable) int { return a.ImportedAt.Compare(b.ImportedAt) })
+	im.tables = append(im.tables, table)
+	slices.SortStableFunc(im.tables, func(a, b *linkTable) int { return a.ImportedAt.Compare(b.ImportedAt) })
 }
 
 func readTable(d disk, name string) (*linkTable, error) {

@@ -79,7 +79,7 @@ func (s *Store) Reopen(hash manifest.Hash) error {
 	if err := s.reopen(hash); err != nil {
 		return err
 	}
-	return s.syncIfChanged(hash)
+	return s.found.syncIfChanged(hash)
 }
 
 // reopen makes the next use of a slice find its file by name, so that an open file cannot hide that

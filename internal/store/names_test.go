@@ -81,7 +81,7 @@ func TestDeleteReportsAFileThatStays(t *testing.T) {
 	defer s.Close()
 	x := newSample(1)
 	mustAdd(t, s, x)
-	if freed, err := s.Delete(setOf(x)); freed != 0 || !errors.Is(err, fs.ErrPermission) {
+	if freed, err := s.Cache.Remove(setOf(x)); freed != 0 || !errors.Is(err, fs.ErrPermission) {
 		t.Errorf("it freed %d bytes, with the error %v", freed, err)
 	}
 	wantReadable(t, s, x)
@@ -94,8 +94,8 @@ func TestDeletingSomeImportedSlicesKeepsTheOthers(t *testing.T) {
 	path := dir + "/mine"
 	want(t, os.WriteFile(path, append(x.data, y.data...), 0o600), nil)
 	s := openDir(t, dir, Options{})
-	want(t, s.Link([]string{path}, nil, []Link{linkAt(x, 0), linkAt(y, sampleBytes)}), nil)
-	_, err := s.Delete(setOf(x))
+	want(t, s.Imports.Link([]string{path}, nil, []Link{linkAt(x, 0), linkAt(y, sampleBytes)}), nil)
+	_, err := s.Cache.Remove(setOf(x))
 	want(t, err, nil)
 	for range 2 {
 		if wantReadable(t, s, y); s.Has(x.Hash) {
@@ -115,7 +115,7 @@ func TestAFailedEvictionBesideASiblingDeletesNothing(t *testing.T) {
 	cache, err := open(fullDisk{folder}, Options{SiblingDir: donorDir, Evict: true})
 	want(t, err, nil)
 	defer cache.Close()
-	cache.Adopt(shared.Slice, false)
+	cache.Sibling.Adopt(shared.Slice, false)
 	want(t, add(cache, newSample(3), 1), ErrFull)
 	wantReadable(t, cache, shared)
 }
@@ -133,12 +133,12 @@ func TestAFileCountsAgainOnceItCanBeRead(t *testing.T) {
 		y := newSample(2)
 		s := openMem(t, d, Options{})
 		mustAdd(t, s, x, y)
-		go s.Recover(t.Context())
+		go s.Quarantine.Recover(t.Context())
 		d.fail("open", syscall.EACCES)
-		want(t, s.Check(t.Context()), nil)
+		want(t, s.Checker.Check(t.Context()), nil)
 		time.Sleep(time.Minute)
 		d.intercept(nil)
-		if s.Has(y.Hash) || !s.Adopt(x.Slice, false) {
+		if s.Has(y.Hash) || !s.Sibling.Adopt(x.Slice, false) {
 			t.Error("a slice counted while it could not be read, or was not read again when it was needed")
 		}
 		time.Sleep(2 * time.Minute)
@@ -152,9 +152,9 @@ func TestDeleteFreesAFullDiskBeforeItShortensAList(t *testing.T) {
 	y := newSample(2)
 	s := openMem(t, d, Options{})
 	mustAdd(t, s, x)
-	want(t, s.Link([]string{"/away"}, nil, []Link{linkAt(x, 0), linkAt(y, sampleBytes)}), nil)
+	want(t, s.Imports.Link([]string{"/away"}, nil, []Link{linkAt(x, 0), linkAt(y, sampleBytes)}), nil)
 	d.fail("write", syscall.ENOSPC)
-	if freed, err := s.Delete(setOf(x)); freed != sampleBytes || err != nil {
+	if freed, err := s.Cache.Remove(setOf(x)); freed != sampleBytes || err != nil {
 		t.Errorf("it freed %d bytes, with the error %v", freed, err)
 	}
 }
@@ -165,12 +165,12 @@ func TestADriveThatDoesNotAnswerDelaysRelinkOnlyOnce(t *testing.T) {
 		s, err := open(d, Options{})
 		want(t, err, nil)
 		defer s.Close()
-		want(t, s.Link([]string{"/away"}, nil, []Link{linkAt(newSample(1), 0)}), nil)
+		want(t, s.Imports.Link([]string{"/away"}, nil, []Link{linkAt(newSample(1), 0)}), nil)
 		d.silence = make(chan struct{})
 		defer close(d.silence)
 		began := time.Now()
-		s.Relink()
-		s.Relink()
+		s.Imports.Relink()
+		s.Imports.Relink()
 		mustAdd(t, s, newSample(2))
 		if took := time.Since(began); took != lookPatience {
 			t.Errorf("two looks took %v", took)
@@ -200,9 +200,9 @@ func TestFilesThatTheSiblingSharesAreNoRoomForAPull(t *testing.T) {
 	cache, err := open(fullDisk{folder}, Options{SiblingDir: donorDir, Evict: true})
 	want(t, err, nil)
 	defer cache.Close()
-	cache.Adopt(shared.Slice, false)
+	cache.Sibling.Adopt(shared.Slice, false)
 	for wanted, wantBytes := range map[bool]int64{true: sampleBytes, false: 0} {
-		if got := cache.CapacityFor(func(manifest.Hash) bool { return wanted }); got != wantBytes {
+		if got := cache.Room.CapacityFor(func(manifest.Hash) bool { return wanted }); got != wantBytes {
 			t.Errorf("if the shared slice is wanted (%t), there is room for %d bytes, want %d", wanted, got, wantBytes)
 		}
 	}
@@ -214,8 +214,8 @@ func TestASliceThatIsLinkedAheadCanBeReadBeforeAndAfterItsFileIsReplaced(t *test
 	path := dir + "/mine"
 	want(t, os.WriteFile(path, append([]byte("header"), x.data...), 0o600), nil)
 	s := openDir(t, dir, Options{})
-	want(t, s.Link([]string{path}, nil, []Link{linkAt(x, 6)}), nil)
-	want(t, s.LinkAhead([]string{path}, nil, []Link{linkAt(x, 0)}), nil)
+	want(t, s.Imports.Link([]string{path}, nil, []Link{linkAt(x, 6)}), nil)
+	want(t, s.Imports.LinkAhead([]string{path}, nil, []Link{linkAt(x, 0)}), nil)
 	for range 2 {
 		s.Close()
 		s = openDir(t, dir, Options{})

@@ -19,17 +19,18 @@ const orderKeyBytes = 8
 func orderKey(h manifest.Hash) string { return string(h[:orderKeyBytes]) }
 
 // SaveOrder saves the order in which the slices were last used, if any has been claimed since the last call.
-func (s *Store) SaveOrder() {
-	s.savingOrder.Lock()
-	defer s.savingOrder.Unlock()
+func (c *Cache) SaveOrder() {
+	s := c.store
+	c.savingOrder.Lock()
+	defer c.savingOrder.Unlock()
 	var keys []byte
 	s.mu.Lock()
-	if s.orderChanged && s.opts.OrderFile != "" {
+	if c.orderChanged && s.opts.OrderFile != "" {
 		for e := range s.index.byState[whole].all() {
 			keys = append(keys, orderKey(e.slice.Hash)...)
 		}
 	}
-	s.orderChanged = false
+	c.orderChanged = false
 	s.mu.Unlock()
 	if keys != nil {
 		_ = durable.WriteFile(s.opts.OrderFile, keys, 0o600) // The next use of a slice tries again.
@@ -38,7 +39,8 @@ func (s *Store) SaveOrder() {
 
 // restoreOrder puts the slices that Options.OrderFile lists in that order, ahead of those that have arrived since. Only for the
 // latter does it ask the disk when each file was written.
-func (s *Store) restoreOrder() {
+func (c *Cache) restoreOrder() {
+	s := c.store
 	keys, _ := os.ReadFile(s.opts.OrderFile)
 	slicesInOrder := &s.index.byState[whole]
 	unlisted := make(map[string]*entry)

@@ -26,6 +26,9 @@ const (
 	maxReread   = time.Hour
 )
 
+// Quarantine looks after a store's files that have failed their check.
+type Quarantine struct{ store *Store }
+
 // A quarantinedFile is a finished file that is not in the index, because it could not be verified. Store.mu guards it.
 type quarantinedFile struct {
 	slice manifest.Slice
@@ -66,10 +69,13 @@ func (x *index) hasReplaced(e *entry) bool {
 }
 
 // ListWithQuarantined returns what List and Quarantined do, which is every slice that has a finished file to be deleted one day.
-func (s *Store) ListWithQuarantined() []manifest.Hash { return append(s.Quarantined(), s.List()...) }
+func (s *Store) ListWithQuarantined() []manifest.Hash {
+	return append(s.Quarantine.List(), s.List()...)
+}
 
-// Quarantined lists the slices whose donated files have failed their check, and are still on the disk.
-func (s *Store) Quarantined() (found []manifest.Hash) {
+// List lists the slices whose donated files have failed their check, and are still on the disk.
+func (q *Quarantine) List() (found []manifest.Hash) {
+	s := q.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for h, f := range s.index.quarantined {
@@ -80,15 +86,16 @@ func (s *Store) Quarantined() (found []manifest.Hash) {
 	return found
 }
 
-// RemoveQuarantinedIf is like RemoveIf, for a file that Quarantined lists. It leaves one that has come to count again.
-func (s *Store) RemoveQuarantinedIf(h manifest.Hash, safe func() bool) (removed bool) {
-	s.namesMu.Lock()
-	defer s.namesMu.Unlock()
-	return s.removeQuarantined(h, safe)
+// RemoveIf is like RemoveIf, for a file that Quarantined lists. It leaves one that has come to count again.
+func (q *Quarantine) RemoveIf(h manifest.Hash, safe func() bool) (removed bool) {
+	q.store.namesMu.Lock()
+	defer q.store.namesMu.Unlock()
+	return q.remove(h, safe)
 }
 
-// removeQuarantined is RemoveQuarantinedIf, for a caller that holds s.namesMu.
-func (s *Store) removeQuarantined(h manifest.Hash, safe func() bool) (removed bool) {
+// remove is RemoveQuarantinedIf, for a caller that holds s.namesMu.
+func (q *Quarantine) remove(h manifest.Hash, safe func() bool) (removed bool) {
+	s := q.store
 	s.mu.Lock()
 	f := s.index.quarantined[h]
 	replaced := s.index.hasReplaced(s.index.entries[h])
@@ -107,7 +114,8 @@ func (s *Store) removeQuarantined(h manifest.Hash, safe func() bool) (removed bo
 
 // Recover reads the files in quarantine again, from time to time, until ctx ends. Those that
 // prove intact count again. So a disk that drops out for a moment costs no copy, and needs no restart.
-func (s *Store) Recover(ctx context.Context) {
+func (q *Quarantine) Recover(ctx context.Context) {
+	s := q.store
 	for range ctxtime.Tick(ctx, firstReread) {
 		var due []manifest.Hash
 		s.mu.Lock()
@@ -121,21 +129,22 @@ func (s *Store) Recover(ctx context.Context) {
 		s.mu.Unlock()
 		for _, h := range due {
 			if ctx.Err() == nil {
-				s.reread(h)
+				q.reread(h)
 			}
 		}
 	}
 }
 
 // reread reads a slice's file, if that is in quarantine, and reports whether the store now has the slice again.
-func (s *Store) reread(h manifest.Hash) bool {
+func (q *Quarantine) reread(h manifest.Hash) bool {
+	s := q.store
 	s.mu.Lock()
 	f := s.index.quarantined[h]
 	s.mu.Unlock()
 	if f == nil {
 		return false
 	}
-	err := s.verifyAndSync(f.slice) // Somebody else may have just copied the file here.
+	err := s.found.verifyAndSync(f.slice) // Somebody else may have just copied the file here.
 
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()

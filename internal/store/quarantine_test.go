@@ -38,8 +38,8 @@ func TestADonatedFileThatIsStillBeingMovedInSurvivesTheCheck(t *testing.T) {
 		finish := cutShort(t, dir, x)
 
 		s = openDir(t, dir, Options{})
-		go s.Recover(t.Context())
-		want(t, s.Check(t.Context()), nil)
+		go s.Quarantine.Recover(t.Context())
+		want(t, s.Checker.Check(t.Context()), nil)
 		time.Sleep(time.Minute)
 		if s.Has(x.Hash) {
 			t.Fatal("half a file counts as a copy")
@@ -47,7 +47,7 @@ func TestADonatedFileThatIsStillBeingMovedInSurvivesTheCheck(t *testing.T) {
 		finish()
 		time.Sleep(time.Minute)
 		wantReadable(t, s, x)
-		if s.RemoveQuarantinedIf(x.Hash, func() bool { return true }) || !s.Durable(x.Hash) {
+		if s.Quarantine.RemoveIf(x.Hash, func() bool { return true }) || !s.Durable(x.Hash) {
 			t.Error("a copy that counts again was deleted as a damaged file")
 		}
 	})
@@ -60,8 +60,8 @@ func TestAFileInQuarantineTakesRoomThatOnlyItsReplacementGets(t *testing.T) {
 	mustAdd(t, s, x, y)
 	cutShort(t, dir, x)
 	cutShort(t, dir, y)
-	want(t, s.Check(t.Context()), nil)
-	if limit := s.Space().LimitBytes; limit != 0 {
+	want(t, s.Checker.Check(t.Context()), nil)
+	if limit := s.Room.Space().LimitBytes; limit != 0 {
 		t.Errorf("it offers %d bytes that damaged files take", limit)
 	}
 	want(t, add(s, other, 4), ErrFull)
@@ -69,16 +69,16 @@ func TestAFileInQuarantineTakesRoomThatOnlyItsReplacementGets(t *testing.T) {
 	want(t, add(s, x, 2), nil)
 	mustAdd(t, s, y, x)
 	wantReadable(t, s, x)
-	if left := s.Quarantined(); len(left) > 0 || s.Space().LimitBytes != 2*sampleBytes {
-		t.Errorf("%d replaced files are in quarantine, and the room is %+v", len(left), s.Space())
+	if left := s.Quarantine.List(); len(left) > 0 || s.Room.Space().LimitBytes != 2*sampleBytes {
+		t.Errorf("%d replaced files are in quarantine, and the room is %+v", len(left), s.Room.Space())
 	}
 }
 
 func TestAFileInQuarantineGoesOnlyWhenThatIsSafeOrForced(t *testing.T) {
 	x, y := newSample(1), newSample(2)
 	for name, remove := range map[string]func(*Store){
-		"on a proof":      func(s *Store) { s.RemoveQuarantinedIf(x.Hash, func() bool { return true }) },
-		"by a forced cap": func(s *Store) { s.SetLimits(sampleBytes, 0); s.Trim() },
+		"on a proof":      func(s *Store) { s.Quarantine.RemoveIf(x.Hash, func() bool { return true }) },
+		"by a forced cap": func(s *Store) { s.Room.SetLimits(sampleBytes, 0); s.Cache.Trim() },
 		"with its model":  func(s *Store) { s.Remove(x.Hash) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -86,15 +86,15 @@ func TestAFileInQuarantineGoesOnlyWhenThatIsSafeOrForced(t *testing.T) {
 			s := openDir(t, dir, Options{CapBytes: 2 * sampleBytes})
 			mustAdd(t, s, x, y)
 			cutShort(t, dir, x)
-			want(t, s.Check(t.Context()), nil)
-			s.Trim()
-			s.FreeAbandoned(sampleBytes)
-			s.RemoveQuarantinedIf(x.Hash, func() bool { return false })
+			want(t, s.Checker.Check(t.Context()), nil)
+			s.Cache.Trim()
+			s.Cache.FreeAbandoned(sampleBytes)
+			s.Quarantine.RemoveIf(x.Hash, func() bool { return false })
 			if files, _ := Survey(dir); len(files) != 2 {
 				t.Fatalf("only %v are left", files)
 			}
 			remove(s)
-			if files, _ := Survey(dir); len(files) != 1 || files[0].Slice != y.Slice || len(s.Quarantined()) > 0 {
+			if files, _ := Survey(dir); len(files) != 1 || files[0].Slice != y.Slice || len(s.Quarantine.List()) > 0 {
 				t.Errorf("%v are left", files)
 			}
 		})
@@ -112,7 +112,7 @@ func TestAReplacementWhoseNameCannotBeSyncedIsKept(t *testing.T) {
 	want(t, add(s, x, 4), nil)
 	want(t, s.Sync(t.Context()), syscall.EIO)
 	d.intercept(nil)
-	if !s.reread(x.Hash) {
+	if !s.Quarantine.reread(x.Hash) {
 		t.Error("both the old file and the new one are gone")
 	}
 }
@@ -136,8 +136,8 @@ func TestAFileThatIsSoundAgainCountsAlthoughItsReplacementWasGivenUp(t *testing.
 		s := openDir(t, dir, Options{})
 		mustAdd(t, s, x)
 		finish := cutShort(t, dir, x)
-		want(t, s.Check(t.Context()), nil)
-		go s.Recover(t.Context())
+		want(t, s.Checker.Check(t.Context()), nil)
+		go s.Quarantine.Recover(t.Context())
 		want(t, add(s, x, 2), nil)
 		finish()
 		time.Sleep(3 * maxReread)
@@ -157,16 +157,16 @@ func TestAnAbandonedReplacementGivesItsRoomBackToTheFileInQuarantine(t *testing.
 	s := openDir(t, dir, Options{CapBytes: sampleBytes})
 	mustAdd(t, s, x)
 	cutShort(t, dir, x)
-	want(t, s.Check(t.Context()), nil)
+	want(t, s.Checker.Check(t.Context()), nil)
 	want(t, add(s, x, 2), nil)
 	s.Abandon(x.Hash)
 
 	want(t, add(s, newSample(2), 4), ErrFull)
-	if usedBytes, _ := s.Usage(); usedBytes != sampleBytes {
+	if usedBytes, _ := s.Room.Usage(); usedBytes != sampleBytes {
 		t.Errorf("it says that it uses %d bytes", usedBytes)
 	}
 	mustAdd(t, s, x)
-	if usedBytes, _ := s.Usage(); usedBytes != sampleBytes {
+	if usedBytes, _ := s.Room.Usage(); usedBytes != sampleBytes {
 		t.Errorf("after the replacement it says that it uses %d bytes", usedBytes)
 	}
 }
@@ -183,7 +183,7 @@ func TestADonatedFileThatCannotBeReadIsKeptWhateverTheCause(t *testing.T) {
 		d.fail("open", cause)
 		_, err := s.Read(x.Slice, nil)
 		want(t, err, ErrRotten)
-		want(t, s.Check(t.Context()), nil)
+		want(t, s.Checker.Check(t.Context()), nil)
 		if held := len(s.List()); held > 0 {
 			t.Errorf("%v: %d unreadable slices are still listed", cause, held)
 		}

@@ -79,13 +79,13 @@ func (s *Store) handleError(e *entry, err error) error {
 		err = ErrMissing
 	case fileAtFault:
 		s.discard(e, err)
-		if e.link != nil && s.Linked(e.slice.Hash) {
+		if e.link != nil && s.Imports.Linked(e.slice.Hash) {
 			// Any number of earlier imports may lead to a file that has rotted or been overwritten, and a caller tries only a few times.
 			_ = s.Verify(e.slice.Hash)
 		}
 		if durable {
 			select {
-			case s.rot <- struct{}{}:
+			case s.Checker.rot <- struct{}{}:
 			default:
 			}
 		}

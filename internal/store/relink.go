@@ -34,19 +34,19 @@ type look struct {
 // Relink looks at the imported files again. It stops using those that are gone, and takes up those
 // that have come back or been rewritten. It reads no weights. A drive that does not answer delays it
 // only once, and its files count as unchanged until it does.
-func (s *Store) Relink() { s.relinkWithin(lookPatience) }
+func (im *Imports) Relink() { im.relinkWithin(lookPatience) }
 
-func (s *Store) relinkWithin(patience time.Duration) {
+func (im *Imports) relinkWithin(patience time.Duration) {
 	var looks []*look
-	s.mu.Lock()
-	for _, table := range s.imports {
+	im.store.mu.Lock()
+	for _, table := range im.tables {
 		if table.look == nil {
 			table.look = &look{make(chan struct{}), time.Now().Add(patience)}
-			go s.lookAt(table)
+			go im.lookAt(table)
 		}
 		looks = append(looks, table.look)
 	}
-	s.mu.Unlock()
+	im.store.mu.Unlock()
 	for _, l := range looks {
 		select {
 		case <-l.done:
@@ -55,11 +55,12 @@ func (s *Store) relinkWithin(patience time.Duration) {
 	}
 }
 
-func (s *Store) lookAt(table *linkTable) {
+func (im *Imports) lookAt(table *linkTable) {
+	s := im.store
 	now := table.stat(s.disk)
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
-	s.relink(table, now)
+	im.relink(table, now)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	close(table.look.done)
@@ -68,8 +69,8 @@ func (s *Store) lookAt(table *linkTable) {
 
 // relink brings the entries of a table's slices into line with what its files now look like. The
 // caller must hold s.namesMu.
-func (s *Store) relink(table *linkTable, now []fs.FileInfo) {
-	s.drop(func() (replaced []*entry) {
+func (im *Imports) relink(table *linkTable, now []fs.FileInfo) {
+	im.store.drop(func() (replaced []*entry) {
 		rewritten := !slices.EqualFunc(table.seen, now, sameVersion)
 		if !rewritten && (now == nil || !table.hasFailures) {
 			return nil
@@ -81,10 +82,10 @@ func (s *Store) relink(table *linkTable, now []fs.FileInfo) {
 				link.failedAt = time.Time{}
 			}
 			table.hasFailures = table.hasFailures || !link.failedAt.IsZero()
-			best := s.bestLinkLocked(h)
-			switch e := s.index.entries[h]; {
+			best := im.bestLinkLocked(h)
+			switch e := im.store.index.entries[h]; {
 			case e == nil:
-				s.linkLocked(h)
+				im.linkLocked(h)
 			case e.link != nil && e.link != best, !e.isWhole() && best != nil:
 				replaced = append(replaced, e)
 			}
@@ -143,9 +144,9 @@ func sameVersion(a, b fs.FileInfo) bool {
 
 // replaceTables stops using some tables, and begins to use another unless that is nil. The argument seen
 // describes the new table's files. The caller must hold s.namesMu.
-func (s *Store) replaceTables(old []*linkTable, added *linkTable, seen []fs.FileInfo) {
-	s.mu.Lock()
-	imports := slices.Clone(s.imports)
+func (im *Imports) replaceTables(old []*linkTable, added *linkTable, seen []fs.FileInfo) {
+	im.store.mu.Lock()
+	imports := slices.Clone(im.tables)
 	if added != nil {
 		// What is left of an import keeps that import's place.
 		at := slices.IndexFunc(imports, func(t *linkTable) bool { return t == added.restOf })
@@ -155,22 +156,22 @@ func (s *Store) replaceTables(old []*linkTable, added *linkTable, seen []fs.File
 		imports = slices.Insert(imports, at, added)
 		added.restOf = nil
 	}
-	s.imports = slices.DeleteFunc(imports, func(t *linkTable) bool { return slices.Contains(old, t) })
-	s.mu.Unlock()
+	im.tables = slices.DeleteFunc(imports, func(t *linkTable) bool { return slices.Contains(old, t) })
+	im.store.mu.Unlock()
 	if added != nil {
-		s.relink(added, seen)
+		im.relink(added, seen)
 	}
 	for _, table := range old {
-		s.relink(table, nil)
+		im.relink(table, nil)
 	}
 }
 
 // bestLinkLocked returns the newest usable link of a slice, or nil if there is none.
-func (s *Store) bestLinkLocked(h manifest.Hash) *linkedSlice {
-	if s.copying[h] > 0 {
+func (im *Imports) bestLinkLocked(h manifest.Hash) *linkedSlice {
+	if im.copying[h] > 0 {
 		return nil
 	}
-	for _, table := range slices.Backward(s.imports) {
+	for _, table := range slices.Backward(im.tables) {
 		if link := table.byHash[h]; link != nil && link.present() && link.failedAt.IsZero() {
 			return link
 		}
@@ -180,19 +181,19 @@ func (s *Store) bestLinkLocked(h manifest.Hash) *linkedSlice {
 
 // linkLocked gives a slice that has no entry one that reads from an imported file, and reports
 // whether there is such a file.
-func (s *Store) linkLocked(h manifest.Hash) bool {
-	link := s.bestLinkLocked(h)
+func (im *Imports) linkLocked(h manifest.Hash) bool {
+	link := im.bestLinkLocked(h)
 	if link == nil {
 		return false
 	}
-	s.index.setState(&entry{slice: link.Slice, have: allChunks(link.Slice), link: link, renamed: true, durable: true}, linked)
-	s.watchers.announce(Event{h, Stored})
+	im.store.index.setState(&entry{slice: link.Slice, have: allChunks(link.Slice), link: link, renamed: true, durable: true}, linked)
+	im.store.watchers.announce(Event{h, Stored})
 	return true
 }
 
 // failLinkLocked records that a linked entry could not be read, and returns the entries to drop. If
 // the file is gone, those are all that read from it.
-func (s *Store) failLinkLocked(e *entry, cause error) (failed []*entry) {
+func (im *Imports) failLinkLocked(e *entry, cause error) (failed []*entry) {
 	table := e.link.table
 	if !errors.Is(cause, fs.ErrNotExist) {
 		e.link.failedAt = time.Now()
@@ -206,7 +207,7 @@ func (s *Store) failLinkLocked(e *entry, cause error) (failed []*entry) {
 	} else {
 		table.seen = nil
 	}
-	for other := range s.index.byState[linked].all() {
+	for other := range im.store.index.byState[linked].all() {
 		if other.link.table == table && !other.link.present() {
 			failed = append(failed, other)
 		}
@@ -216,20 +217,21 @@ func (s *Store) failLinkLocked(e *entry, cause error) (failed []*entry) {
 
 // Copy is like Add, but makes sure that the store has an intact file of its own for the slice, even
 // if that lies in an imported file. If it fails, the imported file is used as before.
-func (s *Store) Copy(slice manifest.Slice, data []byte) error {
+func (im *Imports) Copy(slice manifest.Slice, data []byte) error {
+	s := im.store
 	h := slice.Hash
-	s.copies.RLock()
-	defer s.copies.RUnlock()
+	im.copies.RLock()
+	defer im.copies.RUnlock()
 	s.namesMu.Lock()
 	s.drop(func() []*entry {
-		s.copying[h]++
+		im.copying[h]++
 		if e := s.index.entries[h]; e != nil && e.link != nil {
 			return []*entry{e}
 		}
 		return nil
 	})
 	s.namesMu.Unlock()
-	defer s.endCopy(h)
+	defer im.endCopy(h)
 
 	if err := s.Verify(h); Inconclusive(err) {
 		return err
@@ -238,49 +240,52 @@ func (s *Store) Copy(slice manifest.Slice, data []byte) error {
 }
 
 // HasOrIsCopying is like Has, but is also true while Copy is replacing a slice's link with a file.
-func (s *Store) HasOrIsCopying(h manifest.Hash) bool {
+func (im *Imports) HasOrIsCopying(h manifest.Hash) bool {
+	s := im.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e := s.index.entries[h]
-	return (e != nil && e.isWhole()) || s.copying[h] > 0
+	return (e != nil && e.isWhole()) || im.copying[h] > 0
 }
 
 // awaitCopy reports whether the store has a slice, once any call of Copy for it has ended.
-func (s *Store) awaitCopy(h manifest.Hash) bool {
-	if !s.HasOrIsCopying(h) {
+func (im *Imports) awaitCopy(h manifest.Hash) bool {
+	if !im.HasOrIsCopying(h) {
 		return false
 	}
-	if s.Has(h) {
+	if im.store.Has(h) {
 		return true
 	}
-	s.copies.Lock()
-	defer s.copies.Unlock()
-	return s.Has(h)
+	im.copies.Lock()
+	defer im.copies.Unlock()
+	return im.store.Has(h)
 }
 
-func (s *Store) endCopy(h manifest.Hash) {
+func (im *Imports) endCopy(h manifest.Hash) {
+	s := im.store
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.drop(func() []*entry {
-		s.copying[h]--
-		if s.copying[h] == 0 {
-			delete(s.copying, h)
+		im.copying[h]--
+		if im.copying[h] == 0 {
+			delete(im.copying, h)
 		}
 		e := s.index.entries[h]
 		if e == nil {
-			s.linkLocked(h)
-		} else if !e.isWhole() && s.bestLinkLocked(h) != nil {
+			im.linkLocked(h)
+		} else if !e.isWhole() && im.bestLinkLocked(h) != nil {
 			return []*entry{e}
 		}
 		return nil
 	})
 }
 
-// warnOfAbsentImports names each import whose files are missing, unless its slices are all here anyway.
-func (s *Store) warnOfAbsentImports() {
+// warnOfAbsent names each import whose files are missing, unless its slices are all here anyway.
+func (im *Imports) warnOfAbsent() {
+	s := im.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, table := range s.imports {
+	for _, table := range im.tables {
 		lacking := func(link linkedSlice) bool { return s.index.entries[link.Hash] == nil }
 		if slices.ContainsFunc(table.Slices, lacking) {
 			s.opts.Log.Warn("an imported file is missing, so its weights will be fetched instead until it is back", "files", table.Paths)
@@ -289,24 +294,25 @@ func (s *Store) warnOfAbsentImports() {
 }
 
 // Knows reports whether the store has a slice, or has imported it from a file that may be away just now.
-func (s *Store) Knows(h manifest.Hash) bool {
+func (im *Imports) Knows(h manifest.Hash) bool {
+	s := im.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.index.entries[h] != nil || slices.ContainsFunc(s.imports, func(t *linkTable) bool { return t.byHash[h] != nil })
+	return s.index.entries[h] != nil || slices.ContainsFunc(im.tables, func(t *linkTable) bool { return t.byHash[h] != nil })
 }
 
 // ImportedFrom reports whether a file has been imported, and returns the slices that it has. Any of them may have no other
 // sound copy, since one in the store may be evicted, and one in another file may have rotted.
-func (s *Store) ImportedFrom(path string) (held []manifest.Hash, imported bool) {
+func (im *Imports) ImportedFrom(path string) (held []manifest.Hash, imported bool) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, false
 	}
-	s.Relink()
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	im.Relink()
+	im.store.mu.Lock()
+	defer im.store.mu.Unlock()
 	isThis := func(seen fs.FileInfo) bool { return seen != nil && os.SameFile(seen, info) }
-	for _, table := range s.imports {
+	for _, table := range im.tables {
 		if !slices.ContainsFunc(table.seen, isThis) {
 			continue
 		}
@@ -322,20 +328,20 @@ func (s *Store) ImportedFrom(path string) (held []manifest.Hash, imported bool) 
 
 // Imported reports whether a slice can be read from an imported file, even if the store has a copy of
 // its own too. Evicting that copy costs nothing, so it must then be a file that has not been written since its import.
-func (s *Store) Imported(h manifest.Hash) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.importedLocked(h)
+func (im *Imports) Imported(h manifest.Hash) bool {
+	im.store.mu.Lock()
+	defer im.store.mu.Unlock()
+	return im.importedLocked(h)
 }
 
-func (s *Store) importedLocked(h manifest.Hash) bool {
-	if s.bestLinkLocked(h) == nil {
+func (im *Imports) importedLocked(h manifest.Hash) bool {
+	if im.bestLinkLocked(h) == nil {
 		return false
 	}
-	if e := s.index.entries[h]; e == nil || e.link != nil {
+	if e := im.store.index.entries[h]; e == nil || e.link != nil {
 		return true
 	}
-	return slices.ContainsFunc(s.imports, func(t *linkTable) bool {
+	return slices.ContainsFunc(im.tables, func(t *linkTable) bool {
 		link := t.byHash[h]
 		return link != nil && link.failedAt.IsZero() && link.untouched()
 	})
@@ -343,7 +349,8 @@ func (s *Store) importedLocked(h manifest.Hash) bool {
 
 // Doubtful reports whether a slice is read from an imported file that has been written since its import. Only Verify
 // can tell whether the store really has it.
-func (s *Store) Doubtful(h manifest.Hash) bool {
+func (im *Imports) Doubtful(h manifest.Hash) bool {
+	s := im.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e := s.index.entries[h]
@@ -351,7 +358,8 @@ func (s *Store) Doubtful(h manifest.Hash) bool {
 }
 
 // FilesInUse returns the user's files from which the store reads any of some slices.
-func (s *Store) FilesInUse(among func(manifest.Hash) bool) []string {
+func (im *Imports) FilesInUse(among func(manifest.Hash) bool) []string {
+	s := im.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	paths := make(map[string]bool)

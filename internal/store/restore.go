@@ -29,18 +29,18 @@ func (s *Store) restore() error {
 		}
 	}
 	if s.opts.Evict {
-		s.restoreOrder()
+		s.Cache.restoreOrder()
 	}
 	for _, item := range listing {
 		switch name := item.Name(); {
 		case strings.HasSuffix(name, indexSuffix):
-			s.loadLinks(name)
+			s.Imports.loadLinks(name)
 		case strings.HasSuffix(name, sharingSuffix):
 			s.unlink(name)
 		}
 	}
-	s.relinkWithin(firstLookPatience)
-	s.warnOfAbsentImports()
+	s.Imports.relinkWithin(firstLookPatience)
+	s.Imports.warnOfAbsent()
 	// A drive that is slow to answer may add entries at any moment from here on.
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
@@ -83,9 +83,9 @@ func (s *Store) restoreWhole(slice manifest.Slice) {
 // the other is sound and synced.
 func (s *Store) chooseTwin(first *entry, second manifest.Slice) {
 	switch {
-	case s.verifyAndSync(first.slice) == nil:
+	case s.found.verifyAndSync(first.slice) == nil:
 		s.unlink(fileName(second, true))
-	case s.verifyAndSync(second) == nil:
+	case s.found.verifyAndSync(second) == nil:
 		s.index.remove(first)
 		s.unlink(first.name())
 		s.restoreWhole(second)
@@ -99,7 +99,7 @@ func (s *Store) yieldToReplacement(slice manifest.Slice) {
 	if old == nil || old.link != nil || old.slice != slice {
 		return
 	}
-	if have, _ := intactChunks(s.disk, slice); have == allChunks(slice) && s.verifyAndSync(slice) != nil {
+	if have, _ := intactChunks(s.disk, slice); have == allChunks(slice) && s.found.verifyAndSync(slice) != nil {
 		s.index.remove(old)
 		s.index.setQuarantined(slice.Hash, &quarantinedFile{slice: slice, takesRoom: !s.opts.Evict})
 	}

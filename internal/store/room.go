@@ -9,16 +9,22 @@ import (
 	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
 
 // maxAbandoned is how many unfinished slices are kept in case they are wanted again. It is small
 // because Open has to read them all.
 const maxAbandoned = 64
 
-// Pin protects slices from eviction until release is called, and marks them as recently used. A
-// slice can be pinned before it is in the store.
-func (s *Store) Pin(hashes ...manifest.Hash) (release func()) {
-	return s.hold(s.index.pins, hashes, showsUse)
+// A Cache evicts a store's slices to make room. A donor's evicts only abandoned ones.
+type Cache struct {
+	store *Store
+	// refusedCap is the last cap that Options.CheckCap refused. Store.namesMu guards it.
+	refusedCap int64
+	// savingOrder is held while Options.OrderFile is written.
+	savingOrder sync.Mutex
+	// orderChanged means that a turn or a pull has held a slice since SaveOrder was last called. Store.mu guards it.
+	orderChanged bool
 }
 
 // Rank says how late claimed slices are evicted.
@@ -33,27 +39,40 @@ const (
 	ranks
 )
 
-// Claim is a weaker Pin: the slices are evicted only when nothing of a lower rank is left. So a long
-// task can keep its slices without ever making a chat wait for room.
-func (s *Store) Claim(rank Rank, hashes ...manifest.Hash) (release func()) {
-	release = s.hold(s.index.claims[rank], hashes, func(e *entry) bool { return rank == ForPull || showsUse(e) })
+// Hold keeps slices for a reason until release is called. A slice can be held before it is in the store.
+func (c *Cache) Hold(why retain.Hold, hashes ...manifest.Hash) (release func()) {
+	s := c.store
+	switch why {
+	case retain.Pin:
+		return c.hold(s.index.pins, hashes, showsUse)
+	case retain.Import:
+		return c.hold(s.index.claims[ForTurn], hashes, func(*entry) bool { return false })
+	case retain.Turn:
+		release = c.hold(s.index.claims[ForTurn], hashes, showsUse)
+	case retain.Pull:
+		release = c.hold(s.index.claims[ForPull], hashes, func(*entry) bool { return true })
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.orderChanged = true
+	c.orderChanged = true
 	for _, h := range hashes {
 		delete(s.index.passing, h)
 	}
 	return release
 }
 
-// Guard is like Claim at the rank ForTurn, but does not count as a use of the slices.
-func (s *Store) Guard(hashes ...manifest.Hash) (release func()) {
-	return s.hold(s.index.claims[ForTurn], hashes, func(*entry) bool { return false })
+// DropImported deletes the store's own copies of those of some slices that can be read from an imported file.
+func (c *Cache) DropImported(hashes ...manifest.Hash) {
+	s := c.store
+	for _, h := range hashes {
+		s.RemoveIf(h, func() bool { return s.Imports.Imported(h) && !s.Imports.Linked(h) })
+	}
 }
 
 // PassThrough is for a task that is about to fetch slices which it needs only for a moment. The function
 // that it returns evicts them again, except those that are in use then, or that anybody has claimed meanwhile.
-func (s *Store) PassThrough(hashes ...manifest.Hash) (evict func()) {
+func (c *Cache) PassThrough(hashes ...manifest.Hash) (evict func()) {
+	s := c.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, h := range hashes {
@@ -62,7 +81,7 @@ func (s *Store) PassThrough(hashes ...manifest.Hash) (evict func()) {
 		}
 	}
 	return func() {
-		s.evictIf(hashes, func(h manifest.Hash) bool {
+		c.evictIf(hashes, func(h manifest.Hash) bool {
 			defer delete(s.index.passing, h)
 			return s.index.passing[h]
 		})
@@ -72,7 +91,8 @@ func (s *Store) PassThrough(hashes ...manifest.Hash) (evict func()) {
 func showsUse(e *entry) bool { return !e.hidesUse }
 
 // hold adds one to each slice's count until release is called, and marks as recently used those for which used returns true.
-func (s *Store) hold(counts map[manifest.Hash]int, hashes []manifest.Hash, used func(*entry) bool) (release func()) {
+func (c *Cache) hold(counts map[manifest.Hash]int, hashes []manifest.Hash, used func(*entry) bool) (release func()) {
+	s := c.store
 	hashes = slices.Clone(hashes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -94,13 +114,9 @@ func (s *Store) hold(counts map[manifest.Hash]int, hashes []manifest.Hash, used 
 	})
 }
 
-// Evict deletes the store's own copies of those of the slices that are neither pinned nor claimed.
-func (s *Store) Evict(hashes ...manifest.Hash) {
-	s.evictIf(hashes, func(manifest.Hash) bool { return true })
-}
-
-// evictIf is like Evict, for the slices that chosen returns true for. It calls that while holding s.mu.
-func (s *Store) evictIf(hashes []manifest.Hash, chosen func(manifest.Hash) bool) {
+// evictIf deletes the store's own copies of the chosen slices that nothing holds. It calls chosen while holding s.mu.
+func (c *Cache) evictIf(hashes []manifest.Hash, chosen func(manifest.Hash) bool) {
+	s := c.store
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.drop(func() (victims []*entry) {
@@ -115,12 +131,13 @@ func (s *Store) evictIf(hashes []manifest.Hash, chosen func(manifest.Hash) bool)
 
 // CapacityBytes returns how many bytes of slices the store could hold, under its cap and on the disk,
 // if it first deleted all that it has.
-func (s *Store) CapacityBytes() int64 { return s.capacityBeside(0) }
+func (r *Room) CapacityBytes() int64 { return r.capacityBeside(0) }
 
 // CapacityFor is like CapacityBytes, for a task that wants certain slices. It knows that deleting one
 // of the others frees no disk space if the sibling store has it too, and so takes longer.
-func (s *Store) CapacityFor(wanted func(manifest.Hash) bool) int64 {
-	shared := s.sibling.list()
+func (r *Room) CapacityFor(wanted func(manifest.Hash) bool) int64 {
+	s := r.store
+	shared := s.Sibling.list()
 	var stayingBytes int64
 	s.mu.Lock()
 	for h := range shared {
@@ -129,11 +146,12 @@ func (s *Store) CapacityFor(wanted func(manifest.Hash) bool) int64 {
 		}
 	}
 	s.mu.Unlock()
-	return s.capacityBeside(stayingBytes)
+	return r.capacityBeside(stayingBytes)
 }
 
-func (s *Store) capacityBeside(stayingBytes int64) int64 {
-	freeBytes, err := s.freeBytes()
+func (r *Room) capacityBeside(stayingBytes int64) int64 {
+	s := r.store
+	freeBytes, err := r.freeBytes()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
@@ -171,7 +189,8 @@ func (x *index) abandon(e *entry) []*entry {
 // SetObsolete marks or unmarks a whole slice as obsolete. An obsolete slice can still be read, but
 // Usage does not count it, and Trim deletes it before any other whole slice. It may be a last copy, so it is never
 // deleted to make room for a new slice.
-func (s *Store) SetObsolete(h manifest.Hash, isObsolete bool) {
+func (r *Room) SetObsolete(h manifest.Hash, isObsolete bool) {
+	s := r.store
 	to := whole
 	if isObsolete {
 		to = obsolete
@@ -186,7 +205,8 @@ func (s *Store) SetObsolete(h manifest.Hash, isObsolete bool) {
 }
 
 // Obsolete lists the obsolete slices.
-func (s *Store) Obsolete() (hashes []manifest.Hash) {
+func (r *Room) Obsolete() (hashes []manifest.Hash) {
+	s := r.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for e := range s.index.byState[obsolete].all() {
@@ -196,7 +216,8 @@ func (s *Store) Obsolete() (hashes []manifest.Hash) {
 }
 
 // ObsoleteBytes returns the size of the obsolete slices.
-func (s *Store) ObsoleteBytes() int64 {
+func (r *Room) ObsoleteBytes() int64 {
+	s := r.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.index.byState[obsolete].bytes
@@ -204,13 +225,14 @@ func (s *Store) ObsoleteBytes() int64 {
 
 // Fits reports whether the given number of bytes could be added to the store without evicting a
 // slice.
-func (s *Store) Fits(bytes int64) bool { return bytes <= s.SpareBytes() }
+func (r *Room) Fits(bytes int64) bool { return bytes <= r.SpareBytes() }
 
 // SpareBytes returns how many more bytes could be stored without deleting any whole slice, even an
 // obsolete one. It may be negative.
-func (s *Store) SpareBytes() int64 {
-	freeBytes, err := s.freeBytes()
-	if err != nil || s.WriteError() != nil {
+func (r *Room) SpareBytes() int64 {
+	s := r.store
+	freeBytes, err := r.freeBytes()
+	if err != nil || s.Writes.Err() != nil {
 		return -1
 	}
 	s.mu.Lock()
@@ -220,14 +242,16 @@ func (s *Store) SpareBytes() int64 {
 }
 
 // HeadroomBytes returns how much of the disk the store leaves free.
-func (s *Store) HeadroomBytes() int64 {
+func (r *Room) HeadroomBytes() int64 {
+	s := r.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.opts.HeadroomBytes
 }
 
 // SetLimits replaces Options.CapBytes and Options.HeadroomBytes. It deletes nothing.
-func (s *Store) SetLimits(capBytes, headroomBytes int64) {
+func (r *Room) SetLimits(capBytes, headroomBytes int64) {
+	s := r.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.opts.CapBytes = cmp.Or(capBytes, math.MaxInt64)
@@ -236,36 +260,39 @@ func (s *Store) SetLimits(capBytes, headroomBytes int64) {
 
 // SetFloor lets the store grow to the given size even if its cap is lower. It is for the room that was promised to running
 // tasks before the cap was lowered.
-func (s *Store) SetFloor(bytes int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.floorBytes = bytes
+func (r *Room) SetFloor(bytes int64) {
+	r.store.mu.Lock()
+	defer r.store.mu.Unlock()
+	r.floorBytes = bytes
 }
 
 // Trim deletes slices, in the order in which Begin would evict them, until the store is within its
 // cap or nothing more may be deleted. It begins with the files in quarantine, and asks for no other copy, so a donor calls
 // it only when its owner forces a cap.
-func (s *Store) Trim() {
-	for _, h := range s.Quarantined() {
-		s.RemoveQuarantinedIf(h, s.overCap)
+func (c *Cache) Trim() {
+	s := c.store
+	for _, h := range s.Quarantine.List() {
+		s.Quarantine.RemoveIf(h, s.Room.overCap)
 	}
-	s.free(0, s.evictable(s.opts.Evict))
+	c.free(0, c.evictable(s.opts.Evict))
 }
 
-func (s *Store) overCap() bool {
+func (r *Room) overCap() bool {
+	s := r.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.index.heldBytes() > s.opts.CapBytes
 }
 
 // FreeAbandoned is like Trim, but deletes only abandoned slices, and goes on until it has also deleted the given number of bytes.
-func (s *Store) FreeAbandoned(bytes int64) { s.free(bytes, s.index.byState[abandoned].all()) }
+func (c *Cache) FreeAbandoned(bytes int64) { c.free(bytes, c.store.index.byState[abandoned].all()) }
 
 // free deletes candidates, which it goes over while holding s.mu.
-func (s *Store) free(bytes int64, candidates iter.Seq[*entry]) {
+func (c *Cache) free(bytes int64, candidates iter.Seq[*entry]) {
+	s := c.store
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
-	if s.checkCap() != nil {
+	if c.checkCap() != nil {
 		return
 	}
 	s.drop(func() (victims []*entry) {
@@ -286,14 +313,15 @@ func (s *Store) free(bytes int64, candidates iter.Seq[*entry]) {
 
 // checkCap returns an error if the store is over a cap that Options.CheckCap refuses, and logs that once
 // for each cap. The caller must hold s.namesMu.
-func (s *Store) checkCap() error {
-	usedBytes, capBytes := s.Usage()
+func (c *Cache) checkCap() error {
+	s := c.store
+	usedBytes, capBytes := s.Room.Usage()
 	if usedBytes <= capBytes || s.opts.CheckCap == nil {
 		return nil
 	}
 	err := s.opts.CheckCap(s, capBytes)
-	if err != nil && s.refusedCap != capBytes {
-		s.refusedCap = capBytes
+	if err != nil && c.refusedCap != capBytes {
+		c.refusedCap = capBytes
 		s.opts.Log.Warn("the cache is over its cap, but nothing is deleted", "error", err)
 	}
 	return err
@@ -306,10 +334,11 @@ type room struct{ capBytes, diskBytes int64 }
 // MakeRoom evicts as Begin would for all the wanted slices, but leaves alone the whole slices for which
 // spared returns true. The caller can then store the wanted ones without evicting. The function spared
 // must not use the store.
-func (s *Store) MakeRoom(wanted []manifest.Slice, spared func(manifest.Hash) bool) error {
+func (c *Cache) MakeRoom(wanted []manifest.Slice, spared func(manifest.Hash) bool) error {
+	s := c.store
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
-	shared := s.sibling.list()
+	shared := s.Sibling.list()
 	var need room
 	s.mu.Lock()
 	for _, slice := range wanted {
@@ -325,31 +354,32 @@ func (s *Store) MakeRoom(wanted []manifest.Slice, spared func(manifest.Hash) boo
 	if need.capBytes == 0 {
 		return nil
 	}
-	return s.makeRoomSparing(need, s.opts.Evict, spared)
+	return c.makeRoomSparing(need, s.opts.Evict, spared)
 }
 
 // makeRoom drops enough entries for a new slice to fit. If that many cannot be dropped, it drops none
 // and returns ErrFull. Deleting a file that the sibling store has too is taken to free no disk space.
 // The caller must hold s.namesMu.
-func (s *Store) makeRoom(need room, evict bool) error {
-	return s.makeRoomSparing(need, evict, func(manifest.Hash) bool { return false })
+func (c *Cache) makeRoom(need room, evict bool) error {
+	return c.makeRoomSparing(need, evict, func(manifest.Hash) bool { return false })
 }
 
-func (s *Store) makeRoomSparing(need room, evict bool, spared func(manifest.Hash) bool) error {
-	freeBytes, err := s.freeBytes()
+func (c *Cache) makeRoomSparing(need room, evict bool, spared func(manifest.Hash) bool) error {
+	s := c.store
+	freeBytes, err := s.Room.freeBytes()
 	if err != nil {
 		return err
 	}
 	var shared map[manifest.Hash]bool
 	if evict {
-		if err := s.checkCap(); err != nil {
+		if err := c.checkCap(); err != nil {
 			return err
 		}
-		shared = s.sibling.list()
+		shared = s.Sibling.list()
 	}
-	candidates := s.evictable(evict)
+	candidates := c.evictable(evict)
 	s.drop(func() (victims []*entry) {
-		overCap := s.index.heldBytes() + need.capBytes - max(s.opts.CapBytes, s.floorBytes)
+		overCap := s.index.heldBytes() + need.capBytes - max(s.opts.CapBytes, s.Room.floorBytes)
 		overDisk := s.index.owedBytes() + need.diskBytes + s.opts.HeadroomBytes - freeBytes
 		if need.diskBytes == 0 {
 			overDisk = 0
@@ -362,7 +392,7 @@ func (s *Store) makeRoomSparing(need room, evict bool, spared func(manifest.Hash
 			switch {
 			case e.state == obsolete:
 				continue
-			case e.state == whole && spared(e.slice.Hash) && !s.importedLocked(e.slice.Hash):
+			case e.state == whole && spared(e.slice.Hash) && !s.Imports.importedLocked(e.slice.Hash):
 				continue
 			case e.state == filling:
 				freedBytes = int64(e.slice.Bytes)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
 
 func TestWhatGivesWayToANewSlice(t *testing.T) {
@@ -23,23 +24,23 @@ func TestWhatGivesWayToANewSlice(t *testing.T) {
 	}{
 		{"the oldest", true, true, func(*Store) {}, 1, nil, "bc"},
 		{"as many as it takes", true, true, func(*Store) {}, 2, nil, "c"},
-		{"not one used since", true, true, func(s *Store) { s.Pin(a.Hash)() }, 1, nil, "ac"},
-		{"not a pinned one", true, true, func(s *Store) { s.Pin(a.Hash); s.Pin(b.Hash, c.Hash)() }, 1, nil, "ac"},
+		{"not one used since", true, true, func(s *Store) { s.Cache.Hold(retain.Pin, a.Hash)() }, 1, nil, "ac"},
+		{"not a pinned one", true, true, func(s *Store) { s.Cache.Hold(retain.Pin, a.Hash); s.Cache.Hold(retain.Pin, b.Hash, c.Hash)() }, 1, nil, "ac"},
 		{"not one that two pinned and one released twice", true, true, func(s *Store) {
-			release := s.Pin(a.Hash)
-			s.Pin(a.Hash, b.Hash, c.Hash)
+			release := s.Cache.Hold(retain.Pin, a.Hash)
+			s.Cache.Hold(retain.Pin, a.Hash, b.Hash, c.Hash)
 			release()
 			release()
 		}, 1, ErrFull, "abc"},
 		{"not one pinned before it came", true, true, func(s *Store) {
 			s.Remove(a.Hash)
-			s.Pin(a.Hash, b.Hash, c.Hash)
+			s.Cache.Hold(retain.Pin, a.Hash, b.Hash, c.Hash)
 			add(s, a, 4)
 		}, 1, ErrFull, "abc"},
-		{"none unless that is enough", true, true, func(s *Store) { s.Pin(b.Hash, c.Hash) }, 2, ErrFull, "abc"},
+		{"none unless that is enough", true, true, func(s *Store) { s.Cache.Hold(retain.Pin, b.Hash, c.Hash) }, 2, ErrFull, "abc"},
 		{"none on a donor", false, true, func(*Store) {}, 1, ErrFull, "abc"},
 		{"none for a prefetch", true, false, func(*Store) {}, 1, ErrFull, "abc"},
-		{"not one being fetched", true, true, func(s *Store) { unfinish(s, a); s.Pin(b.Hash, c.Hash) }, 1, ErrFull, "abc"},
+		{"not one being fetched", true, true, func(s *Store) { unfinish(s, a); s.Cache.Hold(retain.Pin, b.Hash, c.Hash) }, 1, ErrFull, "abc"},
 		{"an abandoned one, even on a donor", false, false, func(s *Store) { unfinish(s, c); s.Abandon(c.Hash) }, 1, nil, "ab"},
 		{"not one that was resumed", false, false, func(s *Store) {
 			unfinish(s, c)
@@ -64,7 +65,7 @@ func TestWhatGivesWayToANewSlice(t *testing.T) {
 				t.Errorf("left %q, want %q", left, tc.left)
 			}
 			s.Close()
-			if used, capBytes := s.Usage(); used > capBytes || len(d.names) != len(s.index.entries) {
+			if used, capBytes := s.Room.Usage(); used > capBytes || len(d.names) != len(s.index.entries) {
 				t.Errorf("%d of %d bytes are used, by %d entries in %d files", used, capBytes, len(s.index.entries), len(d.names))
 			}
 		})
@@ -84,10 +85,10 @@ func TestRoomThatIsSetAsideIsNotFilled(t *testing.T) {
 	d := newMemDisk()
 	d.free = 5000 + 2*sampleBytes
 	s := openMem(t, d, Options{HeadroomBytes: 5000})
-	s.SetAside(sampleBytes)
+	s.Room.SetAside(sampleBytes)
 	want(t, add(s, newSample(1), 0), nil)
 	want(t, add(s, newSample(2), 0), ErrFull)
-	s.SetAside(-sampleBytes)
+	s.Room.SetAside(-sampleBytes)
 	want(t, add(s, newSample(2), 0), nil)
 }
 
@@ -110,7 +111,7 @@ func TestAbandonedSlicesAreBounded(t *testing.T) {
 		s.Abandon(newSample(i).Hash)
 	}
 	newest := s.Have(newSample(2*maxAbandoned - 1).Hash)
-	if used, _ := s.Usage(); used != 0 || len(d.names) != maxAbandoned || newest != manifest.ChunkRange(0, 1) {
+	if used, _ := s.Room.Usage(); used != 0 || len(d.names) != maxAbandoned || newest != manifest.ChunkRange(0, 1) {
 		t.Errorf("%d bytes are used, %d files are kept, and the newest has %v", used, len(d.names), newest)
 	}
 }

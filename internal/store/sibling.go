@@ -29,8 +29,9 @@ const (
 	timeGranularity = 2 * time.Second
 )
 
-// A sibling is a store's view of the same volunteer's other store.
-type sibling struct {
+// A Sibling is a store's view of the same volunteer's other store.
+type Sibling struct {
+	store *Store
 	// dir is the other store's folder. It is empty if there is no other store.
 	dir string
 
@@ -44,14 +45,12 @@ type sibling struct {
 	dueAt time.Time
 }
 
-// SiblingHas reports whether the sibling store recently held a slice, so that Adopt is likely to
+// Has reports whether the sibling store recently held a slice, so that Adopt is likely to
 // succeed. The answer is only a hint, and finding it may mean listing the sibling's folder.
-func (s *Store) SiblingHas(h manifest.Hash) bool { return s.sibling.has(h) }
-
-func (sib *sibling) has(h manifest.Hash) bool { return sib.list()[h] }
+func (sib *Sibling) Has(h manifest.Hash) bool { return sib.list()[h] }
 
 // list returns the finished slices that the sibling store recently held. The set is never changed.
-func (sib *sibling) list() map[manifest.Hash]bool {
+func (sib *Sibling) list() map[manifest.Hash]bool {
 	if sib.dir == "" {
 		return nil
 	}
@@ -86,15 +85,16 @@ func (sib *sibling) list() map[manifest.Hash]bool {
 // verifying every byte of it. On a disk without hard links, it copies the file. It reports whether
 // the slice is now whole in this store. It may evict other slices, as Begin does. A file of this
 // store's own that could not be read earlier is tried first, and a running Copy is waited for.
-func (s *Store) Adopt(slice manifest.Slice, evict bool) bool {
-	if s.awaitCopy(slice.Hash) || s.reread(slice.Hash) {
+func (sib *Sibling) Adopt(slice manifest.Slice, evict bool) bool {
+	s := sib.store
+	if s.Imports.awaitCopy(slice.Hash) || s.Quarantine.reread(slice.Hash) {
 		return true
 	}
 	theirs := FileOf(s.opts.SiblingDir, slice)
 	if s.opts.SiblingDir == "" || theirs.Verify() != nil {
 		return false
 	}
-	if s.addHardLink(theirs, evict) == nil {
+	if sib.addHardLink(theirs, evict) == nil {
 		return true
 	}
 	data, err := os.ReadFile(theirs.Path)
@@ -106,7 +106,8 @@ func (s *Store) Adopt(slice manifest.Slice, evict bool) bool {
 
 // addHardLink links the sibling store's file into this store's folder. The link gets its final name
 // at once, because a file with an unfinished name might be written to.
-func (s *Store) addHardLink(theirs File, evict bool) error {
+func (sib *Sibling) addHardLink(theirs File, evict bool) error {
+	s := sib.store
 	slice := theirs.Slice
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
@@ -122,7 +123,7 @@ func (s *Store) addHardLink(theirs File, evict bool) error {
 	}
 	// Drop any unfinished copy of the slice that this store had begun.
 	s.drop(func() []*entry { return []*entry{s.index.entries[slice.Hash]} })
-	if err := s.makeRoom(room{capBytes: int64(slice.Bytes)}, evict && s.opts.Evict); err != nil {
+	if err := s.Cache.makeRoom(room{capBytes: int64(slice.Bytes)}, evict && s.opts.Evict); err != nil {
 		s.unlink(name)
 		return err
 	}
@@ -136,23 +137,24 @@ func (s *Store) addHardLink(theirs File, evict bool) error {
 // this store's file with a hard link to the sibling's, after verifying that. Two copies arise when
 // both stores fetch a slice at once. Only a chatter's cache should call it, so that a donated file
 // is never replaced.
-func (s *Store) Deduplicate(ctx context.Context) {
-	for _, hash := range s.List() {
+func (sib *Sibling) Deduplicate(ctx context.Context) {
+	for _, hash := range sib.store.List() {
 		if ctx.Err() != nil {
 			return
 		}
-		if s.SiblingHas(hash) {
-			s.deduplicate(hash)
+		if sib.Has(hash) {
+			sib.deduplicate(hash)
 		}
 	}
 }
 
-func (s *Store) deduplicate(hash manifest.Hash) {
+func (sib *Sibling) deduplicate(hash manifest.Hash) {
+	s := sib.store
 	s.mu.Lock()
 	e := s.index.entries[hash]
 	ownFile := e != nil && e.durable && e.link == nil
 	s.mu.Unlock()
-	if !ownFile || s.sibling.sharesFile(s.disk, e.slice) {
+	if !ownFile || s.Sibling.sharesFile(s.disk, e.slice) {
 		return
 	}
 	// Make the link before verifying the file, so that nothing is read on a disk that has no hard
@@ -173,7 +175,7 @@ func (s *Store) deduplicate(hash manifest.Hash) {
 
 // sharesFile reports whether a slice's file on d and its file in the sibling store are hard links
 // to the same file.
-func (sib *sibling) sharesFile(d disk, slice manifest.Slice) bool {
+func (sib *Sibling) sharesFile(d disk, slice manifest.Slice) bool {
 	if sib.dir == "" {
 		return false
 	}
@@ -187,7 +189,8 @@ func (sib *sibling) sharesFile(d disk, slice manifest.Slice) bool {
 
 // FreeableBytes returns how much disk space removing a slice would free. It returns zero for a
 // slice that lies in an imported file, or whose file the sibling store shares.
-func (s *Store) FreeableBytes(h manifest.Hash) int64 {
+func (r *Room) FreeableBytes(h manifest.Hash) int64 {
+	s := r.store
 	s.mu.Lock()
 	e := s.index.entries[h]
 	if e == nil || e.link != nil {
@@ -196,7 +199,7 @@ func (s *Store) FreeableBytes(h manifest.Hash) int64 {
 	}
 	bytes := e.writtenBytes()
 	s.mu.Unlock()
-	if s.sibling.sharesFile(s.disk, e.slice) {
+	if s.Sibling.sharesFile(s.disk, e.slice) {
 		return 0
 	}
 	return bytes

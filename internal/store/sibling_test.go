@@ -32,25 +32,25 @@ func TestAnAdoptedSliceIsOneFileThatEitherStoreMayDrop(t *testing.T) {
 
 	// Begin to download the slice, to check that adopting it replaces the unfinished copy.
 	want(t, add(cache, x, 2), nil)
-	if !cache.Adopt(x.Slice, false) || !FileOf(cacheDir, x.Slice).SharedWith(donorDir) {
+	if !cache.Sibling.Adopt(x.Slice, false) || !FileOf(cacheDir, x.Slice).SharedWith(donorDir) {
 		t.Fatal("the cache does not share the donor's file")
 	}
-	if freeable := cache.FreeableBytes(x.Hash); freeable != 0 {
+	if freeable := cache.Room.FreeableBytes(x.Hash); freeable != 0 {
 		t.Errorf("removing a shared slice is said to free %d bytes", freeable)
 	}
-	if cache.Adopt(y.Slice, false) || FileOf(cacheDir, y.Slice).SharedWith(donorDir) {
+	if cache.Sibling.Adopt(y.Slice, false) || FileOf(cacheDir, y.Slice).SharedWith(donorDir) {
 		t.Error("a slice was adopted beyond the cap")
 	}
-	if !cache.Adopt(y.Slice, true) || cache.Has(x.Hash) {
+	if !cache.Sibling.Adopt(y.Slice, true) || cache.Has(x.Hash) {
 		t.Error("adopting did not evict")
 	}
 	cache.Remove(y.Hash)
-	want(t, donor.Check(t.Context()), nil)
+	want(t, donor.Checker.Check(t.Context()), nil)
 	for _, kept := range []sample{x, y, z} {
 		wantReadable(t, donor, kept)
 	}
 
-	cache.Adopt(z.Slice, true)
+	cache.Sibling.Adopt(z.Slice, true)
 	donor.Remove(z.Hash)
 	want(t, cache.Close(), nil)
 	wantReadable(t, openDir(t, cacheDir, Options{}), z)
@@ -61,11 +61,11 @@ func TestARottenFileIsNeitherAdoptedNorSwappedForASoundOne(t *testing.T) {
 	x := newSample(1)
 	mustAdd(t, donor, x)
 	flipFirstByte(t, FileOf(donorDir, x.Slice))
-	if cache.Adopt(x.Slice, true) {
+	if cache.Sibling.Adopt(x.Slice, true) {
 		t.Fatal("a rotten slice was adopted")
 	}
 	mustAdd(t, cache, x)
-	cache.Deduplicate(t.Context())
+	cache.Sibling.Deduplicate(t.Context())
 	want(t, cache.Verify(x.Hash), nil)
 }
 
@@ -77,7 +77,7 @@ func TestDeduplicateKeepsTheDonorsFile(t *testing.T) {
 	before, err := os.Stat(FileOf(donorDir, x.Slice).Path)
 	want(t, err, nil)
 
-	cache.Deduplicate(t.Context())
+	cache.Sibling.Deduplicate(t.Context())
 	after, err := os.Stat(FileOf(cacheDir, x.Slice).Path)
 	want(t, err, nil)
 	if names, _ := os.ReadDir(cacheDir); !os.SameFile(before, after) || len(names) != 1 {
@@ -91,7 +91,7 @@ func TestADiskWithoutHardLinksGetsACopy(t *testing.T) {
 	x := newSample(1)
 	mustAdd(t, donor, x)
 	cache := openMem(t, newMemDisk(), Options{SiblingDir: donorDir})
-	if !cache.Adopt(x.Slice, false) {
+	if !cache.Sibling.Adopt(x.Slice, false) {
 		t.Fatal("the slice was not adopted")
 	}
 	wantReadable(t, cache, x)
@@ -114,7 +114,7 @@ func TestEvictingSharedFilesIsNotTakenForFreeRoom(t *testing.T) {
 	want(t, err, nil)
 	defer cache.Close()
 
-	if !cache.Adopt(x.Slice, false) || !cache.Adopt(y.Slice, false) {
+	if !cache.Sibling.Adopt(x.Slice, false) || !cache.Sibling.Adopt(y.Slice, false) {
 		t.Fatal("a hard link was refused for lack of room on the disk")
 	}
 	want(t, add(cache, newSample(3), 1), ErrFull)

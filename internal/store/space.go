@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -18,6 +19,15 @@ const (
 	probeName = "probe.tmp"
 )
 
+// Room measures what a store holds against its limits.
+type Room struct {
+	store *Store
+	// asideBytes is how much of the disk's free space has been set aside for files outside the store.
+	asideBytes atomic.Int64
+	// floorBytes is what SetFloor was last given. Store.mu guards it.
+	floorBytes int64
+}
+
 // Space says how much a store holds, and how much it really has room for.
 type Space struct {
 	// UsedBytes is the size of the slices that Usage counts, without the files in quarantine.
@@ -31,17 +41,18 @@ type Space struct {
 }
 
 // Space measures the store's room. If the disk cannot be measured, the store has no room for more.
-func (s *Store) Space() Space {
-	freeBytes, err := s.freeBytes()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.spaceLocked(freeBytes, err)
+func (r *Room) Space() Space {
+	freeBytes, err := r.freeBytes()
+	r.store.mu.Lock()
+	defer r.store.mu.Unlock()
+	return r.spaceLocked(freeBytes, err)
 }
 
 // LackingBytes returns how many bytes of whole slices must be deleted before some more fit, whose sizes are given. It leaves out
 // those that have their room already, and is zero if the disk cannot be measured.
-func (s *Store) LackingBytes(wanted map[manifest.Hash]int) int64 {
-	freeBytes, err := s.freeBytes()
+func (r *Room) LackingBytes(wanted map[manifest.Hash]int) int64 {
+	s := r.store
+	freeBytes, err := r.freeBytes()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var wantedBytes int64
@@ -53,12 +64,13 @@ func (s *Store) LackingBytes(wanted map[manifest.Hash]int) int64 {
 	if wantedBytes <= 0 || err != nil {
 		return 0
 	}
-	space := s.spaceLocked(freeBytes, nil)
+	space := r.spaceLocked(freeBytes, nil)
 	return max(space.UsedBytes+space.ObsoleteBytes+wantedBytes-space.LimitBytes, 0)
 }
 
 // spaceLocked is like Space, given what freeBytes has returned. The caller must hold s.mu.
-func (s *Store) spaceLocked(freeBytes int64, err error) Space {
+func (r *Room) spaceLocked(freeBytes int64, err error) Space {
+	s := r.store
 	spareBytes := freeBytes - s.opts.HeadroomBytes - s.index.owedBytes()
 	for e := range s.index.byState[abandoned].all() {
 		spareBytes += e.writtenBytes()
@@ -78,15 +90,15 @@ func (s *Store) spaceLocked(freeBytes int64, err error) Space {
 
 // SetAside keeps the store from filling some more of the disk's free space, which a file outside the store is about to take.
 // A negative number gives that much back.
-func (s *Store) SetAside(bytes int64) { s.asideBytes.Add(bytes) }
+func (r *Room) SetAside(bytes int64) { r.asideBytes.Add(bytes) }
 
 // SetAsideBytes returns how much is set aside.
-func (s *Store) SetAsideBytes() int64 { return s.asideBytes.Load() }
+func (r *Room) SetAsideBytes() int64 { return r.asideBytes.Load() }
 
 // freeBytes returns the disk's free space, less what is set aside.
-func (s *Store) freeBytes() (int64, error) {
-	bytes, err := s.disk.FreeBytes()
-	return bytes - s.SetAsideBytes(), err
+func (r *Room) freeBytes() (int64, error) {
+	bytes, err := r.store.disk.FreeBytes()
+	return bytes - r.SetAsideBytes(), err
 }
 
 // owedBytes returns how much is still to be written of the slices that are being filled.
@@ -106,50 +118,52 @@ type writeFailure struct {
 	wait    time.Duration
 }
 
-// noteWriteError records the result of a write, unless it succeeded or says nothing about the disk.
-func (s *Store) noteWriteError(err error) {
+// noteError records the result of a write, unless it succeeded or says nothing about the disk.
+func (w *Writes) noteError(err error) {
 	if err == nil || overloaded(err) || isAny(err, ErrMissing, os.ErrClosed, os.ErrNotExist) {
 		return
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if f := &s.writeFailure; f.err == nil {
+	w.store.mu.Lock()
+	defer w.store.mu.Unlock()
+	if f := &w.failure; f.err == nil {
 		f.err = err
 		f.wait = min(max(2*f.wait, firstWriteWait), maxWriteWait)
 		f.retryAt = time.Now().Add(f.wait)
 	}
 }
 
-// WriteError returns why the disk has lately refused a write, or nil if slices can be stored. While
+// Err returns why the disk has lately refused a write, or nil if slices can be stored. While
 // there is such an error, it tries a small write now and then.
-func (s *Store) WriteError() error {
+func (w *Writes) Err() error {
+	s := w.store
 	s.mu.Lock()
-	failure := s.writeFailure
+	failure := w.failure
 	due := failure.err != nil && !time.Now().Before(failure.retryAt)
 	if due {
-		s.writeFailure.retryAt = time.Now().Add(firstWriteWait)
+		w.failure.retryAt = time.Now().Add(firstWriteWait)
 	}
 	s.mu.Unlock()
-	if !due || s.probe() != nil {
+	if !due || w.probe() != nil {
 		return failure.err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.writeFailure.err = nil
+	w.failure.err = nil
 	return nil
 }
 
-func (s *Store) probe() error {
-	f, err := s.disk.Open(probeName, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
+func (w *Writes) probe() error {
+	f, err := w.store.disk.Open(probeName, os.O_RDWR|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
 	_, err = f.WriteAt([]byte{0}, 0)
-	return errors.Join(err, f.Close(), s.disk.Remove(probeName))
+	return errors.Join(err, f.Close(), w.store.disk.Remove(probeName))
 }
 
 // WholeBytes returns the size of the whole slices that are not obsolete, and that match.
-func (s *Store) WholeBytes(matches func(manifest.Hash) bool) (bytes int64) {
+func (r *Room) WholeBytes(matches func(manifest.Hash) bool) (bytes int64) {
+	s := r.store
 	var all []manifest.Slice
 	s.mu.Lock()
 	for e := range s.index.byState[whole].all() {

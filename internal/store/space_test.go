@@ -15,14 +15,14 @@ func TestSpaceIsWhatTheDiskReallyHas(t *testing.T) {
 	d := newMemDisk()
 	s := openMem(t, d, Options{CapBytes: 100 * sampleBytes, HeadroomBytes: 5000})
 	mustAdd(t, s, newSample(1), newSample(2), newSample(3))
-	s.SetObsolete(newSample(3).Hash, true)
+	s.Room.SetObsolete(newSample(3).Hash, true)
 	for free, expected := range map[int64]Space{
 		1 << 30: {UsedBytes: 2000, ObsoleteBytes: 1000, LimitBytes: 100_000},
 		5500:    {UsedBytes: 2000, ObsoleteBytes: 1000, LimitBytes: 3500},
 		4000:    {UsedBytes: 2000, ObsoleteBytes: 1000, LimitBytes: 2000, ShortBytes: 1000},
 	} {
 		d.free = free
-		if got := s.Space(); got != expected {
+		if got := s.Room.Space(); got != expected {
 			t.Errorf("with %d bytes free, the space is %+v, want %+v", free, got, expected)
 		}
 	}
@@ -31,8 +31,8 @@ func TestSpaceIsWhatTheDiskReallyHas(t *testing.T) {
 func TestObsoleteSlicesAreNotSpareRoom(t *testing.T) {
 	s := openMem(t, newMemDisk(), Options{CapBytes: sampleBytes})
 	mustAdd(t, s, newSample(1))
-	s.SetObsolete(newSample(1).Hash, true)
-	if s.Fits(sampleBytes) {
+	s.Room.SetObsolete(newSample(1).Hash, true)
+	if s.Room.Fits(sampleBytes) {
 		t.Error("a slice for a neighbour would displace a withdrawn model's")
 	}
 }
@@ -44,13 +44,13 @@ func TestADiskThatRefusesWritesHasNoRoomUntilItTakesThemAgain(t *testing.T) {
 		d.fail("open", syscall.EROFS)
 		want(t, add(s, newSample(1), 1), syscall.EROFS)
 		time.Sleep(time.Hour)
-		if s.Fits(1) {
+		if s.Room.Fits(1) {
 			t.Error("a read-only disk has room")
 		}
 		d.intercept(nil)
 		time.Sleep(firstWriteWait)
-		if !s.Fits(1) || len(d.names) > 0 {
-			t.Errorf("once it is writable, the error is %v, and it has %d files", s.WriteError(), len(d.names))
+		if !s.Room.Fits(1) || len(d.names) > 0 {
+			t.Errorf("once it is writable, the error is %v, and it has %d files", s.Writes.Err(), len(d.names))
 		}
 	})
 }
@@ -141,7 +141,7 @@ func TestFilesThatVanishOrAreOverwrittenAreNoticedWithoutBeingAskedFor(t *testin
 		s := openDir(t, dir, Options{})
 		gone, overwritten, sound := newSample(1), newSample(2), newSample(3)
 		mustAdd(t, s, gone, overwritten, sound)
-		go s.WatchFiles(t.Context(), time.Second)
+		go s.Checker.WatchFiles(t.Context(), time.Second)
 		synctest.Wait()
 
 		want(t, os.Remove(FileOf(dir, gone.Slice).Path), nil)
@@ -159,14 +159,14 @@ func TestAFileThatIsOverwrittenSoonAfterItArrivesIsNoticed(t *testing.T) {
 	dir := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		s := openDir(t, dir, Options{})
-		go s.WatchFiles(t.Context(), time.Minute)
+		go s.Checker.WatchFiles(t.Context(), time.Minute)
 		synctest.Wait()
 		overwritten, sound := newSample(1), newSample(2)
 		mustAdd(t, s, overwritten, sound)
 		want(t, s.Sync(t.Context()), nil)
 
-		if at, err := s.Modified(sound.Hash); err != nil || !at.Equal(s.writtenAt(sound.Hash)) {
-			t.Errorf("a sound file would be read again: its time is %v, and %v was noted (%v)", at, s.writtenAt(sound.Hash), err)
+		if at, err := s.Modified(sound.Hash); err != nil || !at.Equal(s.Checker.writtenAt(sound.Hash)) {
+			t.Errorf("a sound file would be read again: its time is %v, and %v was noted (%v)", at, s.Checker.writtenAt(sound.Hash), err)
 		}
 
 		path := FileOf(dir, overwritten.Slice).Path
@@ -187,8 +187,8 @@ func TestFilesCountAgainWhenTheirFolderComesBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := openDir(t, dir, Options{})
 		mustAdd(t, s, newSample(1))
-		go s.WatchFiles(t.Context(), time.Second)
-		go s.Recover(t.Context())
+		go s.Checker.WatchFiles(t.Context(), time.Second)
+		go s.Quarantine.Recover(t.Context())
 		want(t, os.Rename(dir, dir+".away"), nil)
 		time.Sleep(time.Minute + time.Second/2)
 		if s.Has(newSample(1).Hash) {
@@ -217,12 +217,12 @@ func TestADiskWhoseWritesHangIsNoticed(t *testing.T) {
 		added := make(chan error)
 		go func() { added <- add(s, newSample(2), 1) }()
 		time.Sleep(writePatience / 2)
-		early := s.WritesHang()
+		early := s.Writes.Hang()
 		time.Sleep(writePatience / 2)
-		late := s.WritesHang()
+		late := s.Writes.Hang()
 		close(thaw)
-		if err := <-added; err != nil || early || !late || s.WritesHang() {
-			t.Errorf("it hangs early: %v, late: %v, and after the thaw: %v; the error is %v", early, late, s.WritesHang(), err)
+		if err := <-added; err != nil || early || !late || s.Writes.Hang() {
+			t.Errorf("it hangs early: %v, late: %v, and after the thaw: %v; the error is %v", early, late, s.Writes.Hang(), err)
 		}
 	})
 }
@@ -241,10 +241,10 @@ func TestADiskWhoseSyncsHangIsNoticed(t *testing.T) {
 			})
 			err := add(s, newSample(1), newSample(1).Chunks())
 			time.Sleep(writePatience)
-			late := s.WritesHang()
+			late := s.Writes.Hang()
 			close(thaw)
-			if err := errors.Join(err, s.Sync(t.Context())); err != nil || !late || s.WritesHang() {
-				t.Errorf("with a hung %s it hangs: %v, and after the thaw: %v; the error is %v", hung, late, s.WritesHang(), err)
+			if err := errors.Join(err, s.Sync(t.Context())); err != nil || !late || s.Writes.Hang() {
+				t.Errorf("with a hung %s it hangs: %v, and after the thaw: %v; the error is %v", hung, late, s.Writes.Hang(), err)
 			}
 		})
 	}

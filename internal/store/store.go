@@ -11,9 +11,9 @@
 // against the slice's hash, so a crash, a full disk or rot can cost a slice but
 // cannot pass off a wrong byte.
 //
-// A slice can also stay in a file that the user already has: see Link.
-// Chunks that cannot be verified yet may wait on the disk, where no read finds them: see KeepUnverified.
-// Two stores on one disk can share a slice's file: see Adopt.
+// A slice can also stay in a file that the user already has: see Imports.
+// Chunks that cannot be verified yet may wait on the disk, where no read finds them: see Unverified.
+// Two stores on one disk can share a slice's file: see Sibling.
 //
 // An Origin serves the same slices straight from the operator's GGUF files.
 package store
@@ -26,7 +26,6 @@ import (
 	"math"
 	"os"
 	"sync"
-	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
@@ -111,51 +110,31 @@ type Options struct {
 // Store is a folder of slices. It is safe for concurrent use, but only one
 // Store can use a folder at a time: see ErrShared.
 type Store struct {
-	// failedSyncs holds the hashes of the finished files whose last sync has failed.
-	failedSyncs sync.Map
+	Room       Room
+	Cache      Cache
+	Imports    Imports
+	Sibling    Sibling
+	Quarantine Quarantine
+	Checker    Checker
+	Unverified Unverified
+	Writes     Writes
 
 	// opts holds the store's options. Its CapBytes and HeadroomBytes can change, and mu guards them.
 	opts     Options
 	disk     disk
 	watchers watchers
 	commits  *committer
-	sibling  sibling
-	// rot is the channel that signals that a stored slice has been found damaged. The method Rot
-	// returns it.
-	rot chan struct{}
-
-	// copies is held for reading by each call of Copy, so that taking it waits for them. It is taken before namesMu.
-	copies sync.RWMutex
+	found    foundFiles
 
 	// namesMu is held while files are created, renamed or deleted, so that the index and the folder
 	// change together. It is taken before mu. Reads and Put do not take it, and nobody holds it
 	// during a sync.
 	namesMu sync.Mutex
-	// refusedCap is the last cap that Options.CheckCap refused. namesMu guards it.
-	refusedCap int64
-
-	// asideBytes is how much of the disk's free space has been set aside for files outside the store.
-	asideBytes atomic.Int64
-
-	writes writeWatch
-
-	// savingOrder is held while Options.OrderFile is written.
-	savingOrder sync.Mutex
 
 	// mu guards the index and the open files. It is never held during I/O.
 	mu      sync.Mutex
 	index   index
 	handles handleCache
-	// imports lists the tables of imported slices, oldest first. Changing the list requires namesMu too.
-	imports []*linkTable
-	// copying counts the calls of Copy that are under way for each slice. Its links are not used meanwhile.
-	copying map[manifest.Hash]int
-	// orderChanged means that a slice has been claimed since SaveOrder was last called.
-	orderChanged bool
-	// floorBytes is what SetFloor was last given.
-	floorBytes int64
-	// writeFailure is the latest failure to write to the disk, unless a slice has been saved since.
-	writeFailure writeFailure
 }
 
 // Open opens or creates the store in dir, and recovers the chunks of slices
@@ -183,14 +162,16 @@ func open(d disk, opts Options) (*Store, error) {
 	if opts.BeforeAdd == nil {
 		opts.BeforeAdd = func(manifest.Hash) error { return nil }
 	}
-	s := &Store{
-		opts:    opts,
-		disk:    d,
-		rot:     make(chan struct{}, 1),
-		sibling: sibling{dir: opts.SiblingDir},
-		index:   newIndex(),
-		copying: make(map[manifest.Hash]int),
-	}
+	s := &Store{opts: opts, disk: d, index: newIndex()}
+	s.Room = Room{store: s}
+	s.Cache = Cache{store: s}
+	s.Imports = Imports{store: s, copying: make(map[manifest.Hash]int)}
+	s.Sibling = Sibling{store: s, dir: opts.SiblingDir}
+	s.Quarantine = Quarantine{store: s}
+	s.Checker = Checker{store: s, rot: make(chan struct{}, 1)}
+	s.Unverified = Unverified{store: s}
+	s.Writes = Writes{store: s}
+	s.found = foundFiles{store: s}
 	s.commits = newCommitter(s)
 	s.handles = handleCache{disk: d, mu: &s.mu}
 	if err := s.restore(); err != nil {
@@ -213,7 +194,7 @@ func (s *Store) Close() error {
 	}
 	close(s.commits.stop)
 	<-s.commits.stopped
-	s.SaveOrder()
+	s.Cache.SaveOrder()
 	s.handles.closeAll()
 	return s.disk.Close()
 }
@@ -276,7 +257,8 @@ func (s *Store) List() []manifest.Hash {
 // Usage returns the size of the slices in the store and of the donated files in quarantine, and the store's
 // cap, which is math.MaxInt64 if there is none. Abandoned and obsolete slices are not counted, because
 // they make way when their room is needed.
-func (s *Store) Usage() (usedBytes, capBytes int64) {
+func (r *Room) Usage() (usedBytes, capBytes int64) {
+	s := r.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.index.byState[whole].bytes + s.index.byState[filling].bytes + s.index.quarantinedBytes, s.opts.CapBytes

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
 
 // sampleBytes is the size of a sample slice. It makes four chunks, the last of them short.
@@ -219,7 +220,7 @@ func TestScrubStaysUnderAMegabyteASecond(t *testing.T) {
 			// them.
 			want(t, os.Truncate(FileOf(dir, x.Slice).Path, 1), nil)
 		}
-		go s.Scrub(t.Context(), time.Microsecond)
+		go s.Checker.Scrub(t.Context(), time.Microsecond)
 		time.Sleep(held / 2 * sampleBytes * time.Microsecond)
 		if read := held - len(s.List()); read == 0 || read > held/2 {
 			t.Errorf("it read %d slices in the time that %d take at 1 MB/s", read, held/2)
@@ -241,8 +242,8 @@ func TestRotIsNeverServed(t *testing.T) {
 	}
 	finders := map[string]func(t *testing.T, s *Store){
 		"Read":  func(t *testing.T, s *Store) { _, err := s.Read(x.Slice, nil); want(t, err, ErrRotten) },
-		"Check": func(t *testing.T, s *Store) { want(t, s.Check(t.Context()), nil) },
-		"Scrub": func(t *testing.T, s *Store) { go s.Scrub(t.Context(), time.Hour); time.Sleep(time.Hour) },
+		"Check": func(t *testing.T, s *Store) { want(t, s.Checker.Check(t.Context()), nil) },
+		"Scrub": func(t *testing.T, s *Store) { go s.Checker.Scrub(t.Context(), time.Hour); time.Sleep(time.Hour) },
 	}
 	for damageName, damage := range damages {
 		for finderName, find := range finders {
@@ -260,10 +261,10 @@ func TestRotIsNeverServed(t *testing.T) {
 						damage(t, FileOf(dir, x.Slice).Path)
 						find(t, s)
 						events(Event{x.Hash, Dropped})
-						if files, _ := Survey(dir); len(files) != 1+len(s.Quarantined()) || s.Has(x.Hash) {
+						if files, _ := Survey(dir); len(files) != 1+len(s.Quarantine.List()) || s.Has(x.Hash) {
 							t.Fatalf("the slice is still there: %v", files)
 						}
-						if kept := len(s.Quarantined()) > 0; kept != (!isCache && damageName != "deleted") {
+						if kept := len(s.Quarantine.List()) > 0; kept != (!isCache && damageName != "deleted") {
 							t.Errorf("the file was kept: %v; only a donated one should be", kept)
 						}
 						mustAdd(t, s, x)
@@ -324,7 +325,7 @@ func TestConcurrentUse(t *testing.T) {
 						t.Error("read wrong bytes")
 					}
 				default:
-					release := s.Pin(x.Hash)
+					release := s.Cache.Hold(retain.Pin, x.Hash)
 					err = add(s, x, 2+random.IntN(3))
 					release()
 				}
@@ -369,7 +370,7 @@ func TestCheckWaitsUntilItsDropsAreHeard(t *testing.T) {
 		heard := false
 		s.Watch(func(Event) { time.Sleep(time.Second); heard = true })
 		want(t, os.Remove(FileOf(dir, x.Slice).Path), nil)
-		want(t, s.Check(t.Context()), nil)
+		want(t, s.Checker.Check(t.Context()), nil)
 		if !heard {
 			t.Error("Check returned before its watcher had heard")
 		}

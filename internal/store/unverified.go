@@ -13,10 +13,14 @@ import (
 // Its entry is abandoned, and has no chunks. So it counts toward the cap, is the first to go when room is needed, and is deleted
 // with its model, but nothing can be read from it except through Unverified. Begin replaces it.
 
-// KeepUnverified saves some chunks of a slice, by number, beside those that were saved before. It does nothing if the slice's
+// Unverified keeps the chunks that cannot be verified yet.
+type Unverified struct{ store *Store }
+
+// Keep saves some chunks of a slice, by number, beside those that were saved before. It does nothing if the slice's
 // chunk hashes are known. It makes room as Begin does.
-func (s *Store) KeepUnverified(slice manifest.Slice, chunks map[int][]byte, evict bool) error {
-	defer s.writes.begin()()
+func (u *Unverified) Keep(slice manifest.Slice, chunks map[int][]byte, evict bool) error {
+	s := u.store
+	defer s.Writes.begin()()
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.mu.Lock()
@@ -34,13 +38,13 @@ func (s *Store) KeepUnverified(slice manifest.Slice, chunks map[int][]byte, evic
 	isNew := e == nil
 	if isNew {
 		e = &entry{slice: slice}
-		if err := s.makeRoom(room{capBytes: int64(slice.Bytes), diskBytes: int64(slice.Bytes)}, evict && s.opts.Evict); err != nil {
+		if err := s.Cache.makeRoom(room{capBytes: int64(slice.Bytes), diskBytes: int64(slice.Bytes)}, evict && s.opts.Evict); err != nil {
 			return sliceError(slice.Hash, err)
 		}
 		if err := s.opts.BeforeAdd(slice.Hash); err != nil {
 			return sliceError(slice.Hash, err)
 		}
-	} else if free, err := s.freeBytes(); err != nil || free-int64(len(chunks)*slice.ChunkBytes) < s.HeadroomBytes() {
+	} else if free, err := s.Room.freeBytes(); err != nil || free-int64(len(chunks)*slice.ChunkBytes) < s.Room.HeadroomBytes() {
 		// No room on the disk is reserved for an abandoned slice, so others may have taken it.
 		return sliceError(slice.Hash, ErrFull)
 	}
@@ -90,21 +94,22 @@ func writeUnverified(d disk, slice manifest.Slice, chunks map[int][]byte, isNew 
 	return written, err
 }
 
-// HasUnverified reports whether KeepUnverified has saved chunks of a slice. It does no I/O.
-func (s *Store) HasUnverified(h manifest.Hash) bool {
+// Has reports whether KeepUnverified has saved chunks of a slice. It does no I/O.
+func (u *Unverified) Has(h manifest.Hash) bool {
+	s := u.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	e := s.index.entries[h]
 	return e != nil && !e.unverified.Empty()
 }
 
-// Unverified returns, by number, the saved chunks of a slice that still are as they came. Nothing shows that they are right, so
+// Read returns, by number, the saved chunks of a slice that still are as they came. Nothing shows that they are right, so
 // the caller must verify them before it uses them.
-func (s *Store) Unverified(slice manifest.Slice) map[int][]byte {
-	if !s.HasUnverified(slice.Hash) {
+func (u *Unverified) Read(slice manifest.Slice) map[int][]byte {
+	if !u.Has(slice.Hash) {
 		return nil
 	}
-	f, err := s.disk.Open(fileName(slice, false), os.O_RDONLY)
+	f, err := u.store.disk.Open(fileName(slice, false), os.O_RDONLY)
 	if err != nil {
 		return nil // The chunks are fetched again.
 	}
@@ -120,8 +125,9 @@ func (s *Store) Unverified(slice manifest.Slice) map[int][]byte {
 	return chunks
 }
 
-// DropUnverified deletes what KeepUnverified has saved of a slice.
-func (s *Store) DropUnverified(h manifest.Hash) {
+// Drop deletes what KeepUnverified has saved of a slice.
+func (u *Unverified) Drop(h manifest.Hash) {
+	s := u.store
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.drop(func() []*entry {

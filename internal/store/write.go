@@ -19,7 +19,7 @@ func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	if !plausible(slice) {
 		return have, sliceError(slice.Hash, errors.New("the slice cannot be stored, because its stated size or number of chunks is invalid"))
 	}
-	defer s.writes.begin()()
+	defer s.Writes.begin()()
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
 	s.drop(func() []*entry {
@@ -33,10 +33,10 @@ func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	need := room{capBytes: int64(slice.Bytes) - s.index.quarantinedRoom(slice.Hash), diskBytes: int64(slice.Bytes)}
 	s.mu.Unlock()
 	if errors.Is(err, ErrMissing) {
-		err = s.makeRoom(need, evict && s.opts.Evict)
+		err = s.Cache.makeRoom(need, evict && s.opts.Evict)
 		if err == nil {
 			err = s.create(hashes, !evict)
-			s.noteWriteError(err)
+			s.Writes.noteError(err)
 		}
 	}
 	if diskFull(err) {
@@ -93,12 +93,12 @@ func (s *Store) Put(run manifest.Run) (isWhole bool, err error) {
 	if alreadyStored {
 		return have == allChunks(slice), nil
 	}
-	defer s.writes.begin()()
+	defer s.Writes.begin()()
 	err = s.use(slice, manifest.ChunkSet{}, func(h *handle) error {
 		offset, _ := slice.Span(run.First(), 1)
 		_, err := h.file.WriteAt(run.Bytes(), int64(offset))
 		isWhole, err = s.record(h.entry, run.Chunks(), err)
-		s.noteWriteError(err)
+		s.Writes.noteError(err)
 		return err
 	})
 	return isWhole, err
@@ -108,11 +108,11 @@ func (s *Store) Put(run manifest.Run) (isWhole bool, err error) {
 func (s *Store) Add(slice manifest.Slice, data []byte) error { return s.add(slice, data, true) }
 
 // AddSparing is like Add, but evicts as MakeRoom does.
-func (s *Store) AddSparing(slice manifest.Slice, data []byte, spared func(manifest.Hash) bool) error {
-	if err := s.MakeRoom([]manifest.Slice{slice}, spared); err != nil {
+func (c *Cache) AddSparing(slice manifest.Slice, data []byte, spared func(manifest.Hash) bool) error {
+	if err := c.MakeRoom([]manifest.Slice{slice}, spared); err != nil {
 		return err
 	}
-	return s.add(slice, data, false)
+	return c.store.add(slice, data, false)
 }
 
 func (s *Store) add(slice manifest.Slice, data []byte, evict bool) error {

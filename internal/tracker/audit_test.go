@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -42,7 +43,7 @@ func TestHoldersReadTheirCopiesWhenOneIsLost(t *testing.T) {
 	rot(t, store.FileOf(rotten.SlicesDir(), m.Slice(7)).Path)
 	// Slice 3 loses a copy, so its holders read it. The one that finds it rotten then reads slice 7 too.
 	s.Seed.Stop()
-	donors[1].Store.Remove(m.Slice(3).Hash)
+	storetest.Lose(donors[1].Store, m.Slice(3).Hash)
 	s.Await("the rotten copies are replaced", func() bool { return minOnDisk(m, donors) == 4 })
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -236,7 +237,7 @@ func TestAnAuditThatCrossesAnEvictionDisprovesNothing(t *testing.T) {
 		t.Fatalf("before the eviction: %v", err)
 	}
 
-	donor.Store.Remove(m.Slice(3).Hash)
+	storetest.Lose(donor.Store, m.Slice(3).Hash)
 	s.Await("the report has arrived", func() bool { return s.Trackers[0].Tracker.Copies(m.ID())[3] == 0 })
 	if err := audit.Examine(t.Context(), s.Trackers[0].Host, claim); err == nil || errors.Is(err, audit.ErrDisproved) {
 		t.Errorf("the audit gave %v; want neither a proof nor a disproof", err)

@@ -163,7 +163,7 @@ func (p *Process) Status(context.Context) (control.Status, error) {
 	defer p.mu.Unlock()
 	status := control.Status{Command: p.cfg.Command, Build: p.cfg.Build, Settings: settings.Given(p.cfg.Flags), Traffic: p.Traffic()}
 	if p.donor != nil {
-		status.DonatedBytes, _ = p.donor.Store().Usage()
+		status.DonatedBytes, _ = p.donor.Store().Room.Usage()
 		status.ShutOut = p.donor.ShutOut()
 		status.ExcessBytes = p.donor.Donor().ExcessBytes()
 	}

@@ -94,7 +94,7 @@ func TestAnUnknownArchitectureFailsBeforeAnyWeightsMove(t *testing.T) {
 			t.Errorf("got %q", said)
 		}
 	}
-	if usedBytes, _ := n.Store().Usage(); usedBytes > 0 {
+	if usedBytes, _ := n.Store().Room.Usage(); usedBytes > 0 {
 		t.Errorf("%d bytes were fetched", usedBytes)
 	}
 }
@@ -108,7 +108,7 @@ func TestADiskCapBelowOneLayerHolds(t *testing.T) {
 	cfg.MemoryBytes = 1
 	n, e := joinAsChatter(t, s, node.Config{DiskBytes: capBytes}, cfg)
 	expect(t, e, ask(question), want)
-	if used, _ := n.Store().Usage(); used > capBytes {
+	if used, _ := n.Store().Room.Usage(); used > capBytes {
 		t.Errorf("%d bytes are on a disk capped at %d", used, capBytes)
 	}
 }

@@ -53,7 +53,7 @@ func (s scrape) peer(n *node.Peer) {
 }
 
 func (s scrape) store(store *store.Store) {
-	used, capBytes := store.Usage()
+	used, capBytes := store.Room.Usage()
 	s.add("store_slices", "Slices that have been verified and synced to disk.", float64(len(store.List())))
 	s.add("store_bytes", "Bytes of weights on disk, plus the room reserved for weights that are arriving.", float64(used))
 	if capBytes < math.MaxInt64 {

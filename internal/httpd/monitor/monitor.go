@@ -106,7 +106,7 @@ func problemOfDonor(n *node.Donor) string {
 	if standing := n.Donor().Stats().Standing; standing != wire.Keeping {
 		return standing.String() + ", so its copies do not count"
 	}
-	if n.Store().WriteError() != nil {
+	if n.Store().Writes.Err() != nil {
 		return "the disk refuses writes, so this donor takes no new slices"
 	}
 	return ""

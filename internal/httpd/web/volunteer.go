@@ -97,7 +97,7 @@ func (s *volunteerState) add(n node.Member) {
 	}
 	switch n := n.(type) {
 	case *node.Donor:
-		used, capBytes := n.Store().Usage()
+		used, capBytes := n.Store().Room.Usage()
 		s.Donor = &donation{len(n.Store().List()), used, capBytes}
 	case *node.Chatter:
 		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.ReceivedBytes, n.DownloadLimit(), n.FirstToken(), n.ShutOut()}

@@ -20,7 +20,7 @@ import (
 func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, out Callbacks) (engine.Result, error) {
 	ctx, cancel := c.within(ctx)
 	defer cancel()
-	c.cfg.Store.Relink()
+	c.cfg.Store.Imports.Relink()
 	model, m, continued, err := c.resolver.settle(ctx, model, req.Messages)
 	if err != nil {
 		return engine.Result{}, err

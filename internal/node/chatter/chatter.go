@@ -124,7 +124,7 @@ func (c *Chatter) within(ctx context.Context) (context.Context, context.CancelFu
 
 // List returns the swarm's models, and how much of each the chatter has.
 func (c *Chatter) List(ctx context.Context) ([]inventory.Model, error) {
-	c.cfg.Store.Relink()
+	c.cfg.Store.Imports.Relink()
 	return c.cfg.Inventory.List(ctx, c.describe)
 }
 
@@ -140,7 +140,7 @@ func (c *Chatter) Show(ctx context.Context, model string) (inventory.Model, erro
 // describe adds what only a chatter knows to the inventory's description of a model.
 func (c *Chatter) describe(m *manifest.Manifest) inventory.Model {
 	model := c.cfg.Inventory.Describe(m)
-	model.Files = c.cfg.Store.FilesInUse(m.Contains)
+	model.Files = c.cfg.Store.Imports.FilesInUse(m.Contains)
 	model.Loaded = c.models.has(m.ID())
 	model.IdleGoal, model.IdleHalted = c.IdleGoal(m)
 	return model

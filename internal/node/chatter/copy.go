@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
 
 // Copy is like Import, but copies the slices, so that the file is not needed afterwards.
@@ -57,11 +58,11 @@ func (j *copyJob) evicts() bool {
 	s := j.chatter.cfg.Store
 	var addedBytes int64
 	for hash, bytes := range j.kept {
-		if !s.Has(hash) || s.Linked(hash) {
+		if !s.Has(hash) || s.Imports.Linked(hash) {
 			addedBytes += int64(bytes)
 		}
 	}
-	return !s.Fits(addedBytes)
+	return !s.Room.Fits(addedBytes)
 }
 
 // take implements taker.
@@ -97,7 +98,7 @@ func (j *copyJob) keep(m *manifest.Manifest, copied []int) {
 		for _, i := range indexes {
 			j.kept[m.Slice(i).Hash] = m.SliceBytes(i)
 		}
-		j.releases = append(j.releases, j.chatter.cfg.Store.Claim(store.ForPull, m.HashesOf(indexes)...))
+		j.releases = append(j.releases, j.chatter.cfg.Store.Cache.Hold(retain.Pull, m.HashesOf(indexes)...))
 	}
 	note(copied)
 	if disk := j.chatter.disk; len(j.notKept(m, disk.missing(m, allSlices(m)))) == 0 {
@@ -115,11 +116,11 @@ func (j *copyJob) readsInPlace(ctx context.Context, from *foreignModel) bool {
 	c := j.chatter
 	m := from.manifest
 	// The file may have the only copy of a retired version's header, which can take several slices.
-	if slices.ContainsFunc(m.HashesOf(j.notKept(m, from.publishedHeader())), c.cfg.Store.Linked) {
+	if slices.ContainsFunc(m.HashesOf(j.notKept(m, from.publishedHeader())), c.cfg.Store.Imports.Linked) {
 		return true
 	}
 	inPlace := func() []int {
-		linked := c.cfg.Store.ReadFrom(from.paths())
+		linked := c.cfg.Store.Imports.ReadFrom(from.paths())
 		return slices.DeleteFunc(j.notKept(m, allSlices(m)), func(i int) bool { return !linked[m.Slice(i).Hash] })
 	}
 	// A version whose header is not here has never been imported, and may only share its weights with one that has.
@@ -136,7 +137,7 @@ func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, 
 	m := from.manifest
 	copySlices := func(indexes []int) ([]int, error) {
 		return c.fetcher.eachMatch(ctx, from, indexes, func(link store.Link, data []byte) error {
-			return c.disk.room.Yield(ctx, func() error { return c.cfg.Store.Copy(link.Hashes.Slice(), data) })
+			return c.disk.room.Yield(ctx, func() error { return c.cfg.Store.Imports.Copy(link.Hashes.Slice(), data) })
 		})
 	}
 	matched, err = copySlices(allSlices(m))
@@ -144,14 +145,14 @@ func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, 
 		return nil, err
 	}
 	for i, data := range from.header {
-		if err := c.cfg.Store.Copy(m.Slice(i), data); err != nil {
+		if err := c.cfg.Store.Imports.Copy(m.Slice(i), data); err != nil {
 			return nil, err
 		}
 	}
 	// A copy that has been evicted meanwhile may have given way to an earlier import of this very file.
 	notCopied := func() []int {
 		return slices.DeleteFunc(slices.Clone(matched), func(i int) bool {
-			return c.cfg.Store.Has(m.Slice(i).Hash) && !c.cfg.Store.Linked(m.Slice(i).Hash)
+			return c.cfg.Store.Has(m.Slice(i).Hash) && !c.cfg.Store.Imports.Linked(m.Slice(i).Hash)
 		})
 	}
 	err = c.complete(ctx, m, matched, func([]int) (err error) {
@@ -167,5 +168,5 @@ func (c *Chatter) copy(ctx context.Context, from *foreignModel) (matched []int, 
 		return nil, err
 	}
 	c.markOwned(m)
-	return matched, c.cfg.Store.ForgetCopied(from.paths(), m.HashesOf(matched))
+	return matched, c.cfg.Store.Imports.ForgetCopied(from.paths(), m.HashesOf(matched))
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
@@ -30,15 +31,15 @@ func (d disk) missing(m *manifest.Manifest, indexes []int) []int {
 
 // toDownload returns those of the slices that neither the chatter nor the same owner's donor has.
 func (d disk) toDownload(m *manifest.Manifest, indexes []int) []int {
-	return slices.DeleteFunc(d.missing(m, indexes), func(i int) bool { return d.store.SiblingHas(m.Slice(i).Hash) })
+	return slices.DeleteFunc(d.missing(m, indexes), func(i int) bool { return d.store.Sibling.Has(m.Slice(i).Hash) })
 }
 
 // roomFor returns how many bytes of the given slices the chatter could hold. The slices that it can share with
 // the same owner's donor count towards its cap, but need no free space on the disk.
 func (d disk) roomFor(m *manifest.Manifest, indexes []int) int64 {
 	adoptableBytes := bytesOf(m, d.missing(m, indexes)) - bytesOf(m, d.toDownload(m, indexes))
-	_, capBytes := d.store.Usage()
-	roomBytes := d.store.CapacityFor(m.Contains)
+	_, capBytes := d.store.Room.Usage()
+	roomBytes := d.store.Room.CapacityFor(m.Contains)
 	return roomBytes + min(adoptableBytes, capBytes-roomBytes)
 }
 
@@ -60,10 +61,10 @@ func (d disk) reserve(m *manifest.Manifest, indexes []int) (release func(), err 
 	othersBytes, unreserve := d.room.Reserve(m.ID(), need)
 	room := d.roomFor(m, indexes) - othersBytes
 	needsNoFreeSpace := !slices.ContainsFunc(indexes, func(i int) bool {
-		return !d.store.Has(m.Slice(i).Hash) || d.store.Linked(m.Slice(i).Hash)
+		return !d.store.Has(m.Slice(i).Hash) || d.store.Imports.Linked(m.Slice(i).Hash)
 	})
 	if needsNoFreeSpace {
-		_, room = d.store.Usage()
+		_, room = d.store.Room.Usage()
 	}
 	if need > room {
 		unreserve()
@@ -74,13 +75,13 @@ func (d disk) reserve(m *manifest.Manifest, indexes []int) (release func(), err 
 		return nil, fmt.Errorf("the weights of %s that you asked for take %s, but the disk and the --cache limit leave room for %s; free some space, or raise --cache",
 			m.Name(), units.Bytes(need), units.Bytes(max(room, 0)))
 	}
-	unclaim := d.store.Claim(store.ForPull, m.HashesOf(indexes)...)
+	unclaim := d.store.Cache.Hold(retain.Pull, m.HashesOf(indexes)...)
 	return func() { unclaim(); unreserve() }, nil
 }
 
 // unlinked returns those of the slices that are not read from an imported file.
 func (d disk) unlinked(m *manifest.Manifest, indexes []int) []int {
-	return slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return d.store.Linked(m.Slice(i).Hash) })
+	return slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return d.store.Imports.Linked(m.Slice(i).Hash) })
 }
 
 // verify reads those of the slices that the store has, and drops the damaged ones. An error means that one could not
@@ -106,13 +107,13 @@ func (d disk) verify(ctx context.Context, m *manifest.Manifest, indexes []int) e
 // settleDoubts verifies those of the slices that lie in an imported file which has been written since, so that what is missing
 // is known before any room is planned.
 func (d disk) settleDoubts(ctx context.Context, m *manifest.Manifest, indexes []int) error {
-	d.store.Relink()
-	return d.verify(ctx, m, slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return !d.store.Doubtful(m.Slice(i).Hash) }))
+	d.store.Imports.Relink()
+	return d.verify(ctx, m, slices.DeleteFunc(slices.Clone(indexes), func(i int) bool { return !d.store.Imports.Doubtful(m.Slice(i).Hash) }))
 }
 
 // lost is like missing, but first drops the slices whose files have been deleted or cut short. It reads no weights.
 func (d disk) lost(m *manifest.Manifest, indexes []int) []int {
-	d.store.Relink()
+	d.store.Imports.Relink()
 	for _, i := range indexes {
 		_ = d.store.CheckName(m.Slice(i).Hash) // A file that cannot be looked at just now stays in the store.
 	}
@@ -139,10 +140,10 @@ func bytesOf(m *manifest.Manifest, indexes []int) (total int64) {
 // files that have come back, and frees the disk space of slices that the same owner's donor has too.
 func (c *Chatter) tendCache() {
 	for range ctxtime.Tick(c.ctx, 30*time.Second) {
-		c.cfg.Store.Trim()
-		c.cfg.Store.SaveOrder()
-		c.cfg.Store.Relink()
-		c.cfg.Store.Deduplicate(c.ctx)
+		c.cfg.Store.Cache.Trim()
+		c.cfg.Store.Cache.SaveOrder()
+		c.cfg.Store.Imports.Relink()
+		c.cfg.Store.Sibling.Deduplicate(c.ctx)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
@@ -81,7 +82,7 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 func (c *Chatter) writeModel(ctx context.Context, m *manifest.Manifest, plan exportPlan, write func(ExportPiece) error) error {
 	return c.fetcher.inBatches(ctx, m, allSlices(m), plan.budgetBytes, func(ctx context.Context, batch []int) error {
 		if !plan.keepFetched {
-			defer c.cfg.Store.PassThrough(m.HashesOf(c.disk.missing(m, batch))...)()
+			defer c.cfg.Store.Cache.PassThrough(m.HashesOf(c.disk.missing(m, batch))...)()
 		}
 		return c.fetcher.exportBatch(ctx, m, batch, func(p ExportPiece) error {
 			defer plan.room.fill(int64(len(p.Data)))
@@ -124,14 +125,14 @@ func (c *Chatter) commitOverImport(ctx context.Context, m *manifest.Manifest, re
 			return err
 		}
 	}
-	if err := c.cfg.Store.LinkAhead(paths, written, links); err != nil {
+	if err := c.cfg.Store.Imports.LinkAhead(paths, written, links); err != nil {
 		return err
 	}
 	if err := record.commit(files); err != nil {
 		return err
 	}
 	c.markOwned(m)
-	return errors.Join(c.cfg.Store.Link(paths, written, links), c.saveManifest(m))
+	return errors.Join(c.cfg.Store.Imports.Link(paths, written, links), c.saveManifest(m))
 }
 
 // checkDestinations returns an error if one of an export's names is taken by something that must not be overwritten. It
@@ -145,7 +146,7 @@ func (c *Chatter) checkDestinations(m *manifest.Manifest, named string, paths []
 			"delete that file, or export to another name", m.Name(), named)
 	}
 	for _, path := range paths {
-		held, imported := c.cfg.Store.ImportedFrom(path)
+		held, imported := c.cfg.Store.Imports.ImportedFrom(path)
 		if slices.ContainsFunc(held, func(h manifest.Hash) bool { return !m.Contains(h) }) {
 			return false, fmt.Errorf("%s has been imported, and may have this machine's only copy of another model's or version's weights; "+
 				"export to another name, or first remove that model with `kestrel rm`", path)
@@ -204,10 +205,10 @@ type exportRoom struct {
 // fill gives back the space of bytes that have been written, which the disk now counts as used.
 func (r *exportRoom) fill(bytes int64) {
 	left := r.leftBytes.Add(-bytes)
-	r.store.SetAside(max(left, 0) - max(left+bytes, 0))
+	r.store.Room.SetAside(max(left, 0) - max(left+bytes, 0))
 }
 
-func (r *exportRoom) release() { r.store.SetAside(-max(r.leftBytes.Swap(0), 0)) }
+func (r *exportRoom) release() { r.store.Room.SetAside(-max(r.leftBytes.Swap(0), 0)) }
 
 // planExport returns an error if the model cannot be written to a place, so that the user learns that before a long
 // download, and before anything has been evicted. After a success, the caller must release the plan's room.
@@ -219,14 +220,14 @@ func (c *Chatter) planExport(ctx context.Context, m *manifest.Manifest, to Desti
 	defer c.planning.Unlock()
 	freeBytes := to.FreeBytes
 	s := c.cfg.Store
-	asideBytes := s.SetAsideBytes()
+	asideBytes := s.Room.SetAsideBytes()
 	missing := c.disk.lost(m, allSlices(m))
 	needBytes := m.Bytes()
-	spareBytes := s.SpareBytes()
-	budgetBytes := s.CapacityBytes() / 2 // The other half is left to chats.
+	spareBytes := s.Room.SpareBytes()
+	budgetBytes := s.Room.CapacityBytes() / 2 // The other half is left to chats.
 	if to.SharesDisk {
 		// The files take the free space that the cache would use, and must leave the headroom free as it does.
-		freeBytes = max(0, freeBytes-asideBytes-s.HeadroomBytes())
+		freeBytes = max(0, freeBytes-asideBytes-s.Room.HeadroomBytes())
 		spareBytes = min(spareBytes, freeBytes-needBytes)
 		budgetBytes = min(budgetBytes, (freeBytes-needBytes)/2)
 		if len(missing) > 0 {
@@ -250,7 +251,7 @@ func (c *Chatter) planExport(ctx context.Context, m *manifest.Manifest, to Desti
 	}
 	if to.SharesDisk {
 		plan.room.leftBytes.Store(m.Bytes())
-		s.SetAside(m.Bytes())
+		s.Room.SetAside(m.Bytes())
 	}
 	return plan, nil
 }
@@ -288,7 +289,7 @@ func (f *fetcher) exportBatch(ctx context.Context, m *manifest.Manifest, batch [
 }
 
 func (f *fetcher) writeSlices(ctx context.Context, m *manifest.Manifest, batch []int, write func(ExportPiece) error) (err error) {
-	defer f.cfg.Store.Pin(m.HashesOf(batch)...)()
+	defer f.cfg.Store.Cache.Hold(retain.Pin, m.HashesOf(batch)...)()
 	if err := f.fetchMissing(ctx, m, batch); err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (f *fetcher) Fetch(ctx context.Context, class wire.Class, refs ...manifest.
 func (f *fetcher) fetchSparing(ctx context.Context, class wire.Class, spared pager.Spared, refs []manifest.Ref) (err error) {
 	const tries = 16
 	for range tries {
-		if err := f.cfg.Store.MakeRoom(f.slicesOf(refs), spared); err != nil {
+		if err := f.cfg.Store.Cache.MakeRoom(f.slicesOf(refs), spared); err != nil {
 			return err
 		}
 		if err = f.fetch(ctx, class, false, refs); !errors.Is(err, store.ErrFull) {
@@ -98,7 +99,7 @@ func (f *fetcher) fetch(ctx context.Context, class wire.Class, evict bool, refs 
 func (f *fetcher) Prefetch(model manifest.ModelID, likely []wire.Demand) {
 	f.Exchange.Prefetch(model, slices.DeleteFunc(slices.Clone(likely), func(d wire.Demand) bool {
 		slice, known := f.cfg.Metadata.Slice(manifest.Ref{Model: model, Index: d.Index})
-		return known && !f.cfg.Store.Has(slice.Hash) && f.cfg.Store.SiblingHas(slice.Hash)
+		return known && !f.cfg.Store.Has(slice.Hash) && f.cfg.Store.Sibling.Has(slice.Hash)
 	}))
 }
 
@@ -144,7 +145,7 @@ func (f *fetcher) fetchMissing(ctx context.Context, m *manifest.Manifest, indexe
 // damaged.
 func (f *fetcher) readSlice(ctx context.Context, m *manifest.Manifest, i int, buf []byte) (data []byte, err error) {
 	const tries = 3
-	defer f.cfg.Store.Pin(m.Slice(i).Hash)()
+	defer f.cfg.Store.Cache.Hold(retain.Pin, m.Slice(i).Hash)()
 	for range tries {
 		if err := f.fetchMissing(ctx, m, []int{i}); err != nil {
 			return nil, err

@@ -93,7 +93,7 @@ func TestAnImportedFileIsServedInPlaceAfterARestart(t *testing.T) {
 			if m := must(n.Import(t.Context(), s.Model.Name(), path))(t); m.LocalSlices != m.Slices {
 				t.Fatalf("it has %d of %d slices", m.LocalSlices, m.Slices)
 			}
-			if used, _ := n.Store().Usage(); used > int64(s.Model.SliceBytes(0)) {
+			if used, _ := n.Store().Room.Usage(); used > int64(s.Model.SliceBytes(0)) {
 				t.Errorf("it stored %d bytes, which is more than the header", used)
 			}
 			n.Close()

@@ -33,7 +33,7 @@ func (w *waits) add(wait *estimate.Wait) (remove func()) {
 func (d disk) newWait(m *manifest.Manifest, req engine.Request) *estimate.Wait {
 	lackingBytes := func(i int) int64 {
 		slice := m.Slice(i)
-		if d.store.SiblingHas(slice.Hash) {
+		if d.store.Sibling.Has(slice.Hash) {
 			return 0
 		}
 		return int64(max(slice.Bytes-d.store.Have(slice.Hash).Len()*slice.ChunkBytes, 0))

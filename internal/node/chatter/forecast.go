@@ -102,7 +102,7 @@ func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) 
 	var importedBytes int64
 	for i := range m.Len() {
 		switch slice := m.Slice(i); {
-		case c.cfg.Store.Linked(slice.Hash):
+		case c.cfg.Store.Imports.Linked(slice.Hash):
 			importedBytes += int64(slice.Bytes)
 		case c.cfg.Store.Has(slice.Hash):
 			f.DiskBytes += int64(slice.Bytes)

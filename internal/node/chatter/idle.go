@@ -192,10 +192,10 @@ func (f *fetcher) canFinish(m *manifest.Manifest, promisedBytes int64) error {
 		return fmt.Errorf("no reachable holder of the rest of %s: %s", inventory.FullName(m), lacksCatalog)
 	case !f.cfg.Inventory.Listed(m):
 		return fmt.Errorf("no reachable holder of the rest of %s, which the operator has %s", inventory.FullName(m), f.cfg.Inventory.Fate(m))
-	case !f.cfg.Store.Fits(need):
+	case !f.cfg.Store.Room.Fits(need):
 		return fmt.Errorf("the rest of %s takes %s, but the disk or the --cache limit has no room for that; delete another model's weights with `kestrel rm`",
 			m.Name(), units.Bytes(need))
-	case !f.cfg.Store.Fits(need + promisedBytes):
+	case !f.cfg.Store.Room.Fits(need + promisedBytes):
 		return fmt.Errorf("the rest of %s takes %s, but the disk or the --cache limit has no room for that beside the %s that other background downloads need; "+
 			"stop one with `kestrel pull --cancel`", m.Name(), units.Bytes(need), units.Bytes(promisedBytes))
 	}
@@ -360,7 +360,7 @@ func (c *Chatter) IdleGoal(m *manifest.Manifest) (goal inventory.Goal, halted st
 		return inventory.GoalWhole, c.retiredReason(m)
 	case i.goals.Whole[id] && !i.active:
 		return inventory.GoalWhole, cmp.Or(halted, notRunning)
-	case i.goals.Whole[id] && !c.cfg.Store.Fits(missingBytes):
+	case i.goals.Whole[id] && !c.cfg.Store.Room.Fits(missingBytes):
 		return inventory.GoalWhole, cmp.Or(halted, noRoom)
 	case i.goals.Whole[id]:
 		return inventory.GoalWhole, halted

@@ -11,7 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
-	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -154,7 +154,7 @@ func (c *Chatter) finishWhole(ctx context.Context, name string, id manifest.Mode
 	if len(c.disk.missing(m, all)) > 0 {
 		return false
 	}
-	c.cfg.Store.Claim(store.ForPull, m.HashesOf(all)...)() // An export must now leave the slices that it has fetched.
+	c.cfg.Store.Cache.Hold(retain.Pull, m.HashesOf(all)...)() // An export must now leave the slices that it has fetched.
 	if c.cfg.Store.Sync(ctx) != nil || c.disk.verify(ctx, m, all) != nil {
 		return false
 	}
@@ -180,7 +180,7 @@ func (f *fetcher) fetchIdly(ctx context.Context, m *manifest.Manifest, indexes [
 	indexes = f.disk.missing(m, indexes)
 	for batch := range slices.Chunk(indexes, pullBatchSlices) {
 		group.Go(func() error {
-			if ctx.Err() != nil || !f.cfg.Inventory.Listed(m) || !f.cfg.Store.Fits(bytesOf(m, f.disk.missing(m, indexes))) {
+			if ctx.Err() != nil || !f.cfg.Inventory.Listed(m) || !f.cfg.Store.Room.Fits(bytesOf(m, f.disk.missing(m, indexes))) {
 				return nil
 			}
 			return f.Fetch(ctx, wire.ClassExtra, m.RefsOf(batch)...)

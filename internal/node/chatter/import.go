@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
 
 // errOtherFile means that the user's files have no slice of a version.
@@ -44,7 +45,7 @@ func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, 
 	if err != nil {
 		return nil, err
 	}
-	if err := c.cfg.Store.Link(from.paths(), from.files.AsOpened(), links); err != nil {
+	if err := c.cfg.Store.Imports.Link(from.paths(), from.files.AsOpened(), links); err != nil {
 		return nil, err
 	}
 	// The files may have been written or replaced while they were being read.
@@ -54,11 +55,11 @@ func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, 
 	// The model cannot run without the published header, so that is kept from eviction as the file itself is.
 	for i, data := range from.header {
 		if _, found := slices.BinarySearch(matched, i); !found {
-			if err := c.cfg.Store.LinkBytes(m.Slice(i), data); err != nil {
+			if err := c.cfg.Store.Imports.LinkBytes(m.Slice(i), data); err != nil {
 				return nil, err
 			}
-			if hash := m.Slice(i).Hash; !c.cfg.Store.Linked(hash) {
-				c.cfg.Store.Remove(hash)
+			if hash := m.Slice(i).Hash; !c.cfg.Store.Imports.Linked(hash) {
+				c.cfg.Store.Cache.DropImported(hash)
 			}
 		}
 	}
@@ -114,7 +115,7 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker,
 	}()
 	try := func(m *manifest.Manifest) error {
 		// Keep the slices from being removed before the result describes them.
-		releases = append(releases, c.cfg.Store.Guard(m.HashesOf(allSlices(m))...))
+		releases = append(releases, c.cfg.Store.Cache.Hold(retain.Import, m.HashesOf(allSlices(m))...))
 		lacking, err := c.importVersion(ctx, &foreignModel{manifest: m, files: files}, take)
 		if err == nil && lacking < fewestLacking {
 			best = m

@@ -147,7 +147,7 @@ func TestAnExportKeepsItsRoomFromOtherExportsAndTheCache(t *testing.T) {
 		}
 	}))(t)
 	must(0, export(func() {}))(t)
-	if bytes := u.Store().SetAsideBytes(); bytes != 0 {
+	if bytes := u.Store().Room.SetAsideBytes(); bytes != 0 {
 		t.Errorf("%d bytes are still set aside", bytes)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 )
 
 // overwrite gives a file other bytes and a later time.
@@ -326,7 +327,7 @@ func TestCopyingNeedsNoOtherVersionThatOnlySharesTheWeights(t *testing.T) {
 		u.pull(u.model)
 		for i := range middle.Len() {
 			if hash := middle.Slice(i).Hash; !hasHeader && !s.Model.Contains(hash) {
-				u.Store().Remove(hash)
+				storetest.Lose(u.Store(), hash)
 			}
 		}
 		u.publishOther(u.model, 1)

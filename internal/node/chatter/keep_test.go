@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -614,7 +615,7 @@ func TestAPullFetchesAgainWhatVanishesMeanwhile(t *testing.T) {
 		done <- err
 	}()
 	s.Await("the pull", func() bool { return u.Stats().ReceivedBytes > received+2000 })
-	u.Store().Remove(early.Slice.Hash)
+	storetest.Lose(u.Store(), early.Slice.Hash)
 	u.SetLimits(node.Limits{})
 	must(0, <-done)(t)
 	u.wantOffline(u.model, s.File)
@@ -642,7 +643,7 @@ func TestAReplacedVersionIsFetchedFromItsDonorsButAWithdrawnOneIsNot(t *testing.
 	next, _ := u.publishOther(u.model, 1)
 	must(0, u.chat(inventory.FullName(s.Model), "hello"))(t)
 	// An engine fetches a slice again if its file is lost before the turn ends.
-	u.Store().Remove(s.Model.Slice(0).Hash)
+	storetest.Lose(u.Store(), s.Model.Slice(0).Hash)
 	must(0, must(u.Pager(t.Context(), inventory.FullName(s.Model)))(t).Refetch(t.Context(), []int{0}))(t)
 
 	late.awaitListing(next, true)
@@ -731,7 +732,7 @@ func TestCachedCopiesOfAnImportDoNotCountAgainstTheCap(t *testing.T) {
 	must(u.Import(t.Context(), u.model, s.File))(t)
 	u.SetLimits(node.Limits{DiskBytes: 1000})
 	must(0, u.chat(u.model, "hello"))(t)
-	if usedBytes, _ := u.Store().Usage(); usedBytes > 1000 {
+	if usedBytes, _ := u.Store().Room.Usage(); usedBytes > 1000 {
 		t.Errorf("the cache still has %d bytes", usedBytes)
 	}
 	u.wantOffline(u.model, s.File)

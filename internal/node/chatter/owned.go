@@ -85,7 +85,7 @@ func newOwnedModels(cfg *Config) *ownedModels {
 func (o *ownedModels) adoptAll() bool {
 	models, err := swarmdir.InUse(o.dataDir, "")
 	for _, m := range models {
-		ownerMayHaveChatted := o.ownerChats && slices.ContainsFunc(m.HashesOf(allSlices(m)), o.store.Knows)
+		ownerMayHaveChatted := o.ownerChats && slices.ContainsFunc(m.HashesOf(allSlices(m)), o.store.Imports.Knows)
 		if ownerMayHaveChatted || o.isWhole(m) {
 			o.add(m)
 		}
@@ -97,14 +97,14 @@ func (o *ownedModels) adoptAll() bool {
 func (o *ownedModels) noteEarlierGuests() {
 	models, _ := swarmdir.InUse(o.dataDir, "") // A model that is missed may be spared needlessly.
 	for _, m := range models {
-		if !exists(o.path(m)) && slices.ContainsFunc(m.HashesOf(allSlices(m)), o.store.Knows) {
+		if !exists(o.path(m)) && slices.ContainsFunc(m.HashesOf(allSlices(m)), o.store.Imports.Knows) {
 			o.noteGuest(m)
 		}
 	}
 }
 
 func (o *ownedModels) isWhole(m *manifest.Manifest) bool {
-	return !slices.ContainsFunc(allSlices(m), func(i int) bool { return !o.store.Knows(m.Slice(i).Hash) })
+	return !slices.ContainsFunc(allSlices(m), func(i int) bool { return !o.store.Imports.Knows(m.Slice(i).Hash) })
 }
 
 // noteGuest records that guests' chats may fetch all of a model. If that fails, the model may be spared needlessly.
@@ -188,7 +188,7 @@ func (o *ownedModels) hasExpertBeyond(m *manifest.Manifest, others []*manifest.M
 	dense := m.DenseSlices()
 	return slices.ContainsFunc(allSlices(m), func(i int) bool {
 		hash := m.Slice(i).Hash
-		return o.store.Knows(hash) && !inventory.AnyContains(others, hash) && !slices.Contains(dense, i)
+		return o.store.Imports.Knows(hash) && !inventory.AnyContains(others, hash) && !slices.Contains(dense, i)
 	})
 }
 

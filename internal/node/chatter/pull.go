@@ -43,7 +43,7 @@ func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.M
 
 	err = c.complete(ctx, m, wanted, func(left []int) error {
 		// Half of the cache is left to chats, since a slice that is on its way cannot be evicted.
-		return c.fetcher.inBatches(ctx, m, left, c.cfg.Store.CapacityBytes()/2, func(ctx context.Context, batch []int) error {
+		return c.fetcher.inBatches(ctx, m, left, c.cfg.Store.Room.CapacityBytes()/2, func(ctx context.Context, batch []int) error {
 			if err := c.disk.verify(ctx, m, batch); err != nil {
 				return err
 			}

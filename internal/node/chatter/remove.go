@@ -66,7 +66,7 @@ func (c *Chatter) replacements(ctx context.Context, removed []*manifest.Manifest
 // lack, and none of those has been fetched.
 func (c *Chatter) isHere(m *manifest.Manifest, removed []*manifest.Manifest) bool {
 	own := slices.DeleteFunc(m.HashesOf(allSlices(m)), func(h manifest.Hash) bool { return inventory.AnyContains(removed, h) })
-	return len(own) == 0 || c.cfg.Store.Has(m.Slice(0).Hash) || slices.ContainsFunc(own, c.cfg.Store.Knows)
+	return len(own) == 0 || c.cfg.Store.Has(m.Slice(0).Hash) || slices.ContainsFunc(own, c.cfg.Store.Imports.Knows)
 }
 
 // Prune deletes the slices of the versions that the operator has replaced or withdrawn. It keeps those that a listed
@@ -145,7 +145,7 @@ func (c *Chatter) removeRetired(ctx context.Context, removed, kept []*manifest.M
 
 // makesRoomFor reports whether a removal leaves room for the dense slices that some models lack.
 func (c *Chatter) makesRoomFor(models, removed, kept []*manifest.Manifest) bool {
-	roomBytes := max(c.cfg.Store.SpareBytes(), 0) + c.cfg.Store.WholeBytes(func(h manifest.Hash) bool {
+	roomBytes := max(c.cfg.Store.Room.SpareBytes(), 0) + c.cfg.Store.Room.WholeBytes(func(h manifest.Hash) bool {
 		return inventory.AnyContains(removed, h) && !inventory.AnyContains(kept, h)
 	})
 	for _, m := range models {
@@ -215,7 +215,7 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 	}
 	chatErr := c.models.whileUnloaded(func() {
 		err = c.idle.forgetAfter(func() (err error) {
-			freedBytes, err = c.cfg.Store.Delete(doomed)
+			freedBytes, err = c.cfg.Store.Cache.Remove(doomed)
 			return err
 		}, removed)
 		for _, m := range removed {

@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
-	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
 
 // publishNewHeader replaces the swarm's first model with a version that differs only in its header.
@@ -91,7 +91,7 @@ func TestARefusedRemovalLeavesTheBackgroundPull(t *testing.T) {
 	s := nodetest.New(t)
 	u := newUser(t, s, node.Config{})
 	must(u.FetchWhenIdle(t.Context(), u.model, inventory.GoalWhole))(t)
-	defer u.Store().Claim(store.ForPull, s.Model.Slice(0).Hash)()
+	defer u.Store().Cache.Hold(retain.Pull, s.Model.Slice(0).Hash)()
 	if _, err := u.Remove(t.Context(), u.model); err == nil {
 		t.Error("the slices of a running pull were deleted")
 	}

@@ -129,7 +129,7 @@ func (f *fingerprints) adviceOnDoubt(versions ...string) string {
 //     tracker is in reach;
 //  4. the version in the catalogue, once a tracker answers.
 func (r resolver) choose(ctx context.Context, model string, tried ...*manifest.Manifest) (*manifest.Manifest, error) {
-	r.cfg.Store.Relink()
+	r.cfg.Store.Imports.Relink()
 	r.copySiblingManifest(model)
 	wasTried := func(m *manifest.Manifest) bool {
 		return slices.ContainsFunc(tried, func(t *manifest.Manifest) bool { return t.Hash() == m.Hash() })

@@ -105,7 +105,7 @@ func (inv *Inventory) Describe(m *manifest.Manifest) Model {
 		model.Retired = inv.Fate(m)
 	}
 	for i := range m.Len() {
-		if slice := m.Slice(i); inv.cfg.Store.HasOrIsCopying(slice.Hash) {
+		if slice := m.Slice(i); inv.cfg.Store.Imports.HasOrIsCopying(slice.Hash) {
 			model.LocalSlices++
 			model.LocalBytes += int64(slice.Bytes)
 		}
@@ -166,6 +166,6 @@ func (inv *Inventory) Adopt(ctx context.Context, refs []manifest.Ref, evict bool
 	models := inv.cfg.Metadata.All() // Retired versions are included, since a donor may still have slices of one.
 	return slices.DeleteFunc(slices.Clone(refs), func(ref manifest.Ref) bool {
 		i := slices.IndexFunc(models, func(m *manifest.Manifest) bool { return m.ID() == ref.Model && int64(ref.Index) < int64(m.Len()) })
-		return i >= 0 && ctx.Err() == nil && inv.cfg.Store.Adopt(models[i].Slice(int(ref.Index)), evict)
+		return i >= 0 && ctx.Err() == nil && inv.cfg.Store.Sibling.Adopt(models[i].Slice(int(ref.Index)), evict)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -53,8 +54,8 @@ func untrusted(t *testing.T, n int) (*trackertest.Swarm, *manifest.Manifest, []*
 func TestWithNoAnchorADonorKeepsItsFilesUntilOneReturns(t *testing.T) {
 	t.Parallel()
 	for name, ask := range map[string]func(*trackertest.Node){
-		"cap":      func(d *trackertest.Node) { d.Store.SetLimits(1, 0) },
-		"headroom": func(d *trackertest.Node) { d.Store.SetLimits(0, 1<<60) },
+		"cap":      func(d *trackertest.Node) { d.Store.Room.SetLimits(1, 0) },
+		"headroom": func(d *trackertest.Node) { d.Store.Room.SetLimits(0, 1<<60) },
 		"leave": func(d *trackertest.Node) {
 			d.Donor.Resign()
 			d.Donor.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
@@ -116,7 +117,7 @@ func TestASeedProvesARetiredVersionForAsLongAsItHasTheFile(t *testing.T) {
 	s.Seed.Stop() // It misses the withdrawal, and so must find the file by its own record.
 	must(t, s.Folder.Withdraw("m"))
 	s.Seed.Start()
-	s.Await("the donor has heard of it", func() bool { return d.Store.ObsoleteBytes() == m.Bytes() })
+	s.Await("the donor has heard of it", func() bool { return d.Store.Room.ObsoleteBytes() == m.Bytes() })
 
 	claim := audit.Claim{Peer: s.Seed.Host.Self()}
 	for i := range m.Len() {
@@ -141,7 +142,7 @@ func TestASeedProvesARetiredVersionForAsLongAsItHasTheFile(t *testing.T) {
 	if n := proved(); n != m.Len()-1 {
 		t.Errorf("it proved %d of %d slices, of which one is rotten", n, m.Len())
 	}
-	d.Store.SetLimits(1, 0)
+	d.Store.Room.SetLimits(1, 0)
 	s.Await("the donor has deleted what the seed has", func() bool { return len(d.Store.List()) <= 1 })
 	donor.TrimObsolete(d.Donor, t.Context())
 	if got := kept(d, m); !slices.Equal(got, []int{rotten}) {
@@ -194,7 +195,7 @@ func TestALoweredCapWithNoAnchorHasItsExcessCopiedAndNoMore(t *testing.T) {
 	before := len(kept(heir, m))
 
 	const excess = 5
-	d.Store.SetLimits(m.Bytes()-excess*trackertest.SliceBytes, 0)
+	d.Store.Room.SetLimits(m.Bytes()-excess*trackertest.SliceBytes, 0)
 	s.Await("the excess has three other copies, and every copy counts again", func() bool {
 		return len(kept(heir, m)) >= excess && s.Trackers[0].Tracker.Status().Models[0].ByCopies[wire.Floor+1] >= excess
 	})
@@ -226,10 +227,10 @@ func TestAForcedCapTakesSpareCopiesFirstHoweverManyThereAre(t *testing.T) {
 			s.Await("the other donor has heard of it", func() bool { return len(other.Metadata.Retired()) > 0 })
 			const last = 40
 			for i := range last {
-				other.Store.Remove(old.Slice(i * 20).Hash)
+				storetest.Lose(other.Store, old.Slice(i*20).Hash)
 			}
 
-			d.Store.SetLimits(last*trackertest.SliceBytes, 0)
+			d.Store.Room.SetLimits(last*trackertest.SliceBytes, 0)
 			d.Donor.Force(t.Context())
 			if lost := lostSlices(old, donors); lost > 0 || d.Donor.ExcessBytes() > 0 {
 				t.Errorf("%d slices have no copy left, and it is %d bytes over its cap", lost, d.Donor.ExcessBytes())
@@ -254,7 +255,7 @@ func TestAForcedCapTakesAListedModelsSpareCopiesBeforeARetiredOnesLast(t *testin
 	s.Seed.Stop()
 	distrust(t, s, d)
 
-	d.Store.SetLimits(old.Bytes(), 0)
+	d.Store.Room.SetLimits(old.Bytes(), 0)
 	d.Donor.Force(t.Context())
 	if held := len(kept(d, old)); held < old.Len() || d.Donor.ExcessBytes() > 0 {
 		t.Errorf("it kept %d of %d last copies, and is %d bytes over its cap", held, old.Len(), d.Donor.ExcessBytes())
@@ -277,7 +278,7 @@ func TestASeedsProofsCountAgainstItsCapOnUpload(t *testing.T) {
 func TestOnlyADonorSaysWhichRetiredSlicesItKeeps(t *testing.T) {
 	t.Parallel()
 	s, old, asker, other := twoWithAWithdrawnModel(t)
-	other.Store.Remove(old.Slice(3).Hash)
+	storetest.Lose(other.Store, old.Slice(3).Hash)
 	indexes, err := audit.Inventory(t.Context(), asker.Host, other.Host.Self(), old)
 	if err != nil || len(indexes) != old.Len()-1 || slices.Contains(indexes, 3) {
 		t.Errorf("it lists %v: %v", indexes, err)

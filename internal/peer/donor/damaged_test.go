@@ -14,7 +14,7 @@ import (
 func quarantine(t *testing.T, s *store.Store, slice manifest.Slice) {
 	t.Helper()
 	must(t, os.Truncate(store.FileOf(s.Dir(), slice).Path, 1))
-	must(t, s.Check(t.Context()))
+	must(t, s.Checker.Check(t.Context()))
 }
 
 func TestADonorWhoseDamagedFilesAreOverItsCapSaysSo(t *testing.T) {
@@ -24,7 +24,7 @@ func TestADonorWhoseDamagedFilesAreOverItsCapSaysSo(t *testing.T) {
 	d := donors[0]
 	d.Donor.Halt("it is to fetch no replacement")
 	quarantine(t, d.Store, m.Slice(3))
-	d.Store.SetLimits(m.Bytes()-trackertest.SliceBytes, 0)
+	d.Store.Room.SetLimits(m.Bytes()-trackertest.SliceBytes, 0)
 	if excess := d.Donor.ExcessBytes(); excess != trackertest.SliceBytes {
 		t.Errorf("it says that it is %d bytes over its cap", excess)
 	}
@@ -48,7 +48,7 @@ func TestADamagedFileThatTwoSwarmsListGoesOnceBothHaveItsSlice(t *testing.T) {
 	})
 	try := func() (kept bool) {
 		donor.RemoveQuarantined(moved, t.Context(), []manifest.Hash{slice.Hash})
-		return len(files.Quarantined()) > 0
+		return len(files.Quarantine.List()) > 0
 	}
 	if !try() {
 		t.Fatal("it was deleted on one swarm's word")
@@ -56,7 +56,7 @@ func TestADamagedFileThatTwoSwarmsListGoesOnceBothHaveItsSlice(t *testing.T) {
 
 	moved.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return true }})
 	s.Await("the first swarm has done with it", func() bool { return !try() || moved.HandedOn(slice.Hash) })
-	if len(files.Quarantined()) == 0 || moved.SlicesToVacate() > 0 {
+	if len(files.Quarantine.List()) == 0 || moved.SlicesToVacate() > 0 {
 		t.Fatal("on leaving, it did not both keep the file for the other swarm and have done with it in this one")
 	}
 	moved.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
@@ -71,7 +71,7 @@ func TestADiscardFreesARetiredVersionsDamagedFiles(t *testing.T) {
 	quarantine(t, d.Store, m.Slice(3))
 	sweep := func() (damaged int) {
 		s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now()) })
-		return len(d.Store.Quarantined())
+		return len(d.Store.Quarantine.List())
 	}
 	if sweep() == 0 {
 		t.Fatal("it deleted what may be the last copy")

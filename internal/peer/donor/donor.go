@@ -121,11 +121,11 @@ func New(cfg Config) *Donor {
 
 // space returns the room that the donor offers to the trackers. It offers none while it is halted, or its disk takes no writes.
 func (d *Donor) space() store.Space {
-	space := d.cfg.Store.Space()
+	space := d.cfg.Store.Room.Space()
 	if d.withholdsRetired() {
 		space = withoutRetired(space)
 	}
-	if d.halted.Load() || d.driveAway.Load() || d.cfg.Store.WritesHang() || d.cfg.Store.WriteError() != nil {
+	if d.halted.Load() || d.driveAway.Load() || d.cfg.Store.Writes.Hang() || d.cfg.Store.Writes.Err() != nil {
 		space.LimitBytes = min(space.LimitBytes, space.UsedBytes)
 	}
 	return space
@@ -160,8 +160,8 @@ func (d *Donor) Run(ctx context.Context) error {
 	running.Go(func() { d.clear(work) })
 	running.Go(func() { d.watchWrites(work) })
 	running.Go(func() { d.watchDrive(work) })
-	running.Go(func() { d.cfg.Store.Scrub(work, scrubPeriod) })
-	running.Go(func() { d.cfg.Store.WatchFiles(work, watchPeriod) })
+	running.Go(func() { d.cfg.Store.Checker.Scrub(work, scrubPeriod) })
+	running.Go(func() { d.cfg.Store.Checker.WatchFiles(work, watchPeriod) })
 	running.Go(func() { d.verifier.readAsked(work) })
 	running.Go(func() { d.emptyQuarantine(ctx, work) })
 	for {

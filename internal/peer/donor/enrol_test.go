@@ -90,6 +90,6 @@ func TestOnlyAnEnrolledDonorLetsAnotherShedALastCopy(t *testing.T) {
 	if testimony, err := donor.ExamineWitness(alice.Donor, t.Context(), claim); err == nil || len(testimony.Proved) > 0 {
 		t.Error("a donor that is not enrolled would do as a witness")
 	}
-	stranger.Store.SetLimits(1, 0)
+	stranger.Store.Room.SetLimits(1, 0)
 	s.Await("the other donor has shed on the enrolled one's word", func() bool { return len(stranger.Store.List()) == 0 })
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -64,9 +65,9 @@ func TestDonorDeletesOnlyOnThreeProofsFromAbove(t *testing.T) {
 		{name: "one named twice", evictor: 4, witnesses: []int{0, 1, 1}},
 		{name: "itself", evictor: 4, witnesses: []int{0, 1, 4}},
 		{name: "one has lost it", evictor: 4, witnesses: []int{0, 1, 2},
-			prepare: func(r []*trackertest.Node, slice manifest.Slice) { r[1].Store.Remove(slice.Hash) }},
+			prepare: func(r []*trackertest.Node, slice manifest.Slice) { storetest.Lose(r[1].Store, slice.Hash) }},
 		{name: "a fourth stands in", evictor: 4, witnesses: []int{0, 1, 2, 3}, deleted: true,
-			prepare: func(r []*trackertest.Node, slice manifest.Slice) { r[1].Store.Remove(slice.Hash) }},
+			prepare: func(r []*trackertest.Node, slice manifest.Slice) { storetest.Lose(r[1].Store, slice.Hash) }},
 		{name: "one is leaving", evictor: 4, witnesses: []int{0, 1, 2},
 			prepare: func(r []*trackertest.Node, _ manifest.Slice) { r[2].Donor.HandOver(t.Context()) }},
 	} {

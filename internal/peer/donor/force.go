@@ -21,7 +21,7 @@ const (
 func (d *Donor) Force(ctx context.Context) {
 	d.makeWayBriefly(ctx)
 	if !d.overCap() && ctx.Err() == nil {
-		d.cfg.Store.Trim()
+		d.cfg.Store.Cache.Trim()
 		return
 	}
 	retired := slices.DeleteFunc(d.cfg.Store.List(), func(h manifest.Hash) bool { return !d.retired(h) || d.ofOtherSwarm(h) })
@@ -39,7 +39,7 @@ func (d *Donor) Force(ctx context.Context) {
 		}
 	}
 	d.forceOut(spare)
-	d.cfg.Store.Trim() // That takes the files that are no sound slices, and then the obsolete ones.
+	d.cfg.Store.Cache.Trim() // That takes the files that are no sound slices, and then the obsolete ones.
 	d.forceOut(slices.Concat(retired, scarce, d.cfg.Store.List()))
 }
 

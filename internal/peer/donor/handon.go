@@ -15,7 +15,7 @@ import (
 // trusted it chooses none, since another holder is then an anchor.
 func (d *Donor) handOn(held []holding) {
 	unreported := make(map[manifest.Hash]bool)
-	usedBytes, capBytes := d.cfg.Store.Usage()
+	usedBytes, capBytes := d.cfg.Store.Room.Usage()
 	if !d.vacating() && !d.cfg.Metadata.Catalog().Evicts() {
 		// Among equals the order is by hash, so that each round chooses the same slices.
 		held = slices.SortedFunc(slices.Values(held), func(a, b holding) int {

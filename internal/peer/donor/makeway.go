@@ -90,12 +90,12 @@ func (d *Donor) lackingBytes() int64 {
 		wanted[slice.Hash] = slice.Bytes
 	}
 	d.mu.Unlock()
-	return max(d.cfg.Store.LackingBytes(wanted), d.ExcessBytes())
+	return max(d.cfg.Store.Room.LackingBytes(wanted), d.ExcessBytes())
 }
 
 // makeWay deletes obsolete slices until no room is lacking, or no more may be deleted.
 func (d *Donor) makeWay(ctx context.Context) {
-	if d.cfg.Store.ObsoleteBytes() == 0 || d.lackingBytes() <= 0 {
+	if d.cfg.Store.Room.ObsoleteBytes() == 0 || d.lackingBytes() <= 0 {
 		return
 	}
 	w := &d.way
@@ -142,7 +142,7 @@ func (w *wayMaker) begin(version uint64) {
 // are spare. Elsewhere an origin proves them all, and the order rests on the other donors' word.
 func (d *Donor) slicesOfStage(ctx context.Context, s stage) []manifest.Hash {
 	// In a random order, two donors seldom need each other as witnesses for one slice at the same time.
-	obsolete := shuffled(d.cfg.Store.Obsolete())
+	obsolete := shuffled(d.cfg.Store.Room.Obsolete())
 	trusts := d.cfg.Metadata.Catalog().Evicts()
 	if trusts && s == outranked {
 		return nil

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -66,7 +67,7 @@ func TestARetiredModelOutlivesTheRestartOfTheDonorThatHasRoom(t *testing.T) {
 
 	fresh := s.Publish("new", 12)
 	s.Await("the full donor has answered an order", func() bool {
-		return full[0].Donor.Stats().Failed > 0 && s.Trackers[0].Tracker.Status().DiskBytes == 0 || full[0].Store.Space().UsedBytes > 0
+		return full[0].Donor.Stats().Failed > 0 && s.Trackers[0].Tracker.Status().DiskBytes == 0 || full[0].Store.Room.Space().UsedBytes > 0
 	})
 	roomy.Start()
 	s.Await("the other donor has the new model", func() bool { return lostSlices(fresh, []*trackertest.Node{roomy}) == 0 })
@@ -106,7 +107,7 @@ func TestWhereNobodyIsTrustedNoRetiredModelMakesWayOnAStrangersWord(t *testing.T
 
 	fresh := s.PublishAs("other weights", "m", 11)
 	s.Await("the honest donor has a slice of the new version, or has withdrawn its room", func() bool {
-		refused := honest.Donor.Stats().Failed > 0 && honest.Store.ObsoleteBytes() > 0 && donor.Space(honest.Donor).ObsoleteBytes == 0
+		refused := honest.Donor.Stats().Failed > 0 && honest.Store.Room.ObsoleteBytes() > 0 && donor.Space(honest.Donor).ObsoleteBytes == 0
 		return refused || lostSlices(fresh, donors[:1]) < fresh.Len()
 	})
 	if lost := lostSlices(old, []*trackertest.Node{honest}); lost > 0 {
@@ -131,13 +132,13 @@ func TestTheOwnersLimitsTakeARetiredModelsSpareCopiesAndThenListedOnes(t *testin
 			awaitWhole(s, live, donors)
 			const last = 6
 			for i := range last {
-				other.Store.Remove(old.Slice(i).Hash)
+				storetest.Lose(other.Store, old.Slice(i).Hash)
 			}
 
 			if headroom {
-				d.Store.SetLimits(0, 1<<60)
+				d.Store.Room.SetLimits(0, 1<<60)
 			} else {
-				d.Store.SetLimits(1, 0)
+				d.Store.Room.SetLimits(1, 0)
 			}
 			s.Await("it has given up all that it may", func() bool { return len(d.Store.List()) <= last })
 			if lost := lostSlices(old, donors); lost > 0 {
@@ -164,7 +165,7 @@ func TestALoweredCapSparesListedSlicesWhileARetiredModelHasSpareCopies(t *testin
 	awaitWhole(s, live, donors)
 
 	d.Donor.Halt("it is not to fetch again what it has deleted")
-	d.Store.SetLimits(live.Bytes(), 0)
+	d.Store.Room.SetLimits(live.Bytes(), 0)
 	s.Await("it is within its cap", func() bool { return len(d.Store.List()) <= live.Len() })
 	if lost := lostSlices(live, donors[:1]); lost > 0 {
 		t.Errorf("it deleted %d slices of the listed model", lost)
@@ -180,10 +181,10 @@ func TestAForcedCapTakesARetiredModelsSpareCopiesFirst(t *testing.T) {
 	d, other := donors[0], donors[1]
 	withdraw(t, s, d, "old")
 	for i := 0; i < old.Len(); i += 2 {
-		other.Store.Remove(old.Slice(i).Hash)
+		storetest.Lose(other.Store, old.Slice(i).Hash)
 	}
 
-	d.Store.SetLimits(old.Bytes()-int64(old.Len()/2)*trackertest.SliceBytes, 0)
+	d.Store.Room.SetLimits(old.Bytes()-int64(old.Len()/2)*trackertest.SliceBytes, 0)
 	d.Donor.Force(t.Context())
 	if lost := lostSlices(old, donors); lost > 0 || d.Donor.ExcessBytes() > 0 {
 		t.Errorf("%d slices have no copy left, and it is %d bytes over its cap", lost, d.Donor.ExcessBytes())
@@ -217,13 +218,13 @@ func TestAnInterruptedForceDeletesNoLastCopyThatItCouldSpare(t *testing.T) {
 	d, other := donors[0], donors[1]
 	other.Donor.Halt("it is not to fetch again what it loses")
 	for i := 0; i < m.Len(); i += 2 {
-		other.Store.Remove(m.Slice(i).Hash)
+		storetest.Lose(other.Store, m.Slice(i).Hash)
 	}
 	s.Await("the tracker has heard", func() bool { return s.Trackers[0].Tracker.Status().Models[0].ByCopies[1] == (m.Len()+1)/2 })
 
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	d.Store.SetLimits(m.Bytes()-int64(m.Len()/2)*trackertest.SliceBytes, 0)
+	d.Store.Room.SetLimits(m.Bytes()-int64(m.Len()/2)*trackertest.SliceBytes, 0)
 	d.Donor.Force(ctx)
 	if lost := lostSlices(m, donors); lost > 0 {
 		t.Errorf("%d slices have no copy left", lost)

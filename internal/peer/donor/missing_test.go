@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 )
 
@@ -32,8 +33,8 @@ func TestSpareRetiredCopiesMakeWayBesideAModelWhoseManifestNobodyHas(t *testing.
 			s, old, d, witness := twoWithAWithdrawnModel(t)
 			listUnserved(t, s, d, name)
 			last := old.Slice(3).Hash
-			witness.Store.Remove(last)
-			d.Store.SetLimits(1, 0)
+			storetest.Lose(witness.Store, last)
+			d.Store.Room.SetLimits(1, 0)
 			s.Await("it has deleted the spare copies", func() bool { return len(kept(d, old)) <= 1 })
 			donor.TrimObsolete(d.Donor, t.Context())
 			if !d.Store.Has(last) {
@@ -51,7 +52,7 @@ func TestAnEarlierVersionOfAModelWhoseManifestIsMissingDoesNotMakeWay(t *testing
 	s.AwaitRest(s.Trackers[0], 2, 1)
 	listUnserved(t, s, d, "old")
 	donor.OutwaitManifests(d.Donor)
-	d.Store.SetLimits(1, 0)
+	d.Store.Room.SetLimits(1, 0)
 	for _, swept := range []bool{false, true} {
 		donor.TrimObsolete(d.Donor, t.Context())
 		if held := len(kept(d, old)); held != old.Len() {

@@ -74,21 +74,21 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 				g.waiver = weekOver
 			}
 			if g.waiver == noWaiver {
-				d.cfg.Store.SetObsolete(hash, false)
+				d.cfg.Store.Room.SetObsolete(hash, false)
 			} else if !d.keptForOtherSwarm(hash) {
 				d.vacancy.Load().retired.Add(1)
 				d.remove(hash, g)
 			}
 		case listed || d.ofOtherSwarm(hash) || (!done && d.vacating()):
-			d.cfg.Store.SetObsolete(hash, false)
+			d.cfg.Store.Room.SetObsolete(hash, false)
 		case !done && marks && d.retired(hash):
-			d.cfg.Store.SetObsolete(hash, !d.mayBeInMissingVersion(hash))
+			d.cfg.Store.Room.SetObsolete(hash, !d.mayBeInMissingVersion(hash))
 		case !done:
 		case discarded() && d.retired(hash) && !d.cfg.Store.Has(hash):
 			// A file in quarantine is never offered as room, so it cannot wait until that is needed.
-			d.cfg.Store.RemoveQuarantinedIf(hash, discarded)
+			d.cfg.Store.Quarantine.RemoveIf(hash, discarded)
 		case now.Sub(d.obsoleteSince(hash, retiredAt)) < KeepObsolete:
-			d.cfg.Store.SetObsolete(hash, !d.vacating()) // A donor that is vacating sheds only the slices that are not marked.
+			d.cfg.Store.Room.SetObsolete(hash, !d.vacating()) // A donor that is vacating sheds only the slices that are not marked.
 		default:
 			d.remove(hash, grounds{waiver: weekOver})
 		}
@@ -117,7 +117,7 @@ func (d *Donor) forgetExpired(now time.Time, retiredAt map[manifest.Hash]time.Ti
 
 // unsweptBytes returns the size of the slices that belong to no listed model, and that no sweep has marked as obsolete yet.
 func (d *Donor) unsweptBytes() int64 {
-	return d.cfg.Store.WholeBytes(func(h manifest.Hash) bool { return len(d.cfg.Metadata.Refs(h)) == 0 && !d.ofOtherSwarm(h) })
+	return d.cfg.Store.Room.WholeBytes(func(h manifest.Hash) bool { return len(d.cfg.Metadata.Refs(h)) == 0 && !d.ofOtherSwarm(h) })
 }
 
 // retired reports whether a slice is known to belong, in this swarm, only to versions that have been replaced or withdrawn.
@@ -143,7 +143,7 @@ func (d *Donor) obsoleteSince(hash manifest.Hash, retiredAt map[manifest.Hash]ti
 
 // warnOfOtherSwarms tells the owner if slices that were donated to another swarm take up some of the disk.
 func (d *Donor) warnOfOtherSwarms() {
-	bytes := d.cfg.Store.WholeBytes(d.ofOtherSwarm)
+	bytes := d.cfg.Store.Room.WholeBytes(d.ofOtherSwarm)
 	if bytes > 0 && d.Stats().Standing != wire.Leaving {
 		d.cfg.Log.Warn("part of the donated disk holds another swarm's slices, which may be its last copies; "+
 			"to pass them on and free that room, run `kestrel leave`, and then donate again", "size", units.Bytes(bytes))

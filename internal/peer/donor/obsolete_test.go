@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 )
 
@@ -21,7 +22,7 @@ func withdraw(t *testing.T, s *trackertest.Swarm, d *trackertest.Node, name stri
 		t.Fatal(err)
 	}
 	s.Await("the donor counts its room as free", func() bool {
-		usedBytes, _ := d.Store.Usage()
+		usedBytes, _ := d.Store.Room.Usage()
 		return usedBytes == 0
 	})
 }
@@ -38,7 +39,7 @@ func TestPublishingAWithdrawnModelAgainMovesNoBytes(t *testing.T) {
 
 	s.Publish("m", 5)
 	s.Await("the copies count again", func() bool {
-		usedBytes, _ := d.Store.Usage()
+		usedBytes, _ := d.Store.Room.Usage()
 		models := s.Trackers[0].Tracker.Status().Models
 		return usedBytes == m.Bytes() && len(d.Metadata.Retired()) == 0 && len(models) == 1 && models[0].MinCopies == 1
 	})
@@ -58,7 +59,7 @@ func TestObsoleteSlicesGoWhenRoomIsNeededOrTheirDaysAreUp(t *testing.T) {
 	fresh := s.Publish("new", 5)
 	must(t, s.Folder.DiscardRetired())
 	s.Await("it holds the new model", func() bool {
-		usedBytes, _ := d.Store.Usage()
+		usedBytes, _ := d.Store.Room.Usage()
 		return usedBytes == fresh.Bytes()
 	})
 	s.AwaitRest(s.Trackers[0], 1, 1)
@@ -150,7 +151,7 @@ func TestADonorThatIsOutOfTouchDeletesNoRetiredModelForItsCap(t *testing.T) {
 	s.Await("it may delete the last copies", func() bool { return d.Metadata.Catalog().DiscardsRetired() && donor.Sweep(d.Donor, time.Now()) })
 	d.Host.SetPaused(true)
 	s.Await("it has no tracker", func() bool { return !d.TrackerClient.Led() })
-	d.Store.SetLimits(1, 0)
+	d.Store.Room.SetLimits(1, 0)
 	donor.TrimObsolete(d.Donor, t.Context())
 	if held := len(d.Store.List()); held != old.Len() {
 		t.Errorf("it holds %d of the model's %d slices", held, old.Len())
@@ -207,7 +208,7 @@ func TestOneRoundOfLeavingFindsAnyHolderOfAWithdrawnModel(t *testing.T) {
 	withdraw(t, s, leaver, "m")
 	s.Await("the other donor has heard of it", func() bool { return len(emptied.Metadata.Retired()) > 0 })
 	for _, hash := range emptied.Store.List() {
-		emptied.Store.Remove(hash)
+		storetest.Lose(emptied.Store, hash)
 	}
 	away.Start()
 	s.AwaitRest(s.Trackers[0], 3, 0)
@@ -228,7 +229,7 @@ func TestARetiredManifestIsForgottenOnlyAfterItsWeek(t *testing.T) {
 	s.AwaitRest(s.Trackers[0], 1, 1)
 	withdraw(t, s, d, "old")
 	for _, hash := range d.Store.List() {
-		d.Store.Remove(hash)
+		storetest.Lose(d.Store, hash)
 	}
 	for _, c := range []struct {
 		after time.Duration

@@ -101,7 +101,7 @@ func (d *Donor) fetch(ctx context.Context, class wire.Class, refs []manifest.Ref
 	d.makeWay(ctx)
 	if err := d.cfg.Fetcher.Fetch(ctx, class, refs...); err != nil {
 		d.cfg.Log.Debug("could not fetch slices that a tracker assigned", "class", class, "slices", len(refs), "error", err)
-		if err := d.cfg.Store.WriteError(); err != nil {
+		if err := d.cfg.Store.Writes.Err(); err != nil {
 			d.unwritable.Do(func() {
 				d.cfg.Log.Warn("this donor takes no new slices, because its disk refuses writes", "error", err)
 			})
@@ -117,7 +117,7 @@ func (d *Donor) fetch(ctx context.Context, class wire.Class, refs []manifest.Ref
 func (d *Donor) watchWrites(ctx context.Context) {
 	for hung := false; ctxtime.Sleep(ctx, time.Second); {
 		was := hung
-		if hung = d.cfg.Store.WritesHang(); was || !hung {
+		if hung = d.cfg.Store.Writes.Hang(); was || !hung {
 			continue
 		}
 		d.mu.Lock()

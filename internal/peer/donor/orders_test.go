@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func TestAnOrderedFetchHasNoDeadline(t *testing.T) {
 	n := donors[0]
 	n.Stop()
 	n.Start()
-	n.Store.Remove(m.Slice(3).Hash)
+	storetest.Lose(n.Store, m.Slice(3).Hash)
 
 	fetched := false
 	d := donor.New(donor.Config{Host: n.Host, Trackers: n.TrackerClient, Metadata: n.Metadata, Store: n.Store, Fetcher: fetcherFunc(func(ctx context.Context) {

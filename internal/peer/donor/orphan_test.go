@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 )
 
@@ -48,7 +49,7 @@ func TestALeaverKeepsOnlyLastCopiesWhoeverHasLostARetiredManifest(t *testing.T) 
 				witness.Metadata.Forget(old.ID())
 			}
 			last := old.Slice(3).Hash
-			witness.Store.Remove(last)
+			storetest.Lose(witness.Store, last)
 
 			vacateOnce(t, s, leaver)
 			s.Await("it has deleted the spare copies", func() bool { return len(leaver.Store.List()) <= 1 })
@@ -68,8 +69,8 @@ func TestALoweredCapTakesTheSpareCopiesOfAVersionWhoseManifestIsLost(t *testing.
 	s, old, d, witness := twoWithAWithdrawnModel(t)
 	d.Metadata.Forget(old.ID())
 	last := old.Slice(3).Hash
-	witness.Store.Remove(last)
-	d.Store.SetLimits(1, 0)
+	storetest.Lose(witness.Store, last)
+	d.Store.Room.SetLimits(1, 0)
 	s.Await("it has deleted the spare copies", func() bool { return len(d.Store.List()) <= 1 })
 	donor.TrimObsolete(d.Donor, t.Context())
 	if !d.Store.Has(last) {

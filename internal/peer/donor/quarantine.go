@@ -38,7 +38,7 @@ func (d *Donor) emptyQuarantine(ctx, work context.Context) {
 		}
 		var due []manifest.Hash
 		waiting := make(map[manifest.Hash]quarantineRetry)
-		for _, hash := range d.cfg.Store.Quarantined() {
+		for _, hash := range d.cfg.Store.Quarantine.List() {
 			retry := retries[hash]
 			if !time.Now().Before(retry.dueAt) {
 				retry.pause = min(max(2*retry.pause, firstQuarantineRetry), maxQuarantineRetry)
@@ -82,7 +82,7 @@ func (d *Donor) removeQuarantined(ctx context.Context, hashes []manifest.Hash) {
 			continue
 		}
 		d.onAnchorsProof(ctx, hash, func(safe func() bool) bool {
-			return !d.keptForOtherSwarm(hash) && d.cfg.Store.RemoveQuarantinedIf(hash, safe)
+			return !d.keptForOtherSwarm(hash) && d.cfg.Store.Quarantine.RemoveIf(hash, safe)
 		})
 	}
 }

@@ -97,7 +97,7 @@ func (v *verifier) readAllAfterDamage(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-v.store.Rot():
+		case <-v.store.Checker.Rot():
 		}
 		v.log.Warn("verifying every stored slice, because one was found damaged")
 		checkDisk(ctx, v.store, v.log)
@@ -108,7 +108,7 @@ func (v *verifier) readAllAfterDamage(ctx context.Context) {
 func checkDisk(ctx context.Context, s *store.Store, log *slog.Logger) {
 	const retry = 10 * time.Second
 	for {
-		err := s.Check(ctx)
+		err := s.Checker.Check(ctx)
 		if err == nil || ctx.Err() != nil {
 			return
 		}

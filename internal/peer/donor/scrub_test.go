@@ -63,7 +63,7 @@ func TestScrubReadsEverySliceInItsPeriod(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()
 		disk := storeOf(t, dir, slices)
-		go disk.Scrub(t.Context(), week)
+		go disk.Checker.Scrub(t.Context(), week)
 		synctest.Wait()
 
 		rotAll(t, dir)
@@ -120,8 +120,8 @@ func TestSilentRotStopsCountingWithinMinutes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()
 		disk := storeOf(t, dir, 100)
-		go disk.Scrub(t.Context(), week)
-		go disk.WatchFiles(t.Context(), time.Minute)
+		go disk.Checker.Scrub(t.Context(), week)
+		go disk.Checker.WatchFiles(t.Context(), time.Minute)
 		synctest.Wait()
 
 		rotAll(t, dir)

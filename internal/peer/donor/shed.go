@@ -71,20 +71,20 @@ type holding struct {
 
 // ExcessBytes returns how many bytes the donor stores beyond its disk cap, or beyond what leaves the headroom free.
 func (d *Donor) ExcessBytes() int64 {
-	usedBytes, capBytes := d.cfg.Store.Usage()
+	usedBytes, capBytes := d.cfg.Store.Room.Usage()
 	if d.vacating() {
 		return usedBytes
 	}
-	heldBytes := usedBytes + d.cfg.Store.ObsoleteBytes()
+	heldBytes := usedBytes + d.cfg.Store.Room.ObsoleteBytes()
 	if d.belowHeadroom.Load() {
-		return max(heldBytes-capBytes, min(d.cfg.Store.Space().ShortBytes, heldBytes), 0)
+		return max(heldBytes-capBytes, min(d.cfg.Store.Room.Space().ShortBytes, heldBytes), 0)
 	}
 	return max(heldBytes-capBytes, 0)
 }
 
 func (d *Donor) overCap() bool {
-	usedBytes, capBytes := d.cfg.Store.Usage()
-	return usedBytes+d.cfg.Store.ObsoleteBytes() > capBytes
+	usedBytes, capBytes := d.cfg.Store.Room.Usage()
+	return usedBytes+d.cfg.Store.Room.ObsoleteBytes() > capBytes
 }
 
 // keepWithinCap deletes slices whenever the donor stores more than its owner allows, until ctx ends.
@@ -124,11 +124,11 @@ func (d *Donor) trimObsolete(ctx context.Context) {
 		d.sweep(time.Now())
 		return
 	}
-	shortBytes := d.cfg.Store.Space().ShortBytes
+	shortBytes := d.cfg.Store.Room.Space().ShortBytes
 	if shortBytes <= headroomSlackBytes && !d.belowHeadroom.Load() {
 		shortBytes = 0
 	}
-	d.cfg.Store.FreeAbandoned(shortBytes)
+	d.cfg.Store.Cache.FreeAbandoned(shortBytes)
 	d.belowHeadroom.Store(shortBytes > 0)
 	if d.ExcessBytes() > 0 && d.markedVersion.Load() == d.cfg.Metadata.Catalog().Version {
 		d.makeWay(ctx)
@@ -140,7 +140,7 @@ func (d *Donor) shed(ctx context.Context, failures map[anchorID]int) (stuck bool
 	excessBytes := d.ExcessBytes()
 	// Listed slices go in place of obsolete ones only once those have turned out to be last copies.
 	if !d.vacating() && !d.withholdsRetired() {
-		excessBytes -= d.cfg.Store.ObsoleteBytes()
+		excessBytes -= d.cfg.Store.Room.ObsoleteBytes()
 	}
 	if !d.vacating() && time.Since(d.started) < sweepPatience {
 		excessBytes -= d.unsweptBytes()
@@ -272,8 +272,8 @@ func (d *Donor) bestSuppliedFirst(ctx context.Context, holders func(context.Cont
 func (d *Donor) chooseVictims(held []holding, excessBytes int64, failures map[anchorID]int) (victims []holding) {
 	// chosen counts, for each anchor, the slices that are to be deleted on the strength of its copies.
 	chosen := make(map[anchorID]int)
-	usedBytes, capBytes := d.cfg.Store.Usage()
-	onlyForHeadroom := usedBytes+d.cfg.Store.ObsoleteBytes() <= capBytes && !d.vacating()
+	usedBytes, capBytes := d.cfg.Store.Room.Usage()
+	onlyForHeadroom := usedBytes+d.cfg.Store.Room.ObsoleteBytes() <= capBytes && !d.vacating()
 	needsRelay := func(a anchor) bool { return !a.onWeb() && !d.cfg.Host.Reaches(a.peer) }
 	for _, h := range held {
 		if excessBytes <= 0 || !h.lookedUp {
@@ -286,7 +286,7 @@ func (d *Donor) chooseVictims(held []holding, excessBytes int64, failures map[an
 			}
 		}
 		// A file that the owner's chats use too stays on the disk when the donor deletes it.
-		freesNothing := onlyForHeadroom && d.cfg.Store.FreeableBytes(h.Slice.Hash) == 0
+		freesNothing := onlyForHeadroom && d.cfg.Store.Room.FreeableBytes(h.Slice.Hash) == 0
 		if len(candidates) == 0 || freesNothing {
 			continue
 		}

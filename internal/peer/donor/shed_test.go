@@ -23,7 +23,7 @@ func TestTwoDonorsSheddingAtOnceKeepOneCopy(t *testing.T) {
 
 	var shedding sync.WaitGroup
 	for _, d := range donors {
-		d.Store.SetLimits(1, 0)
+		d.Store.Room.SetLimits(1, 0)
 		shedding.Go(func() {
 			donor.Shed(t.Context(), d.Donor, s.Seed.ID) // The tracker may still list the stopped seed, so it is ruled out as a witness.
 		})
@@ -76,9 +76,9 @@ func TestForceEndsWithItsCommand(t *testing.T) {
 	s, m, donors := full(t, 1)
 	s.Seed.Stop()
 	d := donors[0]
-	d.Store.SetLimits(8*trackertest.SliceBytes, 0)
+	d.Store.Room.SetLimits(8*trackertest.SliceBytes, 0)
 	d.Donor.Force(t.Context())
-	d.Store.SetLimits(1, 0)
+	d.Store.Room.SetLimits(1, 0)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second) // The timeout ends the wait for a tracker.
 	defer cancel()
 	donor.Shed(ctx, d.Donor)
@@ -91,7 +91,7 @@ func TestADonorWhoseDiskLacksItsHeadroomOffersNoRoomAndSheds(t *testing.T) {
 	t.Parallel()
 	s, m, donors := full(t, 1)
 	d := donors[0]
-	d.Store.SetLimits(0, 1<<60)
+	d.Store.Room.SetLimits(0, 1<<60)
 	if space := donor.Space(d.Donor); space.LimitBytes > space.UsedBytes {
 		t.Errorf("it offers %+v", space)
 	}
@@ -107,7 +107,7 @@ func TestAChangeOfLimitsDoesNotEndVacating(t *testing.T) {
 	t.Parallel()
 	_, m, donors := full(t, 1)
 	donors[0].Donor.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
-	donors[0].Store.SetLimits(0, 0)
+	donors[0].Store.Room.SetLimits(0, 0)
 	if excess := donors[0].Donor.ExcessBytes(); excess != m.Bytes() {
 		t.Errorf("it means to delete %d of its %d bytes", excess, m.Bytes())
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -65,7 +66,7 @@ func TestADonorKeepsEachSliceThatItsWitnessCannotVerifyAndKeep(t *testing.T) {
 	for name, spoil := range map[string]func(*testing.T, *trackertest.Node, manifest.Slice){
 		"one byte has rotted":      func(t *testing.T, w *trackertest.Node, s manifest.Slice) { rot(t, w, s, s.Bytes-1) },
 		"the file was deleted":     lose,
-		"it has shed the slice":    func(_ *testing.T, w *trackertest.Node, s manifest.Slice) { w.Store.Remove(s.Hash) },
+		"it has shed the slice":    func(_ *testing.T, w *trackertest.Node, s manifest.Slice) { storetest.Lose(w.Store, s.Hash) },
 		"it is shedding the slice": func(_ *testing.T, w *trackertest.Node, s manifest.Slice) { w.TrackerClient.Deleting(s.Hash) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,7 +76,7 @@ func TestADonorKeepsEachSliceThatItsWitnessCannotVerifyAndKeep(t *testing.T) {
 			for _, i := range spoilt {
 				spoil(t, donors[1], m.Slice(i))
 			}
-			donors[0].Store.SetLimits(1, 0)
+			donors[0].Store.Room.SetLimits(1, 0)
 			donor.ShedOnto(t.Context(), donors[0].Donor, donors[1].Host.Self())
 			if got := kept(donors[0], m); !slices.Equal(got, spoilt) {
 				t.Errorf("it kept slices %v, want %v", got, spoilt)
@@ -101,7 +102,7 @@ func TestASeedWhoseFileIsDeletedIsNoWitness(t *testing.T) {
 	t.Parallel()
 	s, m, donors := full(t, 2)
 	for _, d := range donors {
-		d.Store.SetLimits(1, 0)
+		d.Store.Room.SetLimits(1, 0)
 	}
 	donor.ShedOnto(t.Context(), donors[0].Donor, s.Seed.Host.Self())
 	must(t, os.Remove(s.Files[0]))
@@ -132,7 +133,7 @@ func TestAWitnessThatProvesOnlySamplesIsWorthNothing(t *testing.T) {
 			}
 		}
 	})
-	donors[0].Store.SetLimits(1, 0)
+	donors[0].Store.Room.SetLimits(1, 0)
 	donor.ShedOnto(t.Context(), donors[0].Donor, older.Self())
 	if got := kept(donors[0], m); len(got) < m.Len() {
 		t.Errorf("it kept only slices %v", got)
@@ -222,7 +223,7 @@ func TestWhereNobodyIsTrustedNoLastCopyIsShedOnAStrangersWord(t *testing.T) {
 	_, err = owner.Metadata.Offer(envelope)
 	must(t, err)
 
-	owner.Store.SetLimits(1, 0)
+	owner.Store.Room.SetLimits(1, 0)
 	donor.ShedOnto(t.Context(), owner.Donor, stranger.Host.Self())
 	if lost := m.Len() - len(kept(owner, m)); lost > 0 {
 		t.Errorf("%d slices are left only with a donor that nobody vouches for", lost)
@@ -238,7 +239,7 @@ func TestASliceThatAnotherSwarmListsTooIsNotDeletedOnThisSwarmsWord(t *testing.T
 		Host: d.Host, Trackers: d.TrackerClient, Metadata: d.Metadata, Store: d.Store,
 		OfOtherSwarm: func(h manifest.Hash) bool { return h == slice.Hash },
 	})
-	d.Store.SetLimits(1, 0)
+	d.Store.Room.SetLimits(1, 0)
 	donor.ShedOnto(t.Context(), moved, s.Seed.Host.Self())
 	if got := kept(d, m); !slices.Equal(got, []int{3}) {
 		t.Errorf("under a lower cap it kept slices %v, want 3", got)
@@ -271,7 +272,7 @@ func TestWhatASlowWitnessHasProvedIsDeletedWhileItIsFresh(t *testing.T) {
 	always := func() bool { return true }
 	w := donors[1]
 	audit.Serve(w.Host, w.Metadata, slowDisk{w.Store, t.Context().Done()}, audit.Node{Keeper: always, Checking: always, Deleting: none, Dropped: none})
-	donors[0].Store.SetLimits(1, 0)
+	donors[0].Store.Room.SetLimits(1, 0)
 	donor.ShedOnto(t.Context(), donors[0].Donor, w.Host.Self())
 	if len(kept(donors[0], m)) == m.Len() {
 		t.Error("it deleted nothing")
@@ -353,7 +354,7 @@ func TestHonestDonorsNeverDeleteALastSoundCopy(t *testing.T) {
 					}
 				}
 			default:
-				d.Store.SetLimits(1+rng.Int64N(m.Bytes()/4), 0)
+				d.Store.Room.SetLimits(1+rng.Int64N(m.Bytes()/4), 0)
 			}
 			acting.Go(func() {
 				time.Sleep(delay)
@@ -376,7 +377,7 @@ func TestHonestDonorsNeverDeleteALastSoundCopy(t *testing.T) {
 		}
 		for _, d := range donors {
 			d.Host.SetPaused(false)
-			d.Store.SetLimits(0, 0)
+			d.Store.Room.SetLimits(0, 0)
 		}
 	}
 	if deleted == 0 {
@@ -388,7 +389,7 @@ func TestQuestionsAboutSlicesThatADonorLacksUseUpNoReadings(t *testing.T) {
 	t.Parallel()
 	_, m, donors := full(t, 2)
 	witness := donors[1]
-	witness.Store.Remove(m.Slice(0).Hash)
+	storetest.Lose(witness.Store, m.Slice(0).Hash)
 	claim := audit.Claim{Peer: witness.Host.Self(), Keeper: true}
 	for range wire.MaxSpots {
 		claim.Samples = append(claim.Samples, audit.Sample{Ref: m.Ref(0), Slice: m.Slice(0)})

@@ -168,7 +168,7 @@ func (x *Exchange) discardAssemblies(model manifest.ModelID) {
 func (x *Exchange) discardAssembly(ref manifest.Ref) {
 	x.assemblies[ref].spoilt = true
 	x.endAssembly(ref)
-	x.cfg.Store.DropUnverified(x.models[ref.Model].Slice(int(ref.Index)).Hash)
+	x.cfg.Store.Unverified.Drop(x.models[ref.Model].Slice(int(ref.Index)).Hash)
 	x.sched.Lost(ref, manifest.ChunkSet{})
 }
 

@@ -311,7 +311,7 @@ func (x *Exchange) fitting(model manifest.ModelID, likely []wire.Demand) []wire.
 	if !ok {
 		return nil
 	}
-	roomBytes := x.cfg.Store.SpareBytes() / 2
+	roomBytes := x.cfg.Store.Room.SpareBytes() / 2
 	for k, use := range likely {
 		if int64(use.Index) >= int64(m.Len()) {
 			return likely[:k]

@@ -42,14 +42,14 @@ func (x facts) Fits(bytes int64) bool {
 		return false
 	}
 	if x.role == wire.Donor {
-		_, capBytes := x.cfg.Store.Usage()
+		_, capBytes := x.cfg.Store.Room.Usage()
 		keptBytes := capBytes / repairReserve
 		if !x.cfg.Metadata.Catalog().Evicts() {
 			keptBytes = capBytes / 2 // The slice would stay for good, so it is held to the rule for spare copies.
 		}
-		return x.cfg.Store.Fits(2*bytes + keptBytes)
+		return x.cfg.Store.Room.Fits(2*bytes + keptBytes)
 	}
-	return x.relayCacheQuota.Tokens() >= 1 && x.cfg.Store.Fits(2*bytes)
+	return x.relayCacheQuota.Tokens() >= 1 && x.cfg.Store.Room.Fits(2*bytes)
 }
 
 // chargeRelayCache counts a newly stored slice against the relay cache's quota, unless the slice is for this node's own use.

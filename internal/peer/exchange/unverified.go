@@ -43,7 +43,7 @@ func (x *Exchange) saveSoon(ref manifest.Ref, a *assembly, number int, data []by
 		if needless {
 			return
 		}
-		if err := x.cfg.Store.KeepUnverified(slice, chunks, evicts); err != nil {
+		if err := x.cfg.Store.Unverified.Keep(slice, chunks, evicts); err != nil {
 			x.cfg.Log.Debug("could not save part of a slice from a web server, so stopping now would lose it", "err", err)
 		}
 	})
@@ -65,7 +65,7 @@ func (l *webLink) request(r *wire.Request) {
 	now.Asks = slices.DeleteFunc(slices.Clone(r.Asks), func(ask wire.Ask) bool {
 		slice := l.model.Slice(int(ask.Ref.Index))
 		a := x.assemblies[ask.Ref]
-		if a == nil && x.cfg.Store.HasUnverified(slice.Hash) {
+		if a == nil && x.cfg.Store.Unverified.Has(slice.Hash) {
 			a = l.newAssembly(ask.Ref)
 			a.restored = true
 			a.heldAsks = []wire.Ask{}
@@ -84,7 +84,7 @@ func (l *webLink) request(r *wire.Request) {
 func (l *webLink) restore(ref manifest.Ref, a *assembly) {
 	x := l.x
 	slice := l.model.Slice(int(ref.Index))
-	saved := x.cfg.Store.Unverified(slice)
+	saved := x.cfg.Store.Unverified.Read(slice)
 	sums := make(map[int]manifest.Hash)
 	for number, data := range saved {
 		sums[number] = manifest.Sum(data)

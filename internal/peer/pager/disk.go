@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -19,7 +20,7 @@ type footprint struct {
 }
 
 func footprintOf(m *manifest.Manifest, s *store.Store) footprint {
-	return footprintWithout(m, s.Imported)
+	return footprintWithout(m, s.Imports.Imported)
 }
 
 // footprintWithout returns the footprint of a model of which some slices need no room.
@@ -39,7 +40,7 @@ func footprintWithout(m *manifest.Manifest, needsNoRoom func(manifest.Hash) bool
 func (f footprint) minBytes() int64 { return f.denseBytes + f.expertBytes }
 
 func (f footprint) check(m *manifest.Manifest, s *store.Store) error {
-	if _, capBytes := s.Usage(); capBytes < f.minBytes() {
+	if _, capBytes := s.Room.Usage(); capBytes < f.minBytes() {
 		return fmt.Errorf("a disk cap of %v is too small for model %q, which needs at least %v; raise it",
 			units.Bytes(capBytes), m.Name(), units.Bytes(f.minBytes()))
 	}
@@ -60,7 +61,7 @@ func (p *Pager) footprint() footprint { return *p.measured.Load() }
 
 // Fits implements engine.Cache.
 func (p *Pager) Fits(indexes []int) bool {
-	_, capBytes := p.cfg.Store.Usage()
+	_, capBytes := p.cfg.Store.Room.Usage()
 	return p.bytesWithDense(indexes)+p.sparedBytes(p.lastSpared()) <= capBytes
 }
 
@@ -68,14 +69,14 @@ func (p *Pager) Fits(indexes []int) bool {
 func (p *Pager) FitsNow(indexes []int) bool {
 	room := p.cfg.Room
 	takenBytes := room.othersBytes(p) + room.reservedBytes(p.cfg.Manifest.ID()) + p.sparedBytes(p.lastSpared())
-	return p.bytesWithDense(indexes)+takenBytes <= p.cfg.Store.CapacityBytes()
+	return p.bytesWithDense(indexes)+takenBytes <= p.cfg.Store.Room.CapacityBytes()
 }
 
 // bytesWithDense returns how much of the store the dense slices and the given ones take together.
 func (p *Pager) bytesWithDense(indexes []int) int64 {
 	bytes := p.footprint().denseBytes
 	for _, i := range indexes {
-		if slice := p.cfg.Manifest.Slice(i); i >= p.cfg.Manifest.Dense() && !p.cfg.Store.Imported(slice.Hash) {
+		if slice := p.cfg.Manifest.Slice(i); i >= p.cfg.Manifest.Dense() && !p.cfg.Store.Imports.Imported(slice.Hash) {
 			bytes += int64(slice.Bytes)
 		}
 	}
@@ -85,7 +86,7 @@ func (p *Pager) bytesWithDense(indexes []int) int64 {
 // Pin implements engine.Cache.
 func (p *Pager) Pin(indexes []int) (release func()) {
 	p.claimForTurn(indexes)
-	return p.cfg.Store.Claim(store.ForTurn, p.cfg.Manifest.HashesOf(indexes)...)
+	return p.cfg.Store.Cache.Hold(retain.Turn, p.cfg.Manifest.HashesOf(indexes)...)
 }
 
 // Refetch implements engine.Cache. It asks as a chat does, since only a chat may fetch a version that has been replaced.
@@ -111,7 +112,7 @@ func (p *Pager) Verify(index int) error {
 // Restore implements engine.Cache.
 func (p *Pager) Restore(index int, data []byte) error {
 	if spared := p.lastSpared(); spared != nil {
-		return p.cfg.Store.AddSparing(p.cfg.Manifest.Slice(index), data, spared)
+		return p.cfg.Store.Cache.AddSparing(p.cfg.Manifest.Slice(index), data, spared)
 	}
 	return p.cfg.Store.Add(p.cfg.Manifest.Slice(index), data)
 }

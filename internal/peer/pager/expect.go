@@ -55,7 +55,7 @@ func (p *Pager) Expect(ctx context.Context, needed, guessed []int) (absent []int
 
 // hasRoomToExpect reports whether the needed slices and a full set of guesses would fit on the disk without an eviction.
 func (p *Pager) hasRoomToExpect(needed []int) bool {
-	return p.cfg.Store.Fits(int64(len(needed)+p.guessesAtOnce()) * p.expertBytes)
+	return p.cfg.Store.Room.Fits(int64(len(needed)+p.guessesAtOnce()) * p.expertBytes)
 }
 
 func (p *Pager) guessesAtOnce() int {

@@ -134,9 +134,9 @@ func (f *Filler) rest(state *filling) []uint32 {
 	experts, expertBytes := f.missing(m, experts)
 	pages, pageBytes := f.missing(m, pages)
 	switch {
-	case len(pages) > 0 && f.cfg.Store.Fits(expertBytes+pageBytes):
+	case len(pages) > 0 && f.cfg.Store.Room.Fits(expertBytes+pageBytes):
 		return append(experts, pages...)
-	case len(experts) > 0 && f.cfg.Store.Fits(expertBytes):
+	case len(experts) > 0 && f.cfg.Store.Room.Fits(expertBytes):
 		return experts
 	}
 	return nil
@@ -152,7 +152,7 @@ func (f *Filler) missing(m *manifest.Manifest, indexes []uint32) (missing []uint
 }
 
 func (f *Filler) has(slice manifest.Hash) bool {
-	return f.cfg.Store.Has(slice) || f.cfg.Store.SiblingHas(slice)
+	return f.cfg.Store.Has(slice) || f.cfg.Store.Sibling.Has(slice)
 }
 
 func shapeOf(m *manifest.Manifest) fill.Shape {

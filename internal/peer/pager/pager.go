@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -112,7 +113,7 @@ func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err
 	p.spared.Store(SparedBy(ctx))
 	p.noteUse(indexes)
 	p.claimForTurn(indexes)
-	unpin := p.cfg.Store.Pin(p.cfg.Manifest.HashesOf(indexes)...)
+	unpin := p.cfg.Store.Cache.Hold(retain.Pin, p.cfg.Manifest.HashesOf(indexes)...)
 	if p.Ready(indexes) {
 		return unpin, nil
 	}
@@ -120,7 +121,7 @@ func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err
 
 	dense := slices.Min(indexes) < p.cfg.Manifest.Dense()
 	letGo, err := p.cfg.Room.take(ctx, !dense && len(indexes) > 1, func() error {
-		unpin = p.cfg.Store.Pin(p.cfg.Manifest.HashesOf(indexes)...)
+		unpin = p.cfg.Store.Cache.Hold(retain.Pin, p.cfg.Manifest.HashesOf(indexes)...)
 		p.startPrefetch()
 		err := p.fetch(ctx, wire.ClassDemand, indexes)
 		if err != nil {

@@ -94,14 +94,14 @@ func (r *Room) keepPromises() {
 	for p := range r.turns {
 		bytes += p.footprint().minBytes()
 	}
-	r.store.SetFloor(bytes)
+	r.store.Room.SetFloor(bytes)
 }
 
 // capacityBytes returns how many bytes of slices the store can have at once. On a disk that has less than its headroom
 // free, that is what it has already.
 func (r *Room) capacityBytes() int64 {
-	usedBytes, capBytes := r.store.Usage()
-	return min(capBytes, max(usedBytes, r.store.CapacityBytes()))
+	usedBytes, capBytes := r.store.Room.Usage()
+	return min(capBytes, max(usedBytes, r.store.Room.CapacityBytes()))
 }
 
 // othersBytes returns the least room that the running turns of models other than p's need.

@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -36,7 +37,7 @@ func TestAnEngineAsksForFewerSlicesIfTheyDoNotFit(t *testing.T) {
 	p := s.pager(t)
 	defer acquire(t, p, 0)()
 	acquire(t, p, 7, 8)()
-	defer s.store.Pin(s.manifest.HashesOf([]int{7, 8})...)() // These two take room that MaxAsk knows nothing of.
+	defer s.store.Cache.Hold(retain.Pin, s.manifest.HashesOf([]int{7, 8})...)() // These two take room that MaxAsk knows nothing of.
 	group, release, err := engine.AcquireFirst(p, []int{1, 2, 3}, func(group []int) (func(), error) { return p.Acquire(t.Context(), group) })
 	if err != nil || len(group) != 1 {
 		t.Fatalf("it got %v, with the error %v", group, err)

@@ -36,8 +36,8 @@ func (p *Pager) sparedBytes(spared Spared) int64 {
 	if spared == nil {
 		return 0
 	}
-	return p.cfg.Store.WholeBytes(func(h manifest.Hash) bool {
-		return spared(h) && !p.cfg.Manifest.Contains(h) && !p.cfg.Store.Imported(h)
+	return p.cfg.Store.Room.WholeBytes(func(h manifest.Hash) bool {
+		return spared(h) && !p.cfg.Manifest.Contains(h) && !p.cfg.Store.Imports.Imported(h)
 	})
 }
 
@@ -47,8 +47,8 @@ func (p *Pager) checkRoomBeside(spared Spared) error {
 		return nil
 	}
 	s := p.cfg.Store
-	sparedBytes := s.WholeBytes(func(h manifest.Hash) bool { return spared(h) && !s.Imported(h) })
-	minBytes := footprintWithout(p.cfg.Manifest, func(h manifest.Hash) bool { return s.Imported(h) || (spared(h) && s.Has(h)) }).minBytes()
+	sparedBytes := s.Room.WholeBytes(func(h manifest.Hash) bool { return spared(h) && !s.Imports.Imported(h) })
+	minBytes := footprintWithout(p.cfg.Manifest, func(h manifest.Hash) bool { return s.Imports.Imported(h) || (spared(h) && s.Has(h)) }).minBytes()
 	if sparedBytes == 0 || minBytes == 0 || sparedBytes+minBytes <= p.cfg.Room.capacityBytes() {
 		return nil
 	}

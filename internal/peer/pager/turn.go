@@ -3,7 +3,7 @@ package pager
 import (
 	"context"
 
-	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
 
 // Admit waits until the disk has room for a turn beside those of other models, however long they take. It returns an error if the
@@ -31,7 +31,7 @@ func (p *Pager) claimForTurn(indexes []int) {
 		}
 	}
 	if len(first) > 0 {
-		p.unclaim = append(p.unclaim, p.cfg.Store.Claim(store.ForTurn, p.cfg.Manifest.HashesOf(first)...))
+		p.unclaim = append(p.unclaim, p.cfg.Store.Cache.Hold(retain.Turn, p.cfg.Manifest.HashesOf(first)...))
 	}
 }
 

@@ -70,7 +70,7 @@ func TestASecondTrackerCanUseARetiredModelsRoomThoughTheLeaderNamesAWrongVersion
 		_, known := d.Metadata.Slice(m.Ref(0))
 		version := d.Metadata.Catalog().Version
 		listed := func(n *trackertest.Node) bool { return n.Tracker.Status().CatalogVersion == version }
-		return known && listed(s.Trackers[0]) && listed(s.Trackers[1]) && d.Store.Space().UsedBytes == 0 && d.TrackerClient.Connected() == 2
+		return known && listed(s.Trackers[0]) && listed(s.Trackers[1]) && d.Store.Room.Space().UsedBytes == 0 && d.TrackerClient.Connected() == 2
 	})
 	s.Await("it takes a slice of the new version", func() bool {
 		d.TrackerClient.Misstate(s.Trackers[0].ID)

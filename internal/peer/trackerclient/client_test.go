@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -185,7 +186,7 @@ func TestHoldingsAndUseReachOthers(t *testing.T) {
 		return len(found) == 1 && found[0].ID == first.ID && found[0].Whole
 	}
 	s.Await("the first is a neighbour that has it", whole)
-	first.Store.Remove(m.Slice(2).Hash)
+	storetest.Lose(first.Store, m.Slice(2).Hash)
 	s.Await("it no longer does", func() bool { return !whole() })
 }
 

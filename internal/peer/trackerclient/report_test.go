@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/trackerclient"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -172,7 +173,7 @@ func TestSlicesDeletedWhileTheirModelWasWithdrawnAreReported(t *testing.T) {
 		t.Fatal(err)
 	}
 	s.Await("the donor has heard of the withdrawal", func() bool { return len(donor.Metadata.Models()) == 0 })
-	donor.Store.Remove(m.Slice(3).Hash)
+	storetest.Lose(donor.Store, m.Slice(3).Hash)
 	client.NoteEvent(store.Event{Hash: m.Slice(3).Hash, Kind: store.Dropped})
 	s.Publish("m", 5)
 	s.Await("the donor has heard that the model is back", func() bool { return len(donor.Metadata.Models()) == 1 })
@@ -180,7 +181,7 @@ func TestSlicesDeletedWhileTheirModelWasWithdrawnAreReported(t *testing.T) {
 		t.Errorf("it reports the loss of slices %v, want 3", got)
 	}
 
-	donor.Store.Remove(m.Slice(4).Hash)
+	storetest.Lose(donor.Store, m.Slice(4).Hash)
 	client.Order(&wire.Orders{Recheck: true})
 	if got := dropped(); !slices.Equal(got, []uint32{3, 4}) {
 		t.Errorf("after a failed audit it says that it lacks slices %v, want 3 and 4", got)

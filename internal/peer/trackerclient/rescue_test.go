@@ -115,7 +115,7 @@ func TestALyingLeaderDisplacesNoWithdrawnModel(t *testing.T) {
 	s.Await("the other model has three copies", func() bool {
 		models := s.Trackers[0].Tracker.Status().Models
 		_, known := d.Metadata.Slice(m.Ref(0))
-		return len(models) == 1 && models[0].Slices == m.Len() && models[0].MinCopies >= wire.Floor && known && d.Store.Space().UsedBytes == 0
+		return len(models) == 1 && models[0].Slices == m.Len() && models[0].MinCopies >= wire.Floor && known && d.Store.Room.Space().UsedBytes == 0
 	})
 	before := d.Store.List()
 	failedBefore := d.Donor.Stats().Failed
@@ -123,7 +123,7 @@ func TestALyingLeaderDisplacesNoWithdrawnModel(t *testing.T) {
 	d.TrackerClient.OrderFrom(s.Trackers[0].ID, repairsOf(m, d))
 	s.Await("it has dealt with the orders", func() bool {
 		stats := d.Donor.Stats()
-		return stats.Orders == 0 && (stats.Failed > failedBefore || d.Store.Space().UsedBytes > 0)
+		return stats.Orders == 0 && (stats.Failed > failedBefore || d.Store.Room.Space().UsedBytes > 0)
 	})
 	if lost := slices.DeleteFunc(before, d.Store.Has); len(lost) > 0 {
 		t.Errorf("%d last copies of the withdrawn model made way for fourth copies", len(lost))
