@@ -10,7 +10,6 @@ import (
 	"time"
 
 	natpmp "github.com/jackpal/go-nat-pmp"
-	"github.com/libp2p/go-netroute"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
@@ -123,16 +122,9 @@ func mapByNATPMP(ctx context.Context, outer netip.Addr, port, wanted uint16) (ui
 
 // askGateway calls ask with a NAT-PMP client of the gateway on the way to an address.
 func askGateway[T any](ctx context.Context, toward netip.Addr, ask func(*natpmp.Client) (T, error)) (none T, _ error) {
-	routes, err := netroute.New()
+	gateway, err := gatewayToward(toward)
 	if err != nil {
 		return none, err
-	}
-	_, gateway, _, err := routes.Route(toward.AsSlice())
-	if err != nil {
-		return none, err
-	}
-	if gateway == nil {
-		return none, errors.New("this machine has no router on its route to the Internet")
 	}
 
 	// The NAT-PMP client cannot be cancelled, so it runs in a goroutine, and a

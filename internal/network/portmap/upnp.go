@@ -23,8 +23,6 @@ const (
 
 	// portTaken is the UPnP error code for a public port that is forwarded to another machine.
 	portTaken = 718
-	// onlyPermanentLeases is the UPnP error code of a router that supports only mappings that never expire.
-	onlyPermanentLeases = 725
 )
 
 // A upnpRouter is any of the three UPnP services by which a router forwards ports.
@@ -109,8 +107,6 @@ type upnpMapping struct {
 	outer uint16
 	// udp means that the router forwards UDP as well as TCP.
 	udp bool
-	// permanent means that the router grants only mappings that never expire.
-	permanent bool
 }
 
 // renew creates or renews the port forwarding. It asks for the public port that is wanted, or at first for the same as the
@@ -135,8 +131,6 @@ func (m *upnpMapping) renew(ctx context.Context) (uint16, error) {
 			return outer, nil
 		case !refused:
 			return 0, err
-		case fault.Detail.UPnPError.Errorcode == onlyPermanentLeases:
-			m.permanent = true
 		case (m.granted || (m.wanted != 0 && try == 0)) && fault.Detail.UPnPError.Errorcode != portTaken:
 			// A router refuses everything for a moment while its line redials, so the same port is asked for again.
 			// But some refuse a port that is taken in the same way, so one that was never granted is not insisted on.
@@ -149,13 +143,21 @@ func (m *upnpMapping) renew(ctx context.Context) (uint16, error) {
 	return 0, err
 }
 
+// request asks for a mapping that expires, and if that is refused, for one that does not. Routers that have only the latter
+// should say so by error 725, but they use other codes too. Every renewal begins with a lease again, so a refusal that had
+// another cause does not leave a mapping that outlives a crash.
 func (m *upnpMapping) request(ctx context.Context, protocol string, outer uint16) error {
+	err := m.requestFor(ctx, protocol, outer, mappingLifetime)
+	if fault, refused := errors.AsType[*soap.SOAPFaultError](err); refused && fault.Detail.UPnPError.Errorcode != portTaken {
+		return m.requestFor(ctx, protocol, outer, 0)
+	}
+	return err
+}
+
+func (m *upnpMapping) requestFor(ctx context.Context, protocol string, outer uint16, lease time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, upnpRequestTimeout)
 	defer cancel()
-	leaseS := uint32(mappingLifetime.Seconds())
-	if m.permanent {
-		leaseS = 0
-	}
+	leaseS := uint32(lease.Seconds())
 	return m.router.AddPortMappingCtx(ctx, "", outer, protocol, m.inner, m.router.LocalAddr().String(), true, "kestrel", leaseS)
 }
 

@@ -11,8 +11,9 @@ import (
 // pickyRouter is a upnpRouter that refuses the requests that real routers are known to refuse.
 type pickyRouter struct {
 	upnpRouter
-	onlyPermanent bool
-	clients       map[outerPort]string
+	// leaseError, unless it is zero, is the router's answer to any lease but 0.
+	leaseError int
+	clients    map[outerPort]string
 }
 
 type outerPort struct {
@@ -30,8 +31,8 @@ func (r *pickyRouter) AddPortMappingCtx(_ context.Context, _ string, outer uint1
 	_ uint16, client string, _ bool, _ string, leaseS uint32,
 ) error {
 	const conflict = 718
-	if r.onlyPermanent && leaseS != 0 {
-		return upnpFault(onlyPermanentLeases)
+	if r.leaseError != 0 && leaseS != 0 {
+		return upnpFault(r.leaseError)
 	}
 	if owner, taken := r.clients[outerPort{protocol, outer}]; taken && owner != client {
 		return upnpFault(conflict)
@@ -49,8 +50,8 @@ func (*pickyRouter) LocalAddr() net.IP { return net.IPv4(192, 168, 1, 2) }
 
 func TestUPnPMapsAFreePortKeepsItAndGivesItBack(t *testing.T) {
 	const port, self, neighbour = 4100, "192.168.1.2", "192.168.1.3"
-	for _, onlyPermanent := range []bool{false, true} {
-		router := &pickyRouter{onlyPermanent: onlyPermanent, clients: map[outerPort]string{{"TCP", port}: neighbour}}
+	for _, leaseError := range []int{0, 725, 402, 501} {
+		router := &pickyRouter{leaseError: leaseError, clients: map[outerPort]string{{"TCP", port}: neighbour}}
 		m := &upnpMapping{router: router, inner: port}
 		outer, err := m.renew(t.Context())
 		if err != nil || router.clients[outerPort{"TCP", outer}] != self || router.clients[outerPort{"UDP", outer}] != self {
@@ -90,7 +91,7 @@ func TestUPnPKeepsThePortThatIsInTheLink(t *testing.T) {
 	const inLink = 40_000
 	router := &moodyRouter{pickyRouter: pickyRouter{clients: map[outerPort]string{}}}
 	m := &upnpMapping{router: router, inner: 4100, wanted: inLink}
-	for refusals := range 2 {
+	for refusals := range 4 {
 		router.refusals = refusals
 		if outer, err := m.renew(t.Context()); outer != inLink {
 			t.Errorf("after %d refusals: got port %d, error %v", refusals, outer, err)
@@ -108,7 +109,7 @@ func TestUPnPPassesOverAnIdleService(t *testing.T) {
 
 func TestUPnPStaysWithThePortThatReplacedTheLinks(t *testing.T) {
 	const inOldLink = 40_000
-	router := &moodyRouter{pickyRouter: pickyRouter{clients: map[outerPort]string{}}, refusals: 2}
+	router := &moodyRouter{pickyRouter: pickyRouter{clients: map[outerPort]string{}}, refusals: 4}
 	m := &upnpMapping{router: router, inner: 4100, wanted: inOldLink}
 	first, err := m.renew(t.Context())
 	if again, _ := m.renew(t.Context()); err != nil || again != first {
