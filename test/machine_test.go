@@ -42,7 +42,7 @@ func newMachine(t testing.TB) *machine {
 func (m *machine) spawn(cmd *exec.Cmd) *process {
 	m.t.Helper()
 	p := &process{t: m.t, cmd: cmd, exited: make(chan struct{})}
-	cmd.Env = slices.Concat(os.Environ(), []string{"KESTREL_DATA=" + m.data, "GORACE=atexit_sleep_ms=0"}, m.env)
+	cmd.Env = slices.Concat(os.Environ(), []string{"KESTREL_DATA=" + m.data, "GORACE=atexit_sleep_ms=0", "KESTREL_NO_LAN=true"}, m.env)
 	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = &p.stdout, &p.stderr, time.Second
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	check(m.t, m.start(cmd))

@@ -98,6 +98,8 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 		Memory:        &env.memory,
 		NoRelay:       env.node.noRelay,
 		WholeLink:     env.node.wholeLink,
+		LAN:           !env.node.noLAN && !env.node.private,
+		NamedPeers:    env.node.peers,
 		Private:       env.node.private && role == wire.Chatter,
 		Patience:      env.node.patience,
 		TokenTime:     env.node.tokenTime,

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/network/lan"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
 	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -22,6 +24,8 @@ type nodeOptions struct {
 	maxConnections int
 	noRelay        bool
 	wholeLink      bool
+	noLAN          bool
+	peers          hostList
 
 	limits limits.Limits
 	// pausedFor is why a tracker or a seed must start paused, or is empty.
@@ -42,11 +46,12 @@ func (o *nodeOptions) declareNetwork(cmd *cobra.Command) {
 	flags.IntVar(&o.maxConnections, "max-connections", 0, "limit the number of connections to peers; a tracker is let in beyond it (default 100 for volunteers)")
 	flags.BoolVar(&o.noRelay, "no-relay", false, "do not fetch weights in order to pass them on to other peers")
 	flags.BoolVar(&o.wholeLink, "whole-link", false, "use all your bandwidth, as suits a server, instead of slowing down for other traffic (always on for the seed, except in kestrel share)")
+	flags.BoolVar(&o.noLAN, "no-lan", false, "do not look for the swarm's members on your own network, nor announce this machine there")
 	flags.Var(&o.limits.MonthlyCap, "monthly-cap", "stop all traffic until next month after sending and receiving this much, such as 500GB; 0 is no limit")
 	flags.Var(&o.limits.QuietHours, "quiet-hours", "stop all traffic in these hours of each day, such as 18:00-23:00")
 	flags.BoolVar(&o.limits.Paused, "paused", false, "stop all traffic until kestrel resume")
 	flags.Lookup("paused").Hidden = true
-	settings.Declare(flags, "listen", "max-upload", "max-download", "monthly-cap", "quiet-hours", "paused", "max-connections", "no-relay", "whole-link")
+	settings.Declare(flags, "listen", "max-upload", "max-download", "monthly-cap", "quiet-hours", "paused", "max-connections", "no-relay", "whole-link", "no-lan")
 	hideZeroDefaults(cmd, "max-upload", "max-download", "monthly-cap")
 }
 
@@ -65,7 +70,8 @@ func (o *nodeOptions) declareChatter(cmd *cobra.Command) {
 	flags.BoolVar(&o.limits.NoIdleFetch, "no-idle-fetch", false, "fetch weights only while a chat or a pull is waiting for them")
 	flags.BoolVar(&o.limits.NoFill, "no-fill", false, "do not download the rest of a model in the background when your chats have needed most of it")
 	flags.BoolVar(&o.private, "private", false, "do not reveal which weights your chats have used; your chats then upload nothing until those weights are deleted")
-	settings.Declare(flags, "cache", "headroom", "patience", "offline", "private", "no-idle-fetch", "no-fill")
+	flags.Var(&o.peers, "peer", "also fetch from the kestrel on this `host` or host:port, such as your NAS, even without a tracker; separate several with commas")
+	settings.Declare(flags, "peer", "cache", "headroom", "patience", "offline", "private", "no-idle-fetch", "no-fill")
 	hideZeroDefaults(cmd, "cache")
 }
 
@@ -104,3 +110,15 @@ func (a *listenAddr) Set(text string) error {
 func (a *listenAddr) String() string { return string(*a) }
 
 func (*listenAddr) Type() string { return "string" }
+
+// hostList is the value of --peer.
+type hostList []string
+
+func (l *hostList) Set(text string) (err error) {
+	*l, err = lan.ParseHosts(text)
+	return err
+}
+
+func (l *hostList) String() string { return strings.Join(*l, ",") }
+
+func (*hostList) Type() string { return "string" }

@@ -106,6 +106,8 @@ type connector struct {
 
 // A route lists the addresses and the NAT traversal methods that are worth trying for one peer.
 type route struct {
+	// announced holds the addresses at which the peer has been found on the LAN, or where the user said to look.
+	announced []string
 	// direct holds the addresses at which the peer should accept a dial.
 	direct []string
 	// nearby holds the LAN addresses of a peer that is behind the same router as this node.
@@ -123,7 +125,7 @@ type route struct {
 func (r route) hasGuesses() bool { return len(r.nearby)+len(r.unproven) > 0 }
 
 func (r route) hopeless() bool {
-	return len(r.direct) == 0 && !r.hasGuesses() && !r.reverse && !r.punch
+	return len(r.announced)+len(r.direct) == 0 && !r.hasGuesses() && !r.reverse && !r.punch
 }
 
 // routeTo returns the ways to a peer, without those through NAT if they have failed lately.
@@ -131,7 +133,7 @@ func (cn *connector) routeTo(to wire.Peer) route {
 	r := cn.fullRouteTo(to)
 	crossesNAT := r.punch || r.hasGuesses()
 	if crossesNAT && cn.calls.failedBefore(to.ID) {
-		return route{direct: r.direct, reverse: r.reverse, failedBefore: true}
+		return route{announced: r.announced, direct: r.direct, reverse: r.reverse, failedBefore: true}
 	}
 	return r
 }
@@ -148,6 +150,7 @@ func (cn *connector) fullRouteTo(to wire.Peer) route {
 	}
 	h.mu.Unlock()
 	r := planRoute(self, public, to)
+	r.announced = h.nearby.AddrsOf(to.ID)
 	if !brokered {
 		r.reverse = false
 		r.punch = false
@@ -237,8 +240,17 @@ func (cn *connector) connect(ctx context.Context, to wire.Peer, r route, protoco
 	var tries []try
 	var paths []Path
 	add := func(path Path, wait time.Duration, run func(context.Context) (*transport.Stream, error)) {
+		if len(tries) == 1 && len(r.announced) > 0 {
+			// The LAN gets a head start, or a path through the router's public address might win, and be paced and capped.
+			wait = addrWait
+		}
 		tries = append(tries, try{cn.withGrace(wait), run})
 		paths = append(paths, path)
+	}
+	if len(r.announced) > 0 {
+		add(Direct, 0, func(ctx context.Context) (*transport.Stream, error) {
+			return cn.dialAddrs(ctx, to.ID, r.announced, cn.dialerFor(protocol))
+		})
 	}
 	wait := addrWait
 	if len(r.direct) > 0 {

@@ -79,7 +79,7 @@ func (h *Host) paces(ip netip.Addr) bool {
 		return false
 	case ip.IsLoopback():
 		return loopback
-	case ip == public:
+	case ip == public, h.nearby.AnyOnLinkAt(ip):
 		return false
 	// A private address is on this node's own LAN, unless the whole swarm runs on a private network.
 	case ip.IsPrivate():

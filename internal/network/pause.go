@@ -13,10 +13,9 @@ var ErrPaused = errors.New("this node is paused")
 // connection, makes none and accepts none. It answers no UDP packet.
 func (h *Host) SetPaused(paused bool) {
 	h.admission.paused.Store(paused)
-	select {
-	case h.pauseChanged <- struct{}{}:
-	default:
-	}
+	h.mu.Lock()
+	h.pauseChanged.fire()
+	h.mu.Unlock()
 	if paused {
 		h.sockets.Disconnect()
 	}
@@ -26,7 +25,6 @@ func (h *Host) SetPaused(paused bool) {
 func (h *Host) Paused() bool { return h.admission.paused.Load() }
 
 // whileUnpaused runs a task until the Host closes, but ends it for each pause and starts it again afterwards.
-// A Host can have only one such task.
 func (h *Host) whileUnpaused(task func(context.Context)) {
 	for h.ctx.Err() == nil {
 		paused := h.Paused()
@@ -35,13 +33,19 @@ func (h *Host) whileUnpaused(task func(context.Context)) {
 		if !paused {
 			running.Go(func() { task(ctx) })
 		}
-		for h.Paused() == paused && ctx.Err() == nil {
+		for changed := h.nextPauseChange(); h.Paused() == paused && ctx.Err() == nil; changed = h.nextPauseChange() {
 			select {
-			case <-h.pauseChanged:
+			case <-changed:
 			case <-ctx.Done():
 			}
 		}
 		cancel()
 		running.Wait()
 	}
+}
+
+func (h *Host) nextPauseChange() <-chan struct{} {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.pauseChanged.next()
 }

@@ -42,6 +42,10 @@ type Config struct {
 	// share of an uplink of which a competing upload would otherwise take 90%. It is off because that upload usually belongs to the
 	// owner's household. Turn it on for a rented server. journal/one-governor.md has the figures.
 	WholeLink bool
+	// LAN lets a node that is not private announce itself on its LAN, and look for members there.
+	LAN bool
+	// NamedPeers lists the machines at which the user says that members are, each as host or host:port.
+	NamedPeers []string
 
 	// Private keeps a chatter from telling anyone which slices it has or has used, so it cannot serve them either. The
 	// chatter stays private at later starts too, for as long as HoldsPrivateSlices is true.

@@ -83,6 +83,7 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 		p.run("stand-in server", standin.NewServer(standIns).Run)
 	}
 	p.run("exchange", p.exchange.Run)
+	p.findNearby(standIns)
 	return p
 }
 

@@ -148,22 +148,10 @@ func (l *link) askSuccessor(id wire.PeerID) error {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	if err := wire.Write(conn, &wire.Attach{Role: wire.Chatter, CatalogVersion: cfg.Metadata.Catalog().Version}); err != nil {
-		return err
-	}
 	r := wire.NewReader(conn)
 	r.FieldLimit = maxDonorFieldBytes
-	r.Weights = wire.RefuseWeights
-	for {
-		switch m, err := r.Read(); m := m.(type) {
-		case nil:
-			return err
-		case *wire.Catalog:
-			return takeCatalog(cfg.Metadata, m)
-		case *wire.State: // A newer catalogue would have come first.
-			return nil
-		}
-	}
+	_, err = attachForCatalog(cfg, conn, r)
+	return err
 }
 
 func (l *link) handle(message wire.Message) error {

@@ -33,7 +33,11 @@ func TestBehindNAT(t *testing.T) {
 		"stand-in punch":   func(s *swarm) { throughADonor(s, s.cone(), s.cone(), "punched") },
 		"stand-in reverse": func(s *swarm) { throughADonor(s, s.open(), s.symmetric(), "reverse") },
 	} {
-		t.Run(name, func(t *testing.T) { test(r.newSwarm(t)) })
+		t.Run(name, func(t *testing.T) {
+			s := r.newSwarm(t)
+			s.noLAN = true
+			test(s)
+		})
 	}
 }
 

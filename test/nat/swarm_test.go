@@ -81,6 +81,8 @@ type swarm struct {
 	operator string // the data folder that the tracker and the seed share
 	invite   string
 	tracker  *node
+	// noLAN keeps the nodes from finding each other on a LAN, so that they must do so through the tracker.
+	noLAN bool
 }
 
 func (r *rig) newSwarm(t *testing.T) *swarm {
@@ -162,6 +164,7 @@ func (s *swarm) start(at *netns.Host, verb, data string, args ...string) *node {
 	s.t.Helper()
 	var log bytes.Buffer
 	cmd := exec.Command(s.program, append([]string{verb, "--json", "--verbose", "--listen=:" + peerPort, "--data", data}, args...)...)
+	cmd.Env = append(os.Environ(), fmt.Sprint("KESTREL_NO_LAN=", s.noLAN))
 	cmd.Stderr = &log
 	stdout, err := cmd.StdoutPipe()
 	check(s.t, err)

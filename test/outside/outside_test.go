@@ -73,7 +73,7 @@ func forEach(t *testing.T, list string, judge func(t *testing.T, name string, er
 			t.Parallel()
 			port := <-ports
 			defer func() { ports <- port }()
-			err := run(t.Context(), args, slices.Concat(os.Environ(), env, []string{fmt.Sprint("PORT=", port)}))
+			err := run(t.Context(), args, slices.Concat(os.Environ(), env, []string{fmt.Sprint("PORT=", port), "KESTREL_NO_LAN=true"}))
 			if err == nil && strings.Contains(remark, "shows by chance") {
 				t.Log("the bug did not show this time")
 				return

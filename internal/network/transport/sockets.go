@@ -47,6 +47,14 @@ type Config struct {
 	OnHTTP func(net.Conn)
 	// OnThisMachine, if set, reports whether a peer runs on this machine. Streams with such a peer are left out of WireBytes.
 	OnThisMachine func(wire.PeerID) bool
+	// OnLAN, if set, reports whether a peer at an address is on this machine's LAN. TCP streams with such a peer are left out too.
+	OnLAN func(wire.PeerID, netip.Addr) bool
+}
+
+func (c Config) isFree(p *Stream) bool {
+	onThisMachine := c.OnThisMachine != nil && c.OnThisMachine(p.remote)
+	onLAN := c.OnLAN != nil && p.tcp != nil && c.OnLAN(p.remote, p.From().Addr())
+	return onThisMachine || onLAN
 }
 
 // An Admission decides, before any handshake, whether to let a connection in.
@@ -79,9 +87,9 @@ type Sockets struct {
 	udp        *quic.Transport
 	quic       *quic.Listener
 	meter      wireMeter
-	// onThisMachine is Config.OnThisMachine.
-	onThisMachine func(wire.PeerID) bool
-	onHTTP        func(net.Conn)
+	// isFree reports whether a stream stays off the Internet connection.
+	isFree func(*Stream) bool
+	onHTTP func(net.Conn)
 
 	ticketKey      []byte
 	datagramClient *datagram.Client
@@ -113,7 +121,7 @@ func Listen(cfg Config) (*Sockets, error) {
 	s.tracker = cfg.Tracker
 	s.meter.paused = cfg.Admission.Paused
 	s.onHTTP = cfg.OnHTTP
-	s.onThisMachine = cfg.OnThisMachine
+	s.isFree = cfg.isFree
 	s.tls, err = newTLSConfig(key, cfg.Ticket)
 	if err != nil {
 		return nil, err
@@ -156,7 +164,7 @@ func (s *Sockets) Accept(serve func(*Stream)) {
 
 // adopt registers a stream, so that it is closed when the Sockets are.
 func (s *Sockets) adopt(p *Stream) (*Stream, error) {
-	if p.meter != nil && s.onThisMachine != nil && s.onThisMachine(p.remote) {
+	if p.meter != nil && s.isFree(p) {
 		p.meter.admitted.Store(false)
 		p.admit = nil
 	}

@@ -116,6 +116,8 @@ type Exchange struct {
 	diskFullAt time.Time
 	// heldUpNotedAt is when the links were last looked at for bytes that are held up behind lost packets.
 	heldUpNotedAt time.Time
+	// suggestedAt is when the members on the LAN were last suggested to the scheduler.
+	suggestedAt time.Time
 	// helpHalted means that the owner's limits forbid fetching slices for others just now.
 	helpHalted bool
 	// fetchingManifest means that a model's manifest is being fetched because a neighbour wished for its slices.
@@ -211,6 +213,7 @@ func (x *Exchange) do(events func()) {
 	x.sched.DownloadCap = x.cfg.Down.state()
 	x.noteHeldUp()
 	events()
+	x.suggestNearby()
 	x.setAlarm(x.sched.Act())
 }
 

@@ -25,6 +25,8 @@ type link struct {
 	// dialled means that this node opened the connection.
 	dialled bool
 	madeAt  time.Time
+	// onLAN means that the neighbour is on this machine's LAN, so the owner's caps do not apply to it.
+	onLAN bool
 	// earlyFollow is the neighbour's last subscription (Follow) to this node's list of a model's slices, if this node lacked that
 	// model's manifest when it came. The Exchange's lock guards it.
 	earlyFollow *wire.Follow
@@ -45,7 +47,7 @@ type link struct {
 
 // join offers the scheduler a new connection.
 func (x *Exchange) join(conn network.Conn, dialled bool) {
-	l := &link{x: x, conn: conn, id: conn.Remote(), dialled: dialled, madeAt: time.Now()}
+	l := &link{x: x, conn: conn, id: conn.Remote(), dialled: dialled, madeAt: time.Now(), onLAN: x.cfg.Host.OnLAN(conn)}
 	l.ctx, l.cancel = context.WithCancel(x.ctx)
 	joined := false
 	x.do(func() {
@@ -59,6 +61,9 @@ func (x *Exchange) join(conn network.Conn, dialled bool) {
 		}
 		x.links[l.id] = l
 		joined = x.sched.Connected(l.id, conn.Subnet())
+		if joined && l.onLAN {
+			x.sched.MarkOnLAN(l.id)
+		}
 		if joined {
 			x.work.Go(l.read)
 		} else {

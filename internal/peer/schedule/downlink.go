@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -103,6 +104,9 @@ func (l *downlink) room(class wire.Class) float64 {
 // roomAt returns how many more bytes one source may be asked for in a class. Requests that wait at busy sources cannot crowd an idle
 // one out. So idle uplinks fill the downlink first, and busy ones are left to the chats that have no others.
 func (l *downlink) roomAt(n *neighbour, class wire.Class) float64 {
+	if n.onLAN {
+		return math.Inf(1)
+	}
 	room := l.room(class)
 	if class == wire.ClassExtra || l.isContested(n) {
 		return room
@@ -115,7 +119,7 @@ func (l *downlink) roomAt(n *neighbour, class wire.Class) float64 {
 
 // countAsk adds bytes to what is counted against the downlink for an ask, unless the ask is stale. The bytes are negative if the ask has shrunk.
 func (l *downlink) countAsk(a ask, bytes float64) {
-	if a.at > l.staleAt {
+	if a.at > l.staleAt && !a.onLAN {
 		l.fresh[a.class] += bytes
 		if a.contested {
 			l.contested[a.class] += bytes
@@ -132,7 +136,7 @@ func (l *downlink) expireAsks() {
 		for _, a := range n.asks {
 			l.countAsk(a, a.want.bytes(a.chunks))
 		}
-		if n.pendingBytes > 0 {
+		if n.pendingBytes > 0 && !n.onLAN {
 			l.rttS += (min(n.rttS, maxRTTS) - l.rttS) / 8
 		}
 	}

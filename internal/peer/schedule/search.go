@@ -66,7 +66,7 @@ func (f *finder) findSources() {
 	var lookups [classes][]manifest.Ref
 	for _, w := range d.wants.order {
 		shortfall := f.shortfall(w, linkHasRoom)
-		supplied := shortfall <= 0 || w.missing().Empty()
+		supplied := shortfall <= 0 || w.missing().Empty() || w.overLAN
 		if supplied || f.keepsToItsSources(w) {
 			continue
 		}

@@ -93,6 +93,9 @@ func (d *downloader) rate(n *neighbour) float64 {
 	if n.isOrigin() && n.uplink == 0 {
 		promised = d.link.capacity()
 	}
+	if n.onLAN {
+		promised = max(n.uplink, d.UnmeasuredGain*d.link.rateToBeat())
+	}
 	promised /= float64(int(1) << (2 * n.penalties))
 	if n.measuredS == 0 {
 		return promised
@@ -184,7 +187,11 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 		n.tripS = smooth(n.tripS, max(0, d.now.since(served)))
 		d.takeBackSkipped(n, n.asks[i])
 	}
-	d.link.add(bytes, heldS)
+	if n.onLAN {
+		d.link.recent.add(d.now, bytes) // The user sees this rate, but it says nothing of the downlink's capacity.
+	} else {
+		d.link.add(bytes, heldS)
+	}
 	d.slow.arrived(n, bytes)
 	n.moment.add(d.now, bytes)
 	if n.pendingBytes > 0 {

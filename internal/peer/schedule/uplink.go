@@ -136,8 +136,11 @@ func (u *uplink) add(n *neighbour, f sentBatch, stretch float64) {
 	f.at = u.now
 	n.unacked = append(n.unacked, f)
 	n.unwritten = append(n.unwritten, f)
-	u.unwritten++
 	u.unwrittenBytes[n.network] += int(f.bytes)
+	if n.onLAN {
+		return
+	}
+	u.unwritten++
 
 	// The timer that releases batches of chunks makes up for a late wake-up, by at most lateWakeS. Batches that were sent without
 	// waiting for it push its next release into the future, but by at most momentS.
@@ -155,6 +158,9 @@ func (u *uplink) written(n *neighbour) {
 	f := n.unwritten[0]
 	n.unwritten = slices.Delete(n.unwritten, 0, 1)
 	u.release(n, f)
+	if n.onLAN {
+		return
+	}
 	u.recent.add(u.now, f.bytes)
 	if rate := u.recent.rate(u.now); rate > peakNoise*u.peak {
 		u.peak = rate
@@ -176,7 +182,9 @@ func (u *uplink) forget(n *neighbour) {
 
 // release stops counting a batch as waiting in the transport.
 func (u *uplink) release(n *neighbour, f sentBatch) {
-	u.unwritten--
+	if !n.onLAN {
+		u.unwritten--
+	}
 	u.unwrittenBytes[n.network] -= int(f.bytes)
 	if u.unwrittenBytes[n.network] == 0 {
 		delete(u.unwrittenBytes, n.network)
