@@ -47,6 +47,19 @@ func announceCatalog(ctx context.Context, env *environment, folder *publish.Fold
 	if err == nil {
 		err = node.Announce(ctx, folder, envelope, trackers...)
 	}
+	noteUnannounced(env, err)
+}
+
+// announceWhole is like announceCatalog, but holds nothing back for the seed.
+func announceWhole(ctx context.Context, env *environment, folder *publish.Folder) {
+	envelope, err := folder.Envelope()
+	if err == nil {
+		err = node.Announce(ctx, folder, envelope)
+	}
+	noteUnannounced(env, err)
+}
+
+func noteUnannounced(env *environment, err error) {
 	if err != nil {
 		env.note("The change is saved, but has not reached every tracker. While the seed runs, it keeps trying to send it.\n%v", err)
 	}

@@ -29,6 +29,9 @@ func newPublishCommand(env *environment) *cobra.Command {
 signs their hashes. A running swarm offers the model at once. The seed serves from FILE itself, so leave the
 file where it is. For a model in several parts, name any one of them.
 
+With --staged, donors copy the model, but nobody is offered it until you run kestrel release. Any version that
+it is to replace goes on answering. It is no secret meanwhile: donors can read what they hold.
+
 Publish also signs a usage profile, which tells the swarm which weights are used most before anyone has
 chatted. To make it, publish runs six short chats with FILE, for ten minutes at most, if this machine can run
 the model. With --imatrix it takes the profile from llama.cpp's importance matrix instead, which also works
@@ -58,9 +61,17 @@ own.`,
 			if _, passedOn := hosting.AwaitSeed(cmd.Context(), env.dir, folder); !passedOn {
 				env.note("The swarm will hear of it from the seed, which is not running yet, is paused or is out of reach.")
 			}
+			if !p.staged {
+				noteStaged(env, folder, m.Name)
+			}
 			return env.report(m, func(w io.Writer) {
-				fmt.Fprintf(w, "Published %s: %s in %d slices. `kestrel status` shows when donors hold enough copies of it.\n",
-					m.Name, units.Bytes(m.Bytes), m.Slices)
+				if p.staged {
+					fmt.Fprintf(w, "Staged %s: %s in %d slices. `kestrel release %[1]s --when-ready` offers it once donors hold enough copies.\n",
+						m.Name, units.Bytes(m.Bytes), m.Slices)
+				} else {
+					fmt.Fprintf(w, "Published %s: %s in %d slices. `kestrel status` shows when donors hold enough copies of it.\n",
+						m.Name, units.Bytes(m.Bytes), m.Slices)
+				}
 				if m.URL != "" {
 					fmt.Fprintf(w, "Its weights come from %s.\n", m.URL)
 				}
@@ -68,6 +79,7 @@ own.`,
 		},
 	}
 	p.declare(env, cmd)
+	cmd.Flags().BoolVar(&p.staged, "staged", false, "let donors copy the model, but offer it to nobody until kestrel release")
 	env.declareJSON(cmd)
 	return cmd
 }
@@ -79,6 +91,7 @@ type publisher struct {
 	chunk     units.Bytes
 	profile   profileFlags
 	trustHTTP bool
+	staged    bool
 }
 
 func (p *publisher) declare(env *environment, cmd *cobra.Command) {
@@ -103,7 +116,7 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 	}
 	warned := false
 	return node.Publish(ctx, folder, where, publish.Options{
-		Name: p.name, ChunkBytes: int(p.chunk), Profiler: profiler, TrustHTTP: p.trustHTTP,
+		Name: p.name, ChunkBytes: int(p.chunk), Profiler: profiler, TrustHTTP: p.trustHTTP, Staged: p.staged,
 		Check: func(ctx context.Context, model gguf.Model) error {
 			// Such a model is still published, since volunteers may have a newer kestrel, and can export it for other programs.
 			if err := checkArchitecture(model); err != nil && !warned {

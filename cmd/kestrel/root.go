@@ -68,7 +68,8 @@ saved for every later command (kestrel config max-upload 5Mbit).`,
 	group("Set limits:", newConfigCommand(env), newPauseCommand(env), newResumeCommand(env), newServiceCommand(env))
 	asks := env.obeyPauses
 	lists := env.obeyPausesUnlessListing
-	group(operatorGroup, newShareCommand(env), newInitCommand(env), asks(newPublishCommand(env)), asks(newDescribeCommand(env)), newHostCommand(env),
+	group(operatorGroup, newShareCommand(env), newInitCommand(env), asks(newPublishCommand(env)), asks(newReleaseCommand(env)),
+		asks(newDescribeCommand(env)), newHostCommand(env),
 		asks(newWithdrawCommand(env)), asks(newDiscardCommand(env)), lists(newInviteCommand(env)), asks(newEnrolCommand(env)), asks(newPeersCommand(env)),
 		lists(newBanCommand(env)), newSeedCommand(env), lists(newSeedsCommand(env)), newTrackerCommand(env), lists(newTrackersCommand(env)),
 		asks(newRotateKeyCommand(env)), asks(newCatchUpCommand(env)))

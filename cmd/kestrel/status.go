@@ -84,10 +84,11 @@ func addUnheardOf(env *environment, invite catalog.Invite, s *wire.Status) {
 	if err != nil {
 		return // Only the operator can know more than the tracker.
 	}
+	if c, err := folder.Catalog(); err == nil && c.Root == invite.Root && c.Version > s.CatalogVersion {
+		defer func() { s.Staged = stagedStatuses(s, c.Staged...) }()
+	}
 	for _, m := range folder.PublishedSince(invite.Root, s.CatalogVersion) {
-		row := wire.ModelStatus{Name: m.Name, Slices: m.Slices, Bytes: m.Bytes, ByCopies: []int{m.Slices}, AtRisk: m.Slices}
-		row.ByCause = make([]int, wire.Causes)
-		row.ByCause[wire.CauseNoSource] = m.Slices
+		row := stagedStatuses(s, m)[0].ModelStatus
 		if i := slices.IndexFunc(s.Models, func(earlier wire.ModelStatus) bool { return earlier.Name == m.Name }); i >= 0 {
 			s.Models[i] = row
 		} else {
@@ -101,6 +102,9 @@ func writeStatus(w io.Writer, s *wire.Status) {
 	fmt.Fprintln(w, "MODEL\tSIZE\tSLICES\tFEWEST COPIES\tSTATE")
 	for _, m := range s.Models {
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", m.Name, units.Bytes(m.Bytes), m.Slices, m.MinCopies, modelState(s, m))
+	}
+	for _, m := range s.Staged {
+		fmt.Fprintf(w, "%s (staged)\t%s\t%d\t%d\t%s\n", m.Name, units.Bytes(m.Bytes), m.Slices, m.MinCopies, stagedState(s, m))
 	}
 	fmt.Fprintln(w, "\nPEERS\tREACHABILITY\tCOUNT")
 	for _, c := range s.Peers {

@@ -5,12 +5,15 @@ import (
 )
 
 func newWithdrawCommand(env *environment) *cobra.Command {
-	return &cobra.Command{
+	var staged bool
+	cmd := &cobra.Command{
 		Use:   "withdraw MODEL",
 		Short: "Remove a model from your swarm",
 		Long: `Withdraw tells the swarm to stop serving a model. Its GGUF file is not deleted, and people who have chatted
 with it keep what they downloaded. Donors keep it for a week, so you can undo a mistake by publishing the file
-again. Where they need the room they keep only one copy, which "kestrel discard" gives up.`,
+again. Where they need the room they keep only one copy, which "kestrel discard" gives up.
+
+If the model has both a released and a staged version, the released one is withdrawn, unless you give --staged.`,
 		Example: "  kestrel withdraw qwen3",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -18,11 +21,18 @@ again. Where they need the room they keep only one copy, which "kestrel discard"
 			if err != nil {
 				return err
 			}
-			if err := folder.Withdraw(args[0]); err != nil {
+			withdraw := folder.Withdraw
+			if staged {
+				withdraw = folder.Unstage
+			}
+			if err := withdraw(args[0]); err != nil {
 				return err
 			}
+			noteStaged(env, folder, args[0])
 			announceCatalog(cmd.Context(), env, folder)
 			return nil
 		},
 	}
+	cmd.Flags().BoolVar(&staged, "staged", false, "cancel the model's staged version, and keep the released one")
+	return cmd
 }

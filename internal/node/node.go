@@ -119,7 +119,11 @@ func (n *Node) open() error {
 		return err
 	}
 	n.swarmDir = claimSwarmDir(n.role, n.cfg)
-	n.metadata, err = metadata.Open(filepath.Join(n.swarmDir, swarmdir.Library), n.cfg.Invite)
+	openLibrary := metadata.Open
+	if n.role == wire.Chatter {
+		openLibrary = metadata.OpenReleased
+	}
+	n.metadata, err = openLibrary(filepath.Join(n.swarmDir, swarmdir.Library), n.cfg.Invite)
 	if err != nil {
 		return err
 	}

@@ -66,7 +66,7 @@ func (s *Seed) Origin() *store.Origin { return s.origin }
 // serve makes the seed offer what the operator has published. It opens the files before it announces the catalogue, and
 // takes the manifests together with it, so that no peer hears of a model that the seed cannot send yet.
 func (s *Seed) serve(snapshot publish.Snapshot) error {
-	s.lacksRecords.Store(len(snapshot.Sources) < len(snapshot.Catalog.Models))
+	s.lacksRecords.Store(len(snapshot.Sources) < len(snapshot.Catalog.All()))
 	var sources []store.Source
 	var manifests []*manifest.Manifest
 	for _, source := range snapshot.Sources {

@@ -57,8 +57,8 @@ func (s *Server) otherStandIns(asker *member) (found []wire.Source) {
 	return found[:min(len(found), maxCandidates)]
 }
 
-func (s *Server) manifest(name string) *wire.Manifest {
-	if m, ok := s.cfg.Metadata.Named(name); ok {
+func (s *Server) manifest(key string) *wire.Manifest {
+	if m, ok := s.cfg.Metadata.WithKey(key); ok {
 		return &wire.Manifest{Raw: m.Raw()}
 	}
 	return new(wire.Manifest)

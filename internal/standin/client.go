@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -248,8 +249,10 @@ func (c *Client) chooseLinks(now time.Time) (chosen []wire.Peer) {
 // accepts few members, so a chatter that a seed is serving uses none.
 func (c *Client) wantedDonorLinks() int {
 	// Check that the seed that is standing in has every model. One that was restored from a backup may lack some.
-	listed := len(c.cfg.Metadata.Catalog().Models)
-	hasSeed := slices.ContainsFunc(c.links, func(l *link) bool { return l.seed && l.attached && len(l.state.Models) >= listed })
+	hasSeed := slices.ContainsFunc(c.links, func(l *link) bool {
+		lacks := func(m catalog.Model) bool { return !slices.Contains(l.state.Models, m.ID()) }
+		return l.seed && l.attached && !slices.ContainsFunc(c.cfg.Metadata.Catalog().Models, lacks)
+	})
 	switch {
 	case len(c.sought) > 0:
 		return searchLinks

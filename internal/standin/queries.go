@@ -286,7 +286,7 @@ func (c *Client) collectManifests(ctx context.Context) {
 		missing := c.cfg.Metadata.Missing()
 		for _, entry := range missing {
 			if advisers := c.advisers(entry.ID()); len(advisers) > 0 && !c.cfg.Trackers.AwaitsTransfer() {
-				advisers[rand.IntN(len(advisers))].fetchManifest(ctx, entry.Name)
+				advisers[rand.IntN(len(advisers))].fetchManifest(ctx, c.cfg.Metadata.Catalog().ManifestKey(entry))
 			}
 		}
 		if len(missing) > 0 {

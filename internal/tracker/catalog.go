@@ -41,6 +41,7 @@ func (t *Tracker) followMetadata() {
 	for _, m := range t.index.Models() {
 		entry, _ := catalog.Model(m.Layout.ID())
 		m.OnWeb = entry.URL != ""
+		m.Staged = catalog.IsStaged(entry.ID())
 		profile, err := popularity.Decode(catalog.Profiles[entry.Manifest], len(m.Slices))
 		if err != nil {
 			t.cfg.Log.Warn("ignoring a model's usage profile, which cannot be decoded", "model", entry.Name, "error", err)
@@ -118,7 +119,7 @@ func (s *session) sendCatalog() {
 
 func (s *session) sendManifest(query *wire.GetManifest, now time.Time) {
 	answer := new(wire.Manifest)
-	if m, ok := s.tracker.cfg.Metadata.Named(query.Name); ok {
+	if m, ok := s.tracker.cfg.Metadata.WithKey(query.Name); ok {
 		answer.Raw = m.Raw()
 	} else {
 		answer.Unsure = !s.tracker.checkWithSeeds(now)
@@ -210,7 +211,7 @@ func (t *Tracker) seekManifests(now time.Time) {
 	t.manifestsAskedAt = now
 	ask := func(s *session) {
 		s.soughtAt = now
-		s.out.push(&wire.GetManifest{Name: missing[rand.IntN(len(missing))].Name})
+		s.out.push(&wire.GetManifest{Name: t.cfg.Metadata.Catalog().ManifestKey(missing[rand.IntN(len(missing))])})
 	}
 	seedDelivers := false
 	for p := range t.index.Seeds() {

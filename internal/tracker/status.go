@@ -21,13 +21,13 @@ func (t *Tracker) Status() (status wire.Status) {
 }
 
 func (t *Tracker) status() wire.Status {
-	listed := t.cfg.Metadata.Catalog().Models
+	signed := t.cfg.Metadata.Catalog()
 	now := time.Now()
 	ready := t.state.Ready && !t.catchUp.overdue(now)
 	unheard := t.unheardDonors(now)
-	lack := t.shortfalls.lack(t.planner.Policy, listed, ready)
+	lack := t.shortfalls.lack(t.planner.Policy, signed.All(), ready)
 	status := wire.Status{
-		Models:         t.shortfalls.modelStatuses(listed, unheard, ready, lack.Bytes == 0),
+		Models:         t.shortfalls.modelStatuses(signed.Models, unheard, ready, lack.Bytes == 0),
 		Lack:           lack,
 		Peers:          []wire.Census{},
 		Ready:          ready,
@@ -38,6 +38,9 @@ func (t *Tracker) status() wire.Status {
 		Enrols:         t.index.Enrols(),
 		KeepsSurplus:   t.planner.Policy.KeepsSurplus,
 		Enrolled:       t.cfg.Metadata.Catalog().EnrolledInvites(),
+	}
+	for i, m := range t.shortfalls.modelStatuses(signed.Staged, unheard, ready, lack.Bytes == 0) {
+		status.Staged = append(status.Staged, wire.StagedStatus{ModelStatus: m, Manifest: signed.Staged[i].Manifest})
 	}
 	seeds := slices.Collect(t.index.Seeds())
 	var census [wire.Tracker + 1][wire.ReachSymmetric + 1]int
@@ -69,7 +72,7 @@ func (t *Tracker) status() wire.Status {
 		}
 		// Until a model is published no donor can pass probation, so every donor's disk is counted.
 		mayCount := p.Active() && (p.Enrolled() || !status.Enrols)
-		awaitsFirstModel := mayCount && len(status.Models) == 0
+		awaitsFirstModel := mayCount && len(status.Models)+len(status.Staged) == 0
 		if (p.Counted() && !unheard[p]) || awaitsFirstModel {
 			status.DiskBytes += min(p.DiskBytes, maxBelievedBytes)
 			status.FreeBytes += min(p.FreeBytes, maxBelievedBytes)

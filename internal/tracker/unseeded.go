@@ -1,13 +1,14 @@
 package tracker
 
-// Unseeded returns, by the name of each model that has any, how many slices neither a live seed nor a working web server offers.
+// Unseeded returns, by the name of each released model that has any, how many slices neither a live seed nor a working web server offers.
 func (t *Tracker) Unseeded() map[string]int {
 	listed := t.cfg.Metadata.Catalog()
 	unseeded := make(map[string]int)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, m := range t.index.Models() {
-		entry, isListed := listed.Model(m.Layout.ID())
+		entry, _ := listed.Model(m.Layout.ID())
+		isListed := listed.IsReleased(m.Layout.ID())
 		for i := range m.Slices {
 			if isListed && !t.index.Seeded(&m.Slices[i]) {
 				unseeded[entry.Name]++

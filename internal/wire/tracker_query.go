@@ -128,7 +128,7 @@ func (m *Demands) fields(c *codec) {
 	})
 }
 
-// GetManifest asks for the manifest that the catalogue lists under a name.
+// GetManifest asks for the manifest that the catalogue lists under a name. A staged model's is asked for as @ and its hash.
 type GetManifest struct {
 	Name string
 	// InParts means that the sender can take the answer as ManifestPart messages.

@@ -3,6 +3,8 @@ package wire
 import (
 	"fmt"
 	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // These constants limit the lengths of the lists in a tracker's Status message.
@@ -28,6 +30,8 @@ func (*GetStatus) fields(*codec) {}
 type Status struct {
 	Models []ModelStatus `json:"models"`
 	Peers  []Census      `json:"peers"`
+	// Staged lists the models that donors copy, but that the operator has not released yet.
+	Staged []StagedStatus `json:"staged,omitempty"`
 
 	// Ready means that the tracker has heard from the whole swarm since it started. Until
 	// then its counts are too low, and it lists no slice as at risk.
@@ -105,6 +109,12 @@ type ModelStatus struct {
 	// ReadyInS estimates the seconds until every slice has its promised copies, at the recent rate of
 	// copying. It is zero if no slice is at risk, or if no estimate is possible.
 	ReadyInS int `json:"ready_in_s"`
+}
+
+// StagedStatus is the status of a staged model. It names the version, since the operator may stage another under the same name.
+type StagedStatus struct {
+	ModelStatus
+	Manifest manifest.Hash `json:"manifest"`
 }
 
 // Why returns, in words, how many of a model's slices are at risk for each cause, such as "copying: 3, no
@@ -199,6 +209,13 @@ func (m *Status) fields(c *codec) {
 		return
 	}
 	c.bool(&m.KeepsSurplus)
+	if c.ended() {
+		return
+	}
+	list(c, &m.Staged, MaxModels, func(c *codec, staged *StagedStatus) {
+		c.modelStatus(&staged.ModelStatus)
+		c.fixed(staged.Manifest[:])
+	})
 }
 
 func (c *codec) modelStatus(m *ModelStatus) {

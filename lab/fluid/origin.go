@@ -38,7 +38,8 @@ func newOrigins(p *plan.Plan) map[string]*origin {
 // release queues what nobody has wanted before, and returns when the last
 // slice of the need will have left the seed.
 func (o *origin) release(need plan.Need, now float64) (readyS float64) {
-	if !o.model.Published.Timed {
+	// Any part of a staged model may have left the seed already, so a bound cannot count on the seed's queue.
+	if !o.model.Published.Timed || o.model.StagedS > 0 {
 		return now
 	}
 	var wanted []slice

@@ -179,6 +179,18 @@ func (o *operator) publish(i int) (err error) {
 	return err
 }
 
+// stage has donors copy the scenario's i'th model, until publish releases it.
+func (o *operator) stage(i int) (err error) {
+	var address string
+	if o.urls != nil {
+		address = o.urls[i]
+	}
+	for _, site := range o.sites() {
+		err = errors.Join(err, site.folder.Stage(o.manifests[i], o.profiles[i], address))
+	}
+	return err
+}
+
 // manifestOf returns the manifest of a chatter's model. It is named after its
 // file, since a scenario may use names that a catalogue would refuse.
 func (s *swarm) manifestOf(h *host) *manifest.Manifest {

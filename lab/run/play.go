@@ -19,6 +19,9 @@ func (s *swarm) play(ctx context.Context, needs [][]plan.Need) error {
 	s.clock.restart()
 	s.zeroTime = time.Now()
 	for i, m := range sc.Models {
+		if m.StagedS > 0 {
+			s.loop.at(m.CopiedFromS(), func() { s.loop.fail(s.operator.stage(i)) })
+		}
 		if m.Published.Timed {
 			s.loop.at(m.Published.AtS, func() { s.loop.fail(s.operator.publish(i)) })
 		}

@@ -62,6 +62,7 @@ func (m *Model) check(c *complaints) {
 	c.need(0 < m.TopK && m.TopK <= m.Experts, "top_k must be from 1 to experts")
 	c.need(positive(m.SliceMB), "slice_mb must be positive")
 	c.need(nonNegative(m.DenseMB, m.TokenMs), "dense_mb and token_ms must not be negative")
+	c.need(nonNegative(m.StagedS, m.CopiedFromS()), "staged_s must be from 0 to the time at which the model is published")
 	r := m.Routing
 	if len(r.Traces) > 0 {
 		return

@@ -42,6 +42,8 @@ type Model struct {
 	TokenMs   float64   `yaml:"token_ms"`
 	Routing   Routing   `yaml:"routing"`
 	Published Published `yaml:"published"`
+	// StagedS is for how long donors copy the model before it is published.
+	StagedS float64 `yaml:"staged_s" json:",omitzero"`
 }
 
 // MB is the real size of the whole model.

@@ -173,7 +173,7 @@ func (w *world) spread() bool {
 func (w *world) play() {
 	for _, m := range w.models {
 		if m.spec.Published.Timed {
-			w.after(seconds(m.spec.Published.AtS), func() { w.published = append(w.published, m) })
+			w.after(seconds(m.spec.CopiedFromS()), func() { w.published = append(w.published, m) })
 		}
 	}
 	for _, h := range w.hosts {

@@ -190,6 +190,10 @@ func (t *tracker) plan() {
 		return mail[p]
 	}
 	t.planner.Policy.Unpaced = t.w.settling
+	for i, m := range t.index.Models() {
+		spec := t.models[i].spec
+		m.Staged = spec.StagedS > 0 && t.w.nowS() < spec.Published.AtS
+	}
 	orders, _ := t.planner.Plan(t.index, t.w.clock())
 	for _, o := range orders {
 		m := to(o.Donor)

@@ -127,6 +127,9 @@ func (s scrape) swarm(t *tracker.Tracker) {
 		return // The tracker's counts of copies are too low until donors have reported, and would set off false alerts.
 	}
 	s.add("swarm_lacking_bytes", "Disk that donors must add for every model to have its copies.", float64(status.Lack.Bytes))
+	for _, m := range status.Staged {
+		s.add("staged_least_copies", "The number of copies that donors hold of a staged model's rarest slice.", float64(m.MinCopies), label{"model", m.Name})
+	}
 	for _, m := range status.Models {
 		model := label{"model", m.Name}
 		s.add("model_slices", "Slices in a model.", float64(m.Slices), model)

@@ -47,7 +47,7 @@ func (t *trackerPage) state(*http.Request) (any, error) {
 
 func (t *trackerPage) grid(r *http.Request) (any, error) {
 	name := r.FormValue("model")
-	if m, ok := t.node.Metadata().Named(name); ok {
+	if m, ok := t.node.Metadata().WithKey(name); ok {
 		if copies := t.node.Tracker().Copies(m.ID()); copies != nil {
 			return newGrid(m, copies), nil
 		}

@@ -69,6 +69,10 @@ type Catalog struct {
 	Seeds   []wire.PeerID `json:"seeds"`
 	Access  `json:"access,omitzero"`
 
+	// Staged lists the models that donors copy, but that nobody is offered until the operator releases them. One may have the
+	// name of a model in Models, which it is to replace.
+	Staged []Model `json:"staged,omitempty"`
+
 	// PublicTicket is the key of the public invite's ticket, which Access treats like any other. If it is zero, the public
 	// invite has no ticket, so anybody can work it out from another invite, or from a visit to the tracker.
 	PublicTicket Key `json:"public_ticket,omitzero"`
@@ -160,19 +164,26 @@ func (c Catalog) DiscardsRetired() bool { return c.DiscardIn != 0 && c.DiscardIn
 // old to say so, and its trackers fill every disk, so that repair depends on evictions.
 func (c Catalog) ForbidsEviction() bool { return !c.Evicts() && len(c.Ancestors) > 0 }
 
-// Named finds a model by name.
+// Named finds a released model by name.
 func (c Catalog) Named(name string) (Model, bool) {
-	return c.find(func(m Model) bool { return m.Name == name })
+	return find(c.Models, func(m Model) bool { return m.Name == name })
 }
 
-// Model finds a model by the short identifier of its manifest.
+// Model finds a model, released or staged, by the short identifier of its manifest.
 func (c Catalog) Model(id manifest.ModelID) (Model, bool) {
-	return c.find(func(m Model) bool { return m.ID() == id })
+	if m, ok := find(c.Models, hasID(id)); ok {
+		return m, true
+	}
+	return find(c.Staged, hasID(id))
 }
 
-func (c Catalog) find(match func(Model) bool) (Model, bool) {
-	if i := slices.IndexFunc(c.Models, match); i >= 0 {
-		return c.Models[i], true
+func hasID(id manifest.ModelID) func(Model) bool {
+	return func(m Model) bool { return m.ID() == id }
+}
+
+func find(models []Model, match func(Model) bool) (Model, bool) {
+	if i := slices.IndexFunc(models, match); i >= 0 {
+		return models[i], true
 	}
 	return Model{}, false
 }
@@ -285,7 +296,7 @@ func (c Catalog) check() error {
 	switch {
 	case c.Version == 0:
 		return errors.New("the catalogue is invalid: its version number is zero")
-	case len(c.Models) > MaxModels:
+	case len(c.Models)+len(c.Staged) > MaxModels:
 		return fmt.Errorf("a catalogue holds at most %d models", MaxModels)
 	case len(c.Seeds) > MaxSeeds:
 		return fmt.Errorf("a catalogue holds at most %d seeds", MaxSeeds)
@@ -296,7 +307,16 @@ func (c Catalog) check() error {
 	case c.Version/EpochVersions != c.Epoch:
 		return fmt.Errorf("%w: the root key has not authorised its signing key to sign version %d", ErrForged, c.Version)
 	}
-	for i, m := range c.Models {
+	for _, m := range c.Staged {
+		if c.IsReleased(m.ID()) {
+			return fmt.Errorf("the catalogue lists one version of model %s as both released and staged", m.Name)
+		}
+	}
+	return errors.Join(checkModels(c.Models), checkModels(c.Staged), c.Charter.check(), c.Access.check(), checkAddrs(c.DialableSeeds()))
+}
+
+func checkModels(models []Model) error {
+	for i, m := range models {
 		if err := errors.Join(manifest.CheckName(m.Name), m.Check()); err != nil {
 			return err
 		}
@@ -306,9 +326,9 @@ func (c Catalog) check() error {
 		if err := CheckURL(m.URL); m.URL != "" && err != nil {
 			return err
 		}
-		if slices.ContainsFunc(c.Models[:i], func(o Model) bool { return o.Name == m.Name || o.ID() == m.ID() }) {
+		if slices.ContainsFunc(models[:i], func(o Model) bool { return o.Name == m.Name || o.ID() == m.ID() }) {
 			return fmt.Errorf("the catalogue lists model %s twice", m.Name)
 		}
 	}
-	return errors.Join(c.Charter.check(), c.Access.check(), checkAddrs(c.DialableSeeds()))
+	return nil
 }

@@ -33,6 +33,8 @@ const (
 type folder struct {
 	dir     string
 	version uint64
+	// releasedOnly means that catalogues are read as if they had no staged models.
+	releasedOnly bool
 	// saved holds the names of the files, other than the catalogue, that are known to be on disk.
 	saved map[string]bool
 
@@ -67,16 +69,16 @@ func (f *folder) load(root catalog.Key) (*state, error) {
 	if unreadable(firstErr) && unreadable(spareErr) {
 		return nil, fmt.Errorf("%w; if that lasts, delete %s and %s, which can be fetched again", firstErr, catalogFile, spareCatalogFile)
 	}
-	if c, err := catalog.Verify(envelope, root); err == nil {
+	if c, err := f.verify(envelope, root); err == nil {
 		s.catalog = c
 		s.envelope = envelope
 		f.version = c.Version
-	} else if c, err := catalog.Verify(spare, root); err == nil {
+	} else if c, err := f.verify(spare, root); err == nil {
 		s.catalog = c
 		s.envelope = spare
 	}
 	f.saved[spareCatalogFile] = bytes.Equal(spare, s.envelope)
-	for _, entry := range s.catalog.Models {
+	for _, entry := range s.catalog.All() {
 		if m, ok := f.loadManifest(entry.Manifest); ok {
 			s.models = append(s.models, m)
 		} else if r, ok := f.loadSpare(entry.Manifest, root); ok {

@@ -62,8 +62,10 @@ type state struct {
 
 // Open loads the Store in dir, creating it if need be. It ignores files that are damaged or belong
 // to another swarm, because all of them can be fetched again.
-func Open(dir string, invite catalog.Invite) (*Store, error) {
-	l := &Store{invite: invite, folder: folder{dir: dir}}
+func Open(dir string, invite catalog.Invite) (*Store, error) { return open(folder{dir: dir}, invite) }
+
+func open(f folder, invite catalog.Invite) (*Store, error) {
+	l := &Store{invite: invite, folder: f}
 	s, err := l.folder.load(invite.Root)
 	if err != nil {
 		return nil, fmt.Errorf("opening the folder that holds the swarm's list of models: %w", err)
@@ -86,7 +88,7 @@ func (l *Store) Offer(envelope []byte, manifests ...*manifest.Manifest) (changed
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	old := l.current.Load()
-	c, err := catalog.Verify(envelope, l.invite.Root)
+	c, err := l.folder.verify(envelope, l.invite.Root)
 	if err != nil {
 		return false, err
 	}
@@ -169,7 +171,7 @@ func (s *state) next(c catalog.Catalog, envelope []byte, added ...*manifest.Mani
 		all = append(all, Retired{Manifest: m})
 	}
 	next := &state{catalog: c, envelope: envelope, retired: all}
-	for _, entry := range c.Models {
+	for _, entry := range c.All() {
 		if i := slices.IndexFunc(next.retired, func(r Retired) bool { return r.Hash() == entry.Manifest }); i >= 0 {
 			next.models = append(next.models, next.retired[i].Manifest)
 			next.retired = slices.Delete(next.retired, i, i+1)
@@ -280,14 +282,14 @@ func UpdateInvite(dir string, invite catalog.Invite) catalog.Invite {
 	return invite
 }
 
-// Models returns the manifests that the catalogue lists and this node has. The caller must not
+// Models returns the manifests that the catalogue lists, as released or as staged, and this node has. The caller must not
 // change the list.
 func (l *Store) Models() []*manifest.Manifest { return l.current.Load().models }
 
 // Missing returns the catalogue's models whose manifests this node has not fetched yet.
 func (l *Store) Missing() (missing []catalog.Model) {
 	s := l.current.Load()
-	for _, entry := range s.catalog.Models {
+	for _, entry := range s.catalog.All() {
 		if _, ok := s.model(entry.ID()); !ok {
 			missing = append(missing, entry)
 		}

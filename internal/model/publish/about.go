@@ -25,6 +25,8 @@ const (
 type nameRecord struct {
 	// FromFile holds the parts of the latest entry's About that came from the model's file, and not from Describe.
 	FromFile catalog.About `json:"from_file,omitzero"`
+	// ForRelease holds the texts that Describe has set while the name had only a staged version.
+	ForRelease catalog.About `json:"for_release,omitzero"`
 	// Unlisted holds the entries that have been replaced or withdrawn, the latest first.
 	Unlisted []catalog.Model `json:"unlisted,omitempty"`
 }
@@ -58,7 +60,7 @@ func (f *Folder) editNameRecord(name string, edit func(*nameRecord)) error {
 // rememberUnlisted records the entries of was whose manifests now no longer lists.
 func (f *Folder) rememberUnlisted(was, now catalog.Catalog) error {
 	for _, m := range was.Models {
-		if _, still := now.Model(m.ID()); still {
+		if now.IsReleased(m.ID()) {
 			continue
 		}
 		err := f.editNameRecord(m.Name, func(r *nameRecord) {
@@ -84,7 +86,13 @@ func (f *Folder) entriesOf(c catalog.Catalog, name string) (entries []catalog.Mo
 // change on them.
 func (f *Folder) Describe(name string, change func(*catalog.About)) error {
 	return f.update(func(d *draft) error {
-		i := slices.IndexFunc(d.Models, func(m catalog.Model) bool { return m.Name == name })
+		named := func(m catalog.Model) bool { return m.Name == name }
+		i := slices.IndexFunc(d.Models, named)
+		if staged := slices.IndexFunc(d.Staged, named); i < 0 && staged >= 0 {
+			change(&d.Staged[staged].About)
+			d.after = append(d.after, func() error { return f.editNameRecord(name, func(r *nameRecord) { change(&r.ForRelease) }) })
+			return nil
+		}
 		if i < 0 {
 			return fmt.Errorf("unknown model %q: it is not in the catalogue", name)
 		}
@@ -99,26 +107,42 @@ func (f *Folder) Describe(name string, change func(*catalog.About)) error {
 }
 
 // describe gives an entry that is about to be listed the texts that Describe has set for its name. It
-// takes any others from the model's own metadata.
-func (d *draft) describe(entry *catalog.Model, metadata gguf.Metadata) {
+// keeps the entry's other texts, which are from the model's file.
+func (d *draft) describe(entry *catalog.Model) {
 	f := d.folder
 	var said, fromFile catalog.About
 	if earlier := f.entriesOf(d.parent, entry.Name); len(earlier) > 0 {
 		said = except(earlier[0].About, f.nameRecords()[entry.Name].FromFile)
 	}
+	forRelease := f.nameRecords()[entry.Name].ForRelease
+	said.Description = cmp.Or(forRelease.Description, said.Description)
+	said.License = cmp.Or(forRelease.License, said.License)
 	if said.Description == "" {
-		fromFile.Description, _ = metadata.String("general.description")
+		fromFile.Description = entry.Description
 	}
 	if said.License == "" {
-		fromFile.License, _ = metadata.String("general.license")
-	}
-	if fromFile.Check() != nil {
-		fromFile = catalog.About{}
+		fromFile.License = entry.License
 	}
 	entry.Description = cmp.Or(said.Description, fromFile.Description)
 	entry.License = cmp.Or(said.License, fromFile.License)
 	name := entry.Name
-	d.after = append(d.after, func() error { return f.editNameRecord(name, func(r *nameRecord) { r.FromFile = fromFile }) })
+	d.after = append(d.after, func() error {
+		return f.editNameRecord(name, func(r *nameRecord) {
+			r.FromFile = fromFile
+			r.ForRelease = catalog.About{}
+		})
+	})
+}
+
+// aboutIn returns the texts in a model's own metadata, unless a catalogue cannot hold them.
+func aboutIn(metadata gguf.Metadata) (about catalog.About) {
+	if text, _ := metadata.String("general.description"); (catalog.About{Description: text}).Check() == nil {
+		about.Description = text
+	}
+	if text, _ := metadata.String("general.license"); (catalog.About{License: text}).Check() == nil {
+		about.License = text
+	}
+	return about
 }
 
 // except returns a without the texts that b has too.

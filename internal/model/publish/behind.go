@@ -144,10 +144,7 @@ func (f *Folder) PublishedSince(root catalog.Key, version uint64) []catalog.Mode
 	if i := slices.IndexFunc(ours.Ancestors, func(s catalog.Stamp) bool { return s.Version == version }); i >= 0 {
 		then, _ = f.earlier(ours, ours.Ancestors[i]) // A version that is not kept counts as listing nothing.
 	}
-	return slices.DeleteFunc(ours.Models, func(m catalog.Model) bool {
-		_, listed := then.Model(m.ID())
-		return listed
-	})
+	return slices.DeleteFunc(ours.Models, func(m catalog.Model) bool { return then.IsReleased(m.ID()) })
 }
 
 // Unconfirmed reports whether the folder looks restored, and no tracker that has caught up with the swarm has its catalogue.

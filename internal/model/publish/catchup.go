@@ -359,6 +359,9 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 		m.About = mergeAbout(name, base, ours, theirs)
 		m.URL = mergeURL(m, base, ours, theirs)
 		c.Models = append(c.Models, m)
+	}
+	c.Staged = mergeStaged(base, ours, theirs, c)
+	for _, m := range c.All() {
 		for _, from := range []catalog.Catalog{ours, theirs} {
 			if profile := from.Profiles[m.Manifest]; profile != nil && c.ProfileBytes()+len(profile) <= catalog.MaxProfileBytes {
 				c.Profiles[m.Manifest] = profile
@@ -457,6 +460,12 @@ func facts(c catalog.Catalog) (lines []string) {
 		}
 		if m.About != (catalog.About{}) {
 			say("description of %s: %q, licence %q", m.Name, m.Description, m.License)
+		}
+	}
+	for _, m := range c.Staged {
+		say("staged model %s@%.12s", m.Name, m.Manifest)
+		if m.URL != "" {
+			say("web address of the staged %s: %s", m.Name, m.URL)
 		}
 	}
 	for _, id := range c.BannedPeers {

@@ -65,7 +65,7 @@ func (f *Folder) update(edit func(*draft) error) error {
 			d.precautions = precautions{}
 			d.unconfirmed = false
 		}
-		retiresOne := slices.ContainsFunc(d.parent.Models, func(m catalog.Model) bool {
+		retiresOne := slices.ContainsFunc(d.parent.All(), func(m catalog.Model) bool {
 			_, still := d.Model(m.ID())
 			return !still
 		})
@@ -169,7 +169,7 @@ var errMadeRoom = errors.New("the catalogue was full, so some models have lost t
 
 // makeRoom drops one thing that the swarm can do without, and reports whether there was any.
 func (d *draft) makeRoom() bool {
-	for _, m := range slices.Backward(d.Models) {
+	for _, m := range slices.Backward(d.All()) {
 		if d.Profiles[m.Manifest] != nil {
 			delete(d.Profiles, m.Manifest)
 			return true
@@ -206,7 +206,7 @@ func (d *draft) save(signed []byte) error {
 		err = errors.Join(err, write())
 	}
 	f.removeLeftovers(d.Catalog)
-	for _, m := range d.parent.Models {
+	for _, m := range d.parent.All() {
 		if _, still := d.Model(m.ID()); !still {
 			f.forget(m.Manifest)
 		}

@@ -131,23 +131,32 @@ func (f *Folder) add(entry catalog.Model, metadata gguf.Metadata, profile popula
 		if _, err := f.source(entry); err != nil {
 			return err
 		}
-		d.list(entry, metadata, profile)
-		return nil
+		return d.publish(entry, metadata, profile, false)
 	})
 }
 
-// list puts a model in the draft, in place of any with the same name. Without a new profile, the
-// same model keeps the one that it has.
-func (d *draft) list(entry catalog.Model, metadata gguf.Metadata, profile popularity.Profile) {
-	d.describe(&entry, metadata)
+// list releases a model in the draft, in place of any with the same name. The entry's texts are those of the model's file.
+func (d *draft) list(entry catalog.Model, profile popularity.Profile) {
+	d.describe(&entry)
 	entry.NameReusedIn = d.nameReusedIn(entry)
 	d.takeBackWithdrawal(entry)
+	d.replace(entry, profile, func() {
+		d.unlist(entry.Name)
+		if d.IsStaged(entry.ID()) {
+			d.unstage(entry.Name)
+		}
+	})
+	d.Models = append(d.Models, entry)
+}
+
+// replace calls remove to take out of the draft whatever an entry replaces, and then sets the entry's profile. Without a new
+// profile, the same model keeps the one that it has.
+func (d *draft) replace(entry catalog.Model, profile popularity.Profile, remove func()) {
 	encoded := d.Profiles[entry.Manifest]
 	if profile.Exists() {
 		encoded = profile.Encode()
 	}
-	d.unlist(entry.Name)
-	d.Models = append(d.Models, entry)
+	remove()
 	if encoded == nil {
 		return
 	}
@@ -170,13 +179,17 @@ func (d *draft) nameReusedIn(entry catalog.Model) uint64 {
 	return d.parent.Version + 1
 }
 
-// Withdraw takes a model off the catalogue. Its GGUF files are left alone.
+// Withdraw takes a model off the catalogue: its released version if it has one, and otherwise its staged one. Its GGUF files are left alone.
 func (f *Folder) Withdraw(name string) error {
 	return f.update(func(d *draft) error {
-		if _, ok := d.Named(name); !ok {
+		if _, ok := d.Named(name); ok {
+			d.unlist(name)
+			return nil
+		}
+		if _, ok := d.StagedNamed(name); !ok {
 			return fmt.Errorf("unknown model %q: it is not in the catalogue", name)
 		}
-		d.unlist(name)
+		d.unstage(name)
 		return nil
 	})
 }

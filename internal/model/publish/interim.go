@@ -42,6 +42,7 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 		if heldBack == nil {
 			return errUnchanged
 		}
+		interim.Staged = stagedMeanwhile(interim, d.Catalog, theirs)
 		// A seed asks again whenever the folder changes, and signing changes the folder.
 		signedForParent := theirs.HeldBack != nil && theirs.Version+1 == d.parent.Version
 		if signedForParent && len(changes(theirs, interim)) == 0 {
@@ -106,6 +107,7 @@ func releaseHeldBack(ours catalog.Catalog, copies []verifiedCopy) (released bool
 			own, _ := ours.Named(m.Name) // The zero hash of a missing model is in no list.
 			if slices.Contains(theirs.HeldBack, own.Manifest) && !hasHeardOf(theirs.Catalog, own) {
 				theirs.Models[j] = own
+				theirs.Staged = slices.DeleteFunc(theirs.Staged, func(m catalog.Model) bool { return m.Manifest == own.Manifest })
 				released = true
 			}
 		}
@@ -119,10 +121,10 @@ func (c Copy) Lists(root catalog.Key, models ...catalog.Model) bool {
 	return !slices.ContainsFunc(models, func(m catalog.Model) bool { return !hasHeardOf(theirs, m) })
 }
 
-// hasHeardOf reports whether c lists a version of a model, and needs a seed for it if m does.
+// hasHeardOf reports whether c has released a version of a model, and needs a seed for it if m does.
 func hasHeardOf(c catalog.Catalog, m catalog.Model) bool {
-	entry, listed := c.Model(m.ID())
-	return listed && (entry.URL == "" || m.URL != "")
+	entry, _ := c.Model(m.ID())
+	return c.IsReleased(m.ID()) && (entry.URL == "" || m.URL != "")
 }
 
 // newestOf returns the newest genuine copy, or zero if there is none. One that this machine's nodes have saved stands

@@ -170,7 +170,7 @@ func (d *draft) charterAfterTheft(copies []Copy) catalog.Charter {
 	}
 	next.Epoch++
 	var genuine []manifest.Hash
-	for _, m := range c.Models {
+	for _, m := range c.All() {
 		genuine = append(genuine, m.Manifest)
 	}
 	// The epoch covers every earlier key. The keys are named too, for nodes that do not know that field.

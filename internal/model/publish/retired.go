@@ -18,10 +18,7 @@ func retire(c *catalog.Catalog, earlier ...catalog.Model) {
 			c.Retired = append(c.Retired, catalog.RetiredVersion{Name: m.Name, Manifest: m.Manifest})
 		}
 	}
-	c.Retired = slices.DeleteFunc(c.Retired, func(r catalog.RetiredVersion) bool {
-		_, listed := c.Model(r.Manifest.ModelID())
-		return listed
-	})
+	c.Retired = slices.DeleteFunc(c.Retired, func(r catalog.RetiredVersion) bool { return c.IsReleased(r.Manifest.ModelID()) })
 	for i, r := range c.Retired {
 		if _, named := c.Named(r.Name); !named && r.WithdrawnIn == 0 {
 			c.Retired[i].WithdrawnIn = c.Version
@@ -108,7 +105,7 @@ func mergeRetired(base, ours, theirs catalog.Catalog) (merged []catalog.RetiredV
 	standingWithdrawal := func(h manifest.Hash, side, other catalog.Catalog) uint64 {
 		was, _ := base.RetiredVersion(h)
 		now, _ := side.RetiredVersion(h)
-		_, otherLists := other.Model(h.ModelID())
+		otherLists := other.IsReleased(h.ModelID())
 		_, otherRetires := other.RetiredVersion(h)
 		takenBack := now == was && (otherLists || otherRetires) && !other.Withdraws(h)
 		if takenBack {

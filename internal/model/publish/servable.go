@@ -48,8 +48,11 @@ func (f *Folder) Servable(s Snapshot, seed wire.PeerID) (envelope []byte, waitin
 		}
 	}
 	c, _ := catalog.Inspect(envelope) // The folder has signed it.
+	served := slices.DeleteFunc(c.All(), func(m catalog.Model) bool {
+		return c.IsStaged(m.ID()) && !slices.Contains(announced, m.Manifest) && !s.hasFilesOf(m)
+	})
 	announced = nil
-	for _, m := range c.Models {
+	for _, m := range served {
 		announced = append(announced, m.Manifest)
 	}
 	if text, _ := json.Marshal(announced); !bytes.Equal(text, record) {

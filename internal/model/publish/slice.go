@@ -37,6 +37,8 @@ type Options struct {
 	Name string
 	// ChunkBytes sets the size of a chunk, as manifest.Options describes.
 	ChunkBytes int
+	// Staged has donors copy the model, but offers it to nobody until Release.
+	Staged bool
 	// TrustHTTP allows a model to be read over plain HTTP from outside this machine's own network.
 	TrustHTTP bool
 	// Progress, if set, is called after each slice, never concurrently.
@@ -101,8 +103,7 @@ func (f *Folder) Publish(ctx context.Context, path string, opts Options) (*manif
 		} else {
 			d.before = append(d.before, savePaths)
 		}
-		d.list(catalog.Entry(s.manifest), s.files[0].Metadata, profile)
-		return nil
+		return d.publish(catalog.Entry(s.manifest), s.files[0].Metadata, profile, opts.Staged)
 	})
 }
 

@@ -108,7 +108,7 @@ type Snapshot struct {
 func (f *Folder) Snapshot() (Snapshot, error) {
 	envelope, c, err := f.read()
 	s := Snapshot{Envelope: envelope, Catalog: c}
-	for _, entry := range c.Models {
+	for _, entry := range c.All() {
 		source, sourceErr := f.source(entry)
 		if sourceErr != nil {
 			err = errors.Join(err, fmt.Errorf("model %s must be published again: %w", entry.Name, sourceErr))

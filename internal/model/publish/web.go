@@ -64,8 +64,7 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 	entry.URL = model.firstFileURL
 	return entry, f.update(func(d *draft) error {
 		d.before = append(d.before, func() error { return f.saveManifest(model.manifest) })
-		d.list(entry, model.metadata, profile)
-		return ctx.Err()
+		return cmp.Or(ctx.Err(), d.publish(entry, model.metadata, profile, opts.Staged))
 	})
 }
 

@@ -93,12 +93,12 @@ func (c *Client) explainWait(ctx context.Context, name string, unlisted bool, tr
 
 // fetchManifest asks one tracker for a manifest, and waits a while for it to be added to the metadata. It is not an error if the
 // tracker lacks it. In that case, unsure means that the tracker has not heard from the seed, which may have published the model.
-func (c *Client) fetchManifest(ctx context.Context, name string, turn uint64) (unsure bool, _ error) {
+func (c *Client) fetchManifest(ctx context.Context, key string, turn uint64) (unsure bool, _ error) {
 	subj := subject{preferred: turn, bulky: true, needless: func() bool {
-		_, ok := c.metadata.Named(name)
+		_, ok := c.metadata.WithKey(key)
 		return ok
 	}}
-	answer, err := ask[*wire.Manifest](ctx, c, subj, &wire.GetManifest{Name: name, InParts: true})
+	answer, err := ask[*wire.Manifest](ctx, c, subj, &wire.GetManifest{Name: key, InParts: true})
 	switch {
 	case subj.needless():
 		return false, nil
@@ -117,7 +117,7 @@ func (c *Client) collectManifests(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := c.metadata.Changed()
 		for _, entry := range c.metadata.Missing() {
-			if _, err := c.fetchManifest(ctx, entry.Name, rand.Uint64()); err != nil {
+			if _, err := c.fetchManifest(ctx, c.metadata.Catalog().ManifestKey(entry), rand.Uint64()); err != nil {
 				c.log.Debug("could not fetch a model's manifest; will try again", "model", entry.Name, "error", err)
 			}
 		}

@@ -89,6 +89,8 @@ type Model struct {
 	Bytes  int64
 	// OnWeb means that a web server has the model, so it needs no seed.
 	OnWeb bool
+	// Staged means that the operator has not released the model yet.
+	Staged bool
 
 	// web holds what each pool has seen of the model's web server.
 	web [pools]Origin

@@ -41,13 +41,15 @@ async function refresh() {
   showChart($("#seed"), load.map((l) => l.seed_bytes_per_s), intervalS);
   showChart($("#relay"), load.map((l) => l.relay_bytes_per_s), intervalS);
 
-  $("#no-models").hidden = status.models.length > 0;
+  const staged = (status.staged ?? []).map((m) => ({ ...m, name: `${m.name} (staged)` }));
+  const models = [...status.models, ...staged];
+  $("#no-models").hidden = models.length > 0;
   for (const [name, card] of cards) {
-    if (status.models.some((m) => m.name === name)) continue;
+    if (models.some((m) => m.name === name)) continue;
     card.root.remove();
     cards.delete(name);
   }
-  await Promise.all(status.models.map((model) => showModel(model, status.ready)));
+  await Promise.all(models.map((model) => showModel(model, status.ready)));
 }
 
 const sum = (items, key) => items.reduce((total, item) => total + item[key], 0);
@@ -101,12 +103,13 @@ async function showModel(model, ready) {
   const { root, map } = cards.get(model.name);
   const safe = model.least_copies >= 3;
   $(".name", root).textContent = model.name;
-  $(".verdict", root).textContent = safe ? "ready to announce" : ready ? "too few copies" : "counting copies";
+  const nextStep = model.manifest ? "release" : "announce";
+  $(".verdict", root).textContent = safe ? `ready to ${nextStep}` : ready ? "too few copies" : "counting copies";
   $(".verdict", root).classList.toggle("trouble", !safe);
   $(".size", root).textContent =
     `${count(model.slices, "slice")} · ${bytes(model.bytes)} · at least ${count(model.least_copies, "copy", "copies")} of each`;
 
-  map.show(await get(`ui/map?model=${encodeURIComponent(model.name)}`));
+  map.show(await get(`ui/map?model=${encodeURIComponent(model.manifest ? `@${model.manifest}` : model.name)}`));
   const worst = (model.risks ?? []).slice(0, risksShown);
   $("details", root).hidden = worst.length === 0;
   $("summary", root).textContent = `${count(model.at_risk, "slice")} at risk`;

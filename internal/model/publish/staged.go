@@ -1,0 +1,120 @@
+package publish
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/popularity"
+)
+
+// publish puts a model in the draft, as released or as staged.
+func (d *draft) publish(entry catalog.Model, metadata gguf.Metadata, profile popularity.Profile, staged bool) error {
+	entry.About = aboutIn(metadata)
+	if !staged {
+		d.list(entry, profile)
+		return nil
+	}
+	if d.IsReleased(entry.ID()) {
+		return fmt.Errorf("this version of %s cannot be staged, because it has been released already", entry.Name)
+	}
+	d.replace(entry, profile, func() { d.unstage(entry.Name) })
+	d.Staged = append(d.Staged, entry)
+	return nil
+}
+
+// Stage is like Add, or like AddURL if it is given an address, but stages the model. Either of those then releases it.
+func (f *Folder) Stage(m *manifest.Manifest, profile popularity.Profile, address string) error {
+	entry := catalog.Entry(m)
+	entry.URL = address
+	return f.update(func(d *draft) error { return d.publish(entry, nil, profile, true) })
+}
+
+// Release offers a staged model to chatters, in place of any model with the same name. It refuses if the version that is staged is
+// no longer the one with the manifest h.
+func (f *Folder) Release(name string, h manifest.Hash) error {
+	return f.update(func(d *draft) error {
+		entry, _ := d.StagedNamed(name)
+		switch {
+		case d.IsReleased(h.ModelID()):
+			return errUnchanged
+		case entry.Manifest != h:
+			return fmt.Errorf("nothing was released, because %s@%.12s is no longer staged; `kestrel status` shows what is", name, h)
+		}
+		d.list(entry, popularity.Profile{})
+		return nil
+	})
+}
+
+// Unstage takes a staged model off the catalogue, and leaves any released version of it.
+func (f *Folder) Unstage(name string) error {
+	return f.update(func(d *draft) error {
+		if _, ok := d.StagedNamed(name); !ok {
+			return fmt.Errorf("no version of %q is staged", name)
+		}
+		d.unstage(name)
+		return nil
+	})
+}
+
+// unstage is like unlist, for the staged model with a given name.
+func (d *draft) unstage(name string) {
+	if entry, ok := d.StagedNamed(name); ok {
+		delete(d.Profiles, entry.Manifest)
+		d.Staged = without(d.Staged, entry)
+	}
+}
+
+// mergeStaged returns the staged models of a join, whose released and retired versions are those in joined. Where both sides have
+// staged a name, theirs wins. A version that either side has released since they parted is staged no longer, even if that side
+// has withdrawn it again.
+func mergeStaged(base, ours, theirs, joined catalog.Catalog) (staged []catalog.Model) {
+	byName := func(c catalog.Catalog) map[string]manifest.Hash {
+		versions := make(map[string]manifest.Hash)
+		for _, m := range c.Staged {
+			versions[m.Name] = m.Manifest
+		}
+		return versions
+	}
+	was := byName(base)
+	merged := mergeMaps(was, byName(ours), byName(theirs))
+	for name, h := range byName(ours) {
+		// To release or cancel one version says nothing about another that our side has staged since.
+		if _, taken := merged[name]; !taken && h != was[name] {
+			merged[name] = h
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(merged)) {
+		side := theirs
+		m, _ := theirs.StagedNamed(name)
+		own, _ := ours.StagedNamed(name)
+		if old, _ := base.StagedNamed(name); own.Manifest == merged[name] && (m == old || m.Manifest != own.Manifest) {
+			side = ours
+			m = own
+		}
+		_, retired := joined.RetiredVersion(m.Manifest)
+		_, stagedThoughRetired := side.RetiredVersion(m.Manifest)
+		if !joined.IsReleased(m.ID()) && (!retired || stagedThoughRetired) {
+			staged = append(staged, m)
+		}
+	}
+	return staged
+}
+
+// stagedMeanwhile returns the staged models of an interim catalogue. A version whose release it holds back stays staged if the swarm
+// has it so, since donors would otherwise take their copies for those of a withdrawn model.
+func stagedMeanwhile(interim, ours, theirs catalog.Catalog) []catalog.Model {
+	staged := slices.DeleteFunc(slices.Clone(theirs.Staged), func(m catalog.Model) bool {
+		return !ours.IsReleased(m.ID()) || interim.IsReleased(m.ID())
+	})
+	for _, m := range ours.Staged {
+		nameIsTaken := slices.ContainsFunc(staged, func(other catalog.Model) bool { return other.Name == m.Name })
+		if !nameIsTaken && !interim.IsReleased(m.ID()) {
+			staged = append(staged, m)
+		}
+	}
+	return staged
+}

@@ -1,0 +1,67 @@
+//go:build unix
+
+package test
+
+import (
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/network/loopback"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func (s *swarm) stage(file, name string) {
+	s.t.Helper()
+	s.operator.run("publish", file, "--staged", "--no-profile", "--name", name, "--chunk", strconv.Itoa(chunkBytes))
+}
+
+func TestAStagedModelIsCopiedButOfferedOnlyOnceItIsReleased(t *testing.T) {
+	t.Parallel()
+	public, err := loopback.FreeAddr()
+	check(t, err)
+	s := newSwarmOf(t, generate(t, 1), "--new-swarm", "--public-http", public)
+	next, surprise := generate(t, 2), generate(t, 3)
+	s.stage(next, model)
+	s.stage(surprise, "surprise")
+	s.operator.begin("release", "nothing").fail("is staged")
+	release := s.operator.begin("release", model, "--when-ready")
+	s.donor(8)
+	s.donor(8)
+	s.await("two donors have both staged models", func(status wire.Status) bool {
+		return len(status.Staged) == 2 && min(status.Staged[0].MinCopies, status.Staged[1].MinCopies) == 2
+	})
+	wantWords(t, s.operator.run("status"), "surprise (staged)")
+
+	chatter := s.volunteer()
+	chatter.beginChat().wantReply(s.want)
+	chatter.begin("run", "surprise", prompt).fail("unknown model")
+	response, err := http.Get("http://" + public)
+	if shown := chatter.run("list") + fetch(t, response, err); strings.Contains(shown, "surprise") {
+		t.Errorf("a staged model is shown:\n%s", shown)
+	}
+	if release.hasExited() {
+		t.Fatalf("the release did not wait for three copies: %s", release.stderr.String())
+	}
+
+	s.donor(8)
+	wantWords(t, release.succeed(), "Released")
+	s.await("the other model is ready", func(status wire.Status) bool { return len(status.Staged) == 1 && status.Staged[0].MinCopies == 3 })
+	s.seed.kill() // The donors' staged copies must be enough.
+	chatter.beginChat().wantReply(reference(t, next, prompt, tokens))
+	wantWords(t, s.operator.run("status"), "ready to release")
+	s.operator.run("release", "surprise")
+	chatter.begin("run", "--max-tokens", strconv.Itoa(tokens), "surprise", prompt).wantReply(reference(t, surprise, prompt, tokens))
+}
+
+func TestCancellingAStagedVersionEndsTheWaitAndKeepsTheReleasedOne(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.stage(generate(t, 2), model)
+	release := s.operator.begin("release", model, "--when-ready")
+	eventually(t, "the release waits", func() bool { return strings.Contains(release.stderr.String(), "Waiting") })
+	s.operator.run("withdraw", "--staged", model)
+	release.fail("no longer staged")
+	s.volunteer().beginChat().wantReply(s.want)
+}
