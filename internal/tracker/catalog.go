@@ -28,10 +28,15 @@ func (t *Tracker) followMetadata() {
 	state := &wire.State{Ready: t.state.Ready, CatalogVersion: catalog.Version, CatalogDigest: catalog.Stamp().Digest, CatalogConfirmed: t.state.CatalogConfirmed}
 	var layouts []index.Layout
 	for _, m := range t.cfg.Metadata.Models() {
-		state.Models = append(state.Models, m.ID())
+		if catalog.IsStaged(m.ID()) {
+			state.Staged = append(state.Staged, m.ID())
+		} else {
+			state.Models = append(state.Models, m.ID())
+		}
 		layouts = append(layouts, m)
 	}
-	if state.CatalogVersion == t.state.CatalogVersion && slices.Equal(state.Models, t.state.Models) {
+	sameModels := slices.Equal(state.Models, t.state.Models) && slices.Equal(state.Staged, t.state.Staged)
+	if state.CatalogVersion == t.state.CatalogVersion && sameModels {
 		return
 	}
 	t.index.SetSeeds(catalog.Seeds)

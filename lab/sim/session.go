@@ -176,6 +176,7 @@ func (c *trackerClient) report(s *session, beat bool) {
 	}
 	r := &wire.Report{Ping: beat}
 	r.Standing = c.node.donor.standing()
+	r.TakesStaged = true
 	r.Following = s == c.leader() && c.node.Role != scenario.Seed
 	if c.node.Role == scenario.Donor {
 		r.DiskBytes = c.node.disk.capBytes

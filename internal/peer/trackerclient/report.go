@@ -155,11 +155,14 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	load := c.load
 	space := c.space
 	listed := s.state.Models
+	staged := s.state.Staged
 	c.mu.Unlock()
 
 	// A donor that lacks a model's manifest cannot say which of its slices it has. It takes
 	// no orders meanwhile, because it might be told to fetch slices that it has already.
-	report.Following = report.Following && slices.Equal(known, listed)
+	// A staged model's manifest holds up only the orders for staged models.
+	report.Following = report.Following && len(known)-len(common(known, staged)) == len(listed)-len(staged)
+	report.TakesStaged = len(staged) > 0 && slices.Equal(known, listed)
 	for _, m := range restated {
 		for i := range m.Len() {
 			pending.touched.add(m.Ref(i))
