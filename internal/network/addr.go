@@ -35,7 +35,12 @@ func (h *Host) localIPs() []netip.Addr {
 func (h *Host) localAddrs() []string {
 	var addrs []string
 	taken := make(map[bool]int)
-	for _, ip := range h.localIPs() {
+	ips := h.localIPs()
+	// A public IPv6 address must not be crowded out by private ones, since it shows that the node has that family.
+	if i := slices.IndexFunc(ips, isPublic6); i > 0 {
+		ips = slices.Concat(ips[i:i+1], ips[:i], ips[i+1:])
+	}
+	for _, ip := range ips {
 		taken[ip.Is4()]++
 		if taken[ip.Is4()] <= maxLocalAddrs/2 {
 			addrs = append(addrs, netip.AddrPortFrom(ip, h.Port()).String())

@@ -14,12 +14,6 @@ const (
 	// callWait is how long a call (a request for a connection) through one tracker may go unanswered before the other
 	// trackers are tried too. Most calls, with the dial that answers them, take less.
 	callWait = 400 * time.Millisecond
-
-	// punchTimeout bounds a hole punch. It is long enough for QUIC to send its first packet four times.
-	punchTimeout = 2 * time.Second
-	// repeatPunchAfter is when the called peer sends a second packet to open its
-	// NAT. That is before the caller's third QUIC packet.
-	repeatPunchAfter = 400 * time.Millisecond
 )
 
 var (
@@ -37,14 +31,15 @@ type channel interface {
 // call asks a peer for a connection, and returns either the stream that it dials back
 // or its acceptance. The call goes through one tracker, and through the others too
 // if that one declines or is late.
-func (cn *connector) call(ctx context.Context, to wire.PeerID, way wire.Way) (*transport.Stream, reply, error) {
+func (cn *connector) call(ctx context.Context, m *wire.Call) (*transport.Stream, reply, error) {
+	to := m.Peer
 	channels, err := cn.channelsTo(ctx, to)
 	if err != nil {
 		return nil, reply{}, err
 	}
 	c := cn.calls.place(to, len(channels))
 	defer cn.calls.hangUp(c)
-	m := &wire.Call{Token: c.token, Peer: to, Way: way}
+	m.Token = c.token
 	if cn.host.switchboard != nil {
 		// When a tracker wants a connection itself, it sends the request straight to the peer, so it must name itself
 		// as the caller.
@@ -61,13 +56,13 @@ func (cn *connector) call(ctx context.Context, to wire.PeerID, way wire.Way) (*t
 	for answers := 0; answers < len(channels); {
 		select {
 		case p := <-c.streams:
-			if way == wire.WayReverse {
+			if m.Way == wire.WayReverse {
 				return p, reply{}, nil
 			}
 			p.Abort()
 			answers++
 		case r := <-c.replies:
-			if r.Accepted && way == wire.WayPunch {
+			if r.Accepted && m.Way == wire.WayPunch {
 				return nil, r, nil
 			}
 			answers++
@@ -118,30 +113,7 @@ func (cn *connector) dialReverse(ctx context.Context, to wire.PeerID) (*transpor
 			}
 		}()
 	}
-	p, _, err := cn.call(ctx, to, wire.WayReverse)
-	return p, err
-}
-
-// punch connects to a peer by UDP hole punching. The peer sends to us as we dial it, so
-// that each NAT takes the other side's packets for replies.
-func (cn *connector) punch(ctx context.Context, to wire.PeerID) (*transport.Stream, error) {
-	_, r, err := cn.call(ctx, to, wire.WayPunch)
-	if err != nil {
-		return nil, err
-	}
-	limited, cancel := context.WithTimeout(ctx, cn.withGrace(punchTimeout))
-	defer cancel()
-	var p *transport.Stream
-	err = cn.host.edge.Connect(limited, Attempt{Remote: to, Path: Punched, Via: r.via, RoundTrips: 1})
-	if err == nil {
-		p, err = cn.host.sockets.DialQUIC(limited, to, r.Addr)
-	}
-	if err != nil && ctx.Err() == nil {
-		// The peer has just answered through the tracker, so it is alive, and the hole punch must have failed because
-		// of the NATs.
-		cn.calls.rememberFailure(to)
-		err = fmt.Errorf("%w: hole punching failed: %w", ErrNoPath, err)
-	}
+	p, _, err := cn.call(ctx, &wire.Call{Peer: to, Way: wire.WayReverse})
 	return p, err
 }
 
@@ -157,8 +129,7 @@ func (cn *connector) answer(tracker wire.Peer, ch channel, m *wire.Call) {
 	case !room:
 		ch.send(&wire.Reply{Token: m.Token, Peer: m.Peer})
 	case m.Way == wire.WayPunch:
-		cn.answerPunch(m)
-		ch.send(&wire.Reply{Token: m.Token, Peer: m.Peer, Accepted: true})
+		ch.send(cn.answerPunch(m))
 	case m.Peer == tracker.ID:
 		go cn.answerReverse(m, tracker.Addrs)
 	default:
@@ -174,14 +145,5 @@ func (cn *connector) answerReverse(m *wire.Call, addrs []string) {
 	cancel()
 	if err == nil && (opening{Protocol: callBack, Token: m.Token}).send(p) == nil {
 		cn.host.serve(p)
-	}
-}
-
-// answerPunch sends a packet to the caller to open this node's NAT, so that the caller's dial gets in. One
-// packet keeps the NAT open for long enough; a second is sent in case the first is lost.
-func (cn *connector) answerPunch(m *wire.Call) {
-	if cn.host.sockets.Knock(m.Addr) == nil {
-		// An error is ignored. If the packet that opens the NAT cannot be sent, the caller's dial times out.
-		time.AfterFunc(repeatPunchAfter, func() { _ = cn.host.sockets.Knock(m.Addr) })
 	}
 }

@@ -164,10 +164,19 @@ func planRoute(self wire.Peer, public netip.Addr, to wire.Peer) route {
 	if to.Role == wire.Tracker {
 		return route{direct: to.Addrs}
 	}
-	mayPunch := func(r wire.Reach) bool { return r == wire.ReachCone || r == wire.ReachUnknown }
+	if len(self.Addrs) == 0 && public.IsValid() {
+		self.Addrs = []string{netip.AddrPortFrom(public, 0).String()}
+	}
+	ours := self.Families()
+	theirs := to.Families()
+	takesDial := func(callee, caller wire.Reach) bool {
+		return (callee == wire.ReachDialable || callee == wire.ReachUnknown) && caller != wire.ReachNone
+	}
+	// Whoever has IPv6 says so, so a peer that shows no address is not worth a punch there.
+	punchesIPv6 := punchable(ours.IPv6, theirs.IPv6) && (len(to.Addrs) > 0 || public.Is6())
 	r := route{
-		reverse: self.Reach == wire.ReachDialable || self.Reach == wire.ReachUnknown,
-		punch:   mayPunch(self.Reach) && mayPunch(to.Reach),
+		reverse: takesDial(ours.IPv4, theirs.IPv4) || takesDial(ours.IPv6, theirs.IPv6),
+		punch:   punchable(ours.IPv4, theirs.IPv4) || punchesIPv6,
 	}
 	if len(to.Addrs) == 0 {
 		return r
@@ -177,7 +186,7 @@ func planRoute(self wire.Peer, public netip.Addr, to wire.Peer) route {
 	sameRouter := public.IsValid() && ipOf(to.Addrs[0]) == public
 	// If the peer's public address works, do not risk dialling an address that nobody has seen the peer use.
 	firstWillDo := to.Reach == wire.ReachDialable && !public.Is6()
-	ownSubnets := ipv6SubnetsOf(self, public)
+	ownSubnets := ipv6SubnetsOf(self)
 	for _, addr := range to.Addrs[1:] {
 		ip := ipOf(addr)
 		switch {
@@ -187,7 +196,9 @@ func planRoute(self wire.Peer, public netip.Addr, to wire.Peer) route {
 			r.unproven = append(r.unproven, addr)
 		}
 	}
-	if to.Reach == wire.ReachDialable || to.Reach == wire.ReachUnknown {
+	// A seed is also dialled by its signed name, which may lead to it in the other family.
+	bySignedName := to.Role == wire.Seed && to.Reach == wire.ReachDialable
+	if takesDial(theirs.IPv4, ours.IPv4) || takesDial(theirs.IPv6, ours.IPv6) || bySignedName {
 		r.direct = append(to.Addrs[:1:1], r.nearby...)
 		r.nearby = nil
 	}
@@ -204,16 +215,11 @@ func isInAny(subnets []netip.Prefix, ip netip.Addr) bool {
 	return slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return subnet.Contains(ip) })
 }
 
-// ipv6SubnetsOf returns the public IPv6 subnets that this node, whose public IP address is given, is in.
-func ipv6SubnetsOf(self wire.Peer, public netip.Addr) (subnets []netip.Prefix) {
-	// A node behind a firewall advertises nothing if its public address is its only one.
-	ownIPs := []netip.Addr{public}
-	for _, addr := range self.Addrs {
-		ownIPs = append(ownIPs, ipOf(addr))
-	}
-	for _, own := range ownIPs {
-		if isPublic6(own) {
-			subnets = append(subnets, SubnetOf(own))
+// ipv6SubnetsOf returns the public IPv6 subnets that a node is in.
+func ipv6SubnetsOf(p wire.Peer) (subnets []netip.Prefix) {
+	for _, addr := range p.Addrs {
+		if ip := ipOf(addr); isPublic6(ip) {
+			subnets = append(subnets, SubnetOf(ip))
 		}
 	}
 	return subnets
@@ -267,7 +273,7 @@ func (cn *connector) connect(ctx context.Context, to wire.Peer, r route, protoco
 		add(Reverse, wait, func(ctx context.Context) (*transport.Stream, error) { return cn.dialReverse(ctx, to.ID) })
 	}
 	if r.punch {
-		add(Punched, addrWait, func(ctx context.Context) (*transport.Stream, error) { return cn.punch(ctx, to.ID) })
+		add(Punched, addrWait, func(ctx context.Context) (*transport.Stream, error) { return cn.punch(ctx, to) })
 	}
 	if addr, open := cn.holes.to(to.ID); open && (r.punch || r.reverse) && len(r.direct) == 0 {
 		add(Punched, fallbackWait, func(ctx context.Context) (*transport.Stream, error) { return cn.dialHole(ctx, to.ID, addr) })

@@ -141,8 +141,8 @@ func (r *reachMonitor) update(observedByPeer netip.AddrPort) {
 	}
 	if !best.Dialable {
 		self.Reach = kindOfNAT(observedAddrs, observedByPeer)
-		if len(self.Addrs) == 1 {
-			// Keep the public address of a node that cannot be dialled only if it also has a local one. The public
+		if len(self.Addrs) == 1 && !isPublic6(best.Addr.Addr()) {
+			// Keep the public IPv4 address of a node that cannot be dialled only if it also has a local one. The public
 			// address then serves only to show which peers are behind the same router.
 			self.Addrs = nil
 		}
@@ -157,17 +157,19 @@ func (r *reachMonitor) update(observedByPeer netip.AddrPort) {
 }
 
 // outranks reports whether dial-back result a is to be believed over b. A tracker outside this node's network knows
-// better than one inside it, and a dial that succeeded proves more than one that failed.
+// better than one inside it. IPv4 goes first, since only it needs a tracker to see it (punch.go). Then a dial that succeeded proves more than one that failed.
 func outranks(a, b *wire.Reachability) bool {
 	ipA := a.Addr.Addr()
 	ipB := b.Addr.Addr()
 	switch {
 	case isInside(ipA) != isInside(ipB):
 		return isInside(ipB)
+	case ipA.Is4() != ipB.Is4() && !isInside(ipA):
+		return ipA.Is4()
 	case a.Dialable != b.Dialable:
 		return a.Dialable
 	default:
-		// Break the tie by comparing the addresses, which prefers IPv4, and gives the same choice every time.
+		// Break the tie by comparing the addresses, which gives the same choice every time.
 		return a.Addr.Compare(b.Addr) < 0
 	}
 }

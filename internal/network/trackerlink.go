@@ -354,6 +354,8 @@ func (l *TrackerLink) watch(ctx context.Context, s *TrackerSession) *trackerStre
 		seek(func(ctx context.Context) *trackerStream {
 			return l.seekStream(ctx, s, overTCP, func() bool { return true })
 		})
+	} else if s.From().Addr().Unmap().Is6() {
+		seek(s.seekIPv4)
 	}
 	seek(func(ctx context.Context) *trackerStream { return l.seekWhenSilent(ctx, s, silent) })
 	seek(func(ctx context.Context) *trackerStream { return l.seekWhenMoved(ctx, s) })

@@ -17,7 +17,7 @@ import "net/netip"
 //	          <------  KeepAlive
 //
 // A tracker passes on only addresses that it has observed, so that nobody can aim
-// the swarm's dials at a stranger.
+// the swarm's dials at a stranger. The exception is the IPv6 address of a punch, which its receiver rations.
 
 // These constants limit the messages with which peers get connections through NAT.
 const (
@@ -95,6 +95,8 @@ type Call struct {
 	Peer  PeerID
 	Way   Way
 	Addr  netip.AddrPort
+	// IPv6 is the address from which the caller says that it will punch over IPv6, if any. Nobody has checked it.
+	IPv6 netip.AddrPort
 }
 
 // Kind implements Message.
@@ -105,6 +107,10 @@ func (m *Call) fields(c *codec) {
 	c.fixed(m.Peer[:])
 	bounded(c, &m.Way, WayPunch)
 	c.addrPort(&m.Addr)
+	if c.ended() {
+		return
+	}
+	c.addrPort(&m.IPv6)
 }
 
 // Reply answers a Call, which is a request for a connection, and a tracker forwards it in the same way. A peer that
@@ -115,6 +121,8 @@ type Reply struct {
 	Accepted bool
 	// Addr is the replying peer's public UDP address, to which the caller sends its hole punch.
 	Addr netip.AddrPort
+	// IPv6 is the address at which the replying peer says that it expects a punch over IPv6, if any. Nobody has checked it.
+	IPv6 netip.AddrPort
 }
 
 // Kind implements Message.
@@ -125,6 +133,10 @@ func (m *Reply) fields(c *codec) {
 	c.fixed(m.Peer[:])
 	c.bool(&m.Accepted)
 	c.addrPort(&m.Addr)
+	if c.ended() {
+		return
+	}
+	c.addrPort(&m.IPv6)
 }
 
 // KeepAlive is the heartbeat of a peer that sends no reports. The tracker echoes it.

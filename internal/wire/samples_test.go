@@ -94,8 +94,8 @@ func rendezvousMessages() []wire.Message {
 		&wire.Register{Role: wire.Donor, Port: 4100},
 		&wire.Observed{Addr: v4},
 		&wire.Reachability{Dialable: true, Addr: v6, Observers: []wire.Peer{{ID: wire.PeerID{1}}}},
-		&wire.Call{Token: 1 << 63, Peer: wire.PeerID{1}, Way: wire.WayPunch},
-		&wire.Reply{Token: 1, Peer: wire.PeerID{2}, Accepted: true, Addr: v4},
+		&wire.Call{Token: 1 << 63, Peer: wire.PeerID{1}, Way: wire.WayPunch, IPv6: v6},
+		&wire.Reply{Token: 1, Peer: wire.PeerID{2}, Accepted: true, Addr: v4, IPv6: v6},
 		&wire.KeepAlive{},
 	}
 }

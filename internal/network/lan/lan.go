@@ -199,7 +199,7 @@ func (s *search) answer(socket *net.UDPConn, a announcement, from netip.AddrPort
 	}
 	s.finder.note(m)
 	if a.Kind != notice {
-		s.send(socket, notice, sourceToward(from.Addr()), from)
+		s.send(socket, notice, SourceToward(from.Addr()), from)
 	}
 }
 

@@ -113,8 +113,8 @@ func lanPrefixes(addrs []net.Addr) (prefixes []netip.Prefix) {
 
 func isLocal(ip netip.Addr) bool { return ip.IsPrivate() || ip.IsLinkLocalUnicast() }
 
-// sourceToward returns the address from which this machine would send to another, or the zero address if it has no route.
-func sourceToward(to netip.Addr) netip.Addr {
+// SourceToward returns the address from which this machine would send to another, or the zero address if it has no route.
+func SourceToward(to netip.Addr) netip.Addr {
 	// Connecting a UDP socket sends nothing.
 	socket, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(to, Port)))
 	if err != nil {
@@ -126,6 +126,6 @@ func sourceToward(to netip.Addr) netip.Addr {
 
 // isOnLink reports whether an address is on one of the links, and is not routed into a tunnel in spite of that.
 func isOnLink(links []link, ip netip.Addr) bool {
-	source := sourceToward(ip)
+	source := SourceToward(ip)
 	return slices.ContainsFunc(links, func(l link) bool { return l.prefix.Contains(ip) && l.prefix.Contains(source) })
 }

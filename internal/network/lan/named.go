@@ -73,7 +73,7 @@ func (s *search) queryHost(host string) {
 		addrs := s.resolve(net.JoinHostPort(host, strconv.Itoa(Port)))
 		asked.Store(&addrs)
 		for _, addr := range addrs {
-			s.send(socket, directQuery, sourceToward(addr.Addr()), addr)
+			s.send(socket, directQuery, SourceToward(addr.Addr()), addr)
 		}
 	})
 }

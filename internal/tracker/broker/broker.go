@@ -1,7 +1,7 @@
 // Package broker is a tracker's part in getting through NAT.
 //
 // It tells each peer whether it can be dialled, and passes calls from one peer to another. It remembers nothing about
-// a call, and puts into it only addresses that the tracker has observed. Package wire has the messages, in rendezvous.go.
+// a call, and vouches only for addresses that the tracker has observed. Package wire has the messages, in rendezvous.go.
 package broker
 
 import (
@@ -189,11 +189,11 @@ func (b *Broker) passCall(from *Member, call *wire.Call) {
 		addr = from.dialAddr()
 		b.mu.Unlock()
 	}
-	to.send(&wire.Call{Token: call.Token, Peer: from.id, Way: call.Way, Addr: addr})
+	to.send(&wire.Call{Token: call.Token, Peer: from.id, Way: call.Way, Addr: addr, IPv6: call.IPv6})
 }
 
 func (b *Broker) passReply(from *Member, r *wire.Reply) {
-	passed := &wire.Reply{Token: r.Token, Peer: from.id, Accepted: r.Accepted, Addr: from.from}
+	passed := &wire.Reply{Token: r.Token, Peer: from.id, Accepted: r.Accepted, Addr: from.from, IPv6: r.IPv6}
 	if r.Peer == b.host.ID() {
 		b.host.TakeReply(passed)
 	} else if to := b.find(r.Peer); to != nil {
