@@ -27,6 +27,7 @@ func (w *world) copies(ref manifest.Ref, most int) (n int) {
 
 // timeRepairs starts timing the repair of each donor among hosts. It must be called just before they are taken down.
 func (w *world) timeRepairs(hosts ...*host) {
+	w.noteOutage(hosts)
 	for _, h := range hosts {
 		if h.Role != scenario.Donor || !h.serves() {
 			continue
@@ -44,6 +45,7 @@ func (w *world) timeRepairs(hosts ...*host) {
 // checkRepairs records the repairs that have ended, and how far the new models have spread.
 func (w *world) checkRepairs() {
 	w.checkSpread()
+	w.checkOutages()
 	w.repairs = slices.DeleteFunc(w.repairs, func(r *repair) bool {
 		r.short = slices.DeleteFunc(r.short, func(ref manifest.Ref) bool { return w.copies(ref, wire.Floor) == wire.Floor })
 		if len(r.short) == 0 {

@@ -17,6 +17,7 @@ type Result struct {
 	RepairsS []float64
 	// SpreadS holds the times at which every slice of the models published during the run first had one copy on a donor, two and three.
 	SpreadS []float64
+	Outages []Outage
 	RunS    float64
 	Traffic
 	Uplinks uplinks.Ledger
