@@ -3,6 +3,7 @@ package donor
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,6 +31,9 @@ const (
 	maxWithholding = 10 * time.Minute
 	// inventoryPatience is how long an order for a copy waits for other donors to say which retired slices they keep.
 	inventoryPatience = 2 * time.Second
+	// firstPatience is how long an anchor may take before the search turns to the others. A repair needs room just when
+	// donors have died, and the trackers go on naming those for some seconds.
+	firstPatience = time.Second
 	// excusePause is how long a witness is left alone after it has said that it is asked too often.
 	excusePause = time.Second / 2
 )
@@ -59,6 +63,11 @@ type wayMaker struct {
 	// untried lists the slices that the search has yet to come to, the next one last.
 	untried []manifest.Hash
 	stage   stage
+	// late holds the anchors that have taken longer than firstPatience, and postponed the slices that they may have. Those are
+	// tried again at the end of the stage, during which patient is set.
+	late      map[anchorID]bool
+	postponed []manifest.Hash
+	patient   bool
 	// failed holds the anchors that have not answered during the search.
 	failed map[anchorID]bool
 	pause  time.Duration
@@ -112,8 +121,14 @@ func (d *Donor) makeWay(ctx context.Context) {
 		if w.version != signed.Version {
 			w.begin(signed.Version)
 		}
+		if len(w.untried) == 0 && len(w.postponed) > 0 {
+			w.untried = w.postponed
+			w.postponed = nil
+			w.patient = true
+		}
 		if len(w.untried) == 0 && w.stage < lastResort {
 			w.stage++
+			w.patient = false
 			w.untried = d.slicesOfStage(ctx, w.stage)
 			continue
 		}
@@ -135,6 +150,8 @@ func (w *wayMaker) begin(version uint64) {
 	w.version = version
 	w.untried = nil
 	w.stage = notBegun
+	w.postponed = nil
+	w.late = make(map[anchorID]bool)
 	w.failed = make(map[anchorID]bool)
 }
 
@@ -224,17 +241,37 @@ func (d *Donor) makeWayFrom(ctx context.Context, candidates []holding) {
 			samples[a.id()] = append(samples[a.id()], candidates[i].Sample)
 		}
 	}
+	unasked := make(map[manifest.Hash]bool)
 	for _, a := range shuffled(anchors) {
 		left := slices.DeleteFunc(samples[a.id()], func(s audit.Sample) bool { return !d.cfg.Store.Has(s.Slice.Hash) })
-		if len(left) > 0 && !d.way.failed[a.id()] && d.lackingBytes() > 0 {
-			d.way.failed[a.id()] = d.makeWayOn(ctx, a, left) != nil && ctx.Err() == nil
+		if len(left) > 0 && d.lackingBytes() > 0 && !d.tryAnchor(ctx, a, left) {
+			for _, s := range left {
+				unasked[s.Slice.Hash] = true
+			}
 		}
 	}
 	if d.lackingBytes() <= 0 { // Those that are left were not needed, and need not be last copies.
 		for _, c := range candidates {
 			d.way.untried = slices.Insert(d.way.untried, 0, c.Slice.Hash)
 		}
+		return
 	}
+	d.way.postponed = slices.AppendSeq(d.way.postponed, maps.Keys(unasked))
+}
+
+// tryAnchor is like makeWayOn, but spares the anchors that have kept the search waiting. It returns false if this one is to be asked later.
+func (d *Donor) tryAnchor(ctx context.Context, a anchor, samples []audit.Sample) (settled bool) {
+	switch w := &d.way; {
+	case w.failed[a.id()]:
+	case w.patient || a.onWeb():
+		w.failed[a.id()] = d.makeWayOn(ctx, a, samples, witnessTimeout) != nil && ctx.Err() == nil
+	case w.late[a.id()]:
+		return false
+	default:
+		w.late[a.id()] = d.makeWayOn(ctx, a, samples, firstPatience) != nil
+		return !w.late[a.id()]
+	}
+	return true
 }
 
 // anchorsInSearch returns the anchors to ask about a slice at this stage of the search. Where donors are trusted, they are asked
@@ -249,9 +286,9 @@ func (d *Donor) anchorsInSearch(hash manifest.Hash, holders []wire.Source) []anc
 
 // makeWayOn deletes those of some slices that an anchor proves, while room is lacking. It returns an error if the anchor
 // stops answering.
-func (d *Donor) makeWayOn(ctx context.Context, a anchor, samples []audit.Sample) error {
+func (d *Donor) makeWayOn(ctx context.Context, a anchor, samples []audit.Sample, patience time.Duration) error {
 	for heard := time.Now(); d.lackingBytes() > 0; {
-		err := d.askAnchor(ctx, a, samples, witnessTimeout, func(hash manifest.Hash, proof audit.Testimony) bool {
+		err := d.askAnchor(ctx, a, samples, patience, func(hash manifest.Hash, proof audit.Testimony) bool {
 			if d.lackingBytes() > 0 && d.mayMakeWay(hash) && d.remove(hash, grounds{proofs: []audit.Testimony{proof}}) {
 				d.way.pause = 0
 			}
@@ -265,7 +302,7 @@ func (d *Donor) makeWayOn(ctx context.Context, a anchor, samples []audit.Sample)
 			samples = samples[answered:]
 			heard = time.Now()
 		}
-		if time.Since(heard) > witnessTimeout || !ctxtime.Sleep(ctx, excusePause) {
+		if time.Since(heard) > patience || !ctxtime.Sleep(ctx, excusePause) {
 			return err
 		}
 	}
