@@ -53,6 +53,8 @@ type Peer struct {
 	// pace measures how many tasks a second the peer finishes.
 	pace     meter
 	failedAt time.Time
+	// evictionFailedAt is kept apart from failedAt, because an eviction mostly fails for want of a witness.
+	evictionFailedAt time.Time
 	// owingSince is when the peer was first given a task since it last finished one. It is zero if it has been given none.
 	owingSince time.Time
 }

@@ -56,9 +56,11 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 	for s := range m.each(news.Failed) {
 		if t := p.Task(s); t != nil {
 			x.end(t)
-			p.failedAt = now
 			if t.Evict {
+				p.evictionFailedAt = now
 				p.pool.evictionFailedAt = now
+			} else {
+				p.failedAt = now
 			}
 			if t.FromWeb {
 				t.Origin().failures++

@@ -87,8 +87,11 @@ func (p *Peer) Task(s *Slice) *Task {
 	return nil
 }
 
-// FailedAt returns when p last failed at a task.
+// FailedAt returns when p last failed to fetch a slice.
 func (p *Peer) FailedAt() time.Time { return p.failedAt }
+
+// EvictionFailedAt returns when p last refused an eviction.
+func (p *Peer) EvictionFailedAt() time.Time { return p.evictionFailedAt }
 
 // OwingFor returns for how long p has been given tasks without finishing any.
 func (p *Peer) OwingFor(now time.Time) time.Duration {

@@ -62,6 +62,9 @@ func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 	return r.mayRelay && anyWay()
 }
 
+// mayEvict reports whether t can be ordered to delete a copy now.
+func (t *taker) mayEvict(class wire.Class) bool { return t.slots[lane(class)] > 0 && !t.evictionRests }
+
 // worthClearing reports whether p could take s once it had deleted enough.
 func (r *round) worthClearing(p *index.Peer, s *index.Slice) bool {
 	return p.DiskBytes >= s.Bytes() && mayHold(r.pool, p, s)
@@ -107,7 +110,7 @@ func (r *round) evictAnySurplus(class wire.Class, suits func(*taker) bool) bool 
 	for _, how := range ways {
 		for i := range r.takers.all {
 			t := &r.takers.all[(start+i)%len(r.takers.all)]
-			worthSearching := !t.searched[how] && t.slots[lane(class)] > 0 && suits(t)
+			worthSearching := !t.searched[how] && t.mayEvict(class) && suits(t)
 			if !worthSearching {
 				continue
 			}
@@ -197,7 +200,7 @@ func (r *round) evict(victim, s *index.Slice, class wire.Class) bool {
 	onlyDialable := r.pool.Copies(s)+r.pool.Incoming(s) >= r.Policy.Headroom && r.takers.anyDialable && !r.hasDialable(s)
 	for _, p := range victim.Donors() {
 		t := r.surplus.takers[p]
-		available := t != nil && t.slots[lane(class)] > 0 && p.Task(victim) == nil
+		available := t != nil && t.mayEvict(class) && p.Task(victim) == nil
 		switch {
 		case !available || !r.worthClearing(p, s):
 		case dialable(p) && r.pool.Dialable(victim) == 1:

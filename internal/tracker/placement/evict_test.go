@@ -175,3 +175,18 @@ func TestSurplusInOneNetworkMakesRoomBesideTwoTinyOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestADonorThatFailsAnEvictionStillTakesRepairs(t *testing.T) {
+	w := newWorld(t, 1)
+	holders := w.donors(3, 10, dialable)
+	m := w.publish(5)
+	w.settle()
+	p := w.donors(1, 10, dialable)[0]
+	w.tell(p, wire.News{Model: m.Name, Held: []uint32{0}})
+	w.Begin(index.Task{Donor: p, Slice: w.Slice(m.Ref(0)), Class: wire.ClassRepair, Evict: true}, w.now)
+	w.Leave(holders[0])
+	w.tell(p, wire.News{Model: m.Name, Failed: []uint32{0}})
+	if orders := w.plan(); len(orders) != m.Slices-1 {
+		t.Errorf("with its witness dead, it was given %d repairs", len(orders))
+	}
+}

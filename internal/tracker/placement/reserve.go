@@ -36,7 +36,7 @@ func (r *round) restoreReserves() {
 		if wanted <= 0 {
 			return
 		}
-		if r.shed(spent[i]) {
+		if !spent[i].evictionRests && r.shed(spent[i]) {
 			wanted--
 		}
 	}

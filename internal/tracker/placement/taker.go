@@ -62,6 +62,8 @@ type taker struct {
 	slots     [lanes]int
 	// reserved means that the donor's room is kept for needier slices than those that are being served.
 	reserved bool
+	// evictionRests means that the donor has just failed an eviction. It may still fetch.
+	evictionRests bool
 	// searched records, for each restriction, that this round has found nothing that the donor may evict.
 	searched [restrictions]bool
 }
@@ -99,6 +101,8 @@ func (r *round) enlist(heeds func(*index.Peer) bool) {
 			continue
 		}
 		t := taker{Peer: p, roomBytes: p.FreeBytes, slots: r.Policy.slots(p.Pace(r.now))}
+		t.evictionRests = r.now.Sub(p.EvictionFailedAt()) < restAfterFailure
+		r.waiting = r.waiting || t.evictionRests
 		t.slots[originLane] += r.firstCopySlots(p)
 		late := false
 		for _, task := range p.Tasks() {
