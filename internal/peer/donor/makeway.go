@@ -34,6 +34,8 @@ const (
 	// firstPatience is how long an anchor may take before the search turns to the others. A repair needs room just when
 	// donors have died, and the trackers go on naming those for some seconds.
 	firstPatience = time.Second
+	// minSearchBytes is the least that anchors are asked about at once. Reading that much costs less than another connection.
+	minSearchBytes = 1 << 20
 	// excusePause is how long a witness is left alone after it has said that it is asked too often.
 	excusePause = time.Second / 2
 )
@@ -142,7 +144,7 @@ func (d *Donor) makeWay(ctx context.Context) {
 			}
 			continue
 		}
-		d.makeWayFrom(ctx, d.nextCandidates(lackingBytes, least))
+		d.makeWayFrom(ctx, d.nextCandidates(max(lackingBytes, minSearchBytes), least))
 	}
 }
 

@@ -271,3 +271,19 @@ func TestASecondTrackerLeavesARetiredModelAloneWhileABusyDonorHasRoom(t *testing
 		t.Errorf("the retired model lost %d copies", claims(full))
 	}
 }
+
+func TestRepairsDoNotQueueForAFewSurplusCopiesBesideARetiredModel(t *testing.T) {
+	w := newWorld(t, 1)
+	holders := w.donors(3, 50, wire.ReachDialable)
+	m := w.publish(50)
+	w.settle()
+	for _, p := range w.donors(2, 1, wire.ReachDialable) {
+		w.tell(p, wire.News{Model: m.Name, Held: []uint32{0}})
+	}
+	w.fullOfRetired(3, 100)
+	w.Leave(holders[0])
+	w.Begin(index.Task{Donor: holders[1], Slice: w.Slice(m.Ref(0)), Class: wire.ClassRepair, Evict: true}, w.now)
+	if !slices.ContainsFunc(w.plan(), func(o placement.Order) bool { return !o.Evict }) {
+		t.Error("49 repairs wait for the eviction of one copy")
+	}
+}

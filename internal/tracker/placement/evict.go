@@ -15,6 +15,8 @@ type surplus struct {
 	maxCopies int
 	// maxFiles is like maxCopies, but includes the copies that do not count because their network has enough.
 	maxFiles int
+	// bytes is the size of all the copies beyond those promised.
+	bytes int64
 	// listed means that the lists of slices with spare copies, and of the donors that could delete one, have been
 	// filled in.
 	listed bool

@@ -23,6 +23,7 @@ func (r *round) survey() {
 			s := &m.Slices[i]
 			if r.lostCopy(s) {
 				s.AbandonExtras()
+				r.unorderedBytes += int64(max(r.floor-r.pool.Copies(s)-r.pool.Incoming(s), 0)) * s.Bytes()
 			}
 			if r.pool.Copies(s) < r.floor && r.foreign.waitedTooLong(r.pool, s, r.now) {
 				s.DistrustForeign()
@@ -57,6 +58,7 @@ func (r *round) measureSurplus() {
 func (r *round) noteSurplus(s *index.Slice) {
 	r.surplus.maxCopies = max(r.surplus.maxCopies, r.pool.Copies(s))
 	r.surplus.maxFiles = max(r.surplus.maxFiles, r.pool.Files(s))
+	r.surplus.bytes += int64(max(r.pool.Files(s)-r.floor, 0)) * s.Bytes()
 }
 
 // priority reports whether s needs another copy, and how urgently. Priority 0 is the most urgent.

@@ -106,6 +106,8 @@ type round struct {
 	tight  bool
 	window window
 	launch launch
+	// unorderedBytes is the size of the lost copies that are not yet on order.
+	unorderedBytes int64
 	// promised counts the evictions under way whose disk space has not yet been set aside for some slice's new
 	// copy.
 	promised int
@@ -316,7 +318,9 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	defer func() { r.sparesRetired = false }()
 	taker, full := r.choose(s, task.Class, level)
 	makingRoom := taker == nil && full && r.sparesRetired && r.makeRoom(s, task.Class, level)
-	if taker == nil && full && r.sparesRetired && !makingRoom && r.pool.Clearing() == 0 {
+	// A repair waits for further evictions only if there are enough surplus copies to make room for all repairs.
+	awaitsEvictions := r.pool.Clearing() > 0 && (!r.lostCopy(s) || r.unorderedBytes <= r.surplus.bytes)
+	if taker == nil && full && r.sparesRetired && !makingRoom && !awaitsEvictions {
 		r.sparesRetired = false
 		taker, full = r.choose(s, task.Class, level)
 	}
@@ -343,6 +347,9 @@ func (r *round) place(s *index.Slice, level int) outcome {
 		return deferred
 	}
 	task.Donor = taker.Peer
+	if r.lostCopy(s) {
+		r.unorderedBytes -= s.Bytes()
+	}
 	if task.FromSeed {
 		r.launch.owed[task.Donor]++
 	}
