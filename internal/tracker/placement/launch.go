@@ -46,6 +46,9 @@ func (r *round) noteNew(s *index.Slice) {
 // yields reports whether a copy of s is a new slice's, and must leave the links to chats on its model or to that model's first copies.
 func (r *round) yields(s *index.Slice) bool {
 	isNew := r.pool.PeakCopies(s) < r.floor && r.x.Seeded(s)
+	if s.Staged() && r.stagedYields {
+		return true
+	}
 	return isNew && (s.InUse(r.now) || r.launch.unsent[s.Ref().Model])
 }
 

@@ -18,6 +18,7 @@ func (r *round) survey() {
 		r.needs[i] = r.needs[i][:0]
 	}
 	var diskBytes, floorBytes int64
+	r.surveyReleased()
 	for _, m := range r.x.Models() {
 		for i := range m.Slices {
 			s := &m.Slices[i]
@@ -67,6 +68,7 @@ func (r *round) priority(s *index.Slice) (priority int, wanted bool) {
 	level := r.Policy.level(s, copies)
 	lacksDialable := func() bool { return r.takers.anyDialable && !r.hasDialable(s) }
 	switch {
+	case s.Staged() && r.stagedWaits:
 	case r.lostCopy(s):
 		// While s is being repaired, extra copies would compete with the repair for its holders' uplinks.
 		wanted = level < r.floor

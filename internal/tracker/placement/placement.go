@@ -133,6 +133,10 @@ type round struct {
 	cramped bool
 	// backlog means that some repairs are waiting for a donor to be free.
 	backlog bool
+	// stagedWaits means that some model is staged, and gets no copies in this round.
+	stagedWaits bool
+	// stagedYields means that some model is staged, and that its copies must leave the links to the released ones.
+	stagedYields bool
 }
 
 // Plan returns the donors' next orders, and records them in x. Call it a few times a second, and only
@@ -336,7 +340,8 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	if taker == nil && !firstCopy {
 		r.roomless = min(r.roomless, level)
 	}
-	if taker == nil && !makingRoom && !r.makeRoom(s, task.Class, level) {
+	hasRoom := taker != nil || makingRoom || r.makeRoom(s, task.Class, level) || r.evictStaged(s, task.Class, level)
+	if !hasRoom {
 		return missed
 	}
 	if task.FromSeed {

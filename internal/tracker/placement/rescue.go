@@ -95,10 +95,10 @@ func (r *round) placeAll(queue []*index.Slice) {
 // onlyOnWeb reports whether s must come from a web server. An order for such a slice may only be waiting for a server that is down.
 func onlyOnWeb(s *index.Slice) bool { return s.OnWeb() && s.Volunteers(1) == 0 }
 
-// short lists the slices that lack a promised copy, and that a seed or a volunteer could send.
+// short lists the released slices that lack a promised copy, and that a seed or a volunteer could send.
 func (r *round) short() (short []*index.Slice) {
 	for _, m := range r.x.Models() {
-		for i := range m.Slices {
+		for i := 0; i < len(m.Slices) && !m.Staged; i++ {
 			if s := &m.Slices[i]; r.pool.Copies(s) < r.floor && (s.Volunteers(1) > 0 || r.x.Seeded(s)) {
 				short = append(short, s)
 			}

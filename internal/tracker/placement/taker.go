@@ -64,6 +64,8 @@ type taker struct {
 	reserved bool
 	// evictionRests means that the donor has just failed an eviction. It may still fetch.
 	evictionRests bool
+	// lacksStaged means that this round has found no staged copy that the donor may evict.
+	lacksStaged bool
 	// searched records, for each restriction, that this round has found nothing that the donor may evict.
 	searched [restrictions]bool
 }
@@ -185,9 +187,9 @@ func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *tak
 	return r.chooseRoom(s, class, level, false)
 }
 
-// lostCopy reports whether s once had its promised copies and now has fewer.
+// lostCopy reports whether s is released, once had its promised copies, and now has fewer.
 func (r *round) lostCopy(s *index.Slice) bool {
-	return r.pool.Copies(s) < r.floor && r.pool.PeakCopies(s) >= r.floor
+	return r.pool.Copies(s) < r.floor && r.pool.PeakCopies(s) >= r.floor && !s.Staged()
 }
 
 // chooseRoom returns a donor with space for s. A new model's first copies use the space kept for repairs only as a
@@ -311,8 +313,11 @@ func mayHold(pool *index.Pool, p *index.Peer, s *index.Slice) bool {
 	return lacks(p, s) && (pool.Networks() < index.SpreadNetworks || inNetwork(pool, s, p) < index.PerNetwork)
 }
 
-// lacks reports whether p neither has s nor has an order for it.
-func lacks(p *index.Peer, s *index.Slice) bool { return !p.Holds(s) && p.Task(s) == nil }
+// lacks reports whether p knows of s, and neither has it nor has an order for it.
+func lacks(p *index.Peer, s *index.Slice) bool {
+	knows := p.TakesStaged || !s.Staged()
+	return knows && !p.Holds(s) && p.Task(s) == nil
+}
 
 // inNetwork counts the pool's copies of s, made and on their way, in p's network.
 func inNetwork(pool *index.Pool, s *index.Slice, p *index.Peer) (n int) {

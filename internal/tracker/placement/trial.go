@@ -129,6 +129,8 @@ func (r *round) trialSource(s *index.Slice, underWay int) (source int, ok bool) 
 	// A new donor's test order must not slow down a repair by fetching from the same holders.
 	beingRepaired := underWay > 0 && r.lostCopy(s)
 	switch {
+	case s.Staged() && r.rescuing:
+		return 0, false
 	case volunteers == 0 && r.x.OnSeed(s):
 		return atSeeds, true
 	case volunteers == 0:
@@ -172,7 +174,7 @@ func (r *round) tryOn(p *index.Peer, list *[]*index.Slice) bool {
 		r.window.take(r.x.Uncounted(), s, task.FromWeb)
 	}
 	maySpreadAtOnce := r.x.Copies(s) < wire.Floor && s.Volunteers(1) > 0 && !s.InUse(r.now)
-	if maySpreadAtOnce || r.lostCopy(s) || r.rescuing {
+	if urgent := maySpreadAtOnce && !s.Staged(); urgent || r.lostCopy(s) || r.rescuing {
 		task.Class = wire.ClassRepair
 	}
 	r.x.Begin(task, r.now)

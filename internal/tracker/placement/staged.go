@@ -1,0 +1,59 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// Nobody depends on a staged model yet, so it yields to the released ones. Its copies are extras on the links while a released slice
+// is short of copies, get no order while one waits for an order, and give up their room to a released slice that has no other.
+
+// surveyReleased finds out how far the staged models must yield in this round. It counts only the released slices that a donor
+// could fetch from a peer, so that one which is lost holds nothing up.
+func (r *round) surveyReleased() {
+	if !slices.ContainsFunc(r.x.Models(), func(m *index.Model) bool { return m.Staged }) {
+		return
+	}
+	for _, m := range r.x.Models() {
+		for i := 0; i < len(m.Slices) && !m.Staged && !r.stagedWaits; i++ {
+			s := &m.Slices[i]
+			missing := min(r.floor, r.takers.pooled) - r.pool.Copies(s)
+			if missing > 0 && (s.Volunteers(1) > 0 || r.x.OnSeed(s)) {
+				r.stagedYields = true
+				r.stagedWaits = missing > r.pool.Incoming(s)
+			}
+		}
+	}
+}
+
+// evictStaged has a donor that could hold s delete a staged copy that an origin can replace, and reports whether one will.
+// The order names no witnesses, since the donor gets the origin's proof by itself.
+func (r *round) evictStaged(s *index.Slice, class wire.Class, level int) bool {
+	if s.Staged() || level >= r.floor || !r.stagedWaits {
+		return false
+	}
+	if r.promised > 0 {
+		r.promised--
+		return true
+	}
+	for _, i := range r.rng.Perm(len(r.takers.all)) {
+		t := &r.takers.all[i]
+		if t.lacksStaged || !t.mayEvict(class) || !r.worthClearing(t.Peer, s) {
+			continue
+		}
+		var spares []*index.Slice
+		for held := range t.Holdings() {
+			if held.OnlyStaged() && r.x.Seeded(held) && t.Task(held) == nil {
+				spares = append(spares, held)
+			}
+		}
+		t.lacksStaged = len(spares) == 0
+		if !t.lacksStaged {
+			r.order(t, Order{Task: index.Task{Donor: t.Peer, Slice: spares[r.rng.IntN(len(spares))], Class: class, Evict: true}})
+			return true
+		}
+	}
+	return false
+}

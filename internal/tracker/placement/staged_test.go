@@ -1,0 +1,61 @@
+package placement_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestAStagedModelYieldsRoomAndUplinkToRepair(t *testing.T) {
+	for _, keepsSurplus := range []bool{false, true} {
+		w := newWorld(t, 1)
+		w.planner.Policy.KeepsSurplus = keepsSurplus
+		donors := w.donors(5, 60, wire.ReachDialable)
+		for _, p := range donors {
+			p.TakesStaged = true
+		}
+		unaware := w.donor(10, wire.ReachDialable, 1)
+		w.publish(50)
+		w.publish(50)
+		w.Models()[1].Staged = true
+		run := func() {
+			for range 300 {
+				repairing := w.status(0).MinCopies < wire.Floor
+				for _, o := range w.plan() {
+					switch ref := o.Slice.Ref(); {
+					case o.Slice.Staged() && o.Evict:
+						w.tell(o.Donor, wire.News{Model: ref.Model, Dropped: []uint32{ref.Index}})
+					case o.Slice.Staged() && o.Donor == unaware:
+						t.Fatal("a staged copy was ordered of a donor that does not know the model")
+					case o.Slice.Staged() && o.Class != wire.ClassExtra && repairing:
+						t.Fatal("a staged copy was ordered at the priority of a repair that was under way")
+					default:
+						w.obey([]placement.Order{o})
+					}
+				}
+				w.pass(time.Second)
+			}
+		}
+		for _, o := range w.plan() {
+			if o.Slice.Staged() {
+				t.Fatal("a staged copy was ordered while released slices had none")
+			}
+			w.obey([]placement.Order{o})
+		}
+		run()
+		if w.status(1).MinCopies < 2 {
+			t.Fatalf("the staged model has %v copies", w.status(1).ByCopies)
+		}
+		w.Leave(donors[0])
+		w.Leave(donors[1])
+		run()
+		if released := w.status(0); released.MinCopies < wire.Floor {
+			t.Errorf("with KeepsSurplus %v, the released model has %v copies", keepsSurplus, released.ByCopies)
+		}
+		if orders := w.plan(); len(orders) > 0 {
+			t.Errorf("%d copies are still being made and deleted", len(orders))
+		}
+	}
+}
