@@ -38,7 +38,7 @@ func (d *draw) enter(p *Peer, whole bool) {
 		return
 	}
 	p.drawn = d.pass
-	unreachable := !d.asker.Reach.Meets(p.Reach)
+	unreachable := !d.asker.families.Meets(p.families)
 	if unreachable && d.reachableOnly {
 		return
 	}

@@ -17,10 +17,11 @@ type Peer struct {
 	// drawn is the number of the last random draw of sources in which the peer was a candidate.
 	drawn uint64
 	// named counts the answers in which the peer has been suggested as a source.
-	named   int
-	suspect bool
-	quiet   bool
-	gone    bool
+	named    int
+	suspect  bool
+	quiet    bool
+	gone     bool
+	families wire.Families
 	wire.Vitals
 	wire.Peer
 
@@ -150,7 +151,7 @@ func (x *Index) Join(self wire.Peer, network netip.Prefix) *Peer {
 	if old := x.peers[self.ID]; old != nil {
 		x.Leave(old)
 	}
-	p := &Peer{Peer: self, Network: network, subnet: x.subnets.join(network)}
+	p := &Peer{Peer: self, families: self.Families(), Network: network, subnet: x.subnets.join(network)}
 	x.peers[p.ID] = p
 	if p.Role == wire.Donor {
 		x.donors = append(x.donors, p)
@@ -200,6 +201,7 @@ func (x *Index) Move(p *Peer, reach wire.Reach, addrs []string) {
 		p.Reach = reach
 		x.recount(p)
 	}
+	p.families = p.Families()
 }
 
 // SetProtocol records which version of the protocol p speaks. Until then it is taken to be the newest.
