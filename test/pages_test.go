@@ -73,7 +73,7 @@ func TestThePublicPage(t *testing.T) {
 	for range 3 {
 		s.volunteer().daemon("donate", "--disk", "10MB")
 	}
-	await("The swarm is healthy")
+	await("Every model has enough copies")
 
 	s.operator.run("invite", "--revoke", "public")
 	await("by invitation")

@@ -13,6 +13,7 @@ import (
 
 func newEnrolCommand(env *environment) *cobra.Command {
 	var remove, everyone bool
+	var from string
 	cmd := &cobra.Command{
 		Use:     "enrol [NAME]",
 		Aliases: []string{"enroll"},
@@ -34,8 +35,11 @@ kestrel invite --list.`,
 		Example: "  kestrel enrol alice\n  kestrel enrol --remove alice\n  kestrel enrol --everyone",
 		Args:    takes(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if everyone == (len(args) == 1) {
-				return errors.New("usage: kestrel enrol NAME, or kestrel enrol --everyone")
+			if needsName := !everyone && from == ""; needsName != (len(args) == 1) {
+				return errors.New("usage: kestrel enrol NAME, or kestrel enrol --everyone, or kestrel enrol --from FILE")
+			}
+			if from != "" {
+				return enrolFrom(cmd, env, from)
 			}
 			folder, err := env.openToSign(cmd.Context())
 			if err != nil {
@@ -65,6 +69,9 @@ kestrel invite --list.`,
 	}
 	cmd.Flags().BoolVar(&remove, "remove", false, "stop trusting this invite's donor; it stays in the swarm, but its copies no longer count")
 	cmd.Flags().BoolVar(&everyone, "everyone", false, "trust every donor, so that spare copies are deleted on any three donors' word; only for a swarm with no strangers")
+	cmd.Flags().StringVar(&from, "from", "", "enrol every name in this `file`, one to a line, and print each one's invite; - is standard input")
+	cmd.MarkFlagsMutuallyExclusive("from", "everyone")
+	cmd.MarkFlagsMutuallyExclusive("from", "remove")
 	env.declareJSON(cmd)
 	return cmd
 }
@@ -75,6 +82,11 @@ func announceEnrolment(ctx context.Context, env *environment, folder *publish.Fo
 	c, err := folder.Catalog()
 	if err != nil {
 		return err
+	}
+	// invitesOf9144a3cb is the most invites that a catalogue may have for that release to accept it.
+	const invitesOf9144a3cb = 1024
+	if len(c.Invites)+len(c.Revoked) > invitesOf9144a3cb {
+		env.note("The swarm has over %d invites, so nodes that run protocol 9 or older get no new catalogue until they upgrade.", invitesOf9144a3cb)
 	}
 	switch missing := wire.Floor - c.EnrolledInvites(); {
 	case !c.Enrols() && c.TrustsEveryone:

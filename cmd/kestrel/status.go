@@ -26,7 +26,8 @@ func newStatusCommand(env *environment) *cobra.Command {
 		Long: `Status asks a tracker how many copies donors hold of each model's rarest slice. With three copies, a model
 survives the loss of the seed and any two donors, and is ready for you to announce to the public. Until then,
 status says how long that will take, or how much more disk the swarm needs. It also counts the peers, and the
-versions of Kestrel that they run.
+versions of Kestrel that they run, and shows what they claim about waiting chats and upload. On the machine that
+has the signing key, it lists what each enrolled donor gives.
 
 If a swarm is run from this data folder, status shows that one, unless you name another with --join.`,
 		Example: "  kestrel status\n  kestrel status --join INVITE --json",
@@ -58,7 +59,11 @@ If a swarm is run from this data folder, status shows that one, unless you name 
 			if status.Models == nil {
 				status.Models = []wire.ModelStatus{}
 			}
-			return env.report(status, func(w io.Writer) { writeStatus(w, status) })
+			view := statusView{status, askGifts(ctx, env, invite.Root, status)}
+			return env.report(view, func(w io.Writer) {
+				writeStatus(w, status)
+				writeGifts(w, view.Named)
+			})
 		},
 	}
 	env.declareJSON(cmd)
@@ -111,6 +116,7 @@ func writeStatus(w io.Writer, s *wire.Status) {
 		fmt.Fprintf(w, "%ss\t%s\t%d\n", c.Role, reachInWords(c.Reach), c.Count)
 	}
 	writeVersions(w, s.Versions)
+	writeClaims(w, s.Claims)
 	fmt.Fprintf(w, "\nDonors give %s, of which %s is free.\n", units.Bytes(s.DiskBytes), units.Bytes(s.FreeBytes))
 	if lack := s.Lack; lack.Bytes > 0 {
 		fmt.Fprintf(w, "For %d copies of everything, the swarm needs at least %s more: %s with %s each would be enough.\n",

@@ -75,6 +75,7 @@ func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 		SeedOnly: p.cfg.SeedOnly, NoRelay: p.cfg.NoRelay, Private: p.cfg.Private,
 	})
 	p.trackerClient.SetLoad(p.exchange.Load)
+	p.trackerClient.SetActivity(p.exchange.Activity)
 	p.run("tracker client", p.trackerClient.Run)
 	if p.role != wire.Seed {
 		p.run("stand-in client", p.trackers.Run)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker"
@@ -17,7 +18,8 @@ const trackerDiskPatience = 5 * time.Second
 // Tracker is a node that tells peers who holds which slices, and tells donors which slices to keep.
 type Tracker struct {
 	*Node
-	tracker *tracker.Tracker
+	tracker     *tracker.Tracker
+	inviteNames atomic.Pointer[inviteNames]
 
 	// mu orders the changes of the pause.
 	mu sync.Mutex

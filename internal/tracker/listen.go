@@ -107,6 +107,9 @@ func (s *session) handle(m wire.Message, now time.Time, lockAndHandle func(*sess
 		return t.answerPeers(s, m)
 	case *wire.GetStatus:
 		status := t.Status()
+		if s.conn.Remote() == wire.PeerID(t.cfg.Metadata.Catalog().Key) {
+			status.Gifts = t.Gifts()
+		}
 		s.out.add(&status)
 		return nil
 	case *wire.Hello:

@@ -35,6 +35,7 @@ func (t *Tracker) status() wire.Status {
 		Networks:       t.index.Counted().Networks(),
 		Orders:         t.index.Tasks(),
 		Versions:       t.versions(),
+		Claims:         t.claims(),
 		Enrols:         t.index.Enrols(),
 		KeepsSurplus:   t.planner.Policy.KeepsSurplus,
 		Enrolled:       t.cfg.Metadata.Catalog().EnrolledInvites(),
@@ -154,17 +155,4 @@ func (t *Tracker) Copies(model manifest.ModelID) (copies []uint8) {
 		}
 	}
 	return copies
-}
-
-// SeedBytesPerS returns how fast the operator's seeds say that they are sending.
-func (t *Tracker) SeedBytesPerS() (total int64) {
-	named := t.cfg.Metadata.Catalog().Seeds
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for p := range t.index.Peers() {
-		if p.Role == wire.Seed && slices.Contains(named, p.ID) {
-			total += int64(float64(min(p.UpBytesPerS, maxBelievedBytes)) * p.Load)
-		}
-	}
-	return total
 }

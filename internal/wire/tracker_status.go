@@ -71,6 +71,11 @@ type Status struct {
 
 	// Versions lists the tracker's own release first, and then its peers' releases, the commonest first.
 	Versions []VersionCount `json:"versions"`
+
+	// Claims is what the peers say of their chats and their upload.
+	Claims Claims `json:"claims"`
+	// Gifts lists the enrolled donors. A tracker sends it only to the holder of the signing key.
+	Gifts []Gift `json:"-"`
 }
 
 // Lack is the least disk space that donors must add for every slice to have its promised three copies. It is
@@ -216,6 +221,8 @@ func (m *Status) fields(c *codec) {
 		c.modelStatus(&staged.ModelStatus)
 		c.fixed(staged.Manifest[:])
 	})
+	c.claims(&m.Claims)
+	list(c, &m.Gifts, MaxGifts, (*codec).gift)
 }
 
 func (c *codec) modelStatus(m *ModelStatus) {

@@ -33,6 +33,7 @@ func (s scrape) node(n node.Member) {
 	switch n := n.(type) {
 	case *node.Tracker:
 		s.swarm(n.Tracker())
+		s.gifts(n.Gifts())
 	case *node.Seed:
 		s.peer(n.Peer)
 		s.add("damaged_slices", "Slices whose files on the seed have changed or are missing.", float64(n.Origin().Damaged()))
@@ -123,6 +124,7 @@ func (s scrape) swarm(t *tracker.Tracker) {
 	s.add("swarm_free_bytes", "Disk given by donors and not yet used.", float64(status.FreeBytes))
 	s.add("swarm_orders", "Copies of slices that donors have been told to fetch, and have not finished.", float64(status.Orders))
 	s.add("swarm_seed_bytes_per_second", "The upload rate that the seeds report.", float64(t.SeedBytesPerS()))
+	s.claims(status.Claims)
 	if !status.Ready {
 		return // The tracker's counts of copies are too low until donors have reported, and would set off false alerts.
 	}

@@ -211,7 +211,7 @@ func summarise(c catalog.Catalog, library *metadata.Store, status wire.Status) s
 		s.Health = "Some models have too few copies"
 	default:
 		s.Healthy = true
-		s.Health = "The swarm is healthy"
+		s.Health = "Every model has enough copies"
 	}
 	return s
 }

@@ -22,7 +22,7 @@ const (
 
 // Tracker returns the page of a tracker, whose load it records until ctx ends. It also shows the problems of the tracker,
 // and of any nodes that run beside it.
-// The page has only counts: no volunteer's address or id reaches this package.
+// The page has only counts and the names of enrolled invites: no volunteer's address or id reaches this package.
 func Tracker(ctx context.Context, n *node.Tracker, beside ...node.Member) http.Handler {
 	t := &trackerPage{node: n, members: append([]node.Member{n}, beside...)}
 	go t.load.record(ctx, n.Tracker().SeedBytesPerS, n.Host().RelayedBytes)
@@ -42,7 +42,8 @@ func (t *trackerPage) state(*http.Request) (any, error) {
 		LoadIntervalS float64        `json:"load_interval_s"`
 		Problems      []string       `json:"problems"`
 		Unseeded      map[string]int `json:"unseeded"`
-	}{t.node.Tracker().Status(), t.load.all(), loadInterval.Seconds(), monitor.Problems(t.members...), t.node.Tracker().Unseeded()}, nil
+		Gifts         []node.Gift    `json:"enrolled_donors"`
+	}{t.node.Tracker().Status(), t.load.all(), loadInterval.Seconds(), monitor.Problems(t.members...), t.node.Tracker().Unseeded(), t.node.Gifts()}, nil
 }
 
 func (t *trackerPage) grid(r *http.Request) (any, error) {

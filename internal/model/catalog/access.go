@@ -12,8 +12,9 @@ import (
 const (
 	// MaxBans limits the number of banned peers, and separately the number of banned networks.
 	MaxBans = 1024
-	// MaxInvites limits the number of named invites, including those that have been revoked.
-	MaxInvites = 1024
+	// MaxInvites limits the number of named invites, including those that have been revoked. With all of
+	// them enrolled, a catalogue still has room for its profiles and its bans.
+	MaxInvites = 3200
 
 	// widestBanIPv4 and widestBanIPv6 are the shortest prefixes that can be banned. No single
 	// attacker has a larger network, and a mistyped prefix could otherwise ban most of the internet.
@@ -80,13 +81,19 @@ func (a Access) Trusts(ticket Key) bool { return a.Evicts() && a.MayWitness(tick
 func (a Access) MayWitness(ticket Key) bool { return !a.Enrols() || a.IsEnrolled(ticket) }
 
 // EnrolledInvites returns how many enrolled invites have not been revoked.
-func (a Access) EnrolledInvites() (n int) {
-	for _, ticket := range a.Enrolled {
-		if a.Honours(ticket) {
-			n++
-		}
+func (a Access) EnrolledInvites() int { return len(a.ValidEnrolled()) }
+
+// ValidEnrolled returns the enrolled invites that have not been revoked. It does not call Honours, which searches a list for each.
+func (a Access) ValidEnrolled() []Key {
+	exceptions := a.Revoked
+	if a.Closed {
+		exceptions = a.Invites
 	}
-	return n
+	isException := make(map[Key]bool, len(exceptions))
+	for _, ticket := range exceptions {
+		isException[ticket] = true
+	}
+	return slices.DeleteFunc(slices.Clone(a.Enrolled), func(ticket Key) bool { return isException[ticket] != a.Closed })
 }
 
 // Denies returns the reason why a peer may not be in the swarm, or wire.Admitted if there is none.

@@ -142,21 +142,6 @@ func (f *Folder) LinkInvite(closeIfFirst bool) (invite catalog.Invite, closed bo
 	return invite, closed, err
 }
 
-// Enrol returns the invite with a name, as NamedInvite does, and marks the one donor that uses it
-// as trusted by the operator.
-func (f *Folder) Enrol(name string) (catalog.Invite, error) {
-	if name == PublicInvite || isRenewed(name) {
-		return catalog.Invite{}, fmt.Errorf("many machines use the %s invite, so it cannot be enrolled; give each donor an invite with a name of its own", name)
-	}
-	return f.updateInvite(name, func(d *draft, key catalog.Key) error {
-		d.Enrolled = union(d.Enrolled, key)
-		d.TrustsEveryone = false
-		d.precautions.Enrolled = union(d.precautions.Enrolled, key)
-		d.precautions.Distrusts = true
-		return nil
-	})
-}
-
 // updateInvite lists the invite with a name, makes one more edit in the same catalogue, and returns the invite.
 func (f *Folder) updateInvite(name string, edit func(*draft, catalog.Key) error) (invite catalog.Invite, _ error) {
 	err := f.update(func(d *draft) (err error) {
@@ -358,6 +343,9 @@ func (d *draft) findInvite(text string) (catalog.Key, error) {
 }
 
 func (d *draft) inviteWithKey(text string) (catalog.Key, bool) {
+	if len(text) != len(catalog.Key{}.String()) {
+		return catalog.Key{}, false
+	}
 	for _, key := range slices.Concat(d.Invites, d.Revoked) {
 		if key.String() == text {
 			return key, true
@@ -416,11 +404,19 @@ func (f *Folder) tickets() iter.Seq2[string, catalog.Key] {
 	}
 }
 
+// inviteName allows only lower case, because the name becomes a file name, and some file systems ignore case.
+var inviteName = regexp.MustCompile(`^[a-z0-9][a-z0-9._-]{0,63}$`)
+
+func checkInviteName(name string) error {
+	if !inviteName.MatchString(name) {
+		return fmt.Errorf("%.80q cannot name an invite: use up to 64 lower-case letters, digits and \"._-\"", name)
+	}
+	return nil
+}
+
 func (f *Folder) loadTicket(name string) (catalog.Signer, error) {
-	// Allow only lower case in an invite's name, because the name becomes a file name, and some
-	// file systems ignore case.
-	if ok, _ := regexp.MatchString(`^[a-z0-9][a-z0-9._-]{0,63}$`, name); !ok {
-		return catalog.Signer{}, fmt.Errorf("%.80q cannot name an invite: use up to 64 lower-case letters, digits and \"._-\"", name)
+	if err := checkInviteName(name); err != nil {
+		return catalog.Signer{}, err
 	}
 	return loadKey(f.ticketPath(name))
 }

@@ -80,6 +80,7 @@ type Client struct {
 
 	served      *store.Served
 	upload      *rate.Limiter
+	activity    activityMeter
 	voucherFile string
 	// unreported is the set that SetUnreported was last given.
 	unreported atomic.Pointer[map[manifest.Hash]bool]

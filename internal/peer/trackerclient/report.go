@@ -185,6 +185,7 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	if load != nil {
 		report.UpBytesPerS, report.Load = load()
 	}
+	report.Activity = c.activity.read(c.role, beat, now)
 	s.vitals = report.Vitals
 	return report
 }

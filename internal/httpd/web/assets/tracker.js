@@ -28,7 +28,7 @@ for (const figure of document.querySelectorAll(".chart")) figure.append($("#char
 poll(refresh, () => 2000);
 
 async function refresh() {
-  const { status, load, load_interval_s: intervalS, problems, unseeded } = await get("ui/state");
+  const { status, load, load_interval_s: intervalS, problems, unseeded, enrolled_donors: gifts } = await get("ui/state");
   for (const [name, slices] of Object.entries(status.ready ? unseeded : {})) {
     problems.push(`No seed offers ${count(slices, "slice")} of ${name}. Check that the seed is running, and has the model's files or can reach its web server.`);
   }
@@ -37,6 +37,8 @@ async function refresh() {
   else if (problems.length > 0) showLink(`${count(problems.length, "problem")} · catalogue version ${status.catalog_version}`, false);
   else showLink(`Catalogue version ${status.catalog_version}`, true);
   showTotals(status);
+  showClaims(status.claims);
+  showGifts(gifts);
   showPaths(status.peers);
   showChart($("#seed"), load.map((l) => l.seed_bytes_per_s), intervalS);
   showChart($("#relay"), load.map((l) => l.relay_bytes_per_s), intervalS);
@@ -75,6 +77,19 @@ function showTotals(status) {
   else showFigure("lack", "–", status.ready ? "donors give enough" : "not known yet");
   showFigure("risk", status.ready ? number(sum(status.models, "at_risk")) : "–", "with fewer than 3 copies");
   showFigure("orders", number(status.orders), status.at_rest ? "donors have nothing left to copy" : "onto donors' disks");
+}
+
+function showClaims(claims) {
+  const seconds = (ms) => `${number(Math.round(ms / 1000))} s`;
+  const late = `late by ${seconds(claims.median_late_ms)} (median) and ${seconds(claims.p99_late_ms)} (p99), `;
+  showFigure("waiting", number(claims.waiting_chats), `${claims.waiting_chats > 0 ? late : ""}as chatters claim`);
+  showFigure("upload", `${bytes(claims.sent_bytes_per_s)}/s`, `of ${bytes(claims.up_bytes_per_s)}/s, as peers claim`);
+}
+
+function showGifts(gifts) {
+  const figures = (gift) => [gift.disk_bytes, gift.held_bytes, gift.sent_bytes].map((n) => bytes(n));
+  $("#enrolled").hidden = gifts.length === 0;
+  $("#enrolled tbody").replaceChildren(...gifts.map((gift) => row(gift.name, ...(gift.online ? figures(gift) : ["away", "–", "–"]))));
 }
 
 function showPaths(census) {

@@ -1,0 +1,104 @@
+package publish
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+)
+
+// Enrol returns the invite with a name, as NamedInvite does, and marks the one donor that uses it
+// as trusted by the operator.
+func (f *Folder) Enrol(name string) (catalog.Invite, error) {
+	invites, err := f.EnrolAll([]string{name})
+	if err != nil {
+		return catalog.Invite{}, err
+	}
+	return invites[0], nil
+}
+
+// EnrolAll is like Enrol for each name. It signs one catalogue, so either all are enrolled or none is.
+func (f *Folder) EnrolAll(names []string) (invites []catalog.Invite, _ error) {
+	// ticketWriters is how many tickets are saved at once, so that the disk can sync them together.
+	const ticketWriters = 32
+	err := f.update(func(d *draft) error {
+		for _, name := range names {
+			if err := checkDonorName(name); err != nil {
+				return err
+			}
+			ticket, err := d.admit(name)
+			if err != nil {
+				return err
+			}
+			invite := d.Invite()
+			invite.Ticket = ticket
+			invites = append(invites, invite)
+			d.Enrolled = union(d.Enrolled, ticket.Key())
+			d.precautions.Enrolled = union(d.precautions.Enrolled, ticket.Key())
+		}
+		d.TrustsEveryone = false
+		d.precautions.Distrusts = true
+		writes := d.before
+		d.before = []func() error{func() error {
+			var saving errgroup.Group
+			saving.SetLimit(ticketWriters)
+			for _, write := range writes {
+				saving.Go(write)
+			}
+			return saving.Wait()
+		}}
+		return nil
+	})
+	return invites, err
+}
+
+func checkDonorName(name string) error {
+	if name == PublicInvite || isRenewed(name) {
+		return fmt.Errorf("many machines use the %s invite, so it cannot be enrolled; give each donor an invite with a name of its own", name)
+	}
+	return checkInviteName(name)
+}
+
+// ReadDonorNames reads a text with one name on each line, in UTF-8 or UTF-16. It skips empty lines, and whatever follows a #.
+func ReadDonorNames(text io.Reader) (names []string, _ error) {
+	lines := bufio.NewScanner(transform.NewReader(text, unicode.BOMOverride(transform.Nop)))
+	lineOf := make(map[string]int)
+	for line := 1; lines.Scan(); line++ {
+		name, _, _ := strings.Cut(lines.Text(), "#")
+		name = strings.TrimSpace(name)
+		switch err := checkDonorName(name); {
+		case name == "":
+			continue
+		case err != nil:
+			return nil, fmt.Errorf("line %d: %w", line, err)
+		case lineOf[name] > 0:
+			return nil, fmt.Errorf("lines %d and %d both name %s, but each donor needs an invite of its own", lineOf[name], line, name)
+		case len(names) == catalog.MaxInvites:
+			return nil, fmt.Errorf("it has more names than the %d invites that a swarm can have", catalog.MaxInvites)
+		}
+		lineOf[name] = line
+		names = append(names, name)
+	}
+	switch err := lines.Err(); {
+	case errors.Is(err, bufio.ErrTooLong), err == nil && len(names) == 0:
+		return nil, errors.New("it should have one donor's name on each line")
+	default:
+		return names, err
+	}
+}
+
+// InviteNames returns the name of each invite whose ticket is in the folder.
+func (f *Folder) InviteNames() map[catalog.Key]string {
+	names := make(map[catalog.Key]string)
+	for name, key := range f.tickets() {
+		names[key] = name
+	}
+	return names
+}
