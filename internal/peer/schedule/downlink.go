@@ -30,6 +30,8 @@ type downlink struct {
 	bytes float64
 	// rttS is the average round trip to the sources that are in use.
 	rttS float64
+	// senders counts the sources that owe chunks.
+	senders int
 	// heldS is the recent average of how long asks were queued at their sources.
 	heldS float64
 
@@ -63,6 +65,9 @@ func (l *downlink) capacity() float64 {
 	assumed := firstSources * l.typicalRate() * (1 - l.bytes/l.chunkBytes/firstChunks)
 	return l.measuredOr(max(l.peak, assumed))
 }
+
+// equalShare returns the rate that each source that owes chunks is sure to get of the downlink, since connections share it equally.
+func (l *downlink) equalShare() float64 { return l.capacity() / float64(max(l.senders, 1)) }
 
 // potential returns an optimistic estimate of the downlink's rate, by which a chat's lateness is reckoned. In a crowd a fast link
 // is never filled. If it were judged by what it gets, its chat would never seem late, and would go on getting little.

@@ -1,81 +1,170 @@
 package schedule
 
 import (
-	"cmp"
-	"slices"
+	"math"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// A chat cannot go on until the last chunk of a layer has come. By then a few sources still owe several chunks each,
-// and nobody can tell which of them will be held up. So once too little is asked for to fill the downlink, the
-// endgame asks a second source for the chunks that are expected last. The first answer cancels the other ask.
+// A chat cannot go on until the last chunk of a layer has come, and nobody can tell beforehand which source will be held up. So near
+// the end of a wait, the endgame gives the chunks that are expected last to other sources, for as long as that shortens the wait.
+// It cannot once they are expected no later than the downlink could bring them. A second copy would then only share the downlink
+// with the first.
 
-// straggler is an awaited chunk that only one source has been asked for.
-type straggler struct {
-	want  *want
-	chunk manifest.ChunkSet
-	from  *neighbour
-	// etaS is how much longer the source is expected to take to deliver the chunk.
-	etaS float64
+// backlog is the awaited chunks that one source owes, and that no other source has been asked for.
+type backlog struct {
+	*lane
+	// asks lists those chunks in the order in which the source will send them.
+	asks []ask
+	// throughBytes is how much the source must still send up to the last of them, and lastS is how soon it will have.
+	throughBytes, lastS float64
 }
 
-// endgame asks a second source for the awaited chunks that are expected last, as many of them as the downlink has idle time for.
+// takeover gives some chunks that one source owes to another.
+type takeover struct {
+	from, to *neighbour
+	want     *want
+	// underWay means that the first source has probably begun to send the chunks, so that its ask stands too.
+	underWay bool
+	chunks   manifest.ChunkSet
+}
+
+// endgame asks other sources for the awaited chunks that would hold the chat up.
 func (h *hedger) endgame() {
 	d := h.download
-	if d.wants.awaited == 0 || d.cpu.overloaded() {
+	if !d.plansByTime() {
 		return
 	}
-	room := h.endgameRoom()
-	if beginsWithinATick := room > -d.link.capacity()*d.TickS; beginsWithinATick {
+	if beginsWithinATick := d.downlinkS < d.EndgameS+d.TickS; beginsWithinATick {
 		d.nextPlan = min(d.nextPlan, d.now.plus(d.QuickTickS))
 	}
-	room = min(room, d.link.roomUnderCap(wire.ClassDemand))
-	if room <= 0 {
+	if d.downlinkS > d.EndgameS {
 		return
 	}
-	for _, s := range h.stragglers() {
-		if to, _ := h.soonest(s.want, s.chunk, s.etaS); to != nil && room > 0 {
-			d.ask(to, s.want, s.chunk)
-			room -= s.want.chunkBytes
+	for _, t := range h.takeovers(d.lanes()) {
+		if !t.underWay {
+			d.cancelAt(t.from, t.want, t.chunks)
 		}
+		d.ask(t.to, t.want, t.chunks)
 	}
 }
 
-// endgameRoom returns how many bytes the downlink could carry in the next EndgameS, beyond those that are asked for or awaited already.
-func (h *hedger) endgameRoom() float64 {
+// takeovers gives the chunk that is expected last to the source that could deliver it soonest, again and again, until that gains too little.
+func (h *hedger) takeovers(lanes []lane) (takeovers []takeover) {
 	d := h.download
-	room := d.link.capacity() * d.EndgameS
-	for _, n := range d.neighbours {
-		room -= n.pendingBytes
+	soonestEndS := d.drainS(lanes)
+	backlogs := make([]backlog, len(lanes))
+	for i := range lanes {
+		backlogs[i] = d.backlogOf(&lanes[i])
 	}
-	for _, w := range d.wants.order {
-		if w.awaited() {
-			room -= w.bytes(w.unasked())
+	for room := d.link.roomUnderCap(wire.ClassDemand); room > 0; {
+		from := latest(backlogs)
+		if from == nil || from.lastS < soonestEndS+d.TakeoverS {
+			break
 		}
+		w, chunk := from.last()
+		to := h.taker(backlogs, w, chunk, from.lastS-d.TakeoverS)
+		if to == nil {
+			from.asks = nil
+			continue
+		}
+		underWay := math.Round(from.throughBytes/w.chunkBytes) <= float64(d.batch(from.source))
+		takeovers = merge(takeovers, takeover{from.source, to.source, w, underWay, chunk})
+		from.dropLast()
+		from.dropCovered()
+		to.add(w.chunkBytes)
+		to.asks = nil // A source that takes chunks over gives none away in the same plan.
+		room -= w.chunkBytes
 	}
-	return room
+	return takeovers
 }
 
-// stragglers returns the awaited chunks that only one source has been asked for. The one that is expected last comes first.
-func (h *hedger) stragglers() (stragglers []straggler) {
-	d := h.download
-	for _, n := range d.neighbours {
-		etaS := d.silenceS(n) + max(0, n.owedSince.since(d.now))
-		for _, a := range n.asks {
-			for chunks := a.chunks; a.want.awaited() && !chunks.Empty(); {
-				chunk := takeChunks(chunks, 0, 1)
-				chunks = chunks.Minus(chunk)
-				etaS += a.want.chunkBytes / d.rate(n)
-				if a.want.askedTwice.Intersect(chunk).Empty() {
-					stragglers = append(stragglers, straggler{a.want, chunk, n, etaS})
-				}
-			}
+// drainS returns how soon the downlink could have brought all the awaited chunks.
+func (d *downloader) drainS(lanes []lane) float64 {
+	drainS := d.downlinkS
+	firstArrival := never
+	for _, l := range lanes {
+		drainS -= l.crossedBytes / d.link.capacity()
+		if l.source.pendingBytes > 0 {
+			firstArrival = min(firstArrival, l.source.owedSince)
 		}
 	}
-	slices.SortStableFunc(stragglers, func(a, b straggler) int { return cmp.Compare(b.etaS, a.etaS) })
-	return stragglers
+	return drainS + max(0, firstArrival.since(d.now))
+}
+
+// taker returns the source that is the cheapest to take a chunk over, or nil if none costs less than maxS. The cost is the time
+// until it could deliver, and the delay to the other chats that need its uplink.
+func (h *hedger) taker(backlogs []backlog, w *want, chunk manifest.ChunkSet, maxS float64) (best *backlog) {
+	for i := range backlogs {
+		b := &backlogs[i]
+		costS := b.nextS(w.chunkBytes) + h.BusyTakeoverS*b.source.load
+		if costS < maxS && len(b.source.asks) < maxQueue && !h.couldTakeOver(b.source, w, chunk).Empty() {
+			best = b
+			maxS = costS
+		}
+	}
+	return best
+}
+
+// backlogOf returns a source's backlog. One that was asked less than a round trip ago has none, since nothing new is known of it.
+func (d *downloader) backlogOf(l *lane) backlog {
+	b := backlog{lane: l, lastS: l.freeS}
+	for _, a := range l.source.asks {
+		if a.want.awaited() && l.source.owedSince <= d.now {
+			b.asks = append(b.asks, a)
+			b.throughBytes += a.want.bytes(a.chunks)
+		}
+	}
+	b.dropCovered()
+	return b
+}
+
+// latest returns the backlog that is expected to end last, or nil if all are empty.
+func latest(backlogs []backlog) (latest *backlog) {
+	for i := range backlogs {
+		if b := &backlogs[i]; len(b.asks) > 0 && (latest == nil || b.lastS > latest.lastS) {
+			latest = b
+		}
+	}
+	return latest
+}
+
+// last returns the last chunk of a backlog that is not empty. Sources send an ask's chunks from the lowest up.
+func (b *backlog) last() (*want, manifest.ChunkSet) {
+	a := b.asks[len(b.asks)-1]
+	return a.want, a.chunks.Minus(takeChunks(a.chunks, 0, a.chunks.Len()-1))
+}
+
+func (b *backlog) dropLast() {
+	w, chunk := b.last()
+	b.throughBytes -= w.chunkBytes
+	b.lastS -= w.chunkBytes / b.rate
+	a := &b.asks[len(b.asks)-1]
+	if a.chunks = a.chunks.Minus(chunk); a.chunks.Empty() {
+		b.asks = b.asks[:len(b.asks)-1]
+	}
+}
+
+// dropCovered drops chunks from the end of a backlog for as long as a second source has been asked for them.
+func (b *backlog) dropCovered() {
+	for len(b.asks) > 0 {
+		if w, chunk := b.last(); w.askedTwice.Intersect(chunk).Empty() {
+			return
+		}
+		b.dropLast()
+	}
+}
+
+// merge adds a takeover to a list, as part of a like one if there is any, so that the chunks can be sent in batches.
+func merge(takeovers []takeover, t takeover) []takeover {
+	for i, other := range takeovers {
+		if other.chunks = t.chunks; other == t {
+			takeovers[i].chunks = takeovers[i].chunks.Union(t.chunks)
+			return takeovers
+		}
+	}
+	return append(takeovers, t)
 }
 
 // penalizeOvertaken lowers the expected rate of silent sources that still owe chunks which have just arrived from another source.

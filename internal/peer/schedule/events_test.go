@@ -272,8 +272,9 @@ func TestTheLastChunksAreAskedOfTwoSourcesUntilOneAnswers(t *testing.T) {
 	l.Opened(ref, manifest.ChunkRange(0, loneChunks-3))
 	l.pass(10 * time.Millisecond)
 	l.Receive(idle, &wire.Have{Whole: []uint32{ref.Index}, UpBytesPerS: 200 * loneChunkBytes})
-	l.pass(60 * time.Millisecond)
-	l.pass(time.Millisecond)
+	for range 5 { // The first source's batch becomes overdue.
+		l.pass(61 * time.Millisecond)
+	}
 
 	w := l.download.wants.byRef[ref]
 	both := l.byID[other].owes(w).Intersect(l.byID[idle].owes(w))

@@ -110,6 +110,11 @@ func (d *downloader) penalizeSilence(n *neighbour, w *want) {
 	d.measureRate(n, w.chunkBytes/2) // Counting the silence as half a chunk lowers the measured rate, but not to zero.
 }
 
+// isStillSilent reports whether a source has lately lost an ask by its silence, and has delivered nothing since.
+func (d *downloader) isStillSilent(n *neighbour) bool {
+	return n.lostAskAt > n.deliveredAt && d.now.since(n.lostAskAt) < d.StalledS
+}
+
 // findTakeover returns the source that could soonest take over a late ask, or nil if none could deliver within byS.
 // It also returns the chunks to move, which are as many as let both sources finish at the same time, or all if the late one seems dead.
 func (h *hedger) findTakeover(o overdue, byS float64) (to *neighbour, chunks manifest.ChunkSet) {
@@ -134,8 +139,7 @@ func (h *hedger) soonest(w *want, chunks manifest.ChunkSet, byS float64) (best *
 	d := h.download
 	bestS = byS
 	for _, n := range d.neighbours {
-		stillSilent := n.lostAskAt > n.deliveredAt && d.now.since(n.lostAskAt) < d.StalledS
-		unavailable := stillSilent || len(n.asks) >= maxQueue || !d.slow.admits(n)
+		unavailable := d.isStillSilent(n) || len(n.asks) >= maxQueue || !d.slow.admits(n)
 		noBetter := unavailable || n.nextS >= bestS
 		if noBetter || h.couldTakeOver(n, w, chunks).Empty() {
 			continue

@@ -45,6 +45,7 @@ type source struct {
 
 	// measuredBytes divided by measuredS is the source's measured rate. Only time in which it owed chunks is counted.
 	measuredBytes, measuredS float64
+	pace                     pace
 	// moment measures the rate of the source's chunks over momentS.
 	moment rateMeter
 	// owedSince is the earliest time at which the source's next chunk could have arrived.
@@ -86,9 +87,8 @@ func (d *downloader) advertisedRate(uplink, load float64) float64 {
 	return min(max(uplink*(0.8-0.5*load), d.chunkBytes), d.link.capacity())
 }
 
-// rate returns how fast a source is expected to deliver. That is its measured rate while it is in use.
-// The longer it has been idle, the more its advertised rate counts instead.
-func (d *downloader) rate(n *neighbour) float64 {
+// promisedRate returns the rate to expect of a source that has not been measured.
+func (d *downloader) promisedRate(n *neighbour) float64 {
 	promised := d.advertisedRate(n.uplink, n.load)
 	if n.isOrigin() && n.uplink == 0 {
 		promised = d.link.capacity()
@@ -96,7 +96,13 @@ func (d *downloader) rate(n *neighbour) float64 {
 	if n.onLAN {
 		promised = max(n.uplink, d.UnmeasuredGain*d.link.rateToBeat())
 	}
-	promised /= float64(int(1) << (2 * n.penalties))
+	return promised / float64(int(1)<<(2*n.penalties))
+}
+
+// rate returns how fast a source is expected to deliver. That is its measured rate while it is in use.
+// The longer it has been idle, the more its promised rate counts instead.
+func (d *downloader) rate(n *neighbour) float64 {
+	promised := d.promisedRate(n)
 	if n.measuredS == 0 {
 		return promised
 	}
@@ -159,6 +165,7 @@ func (n *neighbour) ahead(class wire.Class) (bytes float64) {
 // measureRate updates a source's measured rate with bytes that took all the time since its last delivery.
 func (d *downloader) measureRate(n *neighbour, bytes float64) {
 	elapsedS := n.owingS(d.now)
+	d.measurePace(n, bytes, elapsedS)
 	keep := math.Exp(-elapsedS / d.RateSpanS)
 	n.measuredBytes = n.measuredBytes*keep + bytes
 	n.measuredS = n.measuredS*keep + elapsedS

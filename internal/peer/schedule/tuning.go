@@ -30,15 +30,33 @@ type Tuning struct {
 	FullShare float64
 	// RateSpanS is the time over which a source's delivery rate is averaged.
 	RateSpanS float64
-	// DealTrust is how many times its measured rate a source may be expected to send, on its own word, when a few chunks are dealt out.
+	// DealTrust is how many times its measured rate a source may be expected to send, on its own word, at the end of a wait.
 	DealTrust float64
+	// PromiseS is how many seconds of a source's measured pace its own word weighs as much as.
+	PromiseS float64
+	// DealS is how much of the downlink's time a reply's stop may take, beyond what is usually asked for at once, and still be dealt out.
+	DealS float64
+	// LeadChunks is how many chunks' time a source is allowed for getting to a new ask, at the end of a wait.
+	LeadChunks float64
+	// BusyWaitS is how much longer a source is allowed for that if its uplink is fully loaded.
+	BusyWaitS float64
+	// UploadWaitS is for how long a batch that this node sends to a source may hold up an ask on the same connection.
+	UploadWaitS float64
+	// OverdueGain is how much longer an overdue batch is expected to take, as a multiple of the time by which it is overdue.
+	OverdueGain float64
+	// ReplyBatchShare is the share of their usual size that a reply's batches have. Small ones show sooner which source is late.
+	ReplyBatchShare float64
 	// HedgeS is how much time must be gained for an awaited chunk to be moved to another source.
 	HedgeS float64
 	// LazyHedgeS is how much time must be gained for a chunk to be moved to another source while the downlink is full. It is more
 	// than HedgeS, because a chunk that then comes twice delays others.
 	LazyHedgeS float64
-	// EndgameS is how little work must be left for the downlink before a chat's last chunks are asked of two sources.
+	// EndgameS is how little work must be left for the downlink before a chat's last chunks may be asked of two sources.
 	EndgameS float64
+	// TakeoverS is how much time must then be gained for a chunk to be asked of another source.
+	TakeoverS float64
+	// BusyTakeoverS is how much more must be gained if that source's uplink is fully loaded.
+	BusyTakeoverS float64
 	// CarriedShare is the share of one turn's final lateness that is added to the urgency of the next turn.
 	CarriedShare float64
 	// StopS is how much more than a round trip a reply is expected to lose at each stop for a missing expert.
@@ -97,6 +115,8 @@ type Tuning struct {
 	PrefetchSlackS float64
 	// RepairShare is the share of the uplink that is guaranteed to repairs.
 	RepairShare float64
+	// LastCopyShare is how much of a seed's uplink the repairs that only it can supply may take from chats that have other sources.
+	LastCopyShare float64
 	// MinShare is the share of the uplink that is guaranteed to extra copies. The same share again is divided among the waiting networks.
 	MinShare float64
 	// HeavyNetworks is how many of the busiest networks can be throttled at once for overstating their urgency.
@@ -160,14 +180,16 @@ func DefaultTuning() Tuning {
 		TickS: 0.25, QuickTickS: 0.06, TypicalChunksPerS: 24, StalledS: 3,
 
 		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, RateSpanS: 2.5,
-		HedgeS: 0.2, LazyHedgeS: 1.5, EndgameS: 0.15, CarriedShare: 0.4, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
-		DealTrust: 4, StopS: 0.08, ReplyTokens: 32, ReplyTailShare: 0.3, MissesPerVariety: 1.5,
+		HedgeS: 0.2, LazyHedgeS: 1.5, CarriedShare: 0.4, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
+		DealTrust: 4, PromiseS: 0.1, DealS: 1, LeadChunks: 2.5, BusyWaitS: 0.15, UploadWaitS: 0.3, OverdueGain: 1.5, ReplyBatchShare: 0.4,
+		EndgameS: 0.4, TakeoverS: 0.05, BusyTakeoverS: 0.1,
+		StopS: 0.08, ReplyTokens: 32, ReplyTailShare: 0.3, MissesPerVariety: 1.5,
 
 		SureChance: 0.78, LikelyChance: 0.5, HorizonTokens: 250, PromptShare: 0.75, ReplyShare: 0.3, PriorSlices: 4,
 		TurnPrice: 0.8, ContendedPrice: 0.8, MaxGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
 
 		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5,
-		RepairShare: 0.25, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 0.25, SeedHeavyTotal: 2.0 / 3, HeavyGapS: 30,
+		RepairShare: 0.25, LastCopyShare: 0.9, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 0.25, SeedHeavyTotal: 2.0 / 3, HeavyGapS: 30,
 		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 
 		DialsPerS: 0.6, BurstS: 50, MeshSize: 40, Scouts: 4, HavesPerS: 12,
