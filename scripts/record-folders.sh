@@ -34,6 +34,18 @@ printf 'disk = "1MB"\nmax-upload = "20Mbit"\n' >donor/config.toml
 "$kestrel" --data importer import tiny tiny.gguf
 until "$kestrel" --data operator status --json | grep -q '"least_copies":1'; do sleep 1; done
 
+# The donor also keeps the only copies of a replaced version and of a withdrawn one.
+for seed in 3 4; do
+  before=$(find donor -name '*-*-1000' | wc -l)
+  "$kestrel" generate "retired$seed.gguf" --layers 2 --experts 8 --slice 2000 --dense 4000 --hot-share 0 --seed "$seed"
+  "$kestrel" --data operator publish "retired$seed.gguf" --name retired --chunk 1000
+  until (($(find donor -name '*-*-1000' | wc -l) > before)); do sleep 1; done
+  while "$kestrel" --data operator status --json | grep -q '"least_copies":0'; do sleep 1; done
+done
+"$kestrel" --data operator withdraw retired
+rm retired?.gguf
+sleep 5
+
 for job in $(jobs -p | tac); do
   kill "$job"
   wait "$job" || true
