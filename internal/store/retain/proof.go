@@ -1,0 +1,93 @@
+package retain
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// ProofLife is how long a proof can justify a deletion.
+const ProofLife = 30 * time.Second
+
+// A Proof says that a witness has read all of a slice, found it sound, and is keeping it.
+type Proof struct {
+	Hash manifest.Hash
+	// Witness is the peer that has answered, and Invite is the key of the named invite that it presented.
+	Witness wire.PeerID
+	Invite  catalog.Key
+	// FromWeb means that the witness is instead the model's web origin, and has sent the whole slice.
+	FromWeb bool
+	// At is when a peer was asked, or when a web server's last byte came.
+	At time.Time
+}
+
+// fresh counts the time in which the process was stopped, and that in which the machine was asleep, which only the wall clock shows.
+func (p Proof) fresh(now time.Time) bool {
+	return max(now.Sub(p.At), now.Sub(p.At.Round(0))) < ProofLife
+}
+
+// Anchored reports whether the operator answers for the witness of any of some proofs.
+func Anchored(signed catalog.Catalog, proofs ...Proof) bool {
+	return slices.ContainsFunc(proofs, func(p Proof) bool {
+		return p.FromWeb || slices.Contains(signed.Seeds, p.Witness) || signed.Trusts(p.Invite)
+	})
+}
+
+// MayAsk reports whether a donor can be one of a quorum. It must outrank this donor for the slice, so that two donors never each rely
+// on the other's copy. Nobody relies on a donor that enrolment leaves out, so everyone outranks that.
+func (s Step) MayAsk(witness wire.PeerID) bool {
+	return !s.donor.Catalog.MayWitness(s.donor.Ticket) || wire.Outranks(s.slice.Hash, witness, s.donor.Self)
+}
+
+// Adds reports whether a proof brings a quorum one nearer. Where donors are enrolled, each needs an invite of its own.
+func (s Step) Adds(quorum []Proof, p Proof) bool {
+	signed := &s.donor.Catalog
+	repeated := slices.ContainsFunc(quorum, func(q Proof) bool {
+		return q.Witness == p.Witness || (signed.Enrols() && q.Invite == p.Invite)
+	})
+	qualifies := !p.FromWeb && s.MayAsk(p.Witness) && signed.MayWitness(p.Invite)
+	return qualifies && !repeated
+}
+
+// provedBy reports whether this swarm can do without the donor's copy, if some proofs are fresh.
+func (s Step) provedBy(proofs []Proof) bool {
+	if !s.NeedsProof() {
+		return s.Waived()
+	}
+	var quorum []Proof
+	for _, p := range proofs {
+		if p.Hash != s.slice.Hash {
+			return false
+		}
+		if s.Adds(quorum, p) {
+			quorum = append(quorum, p)
+		}
+	}
+	enough := s.reason == OnAnchor || len(quorum) >= wire.Floor
+	return enough && Anchored(s.donor.Catalog, proofs...)
+}
+
+// HandsOn reports whether this swarm can do without a slice that must stay for another.
+func (s Step) HandsOn(proofs ...Proof) bool { return s.slice.NeededElsewhere && s.provedBy(proofs) }
+
+// A Moment returns the time, and the catalogue that the donor has then. It must not wait, or use the store.
+type Moment func() (time.Time, catalog.Stamp)
+
+// Permit returns a permit that holds if the proofs are those that the step needs, and then only while they are fresh and the catalogue
+// stays the same. Under another the slice may be listed again, or this donor may be enrolled, and have been another's witness.
+func (s Step) Permit(moment Moment, proofs ...Proof) Permit {
+	if s.purpose == Force && s.Waived() {
+		return outright(s.slice.Hash)
+	}
+	if s.slice.NeededElsewhere || !s.provedBy(proofs) {
+		return Permit{}
+	}
+	proofs = slices.Clone(proofs)
+	return Permit{hash: s.slice.Hash, onlyDamaged: s.slice.Damaged, holds: func() bool {
+		now, stamp := moment()
+		return stamp == s.donor.Catalog.Stamp() && !slices.ContainsFunc(proofs, func(p Proof) bool { return !p.fresh(now) })
+	}}
+}
