@@ -19,6 +19,8 @@ const maxAbandoned = 64
 // A Cache evicts a store's slices to make room. A donor's evicts only abandoned ones.
 type Cache struct {
 	store *Store
+	// ledger counts the holds. Store.mu guards it.
+	ledger *retain.Ledger
 	// refusedCap is the last cap that Options.CheckCap refused. Store.namesMu guards it.
 	refusedCap int64
 	// savingOrder is held while Options.OrderFile is written.
@@ -44,13 +46,13 @@ func (c *Cache) Hold(why retain.Hold, hashes ...manifest.Hash) (release func()) 
 	s := c.store
 	switch why {
 	case retain.Pin:
-		return c.hold(s.index.pins, hashes, showsUse)
+		return c.hold(why, s.index.pins, hashes, showsUse)
 	case retain.Import:
-		return c.hold(s.index.claims[ForTurn], hashes, func(*entry) bool { return false })
+		return c.hold(why, s.index.claims[ForTurn], hashes, func(*entry) bool { return false })
 	case retain.Turn:
-		release = c.hold(s.index.claims[ForTurn], hashes, showsUse)
+		release = c.hold(why, s.index.claims[ForTurn], hashes, showsUse)
 	case retain.Pull:
-		release = c.hold(s.index.claims[ForPull], hashes, func(*entry) bool { return true })
+		release = c.hold(why, s.index.claims[ForPull], hashes, func(*entry) bool { return true })
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -91,13 +93,14 @@ func (c *Cache) PassThrough(hashes ...manifest.Hash) (evict func()) {
 func showsUse(e *entry) bool { return !e.hidesUse }
 
 // hold adds one to each slice's count until release is called, and marks as recently used those for which used returns true.
-func (c *Cache) hold(counts map[manifest.Hash]int, hashes []manifest.Hash, used func(*entry) bool) (release func()) {
+func (c *Cache) hold(why retain.Hold, counts map[manifest.Hash]int, hashes []manifest.Hash, used func(*entry) bool) (release func()) {
 	s := c.store
 	hashes = slices.Clone(hashes)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, h := range hashes {
 		counts[h]++
+		c.ledger.Hold(why, h)
 		if e := s.index.entries[h]; e != nil && used(e) {
 			s.index.byState[e.state].order.MoveToBack(e.element)
 		}
@@ -107,6 +110,7 @@ func (c *Cache) hold(counts map[manifest.Hash]int, hashes []manifest.Hash, used 
 		defer s.mu.Unlock()
 		for _, h := range hashes {
 			counts[h]--
+			c.ledger.Release(why, h)
 			if counts[h] == 0 {
 				delete(counts, h)
 			}
@@ -274,7 +278,7 @@ func (c *Cache) Trim() {
 	for _, h := range s.Quarantine.List() {
 		s.Quarantine.RemoveIf(h, s.Room.overCap)
 	}
-	c.free(0, c.evictable(s.opts.Evict))
+	c.free(0, s.opts.Evict, c.evictable(s.opts.Evict))
 }
 
 func (r *Room) overCap() bool {
@@ -285,10 +289,13 @@ func (r *Room) overCap() bool {
 }
 
 // FreeAbandoned is like Trim, but deletes only abandoned slices, and goes on until it has also deleted the given number of bytes.
-func (c *Cache) FreeAbandoned(bytes int64) { c.free(bytes, c.store.index.byState[abandoned].all()) }
+func (c *Cache) FreeAbandoned(bytes int64) {
+	c.free(bytes, false, c.store.index.byState[abandoned].all())
+}
 
 // free deletes candidates, which it goes over while holding s.mu.
-func (c *Cache) free(bytes int64, candidates iter.Seq[*entry]) {
+func (c *Cache) free(bytes int64, evict bool, candidates iter.Seq[*entry]) {
+	models := c.models(evict)
 	s := c.store
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
@@ -297,6 +304,7 @@ func (c *Cache) free(bytes int64, candidates iter.Seq[*entry]) {
 	}
 	s.drop(func() (victims []*entry) {
 		overCap := max(s.index.heldBytes()-s.opts.CapBytes, bytes)
+		defer c.beside(retain.Need{CapBytes: overCap, Evicts: evict, Models: models}, false)(&victims)
 		if overCap <= 0 {
 			return nil
 		}
@@ -377,6 +385,7 @@ func (c *Cache) makeRoomSparing(need room, evict bool, spared func(manifest.Hash
 		}
 		shared = s.Sibling.list()
 	}
+	models := c.models(evict)
 	candidates := c.evictable(evict)
 	s.drop(func() (victims []*entry) {
 		overCap := s.index.heldBytes() + need.capBytes - max(s.opts.CapBytes, s.Room.floorBytes)
@@ -384,6 +393,8 @@ func (c *Cache) makeRoomSparing(need room, evict bool, spared func(manifest.Hash
 		if need.diskBytes == 0 {
 			overDisk = 0
 		}
+		isShared := func(f retain.File) bool { return f.(*entry).renamed && shared[f.Slice().Hash] }
+		defer c.beside(retain.Need{CapBytes: overCap, DiskBytes: overDisk, Evicts: evict, Models: models, Spared: spared, Shared: isShared}, true)(&victims)
 		if overCap <= 0 && overDisk <= 0 {
 			return nil // Looking for even one victim may mean passing every claimed slice.
 		}

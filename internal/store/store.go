@@ -28,6 +28,7 @@ import (
 	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
 
 var (
@@ -164,7 +165,7 @@ func open(d disk, opts Options) (*Store, error) {
 	}
 	s := &Store{opts: opts, disk: d, index: newIndex()}
 	s.Room = Room{store: s}
-	s.Cache = Cache{store: s}
+	s.Cache = Cache{store: s, ledger: retain.NewLedger()}
 	s.Imports = Imports{store: s, copying: make(map[manifest.Hash]int)}
 	s.Sibling = Sibling{store: s, dir: opts.SiblingDir}
 	s.Quarantine = Quarantine{store: s}

@@ -51,5 +51,6 @@ func anyFromAnchor(signed catalog.Catalog, proofs ...audit.Testimony) bool {
 
 // remove deletes a slice if the grounds suffice at that very moment, and reports whether they did.
 func (d *Donor) remove(hash manifest.Hash, g grounds) bool {
+	d.besideDeletion(hash, g)
 	return d.cfg.Store.RemoveIf(hash, func() bool { return g.suffice(hash, d.cfg.Metadata.Catalog()) })
 }

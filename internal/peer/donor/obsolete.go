@@ -3,6 +3,7 @@ package donor
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -51,6 +52,9 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 	d.noteMissing(version)
 	// A mark by itself deletes no last copy, so a leader that names a wrong version must not hold it up.
 	marks := !d.awaitsManifest() && !d.vacating() && d.cfg.Trackers.Corroborated()
+	f := d.situation()
+	f.Now = now
+	defer d.besideCandidates()
 	retiredAt := d.ages.update(meta.Retired(), version)
 	stored := d.cfg.Store.ListWithQuarantined()
 	d.noteOrphans(stored)
@@ -60,6 +64,11 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 		case <-changed: // The models changed during the sweep, so some manifest may have been missing.
 			return false
 		default:
+		}
+		note := d.besideSweep(f, hash, d.obsoleteSince(hash, retiredAt))
+		mark := func(offered bool) {
+			note(fmt.Sprint("offer-", offered))
+			d.cfg.Store.Room.SetObsolete(hash, offered)
 		}
 		switch {
 		case done && d.vacating() && d.retired(hash):
@@ -74,22 +83,28 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 				g.waiver = weekOver
 			}
 			if g.waiver == noWaiver {
-				d.cfg.Store.Room.SetObsolete(hash, false)
+				mark(false)
 			} else if !d.keptForOtherSwarm(hash) {
 				d.vacancy.Load().retired.Add(1)
+				note("delete")
 				d.remove(hash, g)
+			} else {
+				note("hand-on")
 			}
 		case listed || d.ofOtherSwarm(hash) || (!done && d.vacating()):
-			d.cfg.Store.Room.SetObsolete(hash, false)
+			mark(false)
 		case !done && marks && d.retired(hash):
-			d.cfg.Store.Room.SetObsolete(hash, !d.mayBeInMissingVersion(hash))
+			mark(!d.mayBeInMissingVersion(hash))
 		case !done:
+			note("nothing")
 		case discarded() && d.retired(hash) && !d.cfg.Store.Has(hash):
 			// A file in quarantine is never offered as room, so it cannot wait until that is needed.
+			note("delete")
 			d.cfg.Store.Quarantine.RemoveIf(hash, discarded)
 		case now.Sub(d.obsoleteSince(hash, retiredAt)) < KeepObsolete:
-			d.cfg.Store.Room.SetObsolete(hash, !d.vacating()) // A donor that is vacating sheds only the slices that are not marked.
+			mark(!d.vacating()) // A donor that is vacating sheds only the slices that are not marked.
 		default:
+			note("delete")
 			d.remove(hash, grounds{waiver: weekOver})
 		}
 	}

@@ -93,6 +93,7 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 	var warned time.Time
 	for {
 		pause := capCheckEvery
+		d.besideCandidates()
 		d.trimObsolete(ctx)
 		if excessBytes := d.ExcessBytes(); excessBytes > 0 {
 			pause += rand.N(maxShedPause)

@@ -1,0 +1,61 @@
+package donor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
+)
+
+// situation returns what the donor knows now of its swarm and of its owner's wishes.
+func (d *Donor) situation() *retain.Donor {
+	meta := d.cfg.Metadata
+	f := &retain.Donor{Catalog: meta.Catalog(), Now: time.Now(), Self: d.cfg.Host.Self().ID}
+	f.Ticket = meta.Ticket()
+	f.HasManifests = len(meta.Missing()) == 0
+	f.Current = d.cfg.Trackers.Current()
+	f.Corroborated = d.cfg.Trackers.Corroborated()
+	f.WasCertain = f.Catalog.Version > 0 && d.sweptVersion.Load() == f.Catalog.Version
+	if since := d.missing.Load(); since != nil {
+		f.GaveUpOnManifests = since.version == f.Catalog.Version && time.Since(since.at) >= manifestPatience
+	}
+	if v := d.vacancy.Load(); v != nil {
+		f.Leaving = true
+		f.DeleteReplaced = v.DeleteReplaced
+	}
+	return f
+}
+
+// about returns what the donor knows of a slice, except for how long it has been unlisted, which only a sweep can tell.
+func (d *Donor) about(hash manifest.Hash) retain.Slice {
+	meta := d.cfg.Metadata
+	s := retain.Slice{
+		Hash:         hash,
+		Listed:       len(meta.Refs(hash)) > 0,
+		OfOtherSwarm: d.ofOtherSwarm(hash),
+		HandedOn:     d.HandedOn(hash),
+		Imported:     d.cfg.Store.Imports.Linked(hash),
+		Damaged:      !d.cfg.Store.Has(hash),
+	}
+	if v := d.vacancy.Load(); v != nil {
+		s.NeededElsewhere = v.StillNeeded(hash)
+	}
+	for _, r := range meta.Retired() {
+		switch {
+		case !r.Contains(hash):
+		case meta.HasSuccessor(r):
+			s.Replaced = true
+			s.SuccessorUnknown = s.SuccessorUnknown || slices.ContainsFunc(meta.Missing(), func(m catalog.Model) bool { return m.Name == r.Name() })
+		default:
+			s.Withdrawn = true
+		}
+	}
+	return s
+}
+
+// moment implements retain.Moment.
+func (d *Donor) moment() (time.Time, catalog.Stamp) {
+	return time.Now(), d.cfg.Metadata.Catalog().Stamp()
+}
