@@ -57,7 +57,7 @@ But the argument shows only that a disk cannot be freed *while no trusted holder
 
 This narrows the owner's right to the disk, on purpose. With no anchor in reach, the owner must say `--force`.
 
-[One function](../internal/peer/donor/grounds.go) judges every deletion, at the moment of the unlink and against the catalogue of that moment. These paths lead to it:
+[One package](../internal/store/retain/judge.go) judges every deletion, at the moment of the unlink and against the catalogue of that moment. These paths lead to it:
 
 | path | what it needs |
 |---|---|

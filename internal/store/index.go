@@ -13,12 +13,6 @@ import (
 type index struct {
 	entries map[manifest.Hash]*entry
 	byState [states]lruList
-	// pins counts, for each slice, the calls of Pin that have not been released.
-	pins map[manifest.Hash]int
-	// claims counts, for each rank and slice, the calls of Claim that have not been released.
-	claims [ranks]map[manifest.Hash]int
-	// passing holds the slices that are to be evicted when a call of PassThrough ends.
-	passing map[manifest.Hash]bool
 	// quarantined holds the finished files that are on the disk, but do not count as copies.
 	quarantined map[manifest.Hash]*quarantinedFile
 	// quarantinedBytes is how much of the cap those files take. It leaves out any that is being replaced, so that the
@@ -30,11 +24,7 @@ type index struct {
 
 func newIndex() index {
 	return index{
-		entries: make(map[manifest.Hash]*entry),
-		pins:    make(map[manifest.Hash]int),
-		claims:  [ranks]map[manifest.Hash]int{{}, {}},
-		passing: make(map[manifest.Hash]bool),
-
+		entries:     make(map[manifest.Hash]*entry),
 		quarantined: make(map[manifest.Hash]*quarantinedFile),
 	}
 }
@@ -114,16 +104,3 @@ func (x *index) heldBytes() (bytes int64) {
 	}
 	return bytes - x.byState[linked].bytes + x.quarantinedBytes
 }
-
-// rank returns the highest rank at which a slice is claimed, or unclaimed.
-func (x *index) rank(hash manifest.Hash) Rank {
-	for rank := ranks - 1; rank > unclaimed; rank-- {
-		if x.claims[rank][hash] > 0 {
-			return rank
-		}
-	}
-	return unclaimed
-}
-
-// inUse reports whether a slice is pinned or claimed.
-func (x *index) inUse(hash manifest.Hash) bool { return x.pins[hash] > 0 || x.rank(hash) != unclaimed }

@@ -156,7 +156,7 @@ func (im *Imports) addTable(table *linkTable, tail []byte, supersede bool) error
 	repeated := slices.DeleteFunc(slices.Clone(im.tables), func(old *linkTable) bool { return !supersede || !table.repeats(old) })
 	im.replaceTables(repeated, table, seen)
 	for _, old := range repeated {
-		s.unlink(old.name)
+		s.discardFile(old.name)
 	}
 	return nil
 }
@@ -187,7 +187,7 @@ func (im *Imports) saveTable(table *linkTable, tail []byte) error {
 	name := rand.Text() + indexSuffix
 	index := slices.Concat(binary.BigEndian.AppendUint64(nil, uint64(len(encoded))), encoded, tail)
 	if err := cmp.Or(table.locate(s.disk, name, int64(len(encoded))), writeIndex(s.disk, name, index)); err != nil {
-		s.unlink(name)
+		s.discardFile(name)
 		return fmt.Errorf("saving the list of imported slices: %w", err)
 	}
 	return nil

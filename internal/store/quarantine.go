@@ -16,7 +16,7 @@ import (
 //
 //   - it verifies, and then counts again;
 //   - the slice has been fetched again, and the new file, verified and synced, takes its name;
-//   - the caller removes it, having had proof of another copy.
+//   - it is deleted, with a permit.
 //
 // A donated file in quarantine counts against the cap, except while its replacement is being written.
 
@@ -68,7 +68,7 @@ func (x *index) hasReplaced(e *entry) bool {
 	return f != nil && f.slice == e.slice
 }
 
-// ListWithQuarantined returns what List and Quarantined do, which is every slice that has a finished file to be deleted one day.
+// ListWithQuarantined returns what List and Quarantine.List do, which is every slice that has a finished file to be deleted one day.
 func (s *Store) ListWithQuarantined() []manifest.Hash {
 	return append(s.Quarantine.List(), s.List()...)
 }
@@ -86,30 +86,18 @@ func (q *Quarantine) List() (found []manifest.Hash) {
 	return found
 }
 
-// RemoveIf is like RemoveIf, for a file that Quarantined lists. It leaves one that has come to count again.
-func (q *Quarantine) RemoveIf(h manifest.Hash, safe func() bool) (removed bool) {
-	q.store.namesMu.Lock()
-	defer q.store.namesMu.Unlock()
-	return q.remove(h, safe)
-}
+// Has reports whether a slice has a file in quarantine.
+func (q *Quarantine) Has(h manifest.Hash) bool { return q.find(h) != nil }
 
-// remove is RemoveQuarantinedIf, for a caller that holds s.namesMu.
-func (q *Quarantine) remove(h manifest.Hash, safe func() bool) (removed bool) {
+// find returns the file that a slice has in quarantine, or nil if there is none or a replacement has taken its name.
+func (q *Quarantine) find(h manifest.Hash) *quarantinedFile {
 	s := q.store
 	s.mu.Lock()
-	f := s.index.quarantined[h]
-	replaced := s.index.hasReplaced(s.index.entries[h])
-	s.mu.Unlock()
-	if f == nil || replaced || !safe() {
-		return false
-	}
-	if err := s.disk.Remove(fileName(f.slice, true)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false
-	}
-	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.index.setQuarantined(h, nil)
-	return true
+	if s.index.hasReplaced(s.index.entries[h]) {
+		return nil
+	}
+	return s.index.quarantined[h]
 }
 
 // Recover reads the files in quarantine again, from time to time, until ctx ends. Those that

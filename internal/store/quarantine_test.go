@@ -47,7 +47,7 @@ func TestADonatedFileThatIsStillBeingMovedInSurvivesTheCheck(t *testing.T) {
 		finish()
 		time.Sleep(time.Minute)
 		wantReadable(t, s, x)
-		if s.Quarantine.RemoveIf(x.Hash, func() bool { return true }) || !s.Durable(x.Hash) {
+		if scrap(s, x.Hash); s.Verify(x.Hash) != nil || !s.Durable(x.Hash) {
 			t.Error("a copy that counts again was deleted as a damaged file")
 		}
 	})
@@ -77,9 +77,8 @@ func TestAFileInQuarantineTakesRoomThatOnlyItsReplacementGets(t *testing.T) {
 func TestAFileInQuarantineGoesOnlyWhenThatIsSafeOrForced(t *testing.T) {
 	x, y := newSample(1), newSample(2)
 	for name, remove := range map[string]func(*Store){
-		"on a proof":      func(s *Store) { s.Quarantine.RemoveIf(x.Hash, func() bool { return true }) },
-		"by a forced cap": func(s *Store) { s.Room.SetLimits(sampleBytes, 0); s.Cache.Trim() },
-		"with its model":  func(s *Store) { s.Remove(x.Hash) },
+		"on a proof":     func(s *Store) { scrap(s, x.Hash) },
+		"with its model": func(s *Store) { lose(s, x.Hash) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			dir := t.TempDir()
@@ -87,9 +86,10 @@ func TestAFileInQuarantineGoesOnlyWhenThatIsSafeOrForced(t *testing.T) {
 			mustAdd(t, s, x, y)
 			cutShort(t, dir, x)
 			want(t, s.Checker.Check(t.Context()), nil)
+			s.Room.SetLimits(sampleBytes, 0)
 			s.Cache.Trim()
 			s.Cache.FreeAbandoned(sampleBytes)
-			s.Quarantine.RemoveIf(x.Hash, func() bool { return false })
+			s.Delete(unproved(x.Hash))
 			if files, _ := Survey(dir); len(files) != 2 {
 				t.Fatalf("only %v are left", files)
 			}

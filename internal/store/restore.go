@@ -36,7 +36,7 @@ func (s *Store) restore() error {
 		case strings.HasSuffix(name, indexSuffix):
 			s.Imports.loadLinks(name)
 		case strings.HasSuffix(name, sharingSuffix):
-			s.unlink(name)
+			s.discardFile(name)
 		}
 	}
 	s.Imports.relinkWithin(firstLookPatience)
@@ -65,7 +65,7 @@ func (s *Store) restore() error {
 		case err != nil:
 			s.opts.Log.Warn("an unfinished slice cannot be read, so its file is left for a later start", "err", err)
 		case e.have.Empty() && e.unverified.Empty():
-			s.unlink(e.name())
+			s.discardFile(e.name())
 		case e.have == allChunks(slice):
 			s.commits.enqueueLocked(e)
 		default:
@@ -84,10 +84,10 @@ func (s *Store) restoreWhole(slice manifest.Slice) {
 func (s *Store) chooseTwin(first *entry, second manifest.Slice) {
 	switch {
 	case s.found.verifyAndSync(first.slice) == nil:
-		s.unlink(fileName(second, true))
+		s.discardFile(fileName(second, true))
 	case s.found.verifyAndSync(second) == nil:
 		s.index.remove(first)
-		s.unlink(first.name())
+		s.discardFile(first.name())
 		s.restoreWhole(second)
 	}
 }

@@ -11,7 +11,7 @@ func TestWhatGivesWayToANewSlice(t *testing.T) {
 	a := newSample(1)
 	b := newSample(2)
 	c := newSample(3)
-	unfinish := func(s *Store, x sample) { s.Remove(x.Hash); add(s, x, 1) }
+	unfinish := func(s *Store, x sample) { lose(s, x.Hash); add(s, x, 1) }
 	for _, tc := range []struct {
 		name           string
 		mayEvict, asks bool
@@ -33,7 +33,7 @@ func TestWhatGivesWayToANewSlice(t *testing.T) {
 			release()
 		}, 1, ErrFull, "abc"},
 		{"not one pinned before it came", true, true, func(s *Store) {
-			s.Remove(a.Hash)
+			lose(s, a.Hash)
 			s.Cache.Hold(retain.Pin, a.Hash, b.Hash, c.Hash)
 			add(s, a, 4)
 		}, 1, ErrFull, "abc"},

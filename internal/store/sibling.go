@@ -123,8 +123,8 @@ func (sib *Sibling) addHardLink(theirs File, evict bool) error {
 	}
 	// Drop any unfinished copy of the slice that this store had begun.
 	s.drop(func() []*entry { return []*entry{s.index.entries[slice.Hash]} })
-	if err := s.Cache.makeRoom(room{capBytes: int64(slice.Bytes)}, evict && s.opts.Evict); err != nil {
-		s.unlink(name)
+	if err := s.Cache.makeRoom(footprint{capBytes: int64(slice.Bytes)}, evict, nil); err != nil {
+		s.discardFile(name)
 		return err
 	}
 	s.mu.Lock()
@@ -161,7 +161,7 @@ func (sib *Sibling) deduplicate(hash manifest.Hash) {
 	// links.
 	theirs := FileOf(s.opts.SiblingDir, e.slice)
 	name := fileName(e.slice, true)
-	defer s.unlink(name + sharingSuffix)
+	defer s.discardFile(name + sharingSuffix)
 	if s.disk.Link(theirs.Path, name+sharingSuffix) != nil || theirs.Verify() != nil {
 		return
 	}

@@ -44,14 +44,14 @@ func TestAnAdoptedSliceIsOneFileThatEitherStoreMayDrop(t *testing.T) {
 	if !cache.Sibling.Adopt(y.Slice, true) || cache.Has(x.Hash) {
 		t.Error("adopting did not evict")
 	}
-	cache.Remove(y.Hash)
+	lose(cache, y.Hash)
 	want(t, donor.Checker.Check(t.Context()), nil)
 	for _, kept := range []sample{x, y, z} {
 		wantReadable(t, donor, kept)
 	}
 
 	cache.Sibling.Adopt(z.Slice, true)
-	donor.Remove(z.Hash)
+	lose(donor, z.Hash)
 	want(t, cache.Close(), nil)
 	wantReadable(t, openDir(t, cacheDir, Options{}), z)
 }

@@ -11,6 +11,8 @@
 // against the slice's hash, so a crash, a full disk or rot can cost a slice but
 // cannot pass off a wrong byte.
 //
+// Package retain decides which slices are kept, and a slice is deleted only with its permit: see delete.go.
+//
 // A slice can also stay in a file that the user already has: see Imports.
 // Chunks that cannot be verified yet may wait on the disk, where no read finds them: see Unverified.
 // Two stores on one disk can share a slice's file: see Sibling.
@@ -39,7 +41,7 @@ var (
 	ErrRotten = errors.New("the weights were damaged on this disk")
 	// ErrFull means that there is no room for a slice, either under the store's cap or on the disk.
 	ErrFull = errors.New("there is no room on this disk")
-	// ErrInUse means that slices were not deleted because something has pinned or claimed them.
+	// ErrInUse means that slices were not deleted because a task holds them.
 	ErrInUse = errors.New("the weights are in use")
 	// ErrClosed means that the store was used after Close.
 	ErrClosed = errors.New("the store of slices has been closed")
@@ -253,16 +255,6 @@ func (s *Store) List() []manifest.Hash {
 		}
 	}
 	return hashes
-}
-
-// Usage returns the size of the slices in the store and of the donated files in quarantine, and the store's
-// cap, which is math.MaxInt64 if there is none. Abandoned and obsolete slices are not counted, because
-// they make way when their room is needed.
-func (r *Room) Usage() (usedBytes, capBytes int64) {
-	s := r.store
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.index.byState[whole].bytes + s.index.byState[filling].bytes + s.index.quarantinedBytes, s.opts.CapBytes
 }
 
 // UnknownFreeBytes stands for the free space of a disk that reports no size, as some network and memory file systems do. It is

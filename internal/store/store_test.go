@@ -289,7 +289,7 @@ func TestOpenFilesAreBoundedAndAllClosed(t *testing.T) {
 	if d.open > maxHandles {
 		t.Errorf("%d files are open", d.open)
 	}
-	s.Remove(newSample(3*maxHandles - 1).Hash)
+	lose(s, newSample(3*maxHandles-1).Hash)
 	s.Close()
 	if d.open != 0 {
 		t.Errorf("%d files were left open", d.open)
@@ -310,7 +310,7 @@ func TestConcurrentUse(t *testing.T) {
 				var err error
 				switch x := newSample(random.IntN(8)); random.IntN(10) {
 				case 0:
-					s.Remove(x.Hash)
+					lose(s, x.Hash)
 				case 1:
 					s.Abandon(x.Hash)
 				case 2:

@@ -38,7 +38,7 @@ func (u *Unverified) Keep(slice manifest.Slice, chunks map[int][]byte, evict boo
 	isNew := e == nil
 	if isNew {
 		e = &entry{slice: slice}
-		if err := s.Cache.makeRoom(room{capBytes: int64(slice.Bytes), diskBytes: int64(slice.Bytes)}, evict && s.opts.Evict); err != nil {
+		if err := s.Cache.makeRoom(footprint{capBytes: int64(slice.Bytes), diskBytes: int64(slice.Bytes)}, evict, nil); err != nil {
 			return sliceError(slice.Hash, err)
 		}
 		if err := s.opts.BeforeAdd(slice.Hash); err != nil {
@@ -50,7 +50,7 @@ func (u *Unverified) Keep(slice manifest.Slice, chunks map[int][]byte, evict boo
 	}
 	written, err := writeUnverified(s.disk, slice, chunks, isNew)
 	if err != nil && isNew {
-		s.unlink(e.name())
+		s.discardFile(e.name())
 	}
 	if err != nil {
 		return sliceError(slice.Hash, err)

@@ -30,10 +30,10 @@ func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.Ch
 	})
 	s.mu.Lock()
 	have, err = s.index.resume(slice, !evict)
-	need := room{capBytes: int64(slice.Bytes) - s.index.quarantinedRoom(slice.Hash), diskBytes: int64(slice.Bytes)}
+	need := footprint{capBytes: int64(slice.Bytes) - s.index.quarantinedRoom(slice.Hash), diskBytes: int64(slice.Bytes)}
 	s.mu.Unlock()
 	if errors.Is(err, ErrMissing) {
-		err = s.Cache.makeRoom(need, evict && s.opts.Evict)
+		err = s.Cache.makeRoom(need, evict, nil)
 		if err == nil {
 			err = s.create(hashes, !evict)
 			s.Writes.noteError(err)
@@ -65,7 +65,7 @@ func (s *Store) create(hashes manifest.ChunkHashes, optional bool) error {
 	}
 	if _, err := f.WriteAt(hashes.Bytes(), int64(e.slice.Bytes)); err != nil {
 		f.Close()
-		s.unlink(name)
+		s.discardFile(name)
 		return err
 	}
 	s.mu.Lock()
@@ -106,14 +106,6 @@ func (s *Store) Put(run manifest.Run) (isWhole bool, err error) {
 
 // Add verifies the bytes of a whole slice and stores them, unless the slice is here already. It may evict others.
 func (s *Store) Add(slice manifest.Slice, data []byte) error { return s.add(slice, data, true) }
-
-// AddSparing is like Add, but evicts as MakeRoom does.
-func (c *Cache) AddSparing(slice manifest.Slice, data []byte, spared func(manifest.Hash) bool) error {
-	if err := c.MakeRoom([]manifest.Slice{slice}, spared); err != nil {
-		return err
-	}
-	return c.store.add(slice, data, false)
-}
 
 func (s *Store) add(slice manifest.Slice, data []byte, evict bool) error {
 	hashes := manifest.Cut(data, slice.ChunkBytes)
@@ -158,4 +150,34 @@ func (s *Store) record(e *entry, chunks manifest.ChunkSet, writeErr error) (isWh
 	}
 	s.commits.enqueueLocked(e)
 	return true, nil
+}
+
+// maxAbandoned is how many unfinished slices are kept in case they are wanted again. It is small
+// because Open has to read them all.
+const maxAbandoned = 64
+
+// Abandon releases the room reserved for an unfinished slice. Its chunks stay on disk until
+// something else needs the room, so a later Begin can resume from them.
+func (s *Store) Abandon(h manifest.Hash) {
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
+	s.drop(func() []*entry {
+		e := s.index.entries[h]
+		if e == nil || e.state != filling {
+			return nil
+		}
+		if e.have.Empty() {
+			return []*entry{e}
+		}
+		return s.index.abandon(e)
+	})
+}
+
+// abandon makes e the newest of the abandoned entries, and returns any that must be dropped because there are too many.
+func (x *index) abandon(e *entry) []*entry {
+	x.setState(e, abandoned)
+	if kept := &x.byState[abandoned].order; kept.Len() > maxAbandoned {
+		return []*entry{kept.Front().Value.(*entry)}
+	}
+	return nil
 }

@@ -3,12 +3,11 @@ package audit
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -18,27 +17,22 @@ var errOldWitness = errors.New("the peer runs an older Kestrel, which does not v
 
 // Testimony is what a witness has proved.
 type Testimony struct {
-	// Witness is the peer that has answered, unless FromWeb is set.
+	// Witness is the peer that has answered.
 	Witness wire.PeerID
-	// FromWeb means that the witness is the web server that the operator has published the slices at, and has sent all of them.
-	FromWeb bool
 	// Invite is the key of the named invite that the witness presented in its handshake.
 	Invite catalog.Key
 	// Proved lists the slices that the witness has read in full, found sound, and is keeping.
 	Proved []Sample
-	// At is when a peer was asked, or when a web server's last byte came.
+	// At is when the peer was asked.
 	At time.Time
 }
 
-// Proves reports whether the testimony covers a slice.
-func (t Testimony) Proves(hash manifest.Hash) bool {
-	return slices.ContainsFunc(t.Proved, func(s Sample) bool { return s.Slice.Hash == hash })
-}
-
-// Fresh reports whether the testimony is recent enough to delete a copy on. Time in which this process was stopped counts, and so
-// does time in which the machine was asleep, which only the wall clock shows.
-func (t Testimony) Fresh() bool {
-	return max(time.Since(t.At), time.Since(t.At.Round(0))) < Timeout
+// Proofs returns a proof for each slice that the testimony covers.
+func (t Testimony) Proofs() (proofs []retain.Proof) {
+	for _, s := range t.Proved {
+		proofs = append(proofs, retain.Proof{Hash: s.Slice.Hash, Witness: t.Witness, Invite: t.Invite, At: t.At})
+	}
+	return proofs
 }
 
 // ExamineWitness asks a peer to verify all of each slice in a claim, and to prove it. A slice that the peer refuses is left out of

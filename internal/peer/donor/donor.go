@@ -2,7 +2,7 @@
 //
 // A donor fetches the slices that its tracker assigns. The store and the tracker client make sure that a slice is reported
 // only once it is verified and safely on the disk. Trackers may be wrong, or may disagree, so the donor checks
-// for itself that a copy which the operator answers for exists before it deletes a slice. The file grounds.go has that rule.
+// for itself that a copy which the operator answers for exists before it deletes a slice. Package retain has that rule.
 package donor
 
 import (

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -70,10 +70,8 @@ func (d *Donor) claimEviction(ref manifest.Ref) bool {
 	return d.claim(ref)
 }
 
-// evictWith deletes a slice if wire.Floor different donors have just proved their copies, and reports whether the slice is gone.
-// Those witnesses must outrank this donor for the slice, so two donors can never each rely on the other's copy. The tracker is not
-// trusted: it only says whom to ask. Where donors are enrolled, this donor checks each witness's invite against the signed catalogue.
-// Where nobody is trusted it evicts nothing, since the witnesses may all be the tracker's own.
+// evictWith deletes a slice if its witnesses have just proved their copies, and reports whether the slice is gone. The tracker is not
+// trusted: it only says whom to ask.
 func (d *Donor) evictWith(ctx context.Context, series *evictor, e wire.Eviction) bool {
 	series.examine.Lock() // Evictions take turns, because a home router has few connections to spare.
 	yield := sync.OnceFunc(series.examine.Unlock)
@@ -83,47 +81,39 @@ func (d *Donor) evictWith(ctx context.Context, series *evictor, e wire.Eviction)
 		return ok
 	}
 
-	self := d.cfg.Host.Self().ID
-	signed := d.cfg.Metadata.Catalog()
-	if signed.ForbidsEviction() || d.ofOtherSwarm(slice.Hash) {
-		return false
-	}
-	belowAll := !signed.MayWitness(d.cfg.Metadata.Ticket())
+	step := d.judge(slice.Hash, retain.Evict)
+	sample := audit.Sample{Ref: e.Ref, Slice: slice}
 	var claims []audit.Claim
 	for _, w := range e.Witnesses {
 		repeated := slices.ContainsFunc(claims, func(c audit.Claim) bool { return c.Peer.ID == w.ID })
-		above := belowAll || wire.Outranks(slice.Hash, w.ID, self)
-		worthAsking := above && !repeated && !series.silent.has(w.ID)
+		worthAsking := step.MayAsk(w.ID) && !repeated && !series.silent.has(w.ID)
 		if worthAsking {
-			claims = append(claims, audit.Claim{Peer: w, Samples: []audit.Sample{{Ref: e.Ref, Slice: slice}}, Keeper: true})
+			claims = append(claims, audit.Claim{Peer: w, Samples: []audit.Sample{sample}, Keeper: true})
 		}
 	}
-	if len(claims) < wire.Floor {
+	needsQuorum := step.Reason() == retain.OnQuorum
+	if !step.NeedsProof() || (needsQuorum && len(claims) < wire.Floor) {
 		return false
 	}
 	defer d.cfg.Trackers.Deleting(slice.Hash)()
-	proofs := d.gatherProofs(ctx, signed.Access, claims, &series.silent, yield)
-	if len(proofs) < wire.Floor {
-		return false
-	}
-	if !anyFromAnchor(signed, proofs...) { // The catalogue is from a program that is too old to say whom to trust.
-		yield()
-		if proof, found := d.findAnchorsProof(ctx, claims[0].Samples[0]); found {
-			proofs = append(proofs, proof)
+	var proofs []retain.Proof
+	if needsQuorum {
+		if proofs = d.gatherProofs(ctx, step, claims, &series.silent, yield); len(proofs) < wire.Floor {
+			return false
 		}
 	}
-	if d.cfg.Metadata.Catalog().Version != signed.Version {
-		// Keep the slice, because the catalogue has changed meanwhile. This donor may now be enrolled, and another may have deleted
-		// its own copy on the strength of this one.
-		return false
+	// The slice is staged, or the catalogue is from a program that is too old to say whom to trust.
+	if !retain.Anchored(d.cfg.Metadata.Catalog(), proofs...) {
+		yield()
+		proofs = append(proofs, d.findAnchorsProof(ctx, sample)...)
 	}
-	return d.remove(slice.Hash, grounds{proofs: proofs})
+	return d.delete(step, proofs...)
 }
 
 // gatherProofs returns the testimony of up to three (wire.Floor) of the given donors that they have a slice. It examines only that
 // many witnesses at once. If some are late, it calls yield, so that other evictions can go on, and examines further witnesses in
 // their place.
-func (d *Donor) gatherProofs(ctx context.Context, access catalog.Access, claims []audit.Claim, silent *silentWitnesses, yield func()) (proofs []audit.Testimony) {
+func (d *Donor) gatherProofs(ctx context.Context, step retain.Step, claims []audit.Claim, silent *silentWitnesses, yield func()) (proofs []retain.Proof) {
 	// All the donors that are asked to prove their copies share one deadline, so that the first proof is still recent when the last
 	// one arrives.
 	ctx, cancel := context.WithTimeout(ctx, audit.Timeout)
@@ -136,9 +126,6 @@ func (d *Donor) gatherProofs(ctx context.Context, access catalog.Access, claims 
 	verdicts := make(chan verdict, len(claims))
 	late := time.After(lateProof)
 	pending := make(map[wire.PeerID]bool)
-	// Remember the invites of the donors whose proofs were accepted. Where donors are enrolled, each must have an invite of its own
-	// to count.
-	invites := make(map[catalog.Key]bool)
 	wanted := wire.Floor
 	for len(proofs) < wire.Floor && len(proofs)+len(pending)+len(claims) >= wire.Floor {
 		for ; len(proofs)+len(pending) < wanted && len(claims) > 0; claims = claims[1:] {
@@ -165,13 +152,11 @@ func (d *Donor) gatherProofs(ctx context.Context, access catalog.Access, claims 
 				d.cfg.Log.Debug("another donor did not prove that it has a slice that this donor wants to delete", "witness", v.witness, "error", v.err)
 				continue
 			}
-			hasOwnInvite := access.IsEnrolled(v.Invite) && !invites[v.Invite]
-			if access.Enrols() && !hasOwnInvite {
+			if proof := v.Proofs()[0]; step.Adds(proofs, proof) {
+				proofs = append(proofs, proof)
+			} else {
 				d.cfg.Log.Debug("another donor's copy cannot justify deleting this donor's, because it has no enrolled invite of its own", "witness", v.witness)
-				continue
 			}
-			invites[v.Invite] = true
-			proofs = append(proofs, v.Testimony)
 		}
 	}
 	return proofs

@@ -2,10 +2,12 @@ package donor
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -22,27 +24,29 @@ var (
 
 // Shed runs a round of shedding, in which some peers are ruled out as anchors.
 func Shed(ctx context.Context, d *Donor, ruledOut ...wire.PeerID) {
-	failures := make(map[anchorID]int)
+	failures := make(map[retain.AnchorID]int)
 	for _, id := range ruledOut {
-		failures[anchorID{peer: id}] = witnessChances
+		failures[retain.Anchor{Peer: wire.Peer{ID: id}}.ID()] = retain.WitnessChances
 	}
 	d.shed(ctx, failures)
 }
 
 // RemoveOn deletes a slice if some proofs suffice.
-func RemoveOn(d *Donor, hash manifest.Hash, proofs ...audit.Testimony) bool {
-	return d.remove(hash, grounds{proofs: proofs})
+func RemoveOn(d *Donor, hash manifest.Hash, testimonies ...audit.Testimony) bool {
+	var proofs []retain.Proof
+	for _, t := range testimonies {
+		proofs = append(proofs, t.Proofs()...)
+	}
+	return d.delete(d.judge(hash, retain.Shed), proofs...)
 }
 
 // ShedOnto runs a round of shedding as if a tracker had listed witness as a holder of everything.
 func ShedOnto(ctx context.Context, d *Donor, witness wire.Peer) {
-	victims := d.holdings()
-	for i := range victims {
-		victims[i].anchor = anchor{peer: witness}
+	e := errand{Anchor: retain.Anchor{Peer: witness}}
+	for samples := range d.provable(slices.Values(d.cfg.Store.List()), retain.Shed) {
+		e.samples = append(e.samples, samples[0])
 	}
-	if len(victims) > 0 {
-		d.shedOnto(ctx, victims, witnessTimeout)
-	}
+	d.deleteProved(ctx, e, retain.Shed, witnessTimeout)
 }
 
 // OutwaitManifests makes the donor stop expecting the manifests that it lacks.

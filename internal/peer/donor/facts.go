@@ -9,6 +9,22 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
 
+// manifestPatience is how long a listed model's manifest counts as being on its way.
+const manifestPatience = 15 * time.Second
+
+// A missingSince says when the donor began to wait for the manifests that one version of the catalogue lists.
+type missingSince struct {
+	version uint64
+	at      time.Time
+}
+
+// noteMissing starts the wait for the missing manifests of a catalogue, unless it has begun.
+func (d *Donor) noteMissing(version uint64) {
+	if known := d.missing.Load(); known == nil || known.version != version {
+		d.missing.Store(&missingSince{version, time.Now()})
+	}
+}
+
 // situation returns what the donor knows now of its swarm and of its owner's wishes.
 func (d *Donor) situation() *retain.Donor {
 	meta := d.cfg.Metadata
@@ -36,8 +52,11 @@ func (d *Donor) about(hash manifest.Hash) retain.Slice {
 		Listed:       len(meta.Refs(hash)) > 0,
 		OfOtherSwarm: d.ofOtherSwarm(hash),
 		HandedOn:     d.HandedOn(hash),
-		Imported:     d.cfg.Store.Imports.Linked(hash),
 		Damaged:      !d.cfg.Store.Has(hash),
+	}
+	if d.cfg.Store.Imports.Linked(hash) { // The donor may still have a damaged file of its own to get rid of.
+		s.Damaged = d.cfg.Store.Quarantine.Has(hash)
+		s.Imported = !s.Damaged
 	}
 	if v := d.vacancy.Load(); v != nil {
 		s.NeededElsewhere = v.StillNeeded(hash)
@@ -58,4 +77,18 @@ func (d *Donor) about(hash manifest.Hash) retain.Slice {
 // moment implements retain.Moment.
 func (d *Donor) moment() (time.Time, catalog.Stamp) {
 	return time.Now(), d.cfg.Metadata.Catalog().Stamp()
+}
+
+func (d *Donor) ofOtherSwarm(hash manifest.Hash) bool {
+	return d.cfg.OfOtherSwarm != nil && d.cfg.OfOtherSwarm(hash)
+}
+
+// count returns how many of the donor's slices, sound or damaged, match.
+func (d *Donor) count(matches func(retain.Slice) bool) (n int) {
+	for _, hash := range d.cfg.Store.ListWithQuarantined() {
+		if slice := d.about(hash); !slice.Imported && matches(slice) {
+			n++
+		}
+	}
+	return n
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -24,7 +25,10 @@ func (d *Donor) Force(ctx context.Context) {
 		d.cfg.Store.Cache.Trim()
 		return
 	}
-	retired := slices.DeleteFunc(d.cfg.Store.List(), func(h manifest.Hash) bool { return !d.retired(h) || d.ofOtherSwarm(h) })
+	retired := slices.DeleteFunc(d.cfg.Store.List(), func(h manifest.Hash) bool {
+		slice := d.about(h)
+		return !slice.Retired() || slice.OfOtherSwarm
+	})
 	spare := mostKeptFirst(retired, d.retiredKeepers(ctx, retired, forceLookupTimeout))
 	listed := d.bestSuppliedFirst(ctx, d.holdersBriefly)
 	if ctx.Err() != nil { // The owner has interrupted the command, so the search may have been cut short.
@@ -38,17 +42,13 @@ func (d *Donor) Force(ctx context.Context) {
 			scarce = append(scarce, h.Slice.Hash)
 		}
 	}
-	d.forceOut(spare)
-	d.cfg.Store.Cache.Trim() // That takes the files that are no sound slices, and then the obsolete ones.
-	d.forceOut(slices.Concat(retired, scarce, d.cfg.Store.List()))
-}
-
-func (d *Donor) forceOut(victims []manifest.Hash) {
-	for _, hash := range victims {
+	unused := slices.Concat(d.cfg.Store.Quarantine.List(), d.cfg.Store.Room.Obsolete())
+	for _, hash := range slices.Concat(spare, unused, retired, scarce, d.cfg.Store.List()) {
 		if d.overCap() {
-			d.remove(hash, grounds{waiver: ownerForced})
+			d.delete(d.judge(hash, retain.Force))
 		}
 	}
+	d.cfg.Store.Cache.Trim()
 }
 
 // makeWayBriefly is like makeWay, but returns after forceSearchTimeout, even if another search is holding it up.

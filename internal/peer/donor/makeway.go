@@ -2,7 +2,6 @@ package donor
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -10,15 +9,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // A donor offers the room of a withdrawn or replaced model to its tracker, but deletes one of those slices only on an anchor's
-// proof (grounds.go), whether for an order or for its owner's limits. So no tracker, however wrong, can have the last copy deleted
+// proof (package retain), whether for an order or for its owner's limits. So no tracker, however wrong, can have the last copy deleted
 // within its week. The operator can, by signing a catalogue that discards the retired models, and the owner can force it.
 //
 // A seed or a web origin proves such a slice, but only donors serve it to the conversations that began with that version. So the
@@ -36,8 +35,6 @@ const (
 	firstPatience = time.Second
 	// minSearchBytes is the least that anchors are asked about at once. Reading that much costs less than another connection.
 	minSearchBytes = 1 << 20
-	// excusePause is how long a witness is left alone after it has said that it is asked too often.
-	excusePause = time.Second / 2
 )
 
 // A stage is one pass of a search through the obsolete slices.
@@ -67,11 +64,11 @@ type wayMaker struct {
 	stage   stage
 	// late holds the anchors that have taken longer than firstPatience, and postponed the slices that they may have. Those are
 	// tried again at the end of the stage, during which patient is set.
-	late      map[anchorID]bool
+	late      map[retain.AnchorID]bool
 	postponed []manifest.Hash
 	patient   bool
 	// failed holds the anchors that have not answered during the search.
-	failed map[anchorID]bool
+	failed map[retain.AnchorID]bool
 	pause  time.Duration
 }
 
@@ -115,13 +112,12 @@ func (d *Donor) makeWay(ctx context.Context) {
 	// Each step takes more slices than the last, since most may turn out to be last copies.
 	for least := 1; ctx.Err() == nil && !d.withholdsRetired(); least = min(2*least, wire.MaxHashedSpots) {
 		lackingBytes := d.lackingBytes()
-		signed := d.cfg.Metadata.Catalog()
-		// A model may have been listed again while this donor was out of touch.
-		if lackingBytes <= 0 || !d.cfg.Trackers.Corroborated() || d.awaitsManifest() {
+		now := d.situation()
+		if lackingBytes <= 0 || !now.MakesWay() {
 			return
 		}
-		if w.version != signed.Version {
-			w.begin(signed.Version)
+		if w.version != now.Catalog.Version {
+			w.begin(now.Catalog.Version)
 		}
 		if len(w.untried) == 0 && len(w.postponed) > 0 {
 			w.untried = w.postponed
@@ -138,10 +134,8 @@ func (d *Donor) makeWay(ctx context.Context) {
 			w.end()
 			return
 		}
-		if signed.DiscardsRetired() && d.cfg.Trackers.Current() && len(d.cfg.Metadata.Missing()) == 0 {
-			if hash := w.next(); d.mayMakeWay(hash) {
-				d.remove(hash, grounds{waiver: operatorDiscarded})
-			}
+		if now.Discards() {
+			d.delete(now.Judge(d.about(w.next()), retain.MakeWay))
 			continue
 		}
 		d.makeWayFrom(ctx, d.nextCandidates(max(lackingBytes, minSearchBytes), least))
@@ -153,8 +147,8 @@ func (w *wayMaker) begin(version uint64) {
 	w.untried = nil
 	w.stage = notBegun
 	w.postponed = nil
-	w.late = make(map[anchorID]bool)
-	w.failed = make(map[anchorID]bool)
+	w.late = make(map[retain.AnchorID]bool)
+	w.failed = make(map[retain.AnchorID]bool)
 }
 
 // slicesOfStage returns the slices to try in a stage, the first one last. Where donors are trusted, their proofs show which slices
@@ -197,57 +191,35 @@ func (w *wayMaker) end() {
 	w.version = 0
 }
 
-// mayMakeWay reports whether a slice is still obsolete under the catalogue with which the search began.
-func (d *Donor) mayMakeWay(hash manifest.Hash) bool {
-	unlisted := len(d.cfg.Metadata.Refs(hash)) == 0 && !d.mayBeInMissingVersion(hash)
-	return unlisted && !d.ofOtherSwarm(hash) && d.cfg.Metadata.Catalog().Version == d.way.version
-}
-
 // nextCandidates takes enough of the untried slices to free the given room, and at least least of them if there are that many.
-func (d *Donor) nextCandidates(bytes int64, least int) (candidates []holding) {
-	for len(d.way.untried) > 0 && len(candidates) < wire.MaxHashedSpots && (bytes > 0 || len(candidates) < least) {
-		if sample, ok := d.obsoleteSample(d.way.next()); ok {
-			candidates = append(candidates, holding{Sample: sample})
-			bytes -= int64(sample.Slice.Bytes)
+func (d *Donor) nextCandidates(bytes int64, least int) (candidates []audit.Sample) {
+	untried := func(yield func(manifest.Hash) bool) {
+		for len(d.way.untried) > 0 && yield(d.way.next()) {
+		}
+	}
+	for samples := range d.provable(untried, retain.MakeWay) {
+		candidates = append(candidates, samples[0])
+		bytes -= int64(samples[0].Slice.Bytes)
+		if enough := bytes <= 0 && len(candidates) >= least; enough || len(candidates) == wire.MaxHashedSpots {
+			break
 		}
 	}
 	return candidates
 }
 
-// obsoleteSample returns the sample by which witnesses are asked for an obsolete slice, or false if the slice has gone.
-func (d *Donor) obsoleteSample(hash manifest.Hash) (audit.Sample, bool) {
-	for _, m := range d.cfg.Metadata.Retired() {
-		if refs := m.Refs(hash); len(refs) > 0 {
-			return audit.Sample{Ref: refs[0], Slice: m.Slice(int(refs[0].Index))}, d.cfg.Store.Has(hash)
-		}
-	}
-	return d.orphanSample(hash)
-}
-
 // makeWayFrom asks the candidates' anchors in turn, and deletes those that one of them proves, while room is lacking.
-func (d *Donor) makeWayFrom(ctx context.Context, candidates []holding) {
-	refs := make([]manifest.Ref, len(candidates))
-	for i, c := range candidates {
-		refs[i] = c.Ref
-	}
+func (d *Donor) makeWayFrom(ctx context.Context, candidates []audit.Sample) {
 	lookup, cancel := context.WithTimeout(ctx, witnessTimeout)
 	defer cancel()
-	lists, _ := d.cfg.Trackers.Holders(lookup, refs) // If no tracker answers, every copy counts as the last.
-	var anchors []anchor
-	samples := make(map[anchorID][]audit.Sample)
-	for i, list := range lists {
-		for _, a := range d.anchorsInSearch(candidates[i].Slice.Hash, list) {
-			if len(samples[a.id()]) == 0 {
-				anchors = append(anchors, a)
-			}
-			samples[a.id()] = append(samples[a.id()], candidates[i].Sample)
-		}
+	var plan []retain.Deletion
+	for _, h := range lookUp(lookup, candidates, d.cfg.Trackers.Holders) {
+		plan = append(plan, d.deletionOf(h, d.ofAnotherStage))
 	}
 	unasked := make(map[manifest.Hash]bool)
-	for _, a := range shuffled(anchors) {
-		left := slices.DeleteFunc(samples[a.id()], func(s audit.Sample) bool { return !d.cfg.Store.Has(s.Slice.Hash) })
-		if len(left) > 0 && d.lackingBytes() > 0 && !d.tryAnchor(ctx, a, left) {
-			for _, s := range left {
+	for _, e := range errandsOf(plan) {
+		e.samples = slices.DeleteFunc(e.samples, func(s audit.Sample) bool { return !d.cfg.Store.Has(s.Slice.Hash) })
+		if len(e.samples) > 0 && d.lackingBytes() > 0 && !d.tryAnchor(ctx, e) {
+			for _, s := range e.samples {
 				unasked[s.Slice.Hash] = true
 			}
 		}
@@ -261,52 +233,32 @@ func (d *Donor) makeWayFrom(ctx context.Context, candidates []holding) {
 	d.way.postponed = slices.AppendSeq(d.way.postponed, maps.Keys(unasked))
 }
 
-// tryAnchor is like makeWayOn, but spares the anchors that have kept the search waiting. It returns false if this one is to be asked later.
-func (d *Donor) tryAnchor(ctx context.Context, a anchor, samples []audit.Sample) (settled bool) {
-	switch w := &d.way; {
-	case w.failed[a.id()]:
-	case w.patient || a.onWeb():
-		w.failed[a.id()] = d.makeWayOn(ctx, a, samples, witnessTimeout) != nil && ctx.Err() == nil
-	case w.late[a.id()]:
+// tryAnchor runs an errand, unless its anchor has kept the search waiting. It returns false if the anchor is to be asked later.
+func (d *Donor) tryAnchor(ctx context.Context, e errand) (settled bool) {
+	w := &d.way
+	fails := func(patience time.Duration) bool {
+		provedAny, err := d.deleteProved(ctx, e, retain.MakeWay, patience)
+		if provedAny {
+			w.pause = 0
+		}
+		return err != nil
+	}
+	switch id := e.ID(); {
+	case w.failed[id]:
+	case w.patient || e.OnWeb():
+		w.failed[id] = fails(witnessTimeout) && ctx.Err() == nil
+	case w.late[id]:
 		return false
 	default:
-		w.late[a.id()] = d.makeWayOn(ctx, a, samples, firstPatience) != nil
-		return !w.late[a.id()]
+		w.late[id] = fails(firstPatience)
+		return !w.late[id]
 	}
 	return true
 }
 
-// anchorsInSearch returns the anchors to ask about a slice at this stage of the search. Where donors are trusted, they are asked
-// first, and the origins as a last resort.
-func (d *Donor) anchorsInSearch(hash manifest.Hash, holders []wire.Source) []anchor {
-	anchors := d.anchorsOf(hash, holders)
-	if !d.cfg.Metadata.Catalog().Evicts() {
-		return anchors
-	}
-	return slices.DeleteFunc(anchors, func(a anchor) bool { return (a.onWeb() || d.isSeed(a.peer.ID)) != (d.way.stage == lastResort) })
-}
-
-// makeWayOn deletes those of some slices that an anchor proves, while room is lacking. It returns an error if the anchor
-// stops answering.
-func (d *Donor) makeWayOn(ctx context.Context, a anchor, samples []audit.Sample, patience time.Duration) error {
-	for heard := time.Now(); d.lackingBytes() > 0; {
-		err := d.askAnchor(ctx, a, samples, patience, func(hash manifest.Hash, proof audit.Testimony) bool {
-			if d.lackingBytes() > 0 && d.mayMakeWay(hash) && d.remove(hash, grounds{proofs: []audit.Testimony{proof}}) {
-				d.way.pause = 0
-			}
-			return d.lackingBytes() > 0
-		})
-		var excused *audit.ExcusedError
-		if !errors.As(err, &excused) {
-			return err
-		}
-		if answered := slices.IndexFunc(samples, func(s audit.Sample) bool { return s.Ref == excused.Ref }); answered > 0 {
-			samples = samples[answered:]
-			heard = time.Now()
-		}
-		if time.Since(heard) > patience || !ctxtime.Sleep(ctx, excusePause) {
-			return err
-		}
-	}
-	return nil
+// ofAnotherStage reports whether an anchor is not asked at this stage of the search. Where donors are trusted, they are asked first,
+// and the origins as a last resort.
+func (d *Donor) ofAnotherStage(a retain.Anchor) bool {
+	isOrigin := a.OnWeb() || d.isSeed(a.Peer.ID)
+	return d.cfg.Metadata.Catalog().Evicts() && isOrigin != (d.way.stage == lastResort)
 }

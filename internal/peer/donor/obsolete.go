@@ -1,23 +1,17 @@
 package donor
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
-	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 const (
-	// KeepObsolete is how long a donor keeps the slices of a replaced or withdrawn model, unless they make way
-	// for a promised copy (makeway.go). Within that time an operator can undo a mistake by publishing the model again.
-	KeepObsolete = 7 * 24 * time.Hour
-
 	sweepEvery = time.Hour
 	sweepRetry = 2 * time.Second
 )
@@ -39,83 +33,44 @@ func (d *Donor) followCatalog(ctx context.Context) {
 	}
 }
 
-// sweep marks the slices that belong to no listed model as obsolete, and deletes those that have been obsolete for KeepObsolete.
-// It returns false if it cannot tell yet which slices those are. To tell, it needs every manifest, and a catalogue
-// that is known to be the newest, because under an old catalogue a new model would look withdrawn.
-func (d *Donor) sweep(now time.Time) (done bool) {
-	meta := d.cfg.Metadata
-	changed := meta.Changed()
-	signed := meta.Catalog()
-	version := signed.Version
-	done = version > 0 && len(meta.Missing()) == 0 && d.cfg.Trackers.Current()
-	discarded := func() bool { return signed.DiscardsRetired() && meta.Catalog().Version == version }
+// sweep offers the room of the slices that belong to no listed model, and deletes those that have expired. It returns false if it
+// cannot tell yet which slices those are.
+func (d *Donor) sweep(at time.Time) (done bool) {
+	changed := d.cfg.Metadata.Changed()
+	now := d.situation()
+	now.Now = at
+	version := now.Catalog.Version
 	d.noteMissing(version)
-	// A mark by itself deletes no last copy, so a leader that names a wrong version must not hold it up.
-	marks := !d.awaitsManifest() && !d.vacating() && d.cfg.Trackers.Corroborated()
-	f := d.situation()
-	f.Now = now
-	defer d.besideCandidates()
-	retiredAt := d.ages.update(meta.Retired(), version)
+	retiredAt := d.ages.update(d.cfg.Metadata.Retired(), version)
 	stored := d.cfg.Store.ListWithQuarantined()
 	d.noteOrphans(stored)
 	for _, hash := range stored {
-		listed := len(meta.Refs(hash)) > 0
+		slice := d.about(hash)
+		slice.UnlistedSince = d.unlistedSince(hash, retiredAt)
 		select {
 		case <-changed: // The models changed during the sweep, so some manifest may have been missing.
 			return false
 		default:
 		}
-		note := d.besideSweep(f, hash, d.obsoleteSince(hash, retiredAt))
-		mark := func(offered bool) {
-			note(fmt.Sprint("offer-", offered))
+		if offered, known := now.Offers(slice); known {
 			d.cfg.Store.Room.SetObsolete(hash, offered)
 		}
-		switch {
-		case done && d.vacating() && d.retired(hash):
-			// For its week, a retired version is deleted only as a listed one is, on an anchor's proof.
-			var g grounds
-			switch {
-			case len(d.guardedRefs(hash)) == 0:
-				g.waiver = ownerForced
-			case discarded():
-				g.waiver = operatorDiscarded
-			case now.Sub(d.obsoleteSince(hash, retiredAt)) >= KeepObsolete:
-				g.waiver = weekOver
-			}
-			if g.waiver == noWaiver {
-				mark(false)
-			} else if !d.keptForOtherSwarm(hash) {
+		if step := now.Judge(slice, retain.Expire); step.Waived() {
+			// The count comes first, since the owner is told it as soon as the last slice has gone.
+			if vacated := now.Leaving && slice.Retired(); vacated && !step.HandsOn() {
 				d.vacancy.Load().retired.Add(1)
-				note("delete")
-				d.remove(hash, g)
-			} else {
-				note("hand-on")
 			}
-		case listed || d.ofOtherSwarm(hash) || (!done && d.vacating()):
-			mark(false)
-		case !done && marks && d.retired(hash):
-			mark(!d.mayBeInMissingVersion(hash))
-		case !done:
-			note("nothing")
-		case discarded() && d.retired(hash) && !d.cfg.Store.Has(hash):
-			// A file in quarantine is never offered as room, so it cannot wait until that is needed.
-			note("delete")
-			d.cfg.Store.Quarantine.RemoveIf(hash, discarded)
-		case now.Sub(d.obsoleteSince(hash, retiredAt)) < KeepObsolete:
-			mark(!d.vacating()) // A donor that is vacating sheds only the slices that are not marked.
-		default:
-			note("delete")
-			d.remove(hash, grounds{waiver: weekOver})
+			d.delete(step)
 		}
 	}
-	if done || marks {
+	if now.Certain() || (now.MakesWay() && !now.Leaving) {
 		d.markedVersion.Store(version)
 	}
-	if done {
+	if now.Certain() {
 		d.sweptVersion.Store(version)
-		d.forgetExpired(now, retiredAt)
+		d.forgetExpired(at, retiredAt)
 	}
-	return done
+	return now.Certain()
 }
 
 // forgetExpired deletes the manifest of each retired version whose week is over, and of which the donor has no slice. Within the
@@ -123,7 +78,7 @@ func (d *Donor) sweep(now time.Time) (done bool) {
 func (d *Donor) forgetExpired(now time.Time, retiredAt map[manifest.Hash]time.Time) {
 	for _, r := range d.cfg.Metadata.Retired() {
 		since, known := retiredAt[r.Hash()]
-		expired := known && now.Sub(since) >= KeepObsolete
+		expired := known && now.Sub(since) >= retain.KeepObsolete
 		if expired && !slices.ContainsFunc(d.cfg.Store.ListWithQuarantined(), r.Contains) {
 			d.cfg.Metadata.Forget(r.ID())
 		}
@@ -135,25 +90,15 @@ func (d *Donor) unsweptBytes() int64 {
 	return d.cfg.Store.Room.WholeBytes(func(h manifest.Hash) bool { return len(d.cfg.Metadata.Refs(h)) == 0 && !d.ofOtherSwarm(h) })
 }
 
-// retired reports whether a slice is known to belong, in this swarm, only to versions that have been replaced or withdrawn.
-func (d *Donor) retired(hash manifest.Hash) bool {
-	wasListed := slices.ContainsFunc(d.cfg.Metadata.Retired(), func(r metadata.Retired) bool { return r.Contains(hash) })
-	return wasListed && len(d.cfg.Metadata.Refs(hash)) == 0
-}
-
-func (d *Donor) ofOtherSwarm(hash manifest.Hash) bool {
-	return d.cfg.OfOtherSwarm != nil && d.cfg.OfOtherSwarm(hash)
-}
-
-// obsoleteSince returns when the last model that had a slice was retired. If that model's manifest has been lost, it returns when this donor
+// unlistedSince returns when the last model that had a slice was retired. If that model's manifest has been lost, it returns when this donor
 // first found the slice without one.
-func (d *Donor) obsoleteSince(hash manifest.Hash, retiredAt map[manifest.Hash]time.Time) time.Time {
+func (d *Donor) unlistedSince(hash manifest.Hash, retiredAt map[manifest.Hash]time.Time) time.Time {
 	for _, r := range d.cfg.Metadata.Retired() {
 		if r.Contains(hash) {
-			return cmp.Or(retiredAt[r.Hash()], time.Now())
+			return retiredAt[r.Hash()]
 		}
 	}
-	return cmp.Or((*d.orphansSince.Load())[hash], time.Now())
+	return (*d.orphansSince.Load())[hash]
 }
 
 // warnOfOtherSwarms tells the owner if slices that were donated to another swarm take up some of the disk.

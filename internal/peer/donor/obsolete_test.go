@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 )
@@ -67,7 +68,7 @@ func TestObsoleteSlicesGoWhenRoomIsNeededOrTheirDaysAreUp(t *testing.T) {
 	for _, c := range []struct {
 		after time.Duration
 		want  int
-	}{{donor.KeepObsolete - time.Hour, room}, {donor.KeepObsolete, fresh.Len()}} {
+	}{{retain.KeepObsolete - time.Hour, room}, {retain.KeepObsolete, fresh.Len()}} {
 		s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now().Add(c.after)) })
 		if held := len(d.Store.List()); held != c.want {
 			t.Errorf("after %v it holds %d slices, want %d", c.after, held, c.want)
@@ -88,7 +89,7 @@ func TestWhatWasDonatedToAnotherSwarmIsNotDeletedForItsAge(t *testing.T) {
 		Host: d.Host, Trackers: d.TrackerClient, Metadata: d.Metadata, Store: d.Store,
 		OfOtherSwarm: func(h manifest.Hash) bool { return h == shared },
 	})
-	s.Await("it has swept", func() bool { return donor.Sweep(sweeper, time.Now().Add(2*donor.KeepObsolete)) })
+	s.Await("it has swept", func() bool { return donor.Sweep(sweeper, time.Now().Add(2*retain.KeepObsolete)) })
 	if held := d.Store.List(); len(held) != 1 || held[0] != shared {
 		t.Errorf("it holds %v, want only %v", held, shared)
 	}
@@ -129,7 +130,7 @@ func TestAWrongClockDoesNotSkipARetiredModelsWeek(t *testing.T) {
 	for _, c := range []struct {
 		age  time.Duration
 		want int
-	}{{time.Hour, old.Len()}, {donor.KeepObsolete - time.Hour, 0}} {
+	}{{time.Hour, old.Len()}, {retain.KeepObsolete - time.Hour, 0}} {
 		path := filepath.Join(t.TempDir(), "ages.json")
 		must(t, os.WriteFile(path, fmt.Appendf(nil, `{"at": "1970-01-01T00:00:00Z", "ages_ns": {"%v": %d}}`, old.Hash(), c.age), 0o600))
 		restarted := donor.New(donor.Config{Host: d.Host, Trackers: d.TrackerClient, Metadata: d.Metadata, Store: d.Store, AgesFile: path})
@@ -174,7 +175,7 @@ func TestAModelsWeekBeginsAgainIfItMayHaveBeenListedMeanwhile(t *testing.T) {
 		s.Await("it has swept", func() bool { return donor.Sweep(restarted, time.Now().Add(after)) })
 	}
 	const saved = `{"at": "1970-01-01T00:00:00Z", "version": %d, "ages_ns": {"%v": %d}}`
-	must(t, os.WriteFile(path, fmt.Appendf(nil, saved, d.Metadata.Catalog().Version, old.Hash(), donor.KeepObsolete), 0o600))
+	must(t, os.WriteFile(path, fmt.Appendf(nil, saved, d.Metadata.Catalog().Version, old.Hash(), retain.KeepObsolete), 0o600))
 
 	s.Publish("old", 5)
 	s.Await("it is listed again", func() bool { return len(d.Metadata.Retired()) == 0 })
@@ -184,7 +185,7 @@ func TestAModelsWeekBeginsAgainIfItMayHaveBeenListedMeanwhile(t *testing.T) {
 	if held := len(d.Store.List()); held != old.Len() {
 		t.Errorf("it holds %d of the %d slices of a model that has just been withdrawn", held, old.Len())
 	}
-	run(donor.KeepObsolete)
+	run(retain.KeepObsolete)
 	if held := len(d.Store.List()); held > 0 {
 		t.Errorf("it holds %d slices after the second week", held)
 	}
@@ -234,7 +235,7 @@ func TestARetiredManifestIsForgottenOnlyAfterItsWeek(t *testing.T) {
 	for _, c := range []struct {
 		after time.Duration
 		want  int
-	}{{donor.KeepObsolete - time.Hour, 1}, {donor.KeepObsolete, 0}} {
+	}{{retain.KeepObsolete - time.Hour, 1}, {retain.KeepObsolete, 0}} {
 		s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now().Add(c.after)) })
 		if got := len(d.Metadata.Retired()); got != c.want {
 			t.Errorf("after %v it has %d retired manifests, want %d", c.after, got, c.want)

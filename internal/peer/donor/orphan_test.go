@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
 )
@@ -119,11 +120,11 @@ func TestAnOrphansWeekBeginsWhenItIsFound(t *testing.T) {
 	s, old, d, _ := twoWithAWithdrawnModel(t)
 	lost := time.Now()
 	d.Metadata.Forget(old.ID())
-	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, lost.Add(donor.KeepObsolete-time.Nanosecond)) })
+	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, lost.Add(retain.KeepObsolete-time.Nanosecond)) })
 	if held := len(d.Store.List()); held != old.Len() {
 		t.Errorf("it holds %d of %d slices before their week is over", held, old.Len())
 	}
-	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now().Add(donor.KeepObsolete)) })
+	s.Await("it has swept", func() bool { return donor.Sweep(d.Donor, time.Now().Add(retain.KeepObsolete)) })
 	if held := len(d.Store.List()); held > 0 {
 		t.Errorf("it holds %d slices after their week", held)
 	}

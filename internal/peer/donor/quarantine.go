@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -77,12 +78,11 @@ func (d *Donor) replace(ctx context.Context, hashes []manifest.Hash) {
 // file, one that several swarms list goes only when the donor has left them all.
 func (d *Donor) removeQuarantined(ctx context.Context, hashes []manifest.Hash) {
 	for _, hash := range hashes {
-		staysForOtherSwarm := d.HandedOn(hash) || (!d.vacating() && d.ofOtherSwarm(hash))
-		if d.cfg.Store.Has(hash) || !d.ours(hash) || staysForOtherSwarm {
-			continue
+		if samples := d.samplesOf(hash); len(samples) > 0 && d.judge(hash, retain.Scrap).NeedsProof() {
+			done := d.cfg.Trackers.Deleting(hash)
+			proofs := d.findAnchorsProof(ctx, samples[0])
+			d.delete(d.judge(hash, retain.Scrap), proofs...)
+			done()
 		}
-		d.onAnchorsProof(ctx, hash, func(safe func() bool) bool {
-			return !d.keptForOtherSwarm(hash) && d.cfg.Store.Quarantine.RemoveIf(hash, safe)
-		})
 	}
 }

@@ -1,9 +1,8 @@
 package donor
 
 import (
-	"cmp"
 	"context"
-	"errors"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -22,7 +22,7 @@ import (
 // An owner who lowers the disk cap, or raises the headroom, gets the space back, even if some slices are then left with fewer than
 // wire.Floor copies. The trackers repair those. The donor deletes the slices with the most other copies first.
 //
-// This is called shedding, and it is done in rounds. Each slice to be deleted needs the proof of one anchor (grounds.go). While
+// This is called shedding, and it is done in rounds. Each slice to be deleted needs the proof of one anchor (package retain). While
 // there is none the donor keeps its files and fetches nothing, and tries again in each round.
 //
 // The slices of a withdrawn or replaced model go first, as they do for an order (makeway.go).
@@ -50,23 +50,12 @@ const (
 	// that time over one slice, in case its disk is only slow.
 	challengeTimeout = audit.Timeout - 5*time.Second
 	witnessesAtOnce  = 16
-	// witnessBatchBytes is roughly the most that one challenge asks a witness to read, so that a slow disk can answer in time.
-	witnessBatchBytes = 128 << 20
-	// witnessShare is how many slices are put to one witness before another is chosen. Fewer would need more connections, and more
-	// would leave the reading to a few disks.
-	witnessShare = 8
-	// witnessChances is in how many rounds another donor may fail to prove its copies, before this donor prefers to delete slices
-	// that other donors hold.
-	witnessChances = 2
 )
 
 // A holding is one of this donor's slices, and what is known of the other copies.
 type holding struct {
 	audit.Sample
 	holders []wire.Source
-	// lookedUp means that a tracker has answered. Until one does, nothing says which slices the swarm needs least.
-	lookedUp bool
-	anchor   anchor
 }
 
 // ExcessBytes returns how many bytes the donor stores beyond its disk cap, or beyond what leaves the headroom free.
@@ -89,11 +78,10 @@ func (d *Donor) overCap() bool {
 
 // keepWithinCap deletes slices whenever the donor stores more than its owner allows, until ctx ends.
 func (d *Donor) keepWithinCap(ctx context.Context) {
-	failures := make(map[anchorID]int) // failures counts, for each anchor, the rounds in which it has failed to prove its copies.
+	failures := make(map[retain.AnchorID]int) // failures counts, for each anchor, the rounds in which it has failed to prove its copies.
 	var warned time.Time
 	for {
 		pause := capCheckEvery
-		d.besideCandidates()
 		d.trimObsolete(ctx)
 		if excessBytes := d.ExcessBytes(); excessBytes > 0 {
 			pause += rand.N(maxShedPause)
@@ -137,7 +125,7 @@ func (d *Donor) trimObsolete(ctx context.Context) {
 }
 
 // shed runs one round of deleting slices to get under the disk cap. It returns true if it found no slice that it could safely delete.
-func (d *Donor) shed(ctx context.Context, failures map[anchorID]int) (stuck bool) {
+func (d *Donor) shed(ctx context.Context, failures map[retain.AnchorID]int) (stuck bool) {
 	excessBytes := d.ExcessBytes()
 	// Listed slices go in place of obsolete ones only once those have turned out to be last copies.
 	if !d.vacating() && !d.withholdsRetired() {
@@ -152,43 +140,39 @@ func (d *Donor) shed(ctx context.Context, failures map[anchorID]int) (stuck bool
 	}
 	before := d.ExcessBytes()
 	held := d.bestSuppliedFirst(ctx, d.cfg.Trackers.Holders)
-	victims := d.chooseVictims(held, excessBytes, failures)
-	if len(victims) == 0 {
+	plan := retain.Plan(d.worthShedding(held), excessBytes, failures)
+	if len(plan) == 0 {
 		clear(failures) // Peers that failed to prove their copies get another chance in the next round.
 	}
-	d.shedOntoAnchors(ctx, victims, failures)
+	d.shedOntoAnchors(ctx, plan, failures)
 	if d.ExcessBytes() < before {
 		held = nil
 	} else if d.vacating() {
 		d.canvass(ctx)
 	}
 	d.handOn(held)
-	return len(victims) == 0
+	return len(plan) == 0
 }
 
 // shedOntoAnchors deletes the slices that their anchors prove, and counts a failure for each anchor that proves none.
-func (d *Donor) shedOntoAnchors(ctx context.Context, victims []holding, failures map[anchorID]int) {
-	byAnchor := make(map[anchorID][]holding)
-	for _, h := range victims {
-		byAnchor[h.anchor.id()] = append(byAnchor[h.anchor.id()], h)
-	}
+func (d *Donor) shedOntoAnchors(ctx context.Context, plan []retain.Deletion, failures map[retain.AnchorID]int) {
 	var (
 		mu        sync.Mutex
 		examining errgroup.Group
 	)
 	examining.SetLimit(witnessesAtOnce)
 	slow := maps.Clone(failures)
-	for id, theirs := range byAnchor {
+	for _, e := range errandsOf(plan) {
 		patience := witnessTimeout
-		if slow[id] > 0 {
+		if slow[e.ID()] > 0 {
 			patience = challengeTimeout
 		}
 		examining.Go(func() error {
-			if err := d.shedOnto(ctx, theirs, patience); err != nil {
-				d.cfg.Log.Debug("a holder did not prove that it has the slices that this donor wants to delete", "holder", theirs[0].anchor, "error", err)
+			if provedAny, err := d.deleteProved(ctx, e, retain.Shed, patience); !provedAny {
+				d.cfg.Log.Debug("a holder did not prove that it has the slices that this donor wants to delete", "holder", e.Anchor, "error", err)
 				mu.Lock()
 				defer mu.Unlock()
-				failures[id]++
+				failures[e.ID()]++
 			}
 			return nil
 		})
@@ -196,109 +180,48 @@ func (d *Donor) shedOntoAnchors(ctx context.Context, victims []holding, failures
 	_ = examining.Wait() // No goroutine of the group returns an error.
 }
 
-// shedOnto deletes those of some slices that their anchor proves. It returns an error if the anchor proves none.
-func (d *Donor) shedOnto(ctx context.Context, victims []holding, patience time.Duration) error {
-	a := victims[0].anchor
-	provedAny := false
-	var err error
-	for len(victims) > 0 && err == nil && d.ExcessBytes() > 0 {
-		var samples []audit.Sample
-		for bytes := 0; len(victims) > 0 && len(samples) < wire.MaxHashedSpots && bytes < witnessBatchBytes; victims = victims[1:] {
-			samples = append(samples, victims[0].Sample)
-			bytes += victims[0].Slice.Bytes
-		}
-		err = d.askAnchor(ctx, a, samples, patience, func(hash manifest.Hash, proof audit.Testimony) bool {
-			provedAny = true
-			d.removing.Lock()
-			defer d.removing.Unlock()
-			if d.ExcessBytes() > 0 && !d.keptForOtherSwarm(hash) { // The owner may have raised the cap again.
-				d.remove(hash, grounds{proofs: []audit.Testimony{proof}})
-			}
-			return d.ExcessBytes() > 0
-		})
-	}
-	if provedAny {
-		return nil
-	}
-	return cmp.Or(err, errors.New("it lacks the slices, or is deleting them too"))
-}
+// A holdersFunc returns the other holders of each of some slices, or of the first few if it fails.
+type holdersFunc func(context.Context, []manifest.Ref) ([][]wire.Source, error)
 
-// samplesOf returns a sample for each version by which a witness may know a stored slice. Retired versions and orphans count only
-// while the donor is vacating. It returns none if a witness in this swarm cannot free the slice, because another swarm lists it too.
-func (d *Donor) samplesOf(hash manifest.Hash) (samples []audit.Sample) {
-	if d.HandedOn(hash) || (!d.vacating() && d.ofOtherSwarm(hash)) {
-		return nil
+// lookUp returns the holdings of the samples for which a tracker answers. Until one does, every copy counts as the last.
+func lookUp(ctx context.Context, samples []audit.Sample, holders holdersFunc) (held []holding) {
+	refs := make([]manifest.Ref, len(samples))
+	for i, s := range samples {
+		refs[i] = s.Ref
 	}
-	if sample, ok := d.orphanSample(hash); ok && d.vacating() {
-		return []audit.Sample{sample}
+	lists, _ := holders(ctx, refs)
+	for i, list := range lists {
+		held = append(held, holding{samples[i], list})
 	}
-	refs := slices.Concat(d.cfg.Metadata.Refs(hash), d.guardedRefs(hash))
-	for _, ref := range slices.CompactFunc(refs, func(a, b manifest.Ref) bool { return a.Model == b.Model }) {
-		if slice, ok := d.cfg.Metadata.KeptSlice(ref); ok {
-			samples = append(samples, audit.Sample{Ref: ref, Slice: slice})
-		}
-	}
-	return samples
-}
-
-// holdings returns the slices that a witness can free, in random order.
-func (d *Donor) holdings() (held []holding) {
-	for _, hash := range d.cfg.Store.List() {
-		if samples := d.samplesOf(hash); len(samples) > 0 {
-			held = append(held, holding{Sample: samples[0]})
-		}
-	}
-	rand.Shuffle(len(held), func(i, j int) { held[i], held[j] = held[j], held[i] })
 	return held
 }
 
-// bestSuppliedFirst returns the donor's holdings, beginning with those for which a tracker lists the most other holders.
-func (d *Donor) bestSuppliedFirst(ctx context.Context, holders func(context.Context, []manifest.Ref) ([][]wire.Source, error)) []holding {
-	held := d.holdings()
-	refs := make([]manifest.Ref, len(held))
-	for i, h := range held {
-		refs[i] = h.Ref
+// bestSuppliedFirst returns the slices that can be shed, beginning with those for which a tracker lists the most other holders.
+func (d *Donor) bestSuppliedFirst(ctx context.Context, holders holdersFunc) []holding {
+	var samples []audit.Sample
+	for ofSlice := range d.provable(slices.Values(d.cfg.Store.List()), retain.Shed) {
+		samples = append(samples, ofSlice[0])
 	}
-	lists, _ := holders(ctx, refs) // If no tracker answers, no holders are listed, and so every copy counts as the last.
-	for i, list := range lists {
-		held[i].holders = list
-		held[i].lookedUp = true
-	}
+	held := lookUp(ctx, shuffled(samples), holders)
 	slices.SortStableFunc(held, func(a, b holding) int { return len(b.holders) - len(a.holders) })
 	return held
 }
 
-// chooseVictims picks enough slices to free excessBytes. It takes the first ones in held that have an anchor. It prefers the anchors
-// that have failed least, and then gives each its share in turn.
-func (d *Donor) chooseVictims(held []holding, excessBytes int64, failures map[anchorID]int) (victims []holding) {
-	// chosen counts, for each anchor, the slices that are to be deleted on the strength of its copies.
-	chosen := make(map[anchorID]int)
-	usedBytes, capBytes := d.cfg.Store.Room.Usage()
-	onlyForHeadroom := usedBytes+d.cfg.Store.Room.ObsoleteBytes() <= capBytes && !d.vacating()
-	needsRelay := func(a anchor) bool { return !a.onWeb() && !d.cfg.Host.Reaches(a.peer) }
-	for _, h := range held {
-		if excessBytes <= 0 || !h.lookedUp {
-			break
-		}
-		candidates := slices.DeleteFunc(d.anchorsOf(h.Slice.Hash, h.holders), func(a anchor) bool { return failures[a.id()] >= witnessChances })
-		for _, costly := range []func(anchor) bool{anchor.onWeb, needsRelay} {
-			if cheap := slices.DeleteFunc(slices.Clone(candidates), costly); len(cheap) > 0 {
-				candidates = cheap
+// deletionOf returns a holding with its anchors, except for those that are ruled out.
+func (d *Donor) deletionOf(h holding, ruledOut func(retain.Anchor) bool) retain.Deletion {
+	return retain.Deletion{Ref: h.Ref, Slice: h.Slice, Anchors: slices.DeleteFunc(d.anchorsOf(h.Slice.Hash, h.holders), ruledOut)}
+}
+
+// worthShedding yields those of some holdings whose deletion would bring the donor nearer to its limits.
+func (d *Donor) worthShedding(held []holding) iter.Seq[retain.Deletion] {
+	onlyForHeadroom := !d.overCap() && !d.vacating()
+	return func(yield func(retain.Deletion) bool) {
+		for _, h := range held {
+			// A file that the owner's chats use too stays on the disk when the donor deletes it.
+			freesNothing := onlyForHeadroom && d.cfg.Store.Room.FreeableBytes(h.Slice.Hash) == 0
+			if !freesNothing && !yield(d.deletionOf(h, func(retain.Anchor) bool { return false })) {
+				return
 			}
 		}
-		// A file that the owner's chats use too stays on the disk when the donor deletes it.
-		freesNothing := onlyForHeadroom && d.cfg.Store.Room.FreeableBytes(h.Slice.Hash) == 0
-		if len(candidates) == 0 || freesNothing {
-			continue
-		}
-		h.anchor = slices.MinFunc(candidates, func(x, y anchor) int {
-			a := x.id()
-			b := y.id()
-			return cmp.Or(failures[a]-failures[b], chosen[a]/witnessShare-chosen[b]/witnessShare, chosen[b]-chosen[a])
-		})
-		chosen[h.anchor.id()]++
-		excessBytes -= int64(h.Slice.Bytes)
-		victims = append(victims, h)
 	}
-	return victims
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
-	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
 
 // A web origin proves a slice by sending all of it. A donor that is over its limits asks in every round, so a server that sends
@@ -29,24 +29,24 @@ type WebVerifier interface {
 }
 
 // askWeb is askAnchor for a web origin.
-func (d *Donor) askWeb(ctx context.Context, a anchor, hashes []manifest.Hash, proved func(manifest.Hash, audit.Testimony) (more bool)) error {
+func (d *Donor) askWeb(ctx context.Context, a retain.Anchor, hashes []manifest.Hash, proved func(retain.Proof) (more bool)) error {
 	unproved := make(map[manifest.Hash]bool)
 	var indexes []int
 	for _, hash := range hashes {
 		unproved[hash] = true
-		indexes = append(indexes, int(a.model.Refs(hash)[0].Index))
+		indexes = append(indexes, int(a.Model.Refs(hash)[0].Index))
 	}
 	anyRight := false
-	err := d.cfg.Web.VerifyOnWeb(ctx, a.model, a.url, indexes, func(i int) bool {
-		served := audit.Sample{Ref: a.model.Ref(i), Slice: a.model.Slice(i)}
+	err := d.cfg.Web.VerifyOnWeb(ctx, a.Model, a.URL, indexes, func(i int) bool {
+		hash := a.Model.Slice(i).Hash
 		anyRight = true
-		delete(unproved, served.Slice.Hash)
-		return proved(served.Slice.Hash, audit.Testimony{FromWeb: true, Proved: []audit.Sample{served}, At: time.Now()})
+		delete(unproved, hash)
+		return proved(retain.Proof{Hash: hash, FromWeb: true, At: time.Now()})
 	})
 	if !errors.Is(err, manifest.ErrMismatch) {
 		return err
 	}
-	d.webRests.note(a.url, unproved, anyRight)
+	d.webRests.note(a.URL, unproved, anyRight)
 	if anyRight {
 		return nil
 	}

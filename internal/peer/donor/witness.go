@@ -9,7 +9,7 @@ import (
 )
 
 // A witness is a peer that proves its copy of a slice which this donor is to delete. An eviction needs wire.Floor of them, and
-// any other deletion needs one anchor (grounds.go). Donors that are each other's witnesses keep to these steps.
+// any other deletion needs one anchor (package retain). Donors that are each other's witnesses keep to these steps.
 //
 //  1. The donor marks the slice as one that it is deleting. From then on it is nobody's witness for that slice.
 //  2. Each witness opens its file of that very slice by name, verifies all of it, and proves it, unless it has marked the slice too.

@@ -63,7 +63,7 @@ func (c Cache) Evict(need Need) (permits []Permit, left Need) {
 			continue
 		}
 		need.CapBytes -= int64(f.Slice().Bytes)
-		permits = append(permits, outright(f.Slice().Hash))
+		permits = append(permits, outright(f.Slice().Hash, Copy))
 		if need.Met() {
 			break
 		}
@@ -129,7 +129,7 @@ func (c Cache) EndPass(hashes []manifest.Hash) (permits []Permit) {
 	for _, hash := range hashes {
 		unwanted := c.Ledger.passing[hash] && !c.Ledger.held(hash)
 		if unwanted && c.Whole(hash) {
-			permits = append(permits, outright(hash))
+			permits = append(permits, outright(hash, Copy))
 		}
 		delete(c.Ledger.passing, hash)
 	}
@@ -140,7 +140,7 @@ func (c Cache) EndPass(hashes []manifest.Hash) (permits []Permit) {
 func (c Cache) Redundant(hashes []manifest.Hash) (permits []Permit) {
 	for _, hash := range hashes {
 		if c.Imported(hash) {
-			permits = append(permits, outright(hash))
+			permits = append(permits, outright(hash, Copy))
 		}
 	}
 	return permits
@@ -152,7 +152,7 @@ func (c Cache) Remove(hashes iter.Seq[manifest.Hash]) (permits []Permit, ok bool
 		if c.Ledger.held(hash) {
 			return nil, false
 		}
-		permits = append(permits, outright(hash))
+		permits = append(permits, outright(hash, Copy|DamagedFile))
 	}
 	return permits, true
 }

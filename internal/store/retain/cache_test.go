@@ -87,7 +87,7 @@ func TestACacheEvictsTheLeastWantedAndNoMoreThanItMust(t *testing.T) {
 			if !helps || lateness(c, f, need.Evicts) < 0 {
 				continue
 			}
-			if len(permits) == 0 || permits[0].Hash() != f.slice.Hash || !permits[0].Holds() {
+			if len(permits) == 0 || permits[0].Hash() != f.slice.Hash || !permits[0].Holds() || permits[0].Covers(DamagedFile) {
 				t.Fatalf("%+v is not the next to go", f)
 			}
 			permits = permits[1:]

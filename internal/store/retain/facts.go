@@ -42,6 +42,9 @@ type Donor struct {
 // Certain reports whether the donor knows every listed slice. Under an old catalogue, a new model would look withdrawn.
 func (d *Donor) Certain() bool { return d.Catalog.Version > 0 && d.HasManifests && d.Current }
 
+// Discards reports whether the operator has given up the versions that are not listed, and the donor knows which those are.
+func (d *Donor) Discards() bool { return d.Certain() && d.Catalog.DiscardsRetired() }
+
 // MakesWay reports whether the donor knows enough to give the room of retired versions to other slices. A model may have been
 // listed again while it was out of touch, and one whose manifest is on its way may share slices with a retired one.
 func (d *Donor) MakesWay() bool { return d.Corroborated && (d.HasManifests || d.GaveUpOnManifests) }

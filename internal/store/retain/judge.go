@@ -1,5 +1,7 @@
 package retain
 
+import "github.com/kestrel-commons/kestrel/internal/model/manifest"
+
 // No donated slice is deleted without a fresh proof from an anchor, unless the owner or the operator has waived that, or its week is
 // over. An anchor is a holder that the operator answers for: a seed, a donor that the operator trusts, or the model's web origin. Any
 // other donor may be a stranger who proves a slice and then throws it away, and no check can tell (journal/whom-to-trust.md).
@@ -58,6 +60,9 @@ type Step struct {
 	reason  Reason
 }
 
+// Hash returns the slice that has been judged.
+func (s Step) Hash() manifest.Hash { return s.slice.Hash }
+
 // Reason returns why the slice is kept, or on what it may go.
 func (s Step) Reason() Reason { return s.reason }
 
@@ -106,7 +111,7 @@ func (d *Donor) expiry(s Slice) Reason {
 		return KeepUnknown
 	case d.forcesOut(s):
 		return OwnerForced
-	case cannotWait && d.Catalog.DiscardsRetired():
+	case cannotWait && d.Discards():
 		return OperatorDiscarded
 	case !s.UnlistedSince.IsZero() && d.Now.Sub(s.UnlistedSince) >= KeepObsolete:
 		return WeekOver
@@ -126,7 +131,7 @@ func (d *Donor) makingWay(s Slice) Reason {
 		return KeepListed
 	case !d.MakesWay() || s.SuccessorUnknown:
 		return KeepUnknown
-	case d.Certain() && d.Catalog.DiscardsRetired():
+	case d.Discards():
 		return OperatorDiscarded
 	case s.Orphan() && !d.KnowsOrphans():
 		return KeepUnknown

@@ -137,7 +137,7 @@ func TestNoPermitBreaksAPromise(t *testing.T) {
 			"strangers get nothing evicted":                   c.purpose != Evict || c.Staged || !c.Catalog.ForbidsEviction(),
 			"a mirror is not evicted":                         c.purpose != Evict || !c.Mirrored,
 			"what may be listed does not make way":            c.purpose != MakeWay || (!c.Listed && !c.SuccessorUnknown && c.Corroborated),
-			"a sound file is not deleted for a damaged one's": p.OnlyDamaged() || (!c.Damaged && c.purpose != Scrap),
+			"a sound file is not deleted for a damaged one's": !p.Covers(Copy) || (!c.Damaged && c.purpose != Scrap),
 			"a deletion has a purpose":                        c.purpose != 0,
 		} {
 			if !kept && c.purpose != Force {

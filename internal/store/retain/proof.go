@@ -57,11 +57,9 @@ func (s Step) provedBy(proofs []Proof) bool {
 	if !s.NeedsProof() {
 		return s.Waived()
 	}
+	proofs = slices.DeleteFunc(slices.Clone(proofs), func(p Proof) bool { return p.Hash != s.slice.Hash })
 	var quorum []Proof
 	for _, p := range proofs {
-		if p.Hash != s.slice.Hash {
-			return false
-		}
 		if s.Adds(quorum, p) {
 			quorum = append(quorum, p)
 		}
@@ -79,14 +77,18 @@ type Moment func() (time.Time, catalog.Stamp)
 // Permit returns a permit that holds if the proofs are those that the step needs, and then only while they are fresh and the catalogue
 // stays the same. Under another the slice may be listed again, or this donor may be enrolled, and have been another's witness.
 func (s Step) Permit(moment Moment, proofs ...Proof) Permit {
+	scope := Copy | DamagedFile
+	if s.slice.Damaged { // A sound copy may take the file's place meanwhile.
+		scope = DamagedFile
+	}
 	if s.purpose == Force && s.Waived() {
-		return outright(s.slice.Hash)
+		return outright(s.slice.Hash, scope)
 	}
 	if s.slice.NeededElsewhere || !s.provedBy(proofs) {
 		return Permit{}
 	}
 	proofs = slices.Clone(proofs)
-	return Permit{hash: s.slice.Hash, onlyDamaged: s.slice.Damaged, holds: func() bool {
+	return Permit{hash: s.slice.Hash, scope: scope, holds: func() bool {
 		now, stamp := moment()
 		return stamp == s.donor.Catalog.Stamp() && !slices.ContainsFunc(proofs, func(p Proof) bool { return !p.fresh(now) })
 	}}

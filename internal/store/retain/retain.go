@@ -16,23 +16,33 @@ package retain
 
 import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 
+// A Scope says which of a slice's files a permit is for.
+type Scope uint8
+
+const (
+	// Copy is the store's own file, whole or not. It is never an imported one.
+	Copy Scope = 1 << iota
+	// DamagedFile is a file in quarantine.
+	DamagedFile
+)
+
 // A Permit allows a store to delete one slice.
 type Permit struct {
-	hash        manifest.Hash
-	onlyDamaged bool
-	holds       func() bool
+	hash  manifest.Hash
+	scope Scope
+	holds func() bool
 }
 
 // Hash returns the slice that may be deleted.
 func (p Permit) Hash() manifest.Hash { return p.hash }
 
-// OnlyDamaged reports whether the permit is only for a file in quarantine, and not for a sound copy that has replaced it.
-func (p Permit) OnlyDamaged() bool { return p.onlyDamaged }
+// Covers reports whether the permit is for one of the slice's files.
+func (p Permit) Covers(file Scope) bool { return p.scope&file != 0 }
 
 // Holds reports whether the slice may be deleted now. A store asks after any wait for its disk, since proofs go stale meanwhile.
 func (p Permit) Holds() bool { return p.holds != nil && p.holds() }
 
 // outright returns a permit that rests on nothing that can change.
-func outright(hash manifest.Hash) Permit {
-	return Permit{hash: hash, holds: func() bool { return true }}
+func outright(hash manifest.Hash, scope Scope) Permit {
+	return Permit{hash: hash, scope: scope, holds: func() bool { return true }}
 }

@@ -4,7 +4,10 @@ package storetest
 import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
 
 // Lose deletes a store's copy of a slice, whatever keeps it.
-func Lose(s *store.Store, h manifest.Hash) { s.Remove(h) }
+func Lose(s *store.Store, h manifest.Hash) {
+	s.Delete(new(retain.Donor).Judge(retain.Slice{Hash: h}, retain.Force).Permit(nil))
+}

@@ -1,0 +1,130 @@
+package donor
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// witnessBatchBytes is roughly the most that one challenge asks a witness to read, so that a slow disk can answer in time.
+	witnessBatchBytes = 128 << 20
+	// excusePause is how long a witness is left alone after it has said that it is asked too often.
+	excusePause = time.Second / 2
+)
+
+// judge says whether a slice may be deleted for a purpose, by what the donor knows now.
+func (d *Donor) judge(hash manifest.Hash, purpose retain.Purpose) retain.Step {
+	return d.situation().Judge(d.about(hash), purpose)
+}
+
+// delete deletes a slice if a step and some proofs permit that, and reports whether they did.
+func (d *Donor) delete(step retain.Step, proofs ...retain.Proof) bool {
+	if step.HandsOn(proofs...) {
+		d.vacancy.Load().handedOn.Store(step.Hash(), true)
+	}
+	return d.cfg.Store.Delete(step.Permit(d.moment, proofs...))
+}
+
+// An errand is the slices that one anchor is to prove.
+type errand struct {
+	retain.Anchor
+	samples []audit.Sample
+}
+
+func errandsOf(plan []retain.Deletion) (errands []errand) {
+	places := make(map[retain.AnchorID]int)
+	for _, deletion := range plan {
+		for _, a := range deletion.Anchors {
+			if _, known := places[a.ID()]; !known {
+				places[a.ID()] = len(errands)
+				errands = append(errands, errand{Anchor: a})
+			}
+			e := &errands[places[a.ID()]]
+			e.samples = append(e.samples, audit.Sample{Ref: deletion.Ref, Slice: deletion.Slice})
+		}
+	}
+	return shuffled(errands)
+}
+
+// deleteProved deletes those of an errand's slices that its anchor proves, for as long as room is lacking. The purpose is Shed or
+// MakeWay. It returns an error if the anchor stops answering.
+func (d *Donor) deleteProved(ctx context.Context, e errand, purpose retain.Purpose, patience time.Duration) (provedAny bool, err error) {
+	lackingBytes := d.ExcessBytes
+	if purpose == retain.MakeWay {
+		lackingBytes = d.lackingBytes
+	}
+	left := e.samples
+	for heard := time.Now(); len(left) > 0 && err == nil && lackingBytes() > 0; {
+		batch := firstBatch(left)
+		err = d.askAnchor(ctx, errand{e.Anchor, batch}, patience, func(proof retain.Proof) bool {
+			provedAny = true
+			d.removing.Lock()
+			defer d.removing.Unlock()
+			if lackingBytes() > 0 { // The owner may have raised the cap again.
+				d.delete(d.judge(proof.Hash, purpose), proof)
+			}
+			return lackingBytes() > 0
+		})
+		// An order is waiting for the room, so a witness that is asked too often is waited for. Shedding leaves that to its next round.
+		if excused, ok := errors.AsType[*audit.ExcusedError](err); ok && purpose == retain.MakeWay {
+			batch = batch[:slices.IndexFunc(batch, func(s audit.Sample) bool { return s.Ref == excused.Ref })]
+			if (len(batch) > 0 || time.Since(heard) <= patience) && ctxtime.Sleep(ctx, excusePause) {
+				err = nil
+			}
+		}
+		if len(batch) > 0 {
+			heard = time.Now()
+		}
+		left = left[len(batch):]
+	}
+	return provedAny, err
+}
+
+// firstBatch returns as many of the samples as one challenge may have.
+func firstBatch(samples []audit.Sample) []audit.Sample {
+	n := 0
+	for bytes := 0; n < min(len(samples), wire.MaxHashedSpots) && bytes < witnessBatchBytes; n++ {
+		bytes += samples[n].Slice.Bytes
+	}
+	return samples[:n]
+}
+
+// samplesOf returns a sample for each version by which a witness may know a slice, the listed ones first. An orphan's file name says
+// enough to check a proof, so witnesses are asked for that by its hash. There is no sample for an orphan that has no sound file.
+func (d *Donor) samplesOf(hash manifest.Hash) (samples []audit.Sample) {
+	for _, m := range d.cfg.Metadata.All() {
+		if refs := m.Refs(hash); len(refs) > 0 {
+			samples = append(samples, audit.Sample{Ref: refs[0], Slice: m.Slice(int(refs[0].Index))})
+		}
+	}
+	if slice, stored := d.cfg.Store.Find(hash); stored && len(samples) == 0 {
+		// The reference is to no model, so a tracker answers with guesses. Its index only tells the samples apart.
+		return []audit.Sample{{Ref: manifest.Ref{Index: binary.BigEndian.Uint32(hash[:])}, Slice: slice}}
+	}
+	return samples
+}
+
+// provable yields samplesOf each sound slice that witnesses can free for a purpose.
+func (d *Donor) provable(hashes iter.Seq[manifest.Hash], purpose retain.Purpose) iter.Seq[[]audit.Sample] {
+	return func(yield func([]audit.Sample) bool) {
+		now := d.situation()
+		for hash := range hashes {
+			if slice := d.about(hash); slice.Damaged || !now.Judge(slice, purpose).NeedsProof() {
+				continue
+			}
+			if samples := d.samplesOf(hash); len(samples) > 0 && !yield(samples) {
+				return
+			}
+		}
+	}
+}
