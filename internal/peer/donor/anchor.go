@@ -33,7 +33,7 @@ func (d *Donor) anchorsOf(hash manifest.Hash, holders []wire.Source) (anchors []
 	if d.cfg.Web == nil {
 		return anchors
 	}
-	for _, entry := range signed.Models {
+	for _, entry := range signed.All() {
 		if m, ok := meta.Model(entry.ID()); ok && entry.URL != "" && m.Contains(hash) {
 			anchors = append(anchors, retain.Anchor{URL: entry.URL, Model: m})
 		}

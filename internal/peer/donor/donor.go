@@ -43,6 +43,8 @@ type Config struct {
 	// OfOtherSwarm, if it is set, reports whether a slice was donated to another swarm.
 	// No witness can be found for such a slice here, so it is deleted only if the owner forces that.
 	OfOtherSwarm func(manifest.Hash) bool
+	// Mirrors, if it is set, reports whether the owner has chosen to keep a slice, so that no tracker may have it evicted.
+	Mirrors func(manifest.Hash) bool
 	// AgesFile is where the donor saves how long it has kept each retired model. If it is empty, the time starts afresh at each start.
 	AgesFile string
 	// CheckDrive, if it is set, returns an error while the drive that should hold the slices is away.

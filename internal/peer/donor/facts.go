@@ -50,10 +50,12 @@ func (d *Donor) about(hash manifest.Hash) retain.Slice {
 	s := retain.Slice{
 		Hash:         hash,
 		Listed:       len(meta.Refs(hash)) > 0,
+		Mirrored:     d.cfg.Mirrors != nil && d.cfg.Mirrors(hash),
 		OfOtherSwarm: d.ofOtherSwarm(hash),
 		HandedOn:     d.HandedOn(hash),
 		Damaged:      !d.cfg.Store.Has(hash),
 	}
+	s.Staged = s.Listed && meta.OnlyStaged(hash)
 	if d.cfg.Store.Imports.Linked(hash) { // The donor may still have a damaged file of its own to get rid of.
 		s.Damaged = d.cfg.Store.Quarantine.Has(hash)
 		s.Imported = !s.Damaged
