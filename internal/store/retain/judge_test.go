@@ -138,6 +138,7 @@ func TestNoPermitBreaksAPromise(t *testing.T) {
 			"a mirror is not evicted":                         c.purpose != Evict || !c.Mirrored,
 			"what may be listed does not make way":            c.purpose != MakeWay || (!c.Listed && !c.SuccessorUnknown && c.Corroborated),
 			"a sound file is not deleted for a damaged one's": !p.Covers(Copy) || (!c.Damaged && c.purpose != Scrap),
+			"an orphan is known to be in no listed model":     c.Ours() || (c.HasManifests && (c.WasCertain || c.Current)),
 			"a deletion has a purpose":                        c.purpose != 0,
 		} {
 			if !kept && c.purpose != Force {
