@@ -79,6 +79,8 @@ type forecast struct {
 	pastFirstPrompt bool
 	// laterPrompt is the rate of the current turn's prompt, unless that is the first. And token is that of one token of a reply.
 	laterPrompt, token rate
+	// tokenShare is how far through the experts the reply's current token is known to have got, from 0 to 1.
+	tokenShare float64
 	// unusedHazard is the sum of the hazards of all unused experts, as of the last call of review.
 	unusedHazard float64
 	// spreads holds, for each layer, how many of its experts the chats have used, as a multiple of the mean. The more a layer
@@ -131,6 +133,7 @@ func (f *forecast) use(index uint32) (advanced bool) {
 	switch {
 	case f.replying:
 		f.token.used++
+		f.tokenShare = float64(index+1-f.firstExpert) / float64(len(f.counts)-int(f.firstExpert))
 	case f.pastFirstPrompt:
 		f.laterPrompt.used++
 	default:
@@ -157,6 +160,7 @@ func (f *forecast) passThrough(layer int) {
 
 // wroteToken reports that the engine has written a token. The first ends the prompt.
 func (f *forecast) wroteToken() {
+	f.tokenShare = 0
 	if f.replying {
 		f.token.expected += f.unusedHazard
 		return
@@ -220,7 +224,9 @@ func (f *forecast) review(replyTokens float64) {
 	if f.pastFirstPrompt {
 		f.measureSpreads()
 	}
-	perToken := f.token.estimate(f.ReplyShare/f.ReplyTokens, f.PriorSlices)
+	// The current token's picks have been counted, so its chances must be too. A token of a deep model takes many seconds.
+	token := rate{used: f.token.used, expected: f.token.expected + f.tokenShare*f.unusedHazard}
+	perToken := token.estimate(f.ReplyShare/f.ReplyTokens, f.PriorSlices)
 	f.outlook = outlook{prompt: 1, reply: perToken * replyTokens, horizon: perToken * f.HorizonTokens}
 	if f.pastFirstPrompt {
 		f.outlook.prompt = f.laterPrompt.estimate(perToken*f.ReplyTokens, f.PriorSlices)

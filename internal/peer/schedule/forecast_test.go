@@ -79,7 +79,7 @@ func TestAReplyShowsWhetherUnusedSlicesWillBeNeeded(t *testing.T) {
 		}
 		return f.chances(unused).inReply
 	}
-	if settled, roaming := chanceAfter(0), chanceAfter(5); settled > 0.05 || roaming < 0.3 {
+	if settled, roaming := chanceAfter(0), chanceAfter(5); settled > 0.04 || roaming < 0.28 {
 		t.Errorf("the chance is %.2f if tokens need nothing new, and %.2f if each needs five slices", settled, roaming)
 	}
 }
@@ -115,5 +115,25 @@ func TestUnlistedExpertsAreLikelierInALayerThatSpreadsItsTokens(t *testing.T) {
 	f.review(1)
 	if inNarrow, inWide := f.chances(narrow).inReply, f.chances(wide).inReply; inWide < 2*inNarrow {
 		t.Errorf("the chance is %.3f where 10 experts have been used, and %.3f where 50 have", inNarrow, inWide)
+	}
+}
+
+func TestAReplysFirstTokenDoesNotMakeEveryUnusedSliceSure(t *testing.T) {
+	tuning := DefaultTuning()
+	const layers = 40
+	f := newForecast(&tuning, layers*forecastExperts, func(index uint32) int { return int(index) / forecastExperts })
+	pick := func(from, to int) {
+		for index := range layers * forecastExperts {
+			if expert := index % forecastExperts; expert >= from && expert < to {
+				f.use(uint32(index))
+			}
+		}
+	}
+	pick(0, 40)
+	f.wroteToken()
+	pick(40, 41)
+	f.review(f.ReplyTokens)
+	if chance := f.chances(forecastExperts - 1).inTurn; chance > 0.5 {
+		t.Errorf("an unused slice has chance %.2f within %v tokens, where a token uses one in 60", chance, f.ReplyTokens)
 	}
 }
