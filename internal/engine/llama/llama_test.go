@@ -106,23 +106,17 @@ func TestAReplyDependsOnlyOnItsConversation(t *testing.T) {
 			t.Parallel()
 			path := llamatest.Model{Arch: arch, Quantised: true}.Write(t)
 			cfg := onCPU(t)
-			// Keep no experts in memory, so that every pass has to ask for its experts and can be
-			// counted.
 			cfg.MemoryBytes = 1
-			w := openWeights(t, path)
-			e := w.engine(t, cfg)
+			e := openWeights(t, path).engine(t, cfg)
 			first := chat(t, e, ask(long))
 			second := ask(long, first.text, "Why?")
 			want := chat(t, closing(t, llama.NewFile(cfg, path)), second)
 
-			w.asks = nil
-			expect(t, e, second, want)
-			resumed := len(w.asks)
-			fresh := openWeights(t, path)
-			expect(t, fresh.engine(t, cfg), second, want)
-			if resumed >= len(fresh.asks) {
-				t.Errorf("the next turn made %d asks, and from nothing %d", resumed, len(fresh.asks))
+			if _, result := reply(t, e, second); result.CachedTokens < first.result.PromptTokens*9/10 || e.Logits() != want.logits {
+				t.Errorf("the next turn was %+v, with logits %v; want %v", result, e.Logits(), want)
 			}
+			expect(t, e, second, want)
+			expect(t, openWeights(t, path).engine(t, cfg), second, want)
 			chat(t, e, ask("Something else"))
 			expect(t, e, second, want)
 			expect(t, e, ask(long), first)

@@ -4,6 +4,7 @@ package child
 
 import (
 	"bytes"
+	"cmp"
 	"structs"
 	"unsafe"
 
@@ -37,13 +38,18 @@ type tensor struct {
 	opParams [16]int32
 	flags    int32
 	sources  [10]*tensor
-	view     [2]uintptr
+	// viewOf is the tensor that owns this one's memory, or nil if this one does.
+	viewOf     *tensor
+	viewOffset uintptr
 	// data is the address of the tensor's elements. For a tensor on a GPU, it is not an address in
 	// this process.
 	data  uintptr
 	name  [64]byte
 	extra [2]uintptr
 }
+
+// opNone is the operation of a tensor that is not computed, such as a weight or an input.
+const opNone = 0
 
 // flagCompute is the tensor flag that marks a graph's node as one to be computed. It is clear on
 // the nodes of a branch that was not taken.
@@ -61,6 +67,9 @@ func (t *tensor) reshape(columns, rows int64) {
 	t.dims = [4]int64{columns, rows, 1, 1}
 	t.strides = [4]int64{4, 4 * columns, 4 * columns * rows, 4 * columns * rows}
 }
+
+// owner returns the tensor that owns t's memory.
+func (t *tensor) owner() *tensor { return cmp.Or(t.viewOf, t) }
 
 // zero clears a contiguous tensor that is in RAM.
 func (t *tensor) zero() { clear(bytesAt(t.data, t.dims[3]*t.strides[3])) }
@@ -134,6 +143,7 @@ const (
 	deviceCPU = iota
 	deviceGPU
 	deviceIntegratedGPU
+	deviceAccelerator
 )
 
 // bufferType mirrors the C type struct ggml_backend_buffer_type.
@@ -143,6 +153,17 @@ type bufferType struct {
 	allocBuffer uintptr
 	rest        [8]uintptr
 }
+
+// bufferMethods mirrors the first fields of the C type struct ggml_backend_buffer.
+type bufferMethods struct {
+	_                                structs.HostLayout
+	earlier                          [3]uintptr
+	fillTensor, setTensor, getTensor uintptr
+	strided                          [2]uintptr
+	copyTensor, clear                uintptr
+}
+
+func methodsOf(buffer uintptr) *bufferMethods { return *(**bufferMethods)(unsafe.Pointer(&buffer)) }
 
 // override mirrors the C type struct llama_model_tensor_buft_override. A list of overrides ends
 // with a zero value.
@@ -175,8 +196,19 @@ type modelParams struct {
 // loadWithoutMapping is LLAMA_LOAD_MODE_NONE, of the C type enum llama_load_mode.
 const loadWithoutMapping = 0
 
-// usageWeights is GGML_BACKEND_BUFFER_USAGE_WEIGHTS, of the C type enum ggml_backend_buffer_usage.
-const usageWeights = 1
+// These are values of the C type enum ggml_backend_buffer_usage.
+const (
+	usageWeights = 1
+	usageCompute = 2
+)
+
+// poolParams mirrors the C type struct ggml_init_params.
+type poolParams struct {
+	_       structs.HostLayout
+	size    uint64
+	memory  uintptr
+	noAlloc bool
+}
 
 // contextParams mirrors the C type struct llama_context_params.
 type contextParams struct {

@@ -41,6 +41,8 @@ type arena struct {
 	layout      *manifest.Layout
 	fetch       fetcher
 	budgetBytes int64
+	// lentBytes is how much of the budget is in use for other things just now.
+	lentBytes int64
 	// spareBytes returns how much more of the machine's RAM can be used without starving other
 	// programs.
 	spareBytes func() int64
@@ -72,8 +74,8 @@ type use struct {
 	// Later picks therefore count for more, and old scores never need to be decayed.
 	score    float64
 	resident bool
-	// held means that the current call of ensure needs the expert, so it must not be evicted.
-	held bool
+	// holds counts the callers that need the expert, so that it must not be evicted.
+	holds int
 }
 
 func newArena(layout *manifest.Layout, fetch fetcher, budgetBytes int64) (*arena, error) {
@@ -120,16 +122,11 @@ func (a *arena) ensure(wanted []int) error {
 	for _, slice := range wanted {
 		u := &a.uses[slice]
 		u.score = now + math.Log2(1+math.Exp2(u.score-now))
-		u.held = true
 		if !u.resident {
 			missing = append(missing, slice)
 		}
 	}
-	defer func() {
-		for _, slice := range wanted {
-			a.uses[slice].held = false
-		}
-	}()
+	defer a.hold(wanted)()
 	if len(missing) > 0 {
 		return a.bringIn(missing)
 	}
@@ -137,6 +134,18 @@ func (a *arena) ensure(wanted []int) error {
 		return nil
 	}
 	return a.shrinkUnderPressure()
+}
+
+// hold keeps some experts from being evicted until release is called.
+func (a *arena) hold(wanted []int) (release func()) {
+	for _, slice := range wanted {
+		a.uses[slice].holds++
+	}
+	return func() {
+		for _, slice := range wanted {
+			a.uses[slice].holds--
+		}
+	}
 }
 
 // bringIn fetches experts, which must all be the same size, and reads them into their places. Only
@@ -221,7 +230,7 @@ func (a *arena) makeRoom(incoming []int) (vacated [][]byte, err error) {
 		placeBytes = len(a.place(incoming[0]))
 	}
 	a.checkedAt = time.Now()
-	limit := min(a.budgetBytes, a.filledBytes+a.spareBytes()) - int64(len(incoming)*placeBytes)
+	limit := min(a.budgetBytes-a.lentBytes, a.filledBytes+a.spareBytes()) - int64(len(incoming)*placeBytes)
 	for a.filledBytes > limit || len(a.residents)+len(incoming) > maxResident {
 		victim, ok := a.leastUsed()
 		if !ok {
@@ -245,7 +254,7 @@ func (a *arena) leastUsed() (least int, ok bool) {
 	for _, slice := range a.residents {
 		u := &a.uses[slice]
 		lowestSoFar := !ok || u.score <= a.uses[least].score
-		if !u.held && lowestSoFar {
+		if u.holds == 0 && lowestSoFar {
 			least = slice
 			ok = true
 		}

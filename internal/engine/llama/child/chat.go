@@ -63,7 +63,7 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 
 	r := &reply{parent: p, turn: turn, stops: req.Stop, stopper: engine.NewStopper(req.Stop), oneCall: req.OneCall}
 	r.PromptTokens = len(prompt)
-	r.CachedTokens, err = m.read(prompt)
+	r.CachedTokens, err = m.read(m.cuts().split(prompt))
 	if err != nil {
 		return done, err
 	}

@@ -275,7 +275,7 @@ func TestSplitIntoBatches(t *testing.T) {
 			prompt = append(append(prompt, make([]token, length-1)...), 1)
 		}
 		var sizes []int
-		for _, b := range splitIntoBatches(prompt, test.minTokens, 512, func(t token) bool { return t == 1 }) {
+		for _, b := range (cuts{512, 512, test.minTokens, func(t token) bool { return t == 1 }}).split(prompt) {
 			sizes = append(sizes, len(b))
 		}
 		if !slices.Equal(sizes, test.want) {

@@ -56,9 +56,8 @@ type drafter struct {
 // a sliding window cannot, because restoring a checkpoint reorders the window's tokens. Nor can a
 // model with experts on a GPU, because the GPU's gate would wait for whatever a draft picked.
 func (m *model) canDraft() bool {
-	movesWindow := m.kv.recurrent && m.kv.windowed
 	expertsOnGPU := m.firstGPUExperts < m.layers-1
-	return m.experts != nil && !m.Settings.NoDraft && !movesWindow && !expertsOnGPU
+	return m.experts != nil && !m.Settings.NoDraft && !m.kv.reloadsWindow() && !expertsOnGPU
 }
 
 // active reports whether the current pass is a draft. It returns false for a nil drafter.

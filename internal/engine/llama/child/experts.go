@@ -49,6 +49,9 @@ type experts struct {
 	// stack, the activations and the router's picks.
 	mulMatID int32
 
+	// viewOps holds ggml's numbers for the operations that only give another shape to a tensor's memory.
+	viewOps []int32
+
 	tables []*table
 	// getRows is ggml's number for the operation that reads a lookup table. Its sources are the
 	// table and a list of rows.

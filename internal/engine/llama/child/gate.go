@@ -22,6 +22,8 @@ type cpuGate struct {
 	compute computer
 	// freeCores stops the backend's threads from spinning, so that their cores can verify and copy slices.
 	freeCores func(*backend)
+	// layering takes the graphs of a prompt's batches. It is nil if other backends compute parts of them.
+	layering *layering
 }
 
 // A computer is the function with which a backend computed a graph before it was hooked.
@@ -51,7 +53,12 @@ func onNewBackend(d *device, change func(*backend)) {
 }
 
 func (g *cpuGate) install(cpu *device) {
-	pass := purego.NewCallback(func(b *backend, whole *graph) uintptr { return g.status(g.pass(b, whole)) })
+	pass := purego.NewCallback(func(b *backend, whole *graph) uintptr {
+		if g.layering.active() {
+			return g.status(g.layering.take(b, whole))
+		}
+		return g.status(g.pass(b, whole))
+	})
 	onNewBackend(cpu, func(b *backend) {
 		purego.RegisterFunc(&g.compute, b.graphCompute)
 		g.compute = g.progress.counting(g.compute)
@@ -110,6 +117,14 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 		}
 	}
 	return g.compute.run(b, whole, nodes[computed:])
+}
+
+// holdLayer loads some experts of one layer with a single request, and keeps them in RAM until release is called, which
+// must be done even after an error.
+func (g *cpuGate) holdLayer(b *backend, wanted []int) (release func(), err error) {
+	g.used.add(wanted)
+	g.freeCores(b)
+	return g.arena.hold(wanted), g.arena.ensure(wanted)
 }
 
 // lookUp computes a list of nodes whose last one reads a lookup table. It fetches the rows that are

@@ -2,7 +2,10 @@
 
 package child
 
-import "slices"
+import (
+	"errors"
+	"slices"
+)
 
 // maxCheckpoints limits how many copies of a recurrent model's state are kept. Each can take up to
 // 200 MB.
@@ -21,44 +24,89 @@ type evaluatedBatch struct {
 }
 
 // read evaluates a prompt, and returns how many of its tokens were cached from an earlier prompt.
-func (m *model) read(prompt []token) (cached int, err error) {
-	batches := splitIntoBatches(prompt, m.minBatchTokens(), m.batchTokens, m.words.isControl)
+func (m *model) read(batches [][]token) (cached int, err error) {
 	m.kv.switchTo(batches)
 	m.kv.rewind(sharedBatches(m.kv.history, batches))
 	cached = tokensIn(m.kv.history)
 	for _, remembered := range m.kv.history {
 		m.used.add(remembered.used)
 	}
-	for _, tokens := range batches[len(m.kv.history):] {
-		if m.cancelled() {
-			return cached, errCancelled
-		}
-		if err := m.kv.reloadWindow(); err != nil {
-			return cached, err
-		}
-		usedBefore := len(m.used.order)
-		if err := m.evaluate(tokens); err != nil {
-			return cached, err
-		}
-		m.kv.history = append(m.kv.history, evaluatedBatch{
-			tokens: tokens,
-			end:    tokensIn(m.kv.history) + len(tokens),
-			used:   slices.Clone(m.used.order[usedBefore:]),
-		})
-		if m.kv.recurrent {
-			m.kv.checkpoint()
+	// computed counts the batches that the context really holds. The history also has those that wait to be computed.
+	computed := len(m.kv.history)
+	for err == nil && computed < len(batches) {
+		n := len(m.kv.history)
+		err = m.readBatch(batches[n], n == len(batches)-1)
+		if err == nil && !m.layering.active() {
+			computed = n + 1
 		}
 	}
-	return cached, nil
+	if m.layering.active() {
+		m.layering.abandon()
+	}
+	switch {
+	case errors.Is(err, errNotLayerable):
+		m.layering.unsafe = true
+		m.kv.rewind(computed)
+		return m.read(batches)
+	case errors.Is(err, errCancelled):
+		m.kv.rewind(computed)
+	case err != nil:
+		m.kv.forget()
+	}
+	keepFirstUses(m.kv.history)
+	return cached, err
 }
+
+// readBatch gives llama.cpp the next batch of a prompt. Unless it is the last, it may wait to be computed with later ones.
+func (m *model) readBatch(tokens []token, last bool) error {
+	if m.cancelled() {
+		return errCancelled
+	}
+	if err := m.kv.reloadWindow(); err != nil {
+		return err
+	}
+	batch := &evaluatedBatch{tokens: tokens, end: tokensIn(m.kv.history) + len(tokens)}
+	mayWait := m.layering != nil && !m.layering.unsafe && !m.kv.reloadsWindow()
+	if mayWait {
+		m.layering.next = &waitingBatch{evaluatedBatch: batch, last: last}
+	}
+	defer m.used.alsoInto(&batch.used)()
+	if err := m.compute(tokens); err != nil {
+		return err
+	}
+	m.kv.history = append(m.kv.history, batch)
+	if m.kv.recurrent {
+		m.kv.checkpoint()
+	}
+	return nil
+}
+
+// keepFirstUses lists each slice that a history used only with the first batch that used it.
+func keepFirstUses(history []*evaluatedBatch) {
+	var all usage
+	for _, batch := range history {
+		all.add(batch.used)
+		batch.used = slices.Clone(all.unreported())
+	}
+}
+
+// cloneHistory returns a copy of a history, whose checkpoints can be dropped without touching the original's.
+func cloneHistory(history []*evaluatedBatch) (clone []*evaluatedBatch) {
+	for _, batch := range history {
+		clone = append(clone, new(*batch))
+	}
+	return clone
+}
+
+// reloadsWindow reports whether the model's checkpoints include a sliding window.
+func (kv *kvCache) reloadsWindow() bool { return kv.recurrent && kv.windowed }
 
 // reloadWindow restores the latest checkpoint, in a model whose checkpoints include a sliding
 // window. Restoring reorders the window's tokens, which changes the order in which attention sums
 // them, and so the last bits of the logits. Doing it before every batch makes a prompt that is
 // evaluated from scratch give the same logits as one that resumes from a checkpoint.
 func (kv *kvCache) reloadWindow() error {
-	checkpointsHaveWindow := kv.recurrent && kv.windowed
-	if !checkpointsHaveWindow || len(kv.history) == 0 {
+	if !kv.reloadsWindow() || len(kv.history) == 0 {
 		return nil
 	}
 	batches := len(kv.history)
@@ -68,53 +116,16 @@ func (kv *kvCache) reloadWindow() error {
 	return nil
 }
 
-// minBatchTokens is how long a batch must be before it may end at the end of a message. Longer
-// batches evaluate a prompt faster. Shorter ones let the next turn reuse more of it, because only
-// whole batches are reused.
-func (m *model) minBatchTokens() int {
-	if m.gpu != nil {
-		// A GPU gets longer batches, because there a small batch takes nearly as long as a large
-		// one.
-		return 512
-	}
-	return 384
-}
-
-// splitIntoBatches divides a prompt into batches of at most maxTokens. A batch ends early after a
-// control token, which is where messages end, if either the batch or the message has at least
-// minTokens.
-//
-// The last bits of a logit depend on how the tokens before it were batched. Each boundary depends
-// only on the tokens before it, and only whole batches are ever reused, so a reply depends on its
-// conversation and not on earlier chats.
-func splitIntoBatches(prompt []token, minTokens, maxTokens int, isControl func(token) bool) (batches [][]token) {
-	var batchStart, messageStart int
-	for i, t := range prompt {
-		end := i + 1
-		early := false
-		if isControl(t) {
-			early = end-min(batchStart, messageStart) >= minTokens
-			messageStart = end
-		}
-		endsBatch := early || end-batchStart == maxTokens || end == len(prompt)
-		if endsBatch {
-			batches = append(batches, prompt[batchStart:end])
-			batchStart = end
-		}
-	}
-	return batches
-}
-
 // sharedBatches counts the batches at the start of a prompt that are the same as in a history. It
 // never counts the prompt's last batch, which must be evaluated again to get its logits.
-func sharedBatches(history []evaluatedBatch, batches [][]token) (n int) {
+func sharedBatches(history []*evaluatedBatch, batches [][]token) (n int) {
 	for n < min(len(history), len(batches)-1) && slices.Equal(history[n].tokens, batches[n]) {
 		n++
 	}
 	return n
 }
 
-func tokensIn(history []evaluatedBatch) int {
+func tokensIn(history []*evaluatedBatch) int {
 	if len(history) == 0 {
 		return 0
 	}
@@ -125,7 +136,7 @@ func tokensIn(history []evaluatedBatch) int {
 // return to a checkpoint, so it may go back further. If rewinding fails, the context is emptied.
 func (kv *kvCache) rewind(n int) {
 	kv.undo = nil
-	canResumeAfter := func(batch evaluatedBatch) bool { return !kv.recurrent || batch.checkpoint != nil }
+	canResumeAfter := func(batch *evaluatedBatch) bool { return !kv.recurrent || batch.checkpoint != nil }
 	for n > 0 && !canResumeAfter(kv.history[n-1]) {
 		n--
 	}
@@ -146,13 +157,13 @@ func (kv *kvCache) checkpoint() {
 // dropCheckpoint deletes one of a history's checkpoints if it has maxCheckpoints already. It keeps
 // the latest ones, because the next turn usually resumes from one of those. It keeps the others
 // evenly spread, for a conversation that is edited, or that shares only its system message.
-func dropCheckpoint(history []evaluatedBatch) {
+func dropCheckpoint(history []*evaluatedBatch) {
 	// The first element of this list stands for the empty conversation, to which the context can
 	// always return without a checkpoint.
 	saved := []*evaluatedBatch{{}}
 	for i := range history {
 		if history[i].checkpoint != nil {
-			saved = append(saved, &history[i])
+			saved = append(saved, history[i])
 		}
 	}
 	if len(saved) <= maxCheckpoints {

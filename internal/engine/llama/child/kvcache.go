@@ -15,7 +15,7 @@ type kvCache struct {
 	recurrent bool
 	// windowed means that some layers attend only to a sliding window of recent tokens.
 	windowed bool
-	history  []evaluatedBatch
+	history  []*evaluatedBatch
 	// parked holds the conversations that are saved outside the context, oldest first.
 	parked []parkedConversation
 	// undo is the point that the context returns to if an optimistic pass fails. It is nil while

@@ -46,6 +46,12 @@ type library struct {
 	allocationBytes                    func(*bufferType, *tensor) int64
 	place                              func(buffer uintptr, t *tensor, address uintptr) int32
 	setUsage                           func(buffer uintptr, usage int32)
+	bufferUsage                        func(buffer uintptr) int32
+	newObjectPool                      func(poolParams) uintptr
+	freeObjectPool                     func(pool uintptr)
+	graphBytes                         func(tensors uint64, gradients bool) uint64
+	newGraph                           func(pool uintptr, tensors uint64, gradients bool) *graph
+	addToGraph                         func(*graph, *tensor)
 	freeModel                          func(modelHandle)
 	initPoolParams                     func(_ *threadPoolParams, threads int32)
 	parseGGUF                          func(data *byte, size int64, _ ggufParams) uintptr
@@ -137,6 +143,12 @@ func (l *library) symbols() map[string]any {
 		"ggml_backend_buft_get_alloc_size":  &l.allocationBytes,
 		"ggml_backend_tensor_alloc":         &l.place,
 		"ggml_backend_buffer_set_usage":     &l.setUsage,
+		"ggml_backend_buffer_get_usage":     &l.bufferUsage,
+		"ggml_init":                         &l.newObjectPool,
+		"ggml_free":                         &l.freeObjectPool,
+		"ggml_graph_overhead_custom":        &l.graphBytes,
+		"ggml_new_graph_custom":             &l.newGraph,
+		"ggml_build_forward_expand":         &l.addToGraph,
 		"llama_model_free":                  &l.freeModel,
 		"ggml_nbytes":                       &l.tensorBytes,
 		"ggml_backend_tensor_set":           &l.tensorSet,

@@ -42,6 +42,8 @@ type model struct {
 	dense   *denseStream
 	experts *experts
 	gpuGate *gpuGate
+	// layering computes a prompt's batches layer by layer. It is nil for a whole file, and for a model that is not layerable.
+	layering *layering
 
 	// cleanPasses counts how many passes in a row have found all of their experts on the GPU.
 	cleanPasses int
@@ -190,10 +192,7 @@ func (m *model) openContext() (err error) {
 	m.pool = m.newThreadPool(m.threads)
 	m.attachPool(m.context, m.pool, m.pool)
 
-	// Treat DeepSeek V4 as recurrent. Its attention compresses old tokens, so they cannot be
-	// removed from the context one by one.
-	arch, _ := m.metadata.String(gguf.KeyArchitecture)
-	compresses := strings.HasPrefix(arch, "deepseek4")
+	compresses := m.compresses()
 	m.kv = &kvCache{lib: m.library, context: m.context, parkedBytes: m.parkedBytes}
 	m.kv.recurrent = m.isHybrid(m.handle) || m.isRecurrent(m.handle) || compresses
 	m.kv.windowed = m.slidingWindow(m.handle) > 0 || compresses
@@ -208,6 +207,16 @@ func (m *model) openContext() (err error) {
 	m.recommended = withDefaults(samplingIn(m.metadata), m.template.Recommended())
 	return nil
 }
+
+// compresses reports whether the model's attention compresses old tokens, as DeepSeek V4's does. They cannot then be removed
+// from the context one by one, so the model is treated as recurrent.
+func (m *model) compresses() bool {
+	arch, _ := m.metadata.String(gguf.KeyArchitecture)
+	return strings.HasPrefix(arch, "deepseek4")
+}
+
+// layerable reports whether the CPU's backend computes all of a prompt, so that its batches can be computed layer by layer.
+func (m *model) layerable() bool { return m.gpu == nil && m.deviceOfType(deviceAccelerator) == nil }
 
 // evaluate appends tokens to the conversation, and computes the logits of the last.
 func (m *model) evaluate(tokens []token) error { return m.forgetAfter(m.compute(tokens)) }

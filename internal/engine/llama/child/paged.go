@@ -77,10 +77,15 @@ func (m *model) installGates(layout *manifest.Layout, fetch fetcher) error {
 	m.experts = &experts{
 		lib: m.library, layout: layout, arena: arena, used: m.used, progress: m.progress, cancelled: m.cancelled,
 		mulMatID: m.op("MUL_MAT_ID"), getRows: m.op("GET_ROWS"),
-		stacks: make(map[*tensor]*stack), byAddress: make(map[uintptr]*stack),
+		viewOps: []int32{m.op("VIEW"), m.op("RESHAPE"), m.op("PERMUTE"), m.op("TRANSPOSE")},
+		stacks:  make(map[*tensor]*stack), byAddress: make(map[uintptr]*stack),
 	}
 	cpu := &cpuGate{experts: m.experts, freeCores: func(b *backend) { m.pausePool(b, m.pool) }}
 	cpu.install(m.deviceOfType(deviceCPU))
+	if m.layerable() {
+		cpu.layering = newLayering(cpu)
+		m.layering = cpu.layering
+	}
 	if m.gpu == nil {
 		return nil
 	}

@@ -17,7 +17,7 @@ const (
 // another, so that it can be resumed without evaluating it again. That is common: chat programs ask
 // for a title or for tags between two turns, and users switch between chats.
 type parkedConversation struct {
-	history []evaluatedBatch
+	history []*evaluatedBatch
 	// state is the context's contents, in llama.cpp's own format.
 	state []byte
 }
@@ -61,11 +61,11 @@ func (kv *kvCache) switchTo(batches [][]token) {
 // worthParking reports whether a history should be saved before a prompt that reuses only
 // keptTokens of it. It should if the prompt discards so much that it must be another conversation,
 // and not this one's next turn.
-func worthParking(history []evaluatedBatch, keptTokens int) bool {
+func worthParking(history []*evaluatedBatch, keptTokens int) bool {
 	return tokensIn(history)-keptTokens >= max(keptTokens, minParkedTokens)
 }
 
-func sharedTokens(history []evaluatedBatch, batches [][]token) int {
+func sharedTokens(history []*evaluatedBatch, batches [][]token) int {
 	return tokensIn(history[:sharedBatches(history, batches)])
 }
 
@@ -76,7 +76,7 @@ func (kv *kvCache) park() {
 	if int64(kv.lib.stateBytes(kv.context, sequence, wholeState)) > kv.parkedBytes {
 		return
 	}
-	c := parkedConversation{history: slices.Clone(kv.history), state: kv.saveState(sequence, wholeState)}
+	c := parkedConversation{history: cloneHistory(kv.history), state: kv.saveState(sequence, wholeState)}
 	if c.state == nil {
 		return
 	}
@@ -111,5 +111,5 @@ func (kv *kvCache) resume(c parkedConversation) {
 		kv.forget()
 		return
 	}
-	kv.history = slices.Clone(c.history)
+	kv.history = cloneHistory(c.history)
 }

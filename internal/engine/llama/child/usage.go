@@ -11,11 +11,22 @@ type usage struct {
 	order []int
 	// reported is how many of the slices in order the parent has been told about.
 	reported int
+	// also, if it is not nil, gets every slice that is added, even those that have been seen.
+	also *[]int
 }
 
 func (u *usage) reset() { *u = usage{} }
 
+// alsoInto has the slices that are added appended to a list too, until stop is called. It replaces any earlier list.
+func (u *usage) alsoInto(list *[]int) (stop func()) {
+	u.also = list
+	return func() { u.also = nil }
+}
+
 func (u *usage) add(slices []int) {
+	if u.also != nil {
+		*u.also = append(*u.also, slices...)
+	}
 	if u.seen == nil {
 		u.seen = make(map[int]bool)
 	}

@@ -1,0 +1,54 @@
+//go:build (linux || darwin || windows) && (amd64 || arm64)
+
+package child
+
+// lostShare is the inverse of the greatest share of a long prompt that must be evaluated again when only its end changes.
+const lostShare = 6
+
+// cuts says where a prompt is divided into batches.
+//
+// The last bits of a logit depend on how the tokens before it were batched. Each cut depends only on the tokens before
+// it, the model, the machine and the settings, and only whole batches are ever reused. So a reply depends on its
+// conversation, and not on earlier chats. Longer batches evaluate a prompt faster, and shorter ones let the next prompt
+// reuse more of it.
+type cuts struct {
+	// A batch has up to firstTokens tokens at the start of a prompt, and grows with the tokens before it, to at most maxTokens.
+	firstTokens, maxTokens int
+	// A batch ends early after a control token, which is where messages end, if either the batch or the message has at
+	// least messageTokens.
+	messageTokens int
+	isControl     func(token) bool
+}
+
+func (m *model) cuts() cuts {
+	c := cuts{firstTokens: smallBatchTokens, maxTokens: m.batchTokens, messageTokens: 384, isControl: m.words.isControl}
+	if !m.layerable() || m.kv.reloadsWindow() {
+		// Each batch reads nearly every expert again, perhaps from the disk or over the bus to a GPU.
+		c.firstTokens = c.maxTokens
+	}
+	if m.gpu != nil {
+		// On a GPU a small batch takes nearly as long as a large one.
+		c.messageTokens = 512
+	}
+	return c
+}
+
+// split divides a prompt into batches.
+func (c cuts) split(prompt []token) (batches [][]token) {
+	var batchStart, messageStart int
+	for i, t := range prompt {
+		end := i + 1
+		early := false
+		if c.isControl(t) {
+			early = end-min(batchStart, messageStart) >= c.messageTokens
+			messageStart = end
+		}
+		full := end-batchStart >= min(max(c.firstTokens, end/lostShare), c.maxTokens)
+		endsBatch := early || full || end == len(prompt)
+		if endsBatch {
+			batches = append(batches, prompt[batchStart:end])
+			batchStart = end
+		}
+	}
+	return batches
+}
