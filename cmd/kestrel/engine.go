@@ -29,6 +29,7 @@ type engineFlags struct {
 	threads       uint16
 	contextTokens uint32
 	memory        units.Bytes
+	parallel      uint8
 	noDraft       bool
 }
 
@@ -40,7 +41,8 @@ func (e *engineFlags) declare(cmd *cobra.Command) {
 	flags.Uint32Var(&e.contextTokens, "context", 0, "the longest conversation, in `tokens` (default what the model and the memory allow)")
 	flags.Var(&e.memory, "memory", "limit the RAM that is used for experts, such as 16GB (default what other programs leave free)")
 	flags.BoolVar(&e.noDraft, "no-draft", false, "while a reply waits for an expert, do not compute ahead to guess which experts to download next")
-	settings.Declare(flags, "gpu-layers", "gpu-experts", "threads", "context", "memory", "no-draft")
+	flags.Uint8Var(&e.parallel, "parallel", 0, "let this many chats with one model take turns, while others wait (default 4 if memory allows, or 1 on a GPU)")
+	settings.Declare(flags, "gpu-layers", "gpu-experts", "threads", "context", "memory", "no-draft", "parallel")
 	hideZeroDefaults(cmd, "memory")
 	e.declareDir(cmd)
 }
@@ -56,6 +58,7 @@ func (e *engineFlags) llamaConfig(log *slog.Logger) llama.Config {
 			Libraries: e.dir, CPUOnly: e.gpuLayers == 0, GPULayers: max(e.gpuLayers, 0),
 			GPUExperts: engine.Optional[int]{Value: e.gpuExperts, Given: e.gpuExperts >= 0},
 			Threads:    int(e.threads), ContextTokens: int(e.contextTokens), MemoryBytes: int64(e.memory), NoDraft: e.noDraft,
+			Parallel: int(e.parallel),
 		},
 	}
 }

@@ -1,6 +1,16 @@
 package llama
 
-import "github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+import (
+	"context"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+)
+
+// ChatInFull is like Chat, but returns the logits of this very chat too.
+func (e *Engine) ChatInFull(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (ipc.Done, error) {
+	return e.chat(ctx, req, emit)
+}
 
 // NewStock is like NewFile, but loads the model with all of llama.cpp's defaults, including the
 // repacking of weights.

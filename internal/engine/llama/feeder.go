@@ -14,7 +14,7 @@ type feeder struct {
 	weights engine.Cache
 	layout  *manifest.Layout
 	keeper  *keeper
-	// onAcquire is the latest request's callback, which is told of the slices that the engine
+	// onAcquire is one request's callback, which is told of the slices that the engine
 	// acquires. It may be nil.
 	onAcquire func(slices []int)
 }

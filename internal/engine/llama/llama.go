@@ -7,6 +7,7 @@
 package llama
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -40,7 +41,7 @@ type Config struct {
 	Log *slog.Logger
 }
 
-// Engine implements engine.Engine. It computes one chat at a time; others wait.
+// Engine implements engine.Engine. Up to Settings.Parallel chats take turns at computing; others wait.
 type Engine struct {
 	cfg    Config
 	load   ipc.Load
@@ -52,16 +53,17 @@ type Engine struct {
 	closed context.Context
 	close  context.CancelFunc
 
-	// busy is a lock that guards child. It is a channel so that waiting for it can be cancelled.
+	// open is locked for reading by each chat, so that Close can wait for them all.
+	open sync.RWMutex
+	// busy is a lock that lets one chat at a time start a child. It is a channel so that waiting for it can be cancelled.
 	busy chan struct{}
 	// child is the process that runs llama.cpp. It is nil until a chat needs it.
-	child  *process
-	device string
+	child atomic.Pointer[process]
 
-	// scrubbing waits for the goroutine that verifies slices' files between turns, and stopScrub
-	// cancels that goroutine. The busy lock guards both.
-	scrubbing sync.WaitGroup
-	stopScrub context.CancelFunc
+	// keeping lets one turn at a time use the keeper.
+	keeping sync.Mutex
+	// stopScrub cancels the goroutine that verifies slices' files between turns, and waits for it.
+	stopScrub atomic.Pointer[func()]
 }
 
 // New returns an engine that asks weights for each expert of m when the model's
@@ -83,8 +85,11 @@ func NewFile(cfg Config, path string) *Engine {
 // Probe starts llama.cpp without a model, and returns the device that it would use.
 func Probe(ctx context.Context, cfg Config) (device string, err error) {
 	e := newEngine(cfg, ipc.Load{}, feeder{})
-	err = errors.Join(e.Load(ctx), e.Close())
-	return e.device, err
+	defer e.Close()
+	if err := e.Load(ctx); err != nil {
+		return "", err
+	}
+	return e.child.Load().loaded.Device, nil
 }
 
 // failedAssertion matches what llama.cpp prints when it aborts, which is how it refuses some models.
@@ -127,59 +132,67 @@ func newEngine(cfg Config, load ipc.Load, f feeder) *Engine {
 	}
 	load.Settings = cfg.Settings
 	load.Settings.HashLogits = cfg.HashLogits || cfg.Log.Enabled(context.Background(), slog.LevelDebug)
-	e := &Engine{cfg: cfg, load: load, feeder: f, busy: make(chan struct{}, 1), stopScrub: func() {}}
+	e := &Engine{cfg: cfg, load: load, feeder: f, busy: make(chan struct{}, 1)}
 	e.closed, e.close = context.WithCancel(context.Background())
 	return e
 }
 
 // Load loads the model now. If it is not called, the first chat loads the model.
 func (e *Engine) Load(ctx context.Context) error {
-	return e.withChild(ctx, nil, func(context.Context) error { return nil })
+	return e.withChild(ctx, nil, func(context.Context, *process, *feeder) (bool, error) { return false, nil })
 }
 
 // Chat implements engine.Engine.
 func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (engine.Result, error) {
-	var done ipc.Done
-	err := e.withChild(ctx, req.OnAcquire, func(ctx context.Context) (err error) {
-		began := time.Now()
-		done, err = e.child.do(ctx, ipc.Command{Chat: &req, LocalLayers: e.feeder.localLayers()}, &e.feeder, emit)
-		if err != nil {
-			return err
-		}
-		e.logits.Store(new(done.Logits))
-		e.cfg.Log.Debug("llama.cpp finished a reply", "logits", done.Logits)
-		if keeper := e.feeder.keeper; keeper != nil {
-			left, err := keeper.finishTurn(ctx, began, done.Used, e.recall)
-			if err != nil {
-				done.Result.NotKept = err.Error()
-			}
-			e.startScrub(left)
-		}
-		return nil
-	})
+	done, err := e.chat(ctx, req, emit)
 	return done.Result, err
 }
 
-// recall returns a slice from the child's memory.
-func (e *Engine) recall(ctx context.Context, slice int) ([]byte, error) {
-	if !e.child.alive() {
-		return nil, ErrCrashed
-	}
-	done, err := e.child.do(ctx, ipc.Command{Recall: engine.Given(slice)}, &e.feeder, nil)
-	return done.Recalled, err
+func (e *Engine) chat(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (done ipc.Done, err error) {
+	err = e.withChild(ctx, req.OnAcquire, func(ctx context.Context, child *process, f *feeder) (emitted bool, err error) {
+		began := time.Now()
+		done, err = child.do(ctx, ipc.Command{Chat: &req, LocalLayers: f.localLayers()}, f, func(piece engine.Piece) error {
+			emitted = true
+			return emit(piece)
+		})
+		if err != nil {
+			return emitted, err
+		}
+		e.logits.Store(new(done.Logits))
+		e.cfg.Log.Debug("llama.cpp finished a reply", "logits", done.Logits)
+		if err := e.keep(ctx, child, began, done.Used); err != nil {
+			done.Result.NotKept = err.Error()
+		}
+		return emitted, nil
+	})
+	return done, err
 }
 
-// startScrub verifies the files of some slices in the background. Nothing else may use the child
-// process until endScrub has been called.
-func (e *Engine) startScrub(slices []int) {
+// keep has the keeper finish a turn, and then go on with it in the background until the next turn begins or ends.
+func (e *Engine) keep(ctx context.Context, child *process, began time.Time, used []int) error {
+	keeper := e.feeder.keeper
+	if keeper == nil {
+		return nil
+	}
+	e.keeping.Lock()
+	defer e.keeping.Unlock()
+	e.endScrub()
+	left, err := keeper.finishTurn(ctx, began, used, child.recall)
+
+	var scrubbing sync.WaitGroup
 	ctx, cancel := context.WithCancel(e.closed)
-	e.stopScrub = cancel
-	e.scrubbing.Go(func() { e.feeder.keeper.scrub(ctx, slices, e.recall) })
+	scrubbing.Go(func() { keeper.scrub(ctx, left, child.recall) })
+	e.stopScrub.Store(new(func() {
+		cancel()
+		scrubbing.Wait()
+	}))
+	return err
 }
 
 func (e *Engine) endScrub() {
-	e.stopScrub()
-	e.scrubbing.Wait()
+	if stop := e.stopScrub.Load(); stop != nil {
+		(*stop)()
+	}
 }
 
 // Logits returns a hash of the logits of every token of the last finished reply, if
@@ -192,83 +205,97 @@ func (e *Engine) Logits() (sum manifest.Hash) {
 	return sum
 }
 
-// withChild calls use while holding the busy lock, after making sure that a child process is
-// running and has loaded the model.
-func (e *Engine) withChild(ctx context.Context, onAcquire func(slices []int), use func(context.Context) error) (err error) {
+// withChild calls use with a child process that has loaded the model, and the request's own feeder. use must report
+// whether it has passed on any of a reply.
+func (e *Engine) withChild(ctx context.Context, onAcquire func(slices []int), use func(context.Context, *process, *feeder) (emitted bool, _ error)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(e.closed, cancel)()
-	select {
-	case e.busy <- struct{}{}:
-		defer func() { <-e.busy }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if err := e.closed.Err(); err != nil {
+	e.open.RLock()
+	defer e.open.RUnlock()
+	if err := cmp.Or(e.closed.Err(), ctx.Err()); err != nil {
 		return err
 	}
 	e.endScrub()
-	e.feeder.onAcquire = onAcquire
-	if e.child == nil {
-		// Check that the model can run here before fetching gigabytes of dense weights.
-		if err := libs.CheckArchitecture(e.architecture); err != nil {
-			return err
-		}
-		e.load.Settings.Libraries, err = libs.Find(e.cfg.Libraries)
-		if err != nil {
-			return err
-		}
+	// Check that the model can run here before fetching gigabytes of dense weights.
+	if err := libs.CheckArchitecture(e.architecture); err != nil {
+		return err
 	}
-	release, err := e.feeder.holdDense(ctx)
+	if _, err := libs.Find(e.cfg.Libraries); err != nil && !e.child.Load().alive() {
+		return err
+	}
+	f := e.feeder
+	f.onAcquire = onAcquire
+	release, err := f.holdDense(ctx)
 	if err != nil {
 		return err
 	}
 	defer release()
-	if e.child != nil && e.child.alive() {
+	for retried := false; ; retried = true {
+		child, started, err := e.runningChild(ctx, &f)
+		if err != nil {
+			return err
+		}
 		// A child process that died or froze between chats is discovered only now. If it has not
 		// sent any of the reply, start a new one and try again.
-		if err := use(ctx); !errors.Is(err, ErrCrashed) || e.child.emitted {
+		emitted, err := use(ctx, child, &f)
+		mayRetry := !retried && !started && !emitted
+		if !mayRetry || !errors.Is(err, ErrCrashed) {
 			return err
 		}
 	}
-	e.stopChild()
-	if err := e.startChild(ctx); err != nil {
-		return err
-	}
-	return use(ctx)
 }
 
-func (e *Engine) startChild(ctx context.Context) (err error) {
-	e.child, err = start(e.cfg.ChildArgs)
-	if err != nil {
-		return err
+// runningChild returns the child process, and starts one if none is alive.
+func (e *Engine) runningChild(ctx context.Context, f *feeder) (child *process, started bool, err error) {
+	select {
+	case e.busy <- struct{}{}:
+		defer func() { <-e.busy }()
+	case <-ctx.Done():
+		return nil, false, ctx.Err()
 	}
-	e.load.FitsDisk = e.feeder.fitsDisk()
-	done, err := e.child.do(ctx, ipc.Command{Load: &e.load}, &e.feeder, nil)
-	if err != nil {
-		e.stopChild()
-		return err
+	if child := e.child.Load(); child.alive() {
+		return child, false, nil
 	}
-	e.device = done.Device
-	e.cfg.Log.Info("llama.cpp is ready", "device", e.device, "context", done.ContextTokens, "pid", e.child.cmd.Process.Pid)
-	return nil
+	e.stopChild()
+	child, err = e.startChild(ctx, f)
+	e.child.Store(child)
+	return child, true, err
+}
+
+func (e *Engine) startChild(ctx context.Context, f *feeder) (child *process, err error) {
+	e.load.Settings.Libraries, err = libs.Find(e.cfg.Libraries)
+	if err != nil {
+		return nil, err
+	}
+	child, err = start(e.cfg.ChildArgs)
+	if err != nil {
+		return nil, err
+	}
+	e.load.FitsDisk = f.fitsDisk()
+	child.loaded, err = child.do(ctx, ipc.Command{Load: &e.load}, f, nil)
+	if err != nil {
+		child.stop()
+		return nil, err
+	}
+	e.cfg.Log.Info("llama.cpp is ready", "device", child.loaded.Device, "context", child.loaded.ContextTokens, "pid", child.cmd.Process.Pid)
+	return child, nil
 }
 
 func (e *Engine) stopChild() {
-	if e.child != nil {
-		e.child.stop()
-		e.child = nil
+	if child := e.child.Swap(nil); child != nil {
+		child.stop()
 	}
 }
 
-// Close cancels any chat in progress, and stops the child process.
+// Close cancels the chats in progress, and stops the child process.
 func (e *Engine) Close() error {
 	e.close()
-	e.busy <- struct{}{}
-	defer func() { <-e.busy }()
+	e.open.Lock()
+	defer e.open.Unlock()
 	e.endScrub()
-	if keeper := e.feeder.keeper; keeper != nil && e.child != nil {
-		keeper.close(e.recall)
+	if keeper, child := e.feeder.keeper, e.child.Load(); keeper != nil && child != nil {
+		keeper.close(child.recall)
 	}
 	e.stopChild()
 	return nil

@@ -120,7 +120,11 @@ func (w *localWeights) Acquire(ctx context.Context, ask []int) (func(), error) {
 	}
 	w.asks = append(w.asks, ask)
 	w.held += len(ask)
-	return func() { w.held -= len(ask) }, nil
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.held -= len(ask)
+	}, nil
 }
 
 func (w *localWeights) Read(_ context.Context, i int, buf []byte) ([]byte, error) {
@@ -176,13 +180,13 @@ type outcome struct {
 
 func try(ctx context.Context, e *llama.Engine, req engine.Request) (outcome, error) {
 	var text strings.Builder
-	result, err := e.Chat(ctx, req, func(piece engine.Piece) error {
+	done, err := e.ChatInFull(ctx, req, func(piece engine.Piece) error {
 		text.WriteString(piece.Content)
 		return nil
 	})
 	// Ignore the number of cached tokens, which depends on earlier chats.
-	result.CachedTokens = 0
-	return outcome{text.String(), result, e.Logits()}, err
+	done.Result.CachedTokens = 0
+	return outcome{text.String(), done.Result, done.Logits}, err
 }
 
 func chat(tb testing.TB, e *llama.Engine, req engine.Request) outcome {

@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 )
 
-// cancelGrace is how long the child process has to stop after a chat is cancelled, before it is
+// cancelGrace is how long the child process has to stop after its last chat is cancelled, before it is
 // killed. If it stops in time, it keeps its weights and context for the next chat.
 const cancelGrace = 5 * time.Second
 
@@ -35,18 +35,29 @@ const killGrace = 30 * time.Second
 type process struct {
 	cmd *exec.Cmd
 	// exited is closed when the child has exited, or has been given up. status then says how.
-	exited  chan struct{}
-	status  string
-	ending  sync.Once
-	stderr  firstLine
-	pipes   ipc.Pipes
-	decoder *gob.Decoder
-	lastID  int64
-	// emitted means that the latest command has produced at least one piece of a reply.
-	emitted bool
+	exited chan struct{}
+	status string
+	ending sync.Once
+	stderr firstLine
+	pipes  ipc.Pipes
+	// loaded is the result of the Load.
+	loaded ipc.Done
+	// silent is closed when the child's events have ended.
+	silent chan struct{}
+
+	mu     sync.Mutex
+	lastID int64
+	// calls holds the commands that are under way, by their IDs.
+	calls map[int64]call
 
 	sending sync.Mutex
 	encoder *gob.Encoder
+}
+
+// A call is a command that the child process has yet to finish.
+type call struct {
+	ctx    context.Context
+	events chan ipc.Event
 }
 
 func start(args []string) (*process, error) {
@@ -57,7 +68,7 @@ func start(args []string) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &process{cmd: exec.Command(program, args...), exited: make(chan struct{})}
+	p := &process{cmd: exec.Command(program, args...), exited: make(chan struct{}), silent: make(chan struct{}), calls: make(map[int64]call)}
 	if runtime.GOOS == "linux" {
 		// This name still means the running program after its file has been upgraded or deleted.
 		p.cmd.Path = "/proc/self/exe"
@@ -78,6 +89,7 @@ func start(args []string) (*process, error) {
 		return nil, fmt.Errorf("cannot start llama.cpp's process: %w", err)
 	}
 	go p.watch()
+	go p.route()
 	return p, nil
 }
 
@@ -100,7 +112,6 @@ func (p *process) launch() error {
 	p.cmd.WaitDelay = time.Second
 	p.pipes, err = ipc.Start(p.cmd)
 	p.encoder = gob.NewEncoder(commands)
-	p.decoder = gob.NewDecoder(p.pipes.Events)
 	return err
 }
 
@@ -134,17 +145,59 @@ func (p *process) watch() {
 	}
 }
 
+// route passes each of the child's events to its command, until they end.
+func (p *process) route() {
+	defer close(p.silent)
+	for decoder := gob.NewDecoder(p.pipes.Events); ; {
+		var event ipc.Event
+		if decoder.Decode(&event) != nil {
+			return
+		}
+		p.mu.Lock()
+		c, ok := p.calls[event.ID]
+		if event.Done != nil {
+			delete(p.calls, event.ID)
+		}
+		p.mu.Unlock()
+		if !ok {
+			return
+		}
+		c.events <- event
+	}
+}
+
+// begin registers a command, and returns its ID. The caller must read the command's events until Done.
+func (p *process) begin(c call) int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.calls) == 0 {
+		p.stderr.reset()
+	}
+	p.lastID++
+	p.calls[p.lastID] = c
+	return p.lastID
+}
+
+// wanted reports whether any command that is under way has not been cancelled.
+func (p *process) wanted() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.calls {
+		if c.ctx.Err() == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // do sends a command to the child process, and answers the child's requests until the command is
 // done. Whatever goes wrong, it leaves the child either ready for another command or dead.
 func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(engine.Piece) error) (ipc.Done, error) {
-	p.lastID++
-	cmd.ID = p.lastID
-	p.emitted = false
-	p.stderr.reset()
-	p.send(cmd)
-
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	events := make(chan ipc.Event)
+	cmd.ID = p.begin(call{ctx, events})
+	p.send(cmd)
 	finished := make(chan struct{})
 	defer close(finished)
 	defer context.AfterFunc(ctx, func() { p.cancel(cmd.ID, finished) })()
@@ -163,30 +216,34 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 	releaseSupplied := func() {}
 	for {
 		var event ipc.Event
-		err := p.decoder.Decode(&event)
-		releaseSupplied()
-		releaseSupplied = func() {}
-		if err != nil {
+		select {
+		case event = <-events:
+		case <-p.silent:
+			releaseSupplied()
 			return ipc.Done{}, cmp.Or(context.Cause(ctx), p.lost())
 		}
+		releaseSupplied()
+		releaseSupplied = func() {}
+		var err error
 		switch {
+		case event.Release:
 		case event.Done != nil:
 			// Prefer the parent's own error, such as a slice that could not be fetched. The child's
 			// error is then only a consequence of it.
 			err = cmp.Or(context.Cause(ctx), event.Done.Failure.Err())
 			if event.Done.MustExit {
+				_, _ = p.stderr.Write([]byte("it was ended because another request's template or schema took too much time or memory\n"))
 				p.stop()
 			}
 			return *event.Done, err
 		case event.Need != nil:
 			var supply ipc.Supply
 			supply.Located, releaseSupplied, err = f.supply(ctx, *event.Need)
-			p.send(ipc.Command{Supply: &supply})
+			p.send(ipc.Command{ID: cmd.ID, Supply: &supply})
 		case event.Expect != nil:
 			absent := f.weights.Expect(ctx, event.Expect.Needed, event.Expect.Guessed)
-			p.send(ipc.Command{Supply: &ipc.Supply{Absent: absent}})
+			p.send(ipc.Command{ID: cmd.ID, Supply: &ipc.Supply{Absent: absent}})
 		case ctx.Err() == nil:
-			p.emitted = true
 			err = emit(event.Piece)
 		}
 		if err != nil {
@@ -205,10 +262,18 @@ func (p *process) send(cmd ipc.Command) {
 
 func (p *process) cancel(id int64, finished <-chan struct{}) {
 	p.send(ipc.Command{ID: id, Cancel: true})
-	select {
-	case <-finished:
-	case <-time.After(cancelGrace):
-		_ = p.cmd.Process.Kill()
+	for wasWanted := p.wanted(); ; {
+		select {
+		case <-finished:
+			return
+		case <-time.After(cancelGrace):
+		}
+		isWanted := p.wanted()
+		if !wasWanted && !isWanted {
+			_ = p.cmd.Process.Kill()
+			return
+		}
+		wasWanted = isWanted
 	}
 }
 
@@ -227,7 +292,20 @@ func (p *process) crashed() error {
 	return fmt.Errorf("%w (%v)", ErrCrashed, p.status)
 }
 
+// recall returns a slice from the child's memory.
+func (p *process) recall(ctx context.Context, slice int) ([]byte, error) {
+	if !p.alive() {
+		return nil, ErrCrashed
+	}
+	done, err := p.do(ctx, ipc.Command{Recall: engine.Given(slice)}, nil, nil)
+	return done.Recalled, err
+}
+
+// alive reports whether the child process runs. It returns false for a nil process.
 func (p *process) alive() bool {
+	if p == nil {
+		return false
+	}
 	select {
 	case <-p.exited:
 		return false

@@ -113,6 +113,13 @@ func roundUp(n, unit int) int { return (n + unit - 1) / unit * unit }
 
 func (a *arena) lacks(slice int) bool { return !a.uses[slice].resident }
 
+func (a *arena) isHeld(slice int) bool { return a.uses[slice].holds > 0 }
+
+// lacking returns those of some experts that are not in memory.
+func (a *arena) lacking(wanted []int) []int {
+	return slices.DeleteFunc(slices.Clone(wanted), func(slice int) bool { return !a.lacks(slice) })
+}
+
 // ensure makes some experts readable until the next call. They must be distinct, and all in one
 // layer. It loads them even if they exceed the budget, since the layer cannot be computed without
 // them.

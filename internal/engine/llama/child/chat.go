@@ -53,6 +53,11 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 		return done, err
 	}
 	defer sampler.free()
+	s, err := m.takeSlot(p)
+	if err != nil {
+		return done, err
+	}
+	defer s.release()
 	if m.gpuGate != nil {
 		// Upload to the GPU the layers whose experts are all on the disk, so that they run at full
 		// speed from the first token.
@@ -63,11 +68,11 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 
 	r := &reply{parent: p, turn: turn, stops: req.Stop, stopper: engine.NewStopper(req.Stop), oneCall: req.OneCall}
 	r.PromptTokens = len(prompt)
-	r.CachedTokens, err = m.read(m.cuts().split(prompt))
+	r.CachedTokens, err = s.read(s.cuts().split(prompt))
 	if err != nil {
 		return done, err
 	}
-	done.Logits, err = m.generate(r, sampler, limit)
+	done.Logits, err = s.generate(r, sampler, limit)
 	done.Result = r.Result
 	if m.gpuGate != nil {
 		// Count every expert of a layer that is wholly on the GPU as used, because such a layer
@@ -118,22 +123,22 @@ func heapBytes() uint64 {
 
 // generate adds up to limit tokens to the conversation. It returns a hash of their logits,
 // if the settings ask for one.
-func (m *model) generate(r *reply, sampler *sampler, limit int) (sum manifest.Hash, err error) {
-	drafts := &drafter{model: m, expect: r.parent.expect}
+func (s *slot) generate(r *reply, sampler *sampler, limit int) (sum manifest.Hash, err error) {
+	drafts := &drafter{slot: s, expect: r.parent.expect}
 	digest := blake3.New(manifest.HashBytes, nil)
 	for {
-		logits := unsafe.Slice(m.logits(m.context, -1), m.words.size)
-		if m.Settings.HashLogits {
+		logits := unsafe.Slice(s.logits(s.context, -1), s.words.size)
+		if s.Settings.HashLogits {
 			_, _ = digest.Write(unsafe.Slice((*byte)(unsafe.Pointer(&logits[0])), 4*len(logits)))
 		}
 		next, err := sampler.next(logits)
 		if err != nil {
 			return sum, err
 		}
-		if m.words.endsReply(next) {
+		if s.words.endsReply(next) {
 			break
 		}
-		r.add(m.words.describe(next))
+		r.add(s.words.describe(next))
 		if r.stopped() {
 			break
 		}
@@ -144,13 +149,15 @@ func (m *model) generate(r *reply, sampler *sampler, limit int) (sum manifest.Ha
 			r.Finish = engine.FinishLength
 			break
 		}
-		if r.parent.cancelled() {
+		s.yield()
+		if s.cancelled() {
 			return sum, errCancelled
 		}
-		if m.canDraft() {
+		// Other chats make better use of a wait for the network than a draft does.
+		if s.canDraft() && r.parent.cpu.alone() {
 			err = drafts.evaluate(next, sampler, limit-r.ReplyTokens-1)
 		} else {
-			err = m.evaluate([]token{next})
+			err = s.evaluate([]token{next})
 		}
 		if err != nil {
 			return sum, err

@@ -175,9 +175,9 @@ func TestTheArenaGivesWayDuringADownload(t *testing.T) {
 	fetch := a.fetch
 	a.fetch = func(ask []int, take func(int, reader) error) error {
 		synctest.Test(t, func(*testing.T) {
-			p.supplies = make(chan ipc.Supply, 1)
+			p.command = &command{supplies: make(chan ipc.Supply, 1)}
 			a.spareBytes = func() int64 { return -1 }
-			time.AfterFunc(time.Minute, func() { p.supplies <- ipc.Supply{} })
+			time.AfterFunc(time.Minute, func() { p.command.supplies <- ipc.Supply{} })
 			p.supply()
 		})
 		return fetch(ask, take)

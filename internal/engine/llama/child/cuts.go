@@ -20,13 +20,13 @@ type cuts struct {
 	isControl     func(token) bool
 }
 
-func (m *model) cuts() cuts {
-	c := cuts{firstTokens: smallBatchTokens, maxTokens: m.batchTokens, messageTokens: 384, isControl: m.words.isControl}
-	if !m.layerable() || m.kv.reloadsWindow() {
+func (s *slot) cuts() cuts {
+	c := cuts{firstTokens: smallBatchTokens, maxTokens: s.batchTokens, messageTokens: 384, isControl: s.words.isControl}
+	if !s.layerable() || s.kv.reloadsWindow() {
 		// Each batch reads nearly every expert again, perhaps from the disk or over the bus to a GPU.
 		c.firstTokens = c.maxTokens
 	}
-	if m.gpu != nil {
+	if s.gpu != nil {
 		// On a GPU a small batch takes nearly as long as a large one.
 		c.messageTokens = 512
 	}

@@ -31,7 +31,7 @@ type expecter func(needed, guessed []int) (absent []int)
 // fetched early, and never the reply. journal/drafting-ahead.md says how often it is right, and
 // what that gains.
 type drafter struct {
-	model   *model
+	slot    *slot
 	expect  expecter
 	guesses guesses
 	payoff  payoff
@@ -55,36 +55,36 @@ type drafter struct {
 // canDraft reports whether this model can run drafts and undo them exactly. A recurrent model with
 // a sliding window cannot, because restoring a checkpoint reorders the window's tokens. Nor can a
 // model with experts on a GPU, because the GPU's gate would wait for whatever a draft picked.
-func (m *model) canDraft() bool {
-	expertsOnGPU := m.firstGPUExperts < m.layers-1
-	return m.experts != nil && !m.Settings.NoDraft && !m.kv.reloadsWindow() && !expertsOnGPU
+func (s *slot) canDraft() bool {
+	expertsOnGPU := s.firstGPUExperts < s.layers-1
+	return s.experts != nil && !s.Settings.NoDraft && !s.kv.reloadsWindow() && !expertsOnGPU
 }
 
 // active reports whether the current pass is a draft. It returns false for a nil drafter.
 func (d *drafter) active() bool { return d != nil && d.awaited != nil }
 
-// evaluate adds one chosen token to the conversation, as model.evaluate does, and runs a draft if
+// evaluate adds one chosen token to the conversation, as slot.evaluate does, and runs a draft if
 // that has to wait for an expert. The reply has room for at most room more tokens.
 func (d *drafter) evaluate(next token, chooser *sampler, room int) error {
-	m := d.model
-	m.experts.drafter = d
-	defer func() { m.experts.drafter = nil }()
+	s := d.slot
+	s.experts.drafter = d
+	defer func() { s.experts.drafter = nil }()
 
 	began := time.Now()
-	position := m.kv.nextPosition()
+	position := s.kv.nextPosition()
 	d.position = position
 	// To undo a draft in a recurrent model, its state must be saved beforehand. That is worth the
 	// time only if the previous pass had to wait for an expert.
-	d.canUndo = d.payoff.allows() && (!m.kv.recurrent || d.stalled)
+	d.canUndo = d.payoff.allows() && (!s.kv.recurrent || d.stalled)
 	d.stalled = false
 	var checkpoint []byte
-	if d.canUndo && m.kv.recurrent {
-		checkpoint = m.kv.saveState(0, recurrentOnly)
+	if d.canUndo && s.kv.recurrent {
+		checkpoint = s.kv.saveState(0, recurrentOnly)
 		d.canUndo = checkpoint != nil
 	}
-	err := m.compute([]token{next})
+	err := s.compute([]token{next})
 	if !d.active() {
-		return m.forgetAfter(err)
+		return s.forgetAfter(err)
 	}
 
 	if err == nil {
@@ -92,25 +92,25 @@ func (d *drafter) evaluate(next token, chooser *sampler, room int) error {
 	}
 	d.payoff.drafted(d.turnedAt.Sub(began), time.Since(d.turnedAt))
 	if err := d.undo(position, checkpoint); err != nil {
-		return m.forgetAfter(err)
+		return s.forgetAfter(err)
 	}
-	return m.evaluate([]token{next})
+	return s.evaluate([]token{next})
 }
 
 // runOn extends a draft by up to the given number of tokens. It samples them with the same random
 // numbers that the real reply will use, so they are mostly the same tokens.
 func (d *drafter) runOn(reply *sampler, tokens int) {
-	m := d.model
+	s := d.slot
 	twin := reply.clone()
 	defer twin.free()
 	for range tokens {
-		next, err := twin.next(unsafe.Slice(m.logits(m.context, -1), m.words.size))
-		replyEnds := err != nil || m.words.endsReply(next)
-		if replyEnds || m.cancelled() {
+		next, err := twin.next(unsafe.Slice(s.logits(s.context, -1), s.words.size))
+		replyEnds := err != nil || s.words.endsReply(next)
+		if replyEnds || s.cancelled() {
 			return
 		}
 		d.position++
-		if m.decodeOnce([]token{next}) != nil {
+		if s.decodeOnce([]token{next}) != nil {
 			return
 		}
 	}
@@ -118,15 +118,15 @@ func (d *drafter) runOn(reply *sampler, tokens int) {
 
 // undo ends a draft, and removes its tokens from the context, from the given position on.
 func (d *drafter) undo(position int, checkpoint []byte) error {
-	m := d.model
+	s := d.slot
 	d.position = position
 	d.awaited = nil
 	d.canUndo = false
 	if err := d.removeBlanks(); err != nil {
 		return err
 	}
-	if !m.kv.restore(checkpoint, recurrentOnly) || !m.kv.dropFrom(position) {
-		return fmt.Errorf("%w; try --no-draft", m.failure("take back a draft (tokens computed ahead to guess which experts to fetch)"))
+	if !s.kv.restore(checkpoint, recurrentOnly) || !s.kv.dropFrom(position) {
+		return fmt.Errorf("%w; try --no-draft", s.failure("take back a draft (tokens computed ahead to guess which experts to fetch)"))
 	}
 	return nil
 }
@@ -134,8 +134,8 @@ func (d *drafter) undo(position int, checkpoint []byte) error {
 // notePicks is called with the experts that a layer picked, before they are used. It reports
 // whether the pass is a draft, in which case the caller must not wait for absent experts.
 func (d *drafter) notePicks(picked []int) (isDraft bool, err error) {
-	arena := d.model.experts.arena
-	lacking := slices.DeleteFunc(slices.Clone(picked), func(slice int) bool { return !arena.lacks(slice) })
+	arena := d.slot.experts.arena
+	lacking := arena.lacking(picked)
 	if d.active() {
 		err = d.guess(lacking)
 	} else {
@@ -157,7 +157,7 @@ func (d *drafter) consider(picked, lacking []int) {
 	if len(picked) == 0 {
 		return
 	}
-	layout := d.model.experts.layout
+	layout := d.slot.experts.layout
 	first, _ := layout.Expert(layout.Layer(picked[0]), 0)
 	d.payoff.judged(d.guesses.resolve(d.position, first+layout.Experts(), picked))
 	if len(lacking) == 0 {
@@ -193,7 +193,7 @@ func (d *drafter) guess(lacking []int) error {
 func (d *drafter) removeBlanks() error {
 	blanks := d.blanks
 	d.blanks = nil
-	return d.model.experts.arena.unblank(blanks)
+	return d.slot.experts.arena.unblank(blanks)
 }
 
 func among(list, others []int) []int {

@@ -41,7 +41,10 @@ type experts struct {
 	arena     *arena
 	used      *usage
 	cancelled func() bool
-	stacks    map[*tensor]*stack
+	// await lets other chats compute, until it is this one's turn again and some slices are on the disk. It is nil with a
+	// GPU, whose gate can serve only one pass at a time.
+	await  func(slices []int) error
+	stacks map[*tensor]*stack
 	// byAddress finds a tensor of experts that is in RAM, by the address at which llama.cpp
 	// believes its data to be.
 	byAddress map[uintptr]*stack

@@ -45,7 +45,7 @@ func (p *parent) fetch(wanted []int, take func(slice int, read reader) error) er
 	for len(wanted) > 0 {
 		located := p.remembered(wanted)
 		if located == nil || unreadable != nil {
-			located = p.ask(wanted, unreadable)
+			located = p.ask(wanted, unreadable, p.supply)
 		}
 		if len(located) == 0 {
 			return errNoSlices
@@ -65,6 +65,28 @@ func (p *parent) fetch(wanted []int, take func(slice int, read reader) error) er
 	return nil
 }
 
+// await lets other commands compute until it is this one's turn again, and some slices have been downloaded. If the disk
+// cannot hold the whole model, it waits only for the first group of them, and they may be evicted again before they are read.
+func (p *parent) await(wanted []int) error {
+	wanted = slices.DeleteFunc(wanted, func(slice int) bool { return p.remembered([]int{slice}) != nil })
+	wouldAskTwice := p.locations == nil
+	if len(wanted) == 0 || (wouldAskTwice && p.cpu.alone()) {
+		p.yield()
+		return nil
+	}
+	for len(wanted) > 0 {
+		located := p.ask(wanted, nil, p.supplyAside)
+		if len(located) == 0 {
+			return errNoSlices
+		}
+		if wouldAskTwice {
+			break
+		}
+		wanted = wanted[len(located):]
+	}
+	return nil
+}
+
 // remembered returns where the wanted slices were last found on disk, or nil if any has no known
 // location. A stale location costs only a failed read, since whatever is read there is verified.
 func (p *parent) remembered(wanted []int) (located []manifest.Location) {
@@ -80,9 +102,9 @@ func (p *parent) remembered(wanted []int) (located []manifest.Location) {
 
 // ask has the parent process fetch some slices, and returns their locations on disk. It may return
 // locations for only the first few.
-func (p *parent) ask(wanted, unreadable []int) []manifest.Location {
+func (p *parent) ask(wanted, unreadable []int, wait func() ipc.Supply) []manifest.Location {
 	p.send(ipc.Event{Need: &ipc.Need{Slices: wanted, Unreadable: unreadable, Used: p.used.unreported()}})
-	located := p.supply().Located
+	located := wait().Located
 	if p.locations != nil {
 		for n, location := range located {
 			p.locations[wanted[n]] = location

@@ -124,6 +124,9 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 func (g *cpuGate) holdLayer(b *backend, wanted []int) (release func(), err error) {
 	g.used.add(wanted)
 	g.freeCores(b)
+	if err := g.shareWait(wanted); err != nil {
+		return func() {}, err
+	}
 	return g.arena.hold(wanted), g.arena.ensure(wanted)
 }
 
@@ -168,8 +171,26 @@ func (e *experts) loadPicked(r routing, beforeFetch func()) (wanted []int, err e
 		}
 	}
 	e.used.add(wanted)
-	if slices.ContainsFunc(wanted, e.arena.lacks) {
+	anyAbsent := slices.ContainsFunc(wanted, e.arena.lacks)
+	if anyAbsent {
 		beforeFetch()
 	}
+	isPrompt := r.picks.dims[1] > 1
+	if anyAbsent || (isPrompt && !slices.ContainsFunc(wanted, e.arena.isHeld)) {
+		if err := e.shareWait(wanted); err != nil {
+			return nil, err
+		}
+	}
 	return wanted, e.arena.ensure(wanted)
+}
+
+// shareWait lets other chats compute before a layer, and while its experts are downloaded. No experts may be held.
+func (e *experts) shareWait(wanted []int) error {
+	if e.await == nil {
+		return nil
+	}
+	own := e.drafter
+	e.drafter = nil
+	defer func() { e.drafter = own }()
+	return e.await(e.arena.lacking(wanted))
 }

@@ -24,59 +24,60 @@ type evaluatedBatch struct {
 }
 
 // read evaluates a prompt, and returns how many of its tokens were cached from an earlier prompt.
-func (m *model) read(batches [][]token) (cached int, err error) {
-	m.kv.switchTo(batches)
-	m.kv.rewind(sharedBatches(m.kv.history, batches))
-	cached = tokensIn(m.kv.history)
-	for _, remembered := range m.kv.history {
-		m.used.add(remembered.used)
+func (s *slot) read(batches [][]token) (cached int, err error) {
+	s.kv.switchTo(batches)
+	s.kv.rewind(sharedBatches(s.kv.history, batches))
+	cached = tokensIn(s.kv.history)
+	for _, remembered := range s.kv.history {
+		s.used.add(remembered.used)
 	}
 	// computed counts the batches that the context really holds. The history also has those that wait to be computed.
-	computed := len(m.kv.history)
+	computed := len(s.kv.history)
 	for err == nil && computed < len(batches) {
-		n := len(m.kv.history)
-		err = m.readBatch(batches[n], n == len(batches)-1)
-		if err == nil && !m.layering.active() {
+		n := len(s.kv.history)
+		err = s.readBatch(batches[n], n == len(batches)-1)
+		if err == nil && !s.layering.active() {
 			computed = n + 1
+			s.yield()
 		}
 	}
-	if m.layering.active() {
-		m.layering.abandon()
+	if s.layering.active() {
+		s.layering.abandon()
 	}
 	switch {
 	case errors.Is(err, errNotLayerable):
-		m.layering.unsafe = true
-		m.kv.rewind(computed)
-		return m.read(batches)
+		s.layering.unsafe = true
+		s.kv.rewind(computed)
+		return s.read(batches)
 	case errors.Is(err, errCancelled):
-		m.kv.rewind(computed)
+		s.kv.rewind(computed)
 	case err != nil:
-		m.kv.forget()
+		s.kv.forget()
 	}
-	keepFirstUses(m.kv.history)
+	keepFirstUses(s.kv.history)
 	return cached, err
 }
 
 // readBatch gives llama.cpp the next batch of a prompt. Unless it is the last, it may wait to be computed with later ones.
-func (m *model) readBatch(tokens []token, last bool) error {
-	if m.cancelled() {
+func (s *slot) readBatch(tokens []token, last bool) error {
+	if s.cancelled() {
 		return errCancelled
 	}
-	if err := m.kv.reloadWindow(); err != nil {
+	if err := s.kv.reloadWindow(); err != nil {
 		return err
 	}
-	batch := &evaluatedBatch{tokens: tokens, end: tokensIn(m.kv.history) + len(tokens)}
-	mayWait := m.layering != nil && !m.layering.unsafe && !m.kv.reloadsWindow()
+	batch := &evaluatedBatch{tokens: tokens, end: tokensIn(s.kv.history) + len(tokens)}
+	mayWait := s.layering != nil && !s.layering.unsafe && !s.kv.reloadsWindow()
 	if mayWait {
-		m.layering.next = &waitingBatch{evaluatedBatch: batch, last: last}
+		s.layering.next = &waitingBatch{evaluatedBatch: batch, last: last}
 	}
-	defer m.used.alsoInto(&batch.used)()
-	if err := m.compute(tokens); err != nil {
+	defer s.used.alsoInto(&batch.used)()
+	if err := s.compute(tokens); err != nil {
 		return err
 	}
-	m.kv.history = append(m.kv.history, batch)
-	if m.kv.recurrent {
-		m.kv.checkpoint()
+	s.kv.history = append(s.kv.history, batch)
+	if s.kv.recurrent {
+		s.kv.checkpoint()
 	}
 	return nil
 }

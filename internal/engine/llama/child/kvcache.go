@@ -7,8 +7,7 @@ package child
 type kvCache struct {
 	lib     *library
 	context contextHandle
-	// parkedBytes limits the total size of the parked conversations.
-	parkedBytes int64
+	parked  *parking
 
 	// recurrent means that some layers keep a state from which tokens cannot be removed, so going
 	// back needs a checkpoint.
@@ -16,8 +15,6 @@ type kvCache struct {
 	// windowed means that some layers attend only to a sliding window of recent tokens.
 	windowed bool
 	history  []*evaluatedBatch
-	// parked holds the conversations that are saved outside the context, oldest first.
-	parked []parkedConversation
 	// undo is the point that the context returns to if an optimistic pass fails. It is nil while
 	// passes are not optimistic.
 	undo *undoPoint

@@ -72,6 +72,8 @@ type library struct {
 	tokenToPiece                       func(_ vocabHandle, _ token, out *byte, room, strip int32, special bool) int32
 	contextDefaults                    func() contextParams
 	newContext                         func(modelHandle, contextParams) contextHandle
+	freeContext                        func(contextHandle)
+	bufferBytes                        func(buffer uintptr) int64
 	attachPool                         func(_ contextHandle, pool, batchPool uintptr)
 	memory                             func(contextHandle) memoryHandle
 	clearMemory                        func(_ memoryHandle, data bool)
@@ -173,6 +175,8 @@ func (l *library) symbols() map[string]any {
 		"llama_token_to_piece":              &l.tokenToPiece,
 		"llama_context_default_params":      &l.contextDefaults,
 		"llama_init_from_model":             &l.newContext,
+		"llama_free":                        &l.freeContext,
+		"ggml_backend_buffer_get_size":      &l.bufferBytes,
 		"llama_attach_threadpool":           &l.attachPool,
 		"llama_get_memory":                  &l.memory,
 		"llama_memory_clear":                &l.clearMemory,
@@ -290,6 +294,32 @@ func (l *library) newThreadPool(threads int) uintptr {
 func (l *library) pausePool(cpu *backend, pool uintptr) {
 	l.setPool(cpu, 0)
 	l.setPool(cpu, pool)
+}
+
+// clearLazily changes how the buffers that are allocated in RAM from now on are cleared. llama.cpp writes zeros over a
+// whole context to make or empty it, which takes seconds and all of its memory, however short the conversation.
+func (l *library) clearLazily() {
+	clearBuffer := purego.NewCallback(func(buffer uintptr, value uint8) uintptr {
+		memory := bytesAt(l.bufferBase(buffer), l.bufferBytes(buffer))
+		if value == 0 {
+			discard(memory)
+			return 0
+		}
+		for i := range memory {
+			memory[i] = value
+		}
+		return 0
+	})
+	inRAM := l.cpuBufferType()
+	var allocate func(*bufferType, uintptr) uintptr
+	purego.RegisterFunc(&allocate, inRAM.allocBuffer)
+	inRAM.allocBuffer = purego.NewCallback(func(kind *bufferType, size uintptr) uintptr {
+		buffer := allocate(kind, size)
+		if buffer != 0 {
+			methodsOf(buffer).clear = clearBuffer
+		}
+		return buffer
+	})
 }
 
 // pinnedBytes allocates page-locked RAM, which a GPU copies to and from fastest. It returns nil if

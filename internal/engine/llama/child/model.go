@@ -36,6 +36,8 @@ type model struct {
 	progress *progress
 	// cancelled reports whether the parent process has cancelled the current command.
 	cancelled func() bool
+	// yield lets other chats compute, if it is their turn.
+	yield func()
 
 	// dense, experts and gpuGate load weights on demand, so they are nil for a model that was
 	// loaded from a whole file. gpuGate is also nil if there is no GPU.
@@ -45,14 +47,7 @@ type model struct {
 	// layering computes a prompt's batches layer by layer. It is nil for a whole file, and for a model that is not layerable.
 	layering *layering
 
-	// cleanPasses counts how many passes in a row have found all of their experts on the GPU.
-	cleanPasses int
-	// cannotUndo is set if rolling back a GPU pass that lacked an expert has ever failed. After that,
-	// every pass stops to check for its experts.
-	cannotUndo bool
-
-	handle  modelHandle
-	context contextHandle
+	handle modelHandle
 	// pool is ggml's pool of threads that compute on the CPU.
 	pool     uintptr
 	words    vocabulary
@@ -61,12 +56,14 @@ type model struct {
 	disguises   func() map[token]token
 	recommended engine.Sampling
 
-	// kv holds the conversations that have been evaluated. It is nil if no model is loaded.
-	kv *kvCache
+	slots []*slot
+	// queue has a channel for each chat that waits for a slot, in the order in which they came.
+	queue  []chan struct{}
+	parked *parking
 }
 
 func load(cmd ipc.Load, p *parent) (m *model, err error) {
-	m = &model{Load: cmd, used: &p.used, progress: &p.progress, cancelled: p.cancelled}
+	m = &model{Load: cmd, used: &p.used, progress: &p.progress, cancelled: p.cancelled, yield: p.yield}
 	m.library, err = openLibrary(cmd.Settings.Libraries)
 	if err != nil {
 		return nil, err
@@ -74,6 +71,7 @@ func load(cmd ipc.Load, p *parent) (m *model, err error) {
 	// Discard the errors that were logged while the libraries loaded. They come from GPU backends that
 	// have no driver on this machine.
 	m.takeError()
+	m.clearLazily()
 	m.gpu, err = m.chooseGPU(cmd.Settings)
 	if err != nil {
 		return nil, err
@@ -83,16 +81,19 @@ func load(cmd ipc.Load, p *parent) (m *model, err error) {
 		err = m.loadWhole(cmd.File)
 	case cmd.Manifest != nil:
 		err = m.loadPaged(cmd.Manifest, p.fetch)
+		if err == nil && m.gpu == nil {
+			m.experts.await = p.await
+		}
 	case cmd.Header != nil:
 		return m, m.checkHeader(cmd.Header)
 	default:
 		return m, nil
 	}
 	if err == nil {
-		err = m.openContext()
+		err = m.prepare()
 	}
 	if err == nil && m.experts != nil {
-		err = m.dryRun()
+		err = m.slots[0].dryRun()
 	}
 	return m, err
 }
@@ -172,30 +173,10 @@ func (m *model) params(inRAM *bufferType) modelParams {
 	return p
 }
 
-func (m *model) openContext() (err error) {
-	p := m.contextDefaults()
-	p.contextTokens = uint32(m.contextTokens)
-	p.batchTokens = uint32(m.batchTokens)
-	p.microBatchTokens = p.batchTokens
-	// Only the last token of a batch needs logits. By default, llama.cpp reserves room for those of
-	// every token, which takes gigabytes.
-	p.maxOutputs = 1
-	p.threads = int32(m.threads)
-	p.batchThreads = int32(m.threads)
-	// Let llama.cpp move the work of large batches to a GPU only if this run uses one. Any other GPU
-	// has no hook that would supply it with experts from RAM.
-	p.opOffload = m.gpu != nil
-	m.context = m.newContext(m.handle, p)
-	if m.context == 0 {
-		return m.loadFailure(fmt.Sprintf("create a context that holds %d tokens", m.contextTokens))
-	}
+// prepare makes what all of the model's chats share, and the first slot.
+func (m *model) prepare() (err error) {
 	m.pool = m.newThreadPool(m.threads)
-	m.attachPool(m.context, m.pool, m.pool)
-
-	compresses := m.compresses()
-	m.kv = &kvCache{lib: m.library, context: m.context, parkedBytes: m.parkedBytes}
-	m.kv.recurrent = m.isHybrid(m.handle) || m.isRecurrent(m.handle) || compresses
-	m.kv.windowed = m.slidingWindow(m.handle) > 0 || compresses
+	m.parked = &parking{limitBytes: m.parkedBytes}
 	m.words = newVocabulary(m.library, m.handle)
 	bos := m.words.text(m.bos(m.words.handle))
 	eos := m.words.text(m.eos(m.words.handle))
@@ -205,7 +186,8 @@ func (m *model) openContext() (err error) {
 	}
 	m.disguises = sync.OnceValue(func() map[token]token { return m.words.disguises(m.template.StandIns()) })
 	m.recommended = withDefaults(samplingIn(m.metadata), m.template.Recommended())
-	return nil
+	_, err = m.openSlot()
+	return err
 }
 
 // compresses reports whether the model's attention compresses old tokens, as DeepSeek V4's does. They cannot then be removed
@@ -217,43 +199,3 @@ func (m *model) compresses() bool {
 
 // layerable reports whether the CPU's backend computes all of a prompt, so that its batches can be computed layer by layer.
 func (m *model) layerable() bool { return m.gpu == nil && m.deviceOfType(deviceAccelerator) == nil }
-
-// evaluate appends tokens to the conversation, and computes the logits of the last.
-func (m *model) evaluate(tokens []token) error { return m.forgetAfter(m.compute(tokens)) }
-
-// forgetAfter empties the conversation if err is not nil, and returns err. After a failed pass the
-// context is inconsistent, because some layers have seen the new tokens and some have not.
-func (m *model) forgetAfter(err error) error {
-	if err != nil {
-		m.kv.forget()
-	}
-	return err
-}
-
-func (m *model) compute(tokens []token) error {
-	if m.experts != nil {
-		m.experts.arena.passes++
-	}
-	if m.gpuGate == nil {
-		return m.decodeOnce(tokens)
-	}
-	return m.decodeOnGPU(tokens)
-}
-
-func (m *model) decodeOnce(tokens []token) error {
-	status := m.decode(m.context, batch{count: int32(len(tokens)), tokens: &tokens[0]})
-	m.progress.steps.Add(1)
-	var absent error
-	if m.gpuGate != nil {
-		absent = m.gpuGate.audit()
-	}
-	if status == 0 {
-		return absent
-	}
-	err := m.failure("compute a token")
-	if m.experts != nil && m.experts.err != nil {
-		err = m.experts.err
-		m.experts.err = nil
-	}
-	return err
-}

@@ -223,9 +223,9 @@ func (l *library) unreadableBuffers() *bufferType {
 // dryRun runs one token through the model without its experts. If the hooks on llama.cpp's backends
 // cannot tell which experts this architecture uses, the model is then refused at load time, and not
 // in the middle of a chat.
-func (m *model) dryRun() error {
-	m.experts.inDryRun = true
-	defer func() { m.experts.inDryRun = false }()
-	defer m.kv.forget()
-	return m.evaluate([]token{0})
+func (s *slot) dryRun() error {
+	s.experts.inDryRun = true
+	defer func() { s.experts.inDryRun = false }()
+	defer s.kv.forget()
+	return s.evaluate([]token{0})
 }

@@ -3,6 +3,7 @@
 package child
 
 import (
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -27,4 +28,16 @@ func movePages(from, to []byte) {
 		// before the move failed. If this fails too, commit will report an error.
 		_ = decommit(to)
 	}
+}
+
+// discard sets private memory to zero, and frees its whole pages until they are next written.
+func discard(memory []byte) {
+	pageBytes := os.Getpagesize()
+	start := min(int(-addressOf(memory)%uintptr(pageBytes)), len(memory))
+	end := start + (len(memory)-start)/pageBytes*pageBytes
+	if unix.Madvise(memory[start:end], unix.MADV_DONTNEED) != nil {
+		clear(memory[start:end])
+	}
+	clear(memory[:start])
+	clear(memory[end:])
 }

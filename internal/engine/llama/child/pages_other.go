@@ -10,3 +10,6 @@ func preferHugePages([]byte) {}
 func prefault([]byte) {}
 
 func movePages(_, _ []byte) {}
+
+// discard sets memory to zero. Only on Linux does it also free the pages.
+func discard(memory []byte) { clear(memory) }

@@ -22,6 +22,13 @@ type parkedConversation struct {
 	state []byte
 }
 
+// A parking holds the conversations that are outside all of a model's contexts.
+type parking struct {
+	// conversations lists them, oldest first.
+	conversations []parkedConversation
+	limitBytes    int64
+}
+
 func (c parkedConversation) bytes() int64 {
 	total := len(c.state)
 	for _, b := range c.history {
@@ -36,7 +43,7 @@ func (c parkedConversation) bytes() int64 {
 func (kv *kvCache) switchTo(batches [][]token) {
 	best := -1
 	bestTokens := sharedTokens(kv.history, batches)
-	for i, parked := range kv.parked {
+	for i, parked := range kv.parked.conversations {
 		if tokens := sharedTokens(parked.history, batches); tokens > bestTokens {
 			best = i
 			bestTokens = tokens
@@ -48,9 +55,9 @@ func (kv *kvCache) switchTo(batches [][]token) {
 		}
 		return
 	}
-	chosen := kv.parked[best]
+	chosen := kv.parked.conversations[best]
 	if !worthParking(chosen.history, bestTokens) {
-		kv.parked = slices.Delete(kv.parked, best, best+1)
+		kv.parked.conversations = slices.Delete(kv.parked.conversations, best, best+1)
 	}
 	if worthParking(kv.history, 0) {
 		kv.park()
@@ -73,19 +80,19 @@ func sharedTokens(history []*evaluatedBatch, batches [][]token) int {
 // limits. It does not change the context.
 func (kv *kvCache) park() {
 	sequence := kv.sequenceToSave()
-	if int64(kv.lib.stateBytes(kv.context, sequence, wholeState)) > kv.parkedBytes {
+	if int64(kv.lib.stateBytes(kv.context, sequence, wholeState)) > kv.parked.limitBytes {
 		return
 	}
 	c := parkedConversation{history: cloneHistory(kv.history), state: kv.saveState(sequence, wholeState)}
 	if c.state == nil {
 		return
 	}
-	kv.parked = append(kv.parked, c)
+	kv.parked.conversations = append(kv.parked.conversations, c)
 	var total int64
-	for i, parked := range slices.Backward(kv.parked) {
+	for i, parked := range slices.Backward(kv.parked.conversations) {
 		total += parked.bytes()
-		if total > kv.parkedBytes || len(kv.parked)-i > maxParked {
-			kv.parked = slices.Delete(kv.parked, 0, i+1)
+		if total > kv.parked.limitBytes || len(kv.parked.conversations)-i > maxParked {
+			kv.parked.conversations = slices.Delete(kv.parked.conversations, 0, i+1)
 			return
 		}
 	}

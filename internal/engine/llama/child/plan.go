@@ -77,7 +77,9 @@ type plan struct {
 	arenaBytes int64
 	// parkedBytes limits the total size of the conversations that are saved outside the context.
 	parkedBytes int64
-	threads     int
+	// slotBytes is the memory that one more chat at a time needs, and layerBytes is the size of the largest layer's experts.
+	slotBytes, layerBytes int64
+	threads               int
 }
 
 func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor) shape {
@@ -119,6 +121,15 @@ func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor) shape {
 }
 
 func newPlan(s shape, m machine, settings ipc.Settings) plan {
+	p := divideMemory(s, m, settings)
+	p.slotBytes = int64(p.contextTokens)*s.tokenBytes + smallBatchTokens*s.activationBytes
+	p.layerBytes = s.layerBytes()
+	return p
+}
+
+func (s shape) layerBytes() int64 { return slices.Max(append([]int64{0}, s.expertBytes...)) }
+
+func divideMemory(s shape, m machine, settings ipc.Settings) plan {
 	blocks := len(s.expertBytes)
 	p := plan{layers: blocks + 1, firstGPUExperts: blocks, parkedBytes: m.ramBytes / 8}
 	p.threads = settings.ThreadsFor(s.denseBytes, m.cpus)
@@ -133,7 +144,7 @@ func newPlan(s shape, m machine, settings ipc.Settings) plan {
 
 	// Leave an eighth of the GPU's memory to the desktop, and room for the experts that are copied
 	// from RAM for one block's multiplication.
-	gpuRoom := m.gpuBytes*7/8 - scratchBytes - slices.Max(append([]int64{0}, s.expertBytes...))/2
+	gpuRoom := m.gpuBytes*7/8 - scratchBytes - s.layerBytes()/2
 	p.contextTokens = cmp.Or(settings.ContextTokens, s.contextFor(gpuRoom/4, gpuRoom))
 	p.batchTokens = s.batchFor(p.contextTokens, gpuRoom)
 	gpuRoom -= s.batchBytes(p.batchTokens, p.contextTokens)

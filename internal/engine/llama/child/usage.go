@@ -15,8 +15,6 @@ type usage struct {
 	also *[]int
 }
 
-func (u *usage) reset() { *u = usage{} }
-
 // alsoInto has the slices that are added appended to a list too, until stop is called. It replaces any earlier list.
 func (u *usage) alsoInto(list *[]int) (stop func()) {
 	u.also = list

@@ -3,7 +3,8 @@
 // The parent writes Commands to the child's standard input. The child writes Events to a separate
 // pipe, because C libraries may print to standard output. Both are encoded with gob, which is safe
 // because the two ends are the same program. A Load or a Chat is answered by any number of Needs,
-// Expects and Pieces, and then one Done. No field may be a pointer to a number, since gob delivers
+// Expects and Pieces, and then one Done. Several commands may be under way at once, and each message
+// has the ID of its own. No field may be a pointer to a number, since gob delivers
 // a pointer to zero as nil.
 //
 // The parent answers a Need with a Supply, which says where the slices lie on the disk. The child
@@ -32,8 +33,8 @@ const HeartbeatInterval = time.Second
 // A Command is a message from the parent to the child process. Exactly one of Load, Chat, Recall,
 // Supply and Cancel is set.
 type Command struct {
-	// ID numbers the Load, Chat and Recall commands in rising order. A Cancel has the ID of the
-	// command to cancel, which may have finished by the time that the Cancel arrives.
+	// ID numbers the Load, Chat and Recall commands in rising order. A Supply or a Cancel has the ID of
+	// its command, which may have finished by the time that the Cancel arrives.
 	ID   int64
 	Load *Load
 	Chat *engine.Request
@@ -77,7 +78,7 @@ type Load struct {
 }
 
 // Settings tune llama.cpp. For each number, zero means that the engine chooses a value. On one
-// machine, two runs give identical logits if their settings differ only in MemoryBytes and NoDraft.
+// machine, two runs give identical logits if their settings differ only in MemoryBytes, Parallel and NoDraft.
 type Settings struct {
 	// Libraries is the folder that holds llama.cpp's libraries. If it is empty, the default folder
 	// is used.
@@ -102,6 +103,8 @@ type Settings struct {
 	ContextTokens int
 	// MemoryBytes limits the total size of the experts that are kept in RAM.
 	MemoryBytes int64
+	// Parallel is the most chats that take turns at computing, each in a context of its own. Fewer do if memory is short.
+	Parallel int
 	// NoDraft makes the engine simply wait for a missing expert, instead of running ahead to guess
 	// which experts to fetch next. That saves the CPU time of running ahead, and the downloads of
 	// wrong guesses. It is off because most guesses are right, and each right one saves a wait for
@@ -115,12 +118,15 @@ type Settings struct {
 	HashLogits bool
 }
 
-// An Event is a message from the child process to its parent. Exactly one field is set.
+// An Event is a message from the child process to its parent. Exactly one field is set besides ID.
 type Event struct {
-	Need   *Need
-	Expect *Expect
-	Piece  engine.Piece
-	Done   *Done
+	ID int64
+	// Release says only what every event implies: that the slices of the command's last Supply need not stay on the disk.
+	Release bool
+	Need    *Need
+	Expect  *Expect
+	Piece   engine.Piece
+	Done    *Done
 }
 
 // Need asks the parent to fetch slices and say where they are on disk.

@@ -1,0 +1,185 @@
+//go:build (linux || darwin || windows) && (amd64 || arm64)
+
+package child
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// parent is the child process's connection to its parent process. Each command is served by a goroutine of its own,
+// which may use the fields below cpu only during its turns.
+type parent struct {
+	sending  sync.Mutex
+	events   *gob.Encoder
+	progress progress
+	cpu      timeshare
+
+	current
+	// model is nil until a Load has finished.
+	model *model
+	// locations remembers where on disk each slice was last supplied. It is nil unless the whole
+	// model fits on the disk, because otherwise slices can be evicted.
+	locations map[int]manifest.Location
+}
+
+// current is the state of the command whose turn it is.
+type current struct {
+	command *command
+	// used records the slices that the command has used.
+	used usage
+	// expecting means that the parent may still be prefetching the slices from the last call of
+	// expect.
+	expecting bool
+}
+
+// A command is one that is being served. Its context ends when the parent process cancels it.
+type command struct {
+	context.Context
+	cancel   context.CancelFunc
+	id       int64
+	supplies chan ipc.Supply
+	ended    atomic.Bool
+}
+
+func (p *parent) serve(c *command, cmd ipc.Command) {
+	// Stay on one thread, because GPU drivers keep state for each thread.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	p.cpu.join()
+	p.beginTurn(current{command: c})
+	var done ipc.Done
+	var err error
+	switch {
+	case cmd.Load != nil:
+		p.progress.patience.Store(cmd.Load.StallHeartbeats)
+		if cmd.Load.FitsDisk {
+			p.locations = make(map[int]manifest.Location)
+		}
+		p.model, err = load(*cmd.Load, p)
+	case cmd.Recall.Given:
+		done.Recalled, err = p.model.recall(cmd.Recall.Value)
+	default:
+		done, err = p.model.chat(cmd, p)
+		done.Used = p.used.order
+	}
+	if err == nil {
+		done.Device = p.model.device()
+		done.ContextTokens = p.model.contextTokens
+	}
+	done.Failure = ipc.FailureOf(err)
+	done.MustExit = errors.Is(err, errRunaway)
+	p.endTurn()
+	p.cpu.leave()
+	c.ended.Store(true)
+	p.write(ipc.Event{ID: c.id, Done: &done})
+}
+
+func (p *parent) beginTurn(state current) {
+	p.current = state
+	p.progress.steps.Add(1)
+	p.progress.busy.Store(true)
+}
+
+func (p *parent) endTurn() current {
+	p.progress.busy.Store(false)
+	return p.current
+}
+
+// yield lets other commands compute, if it is their turn.
+func (p *parent) yield() {
+	state := p.endTurn()
+	p.cpu.yield()
+	p.beginTurn(state)
+}
+
+// stepAside lets other commands compute during a wait, which must not use the model.
+func (p *parent) stepAside(wait func()) {
+	state := p.endTurn()
+	r := p.cpu.suspend()
+	wait()
+	p.cpu.resume(r)
+	p.beginTurn(state)
+}
+
+func (p *parent) shrinkWhileIdle() {
+	for range time.Tick(time.Second) {
+		p.shrinkBetweenTurns()
+	}
+}
+
+// shrinkBetweenTurns has the experts in RAM give way to other programs.
+func (p *parent) shrinkBetweenTurns() {
+	p.cpu.ifIdle(func() {
+		if p.model != nil && p.model.experts != nil {
+			// An error in giving memory back is ignored, because the next chat will meet it again and report it.
+			_ = p.model.experts.arena.shrinkUnderPressure()
+		}
+	})
+}
+
+// send sends an event of the current command to the parent process.
+func (p *parent) send(event ipc.Event) {
+	event.ID = p.command.id
+	p.progress.whileWaiting(func() { p.write(event) })
+}
+
+// write ignores errors, because they mean that the parent is gone, and Run then returns.
+func (p *parent) write(event ipc.Event) {
+	p.sending.Lock()
+	defer p.sending.Unlock()
+	_ = p.events.Encode(event)
+}
+
+// supply waits for the parent's answer to a Need or an Expect, and lets no other command compute meanwhile.
+func (p *parent) supply() (answer ipc.Supply) {
+	p.progress.whileWaiting(func() {
+		answer = p.command.nextSupply(func() {
+			if p.model != nil && p.model.experts != nil && p.model.experts.arena.fetching {
+				// An error in giving memory back is ignored, because the next miss will meet it again.
+				_ = p.model.experts.arena.shrinkUnderPressure()
+			}
+		})
+	})
+	return answer
+}
+
+// supplyAside is like supply, but lets other commands compute. It gives the slices up at once, because the command that
+// computes meanwhile may be waiting for their room on the disk.
+func (p *parent) supplyAside() (answer ipc.Supply) {
+	c := p.command
+	p.stepAside(func() {
+		answer = c.nextSupply(p.shrinkBetweenTurns)
+		p.write(ipc.Event{ID: c.id, Release: true})
+	})
+	return answer
+}
+
+// nextSupply waits for a Supply. A download can take hours, so it calls shrink now and then, which must have the experts
+// in RAM give way to other programs.
+func (c *command) nextSupply(shrink func()) ipc.Supply {
+	for ticks := time.Tick(pressureInterval); ; shrink() {
+		select {
+		case answer := <-c.supplies:
+			return answer
+		case <-ticks:
+		}
+	}
+}
+
+func (p *parent) emit(piece engine.Piece) {
+	if piece != (engine.Piece{}) {
+		p.send(ipc.Event{Piece: piece})
+	}
+}
+
+func (p *parent) cancelled() bool { return p.command.Err() != nil }
