@@ -111,7 +111,7 @@ func checkRunning(ctx context.Context, env *environment, running *control.Client
 	}
 	mine := settings.Given(env.cmd.Flags())
 	ignored := slices.DeleteFunc(slices.Clone(env.typedSettings), func(name string) bool { return mine[name] == status.Settings[name] })
-	for _, name := range []string{"context", "threads", "gpu-layers", "gpu-experts"} {
+	for _, name := range []string{"context", "threads", "gpu-layers", "gpu-experts", "cache-type-k", "cache-type-v"} {
 		if mine[name] != "" && mine[name] != cmp.Or(status.Settings[name], env.cmd.Flags().Lookup(name).DefValue) {
 			env.overruled = name
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/child"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -25,12 +26,14 @@ type engineFlags struct {
 	// gpuLayers is how many layers have their dense weights on the GPU. A negative number means as many as fit.
 	gpuLayers int
 	// gpuExperts is how many layers have their experts on the GPU. A negative number means as many as fit.
-	gpuExperts    int
-	threads       uint16
-	contextTokens uint32
-	memory        units.Bytes
-	parallel      uint8
-	noDraft       bool
+	gpuExperts         int
+	threads            uint16
+	contextTokens      uint32
+	memory             units.Bytes
+	parallel           uint8
+	keyType, valueType ipc.CacheType
+	savedContexts      units.Bytes
+	noDraft            bool
 }
 
 func (e *engineFlags) declare(cmd *cobra.Command) {
@@ -42,8 +45,11 @@ func (e *engineFlags) declare(cmd *cobra.Command) {
 	flags.Var(&e.memory, "memory", "limit the RAM that is used for experts, such as 16GB (default what other programs leave free)")
 	flags.BoolVar(&e.noDraft, "no-draft", false, "while a reply waits for an expert, do not compute ahead to guess which experts to download next")
 	flags.Uint8Var(&e.parallel, "parallel", 0, "let this many chats with one model take turns, while others wait (default 4 if memory allows, or 1 on a GPU)")
-	settings.Declare(flags, "gpu-layers", "gpu-experts", "threads", "context", "memory", "no-draft", "parallel")
-	hideZeroDefaults(cmd, "memory")
+	flags.Var(&e.keyType, "cache-type-k", "keep a conversation's keys in this `type`, such as q8_0, which takes half the memory but changes replies")
+	flags.Var(&e.valueType, "cache-type-v", "keep a conversation's values in this `type`: "+ipc.CacheTypes)
+	flags.Var(&e.savedContexts, "saved-contexts", "keep up to this much of long conversations on disk, words included, to go on quickly after a restart, such as 10GB (default none)")
+	settings.Declare(flags, "gpu-layers", "gpu-experts", "threads", "context", "memory", "no-draft", "parallel", "cache-type-k", "cache-type-v", "saved-contexts")
+	hideZeroDefaults(cmd, "memory", "saved-contexts")
 	e.declareDir(cmd)
 }
 
@@ -53,12 +59,12 @@ func (e *engineFlags) declareDir(cmd *cobra.Command) {
 
 func (e *engineFlags) llamaConfig(log *slog.Logger) llama.Config {
 	return llama.Config{
-		ChildArgs: []string{"engine", "child"}, Log: log,
+		ChildArgs: []string{"engine", "child"}, Log: log, SavedContextBytes: int64(e.savedContexts),
 		Settings: llama.Settings{
 			Libraries: e.dir, CPUOnly: e.gpuLayers == 0, GPULayers: max(e.gpuLayers, 0),
 			GPUExperts: engine.Optional[int]{Value: e.gpuExperts, Given: e.gpuExperts >= 0},
 			Threads:    int(e.threads), ContextTokens: int(e.contextTokens), MemoryBytes: int64(e.memory), NoDraft: e.noDraft,
-			Parallel: int(e.parallel),
+			Parallel: int(e.parallel), KeyType: e.keyType, ValueType: e.valueType,
 		},
 	}
 }

@@ -33,6 +33,10 @@ type Settings = ipc.Settings
 // Config holds the settings that all of a program's llama engines share.
 type Config struct {
 	Settings
+	// SavedContextBytes limits the conversations that are kept on the disk, so that they need not be evaluated again after a
+	// restart. It is zero by default, because they hold the users' words. Set it on a machine whose disk is trusted, if long
+	// prompts are slow there. See journal/saved-contexts.md.
+	SavedContextBytes int64
 	// ChildArgs are the command-line arguments that make this same program call child.Run. This
 	// package does not import package child itself, because a program that links it needs the
 	// system's C library.
@@ -47,8 +51,9 @@ type Engine struct {
 	load   ipc.Load
 	feeder feeder
 	// architecture is the model's architecture, as its manifest states it.
-	architecture string
-	logits       atomic.Pointer[manifest.Hash]
+	architecture  string
+	freeDiskBytes func() int64
+	logits        atomic.Pointer[manifest.Hash]
 
 	closed context.Context
 	close  context.CancelFunc
@@ -132,7 +137,7 @@ func newEngine(cfg Config, load ipc.Load, f feeder) *Engine {
 	}
 	load.Settings = cfg.Settings
 	load.Settings.HashLogits = cfg.HashLogits || cfg.Log.Enabled(context.Background(), slog.LevelDebug)
-	e := &Engine{cfg: cfg, load: load, feeder: f, busy: make(chan struct{}, 1)}
+	e := &Engine{cfg: cfg, load: load, feeder: f, busy: make(chan struct{}, 1), freeDiskBytes: func() int64 { return 0 }}
 	e.closed, e.close = context.WithCancel(context.Background())
 	return e
 }
@@ -151,7 +156,7 @@ func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(engine.
 func (e *Engine) chat(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (done ipc.Done, err error) {
 	err = e.withChild(ctx, req.OnAcquire, func(ctx context.Context, child *process, f *feeder) (emitted bool, err error) {
 		began := time.Now()
-		done, err = child.do(ctx, ipc.Command{Chat: &req, LocalLayers: f.localLayers()}, f, func(piece engine.Piece) error {
+		done, err = child.do(ctx, ipc.Command{Chat: &req, LocalLayers: f.localLayers(), FreeDiskBytes: e.freeDiskBytes()}, f, func(piece engine.Piece) error {
 			emitted = true
 			return emit(piece)
 		})
@@ -160,6 +165,9 @@ func (e *Engine) chat(ctx context.Context, req engine.Request, emit func(engine.
 		}
 		e.logits.Store(new(done.Logits))
 		e.cfg.Log.Debug("llama.cpp finished a reply", "logits", done.Logits)
+		if err := done.NotSaved.Err(); err != nil {
+			e.cfg.Log.Warn("a conversation's context could not be saved, so after a restart it will be evaluated again", "err", err)
+		}
 		if err := e.keep(ctx, child, began, done.Used); err != nil {
 			done.Result.NotKept = err.Error()
 		}

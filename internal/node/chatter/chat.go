@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
-	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -139,7 +138,7 @@ func (c *Chatter) load(m *manifest.Manifest) (*loadedModel, error) {
 	case manifest.EngineSynth:
 		return &loadedModel{pager: p, engine: synth.New(m, p, synth.Options{TokenTime: c.cfg.TokenTime})}, nil
 	case manifest.EngineLlama:
-		return &loadedModel{pager: p, engine: llama.New(c.cfg.Llama, m, p)}, nil
+		return &loadedModel{pager: p, engine: c.newLlama(m, p)}, nil
 	default:
 		return nil, fmt.Errorf("model %s needs the %s engine, which this version of kestrel lacks; install a newer kestrel", m.Name(), m.Engine())
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
@@ -225,7 +226,7 @@ func (c *Chatter) remove(removed, kept []*manifest.Manifest) (freedBytes int64, 
 			if !slices.ContainsFunc(kept, isVersion(m)) { // Another swarm may have the very same version.
 				c.owned.remove(m)
 			}
-			err = c.cfg.Metadata.MarkRemoved(m)
+			err = errors.Join(c.cfg.Metadata.MarkRemoved(m), llama.RemoveSavedContexts(c.contextsDir(), m))
 		}
 	})
 	switch {

@@ -218,16 +218,18 @@ type contextParams struct {
 	microBatchTokens uint32
 	sequences        [2]uint32
 	// maxOutputs is the most tokens in a batch whose logits can be asked for.
-	maxOutputs     uint32
-	maxOutputsEach uint32
-	threads        int32
-	batchThreads   int32
-	attention      [13]int32
-	hooks          [6]uintptr
-	switches       [3]bool
-	opOffload      bool
-	caches         [2]bool
-	samplers       [3]uintptr
+	maxOutputs         uint32
+	maxOutputsEach     uint32
+	threads            int32
+	batchThreads       int32
+	attention          [13]int32
+	evalHook           [2]uintptr
+	keyType, valueType gguf.Type
+	hooks              [3]uintptr
+	switches           [3]bool
+	opOffload          bool
+	caches             [2]bool
+	samplers           [3]uintptr
 }
 
 // batch mirrors the C type struct llama_batch. If only its tokens are set, llama.cpp appends them

@@ -68,12 +68,17 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 
 	r := &reply{parent: p, turn: turn, stops: req.Stop, stopper: engine.NewStopper(req.Stop), oneCall: req.OneCall}
 	r.PromptTokens = len(prompt)
-	r.CachedTokens, err = s.read(s.cuts().split(prompt))
+	batches := s.cuts().split(prompt)
+	s.loadSaved(batches, p)
+	r.CachedTokens, err = s.read(batches)
 	if err != nil {
 		return done, err
 	}
 	done.Logits, err = s.generate(r, sampler, limit)
 	done.Result = r.Result
+	if err == nil {
+		done.NotSaved = ipc.FailureOf(s.save(batches, cmd.FreeDiskBytes, p))
+	}
 	if m.gpuGate != nil {
 		// Count every expert of a layer that is wholly on the GPU as used, because such a layer
 		// does not log which ones it picked.

@@ -21,6 +21,7 @@ type library struct {
 	backendInit                        func()
 	loadBackends                       func(dir string)
 	setLogger                          func(callback, _ uintptr)
+	systemInfo                         func() string
 	opName                             func(op int32) string
 	deviceCount                        func() uint64
 	deviceAt                           func(i uint64) *device
@@ -120,6 +121,7 @@ func (l *library) symbols() map[string]any {
 		"llama_backend_init":                &l.backendInit,
 		"ggml_backend_load_all_from_path":   &l.loadBackends,
 		"llama_log_set":                     &l.setLogger,
+		"llama_print_system_info":           &l.systemInfo,
 		"ggml_op_name":                      &l.opName,
 		"ggml_backend_dev_count":            &l.deviceCount,
 		"ggml_backend_dev_get":              &l.deviceAt,

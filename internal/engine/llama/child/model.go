@@ -60,6 +60,8 @@ type model struct {
 	// queue has a channel for each chat that waits for a slot, in the order in which they came.
 	queue  []chan struct{}
 	parked *parking
+	// saved is nil unless conversations are saved on the disk.
+	saved *savedContexts
 }
 
 func load(cmd ipc.Load, p *parent) (m *model, err error) {
@@ -117,7 +119,7 @@ func (m *model) loadWhole(path string) error {
 }
 
 func (m *model) makePlan(metadata gguf.Metadata, tensors []gguf.Tensor) {
-	needs := shapeOf(metadata, tensors)
+	needs := shapeOf(metadata, tensors, m.Settings)
 	here := m.machineWith(m.gpu)
 	here.ramBytes = cmp.Or(m.RAMBytes, here.ramBytes)
 	m.metadata = metadata
@@ -187,6 +189,7 @@ func (m *model) prepare() (err error) {
 	m.disguises = sync.OnceValue(func() map[token]token { return m.words.disguises(m.template.StandIns()) })
 	m.recommended = withDefaults(samplingIn(m.metadata), m.template.Recommended())
 	_, err = m.openSlot()
+	m.saved = m.openSavedContexts()
 	return err
 }
 

@@ -41,14 +41,7 @@ func (c parkedConversation) bytes() int64 {
 // start with a prompt. A conversation that the prompt would mostly discard also stays parked, in
 // case the user returns to it.
 func (kv *kvCache) switchTo(batches [][]token) {
-	best := -1
-	bestTokens := sharedTokens(kv.history, batches)
-	for i, parked := range kv.parked.conversations {
-		if tokens := sharedTokens(parked.history, batches); tokens > bestTokens {
-			best = i
-			bestTokens = tokens
-		}
-	}
+	best, bestTokens := kv.closest(batches)
 	if best < 0 {
 		if worthParking(kv.history, bestTokens) {
 			kv.park()
@@ -59,10 +52,21 @@ func (kv *kvCache) switchTo(batches [][]token) {
 	if !worthParking(chosen.history, bestTokens) {
 		kv.parked.conversations = slices.Delete(kv.parked.conversations, best, best+1)
 	}
-	if worthParking(kv.history, 0) {
-		kv.park()
+	kv.replaceWith(chosen)
+}
+
+// closest returns the index of the parked conversation that shares the longest start with a prompt, or -1 if the current
+// one does, and the length of that start.
+func (kv *kvCache) closest(batches [][]token) (best, bestTokens int) {
+	best = -1
+	bestTokens = sharedTokens(kv.history, batches)
+	for i, parked := range kv.parked.conversations {
+		if tokens := sharedTokens(parked.history, batches); tokens > bestTokens {
+			best = i
+			bestTokens = tokens
+		}
 	}
-	kv.resume(chosen)
+	return best, bestTokens
 }
 
 // worthParking reports whether a history should be saved before a prompt that reuses only
@@ -79,12 +83,8 @@ func sharedTokens(history []*evaluatedBatch, batches [][]token) int {
 // park saves a copy of the current conversation, and drops the oldest saved ones if they exceed the
 // limits. It does not change the context.
 func (kv *kvCache) park() {
-	sequence := kv.sequenceToSave()
-	if int64(kv.lib.stateBytes(kv.context, sequence, wholeState)) > kv.parked.limitBytes {
-		return
-	}
-	c := parkedConversation{history: cloneHistory(kv.history), state: kv.saveState(sequence, wholeState)}
-	if c.state == nil {
+	c, ok := kv.snapshot(kv.parked.limitBytes)
+	if !ok {
 		return
 	}
 	kv.parked.conversations = append(kv.parked.conversations, c)
@@ -96,6 +96,16 @@ func (kv *kvCache) park() {
 			return
 		}
 	}
+}
+
+// snapshot returns a copy of the current conversation, unless that would be larger than maxBytes.
+func (kv *kvCache) snapshot(maxBytes int64) (c parkedConversation, ok bool) {
+	sequence := kv.sequenceToSave()
+	c.history = cloneHistory(kv.history)
+	if c.bytes()+int64(kv.lib.stateBytes(kv.context, sequence, wholeState)) <= maxBytes {
+		c.state = kv.saveState(sequence, wholeState)
+	}
+	return c, c.state != nil
 }
 
 // sequenceToSave returns the sequence number to give llama.cpp when saving the context, chosen so
@@ -112,7 +122,11 @@ func (kv *kvCache) sequenceToSave() int32 {
 	return 0
 }
 
-func (kv *kvCache) resume(c parkedConversation) {
+// replaceWith parks the current conversation if that is worth it, and loads another into the context.
+func (kv *kvCache) replaceWith(c parkedConversation) {
+	if worthParking(kv.history, 0) {
+		kv.park()
+	}
 	kv.forget()
 	if !kv.restore(c.state, wholeState) {
 		kv.forget()

@@ -82,7 +82,7 @@ type plan struct {
 	threads               int
 }
 
-func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor) shape {
+func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor, settings ipc.Settings) shape {
 	arch, _ := metadata.String(gguf.KeyArchitecture)
 	number := func(key string) int64 {
 		n, _ := metadata.Int(arch + "." + key)
@@ -113,7 +113,7 @@ func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor) shape {
 		// Latent attention needs no memory for values, because it stores them in its keys.
 		valueWidth = 0
 	}
-	s.tokenBytes = 2*max(attending, 0)*heads*(keyWidth+valueWidth) + maskBytes*smallBatchTokens
+	s.tokenBytes = max(attending, 0)*(settings.KeyType.Bytes(heads*keyWidth)+settings.ValueType.Bytes(heads*valueWidth)) + maskBytes*smallBatchTokens
 	// For each token, every picked expert has two output vectors, one before and one after
 	// weighting. The rest of a layer needs about eight more vectors.
 	s.activationBytes = 4 * number("embedding_length") * (2*number("expert_used_count") + 8)

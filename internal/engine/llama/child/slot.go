@@ -36,6 +36,8 @@ func (m *model) openSlot() (*slot, error) {
 	// Only the last token of a batch needs logits. By default, llama.cpp reserves room for those of
 	// every token, which takes gigabytes.
 	p.maxOutputs = 1
+	p.keyType = s.Settings.KeyType.Number()
+	p.valueType = s.Settings.ValueType.Number()
 	p.threads = int32(s.threads)
 	p.batchThreads = int32(s.threads)
 	// Let llama.cpp move the work of large batches to a GPU only if this run uses one. Any other GPU
@@ -43,7 +45,7 @@ func (m *model) openSlot() (*slot, error) {
 	p.opOffload = s.gpu != nil
 	s.context = s.newContext(s.handle, p)
 	if s.context == 0 {
-		return nil, s.loadFailure(fmt.Sprintf("create a context that holds %d tokens", s.contextTokens))
+		return nil, s.loadFailure(fmt.Sprintf("create a context that holds %d tokens, with keys in %v and values in %v", s.contextTokens, p.keyType, p.valueType))
 	}
 	s.attachPool(s.context, s.pool, s.pool)
 

@@ -45,6 +45,8 @@ type Command struct {
 	Cancel bool
 	// LocalLayers lists the layers whose experts are all on the local disk. It is sent with a Chat.
 	LocalLayers []int
+	// FreeDiskBytes is the most that a Chat may write to Load.SavedDir.
+	FreeDiskBytes int64
 }
 
 // Load is the first command that the child process gets. If none of Manifest, File and Header is
@@ -56,6 +58,9 @@ type Load struct {
 	// FitsDisk means that the disk has room for the whole model, so no slice will be evicted. The
 	// child may then read a slice again from where it last was, without asking the parent.
 	FitsDisk bool
+	// SavedDir, unless it is empty, is a folder in which up to SavedBytes of conversations are kept for after a restart.
+	SavedDir   string
+	SavedBytes int64
 	// File is the path of a complete model, which llama.cpp loads in its ordinary way.
 	File string
 	// Header is the GGUF header of a model that is only to be checked. If the model cannot be loaded,
@@ -76,6 +81,9 @@ type Load struct {
 	// fills the RAM. See journal/engine-switches.md.
 	RAMBytes int64
 }
+
+// SavedPrefix returns how the names of a model's files in Load.SavedDir begin, given the hash of its manifest.
+func SavedPrefix(model manifest.Hash) string { return model.ModelID().String() + "-" }
 
 // Settings tune llama.cpp. For each number, zero means that the engine chooses a value. On one
 // machine, two runs give identical logits if their settings differ only in MemoryBytes, Parallel and NoDraft.
@@ -101,6 +109,8 @@ type Settings struct {
 	Threads    int
 	// ContextTokens limits the length of a conversation.
 	ContextTokens int
+	// KeyType and ValueType are the types in which a context keeps its keys and values.
+	KeyType, ValueType CacheType
 	// MemoryBytes limits the total size of the experts that are kept in RAM.
 	MemoryBytes int64
 	// Parallel is the most chats that take turns at computing, each in a context of its own. Fewer do if memory is short.
@@ -170,6 +180,8 @@ type Done struct {
 	// any part of the prompt that was cached from an earlier chat, because a restarted child would
 	// have to compute that part.
 	Used []int
+	// NotSaved says why a Chat's conversation could not be written to Load.SavedDir.
+	NotSaved Failure
 	// Recalled holds the bytes of the slice that a Recall asked for.
 	Recalled []byte
 }

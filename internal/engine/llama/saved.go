@@ -1,0 +1,35 @@
+package llama
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// SaveContexts has the engine keep up to Config.SavedContextBytes of conversations in a folder, which other models may share,
+// and resume them after a restart. They hold the users' words. freeDiskBytes says how much more may be written to the disk.
+// It must be called before the first chat.
+func (e *Engine) SaveContexts(dir string, freeDiskBytes func() int64) {
+	e.load.SavedDir = dir
+	e.load.SavedBytes = e.cfg.SavedContextBytes
+	e.freeDiskBytes = freeDiskBytes
+}
+
+// RemoveSavedContexts deletes the conversations with one model from a folder that was given to SaveContexts.
+func RemoveSavedContexts(dir string, m *manifest.Manifest) error {
+	entries, err := os.ReadDir(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), ipc.SavedPrefix(m.Hash())) {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, entry.Name())))
+		}
+	}
+	return err
+}
