@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,10 +16,14 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/child"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
+	"github.com/kestrel-commons/kestrel/internal/httpd/api"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
+
+// defaultKeepAlive is longer than Ollama's five minutes, because a large model takes minutes to evaluate a conversation again.
+const defaultKeepAlive = 30 * time.Minute
 
 // engineFlags holds the flags that say how llama.cpp runs a trained model.
 type engineFlags struct {
@@ -33,6 +38,7 @@ type engineFlags struct {
 	parallel           uint8
 	keyType, valueType ipc.CacheType
 	savedContexts      units.Bytes
+	keepAlive          api.KeepAlive
 	noDraft            bool
 }
 
@@ -48,7 +54,9 @@ func (e *engineFlags) declare(cmd *cobra.Command) {
 	flags.Var(&e.keyType, "cache-type-k", "keep a conversation's keys in this `type`, such as q8_0, which takes half the memory but changes replies")
 	flags.Var(&e.valueType, "cache-type-v", "keep a conversation's values in this `type`: "+ipc.CacheTypes)
 	flags.Var(&e.savedContexts, "saved-contexts", "keep up to this much of long conversations on disk, words included, to go on quickly after a restart, such as 10GB (default none)")
-	settings.Declare(flags, "gpu-layers", "gpu-experts", "threads", "context", "memory", "no-draft", "parallel", "cache-type-k", "cache-type-v", "saved-contexts")
+	e.keepAlive = api.KeepAlive(engine.Given(defaultKeepAlive))
+	flags.Var(&e.keepAlive, "keep-alive", "free a model's memory after this long without a chat; -1 is never")
+	settings.Declare(flags, "gpu-layers", "gpu-experts", "threads", "context", "memory", "no-draft", "parallel", "cache-type-k", "cache-type-v", "saved-contexts", "keep-alive")
 	hideZeroDefaults(cmd, "memory", "saved-contexts")
 	e.declareDir(cmd)
 }
@@ -59,7 +67,7 @@ func (e *engineFlags) declareDir(cmd *cobra.Command) {
 
 func (e *engineFlags) llamaConfig(log *slog.Logger) llama.Config {
 	return llama.Config{
-		ChildArgs: []string{"engine", "child"}, Log: log, SavedContextBytes: int64(e.savedContexts),
+		ChildArgs: []string{"engine", "child"}, Log: log, KeepAlive: engine.Optional[time.Duration](e.keepAlive), SavedContextBytes: int64(e.savedContexts),
 		Settings: llama.Settings{
 			Libraries: e.dir, CPUOnly: e.gpuLayers == 0, GPULayers: max(e.gpuLayers, 0),
 			GPUExperts: engine.Optional[int]{Value: e.gpuExperts, Given: e.gpuExperts >= 0},

@@ -131,6 +131,15 @@ func runFile(ctx context.Context, env *environment, talk *conversation.Conversat
 
 func runModel(ctx context.Context, env *environment, talk *conversation.Conversation, c control.Chatter, model, prompt string) error {
 	forecast, err := c.Forecast(ctx, model)
+	if err != nil && ctx.Err() == nil {
+		switch tagged, tagErr := completeTag(ctx, c, model); {
+		case errors.Is(tagErr, errSeveralTags):
+			return tagErr
+		case tagged != model:
+			env.note("Using %s.", tagged)
+			return runModel(ctx, env, talk, c, tagged, prompt)
+		}
+	}
 	if err != nil {
 		return suggestSwarm(env.dir.Swarms(env.join), model, err)
 	}

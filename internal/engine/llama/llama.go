@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	psutil "github.com/shirou/gopsutil/v4/process"
+
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
@@ -37,6 +39,8 @@ type Config struct {
 	// restart. It is zero by default, because they hold the users' words. Set it on a machine whose disk is trusted, if long
 	// prompts are slow there. See journal/saved-contexts.md.
 	SavedContextBytes int64
+	// KeepAlive is how long a chatter keeps an engine that no chat uses. If it is negative or not given, there is no limit.
+	KeepAlive engine.Optional[time.Duration]
 	// ChildArgs are the command-line arguments that make this same program call child.Run. This
 	// package does not import package child itself, because a program that links it needs the
 	// system's C library.
@@ -195,6 +199,37 @@ func (e *Engine) keep(ctx context.Context, child *process, began time.Time, used
 		scrubbing.Wait()
 	}))
 	return err
+}
+
+// YieldDisk says that a turn of another model has begun, which now has the first claim on the disk. The engine stops
+// writing back the slices of its own last turn, since that could evict the other's.
+func (e *Engine) YieldDisk() {
+	e.keeping.Lock()
+	defer e.keeping.Unlock()
+	e.endScrub()
+	e.feeder.keeper.kept = nil
+}
+
+// Footprint describes what a loaded model takes.
+type Footprint struct {
+	// Device names the CPU or GPU that it runs on.
+	Device        string
+	ContextTokens int
+	// MemoryBytes is the RAM that llama.cpp's process has.
+	MemoryBytes int64
+}
+
+// Footprint returns what the model takes now. It is zero if the model is not loaded.
+func (e *Engine) Footprint() (f Footprint) {
+	child := e.child.Load()
+	if !child.alive() {
+		return f
+	}
+	f = Footprint{Device: child.loaded.Device, ContextTokens: child.loaded.ContextTokens}
+	if memory, err := (&psutil.Process{Pid: int32(child.cmd.Process.Pid)}).MemoryInfo(); err == nil {
+		f.MemoryBytes = int64(memory.RSS)
+	}
+	return f
 }
 
 func (e *Engine) endScrub() {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
@@ -34,6 +35,7 @@ type Chatter interface {
 	Chat(ctx context.Context, model string, req engine.Request, out chatter.Callbacks) (engine.Result, error)
 	Pull(ctx context.Context, model string, all bool) (inventory.Model, error)
 	Remove(ctx context.Context, model string) (freedBytes int64, err error)
+	KeepAlive(ctx context.Context, model string, keepAlive time.Duration) (loaded bool, err error)
 	Progress(ctx context.Context) (chatter.Progress, error)
 }
 

@@ -131,6 +131,10 @@ func (c *Client) Remove(ctx context.Context, model string) (int64, error) {
 	return call[int64](ctx, c, "/remove", arguments{Model: model}, chatter.Callbacks{})
 }
 
+func (c *Client) KeepAlive(ctx context.Context, model string, keepAlive time.Duration) (bool, error) {
+	return call[bool](ctx, c, "/keep-alive", arguments{Model: model, KeepAlive: keepAlive}, chatter.Callbacks{})
+}
+
 func (c *Client) Prune(ctx context.Context) (int64, error) {
 	return call[int64](ctx, c, "/prune", arguments{}, chatter.Callbacks{})
 }

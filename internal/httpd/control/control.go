@@ -9,6 +9,7 @@ package control
 import (
 	"context"
 	"encoding/json"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
@@ -29,6 +30,7 @@ type Chatter interface {
 	Export(ctx context.Context, model, path string) (chatter.Exported, error)
 	StreamExport(ctx context.Context, model string, to chatter.Destination, sink chatter.ExportSink) (chatter.Exported, error)
 	Remove(ctx context.Context, model string) (freedBytes int64, err error)
+	KeepAlive(ctx context.Context, model string, keepAlive time.Duration) (loaded bool, err error)
 	Prune(ctx context.Context) (freedBytes int64, err error)
 	Progress(ctx context.Context) (chatter.Progress, error)
 }
@@ -82,9 +84,10 @@ type arguments struct {
 	// WantsVersion asks for the line that names a reply's version, which older callers would take for a piece.
 	WantsVersion bool
 
-	All  bool
-	Goal inventory.Goal
-	Path string
+	KeepAlive time.Duration
+	All       bool
+	Goal      inventory.Goal
+	Path      string
 	// Probe, unless it is empty, is an empty file that the caller has made beside Path. It shows whether the two processes
 	// see the same folder under that name.
 	Probe string

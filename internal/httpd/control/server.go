@@ -206,6 +206,8 @@ func (h handler) call(ctx context.Context, method string, args arguments, send l
 		return c.StreamExport(ctx, args.Model, args.Destination, send)
 	case "/remove":
 		return c.Remove(ctx, args.Model)
+	case "/keep-alive":
+		return c.KeepAlive(ctx, args.Model, args.KeepAlive)
 	case "/prune":
 		return c.Prune(ctx)
 	case "/progress":

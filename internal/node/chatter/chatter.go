@@ -8,10 +8,14 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/shirou/gopsutil/v4/mem"
+
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -78,6 +82,11 @@ type Chatter struct {
 // The caller must run RunHousekeeping, and call CloseEngines after ctx has ended.
 func New(ctx context.Context, cfg Config) *Chatter {
 	c := &Chatter{cfg: cfg, ctx: ctx, disk: disk{cfg.Store, cfg.DataDir, pager.NewRoom(cfg.Store)}}
+	c.models.keepAlive = cfg.Llama.KeepAlive.Or(-1)
+	c.models.log = cfg.Log
+	if ram, err := mem.VirtualMemory(); err == nil {
+		c.models.ramBytes = ipc.UsableRAM(int64(ram.Total))
+	}
 	settleExports(cfg.DataDir, cfg.Log)
 	c.clearStaleRemovals()
 	c.owned = newOwnedModels(&c.cfg)
@@ -115,6 +124,15 @@ func (c *Chatter) CloseEngines() error {
 	return err
 }
 
+// KeepAlive changes how long the loaded versions of a model stay in memory, counting from now or from the end of their chats.
+// Zero unloads them, and a negative time means no limit. That holds until they are unloaded. It reports whether any was loaded.
+func (c *Chatter) KeepAlive(_ context.Context, model string, keepAlive time.Duration) (loaded bool, _ error) {
+	for _, m := range c.resolver.versions(strings.Replace(model, "~", "@", 1)) {
+		loaded = c.models.setKeepAlive(m, keepAlive) || loaded
+	}
+	return loaded, nil
+}
+
 // within returns a context that ends when ctx does, or when the node stops.
 func (c *Chatter) within(ctx context.Context) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -141,7 +159,7 @@ func (c *Chatter) Show(ctx context.Context, model string) (inventory.Model, erro
 func (c *Chatter) describe(m *manifest.Manifest) inventory.Model {
 	model := c.cfg.Inventory.Describe(m)
 	model.Files = c.cfg.Store.Imports.FilesInUse(m.Contains)
-	model.Loaded = c.models.has(m.ID())
+	model.Running, model.Loaded = c.models.describe(m)
 	model.IdleGoal, model.IdleHalted = c.IdleGoal(m)
 	return model
 }

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"strings"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -34,11 +35,24 @@ type Model struct {
 	// Files lists the user's files from which a chatter reads some of those slices in place.
 	Files []string `json:"files,omitzero"`
 	// Loaded means that a chatter has the model in memory, ready for the next chat.
-	Loaded bool `json:"loaded,omitzero"`
+	Loaded  bool    `json:"loaded,omitzero"`
+	Running Running `json:"running,omitzero"`
 	// IdleGoal says how much of the model a chatter fetches in the background.
 	IdleGoal Goal `json:"idle_goal,omitzero"`
 	// IdleHalted, unless it is empty, says why the chatter is not fetching the model in the background just now.
 	IdleHalted string `json:"idle_halted,omitzero"`
+}
+
+// Running describes a model that is loaded.
+type Running struct {
+	// Chats counts the chats that are computing or waiting to.
+	Chats int `json:"chats"`
+	// UnloadsAt is zero while there are chats, and if the model may stay for ever.
+	UnloadsAt time.Time `json:"unloads_at,omitzero"`
+	// Device, ContextTokens and MemoryBytes are zero for a synthetic model, and until a real one has finished loading.
+	Device        string `json:"device,omitzero"`
+	ContextTokens int    `json:"context_tokens,omitzero"`
+	MemoryBytes   int64  `json:"memory_bytes"`
 }
 
 // Ref returns the name that a user types to get exactly this version of the model.

@@ -14,9 +14,10 @@ import (
 // settings holds the fields that /api/chat and /api/generate share.
 type settings struct {
 	target
-	Format  json.RawMessage `json:"format"`
-	Think   api.Effort      `json:"think"`
-	Options options         `json:"options"`
+	Format    json.RawMessage `json:"format"`
+	Think     api.Effort      `json:"think"`
+	KeepAlive api.KeepAlive   `json:"keep_alive"`
+	Options   options         `json:"options"`
 }
 
 type options struct {
@@ -43,7 +44,7 @@ func (o *options) UnmarshalJSON(raw []byte) error {
 }
 
 func (s settings) turn() api.Turn {
-	t := api.Turn{Seed: s.Options.Seed, Request: engine.Request{
+	t := api.Turn{Seed: s.Options.Seed, KeepAlive: s.KeepAlive, Request: engine.Request{
 		Sampling: s.Options.Sampling, Stop: s.Options.Stop, MaxTokens: s.Options.MaxTokens, Effort: engine.Effort(s.Think),
 		ContextTokens: int(math.Ceil(min(max(s.Options.ContextTokens, 0), math.MaxInt32))),
 	}}
@@ -92,7 +93,7 @@ func (s server) chat(c *api.Conn) error {
 		Messages []message `json:"messages"`
 		Tools    []tool    `json:"tools"`
 	}
-	if err := c.Read(&r, "keep_alive"); err != nil {
+	if err := c.Read(&r); err != nil {
 		return err
 	}
 	t := r.turn()
@@ -127,7 +128,7 @@ func (s server) generate(c *api.Conn) error {
 		System string `json:"system"`
 		Raw    bool   `json:"raw"`
 	}
-	if err := c.Read(&r, "keep_alive"); err != nil {
+	if err := c.Read(&r); err != nil {
 		return err
 	}
 	t := r.turn()
@@ -157,13 +158,19 @@ func (s server) reply(c *api.Conn, to target, t api.Turn, format func(m engine.M
 	a := answer{c, to.Model, format}
 	switch {
 	case len(t.Messages) == 0 && t.Prompt == "":
-		// An empty request asks Ollama to load the model. Kestrel loads a model only when a chat needs it, so it just checks
-		// the name.
+		// An empty request asks Ollama to load the model, or with a keep_alive of 0 to unload it. Kestrel loads a model only
+		// when a chat needs it.
 		if _, err := api.Find(c.Context(), s.backend, t.Model); err != nil {
+			return err
+		}
+		if err := t.KeepAlive.Apply(c.Context(), s.backend, t.Model); err != nil {
 			return err
 		}
 		loaded := a.whole(api.Reply{})
 		loaded["done_reason"] = "load"
+		if t.KeepAlive.Given && t.KeepAlive.Value == 0 {
+			loaded["done_reason"] = "unload"
+		}
 		c.JSON(loaded)
 		return nil
 	case to.Stream.Or(true):

@@ -24,8 +24,8 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 	s := server{backend}
 	for pattern, serve := range map[string]func(*api.Conn) error{
 		"GET /api/version":   func(c *api.Conn) error { c.JSON(api.Object{"version": version}); return nil },
-		"GET /api/tags":      s.list(func(inventory.Model) bool { return true }),
-		"GET /api/ps":        s.list(func(m inventory.Model) bool { return m.Loaded }),
+		"GET /api/tags":      s.list,
+		"GET /api/ps":        s.running,
 		"POST /api/show":     s.show,
 		"POST /api/pull":     s.pull,
 		"DELETE /api/delete": s.remove,
@@ -67,21 +67,38 @@ func (s server) resolve(ctx context.Context, t target) string {
 	return name
 }
 
-func (s server) list(wanted func(inventory.Model) bool) func(*api.Conn) error {
-	return func(c *api.Conn) error {
-		models, err := api.Models(c.Context(), s.backend)
-		if err != nil {
-			return err
-		}
-		described := []api.Object{}
-		for _, m := range models {
-			if wanted(m) {
-				described = append(described, describe(m))
-			}
-		}
-		c.JSON(api.Object{"models": described})
-		return nil
+func (s server) list(c *api.Conn) error {
+	models, err := api.Models(c.Context(), s.backend)
+	if err != nil {
+		return err
 	}
+	described := []api.Object{}
+	for _, m := range models {
+		described = append(described, describe(m))
+	}
+	c.JSON(api.Object{"models": described})
+	return nil
+}
+
+func (s server) running(c *api.Conn) error {
+	models, err := s.backend.List(c.Context())
+	if err != nil {
+		return err
+	}
+	described := []api.Object{}
+	for _, m := range models {
+		if !m.Loaded {
+			continue
+		}
+		entry := describe(m)
+		entry["size"] = m.Running.MemoryBytes
+		entry["context_length"] = m.Running.ContextTokens
+		// Clients show a date that is centuries away as "forever".
+		entry["expires_at"] = cmp.Or(m.Running.UnloadsAt, time.Now().AddDate(290, 0, 0))
+		described = append(described, entry)
+	}
+	c.JSON(api.Object{"models": described})
+	return nil
 }
 
 func describe(m inventory.Model) api.Object {

@@ -13,7 +13,7 @@ import (
 // harmless returns the request fields that can be ignored because they cannot change a reply, together with more.
 func harmless(more ...string) []string {
 	return append(more, "user", "metadata", "store", "service_tier", "safety_identifier", "prediction",
-		"prompt_cache_key", "prompt_cache_retention", "keep_alive", "cache_prompt", "timings_per_token")
+		"prompt_cache_key", "prompt_cache_retention", "cache_prompt", "timings_per_token")
 }
 
 // settings are the fields that every request for a reply has.
@@ -23,6 +23,7 @@ type settings struct {
 	Seed          *int64               `json:"seed"`
 	Stop          api.Strings          `json:"stop"`
 	MaxTokens     engine.Optional[int] `json:"max_tokens"`
+	KeepAlive     api.KeepAlive        `json:"keep_alive"`
 	Stream        bool                 `json:"stream"`
 	StreamOptions struct {
 		IncludeUsage bool         `json:"include_usage"`
@@ -31,7 +32,7 @@ type settings struct {
 }
 
 func (s settings) turn() api.Turn {
-	return api.Turn{Model: s.Model, Seed: s.Seed, Request: engine.Request{Sampling: s.Sampling, Stop: s.Stop}}
+	return api.Turn{Model: s.Model, Seed: s.Seed, KeepAlive: s.KeepAlive, Request: engine.Request{Sampling: s.Sampling, Stop: s.Stop}}
 }
 
 // toolbox holds the request fields that offer tools to the model.

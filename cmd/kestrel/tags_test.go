@@ -1,0 +1,31 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+)
+
+func TestANameWithoutItsTag(t *testing.T) {
+	// A star marks a model that has weights on this machine.
+	for swarm, want := range map[string]string{
+		"m:Q4_K_M m":         "m <nil>",
+		"mm:Q4_K_M":          "m <nil>",
+		"m:Q8_0":             "m:Q8_0 <nil>",
+		"m:Q8_0 m:q4_k_m":    "m:q4_k_m <nil>",
+		"m:Q8_0* m:Q4_K_M":   "m:Q8_0 <nil>",
+		"m:Q4_K_M m:latest":  "m:latest <nil>",
+		"m:Q8_0 m:Q2_K n:F8": "choose one of m:Q8_0, m:Q2_K",
+	} {
+		var models []inventory.Model
+		for name := range strings.FieldsSeq(swarm) {
+			models = append(models, inventory.Model{Model: catalog.Model{Name: strings.TrimSuffix(name, "*")}, LocalBytes: int64(strings.Count(name, "*"))})
+		}
+		if got := fmt.Sprintln(chooseTag(models, "m")); !strings.HasSuffix(" "+got, " "+want+"\n") {
+			t.Errorf("among %s, got %q; want %q", swarm, got, want)
+		}
+	}
+}
