@@ -80,3 +80,12 @@ type Engine interface {
 	// Close releases what the engine holds.
 	Close() error
 }
+
+// Tokenizer is an engine that can say how its model reads a request.
+type Tokenizer interface {
+	Engine
+
+	// Tokenize returns the tokens of a request's prompt, and needs no experts. A bare Prompt gets no token to begin it. It
+	// returns a *TooLongError, with an estimate, if they are far more than the context holds.
+	Tokenize(ctx context.Context, req Request) ([]int32, error)
+}

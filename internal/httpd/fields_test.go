@@ -285,7 +285,7 @@ func TestOllamasWholeNumbersMayHaveADecimalPoint(t *testing.T) {
 }
 
 func TestAnUnknownPathUnderMessagesGetsAnthropicsError(t *testing.T) {
-	w := postFields(handler(says(nil)), messagesPath+"/count_tokens", `"stream": false`)
+	w := postFields(handler(says(nil)), messagesPath+"/batches", `"stream": false`)
 	if w.Code != http.StatusNotFound || !strings.Contains(w.Body.String(), `"type":"not_found_error"`) {
 		t.Errorf("got %d %s", w.Code, w.Body)
 	}

@@ -158,6 +158,7 @@ func (e *Engine) Chat(ctx context.Context, req engine.Request, emit func(engine.
 }
 
 func (e *Engine) chat(ctx context.Context, req engine.Request, emit func(engine.Piece) error) (done ipc.Done, err error) {
+	e.endScrub()
 	err = e.withChild(ctx, req.OnAcquire, func(ctx context.Context, child *process, f *feeder) (emitted bool, err error) {
 		began := time.Now()
 		done, err = child.do(ctx, ipc.Command{Chat: &req, LocalLayers: f.localLayers(), FreeDiskBytes: e.freeDiskBytes()}, f, func(piece engine.Piece) error {
@@ -178,6 +179,16 @@ func (e *Engine) chat(ctx context.Context, req engine.Request, emit func(engine.
 		return emitted, nil
 	})
 	return done, err
+}
+
+// Tokenize implements engine.Tokenizer.
+func (e *Engine) Tokenize(ctx context.Context, req engine.Request) ([]int32, error) {
+	var done ipc.Done
+	err := e.withChild(ctx, req.OnAcquire, func(ctx context.Context, child *process, f *feeder) (_ bool, err error) {
+		done, err = child.do(ctx, ipc.Command{Chat: &req, OnlyTokenize: true}, f, nil)
+		return false, err
+	})
+	return done.Tokens, err
 }
 
 // keep has the keeper finish a turn, and then go on with it in the background until the next turn begins or ends.
@@ -259,7 +270,6 @@ func (e *Engine) withChild(ctx context.Context, onAcquire func(slices []int), us
 	if err := cmp.Or(e.closed.Err(), ctx.Err()); err != nil {
 		return err
 	}
-	e.endScrub()
 	// Check that the model can run here before fetching gigabytes of dense weights.
 	if err := libs.CheckArchitecture(e.architecture); err != nil {
 		return err

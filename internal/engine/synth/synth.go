@@ -12,6 +12,7 @@ package synth
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -89,6 +90,16 @@ func (e *Engine) Play(ctx context.Context, req engine.Request, script Script, em
 	}
 	defer release()
 	return t.reply(ctx, req, emit)
+}
+
+// Tokenize implements engine.Tokenizer. A word's token is a hash of it.
+func (e *Engine) Tokenize(_ context.Context, req engine.Request) (tokens []int32, _ error) {
+	for _, m := range conversation(req) {
+		for word := range strings.FieldsSeq(m.Content) {
+			tokens = append(tokens, int32(digest([]byte(word))>>33))
+		}
+	}
+	return tokens, nil
 }
 
 // conversation returns a request's messages. A bare prompt is treated as one message from the user.

@@ -33,6 +33,7 @@ type Backend interface {
 type Chatter interface {
 	Show(ctx context.Context, model string) (inventory.Model, error)
 	Chat(ctx context.Context, model string, req engine.Request, out chatter.Callbacks) (engine.Result, error)
+	Tokenize(ctx context.Context, model string, req engine.Request) ([]int32, error)
 	Pull(ctx context.Context, model string, all bool) (inventory.Model, error)
 	Remove(ctx context.Context, model string) (freedBytes int64, err error)
 	KeepAlive(ctx context.Context, model string, keepAlive time.Duration) (loaded bool, err error)

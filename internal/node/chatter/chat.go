@@ -55,20 +55,11 @@ type attempt struct {
 
 // compute has one version of a model compute the reply. The argument asked is the name by which the client asked for it.
 func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifest, req engine.Request, out Callbacks) (reply attempt, err error) {
-	model, release, err := c.models.acquire(m, c.load)
+	ctx, model, release, err := c.admit(ctx, m)
 	if err != nil {
 		return reply, err
 	}
 	defer release()
-	ctx, err = c.beginUse(ctx, m)
-	if err != nil {
-		return reply, err
-	}
-	leave, err := model.pager.Admit(ctx)
-	if err != nil {
-		return reply, err
-	}
-	defer leave()
 	defer c.idle.use(m)()
 	endTurn := model.pager.Turn()
 	defer endTurn()
@@ -106,6 +97,27 @@ func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifes
 			"model", m.Name(), "error", err)
 	}
 	return reply, err
+}
+
+// admit loads a model, and waits until the disk has room for a turn with it. The caller must use the returned context, and
+// call release when it is done.
+func (c *Chatter) admit(ctx context.Context, m *manifest.Manifest) (_ context.Context, _ *loadedModel, release func(), _ error) {
+	model, releaseModel, err := c.models.acquire(m, c.load)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	var leave func()
+	if ctx, err = c.beginUse(ctx, m); err == nil {
+		leave, err = model.pager.Admit(ctx)
+	}
+	if err != nil {
+		releaseModel()
+		return nil, nil, nil, err
+	}
+	return ctx, model, func() {
+		leave()
+		releaseModel()
+	}, nil
 }
 
 // lacksWeights reports whether a chat failed because a slice could not be fetched. Only then may another version answer.

@@ -20,7 +20,7 @@ import (
 // loadedModel is a model whose engine is ready for chats.
 type loadedModel struct {
 	pager    *pager.Pager
-	engine   engine.Engine
+	engine   engine.Tokenizer
 	manifest *manifest.Manifest
 
 	// loadedModels.mu guards the fields below.

@@ -37,9 +37,6 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	if err != nil {
 		return done, err
 	}
-	if estimate, tooLong := m.words.exceeds(turn.Prompt, m.contextTokens); tooLong {
-		return done, &engine.TooLongError{PromptTokens: estimate, ContextTokens: m.contextTokens}
-	}
 	prompt := m.words.tokenize(turn.Prompt)
 	if len(prompt) == 0 {
 		return done, engine.Refuse("the prompt is empty")
@@ -87,7 +84,7 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	return done, err
 }
 
-// begin renders the prompt with the model's chat template.
+// begin renders the prompt with the model's chat template, and refuses one that is far too long.
 func (m *model) begin(req engine.Request) (dialect.Turn, error) {
 	var turn dialect.Turn
 	err := withinLimits(func() (err error) {
@@ -97,7 +94,29 @@ func (m *model) begin(req engine.Request) (dialect.Turn, error) {
 	if errors.Is(err, errRunaway) {
 		return dialect.Turn{}, fmt.Errorf("the model's chat template was stopped, because %w, and may be in an endless loop", err)
 	}
-	return turn, err
+	if err != nil {
+		return turn, err
+	}
+	if estimate, tooLong := m.words.exceeds(turn.Prompt, m.contextTokens); tooLong {
+		return turn, &engine.TooLongError{PromptTokens: estimate, ContextTokens: m.contextTokens}
+	}
+	return turn, nil
+}
+
+// tokensOf does the work of engine.Tokenizer.
+func (m *model) tokensOf(req engine.Request) (numbers []int32, _ error) {
+	turn, err := m.begin(req)
+	if err != nil {
+		return nil, err
+	}
+	tokenize := m.words.tokenize
+	if len(req.Messages) == 0 {
+		tokenize = m.words.split
+	}
+	for _, t := range tokenize(turn.Prompt) {
+		numbers = append(numbers, int32(t))
+	}
+	return numbers, nil
 }
 
 // withinLimits does some work that cannot be interrupted. If that exceeds its limits, withinLimits

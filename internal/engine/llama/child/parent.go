@@ -68,6 +68,8 @@ func (p *parent) serve(c *command, cmd ipc.Command) {
 		p.model, err = load(*cmd.Load, p)
 	case cmd.Recall.Given:
 		done.Recalled, err = p.model.recall(cmd.Recall.Value)
+	case cmd.OnlyTokenize:
+		done.Tokens, err = p.model.tokensOf(*cmd.Chat)
 	default:
 		done, err = p.model.chat(cmd, p)
 		done.Used = p.used.order

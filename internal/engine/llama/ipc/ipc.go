@@ -43,6 +43,8 @@ type Command struct {
 	Recall engine.Optional[int]
 	Supply *Supply
 	Cancel bool
+	// OnlyTokenize makes a Chat end with the tokens of its prompt, and compute nothing.
+	OnlyTokenize bool
 	// LocalLayers lists the layers whose experts are all on the local disk. It is sent with a Chat.
 	LocalLayers []int
 	// FreeDiskBytes is the most that a Chat may write to Load.SavedDir.
@@ -182,6 +184,8 @@ type Done struct {
 	Used []int
 	// NotSaved says why a Chat's conversation could not be written to Load.SavedDir.
 	NotSaved Failure
+	// Tokens holds the result of a Chat with OnlyTokenize.
+	Tokens []int32
 	// Recalled holds the bytes of the slice that a Recall asked for.
 	Recalled []byte
 }

@@ -17,14 +17,7 @@ import (
 // Mount adds /v1/messages to mux.
 func Mount(mux *http.ServeMux, backend api.Backend) {
 	mux.Handle("POST /v1/messages", api.Dialect(Error).Handler(func(c *api.Conn) error {
-		var r request
-		if err := c.Read(&r, "metadata", "service_tier", "cache_control", "context_management"); err != nil {
-			return err
-		}
-		if r.Thread != nil {
-			return api.Fail(http.StatusBadRequest, threadRefusal, "the field thread is not supported; send the whole conversation in each request")
-		}
-		t, err := r.turn()
+		r, t, err := read(c)
 		if err != nil {
 			return err
 		}
@@ -34,11 +27,37 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 		}
 		return c.Answer(backend, t, a.whole)
 	}))
+	mux.Handle("POST /v1/messages/count_tokens", api.Dialect(Error).Handler(func(c *api.Conn) error {
+		_, t, err := read(c)
+		if err != nil {
+			return err
+		}
+		tokens, err := t.Tokenize(c.Context(), backend)
+		count := len(tokens)
+		if long, ok := errors.AsType[*engine.TooLongError](err); ok {
+			count = long.PromptTokens
+		} else if err != nil {
+			return err
+		}
+		c.JSON(api.Object{"input_tokens": count})
+		return nil
+	}))
 	unknown := api.Dialect(Error).Handler(func(c *api.Conn) error {
 		return api.Fail(http.StatusNotFound, "unknown_url", "there is no %s %.100s; try POST /v1/messages", c.Request.Method, c.Request.URL.Path)
 	})
 	mux.Handle("/v1/messages", unknown)
 	mux.Handle("/v1/messages/", unknown)
+}
+
+func read(c *api.Conn) (r request, t api.Turn, err error) {
+	if err := c.Read(&r, "metadata", "service_tier", "cache_control", "context_management"); err != nil {
+		return r, t, err
+	}
+	if r.Thread != nil {
+		return r, t, api.Fail(http.StatusBadRequest, threadRefusal, "the field thread is not supported; send the whole conversation in each request")
+	}
+	t, err = r.turn()
+	return r, t, err
 }
 
 // threadRefusal is the error code that tells Anthropic's clients to go on without a thread, which is a conversation that the

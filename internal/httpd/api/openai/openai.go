@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 )
 
-// Mount adds the paths under /v1/ to mux.
+// Mount adds the paths under /v1/, and /tokenize, to mux.
 func Mount(mux *http.ServeMux, backend api.Backend) {
 	s := &server{backend: backend}
 	for pattern, serve := range map[string]func(*api.Conn) error{
@@ -17,6 +17,7 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 		"POST /v1/chat/completions": s.chat,
 		"POST /v1/completions":      s.complete,
 		"POST /v1/responses":        s.respond,
+		"POST /tokenize":            s.tokenize,
 		"/v1/":                      unknown,
 	} {
 		mux.Handle(pattern, api.Dialect(Error).Handler(serve))
