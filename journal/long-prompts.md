@@ -1,6 +1,6 @@
 # Long prompts, and requests on the side
 
-**Decision (stands).** A prompt is evaluated in batches of up to 4,096 tokens, where memory allows. A conversation that another request would push out of the context is saved, and resumed with the same logits.
+**Decision (stands).** On a CPU, a prompt is cut into batches of 512 tokens or a sixth of what precedes them, which are [computed layer by layer](layer-by-layer.md). Elsewhere batches have up to 4,096 tokens, where memory allows, as this page explains. A conversation that another request would push out of the context is saved, and resumed with the same logits.
 
 ## Batches
 
@@ -18,7 +18,7 @@ The last bits of a logit depend on how tokens were batched, which rules out the 
 |---|---|
 | large batches only when `--memory` is short | Then `--memory` would change replies. |
 | large batches only when the model is larger than the machine's RAM | It is sound, but does nothing for a user who lowers `--memory`, or whose GPU streams experts from RAM. |
-| keep batches of 512, and take them through the model layer by layer | The logits would stay as they were. But it means copying and reordering llama.cpp's graphs, and in an architecture whose layers share a cache a mistake is a wrong answer. We did not build it. |
+| keep batches of 512, and take them through the model layer by layer | The logits would stay as they were. But it means copying and reordering llama.cpp's graphs, and in an architecture whose layers share a cache a mistake is a wrong answer. We built it [later](layer-by-layer.md). |
 | **always as large as memory allows** | The size follows the machine's totals, as the context does, so `run --file` makes the same choice. |
 
 What it costs:

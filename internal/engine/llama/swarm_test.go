@@ -115,11 +115,12 @@ func TestADiskCapBelowOneLayerHolds(t *testing.T) {
 
 func TestSlicesThatRotUnderALoadedModelAreNeverUsed(t *testing.T) {
 	t.Parallel()
-	s := nodetest.Publish(t, smallModel(t), publish.Options{})
 	for name, memoryBytes := range map[string]int64{"held in memory": 0, "read again": 1} {
 		t.Run(name, func(t *testing.T) {
 			cfg := onCPU(t)
 			dir := t.TempDir()
+			// The swarm comes after the folder, so that its chatter stops before the folder is removed.
+			s := nodetest.Publish(t, smallModel(t), publish.Options{})
 			cfg.MemoryBytes = memoryBytes
 			n, e := joinAsChatter(t, s, node.Config{DataDir: dir}, cfg)
 			want := chat(t, e, ask(question))
