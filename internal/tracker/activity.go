@@ -42,7 +42,8 @@ func (t *Tracker) SeedBytesPerS() (total int64) {
 
 // Gifts returns what each enrolled donor gives, in the catalogue's order. It is for the operator's eyes only.
 func (t *Tracker) Gifts() []wire.Gift {
-	enrolled := t.cfg.Metadata.Catalog().ValidEnrolled()
+	signed := t.cfg.Metadata.Catalog()
+	enrolled := signed.ValidEnrolled()
 	gifts := make([]wire.Gift, len(enrolled))
 	byInvite := make(map[catalog.Key]*wire.Gift, len(enrolled))
 	for i, invite := range enrolled {
@@ -52,7 +53,7 @@ func (t *Tracker) Gifts() []wire.Gift {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, s := range t.sessions {
-		if gift := byInvite[catalog.Key(s.conn.Ticket())]; gift != nil && s.peer.Counted() {
+		if gift := byInvite[signed.Credential(s.peer.ID, catalog.Key(s.conn.Ticket()))]; gift != nil && s.peer.Counted() {
 			gift.Online = true
 			gift.DiskBytes = s.peer.DiskBytes
 			gift.HeldBytes = max(s.peer.DiskBytes-s.peer.FreeBytes, 0)

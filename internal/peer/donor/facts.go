@@ -29,7 +29,7 @@ func (d *Donor) noteMissing(version uint64) {
 func (d *Donor) situation() *retain.Donor {
 	meta := d.cfg.Metadata
 	f := &retain.Donor{Catalog: meta.Catalog(), Now: time.Now(), Self: d.cfg.Host.Self().ID}
-	f.Ticket = meta.Ticket()
+	f.Ticket = f.Catalog.Credential(f.Self, meta.Ticket())
 	f.HasManifests = len(meta.Missing()) == 0
 	f.Current = d.cfg.Trackers.Current()
 	f.Corroborated = d.cfg.Trackers.Corroborated()

@@ -28,7 +28,9 @@ func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) (audit.Te
 		claim.Samples[i].ByHash = len(d.cfg.Metadata.Refs(s.Slice.Hash)) == 0
 	}
 	t, err := audit.ExamineWitness(ctx, d.cfg.Host, claim)
-	isUnenrolledDonor := claim.Keeper && !d.cfg.Metadata.Catalog().MayWitness(t.Invite)
+	signed := d.cfg.Metadata.Catalog()
+	t.Invite = signed.Credential(t.Witness, t.Invite)
+	isUnenrolledDonor := claim.Keeper && !signed.MayWitness(t.Invite)
 	if len(t.Proved) > 0 && isUnenrolledDonor {
 		return audit.Testimony{}, errNotEnrolled
 	}

@@ -219,7 +219,8 @@ func (c *Client) keeper() bool {
 	defer c.mu.Unlock()
 	// Where donors are enrolled, one that does not know that it is enrolled may delete its copies at any time, so no other donor
 	// may rely on them.
-	mayWitness := c.metadata.Catalog().MayWitness(c.metadata.Ticket())
+	signed := c.metadata.Catalog()
+	mayWitness := signed.MayWitness(signed.Credential(c.host.Self().ID, c.metadata.Ticket()))
 	return c.standing == wire.Keeping && mayWitness && !c.driveAway
 }
 
