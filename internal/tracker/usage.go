@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -103,6 +104,17 @@ func (t *Tracker) peers(within netip.Prefix) wire.Peers {
 		use.WishedBytes += before.WishedBytes
 		uses[network] = use
 	}
+	list := func(p *index.Peer) {
+		if within.Overlaps(p.Network) && len(answer.Members) < wire.MaxListed {
+			answer.Members = append(answer.Members, wire.Member{
+				ID: p.ID, Network: p.Network, Role: p.Role.String(), Reach: p.Reach.String(),
+				Slices: p.Claims(), Counted: p.Counted(), Suspect: p.Suspect(),
+			})
+		}
+	}
+	for _, p := range t.index.Donors() { // A crowd of chatters must not keep them off the list.
+		list(p)
+	}
 	for p := range t.index.Peers() {
 		use := uses[p.Network]
 		use.Peers++
@@ -110,11 +122,8 @@ func (t *Tracker) peers(within netip.Prefix) wire.Peers {
 			use.Suspects++
 		}
 		uses[p.Network] = use
-		if within.Overlaps(p.Network) && len(answer.Members) < wire.MaxListed {
-			answer.Members = append(answer.Members, wire.Member{
-				ID: p.ID, Network: p.Network, Role: p.Role.String(), Reach: p.Reach.String(),
-				Slices: p.Claims(), Counted: p.Counted(), Suspect: p.Suspect(),
-			})
+		if p.Role != wire.Donor {
+			list(p)
 		}
 	}
 	t.mu.Unlock()

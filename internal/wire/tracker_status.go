@@ -101,6 +101,8 @@ type ModelStatus struct {
 	Slices    int    `json:"slices"`
 	MinCopies int    `json:"least_copies"`
 	Bytes     int64  `json:"bytes"`
+	// MinClaimed is like MinCopies, with the copies of the donors that enrolment leaves out.
+	MinClaimed int `json:"least_claimed"`
 	// ByCopies is a histogram: element n is the number of slices that have n copies.
 	ByCopies []int `json:"by_copies"`
 
@@ -223,6 +225,15 @@ func (m *Status) fields(c *codec) {
 	})
 	c.claims(&m.Claims)
 	list(c, &m.Gifts, MaxGifts, (*codec).gift)
+	if c.ended() {
+		return
+	}
+	for i := range m.Models {
+		number(c, &m.Models[i].MinClaimed)
+	}
+	for i := range m.Staged {
+		number(c, &m.Staged[i].MinClaimed)
+	}
 }
 
 func (c *codec) modelStatus(m *ModelStatus) {

@@ -20,6 +20,9 @@ import (
 
 // Index is one tracker's view of the swarm.
 type Index struct {
+	// ReserveIsKept means that the end of each donor's disk may be used only to replace lost copies. The planner sets it.
+	ReserveIsKept bool
+
 	rng *rand.Rand
 
 	models []*Model
@@ -49,6 +52,9 @@ type Index struct {
 	counted       *Pool
 	uncounted     *Pool
 
+	// absences holds the established donors that have gone lately.
+	absences map[wire.PeerID]*absence
+
 	tasks int
 
 	ballotsExpired time.Time
@@ -66,6 +72,7 @@ func New(rng *rand.Rand) *Index {
 		rng:           rng,
 		peers:         make(map[wire.PeerID]*Peer),
 		inviteHolders: make(map[Invite]*Peer),
+		absences:      make(map[wire.PeerID]*absence),
 		counted:       newPool(countedPool),
 		uncounted:     newPool(uncountedPool),
 		subnets:       make(subnetTable),

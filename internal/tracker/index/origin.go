@@ -86,11 +86,10 @@ func (t *Task) NeedsOrigin() bool { return t.FromSeed && t.Slice.Volunteers(1) =
 // Slow reports whether t is a fetch from an origin that its donor has been found to hold up.
 func (t *Task) Slow() bool { return t.slow }
 
-// waitsItsTurn reports whether t is a first copy that takes long only because its origin is busy. Such a task is never overdue,
+// waitsItsTurn reports whether t is a slice's only copy, and takes long only because its origin is busy. Such a task is never overdue,
 // since a second donor would wait for the same uplink.
 func (t *Task) waitsItsTurn() bool {
-	firstCopy := t.Class == wire.ClassExtra && !t.Trial
-	return firstCopy && t.NeedsOrigin() && !t.slow
+	return !t.Trial && t.NeedsOrigin() && !t.slow
 }
 
 // AwaitsTrial reports whether a donor on probation is fetching s from an origin, and is not known to be slow.

@@ -44,6 +44,8 @@ type sums struct {
 	dialable int32
 	// incoming is the number of tasks to fetch the slice that are not yet overdue.
 	incoming int32
+	// absent is the number of copies on donors that have gone lately.
+	absent int32
 	// peak is the most copies that there have been at once.
 	peak int32
 }
@@ -156,8 +158,16 @@ func (x *Index) SetEnrolment(enrolment Enrolment) {
 // SetInvite records the named invite that p proved in its handshake.
 func (x *Index) SetInvite(p *Peer, invite Invite) {
 	p.invite = invite
-	p.enrolled = x.enrolment[invite]
+	p.enrolled = x.enrolment[x.credential(p)]
 	x.recount(p)
+}
+
+// credential returns the key by which p is enrolled, if it is: its own id, or else its invite.
+func (x *Index) credential(p *Peer) Invite {
+	if x.enrolment[Invite(p.ID)] {
+		return Invite(p.ID)
+	}
+	return p.invite
 }
 
 // Enrols reports whether the swarm counts only enrolled donors.
@@ -165,21 +175,22 @@ func (x *Index) Enrols() bool { return len(x.enrolment) > 0 }
 
 // recount moves p to the pool where it now belongs.
 func (x *Index) recount(p *Peer) {
-	if x.inviteHolders[p.invite] == p {
-		delete(x.inviteHolders, p.invite)
+	if x.inviteHolders[x.credential(p)] == p {
+		delete(x.inviteHolders, x.credential(p))
 	}
 	switch {
 	case !p.Active():
+		x.noteAbsent(p)
 		x.setPool(p, nil)
 		x.endTasks(p, func(*Task) bool { return true })
 	case p.probation:
 		x.setPool(p, nil)
 	case !x.Enrols():
 		x.setPool(p, x.counted)
-	case p.enrolled && x.inviteHolders[p.invite] == nil:
+	case p.enrolled && x.inviteHolders[x.credential(p)] == nil:
 		// Only one donor counts for an invite, however many use it. If this one
 		// drops out, another takes over at its next report.
-		x.inviteHolders[p.invite] = p
+		x.inviteHolders[x.credential(p)] = p
 		x.setPool(p, x.counted)
 	default:
 		x.setPool(p, x.uncounted)
@@ -197,6 +208,7 @@ func (x *Index) setPool(p *Peer, pool *Pool) {
 	}
 	p.pool = pool
 	if p.pool != nil {
+		x.noteBack(p)
 		p.countInPool(+1)
 	}
 }

@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"iter"
@@ -18,10 +19,12 @@ import (
 )
 
 var (
-	days  = flag.Float64("days", 0.1, "simulated days of churn in TestChurn")
-	seeds = flag.Int("seeds", 1, "seeds of each policy in TestChurn")
-	first = flag.Uint64("first-seed", 1, "the first of those seeds")
-	rot   = flag.Float64("rot", 0.1, "the share of donors an hour whose disks silently spoil a tenth of their copies, in TestChurn")
+	days   = flag.Float64("days", 0.1, "simulated days of churn in TestChurn")
+	seeds  = flag.Int("seeds", 1, "seeds of each policy in TestChurn")
+	first  = flag.Uint64("first-seed", 1, "the first of those seeds")
+	nights = flag.Bool("nights", false, "have half of the donors go off each night, in TestChurn")
+	tuning = flag.String("policy", "{}", "changes to the default policy in TestChurn, as JSON")
+	rot    = flag.Float64("rot", 0.1, "the share of donors an hour whose disks silently spoil a tenth of their copies, in TestChurn")
 )
 
 // These describe the simulated swarm. Time moves in steps, and every delay is rounded up.
@@ -51,12 +54,16 @@ const (
 //
 //	go test ./internal/tracker/placement -run TestChurn -v -timeout 0 -days 30 -seeds 20
 func TestChurn(t *testing.T) {
+	tuned := placement.DefaultPolicy()
+	if err := json.Unmarshal([]byte(*tuning), &tuned); err != nil {
+		t.Fatal(err)
+	}
 	for _, p := range []struct {
 		name string
 		// policy is the planner's policy, or zero for random placement.
 		policy placement.Policy
 	}{
-		{"default", placement.DefaultPolicy()},
+		{"default", tuned},
 		{"headroom", placement.Policy{Headroom: 5, Ample: 5}},
 		{"floor", placement.Policy{Headroom: wire.Floor, Ample: wire.Floor}},
 		{"random", placement.Policy{}},
@@ -119,8 +126,9 @@ func summary(all []outcome) string {
 		sum.spoiled += o.spoiled
 	}
 	n := float64(len(all))
-	return fmt.Sprintf("%d of %d seeds lost slices; least copies %d; a seed's mean: %.2f slices lost, %.0f s below the floor, %.1f%% of uplinks, %.1f copies, %.0f spoiled",
-		losers, len(all), sum.least, float64(sum.lost)/n, sum.below.Seconds()/n, 100*sum.uplinkShare/n, sum.meanCopies/n, float64(sum.spoiled)/n)
+	return fmt.Sprintf("%d of %d seeds lost slices; least copies %d; a seed's mean: %.2f slices lost, %.0f s below the floor, %.1f%% of uplinks (%.0f Mbit/s), %.1f copies, %.0f spoiled",
+		losers, len(all), sum.least, float64(sum.lost)/n, sum.below.Seconds()/n, 100*sum.uplinkShare/n,
+		sum.uplinkShare/n*simDonors*upBytesPerS*8e-6, sum.meanCopies/n, float64(sum.spoiled)/n)
 }
 
 type sim struct {
@@ -134,6 +142,8 @@ type sim struct {
 	credit float64
 
 	live []*simDonor
+	// asleep holds the donors that are off for the night.
+	asleep []*simDonor
 	// donors holds every donor, including dead ones until the tracker notices.
 	donors    map[*index.Peer]*simDonor
 	unnoticed []*simDonor
@@ -159,6 +169,11 @@ type simDonor struct {
 	rotten    map[*index.Slice]bool
 	// checkedAt is when the donor will finish checking its disk, if it is doing that.
 	checkedAt time.Time
+
+	// bedtime is the time of day at which the donor goes off. It is zero for one that stays on.
+	bedtime time.Duration
+	// kept lists the sound slices of a donor that is off.
+	kept []uint32
 }
 
 type transfer struct {
@@ -217,8 +232,10 @@ func (s *sim) run(length time.Duration) (o outcome) {
 	}
 	for end, death := s.now.Add(length), s.now.Add(gap()); s.now.Before(end); s.now = s.now.Add(step) {
 		for ; death.Before(s.now); death = death.Add(gap()) {
-			s.kill(s.rng.IntN(len(s.live)))
-			s.join()
+			s.replace(s.rng.IntN(len(s.live) + len(s.asleep)))
+		}
+		if *nights {
+			s.keepHours()
 		}
 		for len(s.unnoticed) > 0 && s.now.Sub(s.unnoticed[0].died) >= noticeAfter {
 			s.x.Leave(s.unnoticed[0].peer)
@@ -247,7 +264,7 @@ func (s *sim) run(length time.Duration) (o outcome) {
 		}
 		s.move(false)
 	}
-	o.lost = s.lost
+	o.lost = max(s.lost, len(s.losses))
 	o.least = s.least
 	o.losses = s.losses
 	o.uplinkShare = s.sentBytes / (simDonors * upBytesPerS * length.Seconds())
@@ -270,6 +287,9 @@ func (s *sim) join() {
 		peer:   s.x.Join(indextest.Peer(s.joined, wire.Donor, reach), indextest.Network(s.joined)),
 		vitals: wire.Vitals{UpBytesPerS: upBytesPerS, Standing: wire.Keeping, Following: true, DiskBytes: diskBytes, FreeBytes: diskBytes},
 		rotten: make(map[*index.Slice]bool),
+	}
+	if s.joined <= simDonors/2 {
+		d.bedtime = dusk + evening*time.Duration(s.joined)/(simDonors/2)
 	}
 	s.x.Report(d.peer, &wire.Report{Vitals: d.vitals}, s.now)
 	s.live = append(s.live, d)

@@ -29,7 +29,7 @@ func (r *round) mayDisplace(s *index.Slice, level int) bool {
 		}
 		task := t.Task(s)
 		lateWithIt := task != nil && task.Overdue && !task.Evict
-		couldTake := t.fits(s, vacancy{inReserve: true}) && mayHold(r.pool, t.Peer, s)
+		couldTake := t.fits(s, vacancy{inReserve: mayUseReserve(r.x, s, level)}) && mayHold(r.pool, t.Peer, s)
 		if (lateWithIt || couldTake) && r.worthAwaiting(t.Peer, s) {
 			homeless--
 		}

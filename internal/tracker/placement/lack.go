@@ -47,6 +47,7 @@ func (p Policy) Lack(x *index.Index, modelBytes int64) (lack wire.Lack) {
 // only for the slices that it lacks.
 func unplaceableBytes(x *index.Index) int64 {
 	var missingBytes, shortBytes int64
+	anyRepair := false
 	heldBytes := make(map[*index.Peer]int64)
 	for _, m := range x.Models() {
 		missingBytes += MissingBytes(x, m)
@@ -56,6 +57,7 @@ func unplaceableBytes(x *index.Index) int64 {
 				continue
 			}
 			shortBytes += s.Bytes()
+			anyRepair = anyRepair || mayUseReserve(x, s, x.Copies(s))
 			for _, p := range s.Donors() {
 				heldBytes[p] += s.Bytes()
 			}
@@ -64,9 +66,36 @@ func unplaceableBytes(x *index.Index) int64 {
 	// A slice that several models list is stored once.
 	missingBytes -= wire.Floor * x.RepeatedBytes()
 	for _, p := range x.Donors() {
+		freeBytes := p.FreeBytes
+		if !anyRepair {
+			freeBytes = max(freeBytes-reserveBytes(p), 0)
+		}
 		if p.Counted() {
-			missingBytes -= min(p.FreeBytes, shortBytes-heldBytes[p])
+			missingBytes -= min(freeBytes, shortBytes-heldBytes[p])
 		}
 	}
 	return missingBytes
+}
+
+// LackFor estimates from a tracker's status how much disk would be lacking for a new model's promised copies. A model that it
+// replaces keeps one copy for a week. Slices that two models share are counted twice.
+func LackFor(status *wire.Status, modelBytes int64, replaces string) int64 {
+	roomBytes := status.DiskBytes
+	if status.KeepsSurplus {
+		roomBytes = status.FreeBytes
+		if len(status.Models) > 1 || (len(status.Models) == 1 && status.Models[0].Name != replaces) {
+			roomBytes -= ReserveBytes(status.DiskBytes)
+		}
+	}
+	for _, m := range status.Models {
+		switch replaced := m.Name == replaces; {
+		case replaced && status.KeepsSurplus:
+			roomBytes += int64(max(m.MinCopies-1, 0)) * m.Bytes
+		case replaced:
+			roomBytes -= m.Bytes
+		case !status.KeepsSurplus:
+			roomBytes -= wire.Floor * m.Bytes
+		}
+	}
+	return max(wire.Floor*modelBytes-roomBytes, 0)
 }

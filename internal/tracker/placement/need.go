@@ -9,6 +9,9 @@ import (
 // down for popular slices, so that every slice has enough at level Policy.Ample.
 const heats = 4
 
+// usedHeat is the lowest grade of the slices that one chat in sixteen uses. The others are called cold.
+const usedHeat = 2
+
 // survey sorts the slices that need another copy into lists by priority.
 func (r *round) survey() {
 	if len(r.needs) != heats*r.Policy.Ample {
@@ -66,12 +69,16 @@ func (r *round) noteSurplus(s *index.Slice) {
 func (r *round) priority(s *index.Slice) (priority int, wanted bool) {
 	copies := r.pool.Copies(s) + r.pool.Incoming(s)
 	level := r.Policy.level(s, copies)
+	if absent := r.pool.Absent(s); absent > 0 && copies >= r.floor {
+		level = r.Policy.level(s, copies+absent)
+		r.waiting = true
+	}
 	lacksDialable := func() bool { return r.takers.anyDialable && !r.hasDialable(s) }
 	switch {
 	case s.Staged() && r.stagedWaits:
 	case r.lostCopy(s):
 		// While s is being repaired, extra copies would compete with the repair for its holders' uplinks.
-		wanted = level < r.floor
+		wanted = copies < r.floor
 	case level >= r.Policy.Headroom && lacksDialable():
 		level = r.Policy.Headroom - 1
 		wanted = copies <= r.Policy.Hot

@@ -26,9 +26,8 @@ func (p Policy) slots(pace int) [lanes]int {
 }
 
 // Copies beyond Policy.Headroom are made only while all copying together uses
-// less than uplinkShare of the donors' upload speed.
+// less than Policy.UplinkShare of the donors' upload speed.
 const (
-	uplinkShare = 0.07
 	// A donor that has not measured its uplink is assumed to upload a slice in
 	// unmeasuredSliceTime, and no donor is believed to need less than minSliceTime.
 	unmeasuredSliceTime = 20 * time.Second
@@ -39,25 +38,39 @@ const (
 	budgetDebts   = 5 * time.Minute
 )
 
-// A budget is a token bucket of the bytes that may be copied. A burst of repairs can make it negative.
+// A budget says how many bytes may be copied before cold slices get no further copies, and before used ones get none. All
+// copying is charged to both.
 type budget struct {
-	bytes float64
-	at    time.Time
+	cold, used bucket
+	at         time.Time
 }
 
-func (b *budget) refill(x *index.Index, pool *index.Pool, now time.Time) {
+// A bucket is a token bucket of bytes. A burst of repairs can make it negative.
+type bucket float64
+
+func (b *bucket) refill(bytesPerS float64, d time.Duration) {
+	bytes := max(float64(*b), -bytesPerS*budgetDebts.Seconds())
+	*b = bucket(min(bytes+bytesPerS*d.Seconds(), bytesPerS*budgetSavings.Seconds()))
+}
+
+func (b *budget) spend(bytes int64) {
+	b.cold -= bucket(bytes)
+	b.used -= bucket(bytes)
+}
+
+func (b *budget) refill(x *index.Index, pool *index.Pool, policy Policy, now time.Time) {
 	sliceBytes := float64(sizeOf(x).sliceBytes())
-	var bytesPerS float64
+	var upBytesPerS float64
 	for _, p := range x.Donors() {
 		switch {
 		case !pool.Has(p):
 		case p.UpBytesPerS == 0:
-			bytesPerS += uplinkShare * sliceBytes / unmeasuredSliceTime.Seconds()
+			upBytesPerS += sliceBytes / unmeasuredSliceTime.Seconds()
 		default:
-			bytesPerS += uplinkShare * min(float64(p.UpBytesPerS), sliceBytes/minSliceTime.Seconds())
+			upBytesPerS += min(float64(p.UpBytesPerS), sliceBytes/minSliceTime.Seconds())
 		}
 	}
-	b.bytes = max(b.bytes, -bytesPerS*budgetDebts.Seconds())
-	b.bytes = min(b.bytes+bytesPerS*now.Sub(b.at).Seconds(), bytesPerS*budgetSavings.Seconds())
+	b.cold.refill(policy.ColdUplinkShare*upBytesPerS, now.Sub(b.at))
+	b.used.refill(policy.UplinkShare*upBytesPerS, now.Sub(b.at))
 	b.at = now
 }

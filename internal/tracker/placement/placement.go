@@ -28,6 +28,14 @@ type Policy struct {
 	Ample int
 	// Hot is the number of copies that a slice grows to, instead of Ample, if every chat uses it.
 	Hot int
+	// UplinkShare is how much of the donors' upload speed all copying may use together, before copies beyond Headroom are put off.
+	UplinkShare float64
+	// ColdUplinkShare is like UplinkShare, for the slices that few chats use. It bounds what an idle swarm costs its donors.
+	ColdUplinkShare float64
+	// GraceS is for how many seconds a donor that has gone has only its promised copies replaced, since it may be restarting.
+	GraceS float64
+	// OutageGraceS is like GraceS, for donors of which many have gone together. Those have seldom died.
+	OutageGraceS float64
 
 	// Unpaced makes all copies as fast as donors can take them, which suits a
 	// swarm that is being filled before anyone chats.
@@ -38,7 +46,17 @@ type Policy struct {
 }
 
 // DefaultPolicy returns the policy that trackers follow.
-func DefaultPolicy() Policy { return Policy{Headroom: 5, Ample: 12, Hot: 36} }
+func DefaultPolicy() Policy {
+	return Policy{Headroom: 5, Ample: 12, Hot: 36, UplinkShare: 0.07, ColdUplinkShare: 0.03, GraceS: 120, OutageGraceS: 900}
+}
+
+// forgetAbsent ends the grace of the donors that have been away for too long.
+func (p Policy) forgetAbsent(x *index.Index, now time.Time) {
+	if p.Unpaced {
+		p = Policy{}
+	}
+	x.ForgetAbsent(now, time.Duration(p.GraceS)*time.Second, time.Duration(p.OutageGraceS)*time.Second)
+}
 
 // An Order is a new task for a donor. For an eviction, it also names the
 // witnesses: donors that can prove that they have other copies.
@@ -149,6 +167,8 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 		p.began = true
 		x.Counted().AssumeFloorWasReached(x.Models())
 	}
+	p.Policy.forgetAbsent(x, now)
+	p.Policy.keepReserve(x)
 	p.foreign.forget(now)
 	counted := p.newRound(x, x.Counted(), now)
 	counted.floor = wire.Floor
@@ -183,7 +203,7 @@ func (p *Planner) newRound(x *index.Index, pool *index.Pool, now time.Time) *rou
 
 // orderCopies gives orders to the pool's donors, for the neediest slices first.
 func (r *round) orderCopies() {
-	r.budget.refill(r.x, r.pool, r.now)
+	r.budget.refill(r.x, r.pool, r.Policy, r.now)
 	r.enlist(func(p *index.Peer) bool { return p.Following })
 	if len(r.takers.all) == 0 {
 		return
@@ -245,7 +265,7 @@ func (r *round) serve(priority int) {
 	}
 	for misses := 0; len(queue) > 0; queue = queue[1:] {
 		roundIsOver := misses == maxMisses || len(r.orders) >= maxOrders
-		if roundIsOver || r.overBudget(level) {
+		if roundIsOver || r.overBudget(priority) {
 			r.unmet = min(r.unmet, level)
 			return
 		}
@@ -272,9 +292,13 @@ func (r *round) serve(priority int) {
 }
 
 // overBudget reports whether the bandwidth allowed for making extra copies is used up, if that limit applies to
-// slices with this many copies.
-func (r *round) overBudget(level int) bool {
-	held := level >= r.Policy.Headroom && !r.Policy.Unpaced && r.budget.bytes <= 0
+// slices of this priority.
+func (r *round) overBudget(priority int) bool {
+	left := r.budget.used
+	if grade := heats - 1 - priority%heats; grade < usedHeat {
+		left = r.budget.cold
+	}
+	held := priority/heats >= r.Policy.Headroom && !r.Policy.Unpaced && left <= 0
 	r.waiting = r.waiting || held
 	return held
 }
@@ -383,7 +407,7 @@ func (r *round) order(t *taker, o Order) {
 		t.roomBytes -= o.Slice.Bytes()
 	}
 	if !o.Evict && !r.Policy.Unpaced {
-		r.budget.bytes -= float64(o.Slice.Bytes())
+		r.budget.spend(o.Slice.Bytes())
 	}
 	r.x.Begin(o.Task, r.now)
 	r.orders = append(r.orders, o)

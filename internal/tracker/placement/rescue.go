@@ -176,7 +176,7 @@ func (r *round) neglected() (neglected []*index.Slice, rescuing bool) {
 		// A tracker that has been restarted cannot tell which slices have lost a copy.
 		mayHaveLostCopy := s.Volunteers(1) > 0 && (!s.InUse(r.now) || !r.x.Seeded(s))
 		waits := r.pool.Incoming(s) == 0 && (r.lostCopy(s) || mayHaveLostCopy)
-		room := vacancy{inReserve: true, displaces: waits && r.mayDisplace(s, r.pool.Copies(s))}
+		room := vacancy{inReserve: mayUseReserve(r.x, s, r.pool.Copies(s)), displaces: waits && r.mayDisplace(s, r.pool.Copies(s))}
 		couldTake := func(t taker) bool {
 			hasRoom := t.fits(s, room) || (r.surplus.maxFiles > r.floor && t.DiskBytes >= s.Bytes())
 			return hasRoom && mayHold(r.pool, t.Peer, s)

@@ -36,6 +36,9 @@ func (d Doubted) Count(x *index.Index, m *index.Model) wire.ModelStatus {
 		if i == 0 || copies < status.MinCopies {
 			status.MinCopies = copies
 		}
+		if claimed := copies + x.Uncounted().Copies(&m.Slices[i]); i == 0 || claimed < status.MinClaimed {
+			status.MinClaimed = claimed
+		}
 		for copies = min(copies, wire.MaxCopiesKept); len(status.ByCopies) <= copies; {
 			status.ByCopies = append(status.ByCopies, 0)
 		}
@@ -106,7 +109,7 @@ func causeOf(x *index.Index, s *index.Slice, copies int, donors []*index.Peer, l
 		if p.FreeBytes < s.Bytes() {
 			break
 		}
-		if mayHold(x.Counted(), p, s) {
+		if roomFor(x, p, s) >= s.Bytes() && mayHold(x.Counted(), p, s) {
 			return wire.CauseQueued
 		}
 	}

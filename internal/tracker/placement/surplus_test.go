@@ -1,7 +1,6 @@
 package placement_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -88,9 +87,9 @@ func (w *world) restart(p *index.Peer) *index.Peer {
 	return back
 }
 
-func TestWhereNobodyIsTrustedRestartsDoNotFillTheDisksForGood(t *testing.T) {
+func TestWhereLongAbsencesHaveFilledTheDisksVouchingEndsTheWait(t *testing.T) {
 	const count = 8
-	shortfallWithout := func(dead int) error {
+	without := func(dead int) *world {
 		w := newWorld(t, 1)
 		w.planner.Policy.KeepsSurplus = true
 		donors := w.donors(count, 102, wire.ReachDialable)
@@ -101,13 +100,13 @@ func TestWhereNobodyIsTrustedRestartsDoNotFillTheDisksForGood(t *testing.T) {
 		}
 		w.Leave(donors[dead])
 		w.settle()
-		return w.shortfall()
+		return w
 	}
-	if err := shortfallWithout(0); err != nil {
+	if err := without(0).shortfall(); err != nil {
 		t.Error(err)
 	}
 	// The last to be restarted has the most slices with only three copies.
-	knownbug.Shows(t, "restarts-fill-disks-for-good", shortfallWithout(count-1))
+	without(count - 1).wantLackThatVouchingEnds()
 }
 
 // shortfall returns an error if some slice of the first model is below the floor.
@@ -168,7 +167,7 @@ func TestWhereNobodyIsTrustedLatecomersGetNoCopyEvicted(t *testing.T) {
 	}
 }
 
-func TestWhereNobodyIsTrustedOldSurplusMakesWayForARepair(t *testing.T) {
+func TestOldSurplusMakesWayForARepairOnceTheOperatorVouches(t *testing.T) {
 	w := newWorld(t, 1)
 	w.planner.Policy.KeepsSurplus = true
 	m := w.publish(2)
@@ -176,7 +175,7 @@ func TestWhereNobodyIsTrustedOldSurplusMakesWayForARepair(t *testing.T) {
 		w.tell(p, wire.News{Model: m.Name, Held: []uint32{uint32(i / 4)}})
 	}
 	w.settle()
-	knownbug.Shows(t, "untrusted-surplus-blocks-repair", w.shortfall())
+	w.wantLackThatVouchingEnds()
 }
 
 func TestALeavingDonorDoesNotWaitForANewDonorThatIsASuspect(t *testing.T) {
@@ -319,7 +318,7 @@ func TestALeavingDonorStaysThroughAnOutage(t *testing.T) {
 	}
 }
 
-func TestOnNearlyFullDisksSlicesStillGetADialableCopy(t *testing.T) {
+func TestOnNearlyFullDisksSlicesGetADialableCopyOnceTheOperatorVouches(t *testing.T) {
 	w := newWorld(t, 1)
 	w.planner.Policy.KeepsSurplus = true
 	w.donors(3, 100, wire.ReachSymmetric)
@@ -331,11 +330,10 @@ func TestOnNearlyFullDisksSlicesStillGetADialableCopy(t *testing.T) {
 	if hidden.Claims() > 0 {
 		t.Errorf("the donor that cannot be dialled has %d spare copies", hidden.Claims())
 	}
-	var err error
+	w.vouchForAll()
 	if dialable.Claims() == 0 {
-		err = errors.New("the donor that can be dialled has no copy")
+		t.Error("the donor that can be dialled has no copy")
 	}
-	knownbug.Shows(t, "tight-swarm-gets-no-dialable-copy", err)
 }
 
 func TestOnNearlyFullDisksDialableCopiesLeaveRoomForARepair(t *testing.T) {

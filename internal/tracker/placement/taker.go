@@ -200,7 +200,7 @@ func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDial
 	// A surplus copy that can never be deleted takes its room for good, so it must leave enough for repairs and new models.
 	v.halfFree = r.Policy.KeepsSurplus && level >= r.floor
 	chosen, full = r.chooseAmong(s, class, v)
-	mayTryReserve := level < r.floor && !v.inReserve
+	mayTryReserve := level < r.floor && !v.inReserve && mayUseReserve(r.x, s, level)
 	if full && mayTryReserve {
 		v.inReserve = true
 		return r.chooseAmong(s, class, v)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // Where no donor is trusted, any witness may be a stranger with no disk, so no copy is evicted or moved. A copy that is put in the
@@ -33,4 +34,31 @@ func (r *round) leastChoiceFirst(queue []*index.Slice) {
 		}
 	}
 	slices.SortFunc(queue, func(a, b *index.Slice) int { return cmp.Compare(barredBytes[b], barredBytes[a]) })
+}
+
+// keepReserve decides whether each disk's reserve is for repairs alone. It is, where the room could never be had back, once
+// some model has had all its copies. Until then there is nothing to keep it for.
+func (p Policy) keepReserve(x *index.Index) {
+	wasSpread := func(m *index.Model) bool {
+		for i := range m.Slices {
+			if x.Counted().PeakCopies(&m.Slices[i]) < wire.Floor {
+				return false
+			}
+		}
+		return true
+	}
+	x.ReserveIsKept = p.KeepsSurplus && slices.ContainsFunc(x.Models(), wasSpread)
+}
+
+// mayUseReserve reports whether the next promised copy of s, which has some made or on order, may go into a disk's reserve.
+func mayUseReserve(x *index.Index, s *index.Slice, copies int) bool {
+	return !x.ReserveIsKept || copies < x.Counted().PeakCopies(s)
+}
+
+// roomFor returns how much of p's free room the next promised copy of s may use.
+func roomFor(x *index.Index, p *index.Peer, s *index.Slice) int64 {
+	if mayUseReserve(x, s, x.Copies(s)) {
+		return p.FreeBytes
+	}
+	return max(p.FreeBytes-reserveBytes(p), 0)
 }
