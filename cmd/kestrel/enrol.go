@@ -12,7 +12,7 @@ import (
 )
 
 func newEnrolCommand(env *environment) *cobra.Command {
-	var remove, everyone bool
+	var remove, everyone, present bool
 	var from string
 	cmd := &cobra.Command{
 		Use:     "enrol [NAME]",
@@ -25,6 +25,9 @@ invite is public, because a stranger with no disk can pose as many donors.
 Until you say whom you trust, no donor deletes a spare copy to make room for one that is needed more, and so
 donors keep fewer spare copies. If you trust all who have an invite, say so with --everyone.
 
+--present vouches for the donors who are in the swarm now, and they need no new invites. It takes them all,
+unless you list some ids or networks, as kestrel peers shows them.
+
 Once any donor is enrolled, only enrolled donors count toward the three copies that each slice needs, and only
 their copies allow another donor to delete one. Other donors still store copies and upload them. So enrol at
 least three donors, who together give three times the size of your models.
@@ -32,9 +35,12 @@ least three donors, who together give three times the size of your models.
 Each enrolled invite counts as one donor, however many machines use it. To stop trusting a donor, use
 --remove. If its invite has leaked, run kestrel invite --revoke NAME. To see which invites are enrolled, run
 kestrel invite --list.`,
-		Example: "  kestrel enrol alice\n  kestrel enrol --remove alice\n  kestrel enrol --everyone",
-		Args:    takes(0, 1),
+		Example: "  kestrel enrol alice\n  kestrel enrol --remove alice\n  kestrel enrol --present\n  kestrel enrol --everyone",
+		Args:    cobra.ArbitraryArgs,
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if present {
+				return enrolPresent(cmd.Context(), env, args)
+			}
 			if needsName := !everyone && from == ""; needsName != (len(args) == 1) {
 				return errors.New("usage: kestrel enrol NAME, or kestrel enrol --everyone, or kestrel enrol --from FILE")
 			}
@@ -70,8 +76,9 @@ kestrel invite --list.`,
 	cmd.Flags().BoolVar(&remove, "remove", false, "stop trusting this invite's donor; it stays in the swarm, but its copies no longer count")
 	cmd.Flags().BoolVar(&everyone, "everyone", false, "trust every donor, so that spare copies are deleted on any three donors' word; only for a swarm with no strangers")
 	cmd.Flags().StringVar(&from, "from", "", "enrol every name in this `file`, one to a line, and print each one's invite; - is standard input")
-	cmd.MarkFlagsMutuallyExclusive("from", "everyone")
-	cmd.MarkFlagsMutuallyExclusive("from", "remove")
+	cmd.Flags().BoolVar(&present, "present", false, "enrol the donors who are in the swarm now, or those of them whose ids or networks you list")
+	cmd.MarkFlagsMutuallyExclusive("present", "from", "everyone")
+	cmd.MarkFlagsMutuallyExclusive("present", "from", "remove")
 	env.declareJSON(cmd)
 	return cmd
 }

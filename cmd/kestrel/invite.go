@@ -117,7 +117,7 @@ func listInvites(env *environment) error {
 				state += ", enrolled"
 			}
 			if in.Nameless {
-				state += " (its name is lost)"
+				state += " (its name is lost, or it is a donor's id)"
 			}
 			fmt.Fprintf(w, "%s\t%s\n", in.Name, state)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -115,6 +116,7 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 		return catalog.Model{}, err
 	}
 	warned := false
+	var roomChecked sync.Once
 	return node.Publish(ctx, folder, where, publish.Options{
 		Name: p.name, ChunkBytes: int(p.chunk), Profiler: profiler, TrustHTTP: p.trustHTTP, Staged: p.staged,
 		Check: func(ctx context.Context, model gguf.Model) error {
@@ -127,6 +129,12 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 				return fmt.Errorf("the model is not published, because no volunteer could run it: %w", err)
 			}
 			return nil
+		},
+		Sized: func(name string, bytes int64) {
+			if p.staged { // It replaces nothing yet.
+				name = ""
+			}
+			roomChecked.Do(func() { noteLackFor(ctx, env, bytes, name) })
 		},
 		Progress: func(done, total int64) {
 			status.Show(fmt.Sprintf("hashing · %s of %s", units.Bytes(done), units.Bytes(total)))

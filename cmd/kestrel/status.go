@@ -111,6 +111,7 @@ func writeStatus(w io.Writer, s *wire.Status) {
 	for _, m := range s.Staged {
 		fmt.Fprintf(w, "%s (staged)\t%s\t%d\t%d\t%s\n", m.Name, units.Bytes(m.Bytes), m.Slices, m.MinCopies, stagedState(s, m))
 	}
+	writeVouched(w, s)
 	fmt.Fprintln(w, "\nPEERS\tREACHABILITY\tCOUNT")
 	for _, c := range s.Peers {
 		fmt.Fprintf(w, "%ss\t%s\t%d\n", c.Role, reachInWords(c.Reach), c.Count)
@@ -160,6 +161,7 @@ func writeEnrolment(w io.Writer, s *wire.Status) {
 		if slices.ContainsFunc(s.Models, lacksRoom) && slices.ContainsFunc(s.Models, hasSurplus) {
 			fmt.Fprintln(w, "Some slices find no room now, while others have spare copies. Add disk, or say whom to trust.")
 		}
+		writeRoomWarning(w, s)
 		return
 	}
 	if !s.Enrols {

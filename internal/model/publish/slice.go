@@ -54,6 +54,8 @@ type Options struct {
 	// Profiler, if set, makes the model's usage profile once the model has been hashed. Publish and
 	// PublishURL call it, but Slice does not.
 	Profiler Profiler
+	// Sized, if set, is told the model's name and size before any weights are read.
+	Sized func(name string, bytes int64)
 }
 
 // A Profiler makes the usage profile of a model that is being published. It may return the zero
@@ -61,6 +63,13 @@ type Options struct {
 type Profiler func(context.Context, *manifest.Manifest) (popularity.Profile, error)
 
 func (o Options) check(ctx context.Context, model gguf.Model) error {
+	if o.Sized != nil {
+		var bytes int64
+		for _, f := range model {
+			bytes += f.Size
+		}
+		o.Sized(o.Name, bytes)
+	}
 	if o.Check == nil {
 		return nil
 	}
