@@ -74,3 +74,35 @@ func TestARepairThatQueuesAtABusySeedIsNotOrderedAgain(t *testing.T) {
 		t.Errorf("the seed has %d orders for 4 slices", orders)
 	}
 }
+
+func TestOtherRepairsLeaveRoomForTheSlicesThatWaitForASlowSeed(t *testing.T) {
+	for _, keepsSurplus := range []bool{false, true} {
+		w := newWorld(t, 1)
+		w.planner.Policy.KeepsSurplus = keepsSurplus
+		donors := w.donors(40, 90, dialable)
+		w.publish(1000)
+		w.settle()
+		for _, p := range donors[:20] {
+			w.Leave(p)
+		}
+		var atSeed []placement.Order
+		for range 400 {
+			w.Report(w.seed, &wire.Report{Vitals: wire.Vitals{Load: 1}}, w.now)
+			for _, o := range w.plan() {
+				if o.FromSeed {
+					atSeed = append(atSeed, o)
+				} else {
+					w.obey([]placement.Order{o})
+				}
+			}
+			if len(atSeed) > 0 {
+				w.obey(atSeed[:1])
+				atSeed = atSeed[1:]
+			}
+			w.pass(time.Second)
+		}
+		if status := w.status(0); status.MinCopies == 0 {
+			t.Errorf("where surplus is kept: %v, the slices by their copies are %v", keepsSurplus, status.ByCopies)
+		}
+	}
+}

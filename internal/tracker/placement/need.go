@@ -27,6 +27,7 @@ func (r *round) survey() {
 			s := &m.Slices[i]
 			if r.lostCopy(s) {
 				s.AbandonExtras()
+				r.noteBare(s)
 				r.unorderedBytes += int64(max(r.floor-r.pool.Copies(s)-r.pool.Incoming(s), 0)) * s.Bytes()
 			}
 			if r.pool.Copies(s) < r.floor && r.foreign.waitedTooLong(r.pool, s, r.now) {

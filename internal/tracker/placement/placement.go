@@ -126,6 +126,8 @@ type round struct {
 	launch launch
 	// unorderedBytes is the size of the lost copies that are not yet on order.
 	unorderedBytes int64
+	// bareBytes is the room that is set aside for bare slices (bare.go), and spareBytes is what that leaves for other copies.
+	bareBytes, spareBytes int64
 	// promised counts the evictions under way whose disk space has not yet been set aside for some slice's new
 	// copy.
 	promised int
@@ -210,6 +212,7 @@ func (r *round) orderCopies() {
 	}
 	r.tight = r.Policy.KeepsSurplus && r.nearlyFull()
 	r.survey()
+	r.measureRoom()
 	for priority := range r.needs {
 		switch level := priority / heats; {
 		case len(r.needs[priority]) == 0:
@@ -326,7 +329,7 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	switch {
 	case task.FromWeb && !s.OnWeb(), originMustWait && origin.Failing():
 		return sourceless
-	case originMustWait, r.holdsBack(s, level), r.pool.TwinIncoming(s):
+	case originMustWait, r.holdsBack(s, level), r.leavesRoomToBare(s, level), r.pool.TwinIncoming(s):
 		return deferred
 	case !task.FromSeed && underWay >= fanOut*volunteers:
 		return deferred
@@ -378,6 +381,9 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	task.Donor = taker.Peer
 	if r.lostCopy(s) {
 		r.unorderedBytes -= s.Bytes()
+	}
+	if level > 0 {
+		r.spareBytes -= s.Bytes()
 	}
 	if task.FromSeed {
 		r.launch.owed[task.Donor]++
