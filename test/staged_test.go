@@ -55,6 +55,19 @@ func TestAStagedModelIsCopiedButOfferedOnlyOnceItIsReleased(t *testing.T) {
 	chatter.begin("run", "--max-tokens", strconv.Itoa(tokens), "surprise", prompt).wantReply(reference(t, surprise, prompt, tokens))
 }
 
+func TestStagedCopiesGiveTheirRoomToARepair(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	s.stage(generate(t, 2), model)
+	donors := []*daemon{s.donor(1.7), s.donor(1.7), s.donor(1.7), s.donor(1.7)}
+	s.await("both versions have their copies", func(status wire.Status) bool {
+		return status.Donors == 4 && len(status.Staged) == 1 && min(status.Models[0].MinCopies, status.Staged[0].MinCopies) >= 3
+	})
+	// The other three cannot each keep a whole version beside the three quarters of the staged one that they have on average.
+	donors[0].kill()
+	s.awaitCopies(3, 3)
+}
+
 func TestCancellingAStagedVersionEndsTheWaitAndKeepsTheReleasedOne(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t)

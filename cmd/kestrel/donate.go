@@ -16,10 +16,13 @@ import (
 
 func newDonateCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "donate",
+		Use:   "donate [--mirror [MODEL...]]",
 		Short: "Keep copies of the swarm's models on your disk",
 		Long: `Donate stores the parts of the swarm's models that have the fewest copies, and uploads them to people who
 chat. It works behind a home router, and you can stop it at any time.
+
+With --mirror it keeps all of the swarm's models, or all of those that you name, and follows their new
+versions. It also serves any file that you have imported, without storing it again or ever deleting it.
 
 It also offers the chat page and the APIs, as kestrel serve does. Weights for your own chats are limited by
 --cache, and not by --disk. Weights that are both donated and used by your chats are stored only once.
@@ -28,8 +31,8 @@ While it runs, kestrel config changes its limits, kestrel pause stops its traffi
 donation and frees the disk.
 
 If kestrel serve is running on the data folder, donate asks that to donate too, and exits.`,
-		Example: "  kestrel donate --disk 20GB\n  kestrel donate --disk 200GB --max-upload 10Mbit --monthly-cap 500GB",
-		Args:    takes(0, 0),
+		Example: "  kestrel donate --disk 20GB\n  kestrel donate --disk 200GB --max-upload 10Mbit --monthly-cap 500GB\n  kestrel donate --disk 1TB --mirror qwen3",
+		Args:    takesMirrored(env),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runVolunteer(cmd.Context(), env, runDonate) },
 	}
 	declareDonorFlags(env, cmd)
@@ -39,6 +42,7 @@ If kestrel serve is running on the data folder, donate asks that to donate too, 
 // declareDonorFlags declares every setting that a volunteer has.
 func declareDonorFlags(env *environment, cmd *cobra.Command) {
 	declareDisk(env, cmd)
+	declareMirror(env, cmd)
 	env.node.declareChatter(cmd)
 	declareAPIFlags(env, cmd)
 }
@@ -60,10 +64,13 @@ func runDonate(ctx context.Context, env *environment) (err error) {
 	leaving := node.IsLeaving(dir) && !slices.Contains(env.typedSettings, "disk")
 	if leaving { // It takes no new copies, so it needs no size, and may never have saved one.
 		env.node.limits.Disk = math.MaxInt64
-	} else if err := checkDisk(env, env.node.limits.Disk); err != nil {
-		return err
-	} else if asked, err := donateThroughServe(ctx, env); asked || err != nil {
-		return err
+	} else if !uncapMirror(env) {
+		if err := checkDisk(env, env.node.limits.Disk); err != nil {
+			return err
+		}
+		if asked, err := donateThroughServe(ctx, env); asked || err != nil {
+			return err
+		}
 	}
 	p, ctx, err := env.openVolunteer(ctx, env.daemonLog())
 	if err != nil {

@@ -102,6 +102,7 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 		NamedPeers:    env.node.peers,
 		Private:       env.node.private && role == wire.Chatter,
 		Patience:      env.node.patience,
+		Mirror:        env.node.mirror.Mirrored,
 		TokenTime:     env.node.tokenTime,
 		Llama:         env.node.engine.llamaConfig(log),
 		Hosting:       network.Hosting{TrackerMayBeLocal: env.dir.RunsSwarm(), OnThisMachine: env.dir.HasNode(wire.Seed)},

@@ -31,6 +31,7 @@ type nodeOptions struct {
 	// pausedFor is why a tracker or a seed must start paused, or is empty.
 	pausedFor string
 	private   bool
+	mirror    mirrorFlag
 	patience  time.Duration
 	tokenTime time.Duration
 

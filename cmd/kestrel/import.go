@@ -8,9 +8,9 @@ import (
 )
 
 func newImportCommand(env *environment) *cobra.Command {
-	var copies bool
+	var copies, scan bool
 	cmd := &cobra.Command{
-		Use:   "import MODEL FILE",
+		Use:   "import (MODEL FILE | --scan [FOLDER...])",
 		Short: "Use a GGUF file that you already have",
 		Long: `Import lets Kestrel use a model's weights from FILE, instead of downloading them. It reads them from the file
 each time, so leave the file in place, or add --copy. Every read is checked, and any part that is damaged or
@@ -18,9 +18,18 @@ missing is downloaded instead. The file's header may differ from the published o
 parts, name any one of them, or the FILE that you gave to kestrel export. FILE may also be a replaced or
 withdrawn version that this machine has used.
 
-While kestrel serve runs, other volunteers can download the model from this machine.`,
-		Example:           "  kestrel import synth ~/Downloads/synth.gguf",
-		Args:              takes(2, 2),
+With --scan, it imports each of the swarm's models that it finds in the folders of Ollama, LM Studio, llama.cpp
+and Hugging Face, or in the folders that you name. It recognises a model by its weights, and not by its name.
+
+While kestrel serve runs, other volunteers can download the model from this machine. While kestrel donate runs,
+the file also counts as one of the swarm's copies, until it changes.`,
+		Example: "  kestrel import synth ~/Downloads/synth.gguf\n  kestrel import --scan",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if scan {
+				return nil
+			}
+			return takes(2, 2)(cmd, args)
+		},
 		ValidArgsFunction: completeModel(env),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context()
@@ -28,6 +37,9 @@ While kestrel serve runs, other volunteers can download the model from this mach
 				take := c.Import
 				if copies {
 					take = c.Copy
+				}
+				if scan {
+					return scanner{env, c, take}.run(ctx, args)
 				}
 				stop := progress.NewLine(env.stderr).Work(ctx, "importing", c.Progress)
 				m, err := take(ctx, args[0], args[1])
@@ -49,6 +61,7 @@ While kestrel serve runs, other volunteers can download the model from this mach
 		},
 	}
 	cmd.Flags().BoolVar(&copies, "copy", false, "copy the weights, so that the file is not needed afterwards")
+	cmd.Flags().BoolVar(&scan, "scan", false, "look for the swarm's models among those that other programs have downloaded")
 	env.node.declareChatter(cmd)
 	env.declareJSON(cmd)
 	return cmd

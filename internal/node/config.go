@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -85,6 +86,8 @@ type Config struct {
 	// SiblingDir is the data folder of the same owner's other node, which need not be running: the donor's folder for
 	// a chatter, and the chatter's for a donor. A slice that is in that folder is neither downloaded nor stored again.
 	SiblingDir string
+	// Mirror says which models a donor keeps whole.
+	Mirror donor.Mirrored
 
 	// SeedOnly makes every slice come from a seed. The lab uses it as a baseline in which peers do not share.
 	// It gains nothing and a lone seed cannot carry a crowd, so turn it on only for that comparison, as journal/archive/first-benchmarks.md does.

@@ -73,32 +73,40 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		}
 		d := &Donor{Volunteer: v, ofOtherSwarm: ofOtherSwarm}
 		d.donor = donor.New(donor.Config{
-			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v, fetched}, Log: n.log,
+			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v, fetched, lendImports(v)}, Log: n.log,
 			AgesFile:     filepath.Join(n.swarmDir, swarmdir.Ages),
 			Web:          v.exchange,
 			OfOtherSwarm: ofOtherSwarm,
+			Mirrors:      func(h manifest.Hash) bool { return cfg.Mirror.Has(n.metadata, h) },
 			CheckDrive:   func() error { return watchOwnDrive(cfg.DataDir) },
 		})
 		n.run("donor", d.donor.Run)
+		if cfg.Mirror.Any() {
+			n.run("mirror", donor.NewMirror(d.donor, cfg.Mirror).Run)
+		}
 		return d, nil
 	})
 }
 
-// donorFetcher fetches slices for a donor. It looks in the cache of the same owner's chatter before it downloads.
+// donorFetcher fetches slices for a donor. It looks in the cache and the imports of the same owner's chatter before it downloads.
 type donorFetcher struct {
 	*Volunteer
 	fetched *fetchedRecord
+	lent    *store.LentFiles
 }
 
 // Fetch takes nothing from a private chatter's cache, because a tracker that saw a slice appear without a download
 // would learn that the owner's chats have used it.
 func (f donorFetcher) Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error {
-	var shared []manifest.Hash
+	var all, shared []manifest.Hash
 	for _, ref := range refs {
-		if slice, ok := f.metadata.Slice(ref); ok && f.inventory.OfOtherSwarm(slice.Hash) && f.hasNoFile(slice) {
+		slice, ok := f.metadata.Slice(ref)
+		all = append(all, slice.Hash)
+		if ok && f.inventory.OfOtherSwarm(slice.Hash) && f.hasNoFile(slice) {
 			shared = append(shared, slice.Hash)
 		}
 	}
+	f.lent.Await(ctx, all)
 	if len(shared) > 0 {
 		defer f.record(ctx, shared)
 	}

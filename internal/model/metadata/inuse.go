@@ -29,6 +29,15 @@ func (l *Store) Removed(m *manifest.Manifest) bool {
 	return err == nil
 }
 
+// SavedManifest returns the manifest with a given hash from the Store in dir, which another process may be using.
+func SavedManifest(dir string, h manifest.Hash) (*manifest.Manifest, error) {
+	raw, err := os.ReadFile(filepath.Join(dir, manifestFile(h)))
+	if err != nil {
+		return nil, err
+	}
+	return manifest.Parse(raw, h)
+}
+
 // InUse returns the manifests in dir whose weights the user has not removed. It asks for no
 // catalogue and no signature, so its result may be used only to decide what not to delete. It
 // returns an error if a file may be intact but cannot be read.

@@ -1,0 +1,210 @@
+package donor
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/metadata"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/units"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// mirrorBatch is how many of its missing slices a mirror looks up at a time.
+	mirrorBatch = 256
+	// mirrorFetches is how many slices a mirror fetches from other donors at once.
+	mirrorFetches = 8
+	// mirrorOriginFetches is the same for slices that only an origin has. It is small, because it comes on top of the tracker's orders.
+	mirrorOriginFetches = 2
+	// mirrorRetry is the pause after a round in which a mirror has gained nothing.
+	mirrorRetry = 2 * time.Second
+)
+
+// Mirrored says which models the owner wants a donor to keep whole. The zero value is none.
+type Mirrored struct {
+	All   bool
+	Names []string
+}
+
+// Any reports whether the donor is a mirror.
+func (c Mirrored) Any() bool { return c.All || len(c.Names) > 0 }
+
+func (c Mirrored) includes(m *manifest.Manifest) bool {
+	return c.All || slices.Contains(c.Names, m.Name())
+}
+
+// Has reports whether a slice is in a released or staged version of a mirrored model.
+func (c Mirrored) Has(meta *metadata.Store, h manifest.Hash) bool {
+	return slices.ContainsFunc(meta.Models(), func(m *manifest.Manifest) bool { return c.includes(m) && m.Contains(h) })
+}
+
+// A Mirror makes a donor fetch all of some models, beside what the trackers order. Its copies are reported and counted like any others.
+// It does not announce its fetches, so that no tracker puts off a repair for one of them.
+type Mirror struct {
+	donor  *Donor
+	models Mirrored
+	// reservedBytes is the room that is not offered to the trackers, because they would fill it with other models.
+	reservedBytes atomic.Int64
+	// cramped and unknown limit the warnings that the models do not fit, and that a name is not in the catalogue.
+	cramped, unknown rate.Sometimes
+}
+
+// NewMirror returns a Mirror, which fetches nothing until it is Run.
+func NewMirror(d *Donor, models Mirrored) *Mirror {
+	m := &Mirror{donor: d, models: models, cramped: rate.Sometimes{Interval: time.Hour}, unknown: rate.Sometimes{Interval: time.Hour}}
+	d.cfg.Trackers.SetSpace(func() store.Space {
+		space := d.space()
+		space.LimitBytes -= min(m.reservedBytes.Load(), max(space.LimitBytes-space.UsedBytes, 0))
+		return space
+	})
+	return m
+}
+
+// Run keeps the mirror complete, as models are published and slices are lost, until ctx ends.
+func (m *Mirror) Run(ctx context.Context) error {
+	for pause := mirrorRetry; ctx.Err() == nil; {
+		changed := m.donor.cfg.Metadata.Changed()
+		if m.fetchSome(ctx) > 0 {
+			pause = mirrorRetry
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+			pause = mirrorRetry
+		case <-time.After(pause):
+			pause = min(pause+mirrorRetry, watchPeriod)
+		}
+	}
+	return nil
+}
+
+// fetchSome fetches a batch of the missing slices, and returns how many it has gained. It turns to the origin only if no donor has
+// any of the batch, since the trackers are already keeping the origin busy with first copies.
+func (m *Mirror) fetchSome(ctx context.Context) (gained int) {
+	batch := m.missing()
+	if len(batch) == 0 || !m.mayFetch() || !m.donor.cfg.Trackers.Led() {
+		return 0
+	}
+	holders, err := m.donor.cfg.Trackers.Holders(ctx, batch)
+	if err != nil {
+		return 0
+	}
+	var onDonors, onOrigin []manifest.Ref
+	for i, ref := range batch {
+		if slices.ContainsFunc(holders[i], func(s wire.Source) bool { return s.Role == wire.Donor }) {
+			onDonors = append(onDonors, ref)
+		} else {
+			onOrigin = append(onOrigin, ref)
+		}
+	}
+	if gained = m.fetchEach(ctx, onDonors, mirrorFetches); gained > 0 {
+		return gained
+	}
+	return m.fetchEach(ctx, onOrigin[:min(len(onOrigin), mirrorBatch/mirrorFetches)], mirrorOriginFetches)
+}
+
+func (m *Mirror) mayFetch() bool {
+	return m.donor.cfg.Trackers.Standing() == wire.Keeping && !m.donor.halted.Load() && m.donor.hasDrive()
+}
+
+// missing returns a random batch of the slices that the mirror lacks, and has room for. It also sets reservedBytes.
+func (m *Mirror) missing() (batch []manifest.Ref) {
+	d := m.donor
+	m.warnOfUnknownNames()
+	var all []manifest.Ref
+	var missingBytes int64
+	seen := make(map[manifest.Hash]bool)
+	hasOthers := false
+	for _, model := range d.cfg.Metadata.Models() {
+		if !m.models.includes(model) {
+			hasOthers = true
+			continue
+		}
+		for i := range model.Len() {
+			if slice := model.Slice(i); !d.cfg.Store.Has(slice.Hash) && !seen[slice.Hash] {
+				seen[slice.Hash] = true
+				all = append(all, model.Ref(i))
+				missingBytes += int64(slice.Bytes)
+			}
+		}
+	}
+	if hasOthers {
+		m.reservedBytes.Store(missingBytes)
+	} else {
+		m.reservedBytes.Store(0)
+	}
+	space := d.space()
+	roomBytes := space.LimitBytes - space.UsedBytes
+	if lackingBytes := missingBytes - max(roomBytes, 0); lackingBytes > 0 && m.mayFetch() && d.Stats().Orders == 0 {
+		m.cramped.Do(func() {
+			d.cfg.Log.Warn("this mirror has no room for all of its models; give it more with `kestrel config disk SIZE`", "lacking", units.Bytes(lackingBytes))
+		})
+	}
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	for _, ref := range all[:min(len(all), mirrorBatch)] {
+		if slice, listed := d.cfg.Metadata.Slice(ref); listed && int64(slice.Bytes) <= roomBytes {
+			roomBytes -= int64(slice.Bytes)
+			batch = append(batch, ref)
+		}
+	}
+	return batch
+}
+
+func (m *Mirror) warnOfUnknownNames() {
+	signed := m.donor.cfg.Metadata.Catalog()
+	unknown := slices.DeleteFunc(slices.Clone(m.models.Names), func(name string) bool {
+		_, released := signed.Named(name)
+		_, staged := signed.StagedNamed(name)
+		return released || staged
+	})
+	if len(unknown) > 0 && signed.Version > 0 {
+		m.unknown.Do(func() {
+			m.donor.cfg.Log.Warn("the swarm has no model of this name to mirror yet; `kestrel list` shows those that it has", "names", unknown)
+		})
+	}
+}
+
+func (m *Mirror) fetchEach(ctx context.Context, refs []manifest.Ref, atOnce int) int {
+	var gained atomic.Int64
+	var fetching errgroup.Group
+	fetching.SetLimit(atOnce)
+	for _, ref := range refs {
+		fetching.Go(func() error {
+			if m.fetch(ctx, ref) {
+				gained.Add(1)
+			}
+			return nil
+		})
+	}
+	_ = fetching.Wait() // No goroutine of the group returns an error.
+	return int(gained.Load())
+}
+
+// fetch gets one slice, at the priority that yields to every chat and repair. A retired version makes way for it, as for an order.
+func (m *Mirror) fetch(ctx context.Context, ref manifest.Ref) bool {
+	d := m.donor
+	slice, listed := d.cfg.Metadata.Slice(ref)
+	if !listed || ctx.Err() != nil || !m.mayFetch() {
+		return false
+	}
+	d.mu.Lock()
+	d.fetching[ref] = slice
+	d.mu.Unlock()
+	d.makeWay(ctx)
+	err := d.cfg.Fetcher.Fetch(ctx, wire.ClassExtra, ref)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.busy[ref] {
+		delete(d.fetching, ref)
+	}
+	return err == nil && d.cfg.Store.Has(slice.Hash)
+}

@@ -1,0 +1,269 @@
+package store
+
+import (
+	"context"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// LentFiles lets a donor's store hold the slices in the files that the same owner's chatter has imported.
+//
+// Other donors rely on a donated copy, so it asks more than the chatter does. A slice is linked only once it has been read and
+// synced here, and a file loses all of its links as soon as it is seen to change. Nothing is believed from an earlier run.
+type LentFiles struct {
+	store *Store
+	// wanted reports whether the donor should hold a slice.
+	wanted func(manifest.Hash) bool
+	// allowed reports whether the owner lets the donor take anything more from the chatter.
+	allowed func() bool
+
+	// listing is held while loans is replaced, so that Await need not wait for mu.
+	listing sync.Mutex
+	// mu is held by Refresh.
+	mu sync.Mutex
+	// loans holds the chatter's imports, by the names of their index files.
+	loans map[string]*loan
+	// folder describes the chatter's folder as it was when loans was last complete.
+	folder fs.FileInfo
+}
+
+// A loan is one of the chatter's imports.
+type loan struct {
+	theirs *linkTable
+	// ours links the slices that were verified. It is nil if there are none.
+	ours *linkTable
+	// seen describes the files as they were when they were last looked at.
+	seen []fs.FileInfo
+	// tried holds the slices that have been read since the files last changed.
+	tried map[manifest.Hash]bool
+}
+
+// NewLentFiles returns a LentFiles for a donor's store, and unlinks whatever an earlier run has left in that.
+func NewLentFiles(s *Store, wanted func(manifest.Hash) bool, allowed func() bool) *LentFiles {
+	l := &LentFiles{store: s, wanted: wanted, allowed: allowed}
+	s.mu.Lock()
+	leftovers := slices.Clone(s.Imports.tables)
+	s.mu.Unlock()
+	for _, table := range leftovers {
+		l.unlink(table)
+	}
+	l.list()
+	return l
+}
+
+// Follow calls Refresh once in each period, until ctx ends. It then unlinks everything, so that the donor's folder names no user's file.
+func (l *LentFiles) Follow(ctx context.Context, period time.Duration) {
+	for l.Refresh(ctx); ctxtime.Sleep(ctx, period); {
+		l.Refresh(ctx)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, loan := range l.loans {
+		l.end(loan)
+	}
+}
+
+// Await returns once it is settled whether the imported files supply some slices. It does not wait if none of them should.
+func (l *LentFiles) Await(ctx context.Context, hashes []manifest.Hash) {
+	imported := false
+	l.listing.Lock()
+	for _, loan := range l.loans {
+		imported = imported || slices.ContainsFunc(hashes, func(h manifest.Hash) bool { return loan.theirs.byHash[h] != nil })
+	}
+	l.listing.Unlock()
+	if imported {
+		l.Refresh(ctx)
+	}
+}
+
+// Refresh brings the store into line with the chatter's imports, and with the present state of their files.
+func (l *LentFiles) Refresh(ctx context.Context) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.list()
+	var settled []*loan
+	for _, loan := range l.loans {
+		if !l.endIfChanged(loan) {
+			settled = append(settled, loan)
+		}
+	}
+	for _, loan := range settled {
+		untried := func(link linkedSlice) bool { return !loan.tried[link.Hash] && l.wanted(link.Hash) }
+		if slices.ContainsFunc(loan.theirs.Slices, untried) && l.allowed() {
+			l.verify(ctx, loan)
+		}
+	}
+	l.store.Imports.Relink() // A link that has failed for a passing reason is tried again.
+}
+
+// list finds the chatter's imports, if its folder has changed.
+func (l *LentFiles) list() {
+	dir := l.store.opts.SiblingDir
+	folder, _ := os.Stat(dir) // It is nil if the folder is missing.
+	if sameVersion(folder, l.folder) {
+		return
+	}
+	// A change in the same tick as the last one would leave the folder's time as it was.
+	complete := folder == nil || time.Since(folder.ModTime()) > timeGranularity
+	listing, err := os.ReadDir(dir)
+	complete = complete && (err == nil || folder == nil)
+	loans := make(map[string]*loan)
+	for _, item := range listing {
+		name := item.Name()
+		if known := l.loans[name]; known != nil {
+			loans[name] = known
+		} else if strings.HasSuffix(name, indexSuffix) {
+			table, err := peekTable(dir, name)
+			complete = complete && err == nil
+			if err == nil {
+				loans[name] = &loan{theirs: table, seen: statAll(table.Paths)}
+			}
+		}
+	}
+	for name, loan := range l.loans {
+		if loans[name] == nil {
+			l.end(loan)
+		}
+	}
+	l.listing.Lock()
+	l.loans = loans
+	l.listing.Unlock()
+	if complete {
+		l.folder = folder
+	}
+}
+
+func peekTable(dir, name string) (*linkTable, error) {
+	d, err := peekFolder(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer d.Close()
+	return readTable(d, name)
+}
+
+// statAll describes some files, with nil for each that is missing.
+func statAll(paths []string) []fs.FileInfo {
+	infos := make([]fs.FileInfo, len(paths))
+	for i, path := range paths {
+		infos[i], _ = os.Stat(path) // It is nil after an error.
+	}
+	return infos
+}
+
+// endIfChanged ends a loan if its files have changed since the last look, and reports whether they have.
+func (l *LentFiles) endIfChanged(loan *loan) bool {
+	now := statAll(loan.theirs.Paths)
+	changed := !slices.EqualFunc(loan.seen, now, sameVersion)
+	if changed {
+		loan.seen = now
+		l.end(loan)
+	}
+	return changed
+}
+
+func (l *LentFiles) end(loan *loan) {
+	l.unlink(loan.ours)
+	loan.ours = nil
+	loan.tried = nil
+}
+
+// unlink stops using a table, which may be nil, and deletes its index file.
+func (l *LentFiles) unlink(table *linkTable) {
+	if table == nil {
+		return
+	}
+	s := l.store
+	s.namesMu.Lock()
+	defer s.namesMu.Unlock()
+	s.Imports.replaceTables([]*linkTable{table}, nil, nil)
+	s.discardFile(table.name)
+}
+
+// verify reads the wanted slices of a loan, and links those that are sound.
+func (l *LentFiles) verify(ctx context.Context, loan *loan) {
+	s := l.store
+	theirFolder, err := peekFolder(s.opts.SiblingDir)
+	if err != nil {
+		return
+	}
+	defer theirFolder.Close()
+	table := &linkTable{Paths: loan.theirs.Paths, ImportedAt: time.Now()}
+	for _, info := range loan.seen {
+		table.Stamps = append(table.Stamps, stampOf(info))
+	}
+	tried := make(map[manifest.Hash]bool)
+	var tail []byte
+	lookedAt := time.Now()
+	for i := range loan.theirs.Slices {
+		if ctx.Err() != nil {
+			return
+		}
+		if time.Since(lookedAt) > lookPatience { // A large file takes minutes to read, in which another may change.
+			lookedAt = time.Now()
+			l.endOthersIfChanged(loan)
+		}
+		link := &loan.theirs.Slices[i]
+		if !l.wanted(link.Hash) {
+			continue
+		}
+		hashes, err := link.verifiedHashes(theirFolder)
+		tried[link.Hash] = !overloaded(err)
+		if err == nil {
+			table.Slices = append(table.Slices, linkedSlice{Slice: link.Slice, Extents: link.Extents})
+			tail = append(tail, hashes...)
+		}
+	}
+	loan.tried = tried
+	if len(table.Slices) == 0 {
+		return
+	}
+	var present []string
+	for i, path := range table.Paths {
+		if loan.seen[i] != nil {
+			present = append(present, path)
+		}
+	}
+	if err = table.syncer.sync(present); err == nil && l.endIfChanged(loan) {
+		return
+	}
+	if err == nil {
+		err = s.Imports.addTable(table, tail, false)
+	}
+	if err != nil {
+		s.opts.Log.Warn("this donor does not serve an imported file", "files", table.Paths, "err", err)
+		return
+	}
+	l.unlink(loan.ours)
+	loan.ours = table
+}
+
+func (l *LentFiles) endOthersIfChanged(except *loan) {
+	for _, other := range l.loans {
+		if other != except {
+			l.endIfChanged(other)
+		}
+	}
+}
+
+// verifiedHashes reads a linked slice of the store in d, and returns its chunk hashes if all of it is sound.
+func (link *linkedSlice) verifiedHashes(d disk) ([]byte, error) {
+	f, err := link.open(d)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if err := verifyFile(f, link.Slice); err != nil {
+		return nil, err
+	}
+	hashes := make([]byte, link.Chunks()*manifest.HashBytes)
+	_, err = f.ReadAt(hashes, int64(link.Bytes))
+	return hashes, err
+}

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+func TestADonorHoldsOnlyWhatItHasVerifiedOfAnImportedFile(t *testing.T) {
+	donor, cache, donorDir, _ := siblings(t, 10)
+	x, y, unwanted := newSample(1), newSample(2), newSample(3)
+	path := filepath.Join(t.TempDir(), "mine")
+	want(t, os.WriteFile(path, append(append(x.data, y.data...), unwanted.data...), 0o600), nil)
+	want(t, cache.Imports.Link([]string{path}, nil, []Link{linkAt(x, 0), linkAt(y, sampleBytes), linkAt(unwanted, 2*sampleBytes)}), nil)
+	allowed := false
+	start := func() *LentFiles {
+		return NewLentFiles(donor, func(h manifest.Hash) bool { return h != unwanted.Hash }, func() bool { return allowed })
+	}
+	lent := start()
+	wantHeld := func(when string, hasX, hasY bool) {
+		t.Helper()
+		lent.Refresh(t.Context())
+		if donor.Durable(x.Hash) != hasX || donor.Durable(y.Hash) != hasY || donor.Has(unwanted.Hash) {
+			t.Errorf("%s, the donor holds %v", when, donor.List())
+		}
+	}
+	wantHeld("while the chatter is private", false, false)
+	allowed = true
+	wantHeld("once it is not", true, true)
+
+	flipByte(t, path, sampleBytes)
+	want(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)), nil)
+	wantHeld("just after a change", false, false)
+	wantHeld("once the file has settled", true, false)
+
+	if lent = start(); donor.Has(x.Hash) {
+		t.Error("a link of an earlier run is believed")
+	}
+	lent.Await(t.Context(), []manifest.Hash{x.Hash})
+	wantReadable(t, donor, x)
+
+	_, err := cache.Cache.Remove(map[manifest.Hash]bool{x.Hash: true, y.Hash: true, unwanted.Hash: true})
+	want(t, err, nil)
+	wantHeld("after the model's removal", false, false)
+	if _, err := os.Stat(path); err != nil || HasImports(donorDir) {
+		t.Errorf("the donor still names the file, or has deleted it: %v", err)
+	}
+}
