@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/time/rate"
+
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -45,9 +47,16 @@ func TestTheOperatorSeesAStarvedChatButNoPrivateOne(t *testing.T) {
 func TestASeedWithNoLimitShowsItsUpload(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t)
-	s.volunteer().begin("pull", "--all", model, "--max-download", "256kbit")
-	eventually(t, "the tracker knows that the seed is sending", func() bool {
-		return !strings.Contains(s.trackerPage(t, "/metrics"), "kestrel_swarm_seed_bytes_per_second{role=\"tracker\"} 0\n")
+	// A pull is over long before the seed's next heartbeat. It is repeated only in case the test has missed that.
+	pulls := rate.Sometimes{Interval: 4 * wire.Heartbeat}
+	eventually(t, "the tracker knows that the seed has sent the model in one heartbeat", func() bool {
+		pulls.Do(func() { s.volunteer().run("pull", "--all", model) })
+		_, figure, _ := strings.Cut(s.trackerPage(t, "/metrics"), `kestrel_swarm_seed_bytes_per_second{role="tracker"}`)
+		var bytesPerS float64
+		_, err := fmt.Sscan(figure, &bytesPerS)
+		check(t, err)
+		models := bytesPerS * wire.Heartbeat.Seconds() / modelBytes
+		return 0.8 < models && models < 1.3
 	})
 }
 

@@ -1,7 +1,7 @@
 package publish
 
 import (
-	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -68,10 +68,15 @@ func checkDonorName(name string) error {
 
 // ReadDonorNames reads a text with one name on each line, in UTF-8 or UTF-16. It skips empty lines, and whatever follows a #.
 func ReadDonorNames(text io.Reader) (names []string, _ error) {
-	lines := bufio.NewScanner(transform.NewReader(text, unicode.BOMOverride(transform.Nop)))
+	const maxBytes = 4 << 20
+	decoded, err := io.ReadAll(io.LimitReader(transform.NewReader(text, unicode.BOMOverride(transform.Nop)), maxBytes))
+	if err != nil || len(decoded) == maxBytes {
+		return nil, cmp.Or(err, errNoNames)
+	}
+	lines := strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(decoded)), "\n")
 	lineOf := make(map[string]int)
-	for line := 1; lines.Scan(); line++ {
-		name, _, _ := strings.Cut(lines.Text(), "#")
+	for line := 1; line <= len(lines); line++ {
+		name, _, _ := strings.Cut(lines[line-1], "#")
 		name = strings.TrimSpace(name)
 		switch err := checkDonorName(name); {
 		case name == "":
@@ -86,13 +91,13 @@ func ReadDonorNames(text io.Reader) (names []string, _ error) {
 		lineOf[name] = line
 		names = append(names, name)
 	}
-	switch err := lines.Err(); {
-	case errors.Is(err, bufio.ErrTooLong), err == nil && len(names) == 0:
-		return nil, errors.New("it should have one donor's name on each line")
-	default:
-		return names, err
+	if len(names) == 0 {
+		return nil, errNoNames
 	}
+	return names, nil
 }
+
+var errNoNames = errors.New("it should have one donor's name on each line")
 
 // InviteNames returns the name of each invite whose ticket is in the folder.
 func (f *Folder) InviteNames() map[catalog.Key]string {

@@ -12,7 +12,7 @@ import (
 )
 
 func TestDonorNamesAreReadAsPeopleSaveThem(t *testing.T) {
-	for _, text := range []string{"al\nbo", "\ufeffal\r\nbo\r\n", "# donors\n al\u00a0\n\nbo # at work\n", "\xff\xfea\x00l\x00\r\x00\n\x00b\x00o\x00"} {
+	for _, text := range []string{"al\nbo", "al\rbo\r", "\ufeffal\r\nbo\r\n", "# donors\n al\u00a0\n\nbo # at work\n", "\xff\xfea\x00l\x00\r\x00\n\x00b\x00o\x00"} {
 		if names, err := ReadDonorNames(strings.NewReader(text)); !slices.Equal(names, []string{"al", "bo"}) {
 			t.Errorf("%q gave %q and %v", text, names, err)
 		}

@@ -22,6 +22,7 @@ func (c *Client) SetActivity(source func() wire.Activity) {
 	defer m.mu.Unlock()
 	if !c.private {
 		m.source = source
+		m.sampledAt = time.Now()
 	}
 }
 
