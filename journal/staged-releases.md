@@ -38,11 +38,11 @@ At first staged copies were always extras. That needed one rule fewer, but made 
 
 These are simulated, once each: `kestrel-lab sim SCENARIO --no-profile --seed N --staged SECONDS`.
 
-| scenario, seed | staged for | copies at the release | p99 excess, unstaged / staged | mean excess |
+| scenario, seed | staged for | fewest copies at the release | p99 excess, unstaged / staged | mean excess |
 |---|--:|--:|--:|--:|
 | `real-launch`, 11 | 900 s | 2 | 220.2 / 195.5 s | 121.2 / 107.0 s |
 | `real-launch`, 12 | 900 s | 3 | 257.5 / 249.0 s | 133.1 / 123.2 s |
-| `launch-small`, 2 | 600 s | under 3 | 17.1 / 15.2 s | 6.9 / 6.0 s |
+| `launch-small`, 2 | 600 s | 0, since the seed needs 690 s | 17.1 / 15.2 s | 6.9 / 6.0 s |
 
 We had hoped for more than half. But at its peak `real-launch` uses over 90% of every kind of uplink, staged or not, and staging adds no upload. It saves only what donors would have fetched meanwhile.
 

@@ -26,7 +26,7 @@ func newReleaseCommand(env *environment) *cobra.Command {
 
 With --when-ready it first waits until every slice has three copies on donors that count. Keep the command
 running until then, since it signs the release. If you stop it, the model stays staged.`,
-		Example: "  kestrel publish qwen3.gguf --name qwen3 --staged\n  kestrel release qwen3 --when-ready",
+		Example: "  kestrel release qwen3\n  kestrel release qwen3 --when-ready",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			m, err := findStaged(env, args[0])
