@@ -31,8 +31,11 @@ func (m *market) reprice(now instant, neighbours []*neighbour) {
 	}
 }
 
+// hasOtherChats reports whether any neighbour was chatting at the last call of reprice.
+func (m *market) hasOtherChats() bool { return len(m.quotes) > 0 }
+
 // outbids reports whether a chat with some urgency would be served ahead of those that keep the uplinks around this node busy.
 func (s *state) outbids(urgencyS float64) bool { return urgencyS > s.market.goingRateS+s.OutbidS }
 
 // isContested reports whether other chats compete for a source's uplink. An origin always counts as contested, since it is to be spared.
-func (s *state) isContested(n *neighbour) bool { return n.isOrigin() || n.load >= s.BusyLoad }
+func (s *state) isContested(n *neighbour) bool { return n.isOrigin() || n.load >= s.ContestedLoad }

@@ -132,3 +132,23 @@ func TestOnlyAChatThatOutbidsTheOthersWishesAtBusyChatters(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowersHearWhenAnUplinkFillsAndWhenItHasRoomAgain(t *testing.T) {
+	n := newNode(t, wire.Peer{Role: wire.Donor, Reach: wire.ReachDialable}, 1, false)
+	for index := range layerSlices {
+		n.gain(index)
+	}
+	follower := n.addPeer("follower")
+	follower.connect()
+	follower.say(&wire.Follow{Model: model})
+	n.run(time.Second, never)
+	n.addCustomer(time.Second)
+	n.run(10*time.Second, never)
+	if follower.heardLoad < 0.9 {
+		t.Fatalf("the follower of a full uplink last heard of a load of %.2f", follower.heardLoad)
+	}
+	n.run(20*time.Second, never)
+	if follower.heardLoad >= 0.9 {
+		t.Errorf("the follower of an idle uplink last heard of a load of %.2f", follower.heardLoad)
+	}
+}

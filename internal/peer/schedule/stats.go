@@ -1,5 +1,7 @@
 package schedule
 
+import "github.com/kestrel-commons/kestrel/internal/wire"
+
 // Stats describes a Scheduler's work.
 type Stats struct {
 	Neighbours int
@@ -22,7 +24,6 @@ func (s *Scheduler) Stats() Stats {
 	up := &s.upload.link
 	stats := Stats{
 		Neighbours:    len(s.neighbours),
-		AwaitedSlices: s.download.wants.awaited,
 		DownBytesPerS: int64(down.recent.rate(s.now)),
 		UpBytesPerS:   int64(up.recent.rate(s.now)),
 		HelpedBytes:   int64(s.help.fetched),
@@ -32,7 +33,8 @@ func (s *Scheduler) Stats() Stats {
 		stats.Sources += min(len(n.asks), 1)
 	}
 	for _, w := range s.download.wants.order {
-		if w.awaited() {
+		if w.callers[wire.ClassDemand] > 0 {
+			stats.AwaitedSlices++
 			stats.AwaitedBytes += int64(w.bytes(w.missing()))
 		}
 	}

@@ -46,6 +46,8 @@ type Tuning struct {
 	OverdueGain float64
 	// ReplyBatchShare is the share of their usual size that a reply's batches have. Small ones show sooner which source is late.
 	ReplyBatchShare float64
+	// ContestedLoad is the load above which chats are taken to compete for a source. Uplinks settle at about this load, or above it.
+	ContestedLoad float64
 	// HedgeS is how much time must be gained for an awaited chunk to be moved to another source.
 	HedgeS float64
 	// LazyHedgeS is how much time must be gained for a chunk to be moved to another source while the downlink is full. It is more
@@ -79,6 +81,10 @@ type Tuning struct {
 
 	// SureChance is the chance of being used above which a slice is prefetched during a turn, at almost the chat's own priority.
 	SureChance float64
+	// EarlyChance is the chance of being used above which a rare slice is fetched as if the engine awaited it.
+	EarlyChance float64
+	// EarlyS is how much of the downlink's time such slices may take at once.
+	EarlyS float64
 	// LikelyChance is the chance of being used within HorizonTokens above which a popular slice may be prefetched at all.
 	LikelyChance float64
 	// HorizonTokens is how many more tokens a user is assumed to have the model write.
@@ -179,14 +185,14 @@ func DefaultTuning() Tuning {
 	return Tuning{
 		TickS: 0.25, QuickTickS: 0.06, TypicalChunksPerS: 24, StalledS: 3,
 
-		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, RateSpanS: 2.5,
+		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, RateSpanS: 2.5, ContestedLoad: 0.9,
 		HedgeS: 0.2, LazyHedgeS: 1.5, CarriedShare: 0.4, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
 		DealTrust: 4, PromiseS: 0.1, DealS: 1, LeadChunks: 2.5, BusyWaitS: 0.15, UploadWaitS: 0.3, OverdueGain: 1.5, ReplyBatchShare: 0.4,
 		EndgameS: 0.4, TakeoverS: 0.05, BusyTakeoverS: 0.1,
 		StopS: 0.08, ReplyTokens: 32, ReplyTailShare: 0.3, MissesPerVariety: 1.5,
 
 		SureChance: 0.78, LikelyChance: 0.5, HorizonTokens: 250, PromptShare: 0.75, ReplyShare: 0.3, PriorSlices: 4,
-		TurnPrice: 0.8, ContendedPrice: 0.8, MaxGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1,
+		TurnPrice: 0.8, ContendedPrice: 0.8, MaxGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1, EarlyChance: 0.95, EarlyS: 3,
 
 		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5,
 		RepairShare: 0.25, LastCopyShare: 0.9, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 0.25, SeedHeavyTotal: 2.0 / 3, HeavyGapS: 30,

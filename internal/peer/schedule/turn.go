@@ -49,6 +49,8 @@ type turn struct {
 	waitedS float64
 	// bytes counts what the current turn has fetched of slices that it awaited or is sure to need.
 	bytes float64
+	// earlyCredit is how many more bytes the turn may fetch early.
+	earlyCredit float64
 	// earlierS is how late the previous turn was when it ended.
 	earlierS float64
 	// capacity is the downlink rate against which the turn's lateness is measured.
