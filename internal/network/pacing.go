@@ -45,6 +45,8 @@ type Rates struct {
 	// UpCapacityBytesPerS and DownCapacityBytesPerS are the rates at which each
 	// direction has been seen to saturate, or zero if it has not.
 	UpCapacityBytesPerS, DownCapacityBytesPerS int64
+	// UpCarriedBytesPerS is the rate at which bytes have just been leaving through the uplink.
+	UpCarriedBytesPerS int64
 }
 
 // Rates returns the governor's present rates.
@@ -55,6 +57,7 @@ func (h *Host) Rates() Rates {
 		DownBytesPerS:         int64(state.DownBytesPerS),
 		UpCapacityBytesPerS:   int64(state.UpCapacityBytesPerS),
 		DownCapacityBytesPerS: int64(state.DownCapacityBytesPerS),
+		UpCarriedBytesPerS:    int64(state.UpCarriedBytesPerS),
 	}
 }
 

@@ -45,9 +45,10 @@ type Governor struct {
 	BytesPerS float64
 	// CapacityBytesPerS is the rate at which the link has been seen to queue, or zero if it has not.
 	CapacityBytesPerS float64
+	// CarriedBytesPerS is the rate at which bytes were passing, as of the last span in which any did.
+	CarriedBytesPerS float64
 
-	carriedBytesPerS float64
-	queuedFor        time.Duration
+	queuedFor time.Duration
 	// calm grows from 0, just after the link last queued, to 1. The higher it is, the faster the rate may rise.
 	calm      float64
 	steppedAt time.Duration
@@ -124,7 +125,7 @@ func (g *Governor) rest(idle time.Duration) {
 			g.grow(&step)
 		}
 	}
-	g.carriedBytesPerS *= remaining(idle, LoadSpan)
+	g.CarriedBytesPerS *= remaining(idle, LoadSpan)
 	g.queuedFor = 0
 }
 
@@ -133,18 +134,18 @@ func (g *Governor) carry(step *interval) {
 	bytes := min(g.heldBytes, min(g.BytesPerS, g.linkBytesPerS)*step.seconds)
 	g.heldBytes -= bytes
 	bytesPerS := bytes / step.seconds
-	g.carriedBytesPerS = bytesPerS + (g.carriedBytesPerS-bytesPerS)*step.load
+	g.CarriedBytesPerS = bytesPerS + (g.CarriedBytesPerS-bytesPerS)*step.load
 }
 
 // grow raises the rate after a span in which no queue was noticed.
 func (g *Governor) grow(step *interval) {
-	if inUse := g.carriedBytesPerS > g.BytesPerS/2; inUse {
+	if inUse := g.CarriedBytesPerS > g.BytesPerS/2; inUse {
 		g.calm = min(1, g.calm+step.seconds/calmTime.Seconds())
 	}
-	wanted := g.carriedBytesPerS * (1 + minHeadroom + maxHeadroom*g.calm*g.calm)
+	wanted := g.CarriedBytesPerS * (1 + minHeadroom + maxHeadroom*g.calm*g.calm)
 	// The real governor hears of each rise only a round trip and a measurement later, which bounds how fast it climbs.
 	g.BytesPerS = max(g.BytesPerS, min(wanted, g.BytesPerS/step.climb))
-	if g.carriedBytesPerS > outgrown*g.CapacityBytesPerS {
+	if g.CarriedBytesPerS > outgrown*g.CapacityBytesPerS {
 		g.CapacityBytesPerS = 0
 	}
 }

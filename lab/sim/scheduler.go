@@ -178,5 +178,6 @@ func (f facts) Rates() schedule.LinkRates {
 		UpAllowedBytesPerS:    n.up.governor.BytesPerS,
 		UpCapacityBytesPerS:   n.up.governor.CapacityBytesPerS,
 		DownCapacityBytesPerS: n.down.governor.CapacityBytesPerS,
+		UpCarriedBytesPerS:    n.up.governor.CarriedBytesPerS,
 	}
 }

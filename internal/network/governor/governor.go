@@ -272,6 +272,9 @@ func (g *Governor) needsProbe(now time.Duration, p *Peer) bool {
 	return now-p.probedAt >= refreshEvery && (p.out.busy() || p.in.busy() || p.told > staleRatio*g.allowanceFor(p))
 }
 
+// carriedSpan is the time over which State.UpCarriedBytesPerS is averaged.
+const carriedSpan = 100 * time.Millisecond
+
 // State holds a governor's current rates and its estimates of the link.
 type State struct {
 	// UpBytesPerS and DownBytesPerS are the rates that the governor allows.
@@ -279,6 +282,8 @@ type State struct {
 	// UpCapacityBytesPerS and DownCapacityBytesPerS are the rates at which each
 	// direction has been seen to saturate, or zero if it has not.
 	UpCapacityBytesPerS, DownCapacityBytesPerS float64
+	// UpCarriedBytesPerS is the rate at which bytes have just been leaving through the uplink.
+	UpCarriedBytesPerS float64
 	// Steered means that both rates have been worked out from the delays that replies to probes have shown.
 	Steered bool
 	// SentBytes counts what had been charged to the uplink's rate by the last tick.
@@ -287,11 +292,13 @@ type State struct {
 
 // State returns the governor's current rates and estimates.
 func (g *Governor) State() State {
+	sentBytes := g.up.bytesBy(g.lastTick)
 	return State{
 		UpBytesPerS: g.up.rate, DownBytesPerS: g.down.rate,
 		UpCapacityBytesPerS: g.up.measuredCapacity(), DownCapacityBytesPerS: g.down.measuredCapacity(),
-		Steered:   len(g.up.readings) > 0 && len(g.down.readings) > 0,
-		SentBytes: int64(g.up.bytesBy(g.lastTick)),
+		UpCarriedBytesPerS: (sentBytes - g.up.bytesBy(g.lastTick-carriedSpan)) / carriedSpan.Seconds(),
+		Steered:            len(g.up.readings) > 0 && len(g.down.readings) > 0,
+		SentBytes:          int64(sentBytes),
 	}
 }
 

@@ -112,8 +112,13 @@ type Tuning struct {
 	// BatchS is how much of a link's time one message of chunks may take. Less costs more CPU, and more delays what is queued behind it.
 	BatchS float64
 	// ClockShare is the share of a fast uplink's rate at which batches are released by timer, while slow receivers hold earlier ones up.
-	// More would build a standing queue in the link.
+	// More would build a standing queue in the link. It applies to seeds, and wherever the governor cannot say how full the link is.
 	ClockShare float64
+	// DrainShare is that share while the link is known to be full. ClockGain times the link's unused share is added to it.
+	DrainShare, ClockGain float64
+	// YieldShare and YieldGain take the place of those two at a seed, while a much more urgent chat is held back by the others' connections.
+	// If it is only slow itself, the link still carries (YieldShare + YieldGain) / (1 + YieldGain) of its rate.
+	YieldShare, YieldGain float64
 	// ProbeShare probes for a faster uplink. When the governor allows more than the known capacity, this share of the excess is used.
 	ProbeShare float64
 	// PrefetchSlackS is how much less urgent a chat's prefetches are at a seed than the slices that it waits for.
@@ -194,7 +199,7 @@ func DefaultTuning() Tuning {
 		SureChance: 0.78, LikelyChance: 0.5, HorizonTokens: 250, PromptShare: 0.75, ReplyShare: 0.3, PriorSlices: 4,
 		TurnPrice: 0.8, ContendedPrice: 0.8, MaxGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1, EarlyChance: 0.95, EarlyS: 3,
 
-		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5,
+		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5, DrainShare: 0.96, ClockGain: 2, YieldShare: 0.5, YieldGain: 4,
 		RepairShare: 0.25, LastCopyShare: 0.9, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 0.25, SeedHeavyTotal: 2.0 / 3, HeavyGapS: 30,
 		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 

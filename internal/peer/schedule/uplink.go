@@ -4,6 +4,8 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 const (
@@ -27,6 +29,8 @@ const (
 	// earlyS is how much before its time a batch of chunks may be released, if the node is awake anyway. That saves most of the
 	// wake-ups for releasing batches.
 	earlyS = 0.01
+	// yieldS is for how long other requesters give way to an urgent one, after it was last seen to be held back.
+	yieldS = 0.25
 	// peakNoise is how many times the true rate a measured peak may be, because sending in batches makes the measurement swing.
 	peakNoise = 1.05
 )
@@ -35,7 +39,7 @@ const (
 //
 // The link is shared equally by the connections that have something to send, so a chat that ranks first gains nothing
 // unless few others are served at the same time. A batch is therefore admitted when the transport has taken all earlier ones.
-// A slow receiver could then leave the link idle, so a clock also admits batches, a little slower than the link carries them.
+// A slow receiver could then leave the link idle, so a clock also admits batches, at about the rate at which the link can carry them.
 type uplink struct {
 	*state
 	// recent measures the rate at which the transport takes chunks.
@@ -59,6 +63,8 @@ type uplink struct {
 	nextSend instant
 	// clockedRate is the uplink's rate from which the time of the next batch (nextSend) was worked out.
 	clockedRate float64
+	// yieldUntil is the time until which batches are released slowly while the link is full.
+	yieldUntil instant
 }
 
 func newUplink(s *state) uplink {
@@ -107,14 +113,33 @@ func (u *uplink) lanRate() float64 {
 	return u.peak / peakNoise
 }
 
-// clockRate returns the rate at which a timer releases batches of chunks while earlier ones are still unsent. That is a little
-// below the uplink's rate. The gap is widest on a slow link, which one batch fills, and where a second batch would delay the first
-// for long. A fast link needs several batches at once to be full.
+// clockRate returns the rate at which a timer releases batches of chunks while earlier ones are still unsent. While the link is full,
+// that is below its rate, so the queue drains. The more of the link is unused, the faster the timer runs.
 func (u *uplink) clockRate() float64 {
 	rate := u.rate()
+	unused, known := u.unusedShare()
+	switch {
+	case known && u.now < u.yieldUntil:
+		return rate * min(1, u.YieldShare+u.YieldGain*unused)
+	case known && u.role != wire.Seed: // A seed leaves gaps on purpose (leaveRoom).
+		return rate * min(unmeasuredHeadroom, u.DrainShare+u.ClockGain*unused)
+	}
+	// A fixed rate needs a margin, which is widest on a slow link. One batch fills that, and a second would delay the first for long.
 	chunkS := min(u.chunkBytes/rate, momentS)
 	return u.ClockShare * rate / (1 + chunkS/recentS)
 }
+
+// unusedShare returns how much of the uplink has just gone unused, and whether the governor knows that.
+func (u *uplink) unusedShare() (share float64, known bool) {
+	usable := min(u.rates.UpCapacityBytesPerS, u.rates.UpAllowedBytesPerS)
+	if usable == 0 || u.rates.UpCarriedBytesPerS == 0 {
+		return 0, false
+	}
+	return max(0, 1-u.rates.UpCarriedBytesPerS/usable), true
+}
+
+// yield slows the timer for a moment, so that the connections which already have batches in the transport get more of the link.
+func (u *uplink) yield() { u.yieldUntil = u.now.plus(yieldS) }
 
 // retime moves the time at which the next batch may be sent, if the uplink's rate has changed, since the bytes already sent then
 // take a different time. Otherwise batches that were sent at the governor's low first rate would hold the next one up while that
