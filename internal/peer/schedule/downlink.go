@@ -113,13 +113,25 @@ func (l *downlink) roomAt(n *neighbour, class wire.Class) float64 {
 		return math.Inf(1)
 	}
 	room := l.room(class)
-	if class == wire.ClassExtra || l.isContested(n) {
+	if class == wire.ClassExtra {
 		return room
 	}
-	for _, bytes := range l.contested[:class+1] {
-		room += bytes
+	if !l.isContested(n) {
+		for _, bytes := range l.contested[:class+1] {
+			room += bytes
+		}
+	}
+	if standing := l.StandingChunks*l.chunkBytes - n.pendingBytes; standing > max(room, 0) && !n.isOrigin() && l.isHungry() {
+		room = standing
 	}
 	return min(room, l.roomUnderCap(class))
+}
+
+// isHungry reports whether a chat in a crowd has much left to fetch, and is not filling its downlink. It then keeps a few chunks asked
+// of every volunteer, beyond the downlink's usual room, so that an uplink which runs out of more urgent work always has some.
+func (l *downlink) isHungry() bool {
+	isMeasured := l.bytes > firstChunks*l.chunkBytes && !l.cpu.overloaded()
+	return l.turn.inBulk && isMeasured && max(l.recent.rate(l.now), l.moment.rate(l.now)) < l.HungryShare*l.capacity()
 }
 
 // countAsk adds bytes to what is counted against the downlink for an ask, unless the ask is stale. The bytes are negative if the ask has shrunk.

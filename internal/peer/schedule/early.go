@@ -18,12 +18,16 @@ const maxEarlyGain = 3
 func (d *downloader) chooseEarly() {
 	m := d.turn.model
 	commonest := 0
+	blocked := false
 	for _, w := range d.wants.order {
 		if w.model == m && w.callers[wire.ClassDemand] > 0 {
+			blocked = true
 			commonest = max(commonest, int(m.copies[w.ref.Index]))
 		}
 	}
-	allowed := commonest > 0 && d.mayFetchEarly()
+	promptInCrowd := blocked && d.turn.inProgress() && !d.turn.replying() && d.market.hasOtherChats()
+	d.turn.inBulk = promptInCrowd && d.isSureOfMore(m, d.EarlyS*d.link.capacity())
+	allowed := promptInCrowd && d.mayFetchEarly(m)
 	room := d.EarlyS * d.link.capacity()
 	for _, w := range slices.Backward(d.wants.order) {
 		switch {
@@ -55,12 +59,21 @@ func (d *downloader) chooseEarly() {
 	}
 }
 
-// mayFetchEarly reports whether other chats could gain from early slices, and this node's own would lose nothing. The prompt must
-// have begun to show how far the counts can be trusted. And the engine's own slices must keep coming, or the chat would give up.
-func (d *downloader) mayFetchEarly() bool {
-	readingPrompt := d.turn.inProgress() && !d.turn.replying() && d.turn.model.forecast.ahead > 0
+// mayFetchEarly reports whether this node's own chat would lose nothing by early slices. Its prompt must have begun to show
+// how far the counts can be trusted. And the engine's own slices must keep coming, or the chat would give up.
+func (d *downloader) mayFetchEarly(m *model) bool {
 	engineIsServed := d.now.since(d.progressAt[wire.ClassDemand]) < d.StalledS && d.turn.earlyCredit > 0
-	return d.market.hasOtherChats() && readingPrompt && engineIsServed
+	return m.forecast.ahead > 0 && engineIsServed
+}
+
+// isSureOfMore reports whether the missing slices that the turn is sure to need come to more than some bytes.
+func (d *downloader) isSureOfMore(m *model, bytes float64) bool {
+	for index := range m.sure.minus(m.held) {
+		if bytes -= float64(d.Facts.Slice(m.ref(index)).Bytes); bytes < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // rarerThan returns the missing sure slices that some neighbours have, but fewer than a number. The rarest come about first.

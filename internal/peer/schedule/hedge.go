@@ -52,7 +52,7 @@ func (h *hedger) hedge() {
 func (h *hedger) overdueAsks() (late []overdue) {
 	d := h.download
 	awaitedGainS := h.HedgeS
-	if d.link.full() {
+	if hasOtherWork := d.turn.inBulk && !d.turn.leads; hasOtherWork || d.link.full() {
 		awaitedGainS = h.LazyHedgeS
 	}
 	for _, n := range h.neighbours {

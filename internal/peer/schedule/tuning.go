@@ -48,6 +48,8 @@ type Tuning struct {
 	ReplyBatchShare float64
 	// ContestedLoad is the load above which chats are taken to compete for a source. Uplinks settle at about this load, or above it.
 	ContestedLoad float64
+	// StandingChunks is how many chunks a chat in a crowd keeps asked of every volunteer, while it gets under HungryShare of its downlink.
+	StandingChunks, HungryShare float64
 	// HedgeS is how much time must be gained for an awaited chunk to be moved to another source.
 	HedgeS float64
 	// LazyHedgeS is how much time must be gained for a chunk to be moved to another source while the downlink is full. It is more
@@ -190,7 +192,8 @@ func DefaultTuning() Tuning {
 	return Tuning{
 		TickS: 0.25, QuickTickS: 0.06, TypicalChunksPerS: 24, StalledS: 3,
 
-		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, RateSpanS: 2.5, ContestedLoad: 0.9,
+		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, RateSpanS: 2.5,
+		ContestedLoad: 0.9, StandingChunks: 4, HungryShare: 0.95,
 		HedgeS: 0.2, LazyHedgeS: 1.5, CarriedShare: 0.4, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
 		DealTrust: 4, PromiseS: 0.1, DealS: 1, LeadChunks: 2.5, BusyWaitS: 0.15, UploadWaitS: 0.3, OverdueGain: 1.5, ReplyBatchShare: 0.4,
 		EndgameS: 0.4, TakeoverS: 0.05, BusyTakeoverS: 0.1,

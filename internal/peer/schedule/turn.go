@@ -57,6 +57,8 @@ type turn struct {
 	capacity float64
 	// leads means that no other chat was known to have reached the layer in which this chat last waited.
 	leads bool
+	// inBulk means that other chats compete with this one, and that its prompt is sure to need over EarlyS more of the downlink.
+	inBulk bool
 
 	// cause is what the chat was waiting for at the last plan.
 	cause Cause
