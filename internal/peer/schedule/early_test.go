@@ -92,3 +92,25 @@ func TestEarlySlicesCannotRunFarAheadOfTheEngine(t *testing.T) {
 		t.Errorf("%d slices are said to be awaited, want %d", awaited, layerSlices)
 	}
 }
+
+func TestAHungryChatInACrowdAsksEveryVolunteer(t *testing.T) {
+	for _, othersChat := range []bool{true, false} {
+		n := newChatter(t)
+		n.beginPromptInCrowd(20, 100, othersChat)
+		n.run(time.Second, never)
+		for _, p := range n.peers {
+			p.manner = besieged
+		}
+		var busy []*peer
+		for range 30 {
+			p := n.addHolder("busy", 400)
+			p.manner = besieged
+			p.load = 1
+			busy = append(busy, p)
+		}
+		n.run(500*time.Millisecond, never)
+		if allAsked := !slices.ContainsFunc(busy, func(p *peer) bool { return !p.asked }); allAsked != othersChat {
+			t.Errorf("with other chats %v, all are asked: %v", othersChat, allAsked)
+		}
+	}
+}

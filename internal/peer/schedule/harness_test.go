@@ -45,6 +45,8 @@ type node struct {
 	// onLAN means that no governor knows the uplink's rate.
 	onLAN     bool
 	noTracker bool
+	// carriedShare is how much of the uplink the governor says is in use.
+	carriedShare float64
 	// replaced means that the operator has replaced the model.
 	replaced bool
 	// noRoom means that the disk has no room for slices that are fetched for neighbours.
@@ -63,8 +65,10 @@ type node struct {
 type record struct {
 	// wasted and kept count the received chunks that were of no use, and those that were stored.
 	wasted, kept int
-	completed    []int
-	ran          time.Duration
+	// released counts the chunks that were handed to the transport.
+	released  int
+	completed []int
+	ran       time.Duration
 }
 
 // pipe carries chunks one after another.
@@ -193,6 +197,7 @@ func (n *node) Upload(to wire.PeerID, a wire.Ask, _ int) {
 	if a.Ref.Model != model || a.Ref.Index >= modelSlices || a.Chunks.Empty() || !a.Chunks.Minus(n.chunks[a.Ref.Index]).Empty() {
 		n.t.Fatalf("an upload of chunks that are not here: %+v", a)
 	}
+	n.released += a.Chunks.Len()
 	if p.manner == blocked {
 		return
 	}
@@ -288,7 +293,7 @@ func (n *node) Rates() schedule.LinkRates {
 		return schedule.LinkRates{}
 	}
 	rate := float64(n.uplink.chunksPerS * chunkBytes)
-	return schedule.LinkRates{UpAllowedBytesPerS: rate, UpCapacityBytesPerS: rate}
+	return schedule.LinkRates{UpAllowedBytesPerS: rate, UpCapacityBytesPerS: rate, UpCarriedBytesPerS: n.carriedShare * rate}
 }
 
 func (n *node) Has(r manifest.Ref) bool {
