@@ -54,6 +54,8 @@ type uplink struct {
 	// toChats measures the traffic to chats, and chatPeak is the highest rate that this traffic has had.
 	toChats  rateMeter
 	chatPeak float64
+	// chatServedAt is when a batch for a chat was last handed to the transport.
+	chatServedAt instant
 
 	// unwritten counts the batches, for all neighbours together, that the transport has not taken yet.
 	unwritten int
@@ -118,10 +120,12 @@ func (u *uplink) lanRate() float64 {
 func (u *uplink) clockRate() float64 {
 	rate := u.rate()
 	unused, known := u.unusedShare()
+	// A seed leaves gaps on purpose (leaveRoom). And more background copies at once would only crowd their receivers' downlinks.
+	fillsGaps := u.role != wire.Seed && u.now.since(u.chatServedAt) < recentS
 	switch {
 	case known && u.now < u.yieldUntil:
 		return rate * min(1, u.YieldShare+u.YieldGain*unused)
-	case known && u.role != wire.Seed: // A seed leaves gaps on purpose (leaveRoom).
+	case known && fillsGaps:
 		return rate * min(unmeasuredHeadroom, u.DrainShare+u.ClockGain*unused)
 	}
 	// A fixed rate needs a margin, which is widest on a slow link. One batch fills that, and a second would delay the first for long.
@@ -166,6 +170,9 @@ func (u *uplink) add(n *neighbour, f sentBatch, stretch float64) {
 		return
 	}
 	u.unwritten++
+	if f.forChat {
+		u.chatServedAt = u.now
+	}
 
 	// The timer that releases batches of chunks makes up for a late wake-up, by at most lateWakeS. Batches that were sent without
 	// waiting for it push its next release into the future, but by at most momentS.
