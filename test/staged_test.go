@@ -58,12 +58,15 @@ func TestAStagedModelIsCopiedButOfferedOnlyOnceItIsReleased(t *testing.T) {
 func TestStagedCopiesGiveTheirRoomToARepair(t *testing.T) {
 	t.Parallel()
 	s := newReadySwarm(t)
+	donors := []*daemon{s.donor(1.05), s.donor(1.05), s.donor(1.05)}
+	s.awaitCopies(3, 3)
 	s.stage(generate(t, 2), model)
-	donors := []*daemon{s.donor(1.7), s.donor(1.7), s.donor(1.7), s.donor(1.7)}
-	s.await("both versions have their copies", func(status wire.Status) bool {
-		return status.Donors == 4 && len(status.Staged) == 1 && min(status.Models[0].MinCopies, status.Staged[0].MinCopies) >= 3
+	s.awaitCatalog()
+	s.donor(1.2)
+	// The first three have room for 15% of the staged version, so the fourth then has too much of it to take a released copy too.
+	s.await("half of the staged version has been copied", func(status wire.Status) bool {
+		return status.Donors == 4 && status.Staged[0].ByCopies[0] < experts/2
 	})
-	// The other three cannot each keep a whole version beside the three quarters of the staged one that they have on average.
 	donors[0].kill()
 	s.awaitCopies(3, 3)
 }

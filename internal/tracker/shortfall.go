@@ -121,8 +121,10 @@ func (sm *shortfallMonitor) warnOf(m *index.Model, stuck time.Duration) {
 }
 
 func (sm *shortfallMonitor) nameOf(m *index.Model) string {
-	if found, ok := sm.metadata.Model(m.Layout.ID()); ok {
-		return found.Name()
+	signed := sm.metadata.Catalog()
+	entry, _ := signed.Model(m.Layout.ID()) // A model that has just been withdrawn has no name.
+	if signed.IsStaged(m.Layout.ID()) {
+		return entry.Name + " (staged)"
 	}
-	return ""
+	return entry.Name
 }
