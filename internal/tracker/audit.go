@@ -53,6 +53,9 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 			audits = append(audits, challenge{p, claim, now})
 			return
 		}
+		if p.Role == wire.Donor && p.Standing == wire.Checking { // It has yet to say what it holds.
+			return
+		}
 		t.auditor.excuse(p.ID, now)
 		if p.Suspect() && p.Role == wire.Donor {
 			t.demote(t.sessions[p.ID])
