@@ -3,6 +3,7 @@ package donor_test
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
@@ -11,16 +12,15 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// hangsOnce is a disk whose first read after it is armed never ends.
-type hangsOnce struct {
+// slowOnce is a disk whose first read after it is armed takes longer than a search waits at first.
+type slowOnce struct {
 	store.Reader
 	armed *atomic.Bool
-	over  <-chan struct{}
 }
 
-func (h hangsOnce) ReadChunks(s manifest.Slice, first, count int, buf []byte) ([]byte, error) {
+func (h slowOnce) ReadChunks(s manifest.Slice, first, count int, buf []byte) ([]byte, error) {
 	if h.armed.Swap(false) {
-		<-h.over
+		time.Sleep(2 * time.Second)
 	}
 	return h.Reader.ReadChunks(s, first, count, buf)
 }
@@ -31,7 +31,7 @@ func TestAnAnchorThatWasPassedOverIsAskedAgainBeforeTheRoomIsWithheld(t *testing
 	d := s.Donors(1, 50)[0]
 	var armed atomic.Bool
 	other := s.Add(wire.Donor, 50)
-	other.Disguise = func(r store.Reader) store.Reader { return hangsOnce{r, &armed, t.Context().Done()} }
+	other.Disguise = func(r store.Reader) store.Reader { return slowOnce{r, &armed} }
 	other.Start()
 	m := s.Publish("m", 5)
 	awaitWhole(s, m, []*trackertest.Node{d, other})

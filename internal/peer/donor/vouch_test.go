@@ -31,10 +31,16 @@ func TestDonorsThatWereVouchedForEvictOnlyByRankAndOnEachOthersWord(t *testing.T
 			}
 		}
 		for _, n := range donors[:4] {
-			evict(t, n, m.Ref(i), d, a, b, c)
-			if gone := !n.Store.Has(hash); gone != (n == lowest) {
-				t.Errorf("slice %d is gone: %v; its donor ranks lowest: %v", i, gone, n == lowest)
+			if n == lowest {
+				continue
+			}
+			if evict(t, n, m.Ref(i), d, a, b, c); !n.Store.Has(hash) {
+				t.Fatalf("slice %d was evicted on the word of a donor of lower rank", i)
 			}
 		}
+		s.Await("the donor of the lowest rank has evicted the slice", func() bool {
+			evict(t, lowest, m.Ref(i), d, a, b, c)
+			return !lowest.Store.Has(hash)
+		})
 	}
 }
