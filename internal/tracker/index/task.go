@@ -74,6 +74,9 @@ type Task struct {
 	slow bool
 }
 
+// Age returns how long ago the order was given.
+func (t *Task) Age(now time.Time) time.Duration { return now.Sub(t.began) }
+
 // Tasks returns what p has been told to do. The caller must not change the list.
 func (p *Peer) Tasks() []*Task { return p.tasks }
 

@@ -45,3 +45,38 @@ func (r *round) worthAwaiting(p *index.Peer, s *index.Slice) bool {
 	troubled := late || r.now.Sub(p.FailedAt()) < restAfterFailure
 	return !troubled || (isNew && p.OwingFor(r.now) < freeRoomPatience)
 }
+
+// searchPatience is how long a donor may look for retired slices that it can delete, before surplus copies make way instead.
+const searchPatience = 2 * time.Second
+
+// relieveSearches evicts surplus copies from the donors whose repairs are still waiting for a retired model's room. That may
+// all be last copies, which a donor finds out only by asking every anchor.
+func (r *round) relieveSearches() {
+	if !r.takers.anyObsolete || r.surplus.maxFiles <= r.floor {
+		return
+	}
+	for _, p := range r.x.Donors() {
+		if !r.pool.Has(p) || !p.Following || p.ObsoleteBytes == 0 || r.now.Sub(p.EvictionFailedAt()) < restAfterFailure {
+			continue
+		}
+		t := &taker{Peer: p}
+		for r.awaitedBytes(p) > t.emptyBytes() {
+			if !r.evictFrom(t, wire.ClassRepair, keepDialable) {
+				break
+			}
+		}
+	}
+}
+
+// awaitedBytes returns the room that p's older repairs need, less what its evictions will free.
+func (r *round) awaitedBytes(p *index.Peer) (bytes int64) {
+	for _, t := range p.Tasks() {
+		switch {
+		case t.Evict:
+			bytes -= t.Slice.Bytes()
+		case t.Class == wire.ClassRepair && t.Age(r.now) >= searchPatience:
+			bytes += t.Slice.Bytes()
+		}
+	}
+	return bytes
+}

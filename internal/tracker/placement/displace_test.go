@@ -287,3 +287,26 @@ func TestRepairsDoNotQueueForAFewSurplusCopiesBesideARetiredModel(t *testing.T) 
 		t.Error("49 repairs wait for the eviction of one copy")
 	}
 }
+
+func TestSurplusMakesWayOnADonorThatIsSlowToFreeARetiredModelsRoom(t *testing.T) {
+	w := newWorld(t, 1)
+	w.donors(3, 40, wire.ReachDialable)
+	m := w.publish(40)
+	w.settle()
+	p := w.donors(1, 50, wire.ReachDialable)[0]
+	w.tell(p, wire.News{Model: m.Name, Held: m.All()[1:]})
+	vitals := p.Vitals
+	vitals.ObsoleteBytes = vitals.FreeBytes
+	w.Report(p, &wire.Report{Vitals: vitals}, w.now)
+	w.Begin(index.Task{Donor: p, Slice: w.Slice(m.Ref(0)), Class: wire.ClassRepair}, w.now)
+	repairs := func() []placement.Order {
+		return slices.DeleteFunc(w.plan(), func(o placement.Order) bool { return o.Class != wire.ClassRepair })
+	}
+	if orders := repairs(); len(orders) > 0 {
+		t.Errorf("at once it was ordered %+v", orders)
+	}
+	w.pass(3 * time.Second)
+	if orders := append(repairs(), repairs()...); len(orders) != 1 || !orders[0].Evict || orders[0].Donor != p {
+		t.Errorf("after 3 s the orders are %+v", orders)
+	}
+}

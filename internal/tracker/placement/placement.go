@@ -228,6 +228,7 @@ func (r *round) orderCopies() {
 	}
 	r.crowdIn()
 	if !r.keepsAll {
+		r.relieveSearches()
 		r.restoreReserves()
 	}
 }
