@@ -63,7 +63,7 @@ func profile(ctx context.Context, path string, scripts []synth.Script) (populari
 	if err != nil {
 		return popularity.Profile{}, err
 	}
-	recorder := sample.NewRecorder(layout, files)
+	recorder := engine.NewRecorder(layout, files)
 	e := synth.New(layout, recorder, synth.Options{})
 	var chats [][]int
 	for i, req := range sample.Requests()[:len(scripts)] {

@@ -74,6 +74,8 @@ func checkLlama(ctx context.Context, cfg llama.Config) Finding {
 		return found("engine", Warning, "real models need llama.cpp, which is not installed").advise("Run `kestrel engine install`.")
 	case err != nil:
 		return found("engine", Warning, "real models do not run: %v", err).advise("Run `kestrel engine install` again, or try --gpu-layers 0.")
+	case libs.OtherBuild(cfg.Libraries) != "":
+		return found("engine", OK, "real models run with the llama.cpp at %s, which has passed its test, on %s", libs.OtherBuild(cfg.Libraries), device)
 	case !build.Tested:
 		return found("engine", Warning, "llama.cpp %s loads and would run on %s, but Kestrel has not been tested with it on this platform", libs.Release, device)
 	default:

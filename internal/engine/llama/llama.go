@@ -55,7 +55,9 @@ type Engine struct {
 	load   ipc.Load
 	feeder feeder
 	// architecture is the model's architecture, as its manifest states it.
-	architecture  string
+	architecture string
+	// isSelfTest means that the engine is part of the test of its build of llama.cpp.
+	isSelfTest    bool
 	freeDiskBytes func() int64
 	logits        atomic.Pointer[manifest.Hash]
 
@@ -271,7 +273,7 @@ func (e *Engine) withChild(ctx context.Context, onAcquire func(slices []int), us
 		return err
 	}
 	// Check that the model can run here before fetching gigabytes of dense weights.
-	if err := libs.CheckArchitecture(e.architecture); err != nil {
+	if err := e.cfg.CheckArchitecture(e.architecture); err != nil {
 		return err
 	}
 	if _, err := libs.Find(e.cfg.Libraries); err != nil && !e.child.Load().alive() {
@@ -319,6 +321,9 @@ func (e *Engine) runningChild(ctx context.Context, f *feeder) (child *process, s
 func (e *Engine) startChild(ctx context.Context, f *feeder) (child *process, err error) {
 	e.load.Settings.Libraries, err = libs.Find(e.cfg.Libraries)
 	if err != nil {
+		return nil, err
+	}
+	if err := e.checkBuild(ctx); err != nil {
 		return nil, err
 	}
 	child, err = start(e.cfg.ChildArgs)

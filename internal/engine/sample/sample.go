@@ -43,7 +43,7 @@ func Check(ctx context.Context, cfg llama.Config, files gguf.Model) error {
 func Run(ctx context.Context, m *manifest.Manifest, files gguf.Model, cfg llama.Config, begin func(chat, chats int)) ([][]int, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, TimeLimit, fmt.Errorf("the sample chats, which find the most used weights, took longer than their limit of %v", TimeLimit))
 	defer cancel()
-	recorder := NewRecorder(m.Layout, files)
+	recorder := engine.NewRecorder(m.Layout, files)
 	var e engine.Engine
 	if m.Engine() == manifest.EngineSynth {
 		e = synth.New(m, recorder, synth.Options{})

@@ -139,7 +139,7 @@ func (c *Chatter) newPager(m *manifest.Manifest) (*pager.Pager, error) {
 
 // load creates the pager and the engine of a model. It fetches no weights.
 func (c *Chatter) load(m *manifest.Manifest) (*loadedModel, error) {
-	if err := checkRunnable(m); err != nil {
+	if err := c.checkRunnable(m); err != nil {
 		return nil, err
 	}
 	p, err := c.newPager(m)

@@ -8,7 +8,6 @@ import (
 	"github.com/shirou/gopsutil/v4/mem"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
-	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node/estimate"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
@@ -113,7 +112,7 @@ func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) 
 	if m.Engine() == manifest.EngineSynth {
 		f.MinMemoryBytes = int64(m.SliceBytes(0))
 	}
-	if err := checkRunnable(m); err != nil {
+	if err := c.checkRunnable(m); err != nil {
 		f.Unsupported = err.Error()
 	} else if m.Engine() == manifest.EngineLlama && f.MemoryBytes > 0 {
 		f.Pace = forecastPace(&c.cfg, m, f, importedBytes)
@@ -139,6 +138,6 @@ func forecastPace(cfg *Config, m *manifest.Manifest, f Forecast, importedBytes i
 }
 
 // checkRunnable returns an error if no engine of this program could load a model.
-func checkRunnable(m *manifest.Manifest) error {
-	return libs.CheckArchitecture(m.Traits().Architecture)
+func (c *Chatter) checkRunnable(m *manifest.Manifest) error {
+	return c.cfg.Llama.CheckArchitecture(m.Traits().Architecture)
 }

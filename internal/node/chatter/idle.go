@@ -137,7 +137,7 @@ func (c *Chatter) FetchWhenIdle(ctx context.Context, model string, goal inventor
 			return inventory.Model{}, fmt.Errorf("the download has stopped, but will resume after a restart, because that cannot be saved: %w", err)
 		}
 	case inventory.GoalLikely:
-		if err := checkRunnable(m); err != nil {
+		if err := c.checkRunnable(m); err != nil {
 			return inventory.Model{}, err
 		}
 		c.idle.choose(m)

@@ -3,6 +3,8 @@
 package child
 
 import (
+	"flag"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +13,8 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 )
+
+var update = flag.Bool("update", false, "write the list of architectures again")
 
 // TestOurListOfArchitecturesIsTheLibrarys fails if a new version of llama.cpp supports other
 // architectures, and prints what architectures.txt should then hold.
@@ -35,7 +39,12 @@ func TestOurListOfArchitecturesIsTheLibrarys(t *testing.T) {
 	for n := int32(0); nameOf(n) != "(unknown)"; n++ {
 		known = append(known, nameOf(n))
 	}
-	if slices.Sort(known); !slices.Equal(known, libs.Architectures()) {
+	slices.Sort(known)
+	if *update {
+		if err := os.WriteFile("../libs/architectures.txt", []byte(strings.Join(known, "\n")+"\n"), 0o644); err != nil {
+			t.Fatal(err)
+		}
+	} else if !slices.Equal(known, libs.Architectures()) {
 		t.Errorf("llama.cpp knows:\n%s", strings.Join(known, "\n"))
 	}
 }

@@ -22,6 +22,7 @@ type library struct {
 	loadBackends                       func(dir string)
 	setLogger                          func(callback, _ uintptr)
 	systemInfo                         func() string
+	tensorOverhead                     func() uintptr
 	opName                             func(op int32) string
 	deviceCount                        func() uint64
 	deviceAt                           func(i uint64) *device
@@ -122,6 +123,7 @@ func (l *library) symbols() map[string]any {
 		"ggml_backend_load_all_from_path":   &l.loadBackends,
 		"llama_log_set":                     &l.setLogger,
 		"llama_print_system_info":           &l.systemInfo,
+		"ggml_tensor_overhead":              &l.tensorOverhead,
 		"ggml_op_name":                      &l.opName,
 		"ggml_backend_dev_count":            &l.deviceCount,
 		"ggml_backend_dev_get":              &l.deviceAt,
@@ -209,11 +211,7 @@ func (l *library) symbols() map[string]any {
 }
 
 func openLibrary(dir string) (*library, error) {
-	build, err := libs.Current()
-	if err != nil {
-		return nil, err
-	}
-	path := build.Main(dir)
+	path, _ := libs.MainIn(dir)
 	// Unless this environment variable is set, ggml starts a debugger when one of its assertions fails.
 	if err := os.Setenv("GGML_NO_BACKTRACE", "1"); err != nil {
 		return nil, err
@@ -226,9 +224,12 @@ func openLibrary(dir string) (*library, error) {
 	for name, function := range l.symbols() {
 		address, err := find(name)
 		if err != nil {
-			return nil, fmt.Errorf("%s is not the llama.cpp that this program was built for: %w", path, err)
+			return nil, fmt.Errorf("%s lacks the function %s, which this program needs: %w", path, name, err)
 		}
 		purego.RegisterFunc(function, address)
+	}
+	if err := l.checkInterface(); err != nil {
+		return nil, fmt.Errorf("the interface of %s is not the one that this program was built for: %w", path, err)
 	}
 	l.setLogger(purego.NewCallback(l.log), 0)
 	l.loadBackends(dir)

@@ -23,5 +23,5 @@ func CheckArchitecture(name string) error {
 		return nil
 	}
 	return fmt.Errorf("unknown model architecture %.40q: this kestrel has llama.cpp %s, which cannot run it. "+
-		"A newer kestrel may, and `kestrel export` saves the model for other programs", name, Release)
+		"A newer kestrel may, or a newer llama.cpp given with --llama-dir, and `kestrel export` saves the model for other programs", name, Release)
 }

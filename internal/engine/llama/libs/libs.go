@@ -148,8 +148,8 @@ func Dir(chosen string) (string, error) {
 	return filepath.Join(cache, "kestrel", "llama-"+Version), nil
 }
 
-// Find returns the folder that has the libraries. It looks in Dir first. If the user has not chosen
-// a folder, it then looks in the one that was shipped with this program.
+// Find returns the folder that has the libraries. It looks in Dir first. A folder that the user has
+// chosen may have any build. Otherwise Find then looks in the one that was shipped with this program.
 func Find(chosen string) (dir string, err error) {
 	p, err := Current()
 	if err != nil {
@@ -160,6 +160,9 @@ func Find(chosen string) (dir string, err error) {
 		return dir, nil
 	}
 	userChose := chosen != "" || os.Getenv(EnvDir) != ""
+	if other, _ := MainIn(dir); userChose && other != "" {
+		return dir, nil
+	}
 	bundled := bundledDir()
 	mayUseBundled := !userChose && bundled != ""
 	if mayUseBundled && p.IsIn(bundled) {

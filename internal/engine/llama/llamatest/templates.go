@@ -16,23 +16,23 @@ import (
 // publishers, so they are not kept in this repository. Those whose names have a colon come from a
 // package that scripts/install-test-deps.sh downloads, and the others come with the Jinja library.
 const (
-	TemplateQwen3       = "Qwen3-8B-Q8_0"
-	TemplateQwen3Coder  = "qwen3-coder:30b"
-	TemplateQwen35      = "Qwen3.5-35B-A3B-Q8_0"
-	TemplateGPTOSS      = "gpt-oss-20b-Q8_0"
-	TemplateDeepSeekV3  = "deepseek-v3:671b"
-	TemplateDeepSeekV31 = "deepseek-v3.1:latest"
-	TemplateDeepSeekV4  = "DeepSeek-V4-Flash"
-	TemplateGLM         = "GLM-5.2"
-	TemplateKimiK3      = "Kimi-K3"
-	TemplateLlama3      = "Llama-3.2-1B-Instruct-GGUF"
-	TemplateLlama4      = "llama4:latest"
-	TemplateMixtral     = "mixtral:8x7b"
-
-	// The engine does not know how these three model families mark reasoning and tool calls.
+	TemplateQwen3         = "Qwen3-8B-Q8_0"
+	TemplateQwen3Coder    = "qwen3-coder:30b"
+	TemplateQwen35        = "Qwen3.5-35B-A3B-Q8_0"
+	TemplateGPTOSS        = "gpt-oss-20b-Q8_0"
+	TemplateDeepSeekV3    = "deepseek-v3:671b"
+	TemplateDeepSeekV31   = "deepseek-v3.1:latest"
+	TemplateDeepSeekV4    = "DeepSeek-V4-Flash"
+	TemplateGLM           = "GLM-5.2"
+	TemplateKimiK3        = "Kimi-K3"
+	TemplateLlama3        = "Llama-3.2-1B-Instruct-GGUF"
+	TemplateLlama4        = "llama4:latest"
+	TemplateMixtral       = "mixtral:8x7b"
 	TemplateGemma4        = "gemma-4-26B-A4B-it-UD-Q8_K_XL"
 	TemplateMistralMedium = "Mistral-Medium-3.5-128B-GGUF"
-	TemplateLFM2          = "LFM2.5-VL-1.6B-Q8_0"
+
+	// The engine does not know how this family marks tool calls.
+	TemplateLFM2 = "LFM2.5-VL-1.6B-Q8_0"
 )
 
 // Template returns a real model's chat template.
@@ -82,5 +82,6 @@ func Tags() []string {
 	return strings.Fields(`<think> </think> <tool_call> </tool_call> <arg_key> </arg_key> <arg_value> </arg_value>
 		<|channel|> <|message|> <|end|> <|start|> <|constrain|> <|open|> <|close|> <|sep|> ｜DSML｜
 		<｜tool▁calls▁begin｜> <｜tool▁calls▁end｜> <｜tool▁call▁begin｜> <｜tool▁call▁end｜> <｜tool▁sep｜>
-		<|tool_calls_section_begin|> <|tool_calls_section_end|> <|tool_call_begin|> <|tool_call_argument_begin|> <|tool_call_end|>`)
+		<|tool_calls_section_begin|> <|tool_calls_section_end|> <|tool_call_begin|> <|tool_call_argument_begin|> <|tool_call_end|>
+		<|channel> <channel|> <|tool_call> <tool_call|> <|"|> [THINK] [/THINK] [TOOL_CALLS] [ARGS]`)
 }

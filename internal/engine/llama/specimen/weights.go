@@ -1,4 +1,4 @@
-package llamatest
+package specimen
 
 import (
 	"encoding/binary"

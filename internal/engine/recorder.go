@@ -1,4 +1,4 @@
-package sample
+package engine
 
 import (
 	"context"
@@ -12,7 +12,7 @@ import (
 )
 
 // Recorder gives an engine its slices straight from a model's files, and records which of them the
-// engine uses. It implements engine.Cache. The files are the operator's own, so it verifies
+// engine uses. It implements Cache. The files are the operator's own, so it verifies
 // nothing.
 type Recorder struct {
 	layout *manifest.Layout
@@ -88,8 +88,8 @@ func (r *Recorder) Restore(int, []byte) error { return nil }
 // ahead to guess which to fetch.
 func (r *Recorder) Expect(context.Context, []int, []int) []int { return nil }
 
-// FitsNow implements engine.Cache.
+// FitsNow implements Cache.
 func (r *Recorder) FitsNow([]int) bool { return true }
 
-// Refetch implements engine.Cache.
+// Refetch implements Cache.
 func (r *Recorder) Refetch(context.Context, []int) error { return nil }

@@ -1,4 +1,4 @@
-package llamatest
+package specimen
 
 import (
 	"encoding/binary"
@@ -12,7 +12,7 @@ import (
 
 var (
 	controlToken = regexp.MustCompile(`^<[|｜][^<>]*>$`)
-	specialToken = regexp.MustCompile(`^(<[^<>]*>|｜DSML｜)$`)
+	specialToken = regexp.MustCompile(`^(<[^<>]*>|\[/?[A-Z_]+\]|｜DSML｜)$`)
 )
 
 // script returns the tokens of the fixed reply in m.Says.

@@ -1,6 +1,6 @@
-// Package llamatest writes GGUF files of real architectures with random weights. llama.cpp runs
+// Package specimen writes GGUF files of real architectures with random weights. llama.cpp runs
 // them just as it runs trained models, but their replies are meaningless letters.
-package llamatest
+package specimen
 
 import (
 	"cmp"
@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
@@ -68,9 +67,25 @@ type Model struct {
 	TableBytes int64
 }
 
-// Write generates the model in a temporary folder, and returns its first file.
-func (m Model) Write(tb testing.TB) string {
-	tb.Helper()
+// Test is the part of a testing.TB that Write needs.
+type Test interface {
+	Helper()
+	TempDir() string
+	Fatalf(format string, args ...any)
+}
+
+// Write generates the model in a test's temporary folder, and returns its first file.
+func (m Model) Write(t Test) string {
+	t.Helper()
+	path, err := m.WriteIn(t.TempDir())
+	if err != nil {
+		t.Fatalf("%v", err)
+	}
+	return path
+}
+
+// WriteIn generates the model in a folder, and returns its first file.
+func (m Model) WriteIn(dir string) (string, error) {
 	if m.Arch == Qwen3Next || m.Arch == Qwen4 {
 		m.Layers = cmp.Or(m.Layers, 4)
 	}
@@ -85,7 +100,7 @@ func (m Model) Write(tb testing.TB) string {
 	m.ExpertWidth = cmp.Or(m.ExpertWidth, 256)
 	m.Parts = cmp.Or(m.Parts, 1)
 
-	prefix := filepath.Join(tb.TempDir(), m.Arch)
+	prefix := filepath.Join(dir, m.Arch)
 	path := func(part int) string {
 		if m.Parts == 1 {
 			return prefix + ".gguf"
@@ -103,11 +118,11 @@ func (m Model) Write(tb testing.TB) string {
 		}
 		share := tensors[part*len(tensors)/m.Parts : (part+1)*len(tensors)/m.Parts]
 		if err := m.writeFile(path(part), metadata, share, random); err != nil {
-			tb.Fatalf("generating %s: %v", path(part), err)
+			return "", fmt.Errorf("generating %s: %w", path(part), err)
 		}
 		metadata = nil
 	}
-	return path(0)
+	return path(0), nil
 }
 
 func (m Model) writeFile(path string, metadata gguf.Metadata, tensors []gguf.Tensor, random *rand.ChaCha8) error {
@@ -179,23 +194,4 @@ func (m Model) String() string {
 		name += fmt.Sprintf("-%dparts", m.Parts)
 	}
 	return name
-}
-
-// Variants returns small models that between them have every supported feature.
-func Variants() (models []Model) {
-	for _, arch := range []string{Qwen3MoE, Mixtral, DeepSeek2, GPTOSS, Qwen3Next} {
-		models = append(models, Model{Arch: arch}, Model{Arch: arch, Quantised: true})
-	}
-	return append(models,
-		// This model's experts are each larger than a huge page.
-		Model{Arch: Mixtral, Quantised: true, Parts: 2, Layers: 2, Experts: 4, ExpertWidth: 4352},
-		Model{Arch: DeepSeek2, Quantised: true, FusedGateUp: true},
-		Model{Arch: Qwen4, Quantised: true},
-		Model{Arch: Qwen3MoE, Quantised: true, Parts: 5})
-}
-
-// Target returns a model of the size that the project aims to support: 15,000 experts and over 320
-// GB, in a sparse file.
-func Target() Model {
-	return Model{Arch: Qwen3MoE, Quantised: true, Hollow: true, Layers: 60, Experts: 250, TopK: 8, Width: 5376, ExpertWidth: 2048}
 }

@@ -1,0 +1,95 @@
+package llama
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/specimen"
+	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// CheckArchitecture returns an error if llama.cpp is known not to load models of an architecture. Of a build other than the
+// pinned one, that is known only when it tries.
+func (cfg Config) CheckArchitecture(name string) error {
+	if libs.OtherBuild(cfg.Libraries) != "" {
+		return nil
+	}
+	return libs.CheckArchitecture(name)
+}
+
+// checkBuild returns an error if the engine has been given another build of llama.cpp than the pinned one, and that fails its test.
+func (e *Engine) checkBuild(ctx context.Context) error {
+	library := libs.OtherBuild(e.cfg.Libraries)
+	if library == "" || e.isSelfTest {
+		return nil
+	}
+	err := selfTest(ctx, e.cfg)
+	if err == nil || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	// The cause is kept only as text, so that it does not pass for a fault of the user's model or request.
+	return fmt.Errorf("the llama.cpp at %s is refused, because %s. Give --llama-dir another build, or leave it out to use llama.cpp %s", library, err.Error(), libs.Release)
+}
+
+// selfTest holds a conversation with a small hybrid model twice: from the whole file, and with its experts loaded on demand, its
+// prompt computed layer by layer and its first turn reused. Every logit must be the same.
+func selfTest(ctx context.Context, cfg Config) error {
+	dir, err := os.MkdirTemp("", "kestrel-llama-")
+	if err != nil {
+		return fmt.Errorf("it cannot be tested: %w", err)
+	}
+	defer os.RemoveAll(dir)
+	path, err := specimen.Model{Arch: specimen.Qwen3Next, Quantised: true, Experts: 4}.WriteIn(dir)
+	if err != nil {
+		return fmt.Errorf("it cannot be tested: %w", err)
+	}
+	files, err := gguf.OpenModel(path)
+	if err != nil {
+		return err
+	}
+	defer files.Close()
+	layout, err := manifest.LayOut(files, manifest.Options{})
+	if err != nil {
+		return err
+	}
+	published, err := manifest.New("self-test", manifest.EngineLlama, layout, make([]manifest.Hash, layout.Len()))
+	if err != nil {
+		return err
+	}
+
+	cfg = Config{ChildArgs: cfg.ChildArgs, Settings: Settings{
+		Libraries: cfg.Libraries, CPUOnly: cfg.CPUOnly, GPULayers: cfg.GPULayers, ContextTokens: 1024, MemoryBytes: 1, HashLogits: true,
+	}}
+	first := []engine.Message{{Role: "user", Content: strings.Repeat("Why do kestrels hover? ", 18)}}
+	second := []engine.Message{first[0], {Role: "assistant", Content: "To hunt."}, {Role: "user", Content: "What?"}}
+	lastLogits := func(e *Engine, turns ...[]engine.Message) (manifest.Hash, error) {
+		defer e.Close()
+		e.isSelfTest = true
+		// A model that is larger than the RAM takes every path that the engine has.
+		e.load.RAMBytes = 1
+		for _, messages := range turns {
+			if _, err := e.Chat(ctx, engine.Request{Messages: messages, MaxTokens: 4}, func(engine.Piece) error { return nil }); err != nil {
+				return manifest.Hash{}, err
+			}
+		}
+		return e.Logits(), nil
+	}
+	want, err := lastLogits(NewFile(cfg, path), second)
+	if err != nil {
+		return fmt.Errorf("it cannot run a small test model: %w", err)
+	}
+	got, err := lastLogits(New(cfg, published, engine.NewRecorder(layout, files)), first, second)
+	if err != nil {
+		return fmt.Errorf("it cannot load experts on demand, for which it needs llama.cpp's pull request 22566 or a later fix of llama_model_init_from_user: %w", err)
+	}
+	if got != want {
+		return errors.New("it computes other logits with experts that are loaded on demand than with a whole file")
+	}
+	return nil
+}
