@@ -29,7 +29,7 @@ var (
 	restOfHeader = regexp.MustCompile(`^(\s+\w+|\s*` + headerTag + `\w*)*\s*$`)
 	// callBody matches what follows the opening tag of a tool call, and not a tag that a sentence
 	// mentions: nothing, a line break, JSON, another opening tag, or a name that runs into one of those.
-	callBody = regexp.MustCompile(`^([ \t]*($|[\r\n{\[]|<$|<[^/])|\w[\w.:/-]*($|[\r\n{(<]))`)
+	callBody = regexp.MustCompile(`^([ \t]*($|[\r\n{\[]|<$|<[^/])|\w[\w.:/-]*($|[\r\n{(<\[]))`)
 	// endOfQuotation matches text that begins by closing a block of code, inline code or a quotation.
 	endOfQuotation = regexp.MustCompile("^(\\s*(```+|~~~+)(\\s|$)|``?([^`]|$)|[\"'\\p{Pi}\\p{Pf}」』])")
 	// toPerson matches a recipient in a header that is not a tool.

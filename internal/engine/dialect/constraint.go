@@ -21,7 +21,7 @@ func (t *Template) StandIns() map[int]rune {
 // withStandIns returns a copy of the dialect that has one character in place of each tag that is a token, and that a grammar
 // can demand. No family has more than eight.
 func (d dialect) withStandIns() (dialect, map[int]rune) {
-	demanded := strings.Join([]string{d.think.open, d.think.end, d.answer, d.answerEnd, d.calls.open, string(d.call), string(d.argument), d.calls.end, d.end}, " ")
+	demanded := strings.Join([]string{d.think.open, d.think.end, d.answer, d.answerEnd, d.calls.open, string(d.call), string(d.argument), d.calls.end, d.end, d.quote}, " ")
 	standIns := make(map[int]rune)
 	var pairs []string
 	for _, tag := range d.tags {
@@ -71,7 +71,7 @@ func (t *Template) constraint(want demands, from section) (string, error) {
 func (d dialect) callGrammar(b *grammar.Builder, tool tool) (grammar.Expr, error) {
 	slots := map[string]grammar.Expr{"$NAME": grammar.Literal(tool.Name), "$INDEX": "[0-9]{1,4}"}
 	if d.argument == "" {
-		arguments, err := b.Schema(tool.schema())
+		arguments, err := b.SchemaWithQuote(tool.schema(), d.quote)
 		slots["$JSON"] = arguments
 		return d.call.grammar(slots), err
 	}

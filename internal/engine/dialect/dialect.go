@@ -41,6 +41,9 @@ type dialect struct {
 	// isString is the text in an argument's $TYPE slot when its value is a string, and isOther is
 	// the text for any other value.
 	isString, isOther string
+	// quote, unless it is empty, means that $JSON is in the family's own notation, with this tag on both sides of a string.
+	// See notation.go.
+	quote string
 	// escapesKeys means that an argument's name has entities in place of & and ", as in XML.
 	escapesKeys bool
 
@@ -58,6 +61,8 @@ type dialect struct {
 	ownCalls bool
 	// oneCall means that a message can have only one tool call, and then no other content.
 	oneCall bool
+	// contentEndsTurn means that the template writes a message's content after its calls' results, and then ends the model's turn.
+	contentEndsTurn bool
 
 	// unknown means that the model's family is not in this package's table of known families. See
 	// unknown.go.
@@ -118,6 +123,15 @@ func dialects() []dialect {
 			calls:    pair{"<|tool_calls_section_begin|>", "<|tool_calls_section_end|>"},
 			call:     "<|tool_call_begin|>functions.$NAME:$INDEX<|tool_call_argument_begin|>$JSON<|tool_call_end|>",
 			sampling: sampling(0.6, 1, 0),
+		},
+		{ // This entry is the markup for reasoning and tool calls of Gemma 4.
+			signature: "<|tool_call>call:", think: pair{"<|channel>thought", "<channel|>"},
+			call: "<|tool_call>call:$NAME$JSON<tool_call|>", quote: `<|"|>`,
+			contentEndsTurn: true, sampling: sampling(1, 0.95, 64),
+		},
+		{ // This entry is the markup for reasoning and tool calls of Mistral's models, since Mistral Large 3.
+			signature: "[ARGS]", think: pair{"[THINK]", "[/THINK]"},
+			call: "[TOOL_CALLS]$NAME[ARGS]$JSON",
 		},
 		// These are the markups of DeepSeek V4.1, V3.2 and V4, in that order.
 		dsml(" calls", " "),

@@ -21,6 +21,15 @@ func (t *Template) messages(req engine.Request) ([]engine.Message, error) {
 	if t.oneCall {
 		messages = t.oneCallEach(messages)
 	}
+	if t.contentEndsTurn {
+		// What the assistant said before the calls of a turn that goes on becomes reasoning, which is written before them.
+		for i := len(messages) - 1; i >= 0 && messages[i].Role != "user"; i-- {
+			if m := &messages[i]; len(m.Calls) > 0 {
+				m.Reasoning = strings.TrimSpace(m.Reasoning + "\n\n" + m.Content)
+				m.Content = ""
+			}
+		}
+	}
 	// Llama's templates put the tools in the first message, which they take for the user's whatever it is.
 	first := slices.IndexFunc(messages, func(m engine.Message) bool { return m.Role != "system" })
 	if t.isBare() && len(req.Tools) > 0 && first >= 0 && messages[first].Role != "user" {

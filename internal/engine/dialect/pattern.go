@@ -125,7 +125,7 @@ func (r *reader) match(p pattern) bool {
 		case "$VALUE":
 			ok = r.value(next)
 		case "$JSON":
-			ok = r.object()
+			ok = (r.quote != "" && r.objectInNotation()) || r.object()
 		case "$ARGUMENTS":
 			ok = r.arguments()
 		default:

@@ -69,7 +69,8 @@ func breaker(tokens []string) *strings.Replacer {
 // replyTags returns the tokens that are markup in the reply to a request. A client that names no tools may ask for calls in its own way.
 func (t *Template) replyTags(req engine.Request) (tags []string) {
 	for _, tag := range t.tags {
-		if isThinkTag(tag.Text) || len(req.Tools)+len(req.Forbidden) > 0 {
+		marksReasoning := isThinkTag(tag.Text) || tag.Text == t.think.open || tag.Text == t.think.end
+		if marksReasoning || len(req.Tools)+len(req.Forbidden) > 0 {
 			tags = append(tags, tag.Text)
 		}
 	}

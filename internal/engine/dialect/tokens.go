@@ -33,7 +33,7 @@ func unmarked(text string) string { return strings.ReplaceAll(text, tokenMark, "
 // withVocabulary returns the dialect of a model that has the given template and special tokens.
 func (d dialect) withVocabulary(template string, special []Token) dialect {
 	inTemplate := strings.Contains(template, d.think.open) || strings.Contains(template, d.think.end)
-	inVocabulary := slices.ContainsFunc(special, func(token Token) bool { return isThinkTag(token.Text) })
+	inVocabulary := slices.ContainsFunc(special, func(token Token) bool { return isThinkTag(token.Text) || token.Text == d.think.end })
 	reasons := d.start == inHeader || inTemplate || inVocabulary
 	if !reasons {
 		d.think = d.otherThink
@@ -53,7 +53,7 @@ func (d dialect) withVocabulary(template string, special []Token) dialect {
 // texts returns every field of the dialect that holds markup.
 func (d *dialect) texts() []*string {
 	texts := []*string{
-		&d.think.open, &d.think.end, &d.calls.open, &d.calls.end, &d.wrapper.open, &d.wrapper.end, &d.answer, &d.answerEnd, &d.end,
+		&d.think.open, &d.think.end, &d.calls.open, &d.calls.end, &d.wrapper.open, &d.wrapper.end, &d.answer, &d.answerEnd, &d.end, &d.quote,
 		(*string)(&d.call), (*string)(&d.argument), (*string)(&d.variant),
 	}
 	for i := range d.marks {

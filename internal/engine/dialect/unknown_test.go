@@ -27,7 +27,8 @@ func TestUnknownMarkupIsRefusedAndNeverContent(t *testing.T) {
 		{llamatest.TemplateLFM2, false, []string{"<|tool_call_start|>¦[write()]¦<|tool_call_end|>"}},
 	} {
 		t.Run(family.template, func(t *testing.T) {
-			source := llamatest.Template(t, family.template)
+			// Without their signatures, the templates of Gemma and Mistral are those of unknown families.
+			source := strings.NewReplacer("<|tool_call>call:", "<|tool_call>run:", "[ARGS]", "[WITH]").Replace(llamatest.Template(t, family.template))
 			template, err := Compile(source, "", "", nil)
 			if err != nil {
 				t.Fatal(err)

@@ -33,8 +33,12 @@ var errImpossible = errors.New("no JSON value can match the schema, because its 
 
 // Schema returns an expression that matches JSON under a schema. It returns an error if the schema
 // has a keyword that a grammar cannot enforce.
-func (b *Builder) Schema(s *Schema) (Expr, error) {
+func (b *Builder) Schema(s *Schema) (Expr, error) { return b.SchemaWithQuote(s, "") }
+
+// SchemaWithQuote is like Schema. Unless quote is empty, it is for the notation in notation.go, and not for JSON.
+func (b *Builder) SchemaWithQuote(s *Schema, quote string) (Expr, error) {
 	c := b.compiler(s)
+	c.quote = quote
 	value := c.value(s.root)
 	if value == never {
 		c.note(errImpossible)
@@ -49,6 +53,8 @@ type compiler struct {
 	// compiled holds the rule for each set of nodes that has been met, by their JSON pointers.
 	compiled map[string]Expr
 	depth    int
+	// quote is the tag on both sides of a string, or empty for JSON.
+	quote string
 }
 
 func (b *Builder) compiler(s *Schema) *compiler {
@@ -59,7 +65,7 @@ func (b *Builder) compiler(s *Schema) *compiler {
 // compiling it, since a schema may refer to itself.
 func (c *compiler) value(nodes ...*node) Expr {
 	if len(nodes) == 0 {
-		return "value"
+		return c.anyValue()
 	}
 	var pointers []string
 	for _, n := range nodes {
@@ -97,7 +103,7 @@ func (c *compiler) ofKinds(shapes []shape, kinds []string) Expr {
 	for _, s := range shapes {
 		if s.constants() != nil {
 			for _, constant := range c.validConstants(s, kinds) {
-				choices = append(choices, jsonLiteral(constant))
+				choices = append(choices, c.constant(constant))
 			}
 			continue
 		}
@@ -145,6 +151,9 @@ func (c *compiler) typed(kind string, s shape) Expr {
 	case "array":
 		return c.array(s)
 	case "string":
+		if c.quote != "" {
+			return Sequence(Literal(c.quote), c.bareStrings([]shape{s}, c.quote, c.Through(c.quote)))
+		}
 		return Sequence(Literal(`"`), c.text(s, spelling{}), Literal(`"`))
 	case "integer", "number":
 		return c.number(kind, s)
@@ -168,7 +177,7 @@ func (c *compiler) object(s shape) Expr {
 	for _, name := range slices.Backward(names) {
 		pair := never
 		if c.isAllowedName(s, name) {
-			pair = c.name(Sequence(Literal(Quote(name)), `":" ws`, c.value(s.property(name)...)))
+			pair = c.name(Sequence(c.key(name), `":" ws`, c.value(s.property(name)...)))
 		}
 		first := Sequence(pair, following)
 		later := Sequence(`"," ws`, pair)
@@ -189,7 +198,7 @@ func (c *compiler) otherMember(s shape) Expr {
 		return never
 	}
 	keys := c.shapes(s.gather(func(n *node) *node { return n.keyNames }))
-	return c.name(Sequence(c.ofKinds(keys, []string{"string"}), `":" ws`, c.value(nodes...)))
+	return c.name(Sequence(c.otherKey(keys), `":" ws`, c.value(nodes...)))
 }
 
 func (c *compiler) isAllowedName(s shape, name string) bool {

@@ -69,6 +69,9 @@ func TestThreeTurnsAndACallOnEachFamilysTemplate(t *testing.T) {
 			endOfResponse + `<|open|>¦tools¦<|sep|>¦<|open|>¦call tool="weather" index="1"¦<|sep|>¦` +
 				`<|open|>¦argument key="city" type="string"¦<|sep|>¦4242¦<|close|>¦argument¦<|sep|>¦` +
 				`<|open|>¦argument key="days" type="number"¦<|sep|>¦365¦<|close|>¦argu¦ment¦<|sep|>¦<|close|>¦call¦<|sep|>`},
+		{llamatest.TemplateGemma4, "<|channel>¦thought\nLet me see.\n¦<channel|>¦", "It is sunny.",
+			`<|tool_call>¦call:weather{city:¦<|"|>¦4242¦<|"|>¦,days:365}¦<tool_call|>`},
+		{llamatest.TemplateMistralMedium, "[THINK]¦Let me see.¦[/THINK]¦", "It is sunny.", `[TOOL_CALLS]¦weather¦[ARGS]¦{"city": "4242", "days": 365}`},
 		{llamatest.TemplateLlama4, "", "It is sunny.",
 			`<|python_start|>¦<|python_end|>¦{"name": "weather", ¦"parameters": {"city": "4242", "days": 365}}`},
 	} {
@@ -113,7 +116,7 @@ func TestThreeTurnsAndACallOnEachFamilysTemplate(t *testing.T) {
 
 func TestAReplyInUnknownMarkupFailsAndSaysWhatToDo(t *testing.T) {
 	t.Parallel()
-	e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, llamatest.TemplateGemma4), Says: "<|tool_call>¦call:weather{}¦<tool_call|>"})
+	e := smallEngine(t, llamatest.Model{Template: llamatest.Template(t, llamatest.TemplateLFM2), Says: "<|tool_call_start|>¦[weather()]¦<|tool_call_end|>"})
 	if got, err := try(t.Context(), e, ask("Hi")); err == nil || !strings.Contains(err.Error(), "kestrel export") || got.text != "" {
 		t.Errorf("got %q and %v", got.text, err)
 	}
@@ -153,6 +156,7 @@ func TestEvenARandomModelMakesTheCallThatItMust(t *testing.T) {
 	for _, name := range []string{
 		llamatest.TemplateQwen3, llamatest.TemplateQwen3Coder, llamatest.TemplateGPTOSS, llamatest.TemplateDeepSeekV4,
 		llamatest.TemplateDeepSeekV31, llamatest.TemplateGLM, llamatest.TemplateKimiK3, llamatest.TemplateLlama4, llamatest.TemplateMixtral,
+		llamatest.TemplateGemma4, llamatest.TemplateMistralMedium,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
