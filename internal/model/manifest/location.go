@@ -3,6 +3,7 @@ package manifest
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -19,6 +20,9 @@ const Zeros = -1
 // enough that they are still in the processor's cache by then.
 const readStepBytes = 256 << 10
 
+// UncachedStepBytes takes the place of readStepBytes past the page cache, where each read waits for the disk.
+const UncachedStepBytes = 1 << 20
+
 // A Location says where a slice lies on disk, so that another process can read it straight into the
 // memory where it will be used, and verify it there. The files are not trusted. If they are gone or
 // damaged by then, Read returns an error.
@@ -33,6 +37,9 @@ type Location struct {
 	// FormerPath is the temporary name of a slice's file that is about to be renamed to Paths[0].
 	// It is empty if no rename is pending.
 	FormerPath string
+	// Uncached means that the slice would be out of the system's page cache before it is read again. It is then read past
+	// that cache where the system allows, which saves finding memory for a second copy.
+	Uncached bool
 }
 
 // LocateIn returns where slice i lies in a model's original files. It computes the hashes from what
@@ -52,7 +59,10 @@ func (l *Layout) LocateIn(model gguf.Model, i int) (Location, error) {
 
 // Read reads the slice into buf, which must have the slice's size, and verifies it. After an error,
 // the contents of buf must not be used.
-func (l Location) Read(buf []byte) error {
+func (l Location) Read(buf []byte) error { return l.ReadChunks(buf, 0, l.Slice.Chunks()) }
+
+// ReadChunks is like Read, but fills only the part of buf that holds count chunks, starting at first.
+func (l Location) ReadChunks(buf []byte, first, count int) error {
 	hashes, err := l.Slice.VerifyHashes(l.ChunkHashes)
 	if err != nil {
 		return err
@@ -64,21 +74,26 @@ func (l Location) Read(buf []byte) error {
 	// that is not mapped.
 	buf = slices.Clip(buf)
 
-	files := make([]*os.File, len(l.Paths))
+	step := max(readStepBytes/l.Slice.ChunkBytes, 1)
+	files := make([]io.ReaderAt, len(l.Paths))
 	for _, e := range l.Extents {
 		if e.File == Zeros || files[e.File] != nil {
 			continue
 		}
-		files[e.File], err = l.open(e.File)
+		f, err := l.open(e.File)
 		if err != nil {
 			return err
 		}
-		defer files[e.File].Close()
+		defer f.Close()
+		files[e.File] = f
+		if l.Uncached {
+			files[e.File] = uncached(f)
+			step = max(UncachedStepBytes/l.Slice.ChunkBytes, 1)
+		}
 	}
 
-	step := max(readStepBytes/l.Slice.ChunkBytes, 1)
-	for first := 0; first < l.Slice.Chunks(); first += step {
-		offset, length := l.Slice.Span(first, step)
+	for end := min(first+count, l.Slice.Chunks()); first < end; first += step {
+		offset, length := l.Slice.Span(first, min(step, end-first))
 		chunks := buf[offset:][:length]
 		if err := ReadExtents(files, l.Extents, int64(offset), chunks); err != nil {
 			return err

@@ -46,8 +46,10 @@ type arena struct {
 	// spareBytes returns how much more of the machine's RAM can be used without starving other
 	// programs.
 	spareBytes func() int64
-	// checkedAt is when spareBytes was last asked.
-	checkedAt time.Time
+	// checkedAt is when spareBytes was last asked, and affordableBytes is the size that it allowed the arena. Asking reads
+	// several files, which is too slow for every miss.
+	checkedAt       time.Time
+	affordableBytes int64
 	// fetching means that the arena is waiting for experts, and holds all those that are in use.
 	fetching bool
 
@@ -227,17 +229,33 @@ func (a *arena) shrinkUnderPressure() error {
 	return err
 }
 
+// freeUp evicts experts until the process can take some more memory without starving other programs. An error in giving
+// memory back is ignored, because the next miss will meet it again.
+func (a *arena) freeUp(bytes int64) {
+	a.checkedAt = time.Now()
+	a.affordableBytes = a.filledBytes + a.spareBytes() - bytes
+	_, _ = a.evictFor(nil)
+}
+
 // makeRoom evicts experts that are not held, until the incoming ones fit. Those must all be the
 // same size. If the machine is short of memory, it evicts even when the arena is within its budget.
 // It returns the places of some evicted experts, at most one for each incoming expert, so that
 // their memory can be reused. The caller must decommit those places.
 func (a *arena) makeRoom(incoming []int) (vacated [][]byte, err error) {
+	if len(incoming) == 0 || time.Since(a.checkedAt) >= pressureInterval {
+		a.checkedAt = time.Now()
+		a.affordableBytes = a.filledBytes + a.spareBytes()
+	}
+	return a.evictFor(incoming)
+}
+
+// evictFor is like makeRoom, but goes by the memory that was last found to be spare.
+func (a *arena) evictFor(incoming []int) (vacated [][]byte, err error) {
 	placeBytes := 0
 	if len(incoming) > 0 {
 		placeBytes = len(a.place(incoming[0]))
 	}
-	a.checkedAt = time.Now()
-	limit := min(a.budgetBytes-a.lentBytes, a.filledBytes+a.spareBytes()) - int64(len(incoming)*placeBytes)
+	limit := min(a.budgetBytes-a.lentBytes, a.affordableBytes) - int64(len(incoming)*placeBytes)
 	for a.filledBytes > limit || len(a.residents)+len(incoming) > maxResident {
 		victim, ok := a.leastUsed()
 		if !ok {

@@ -10,19 +10,26 @@ import (
 
 // spareInControlGroups returns how much more memory this process can take while leaving 5% of the limit of each of its control
 // groups free. In a container or a service, that limit is reached before the machine's RAM is. The argument is the root of
-// the file system. Only version 2 of Linux's control groups is understood.
+// the file system.
 func spareInControlGroups(root fs.FS) int64 {
-	const mount = "sys/fs/cgroup"
 	spareBytes := int64(math.MaxInt64)
-	own := fieldOf(root, "proc/self/cgroup", "0::")
-	for dir := path.Join(mount, own); own != "" && strings.HasPrefix(dir, mount); dir = path.Dir(dir) {
-		number := func(file, prefix string) int64 {
-			n, _ := strconv.ParseInt(fieldOf(root, path.Join(dir, file), prefix), 10, 64) // No limit, or no such file, gives zero.
-			return n
-		}
-		if limit := number("memory.max", ""); limit > 0 {
-			reclaimable := number("memory.stat", "active_file ") + number("memory.stat", "inactive_file ")
-			spareBytes = min(spareBytes, limit-limit/20-number("memory.current", "")+reclaimable)
+	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
+	for _, version := range []struct{ marker, mount, limit, usage, totals string }{
+		{"0::", "sys/fs/cgroup", "memory.max", "memory.current", ""},
+		{":memory:", "sys/fs/cgroup/memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"},
+	} {
+		_, own, _ := strings.Cut(string(groups), version.marker)
+		own, _, _ = strings.Cut(own, "\n")
+		for dir := path.Join(version.mount, own); own != "" && strings.HasPrefix(dir, version.mount); dir = path.Dir(dir) {
+			number := func(file, prefix string) int64 {
+				n, _ := strconv.ParseInt(fieldOf(root, path.Join(dir, file), prefix), 10, 64) // No limit, or no such file, gives zero.
+				return n
+			}
+			// Version 1 writes a huge number for no limit.
+			if limit := number(version.limit, ""); limit > 0 && limit < 1<<60 {
+				reclaimable := number("memory.stat", version.totals+"active_file ") + number("memory.stat", version.totals+"inactive_file ")
+				spareBytes = min(spareBytes, limit-limit/20-number(version.usage, "")+reclaimable)
+			}
 		}
 	}
 	return spareBytes

@@ -25,3 +25,16 @@ func TestTheTightestControlGroupLimitsTheSpareMemory(t *testing.T) {
 		t.Errorf("%d bytes are spare, want -50", spare)
 	}
 }
+
+func TestTheOlderControlGroupsLimitItToo(t *testing.T) {
+	root := fstest.MapFS{
+		"proc/self/cgroup":                               {Data: []byte("4:memory:/box\n0::/\n")},
+		"sys/fs/cgroup/memory/memory.limit_in_bytes":     {Data: []byte("9223372036854771712\n")},
+		"sys/fs/cgroup/memory/box/memory.limit_in_bytes": {Data: []byte("2000\n")},
+		"sys/fs/cgroup/memory/box/memory.usage_in_bytes": {Data: []byte("1990\n")},
+		"sys/fs/cgroup/memory/box/memory.stat":           {Data: []byte("inactive_file 1\ntotal_inactive_file 30\ntotal_active_file 10\n")},
+	}
+	if spare := spareInControlGroups(root); spare != -50 {
+		t.Errorf("%d bytes are spare, want -50", spare)
+	}
+}

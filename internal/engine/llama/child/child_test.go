@@ -145,6 +145,7 @@ func TestTheArenaGivesWayToOtherPrograms(t *testing.T) {
 	a.budgetBytes = 1 << 30
 	a.ensure([]int{1, 2, 3})
 	a.spareBytes = func() int64 { return 0 }
+	time.Sleep(pressureInterval)
 	a.ensure([]int{4})
 	if !bytes.Equal(readable(a), []byte{1, 2, 4}) {
 		t.Errorf("with no memory to spare, experts %v are readable", readable(a))
@@ -285,7 +286,7 @@ func TestSplitIntoBatches(t *testing.T) {
 }
 
 // TestOurMirrorsMatchTheLibrary checks that the Go copies of llama.cpp's structures have the right
-// layout. It is the first test to fail when a new version of llama.cpp changes them.
+// layout, as openLibrary does. It is the first test to fail when a new version of llama.cpp changes them.
 func TestOurMirrorsMatchTheLibrary(t *testing.T) {
 	dir, err := libs.Find("")
 	if err != nil {
@@ -295,25 +296,24 @@ func TestOurMirrorsMatchTheLibrary(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if p := l.modelDefaults(); p.gpuLayers != -1 || !p.repack || p.noHost {
-		t.Errorf("a model's defaults read as %+v", p)
-	}
-	if p := l.contextDefaults(); p.contextTokens != 512 || p.batchTokens != 2048 || p.threads != 4 || p.batchThreads != 4 || !p.opOffload {
-		t.Errorf("a context's defaults read as %+v", p)
-	}
-	var tensorBytes func() uintptr
 	var blockElements, blockBytes func(gguf.Type) int64
-	for name, function := range map[string]any{"ggml_tensor_overhead": &tensorBytes, "ggml_blck_size": &blockElements, "ggml_type_size": &blockBytes} {
+	for name, function := range map[string]any{"ggml_blck_size": &blockElements, "ggml_type_size": &blockBytes} {
 		address, _ := l.find(name)
 		purego.RegisterFunc(function, address)
 	}
-	const objectBytes, typeCount = 32, 44
-	if got := unsafe.Sizeof(tensor{}); got != tensorBytes()-objectBytes {
-		t.Errorf("our tensor has %d bytes, and ggml's %d", got, tensorBytes()-objectBytes)
-	}
+	const typeCount = 44
 	for kind := range gguf.Type(typeCount) {
 		if elements, size := kind.Block(); elements != blockElements(kind) || size != blockBytes(kind) {
 			t.Errorf("%v has %d elements in %d bytes, but in ggml %d in %d", kind, elements, size, blockElements(kind), blockBytes(kind))
 		}
+	}
+}
+
+func TestTheArenaMakesRoomForALargeAllocation(t *testing.T) {
+	a := testArena(t, new([][]int))
+	a.ensure([]int{1, 2})
+	a.freeUp(a.spareBytes() + 1)
+	if !bytes.Equal(readable(a), []byte{1}) {
+		t.Errorf("experts %v are readable", readable(a))
 	}
 }

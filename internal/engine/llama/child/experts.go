@@ -43,8 +43,10 @@ type experts struct {
 	cancelled func() bool
 	// await lets other chats compute, until it is this one's turn again and some slices are on the disk. It is nil with a
 	// GPU, whose gate can serve only one pass at a time.
-	await  func(slices []int) error
-	stacks map[*tensor]*stack
+	await func(slices []int) error
+	// readAhead starts to read some experts from the disk, in the given order. It is nil if the RAM can hold the whole model.
+	readAhead func(slices []int)
+	stacks    map[*tensor]*stack
 	// byAddress finds a tensor of experts that is in RAM, by the address at which llama.cpp
 	// believes its data to be.
 	byAddress map[uintptr]*stack
@@ -52,8 +54,12 @@ type experts struct {
 	// stack, the activations and the router's picks.
 	mulMatID int32
 
+	// mulMat is ggml's number for the multiplication by one matrix.
+	mulMat int32
 	// viewOps holds ggml's numbers for the operations that only give another shape to a tensor's memory.
 	viewOps []int32
+	// rowOps holds those of the operations between an expert's matrices, which make each row of their result from that row of their sources.
+	rowOps []int32
 
 	tables []*table
 	// getRows is ggml's number for the operation that reads a lookup table. Its sources are the
@@ -130,6 +136,11 @@ func (e *experts) picked(layer int, picks *tensor) ([]int, error) {
 	if picks.dims[1] == 0 {
 		return nil, nil
 	}
+	return e.slicesOf(layer, e.numbersIn(picks))
+}
+
+// numbersIn returns the numbers of the experts in a router's output, in its order.
+func (e *experts) numbersIn(picks *tensor) []int32 {
 	// Use the tensor's stride for the row width, because the picks are often a view of the first
 	// columns of a wider tensor.
 	width := picks.strides[1] / 4
@@ -139,18 +150,17 @@ func (e *experts) picked(layer int, picks *tensor) ([]int, error) {
 	for row := range picks.dims[1] {
 		numbers = append(numbers, table[row*width:][:picks.dims[0]]...)
 	}
-	return e.slicesOf(layer, numbers)
+	return numbers
 }
 
 // slicesOf converts a layer's expert numbers into slice indexes, sorted and without duplicates.
 func (e *experts) slicesOf(layer int, numbers []int32) (wanted []int, err error) {
-	const none = -1
 	seen := make([]bool, e.layout.Experts())
 	for _, n := range numbers {
-		if n < none || int(n) >= len(seen) {
+		if n < noExpert || int(n) >= len(seen) {
 			return nil, fmt.Errorf("the router of layer %d picked expert %d, which does not exist", layer, n)
 		}
-		if n != none {
+		if n != noExpert {
 			seen[n] = true
 		}
 	}

@@ -34,6 +34,21 @@ type fetcher func(slices []int, take func(slice int, read reader) error) error
 // the buffer's contents must not be used.
 type reader func(buf []byte) error
 
+// connect gives a model whose experts are loaded on demand the ways of waiting for them that suit it.
+func (p *parent) connect(m *model) {
+	if m.gpu == nil {
+		m.experts.await = p.await
+	}
+	if m.beyondRAM {
+		p.ahead = newReadAhead()
+		m.experts.readAhead = func(wanted []int) {
+			before := p.ahead.bufferBytes
+			p.ahead.start(wanted, p.locations)
+			m.experts.arena.lentBytes += p.ahead.bufferBytes - before
+		}
+	}
+}
+
 func (p *parent) fetch(wanted []int, take func(slice int, read reader) error) error {
 	// failures counts the failed reads of each slice.
 	failures := make(map[int]int)
@@ -51,7 +66,7 @@ func (p *parent) fetch(wanted []int, take func(slice int, read reader) error) er
 			return errNoSlices
 		}
 		unreadable = nil
-		for n, err := range takeAll(wanted, located, counted) {
+		for n, err := range p.takeAll(wanted, located, counted) {
 			if err == nil {
 				continue
 			}
@@ -105,9 +120,11 @@ func (p *parent) remembered(wanted []int) (located []manifest.Location) {
 func (p *parent) ask(wanted, unreadable []int, wait func() ipc.Supply) []manifest.Location {
 	p.send(ipc.Event{Need: &ipc.Need{Slices: wanted, Unreadable: unreadable, Used: p.used.unreported()}})
 	located := wait().Located
-	if p.locations != nil {
-		for n, location := range located {
-			p.locations[wanted[n]] = location
+	for n := range located {
+		// The pages of a lookup table are kept nowhere but in the page cache.
+		located[n].Uncached = p.ahead != nil && !p.model.experts.layout.IsPage(wanted[n])
+		if p.locations != nil {
+			p.locations[wanted[n]] = located[n]
 		}
 	}
 	return located
@@ -115,13 +132,18 @@ func (p *parent) ask(wanted, unreadable []int, wait func() ipc.Supply) []manifes
 
 // takeAll calls take, in parallel, for each of the wanted slices that has a location, and returns
 // each call's error.
-func takeAll(wanted []int, located []manifest.Location, take func(slice int, read reader) error) []error {
+func (p *parent) takeAll(wanted []int, located []manifest.Location, take func(slice int, read reader) error) []error {
 	errs := make([]error, len(located))
 	var readers errgroup.Group
 	readers.SetLimit(min(runtime.GOMAXPROCS(0), maxReaders))
 	for n, location := range located {
 		readers.Go(func() error {
-			errs[n] = take(wanted[n], location.Read)
+			errs[n] = take(wanted[n], func(buf []byte) error {
+				if p.ahead != nil && p.ahead.copyTo(buf, wanted[n]) {
+					return nil
+				}
+				return location.Read(buf)
+			})
 			return nil
 		})
 	}

@@ -22,8 +22,12 @@ type cpuGate struct {
 	compute computer
 	// freeCores stops the backend's threads from spinning, so that their cores can verify and copy slices.
 	freeCores func(*backend)
+	// spareCores means that the backend's threads leave some cores free.
+	spareCores bool
 	// layering takes the graphs of a prompt's batches. It is nil if other backends compute parts of them.
 	layering *layering
+	// earlyRouters holds one for each layer that has been looked at. It is nil for a layer whose picks cannot be guessed.
+	earlyRouters map[int]*earlyRouter
 }
 
 // A computer is the function with which a backend computed a graph before it was hooked.
@@ -112,9 +116,16 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 		}
 		computed = i
 		loaded = next
-		if _, err := g.loadPicked(next, func() { g.freeCores(b) }); err != nil {
+		var done int
+		if overlaps := g.readAhead != nil && next.picks.dims[1] == 1 && !g.drafter.active(); overlaps {
+			done, err = g.loadOverlapped(b, whole, next, nodes[i:])
+		} else {
+			_, err = g.loadPicked(next, func() { g.freeCores(b) })
+		}
+		if err != nil {
 			return err
 		}
+		computed += done
 	}
 	return g.compute.run(b, whole, nodes[computed:])
 }
@@ -156,18 +167,27 @@ func (g *cpuGate) lookUp(b *backend, whole *graph, nodes []*tensor, t *table) er
 // loadPicked loads into RAM all the experts that a batch's tokens picked in one layer, with a single
 // request. If any are not in memory, it first calls beforeFetch.
 func (e *experts) loadPicked(r routing, beforeFetch func()) (wanted []int, err error) {
+	wanted, isDraft, err := e.awaitPicked(r, beforeFetch)
+	if isDraft || err != nil {
+		return wanted, err
+	}
+	return wanted, e.arena.ensure(wanted)
+}
+
+// awaitPicked does all that loadPicked does before it reads the experts. A draft must not read them.
+func (e *experts) awaitPicked(r routing, beforeFetch func()) (wanted []int, isDraft bool, err error) {
 	// Stop a cancelled chat in the middle of a pass only during a large batch, which can take minutes.
 	// Stopping in the middle of a pass discards the cached conversation.
 	if r.picks.dims[1] > smallBatchTokens && e.cancelled() {
-		return nil, errCancelled
+		return nil, false, errCancelled
 	}
 	wanted, err = e.picked(r.layer, r.picks)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if e.drafter != nil {
 		if isDraft, err := e.drafter.notePicks(wanted); isDraft || err != nil {
-			return wanted, err
+			return wanted, isDraft, err
 		}
 	}
 	e.used.add(wanted)
@@ -178,10 +198,10 @@ func (e *experts) loadPicked(r routing, beforeFetch func()) (wanted []int, err e
 	isPrompt := r.picks.dims[1] > 1
 	if anyAbsent || (isPrompt && !slices.ContainsFunc(wanted, e.arena.isHeld)) {
 		if err := e.shareWait(wanted); err != nil {
-			return nil, err
+			return nil, false, err
 		}
 	}
-	return wanted, e.arena.ensure(wanted)
+	return wanted, false, nil
 }
 
 // shareWait lets other chats compute before a layer, and while its experts are downloaded. No experts may be held.

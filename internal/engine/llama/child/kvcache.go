@@ -8,6 +8,8 @@ type kvCache struct {
 	lib     *library
 	context contextHandle
 	parked  *parking
+	// freeUp has experts make room in the RAM for some more bytes.
+	freeUp func(bytes int64)
 
 	// recurrent means that some layers keep a state from which tokens cannot be removed, so going
 	// back needs a checkpoint.
@@ -29,6 +31,7 @@ func (kv *kvCache) nextPosition() int {
 // copied.
 func (kv *kvCache) saveState(sequence int32, flags uint32) []byte {
 	size := kv.lib.stateBytes(kv.context, sequence, flags)
+	kv.freeUp(int64(size))
 	state := make([]byte, size)
 	if size == 0 || kv.lib.getState(kv.context, state, size, sequence, flags) != size {
 		return nil

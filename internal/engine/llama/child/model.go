@@ -83,8 +83,8 @@ func load(cmd ipc.Load, p *parent) (m *model, err error) {
 		err = m.loadWhole(cmd.File)
 	case cmd.Manifest != nil:
 		err = m.loadPaged(cmd.Manifest, p.fetch)
-		if err == nil && m.gpu == nil {
-			m.experts.await = p.await
+		if err == nil {
+			p.connect(m)
 		}
 	case cmd.Header != nil:
 		return m, m.checkHeader(cmd.Header)
@@ -202,3 +202,10 @@ func (m *model) compresses() bool {
 
 // layerable reports whether the CPU's backend computes all of a prompt, so that its batches can be computed layer by layer.
 func (m *model) layerable() bool { return m.gpu == nil && m.deviceOfType(deviceAccelerator) == nil }
+
+// freeUp has experts make room in the RAM for some more bytes, which the caller is about to use all at once.
+func (m *model) freeUp(bytes int64) {
+	if m.experts != nil {
+		m.experts.arena.freeUp(bytes)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 
 	"github.com/ebitengine/purego"
 
@@ -76,11 +77,13 @@ func (m *model) installGates(layout *manifest.Layout, fetch fetcher) error {
 	}
 	m.experts = &experts{
 		lib: m.library, layout: layout, arena: arena, used: m.used, progress: m.progress, cancelled: m.cancelled,
-		mulMatID: m.op("MUL_MAT_ID"), getRows: m.op("GET_ROWS"),
+		mulMat: m.op("MUL_MAT"), mulMatID: m.op("MUL_MAT_ID"), getRows: m.op("GET_ROWS"),
+		rowOps:  []int32{m.op("VIEW"), m.op("GLU"), m.op("ADD_ID"), m.op("UNARY"), m.op("CLAMP"), m.op("MUL")},
 		viewOps: []int32{m.op("VIEW"), m.op("RESHAPE"), m.op("PERMUTE"), m.op("TRANSPOSE")},
 		stacks:  make(map[*tensor]*stack), byAddress: make(map[uintptr]*stack),
 	}
-	cpu := &cpuGate{experts: m.experts, freeCores: func(b *backend) { m.pausePool(b, m.pool) }}
+	cpu := &cpuGate{experts: m.experts, freeCores: func(b *backend) { m.pausePool(b, m.pool) }, earlyRouters: make(map[int]*earlyRouter)}
+	cpu.spareCores = m.threads < runtime.GOMAXPROCS(0)
 	cpu.install(m.deviceOfType(deviceCPU))
 	if m.layerable() {
 		cpu.layering = newLayering(cpu)

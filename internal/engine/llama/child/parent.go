@@ -30,6 +30,8 @@ type parent struct {
 	// locations remembers where on disk each slice was last supplied. It is nil unless the whole
 	// model fits on the disk, because otherwise slices can be evicted.
 	locations map[int]manifest.Location
+	// ahead is nil unless the model is larger than the RAM.
+	ahead *readAhead
 }
 
 // current is the state of the command whose turn it is.

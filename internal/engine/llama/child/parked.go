@@ -128,6 +128,7 @@ func (kv *kvCache) replaceWith(c parkedConversation) {
 		kv.park()
 	}
 	kv.forget()
+	kv.freeUp(int64(len(c.state)))
 	if !kv.restore(c.state, wholeState) {
 		kv.forget()
 		return

@@ -79,7 +79,14 @@ type plan struct {
 	parkedBytes int64
 	// slotBytes is the memory that one more chat at a time needs, and layerBytes is the size of the largest layer's experts.
 	slotBytes, layerBytes int64
-	threads               int
+	// beyondRAM means that the experts that are not on a GPU are larger than the machine's RAM.
+	beyondRAM bool
+	// replyArenaBytes takes the place of arenaBytes between prompts. It adds what a batch and the rest of the context do not need
+	// then, as far as that is really free.
+	replyArenaBytes int64
+	// promptTokenBytes is the memory that a token of a batch takes, in activations and in the context.
+	promptTokenBytes int64
+	threads          int
 }
 
 func shapeOf(metadata gguf.Metadata, tensors []gguf.Tensor, settings ipc.Settings) shape {
@@ -124,6 +131,12 @@ func newPlan(s shape, m machine, settings ipc.Settings) plan {
 	p := divideMemory(s, m, settings)
 	p.slotBytes = int64(p.contextTokens)*s.tokenBytes + smallBatchTokens*s.activationBytes
 	p.layerBytes = s.layerBytes()
+	p.beyondRAM = shape{expertBytes: s.expertBytes[:p.firstGPUExperts]}.allExpertBytes() > m.ramBytes
+	p.promptTokenBytes = s.activationBytes + s.tokenBytes
+	p.replyArenaBytes = p.arenaBytes
+	if m.gpuBytes == 0 && settings.MemoryBytes == 0 {
+		p.replyArenaBytes = m.ramBytes*9/10 - s.denseBytes
+	}
 	return p
 }
 

@@ -96,12 +96,8 @@ func (s *savedContexts) closest(prompt [][]token) (path string, tokens int) {
 	return path, tokens
 }
 
-// find returns the saved conversation that shares the longest start with a prompt, if that has at least minTokens.
-func (s *savedContexts) find(prompt [][]token, minTokens int) (c parkedConversation, ok bool) {
-	path, tokens := s.closest(prompt)
-	if tokens < minTokens {
-		return c, false
-	}
+// load reads and checks a file, and deletes it if it is damaged.
+func (s *savedContexts) load(path string) (c parkedConversation, ok bool) {
 	raw, err := os.ReadFile(path)
 	digest := s.newDigest()
 	_, _ = digest.Write(raw)
@@ -196,9 +192,15 @@ func (s *slot) loadSaved(prompt [][]token, p *parent) {
 		return
 	}
 	_, inMemory := s.kv.closest(prompt)
+	path, onDisk := s.saved.closest(prompt)
+	info, err := os.Stat(path)
+	if err != nil || onDisk < inMemory+minParkedTokens {
+		return
+	}
+	s.freeUp(info.Size())
 	var c parkedConversation
 	var found bool
-	p.stepAside(func() { c, found = s.saved.find(prompt, inMemory+minParkedTokens) })
+	p.stepAside(func() { c, found = s.saved.load(path) })
 	if found {
 		s.kv.replaceWith(c)
 	}

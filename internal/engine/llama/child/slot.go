@@ -11,6 +11,9 @@ import (
 // defaultParallel is how many chats a model computes at once on a CPU, unless the user chooses.
 const defaultParallel = 4
 
+// fewTokens is the most that a batch may have for its activations to take no memory to speak of.
+const fewTokens = 64
+
 // A slot computes one chat at a time, in a context of its own. Chats never share a batch, since that would change
 // their logits.
 type slot struct {
@@ -50,7 +53,7 @@ func (m *model) openSlot() (*slot, error) {
 	s.attachPool(s.context, s.pool, s.pool)
 
 	compresses := s.compresses()
-	s.kv = &kvCache{lib: s.library, context: s.context, parked: s.parked}
+	s.kv = &kvCache{lib: s.library, context: s.context, parked: s.parked, freeUp: s.freeUp}
 	s.kv.recurrent = s.isHybrid(s.handle) || s.isRecurrent(s.handle) || compresses
 	s.kv.windowed = s.slidingWindow(s.handle) > 0 || compresses
 	m.slots = append(m.slots, s)
@@ -146,6 +149,13 @@ func (s *slot) forgetAfter(err error) error {
 func (s *slot) compute(tokens []token) error {
 	if s.experts != nil {
 		s.experts.arena.passes++
+		s.experts.arena.budgetBytes = s.replyArenaBytes
+		if len(tokens) > fewTokens || len(s.slots) > 1 {
+			s.experts.arena.budgetBytes = s.arenaBytes
+		}
+		if len(tokens) > fewTokens {
+			s.freeUp(int64(len(tokens)) * s.promptTokenBytes)
+		}
 	}
 	if s.gpuGate == nil {
 		return s.decodeOnce(tokens)

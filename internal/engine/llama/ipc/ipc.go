@@ -79,7 +79,7 @@ type Load struct {
 	// with plain llama.cpp. See journal/engine-switches.md.
 	Stock bool
 	// RAMBytes makes the child plan as if the machine had this much RAM. It gains nothing in normal
-	// use, so it is zero, which means the real size. Set it only to benchmark a model that nearly
+	// use, so it is zero, which means the real size. Set it only to test or benchmark a model that
 	// fills the RAM. See journal/engine-switches.md.
 	RAMBytes int64
 }
