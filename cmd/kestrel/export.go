@@ -13,6 +13,7 @@ import (
 )
 
 func newExportCommand(env *environment) *cobra.Command {
+	var move bool
 	cmd := &cobra.Command{
 		Use:   "export MODEL FILE",
 		Short: "Write a model's GGUF file, for use with other programs",
@@ -20,16 +21,21 @@ func newExportCommand(env *environment) *cobra.Command {
 overwrites FILE. A model that was published in several parts is written as FILE-00001-of-0000N.gguf and so on,
 and FILE itself must then not exist.
 
-The weights are then on your disk twice. To keep only the exported file, run kestrel rm MODEL and then kestrel
-import MODEL FILE.`,
-		Example:           "  kestrel export synth synth.gguf",
+The weights are then on your disk twice. With --move they leave the cache as they are written, so little free
+space is needed, and Kestrel goes on chatting and uploading from FILE, which must be a new name. If a move is
+interrupted, keep FILE and run the same command again.`,
+		Example:           "  kestrel export synth synth.gguf\n  kestrel export --move synth synth.gguf",
 		Args:              takes(2, 2),
 		ValidArgsFunction: completeModel(env),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context()
 			return withChatter(ctx, env, func(c control.Chatter) error {
 				stop := progress.NewLine(env.stderr).Work(ctx, "exporting", c.Progress)
-				exported, err := c.Export(ctx, args[0], args[1])
+				export := c.Export
+				if move {
+					export = c.Move
+				}
+				exported, err := export(ctx, args[0], args[1])
 				stop()
 				if err != nil {
 					return err
@@ -43,6 +49,7 @@ import MODEL FILE.`,
 			})
 		},
 	}
+	cmd.Flags().BoolVar(&move, "move", false, "keep the weights only in FILE, and use them from there")
 	env.node.declareChatter(cmd)
 	env.declareJSON(cmd)
 	return cmd

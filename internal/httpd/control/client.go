@@ -89,14 +89,32 @@ func (c *Client) Copy(ctx context.Context, model, path string) (inventory.Model,
 	return callWithPath[inventory.Model](ctx, c, "/copy", model, path)
 }
 
-func (c *Client) Export(ctx context.Context, model, path string) (chatter.Exported, error) {
-	path, err := gguf.AbsPath(path)
+// probeBeside returns a path in absolute form, and an empty file that it has made in the same folder. See arguments.Probe.
+func probeBeside(path string) (absolute string, probe *os.File, err error) {
+	absolute, err = gguf.AbsPath(path)
+	if err != nil {
+		return "", nil, err
+	}
+	probe, err = os.CreateTemp(filepath.Dir(absolute), ".kestrel-*"+durable.TempSuffix)
+	if err != nil {
+		return "", nil, fmt.Errorf("cannot write %s: %w", absolute, err)
+	}
+	return absolute, probe, nil
+}
+
+func (c *Client) Move(ctx context.Context, model, path string) (chatter.Exported, error) {
+	path, probe, err := probeBeside(path)
 	if err != nil {
 		return chatter.Exported{}, err
 	}
-	probe, err := os.CreateTemp(filepath.Dir(path), ".kestrel-*"+durable.TempSuffix)
+	defer durable.Discard(probe)
+	return call[chatter.Exported](ctx, c, "/move", arguments{Model: model, Path: path, Probe: probe.Name()}, chatter.Callbacks{})
+}
+
+func (c *Client) Export(ctx context.Context, model, path string) (chatter.Exported, error) {
+	path, probe, err := probeBeside(path)
 	if err != nil {
-		return chatter.Exported{}, fmt.Errorf("cannot write %s: %w", path, err)
+		return chatter.Exported{}, err
 	}
 	defer durable.Discard(probe)
 	// A process of an earlier version does not know this call, and is left to write the files or to refuse.

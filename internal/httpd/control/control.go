@@ -28,6 +28,7 @@ type Chatter interface {
 	Import(ctx context.Context, model, path string) (inventory.Model, error)
 	Copy(ctx context.Context, model, path string) (inventory.Model, error)
 	Export(ctx context.Context, model, path string) (chatter.Exported, error)
+	Move(ctx context.Context, model, path string) (chatter.Exported, error)
 	StreamExport(ctx context.Context, model string, to chatter.Destination, sink chatter.ExportSink) (chatter.Exported, error)
 	Remove(ctx context.Context, model string) (freedBytes int64, err error)
 	KeepAlive(ctx context.Context, model string, keepAlive time.Duration) (loaded bool, err error)

@@ -202,6 +202,11 @@ func (h handler) call(ctx context.Context, method string, args arguments, send l
 			return nil, err
 		}
 		return c.Export(ctx, args.Model, args.Path)
+	case "/move":
+		if err := takeProbe(args.Probe); err != nil {
+			return nil, err
+		}
+		return c.Move(ctx, args.Model, args.Path)
 	case "/stream-export":
 		return c.StreamExport(ctx, args.Model, args.Destination, send)
 	case "/remove":

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -97,14 +96,11 @@ func (c *Chatter) commitOverImport(ctx context.Context, m *manifest.Manifest, re
 	links := make([]store.Link, m.Len())
 	err := c.fetcher.inBatches(ctx, m, allSlices(m), math.MaxInt64, func(_ context.Context, batch []int) error {
 		for _, i := range batch {
-			data := make([]byte, m.SliceBytes(i))
-			if err := manifest.ReadExtents(files, m.Extents(i), 0, data); err != nil {
+			link, err := readLink(m, files, i)
+			if err != nil {
 				return err
 			}
-			links[i] = store.Link{Hashes: manifest.Cut(data, m.ChunkBytes()), Extents: m.Extents(i)}
-			if links[i].Hashes.Slice() != m.Slice(i) {
-				return fmt.Errorf("the exported file does not read back as it was written: %w", manifest.ErrMismatch)
-			}
+			links[i] = link
 		}
 		return nil
 	})
@@ -115,15 +111,9 @@ func (c *Chatter) commitOverImport(ctx context.Context, m *manifest.Manifest, re
 	for _, temp := range record.temps {
 		paths = append(paths, record.final(temp))
 	}
-	written := make([]fs.FileInfo, len(files))
-	for i, f := range files {
-		// A network disk sets a file's time only when it is synced.
-		if err := f.Sync(); err != nil {
-			return err
-		}
-		if written[i], err = f.Stat(); err != nil {
-			return err
-		}
+	written, err := syncAll(files)
+	if err != nil {
+		return err
 	}
 	if err := c.cfg.Store.Imports.LinkAhead(paths, written, links); err != nil {
 		return err
