@@ -1,0 +1,31 @@
+# Reading from the disk while computing
+
+**Decision (stands).** When the experts are larger than the RAM, four readers fetch and verify them in parts of 1 MB, past the page cache, into buffers of their own. Meanwhile the layer is computed with the experts that are in memory.
+The readers then go on to what the next layer's router picks from this layer's input. Between prompts the arena takes all the memory that is free.
+
+## The problem
+
+With 1.4 GB of RAM for a random model of 3.2 GB, a token took 41 to 51 ms to read and verify, and then 15 to 29 to compute: 11 tokens a second, where the disk allowed 46.
+
+## What we tried
+
+All of this ran on four cores of a virtual machine whose host was overloaded, and whose disk gave 0.4 to 1.7 GB/s to one reader. Runs of one build differed threefold, so only the bytes are exact.
+
+| | MB from the disk for a token |
+|---|---|
+| before: 0.5 GB of arena, and the page cache behind it | 60 to 68 |
+| past the page cache | 95 to 98 |
+| and the arena takes the free memory | 40 to 42 |
+| and five of the eight guesses are read | 52 to 54 |
+| and all eight | 64 to 68 |
+
+In the calmest minutes, the last row gave 19.5 and 20.0 tokens a second on two threads, and the first 10.2 and 4.8.
+
+- **Reading past the page cache first made things worse.** The plan kept a context and a batch's memory from the arena, and the page cache had been using that. A context now takes memory only as it fills, so the arena borrows the rest, and makes room before a batch or a copy of the context needs it.
+  For that it had to understand version 1 of Linux's control groups too.
+- **Pausing ggml's threads,** which [gained when they had every core](disk-to-engine.md), loses when they have only half, which is the default. Waking a virtual core is slow.
+- **The guesses are right less often than others report** (60 to 90%). On our trained model of four layers they found 292 of 540 picks, or 54%. On the random one they found 56 to 65% of the misses.
+  So a guess has buffers of its own, evicts nothing, and is dropped between two parts when the real picks are known. The guess copies the router's own nodes, so it has any bias and groups, but it keeps this layer's norm.
+- **Drafts were not tried here.** They recall 95%, but cost a whole pass, which is as long as the wait that they would save.
+- **Computing a layer in two goes is exact,** because ggml computes each pick of one token by itself, and gives zeros for a pick of -1. The gate checks that every node between a layer's first and last multiplication keeps the picks apart.
+- **A file that was just written is read through the page cache,** or the read would wait for the disk to take it first.
