@@ -71,8 +71,49 @@ func newEarlyRouter(e *experts, picks *tensor) *earlyRouter {
 // startReading has the disk read the experts that a token has just picked, and then those that it is likely to pick next.
 func (g *cpuGate) startReading(b *backend, whole *graph, r routing, nodes []*tensor) {
 	wanted, _ := g.picked(r.layer, r.picks) // An error in the picks is met again when they are loaded.
-	guessed := g.guessNext(b, whole, nodes)
-	g.readAhead(g.arena.lacking(append(wanted, guessed...)))
+	trusted := g.record.next(wanted, g.guessNext(b, whole, nodes), g.arena.lacks)
+	g.readAhead(append(g.arena.lacking(wanted), trusted...))
+}
+
+const (
+	// minRightShare is how often a guess must be right to be worth reading. A wrong one wastes a whole read, and a right one
+	// saves only a part of a wait.
+	minRightShare = 2.0 / 3
+	// rememberedGuesses is about how many recent guesses that share is measured over.
+	rememberedGuesses = 32
+)
+
+// A trackRecord learns which of the early routers' guesses to trust. It counts only guesses of absent experts, which are
+// the rarer ones, and so are right less often.
+type trackRecord struct {
+	// rightShare holds, for the likeliest guess, the second and so on, how often it has been right of late.
+	rightShare []float64
+	// pending holds the rank of each absent expert that was guessed last.
+	pending map[int]int
+}
+
+// next judges the last guesses by a layer's picks. It returns those of the guesses for the next layer that are absent and trusted.
+func (t *trackRecord) next(picked, guessed []int, isAbsent func(slice int) bool) (trusted []int) {
+	for slice, rank := range t.pending {
+		t.rightShare[rank] *= 1 - 1.0/rememberedGuesses
+		if slices.Contains(picked, slice) {
+			t.rightShare[rank] += 1.0 / rememberedGuesses
+		}
+	}
+	t.pending = make(map[int]int)
+	for rank, slice := range guessed {
+		if rank == len(t.rightShare) {
+			t.rightShare = append(t.rightShare, minRightShare)
+		}
+		if !isAbsent(slice) {
+			continue
+		}
+		t.pending[slice] = rank
+		if t.rightShare[rank] >= minRightShare {
+			trusted = append(trusted, slice)
+		}
+	}
+	return trusted
 }
 
 // guessNext returns the experts that the next layer is likely to pick for a token, the likeliest first. nodes is the rest

@@ -28,6 +28,7 @@ type cpuGate struct {
 	layering *layering
 	// earlyRouters holds one for each layer that has been looked at. It is nil for a layer whose picks cannot be guessed.
 	earlyRouters map[int]*earlyRouter
+	record       trackRecord
 }
 
 // A computer is the function with which a backend computed a graph before it was hooked.
