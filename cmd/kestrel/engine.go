@@ -55,7 +55,7 @@ func (e *engineFlags) declare(cmd *cobra.Command) {
 	flags.Var(&e.valueType, "cache-type-v", "keep a conversation's values in this `type`: "+ipc.CacheTypes)
 	flags.Var(&e.savedContexts, "saved-contexts", "keep up to this much of long conversations on disk, words included, to go on quickly after a restart, such as 10GB (default none)")
 	e.keepAlive = api.KeepAlive(engine.Given(defaultKeepAlive))
-	flags.Var(&e.keepAlive, "keep-alive", "free a model's memory after this long without a chat; -1 is never")
+	flags.Var(&e.keepAlive, "keep-alive", "keep an idle model in memory for this long, or forever")
 	settings.Declare(flags, "gpu-layers", "gpu-experts", "threads", "context", "memory", "no-draft", "parallel", "cache-type-k", "cache-type-v", "saved-contexts", "keep-alive")
 	hideZeroDefaults(cmd, "memory", "saved-contexts")
 	e.declareDir(cmd)

@@ -17,13 +17,14 @@ type KeepAlive engine.Optional[time.Duration]
 
 // Set parses text, and makes it the value.
 func (k *KeepAlive) Set(text string) error {
-	text = strings.TrimSpace(text)
+	// The word is easier than -1 to give to a command, which takes that for a flag.
+	text = strings.NewReplacer(" ", "", "forever", "-1").Replace(strings.ToLower(strings.TrimSpace(text)))
 	limit, err := time.ParseDuration(text)
 	if seconds, notNumber := strconv.ParseFloat(text, 64); notNumber == nil && !math.IsNaN(seconds) {
 		const century = 100 * 365 * 24 * time.Hour
 		limit = time.Duration(min(max(seconds, -1), century.Seconds()) * float64(time.Second))
 	} else if err != nil {
-		return errors.New("it must be a time such as 10m, a number of seconds, or -1 for no limit")
+		return errors.New("it must be a time such as 10m, a number of seconds, or forever")
 	}
 	*k = KeepAlive(engine.Given(limit))
 	return nil

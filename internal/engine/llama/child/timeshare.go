@@ -9,6 +9,10 @@ import (
 	"time"
 )
 
+// headStart is how long a new command may compute before it has to share, which is enough for a short request. It is given
+// at most once in twice that time, so a stream of such requests cannot shut a long one out.
+const headStart = time.Second
+
 // A timeshare lets one of several commands compute at a time. That command has the model to itself, so nothing in the
 // model needs a lock. When it stops, the waiting command that has computed for the least time goes on. So a reply makes
 // many tokens for each layer of another chat's long prompt.
@@ -18,14 +22,18 @@ type timeshare struct {
 	ready   []*runner
 	// members counts the commands that have begun and not ended.
 	members int
-	// clock is how much time the running command had spent when it went on. One that has been away starts from there,
+	// clock is the most time that any command had spent when it went on. One that has been away starts from there,
 	// so that it cannot shut the others out while it catches up.
 	clock time.Duration
+	// favouredAt is when a command last got a head start.
+	favouredAt time.Time
 }
 
 // A runner is one command's place in a timeshare.
 type runner struct {
-	spent   time.Duration
+	spent time.Duration
+	// lead is how far the command may be behind the clock.
+	lead    time.Duration
 	since   time.Time
 	granted chan struct{}
 }
@@ -33,9 +41,15 @@ type runner struct {
 // join adds a command, and waits for its first turn. The caller must end with leave, during a turn.
 func (t *timeshare) join() {
 	t.mu.Lock()
+	r := &runner{granted: make(chan struct{}, 1)}
+	if t.members > 0 && time.Since(t.favouredAt) >= 2*headStart {
+		t.favouredAt = time.Now()
+		r.lead = headStart
+	}
+	r.spent = t.clock - r.lead
 	t.members++
 	t.mu.Unlock()
-	t.resume(&runner{granted: make(chan struct{}, 1)})
+	t.resume(r)
 }
 
 func (t *timeshare) leave() {
@@ -73,7 +87,7 @@ func (t *timeshare) suspend() *runner {
 // resume waits for a runner's next turn.
 func (t *timeshare) resume(r *runner) {
 	t.mu.Lock()
-	r.spent = max(r.spent, t.clock)
+	r.spent = max(r.spent, t.clock-r.lead)
 	t.ready = append(t.ready, r)
 	t.grant()
 	t.mu.Unlock()
@@ -104,7 +118,7 @@ func (t *timeshare) grant() {
 	next := slices.MinFunc(t.ready, func(a, b *runner) int { return cmp.Compare(a.spent, b.spent) })
 	t.ready = slices.DeleteFunc(t.ready, func(r *runner) bool { return r == next })
 	t.running = next
-	t.clock = next.spent
+	t.clock = max(t.clock, next.spent)
 	next.since = time.Now()
 	next.granted <- struct{}{}
 }
