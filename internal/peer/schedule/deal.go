@@ -35,9 +35,22 @@ func (d *downloader) deal() {
 		return
 	}
 	lanes := d.lanes()
+	for i := range lanes {
+		lanes[i].rate *= d.headroom(lanes[i])
+	}
 	for _, w := range d.wants.unasked[wire.ClassDemand] {
 		d.dealSlice(w, lanes)
 	}
+}
+
+// headroom returns how many times its pace a source counts as in a deal. One that keeps up with the downlink may have the uplink
+// for several such. It is then dealt nearly everything, because another source could only add the risk of being late.
+func (d *downloader) headroom(l lane) float64 {
+	if l.rate < d.FullShare*d.link.capacity() {
+		return 1
+	}
+	idleUplink := l.source.uplink * (1 - l.source.load)
+	return max(1, min(idleUplink/d.link.capacity(), d.DealTrust))
 }
 
 // dealSlice divides a want's unasked chunks among its sources. It leaves out those that would come after the deadline.
