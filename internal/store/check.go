@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -19,12 +20,13 @@ type Checker struct {
 	rot chan struct{}
 }
 
-// Check reads every durable slice, drops the damaged ones, and syncs those that it has not written itself.
-// It returns only after every function
-// given to Watch has been told of those drops, so a donor calls it before reporting what an old
-// disk holds. An error means that ctx ended, or that some slice could not be read for a temporary
-// reason, such as too many open files.
-func (c *Checker) Check(ctx context.Context) error {
+// Check is like CheckOnly, for every durable slice.
+func (c *Checker) Check(ctx context.Context) error { return c.CheckOnly(ctx, c.store.List()) }
+
+// CheckOnly reads some slices, drops the damaged ones, and syncs those that the store has not written itself. It returns only after
+// every function given to Watch has been told of those drops, so a donor calls it before reporting what an old disk holds. An error
+// means that ctx ended, or that some slice could not be read for a temporary reason, such as too many open files.
+func (c *Checker) CheckOnly(ctx context.Context, hashes []manifest.Hash) error {
 	s := c.store
 	// Clear the signal on the Rot channel at the end, so that damage found by this check does not
 	// trigger another check.
@@ -35,7 +37,7 @@ func (c *Checker) Check(ctx context.Context) error {
 		}
 	}()
 	var first error
-	for _, hash := range s.List() {
+	for _, hash := range hashes {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -44,7 +46,8 @@ func (c *Checker) Check(ctx context.Context) error {
 		}
 	}
 	if first == nil {
-		first = s.found.syncAll(ctx)
+		found := slices.DeleteFunc(slices.Clone(hashes), func(h manifest.Hash) bool { return !c.writtenAt(h).IsZero() })
+		first = s.found.syncStored(ctx, found...)
 	}
 	return cmp.Or(s.watchers.awaitDelivery(ctx), first)
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -66,12 +65,6 @@ func (ff *foundFiles) syncIfChanged(hash manifest.Hash) error {
 		return err
 	}
 	return s.disk.Sync()
-}
-
-// syncAll syncs the finished files that the store has not written since it was opened. They must have been verified.
-func (ff *foundFiles) syncAll(ctx context.Context) error {
-	found := slices.DeleteFunc(ff.store.List(), func(h manifest.Hash) bool { return !ff.store.Checker.writtenAt(h).IsZero() })
-	return ff.syncStored(ctx, found...)
 }
 
 // syncStored syncs the finished files that the store has for some verified slices, and then the folder. If the disk fails to take

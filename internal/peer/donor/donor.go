@@ -176,17 +176,6 @@ func (d *Donor) Run(ctx context.Context) error {
 	}
 }
 
-// verifyDisk reads and verifies every stored slice, and only then tells the trackers to count this node's copies. The disk cannot
-// be trusted before that, since the node may have been away for a year, or been restored from a backup.
-func (d *Donor) verifyDisk(ctx context.Context) {
-	checkDisk(ctx, d.cfg.Store, d.cfg.Log)
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if !d.leaving && ctx.Err() == nil {
-		d.cfg.Trackers.SetStanding(wire.Keeping)
-	}
-}
-
 // Reassurances returns a count that grows while the tracker sees other donors fetching the slices of this one, which is leaving.
 func (d *Donor) Reassurances() int64 { return d.reassurances.Load() }
 
@@ -238,5 +227,9 @@ type Stats struct {
 func (d *Donor) Stats() Stats {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return Stats{d.cfg.Trackers.Standing(), len(d.busy), d.stored.Load(), d.evicted.Load(), d.failed.Load()}
+	standing := d.cfg.Trackers.Standing()
+	if d.cfg.Trackers.StillChecking() {
+		standing = wire.Checking
+	}
+	return Stats{standing, len(d.busy), d.stored.Load(), d.evicted.Load(), d.failed.Load()}
 }

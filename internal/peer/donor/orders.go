@@ -13,6 +13,7 @@ import (
 
 // carryOut starts the work that a tracker's orders ask for.
 func (d *Donor) carryOut(ctx context.Context, orders *wire.Orders, running *sync.WaitGroup) {
+	d.checkOrdered(ctx, orders.Fetch)
 	var batches [wire.ClassExtra + 1][]manifest.Ref
 	for _, a := range orders.Fetch {
 		if d.keeps(a.Ref) { // The donor already has the slice. The tracker sent this order before it got the report of that.

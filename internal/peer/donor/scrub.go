@@ -100,19 +100,17 @@ func (v *verifier) readAllAfterDamage(ctx context.Context) {
 		case <-v.store.Checker.Rot():
 		}
 		v.log.Warn("verifying every stored slice, because one was found damaged")
-		checkDisk(ctx, v.store, v.log)
+		for err := v.store.Checker.Check(ctx); err != nil && ctx.Err() == nil; err = v.store.Checker.Check(ctx) {
+			v.pauseAfter(ctx, err)
+		}
 	}
 }
 
-// checkDisk returns when every slice has been verified or dropped, or ctx ends.
-func checkDisk(ctx context.Context, s *store.Store, log *slog.Logger) {
+// pauseAfter waits before a check that has failed is tried again.
+func (v *verifier) pauseAfter(ctx context.Context, err error) {
 	const retry = 10 * time.Second
-	for {
-		err := s.Checker.Check(ctx)
-		if err == nil || ctx.Err() != nil {
-			return
-		}
-		log.Warn("the stored slices could not be verified; trying again", "error", err)
+	if ctx.Err() == nil {
+		v.log.Warn("the stored slices could not be verified; trying again", "error", err)
 		ctxtime.Sleep(ctx, retry)
 	}
 }

@@ -106,9 +106,11 @@ type Client struct {
 	used     []manifest.Ref
 	isUsed   refSet
 	standing wire.Standing
-	voucher  wire.Voucher
-	space    func() store.Space
-	finder   func(manifest.Hash) (manifest.Slice, bool)
+	// unchecked holds the slices that have been given to Unchecked, and not yet to Checked.
+	unchecked map[manifest.Hash]bool
+	voucher   wire.Voucher
+	space     func() store.Space
+	finder    func(manifest.Hash) (manifest.Slice, bool)
 	// driveAway means that what the donor has now lies in the mount point of a drive that is away.
 	driveAway bool
 	// spareBytes is the room for repairs that are ordered by trackers which the donor does not follow.

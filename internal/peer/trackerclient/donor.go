@@ -182,8 +182,13 @@ func (c *Client) Standing() wire.Standing {
 func (c *Client) SetStanding(standing wire.Standing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	var unchecked []manifest.Ref
+	if c.standing == wire.Checking || c.stillCheckingLocked() {
+		unchecked = c.refsOf(c.holdings.List())
+	}
 	c.standing = standing
 	for s := range c.trackers.sessions {
+		s.news.touched.add(unchecked...)
 		s.sendWithin(0)
 	}
 }

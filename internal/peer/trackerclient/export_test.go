@@ -11,6 +11,7 @@ import (
 // FirstReport returns what a Client that is not running would first tell its leader, if the leader listed
 // some models when the report was begun, and others by the time that it was made.
 func (c *Client) FirstReport(begun, made []manifest.ModelID) *wire.Report {
+	c.standing = wire.Keeping
 	c.trackers.leader = &session{client: c, state: wire.State{Ready: true, Models: made}}
 	return c.trackers.leader.report(begun, true, time.Now())
 }
@@ -18,6 +19,7 @@ func (c *Client) FirstReport(begun, made []manifest.ModelID) *wire.Report {
 // PretendTracker returns a function that plays a tracker to a Client that is not running. It has the
 // Client read a State for each list of models, and returns all that the Client would then send.
 func (c *Client) PretendTracker() func(states ...[]manifest.ModelID) []wire.Message {
+	c.standing = wire.Keeping
 	l := new(link)
 	s := newSession(c, l, nil)
 	l.session = s

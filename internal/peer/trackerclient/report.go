@@ -151,7 +151,8 @@ func (s *session) report(indexed []manifest.ModelID, beat bool, now time.Time) *
 	s.news = news{used: len(c.used)}
 	report := &wire.Report{Traffic: pending.traffic, Ping: beat && since(s.heardAt) > wire.Heartbeat/2}
 	report.Standing = c.standing
-	report.Following = c.role == wire.Donor && c.trackers.leader == s
+	// A donor that is still checking its disk might be told to fetch slices that it has already.
+	report.Following = c.role == wire.Donor && c.trackers.leader == s && !c.stillCheckingLocked()
 	load := c.load
 	space := c.space
 	listed := s.state.Models
@@ -243,19 +244,18 @@ func (c *Client) buildNews(known, listed []manifest.ModelID, fresh []*manifest.M
 		list := field(&all[i])
 		*list = append(*list, ref.Index)
 	}
-	held := func(n *wire.News) *[]uint32 { return &n.Held }
 
 	// A model's slices are looked up one by one, because a list of all that a seed of many models holds is far longer.
 	for _, m := range fresh {
 		for i := range m.Len() {
 			if hash := m.Slice(i).Hash; c.holdings.Durable(hash) && !c.isUnreported(hash) {
-				note(m.Ref(i), known, held)
+				note(m.Ref(i), known, c.listFor(hash))
 			}
 		}
 	}
 	for ref := range pending.touched {
 		if slice, ok := c.metadata.Slice(ref); ok && c.holdings.Durable(slice.Hash) && !c.isUnreported(slice.Hash) {
-			note(ref, known, held)
+			note(ref, known, c.listFor(slice.Hash))
 		} else {
 			note(ref, known, func(n *wire.News) *[]uint32 { return &n.Dropped })
 		}
@@ -270,7 +270,7 @@ func (c *Client) buildNews(known, listed []manifest.ModelID, fresh []*manifest.M
 		note(ref, known, func(n *wire.News) *[]uint32 { return &n.Used })
 	}
 	for _, n := range all {
-		for _, list := range [...][]uint32{n.Taken, n.Held, n.Dropped, n.Failed, n.Used} {
+		for _, list := range [...][]uint32{n.Taken, n.Held, n.Dropped, n.Failed, n.Used, n.Unchecked} {
 			slices.Sort(list) // On the wire, indexes in rising order take about one byte each.
 		}
 	}

@@ -66,6 +66,8 @@ type inventory struct {
 	held  bitset
 	// count is the number of slices in held.
 	count int
+	// unchecked holds the slices for which a donor is only a source. It is nil if there have been none.
+	unchecked *bitset
 }
 
 func (p *Peer) inventory(m *Model) *inventory {
@@ -171,6 +173,7 @@ func (x *Index) Leave(p *Peer) {
 		return
 	}
 	p.gone = true
+	p.forgetUnchecked()
 	if p.Role != wire.Seed {
 		last := x.volunteers[len(x.volunteers)-1]
 		x.volunteers[p.place] = last

@@ -31,6 +31,7 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 		inv = &inventory{model: m}
 		p.inventories = append(p.inventories, inv)
 	}
+	inv.hearUnchecked(p, news)
 	for s := range m.each(news.Taken) {
 		newTask := p.Established() && !p.Holds(s) && p.Task(s) == nil
 		if newTask && len(p.tasks) < wire.MaxOrders {

@@ -1,0 +1,105 @@
+package donor
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A donor cannot trust its disk when it starts, since it may have been away for a year, or been restored from a backup. Reading a
+// large hard disk takes half an hour, so each batch of slices counts as soon as it has been verified (journal/checking-at-start.md).
+
+// checkBatchBytes is about what a hard disk reads in a second.
+const checkBatchBytes = 128 << 20
+
+// verifyDisk verifies every stored slice, those with the fewest other copies first.
+func (d *Donor) verifyDisk(ctx context.Context) {
+	var ranking sync.WaitGroup
+	defer ranking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	left := d.cfg.Store.List()
+	d.cfg.Trackers.Unchecked(left...)
+	// The reading does not wait for a tracker, which may be catching up on this very donor.
+	ranked := make(chan map[manifest.Hash]int, 1)
+	if d.batchLength(left, checkBatchBytes) < len(left) {
+		ranking.Go(func() { ranked <- d.scarcities(ctx) })
+	}
+	d.checkInBatches(ctx, left, checkBatchBytes, ranked, d.cfg.Store.Checker.CheckOnly)
+}
+
+// checkInBatches has the trackers count each batch once check has passed it. It reorders the rest when their scarcities come.
+func (d *Donor) checkInBatches(ctx context.Context, left []manifest.Hash, batchBytes int, ranked <-chan map[manifest.Hash]int,
+	check func(context.Context, []manifest.Hash) error,
+) {
+	for more := true; more && ctx.Err() == nil; more = len(left) > 0 {
+		select {
+		case scarcity := <-ranked:
+			slices.SortFunc(left, func(a, b manifest.Hash) int { return cmp.Compare(scarcity[b], scarcity[a]) })
+		default:
+		}
+		batch := left[:d.batchLength(left, batchBytes)]
+		left = left[len(batch):]
+		if err := check(ctx, batch); err != nil {
+			left = append(left, batch...)
+			d.verifier.pauseAfter(ctx, err)
+			continue
+		}
+		d.cfg.Trackers.Checked(batch...)
+		d.beginKeeping()
+	}
+}
+
+// checkOrdered verifies at once the unchecked slices that a tracker has ordered, since it waits to hear that they are held.
+func (d *Donor) checkOrdered(ctx context.Context, ordered []wire.Assignment) {
+	var hashes []manifest.Hash
+	for _, a := range ordered {
+		if slice, ok := d.cfg.Metadata.Slice(a.Ref); ok && d.cfg.Trackers.AwaitsCheck(slice.Hash) {
+			hashes = append(hashes, slice.Hash)
+		}
+	}
+	if len(hashes) > 0 && d.cfg.Store.Checker.CheckOnly(ctx, hashes) == nil {
+		d.cfg.Trackers.Checked(hashes...)
+	}
+}
+
+// batchLength returns how many of some slices it takes to fill a batch.
+func (d *Donor) batchLength(hashes []manifest.Hash, batchBytes int) (n int) {
+	for ; n < len(hashes) && batchBytes > 0; n++ {
+		slice, _ := d.cfg.Store.Find(hashes[n]) // A slice that has been dropped takes no reading.
+		batchBytes -= slice.Bytes
+	}
+	return n
+}
+
+func (d *Donor) beginKeeping() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.leaving && d.cfg.Trackers.Standing() == wire.Checking {
+		d.cfg.Trackers.SetStanding(wire.Keeping)
+	}
+}
+
+// scarcities waits for a tracker, and returns a positive number for each listed slice, which is higher if fewer others have it.
+func (d *Donor) scarcities(ctx context.Context) map[manifest.Hash]int {
+	for !d.cfg.Trackers.Led() && ctxtime.Sleep(ctx, time.Second/10) {
+	}
+	var samples []audit.Sample
+	for _, hash := range d.cfg.Store.List() {
+		if refs := d.cfg.Metadata.Refs(hash); len(refs) > 0 {
+			samples = append(samples, audit.Sample{Ref: refs[0], Slice: manifest.Slice{Hash: hash}})
+		}
+	}
+	scarcity := make(map[manifest.Hash]int)
+	for _, h := range lookUp(ctx, samples, d.cfg.Trackers.Holders) {
+		scarcity[h.Slice.Hash] = wire.MaxSources + 1 - len(h.holders)
+	}
+	return scarcity
+}

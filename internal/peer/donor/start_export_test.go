@@ -1,0 +1,7 @@
+package donor
+
+// These let a test check a donor's disk one step at a time.
+var (
+	CheckInBatches = (*Donor).checkInBatches
+	Scarcities     = (*Donor).scarcities
+)
