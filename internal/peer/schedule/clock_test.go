@@ -20,7 +20,7 @@ func releasedIn(t *testing.T, span time.Duration, role wire.Role, carriedShare f
 		p := n.addPeer("requester")
 		p.manner = blocked
 		p.connect()
-		request := &wire.Request{Batch: 8, UrgencyMs: 1000, Asks: []wire.Ask{{Ref: ref(index), Chunks: allChunks(), Class: wire.ClassDemand}}}
+		request := &wire.Request{Batch: 8, Load: 1, UrgencyMs: 1000, Asks: []wire.Ask{{Ref: ref(index), Chunks: allChunks(), Class: wire.ClassDemand}}}
 		if index == 0 {
 			request.UrgencyMs += int(lead.Milliseconds())
 		}

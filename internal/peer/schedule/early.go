@@ -26,7 +26,7 @@ func (d *downloader) chooseEarly() {
 		}
 	}
 	promptInCrowd := blocked && d.turn.inProgress() && !d.turn.replying() && d.market.hasOtherChats()
-	d.turn.inBulk = promptInCrowd && d.isSureOfMore(m, d.EarlyS*d.link.capacity())
+	d.turn.inBulk = promptInCrowd && d.market.crowded && d.isSureOfMore(m, d.EarlyS*d.link.capacity())
 	allowed := promptInCrowd && d.mayFetchEarly(m)
 	room := d.EarlyS * d.link.capacity()
 	for _, w := range slices.Backward(d.wants.order) {

@@ -94,9 +94,15 @@ func TestEarlySlicesCannotRunFarAheadOfTheEngine(t *testing.T) {
 }
 
 func TestAHungryChatInACrowdAsksEveryVolunteer(t *testing.T) {
-	for _, othersChat := range []bool{true, false} {
+	for _, c := range []struct {
+		othersChat, allAsked bool
+		idlePeers            int
+	}{{true, true, 0}, {false, false, 0}, {true, false, 30}} {
 		n := newChatter(t)
-		n.beginPromptInCrowd(20, 100, othersChat)
+		for range c.idlePeers {
+			n.addPeer("idle").connect()
+		}
+		n.beginPromptInCrowd(20, 100, c.othersChat)
 		n.run(time.Second, never)
 		for _, p := range n.peers {
 			p.manner = besieged
@@ -109,8 +115,8 @@ func TestAHungryChatInACrowdAsksEveryVolunteer(t *testing.T) {
 			busy = append(busy, p)
 		}
 		n.run(500*time.Millisecond, never)
-		if allAsked := !slices.ContainsFunc(busy, func(p *peer) bool { return !p.asked }); allAsked != othersChat {
-			t.Errorf("with other chats %v, all are asked: %v", othersChat, allAsked)
+		if allAsked := !slices.ContainsFunc(busy, func(p *peer) bool { return !p.asked }); allAsked != c.allAsked {
+			t.Errorf("%+v: all are asked: %v", c, allAsked)
 		}
 	}
 }

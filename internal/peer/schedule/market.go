@@ -13,18 +13,25 @@ const quoteS = 5.0
 type market struct {
 	// goingRateS is the median urgency of the neighbours that are chatting. A liar who raises it only keeps others from outbidding.
 	goingRateS float64
+	// crowded means that most of the neighbours' uplinks are busy. Only then is a fuller uplink worth a longer queue.
+	crowded bool
 	// quotes is the memory that reprice reuses.
 	quotes []float64
 }
 
 // reprice works out the going rate anew. If no neighbour has stated an urgency lately, it keeps the last one.
-func (m *market) reprice(now instant, neighbours []*neighbour) {
+func (m *market) reprice(now instant, neighbours []*neighbour, busyLoad float64) {
 	m.quotes = m.quotes[:0]
+	busy := 0
 	for _, n := range neighbours {
+		if n.load > busyLoad {
+			busy++
+		}
 		if claimS := n.ownClaimS(); claimS > 0 && now.since(n.urgencyAt) < quoteS {
 			m.quotes = append(m.quotes, claimS)
 		}
 	}
+	m.crowded = 2*busy > len(neighbours)
 	if len(m.quotes) > 0 {
 		slices.Sort(m.quotes)
 		m.goingRateS = m.quotes[(len(m.quotes)-1)/2]

@@ -121,7 +121,7 @@ func (u *uplink) clockRate() float64 {
 	rate := u.rate()
 	unused, known := u.unusedShare()
 	// A seed leaves gaps on purpose (leaveRoom). And more background copies at once would only crowd their receivers' downlinks.
-	fillsGaps := u.role != wire.Seed && u.now.since(u.chatServedAt) < recentS
+	fillsGaps := u.market.crowded && u.role != wire.Seed && u.now.since(u.chatServedAt) < recentS
 	switch {
 	case known && u.now < u.yieldUntil:
 		return rate * min(1, u.YieldShare+u.YieldGain*unused)
