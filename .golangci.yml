@@ -84,6 +84,14 @@ linters:
             - github.com/kestrel-commons/kestrel/internal/tracker/index
             - github.com/kestrel-commons/kestrel/internal/tracker/placement
             - github.com/kestrel-commons/kestrel/internal/peer/schedule
+        retention:
+          list-mode: lax
+          files: ["!$test", "**/internal/store/retain/**"]
+          deny: *project
+          allow:
+            - github.com/kestrel-commons/kestrel/internal/model/catalog
+            - github.com/kestrel-commons/kestrel/internal/model/manifest
+            - github.com/kestrel-commons/kestrel/internal/wire
         # A peer moves slices, and knows nothing of engines or of how a tracker works.
         peers:
           list-mode: lax

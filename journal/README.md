@@ -51,6 +51,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [stand-ins](stand-ins.md): Seeds and donors do a tracker's lookups and introductions while none answers.
 - [remembered-peers](remembered-peers.md): Chatting with no tracker, after a restart.
 - [tracker-admission](tracker-admission.md): Who gets a place on a tracker, and a server's second address.
+- [seeing-a-launch](seeing-a-launch.md): what an operator sees of a launch, from claims that decide nothing.
 
 ## Web servers
 
@@ -72,6 +73,10 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [retired-versions](retired-versions.md): How a catalogue says what has been withdrawn.
 - [damaged-files](damaged-files.md): What a donor does with a file that fails its check.
 - [off-the-seed](off-the-seed.md): Getting a new model off its seed at the speed of its uplink.
+- [what-is-kept](what-is-kept.md): one pure package makes every permit to delete. It did not shorten the code.
+- [checking-at-start](checking-at-start.md): a donor's copies count as they are checked, the rarest first.
+- [staged-releases](staged-releases.md): a second list in the catalogue, which chatters never read.
+- [mirrors-and-imports](mirrors-and-imports.md): donors that keep whole models, or serve a file that their owner already has.
 
 ## Trust and abuse
 

@@ -5,9 +5,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Copies, repair and leaving
 
-- `make check` fails seed 270331 at 06ceb93a. For 75 s after every tracker had been paused, the first counted too few copies, and had one donor on probation and no order out (seen). That donor may have been given no trial.
-- It also fails seed 270334. A `leave` kept 18 files, and called 17 of them retired (seen). The other may be in quarantine.
-- `TestOneRoundOfLeavingFindsAnyHolderOfAWithdrawnModel` hangs about once in 60 runs at its last `AwaitRest`, where one failure showed a donor on probation (seen). Waiting for the voucher did not end that. The donor may forfeit it by an audit that its stop cuts off.
 - If a drive goes while an heir is still fetching, `leave` has not ended after 300 s (seen).
 - One file whose sync keeps failing should keep its donor from counting.
 - A drive with another donor's slices that is mounted after the start is not checked.
@@ -50,6 +47,12 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Where nobody is trusted, [a repair can strand the last room](bugs/untrusted-surplus-blocks-repair.md) (seen). That did not show in 100 swarms of placement alone. Donors offer the room of retired copies that no anchor can prove, so the tracker may plan with room that is not there.
 - A donor whose download fell to 20 kB/s delayed a small web model's three copies to 68, 124 and 126 s, against 64 s before [first copies had one window](off-the-seed.md) (seen). One donor's share has been capped since, and that was not timed. A seed that chats keep busy should have the same tail.
 - With 200 donors on four full cores, a 300 Mbit/s seed fell to between 5 and 50 Mbit/s (seen). That may be only the lack of CPU; `go run ./lab/launch -donors 200 -seed-mbit 300 -slices 200` on 16 quiet cores would tell.
+- `leave --force` deletes a stopped donor's files without a permit of package `retain`.
+- An audit that is reading a slice just as the donor deletes it should count as failed.
+- In a simulated staged `real-launch`, all has left the seed at 184 s, but [three copies take 854 s or more](staged-releases.md), where the links allow about 310 s (seen).
+- With nobody trusted, tight disks and donors of uneven speed, a second model may never reach three copies, so `release --when-ready` waits for ever (seen in the planner alone).
+- Where only donors of 9144a3cb could take a staged slice, `status` gives the cause as a lack of room.
+- A staged model cannot be imported before its release. A mirror deletes no other model's slices for a new version of its own, and only warns.
 
 ## A volunteer's disk
 
@@ -87,7 +90,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning. The model has no lower one, as [the reference](../docs/reference/api.md#the-chat-apis) says.
 - A template that has a known family's signature is never searched for other tags, so a further family that borrows a signature should show its own markup as content.
 - A pattern with `(?m)` is refused (seen). Under a class such as `\p{L}`, a model can write `ü`, but should be unable to write it as an escape.
-- Ollama's `keep_alive: 0` gets the answer of a request to load the model (seen), and unloads nothing.
 - go-openai gives up after 300 lines that have no data, which should take 25 minutes of waiting for a first token.
 - An enclosed answer keeps its tags if a space follows `<answer>`, and its closing tag if the prompt has opened it (both seen, with made-up templates).
 - With reasoning turned off, an answer that begins with `<think></think>` loses those tags (seen).
@@ -103,6 +105,10 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A spelled `<think>` with a real `</think>` leaves the reasoning in the content (seen; the reference says so).
 - A model's U+FDD2 comes as U+FFFD (seen).
 - The APIs answer `max_tokens: 1.5` with Go's own error about JSON (seen).
+- A request whose template or schema runs away ends llama.cpp's process, and with it the other chats with that model.
+- With a GPU or Apple's Accelerate, and for DeepSeek V4, a prompt's batches are still large, and computed one after another.
+- A chat cannot reuse a system prompt from another chat that is still running.
+- Gemma 4's and Mistral's markup was tested on their real templates, but with no trained model. Mistral Small 3.2's `[CALL_ID]` is not read.
 
 ## The network
 
