@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// beyondRAM returns an engine that takes its model for larger than the RAM, and keeps a third of it there.
+// beyondRAM returns an engine that takes its model for larger than the RAM, and keeps two thirds of it there.
 func beyondRAM(t *testing.T, path string) (*llama.Engine, *localWeights) {
 	w := openWeights(t, path)
 	w.fits = true
@@ -23,7 +23,7 @@ func beyondRAM(t *testing.T, path string) (*llama.Engine, *localWeights) {
 		os.Chtimes(file.Name(), time.Time{}, time.Now().Add(-time.Hour))
 	}
 	cfg := onCPU(t)
-	cfg.MemoryBytes = (w.Bytes() - w.DenseBytes() - w.TableBytes()) / 3
+	cfg.MemoryBytes = (w.Bytes() - w.DenseBytes() - w.TableBytes()) * 2 / 3
 	e := w.engine(t, cfg)
 	e.PlanFor(1)
 	return e, w
@@ -55,7 +55,8 @@ func TestReadingAheadGivesTheFilesLogits(t *testing.T) {
 
 func TestAnExpertThatIsReadAheadIsVerified(t *testing.T) {
 	t.Parallel()
-	e, w := beyondRAM(t, smallModel(t))
+	// Every token picks every expert, so after one chat the engine knows where they all are.
+	e, w := beyondRAM(t, llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Experts: 2}.Write(t))
 	req := anyCharacters(24)
 	// A prompt of one token is read ahead too.
 	req.Messages = nil

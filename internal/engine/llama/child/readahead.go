@@ -92,9 +92,10 @@ func (r *readAhead) stage(location manifest.Location) *stagedExpert {
 	if err != nil || commit(space) != nil {
 		return nil
 	}
-	preferHugePages(space)
-	r.bufferBytes += int64(roundUp(size, hugePageBytes))
-	return &stagedExpert{location: location, buffer: space[-addressOf(space)%hugePageBytes:][:size]}
+	buffer := space[-addressOf(space)%hugePageBytes:][:size:size]
+	preferHugePages(buffer)
+	r.bufferBytes += int64(size)
+	return &stagedExpert{location: location, buffer: buffer}
 }
 
 // read reads parts until the queue is empty.
