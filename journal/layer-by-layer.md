@@ -27,3 +27,16 @@ runs each up to the next, and so on. Between two stages a batch keeps only its l
 - **DeepSeek V4 must restore a checkpoint before each batch,** which is such a write. It keeps its large batches. So does a GPU, where a graph is split between backends.
 
 `TestAFreshHistoryReadsEachExpertOnce` and `TestANewQuestionReusesMostOfItsDocument` compare every logit with the whole file's, on six architectures.
+
+## What it gains and costs
+
+One run each, through the API, with a random model of 3.2 GB, on two threads of a busy machine. llama-server is built from the same source, and has `--no-repack -np 1 -ub 4096 -b 4096`.
+
+| | before | now | llama-server |
+|---|---|---|---|
+| 21 messages, 3,749 tokens, with 1.4 GB of RAM | 18.6 GB read, 61 s | **2.9 GB**, 42 s | 2.9 GB, 41 s |
+| tokens reused for a new question on a document, of 3,026 | 0 | **2,560** | |
+| for a changed end of a system prompt, of 7,038 | 4,096 | **6,368** | |
+| one message of 2,000 tokens, all in RAM | 16.5 s | 17.7 s | 15.1 s |
+
+Under 2,560 tokens, the last 512 can be more than a fifth of the prompt. Smaller batches would leave most experts too few rows for ggml's fast kernel.

@@ -1,7 +1,7 @@
 # Reading from the disk while computing
 
 **Decision (stands).** When the experts are larger than the RAM, four readers fetch and verify them in parts of 1 MB, past the page cache, into buffers of their own. Meanwhile the layer is computed with the experts that are in memory.
-The readers then go on to what the next layer's router picks from this layer's input. Between prompts the arena takes all the memory that is free.
+The readers then go on to what the next layer's router picks from this layer's input, if guesses of that rank have lately been right two times in three. Between prompts the arena takes all the memory that is free.
 
 ## The problem
 
@@ -20,10 +20,30 @@ All of this ran on four cores of a virtual machine whose host was overloaded, an
 | and all eight | 64 to 68 |
 
 In the calmest minutes, the last row gave 19.5 and 20.0 tokens a second on two threads, and the first 10.2 and 4.8.
+To compare the parts in spite of the noise, one process changed between them at every token, on two cores with one thread, for about 55 tokens each:
+
+| | median ms for a token |
+|---|---|
+| read when picked, and then compute | 101 |
+| read in parts, in the background | 87 |
+| **and compute the experts that are there meanwhile** | **76** |
+| in parts, and every guess is read | 92 |
+| both | 91 |
+
+Guessing was the plan, and it lost: on this model only 42 to 55% of the guesses of absent experts are right. So guesses must now earn their place, and here next to none are read. They may pay on a large trained model, which we could not try.
+
+| on those two cores, in turns | tokens a second | MB for a token |
+|---|---|---|
+| before (eight replies, one thread) | 4.7 to 6.5 | 61 to 64 |
+| **now** (four replies, one thread) | **12.8 to 15.4** | 42 to 44 |
+| now, on two threads (two replies) | 12.3 | 42 to 45 |
+| llama-server from the same source, `--no-repack -np 1 -ub 4096 -b 4096 -t 2` (two replies) | 0.7 to 0.8 | 1,330 to 1,400 |
+
+This disk reads 8 MB ahead at each page fault, which is probably what ruins llama-server here. On four cores of another machine it reached 11, so its row is no fair measure.
 
 - **Reading past the page cache first made things worse.** The plan kept a context and a batch's memory from the arena, and the page cache had been using that. A context now takes memory only as it fills, so the arena borrows the rest, and makes room before a batch or a copy of the context needs it.
   For that it had to understand version 1 of Linux's control groups too.
-- **Pausing ggml's threads,** which [gained when they had every core](disk-to-engine.md), loses when they have only half, which is the default. Waking a virtual core is slow.
+- **Pausing ggml's threads,** which [gained when they had every core](disk-to-engine.md), seemed to lose with two threads on four cores: a mean of 134 ms for a token against 108, in heavy noise. They now pause only if they have every core.
 - **The guesses are right less often than others report** (60 to 90%). On our trained model of four layers they found 292 of 540 picks, or 54%. On the random one they found 56 to 65% of the misses.
   So a guess has buffers of its own, evicts nothing, and is dropped between two parts when the real picks are known. The guess copies the router's own nodes, so it has any bias and groups, but it keeps this layer's norm.
 - **Drafts were not tried here.** They recall 95%, but cost a whole pass, which is as long as the wait that they would save.

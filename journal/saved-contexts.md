@@ -16,3 +16,5 @@ After a restart, or once an idle model has unloaded, none of a conversation was 
 | the check | BLAKE3 of the key and the contents, as the file's name, before llama.cpp sees a byte | |
 
 Only Linux tells us which driver is loaded, so with a GPU other systems save nothing. A file's header is read unverified to find the closest conversation, but then all of it is checked.
+
+With a random model of 3.2 GB, a prompt of 3,038 tokens took 27.7 s. After a restart, 3,011 were reused, and it took 3.8 s, loading included (one run, on two busy cores).

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -198,4 +199,22 @@ func TestNothingGoesOnAGPUWhenToldNotTo(t *testing.T) {
 	if device := must(llama.Probe(t.Context(), cfg)); device != theCPU || gpu == theCPU {
 		t.Errorf("beside %s, it would use %s", gpu, device)
 	}
+}
+
+func TestChatsTakeTurnsOnAGPU(t *testing.T) {
+	cfg, _, _ := onAGPU(t)
+	cfg.Parallel = 2
+	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Layers: 2}.Write(t)
+	whole := closing(t, llama.NewFile(cfg, path))
+	e := openWeights(t, path).engine(t, cfg)
+	wants := map[string]outcome{"Hi": chat(t, whole, brief("Hi")), "Ho": chat(t, whole, brief("Ho"))}
+	var chats sync.WaitGroup
+	for text, want := range wants {
+		chats.Go(func() {
+			if got, err := try(t.Context(), e, brief(text)); err != nil || got != want {
+				t.Errorf("got %v, %v; want %v", got, err, want)
+			}
+		})
+	}
+	chats.Wait()
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
-	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 )
 
 // chatsTakeTurns runs more chats at once than the engine has slots. They share their first message, and one is cancelled.
@@ -46,24 +45,6 @@ func chatsTakeTurns(t *testing.T, cfg llama.Config, path string) {
 func TestChatsThatTakeTurnsGiveTheFilesLogits(t *testing.T) {
 	t.Parallel()
 	forEachKindOfContext(t, func(t *testing.T, _, path string) { chatsTakeTurns(t, onCPU(t), path) })
-}
-
-func TestChatsTakeTurnsOnAGPU(t *testing.T) {
-	cfg, _, _ := onAGPU(t)
-	cfg.Parallel = 2
-	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Layers: 2}.Write(t)
-	whole := closing(t, llama.NewFile(cfg, path))
-	e := openWeights(t, path).engine(t, cfg)
-	wants := map[string]outcome{"Hi": chat(t, whole, brief("Hi")), "Ho": chat(t, whole, brief("Ho"))}
-	var chats sync.WaitGroup
-	for text, want := range wants {
-		chats.Go(func() {
-			if got, err := try(t.Context(), e, brief(text)); err != nil || got != want {
-				t.Errorf("got %v, %v; want %v", got, err, want)
-			}
-		})
-	}
-	chats.Wait()
 }
 
 func TestAShortChatPassesALongReply(t *testing.T) {
