@@ -7,8 +7,10 @@
 #   one      one seed, at an address that looks public
 #   four     four volunteers that hold the model, each in its own network; curl fetches a quarter from each
 #   lan      one seed, in a swarm that has only private addresses
+#   long     as one, at 10 Gbit/s and 30 ms. CABLE names a build of ./lab/cable, which runs on CABLE_CORES if that is set
 #   no-udp   as one, with UDP dropped
-#   no-tcp   as one, with Kestrel's TCP dropped, so that it keeps to QUIC as on a punched or long path
+#   no-tcp   as one, with Kestrel's TCP dropped, so that it keeps to QUIC as on a punched path
+#   four-no-tcp   as four, in the same way
 #   lossy    as one, with 0.5% of the chatter's packets dropped, after the kernel has merged them
 #
 # A program may be a pair, HOLDERS:CHATTER, to mix two versions. ROUNDS (3) and LAYERS (12, of 336 MB) set the size.
@@ -23,8 +25,8 @@ export LC_ALL=C PATH=$PATH:/usr/sbin:/sbin
 usage() { sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2; }
 [ $# -ge 2 ] || usage
 case $1 in
-one | no-udp | no-tcp | lossy) net=198.18 holders=(1) ;;
-four) net=198.18 holders=(2 3 4 5) ;;
+one | long | no-udp | no-tcp | lossy) net=198.18 holders=(1) ;;
+four | four-no-tcp) net=198.18 holders=(2 3 4 5) ;;
 lan) net=192.168 holders=(1) ;;
 *) usage ;;
 esac
@@ -34,6 +36,7 @@ fi
 case=$1
 shift
 names=("$@")
+[ "$case" != long ] || CABLE=$(realpath -e "${CABLE:?must name a build of ./lab/cable}")
 for name in "${names[@]}"; do
 	senders+=("$(realpath -e "${name%:*}")")
 	chatters+=("$(realpath -e "${name#*:}")")
@@ -55,8 +58,13 @@ ip link add switch up type bridge
 for n in $(printf '%s\n' 1 9 "${holders[@]}" | sort -u); do
 	touch "net$n"
 	unshare --net="net$n" ip link set lo up
-	ip link add "port$n" up master switch type veth peer name eth0 netns "$work/net$n"
-	ip link set "port$n" master switch
+	if [ "$case $n" = "long 9" ]; then
+		${CABLE_CORES:+taskset -c "$CABLE_CORES"} "$CABLE" port9 eth0 >cable.log 2>&1 &
+		until ip link set eth0 netns "$work/net9" 2>/dev/null; do kill -0 $!; done
+	else
+		ip link add "port$n" type veth peer name eth0 netns "$work/net$n"
+	fi
+	ip link set "port$n" up master switch
 	nsenter --net="net$n" sh -ec "ip addr add $net.$n.2/16 dev eth0; ip link set eth0 up"
 done
 on() { nsenter --net="net$1" "${@:2}"; }
@@ -75,7 +83,7 @@ for i in "${!names[@]}"; do
 	start 1 "$kestrel" --data "seed$i" host --new-swarm --http "127.0.0.1:$((22200 + i))"
 	servers[i]=$!
 	await 1 "http://127.0.0.1:$((22200 + i))/healthz"
-	[ "$case" = four ] || continue
+	[ "${case%-no-tcp}" = four ] || continue
 	for n in "${holders[@]}"; do
 		volunteer=("$kestrel" --data "holder$i-$n" --join "${invites[i]}")
 		on "$n" "${volunteer[@]}" pull --all model >>setup.log 2>&1
@@ -109,7 +117,7 @@ printf '%s\n' "${transfers[@]}" >transfers
 drop() { on 9 nft "add table ip f; add chain ip f in { type filter hook input priority 0; }; add rule ip f in $1 drop"; }
 case $case in
 no-udp) drop 'ip protocol udp' ;;
-no-tcp) drop 'tcp sport 22100-22199' ;;
+*no-tcp) drop 'tcp sport 22100-22399' ;;
 lossy) drop 'numgen random mod 200 0' ;;
 esac
 
