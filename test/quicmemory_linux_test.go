@@ -12,7 +12,6 @@ import (
 	"crypto/x509/pkix"
 	"encoding/binary"
 	"encoding/hex"
-	"fmt"
 	"net"
 	"net/http"
 	"reflect"
@@ -27,9 +26,7 @@ import (
 
 	"github.com/apernet/quic-go"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/network"
-	"github.com/kestrel-commons/kestrel/internal/network/transport"
 )
 
 // These tests hold real processes to SECURITY.md's figures for QUIC, with no allowance for garbage. The processes collect
@@ -164,10 +161,8 @@ func cryptoFrames(offset, count, eachBytes int) (frames []byte) {
 // the limit, so that its packets are no longer handled, and fills the queue for those.
 func TestAQUICHandshakeHoldsLittleOfARealServersMemory(t *testing.T) {
 	t.Parallel()
-	const handshakes, eachBytes, promisedBytes = 100, 650_000, 400_000 + 5<<10
+	const handshakes, eachBytes = 100, 400_000 + 5<<10
 	s, _ := newWeighedSwarm(t)
-	var broken error
-	began := time.Now()
 	for _, victim := range []*daemon{s.tracker, s.seed} {
 		held := victim.heldBytes(func() {
 			for i := range handshakes {
@@ -194,13 +189,6 @@ func TestAQUICHandshakeHoldsLittleOfARealServersMemory(t *testing.T) {
 		if held > handshakes*eachBytes {
 			t.Error("that is too much")
 		}
-		if held > handshakes*promisedBytes {
-			broken = fmt.Errorf("a handshake holds %d kB", held/handshakes/1000)
-		}
-	}
-	// On a busy machine, the first handshakes time out before the last have begun.
-	if broken != nil || time.Since(began) < transport.HandshakeTimeout {
-		knownbug.Shows(t, "halted-handshake-holds-a-full-queue", broken)
 	}
 }
 

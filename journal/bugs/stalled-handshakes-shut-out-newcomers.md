@@ -14,7 +14,7 @@ A dialler took any refusal over QUIC as final, and so never tried TCP, which had
 A dialler that is refused after it has had to prove its address tries TCP at once, since a node asks for that proof only when it is short of slots. Any other refusal stays final, so a tracker that is only short of CPU gets no second handshake.
 The same chats now take 0.2 s at most.
 
-**Cost.** Handshakes can hold up to [600 MB](halted-handshake-holds-a-full-queue.md) of a server's memory, which is twice as much as before. A peer that came in over TCP cannot punch holes, and fetches weights over TCP, until its session has moved to UDP.
+**Cost.** Handshakes can hold up to [400 MB](halted-handshake-holds-a-full-queue.md) of a server's memory, which is twice as much as before. A peer that came in over TCP cannot punch holes, and fetches weights over TCP, until its session has moved to UDP.
 The 512 further slots are needed: without them two dozen networks turn every newcomer to TCP, and shut out one of an earlier version. `TestHandshakesInProgressAreBounded` pins both numbers.
 A dialler of an earlier version still does not turn to TCP, so it must wait for a slot if the stranger is in its own network.
 

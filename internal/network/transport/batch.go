@@ -14,11 +14,6 @@ const (
 	// maxBatch is how many packets may gather while the reader pauses. Even a small socket buffer holds that many.
 	maxBatch = 96
 
-	// maxRun is how many packets are handed to QUIC before the reader pauses for runPause. QUIC drops packets
-	// when 256 wait for one connection, which a backlog after a stall would exceed.
-	maxRun   = 160
-	runPause = 200 * time.Microsecond
-
 	// trackerPause is how long a busy tracker lets packets gather. A wake-up costs it more than most requests do.
 	trackerPause = time.Millisecond
 
@@ -44,14 +39,13 @@ type batchingSocket struct {
 	tracker bool
 	backlog backlogClock
 	muted   muteList
+	gate    packetGate
 
 	// packets counts the packets read since countedFrom.
 	packets     int
 	countedFrom time.Time
 	// gatherTime is the longest pause between reads at the present packet rate, or zero for none.
 	gatherTime time.Duration
-	// run counts the packets read since the socket was last empty.
-	run int
 	// emptied means that the last read left the socket empty.
 	emptied bool
 }
@@ -112,17 +106,13 @@ func (s *batchingSocket) divert(packet, control []byte, sender net.Addr, index i
 		}
 		return true
 	}
-	return s.take(packet, control, from) || s.muted.has(from.Addr())
+	return s.take(packet, control, from) || s.muted.has(from.Addr()) || !s.gate.admits(packet, !s.tracker)
 }
 
 // gather pauses before a read if packets should be left to accumulate, and returns the time at which the read begins.
 func (s *batchingSocket) gather() time.Time {
-	switch {
-	case s.emptied && s.gatherTime > 0:
+	if s.emptied && s.gatherTime > 0 {
 		s.pause(min(s.gatherTime, untilNext(governor.Beat)))
-	case s.run > maxRun && !s.tracker:
-		s.run = 0
-		s.pause(runPause)
 	}
 	return time.Now()
 }
@@ -132,10 +122,6 @@ func (s *batchingSocket) gather() time.Time {
 func (s *batchingSocket) count(began time.Time, packets, room int) {
 	now := time.Now()
 	s.emptied = packets < room || (room == 1 && now.Sub(began) > waitedFor)
-	s.run += packets
-	if s.emptied {
-		s.run = 0
-	}
 
 	s.packets += packets
 	span := now.Sub(s.countedFrom)

@@ -110,6 +110,7 @@ func (s *Sockets) admitQUIC(ctx context.Context, client *quic.ClientInfo) (conte
 	})
 	ctx = withGuard(ctx, s.ctx.Done(), newConnMeter(&s.meter, false), ip)
 	guardOf(ctx).opened = opened
+	guardOf(ctx).queue.join(&s.socket.gate)
 	return ctx, nil
 }
 
@@ -150,6 +151,7 @@ func (s *Sockets) DialQUIC(ctx context.Context, id wire.PeerID, addr netip.AddrP
 	}
 	defer end()
 	guarded := withGuard(ctx, ctx.Done(), newConnMeter(&s.meter, true), addr.Addr())
+	guardOf(guarded).queue.join(&s.socket.gate)
 	raw, err := s.udp.Dial(guarded, net.UDPAddrFromAddrPort(addr), s.expecting(id), s.quicConfig)
 	if IsTurnedAway(err) && guardOf(guarded).retried.Load() {
 		return nil, fmt.Errorf("%w: %w", ErrCrowded, err)

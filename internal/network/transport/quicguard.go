@@ -56,6 +56,7 @@ type quicGuard struct {
 	retried atomic.Bool
 	// paced is the connection, once the governor controls it.
 	paced atomic.Pointer[QUICConn]
+	queue packetQueue
 
 	// Only the QUIC connection's own goroutine uses the fields below, until the guard has tripped.
 
@@ -98,14 +99,22 @@ func traceWithGuard(ctx context.Context, _ bool, _ quic.ConnectionID) qlogwriter
 
 func (g *quicGuard) AddProducer() qlogwriter.Recorder { return g }
 func (*quicGuard) SupportsSchemas(string) bool        { return false }
-func (*quicGuard) Close() error                       { return nil }
+
+func (g *quicGuard) Close() error {
+	g.queue.leave()
+	return nil
+}
 
 func (g *quicGuard) RecordEvent(event qlogwriter.Event) {
 	switch packet := event.(type) {
 	case qlog.PacketSent:
 		g.meter.current().sentUDP(packet.Raw.Length, g.peer)
 		g.timer.sent(packet)
+		g.queue.noteSent(&packet)
+	case qlog.PacketDropped:
+		g.queue.noteHandled()
 	case qlog.PacketReceived:
+		g.queue.noteReceived(&packet)
 		g.meter.current().receivedUDP(packet.Raw.Length, g.peer)
 		if packet.Header.PacketType == qlog.PacketTypeRetry {
 			g.retried.Store(true)
@@ -124,7 +133,7 @@ func (g *quicGuard) RecordEvent(event qlogwriter.Event) {
 func (g *quicGuard) end() {
 	g.trip()
 	// The library offers no way to close a connection in mid-handshake. So its goroutine is kept here, where it handles
-	// no more packets, until the handshake has timed out.
+	// no more packets, until the handshake has timed out. The packetGate keeps its queue short meanwhile.
 	select {
 	case <-g.established:
 	case <-time.After(HandshakeTimeout):
@@ -142,6 +151,7 @@ func (g *quicGuard) attach(conn *quic.Conn, muted *muteList) {
 		}
 		_ = conn.CloseWithError(0, "too many frames")
 	})
+	g.queue.established.Store(true)
 	close(g.established)
 }
 
