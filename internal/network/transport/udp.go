@@ -17,6 +17,8 @@ type udpSocket interface {
 	WriteMsgUDPAddrPort(b, oob []byte, to netip.AddrPort) (n, oobn int, err error)
 	// pause sleeps while packets accumulate in the socket. Only the reader calls it.
 	pause(time.Duration)
+	// coalesce has the system hand over many packets as one from now on, if it can. That takes 0.5 MB. Only the reader calls it.
+	coalesce()
 	// heldFor returns how long ago the packet at an index of the last read arrived, or zero if the system does not say.
 	heldFor(index int) time.Duration
 }

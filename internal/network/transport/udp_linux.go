@@ -48,6 +48,8 @@ type rawUDPSocket struct {
 	// armed means that the epoll instance will wake the reader when a packet arrives.
 	armed    bool
 	received receiveBatch
+	// coalesced is nil until the kernel has been asked to join packets.
+	coalesced *coalescedReader
 }
 
 // newUDPSocket returns a udpSocket for c's socket. The caller must not use c afterwards.
@@ -141,8 +143,19 @@ func (s *rawUDPSocket) pause(d time.Duration) {
 	time.Sleep(d)
 }
 
+func (s *rawUDPSocket) coalesce() {
+	turnOn := func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) }
+	if s.coalesced == nil && control(s.socket, turnOn) == nil {
+		s.coalesced = newCoalescedReader(&s.received)
+	}
+}
+
 func (s *rawUDPSocket) heldFor(index int) time.Duration {
-	held := time.Since(s.received.arrivals[index])
+	arrivals := &s.received.arrivals
+	if s.coalesced != nil {
+		arrivals = &s.coalesced.arrivals
+	}
+	held := time.Since(arrivals[index])
 	if held < 0 || held > maxHold {
 		return 0
 	}
@@ -169,7 +182,11 @@ func (s *rawUDPSocket) ReadBatch(messages []ipv4.Message, _ int) (n int, err err
 func (s *rawUDPSocket) readOrArm(messages []ipv4.Message) (n int, err error) {
 	for {
 		err = control(s.socket, func(fd int) (err error) {
-			n, err = s.received.read(fd, messages)
+			if s.coalesced != nil {
+				n, err = s.coalesced.read(fd, messages)
+			} else {
+				n, err = s.received.read(fd, messages)
+			}
 			return err
 		})
 		if s.armed || !errors.Is(err, unix.EAGAIN) {

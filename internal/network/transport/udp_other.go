@@ -31,3 +31,5 @@ func (s plainSocket) ReadBatch(messages []ipv4.Message, flags int) (int, error) 
 func (plainSocket) pause(d time.Duration) { time.Sleep(d) }
 
 func (plainSocket) heldFor(int) time.Duration { return 0 }
+
+func (plainSocket) coalesce() {}
