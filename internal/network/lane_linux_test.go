@@ -178,3 +178,31 @@ func TestALaneForNoConnectionIsClosed(t *testing.T) {
 		t.Errorf("%d bytes came over it", n)
 	}
 }
+
+func TestALongPathsWeightsAreStripedOverManyLanes(t *testing.T) {
+	hosts := eagerPeers(newWorld(t), wire.ReachDialable, wire.ReachDialable)
+	for _, h := range hosts {
+		h.pacer.SetLaneBounds(transport.LaneBounds{MaxRoundTrip: time.Hour, RoundTripPerLane: time.Nanosecond})
+	}
+	busyLanes := func(h, peer *Host) (lanes int) {
+		for _, p := range h.sockets.Streams() {
+			if p.Remote() == peer.id && p.TCP() != nil {
+				controlSocket(p, func(fd int) {
+					if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && info.Bytes_acked > 30_000 {
+						lanes++
+					}
+				})
+			}
+		}
+		return lanes
+	}
+	c := dial(t, hosts[0], hosts[1].Self(), Direct)
+	eventually(t, "both ends to write to 16 lanes", func() bool {
+		if err := roundTrip(c, 300_000); err != nil {
+			t.Fatal(err)
+		}
+		return busyLanes(hosts[0], hosts[1]) == 16 && busyLanes(hosts[1], hosts[0]) == 16
+	})
+	c.Close()
+	eventually(t, "the lanes to end with their connection", func() bool { return busyLanes(hosts[0], hosts[1])+busyLanes(hosts[1], hosts[0]) == 0 })
+}

@@ -12,8 +12,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// stallMemory is how long after a lane has stalled new connections to the same peer keep to QUIC.
-const stallMemory = 10 * time.Minute
+const (
+	// stallMemory is how long after a lane has stalled new connections to the same peer keep to QUIC.
+	stallMemory = 10 * time.Minute
+	// maxExtraLanes bounds a node's lanes beyond the first of each connection. Each can hold megabytes of the kernel's memory.
+	maxExtraLanes = 3 * maxLanes
+)
 
 // A LaneDialer makes a TCP connection to the peer of a stream, and has the peer pass it to [Sockets.AcceptLane] with the token.
 type LaneDialer func(ctx context.Context, token uint64) (*Stream, error)
@@ -24,11 +28,12 @@ type laneKeeper struct {
 	// stream is the QUIC stream that the lane belongs to.
 	stream *Stream
 	choice laneChoice
-	// dial is nil at the end that was dialled, and once it has been used. A connection gets only one try.
-	dial LaneDialer
-	// acks is nil until the lane is attached, and on systems that do not expose TCP's acknowledgements.
-	acks ackSource
-	// packets counts the lane's packets, as of the last span.
+	// dial is nil at the end that was dialled. It is used once for each lane, and dialled counts those.
+	dial    LaneDialer
+	dialled int
+	// acks has a source for each lane, except on systems that do not expose TCP's acknowledgements.
+	acks []ackSource
+	// packets counts the lanes' packets, as of the last span.
 	packets governor.Packets
 }
 
@@ -53,7 +58,7 @@ func (pc *Pacer) SetLaneBounds(b LaneBounds) {
 }
 
 // AcceptLane gives an incoming TCP stream to the connection that the token names. It aborts the stream if the same peer has no
-// such connection, or that has a lane already.
+// such connection, or that has this lane already. A lane's first byte is its number.
 func (s *Sockets) AcceptLane(lane *Stream, token uint64) {
 	addr := probeAddr{sockets: s}
 	binary.BigEndian.PutUint64(addr.token[:], token)
@@ -61,37 +66,50 @@ func (s *Sockets) AcceptLane(lane *Stream, token uint64) {
 	pc.mu.Lock()
 	f := pc.byAddr[addr]
 	pc.mu.Unlock()
-	if f == nil || f.lane == nil || lane.tcp == nil {
+	var number [1]byte
+	isExpected := f != nil && f.lane != nil && lane.tcp != nil
+	if !isExpected || lane.SetReadDeadline(time.Now().Add(HandshakeTimeout)) != nil || binary.Read(lane, binary.BigEndian, &number) != nil {
 		lane.Abort()
 		return
 	}
-	f.attachLane(lane)
+	f.attachLane(int(number[0]), lane)
 }
 
-func (f *flow) dialLane(dial LaneDialer) {
+func (f *flow) dialLane(number int) {
 	ctx, cancel := context.WithTimeout(f.quic.raw.Context(), HandshakeTimeout)
 	defer cancel()
-	// If the dial fails, as it does where only UDP gets through, the connection keeps to QUIC.
-	if lane, err := dial(ctx, binary.BigEndian.Uint64(f.addr.token[:])); err == nil {
-		f.attachLane(lane)
+	lane, err := f.lane.dial(ctx, binary.BigEndian.Uint64(f.addr.token[:]))
+	if err != nil {
+		return // The connection does without the lane, as it must where only UDP gets through.
 	}
+	// If the write fails, the peer never says that it has the lane.
+	_, _ = lane.Write([]byte{byte(number)})
+	f.attachLane(number, lane)
 }
 
-func (f *flow) attachLane(lane *Stream) {
+func (f *flow) attachLane(number int, lane *Stream) {
 	k := f.lane
 	pc := f.pacer
+	extra := min(number, 1)
 	pc.mu.Lock()
-	stalledLately := pc.now() < pc.noLaneUntil[lane.remote]
-	pc.mu.Unlock()
 	// Anybody on the path can know the token, so it is the handshake that shows whose lane this is.
-	if lane.remote != k.stream.remote || stalledLately || !k.conn.attach(lane) {
+	allowed := lane.remote == k.stream.remote && pc.now() >= pc.noLaneUntil[lane.remote] && pc.extraLanes+extra <= maxExtraLanes
+	if !allowed || !k.conn.attach(number, lane) {
+		pc.mu.Unlock()
 		lane.Abort()
 		return
 	}
-	context.AfterFunc(f.quic.raw.Context(), lane.Abort)
-	pc.mu.Lock()
-	k.acks = newTCPAcks(lane.tcp)
+	pc.extraLanes += extra
+	if acks := newTCPAcks(lane.tcp); acks != nil {
+		k.acks = append(k.acks, acks)
+	}
 	pc.mu.Unlock()
+	context.AfterFunc(f.quic.raw.Context(), func() {
+		lane.Abort()
+		pc.mu.Lock()
+		defer pc.mu.Unlock()
+		pc.extraLanes -= extra
+	})
 	k.conn.sendMarks()
 }
 
@@ -106,22 +124,24 @@ func (f *flow) steerLane(now time.Duration) {
 		sentBytes: f.reservedBytes, receivedBytes: f.counted,
 		minRoundTrip: f.quic.raw.ConnectionStats().MinRTT, allowedBytesPerS: pc.governor.RateTo(f.peer),
 	}
-	if k.conn.isReady() {
-		lane := k.conn.lane.Load()
-		facts.lane = tcpStateOf(lane.tcp)
-		facts.moved = lane.From().Addr() != k.stream.From().Addr()
+	facts.lanes = k.conn.ready()
+	var states []tcpState
+	for i := range facts.lanes {
+		lane := k.conn.lanes[i].Load()
+		states = append(states, tcpStateOf(lane.tcp))
+		facts.moved = facts.moved || lane.From().Addr() != k.stream.From().Addr()
 	}
+	facts.lane = together(states)
 	if facts.lane.open {
 		k.packets = governor.Packets{Sent: facts.lane.sentPackets, Lost: facts.lane.repeatedPackets}
 	}
 	k.choice.step(now, facts)
 
-	if k.choice.wanted && k.dial != nil {
-		go f.dialLane(k.dial)
-		k.dial = nil
+	for ; k.dial != nil && k.dialled < k.choice.wanted; k.dialled++ {
+		go f.dialLane(k.dialled)
 	}
 	// The stream leaves its lane at once, so that it can follow the peer to a new address while it is idle.
-	if wasTaken := k.conn.prefersLane.Swap(k.choice.taken); wasTaken && !k.choice.taken {
+	if before := k.conn.preferredLanes.Swap(int32(k.choice.taken)); before > 0 && k.choice.taken == 0 {
 		go k.conn.sendMarks()
 	}
 	switch {
@@ -137,9 +157,10 @@ func (f *flow) steerLane(now time.Duration) {
 
 // addAcks adds what the lane's acknowledgements show to what QUIC's do.
 func (k *laneKeeper) addAcks(bytes int, roundTrip time.Duration) (int, time.Duration) {
-	if k.acks == nil {
-		return bytes, roundTrip
+	for _, acks := range k.acks {
+		laneBytes, laneRoundTrip := acks.takeAcks()
+		bytes += laneBytes
+		roundTrip = cmp.Or(laneRoundTrip, roundTrip)
 	}
-	laneBytes, laneRoundTrip := k.acks.takeAcks()
-	return bytes + laneBytes, cmp.Or(laneRoundTrip, roundTrip)
+	return bytes, roundTrip
 }

@@ -3,7 +3,7 @@ package transport
 import "time"
 
 // TCP is cheap, but it slows down at a lost packet, starts slowly after each pause, and on a long path is limited by the
-// system's buffers. So weights take a lane only while a path is fast and short, and TCP is seen to keep up on it.
+// system's buffers. So weights take lanes only while a path is fast, and TCP is seen to keep up on it.
 // journal/fast-links.md has the measurements.
 const (
 	// laneSpan is the time over which a connection's rate is measured.
@@ -15,6 +15,9 @@ const (
 	firstLaneRest = 2 * time.Second
 	maxLaneRest   = 10 * time.Minute
 
+	// slowStartTrips is how many round trips TCP is given to reach a rate, once lanes have been taken.
+	slowStartTrips = 12
+
 	// laneStallTime is how long a lane may deliver nothing of what it has sent. The stream cannot go on without those bytes.
 	laneStallTime = 3 * time.Second
 )
@@ -23,14 +26,37 @@ const (
 type LaneBounds struct {
 	// FastBytesPerS is the rate at which a connection takes its lane. It leaves it again at half of that.
 	FastBytesPerS float64
-	// MaxRoundTrip is the longest path that gets one.
+	// MaxRoundTrip is the longest path that gets one at that rate.
 	MaxRoundTrip time.Duration
+	// StripedBytesPerS is the rate at which a connection gets as many lanes as its path needs, unless QUIC would beat them.
+	StripedBytesPerS float64
+	// RoundTripPerLane is how much of a round trip then calls for one more lane. If it is zero, none does.
+	RoundTripPerLane time.Duration
+}
+
+// lanesFor returns how many lanes a connection is worth.
+func (b LaneBounds) lanesFor(bytesPerS float64, roundTrip time.Duration) (lanes int) {
+	if bytesPerS >= b.FastBytesPerS {
+		lanes = 1
+	}
+	if bytesPerS >= b.StripedBytesPerS && b.RoundTripPerLane > 0 {
+		lanes = min(1+int(roundTrip/b.RoundTripPerLane), maxLanes)
+	}
+	if !b.beatsQUIC(lanes, roundTrip) {
+		return 0
+	}
+	return lanes
+}
+
+func (b LaneBounds) beatsQUIC(lanes int, roundTrip time.Duration) bool {
+	return lanes > 0 && roundTrip <= time.Duration(lanes)*b.MaxRoundTrip
 }
 
 // defaultLaneBounds leaves to QUIC the rates at which it needs a small part of a core, and the paths on which the system's
-// default buffers would hold TCP below what QUIC carries.
+// default buffers would hold TCP below what QUIC carries. It stripes only above a gigabit, so that homes keep to QUIC,
+// and then over enough lanes for Linux's default buffers to hold 10 Gbit/s.
 func defaultLaneBounds() LaneBounds {
-	return LaneBounds{FastBytesPerS: 250e6 / 8, MaxRoundTrip: 10 * time.Millisecond}
+	return LaneBounds{FastBytesPerS: 250e6 / 8, MaxRoundTrip: 10 * time.Millisecond, StripedBytesPerS: 1e9 / 8, RoundTripPerLane: 2500 * time.Microsecond}
 }
 
 // tcpState is what the kernel knows of the sending side of a TCP connection. It is zero if that is nothing.
@@ -45,6 +71,23 @@ type tcpState struct {
 	inFlight, backlog bool
 }
 
+// together returns the state of lanes that take turns, and so all go at the pace of the slowest.
+func together(lanes []tcpState) (all tcpState) {
+	for i, lane := range lanes {
+		window := lane.windowBytesPerS * float64(len(lanes))
+		if i == 0 || window < all.windowBytesPerS {
+			all.windowBytesPerS = window
+		}
+		all.open = lane.open && (i == 0 || all.open)
+		all.ackedBytes += lane.ackedBytes
+		all.sentPackets += lane.sentPackets
+		all.repeatedPackets += lane.repeatedPackets
+		all.inFlight = all.inFlight || lane.inFlight
+		all.backlog = all.backlog || lane.backlog
+	}
+	return all
+}
+
 // laneFacts describe a connection at one moment.
 type laneFacts struct {
 	// sentBytes and receivedBytes are totals, over both carriers.
@@ -52,8 +95,9 @@ type laneFacts struct {
 	minRoundTrip             time.Duration
 	// allowedBytesPerS is the rate at which the governor lets the connection send.
 	allowedBytesPerS float64
-	// lane is zero until both ends have the lane.
-	lane tcpState
+	// lanes is how many lanes both ends have, and lane is their state together.
+	lanes int
+	lane  tcpState
 	// moved means that QUIC reaches the peer at another IP address than the lane does, so that the lane may be dead.
 	moved bool
 }
@@ -62,10 +106,11 @@ type laneFacts struct {
 type laneChoice struct {
 	LaneBounds
 
-	// wanted means that the connection has been fast in either direction, and so is worth a lane.
-	wanted bool
-	// taken means that writes are to go over the lane.
-	taken bool
+	// wanted is the most lanes that the connection has been worth, in either direction.
+	wanted int
+	// taken is how many lanes writes are to go over, and takenAt is when they left QUIC.
+	taken   int
+	takenAt time.Duration
 	// stalled means that the lane has stopped delivering, so that the connection must be closed.
 	stalled bool
 
@@ -94,22 +139,27 @@ func (c *laneChoice) step(now time.Duration, f laneFacts) {
 		c.deliveredAt = now
 	}
 	c.stalled = now-c.deliveredAt >= laneStallTime
-	short := f.minRoundTrip <= c.MaxRoundTrip
-	c.wanted = c.wanted || (short && max(sending, receiving) >= c.FastBytesPerS)
+	c.wanted = max(c.wanted, c.lanesFor(max(sending, receiving), f.minRoundTrip))
 
-	usable := f.lane.open && !f.moved
-	slow := sending < c.FastBytesPerS/2
+	usable := f.lane.open && !f.moved && c.beatsQUIC(f.lanes, f.minRoundTrip)
+	starting := now-c.takenAt < slowStartTrips*f.minRoundTrip
+	slow := sending < c.FastBytesPerS/2 && !starting
 	heldByLoss := repeated && f.lane.windowBytesPerS < min(f.allowedBytesPerS, quicBytesPerS)
 	// A receiver that has stopped reading also leaves a backlog, but with nothing in flight.
 	heldByPath := slow && f.lane.backlog && f.lane.inFlight
 	switch {
-	case !c.taken:
-		c.taken = usable && short && sending >= c.FastBytesPerS && now >= c.restUntil
+	case c.taken == 0:
+		if usable && c.lanesFor(sending, f.minRoundTrip) > 0 && now >= c.restUntil {
+			c.taken = f.lanes
+			c.takenAt = now
+		}
 	case heldByLoss || heldByPath:
-		c.taken = false
+		c.taken = 0
 		c.beginRest(now)
 	case slow || !usable:
-		c.taken = false
+		c.taken = 0
+	default:
+		c.taken = f.lanes
 	}
 }
 

@@ -15,7 +15,7 @@ type laneWorld struct {
 func newLaneWorld() *laneWorld {
 	return &laneWorld{
 		laneChoice: laneChoice{LaneBounds: defaultLaneBounds()},
-		facts:      laneFacts{minRoundTrip: 2 * time.Millisecond, allowedBytesPerS: 1e9 / 8, lane: tcpState{open: true, windowBytesPerS: 1e9}},
+		facts:      laneFacts{minRoundTrip: 2 * time.Millisecond, allowedBytesPerS: 1e9 / 8, lanes: 1, lane: tcpState{open: true, windowBytesPerS: 1e9}},
 	}
 }
 
@@ -24,7 +24,7 @@ func (w *laneWorld) send(mbit float64) {
 	w.now += laneSpan
 	bytes := mbit * 1e6 / 8 * laneSpan.Seconds()
 	w.facts.sentBytes += int64(bytes)
-	if w.taken {
+	if w.taken > 0 {
 		w.facts.lane.ackedBytes += uint64(bytes)
 	}
 	w.step(w.now, w.facts)
@@ -47,8 +47,8 @@ func TestOnlyAFastShortPathTakesALane(t *testing.T) {
 		w.facts.minRoundTrip = c.roundTrip
 		w.facts.lane.open = c.open
 		w.send(c.mbit)
-		if w.wanted != c.wanted || w.taken != c.taken {
-			t.Errorf("%s: wanted is %t, and taken %t", name, w.wanted, w.taken)
+		if (w.wanted > 0) != c.wanted || (w.taken > 0) != c.taken {
+			t.Errorf("%s: wanted is %t, and taken %t", name, w.wanted > 0, w.taken > 0)
 		}
 	}
 }
@@ -57,8 +57,8 @@ func TestAReceiverWantsALaneButDoesNotWriteToIt(t *testing.T) {
 	w := newLaneWorld()
 	w.facts.receivedBytes = 10e6
 	w.send(0.1)
-	if !w.wanted || w.taken {
-		t.Errorf("wanted is %t, and taken %t", w.wanted, w.taken)
+	if w.wanted == 0 || w.taken > 0 {
+		t.Errorf("wanted is %t, and taken %t", w.wanted > 0, w.taken > 0)
 	}
 }
 
@@ -81,9 +81,9 @@ func TestWhenALaneIsLeftAndWhetherItRests(t *testing.T) {
 		w.facts.lane = c.lane
 		w.facts.lane.open = true
 		w.send(c.mbit)
-		left := !w.taken
+		left := w.taken == 0
 		w.send(900)
-		if rests := !w.taken; left != c.left || rests != c.rests {
+		if rests := w.taken == 0; left != c.left || rests != c.rests {
 			t.Errorf("%s: left is %t, and rests %t", name, left, rests)
 		}
 	}
@@ -93,7 +93,7 @@ func TestALaneToAPeersFormerAddressIsNotTaken(t *testing.T) {
 	w := newLaneWorld()
 	w.facts.moved = true
 	w.send(900)
-	if w.taken {
+	if w.taken > 0 {
 		t.Error("it is taken")
 	}
 }
@@ -103,7 +103,7 @@ func TestALossyLaneIsTriedEverMoreSeldom(t *testing.T) {
 	w.facts.lane.windowBytesPerS = 5e6
 	tries := 0
 	for w.now < time.Hour {
-		if w.taken {
+		if w.taken > 0 {
 			tries++
 			w.facts.lane.repeatedPackets++
 		}
@@ -129,5 +129,26 @@ func TestALaneStallsOnlyIfItsPacketsGoUnanswered(t *testing.T) {
 		if w.stalled != inFlight {
 			t.Errorf("in flight is %t, and stalled %t", inFlight, w.stalled)
 		}
+	}
+}
+
+func TestALongPathTakesManyLanesOnceItHasThem(t *testing.T) {
+	w := newLaneWorld()
+	w.facts.minRoundTrip = 30 * time.Millisecond
+	if w.send(1200); w.wanted != 13 || w.taken != 0 {
+		t.Fatalf("%d lanes are wanted, and %d are taken when there is one", w.wanted, w.taken)
+	}
+	w.facts.lanes = w.wanted
+	w.send(1200)
+	w.facts.lane.inFlight = true
+	w.facts.lane.backlog = true
+	if w.send(50); w.taken != 13 {
+		t.Errorf("%d lanes are taken while TCP starts slowly", w.taken)
+	}
+	for range 3 {
+		w.send(50)
+	}
+	if w.taken != 0 {
+		t.Error("the lanes are kept although they stay slow")
 	}
 }

@@ -15,65 +15,101 @@ import (
 )
 
 // QUIC costs several times the CPU of TCP, since each packet is handled outside the kernel. So a QUIC connection that carries
-// weights may be given a lane: a TCP connection between the same two peers. Each direction of the stream moves to the lane and
+// weights may be given lanes: TCP connections between the same two peers. Each direction of the stream moves to the lanes and
 // back by itself, between any two writes, and its users see one stream throughout. lanechoice.go decides when.
 //
-// On either carrier the stream is cut into frames. Each begins with two bytes, which hold its length or one of the marks below.
+// On every carrier the stream is cut into frames. Each begins with two bytes, which hold its length or one of the marks below.
 const (
-	// markMove says that this direction goes on over the other carrier.
-	markMove = 0
-	// markReady says that its sender has the lane, and so can follow a markMove.
-	markReady = math.MaxUint16
+	// maxLanes is how many lanes a connection can have. The system's buffers limit each, so a long path needs several.
+	maxLanes = 16
 
-	maxLanedFrameBytes = markReady - 1
+	// markMove+n says that this direction goes on over the first n lanes, beginning with the first, or over QUIC if n is zero.
+	markMove = markReady - maxLanes - 1
+	// markReady+n says that its sender has the first n lanes, and so can follow a move to them.
+	markReady = math.MaxUint16 - maxLanes
+
+	maxLanedFrameBytes = markMove - 1
+	// stripeBytes is how much a lane carries before the stream goes on over the next, at the end of a frame.
+	stripeBytes = 32 << 10
 )
 
-// A lanedConn is a QUIC stream that can move to a lane. One goroutine may read while others write.
+// A striper says which carrier the next frame of one direction takes. The writer and the reader each have one, and they keep in step.
+type striper struct {
+	// lanes is how many lanes are in use, or zero for QUIC.
+	lanes int
+	// current is the lane whose turn it is, and bytes is what that has carried in this turn.
+	current, bytes int
+}
+
+func (s *striper) count(frameBytes int) {
+	s.bytes += frameBytes
+	if s.lanes > 0 && s.bytes >= stripeBytes {
+		s.current = (s.current + 1) % s.lanes
+		s.bytes = 0
+	}
+}
+
+// A lanedConn is a QUIC stream that can move to lanes. One goroutine may read while others write.
 type lanedConn struct {
 	net.Conn
-	lane atomic.Pointer[Stream]
-	// peerReady means that the peer has sent markReady.
-	peerReady atomic.Bool
-	// prefersLane says which carrier the next write takes. It may be set only once isReady.
-	prefersLane atomic.Bool
-	// laneReadBytes counts what has been read from the lane.
+	lanes [maxLanes]atomic.Pointer[Stream]
+	// attached is how many lanes there are before the first gap, and peerAttached is the same at the peer.
+	attached, peerAttached atomic.Int32
+	// preferredLanes says how many lanes the next write takes. It must not exceed ready.
+	preferredLanes atomic.Int32
+	// laneReadBytes counts what has been read from the lanes.
 	laneReadBytes atomic.Int64
 
 	// head and headLen hold a partly read frame header, because a read may time out anywhere and be resumed.
-	// Only the reader uses them, and the next two fields.
+	// Only the reader uses them, and the next three fields.
 	head    [frameHeaderBytes]byte
 	headLen int
-	// left is how many bytes of the current frame have yet to be read.
-	left      int
-	readsLane bool
+	// frameBytes is the length of the current frame, and left is how much of it has yet to be read.
+	frameBytes, left int
+	in               striper
 
 	// writing is locked while a frame is written, and guards the next three fields.
-	writing    sync.Mutex
-	writesLane bool
-	saidReady  bool
+	writing   sync.Mutex
+	out       striper
+	saidReady int
 	// writeErr is the error of the first write that failed, which may have left half a frame.
 	writeErr error
 
-	// mu guards the deadlines, which are kept for a lane that comes later.
+	// mu guards the deadlines, which are kept for lanes that come later.
 	mu                          sync.Mutex
 	readDeadline, writeDeadline time.Time
 }
 
-// attach gives the connection its lane, and reports false if it has one already. The caller must then call sendMarks.
-func (c *lanedConn) attach(lane *Stream) bool {
+// attach gives the connection a lane, and reports false if it has one of that number already. The caller must then call sendMarks.
+func (c *lanedConn) attach(number int, lane *Stream) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// If the lane is broken already, its first read or write says so.
 	_ = errors.Join(lane.SetReadDeadline(c.readDeadline), lane.SetWriteDeadline(c.writeDeadline))
-	return c.lane.CompareAndSwap(nil, lane)
+	if number >= maxLanes || !c.lanes[number].CompareAndSwap(nil, lane) {
+		return false
+	}
+	for next := c.attached.Load(); next < maxLanes && c.lanes[next].Load() != nil; {
+		next = c.attached.Add(1)
+	}
+	return true
 }
 
-// isReady reports whether both ends have the lane.
-func (c *lanedConn) isReady() bool { return c.peerReady.Load() && c.lane.Load() != nil }
+// ready returns how many lanes both ends have.
+func (c *lanedConn) ready() int { return int(min(c.attached.Load(), c.peerAttached.Load())) }
 
-func (c *lanedConn) carrier(lane bool) net.Conn {
-	if lane {
-		return c.lane.Load()
+// eachLane yields the lanes that this end has.
+func (c *lanedConn) eachLane(yield func(*Stream) bool) {
+	for i := range c.lanes {
+		if lane := c.lanes[i].Load(); lane != nil && !yield(lane) {
+			return
+		}
+	}
+}
+
+func (c *lanedConn) carrier(s striper) net.Conn {
+	if s.lanes > 0 {
+		return c.lanes[s.current].Load()
 	}
 	return c.Conn
 }
@@ -84,31 +120,33 @@ func (c *lanedConn) Read(b []byte) (int, error) {
 			return 0, err
 		}
 	}
-	n, err := c.carrier(c.readsLane).Read(b[:min(len(b), c.left)])
-	c.left -= n
-	if c.readsLane {
+	n, err := c.carrier(c.in).Read(b[:min(len(b), c.left)])
+	if c.in.lanes > 0 {
 		c.laneReadBytes.Add(int64(n))
+	}
+	if c.left -= n; c.left == 0 {
+		c.in.count(c.frameBytes)
 	}
 	return n, err
 }
 
 func (c *lanedConn) readHeader() error {
-	n, err := io.ReadFull(c.carrier(c.readsLane), c.head[c.headLen:])
+	n, err := io.ReadFull(c.carrier(c.in), c.head[c.headLen:])
 	c.headLen += n
 	if err != nil {
 		return err
 	}
 	c.headLen = 0
-	switch header := binary.BigEndian.Uint16(c.head[:]); header {
-	case markReady:
-		c.peerReady.Store(true)
-	case markMove:
-		if c.lane.Load() == nil {
-			return fmt.Errorf("%w: it moved a stream to a lane that does not exist", wire.ErrMalformed)
-		}
-		c.readsLane = !c.readsLane
+	switch header := int32(binary.BigEndian.Uint16(c.head[:])); {
+	case header >= markReady:
+		c.peerAttached.Store(max(c.peerAttached.Load(), header-markReady))
+	case header > markMove+c.attached.Load():
+		return fmt.Errorf("%w: it moved a stream to a lane that does not exist", wire.ErrMalformed)
+	case header >= markMove:
+		c.in = striper{lanes: int(header - markMove)}
 	default:
-		c.left = int(header)
+		c.frameBytes = int(header)
+		c.left = c.frameBytes
 	}
 	return nil
 }
@@ -120,6 +158,7 @@ func (c *lanedConn) Write(b []byte) (written int, _ error) {
 	for written < len(b) && c.writeErr == nil {
 		length := min(len(b)-written, maxLanedFrameBytes)
 		c.writeFrame(length, b[written:written+length])
+		c.out.count(length)
 		if c.writeErr == nil {
 			written += length
 		}
@@ -135,25 +174,25 @@ func (c *lanedConn) sendMarks() {
 }
 
 func (c *lanedConn) writeMarks() {
-	if !c.saidReady && c.lane.Load() != nil {
-		c.saidReady = true
-		c.writeFrame(markReady, nil)
+	if attached := int(c.attached.Load()); attached > c.saidReady {
+		c.saidReady = attached
+		c.writeFrame(markReady+attached, nil)
 	}
-	if c.writesLane != c.prefersLane.Load() {
-		c.writeFrame(markMove, nil)
-		c.writesLane = !c.writesLane
+	if lanes := int(c.preferredLanes.Load()); lanes != c.out.lanes {
+		c.writeFrame(markMove+lanes, nil)
+		c.out = striper{lanes: lanes}
 	}
 }
 
 func (c *lanedConn) writeFrame(header int, body []byte) {
 	if c.writeErr == nil {
-		c.writeErr = writeFrame(c.carrier(c.writesLane), header, body)
+		c.writeErr = writeFrame(c.carrier(c.out), header, body)
 	}
 }
 
-// finishLane half-closes the lane, if there is one, since the peer may be reading from that.
-func (c *lanedConn) finishLane() {
-	if lane := c.lane.Load(); lane != nil {
+// finishLanes half-closes the lanes, since the peer may be reading from any of them.
+func (c *lanedConn) finishLanes() {
+	for lane := range c.eachLane {
 		// If that fails the lane is broken, which ends the peer's read just as well.
 		_ = lane.finish()
 	}
@@ -175,7 +214,7 @@ func (c *lanedConn) setDeadline(kept *time.Time, set func(net.Conn, time.Time) e
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	*kept = t
-	if lane := c.lane.Load(); lane != nil {
+	for lane := range c.eachLane {
 		// A broken lane does no harm while the stream keeps to QUIC.
 		_ = set(lane, t)
 	}

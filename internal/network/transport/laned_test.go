@@ -25,13 +25,17 @@ func (c *tape) Write(b []byte) (int, error) {
 }
 
 func TestAStreamKeepsItsOrderAsItMovesBetweenCarriers(t *testing.T) {
-	var quic, tcp tape
+	var quic tape
+	var tcp [3]tape
 	sender := &lanedConn{Conn: &quic}
-	sender.lane.Store(&Stream{Conn: &tcp})
+	for i := range tcp {
+		sender.lanes[i].Store(&Stream{Conn: &tcp[i]})
+		sender.attached.Add(1)
+	}
 	random := rand.NewChaCha8([32]byte{})
 	var sent []byte
-	for i, size := range []int{1, 70_000, 0, maxLanedFrameBytes, 3, markReady, 9, 1} {
-		sender.prefersLane.Store(i%3 > 0)
+	for i, size := range []int{1, 70_000, 0, maxLanedFrameBytes, 3, markReady, 9, 300_000, maxLanedFrameBytes, 1} {
+		sender.preferredLanes.Store(int32(i % 4))
 		part := make([]byte, size)
 		random.Read(part)
 		if n, err := sender.Write(part); n != size || err != nil {
@@ -39,8 +43,8 @@ func TestAStreamKeepsItsOrderAsItMovesBetweenCarriers(t *testing.T) {
 		}
 		sent = append(sent, part...)
 	}
-	if quic.bytes.Len() < maxLanedFrameBytes || tcp.bytes.Len() < maxLanedFrameBytes {
-		t.Fatalf("%d bytes went over QUIC, and %d over the lane", quic.bytes.Len(), tcp.bytes.Len())
+	if quic.bytes.Len() < maxLanedFrameBytes || tcp[2].bytes.Len() < maxLanedFrameBytes {
+		t.Fatalf("%d bytes went over QUIC, and %d over the last lane", quic.bytes.Len(), tcp[2].bytes.Len())
 	}
 
 	// Each carrier times out once, in the middle of its first header.
@@ -48,20 +52,23 @@ func TestAStreamKeepsItsOrderAsItMovesBetweenCarriers(t *testing.T) {
 		return readerConn{reader: iotest.TimeoutReader(iotest.OneByteReader(&c.bytes))}
 	}
 	receiver := &lanedConn{Conn: interrupted(&quic)}
-	receiver.lane.Store(&Stream{Conn: interrupted(&tcp)})
+	for i := range tcp {
+		receiver.lanes[i].Store(&Stream{Conn: interrupted(&tcp[i])})
+		receiver.attached.Add(1)
+	}
 	var got []byte
 	for err := iotest.ErrTimeout; errors.Is(err, iotest.ErrTimeout); {
 		var more []byte
 		more, err = io.ReadAll(receiver)
 		got = append(got, more...)
 	}
-	if !bytes.Equal(got, sent) || !receiver.isReady() {
-		t.Errorf("%d bytes were sent, and %d others arrived; ready is %t", len(sent), len(got), receiver.isReady())
+	if !bytes.Equal(got, sent) || receiver.ready() != len(tcp) {
+		t.Errorf("%d bytes were sent, and %d others arrived; %d lanes are ready", len(sent), len(got), receiver.ready())
 	}
 }
 
 func TestAMoveToALaneThatDoesNotExistIsRefused(t *testing.T) {
-	c := &lanedConn{Conn: readerConn{reader: bytes.NewReader([]byte{0, markMove, 0, 1, 'x'})}}
+	c := &lanedConn{Conn: readerConn{reader: bytes.NewReader([]byte{markMove >> 8, markMove&0xff + 1, 0, 1, 'x'})}}
 	if _, err := c.Read(make([]byte, 1)); !errors.Is(err, wire.ErrMalformed) {
 		t.Errorf("got %v", err)
 	}
@@ -71,9 +78,9 @@ func TestALaneKeepsADeadlineFromBeforeItCame(t *testing.T) {
 	quic, _ := net.Pipe()
 	tcp, _ := net.Pipe()
 	defer time.AfterFunc(patience, func() { tcp.Close() }).Stop()
-	c := &lanedConn{Conn: quic, readsLane: true}
+	c := &lanedConn{Conn: quic, in: striper{lanes: 1}}
 	c.SetDeadline(time.Unix(1, 0))
-	c.attach(&Stream{Conn: tcp})
+	c.attach(0, &Stream{Conn: tcp})
 	if _, err := c.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("got %v", err)
 	}

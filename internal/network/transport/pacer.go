@@ -25,6 +25,8 @@ type Pacer struct {
 	// slowUntil holds the peers whose connections have lately jammed, with the time until which new ones start slowly.
 	slowUntil  map[wire.PeerID]time.Duration
 	laneBounds LaneBounds
+	// extraLanes counts the lanes of all connections, apart from the first of each.
+	extraLanes int
 	// noLaneUntil holds the peers whose lanes have lately stalled, with the time until which they get no other.
 	noLaneUntil map[wire.PeerID]time.Duration
 	// timer fires for the governor's next tick. It is nil until the first tick.
@@ -143,7 +145,7 @@ func (pc *Pacer) pace(p *Stream, subnet netip.Prefix, probes bool, lane *laneKee
 		finish: func() error {
 			end()
 			if lane != nil {
-				lane.conn.finishLane()
+				lane.conn.finishLanes()
 			}
 			return p.finish()
 		},
