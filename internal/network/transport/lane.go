@@ -100,6 +100,9 @@ func (f *flow) attachLane(number int, lane *Stream) {
 		return
 	}
 	pc.extraLanes += extra
+	if mayBeAlone := number == 0 && k.choice.beatsQUIC(1, f.quic.raw.ConnectionStats().MinRTT); !mayBeAlone {
+		leaveRateToGovernor(lane.tcp)
+	}
 	if acks := newTCPAcks(lane.tcp); acks != nil {
 		k.acks = append(k.acks, acks)
 	}

@@ -53,10 +53,10 @@ func (b LaneBounds) beatsQUIC(lanes int, roundTrip time.Duration) bool {
 }
 
 // defaultLaneBounds leaves to QUIC the rates at which it needs a small part of a core, and the paths on which the system's
-// default buffers would hold TCP below what QUIC carries. It stripes only above a gigabit, so that homes keep to QUIC,
+// default buffers would hold TCP below what QUIC carries. It stripes at a rate that QUIC reaches even on slow cores,
 // and then over enough lanes for Linux's default buffers to hold 10 Gbit/s.
 func defaultLaneBounds() LaneBounds {
-	return LaneBounds{FastBytesPerS: 250e6 / 8, MaxRoundTrip: 10 * time.Millisecond, StripedBytesPerS: 1e9 / 8, RoundTripPerLane: 2500 * time.Microsecond}
+	return LaneBounds{FastBytesPerS: 250e6 / 8, MaxRoundTrip: 10 * time.Millisecond, StripedBytesPerS: 500e6 / 8, RoundTripPerLane: 2500 * time.Microsecond}
 }
 
 // tcpState is what the kernel knows of the sending side of a TCP connection. It is zero if that is nothing.

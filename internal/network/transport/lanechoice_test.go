@@ -38,7 +38,7 @@ func TestOnlyAFastShortPathTakesALane(t *testing.T) {
 		wanted, taken bool
 	}{
 		"a home's uplink":          {100, 2 * time.Millisecond, true, false, false},
-		"a gigabit, far away":      {950, 30 * time.Millisecond, true, false, false},
+		"400 Mbit/s, far away":     {400, 30 * time.Millisecond, true, false, false},
 		"a gigabit, nearby":        {950, 2 * time.Millisecond, true, true, true},
 		"the same, but TCP failed": {950, 2 * time.Millisecond, false, true, false},
 	}

@@ -8,10 +8,16 @@ import (
 
 // tolerateLoss switches a TCP connection to BBR congestion control, where the system allows that. The default,
 // CUBIC, takes Wi-Fi's random loss for congestion, and at 0.5% loss sends only a few Mbit/s.
-func tolerateLoss(c *net.TCPConn) {
+func tolerateLoss(c *net.TCPConn) { setCongestionControl(c, "bbr") }
+
+// leaveRateToGovernor switches one of several lanes to Reno, which sends what it is given until a packet is lost. Under BBR
+// each lane would take the pace of the slowest for the path's own, and so none would speed up.
+func leaveRateToGovernor(c *net.TCPConn) { setCongestionControl(c, "reno") }
+
+func setCongestionControl(c *net.TCPConn, name string) {
 	if raw, err := c.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
-			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, name)
 		})
 	}
 }

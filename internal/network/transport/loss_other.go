@@ -6,3 +6,6 @@ import "net"
 
 // tolerateLoss does nothing: this system lets no program choose its congestion control.
 func tolerateLoss(*net.TCPConn) {}
+
+// leaveRateToGovernor does nothing, since only Linux sends over lanes.
+func leaveRateToGovernor(*net.TCPConn) {}
