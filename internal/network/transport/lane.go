@@ -31,6 +31,8 @@ type laneKeeper struct {
 	// dial is nil at the end that was dialled. It is used once for each lane, and dialled counts those.
 	dial    LaneDialer
 	dialled int
+	// probed means that a probe has come, so that the peer is ready to be offered lanes.
+	probed bool
 	// acks has a source for each lane, except on systems that do not expose TCP's acknowledgements.
 	acks []ackSource
 	// packets counts the lanes' packets, as of the last span.
@@ -140,7 +142,7 @@ func (f *flow) steerLane(now time.Duration) {
 	}
 	k.choice.step(now, facts)
 
-	for ; k.dial != nil && k.dialled < k.choice.wanted; k.dialled++ {
+	for ; k.dial != nil && k.probed && k.dialled < k.choice.wanted; k.dialled++ {
 		go f.dialLane(k.dialled)
 	}
 	// The stream leaves its lane at once, so that it can follow the peer to a new address while it is idle.

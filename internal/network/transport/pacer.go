@@ -210,6 +210,9 @@ func (pc *Pacer) probe(f *flow) {
 func (pc *Pacer) hear(f *flow, m governor.Probe) {
 	pc.mu.Lock()
 	reply, ok := pc.governor.Hear(pc.now(), f.peer, m)
+	if f.lane != nil {
+		f.lane.probed = true
+	}
 	pc.mu.Unlock()
 	if ok {
 		f.sendProbe(reply)
