@@ -1,7 +1,7 @@
 # A TCP lane beside a fast QUIC connection
 
 **Decision.** A QUIC connection that is fast, on a short path, gets a TCP connection beside it, its *lane*. The sender moves the stream to the lane and back between two writes.
-The governor paces both, and its probes stay on UDP. Every other connection keeps to QUIC, so **a long or a punched path is as slow and as costly as before.**
+The governor paces both, and its probes stay on UDP. A long path gets [several lanes](#long-paths). **A punched path keeps to QUIC, which is [only a little cheaper](#whole-batches-through-quic) than before.**
 
 ## The problem
 
@@ -28,7 +28,7 @@ Of QUIC's seconds, 3.6 and 2.7 go to work for each packet and to copies, mostly 
 | marks in the stream that say where it goes on | numbered pieces | the reader follows one carrier at a time, so nothing is put back in order, and no memory is needed for that |
 | probes stay on UDP | probes in the TCP stream | there they wait behind whatever the receiver has yet to verify, which looks like a full link |
 | try the lane, and watch TCP's window | first ask whether QUIC loses packets | at its limit QUIC drops packets in its own queue, so the paths that need a lane most would look lossy |
-| round trips of up to 10 ms | any path | with default buffers TCP gave 0.67 Gbit/s at 30 ms, so it passes QUIC only below about 12 ms. It also starts slowly after each pause, and chats are all pauses |
+| one lane only for round trips of up to 10 ms | any path | with default buffers TCP gave 0.67 Gbit/s at 30 ms, so it passes QUIC only below about 12 ms. It also starts slowly after each pause, and chats are all pauses |
 | frames on every QUIC exchange | only on short paths | a handshake's round trip includes the pauses of two busy readers. A frame costs 2 bytes for a burst of at least 2,800 |
 | close a connection whose lane stalls | keep what was sent, and repeat it over QUIC | that needs megabytes for each lane, and the scheduler already asks again |
 
@@ -50,7 +50,6 @@ A rate includes the start of the process and the governor's ramp, which weigh mo
 | `no-tcp` | 1.05 | 0.58; 10.7, 9.6 | 0.59; 10.4, 9.9 | 3.25; 2.2, 1.9 | |
 
 The worst round of `four` was 2.10; 5.0, 4.8. We did not find out why; its CPU suggests that some of it went over QUIC. With 9144a3cb at either end, a pull was whole, and kept to QUIC.
-The bar of 5 Gbit/s at 30 ms is **missed** by design, and was not measured, since this kernel has no netem.
 
 To see a lane fail, we forced CUBIC and dropped 3.3% of packets. The CPU was then QUIC's, 10.4 and 9.2, so the stream did go back. It ran at 0.59 and 0.43 Gbit/s, where the build before had 0.74 and 0.51.
 That is within this machine's noise, but both rounds were slower, so the failed tries may cost up to a fifth in the first ten seconds on such a path.
@@ -80,7 +79,7 @@ Five trials of `go run ./lab/household -program PROGRAM -seconds 12`, one run ea
 ## What failed, and wrong guesses
 
 - **Back-pressure for QUIC gained nothing here.** The reader sleeps for 200 µs after 160 packets, which lasts 1.1 ms. The trial wakes it as soon as the connections have caught up. But starved cores never reached the rate
-  at which the sleep binds, so this is no verdict on quiet ones. It could not lower the work for each packet in any case. Whole batches and several sockets were not built.
+  at which the sleep binds, so this is no verdict on quiet ones. It could not lower the work for each packet in any case.
 - **The second goroutine** was a throwaway. It lets control messages overtake chunks, and holds three more frames for each peer. Its speed was level, so we did not finish it.
 - **We expected a writer's buffers to be too large for the cache.** They are at most 2 MiB, and all of the sender's copies in Go were 9% of its CPU.
 - **At first only the end that saw a stall stopped writing to lanes.** The other end then took the next one. Now the end that saw it refuses the lane, for both directions.
@@ -88,13 +87,56 @@ Five trials of `go run ./lab/household -program PROGRAM -seconds 12`, one run ea
 
 In a profile of c0d0a949 each end spent 24% on AES and BLAKE3, and 15 to 20% on waking and switching threads. No other function of the program, apart from copying, reached 1%.
 
+## Long paths
+
+The figures from here on are from four cores of a virtual machine that lost 10 to 25% of their time to its host. HTTPS had 2.5 to 4.2 Gbit/s there, and not 6.9. Each is one run unless it says otherwise.
+
+The system's buffers hold one TCP connection to 0.7 Gbit/s at 30 ms. So above 500 Mbit/s a connection gets a lane for each 2.5 ms, and both ends move on to the next lane after every 32 KiB. That needs no mark and no reordering.
+`lab/cable` delays the packets, on the same four cores.
+
+| `scripts/fast-links.sh long` | Gbit/s | CPU seconds for a GB, down and up |
+|---|---|---|
+| QUIC alone, 1.05 GB | 0.43 | 13.9, 12.2 |
+| nginx and curl, 1.05 GB | 0.73 | 2.8, 3.2 |
+| 13 lanes under BBR (1ba563d1) | about 0.25 while on the lanes | |
+| **13 lanes under Reno,** 2.7 GB, with the overlap below | 2.06, and about 2.6 after a ramp of 2.5 s | 3.4, 3.0 |
+
+The bar of 5 is **missed.** After the ramp the windows allowed over 10 Gbit/s and the governor 6 to 9, and a short path was no faster, so we take the cores for the limit.
+
+- **BBR was a wrong guess.** Lanes that take turns all go at the pace of the slowest, and their windows stopped growing. The governor sets the rate anyway, and a lane that loses packets is left, so Reno is enough.
+- **The first threshold was a gigabit,** to keep homes on QUIC. On these cores QUIC never got there, so the machines that need lanes most would have had none.
+
+## Whole batches through QUIC
+
+The socket's reader now counts each connection's queue, and waits only while one is full. It also has the kernel join a fast sender's packets.
+
+| `no-tcp`, 3.4 GB | Gbit/s | CPU down, up | |
+|---|---|---|---|
+| before | 0.37 | 15.0, 13.2 | |
+| back-pressure (b9fb8443) | 0.33 | 15.2, 13.8 | kept, since the same count [bounds a handshake](bugs/halted-handshake-holds-a-full-queue.md). It was also slower in two runs on one shared core |
+| and joined reads (f7a6e6e9) | 0.37 | 12.9, 12.5 | kept. On one core they saved a quarter of the CPU |
+
+So the lanes won, by a factor of four to five. These cores never reached the rate at which the old sleep binds. **Several sockets were not built:** they cannot help one connection, and a punch opens only one port.
+
+Four trials of `go run ./lab/household -seconds 8`, before and after all of this:
+
+| | before | after |
+|---|---|---|
+| `slice-punched`, seconds | 2.5 | 2.6 |
+| `up-call`: Mbit/s, and ms added at p50 and p95 | 17.8; 14, 80 | 17.6; 17, 55 |
+| `down-call` | 270; 14, 73 | 274; 13, 35 |
+| `gigabit-down`, whose bar is 900 | 615 | 794 |
+
+**The fork is still needed.** Upstream's 0.67.0 lets a program choose NewReno or Prague, but not supply its own. Prague needs ECN, and NewReno took [81 s for a slice at 2% loss](one-governor.md). We read its source, and did not run it.
+
+**Overlapping the disk's work with the connection's,** at both ends and with messages kept in order (802f3474), took `one` from 2.10 to 2.33 Gbit/s beside nginx's 3.10, as medians of three.
+That is 0.68 and 0.75 of nginx. It was ahead in every round, by 1 to 11%, but it doubles what a stalled peer holds, so it was removed.
+
 ## What to do next
 
-1. **Measure on quiet cores,** with `LAYERS=24`, and run `make household` and `home-links` there. Their round trips are over 10 ms, so only the frames and the gathered records should touch them.
-2. **Several lanes for long paths.** Eight would pass 5 Gbit/s at 30 ms with default buffers. A mark would name the next lane, and the writer would take them in turn. It needs a bound on the kernel's memory for a node's lanes,
-   a grace for slow start, and a threshold above a gigabit so that homes keep to QUIC. It also needs a test link that can delay 10 Gbit/s.
-3. **The ramp.** A new downlink starts at 50 Mbit/s, and needs seven doublings to reach 6 Gbit/s. We guess that this is much of the gap to nginx in short pulls, and have not timed it.
-4. **Fewer wake-ups:** bursts of more than 64 kB on a lane, more than 128 KiB unsent, and the second goroutine with control messages kept in order.
-5. **TCP where UDP is blocked** has a lane's CPU and only 0.6 of its speed. We suspect the probes in its stream.
-6. **QUIC's own cost,** for punched paths. The fork is still needed for them and for lossy paths, and a halted handshake still [holds a full queue](bugs/halted-handshake-holds-a-full-queue.md).
-7. A sender on macOS or Windows takes no lane, since `tcpStateOf` reads only Linux's counters.
+1. **Measure on quiet cores,** with `LAYERS=24`, and run all of `make household`, `make hostile` and `home-links` there. Measure `lan` again too, since [members on a LAN](lan-members.md) now use plain TCP.
+2. **The ramp.** It took 2.5 s of a 10 s pull at 30 ms: 0.8 s of the governor's doublings, and then TCP's slow start and the governor's recovery from it.
+3. **The overlap,** if quiet cores show a larger gain, with batches of half the size.
+4. **TCP where UDP is blocked** has a lane's CPU and only 0.6 of its speed. We suspect the probes in its stream.
+5. **QUIC's own cost,** for punched paths. Most of it is inside the library.
+6. A sender on macOS or Windows takes no lane, since `tcpStateOf` reads only Linux's counters. A lane whose dial fails is not tried again, and keeps those after it out of use.

@@ -14,7 +14,7 @@ With the line up, a NAS was one source among many, and was held to `max-upload`.
 |---|---|
 | mDNS by `hashicorp/mdns` 1.0.7 or `libp2p/zeroconf` 2.2.0 | read, and not built. Both return the addresses that a record *states*, and not the packet's sender, so anybody on the LAN could aim the node's dials. A named host could not be asked either, since the system's own responder shares port 5353 |
 | a hash of the swarm in the clear | anybody could tell which machines share a swarm, and follow one from café to café |
-| **a datagram sealed with a key from the invite, over `golang.org/x/net`'s multicast** | chosen. It has 156 bytes, and so has its answer, so it amplifies nothing |
+| **a datagram sealed with a key from the invite, over `golang.org/x/net`'s multicast** | chosen. Its answer has the same size, so it amplifies nothing |
 
 A public invite is no secret, so a member may be hostile. The signature keeps it from claiming the NAS's id. The sender's address is inside the signature, so a copy sent from elsewhere is dropped.
 There is no time in it, because clocks drift while the line is down. So a recorded query can be sent again, and shows that a machine is still in the same swarm, though not which.
