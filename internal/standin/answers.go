@@ -68,7 +68,7 @@ func (s *Server) manifest(key string) *wire.Manifest {
 // caller's address as the stand-in has seen it.
 func (s *Server) passCall(from *member, call *wire.Call) {
 	to := s.members[call.Peer]
-	passed := &wire.Call{Token: call.Token, Peer: from.conn.Remote(), Way: call.Way}
+	passed := &wire.Call{Token: call.Token, Peer: from.conn.Remote(), Way: call.Way, IPv6: call.IPv6}
 	switch {
 	case to == nil || to == from:
 	case call.Way == wire.WayReverse:
@@ -86,6 +86,6 @@ func (s *Server) passCall(from *member, call *wire.Call) {
 
 func (s *Server) passReply(from *member, reply *wire.Reply) {
 	if to := s.members[reply.Peer]; to != nil {
-		to.signal(&wire.Reply{Token: reply.Token, Peer: from.conn.Remote(), Accepted: reply.Accepted, Addr: from.conn.Observed()})
+		to.signal(&wire.Reply{Token: reply.Token, Peer: from.conn.Remote(), Accepted: reply.Accepted, Addr: from.conn.Observed(), IPv6: reply.IPv6})
 	}
 }
