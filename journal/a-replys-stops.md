@@ -2,6 +2,7 @@
 
 **Decision, which stands.** A chat's urgency is the lateness that its turn will *end* with: what it has lost so far, and what the stops of its reply will cost. A stop that fits in the
 downlink is dealt out at once, each chunk to the source that could deliver it soonest. A chatter that has been late itself believes others who claim to be as late.
+[The end of a wait](endgame.md) later changed how the sources of a deal are chosen, and has the current figures.
 
 **Problem.** With flat routing a reply stops hundreds of times for one or two experts. `real-launch` had a p99 excess of 270 s where a perfect swarm has 89.
 
@@ -119,7 +120,6 @@ The aim was 0.7. We did not run those three settings one at a time here.
 
 ## What we would try next
 
-- Ask for nothing twice, and guess nothing, at a source that is busy. That is what the last row above suggests.
 - Learn replies' lengths from the swarm, as a tracker learns which slices are used. The oracle was about 12 s better than the forecast, and the slowest turns are still the long replies.
 - Let the transport give one connection a larger share of the uplink. The governor paces all connections together, so on real links it could, though the emulated links would not show it.
 - The level itself, which is two thirds of what is left, falls only with the uplinks' efficiency.

@@ -28,6 +28,8 @@ Replies and later prompts are taken to pick as the first prompt did, at a rate t
 So a small slice on a fast link is worth guessing at a chance of one in five, and a large one on a slow link only when it is nearly sure.
 
 **The price** is 0.8 during a turn and nothing between turns, and 0.8 more at a source that other chats need. A slice with a chance of 0.78 or more goes in the prefetch class, and pays no price.
+But while over a second of awaited chunks fills the downlink, a right guess saves nothing, so only a chance of 0.95 will do. By itself that took `real-day` from 42.2 s to 39.1 over seeds 101 to 103,
+`home-links` from 228 to 217, 24 small swarms from 1,302 to 1,293, and two fifths of `launch-small` from 13.1 to 13.7.
 
 **Progress.** Bytes that no chat awaited count by their slice's chance, which is settled again every second and at every layer.
 
@@ -81,15 +83,20 @@ On `flagship`, D with no fill and no guesses between turns gives 166 s, so E lea
   of which the chat has used more, and worth is ranked up to 3 and not 2. Together those gave 51.4.
 - **That a higher bar for sure slices is always safer.** On nine seeds of `home-links`, which has a hot set, p99 excess sums to 624 s before, 632 at 0.85 and 612 at 0.7. The means sum to 274, 286 and 281.
 
+- **That a token's chances could be counted when it ends.** Its picks were counted at once, so during a reply's first token the rate was many times too high. In a model of 40 layers that token lasts half a minute, and each chat of `flagship`
+  fetched 10 to 30 s of wrong guesses. The drawn swarms have too few layers to show it. Chances now count as far as the token has got, which took `flagship` from 148 s to 135 (the 148 had `TurnPrice=1.4`).
+- **That a reply's expected length should count down,** as it does in the urgency. A stop on a short day fell from 68 to 61 ms, but `lone-reply` rose from 49 s to 69. `TurnPrice=1.4` gave 66 ms and 63 s.
+
 ## What is not in the rule
 
 - **The endgame.** Pricing its second asks by the source's load lost 5%. It already asks only into idle time. On `flagship`, a third of the endgame (0.05 s) cut the surplus from 51 to 34 s,
-  but p99 excess rose from 168 to 191.
+  but p99 excess rose from 168 to 191. It has since been [rebuilt](endgame.md) to weigh gain against cost too, but in seconds of one wait, so it shares no code with guesses.
 - **Drafts.** The engine's drafts are right 95% of the time, which is above any price, and the simulation has none to tune on. Their bytes now count as progress once the engine uses them.
 - **Whether to fill at all** stays in package `fill`, since it decides what the user is shown and how much disk is taken.
 
 ## Where the seconds still go, and what to try
 
+[The end of a wait](endgame.md) has later figures, and trials of the first two ideas below.
 On `flagship` the slowest turns lose 93 s to busy holders and 51 to surplus, and on `real-launch` 186 and 23.
 On the quick set they lose 23 s to busy holders, 9 to surplus and 7 to slices that only the seed has. On flat models, guessing is now only about level with not guessing, whose 373 s was measured before the forecast of stops.
 A right guess in every gap would do better than both, so there is more to gain:
