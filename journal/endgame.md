@@ -89,6 +89,7 @@ Over half goes to chatters behind symmetric NAT. The ideal swarm lets any uplink
 
 Every gap that the seed leaves is lost to all. With the seed's giving way to urgent chats (`YieldShare=0.5`), 892580f3 gave 153 / 119 on the whole swarm. A slightly later build without that gave 137 / 95.
 On the two tenths, at fde48511, that setting alone raised the means from 10.5 and 11.5 to 11.9 and 13.6.
+It also helps liars. With `--exaggerate 0.2`, four seeds of *crowd* sum to 206 s before the lanes, 214 with them, 240 at 3a87b90d, and 215 there without that setting.
 
 What we would try next:
 
