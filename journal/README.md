@@ -42,6 +42,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [sharing-from-home](sharing-from-home.md): One command and one link, behind a router with no hairpin NAT.
 - [relays](relays.md): Circuits, or volunteers that fetch and pass on.
 - [fast-links](fast-links.md): A TCP lane beside a fast QUIC connection.
+- [lan-members](lan-members.md): one sealed multicast finds members on the link, who are asked first.
+- [address-families](address-families.md): reach and punching for IPv4 and IPv6 apart.
 
 ## Trackers
 
@@ -104,6 +106,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [eviction-order](eviction-order.md): In which order a cache evicts.
 - [time-per-slice](time-per-slice.md): Every command at 15,000 and 150,000 slices.
 - [donating-from-the-page](donating-from-the-page.md): How `serve` becomes a donor, and stops being one.
+- [moving-out](moving-out.md): `export --move` writes the file in place, the first slice last.
 
 ## Engines
 
@@ -119,6 +122,11 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [replies](replies.md): Reasoning and tool calls in real models' replies.
 - [synthetic-engine](synthetic-engine.md): An engine that needs weights as a real one does, and costs almost nothing.
 - [markup-is-tokens](markup-is-tokens.md): Telling a model's markup from a quotation of it.
+- [layer-by-layer](layer-by-layer.md): a prompt's small batches are computed a layer at a time, so they read each expert once.
+- [reading-ahead](reading-ahead.md): beyond the RAM, experts are read while others are computed.
+- [taking-turns](taking-turns.md): chats take turns, each in its own context; which models stay loaded.
+- [saved-contexts](saved-contexts.md): contexts on the disk, and what they are keyed by.
+- [other-builds](other-builds.md): another build of llama.cpp must pass a test of its interface and its logits.
 
 ## Measuring
 
@@ -211,7 +219,6 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
-- [halted-handshake-holds-a-full-queue](bugs/halted-handshake-holds-a-full-queue.md): A stranger's QUIC handshake can hold 0.6 MB, and not the 0.4 MB that SECURITY.md gave.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [old-witnesses-stop-repair](bugs/old-witnesses-stop-repair.md): In a half-upgraded swarm with full disks, repair can wait until the rest of the donors are upgraded.
@@ -570,6 +577,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [guest-evicts-the-owners-turn-after-upgrade](bugs/guest-evicts-the-owners-turn-after-upgrade.md): After an upgrade, another user's chat evicted what the owner's chats had fetched.
 - [guest-evicts-through-the-page](bugs/guest-evicts-through-the-page.md): Another user who chatted on the chat page counted as the owner, and evicted the owner's model.
 - [guest-is-shut-out-by-an-old-version](bugs/guest-is-shut-out-by-an-old-version.md): After a new header, another user's chats with a model failed for lack of room.
+- [halted-handshake-holds-a-full-queue](bugs/halted-handshake-holds-a-full-queue.md): A stranger's QUIC handshake could hold 0.6 MB, and not the 0.4 MB that SECURITY.md gave.
 - [harmony-recipient-reaches-content](bugs/harmony-recipient-reaches-content.md): The recipient in a gpt-oss header reached the content.
 - [healthz-advises-stolen-tracker](bugs/healthz-advises-stolen-tracker.md): After `--stolen-folder`, `/healthz` advised adding the tracker's stolen key again.
 - [heir-restart-skips-hand-over](bugs/heir-restart-skips-hand-over.md): `leave` stopped handing on if the donors that were taking its slices were restarted cleanly, or paused.

@@ -126,6 +126,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Behind `HTTP_PROXY`, a plain HTTP origin is asked for by IP address. A proxy that takes the host from the request line, as HTTP says it must, then misses a name-based site, and the error is a 404 that does not name the proxy (seen with a stand-in).
 - Outbidding has been measured only on a fifth of `launch-night`. Run the whole with `schedule.OutbidS=1000` too, and remove the rule if that wins ([going-rate](going-rate.md)).
 - With CUBIC and 3.3% loss, a connection that tried [a lane](fast-links.md) and went back to QUIC was 16 to 20% slower than one that never tried (seen).
+- Placement and the simulation judge whether two nodes can meet by IPv4 alone.
+- [A LAN with public IPv4 addresses is not searched](lan-members.md), and a node that has reached `monthly-cap` stops its LAN traffic too.
+- `TestWeightsMoveToALaneUnderTheGovernor` timed out on cores that were many times overloaded (seen).
 
 ## The operator's commands
 
