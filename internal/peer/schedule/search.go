@@ -16,6 +16,8 @@ const (
 	lastRetryS  = 8.0
 	// lookupsPerDial is how many times higher the rate limit on lookups is than that on dials. A lookup costs far less than a dial.
 	lookupsPerDial = 7
+	// missUplinks is how many times the downlink's rate a missed slice's connected holders must have before dials for it are rationed.
+	missUplinks = 2
 )
 
 // search is what trackers and seeds have said about who holds a want.
@@ -208,13 +210,21 @@ func (f *finder) dialCandidates(w *want, shortfall float64, starved bool) {
 }
 
 // admitDial reports whether a candidate holder may be dialled for a wanted slice. The dial counts against a rate limit, unless the
-// candidate has an idle uplink. If a caller is waiting for the slice and it has almost no supply, the dial may exceed that limit.
+// candidate has an idle uplink, or the slice is a scarce miss.
+// If a caller is waiting for the slice and it has almost no supply, the dial may exceed that limit.
 func (f *finder) admitDial(w *want, p wire.Source, starved bool) bool {
 	if !f.mesh.promising(p.Peer) {
 		return false
 	}
 	exempt := starved && w.hasCaller()
-	return f.isIdleHolder(w, p) || f.dials.take(f.now) || exempt
+	return f.isIdleHolder(w, p) || (p.Whole && f.isScarceMiss(w)) || f.dials.take(f.now) || exempt
+}
+
+// isScarceMiss reports whether a chat waits for a slice that it did not foresee, and whose connected holders have little uplink. In a
+// crowd the chat has spent its ration of dials on popular slices, although one more holder is worth far more for this one.
+func (f *finder) isScarceMiss(w *want) bool {
+	isMiss := w.callers[wire.ClassDemand] > 0 && !w.model.sure.has(w.ref.Index)
+	return isMiss && w.uplinks < missUplinks*f.download.link.capacity()
 }
 
 // needsCircuit reports whether a wanted slice may be fetched over a connection that a tracker relays. If a neighbour has the slice,
