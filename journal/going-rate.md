@@ -2,7 +2,7 @@
 
 **Decision.** A chat fills its downlink from idle uplinks before it competes for busy ones. A chat that is much later than its neighbours treats busy chatters as idle:
 it sends them its wishes, and they fetch early what their own chats are sure to need. This stands. It takes about a quarter off the p99 excess of a fifth of `launch-night`, and the aim was half.
-The first rule is a clear gain. The second is proven only on that fifth: see [the whole swarm](#the-whole-swarm).
+The first rule is a clear gain. The second holds in [the whole swarm](#the-whole-swarm) too. [A second pass](the-peak.md) took up what is left.
 
 **Problem.** At the peak of `launch-night` only 82% of all uplink carried needed bytes, and each point is worth about 2 s of p99 excess. In launches of flat models, fast uplinks behind NAT
 idled a third of the time with asks in hand.
@@ -106,7 +106,8 @@ Both tables are of `launch-night`, seed 101. A full run has 8,000 turns, so its 
 | both, with two helpers and a margin of 12 s | 23 | 20.3 / 4.8 |
 | **both, with one helper** | 23 | 19.6 / 4.8 |
 
-The shipped setting has not been run to 240 s. That is the first thing to do, beside `OutbidS=1000`, which turns outbidding off. If the latter wins, outbidding should go.
+To 240 s, the shipped setting gives 30.7 / 13.2, and 37.1 / 13.4 with `OutbidS=1000`, which turns outbidding off.
+
 ## What gained nothing
 
 Unless a row says otherwise, it is on the fifth with idle uplinks first, to be set against 44.9 / 12.1.

@@ -21,13 +21,22 @@ A full run has 8,000 turns, so its p99 is about the 80th worst turn of the whole
 | the whole | 18th worst | 80th worst | mean | level at 150 s | efficiency from 120 to 150 s, % |
 |---|--:|--:|--:|--:|--:|
 | 9144a3cb | 32.7 | 30.2 | 15.4 | | |
-| before (9e2a28bc) | 30.7 | @B80 | 13.2 | 13.1 | 87.3 |
+| before (9e2a28bc) | 30.7 | 25.1 | 13.2 | 13.1 | 87.3 |
 | before, without outbidding | 37.1 | | 13.4 | | |
-| all five changes | 29.6 | 23.7 | @DM | 10.7 | 90.4 |
-@FINAL
+| all five changes | 29.6 | 23.7 | 12.9 | 10.7 | 90.4 |
+
+That run came before three smaller changes, which are described below: the test for a crowd, dials for scarce misses, and giving way only for unsent chunks.
 The five changes cost 40% more messages and 15% more dials by 150 s.
 
-@ELSE
+| elsewhere, with the test for a crowd; p99 / mean | before | after |
+|---|---|---|
+| `launch-small` at 0.2, seed 101, **in the lab**, against 9e2a28bc | 21.7 / 6.7 | 18.8 / 6.6 |
+| `launch-small`, seeds 101 and 102, summed, against 9144a3cb | 39.3 / 16.2 | 38.9 / 15.5 |
+| `walled-in`, seeds 101 to 103, the same | 74.2 / 15.8 | 74.6 / 15.7 |
+| `real-routing`, `bad-night`, `donor-exodus` and `cold-tail`, seed 101, the same | 234.3 / 70.7 | 231.2 / 69.1 |
+| nine of the small drawn swarms that lost most without that test, against the same code with early slices off and 0.7 as contested | 300 / 101 | 301 / 104 |
+
+`launch-small` with seed 101 had 18.3 / 7.5 at 9e2a28bc, and has 19.6 / 7.7 now. The endgame changed in between too.
 ## Each change
 
 **Rare slices early.** Chats that fetch in the engine's order can serve only those that began after them. So the latest chats had the fewest sources, and no ordering of queues could even the wait out.
@@ -52,6 +61,13 @@ Applied to background copies too, it delayed a model's first copies on slow down
 gave their turns to others, and nothing ever drained the queue. Now the clock halves while the link is full and a much later chat is held back. The leader loses 0.15 s a second: 11 s at 60 s, against 15.5.
 The seed idles 13% of the time in place of 5%. At volunteers the same rule idled fast uplinks 4 to 5% more and gained the leader nothing.
 
+**This rule is a trade-off.** In `flagship` the seed's throughput is the limit, and it took seed 101 from 137 / 95 to 153 / 119. On two tenths of that swarm, summed, it gave 38.3 / 25.5 against 36.2 / 22.0 without.
+Giving way only for chunks that have never left the seed, as it now does, gave 37.1 / 24.5; only in a crowd, 39.3 / 25.2. `YieldGain` of 12 as well as the former gave 36.9 / 23.3, but the leader of `launch-night` was then 13.7 s late at 60 s.
+The whole `flagship` has not been run since. `YieldShare=0.985,YieldGain=0` turns the rule off.
+
+**Dials for scarce misses.** Chats with the other two models had spent their ration of dials, so a lone miss made do with one busy holder. A miss whose connected holders have under twice the downlink's rate
+now dials freely. On the 0.4 that gave 22.5 / 8.3 against 27.5 / 8.8, for 15% more dials.
+
 ## What gained nothing
 
 | trial | result |
@@ -67,7 +83,7 @@ The seed idles 13% of the time in place of 5%. At volunteers the same rule idled
 | Helpers act on one wish, with 5 s of credit; fixed gaps at the seed | The whole at 30 s: the leader was 9.1; 7.6 s late, against 7.9 |
 | `StopS` of 0.4 | The whole: the 80th worst was 24.1 against 23.7. |
 | No endgame for prompts in a crowd | `launch-small` to 120 s: 20.1 / 9.3 both ways, and a level of 10.1 against 10.7 |
-@DIAL
+
 **The fractions mislead.** One policy was 91.7% efficient on the 0.4 from 90 to 120 s, and 86.9% on the whole. A fraction keeps the whole seed, and there a chat already knows most fast peers, so its dials go to idle ones.
 
 ## Carrier NAT
@@ -84,7 +100,7 @@ Of the 80 worst turns in the whole, 37 are in the crowd, and 43 chat with the ot
 
 - **The front: 36 chats on 500 Mbit/s, 24 to 36 s late.** The leader loses 5 s in the first 15, and ends 25 s late. Traced, a new slice took 1 s to its second holder, and then doubled its holders every 1 to 3 s.
   We would next have the seed send the second copy at once to a fast uplink, without waiting for the counts.
-- **Lone misses among busy uplinks.** The other models' worst chats lose 7 to 20 s while a holder that they could dial is idle.
+- **Lone misses among busy uplinks.** The other models' worst chats lose 7 to 20 s while a holder that they could dial is idle. Free dials took only 4 s off the worst twenty on the 0.4.
 - **The bulk is 18 to 21 s late by 240 s,** so mending both tails would give about 21. After 150 s efficiency falls again, to 84%. Duplicates grow from 0.9 to 3.5%, mostly from crowd uplinks and as prompts end; we did not find out why.
   And the other models' chatters, who have a quarter of all uplink by then, serve only each other. Stocking mended half of that, and should come back once the tails no longer hide its gain.
 - **The simulation waits for memory.** No function takes over 6% of it, so only running nodes in parallel would make it several times faster.
