@@ -1,7 +1,8 @@
 # Rare slices early, and uplinks that never run out of asks
 
 **Decision.** In a crowd, a chat fetches the rarest slices that its prompt is sure to need as if its engine awaited them, and keeps a few chunks asked of every neighbour.
-Uplinks announce when they fill or have room again, and time their batches by what the link really carries. A seed slows its other uploads for a much later chat. This stands.
+Uplinks announce when they fill or have room again, and time their batches by what the link really carries. A scarce miss may dial freely. This stands.
+A seed that gives way to a much later chat was built and removed; 191c42f4 has it.
 It does not reach the aim, which was a p99 excess of 17 s in `launch-night`. [What is left](#where-the-seconds-still-go) says why.
 
 **Problem.** After [the going rate](going-rate.md), 85% of all uplink carried needed bytes at the peak of `launch-night`, and the oldest chats were 15 to 25 s later than the rest.
@@ -24,8 +25,10 @@ A full run has 8,000 turns, so its p99 is about the 80th worst turn of the whole
 | before (9e2a28bc) | 30.7 | 25.1 | 13.2 | 13.1 | 87.3 |
 | before, without outbidding | 37.1 | | 13.4 | | |
 | all five changes | 29.6 | 23.7 | 12.9 | 10.7 | 90.4 |
+| and the test for a crowd, and dials for scarce misses | 26.0 | 22.4 | 12.2 | 10.4 | 89.6 |
 
-That run came before three smaller changes, which are described below: the test for a crowd, dials for scarce misses, and giving way only for unsent chunks.
+**Both of those runs had the seed giving way, and so had those in the next table.** The whole has not been run to 240 s since that was removed. Expect its worst 50 turns to be later.
+
 The five changes cost 40% more messages and 15% more dials by 150 s.
 
 | elsewhere, with the test for a crowd; p99 / mean | before | after |
@@ -57,13 +60,13 @@ In the whole it took the median chat on 300 Mbit/s from 7.4 to 5.7 s late at 120
 and the level from 8.1 to 7.6. Slow uplinks gain most. Without the governor's figure, using the rate at which writes return, the p99 went from 16.5 to 30.9.
 Applied to background copies too, it delayed a model's first copies on slow downlinks from 115 to 129 s.
 
-**A seed gives way.** We had blamed the front's lateness on slow spreading. But the chat that leads was itself losing 0.27 s a second, and everybody behind it inherits that. Its batches waited in the transport, the clock
-gave their turns to others, and nothing ever drained the queue. Now the clock halves while the link is full and a much later chat is held back. The leader loses 0.15 s a second: 11 s at 60 s, against 15.5.
-The seed idles 13% of the time in place of 5%. At volunteers the same rule idled fast uplinks 4 to 5% more and gained the leader nothing.
+**A seed gives way (removed).** We had blamed the front's lateness on slow spreading. But the chat that leads was itself losing 0.27 s a second, and everybody behind it inherits that. Its batches waited in the transport, the clock
+gave their turns to others, and nothing ever drained the queue. So we halved the clock while the link was full and a much later chat was held back. The leader lost 0.15 s a second: 11 s at 60 s, against 15.5.
+The seed idled 13% of the time in place of 5%. At volunteers the same rule idled fast uplinks 4 to 5% more and gained the leader nothing.
 
-**This rule is a trade-off.** In `flagship` the seed's throughput is the limit, and it took seed 101 from 137 / 95 to 153 / 119. On two tenths of that swarm, summed, it gave 38.3 / 25.5 against 36.2 / 22.0 without.
-Giving way only for chunks that have never left the seed, as it now does, gave 37.1 / 24.5; only in a crowd, 39.3 / 25.2. `YieldGain` of 12 as well as the former gave 36.9 / 23.3, but the leader of `launch-night` was then 13.7 s late at 60 s.
-The whole `flagship` has not been run since. `YieldShare=0.985,YieldGain=0` turns the rule off.
+**It lost overall.** In `flagship` the seed's throughput is the limit, and it took seed 101 from 137 / 95 to 153 / 119. On two tenths of that swarm, summed, it gave 38.3 / 25.5 against 36.2 / 22.0 without.
+Giving way only for chunks that have never left the seed gave 37.1 / 24.5; only in a crowd, 39.3 / 25.2. `YieldGain` of 12 as well as the former gave 36.9 / 23.3, but the leader of `launch-night` was then 13.7 s late at 60 s.
+It also helped liars: with `--exaggerate 0.2`, four seeds of a small launch summed to 240 with the first form of the rule, and 215 without.
 
 **Dials for scarce misses.** Chats with the other two models had spent their ration of dials, so a lone miss made do with one busy holder. A miss whose connected holders have under twice the downlink's rate
 now dials freely. On the 0.4 that gave 22.5 / 8.3 against 27.5 / 8.8, for 15% more dials.
@@ -96,11 +99,11 @@ The two fluid swarms have a p99 of 224 s on this draw, which is 0.69 of 9144a3cb
 
 ## Where the seconds still go
 
-Of the 80 worst turns in the whole, 37 are in the crowd, and 43 chat with the other two models.
+Of the 80 worst turns in the last run of the whole, 76 are in the crowd. The details below are from the run before it.
 
 - **The front: 36 chats on 500 Mbit/s, 24 to 36 s late.** The leader loses 5 s in the first 15, and ends 25 s late. Traced, a new slice took 1 s to its second holder, and then doubled its holders every 1 to 3 s.
   We would next have the seed send the second copy at once to a fast uplink, without waiting for the counts.
-- **Lone misses among busy uplinks.** The other models' worst chats lose 7 to 20 s while a holder that they could dial is idle. Free dials took only 4 s off the worst twenty on the 0.4.
+- **Lone misses among busy uplinks.** Chats with the other two models had 43 of the 80 worst turns. With free dials they have 4.
 - **The bulk is 18 to 21 s late by 240 s,** so mending both tails would give about 21. After 150 s efficiency falls again, to 84%. Duplicates grow from 0.9 to 3.5%, mostly from crowd uplinks and as prompts end; we did not find out why.
   And the other models' chatters, who have a quarter of all uplink by then, serve only each other. Stocking mended half of that, and should come back once the tails no longer hide its gain.
 - **The simulation waits for memory.** No function takes over 6% of it, so only running nodes in parallel would make it several times faster.

@@ -16,8 +16,6 @@ const (
 	lastRetryS  = 8.0
 	// lookupsPerDial is how many times higher the rate limit on lookups is than that on dials. A lookup costs far less than a dial.
 	lookupsPerDial = 7
-	// missUplinks is how many times the downlink's rate a missed slice's connected holders must have before dials for it are rationed.
-	missUplinks = 2
 )
 
 // search is what trackers and seeds have said about who holds a want.
@@ -224,7 +222,7 @@ func (f *finder) admitDial(w *want, p wire.Source, starved bool) bool {
 // crowd the chat has spent its ration of dials on popular slices, although one more holder is worth far more for this one.
 func (f *finder) isScarceMiss(w *want) bool {
 	isMiss := w.callers[wire.ClassDemand] > 0 && !w.model.sure.has(w.ref.Index)
-	return isMiss && w.uplinks < missUplinks*f.download.link.capacity()
+	return isMiss && w.uplinks < f.MissUplinks*f.download.link.capacity()
 }
 
 // needsCircuit reports whether a wanted slice may be fetched over a connection that a tracker relays. If a neighbour has the slice,

@@ -118,9 +118,6 @@ type Tuning struct {
 	ClockShare float64
 	// DrainShare is that share while the link is known to be full. ClockGain times the link's unused share is added to it.
 	DrainShare, ClockGain float64
-	// YieldShare and YieldGain take the place of those two at a seed, while a much more urgent chat is held back by the others' connections.
-	// If it is only slow itself, the link still carries (YieldShare + YieldGain) / (1 + YieldGain) of its rate.
-	YieldShare, YieldGain float64
 	// ProbeShare probes for a faster uplink. When the governor allows more than the known capacity, this share of the excess is used.
 	ProbeShare float64
 	// PrefetchSlackS is how much less urgent a chat's prefetches are at a seed than the slices that it waits for.
@@ -157,6 +154,8 @@ type Tuning struct {
 	DialsPerS float64
 	// BurstS is how many seconds' worth of the rate limit on dials (DialsPerS) may be saved up and spent at once.
 	BurstS float64
+	// MissUplinks is how many times the downlink's rate a missed slice's connected holders must have before dials for it are rationed.
+	MissUplinks float64
 	// MeshSize is how many neighbours a chatter connects to when it starts to fetch.
 	MeshSize int
 	// Scouts is how many likely slices that no neighbour has are looked up at a time. At zero, a node without neighbours could not prefetch.
@@ -202,11 +201,11 @@ func DefaultTuning() Tuning {
 		SureChance: 0.78, LikelyChance: 0.5, HorizonTokens: 250, PromptShare: 0.75, ReplyShare: 0.3, PriorSlices: 4,
 		TurnPrice: 0.8, ContendedPrice: 0.8, MaxGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1, EarlyChance: 0.95, EarlyS: 3,
 
-		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5, DrainShare: 0.96, ClockGain: 2, YieldShare: 0.5, YieldGain: 4,
+		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5, DrainShare: 0.96, ClockGain: 2,
 		RepairShare: 0.25, LastCopyShare: 0.9, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 0.25, SeedHeavyTotal: 2.0 / 3, HeavyGapS: 30,
 		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 
-		DialsPerS: 0.6, BurstS: 50, MeshSize: 40, Scouts: 4, HavesPerS: 12,
+		DialsPerS: 0.6, BurstS: 50, MissUplinks: 2, MeshSize: 40, Scouts: 4, HavesPerS: 12,
 
 		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, RelayCreditS: 1.5, NewcomerS: 15, BusyLoad: 0.7, OutbidS: 6, OutbidHelpers: 1,
 	}

@@ -29,8 +29,6 @@ const (
 	// earlyS is how much before its time a batch of chunks may be released, if the node is awake anyway. That saves most of the
 	// wake-ups for releasing batches.
 	earlyS = 0.01
-	// yieldS is for how long other requesters give way to an urgent one, after it was last seen to be held back.
-	yieldS = 0.25
 	// peakNoise is how many times the true rate a measured peak may be, because sending in batches makes the measurement swing.
 	peakNoise = 1.05
 )
@@ -65,8 +63,6 @@ type uplink struct {
 	nextSend instant
 	// clockedRate is the uplink's rate from which the time of the next batch (nextSend) was worked out.
 	clockedRate float64
-	// yieldUntil is the time until which batches are released slowly while the link is full.
-	yieldUntil instant
 }
 
 func newUplink(s *state) uplink {
@@ -122,10 +118,7 @@ func (u *uplink) clockRate() float64 {
 	unused, known := u.unusedShare()
 	// A seed leaves gaps on purpose (leaveRoom). And more background copies at once would only crowd their receivers' downlinks.
 	fillsGaps := u.market.crowded && u.role != wire.Seed && u.now.since(u.chatServedAt) < recentS
-	switch {
-	case known && u.now < u.yieldUntil:
-		return rate * min(1, u.YieldShare+u.YieldGain*unused)
-	case known && fillsGaps:
+	if known && fillsGaps {
 		return rate * min(unmeasuredHeadroom, u.DrainShare+u.ClockGain*unused)
 	}
 	// A fixed rate needs a margin, which is widest on a slow link. One batch fills that, and a second would delay the first for long.
@@ -141,9 +134,6 @@ func (u *uplink) unusedShare() (share float64, known bool) {
 	}
 	return max(0, 1-u.rates.UpCarriedBytesPerS/usable), true
 }
-
-// yield slows the timer for a moment, so that the connections which already have batches in the transport get more of the link.
-func (u *uplink) yield() { u.yieldUntil = u.now.plus(yieldS) }
 
 // retime moves the time at which the next batch may be sent, if the uplink's rate has changed, since the bytes already sent then
 // take a different time. Otherwise batches that were sent at the governor's low first rate would hold the next one up while that
