@@ -60,17 +60,17 @@ type move struct {
 	files    []*os.File
 }
 
-// open opens or creates the files. It takes over only those that an earlier move has begun, or that are imported already.
+// open opens or creates the files. It takes over only those that an earlier move has begun, or that are imported and still have the model.
 func (mv *move) open(imported bool) error {
 	sizes := mv.manifest.FileBytes()
-	isUnfinished := beginsWithZeros(mv.paths[0])
+	mayTakeOver := beginsWithZeros(mv.paths[0]) || (imported && mv.hasAllButFirst())
 	for i, path := range mv.paths {
 		info, err := os.Stat(path)
 		if err != nil || info.Size() == 0 {
 			continue
 		}
-		if isOurs := info.Size() == sizes[i] && (imported || isUnfinished); !isOurs {
-			return fmt.Errorf("%s exists already; delete it, or move the model to another name", path)
+		if isOurs := info.Size() == sizes[i] && mayTakeOver; !isOurs {
+			return fmt.Errorf("%s exists already; move the model to another name", path)
 		}
 	}
 	for i, path := range mv.paths {
@@ -84,6 +84,23 @@ func (mv *move) open(imported bool) error {
 		}
 	}
 	return durable.SyncDir(filepath.Dir(mv.paths[0]))
+}
+
+// hasAllButFirst reports whether the files have every slice after the first, which a move that was killed may have written in part.
+func (mv *move) hasAllButFirst() bool {
+	var files []*os.File
+	defer func() { closeAll(files) }()
+	for _, path := range mv.paths {
+		f, err := os.Open(path)
+		if err != nil {
+			return false
+		}
+		files = append(files, f)
+	}
+	return !slices.ContainsFunc(allSlices(mv.manifest)[1:], func(i int) bool {
+		_, err := readLink(mv.manifest, files, i)
+		return err != nil
+	})
 }
 
 func beginsWithZeros(path string) bool {

@@ -58,3 +58,20 @@ func TestAMoveOverwritesNoOtherFile(t *testing.T) {
 		t.Errorf("a move onto another file of the model's size gave %v", err)
 	}
 }
+
+func TestAMoveOverwritesNoFileThatHasReplacedAnImportedOne(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	path := filepath.Join(t.TempDir(), "model.gguf")
+	n := s.StartChatter(node.Config{})
+	for range 2 {
+		must(n.Move(t.Context(), s.Model.Name(), path))(t)
+	}
+	tuned := must(os.ReadFile(path))(t)
+	tuned[s.Model.Extents(s.Model.Len() - 1)[0].Offset]++
+	os.Remove(path)
+	os.WriteFile(path, tuned, 0o600)
+	if _, err := n.Move(t.Context(), s.Model.Name(), path); err == nil || !bytes.Equal(must(os.ReadFile(path))(t), tuned) {
+		t.Errorf("a move onto a tuned copy of the model gave %v", err)
+	}
+}
