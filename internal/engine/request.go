@@ -47,6 +47,8 @@ type Request struct {
 	// OnAcquire, if it is not nil, is told each group of slices that the engine acquires for this request, just
 	// before the engine waits for them. It is not sent to another process with the request.
 	OnAcquire func(slices []int) `json:"-"`
+	// Unsaved means that the conversation's context must not be written to the disk.
+	Unsaved bool
 }
 
 // Message is one message of a conversation.

@@ -64,6 +64,7 @@ func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifes
 	endTurn := model.pager.Turn()
 	defer endTurn()
 	model.pager.Prompt(PromptTokens(m, req))
+	req.Unsaved = IsGuest(ctx)
 	wait := c.disk.newWait(m, req)
 	req.OnAcquire = func(slices []int) { wait.Ask(slices, time.Now()) }
 	endWait := c.waits.add(wait)

@@ -73,7 +73,7 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	}
 	done.Logits, err = s.generate(r, sampler, limit)
 	done.Result = r.Result
-	if err == nil {
+	if err == nil && !req.Unsaved {
 		done.NotSaved = ipc.FailureOf(s.save(batches, cmd.FreeDiskBytes, p))
 	}
 	if m.gpuGate != nil {
