@@ -75,7 +75,7 @@ The last column is on a later base. **The thirds misled us:** the bonuses are a 
 That column also holds all other changes up to fde48511, which we did not run by itself, so we cannot say which of them cost 303 and 305 their 35 s.
 
 Drawn swarms 201 to 224 went from 1,275 / 513 to 1,300 / 530, and to 1,263 / 524 once the rule applied only while 16 chats await rare slices. That last run and the full-size one had a fault, which a test found afterwards:
-outside such a queue, marked asks lost the bonus altogether. The patch has the fix. It gives 32.7 / 13.3 on a third of 301, and deserves a paired run at full size.
+outside such a queue, marked asks lost the bonus altogether. The patch has the fix. It gives 32.7 / 13.3 on a third of 301 and 1,274 / 514 on the small swarms, so it deserves a paired run at full size.
 
 ## What else we tried
 
