@@ -14,6 +14,9 @@ with 761 spare slices and 40 last copies, 36 of the last copies still went. It a
 Now it also asks the other donors which slices of that version they keep, which takes one round trip for each. The order is: a retired version's spare copies, listed slices that two other donors have,
 a retired version's last copies, listed slices with any other holder, and the listed last copies. A tracker's time to answer is counted for each lookup, where all of them together had 3 s.
 
-**Cost.** The command can take some 10 s longer. A donor that lies about what it keeps can spoil the order.
+A donor still counted as having nothing if it took over 3 s to answer, or had yet to hear of the withdrawal. With a slow one, 5 last copies went in place of spare ones.
+So a donor answers for any version that it knows, and before any last copy goes, everyone is asked again with 20 s to answer.
 
-**Test.** `TestAForcedCapTakesARetiredModelsSpareCopiesFirst`, `TestAForcedCapTakesSpareCopiesFirstHoweverManyThereAre` and `TestAForcedCapTakesAListedModelsSpareCopiesBeforeARetiredOnesLast`.
+**Cost.** The command can take some 10 s longer, and 20 s more for each wait on a silent peer. A donor that lies about what it keeps can spoil the order.
+
+**Test.** `TestAForcedCapWaitsForASlowDonorBeforeItTakesLastCopies`, `TestAForcedCapTakesARetiredModelsSpareCopiesFirst`, `TestAForcedCapTakesSpareCopiesFirstHoweverManyThereAre` and `TestAForcedCapTakesAListedModelsSpareCopiesBeforeARetiredOnesLast`.

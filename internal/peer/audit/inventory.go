@@ -58,7 +58,7 @@ func (p *prover) inventory(from network.Conn, model manifest.ModelID) (messages 
 	}
 	p.samples.Charge(from.Subnet(), inventorySamples-1)
 	var kept []uint32
-	for _, m := range p.meta.Retired() {
+	for _, m := range p.meta.All() { // The asker may be the first to have heard that the version is retired.
 		for i := 0; m.ID() == model && i < m.Len(); i++ {
 			if p.keeps(new(wire.Challenge), m.Slice(i)) {
 				kept = append(kept, uint32(i))

@@ -1,0 +1,60 @@
+package donor_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/storetest"
+	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A dozingStore does not say what it holds until a time.
+type dozingStore struct {
+	store.Reader
+	until *atomic.Pointer[time.Time]
+}
+
+func (s dozingStore) Durable(h manifest.Hash) bool {
+	if until := s.until.Load(); until != nil {
+		time.Sleep(time.Until(*until))
+	}
+	return s.Reader.Durable(h)
+}
+
+func TestAForcedCapWaitsForASlowDonorBeforeItTakesLastCopies(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	distrust(t, s)
+	old := s.Publish("old", 10)
+	var wakes atomic.Pointer[time.Time]
+	other := s.Add(wire.Donor, 50)
+	other.Disguise = func(r store.Reader) store.Reader { return dozingStore{r, &wakes} }
+	d := s.Donors(1, 50)[0]
+	donors := []*trackertest.Node{d, other.Start()}
+	awaitWhole(s, old, donors)
+	withdraw(t, s, d, "old")
+	for i := 0; i < old.Len(); i += 2 {
+		storetest.Lose(other.Store, old.Slice(i).Hash)
+	}
+
+	wakes.Store(new(time.Now().Add(10 * time.Second)))
+	d.Store.Room.SetLimits(old.Bytes()-int64(old.Len()/2)*trackertest.SliceBytes, 0)
+	d.Donor.Force(t.Context())
+	if lost := lostSlices(old, donors); lost > 0 || d.Donor.ExcessBytes() > 0 {
+		t.Errorf("%d slices have no copy left, and it is %d bytes over its cap", lost, d.Donor.ExcessBytes())
+	}
+}
+
+func TestADonorSaysWhatItKeepsOfAVersionBeforeItHearsThatItIsRetired(t *testing.T) {
+	t.Parallel()
+	_, m, donors := full(t, 2)
+	indexes, err := audit.Inventory(t.Context(), donors[0].Host, donors[1].Host.Self(), m)
+	if err != nil || len(indexes) != m.Len() {
+		t.Errorf("it named %d of its %d slices: %v", len(indexes), m.Len(), err)
+	}
+}
