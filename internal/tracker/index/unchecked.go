@@ -28,6 +28,12 @@ func (inv *inventory) hearUnchecked(p *Peer, news *wire.News) {
 	}
 }
 
+// HasUnchecked reports whether p has a file of s that it has yet to verify.
+func (p *Peer) HasUnchecked(s *Slice) bool {
+	inv := p.inventory(s.model)
+	return inv != nil && inv.unchecked != nil && inv.unchecked.has(s.index)
+}
+
 // forgetUnchecked takes a donor that has left off the lists that hearUnchecked has put it on.
 func (p *Peer) forgetUnchecked() {
 	for _, inv := range p.inventories {

@@ -84,7 +84,7 @@ func needed(x *index.Index, p *index.Peer, awaitsAway bool) bool {
 			// A donor on a slow link is late with its order, and yet at work.
 			task := d.Task(s)
 			fetching := task != nil && !task.Evict
-			return expected(d) && (fetching || (roomFor(x, d, s) >= s.Bytes() && mayHold(x.Counted(), d, s)))
+			return expected(d) && (fetching || d.HasUnchecked(s) || (roomFor(x, d, s) >= s.Bytes() && mayHold(x.Counted(), d, s)))
 		}
 		awaitsCopy := x.Copies(s) < wire.Floor && (roomIsComing || x.Counted().Incoming(s) > 0 || slices.ContainsFunc(x.Donors(), couldTake))
 		if awaitsCopy {
