@@ -18,7 +18,7 @@ const (
 
 // lanes is the number of separate limits on a donor's tasks. Repairs have their
 // own, so that they never queue behind extra copies, nor behind a new model's, which may come from a slow source.
-const lanes = 4
+const lanes = 5
 
 const (
 	repairLane = iota
@@ -27,6 +27,8 @@ const (
 	newLane
 	// originLane is for first copies, so that the origin does not idle while donors wait for each other's uplinks.
 	originLane
+	// webLane is for the first copies that come from a web server, which a slow seed would otherwise keep waiting.
+	webLane
 )
 
 func lane(class wire.Class) int {
@@ -41,6 +43,8 @@ func (r *round) copyLane(s *index.Slice, class wire.Class, fromOrigin bool) int 
 	switch {
 	case class == wire.ClassRepair && r.pool.PeakCopies(s) < r.floor:
 		return newLane
+	case class == wire.ClassExtra && fromOrigin && s.OnWeb() && !r.x.OnSeed(s):
+		return webLane
 	case class == wire.ClassExtra && fromOrigin:
 		return originLane
 	}
@@ -105,7 +109,9 @@ func (r *round) enlist(heeds func(*index.Peer) bool) {
 		t := taker{Peer: p, roomBytes: p.FreeBytes, slots: r.Policy.slots(p.Pace(r.now))}
 		t.evictionRests = r.now.Sub(p.EvictionFailedAt()) < restAfterFailure
 		r.waiting = r.waiting || t.evictionRests
-		t.slots[originLane] += r.firstCopySlots(p)
+		more := r.firstCopySlots(p)
+		t.slots[originLane] += more
+		t.slots[webLane] += more
 		late := false
 		for _, task := range p.Tasks() {
 			t.slots[r.taskLane(task)]--
