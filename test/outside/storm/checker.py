@@ -528,7 +528,7 @@ class Judge:
     def judge_evictions(self, e, had):
         node, t = e["node"], e["t"]
         if self.cap(node, "cache", t - 70, t, min) > 60e6 and not self.hit(node, t - LOOK - 5, t, "full"):
-            names = [c["args"][1] for c in self.removed(node, t - LOOK, t)]
+            names = [c["args"][1] for c in self.removed(node, self.earliest(node, "chatter", t), t)]
             for h in e["went"]:
                 named = any(h in s and v.split("@")[0] in names for v, s in self.slices.items())
                 retired = "--withdrawn" in names and any(all(h not in self.slices[v] for v in c["listed"].values()) for c in self.may_know(node, t - LOOK - 3, t))
