@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -236,6 +237,16 @@ func (d *Donor) makeWayFrom(ctx context.Context, candidates []audit.Sample) {
 // tryAnchor runs an errand, unless its anchor has kept the search waiting. It returns false if the anchor is to be asked later.
 func (d *Donor) tryAnchor(ctx context.Context, e errand) (settled bool) {
 	w := &d.way
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() { // An eviction may free the room meanwhile, and the fetches must not wait for this anchor then.
+		defer stop()
+		for ctxtime.Sleep(ctx, firstPatience/4) {
+			if d.lackingBytes() <= 0 {
+				return
+			}
+		}
+	}()
 	fails := func(patience time.Duration) bool {
 		provedAny, err := d.deleteProved(ctx, e, retain.MakeWay, patience)
 		if provedAny {
@@ -247,6 +258,7 @@ func (d *Donor) tryAnchor(ctx context.Context, e errand) (settled bool) {
 	case w.failed[id]:
 	case w.patient || e.OnWeb():
 		w.failed[id] = fails(witnessTimeout) && ctx.Err() == nil
+		return ctx.Err() == nil
 	case w.late[id]:
 		return false
 	default:
