@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 )
 
@@ -21,6 +23,7 @@ func (r *round) survey() {
 		r.needs[i] = r.needs[i][:0]
 	}
 	var diskBytes, floorBytes int64
+	r.anyInUse = slices.ContainsFunc(r.x.Models(), func(m *index.Model) bool { return len(m.Slices) > 0 && m.Slices[0].InUse(r.now) })
 	r.surveyReleased()
 	for _, m := range r.x.Models() {
 		for i := range m.Slices {
@@ -70,7 +73,9 @@ func (r *round) noteSurplus(s *index.Slice) {
 func (r *round) priority(s *index.Slice) (priority int, wanted bool) {
 	copies := r.pool.Copies(s) + r.pool.Incoming(s)
 	level := r.Policy.level(s, copies)
-	if absent := r.pool.Absent(s); absent > 0 && copies >= r.floor {
+	// Copies beyond the headroom are paced anyway, and chats need their uplinks now.
+	mayWait := copies >= r.floor && (copies < r.Policy.Headroom || !r.anyInUse)
+	if absent := r.pool.Absent(s); absent > 0 && mayWait {
 		level = r.Policy.level(s, copies+absent)
 		r.waiting = true
 	}

@@ -147,6 +147,8 @@ type round struct {
 	keepsAll bool
 	// mayRelay means that the search for room now allows witnesses that need a tracker's relay.
 	mayRelay bool
+	// anyInUse means that chats are using some model.
+	anyInUse bool
 	// waiting means that some order was put off, and will become possible just by waiting.
 	waiting bool
 	// cramped means that copies are being deleted to make room for others.
@@ -299,7 +301,7 @@ func (r *round) serve(priority int) {
 // slices of this priority.
 func (r *round) overBudget(priority int) bool {
 	left := r.budget.used
-	if grade := heats - 1 - priority%heats; grade < usedHeat {
+	if grade := heats - 1 - priority%heats; grade < usedHeat && !r.anyInUse {
 		left = r.budget.cold
 	}
 	held := priority/heats >= r.Policy.Headroom && !r.Policy.Unpaced && left <= 0
