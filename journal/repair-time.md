@@ -60,3 +60,17 @@ No turn failed or was wrong. The [30 days of churn](placement-policy.md) gave th
 
 A sudden claim was 256 slices. In a scenario with small models, a donor that claimed everything counted until its first regular audit, and held up a repair for 86 s. A donor is
 now also audited at once when a quarter of its holdings appear without an order.
+
+## Disks that are full of retired versions
+
+The storm's last repair took 19 to 28 s of its 30. We blamed the origin's window, which plays no part, since the seed is dead. A log of each round of planning showed these causes instead:
+
+- A donor asked anchors one at a time, and each dead one held up all its fetches for 8 s. One that takes over a second is now asked again later.
+- It dialled up to a dozen anchors for a few kilobytes. It now asks about 16 slices at once, if they are small.
+- Hundreds of repairs waited while a few surplus copies were evicted.
+- A donor whose eviction failed for want of a witness got no repair for 3 s.
+
+With all four changed together, a shortened storm with 20 retired versions took 11.4 s, and 18.7 s without, once each.
+
+That was not enough. Seed 270334 then missed the bound at e0ac4938, with a dozen slices short beside 270 surplus copies. By the record of deletions, failed evictions had sent the repairs to retired room that was probably all last copies.
+A donor whose repairs have waited 2 s for room is now given evictions too, and stops waiting for an anchor when the room comes. With the evictions, two shortened storms took 17 s each. The whole storm has not been run since.

@@ -42,6 +42,14 @@ So one of the two aims has to go. A repair that waits loses nothing, shows in `s
 
 In 6,000 drawn swarms that were left with room for 3.14 copies, every repair then fitted. Before, 24 of 300 did not.
 
+## Keeping out of that state, and leaving it
+
+A new model leaves the last 5% of each disk to repairs, once another model has had its copies. A first model may use it, since there is nothing yet to keep it for.
+`publish` estimates beforehand whether three copies fit, and `status` asks for trust once under a third of the room is free.
+
+Enrolling used to need a new invite and a restart for each donor. `kestrel enrol --present` lists the donors' ids instead. A field of its own in the catalogue would have needed new rules for merging,
+theft and revocation. An id is a public key, as an invite's ticket is, so it goes into the same lists. The operator can vouch for a stranger in this way, so the command takes ids and networks, and prints whom it enrolled.
+
 ## Every deletion needs an anchor
 
 The argument above was first applied only to evictions. An owner's `leave` or lower cap, and a retired version that made way, still took any donor's proof,

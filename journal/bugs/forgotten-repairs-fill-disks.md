@@ -1,6 +1,6 @@
 # Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies
 
-**Open.** A fix was undone, because it lost data.
+Closed as a limit, which [the tracker's reference](../../docs/reference/tracker.md#placement) states. A fix was undone, because it lost data.
 
 **Found by** an outside test of the swarm's core.
 
@@ -10,6 +10,6 @@
 
 **Fix.** The tracker saved which donors had each slice first, so that it could go on undoing repairs. It no longer undoes any, since [that cannot be made safe](../whom-to-trust.md).
 
-**Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them. More disk helps too, and `kestrel status` says how much.
+**Remedy.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `TestWhereLongAbsencesHaveFilledTheDisksVouchingEndsTheWait`.

@@ -1,6 +1,6 @@
 # Where nobody is enrolled, spare copies can leave a large new model without room
 
-**Open.** A fix was undone, because it lost data.
+Closed as a limit, which [the tracker's reference](../../docs/reference/tracker.md#placement) states. A fix was undone, because it lost data.
 
 **Found by** an outside test of the swarm's core.
 
@@ -10,6 +10,6 @@
 
 **Fix.** They were evicted for a while, on the word of the donors that had the slice first, which [cannot be made safe](../whom-to-trust.md). Making no spare copies would end this case, but they are what saves a model when many donors die at once.
 
-**Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them. More disk helps too, and `kestrel status` says how much.
+**Remedy.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** `TestSpareCopiesMakeWayForALargeNewModelOnceTheOperatorVouches`.

@@ -1,6 +1,6 @@
 # On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled
 
-**Open.** A fix was undone, because it stopped repairs.
+Closed as a limit, which [the tracker's reference](../../docs/reference/tracker.md#placement) states. A fix was undone, because it stopped repairs.
 
 **Found by** an outside test of the fixes to copies.
 
@@ -12,4 +12,4 @@
 
 **Meanwhile.** Add disk, or enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them.
 
-**Test.** `TestOnNearlyFullDisksSlicesStillGetADialableCopy`, which is expected to fail.
+**Test.** `TestOnNearlyFullDisksSlicesGetADialableCopyOnceTheOperatorVouches`.

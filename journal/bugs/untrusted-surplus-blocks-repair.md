@@ -1,6 +1,6 @@
 # Where nobody is enrolled, repair can wait for room beside surplus copies
 
-**Open.** No fix is possible that keeps real copies safe from strangers.
+Closed as a limit, which [the tracker's reference](../../docs/reference/tracker.md#placement) states. No fix is possible that keeps real copies safe from strangers.
 
 **Found by** an outside test of the fixes to copies and repair. It is the cost of [not deleting copies on strangers' word](1.8-strangers-have-copies-evicted.md).
 
@@ -13,6 +13,6 @@ The last room probably lay with donors that already held those slices, since `wo
 
 **Fix.** Honest witnesses and a stranger's names can send the very same messages, so [whatever frees the room in one swarm deletes a last real copy in another](../whom-to-trust.md). `status` now counts only the room that a repair can use when it says how much disk is lacking, and names both remedies.
 
-**Meanwhile.** Enrol your donors, or run `kestrel enrol --everyone` if there are no strangers among them. More disk helps too, and `kestrel status` says how much.
+**Remedy.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
 
-**Test.** `TestWhereNobodyIsTrustedOldSurplusMakesWayForARepair`, which is expected to fail, as is the last check of the slow `TestDisklessNamesDoNotDeleteRealCopiesWhereNobodyIsEnrolled`. `TestWhereNobodyIsTrustedAStuckRepairIsReportedAndEitherRemedyEndsIt` checks what `status` says.
+**Test.** `TestOldSurplusMakesWayForARepairOnceTheOperatorVouches`.
