@@ -44,6 +44,9 @@ func (c *Chatter) Move(ctx context.Context, model, path string) (Exported, error
 	if err := cmp.Or(err, c.saveManifest(m)); err != nil {
 		return Exported{}, err
 	}
+	if err := mv.checkOverwritesNothing(ctx); err != nil {
+		return Exported{}, err
+	}
 	c.markOwned(m)
 	if err := mv.run(ctx, c.disk.missing(m, allSlices(m))); err != nil {
 		return Exported{}, fmt.Errorf("%w; keep %s, which may have some of the weights already, and run the same command to go on", err, mv.paths[0])
@@ -58,18 +61,21 @@ type move struct {
 	manifest *manifest.Manifest
 	paths    []string
 	files    []*os.File
+	// resumes means that one of the files was there already.
+	resumes bool
 }
 
-// open opens or creates the files. It takes over only those that an earlier move has begun, or that are imported and still have the model.
+// open opens or creates the files. It takes over only those that an earlier move has begun, or that are imported already.
 func (mv *move) open(imported bool) error {
 	sizes := mv.manifest.FileBytes()
-	mayTakeOver := beginsWithZeros(mv.paths[0]) || (imported && mv.hasAllButFirst())
+	isUnfinished := beginsWithZeros(mv.paths[0])
 	for i, path := range mv.paths {
 		info, err := os.Stat(path)
 		if err != nil || info.Size() == 0 {
 			continue
 		}
-		if isOurs := info.Size() == sizes[i] && mayTakeOver; !isOurs {
+		mv.resumes = true
+		if isOurs := info.Size() == sizes[i] && (imported || isUnfinished); !isOurs {
 			return fmt.Errorf("%s exists already; move the model to another name", path)
 		}
 	}
@@ -86,23 +92,6 @@ func (mv *move) open(imported bool) error {
 	return durable.SyncDir(filepath.Dir(mv.paths[0]))
 }
 
-// hasAllButFirst reports whether the files have every slice after the first, which a move that was killed may have written in part.
-func (mv *move) hasAllButFirst() bool {
-	var files []*os.File
-	defer func() { closeAll(files) }()
-	for _, path := range mv.paths {
-		f, err := os.Open(path)
-		if err != nil {
-			return false
-		}
-		files = append(files, f)
-	}
-	return !slices.ContainsFunc(allSlices(mv.manifest)[1:], func(i int) bool {
-		_, err := readLink(mv.manifest, files, i)
-		return err != nil
-	})
-}
-
 func beginsWithZeros(path string) bool {
 	f, err := os.Open(path)
 	if err != nil {
@@ -112,6 +101,32 @@ func beginsWithZeros(path string) bool {
 	var magic [4]byte
 	_, err = f.ReadAt(magic[:], 0)
 	return err == nil && magic == [4]byte{}
+}
+
+// checkOverwritesNothing returns an error unless each byte of the files is the model's or zero. A fine-tune has the size of its base.
+func (mv *move) checkOverwritesNothing(ctx context.Context) error {
+	for i := 0; mv.resumes && i < mv.manifest.Len() && ctx.Err() == nil; i++ {
+		found := make([]byte, mv.manifest.SliceBytes(i))
+		if err := manifest.ReadExtents(mv.files, mv.manifest.Extents(i), 0, found); err != nil {
+			return err
+		}
+		if slices.Max(found) == 0 || manifest.Cut(found, mv.manifest.ChunkBytes()).Slice() == mv.manifest.Slice(i) {
+			continue
+		}
+		err := mv.fetcher.exportBatch(ctx, mv.manifest, []int{i}, func(p ExportPiece) error {
+			for j, b := range p.Data {
+				if found[j] != 0 && found[j] != b {
+					return fmt.Errorf("%s has data that is not this model's; move the model to another name", mv.paths[p.File])
+				}
+			}
+			found = found[len(p.Data):]
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
 }
 
 // run moves every slice. Those that are here go first, so that fetching the missing ones evicts none. The start of the header goes
