@@ -94,7 +94,7 @@ test("each client lists the models", async () => {
   assert.deepEqual((await openai(url).models.list()).data.map((m) => m.id), names);
   assert.deepEqual((await anthropic(url).models.list()).data.map((m) => m.display_name), names);
   assert.deepEqual((await ollama(url).list()).models.map((m) => m.name), names);
-  assert.deepEqual((await ollama(url).ps()).models.map((m) => m.name), ["calls"]);
+  assert.deepEqual((await ollama(url).ps()).models.map((m) => m.name).sort(), names);
   const shown = await ollama(url).show({ model: "calls:latest" });
   assert.ok(shown.capabilities.includes("tools") && shown.license === "CC0-1.0");
 });
