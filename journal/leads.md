@@ -5,6 +5,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Copies, repair and leaving
 
+- At e0ac4938, `make check` seed 270334 missed the last repair's 30 s, and in 270331 a failed turn did not say that its model had been replaced (seen). Both have fixes, the first for an inferred cause. No whole storm has run since.
 - If a drive goes while an heir is still fetching, `leave` has not ended after 300 s (seen).
 - One file whose sync keeps failing should keep its donor from counting.
 - A drive with another donor's slices that is mounted after the start is not checked.
@@ -43,7 +44,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A damaged file of a retired version that is found after a `discard` waits for the hourly sweep.
 - A donor judges anchors by the newest catalogue that it has. If it and all of its trackers are cut off from a revocation, it still takes that donor's proof.
 - One donor fills at 170 slices a second on loopback, whatever their size (seen).
-- In one storm on an overloaded machine, the last repair took 30.5 s against a bound of 30, in three waves of displacing retired copies (seen).
 - Where nobody is trusted, [a repair can strand the last room](bugs/untrusted-surplus-blocks-repair.md) (seen). That did not show in 100 swarms of placement alone. Donors offer the room of retired copies that no anchor can prove, so the tracker may plan with room that is not there.
 - A donor whose download fell to 20 kB/s delayed a small web model's three copies to 68, 124 and 126 s, against 64 s before [first copies had one window](off-the-seed.md) (seen). One donor's share has been capped since, and that was not timed. A seed that chats keep busy should have the same tail.
 - With 200 donors on four full cores, a 300 Mbit/s seed fell to between 5 and 50 Mbit/s (seen). That may be only the lack of CPU; `go run ./lab/launch -donors 200 -seed-mbit 300 -slices 200` on 16 quiet cores would tell.
@@ -53,6 +53,12 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - With nobody trusted, tight disks and donors of uneven speed, a second model may never reach three copies, so `release --when-ready` waits for ever (seen in the planner alone).
 - Where only donors of 9144a3cb could take a staged slice, `status` gives the cause as a lack of room.
 - A staged model cannot be imported before its release. A mirror deletes no other model's slices for a new version of its own, and only warns.
+- With tight disks, 1,612 slices that have no copy and 30 chats, only 68 got one in ten minutes, of 340 that the seed could send (simulated).
+- On a starved core, `TestOneRoundOfLeavingFindsAnyHolderOfAWithdrawnModel` can fail with "keeps 11 slices" (4 of 180 at 9e2a28bc), probably by a witness's time-out.
+- The checker's `watch` measures its grace from when it has read the disks, and not from the tracker's answer, so a starved run reports too many copies (seen: 37 s apart).
+- `enrol --present` sees at most 1,024 donors of each address family, and does not say so.
+- All web servers share one lane of each donor's first copies, so a slow one may hold up another's model.
+- A trusted donor's imported file is an anchor for a retired version, although another program, such as Ollama, may delete it at any time.
 
 ## A volunteer's disk
 
@@ -69,6 +75,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - llama.cpp's libraries are in the user's cache folder, so a program that cleans caches should stop offline chats after `pull --all`.
 - With `monthly-cap` set, a garbled `traffic.json` stops even `list` (seen).
 - A refused `import --copy` of a file with another header still fetches the published header, which can evict that many bytes.
+- A chatter's first start syncs 16 times, one after another, before its first chunk. On a busy disk that took 10 s (seen). The spare files could be saved in the background.
+- Saved contexts are deleted only when a real model loads, so `--private` with no such chat leaves them.
+- A chat that loads a saved context of over 256 MB could make another's template pass for a runaway, and so end llama.cpp's process.
 
 ## Versions and conversations
 
