@@ -152,6 +152,8 @@ func (c *Chatter) Show(ctx context.Context, model string) (inventory.Model, erro
 	if err != nil {
 		return inventory.Model{}, err
 	}
+	// A manifest is known before it is saved, and `import --scan` reads its file next. A failure is reported by whatever needs the file.
+	_ = c.cfg.Metadata.RewriteIfDamaged(m)
 	return c.describe(m), nil
 }
 
