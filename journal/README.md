@@ -30,6 +30,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [going-rate](going-rate.md): Filling a downlink from idle uplinks first, and letting a late chat recruit a busy chatter.
 - [endgame](endgame.md): planning the end of a wait by when each source will finish, and why `flagship` still waits.
 - [the-peak](the-peak.md): in a crowd, rare slices are fetched early, every neighbour is kept asked, and the upload clock follows what the link carries.
+- [thin-swarms](thin-swarms.md): where large drawn swarms lose their seconds: the seed's queue, stripes and coded columns.
 
 ## The network
 
