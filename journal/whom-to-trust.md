@@ -48,7 +48,9 @@ A new model leaves the last 5% of each disk to repairs, once another model has h
 `publish` estimates beforehand whether three copies fit, and `status` asks for trust once under a third of the room is free.
 
 Enrolling used to need a new invite and a restart for each donor. `kestrel enrol --present` lists the donors' ids instead. A field of its own in the catalogue would have needed new rules for merging,
-theft and revocation. An id is a public key, as an invite's ticket is, so it goes into the same lists. The operator can vouch for a stranger in this way, so the command takes ids and networks, and prints whom it enrolled.
+theft and revocation. So each donor goes into the same lists as an invite. At first its id did, which was a mistake: the donor has that key's private half, and could make an invite of it that
+still worked once its own was revoked. Now a hash of the id is listed, with which nobody can sign (`TestAVouchedDonorsOwnKeyIsNoInvite`).
+The operator can vouch for a stranger in this way, so the command takes ids and networks, and prints whom it enrolled.
 
 ## Every deletion needs an anchor
 

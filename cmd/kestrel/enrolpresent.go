@@ -51,7 +51,7 @@ func enrolPresent(ctx context.Context, env *environment, only []string) error {
 	return env.report(map[string]any{"enrolled": ids}, func(w io.Writer) {
 		fmt.Fprintln(w, "NAME\tNETWORK\tSLICES")
 		for _, d := range donors {
-			fmt.Fprintf(w, "%v\t%v\t%d\n", catalog.Key(d.ID), d.Network, d.Slices)
+			fmt.Fprintf(w, "%v\t%v\t%d\n", catalog.Key(d.ID.VouchKey()), d.Network, d.Slices)
 		}
 	})
 }
@@ -70,7 +70,7 @@ func unenrolledDonors(ctx context.Context, folder *publish.Folder) (donors []wir
 		for _, m := range peers.Members {
 			keepsSlices := m.Role == wire.Donor.String() && m.Slices > 0 && !m.Suspect
 			// Where nobody is enrolled, a donor that does not count is on probation or leaving.
-			eligible := m.Counted != c.Enrols() && !slices.Contains(c.Enrolled, catalog.Key(m.ID))
+			eligible := m.Counted != c.Enrols() && !slices.Contains(c.Enrolled, catalog.Key(m.ID.VouchKey()))
 			if keepsSlices && eligible {
 				donors = append(donors, m)
 			}

@@ -8,12 +8,12 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// Vouch enrols donors by their ids, so that they need no new invites. Each id is listed as the key of a named invite, and
+// Vouch enrols donors by their ids, so that they need no new invites. Each one's VouchKey is listed as the key of a named invite, and
 // can be removed or revoked as one.
 func (f *Folder) Vouch(donors ...wire.PeerID) error {
 	return f.update(func(d *draft) error {
 		for _, id := range donors {
-			key := catalog.Key(id)
+			key := catalog.Key(id.VouchKey())
 			if slices.Contains(d.Revoked, key) {
 				return fmt.Errorf("the donor %v has been revoked; name the other donors, or ban this one", key)
 			}

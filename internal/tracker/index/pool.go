@@ -162,10 +162,10 @@ func (x *Index) SetInvite(p *Peer, invite Invite) {
 	x.recount(p)
 }
 
-// credential returns the key by which p is enrolled, if it is: its own id, or else its invite.
+// credential returns the key by which p is enrolled, if it is: the one that stands for its id, or else its invite.
 func (x *Index) credential(p *Peer) Invite {
-	if x.enrolment[Invite(p.ID)] {
-		return Invite(p.ID)
+	if key := Invite(p.ID.VouchKey()); x.enrolment[key] {
+		return key
 	}
 	return p.invite
 }

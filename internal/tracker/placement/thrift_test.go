@@ -12,7 +12,7 @@ import (
 func (w *world) vouchForAll() {
 	enrolment := make(index.Enrolment)
 	for _, p := range w.Donors() {
-		enrolment[index.Invite(p.ID)] = true
+		enrolment[index.Invite(p.ID.VouchKey())] = true
 	}
 	w.SetEnrolment(enrolment)
 	w.planner.Policy.KeepsSurplus = false

@@ -1,0 +1,35 @@
+//go:build unix
+
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestAVouchedDonorsOwnKeyIsNoInvite(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	bob := newMachine(t)
+	bob.run("join", strings.TrimSpace(s.operator.run("invite", "bob")))
+	bob.donate(2)
+	s.awaitCopies(1, 1)
+	s.operator.run("enrol", "--present")
+	s.await("the donor counts", func(status wire.Status) bool { return status.Enrols && status.Donors == 1 })
+	s.operator.run("invite", "--revoke", "public")
+	s.operator.run("invite", "--revoke", "bob")
+
+	key, err := os.ReadFile(filepath.Join(datadir.Dir(bob.data).Node(wire.Donor), node.KeyFile))
+	check(t, err)
+	homemade := s.invite
+	homemade.Ticket, err = catalog.ParseSigner(key)
+	check(t, err)
+	newMachine(t).beginChat("--join", homemade.String()).fail("revoked")
+}
