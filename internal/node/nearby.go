@@ -12,8 +12,10 @@ import (
 // findNearby starts the search for members on the LAN and at the hosts that the user has named. A private node uses only the
 // latter: whoever shares its LAN can see who its user is, and would be asked for nearly every slice that a chat needs.
 func (p *Peer) findNearby(standIns standin.Config) {
-	announces := p.cfg.LAN && !p.cfg.Private && slices.ContainsFunc(p.metadata.Trackers(), isOffThisMachine)
-	if p.cfg.LAN && !p.cfg.Private && p.role == wire.Chatter {
+	// A chatter stays private for as long as it has private slices, whatever the settings say, so its donor keeps quiet as long.
+	private := p.cfg.Private || (p.role == wire.Donor && p.cfg.SiblingDir != "" && HoldsPrivateSlices(p.cfg.SiblingDir))
+	announces := p.cfg.LAN && !private && slices.ContainsFunc(p.metadata.Trackers(), isOffThisMachine)
+	if p.cfg.LAN && !private && p.role == wire.Chatter {
 		standin.ServeNearby(p.ctx, standIns)
 	}
 	if !announces && len(p.cfg.NamedPeers) == 0 {

@@ -79,7 +79,9 @@ func outsideTheCaps(s *swarm) {
 }
 
 func whoKeepsQuiet(s *swarm) {
-	router := s.usual().router(netns.Cone)
+	s.useSmallModel()
+	s.usual().seed(s.open())
+	router := s.router(netns.Cone)
 	heard := announcersAt(s, router)
 	serve := func(at *netns.Host, flags ...string) *node {
 		return s.start(at, "serve", s.t.TempDir(), append(flags, "--join", s.invite)...)
@@ -88,6 +90,10 @@ func whoKeepsQuiet(s *swarm) {
 	for _, flag := range []string{"--private", "--paused", "--offline", "--no-lan"} {
 		quiet[flag] = serve(s.behind(router), flag)
 	}
+	wasPrivate := s.t.TempDir()
+	at := s.behind(router)
+	s.terminal(at).run(fmt.Sprintf("kestrel run model hello --max-tokens 1 --private --data %s --join %s", wasPrivate, s.invite))
+	quiet["private slices"] = s.start(at, "donate", wasPrivate, "--disk=1GB", "--join", s.invite)
 	tunnel := s.behind(router)
 	check(s.t, tunnel.IP("link set eth0 down", "link set eth0 name tap0", "link set tap0 up"))
 	quiet["a tunnel"] = serve(tunnel)
