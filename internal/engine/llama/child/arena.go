@@ -242,12 +242,19 @@ func (a *arena) freeUp(bytes int64) {
 // It returns the places of some evicted experts, at most one for each incoming expert, so that
 // their memory can be reused. The caller must decommit those places.
 func (a *arena) makeRoom(incoming []int) (vacated [][]byte, err error) {
-	if len(incoming) == 0 || time.Since(a.checkedAt) >= pressureInterval {
+	if len(incoming) == 0 || a.wouldGrow(incoming) || time.Since(a.checkedAt) >= pressureInterval {
 		a.checkedAt = time.Now()
 		a.affordableBytes = a.filledBytes + a.spareBytes()
 	}
 	return a.evictFor(incoming)
 }
+
+// wouldGrow reports whether any of the incoming experts would take new memory, and not that of an evicted one.
+func (a *arena) wouldGrow(incoming []int) bool {
+	return a.filledBytes+int64(len(a.place(incoming[0]))) <= a.limitBytes()
+}
+
+func (a *arena) limitBytes() int64 { return min(a.budgetBytes-a.lentBytes, a.affordableBytes) }
 
 // evictFor is like makeRoom, but goes by the memory that was last found to be spare.
 func (a *arena) evictFor(incoming []int) (vacated [][]byte, err error) {
@@ -255,7 +262,7 @@ func (a *arena) evictFor(incoming []int) (vacated [][]byte, err error) {
 	if len(incoming) > 0 {
 		placeBytes = len(a.place(incoming[0]))
 	}
-	limit := min(a.budgetBytes-a.lentBytes, a.affordableBytes) - int64(len(incoming)*placeBytes)
+	limit := a.limitBytes() - int64(len(incoming)*placeBytes)
 	for a.filledBytes > limit || len(a.residents)+len(incoming) > maxResident {
 		victim, ok := a.leastUsed()
 		if !ok {

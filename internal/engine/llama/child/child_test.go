@@ -145,7 +145,6 @@ func TestTheArenaGivesWayToOtherPrograms(t *testing.T) {
 	a.budgetBytes = 1 << 30
 	a.ensure([]int{1, 2, 3})
 	a.spareBytes = func() int64 { return 0 }
-	time.Sleep(pressureInterval)
 	a.ensure([]int{4})
 	if !bytes.Equal(readable(a), []byte{1, 2, 4}) {
 		t.Errorf("with no memory to spare, experts %v are readable", readable(a))
