@@ -22,6 +22,8 @@ var (
 	Space          = (*Donor).space
 )
 
+const FirstPatience = firstPatience
+
 // Shed runs a round of shedding, in which some peers are ruled out as anchors.
 func Shed(ctx context.Context, d *Donor, ruledOut ...wire.PeerID) {
 	failures := make(map[retain.AnchorID]int)

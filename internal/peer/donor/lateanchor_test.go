@@ -12,15 +12,16 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// slowOnce is a disk whose first read after it is armed takes longer than a search waits at first.
-type slowOnce struct {
+// hangsOnce is a disk whose first read after it is armed never ends, if it begins before the time that it is armed with.
+type hangsOnce struct {
 	store.Reader
-	armed *atomic.Bool
+	armed *atomic.Pointer[time.Time]
+	over  <-chan struct{}
 }
 
-func (h slowOnce) ReadChunks(s manifest.Slice, first, count int, buf []byte) ([]byte, error) {
-	if h.armed.Swap(false) {
-		time.Sleep(2 * time.Second)
+func (h hangsOnce) ReadChunks(s manifest.Slice, first, count int, buf []byte) ([]byte, error) {
+	if until := h.armed.Swap(nil); until != nil && time.Now().Before(*until) {
+		<-h.over
 	}
 	return h.Reader.ReadChunks(s, first, count, buf)
 }
@@ -29,17 +30,19 @@ func TestAnAnchorThatWasPassedOverIsAskedAgainBeforeTheRoomIsWithheld(t *testing
 	t.Parallel()
 	s := trackertest.New(t, 1)
 	d := s.Donors(1, 50)[0]
-	var armed atomic.Bool
+	var armed atomic.Pointer[time.Time]
 	other := s.Add(wire.Donor, 50)
-	other.Disguise = func(r store.Reader) store.Reader { return slowOnce{r, &armed} }
+	other.Disguise = func(r store.Reader) store.Reader { return hangsOnce{r, &armed, t.Context().Done()} }
 	other.Start()
 	m := s.Publish("m", 5)
 	awaitWhole(s, m, []*trackertest.Node{d, other})
 	s.AwaitRest(s.Trackers[0], 2, 1)
 	withdraw(t, s, d, "m")
 
-	armed.Store(true)
+	// On a busy machine the donor may give up its first question before that reaches the disk. The second must then not hang.
+	armed.Store(new(time.Now().Add(donor.FirstPatience)))
 	d.Store.Room.SetLimits(m.Bytes()-1, 0)
+	donor.TrimObsolete(d.Donor, t.Context())
 	s.Await("the donor is within its cap", func() bool {
 		if donor.Space(d.Donor).ObsoleteBytes == 0 {
 			t.Fatal("it took all its slices for last copies")
