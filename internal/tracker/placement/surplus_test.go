@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -106,7 +107,9 @@ func TestWhereLongAbsencesHaveFilledTheDisksVouchingEndsTheWait(t *testing.T) {
 		t.Error(err)
 	}
 	// The last to be restarted has the most slices with only three copies.
-	without(count - 1).wantLackThatVouchingEnds()
+	w := without(count - 1)
+	knownbug.Shows(t, "restarts-fill-disks-for-good", w.shortfall())
+	w.wantLackThatVouchingEnds()
 }
 
 // shortfall returns an error if some slice of the first model is below the floor.
@@ -175,6 +178,7 @@ func TestOldSurplusMakesWayForARepairOnceTheOperatorVouches(t *testing.T) {
 		w.tell(p, wire.News{Model: m.Name, Held: []uint32{uint32(i / 4)}})
 	}
 	w.settle()
+	knownbug.Shows(t, "untrusted-surplus-blocks-repair", w.shortfall())
 	w.wantLackThatVouchingEnds()
 }
 
@@ -330,6 +334,11 @@ func TestOnNearlyFullDisksSlicesGetADialableCopyOnceTheOperatorVouches(t *testin
 	if hidden.Claims() > 0 {
 		t.Errorf("the donor that cannot be dialled has %d spare copies", hidden.Claims())
 	}
+	var err error
+	if dialable.Claims() == 0 {
+		err = errors.New("the donor that can be dialled has no copy")
+	}
+	knownbug.Shows(t, "tight-swarm-gets-no-dialable-copy", err)
 	w.vouchForAll()
 	if dialable.Claims() == 0 {
 		t.Error("the donor that can be dialled has no copy")
