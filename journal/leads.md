@@ -60,6 +60,14 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - All web servers share one lane of each donor's first copies, so a slow one may hold up another's model.
 - A trusted donor's imported file is an anchor for a retired version, although another program, such as Ollama, may delete it at any time.
 
+## The scheduler
+
+[The peak](the-peak.md), [the end of a wait](endgame.md) and [thin swarms](thin-swarms.md) each end with what to try next.
+
+- Duplicates grow to 3.5% of all uplink late in `launch-night` (simulated). The cause is not known.
+- Large swarms 303 and 305 lost 35 s between 9e2a28bc and fde48511 with a trial order at the seed (simulated). Which change did that is not known.
+- The upload clock that follows the governor has not run on kernel links.
+
 ## A volunteer's disk
 
 - Under a tight cap, `import --copy` can evict an old version's slices that were downloaded and are not in the file (seen). C10 allows that. It also leaves a disowned version, and any other model, in the file.
@@ -163,6 +171,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - An old server still does not stop if the new one has both revoked its invite and rotated the signing key before the name moves.
 - A listed tracker that trickles its catalogue holds up each of the operator's commands for three minutes, `trackers --remove` too.
 - A full tracker treats an operator's visit like any chatter's. It displaces a peer, or is refused and then passes for silence before signing.
+- After `rotate-key --stolen-folder`, `enrol --present` cannot enrol the same donors again, and says that no donor is here (seen).
+- `invite --revoke` calls vouched donors invites whose names are lost, and suggests revoking them (seen).
+- `release --when-ready` in a restored folder waits for a cancelled version, and does not say to run `catch-up` (seen).
 
 ## Upgrades
 

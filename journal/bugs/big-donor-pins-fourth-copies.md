@@ -1,6 +1,6 @@
 # Where nobody is enrolled, a large donor that joins late can leave repair without room
 
-Closed as a limit, which [the tracker's reference](../../docs/reference/tracker.md#placement) states.
+**Open.** [The tracker's reference](../../docs/reference/tracker.md#placement) states it as a limit.
 
 **Found by** an outside test of the second round of fixes to copies.
 
@@ -10,6 +10,6 @@ Closed as a limit, which [the tracker's reference](../../docs/reference/tracker.
 
 **Fix.** [No safe one is possible](../whom-to-trust.md). It is a cost of [not deleting copies on strangers' word](1.8-strangers-have-copies-evicted.md). `status` now asks for the disk that is lacking.
 
-**Remedy.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
+**Meanwhile.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
 
 **Test.** `TestWhereNobodyIsTrustedAStuckRepairIsReportedAndEitherRemedyEndsIt`.

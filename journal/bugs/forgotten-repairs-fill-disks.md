@@ -1,6 +1,6 @@
 # Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies
 
-Closed as a limit, which [the tracker's reference](../../docs/reference/tracker.md#placement) states. A fix was undone, because it lost data.
+**Open.** [The tracker's reference](../../docs/reference/tracker.md#placement) states it as a limit. A fix was undone, because it lost data.
 
 **Found by** an outside test of the swarm's core.
 
@@ -10,6 +10,6 @@ Closed as a limit, which [the tracker's reference](../../docs/reference/tracker.
 
 **Fix.** The tracker saved which donors had each slice first, so that it could go on undoing repairs. It no longer undoes any, since [that cannot be made safe](../whom-to-trust.md).
 
-**Remedy.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
+**Meanwhile.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
 
 **Test.** `TestWhereLongAbsencesHaveFilledTheDisksVouchingEndsTheWait`.

@@ -1,6 +1,6 @@
 # Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired
 
-Closed as a limit, which [the tracker's reference](../../docs/reference/tracker.md#placement) states. A fix was undone, because it lost data.
+**Open.** [The tracker's reference](../../docs/reference/tracker.md#placement) states it as a limit. A fix was undone, because it lost data.
 
 **Found by** an outside test of the fixes to copies and repair.
 
@@ -11,6 +11,6 @@ Closed as a limit, which [the tracker's reference](../../docs/reference/tracker.
 **Fix.** Such repairs were undone for a while, on the word of the donors that had the slice first. That let [a stranger have the only real copy deleted](returning-stranger-undoes-a-third-copy.md), and [any other rule would too](../whom-to-trust.md).
 Waiting some minutes for a donor that has just gone would make fewer such copies. But a restart looks like a death, so that would break the bound on repair after every death, to keep it after some.
 
-**Remedy.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
+**Meanwhile.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
 
 **Test.** `TestWhereLongAbsencesHaveFilledTheDisksVouchingEndsTheWait`.

@@ -1,6 +1,6 @@
 # Where nobody is enrolled, spare copies can leave a large new model without room
 
-Closed as a limit, which [the tracker's reference](../../docs/reference/tracker.md#placement) states. A fix was undone, because it lost data.
+**Open.** [The tracker's reference](../../docs/reference/tracker.md#placement) states it as a limit. A fix was undone, because it lost data.
 
 **Found by** an outside test of the swarm's core.
 
@@ -10,6 +10,6 @@ Closed as a limit, which [the tracker's reference](../../docs/reference/tracker.
 
 **Fix.** They were evicted for a while, on the word of the donors that had the slice first, which [cannot be made safe](../whom-to-trust.md). Making no spare copies would end this case, but they are what saves a model when many donors die at once.
 
-**Remedy.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
+**Meanwhile.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
 
 **Test.** `TestSpareCopiesMakeWayForALargeNewModelOnceTheOperatorVouches`.

@@ -1,6 +1,6 @@
 # Where nobody is enrolled, repair can wait for room beside surplus copies
 
-Closed as a limit, which [the tracker's reference](../../docs/reference/tracker.md#placement) states. No fix is possible that keeps real copies safe from strangers.
+**Open.** [The tracker's reference](../../docs/reference/tracker.md#placement) states it as a limit. No fix is possible that keeps real copies safe from strangers.
 
 **Found by** an outside test of the fixes to copies and repair. It is the cost of [not deleting copies on strangers' word](1.8-strangers-have-copies-evicted.md).
 
@@ -13,6 +13,6 @@ The last room probably lay with donors that already held those slices, since `wo
 
 **Fix.** Honest witnesses and a stranger's names can send the very same messages, so [whatever frees the room in one swarm deletes a last real copy in another](../whom-to-trust.md). `status` now counts only the room that a repair can use when it says how much disk is lacking, and names both remedies.
 
-**Remedy.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
+**Meanwhile.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
 
 **Test.** `TestOldSurplusMakesWayForARepairOnceTheOperatorVouches`.
