@@ -4,6 +4,7 @@
 Beside kills, pauses and cuts it has bans, revoked invites, enrolment, a thief of the signing key, lying donors, a lying tracker, power cuts, full and frozen disks, and EIO.
 --default enrols nobody, and --everyone trusts all donors; both leave out the lying donors, which would be counted.
 --tight shrinks the two large donors, so that retired versions fill every disk, and has the operator change models three times as often and run `discard` now and then.
+--staged has the operator also stage versions, and then release or cancel them, while clients ask for them. --mirror adds a donor that keeps everything, and --lan puts four machines on one switch.
 --no-eio leaves out the last of the faults. Needs root, Go, loop devices, e2fsprogs, fsfreeze, ip, tc, nft and nsenter. It takes SECONDS and three to five minutes more. --control leaves out the faults, the
 operator's changes, the limits on caches, and versions named by `list`. With --record it keeps the record in FILE, and the nodes' logs in FILE.logs. The seed fixes the choices, not the timing."""
 import base64, concurrent.futures, contextlib, datetime, hashlib, json, os, random, re, shutil, signal, subprocess, sys, threading, time, traceback
@@ -23,6 +24,8 @@ DONORS = [("d0", None, 40, 45), ("d1", "cone", 40, 45), ("d2", None, 20, 9), ("d
 TIGHT = "--tight" in sys.argv
 if TIGHT:
     DONORS[:2] = [(name, nat, mbit, 12) for name, nat, mbit, _ in DONORS[:2]]
+STAGED, MIRRORS, LAN = "--staged" in sys.argv, ["m0"] * ("--mirror" in sys.argv), ["d1", "c1", "c5", "c6"] * ("--lan" in sys.argv)
+DONORS += [(name, None, 20, 200) for name in MIRRORS]
 # name, NAT, settings; the last two have no `serve`
 CHATTERS = [("c0", None, {}), ("c1", "cone", {"cache": "6MB"}), ("c2", "symmetric", {"cache": "7MB", "no-idle-fetch": "true"}), ("c3", None, {"cache": "5MB", "memory": "1MB"}),
             ("c4", "cone", {"no-fill": "true", "no-idle-fetch": "true"}), ("c5", None, {"cache": "12MB", "private": "true"}), ("c6", "symmetric", {"no-fill": "true"}),
@@ -62,7 +65,7 @@ def with_joining_template(path):
 class Storm:
     def __init__(self, world):
         self.world, self.rng, self.files, self.weights = world, random.Random(SEED), {}, {}
-        self.old_talks = {}
+        self.old_talks, self.staged = {}, []
         self.prompts = [" ".join(self.rng.choices(WORDS, k=self.rng.choice([1, 3, 6, 20]))) for _ in range(60)]
         self.calm, self.watching, self.names, self.signing, self.disks = threading.Event(), True, {}, threading.RLock(), {}
 
@@ -76,11 +79,12 @@ class Storm:
                 ref.do("generate", f"{d}/{name}{n}.gguf", "--seed", n + 1, *shape.split(), check=True)
             lib.altered(f"{d}/{name}0.gguf", f"{d}/{name}2.gguf", 0.6, 0.9)
         lib.altered(f"{d}/synth0.gguf", f"{d}/synth3.gguf", 0.2, 0.95)  # Only the thief publishes this one.
+        lib.altered(f"{d}/synth1.gguf", f"{d}/synth4.gguf", 0.5, 0.9)  # This one is only ever staged.
         shutil.copy(lib.FLEDGLING, f"{d}/fl0.gguf")
         lib.altered(lib.FLEDGLING, f"{d}/fl1.gguf", 0.36, 0.54), lib.altered(lib.FLEDGLING, f"{d}/fl2.gguf", 0.81, 0.99)
         ref.do("init", f"127.0.0.1:{PORT}", check=True)
         for name in ("synth", "big", "fl"):
-            for n in range(3 + (name == "synth")):
+            for n in range(3 + (name == "synth") * (1 + STAGED)):
                 path = f"{d}/{name}{n}.gguf"
                 manifest = json.loads(ref.do("publish", path, "--name", name, "--no-profile", "--json", check=True).stdout)["manifest"]
                 slices, version = lib.slices_of(f"{ref.dir}/operator/models/{manifest}.manifest", path), f"{name}@{manifest[:12]}"
@@ -117,16 +121,20 @@ class Storm:
         for n in self.liars:
             n.invite = invite
         self.donors, self.chatters = [w.node(n, nat, mbit) for n, nat, mbit, _ in DONORS], [w.node(n, nat, 20) for n, nat, _ in CHATTERS]
+        if LAN:
+            w.lan([w.nodes[name] for name in LAN])
         self.watcher = w.node("eye")
         self.watcher.invite = invite
         for n, settings in zip(self.donors + self.chatters, [{"disk": f"{d[3]}MB"} for d in DONORS] + [{k: v for k, v in c[2].items() if k != "cache" or not CONTROL} for c in CHATTERS]):
             n.settings, n.invite = dict(settings, threads="1", listen=f":{PORT}", context="1024"), enrolled.get(n.name, invite)
+            if n.name in MIRRORS:
+                n.settings["mirror"] = "true"
             if n.name in ON_DISKS:
                 self.disks[n.name] = lib.Disk(w, n.dir)
             n.busy, n.expected, n.backup, n.gate, n.commands, n.turns = threading.Lock(), False, None, threading.Event(), set(), []
             n.gate.set()
             self.configure(n)
-            note("node", node=n.name, nat=n.nat, settings=dict(n.settings))
+            note("node", node=n.name, nat=n.nat, lan=n.name in LAN, settings=dict(n.settings))
         self.threads = [thread(self.watch_disks), thread(self.watch_status), *[thread(self.watch_health, n) for n in (self.host, self.second)], thread(self.watch_exits), thread(self.watch_machine)]
         for n in self.donors:
             self.start(n, "donate")
@@ -301,6 +309,13 @@ class Storm:
         else:
             self.command(n, *{"pull": ["pull", name], "all": ["pull", name, "--all"], "rm": ["rm", name], "rm-old": ["rm", "--withdrawn"], "status": ["status"], "show": ["show", model]}[what], "--json")
 
+    def ask_for_staged(self, n, rng):
+        """Looks for a staged version in the API's lists, and asks for it by its full name."""
+        for version in self.staged:
+            began, lists = time.time(), [n.get(path, 20) for path in ("/v1/models", "/api/tags")]
+            got = n.chat(version, [user(rng.choice(self.prompts))], api=rng.choice(["openai", "responses", "anthropic", "ollama"]), limit=20)
+            note("asked for staged", node=n.name, began=began, version=version, lists=lists, status=got["status"], text=got["text"], error=got["error"])
+
     def client(self, n, work, pause, label):
         rng = random.Random(f"{SEED}{n.name}{label}")
         while not over.wait(rng.expovariate(1 / pause)):
@@ -320,40 +335,64 @@ class Storm:
         def read(path):
             with open(path) as f:
                 return json.loads(base64.b64decode(json.load(f)["payload"]))
-        listed = lambda c: {m["name"]: f"{m['name']}@{m['manifest'][:12]}" for m in c.get("models") or []}
+        listed = lambda c, part="models": {m["name"]: f"{m['name']}@{m['manifest'][:12]}" for m in c.get(part) or []}
         catalog, history = read(f"{by.dir}/operator/catalog.json"), f"{by.dir}/operator/history"
         if "keeps the earlier version" in done.stderr:
             for name in os.listdir(history):
                 with contextlib.suppress(ValueError, KeyError):  # Not every file there is a catalogue.
                     if (c := read(f"{history}/{name}"))["version"] == catalog["version"] - 1:
-                        note("interim", by=by.name, args=list(args), began=began, catalog=c["version"], listed=listed(c))
+                        note("interim", by=by.name, args=list(args), began=began, catalog=c["version"], listed=listed(c), staged=listed(c, "staged"))
+        self.staged = list(listed(catalog, "staged").values())
         note("operator", by=by.name, access=catalog.get("access", {}), args=list(args), began=began, code=done.returncode, out=done.stdout, said=done.stderr[-600:], catalog=catalog["version"],
-             discards=catalog.get("discard_in") == catalog["version"], listed=listed(catalog), described={m["name"]: m.get("description") for m in catalog.get("models") or []})
+             discards=catalog.get("discard_in") == catalog["version"], listed=listed(catalog), staged=listed(catalog, "staged"), described={m["name"]: m.get("description") for m in catalog.get("models") or []})
         return catalog["version"] - ("keeps the earlier version" in done.stderr)  # The first version that has the change.
 
+    def link(self, name, n):
+        return f"{self.world.dir}/{name}{n}.published.gguf"
+
+    def version(self, name, n):
+        return next(v for v, path in self.files.items() if path == f"{self.world.dir}/{name}{n}.gguf")
+
     def publish(self, name, n, *flags):
-        """Publishes a link to a version's file. The seed proves a retired version while it has the file, so the operator keeps only those of version 2."""
-        link = lambda k: f"{self.world.dir}/{name}{k}.published.gguf"
-        version = lambda k: next(v for v, path in self.files.items() if path == f"{self.world.dir}/{name}{k}.gguf")
-        if not os.path.exists(link(n)):
-            note("file", version=version(n), there=True)
-            os.link(self.files[version(n)], link(n))
-        self.operate("publish", link(n), "--name", name, "--json", *flags)
+        """Publishes a link to a version's file."""
+        if not os.path.exists(self.link(name, n)):
+            note("file", version=self.version(name, n), there=True)
+            os.link(self.files[self.version(name, n)], self.link(name, n))
+        self.operate("publish", self.link(name, n), "--name", name, "--json", *flags)
+        if "--staged" not in flags:
+            self.delete_replaced(name, n)
+
+    def delete_replaced(self, name, n):
+        """The seed proves a retired version while it has the file, so the operator keeps only those of version 2."""
         for k in {0, 1} - {n}:
-            if os.path.exists(link(k)):
-                os.remove(link(k))
-                note("file", version=version(k), there=False)
+            if os.path.exists(self.link(name, k)):
+                os.remove(self.link(name, k))
+                note("file", version=self.version(name, k), there=False)
+
+    def stage(self, name, n, rng):
+        """Stages a version and releases it. Before and after, the version that is never released is staged, and once in between it is cancelled."""
+        self.operate("withdraw", "--staged", "synth")
+        self.publish(name, n, "--staged", "--no-profile")
+        over.wait(rng.choice([2, 10, 25]))
+        self.operate("release", name)
+        self.delete_replaced(name, n)
+        self.publish("synth", 4, "--staged", "--no-profile")
 
     def operator(self):
         rng = random.Random(f"{SEED}operator")
         publish = lambda name, n: self.publish(name, n, *["--no-profile"] * rng.randrange(2))
         current = dict(synth=0, big=0, fl=0)
-        while not over.wait(rng.uniform(12, 45) / (1 + 2 * TIGHT)):
+        if STAGED:
+            self.publish("synth", 4, "--staged", "--no-profile")
+        while not over.wait(rng.uniform(12, 45) / (1 + 2 * TIGHT + STAGED)):
             if self.calm.is_set():
                 continue
             name, what = rng.choice(list(current)), rng.choices(["replace", "withdraw", "undo", "describe", "rotate", "theft", "unenrol"], [6, 1, 2, 0.3, 0.5, 2, 2 * (TRUST == "enrolled")])[0]
             other = rng.choice([n for n in range(3) if n != current[name]])
-            if what == "theft":
+            if STAGED and rng.random() < 0.5:
+                self.stage(name, other, rng)
+                current[name] = other
+            elif what == "theft":
                 self.theft(rng)
             elif what == "unenrol":
                 name = rng.choice(DONORS[2:8])[0]
@@ -647,7 +686,8 @@ class Storm:
             n = rng.choice([self.host, self.second] * 2 + self.donors + self.chatters)
             kinds = [self.restart] * 4 + [self.freeze] * 2 + [self.cut] * 3 + [self.pause, self.resize, self.move] * bool(n.settings) + [self.leave] * (n in self.donors)
             kinds += [self.kill_engine] * (n in self.chatters) + [self.rot] * 2 * (n.name in ("c1", "c2", "c3", "c5", "c6", "c7"))
-            kinds += [self.ban] * 2 * bool(n.settings) + [self.revoke] * 3 * (n.name in ("c1", "c2", "c3", "c6"))
+            # A ban names a public address, which a machine does not use on its LAN.
+            kinds += [self.ban] * 2 * bool(n.settings and n.name not in LAN) + [self.revoke] * 3 * (n.name in ("c1", "c2", "c3", "c6"))
             kinds += ([self.power_cut] * 7 + [self.eio] * 2 * ("--no-eio" not in sys.argv and n is not self.host)) * (n.name in self.disks)
             kinds += [self.hang] * 8 * (n.name in ("d2", "d3", "d6")) + [self.leave, self.resize] * 3 * (n in self.donors)
             kinds += [self.fill] * 6 * bool(n.name in self.disks and n.settings)
@@ -676,6 +716,7 @@ class Storm:
         serving = self.chatters[:-2]
         clients = [thread(self.client, n, self.converse, 3, k) for n in serving for k in "ab"] + [thread(self.client, n, self.converse, 2, "a") for n in (self.donors[0], self.donors[5])]
         clients += [thread(self.client, n, self.use_commands, 8 if n.process else 4, "c") for n in self.chatters + [self.donors[0], self.donors[5]]]
+        clients += [thread(self.client, n, self.ask_for_staged, 6, "s") for n in serving + [self.donors[0], self.donors[-1]] if STAGED]
         note("begin")
         self.faults, end = [], time.time() + SECONDS
         if not control:
@@ -701,6 +742,8 @@ class Storm:
             lib.wait_for("rest", self.has_three_copies, 60)
         for n in [self.host, self.second] + self.donors + serving:
             note("final", node=n.name, metrics=self.metrics(n), health=n.get("/healthz"))
+        for name in LAN:
+            note("lan", node=name, sent=self.world.nodes[name].sent_on_lan())
         self.alone()
         self.watching = False
         for t in self.threads:
