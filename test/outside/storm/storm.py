@@ -339,7 +339,7 @@ class Storm:
         catalog, history = read(f"{by.dir}/operator/catalog.json"), f"{by.dir}/operator/history"
         if "keeps the earlier version" in done.stderr:
             for name in os.listdir(history):
-                with contextlib.suppress(ValueError, KeyError):  # Not every file there is a catalogue.
+                with contextlib.suppress(ValueError, KeyError, TypeError):  # Not every file there is a catalogue.
                     if (c := read(f"{history}/{name}"))["version"] == catalog["version"] - 1:
                         note("interim", by=by.name, args=list(args), began=began, catalog=c["version"], listed=listed(c), staged=listed(c, "staged"))
         self.staged = list(listed(catalog, "staged").values())
