@@ -203,7 +203,11 @@ class Judge:
             node, a, b = e["node"], e["began"] + HEAR, e["t"]
             heard = all(self.linked("nobody", t, e["began"] - 3, a) >= HEAR + 2 for t in ("host", "t2")) or self.linked("nobody", "host", e["began"] - 3, a) >= HEAR + 2
             if b > a and heard:
-                if node not in ("d0", "d5"):  # Their donor and chatter take slices from each other.
+                lan = [n for n, x in self.nodes.items() if x.get("lan") and not x["settings"].get("private")]
+                unaware = node in lan and any(n != node and any(gaps([(0, e["began"] - 3), (b, INF)], x, y)) for n in lan for x, y in self.apart(n, "host"))
+                if unaware:
+                    self.notes["excused: a member on the LAN may not have heard of a revocation"] += 1
+                elif node not in ("d0", "d5"):  # Their donor and chatter take slices from each other.
                     came = [x for x in self.of["disk"] if x["node"] == node and a < x["t"] < b and x["came"]]
                     self.check("G8", not came, "fetched while shut out", e, [(round(x["t"] - e["began"]), len(x["came"])) for x in came][:8])
                 self.check("G8", e["health"][0] in (None, 503), "healthy while shut out", e, e["health"])
@@ -547,6 +551,7 @@ class Judge:
             if not all(h in s for s in recent + known):
                 grown = had + sum(self.size[x] for x in e["came"])
                 surplus = len(others) >= 3 and any(h in s for s in recent + known)  # It may have been evicted while it was listed.
+                surplus |= len(others) >= 3 and any(h in self.slices[v] for c in self.may_know(node, t - HEAR, t) for v in c.get("staged", {}).values())
                 self.check("D18", leaving or surplus or grown > 0.9 * cap - 3e6, "deleted a retired slice with room to spare", e, f"{h}: {had} of {cap}")
                 if not others and not proved and not any(h in s for s in recent + known):
                     self.judge_last_retired_copy(e, h)
@@ -684,7 +689,15 @@ class Judge:
             want = dict(before["listed"]) if before else {}
             if "--stolen" in e["args"]:
                 want = [c for c in self.changes if c["by"] == "host" and c["t"] < e["t"]][-1]["listed"]
-            if what == "publish":
+            if what == "publish" and "--staged" in e["args"]:
+                name = e["args"][3]
+                self.check("G24", e["staged"] == before["staged"] | {name: f"{name}@{json.loads(e['out'])['manifest'][:12]}"}, "not staged as commanded", e, e["staged"])
+            elif what == "release" or "--staged" in e["args"]:
+                name = e["args"][-1]
+                self.check("G24", e["staged"] == {k: v for k, v in before["staged"].items() if k != name}, "not staged as commanded", e, e["staged"])
+                if what == "release":
+                    want[name] = before["staged"][name]
+            elif what == "publish":
                 name = e["args"][3]
                 want[name] = f"{name}@{json.loads(e['out'])['manifest'][:12]}"
                 self.check("G4", files.setdefault(e["args"][1], want[name]) == want[name] and want[name] in self.versions, "the same file gave another model", e, want[name])
@@ -702,8 +715,50 @@ class Judge:
                 if e["described"][name]:
                     words[name] = e["described"][name]
 
+    # Staged versions, mirrors and the LAN
+
+    def judge_staging(self):
+        """A version that has never been released is offered nowhere. That the old one goes on answering is judged with every other turn."""
+        released = {v: min([c["began"] for c in self.changes if v in c["listed"].values()], default=INF) for v in self.versions}
+        staged = {v for c in self.changes for v in c.get("staged", {}).values()}
+        hidden = lambda t: [v for v in staged if released[v] > t]
+        for e in self.of["asked for staged"]:
+            if e["version"] in hidden(e["t"]) and e["status"]:
+                self.notes[f"requests for a staged version that got {e['status']}"] += 1
+                self.check("G24", not e["text"], "answered before its release", e, e["version"])
+                self.check("G24", not any(e["version"].split("@")[1] in body for _, body in e["lists"]), "offered before its release", e, e["version"])
+        for e in self.of["turn"] if staged else ():
+            self.check("G24", e["seen"]["version"] not in hidden(e["t"]), "answered before its release", e, e["seen"]["version"])
+        for e in self.of["command"] if staged else ():
+            if e["args"][0] in ("list", "show", "pull", "export") and e["code"] == 0:
+                self.check("G24", not any(v.split("@")[1] in e["out"] for v in hidden(e["t"])), "offered before its release", e, e["args"])
+        if staged:
+            copied = lambda v: any(e["role"] == "donor" and e["t"] < released[v] and not any(h in self.slices[x] and released[x] <= e["t"] for x in self.versions) for e in self.of["disk"] for h in e["came"] if h in self.slices[v])
+            self.check("G24", any(map(copied, staged)), "no donor copied a staged version")
+            self.notes["releases of staged versions"] = sum(c["args"][0] == "release" for c in self.changes)
+
+    def judge_mirrors(self):
+        """The storm's mirrors have room for every version."""
+        last = self.changes[-1]
+        for node in (n for n in self.donors if self.nodes[n]["settings"].get("mirror")):
+            for e in self.of["disk"]:
+                if (e["node"], e["role"]) == (node, "donor") and not self.tampered(node, e["t"]) and not self.hit(node, e["t"] - LOOK - 5, e["t"], "leave"):
+                    self.check("D24", not e["went"], "a mirror deleted slices", e, len(e["went"]))
+            for version in [*last["listed"].values(), *last["staged"].values()]:
+                lacks = [h for h in self.slices[version] if not self.has(node, "donor", h, self.ending, self.ending)]
+                self.check("D24", not lacks, "a mirror is not whole at the end", dict(node=node, t=self.ending), f"{version} lacks {len(lacks)}")
+
+    def judge_lan(self):
+        for e in self.of["lan"]:
+            self.notes["kB sent on the LAN"] += e["sent"] // 1000
+            if self.nodes[e["node"]]["settings"].get("private"):
+                self.check("H17", not e["sent"], "a private chatter spoke on the LAN", e, e["sent"])
+            elif e["node"] in self.donors:
+                self.check("E18", e["sent"] > 1e6, "a donor sent no weights on its LAN", e, e["sent"])
+
     def run(self):
-        for part in (self.judge_turns, self.judge_commands, self.judge_disks, self.judge_status, self.judge_repair, self.judge_processes, self.judge_operator, self.judge_shutting_out):
+        for part in (self.judge_turns, self.judge_commands, self.judge_disks, self.judge_status, self.judge_repair, self.judge_processes, self.judge_operator, self.judge_shutting_out,
+                     self.judge_staging, self.judge_mirrors, self.judge_lan):
             part()
         self.notes["faults: thefts"] = sum("--stolen" in c["args"] for c in self.changes)
         for f in (f for fs in self.faults.values() for f in fs if f["end"] < INF):
@@ -842,6 +897,16 @@ def doctor(record):
         ("E7", "an old catalogue", lambda r: find(r, "final").update(metrics=[["catalog_version", "", "1"]])),
         ("E1 C5 processes", "an exit", lambda r: r.append(dict(kind="exit", node="d1", t=clean.zero, said=""))),
     ]
+    if clean.of["asked for staged"]:
+        never = clean.changes[-1]["staged"]["synth"]
+        asked = lambda r: find(r, "asked for staged", lambda e: e["version"] == never and e["status"])
+        forgeries += [("G24", "a staged version answers", lambda r: asked(r).update(text="x")),
+                      ("G24", "a staged version is listed", lambda r: asked(r).update(lists=[[200, never]]))]
+    if "m0" in clean.nodes:
+        forgeries += [("D24", "a mirror that keeps nothing", lambda r: [e.update(came=[], went=[]) for e in r if e["kind"] == "disk" and e["node"] == "m0"])]
+    if clean.of["lan"]:
+        forgeries += [("H17", "a private chatter announces itself", lambda r: find(r, "lan", lambda e: e["node"] == "c5").update(sent=100)),
+                      ("E18", "the LAN carries only announcements", lambda r: find(r, "lan", lambda e: e["node"] == "d1").update(sent=2000))]
     count = lambda judge, promise: sum(len(found) for (p, kind), found in judge.breaches.items() if promise in (p, f"{p}: {kind}"))
     missed = 0
     for promise, what, forge in forgeries:
