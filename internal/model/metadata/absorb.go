@@ -7,6 +7,7 @@ import (
 
 // Absorb takes from another Store of the same swarm its catalogue, if that is newer, and every
 // version that it has of the model with the given name. An empty name stands for all models.
+// A Store from OpenReleased takes none that the other has known only as staged.
 func (l *Store) Absorb(other *Store, name string) error {
 	theirs := other.current.Load()
 	var offerErr error
@@ -20,7 +21,7 @@ func (l *Store) Absorb(other *Store, name string) error {
 	added := slices.DeleteFunc(theirs.withProofs(), func(r Retired) bool {
 		unwanted := name != "" && r.Name() != name
 		fromRefusedCatalog := r.listedIn > old.catalog.Version
-		return unwanted || fromRefusedCatalog || old.has(r.Hash())
+		return unwanted || fromRefusedCatalog || old.has(r.Hash()) || !l.mayKnow(r)
 	})
 	if len(added) == 0 || theirs.catalog.Root != old.catalog.Root {
 		return offerErr
@@ -29,4 +30,13 @@ func (l *Store) Absorb(other *Store, name string) error {
 	joined.retired = slices.Concat(old.retired, added)
 	joined.sortRetired()
 	return errors.Join(offerErr, l.replace(joined.next(old.catalog, old.envelope)))
+}
+
+// mayKnow reports whether this Store would find a version in the catalogue that proves it.
+func (l *Store) mayKnow(r Retired) bool {
+	if !l.folder.releasedOnly {
+		return true
+	}
+	then, err := l.folder.verify(r.envelope, l.current.Load().catalog.Root)
+	return err == nil && lists(then, r.Hash())
 }
