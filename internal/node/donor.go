@@ -92,7 +92,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 type donorFetcher struct {
 	*Volunteer
 	fetched *fetchedRecord
-	lent    *store.LentFiles
+	lent    *lender
 }
 
 // Fetch takes nothing from a private chatter's cache, because a tracker that saw a slice appear without a download
@@ -106,7 +106,7 @@ func (f donorFetcher) Fetch(ctx context.Context, class wire.Class, refs ...manif
 			shared = append(shared, slice.Hash)
 		}
 	}
-	f.lent.Await(ctx, all)
+	f.lent.awaitOrdered(ctx, all)
 	if len(shared) > 0 {
 		defer f.record(ctx, shared)
 	}

@@ -1,23 +1,52 @@
 package node
 
 import (
+	"context"
+	"os"
+	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
 // lentFilesPeriod is how often a donor looks for its owner's new imports, and for changes to the imported files.
 const lentFilesPeriod = 5 * time.Second
 
+// trialPatience is how long a donor with no voucher holds its imports back, unless an order comes first. Trackers give no trial to a
+// newcomer that claims every slice, which then does not count for ten minutes.
+const trialPatience = time.Minute
+
+// A lender lends its owner's imported files to a donor.
+type lender struct {
+	files   *store.LentFiles
+	ordered atomic.Bool
+}
+
+// awaitOrdered returns once it is settled whether the imported files supply the slices of an order.
+func (l *lender) awaitOrdered(ctx context.Context, hashes []manifest.Hash) {
+	l.ordered.Store(true)
+	l.files.Await(ctx, hashes)
+}
+
 // lendImports has a donor hold this swarm's slices in the files that its owner has imported. As in donorFetcher.Fetch, it takes
 // nothing from a private chatter.
-func lendImports(v *Volunteer) *store.LentFiles {
+func lendImports(v *Volunteer) *lender {
 	ofThisSwarm := func(h manifest.Hash) bool {
 		return slices.ContainsFunc(v.metadata.All(), func(m *manifest.Manifest) bool { return m.Contains(h) })
 	}
-	lent := store.NewLentFiles(v.store, ofThisSwarm, func() bool { return !MayBePrivate(v.cfg.SiblingDir) })
-	v.tasks.Go(func() { lent.Follow(v.ctx, lentFilesPeriod) })
-	return lent
+	from := time.Now()
+	if _, err := os.Stat(filepath.Join(v.swarmDir, swarmdir.Voucher)); err != nil {
+		from = from.Add(trialPatience)
+	}
+	l := new(lender)
+	l.files = store.NewLentFiles(v.store, ofThisSwarm, func() bool {
+		awaitsTrial := !l.ordered.Load() && time.Now().Before(from)
+		return !awaitsTrial && !MayBePrivate(v.cfg.SiblingDir)
+	})
+	v.tasks.Go(func() { l.files.Follow(v.ctx, lentFilesPeriod) })
+	return l
 }
