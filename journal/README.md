@@ -516,6 +516,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [dismissed-catalogue-erases-lineage](bugs/dismissed-catalogue-erases-lineage.md): Dismissing a retired key's catalogue could erase the list of ancestors for good, so that a later restore undid changes.
 - [displacement-takes-last-copies-before-spare-ones](bugs/displacement-takes-last-copies-before-spare-ones.md): A withdrawn model lost some slices altogether, while others kept five or six copies.
 - [doctor-misses-old-host](bugs/doctor-misses-old-host.md): `doctor` said nothing of an old `host` that was still running.
+- [donor-answered-a-staged-version](bugs/donor-answered-a-staged-version.md): A machine that donates answered a staged version.
 - [donor-hides-old-slice-from-its-former-holder](bugs/donor-hides-old-slice-from-its-former-holder.md): A holder never told a neighbour of a slice that the neighbour had once had itself.
 - [donor-hides-own-models](bugs/donor-hides-own-models.md): Under `donate`, the APIs hid a withdrawn model that the owner had pulled.
 - [donor-ignores-lowered-cache](bugs/donor-ignores-lowered-cache.md): Under `donate`, or with nothing running, a lowered `cache` deleted nothing.

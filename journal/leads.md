@@ -5,6 +5,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Copies, repair and leaving
 
+- `storm.py 280109 100 --staged --mirror --lan` fails D18. Four seconds after a release, a donor with room to spare deleted three slices of another staged model, which two donors and the seed still had (seen). `evictStaged` may pick a donor that has free room.
 - At e0ac4938, `make check` seed 270334 missed the last repair's 30 s, and in 270331 a failed turn did not say that its model had been replaced (seen). Both have fixes, the first for an inferred cause. No whole storm has run since.
 - If a drive goes while an heir is still fetching, `leave` has not ended after 300 s (seen).
 - One file whose sync keeps failing should keep its donor from counting.
@@ -64,6 +65,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 [The peak](the-peak.md), [the end of a wait](endgame.md) and [thin swarms](thin-swarms.md) each end with what to try next.
 
+- `make hostile` fails at c5ad0150: under "acknowledge early" in a settled swarm, a chat was slowed 2.27 times, and the limit is 2.26 (seen).
+- At c331615c `donor-exodus` sums to 248 s over seeds 101 to 103, against 9144a3cb's 194 (simulated). [The grace and pace of further copies](absent-donors.md) are suspected.
 - Duplicates grow to 3.5% of all uplink late in `launch-night` (simulated). The cause is not known.
 - Large swarms 303 and 305 lost 35 s between 9e2a28bc and fde48511 with a trial order at the seed (simulated). Which change did that is not known.
 - The upload clock that follows the governor has not run on kernel links.

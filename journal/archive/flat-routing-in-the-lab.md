@@ -45,3 +45,70 @@ These are 9144a3cb's, with seed 101, once each. A run takes 30 to 40 minutes, an
 |---|--:|--:|--:|---|
 | `real-day` | 63.5 | 14.5 | 15.3 | surplus 54, queue 9 |
 | `real-launch` | 340.2 | 96.7 | 148.0 | queue 182, tail 96, surplus 61 |
+
+At the time of the first table, `real-day` gave 20.8 s and a mean of 8.1 on that seed, on a disk that other runs kept busy.
+
+## Again at c5ad0150, with new seeds
+
+The same seven swarms ran in the same way with seeds 141 to 143, and with the nodes' folders in memory. All 42 runs finished. No turn was wrong or failed, and no node crashed.
+
+The machine's host was busy during new 141, old 142 and both runs of 143. In all, 15 runs are void (marked *v*): their links' timers were over 50 ms late. Each cell is p99 and mean excess, in seconds.
+
+| swarm | seed | perfect p99 | 9144a3cb | c5ad0150 |
+|---|--:|--:|--:|--:|
+| `flat-flagship-515` | 141 | 13.1 | 48.5, 31.3 | 23.2, 15.0 |
+| | 142 | 11.0 | 40.7, 26.4 | 13.2, 9.8 |
+| | 143 | 13.0 | 48.1, 32.0 | 18.4, 12.9 |
+| `flat-launch-512`, shortened | 141 | 16.8 | 33.8, 4.8 | 25.9, 5.8 |
+| | 142 | 17.1 | *v* 40.9, 9.4 | 31.1, 7.2 |
+| | 143 | 28.0 | 41.1, 5.7 | 34.8, 7.2 |
+| `flat-day-513`, shortened | 141 | 39.1 | 29.3, 1.9 | *v* 30.4, 3.9 |
+| | 142 | 39.1 | 30.1, 0.8 | 32.0, 0.7 |
+| | 143 | 34.7 | *v* 32.8, 2.0 | *v* 32.9, 3.2 |
+| `launch-small` | 141 | 9.5 | 21.1, 7.6 | *v* 24.0, 9.2 |
+| | 142 | 10.4 | 21.5, 8.9 | 20.8, 7.9 |
+| | 143 | 13.0 | *v* 43.0, 15.9 | *v* 34.2, 13.4 |
+| `bad-night` | 141 | 18.5 | 52.9, 25.4 | *v* 77.0, 32.4 |
+| | 142 | 18.0 | 50.5, 23.6 | 49.2, 22.4 |
+| | 143 | 21.0 | *v* 119.7, 47.1 | *v* 62.1, 28.6 |
+| `lone-reply`, one turn | 141 | 177 | 55.0 | 53.4 |
+| | 142 | 177 | 59.0 | 51.9 |
+| | 143 | 177 | 60.8 | 52.7 |
+| `home-links`, `--links calibrated` | 141 | 38.8 | *v* 67.0, 29.6 | *v* 60.8, 28.5 |
+| | 142 | 27.9 | *v* 70.8, 31.9 | 70.6, 31.8 |
+| | 143 | 32.3 | *v* 69.4, 32.7 | *v* 71.7, 30.9 |
+
+Over the 11 pairs in which neither run is void, p99 excess is 0.72 of the old, and the mean 0.77 (geometric means). Without the flagship they are 0.91 and 0.98. Different pairs are valid than in the first comparison, so the fall from 0.81 to 0.72 does not show a further gain.
+
+| swarm | valid pairs | share of p99 | share of the mean |
+|---|--:|--:|--:|
+| `flat-flagship-515` | 3 | 0.39 | 0.42 |
+| `flat-launch-512`, shortened | 2 | 0.81 | 1.24 |
+| `flat-day-513`, shortened | 1 | 1.06 | 0.88 |
+| `launch-small` | 1 | 0.97 | 0.88 |
+| `bad-night` | 1 | 0.97 | 0.95 |
+| `lone-reply` | 3 | 0.90 | 0.90 |
+| `home-links` | 0 | | |
+
+The flagship's gain and the lone reply's hold on every seed. The flat launch's p99 is better, but its mean is worse in both valid pairs. Its new runs' timers were 43 ms late, against 5 and 17 ms for the old, so the host may be the cause; these runs cannot tell.
+The three single pairs are all of seed 142, where only the old run met the busy host, which favours the new. They establish no gain.
+
+## The named scenarios at c331615c, simulated
+
+`kestrel-lab sweep FILE --no-profile`, once each. Each figure is p99 excess in seconds, summed over the seeds. No turn failed.
+
+| swarm | seeds | perfect | 9144a3cb | c331615c | share |
+|---|---|--:|--:|--:|--:|
+| `launch-night`, to 240 s | 101 | 5 | 33 | 31 | 0.94 |
+| `release-night` at 0.2 | 21 | 224 | 324 | 234 | 0.72 |
+| `real-launch` | 101 to 103 | 347 | 950 | 683 | 0.72 |
+| `flagship` | 101 | 58 | 261 | 135 | 0.52 |
+| `real-day` | 101 to 103 | 43 | 266 | 41 | 0.15 |
+| `launch-small` | 101 to 103 | 32 | 64 | 59 | 0.92 |
+| `real-routing` | 101 to 103 | 142 | 250 | 228 | 0.91 |
+| `cold-tail` | 101 to 103 | 8 | 18 | 17 | 0.94 |
+| `walled-in` | 101 to 103 | 87 | 74 | 72 | 0.97 |
+| `donor-exodus` | 101 to 103 | 15 | 194 | 248 | 1.28 |
+| `bad-night` | 101 to 103 | 71 | 187 | 178 | 0.95 |
+| `lone-reply` | 101 to 103 | 531 | 148 | 150 | 1.01 |
+| `home-links` | 101 to 103 | 123 | 226 | 220 | 0.97 |
