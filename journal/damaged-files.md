@@ -1,7 +1,7 @@
 # What a donor does with a file that fails its check
 
 **Decision (stands).** The file stays on the disk in quarantine, and counts as no copy. The donor fetches the slice again by itself, and the new file takes the old one's name.
-If it cannot, it deletes the file on an anchor's proof. [The store's reference](../docs/reference/store.md#quarantine) has the details.
+If it cannot, it deletes the file on an anchor's proof. [The store's reference](../docs/contributing/store.md#quarantine) has the details.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **Decision.** A peer has one session with each tracker. It is made of datagrams, and begins from a sealed ticket that outlasts the tracker's restarts. The tracker answers
 each request on the goroutine that reads its socket, and sheds other work when that socket is never empty. This stands. It replaces [lean links](archive/lean-links.md), which are last
-seen at 147818d. [The reference](../docs/reference/network.md#sessions-with-trackers) has the protocol.
+seen at 147818d. [The reference](../docs/contributing/network.md#sessions-with-trackers) has the protocol.
 
 ## The problem
 

@@ -73,7 +73,7 @@ They run the real program and carry encrypted packets, and at first showed no lo
 A lone miss could have been guessed from the gaps between tokens, but a gap adds up all the layers of a pass. The program could have timed itself, but then a figure with a bar would rest on its word.
 Instead `--system packages` runs the product's packages on kernel links, under the same stopwatch as on emulated ones.
 
-The relay share is [estimated](../docs/reference/links.md#kernel-links) from links and disks. We ran ten nodes at scale 1, with the seed and four of seven chatters behind symmetric NAT, once each way:
+The relay share is [estimated](../docs/contributing/links.md#kernel-links) from links and disks. We ran ten nodes at scale 1, with the seed and four of seven chatters behind symmetric NAT, once each way:
 
 | | lone miss p50, p99 | relay share | overfetch |
 |---|---|---|---|

@@ -6,7 +6,7 @@
 sketch of a simulation: one tracker, no faults, no disk caps, and a different answer each time. On swarms drawn at random it then did twice as badly as the ideal. A better scheduler needed an instrument
 that could try an idea on hundreds of swarms in a minute, and say whether a difference was real.
 
-**Choice.** The scheduler, index and placement do no I/O, so [the simulation](../docs/reference/simulation.md) runs the real ones. All that surrounds them is a model, written file by file from the real code and with its delays.
+**Choice.** The scheduler, index and placement do no I/O, so [the simulation](../docs/contributing/simulation.md) runs the real ones. All that surrounds them is a model, written file by file from the real code and with its delays.
 
 - *Not the whole node under a virtual clock.* `testing/synctest` could run the real goroutines, and nothing would have to be modelled. But it would still hash and store every chunk, and the order of goroutines would not repeat. We did not try it.
 - *Links are shared out every 10 ms*, as the lab's are every 4 ms, and the moment at which each packet leaves is worked out within the step. That costs 4% of a run. Sharing anew at every packet would be exact, and far dearer.

@@ -1,7 +1,7 @@
 # Stand-ins: a swarm that outlives its trackers
 
 **Decision, which stands:** while no tracker answers, nodes attach to the seed and to a few donors, which run the tracker's own index for their members and put their calls through.
-The invite carries the seed's address. While a tracker answers, none of this runs. [The reference](../docs/reference/stand-ins.md) has the details.
+The invite carries the seed's address. While a tracker answers, none of this runs. [The reference](../docs/contributing/stand-ins.md) has the details.
 
 ## The problem
 

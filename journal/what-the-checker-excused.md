@@ -1,7 +1,7 @@
 # What the checker excused
 
 **Decision, which stands.** A storm starts its swarm only as the guides do, and fails if it did not try what it claims to try. Separate machines cause their own faults from one plan.
-[The list of promises](../docs/reference/promises.md) says what is checked now, and [the lab's page](../docs/reference/lab.md#on-separate-machines) how to run the machines.
+[The list of promises](../docs/contributing/promises.md) says what is checked now, and [the lab's page](../docs/contributing/lab.md#on-separate-machines) how to run the machines.
 
 **The problem.** Last round's storms passed 124,617 turns, and missed two broken promises. So we read the documents for promises, and the checker for what it lets pass.
 

@@ -1,4 +1,4 @@
-# A rehearsal of sixty-machines, with every kind of fault, for nine separate machines (docs/reference/lab.md).
+# A rehearsal of sixty-machines, with every kind of fault, for nine separate machines (docs/contributing/lab.md).
 # The seed's machine needs two cores, and the others one.
 name: nine-machines
 seed: 11

@@ -1,4 +1,4 @@
-# A flash crowd, and then an ordinary day with the seed away, for 64 separate machines (docs/reference/lab.md).
+# A flash crowd, and then an ordinary day with the seed away, for 64 separate machines (docs/contributing/lab.md).
 # The machines play it with real 20 MB slices, whatever the scale. Every round trip is 60 ms.
 # No link is faster than 50 Mbit/s, so that one core is enough for it, except the seed's, which needs four.
 name: sixty-machines

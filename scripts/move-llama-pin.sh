@@ -17,7 +17,7 @@ while read -r name && read -r old_hash; do
   [[ $integrity == sha512-* ]] || { echo "there is no $name at version $version" >&2; exit 1; }
   edits+="; s|$old_hash|${integrity#sha512-}|"
 done < <(grep -oP '(Name|sha512)(:| =) "\K[^"]+' $pins)
-sed -i "$edits" $pins internal/engine/llama/child/abi.go docs/reference/engines.md
+sed -i "$edits" $pins internal/engine/llama/child/abi.go docs/contributing/engines.md
 
 CGO_ENABLED=0 go run ./cmd/kestrel engine install --if-missing
 go test -count=1 ./internal/engine/llama/child -run ListOfArchitectures -update

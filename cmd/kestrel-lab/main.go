@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command kestrel-lab runs scenarios on a swarm of real processes, and reports
-// how it did. docs/reference/lab.md is its manual. It needs Linux.
+// how it did. docs/contributing/lab.md is its manual. It needs Linux.
 package main
 
 import (

@@ -1,7 +1,7 @@
 # Random faults, and separate machines
 
 **Decision.** A checker mixes random faults and holds a whole swarm to its promises. This stands, and [another page](../checker-from-outside.md) has its design.
-This page is the log of its first runs; [the list of promises](../../docs/reference/promises.md) says what checks each one now.
+This page is the log of its first runs; [the list of promises](../../docs/contributing/promises.md) says what checks each one now.
 
 Each promise has a test of its own in [test/](../../test). This page is about a second check, [test/checker](../../test/checker), which was written from the documents
 alone and mixes faults. It runs the built program, calls its API, reads and damages its data folders, and records all that it sees. A separate step judges the record.
@@ -144,7 +144,7 @@ The repeat at `d664e5c` had the same kinds and number of faults, and one more cu
 - All 66 turns were right, and none failed. For the last 18, donors and the nine chatters themselves were the only sources.
 - No finished slice was missing after the 36 cuts of donors (500 sought), and all 501 files that were read back had the right bytes.
 
-[The lab's page](../../docs/reference/lab.md#on-separate-machines) says how to run such a crowd now.
+[The lab's page](../../docs/contributing/lab.md#on-separate-machines) says how to run such a crowd now.
 
 ## Bugs found
 
@@ -207,4 +207,4 @@ One gave a wrong answer, and is in bold. Those after the sixth were found by oth
 | A clock that had once been years ahead stopped the monthly cap from renewing (likewise). | Only a later month began a new count. An earlier one is now believed after 12 hours of running. | `TestAClockThatWasOnceAheadDoesNotStopRenewal` |
 | A slice that the store dropped just as a chunk arrived could be waited for until patience ran out (likewise; never reproduced). | The chunk was booked after the loss had been. | None |
 
-**Still open.** A lying pioneer can take 60% of a seed. A neighbour that delivers some slices, and falsely offers one that nobody has, can put off `no reachable holder` until 60 s after that slice's turn comes. A lying donor counts as a copy until an audit catches it: in a swarm of 17 with a fifth lying and no seed, some slices were still short of three honest copies after five minutes. One that keeps silent about the few slices that it lacks is [seldom caught](../../docs/reference/tracker.md#liars). Packet loss is mended only for TCP from Linux. A rotten identity key is not among the faults, and neither is rot under a running donor, whose bad copies count until they are read. [SECURITY.md](../../SECURITY.md) lists what else a hostile member can do. A flood of a tracker slows the honest peers in the same network. An old `operator/` does not catch up by itself, and is [noticed](../../docs/guide/operate.md#back-up-and-restore) only if a seed or tracker beside it has heard from the swarm: changes that are made before then, and reach the swarm's version, go unnoticed.
+**Still open.** A lying pioneer can take 60% of a seed. A neighbour that delivers some slices, and falsely offers one that nobody has, can put off `no reachable holder` until 60 s after that slice's turn comes. A lying donor counts as a copy until an audit catches it: in a swarm of 17 with a fifth lying and no seed, some slices were still short of three honest copies after five minutes. One that keeps silent about the few slices that it lacks is [seldom caught](../../docs/contributing/tracker.md#liars). Packet loss is mended only for TCP from Linux. A rotten identity key is not among the faults, and neither is rot under a running donor, whose bad copies count until they are read. [SECURITY.md](../../SECURITY.md) lists what else a hostile member can do. A flood of a tracker slows the honest peers in the same network. An old `operator/` does not catch up by itself, and is [noticed](../../docs/guide/operate.md#back-up-and-restore) only if a seed or tracker beside it has heard from the swarm: changes that are made before then, and reach the swarm's version, go unnoticed.

@@ -5,7 +5,7 @@ This page decides nothing: it has the figures of the first scheduler, which [has
 These figures are from before the scheduler and the transport were rewritten. [The current ones](../../docs/benchmarks.md) are generated from the lab's reports.
 
 **Excess** is what a turn waits beyond what its bytes cost on the chatter's own downlink. The **margin** is a run's p99 excess less that of an ideal swarm on the same draws.
-[scenarios.md](../../docs/reference/scenarios.md) defines the rest. All times are in seconds, and each figure is one run. No run on this page gave a wrong reply.
+[scenarios.md](../../docs/contributing/scenarios.md) defines the rest. All times are in seconds, and each figure is one run. No run on this page gave a wrong reply.
 
     go build -o bin/ ./cmd/...
     bin/kestrel-lab run scenarios/launch-small.yaml --seed 101 --out out/run
@@ -140,7 +140,7 @@ We aimed at half of libtorrent's p99, and have 55%. With 32 turns the p99 is the
 
 ## Elsewhere
 
-[What a volunteer pays](volunteer-costs.md) · [real engines](../../docs/reference/engines.md) · [faults, and separate machines](faults-and-separate-machines.md) · [a tracker's size](tracker-size.md) · [the trade-offs](three-trade-offs.md)
+[What a volunteer pays](volunteer-costs.md) · [real engines](../../docs/contributing/engines.md) · [faults, and separate machines](faults-and-separate-machines.md) · [a tracker's size](tracker-size.md) · [the trade-offs](three-trade-offs.md)
 
 ## A first chat on llama.cpp
 

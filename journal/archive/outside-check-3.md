@@ -5,7 +5,7 @@
 **The problem.** [The second check](outside-check-2.md) left out attackers, llama.cpp and the keys. The only run on separate machines had no NAT, the simulation of churn
 had no rot and lasted a month, and nobody had tried the README on a bare machine. The scheduler and the transport had changed again too.
 
-[The list of promises](../../docs/reference/promises.md) is now a reference page, and a test fails when it names a test that has gone. The old list, in a journal page, had gone stale
+[The list of promises](../../docs/contributing/promises.md) is now a reference page, and a test fails when it names a test that has gone. The old list, in a journal page, had gone stale
 with each rewrite. Writing it showed that nothing checked the README's first claim, that prompts stay on the machine. `TestNoWordOfAChatLeavesTheMachine` does now, and fails when a leak is planted.
 
 ## The storms
@@ -73,7 +73,7 @@ The two checks below were not repeated.
 ## Sixty-four machines
 
 [sixty-machines](../../scenarios/sixty-machines.yaml) is a flash crowd of 40 chatters, with 21 donors, two trackers, a seed and a new model of 75 slices of 20 MB. It ran at `f4004fb` on 64 virtual machines of two cores (four for the seed),
-as [the lab's page](../../docs/reference/lab.md#on-separate-machines) describes. Two volunteers in five were behind real NAT, every link lost 0.5% each way, and round trips were 60 ms.
+as [the lab's page](../../docs/contributing/lab.md#on-separate-machines) describes. Two volunteers in five were behind real NAT, every link lost 0.5% each way, and round trips were 60 ms.
 The lab's figures are of the same nodes, links and arrivals, on calibrated links at `scale: 1000`. That changes the weights, and so each turn's slices, but the floors' sum by only 3%.
 Each figure is one run of 120 turns, so p99 is the second worst turn.
 

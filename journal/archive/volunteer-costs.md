@@ -21,7 +21,7 @@ Traffic is counted at a network device, so it includes every header. Caps are me
 **The warm chat.** The synthetic engine computes almost nothing, so these ratios show the pager's whole cost against nearly none. That cost is about 0.3 s for each gigabyte that a
 process reads for the first time, which goes on verifying it, and after that about 1 µs for each layer of each token. An engine that took 100 ms a token would not notice either.
 Since these figures, [every synthetic turn verifies its slices again](../rot-under-a-running-chatter.md), so a running process pays for each gigabyte too.
-[The page on engines](../../docs/reference/engines.md) has the figure for llama.cpp.
+[The page on engines](../../docs/contributing/engines.md) has the figure for llama.cpp.
 
 **The download cap** was at first enforced only by reading slowly. At 2 Mbit/s the link then carried 185% of the cap over the same 30 s: a new node assumes a fast downlink and asks
 for a great deal, and what has been asked for crosses the link whether or not it is read. The scheduler is now told the cap, and asks for no more.

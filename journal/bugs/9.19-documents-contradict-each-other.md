@@ -8,7 +8,7 @@
 
 **Cause.** Each page stated a promise in its own words, and no page had them all with their exceptions.
 
-**Fix.** [One page](../../docs/reference/promises.md#every-promise-one-by-one) now has every promise, its exceptions and what checks it.
+**Fix.** [One page](../../docs/contributing/promises.md#every-promise-one-by-one) now has every promise, its exceptions and what checks it.
 Where a fix made the stronger statement true, the pages no longer take it back: a restored folder undoes nothing, `init` keeps its keys, a read error deletes nothing, another swarm's copies stay,
 `oneOf` is enforced, a flag that changes a reply is not ignored, and a conversation fetches its replaced version.
 Where the stronger one is impossible, the README and the guides now say the same as the reference: llama.cpp's reply depends on the machine and its settings, an owner may force a deletion or limit the cache,
@@ -53,6 +53,6 @@ Some of those older conditions also fall short of what the project set out to do
 - Trackers are let in beyond `max-connections`, and its help says so. They stay only for an audit, a dial-back or a relayed caller's handshake. A full donor that refused them would fail its audits, and its real copies would stop counting.
 - No large trained model has been run, and no swarm of thousands of homes.
 
-**Meanwhile.** Read each exception in [the list of promises](../../docs/reference/promises.md#every-promise-one-by-one).
+**Meanwhile.** Read each exception in [the list of promises](../../docs/contributing/promises.md#every-promise-one-by-one).
 
 **Test.** `TestAnUpgradeKeepsTheLinkOfAShare` is expected to fail, and shows one of the new conditions. `TestEveryPromisesTestExists` checks that the tests in the list of promises exist. Nothing can check that two pages agree.

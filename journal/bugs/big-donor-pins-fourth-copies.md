@@ -1,6 +1,6 @@
 # Where nobody is enrolled, a large donor that joins late can leave repair without room
 
-**Open.** [The tracker's reference](../../docs/reference/tracker.md#placement) states it as a limit.
+**Open.** [The tracker's reference](../../docs/contributing/tracker.md#placement) states it as a limit.
 
 **Found by** an outside test of the second round of fixes to copies.
 

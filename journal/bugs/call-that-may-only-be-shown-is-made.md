@@ -13,6 +13,6 @@ It broke B16, by which a call that is only quoted is content.
 
 **Cause.** The parser saw only text, and a model writes the same text when it means the call. Taking such calls for shown was tried, and [hid](call-after-a-quoted-line-comes-as-content.md) [real](fence-within-code-hides-a-call.md) ones. We assumed that the tokens were the same too.
 
-**Fix.** [Only a tag's token is markup](../markup-is-tokens.md). A call in plain text is made only if it is all of the answer, and otherwise fails the reply. [The reference](../../docs/reference/engines.md#replies) states the limit that is left.
+**Fix.** [Only a tag's token is markup](../markup-is-tokens.md). A call in plain text is made only if it is all of the answer, and otherwise fails the reply. [The reference](../../docs/contributing/engines.md#replies) states the limit that is left.
 
 **Test.** `TestACallThatMayOnlyBeShownIsNotMade`, `TestOnlyTheTokenOfATagIsMarkup`, and the script of this name.

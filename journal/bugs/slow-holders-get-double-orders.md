@@ -2,7 +2,7 @@
 
 **Fixed.**
 
-**Found by** [setting measured times beside the formula](../../docs/reference/tracker.md#the-bound-on-repair).
+**Found by** [setting measured times beside the formula](../../docs/contributing/tracker.md#the-bound-on-repair).
 
 **How it showed.** With holders at 2 Mbit/s and chats on them, a repair took 169 s where the formula gave 138. Some slices got three copies too many.
 

@@ -1,6 +1,6 @@
 # Where nobody is enrolled, spare copies can leave a large new model without room
 
-**Open.** [The tracker's reference](../../docs/reference/tracker.md#placement) states it as a limit. A fix was undone, because it lost data.
+**Open.** [The tracker's reference](../../docs/contributing/tracker.md#placement) states it as a limit. A fix was undone, because it lost data.
 
 **Found by** an outside test of the swarm's core.
 

@@ -1,6 +1,6 @@
 # On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled
 
-**Open.** [The tracker's reference](../../docs/reference/tracker.md#placement) states it as a limit. A fix was undone, because it stopped repairs.
+**Open.** [The tracker's reference](../../docs/contributing/tracker.md#placement) states it as a limit. A fix was undone, because it stopped repairs.
 
 **Found by** an outside test of the fixes to copies.
 

@@ -1,6 +1,6 @@
 # Where nobody is enrolled, repair can wait for room beside surplus copies
 
-**Open.** [The tracker's reference](../../docs/reference/tracker.md#placement) states it as a limit. No fix is possible that keeps real copies safe from strangers.
+**Open.** [The tracker's reference](../../docs/contributing/tracker.md#placement) states it as a limit. No fix is possible that keeps real copies safe from strangers.
 
 **Found by** an outside test of the fixes to copies and repair. It is the cost of [not deleting copies on strangers' word](1.8-strangers-have-copies-evicted.md).
 

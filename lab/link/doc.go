@@ -1,5 +1,5 @@
 // Package link emulates the access links and NATs of a swarm whose nodes are
-// processes on one Linux machine. docs/reference/links.md states the physics.
+// processes on one Linux machine. docs/contributing/links.md states the physics.
 //
 // Bytes travel over real sockets, unchanged and at once. What is emulated is
 // when the receiver may read them:

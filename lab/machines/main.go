@@ -6,7 +6,7 @@
 //	machines model SCENARIO SEED FILE           write the scenario's model, on the seed's machine
 //
 // Each machine then runs machine.sh on its folder, and test/checker judges their records.
-// docs/reference/lab.md has the steps.
+// docs/contributing/lab.md has the steps.
 package main
 
 import (

@@ -1,6 +1,6 @@
 // Package report turns what was observed in a run into its figures, and writes
 // them as turns.jsonl, report.json, report.html and a summary for the terminal.
-// docs/reference/scenarios.md defines each figure.
+// docs/contributing/scenarios.md defines each figure.
 package report
 
 import (

@@ -63,7 +63,7 @@ func (r *Report) remarks() []string {
 	if r.Links == "kernel" {
 		lines = append(lines, fmt.Sprintf("delay added to a volunteer's link in use: p50 %.1f ms, p95 %.1f ms; %.2f%% of packets met a full queue",
 			r.AddedDelayMs.P50, r.AddedDelayMs.P95, 100*r.OverflowShare))
-		lines = append(lines, "on kernel links the figures of bytes are estimates, and the relay share a high one: see docs/reference/links.md")
+		lines = append(lines, "on kernel links the figures of bytes are estimates, and the relay share a high one: see docs/contributing/links.md")
 		if r.System == "kestrel" {
 			lines = append(lines, "slice waits and lone misses are hidden inside the program, and show as 0; --system packages measures them")
 		}

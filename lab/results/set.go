@@ -1,4 +1,4 @@
-// Package results sums up finished runs: as the ratios that docs/reference/scenarios.md
+// Package results sums up finished runs: as the ratios that docs/contributing/scenarios.md
 // defines for a set of swarms, and as the tables and plots of a Markdown page.
 package results
 

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Package run plays a scenario on real processes, one a node, and records what
-// happens. docs/reference/lab.md describes the whole instrument.
+// happens. docs/contributing/lab.md describes the whole instrument.
 //
 // A run generates the models and the reference replies, lets the early nodes
 // settle on unlimited links, starts the clock, and then follows the plan:

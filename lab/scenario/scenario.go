@@ -1,5 +1,5 @@
 // Package scenario reads the files that say who is in a swarm, on what links,
-// what they ask for and what goes wrong. docs/reference/scenarios.md gives their meaning.
+// what they ask for and what goes wrong. docs/contributing/scenarios.md gives their meaning.
 //
 // Sizes are the real model's, in decimal units; times are seconds.
 package scenario

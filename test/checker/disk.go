@@ -25,7 +25,7 @@ func diskVerb(_ context.Context, args []string) error {
 	return record.err
 }
 
-// listSlices returns the names of the finished slices, as docs/reference/store.md lays them out. A missing folder has none.
+// listSlices returns the names of the finished slices, as docs/contributing/store.md lays them out. A missing folder has none.
 func listSlices(dir string) map[string]string {
 	names := map[string]string{}
 	entries, _ := os.ReadDir(dir)

@@ -9,7 +9,7 @@
 //	checker disk    record what a folder of slices holds, on any machine
 //	checker judge   judge records
 //
-// docs/reference/promises.md says what is checked.
+// docs/contributing/promises.md says what is checked.
 package main
 
 import (

@@ -45,10 +45,10 @@ func TestEveryPromisesTestExists(t *testing.T) {
 	for _, file := range files(t, repository, "_test.go") {
 		code.WriteString(prose(t, repository, file))
 	}
-	page := prose(t, repository, "docs/reference/promises.md")
+	page := prose(t, repository, "docs/contributing/promises.md")
 	for _, match := range regexp.MustCompile("`((?:Test|Benchmark)\\w+)`").FindAllStringSubmatch(page, -1) {
 		if !strings.Contains(code.String(), "\nfunc "+match[1]+"(") {
-			t.Errorf("docs/reference/promises.md names %s, which is gone; name what checks that promise now", match[1])
+			t.Errorf("docs/contributing/promises.md names %s, which is gone; name what checks that promise now", match[1])
 		}
 	}
 }

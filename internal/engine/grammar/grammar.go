@@ -4,7 +4,7 @@
 // A grammar cannot say everything that a schema can. It does not keep a value from matching two
 // alternatives of oneOf, for example. So whatever was written under a schema's grammar must still
 // pass Schema.Validate. Nor does a grammar allow every way to write a valid value:
-// docs/reference/engines.md lists what it leaves out.
+// docs/contributing/engines.md lists what it leaves out.
 package grammar
 
 import (
