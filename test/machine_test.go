@@ -3,14 +3,14 @@
 package test
 
 import (
-	"bytes"
 	"encoding/json"
+	"io"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -41,9 +41,9 @@ func newMachine(t testing.TB) *machine {
 // spawn starts a program in the machine's environment. It is killed, with its children, when the test ends.
 func (m *machine) spawn(cmd *exec.Cmd) *process {
 	m.t.Helper()
-	p := &process{t: m.t, cmd: cmd, exited: make(chan struct{})}
+	p := &process{t: m.t, cmd: cmd, stdout: newOutput(m.t), stderr: newOutput(m.t), exited: make(chan struct{})}
 	cmd.Env = slices.Concat(os.Environ(), []string{"KESTREL_DATA=" + m.data, "GORACE=atexit_sleep_ms=0", "KESTREL_NO_LAN=true"}, m.env)
-	cmd.Stdout, cmd.Stderr, cmd.WaitDelay = &p.stdout, &p.stderr, time.Second
+	cmd.Stdout, cmd.Stderr = p.stdout.file, p.stderr.file
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	check(m.t, m.start(cmd))
 	go func() {
@@ -201,22 +201,28 @@ func (p *process) kill() {
 	<-p.exited
 }
 
-// output is a buffer that can be read while a process writes it.
+// output is a file that can be read while a process writes it. All that the process wrote is there once it has exited.
+// A pipe would have to be drained, with a time limit since the process's children may keep it open, and on a busy machine
+// such a limit cuts the output short.
 type output struct {
-	mu  sync.Mutex
-	buf bytes.Buffer
+	t    testing.TB
+	file *os.File
 }
 
-func (o *output) Write(p []byte) (int, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.buf.Write(p)
+func newOutput(t testing.TB) output {
+	file, err := os.CreateTemp("", "output")
+	check(t, err)
+	check(t, os.Remove(file.Name()))
+	t.Cleanup(func() { file.Close() })
+	return output{t, file}
 }
 
-func (o *output) String() string {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.buf.String()
+func (o output) String() string {
+	text, err := io.ReadAll(io.NewSectionReader(o.file, 0, math.MaxInt64))
+	if err != nil {
+		o.t.Error(err)
+	}
+	return string(text)
 }
 
 func wantWords(t testing.TB, text string, words ...string) {
