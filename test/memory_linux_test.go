@@ -94,7 +94,7 @@ func raceOverhead() int {
 	return 1
 }
 
-// The bars are the figures in SECURITY.md, with as much again for garbage that has not been collected.
+// The bars are the figures in docs/contributing/threats.md, with as much again for garbage that has not been collected.
 func TestOneAddressHoldsLittleOfARealServersMemory(t *testing.T) {
 	t.Parallel()
 	const connections, noiseBytes = 128, 32 << 20
@@ -180,7 +180,7 @@ func TestManyNetworksCannotFillARealNodesMemory(t *testing.T) {
 		time.Sleep(time.Second)
 		peak := victim.peakResidentBytes()
 		t.Logf("%s: in %v the process took up to %d MiB, with a limit of %d MiB", name, time.Since(began).Round(time.Second), peak>>20, limitBytes>>20)
-		// The bar is the figure in SECURITY.md, and the size of the program itself.
+		// The bar is the figure in docs/contributing/threats.md, and the size of the program itself.
 		if peak > raceOverhead()*(limitBytes*5/2+64<<20) {
 			t.Errorf("%s: that is too much", name)
 		}

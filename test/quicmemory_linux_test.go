@@ -29,7 +29,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/network"
 )
 
-// These tests hold real processes to SECURITY.md's figures for QUIC, with no allowance for garbage. The processes collect
+// These tests hold real processes to the figures for QUIC in docs/contributing/threats.md, with no allowance for garbage. The processes collect
 // garbage very often, and log what is left each time.
 
 var collection = regexp.MustCompile(`(\d+)->\d+->(\d+) MB, \d+ MB goal, (\d+) MB stacks`)

@@ -36,7 +36,7 @@ func TestTheGuidesNameRealCommands(t *testing.T) {
 		t.Fatal("there are no guides")
 	}
 	typed := regexp.MustCompile("(?m)(?:^|`)kestrel ([a-z][^`#<\n]*)")
-	for _, path := range append(guides, "../../README.md", "../../SECURITY.md") {
+	for _, path := range append(guides, "../../README.md", "../../SECURITY.md", "../../docs/reference/api.md", "../../docs/reference/limits.md") {
 		text, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)

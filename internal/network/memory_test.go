@@ -53,7 +53,7 @@ func TestHandshakesInProgressAreBounded(t *testing.T) {
 	if !a.Crowded(inSubnet(201, 1)) {
 		t.Error("packets with a forged source can take the remaining slots")
 	}
-	// The numbers are SECURITY.md's. They are written out, so that raising a limit fails this test.
+	// The numbers are those in docs/contributing/threats.md. They are written out, so that raising a limit fails this test.
 	stall(100)
 	if admitted > 512+100 {
 		t.Errorf("a hundred subnets have %d handshakes in progress", admitted)

@@ -13,7 +13,7 @@ func inSubnet(n, host int) netip.Addr {
 	return netip.AddrFrom4([4]byte{198, 18, byte(n), byte(host)})
 }
 
-// The figures here are those that SECURITY.md states.
+// The figures here are those that docs/contributing/threats.md states.
 func TestGreedySubnetsLeaveSlotsFree(t *testing.T) {
 	p := newSubnetQuota(volunteerConns, usualShare)
 	wantFree := map[int]int{1: 80, 4: 40, 16: 1, 17: 0}

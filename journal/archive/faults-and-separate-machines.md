@@ -207,4 +207,4 @@ One gave a wrong answer, and is in bold. Those after the sixth were found by oth
 | A clock that had once been years ahead stopped the monthly cap from renewing (likewise). | Only a later month began a new count. An earlier one is now believed after 12 hours of running. | `TestAClockThatWasOnceAheadDoesNotStopRenewal` |
 | A slice that the store dropped just as a chunk arrived could be waited for until patience ran out (likewise; never reproduced). | The chunk was booked after the loss had been. | None |
 
-**Still open.** A lying pioneer can take 60% of a seed. A neighbour that delivers some slices, and falsely offers one that nobody has, can put off `no reachable holder` until 60 s after that slice's turn comes. A lying donor counts as a copy until an audit catches it: in a swarm of 17 with a fifth lying and no seed, some slices were still short of three honest copies after five minutes. One that keeps silent about the few slices that it lacks is [seldom caught](../../docs/contributing/tracker.md#liars). Packet loss is mended only for TCP from Linux. A rotten identity key is not among the faults, and neither is rot under a running donor, whose bad copies count until they are read. [SECURITY.md](../../SECURITY.md) lists what else a hostile member can do. A flood of a tracker slows the honest peers in the same network. An old `operator/` does not catch up by itself, and is [noticed](../../docs/guide/operate.md#back-up-and-restore) only if a seed or tracker beside it has heard from the swarm: changes that are made before then, and reach the swarm's version, go unnoticed.
+**Still open.** A lying pioneer can take 60% of a seed. A neighbour that delivers some slices, and falsely offers one that nobody has, can put off `no reachable holder` until 60 s after that slice's turn comes. A lying donor counts as a copy until an audit catches it: in a swarm of 17 with a fifth lying and no seed, some slices were still short of three honest copies after five minutes. One that keeps silent about the few slices that it lacks is [seldom caught](../../docs/contributing/tracker.md#liars). Packet loss is mended only for TCP from Linux. A rotten identity key is not among the faults, and neither is rot under a running donor, whose bad copies count until they are read. [SECURITY.md](../../SECURITY.md) lists what else a hostile member can do. A flood of a tracker slows the honest peers in the same network. An old `operator/` does not catch up by itself, and is [noticed](../../docs/guide/recover.md#back-up-and-restore) only if a seed or tracker beside it has heard from the swarm: changes that are made before then, and reach the swarm's version, go unnoticed.

@@ -5,7 +5,7 @@
 **Found by** the first test that measured that figure on a real process.
 
 **How it showed.** A hundred handshakes each went beyond the limit on frames, and then sent 300 more packets. Each held 0.57 to 0.59 MB of a real tracker's or seed's live heap.
-So the 1,024 handshakes that a server allows can hold 600 MB, for 10 s at a time. That is within [the limit of the whole node](../../SECURITY.md#what-a-whole-node-can-hold).
+So the 1,024 handshakes that a server allows can hold 600 MB, for 10 s at a time. That is within [the limit of the whole node](../../docs/contributing/threats.md#what-a-whole-node-can-hold).
 
 **Cause.** The QUIC library cannot close a connection in mid-handshake, so the guard halts it until it times out. The library meanwhile queues 256 of its packets, which take 0.39 MB. The figure had left out the connection itself, and 32 packets that wait for keys.
 

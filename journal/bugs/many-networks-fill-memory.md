@@ -12,7 +12,7 @@
 - A tracker kept the queues of a closed session until its cookie had expired.
 - A tracker's copy of a manifest went on waiting for the uplink after its peer had left, and then counted against no limit.
 
-**Fix.** After each garbage collection the process compares the memory in use with [a limit](../../SECURITY.md#what-a-whole-node-can-hold). While it is over, it breaks the newest connections of the networks that hold the most.
+**Fix.** After each garbage collection the process compares the memory in use with [a limit](../../docs/contributing/threats.md#what-a-whole-node-can-hold). While it is over, it breaks the newest connections of the networks that hold the most.
 The memory is measured, and estimates only choose the connections. If those are too few to explain the excess, none is broken. The QUIC handshakes in progress [are bounded](stalled-handshakes-shut-out-newcomers.md), and a session that ends frees its memory at once.
 With its usual limit of 1.5 GiB, a tracker that 1,000 networks attacked took 2.1 GiB at its peak, and a newcomer's chat got the right reply meanwhile.
 
