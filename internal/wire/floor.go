@@ -9,6 +9,9 @@ import (
 // Floor is the number of copies of each slice that is promised.
 const Floor = 3
 
+// ReserveBytes returns how much of some donated disk is kept for repairs.
+func ReserveBytes(diskBytes int64) int64 { return diskBytes / 20 }
+
 // Outranks reports whether donor a's copy of a slice is kept in preference to donor b's.
 //
 // A donor deletes a slice only after Floor donors that outrank it have proved

@@ -84,6 +84,8 @@ type Donor struct {
 	notingOrphans sync.Mutex
 	// belowHeadroom means that the donor is deleting slices until the disk has its headroom free again.
 	belowHeadroom atomic.Bool
+	// mirrorBytes is the room that a Mirror still needs. It is not offered to the trackers, who would fill it with other models.
+	mirrorBytes atomic.Int64
 
 	// halted means that the owner's limits forbid fetching new copies just now.
 	halted atomic.Bool
@@ -130,6 +132,7 @@ func (d *Donor) space() store.Space {
 	if d.halted.Load() || d.driveAway.Load() || d.cfg.Store.Writes.Hang() || d.cfg.Store.Writes.Err() != nil {
 		space.LimitBytes = min(space.LimitBytes, space.UsedBytes)
 	}
+	space.LimitBytes -= min(d.mirrorBytes.Load(), max(space.LimitBytes-space.UsedBytes, 0))
 	return space
 }
 

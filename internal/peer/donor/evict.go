@@ -81,7 +81,7 @@ func (d *Donor) evictWith(ctx context.Context, series *evictor, e wire.Eviction)
 		return ok
 	}
 
-	step := d.judge(slice.Hash, retain.Evict)
+	step := d.judgeEviction(slice.Hash)
 	sample := audit.Sample{Ref: e.Ref, Slice: slice}
 	var claims []audit.Claim
 	for _, w := range e.Witnesses {

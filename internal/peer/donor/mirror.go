@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
-	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -51,21 +50,13 @@ func (c Mirrored) Has(meta *metadata.Store, h manifest.Hash) bool {
 type Mirror struct {
 	donor  *Donor
 	models Mirrored
-	// reservedBytes is the room that is not offered to the trackers, because they would fill it with other models.
-	reservedBytes atomic.Int64
 	// cramped and unknown limit the warnings that the models do not fit, and that a name is not in the catalogue.
 	cramped, unknown rate.Sometimes
 }
 
 // NewMirror returns a Mirror, which fetches nothing until it is Run.
 func NewMirror(d *Donor, models Mirrored) *Mirror {
-	m := &Mirror{donor: d, models: models, cramped: rate.Sometimes{Interval: time.Hour}, unknown: rate.Sometimes{Interval: time.Hour}}
-	d.cfg.Trackers.SetSpace(func() store.Space {
-		space := d.space()
-		space.LimitBytes -= min(m.reservedBytes.Load(), max(space.LimitBytes-space.UsedBytes, 0))
-		return space
-	})
-	return m
+	return &Mirror{donor: d, models: models, cramped: rate.Sometimes{Interval: time.Hour}, unknown: rate.Sometimes{Interval: time.Hour}}
 }
 
 // Run keeps the mirror complete, as models are published and slices are lost, until ctx ends.
@@ -116,7 +107,7 @@ func (m *Mirror) mayFetch() bool {
 	return m.donor.cfg.Trackers.Standing() == wire.Keeping && !m.donor.halted.Load() && m.donor.hasDrive()
 }
 
-// missing returns a random batch of the slices that the mirror lacks, and has room for. It also sets reservedBytes.
+// missing returns a random batch of the slices that the mirror lacks, and has room for. It also sets Donor.mirrorBytes.
 func (m *Mirror) missing() (batch []manifest.Ref) {
 	d := m.donor
 	m.warnOfUnknownNames()
@@ -138,9 +129,9 @@ func (m *Mirror) missing() (batch []manifest.Ref) {
 		}
 	}
 	if hasOthers {
-		m.reservedBytes.Store(missingBytes)
+		m.donor.mirrorBytes.Store(missingBytes)
 	} else {
-		m.reservedBytes.Store(0)
+		m.donor.mirrorBytes.Store(0)
 	}
 	space := d.space()
 	roomBytes := space.LimitBytes - space.UsedBytes

@@ -33,6 +33,9 @@ type Donor struct {
 	// Corroborated means that some tracker which has caught up has the same catalogue. A false leader cannot deny that.
 	Corroborated bool
 
+	// Full means that some released slice, which the donor lacks, would not fit in the room that it offers.
+	Full bool
+
 	// Leaving means that the owner wants all the disk back.
 	Leaving bool
 	// DeleteReplaced means that the owner, in leaving, has said to delete even the last copies of replaced versions.

@@ -157,7 +157,7 @@ func (d *Donor) eviction(s Slice) Reason {
 		return KeepForItsWeek
 	case s.Mirrored:
 		return KeepMirrored
-	case s.Staged: // No copies are promised before a release, so these yield to repair as a retired version's do.
+	case s.Staged && d.Full: // No copies are promised before a release, so these yield to repair as a retired version's do.
 		return OnAnchor
 	case d.Catalog.ForbidsEviction():
 		return KeepAmongStrangers

@@ -47,7 +47,7 @@ func drawTrial(r *rand.Rand) trial {
 	c.Donor = Donor{
 		Catalog: drawCatalog(r), Now: noon, Self: wire.PeerID{byte(r.IntN(10))}, Ticket: catalog.Key{byte(r.IntN(8))},
 		HasManifests: !oneIn(4), GaveUpOnManifests: oneIn(2), Current: !oneIn(4), WasCertain: !oneIn(3), Corroborated: !oneIn(5),
-		Leaving: oneIn(3), DeleteReplaced: oneIn(3),
+		Leaving: oneIn(3), DeleteReplaced: oneIn(3), Full: oneIn(2),
 	}
 	c.Slice = Slice{
 		Hash: manifest.Hash{byte(r.IntN(200))}, Listed: oneIn(2), Staged: oneIn(6), Withdrawn: oneIn(3), Replaced: oneIn(3),
@@ -133,8 +133,8 @@ func TestNoPermitBreaksAPromise(t *testing.T) {
 			"a last copy goes only if it has been given up":   c.anchored() || c.givenUp(),
 			"the catalogue is the one that was judged under":  c.stamp == c.Catalog.Stamp(),
 			"another swarm's slice stays until that has it":   !c.NeededElsewhere && !c.HandedOn && (!c.OfOtherSwarm || (c.Leaving && c.Ours())),
-			"an eviction leaves three copies":                 c.purpose != Evict || c.Staged || c.hasQuorum(),
-			"strangers get nothing evicted":                   c.purpose != Evict || c.Staged || !c.Catalog.ForbidsEviction(),
+			"an eviction leaves three copies":                 c.purpose != Evict || (c.Staged && c.Full) || c.hasQuorum(),
+			"strangers get nothing evicted":                   c.purpose != Evict || (c.Staged && c.Full) || !c.Catalog.ForbidsEviction(),
 			"a mirror is not evicted":                         c.purpose != Evict || !c.Mirrored,
 			"what may be listed does not make way":            c.purpose != MakeWay || (!c.Listed && !c.SuccessorUnknown && c.Corroborated),
 			"a sound file is not deleted for a damaged one's": !p.Covers(Copy) || (!c.Damaged && c.purpose != Scrap),

@@ -84,7 +84,7 @@ func LackFor(status *wire.Status, modelBytes int64, replaces string) int64 {
 	if status.KeepsSurplus {
 		roomBytes = status.FreeBytes
 		if len(status.Models) > 1 || (len(status.Models) == 1 && status.Models[0].Name != replaces) {
-			roomBytes -= ReserveBytes(status.DiskBytes)
+			roomBytes -= wire.ReserveBytes(status.DiskBytes)
 		}
 	}
 	for _, m := range status.Models {

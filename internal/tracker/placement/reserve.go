@@ -7,10 +7,7 @@ import (
 
 // reserveBytes returns the part of a donor's disk that is kept for slices with fewer copies
 // than promised, so that most repairs need not wait for an eviction.
-func reserveBytes(p *index.Peer) int64 { return ReserveBytes(p.DiskBytes) }
-
-// ReserveBytes returns how much of some donated disk is kept for repairs.
-func ReserveBytes(diskBytes int64) int64 { return diskBytes / 20 }
+func reserveBytes(p *index.Peer) int64 { return wire.ReserveBytes(p.DiskBytes) }
 
 // restoreReserves deletes surplus copies to make room for future repairs. Donors that can be
 // dialled repair fastest, so half of them are kept with room for a slice.

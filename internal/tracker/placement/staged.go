@@ -38,9 +38,12 @@ func (r *round) evictStaged(s *index.Slice, class wire.Class, level int) bool {
 		r.promised--
 		return true
 	}
+	// A slice may find no donor although one has room, since that is kept for needier slices. More room there would not help it.
+	anyRoom := vacancy{inReserve: mayUseReserve(r.x, s, level), displaces: true}
 	for _, i := range r.rng.Perm(len(r.takers.all)) {
 		t := &r.takers.all[i]
-		if t.lacksStaged || !t.mayEvict(class) || !r.worthClearing(t.Peer, s) {
+		lacksOnlyRoom := !t.reserved && !t.fits(s, anyRoom) && r.worthClearing(t.Peer, s)
+		if t.lacksStaged || !t.mayEvict(class) || !lacksOnlyRoom {
 			continue
 		}
 		var spares []*index.Slice

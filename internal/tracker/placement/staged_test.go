@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index/indextest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -57,5 +59,32 @@ func TestAStagedModelYieldsRoomAndUplinkToRepair(t *testing.T) {
 		if orders := w.plan(); len(orders) > 0 {
 			t.Errorf("%d copies are still being made and deleted", len(orders))
 		}
+	}
+}
+
+// The donor's room is kept for the slices with no copy, which wait for the seed. Those with two copies then find no donor.
+func TestNoStagedCopyIsEvictedFromADonorThatHasRoom(t *testing.T) {
+	w := newWorld(t, 1)
+	full := w.donors(2, 11, wire.ReachDialable)
+	roomy := w.donor(5000, wire.ReachDialable, 1)
+	roomy.TakesStaged = true
+	hold := func(m indextest.Model, holders ...*index.Peer) {
+		for _, p := range holders {
+			w.tell(p, wire.News{Model: m.Name, Held: m.All()})
+		}
+	}
+	hold(w.publish(11), full...)
+	hold(w.publish(1), roomy)
+	hold(w.publish(1000))
+	hold(w.publish(20), roomy)
+	w.Models()[3].Staged = true
+	for range 20 {
+		for _, o := range w.plan() {
+			if o.Evict {
+				t.Fatalf("a donor with %d of %d bytes free was told to delete a copy", o.Donor.FreeBytes, o.Donor.DiskBytes)
+			}
+			w.obey([]placement.Order{o})
+		}
+		w.pass(time.Second)
 	}
 }

@@ -100,6 +100,17 @@ func (s *Swarm) Publish(name string, expertsPerLayer int) *manifest.Manifest {
 // PublishAs is like Publish, but lists the model under another name.
 func (s *Swarm) PublishAs(name, listedAs string, expertsPerLayer int) *manifest.Manifest {
 	s.t.Helper()
+	return s.publish(name, expertsPerLayer, publish.Options{Name: listedAs})
+}
+
+// Stage is like Publish, but does not release the model.
+func (s *Swarm) Stage(name string, expertsPerLayer int) *manifest.Manifest {
+	s.t.Helper()
+	return s.publish(name, expertsPerLayer, publish.Options{Name: name, Staged: true})
+}
+
+func (s *Swarm) publish(name string, expertsPerLayer int, options publish.Options) *manifest.Manifest {
+	s.t.Helper()
 	spec := synth.DefaultSpec()
 	spec.Name = name
 	spec.Seed = uint64(manifest.Sum([]byte(name)).ModelID())
@@ -111,7 +122,8 @@ func (s *Swarm) PublishAs(name, listedAs string, expertsPerLayer int) *manifest.
 	path := filepath.Join(s.t.TempDir(), name+".gguf")
 	s.must(synth.Generate(path, spec))
 	s.Files = append(s.Files, path)
-	m, err := s.Folder.Publish(s.t.Context(), path, publish.Options{Name: listedAs, ChunkBytes: SliceBytes / 4})
+	options.ChunkBytes = SliceBytes / 4
+	m, err := s.Folder.Publish(s.t.Context(), path, options)
 	s.must(err)
 	return m
 }
