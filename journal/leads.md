@@ -106,7 +106,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## Prompts, tool calls and the APIs
 
 - Vercel AI's Ollama provider puts `max_output_tokens` at the top level, which is refused (seen). Ollama has no such field, and the refusal names it.
-- A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's. The two are the same text, and [the reference](../docs/reference/engines.md#replies) gives the rule.
+- A JavaScript schema with titles, whose keywords some program has sorted, is taken for pydantic's. The two are the same text, and [the reference](../docs/contributing/engines.md#replies) gives the rule.
 - gpt-oss still reasons, at its lowest level, when a request asks for no reasoning. The model has no lower one, as [the reference](../docs/reference/api.md#the-chat-apis) says.
 - A template that has a known family's signature is never searched for other tags, so a further family that borrows a signature should show its own markup as content.
 - A pattern with `(?m)` is refused (seen). Under a class such as `\p{L}`, a model can write `ü`, but should be unable to write it as an escape.
