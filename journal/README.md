@@ -209,15 +209,10 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 
 ### Open
 
-- [9.3-rotten-copy-counts-until-read](bugs/9.3-rotten-copy-counts-until-read.md): A donor's rotten or deleted copy counts until it is read.
-- [9.5-enrolled-liar-is-one-false-copy](bugs/9.5-enrolled-liar-is-one-false-copy.md): An enrolled donor that lies is one false copy.
 - [9.10-chats-fail-when-short-of-cpu](bugs/9.10-chats-fail-when-short-of-cpu.md): On a machine so short of CPU that a handshake takes over ten seconds, a chat fails although a holder is in reach.
 - [9.11-overloaded-tracker](bugs/9.11-overloaded-tracker.md): An overloaded tracker drops a few peers, and the restart of one tracker among busy ones fails lookups.
 - [9.12-rare-slice-with-no-tracker-or-seed](bugs/9.12-rare-slice-with-no-tracker-or-seed.md): With neither a tracker nor a seed, a chat in a swarm of thousands can miss a rare slice whose holder is alive.
 - [9.14-gpu-guard-not-run-again](bugs/9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
-- [9.17-dials-at-third-parties](bugs/9.17-dials-at-third-parties.md): A member can aim a few QUIC handshakes at a third party's IPv6 address, and a lying downloader can fill a router's buffer.
-- [9.18-housemate-behind-a-shallow-buffer](bugs/9.18-housemate-behind-a-shallow-buffer.md): Behind a router with a shallow buffer, a housemate's upload gets less of the link than it should.
-- [9.19-documents-contradict-each-other](bugs/9.19-documents-contradict-each-other.md): Some promises have conditions that the project had not set out to make.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
@@ -233,6 +228,16 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
 - [witnesses-slow-a-lowered-cap](bugs/witnesses-slow-a-lowered-cap.md): A lowered `disk` takes over a minute if gigabytes, or over a thousand slices, rest on a few holders.
+
+### Inherent
+
+No fix could remove these, so the manual states them as limits. Their tests still show them.
+
+- [9.3-rotten-copy-counts-until-read](bugs/9.3-rotten-copy-counts-until-read.md): A donor's rotten or deleted copy counts until it is read.
+- [9.5-enrolled-liar-is-one-false-copy](bugs/9.5-enrolled-liar-is-one-false-copy.md): An enrolled donor that lies is one false copy.
+- [9.17-dials-at-third-parties](bugs/9.17-dials-at-third-parties.md): A member can aim a few QUIC handshakes at a third party's IPv6 address, and a lying downloader can fill a router's buffer.
+- [9.18-housemate-behind-a-shallow-buffer](bugs/9.18-housemate-behind-a-shallow-buffer.md): Behind a router with a shallow buffer, a housemate's upload gets less of the link than it should.
+- [9.19-documents-contradict-each-other](bugs/9.19-documents-contradict-each-other.md): Some promises have conditions that the project had not set out to make.
 
 ### Fixed
 

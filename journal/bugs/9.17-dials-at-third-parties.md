@@ -1,6 +1,6 @@
 # A member can aim a few QUIC handshakes at a third party's IPv6 address, and a lying downloader can fill a router's buffer
 
-**Open.**
+**Inherent.**
 
 **Found by** a review, and an outside test of the project's security.
 

@@ -1,6 +1,6 @@
 # Behind a router with a shallow buffer, a housemate's upload gets less of the link than it should
 
-**Open.**
+**Inherent.**
 
 **Found by** the measurements of `make household`.
 

@@ -1,6 +1,6 @@
 # Some promises have conditions that the project had not set out to make
 
-**Open.** The contradictions are settled, but some only by stating a condition.
+**Inherent.** The contradictions are settled, but some only by stating a condition.
 
 **Found by** a review that listed every promise in the documents.
 
@@ -35,7 +35,7 @@ a chat with no holder ends in an error, and a ban or a new key reaches only the 
 | G17 | The old links of `share` stop working. | No fix is possible: [an old link has no secret](6.2-no-invite-needed.md), so whoever finds the port can make one. |
 | H1, H2 | What strangers send unasked is outside the caps. | No program can stop packets from being sent to it. Before, they were counted, and a stranger could use up the cap. |
 
-Two statements were withdrawn because they were false. C21 no longer says that a volunteer's folder has nothing irreplaceable, since it may hold a last copy. The figures of I8 are now the measured ones in SECURITY.md.
+Two statements were withdrawn because they were false. C21 no longer says that a volunteer's folder has nothing irreplaceable, since it may hold a last copy. The figures of I8 are now the measured ones in [the list of threats](../../docs/contributing/threats.md).
 
 The other exceptions are not new:
 

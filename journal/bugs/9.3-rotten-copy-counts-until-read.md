@@ -1,6 +1,6 @@
 # A donor's rotten or deleted copy counts until it is read
 
-**Open.** It is fixed for files that are deleted, truncated or overwritten.
+**Inherent.** It is fixed for files that are deleted, truncated or overwritten.
 
 **Found by** the measurements of [cheap audits](../cheap-audits.md).
 

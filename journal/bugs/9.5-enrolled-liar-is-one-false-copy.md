@@ -1,6 +1,6 @@
 # An enrolled donor that lies is one false copy
 
-**Open.**
+**Inherent.**
 
 **Found by** the design of [enrolment](../enrolled-donors.md).
 
