@@ -66,6 +66,8 @@ type peerRecord struct {
 	gave, took           int
 	lacked, askedToRelay bool
 	referredTo           []wire.PeerID
+	// batched means that the peer was sent several chunks in one batch.
+	batched bool
 	// toldSole means that the peer is a seed, and that the node has said that no volunteer could supply some ask.
 	toldSole bool
 	// lastSponsor is the sponsor that the node named in its last Request to the peer.
@@ -287,6 +289,7 @@ func (p *peer) take(a wire.Ask) {
 	l.got[index] = l.got[index].Union(a.Chunks)
 	l.pending[index] = l.pending[index].Minus(a.Chunks)
 	p.took += a.Chunks.Len()
+	p.batched = p.batched || a.Chunks.Len() > 1
 	acknowledge := func() {
 		l.received += uint64(a.Chunks.Len())
 		p.ask()

@@ -34,6 +34,8 @@ func (n *node) show(c command, what string) string {
 		return n.who(func(p *peer) bool { return p.gave > 0 })
 	case "served":
 		return n.who(func(p *peer) bool { return p.took > 0 })
+	case "batched":
+		return n.who(func(p *peer) bool { return p.batched })
 	case "satisfied": // These peers have received all that they asked for.
 		return n.who(func(p *peer) bool { return p.took > 0 && p.link != nil && len(p.link.wants) == 0 })
 	case "told-missing":

@@ -137,6 +137,8 @@ type Tuning struct {
 	SeedHeavyTotal float64
 	// HeavyGapS is how far a network's stated urgency must exceed that of a waiting chat before the network can be throttled.
 	HeavyGapS float64
+	// HeavyBatchShare shortens the batches of a network that was throttled less than HeavyMemoryS ago.
+	HeavyBatchShare, HeavyMemoryS float64
 	// ScarceS is added to a request's urgency for each doubling that this node's uplink brings to the total uplink of the holders
 	// of its chunks. So scarce chunks are sent sooner.
 	ScarceS float64
@@ -203,6 +205,7 @@ func DefaultTuning() Tuning {
 
 		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5, DrainShare: 0.96, ClockGain: 2,
 		RepairShare: 0.25, LastCopyShare: 0.9, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 0.25, SeedHeavyTotal: 2.0 / 3, HeavyGapS: 30,
+		HeavyBatchShare: 0.1, HeavyMemoryS: 5,
 		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 
 		DialsPerS: 0.6, BurstS: 50, MissUplinks: 2, MeshSize: 40, Scouts: 4, HavesPerS: 12,
