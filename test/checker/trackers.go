@@ -68,14 +68,19 @@ func (s *swarm) overcounted(st status, has func(m *machine, h *holding, slice st
 	return names
 }
 
-// watch records the trackers' counts of copies beside what the disks really hold, all through the storm. A tracker may
-// believe in a copy until it has
-// had time to notice its loss, and in a boaster until it has audited it.
-func (s *swarm) watch(ctx context.Context) {
-	grace := noticeDeath + s.slack
-	credible := func(m *machine, h *holding, slice string) bool {
-		return m.misbehaviour == "boast" || h.hadLately(slice, grace)
+// noticeGrace returns how long a tracker may take to notice that a copy is lost.
+func (s *swarm) noticeGrace() time.Duration { return noticeDeath + s.slack }
+
+// credibleAt returns a test for the copies that a tracker could count when it answered. It may believe in a copy until it has had
+// time to notice its loss, and in a boaster until it has audited it.
+func (s *swarm) credibleAt(answered time.Time) func(*machine, *holding, string) bool {
+	return func(m *machine, h *holding, slice string) bool {
+		return m.misbehaviour == "boast" || answered.Sub(h.lastSeen[slice]) < s.noticeGrace()
 	}
+}
+
+// watch records the trackers' counts of copies beside what the disks really hold, all through the storm.
+func (s *swarm) watch(ctx context.Context) {
 	for sleep(ctx, time.Second) {
 		for i, m := range s.trackers {
 			if !m.calmFor(0) {
@@ -83,8 +88,11 @@ func (s *swarm) watch(ctx context.Context) {
 			}
 			began := time.Now()
 			st := s.ask(i)
+			// The disks may take long to read, so the answer is judged as of now.
+			credible := s.credibleAt(time.Now())
+			calm := m.calmFor(s.noticeGrace())
 			s.look()
-			if st.counted() != nil && m.calmFor(grace) {
+			if st.counted() != nil && calm {
 				c := &claim{Counted: st.counted(), AtMost: s.byCopies(s.main.slices, credible), Overcounted: s.overcounted(st, credible)}
 				s.record.add(event{Node: m.name, Began: began, Claim: c})
 			}
