@@ -30,6 +30,7 @@ We ran its program in a swarm with a new tracker and seed. Its chatter lists and
 ## Yielding to repair
 
 While a released slice waits for an order, staged ones get none. While one is being copied, staged copies go as extras. If a released slice has no other room, a staged copy is evicted, on the proof of an anchor alone.
+A storm showed that "no donor will take it" is not "no room": a donor with 17 MB free, kept for needier slices, lost staged copies. The planner now passes such a donor over, and a donor refuses unless a released slice that it lacks would not fit.
 A slice that a released or retired version also has never yields.
 
 At first staged copies were always extras. That needed one rule fewer, but made them slower for no gain in a swarm with nothing to repair: the second copy of `real-launch` came at 1,122 s, against 720 s.
