@@ -151,11 +151,11 @@ func TestFalseSponsorsDoNotHideFourNetworksFromTheThrottle(t *testing.T) {
 	l.Receive(other, &wire.Request{Asks: ask})
 	var liars []*neighbour
 	for network := range byte(4) {
-		for sponsor, bytes := range []float64{30, 30, 30, 10} {
+		for sponsor, chunks := range []float64{30, 30, 30, 10} {
 			id := wire.PeerID{2, network, byte(sponsor)}
 			l.Connected(id, subnet(network))
 			l.Receive(id, &wire.Request{Asks: ask, UrgencyMs: 1e6, Sponsor: wire.Sponsor(1 + sponsor)})
-			u.shares.charge(l.byID[id], wire.ClassDemand, bytes)
+			u.shares.charge(l.byID[id], wire.ClassDemand, chunks*loneChunkBytes)
 			liars = append(liars, l.byID[id])
 		}
 	}
