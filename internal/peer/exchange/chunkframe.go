@@ -15,6 +15,7 @@ type chunkReceiver interface {
 	expects(m *wire.Chunks, bytes int) (manifest.Slice, bool)
 	noteArriving(ref manifest.Ref, bytes int)
 	receiveChunks(*wire.Chunks) error
+	close()
 }
 
 // A chunkFrame is the message of chunks that a link is reading. Nearly all arrive within a moment, and are verified in
@@ -22,6 +23,14 @@ type chunkReceiver interface {
 type chunkFrame struct {
 	link    chunkReceiver
 	buffers *bufferPool
+	slots   overlapSlots
+	// storing verifies and keeps the previous message, while this one is read.
+	storing overlap[error]
+	arrival
+}
+
+// An arrival is the part of a chunkFrame that begins afresh with each message.
+type arrival struct {
 	// rest describes the chunks that have not been passed on yet. Their data begins at doneBytes in buf.
 	rest       wire.Chunks
 	buf        *[]byte
@@ -38,7 +47,7 @@ func (f *chunkFrame) begin(m *wire.Chunks, n int) ([]byte, error) {
 	if !ok {
 		return nil, errUnasked
 	}
-	*f = chunkFrame{link: f.link, buffers: f.buffers, rest: *m, buf: f.buffers.get(n), chunkBytes: slice.ChunkBytes, reportedAt: time.Now()}
+	f.arrival = arrival{rest: *m, buf: f.buffers.get(n), chunkBytes: slice.ChunkBytes, reportedAt: time.Now()}
 	*f.buf = (*f.buf)[:n]
 	return *f.buf, nil
 }
@@ -58,6 +67,9 @@ func (f *chunkFrame) advance(h wire.Header, arrivedBytes int) error {
 	if whole.Count == 0 {
 		return nil
 	}
+	if err := f.settle(); err != nil {
+		return err
+	}
 	whole.Data = (*f.buf)[f.doneBytes:][:whole.Count*f.chunkBytes]
 	f.doneBytes += len(whole.Data)
 	f.rest.First += whole.Count
@@ -65,15 +77,35 @@ func (f *chunkFrame) advance(h wire.Header, arrivedBytes int) error {
 	return f.link.receiveChunks(&whole)
 }
 
-// end passes on the last chunks, when all of the message has arrived.
+// end passes on the last chunks, when all of the message has arrived. With a large message it only starts to.
 func (f *chunkFrame) end() error {
+	if err := f.settle(); err != nil {
+		return err
+	}
 	buf := f.buf
-	defer f.buffers.put(buf, len(*buf))
 	rest := f.rest
 	rest.Data = (*buf)[f.doneBytes:]
 	f.buf = nil
-	return f.link.receiveChunks(&rest)
+	store := func() error {
+		defer f.buffers.put(buf, len(*buf))
+		return f.link.receiveChunks(&rest)
+	}
+	if !f.slots.take(len(rest.Data)) {
+		return store()
+	}
+	f.storing.start(func() error {
+		defer f.slots.release()
+		err := store()
+		if err != nil {
+			f.link.close() // That ends the reader's wait for the next message, and it then learns of the error.
+		}
+		return err
+	})
+	return nil
 }
+
+// settle waits until the messages that have ended have been passed on, and returns the error of that.
+func (f *chunkFrame) settle() error { return f.storing.wait() }
 
 // noteHeldUp tells the scheduler how much the link has carried, and which neighbours are sending bytes that cannot be
 // read yet. A link that is flooded loses so many packets that hardly any arrive in order. It runs under the lock.

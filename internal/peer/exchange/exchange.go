@@ -4,6 +4,7 @@
 //
 // One lock guards the scheduler. No weights are read, written or verified under that lock. Each connection has one goroutine
 // that reads, verifies and stores, and, while there is something to send, another that reads the disk and writes.
+// On a fast link each of those hands its work on the disk to a second goroutine (overlap.go).
 // The only disk work that is done under the lock is to give up an unfinished slice.
 package exchange
 
@@ -77,6 +78,8 @@ type Exchange struct {
 	stop    context.CancelFunc
 	work    sync.WaitGroup
 	buffers bufferPool
+	// readingAhead and storingBehind bound the batches that are read or stored beside their connections' goroutines.
+	readingAhead, storingBehind overlapSlots
 	// idleWriters hands a link to a writing goroutine that has nothing to do, and idleWriterCount counts those goroutines.
 	idleWriters     chan *link
 	idleWriterCount atomic.Int32
@@ -152,6 +155,8 @@ func New(cfg Config) *Exchange {
 		web:        map[manifest.ModelID]*webServer{},
 		assemblies: map[manifest.Ref]*assembly{},
 
+		readingAhead:    make(overlapSlots, maxOverlaps),
+		storingBehind:   make(overlapSlots, maxOverlaps),
 		idleWriters:     make(chan *link),
 		relayCacheQuota: newRelayCacheQuota(),
 	}
