@@ -208,7 +208,7 @@ func (o *Origin) ReadChunks(slice manifest.Slice, first, count int, buf []byte) 
 		return nil, sliceError(slice.Hash, ErrMissing)
 	}
 	err = o.serve(slice, func(r io.ReaderAt, hashes manifest.ChunkHashes) (err error) {
-		data, err = readChunks(r, hashes, first, count, buf)
+		data, err = readChunks(r, hashes.OnOneCore(), first, count, buf)
 		return err
 	})
 	return data, err

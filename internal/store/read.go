@@ -22,7 +22,7 @@ func (s *Store) ReadChunks(slice manifest.Slice, first, count int, buf []byte) (
 		return nil, sliceError(slice.Hash, ErrMissing)
 	}
 	err = s.use(slice, manifest.ChunkRange(first, count), func(h *handle) (err error) {
-		data, err = readChunks(h.file, h.hashes, first, count, buf)
+		data, err = readChunks(h.file, h.hashes.OnOneCore(), first, count, buf)
 		return err
 	})
 	return data, err
@@ -31,11 +31,15 @@ func (s *Store) ReadChunks(slice manifest.Slice, first, count int, buf []byte) (
 // Read returns a whole, verified slice, using buf if it is large enough. Like Verify, it opens a
 // finished file again, so it fails for a file that has been deleted or replaced since it was last
 // opened.
-func (s *Store) Read(slice manifest.Slice, buf []byte) ([]byte, error) {
+func (s *Store) Read(slice manifest.Slice, buf []byte) (data []byte, err error) {
 	if err := s.reopen(slice.Hash); err != nil {
 		return nil, err
 	}
-	return s.ReadChunks(slice, 0, slice.Chunks(), buf)
+	err = s.use(slice, allChunks(slice), func(h *handle) (err error) {
+		data, err = readChunks(h.file, h.hashes, 0, slice.Chunks(), buf)
+		return err
+	})
+	return data, err
 }
 
 // use calls f with a slice's open file and chunk hashes. It returns ErrMissing if the store lacks

@@ -99,6 +99,8 @@ func Cut(data []byte, chunkBytes int) ChunkHashes {
 type ChunkHashes struct {
 	slice Slice
 	raw   []byte
+	// onOneCore means that Verify starts no goroutines.
+	onOneCore bool
 }
 
 // Slice returns the slice that the hashes belong to.
@@ -116,7 +118,7 @@ func (h ChunkHashes) Verify(first int, data []byte) (Run, error) {
 			return Run{}, h.mismatch(end)
 		}
 		_, length := h.slice.Span(end, 1)
-		if len(rest) < length || Sum(rest[:length]) != Hash(h.raw[end*HashBytes:]) {
+		if len(rest) < length || h.sum(rest[:length]) != Hash(h.raw[end*HashBytes:]) {
 			return Run{}, h.mismatch(end)
 		}
 		rest = rest[length:]
