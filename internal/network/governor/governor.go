@@ -75,6 +75,8 @@ type Governor struct {
 
 	// nextSend is when the uplink's rate next allows a burst.
 	nextSend time.Duration
+	// startupUp is the rate at which the uplink may run ahead of its controller, or zero.
+	startupUp float64
 	// allowance is the bytes a second that any one peer may send to this node.
 	allowance float64
 	lastTick  time.Duration
@@ -227,7 +229,10 @@ func (g *Governor) Tick(now time.Duration) (due []*Peer) {
 		g.down.target = g.downTarget()
 		g.down.steer(now, g.down.consensus.common(downs), g.down.rateUpTo(now))
 	}
-	g.allowance = shareOut(g.down.rate*g.dips.share(now), g.peers)
+	var startupAllowance float64
+	g.startupUp, startupAllowance = g.startupRates(now, ups, downs)
+	share := g.dips.share(now)
+	g.allowance = max(shareOut(g.down.rate*share, g.peers), startupAllowance*share)
 
 	if g.sparesProbes(now) && now-g.probedAt < spareProbeEvery {
 		return nil
@@ -294,7 +299,7 @@ type State struct {
 func (g *Governor) State() State {
 	sentBytes := g.up.bytesBy(g.lastTick)
 	return State{
-		UpBytesPerS: g.up.rate, DownBytesPerS: g.down.rate,
+		UpBytesPerS: g.upRate(), DownBytesPerS: g.down.rate,
 		UpCapacityBytesPerS: g.up.measuredCapacity(), DownCapacityBytesPerS: g.down.measuredCapacity(),
 		UpCarriedBytesPerS: (sentBytes - g.up.bytesBy(g.lastTick-carriedSpan)) / carriedSpan.Seconds(),
 		Steered:            len(g.up.readings) > 0 && len(g.down.readings) > 0,

@@ -58,12 +58,12 @@ func (g *Governor) burstTo(now time.Duration, p *Peer) (bytes int, step time.Dur
 	if !shallow && beatBytes <= maxBurstBytes {
 		return max(beatBytes, minBurstBytes), Beat
 	}
-	packets := int(min(g.up.rate, 2*p.limit())*shortBurstTime.Seconds()) / packetBytes
+	packets := int(min(g.upRate(), 2*p.limit())*shortBurstTime.Seconds()) / packetBytes
 	return clamp(packets*packetBytes, minBurstBytes, maxBurstBytes), 0
 }
 
 func (g *Governor) charge(now time.Duration, p *Peer, bytes int) {
-	g.nextSend = max(g.nextSend, now-maxCredit) + seconds(float64(bytes)/(g.up.rate*g.dips.share(now)))
+	g.nextSend = max(g.nextSend, now-maxCredit) + seconds(float64(bytes)/(g.upRate()*g.dips.share(now)))
 	p.nextSend = max(p.nextSend, now-maxCredit) + seconds(float64(bytes)/p.limit())
 	p.out.pending += bytes
 }
@@ -71,4 +71,4 @@ func (g *Governor) charge(now time.Duration, p *Peer, bytes int) {
 func (p *Peer) limit() float64 { return min(p.allowed, p.path.rate, p.hiddenLimit.bytesPerS()) }
 
 // RateTo returns the highest rate at which this node may send to p, in bytes a second.
-func (g *Governor) RateTo(p *Peer) float64 { return min(g.up.rate, p.limit()) }
+func (g *Governor) RateTo(p *Peer) float64 { return min(g.upRate(), p.limit()) }
