@@ -122,7 +122,7 @@ func (f *flow) attachLane(number int, lane *Stream) {
 func (f *flow) steerLane(now time.Duration) {
 	k := f.lane
 	pc := f.pacer
-	if !k.choice.isDue(now) {
+	if !k.choice.isDue(now, f.reservedBytes, f.counted) {
 		return
 	}
 	facts := laneFacts{

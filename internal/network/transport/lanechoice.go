@@ -122,8 +122,13 @@ type laneChoice struct {
 	rest, restUntil time.Duration
 }
 
-// isDue reports whether it is time for the next call of step.
-func (c *laneChoice) isDue(now time.Duration) bool { return now-c.lastAt >= laneSpan }
+// isDue reports whether it is time for the next call of step, given the bytes that have been sent and received in all.
+// On QUIC a span ends as soon as it has carried enough to count as fast, since a rate that is climbing soon passes QUIC's.
+func (c *laneChoice) isDue(now time.Duration, sentBytes, receivedBytes int64) bool {
+	carried := float64(max(sentBytes-c.last.sentBytes, receivedBytes-c.last.receivedBytes))
+	provedFast := c.taken == 0 && carried > c.FastBytesPerS*laneSpan.Seconds()
+	return now-c.lastAt >= laneSpan || (provedFast && now > c.lastAt)
+}
 
 // step ends a span, and updates the decisions.
 func (c *laneChoice) step(now time.Duration, f laneFacts) {
