@@ -22,6 +22,8 @@ const (
 	// receiptDelayS is how long an acknowledgement of chunks may wait for a new request to carry it. That leaves time for a tick
 	// and a slow round trip before the uploader stops sending (unackedS).
 	receiptDelayS = unackedS / 3
+	// receiptChunks is how many chunks may wait like that, since the uploader also stops at maxUnacked.
+	receiptChunks = maxUnacked / 4
 )
 
 // source is the state that this node keeps about downloading from one neighbour.
@@ -40,6 +42,8 @@ type source struct {
 	requestedAt instant
 	// unackedSince is when the oldest chunk arrived that no Request has acknowledged yet, or zero if there is none.
 	unackedSince instant
+	// ackedChunks is how many of the received chunks the last Request acknowledged.
+	ackedChunks uint64
 	// dirty means that the source is on the downloader's list of sources that may have room for more requests (downloader.dirty).
 	dirty bool
 
@@ -237,7 +241,8 @@ func smooth(average, sample float64) float64 { return average + (sample-average)
 // so an empty one is needed only if the source has more to send, and would soon stop for lack of an acknowledgement.
 func (n *neighbour) receiptDue(now instant) bool {
 	waitedLong := n.unackedSince != 0 && now.since(n.unackedSince) >= receiptDelayS
-	return waitedLong && n.pendingBytes > 0
+	piledUp := n.receivedChunks-n.ackedChunks >= receiptChunks
+	return (waitedLong || piledUp) && n.pendingBytes > 0
 }
 
 // penalize puts a source in exponential backoff, because it refused an ask, stayed silent, or sent chunks that could not be verified.
