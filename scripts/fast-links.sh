@@ -2,7 +2,7 @@
 # Usage: fast-links.sh CASE KESTREL...
 #
 # Measures how fast, and on how much CPU, each given program pulls a model of 21 MB slices over a link that is no limit.
-# In the same rounds curl fetches the same bytes from nginx over HTTPS. The cases are:
+# In the same rounds curl fetches the same bytes from nginx over HTTPS, and libtorrent from its own seeds. The cases are:
 #
 #   one      one seed, at an address that looks public
 #   four     four volunteers that hold the model, each in its own network; curl fetches a quarter from each
@@ -16,7 +16,7 @@
 # A program may be a pair, HOLDERS:CHATTER, to mix two versions. ROUNDS (3) and LAYERS (12, of 336 MB) set the size.
 # A rate counts from the start of the process to its exit. CPU is in seconds for a GB, at the chatter and at the holders.
 #
-# It runs as root on Linux, in namespaces of its own that have no route out, and needs ip, nft, nginx, curl and openssl.
+# It runs as root on Linux, in namespaces of its own that have no route out, and needs ip, nft, nginx, curl, openssl and python3-libtorrent.
 # Files are kept in memory: the model's size three times over, and four times more for each program in case four.
 # Run it under taskset, on four quiet cores.
 set -euo pipefail
@@ -36,6 +36,7 @@ fi
 case=$1
 shift
 names=("$@")
+torrent=$(realpath "$(dirname "$0")/fast-links-torrent.py")
 [ "$case" != long ] || CABLE=$(realpath -e "${CABLE:?must name a build of ./lab/cable}")
 for name in "${names[@]}"; do
 	senders+=("$(realpath -e "${name%:*}")")
@@ -114,6 +115,15 @@ for k in "${!holders[@]}"; do
 done
 printf '%s\n' "${transfers[@]}" >transfers
 
+"$torrent" create model.gguf
+seeders=
+for n in "${holders[@]}"; do
+	start "$n" "$torrent" seed model.gguf "$net.$n.2"
+	seeders+=" $!"
+	seeder_ips+=("$net.$n.2")
+	until [ -e "seeding-$net.$n.2" ]; do kill -0 $! && sleep 0.1 || exit 1; done
+done
+
 drop() { on 9 nft "add table ip f; add chain ip f in { type filter hook input priority 0; }; add rule ip f in $1 drop"; }
 case $case in
 no-udp) drop 'ip protocol udp' ;;
@@ -125,6 +135,8 @@ ticks() { for pid in $1; do sed 's/.*) //' "/proc/$pid/stat"; done | awk '{ sum 
 # measure NAME SERVER_PIDS COMMAND... runs a command on the chatter's machine, and prints and keeps a row of figures.
 measure() {
 	local before TIMEFORMAT='%R %U %S'
+	# A virtual machine is slow to touch memory that has lain unused, which would count against whoever came first.
+	cp model.gguf warm && rm warm
 	before=$(ticks "$2")
 	{ time on 9 timeout 600 "${@:3}" >chatter.log 2>&1 </dev/null; } 2>took
 	awk -v name="$1" -v gb="${bytes}e-9" -v up="$(($(ticks "$2") - before))" -v hz="$(getconf CLK_TCK)" \
@@ -143,10 +155,13 @@ for _ in $(seq "${ROUNDS:-3}"); do
 	measure https "$web" xargs -a transfers -L 1 -P 0 curl -sSfk --noproxy '*'
 	cat part? | cmp - model.gguf
 	rm part?
+	measure libtorrent "$seeders" "$torrent" get model.gguf "$net.9.2" "${seeder_ips[@]}"
+	cmp torrent/model.gguf model.gguf
+	rm -r torrent
 done
 
 echo "medians:"
-for name in "${names[@]}" https; do
+for name in "${names[@]}" https libtorrent; do
 	for column in 1 2 3; do
 		awk -v name="$name" -v c="$column" '$4 == name { print $c }' rows | sort -n |
 			awk '{ v[NR] = $1 } END { printf "%7.2f", v[int((NR + 1) / 2)] }'
