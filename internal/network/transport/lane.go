@@ -102,6 +102,7 @@ func (f *flow) attachLane(number int, lane *Stream) {
 		return
 	}
 	pc.extraLanes += extra
+	repeatSooner(lane.tcp)
 	if mayBeAlone := number == 0 && k.choice.beatsQUIC(1, f.quic.raw.ConnectionStats().MinRTT); !mayBeAlone {
 		leaveRateToGovernor(lane.tcp)
 	}

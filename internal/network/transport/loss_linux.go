@@ -14,6 +14,18 @@ func tolerateLoss(c *net.TCPConn) { setCongestionControl(c, "bbr") }
 // each lane would take the pace of the slowest for the path's own, and so none would speed up.
 func leaveRateToGovernor(c *net.TCPConn) { setCongestionControl(c, "reno") }
 
+// repeatSooner lowers a lane's shortest retransmission timeout from 200 ms, on Linux 6.15 or later. The whole stream waits
+// for that timeout if a lane's last packets are lost, as they often are when loss makes it go back to QUIC.
+func repeatSooner(c *net.TCPConn) {
+	// timeoutUs is longer than Linux delays an acknowledgement.
+	const timeoutUs = 50_000
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, timeoutUs)
+		})
+	}
+}
+
 func setCongestionControl(c *net.TCPConn, name string) {
 	if raw, err := c.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {

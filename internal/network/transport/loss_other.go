@@ -9,3 +9,5 @@ func tolerateLoss(*net.TCPConn) {}
 
 // leaveRateToGovernor does nothing, since only Linux sends over lanes.
 func leaveRateToGovernor(*net.TCPConn) {}
+
+func repeatSooner(*net.TCPConn) {}
