@@ -218,3 +218,15 @@ func TestALongPathsWeightsAreStripedOverManyLanes(t *testing.T) {
 	c.Close()
 	eventually(t, "the lanes to end with their connection", func() bool { return busyLanes(hosts[0], hosts[1])+busyLanes(hosts[1], hosts[0]) == 0 })
 }
+
+func TestALaneRepeatsLostPacketsSoon(t *testing.T) {
+	hosts := eagerPeers(newWorld(t), wire.ReachDialable, wire.ReachDialable)
+	driveOntoLane(t, dialOverQUIC(t, hosts, Direct), hosts)
+	lane, _ := laneTo(hosts[1], hosts[0])
+	controlSocket(lane, func(fd int) {
+		// A kernel older than 6.15 has no such option.
+		if us, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US); err == nil && us > 60_000 {
+			t.Errorf("its shortest timeout is %d µs", us)
+		}
+	})
+}

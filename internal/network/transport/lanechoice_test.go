@@ -152,3 +152,15 @@ func TestALongPathTakesManyLanesOnceItHasThem(t *testing.T) {
 		t.Error("the lanes are kept although they stay slow")
 	}
 }
+
+func TestASpanOnQUICEndsOnceItHasProvedFast(t *testing.T) {
+	const early = laneSpan / 4
+	w := newLaneWorld()
+	if w.isDue(early, 3e6, 3e6) || !w.isDue(early, 4e6, 0) || !w.isDue(early, 0, 4e6) || !w.isDue(laneSpan, 0, 0) {
+		t.Error("a span is to end when its time is up, or it has carried a whole span's worth at 250 Mbit/s")
+	}
+	w.send(950)
+	if w.isDue(w.now+early, 1e9, 0) {
+		t.Error("a lane was judged by part of a span")
+	}
+}

@@ -25,6 +25,8 @@ func (*chunkLog) expects(*wire.Chunks, int) (manifest.Slice, bool) {
 
 func (l *chunkLog) noteArriving(manifest.Ref, int) { l.reports++ }
 
+func (*chunkLog) close() {}
+
 func (l *chunkLog) receiveChunks(m *wire.Chunks) error {
 	l.passed = append(l.passed, fmt.Sprintf("%d+%d %s", m.First, m.Count, m.Data))
 	return nil
