@@ -64,3 +64,18 @@ func TestASourceThatSpeedsUpIsAskedForMoreAtOnce(t *testing.T) {
 		t.Errorf("a source that keeps asks waiting is asked for %v chunks", owed)
 	}
 }
+
+func TestAnIdlePullDialsAHolderWithoutWaitingForATick(t *testing.T) {
+	l := newLone()
+	refs := []manifest.Ref{{Index: 1}}
+	l.Want(refs[0], wire.ClassPrefetch)
+	l.pass(time.Millisecond)
+	holder := wire.Peer{ID: wire.PeerID{2}, Reach: wire.ReachDialable, Addrs: []string{"198.51.100.1:1"}}
+	l.Found(refs, [][]wire.Source{{{Peer: holder, Whole: true}}})
+	for range 5 {
+		l.pass(10 * time.Millisecond)
+	}
+	if len(l.dialled) != 1 {
+		t.Errorf("it has dialled %v", l.dialled)
+	}
+}
