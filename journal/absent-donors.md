@@ -17,7 +17,7 @@ Half of the donors are cut off for ten minutes. Three copies then need 51 GB, an
 | and the seed's rule (268f095e) | 127 s | 74 GB | 22.5 s |
 
 **The seed** gave repairs a quarter of its uplink. They now go before any chat that has another source, up to 90%, which costs those chats time. A larger share for all repairs would be simpler,
-but anybody can call an ask a repair, and could then have starved the chats that have no other source.
+but anybody can call an ask a repair, and could then have starved the chats that have no other source. The seed now [needs a tracker's word](vouched-restorations.md) that a slice has no copy.
 
 **The grace** is two minutes, which covers a restart, and fifteen if a tenth of the donors went together. We did not try a long grace for all, since it would leave many slices at three copies all evening.
 

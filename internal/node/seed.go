@@ -51,10 +51,23 @@ func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
 		n.tasks.Go(func() { s.webWatch.Run(n.ctx) })
 		n.tasks.Go(func() { operator.Follow(n.ctx, n.log, s.serve) })
 		n.tasks.Go(s.watchOperator)
+		n.tasks.Go(s.heedRestorations)
 		n.tasks.Go(s.tellFormerServers)
 		n.forgetRetired()
 		return s, nil
 	})
+}
+
+// heedRestorations tells the exchange which repairs the trackers vouch for, until the seed stops.
+func (s *Seed) heedRestorations() {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case orders := <-s.trackerClient.Orders():
+			s.exchange.Restoring(orders.Restorations)
+		}
+	}
 }
 
 // SetLimits applies a new limit on the rate of upload. A seed downloads and stores nothing.

@@ -207,9 +207,13 @@ func (t *tracker) plan() {
 		}
 		m.Evict = append(m.Evict, e)
 	}
+	restorations := placement.Restorations(t.index)
 	for _, m := range t.members {
 		if m == nil {
 			continue
+		}
+		if m.entry.Role == wire.Seed && len(restorations) > 0 {
+			t.tell(m, len(wire.Append(nil, &wire.Orders{Restorations: restorations})), func() { m.node.sched.Restoring(restorations) })
 		}
 		if m.entry.Standing == wire.Leaving && m.entry.Following && !m.released && !placement.Needed(t.index, m.entry) {
 			m.released = true

@@ -28,6 +28,7 @@ import (
 //	ask NAME slices=SLICES [class=] [waited=] [sponsor=NUMBER] [own-wait=] [relay] [prefetching=SLICES]
 //	         [elsewhere=BYTES-A-SECOND]    the peer asks the node
 //	wish NAME [needed=SLICES] [likely=SLICES] [waited=] for=TIME
+//	vouch NAME slices=SLICES                              a tracker says that the peer restores those last copies
 //	run for=TIME
 //	await slices=SLICES within=TIME
 //	show WHAT...                                          see node.show
@@ -250,6 +251,10 @@ func (n *node) direct(c command) {
 			p.link.elsewhere = int64(c.number("elsewhere", 0))
 			p.say(&wire.Follow{Model: model})
 			p.ask()
+		case "vouch":
+			for _, index := range c.slices("slices") {
+				n.Restoring([]wire.Restoration{{Donor: p.ID, Ref: ref(index)}})
+			}
 		case "wish":
 			wish := &wire.Wish{Model: model, Needed: indexes(c.slices("needed")), Likely: indexes(c.slices("likely"))}
 			wish.UrgencyMs = int(c.duration("waited").Milliseconds())

@@ -22,7 +22,7 @@ const (
 	keptDrops  = 1 << 14
 )
 
-// Orders delivers the orders of the tracker that the node follows.
+// Orders delivers the orders of the tracker that the node follows. To a seed it delivers every tracker's Restorations.
 func (c *Client) Orders() <-chan *wire.Orders { return c.orders }
 
 // Led reports whether some tracker is ready to give this node orders.
@@ -65,6 +65,9 @@ func (s *session) takeOrders(orders *wire.Orders) {
 		// The audit may have failed because the tracker believes something false, which no check of the disk would correct.
 		s.news.restate = true
 		s.sendSoon()
+	}
+	if s.client.role == wire.Seed && len(orders.Restorations) > 0 {
+		s.deliver(&wire.Orders{Restorations: orders.Restorations})
 	}
 	// A donor follows the orders of only one tracker, its leader. But every tracker audits, so any of them may ask for a check of
 	// the disk. And any may order repairs, since the leader may be unable or unwilling to.
