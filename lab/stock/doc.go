@@ -1,0 +1,9 @@
+// Command stock measures kestrel serve beside llama.cpp's own llama-server, through their APIs, on a model with random weights.
+// It runs on Linux, as root, and docs/contributing/engines.md says how. Its arguments choose among these trials:
+//
+//	disk     how fast the disk gives experts, which limits any engine
+//	reply    tokens a second, with a model that is larger than the RAM
+//	history  how often a fresh history of 21 messages reads that model
+//	wait     how long a short request takes beside a long reply
+//	reuse    how much of a prompt is reused after an edit, or a restart
+package main
