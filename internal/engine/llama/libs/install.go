@@ -44,8 +44,11 @@ func (p Package) Install(ctx context.Context, dir string) error {
 }
 
 // Unpack installs the package from its archive, as made by npm pack. It writes
-// nothing unless the archive has the pinned hash.
+// nothing unless the archive has the pinned hash, and dir has no other build.
 func (p Package) Unpack(file, dir string) error {
+	if other, _ := MainIn(dir); other != "" && !strings.Contains(filepath.Base(other), "."+Release+".") {
+		return fmt.Errorf("%s is another build of llama.cpp, whose files installing would overwrite; empty that folder, or choose another with --llama-dir", other)
+	}
 	f, err := os.Open(file)
 	if err != nil {
 		return err

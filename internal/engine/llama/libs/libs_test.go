@@ -75,3 +75,17 @@ func TestInstallUsesTheUsersRegistryAndTrustsOnlyThePin(t *testing.T) {
 		t.Errorf("installed %v: %v", files, err)
 	}
 }
+
+func TestInstallLeavesAnotherBuildAlone(t *testing.T) {
+	p, archive := standIn(t)
+	file := filepath.Join(t.TempDir(), "archive.tgz")
+	os.WriteFile(file, archive, 0o600)
+	dir := t.TempDir()
+	base := filepath.Join(dir, "libggml-base.so")
+	os.WriteFile(base, []byte("mine"), 0o600)
+	os.WriteFile(filepath.Join(dir, "libllama.so"), []byte("mine"), 0o600)
+	err := p.Unpack(file, dir)
+	if left, _ := os.ReadFile(base); string(left) != "mine" || p.IsIn(dir) || !strings.Contains(fmt.Sprint(err), "another build") {
+		t.Errorf("got %v, and the user's library now holds %q", err, left)
+	}
+}
