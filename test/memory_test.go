@@ -80,3 +80,19 @@ func TestAnOwnerSeesAndFreesTheMemoryOfRealModels(t *testing.T) {
 	wantAlive(2, false)
 	chat("two", "two")
 }
+
+func TestARequestsKeepAliveOutranksTheSetting(t *testing.T) {
+	t.Parallel()
+	addr, err := loopback.FreeAddr()
+	check(t, err)
+	s := emptySwarm(newMachine(t), addr)
+	user := s.volunteer()
+	user.env = append(user.env, "KESTREL_THREADS=1", "KESTREL_KEEP_ALIVE=0")
+	s.operator.run("publish", llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 1, Experts: 2}.Write(t), "--no-profile", "--name", "small")
+	s.awaitCatalog()
+	const request = `{"model": "small", "prompt": "Hi", "stream": false, "keep_alive": -1, "options": {"num_predict": 1}}`
+	resp, err := http.Post(user.daemon("serve").URL+"/api/generate", "application/json", strings.NewReader(request))
+	check(t, err)
+	resp.Body.Close()
+	wantWords(t, user.run("ps"), "small", "never")
+}

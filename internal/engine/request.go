@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"time"
 )
 
 // Request asks for the next message of a conversation. If only Messages is set, the engine always
@@ -49,6 +50,8 @@ type Request struct {
 	OnAcquire func(slices []int) `json:"-"`
 	// Unsaved means that the conversation's context must not be written to the disk.
 	Unsaved bool
+	// KeepAlive, if it is given, changes how long the model stays loaded after its last chat. A negative time means no limit.
+	KeepAlive Optional[time.Duration] `json:",omitzero"`
 }
 
 // Message is one message of a conversation.

@@ -47,7 +47,12 @@ func (k *KeepAlive) UnmarshalJSON(raw []byte) error {
 	return nil
 }
 
-// Apply gives the time to a model, if a request has named one.
+// Optional returns the time as an engine.Request has it.
+func (k KeepAlive) Optional() engine.Optional[time.Duration] {
+	return engine.Optional[time.Duration](k)
+}
+
+// Apply gives the time to a model, if a request that asks for no reply has named one.
 func (k KeepAlive) Apply(ctx context.Context, backend Backend, model string) error {
 	if !k.Given {
 		return nil

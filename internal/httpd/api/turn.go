@@ -23,8 +23,6 @@ type Turn struct {
 	// Seed is the seed for sampling. If it is nil or negative, a random one is used, so that asking again gives another
 	// reply.
 	Seed *int64
-	// KeepAlive is applied to the model when the reply is over.
-	KeepAlive KeepAlive
 }
 
 // Reply is a finished reply. Each of its tool calls has been given an ID.

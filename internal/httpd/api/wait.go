@@ -93,8 +93,6 @@ func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func
 			Piece:   func(p engine.Piece) error { return send(ctx, pieces, p) },
 		}
 		result, err = chatter.Queued(ctx, out, func(ctx context.Context, out chatter.Callbacks) (engine.Result, error) {
-			// Apply fails only if the chatter cannot start, and it has.
-			defer func() { _ = t.KeepAlive.Apply(ctx, backend, t.Model) }()
 			return talker.Chat(ctx, t.Model, req, out)
 		})
 		switch {

@@ -60,6 +60,9 @@ func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifes
 		return reply, err
 	}
 	defer release()
+	if req.KeepAlive.Given {
+		c.models.setKeepAlive(m, req.KeepAlive.Value)
+	}
 	defer c.idle.use(m)()
 	endTurn := model.pager.Turn()
 	defer endTurn()

@@ -44,9 +44,9 @@ func (o *options) UnmarshalJSON(raw []byte) error {
 }
 
 func (s settings) turn() api.Turn {
-	t := api.Turn{Seed: s.Options.Seed, KeepAlive: s.KeepAlive, Request: engine.Request{
+	t := api.Turn{Seed: s.Options.Seed, Request: engine.Request{
 		Sampling: s.Options.Sampling, Stop: s.Options.Stop, MaxTokens: s.Options.MaxTokens, Effort: engine.Effort(s.Think),
-		ContextTokens: int(math.Ceil(min(max(s.Options.ContextTokens, 0), math.MaxInt32))),
+		ContextTokens: int(math.Ceil(min(max(s.Options.ContextTokens, 0), math.MaxInt32))), KeepAlive: s.KeepAlive.Optional(),
 	}}
 	switch string(s.Format) {
 	case "", `""`, "null":
@@ -163,7 +163,7 @@ func (s server) reply(c *api.Conn, to target, t api.Turn, format func(m engine.M
 		if _, err := api.Find(c.Context(), s.backend, t.Model); err != nil {
 			return err
 		}
-		if err := t.KeepAlive.Apply(c.Context(), s.backend, t.Model); err != nil {
+		if err := api.KeepAlive(t.KeepAlive).Apply(c.Context(), s.backend, t.Model); err != nil {
 			return err
 		}
 		loaded := a.whole(api.Reply{})

@@ -32,7 +32,7 @@ type settings struct {
 }
 
 func (s settings) turn() api.Turn {
-	return api.Turn{Model: s.Model, Seed: s.Seed, KeepAlive: s.KeepAlive, Request: engine.Request{Sampling: s.Sampling, Stop: s.Stop}}
+	return api.Turn{Model: s.Model, Seed: s.Seed, Request: engine.Request{Sampling: s.Sampling, Stop: s.Stop, KeepAlive: s.KeepAlive.Optional()}}
 }
 
 // toolbox holds the request fields that offer tools to the model.
