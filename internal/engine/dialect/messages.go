@@ -22,13 +22,7 @@ func (t *Template) messages(req engine.Request) ([]engine.Message, error) {
 		messages = t.oneCallEach(messages)
 	}
 	if t.contentEndsTurn {
-		// What the assistant said before the calls of a turn that goes on becomes reasoning, which is written before them.
-		for i := len(messages) - 1; i >= 0 && messages[i].Role != "user"; i-- {
-			if m := &messages[i]; len(m.Calls) > 0 {
-				m.Reasoning = strings.TrimSpace(m.Reasoning + "\n\n" + m.Content)
-				m.Content = ""
-			}
-		}
+		messages = withContentLast(messages)
 	}
 	// Llama's templates put the tools in the first message, which they take for the user's whatever it is.
 	first := slices.IndexFunc(messages, func(m engine.Message) bool { return m.Role != "system" })
@@ -41,6 +35,9 @@ func (t *Template) messages(req engine.Request) ([]engine.Message, error) {
 	return t.withEverySystemMessage(req, messages), nil
 }
 
+// emptyReply stands for a reply that has no words, where a template would refuse that.
+const emptyReply = "..."
+
 func isEmptyReply(m engine.Message) bool {
 	return m.Role == "assistant" && len(m.Calls) == 0 && strings.TrimSpace(m.Content) == ""
 }
@@ -51,7 +48,7 @@ func withEmptyRepliesFilled(messages []engine.Message) []engine.Message {
 	messages = slices.Clone(messages)
 	for i, m := range messages {
 		if isEmptyReply(m) {
-			messages[i].Content = "..."
+			messages[i].Content = emptyReply
 		}
 	}
 	return messages

@@ -101,6 +101,9 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 		return t.Begin(req)
 	}
 	if err != nil {
+		turn.Prompt, err = t.render(shown, alternating(messages))
+	}
+	if err != nil {
 		return turn, engine.Refuse("the model's chat template refuses this conversation: %v", err)
 	}
 	turn.demands = demandsOf(req)
@@ -170,7 +173,7 @@ func (t *Template) render(req engine.Request, messages []engine.Message) (string
 		var tools []jinja.Value
 		for _, tool := range req.Tools {
 			tools = append(tools, dict("type", "function", "function",
-				dict("name", tool.Name, "description", tool.Description, "parameters", numbers.fromJSON(string(tool.Parameters)))))
+				dict("name", tool.Name, "description", t.description(tool), "parameters", numbers.fromJSON(string(tool.Parameters)))))
 		}
 		variables["tools"] = jinja.NewList(tools)
 	}

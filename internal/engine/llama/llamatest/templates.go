@@ -30,6 +30,7 @@ const (
 	TemplateMixtral       = "mixtral:8x7b"
 	TemplateGemma4        = "gemma-4-26B-A4B-it-UD-Q8_K_XL"
 	TemplateMistralMedium = "Mistral-Medium-3.5-128B-GGUF"
+	TemplateMinistral     = "Ministral-3-14B-Instruct-2512-Q4_0"
 
 	// The engine does not know how this family marks tool calls.
 	TemplateLFM2 = "LFM2.5-VL-1.6B-Q8_0"

@@ -1,0 +1,69 @@
+package dialect
+
+// This file reshapes a conversation for templates that expect one message for each turn. Agents send several.
+
+import (
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+// joinParagraphs joins two texts with a blank line, unless one is empty.
+func joinParagraphs(first, second string) string {
+	if first == "" || second == "" {
+		return first + second
+	}
+	return first + "\n\n" + second
+}
+
+// joinRuns returns a copy of a conversation in which a role's consecutive messages are one. A message with calls ends a run.
+func joinRuns(messages []engine.Message, role string) (joined []engine.Message) {
+	for _, m := range messages {
+		last := len(joined) - 1
+		continuesRun := m.Role == role && last >= 0 && joined[last].Role == role && len(joined[last].Calls) == 0
+		if !continuesRun {
+			joined = append(joined, m)
+			continue
+		}
+		joined[last].Content = joinParagraphs(joined[last].Content, m.Signed())
+		joined[last].Reasoning = joinParagraphs(joined[last].Reasoning, m.Reasoning)
+		joined[last].Calls = m.Calls
+	}
+	return joined
+}
+
+// alternating returns a copy of a conversation in which the user speaks once, and is answered, before speaking again.
+func alternating(messages []engine.Message) (changed []engine.Message) {
+	for i, m := range joinRuns(joinRuns(messages, "user"), "assistant") {
+		if interrupts := m.Role == "user" && i > 0 && changed[len(changed)-1].Role == "tool"; interrupts {
+			changed = append(changed, engine.Message{Role: "assistant", Content: emptyReply})
+		}
+		changed = append(changed, m)
+	}
+	return changed
+}
+
+// withContentLast returns a copy of a conversation in which only the last of the assistant's messages in each turn has content.
+// In a turn that goes on, what was said before a call becomes reasoning, which is written before the call.
+func withContentLast(messages []engine.Message) []engine.Message {
+	messages = joinRuns(messages, "assistant")
+	goesOn := true
+	var last *engine.Message
+	for i := range slices.Backward(messages) {
+		switch m := &messages[i]; {
+		case m.Role == "tool":
+		case m.Role != "assistant":
+			goesOn = goesOn && m.Role != "user"
+			last = nil
+		case goesOn && len(m.Calls) > 0:
+			m.Reasoning = joinParagraphs(m.Reasoning, m.Content)
+			m.Content = ""
+		case last == nil:
+			last = m
+		default:
+			last.Content = joinParagraphs(m.Content, last.Content)
+			m.Content = ""
+		}
+	}
+	return messages
+}
