@@ -15,7 +15,7 @@ import (
 )
 
 // maxReplyTime cuts off a reply of a server that is thrashing.
-const maxReplyTime = 6 * time.Second
+const maxReplyTime = 8 * time.Second
 
 // varied returns a request whose reply is drawn from all the printable characters, one token each. A random model's greedy
 // reply soon uses only a few experts.
@@ -59,7 +59,10 @@ func reply(ctx context.Context, s *server) (line string, _ error) {
 			return "", err
 		}
 		gaps := float64(len(r.text) - 1)
-		line = fmt.Sprintf("%.1f tokens/s, %.0f MB each, reply %04x", gaps/last.Sub(first).Seconds(), (readAtLast-readAtFirst)/gaps/1e6, crc32.ChecksumIEEE([]byte(r.text))>>16)
+		line = fmt.Sprintf("%.1f tokens/s, %.0f MB each", gaps/last.Sub(first).Seconds(), (readAtLast-readAtFirst)/gaps/1e6)
+		if !wasCutOff {
+			line += fmt.Sprintf(", reply %04x", crc32.ChecksumIEEE([]byte(r.text))>>16)
+		}
 	}
 	return line, s.checkReply(ctx)
 }
