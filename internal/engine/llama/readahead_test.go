@@ -72,3 +72,26 @@ func TestAnExpertThatIsReadAheadIsVerified(t *testing.T) {
 		t.Errorf("got %v, %v; want the damaged experts to be asked for again", got, err)
 	}
 }
+
+func TestReadingAheadOutlastsDamageToEveryFile(t *testing.T) {
+	t.Parallel()
+	cfg := onCPU(t)
+	cfg.MemoryBytes = 1
+	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Experts: 4}.Write(t)
+	whole := closing(t, llama.NewFile(cfg, path))
+	whole.PlanFor(1)
+	req := anyCharacters(8)
+	req.Messages = nil
+	req.Prompt = "<s>"
+	want := chat(t, whole, req)
+	c := newLoadedChatter(t, path, 0, cfg)
+	c.engine.PlanFor(1)
+	expect(t, c.engine, req, want)
+	for _, damage := range []func(path string){overwrite, func(path string) { os.Truncate(path, 5000) }, func(path string) { os.Remove(path) }} {
+		c.damageFiles(func(path string) {
+			damage(path)
+			os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour))
+		})
+		expect(t, c.engine, req, want)
+	}
+}
