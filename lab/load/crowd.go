@@ -24,10 +24,13 @@ import (
 // peersPerProcess keeps a crowd's garbage collections short, since they count as waits too.
 const peersPerProcess = 2500
 
-// A crowd is the peers of one process. They share a copy of the model and of its manifest.
+// A crowd is the peers of one process. They share a copy of the models and of their manifests.
 type crowd struct {
 	options
-	model    *manifest.Manifest
+	// models lists the swarm's models. In a release, the new one is first.
+	models []*manifest.Manifest
+	// began is when the crowd was started.
+	began    time.Time
 	metadata *metadata.Store
 	origin   *store.Origin
 	// trackerKey signs the vouchers of the donors that the swarm begins with.
@@ -45,7 +48,7 @@ type crowd struct {
 // beCrowd writes a line of figures every second, until ctx ends. Each number that it reads
 // is how many lookups the whole swarm is to make in a second from then on.
 func beCrowd(ctx context.Context, o options, in io.Reader, out io.Writer) (err error) {
-	c := &crowd{options: o, members: make([]atomic.Pointer[member], o.count)}
+	c := &crowd{options: o, began: time.Now(), members: make([]atomic.Pointer[member], o.count)}
 	c.scratch, err = os.MkdirTemp(o.dir, "crowd-")
 	if err != nil {
 		return err
@@ -59,7 +62,7 @@ func beCrowd(ctx context.Context, o options, in io.Reader, out io.Writer) (err e
 	c.fail = fail
 
 	for slot := range c.members {
-		time.AfterFunc(rand.N(o.joinWithin), func() { c.join(running, slot, true) })
+		time.AfterFunc(max(rand.N(o.joinWithin), time.Until(c.arrival(c.first+slot))), func() { c.join(running, slot, true) })
 	}
 	c.setLookups(lookupsPerS * o.busy)
 	go c.followLookups(in)
@@ -102,17 +105,24 @@ func (c *crowd) open() error {
 	if _, err := c.metadata.Offer(snapshot.Envelope); err != nil {
 		return err
 	}
-	source := snapshot.Sources[0]
-	c.model, err = c.metadata.Add(source.Manifest.Raw())
-	if err != nil {
-		return err
+	var sources []store.Source
+	for _, source := range snapshot.Sources {
+		model, err := c.metadata.Add(source.Manifest.Raw())
+		if err != nil {
+			return err
+		}
+		c.models = append(c.models, model)
+		if last := len(c.models) - 1; model.Name() == releaseName {
+			c.models[0], c.models[last] = model, c.models[0]
+		}
+		sources = append(sources, store.Source{Manifest: model, Paths: source.Paths, ChunkHashes: source.ChunkHashes})
 	}
 	c.trackerKey, err = node.ReadKey(trackerDir(c.dir, 0))
 	if err != nil {
 		return err
 	}
 	c.origin = store.NewOrigin()
-	return c.origin.Set(store.Source{Manifest: c.model, Paths: source.Paths, ChunkHashes: source.ChunkHashes})
+	return c.origin.Set(sources...)
 }
 
 // join fills a slot with a new peer. A founder is one that the swarm begins with.

@@ -8,6 +8,11 @@
 // starts it with an empty disk, and times its catching up. With -overload it ends by holding the tracker to one core,
 // and offering it up to one lookup a second from each peer.
 //
+//	go run ./lab/load run -program bin/kestrel -release -peers 23000 -slices 400000 -trackers 3 -kill
+//
+// is the peak of a popular release, which release.go describes. After measuring, it kills the busiest tracker and measures again.
+// Its last line is for the time before the kill, and for the busiest tracker.
+//
 // Each peer has its own key, address, sockets and client of the trackers. Only its weights are make-believe.
 // member.go says what it does.
 //

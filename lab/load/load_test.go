@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -21,6 +22,11 @@ func TestAPausedAndStarvedTrackerKeepsItsPeers(t *testing.T) {
 	runSmall(t, options{pause: 20 * time.Second, starve: 10 * time.Second})
 }
 
+// The run also fails if a lookup finds no holder after the kill.
+func TestAReleaseOutlivesOneTrackerOfThree(t *testing.T) {
+	runSmall(t, options{release: true, elapsed: arrivalSpan, slices: 20_000, trackers: 3, kill: true})
+}
+
 // runSmall runs a small crowd, with the faults that o names.
 func runSmall(t *testing.T, o options) {
 	t.Parallel()
@@ -33,7 +39,8 @@ func runSmall(t *testing.T, o options) {
 	o.program = filepath.Join(bin, "kestrel")
 	o.self = filepath.Join(bin, "load")
 	o.peers = 200
-	o.slices = 1000
+	o.slices = cmp.Or(o.slices, 1000)
+	o.trackers = cmp.Or(o.trackers, 1)
 	o.joinWithin = time.Second / 4
 	o.busy = 10
 	o.measure = 2 * time.Second

@@ -18,6 +18,10 @@ type options struct {
 	dir    string
 	peers  int
 	slices int
+	// release selects the crowd of release.go.
+	release bool
+	// elapsed is how long chatters have been arriving for the release when the crowd begins.
+	elapsed time.Duration
 
 	joinWithin time.Duration
 	// busy multiplies the rates at which peers make queries and leave, which member.go defines.
@@ -29,7 +33,9 @@ type options struct {
 	self          string
 	measure       time.Duration
 	pause, starve time.Duration
+	trackers      int
 	restarts      int
+	kill          bool
 	overload      bool
 
 	// These flags belong to the verb crowd.
@@ -58,11 +64,15 @@ func execute(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet(args[0], flag.ExitOnError)
 	flags.StringVar(&o.dir, "dir", "", "the swarm's `folder`")
 	flags.IntVar(&o.peers, "peers", 50_000, "peers in the whole swarm")
-	flags.IntVar(&o.slices, "slices", 100_000, "slices in the model")
+	flags.IntVar(&o.slices, "slices", 100_000, "slices in all the models")
+	flags.BoolVar(&o.release, "release", false, "have 20 models, and 10 peers in 23 arrive within 30 minutes to chat with a new one")
+	flags.DurationVar(&o.elapsed, "elapsed", 26*time.Minute, "with -release: begin this far into the 30 minutes")
 	flags.DurationVar(&o.joinWithin, "join", 2*time.Minute, "the time in which the peers join")
 	flags.Float64Var(&o.busy, "busy", 1, "multiplies the rates of queries and of churn")
 	flags.StringVar(&o.program, "program", "bin/kestrel", "run: the built `kestrel`")
 	flags.DurationVar(&o.measure, "for", 2*time.Minute, "run: how long to measure")
+	flags.IntVar(&o.trackers, "trackers", 1, "run: how many trackers to start")
+	flags.BoolVar(&o.kill, "kill", false, "run: after measuring, kill the busiest tracker, and measure again")
 	flags.DurationVar(&o.pause, "pause", 0, "run: after measuring, pause the tracker's process for this long")
 	flags.DurationVar(&o.starve, "starve", 0, "run: after measuring, let the tracker run only 1% of the time, for this long")
 	flags.IntVar(&o.restarts, "restarts", 0, "run: after measuring, kill the tracker this many times, and restart it with an empty disk")
@@ -83,7 +93,7 @@ func execute(ctx context.Context, args []string) error {
 		o.self = self
 		return run(ctx, o, os.Stdout)
 	case "prepare":
-		return prepare(ctx, o.dir, o.slices, flags.Args())
+		return prepare(ctx, o, flags.Args())
 	case "tracker":
 		return beTracker(ctx, o)
 	case "crowd":

@@ -49,5 +49,5 @@ func (t *trial) giveTrackerOneCore() error {
 	for range t.lookupRates {
 		err = errors.Join(err, pin(<-t.crowdPIDs, others))
 	}
-	return errors.Join(err, pin(t.trackerPID, one))
+	return errors.Join(err, pin(t.running[0].pid, one))
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,27 +38,38 @@ const (
 	crowdLag = 2 * time.Second
 )
 
-// A trial is one tracker and its crowds, on this machine.
+// A trial is some trackers and their crowds, on this machine.
 type trial struct {
 	options
 	out    io.Writer
 	invite catalog.Invite
 	// visitor is the host from which the trial asks the tracker for its status.
-	visitor     *network.Host
-	fail        context.CancelCauseFunc
-	trackerPID  int
-	killTracker func()
+	visitor *network.Host
+	fail    context.CancelCauseFunc
+	// running lists the trackers that have not been killed for good. Stalls, restarts and overload befall the first.
+	running []trackerProcess
 	// lookupRates holds the standard input of each crowd, to which new rates of lookups are written.
 	lookupRates []io.Writer
 	// crowdPIDs receives the id of each crowd's process. It has room for them all.
 	crowdPIDs chan int
 	timeline  *timeline
+	// began is when the crowds were started.
+	began time.Time
 	// printed is when the last printed row of the timeline ends, in Unix seconds.
 	printed int64
 }
 
+type trackerProcess struct {
+	pid  int
+	kill func()
+}
+
 // run prints its figures, and then returns an error if the tracker has got anything wrong. Being slow is no error.
 func run(ctx context.Context, o options, out io.Writer) (err error) {
+	needsOneTracker := o.restarts > 0 || o.overload
+	if o.trackers < 1 || (o.kill && o.trackers == 1) || (needsOneTracker && o.trackers > 1) {
+		return errors.New("-trackers must be at least 1, at least 2 with -kill, and exactly 1 with -restarts or -overload")
+	}
 	o.dir, err = os.MkdirTemp("", "kestrel-load-")
 	if err != nil {
 		return err
@@ -73,10 +85,16 @@ func run(ctx context.Context, o options, out io.Writer) (err error) {
 		return err
 	}
 	defer t.visitor.Close()
-	if err := t.startTracker(ctx); err != nil {
-		return err
+	defer func() {
+		for _, tracker := range t.running {
+			tracker.kill()
+		}
+	}()
+	for nth := range o.trackers {
+		if err := t.startTracker(ctx, nth); err != nil {
+			return err
+		}
 	}
-	defer func() { t.killTracker() }()
 	t.crowdPIDs = make(chan int, 1+o.peers/peersPerProcess)
 	for first := 0; first < o.peers; first += peersPerProcess {
 		rates, w, err := os.Pipe()
@@ -89,12 +107,12 @@ func run(ctx context.Context, o options, out io.Writer) (err error) {
 		crowds.Go(func() { fail(t.runCrowd(ctx, first, rates)) })
 	}
 	printHeading(out)
-	began := time.Now()
+	t.began = time.Now()
 	if _, err := t.awaitCatchUp(ctx, o.joinWithin); err != nil {
 		return err
 	}
 	settle := min(settleTime, o.joinWithin) // A small crowd is checked as soon as the tracker is ready.
-	if err := t.wait(ctx, time.Until(began.Add(o.joinWithin+settle))); err != nil {
+	if err := t.wait(ctx, time.Until(t.began.Add(o.joinWithin+settle))); err != nil {
 		return err
 	}
 	if err := t.awaitStragglers(ctx); err != nil {
@@ -107,19 +125,21 @@ func run(ctx context.Context, o options, out io.Writer) (err error) {
 func (t *trial) awaitStragglers(ctx context.Context) (err error) {
 	for end := time.Now().Add(min(stragglerTime, t.joinWithin)); err == nil && time.Now().Before(end); err = t.wait(ctx, time.Second) {
 		reported := time.Now().Add(-crowdLag).Unix()
-		if t.timeline.between(reported-1, reported).InTouch >= t.peers {
+		if t.timeline.between(reported-1, reported).InTouch >= t.present(time.Unix(reported-1, 0).Sub(t.began)) {
 			break
 		}
 	}
 	return err
 }
 
-func (t *trial) prepare(ctx context.Context) error {
-	addr, err := loopback.FreeAddr()
-	if err != nil {
-		return err
+func (t *trial) prepare(ctx context.Context) (err error) {
+	addrs := make([]string, t.trackers)
+	for i := range addrs {
+		if addrs[i], err = loopback.FreeAddr(); err != nil {
+			return err
+		}
 	}
-	if err := prepare(ctx, t.dir, t.slices, []string{addr}); err != nil {
+	if err := prepare(ctx, t.options, addrs); err != nil {
 		return err
 	}
 	t.invite, err = readInvite(t.dir)
@@ -132,7 +152,7 @@ func (t *trial) prepare(ctx context.Context) error {
 }
 
 // startTracker starts the real program, with its default settings and nothing on its disk but its key.
-func (t *trial) startTracker(ctx context.Context) error {
+func (t *trial) startTracker(ctx context.Context, nth int) error {
 	data, err := os.MkdirTemp(t.dir, "data-")
 	if err != nil {
 		return err
@@ -141,7 +161,7 @@ func (t *trial) startTracker(ctx context.Context) error {
 	if err := os.Mkdir(home, 0o700); err != nil {
 		return err
 	}
-	if err := os.Link(filepath.Join(trackerDir(t.dir, 0), node.KeyFile), filepath.Join(home, node.KeyFile)); err != nil {
+	if err := os.Link(filepath.Join(trackerDir(t.dir, nth), node.KeyFile), filepath.Join(home, node.KeyFile)); err != nil {
 		return err
 	}
 	life, kill := context.WithCancel(ctx)
@@ -159,18 +179,18 @@ func (t *trial) startTracker(ctx context.Context) error {
 			t.fail(errors.Join(errors.New("the tracker has stopped"), err))
 		}
 	})
-	t.trackerPID = cmd.Process.Pid
-	t.killTracker = func() { kill(); waiting.Wait() }
+	t.running = append(t.running, trackerProcess{pid: cmd.Process.Pid, kill: func() { kill(); waiting.Wait() }})
 	if !t.overload {
 		return nil
 	}
 	cores, _, err := splitCores(trackerCores)
-	return errors.Join(err, pin(t.trackerPID, cores))
+	return errors.Join(err, pin(t.running[0].pid, cores))
 }
 
 // runCrowd runs this program as a crowd, and says why that has ended.
 func (t *trial) runCrowd(ctx context.Context, first int, lookupRates *os.File) error {
 	cmd := command(ctx, t.self, "crowd", "-dir", t.dir, "-join", t.joinWithin.String(), fmt.Sprint("-busy=", t.busy),
+		fmt.Sprint("-release=", t.release), fmt.Sprint("-elapsed=", t.elapsed),
 		fmt.Sprint("-peers=", t.peers), fmt.Sprint("-first=", first), fmt.Sprint("-count=", min(peersPerProcess, t.peers-first)))
 	setCores(cmd, crowdCores)
 	cmd.Stdin = lookupRates
@@ -243,11 +263,15 @@ func (t *trial) hasEveryone(status *wire.Status) bool {
 	for _, census := range status.Peers {
 		peers += census.Count
 	}
-	return float64(peers) >= allShare*float64(t.peers) && len(status.Models) > 0 && status.Models[0].MinCopies >= wire.Floor
+	return float64(peers) >= allShare*float64(t.present(time.Since(t.began))) && len(status.Models) > 0 && status.Models[0].MinCopies >= wire.Floor
 }
 
 func (t *trial) measureAll(ctx context.Context) error {
-	seen, used, cores, err := t.measureLookups(ctx)
+	fmt.Fprintf(t.out, "the tracker has caught up with the peers; measuring for %v\n", t.measure)
+	if err := t.wait(ctx, time.Second); err != nil { // The second that is under way is not to count.
+		return err
+	}
+	seen, err := t.measureLookups(ctx, t.measure)
 	if err != nil {
 		return err
 	}
@@ -263,39 +287,81 @@ func (t *trial) measureAll(ctx context.Context) error {
 	if t.pause+t.starve > 0 {
 		wrong = errors.Join(wrong, t.measureStall(ctx))
 	}
+	if t.kill {
+		wrong = errors.Join(wrong, t.measureKill(ctx, slices.Index(seen.cores, slices.Max(seen.cores))))
+	}
 	for range t.restarts {
 		wrong = errors.Join(wrong, t.measureRestart(ctx))
 	}
 	if t.overload {
 		wrong = errors.Join(wrong, t.measureOverload(ctx))
 	}
-	fmt.Fprintf(t.out, "p99 lookup: %.1f ms; memory: %d MB; cores: %.2f\n", seen.Waits.quantileMs(0.99), used.peakMB, cores)
+	fmt.Fprintf(t.out, "p99 lookup: %.1f ms; memory: %d MB; cores: %.2f\n", seen.Waits.quantileMs(0.99), seen.peakMB, slices.Max(seen.cores))
 	return wrong
 }
 
-func (t *trial) measureLookups(ctx context.Context) (seen figures, after usage, cores float64, _ error) {
-	before, err := usageOf(t.trackerPID)
+// A measurement is what the crowds saw in some time, and what that cost the trackers.
+type measurement struct {
+	figures
+	// cores holds the cores that each running tracker used.
+	cores []float64
+	// peakMB is the most memory that any of them has had.
+	peakMB int64
+}
+
+func (t *trial) measureLookups(ctx context.Context, span time.Duration) (m measurement, _ error) {
+	before, err := t.usages()
 	if err != nil {
-		return seen, after, 0, err
+		return m, err
 	}
-	from := before.at.Unix() + 1
-	fmt.Fprintf(t.out, "the tracker has caught up with the peers; measuring for %v\n", t.measure)
-	if err := t.wait(ctx, time.Second+t.measure+crowdLag); err != nil {
-		return seen, after, 0, err
+	from := time.Now().Unix()
+	if err := t.wait(ctx, span+crowdLag); err != nil {
+		return m, err
 	}
-	after, err = usageOf(t.trackerPID)
-	seen = t.timeline.between(from, from+int64(t.measure.Seconds()))
-	fmt.Fprintf(t.out, "%d peers, %.0f lookups and %.0f calls a second: p50 %.1f ms, p99.9 %.1f ms, max %.1f ms\n",
-		seen.InTouch, float64(seen.Waits.count())/t.measure.Seconds(), float64(seen.Calls)/t.measure.Seconds(),
-		seen.Waits.quantileMs(0.5), seen.Waits.quantileMs(0.999), seen.Waits.quantileMs(1))
-	return seen, after, after.coresSince(before), err
+	after, err := t.usages()
+	if err != nil {
+		return m, err
+	}
+	for i, used := range after {
+		m.cores = append(m.cores, used.coresSince(before[i]))
+		m.peakMB = max(m.peakMB, used.peakMB)
+	}
+	m.figures = t.timeline.between(from, from+int64(span.Seconds()))
+	fmt.Fprintf(t.out, "%d peers, %.0f lookups and %.0f calls a second: p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms; failed: %d; cores: %.2f\n",
+		m.InTouch, float64(m.Waits.count())/span.Seconds(), float64(m.Calls)/span.Seconds(),
+		m.Waits.quantileMs(0.5), m.Waits.quantileMs(0.99), m.Waits.quantileMs(0.999), m.Waits.quantileMs(1), m.Failed, m.cores)
+	return m, nil
+}
+
+func (t *trial) usages() (all []usage, _ error) {
+	for _, tracker := range t.running {
+		used, err := usageOf(tracker.pid)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, used)
+	}
+	return all, nil
+}
+
+// measureKill kills the nth running tracker. That may slow lookups down, but none may fail.
+func (t *trial) measureKill(ctx context.Context, nth int) error {
+	fmt.Fprintf(t.out, "killing the busiest tracker; measuring for %v\n", t.measure)
+	t.running[nth].kill()
+	t.running = slices.Delete(t.running, nth, nth+1)
+	seen, err := t.measureLookups(ctx, t.measure)
+	if err == nil && (seen.Found == 0 || seen.Failed > 0) {
+		err = fmt.Errorf("after a tracker was killed, %d lookups found a holder and %d did not", seen.Found, seen.Failed)
+	}
+	return err
 }
 
 func (t *trial) measureRestart(ctx context.Context) error {
 	fmt.Fprintln(t.out, "killing the tracker, and starting it with an empty disk")
-	t.killTracker()
+	t.running[0].kill()
+	t.running = nil
 	killed := time.Now()
-	if err := t.startTracker(ctx); err != nil {
+	if err := t.startTracker(ctx, 0); err != nil {
 		return err
 	}
 	c, err := t.awaitCatchUp(ctx, 0)
@@ -305,13 +371,13 @@ func (t *trial) measureRestart(ctx context.Context) error {
 	if err := t.wait(ctx, crowdLag); err != nil {
 		return err
 	}
-	used, err := usageOf(t.trackerPID)
+	used, err := usageOf(t.running[0].pid)
 	if err != nil {
 		return err
 	}
 	seen := t.timeline.between(killed.Unix()-1, time.Now().Unix())
 	fmt.Fprintf(t.out, "%.1f%% of the peers were back after %.0f s; it had caught up after %.0f s, with %d donors of %d; orders before then: %d; memory: %d MB\n",
-		100*allShare, c.everyone.Seconds(), c.ready.Seconds(), c.donorsAtReady, (t.peers+donorEvery-1)/donorEvery, c.earlyOrders, used.peakMB)
+		100*allShare, c.everyone.Seconds(), c.ready.Seconds(), c.donorsAtReady, t.donorsAmong(t.peers), c.earlyOrders, used.peakMB)
 	switch {
 	case float64(seen.Drops) < allShare*float64(t.peers):
 		return fmt.Errorf("the kill dropped all %d peers, but only %d drops were counted", t.peers, seen.Drops)

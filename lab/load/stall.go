@@ -46,10 +46,10 @@ func (t *trial) measureStall(ctx context.Context) error {
 }
 
 func (t *trial) suspend(ctx context.Context, d time.Duration) error {
-	if err := syscall.Kill(t.trackerPID, syscall.SIGSTOP); err != nil {
+	if err := syscall.Kill(t.running[0].pid, syscall.SIGSTOP); err != nil {
 		return err
 	}
-	return errors.Join(t.wait(ctx, d), syscall.Kill(t.trackerPID, syscall.SIGCONT))
+	return errors.Join(t.wait(ctx, d), syscall.Kill(t.running[0].pid, syscall.SIGCONT))
 }
 
 // awaitRecovery returns the starts of the first row of the timeline in which all the peers were served, and of the

@@ -27,8 +27,9 @@ func operatorDir(dir string) string { return filepath.Join(dir, "operator") }
 // trackerDir is where the nth tracker's key is.
 func trackerDir(dir string, nth int) string { return filepath.Join(dir, fmt.Sprint("tracker-", nth)) }
 
-// prepare makes a swarm in dir, with a tracker at each address and a model of tiny slices.
-func prepare(ctx context.Context, dir string, slices int, addrs []string) error {
+// prepare makes a swarm in o.dir, with a tracker at each address and models of tiny slices.
+func prepare(ctx context.Context, o options, addrs []string) error {
+	dir := o.dir
 	var trackers []wire.Peer
 	for nth, addr := range addrs {
 		id, err := node.Identity(trackerDir(dir, nth))
@@ -41,17 +42,40 @@ func prepare(ctx context.Context, dir string, slices int, addrs []string) error 
 	if err != nil {
 		return err
 	}
+	for _, spec := range o.models() {
+		path := filepath.Join(dir, spec.Name+".gguf")
+		if err := synth.Generate(path, spec); err != nil {
+			return err
+		}
+		if _, err := folder.Publish(ctx, path, publish.Options{Name: spec.Name}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o options) models() (specs []synth.Spec) {
+	const layers = 50
+	if !o.release {
+		return []synth.Spec{modelSpec("load", 0, layers, o.slices/layers)}
+	}
+	specs = append(specs, modelSpec(releaseName, 0, releaseLayers, min(releaseExperts, o.slices/releaseModels/releaseLayers)))
+	othersSlices := o.slices - specs[0].Layers*specs[0].Experts
+	for nth := 1; nth < releaseModels; nth++ {
+		specs = append(specs, modelSpec(fmt.Sprint("older-", nth), nth, layers, 1+othersSlices/(releaseModels-1)/layers))
+	}
+	return specs
+}
+
+func modelSpec(name string, nth, layers, experts int) synth.Spec {
 	spec := synth.DefaultSpec()
-	spec.Layers = 50
-	spec.Experts = slices / 50
+	spec.Name = name
+	spec.Seed += uint64(nth)
+	spec.Layers = layers
+	spec.Experts = experts
 	spec.SliceBytes = 256
 	spec.DenseBytes = 8192
-	path := filepath.Join(dir, "load.gguf")
-	if err := synth.Generate(path, spec); err != nil {
-		return err
-	}
-	_, err = folder.Publish(ctx, path, publish.Options{})
-	return err
+	return spec
 }
 
 func readInvite(dir string) (catalog.Invite, error) {
