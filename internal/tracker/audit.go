@@ -90,12 +90,21 @@ func (t *Tracker) dueAudits(now time.Time) (audits []challenge) {
 
 // sessionsDue returns the sessions of the peers whose audits are due, those with most slices first. After a restart that is every donor.
 func (t *Tracker) sessionsDue(now time.Time) (due []*session) {
+	// The claims are counted once, since a peer's memory is seldom in the CPU's cache and the list may have thousands.
+	type ranked struct {
+		session *session
+		claims  int
+	}
+	var all []ranked
 	for id := range t.auditor.due(now) {
 		if s := t.sessions[id]; s != nil {
-			due = append(due, s)
+			all = append(all, ranked{s, s.peer.Claims()})
 		}
 	}
-	slices.SortFunc(due, func(a, b *session) int { return cmp.Compare(b.peer.Claims(), a.peer.Claims()) })
+	slices.SortFunc(all, func(a, b ranked) int { return cmp.Compare(b.claims, a.claims) })
+	for _, r := range all {
+		due = append(due, r.session)
+	}
 	return due
 }
 
@@ -165,7 +174,7 @@ func (t *Tracker) judge(a challenge, err error, now time.Time) {
 			t.cfg.Log.Info("a peer that had failed an audit is no longer suspected of lacking its slices", "peer", id)
 		}
 		t.index.SetSuspect(s.peer, suspect)
-		t.atRest = false
+		t.unsettle()
 	}
 	if s.peer == a.peer {
 		t.noteAudit(s, outcome == passed, now)

@@ -54,7 +54,7 @@ func (t *Tracker) followMetadata() {
 		m.SetProfile(profile)
 	}
 	t.catchUp.noteModels(time.Now())
-	t.atRest = false
+	t.unsettle()
 	t.manifestsAskedAt = time.Time{}
 	t.announce(state)
 	t.seekManifests(time.Now())

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/tracker/broker"
+	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -138,3 +139,13 @@ func (t *Tracker) SetMaxPeers(peers int) {
 	defer t.mu.Unlock()
 	t.occupancy.capacity = peers
 }
+
+// AlsoIndex adds a made-up model to the index of a tracker that has one real one.
+func (t *Tracker) AlsoIndex(m index.Layout) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.index.SetModels(t.index.Models()[0].Layout, m)
+}
+
+// PlannedAt returns when the tracker last planned.
+func (t *Tracker) PlannedAt() time.Time { return t.plannedAt }

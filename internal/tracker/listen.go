@@ -53,17 +53,28 @@ func (s *session) handleNext(r *wire.Reader) error {
 // respond handles the messages at the start of a request that need no waiting, directly on the goroutine that reads the socket. It
 // returns the bytes that it used, and false if listen must handle the rest.
 func (s *session) respond(request []byte) (used int, ok bool) {
+	// maxQuickAhead is how many messages are decoded before the first is handled, to see whether it has been abandoned.
+	const maxQuickAhead = 32
 	now := time.Now()
+	var buffer [maxQuickAhead]quickMessage
 	for used < len(request) {
-		m, size := wire.Decode(request[used:])
-		canAnswerHere := size > 0 && isQuick(m)
-		if !canAnswerHere || !s.allowance.work.AllowN(now, cost(m)+size/bytesInPerUnit) {
+		messages := decodeQuick(buffer[:], request[used:])
+		if len(messages) == 0 {
 			return used, false
 		}
-		used += size
-		s.failure = s.handle(m, now, (*session).handleFirst)
-		if s.failure != nil || !s.out.flushIfSmall(now) {
-			return used, false
+		for _, m := range messages {
+			if !s.allowance.work.AllowN(now, cost(m.Message)+m.frameBytes/bytesInPerUnit) {
+				return used, false
+			}
+			used += m.frameBytes
+			if m.abandoned {
+				s.out.add(emptyAnswer(m.Message))
+			} else {
+				s.failure = s.handle(m.Message, now, (*session).handleFirst)
+			}
+			if s.failure != nil || !s.out.flushIfSmall(now) {
+				return used, false
+			}
 		}
 	}
 	return used, true
@@ -71,7 +82,7 @@ func (s *session) respond(request []byte) (used int, ok bool) {
 
 // isQuick reports whether m can be handled from memory, without checking a signature or going over every peer or slice.
 func isQuick(m wire.Message) bool {
-	return m.Kind() == wire.KindReport || isQuery(m) || broker.Takes(m)
+	return m.Kind() == wire.KindReport || m.Kind() == wire.KindAbandon || isQuery(m) || broker.Takes(m)
 }
 
 // isQuery reports whether m only asks the index where slices are, or which are in demand.
@@ -98,6 +109,8 @@ func (s *session) handle(m wire.Message, now time.Time, lockAndHandle func(*sess
 	}
 
 	switch m := m.(type) {
+	case *wire.Abandon:
+		return nil // Its queries have been answered by now.
 	case *wire.Catalog:
 		return t.takeCatalog(m)
 	case *wire.Manifest:

@@ -64,13 +64,14 @@ func (t *Tracker) noteAudit(s *session, passed bool, now time.Time) {
 func (t *Tracker) establish(s *session) {
 	t.index.SetProbation(s.peer, false)
 	t.auditor.restore(s.peer.ID)
-	t.atRest = false
+	t.unsettle()
 }
 
 // demote puts a donor back on probation.
 func (t *Tracker) demote(s *session) {
 	s.probation = probation{}
 	t.index.SetProbation(s.peer, true)
+	t.unsettle()
 }
 
 // dropForgedVoucher takes the voucher out of hello if it is forged. It is

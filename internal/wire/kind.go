@@ -38,6 +38,9 @@ const (
 	KindPeers
 )
 
+// KindAbandon is the kind of the message in which a peer says that it has stopped waiting for some queries.
+const KindAbandon Kind = 54
+
 // KindVoucher is the kind of the message in which a tracker certifies that a donor has passed probation.
 const KindVoucher Kind = 56
 
@@ -106,6 +109,8 @@ func (k Kind) message() Message {
 		return new(GetDemand)
 	case KindDemands:
 		return new(Demands)
+	case KindAbandon:
+		return new(Abandon)
 	case KindGetManifest:
 		return new(GetManifest)
 	case KindManifest:

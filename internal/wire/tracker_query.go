@@ -97,12 +97,20 @@ func (m *Sources) fields(c *codec) {
 // GetDemand asks which slices of a model chats are likely to use.
 type GetDemand struct {
 	Model manifest.ModelID
+	// Known is the Digest of the list that the sender has already, or zero.
+	Known uint64
 }
 
 // Kind implements Message.
 func (*GetDemand) Kind() Kind { return KindGetDemand }
 
-func (m *GetDemand) fields(c *codec) { c.model(&m.Model) }
+func (m *GetDemand) fields(c *codec) {
+	c.model(&m.Model)
+	if c.ended() {
+		return
+	}
+	number(c, &m.Known)
+}
 
 // Demand says how often chats use a slice. The field Of counts the chatters that reached the slice's layer, and
 // Asked counts those of them that used the slice.
@@ -115,6 +123,11 @@ type Demand struct {
 // that any chat has reached.
 type Demands struct {
 	Slices []Demand
+	// Digest names the whole list, for the next GetDemand. It is zero if the sender makes no patches.
+	Digest uint64
+	// Patch means that Slices has only the changes to the list that GetDemand.Known names. Each entry then replaces any
+	// earlier one for its slice, and takes the slice off the list if its Asked is zero.
+	Patch bool
 }
 
 // Kind implements Message.
@@ -126,6 +139,11 @@ func (m *Demands) fields(c *codec) {
 		number(c, &d.Asked)
 		number(c, &d.Of)
 	})
+	if c.ended() {
+		return
+	}
+	number(c, &m.Digest)
+	c.bool(&m.Patch)
 }
 
 // GetManifest asks for the manifest that the catalogue lists under a name. A staged model's is asked for as @ and its hash.

@@ -95,8 +95,8 @@ func run(ctx context.Context, o options, out io.Writer) (err error) {
 			return err
 		}
 	}
-	t.crowdPIDs = make(chan int, 1+o.peers/peersPerProcess)
-	for first := 0; first < o.peers; first += peersPerProcess {
+	t.crowdPIDs = make(chan int, 1+o.peers/o.crowdPeers())
+	for first := 0; first < o.peers; first += o.crowdPeers() {
 		rates, w, err := os.Pipe()
 		if err != nil {
 			return err
@@ -120,6 +120,9 @@ func run(ctx context.Context, o options, out io.Writer) (err error) {
 	}
 	return t.measureAll(ctx)
 }
+
+// crowdPeers returns how many peers each crowd has. A peer's cost grows with its sessions, of which it has three at most.
+func (o options) crowdPeers() int { return peersPerProcess / min(o.trackers, 3) }
 
 // awaitStragglers waits for every peer to be in. Any that are still out when it gives up will have their lookups counted as failed.
 func (t *trial) awaitStragglers(ctx context.Context) (err error) {
@@ -191,7 +194,7 @@ func (t *trial) startTracker(ctx context.Context, nth int) error {
 func (t *trial) runCrowd(ctx context.Context, first int, lookupRates *os.File) error {
 	cmd := command(ctx, t.self, "crowd", "-dir", t.dir, "-join", t.joinWithin.String(), fmt.Sprint("-busy=", t.busy),
 		fmt.Sprint("-release=", t.release), fmt.Sprint("-elapsed=", t.elapsed),
-		fmt.Sprint("-peers=", t.peers), fmt.Sprint("-first=", first), fmt.Sprint("-count=", min(peersPerProcess, t.peers-first)))
+		fmt.Sprint("-peers=", t.peers), fmt.Sprint("-first=", first), fmt.Sprint("-count=", min(t.crowdPeers(), t.peers-first)))
 	setCores(cmd, crowdCores)
 	cmd.Stdin = lookupRates
 	lines, err := cmd.StdoutPipe()

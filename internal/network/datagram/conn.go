@@ -49,6 +49,7 @@ type Conn struct {
 	// echoed is the number of the latest packet that the other end is known to have received.
 	echoed uint64
 	heard  time.Time
+	loss   lossMeter
 
 	roundTrip roundTrip
 	timer     *time.Timer
@@ -179,7 +180,10 @@ func (c *Conn) handle(f *frame, number uint64) {
 		return
 	}
 	now := time.Now()
-	c.newest = max(c.newest, number)
+	if number > c.newest {
+		c.loss.note(number - c.newest - 1)
+		c.newest = number
+	}
 	c.echoed = max(c.echoed, f.echo)
 	c.heard = now
 	c.timeouts = 0

@@ -13,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -257,7 +256,9 @@ func TestAPeerThatKeepsAskingKeepsItsSession(t *testing.T) {
 				err = errors.New("the tracker has dropped a peer that never stopped asking")
 			}
 		}
-		knownbug.Shows(w, "9.11-overloaded-tracker", err)
+		if err != nil {
+			w.Error(err)
+		}
 	})
 }
 

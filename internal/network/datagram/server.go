@@ -10,8 +10,6 @@ import (
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
-
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // A Server holds a tracker's datagram sessions with its peers, on one socket. It is safe for concurrent use.
@@ -155,22 +153,14 @@ func (s *Server) Sweep() {
 	// requests.
 	sessions := maps.Clone(s.sessions)
 	s.mu.Unlock()
-	now := time.Now()
+	leaseBegan := time.Now().Add(-leaseFor(sessions))
 	for cookie, conn := range sessions {
-		conn.expire(now)
+		conn.expire(leaseBegan)
 		if !conn.lasts() && s.issuer.expired(cookie) {
 			s.mu.Lock()
 			delete(s.sessions, cookie)
 			s.mu.Unlock()
 		}
-	}
-}
-
-func (c *Conn) expire(now time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if now.Sub(c.heard) > wire.Lease {
-		c.end(errLeaseOver)
 	}
 }
 

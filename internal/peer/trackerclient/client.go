@@ -77,6 +77,7 @@ type Client struct {
 	clearances chan clearance
 	cleared    chan []wire.Eviction
 	book       *addressBook
+	demand     demandLists
 
 	served      *store.Served
 	upload      *rate.Limiter

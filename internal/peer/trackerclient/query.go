@@ -120,18 +120,3 @@ func (c *Client) sources(ctx context.Context, subj subject, query wire.Message, 
 	}
 	return answer.Lists, nil
 }
-
-// Demand returns the slices of a model that at least a quarter of chats use.
-// Every index is one that the model has, and no count is zero.
-func (c *Client) Demand(ctx context.Context, model manifest.ModelID) ([]wire.Demand, error) {
-	answer, err := ask[*wire.Demands](ctx, c, about(model), &wire.GetDemand{Model: model})
-	if err != nil {
-		return nil, err
-	}
-	m, ok := c.metadata.Model(model)
-	return slices.DeleteFunc(answer.Slices, func(s wire.Demand) bool {
-		sliceExists := ok && int64(s.Index) < int64(m.Len())
-		countIsValid := s.Asked != 0 && s.Asked <= s.Of
-		return !sliceExists || !countIsValid
-	}), nil
-}

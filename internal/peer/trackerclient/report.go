@@ -88,7 +88,7 @@ func (c *Client) Used(refs ...manifest.Ref) {
 		}
 	}
 	// The tracker that other chatters ask about this model is told soon, and the rest at their next heartbeat.
-	if len(c.used) > before {
+	if slices.ContainsFunc(c.used[before:], c.demand.needsVote) {
 		if s := c.trackers.bestSession(about(c.used[before].Model), nil); s != nil {
 			s.sendWithin(usedNewsDelay)
 		}

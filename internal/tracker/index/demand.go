@@ -19,6 +19,8 @@ const (
 	// hotRefreshPerSlice lengthens the interval between updates of a large model's list of
 	// popular slices, so that they take under 1% of the time.
 	hotRefreshPerSlice = 5 * time.Microsecond
+	// promptModels is how many models may each take that much. More models share the same time.
+	promptModels = 5
 	// inUseTime is how long a model counts as in use after a chat last used a new slice of it.
 	inUseTime = 10 * time.Second
 )
@@ -40,26 +42,26 @@ func (s *Slice) Asked() bool { return s.asked.ballots > 0 }
 
 // Demand returns, in order, the slices of a model that at least a quarter of chats use. The list also has the most used
 // slice of the deepest layer that any chat has reached, so it shows how far chats have got even if no slice is popular.
-// The returned list is never modified later.
+// The counts are only approximate once there are many chats (demandlist.go). The returned list is never modified later.
 func (x *Index) Demand(id manifest.ModelID, now time.Time) []wire.Demand {
 	m := x.model(id)
 	if m == nil {
 		return nil
 	}
-	if now.Sub(m.hotAt) >= max(hotRefresh, time.Duration(len(m.Slices))*hotRefreshPerSlice) {
-		m.hot = make([]wire.Demand, 0, len(m.hot))
-		m.hotAt = now
-		deepest := m.deepestUsed()
-		for i := range m.Slices {
-			s := &m.Slices[i]
-			d := s.Demand()
-			popular := d.Asked > 0 && float64(d.Asked) >= hotShare*float64(d.Of)
-			if popular || s == deepest {
-				m.hot = append(m.hot, d)
-			}
-		}
+	crowding := max(float64(len(x.models))/promptModels, 1)
+	interval := time.Duration(crowding*float64(len(m.Slices))) * hotRefreshPerSlice
+	if now.Sub(m.demand.refreshedAt) >= max(hotRefresh, interval) {
+		m.demand.refresh(m, now)
 	}
-	return m.hot
+	return m.demand.listed
+}
+
+// DemandSince is like Demand, but returns only what has changed if the asker has a recent list.
+func (x *Index) DemandSince(query *wire.GetDemand, now time.Time) *wire.Demands {
+	if len(x.Demand(query.Model, now)) == 0 {
+		return new(wire.Demands)
+	}
+	return x.model(query.Model).demand.since(query.Known)
 }
 
 // deepestUsed returns the most used slice of the deepest layer that any chat has reached, or nil if no slice has been used.

@@ -110,9 +110,7 @@ type Model struct {
 	reached []votes
 	// profile is the operator's sample of chats, which is included in reached and in each slice's votes.
 	profile popularity.Profile
-	hot     []wire.Demand
-	// hotAt is when hot, the list of slices in demand, was last computed.
-	hotAt time.Time
+	demand  demandList
 	// usedAt is when a chat last used a slice of the model that it had not used before.
 	usedAt time.Time
 }

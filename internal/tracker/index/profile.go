@@ -13,7 +13,7 @@ func (m *Model) SetProfile(p popularity.Profile) {
 	m.tallyProfile(-1)
 	m.profile = p
 	m.tallyProfile(+1)
-	m.hotAt = time.Time{}
+	m.demand.refreshedAt = time.Time{}
 }
 
 // tallyProfile adds the profile's votes to the counts, or with a sign of -1 takes them off.
