@@ -24,7 +24,7 @@ func TestAPausedAndStarvedTrackerKeepsItsPeers(t *testing.T) {
 
 // The run also fails if a lookup finds no holder after the kill.
 func TestAReleaseOutlivesOneTrackerOfThree(t *testing.T) {
-	runSmall(t, options{release: true, elapsed: arrivalSpan, slices: 20_000, trackers: 3, kill: true})
+	runSmall(t, options{release: true, peers: 3 * cohortPeers, elapsed: arrivalSpan, slices: 20_000, trackers: 3, kill: true})
 }
 
 // runSmall runs a small crowd, with the faults that o names.
@@ -38,7 +38,7 @@ func runSmall(t *testing.T, o options) {
 	}
 	o.program = filepath.Join(bin, "kestrel")
 	o.self = filepath.Join(bin, "load")
-	o.peers = 200
+	o.peers = cmp.Or(o.peers, 200)
 	o.slices = cmp.Or(o.slices, 1000)
 	o.trackers = cmp.Or(o.trackers, 1)
 	o.joinWithin = time.Second / 4
