@@ -53,8 +53,9 @@ hostile: ## Attack real nodes, and fail if honest chats suffer more than they ma
 	go test -run=^$$ -bench=. -benchtime=1x -timeout 40m ./test/hostile; bars=$$?; \
 	go test -v -count=1 -timeout 40m ./test/strangers -slow && exit $$bars
 
-load-test: ## Load one tracker on 4 cores with 50,000 peers. Linux only; it takes 5 minutes, and its crowd needs 18 GB and 4 more cores.
+load-test: ## Load three trackers with a release to 23,000 peers, and then one with 50,000. Linux only; it takes 9 minutes, and the crowds need 18 GB and 16 more cores.
 	@CGO_ENABLED=0 go build -o bin/ ./cmd/kestrel ./lab/load
+	@bin/load run -program bin/kestrel -release -peers 23000 -slices 400000 -trackers 3 -kill -for 50s
 	@bin/load run -program bin/kestrel
 
 household: build ## Measure the transport on home links, beside a video call. Run it as root, on 4 quiet cores; it takes 12 minutes.
