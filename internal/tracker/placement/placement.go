@@ -215,6 +215,7 @@ func (r *round) orderCopies() {
 	r.tight = r.Policy.KeepsSurplus && r.nearlyFull()
 	r.survey()
 	r.measureRoom()
+	r.measureDebts()
 	for priority := range r.needs {
 		switch level := priority / heats; {
 		case len(r.needs[priority]) == 0:
@@ -334,7 +335,7 @@ func (r *round) place(s *index.Slice, level int) outcome {
 		return sourceless
 	case originMustWait, r.holdsBack(s, level), r.leavesRoomToBare(s, level), r.pool.TwinIncoming(s):
 		return deferred
-	case !task.FromSeed && underWay >= fanOut*volunteers:
+	case !task.FromSeed && (underWay >= fanOut*volunteers || r.holdersAreBusy(s)):
 		return deferred
 	}
 	// A copy of a slice that has fewer than three is a repair, which is guaranteed a share of any uplink. There are
@@ -388,8 +389,8 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	if level > 0 {
 		r.spareBytes -= s.Bytes()
 	}
-	if task.FromSeed {
-		r.launch.owed[task.Donor]++
+	if task.FromSeed || r.isNew(s) {
+		r.noteNewCopy(&task)
 	}
 	r.order(taker, Order{Task: task})
 	return placed

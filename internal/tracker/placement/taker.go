@@ -23,7 +23,7 @@ const lanes = 5
 const (
 	repairLane = iota
 	extraLane
-	// newLane is for the promised copies of slices that have never had them all, where those go at a repair's priority.
+	// newLane is for the promised copies of slices that have never had them all, except while they yield to chats.
 	newLane
 	// originLane is for first copies, so that the origin does not idle while donors wait for each other's uplinks.
 	originLane
@@ -47,6 +47,8 @@ func (r *round) copyLane(s *index.Slice, class wire.Class, fromOrigin bool) int 
 		return webLane
 	case class == wire.ClassExtra && fromOrigin:
 		return originLane
+	case r.spreadsFreely(s) && (!s.Staged() || !r.stagedYields):
+		return newLane
 	}
 	return lane(class)
 }
@@ -178,8 +180,10 @@ func (t *taker) fits(s *index.Slice, v vacancy) bool {
 // choose returns a donor for another copy of s. If there is none, full says whether that is
 // because the disks are full, and not because the donors are busy.
 func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *taker, full bool) {
-	// Every slice should have a copy on a donor that can be dialled, since any peer can fetch from that.
-	needDialable := r.takers.anyDialable && !r.hasDialable(s)
+	// Every slice should have a copy on a donor that can be dialled, since any peer can fetch from that. While no chat needs
+	// it, that may be the second copy, so that the uplinks behind NAT pass slices on too.
+	secondWillDo := r.spreadsFreely(s) && s.Volunteers(1) == 0
+	needDialable := r.takers.anyDialable && !r.hasDialable(s) && !secondWillDo
 	// A repair prefers a donor that can be dialled, because it can fetch from every holder,
 	// while one behind NAT may reach only a slow one.
 	wantDialable := r.takers.anyDialable && r.lostCopy(s) && r.pool.Dialable(s) < r.pool.Copies(s)
@@ -231,6 +235,9 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 		return allowed && !t.reserved && (!v.onlyDialable || dialable(t.Peer))
 	}
 
+	picky := r.mayPickAndChoose(s)
+	passedOver := func(t *taker) bool { return picky && (r.isBehind(t) || r.wouldHoldUp(t, s)) }
+
 	lane := r.copyLane(s, class, s.Volunteers(1) == 0)
 	idle := &r.takers.idle[lane]
 	for tries := 0; tries < sampledTakers && len(*idle) > 0; {
@@ -242,7 +249,7 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 			continue
 		}
 		tries++
-		if suits(t) {
+		if suits(t) && !passedOver(t) && !r.wouldHoldUp(t, s) {
 			weigh(t)
 		}
 	}
@@ -253,7 +260,7 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 	full = true
 	for i := range r.takers.all {
 		t := &r.takers.all[i]
-		free := t.slots[lane] > 0
+		free := t.slots[lane] > 0 && !passedOver(t)
 		isCandidate := (free || full) && t.fits(s, v) && suits(t)
 		if isCandidate {
 			full = false
@@ -268,6 +275,9 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 // worth returns a donor's weight in the draw for a copy of s. Preferring emptier disks fills them all at
 // about the same time, so that the last copies still have a choice of donors.
 func (r *round) worth(t *taker, s *index.Slice) float64 {
+	if r.wouldHoldUp(t, s) {
+		return math.SmallestNonzeroFloat32
+	}
 	worth := float64(t.roomBytes) / float64(max(t.DiskBytes, t.roomBytes, 1))
 	if r.lostCopy(s) {
 		// A repair ignores how empty the disk is, or every repair would go to the few new donors.

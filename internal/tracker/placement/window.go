@@ -58,5 +58,8 @@ func (w window) hasPlace(pool *index.Pool, s *index.Slice, web bool) bool {
 	return fetching < min(places, limit)
 }
 
+// keepsBusy reports whether an origin has the fewest orders that it needs so as not to idle.
+func (w window) keepsBusy(o *index.Origin) bool { return w.fetching[o] >= w.places+o.Slow(w.now) }
+
 // take fills a place, for which hasPlace was asked with the same arguments.
 func (w window) take(pool *index.Pool, s *index.Slice, web bool) { w.fetching[pool.Origin(s, web)]++ }
