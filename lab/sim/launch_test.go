@@ -54,3 +54,40 @@ func TestAModelLeavesItsSeedOnceAndWithoutAPause(t *testing.T) {
 		})
 	}
 }
+
+// Only the fast donors can pass this model on as quickly as the seed sends it, and they are behind NAT.
+const uneven = `
+name: uneven
+seed: 1
+scale: 1000
+limit_s: 201
+models:
+  - {name: m, layers: 1, experts: 1249, top_k: 2, slice_mb: 5, dense_mb: 5, token_ms: 50, published: 0, routing: {hot: 0, zipf: 0.8, topics: 1}}
+groups:
+  - {name: seed, role: seed, count: 1, links: [{down: 1000, up: 500, delay_ms: 7}]}
+  - {name: trackers, role: tracker, count: 1, links: [{down: 1000, up: 1000, delay_ms: 7}]}
+  - {name: slow, role: donor, count: 3, disk_gb: 10, links: [{down: 100, up: 10, delay_ms: 20}]}
+  - {name: homes, role: donor, count: 7, disk_gb: 10, links: [{down: 300, up: 25, delay_ms: 15}]}
+  - {name: fast, role: donor, count: 2, disk_gb: 10, links: [{down: 500, up: 500, delay_ms: 8}], nat: {cone: 1}}
+events:
+  - {at_s: 200, do: kill, who: seed, count: 1}
+`
+
+func TestDonorsPassAModelOnInProportionToTheirUplinks(t *testing.T) {
+	t.Parallel()
+	r := run(t, sim.DefaultOptions(), launch, uneven)
+	t.Log(r.SpreadS)
+	if len(r.SpreadS) < wire.Floor || r.SpreadS[0] > 110 || r.SpreadS[wire.Floor-1] > 150 {
+		t.Errorf("every slice had one copy, two and three after %v simulated seconds, and the seed needs 100", r.SpreadS)
+	}
+}
+
+func TestTwoDonorsThatCopyFromOneHolderTrade(t *testing.T) {
+	t.Parallel()
+	// The seed sends 30 slices in 100 s. A holder needs 17 s to send one, and the last two copies come through one holder.
+	r := run(t, sim.DefaultOptions(), launch, fmt.Sprintf(spreading, 29, 50.4, 30, "{down: 100, up: 10, delay_ms: 8}"))
+	t.Log(r.SpreadS)
+	if len(r.SpreadS) < wire.Floor || r.SpreadS[wire.Floor-1]-r.SpreadS[0] > 21 {
+		t.Errorf("every slice had one copy, two and three after %v s", r.SpreadS)
+	}
+}

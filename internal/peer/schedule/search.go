@@ -120,6 +120,8 @@ func (f *finder) shortfall(w *want, linkHasRoom bool) float64 {
 		return max(d.link.capacity()-w.supply, w.chunkBytes)
 	case w.awaited() && farBehind, pulled && linkHasRoom:
 		return d.link.capacity() - w.supply
+	case d.sharesOneHolder(w):
+		return 2*f.typicalRate() - w.supply // A holder that has not measured its uplink is itself expected to give the typical rate.
 	case w.class == wire.ClassRepair, w.relayReason != notRelayed:
 		return f.typicalRate() - w.supply
 	case w.hasCaller(), guessWorthSeeking && linkHasRoom:
