@@ -57,7 +57,8 @@ func newSim() *cobra.Command {
 				fmt.Fprintf(w, "the outage at %.0f s left %.1f GB to repair, and %d slices (%.2f GB) with no copy; %d had none after %.0f s\n",
 					o.AtS, float64(o.NeededBytes)/1e9, o.Bare, float64(o.BareBytes)/1e9, len(o.StillBare), o.CoveredS)
 			}
-			fmt.Fprintf(w, "donors received %.1f GB in %.0f s\n", float64(result.DonorBytes)/1e9, result.RunS)
+			fmt.Fprintf(w, "donors received %.1f GB in %.0f s, and kept %.1f GB of that\n",
+				float64(result.DonorBytes)/1e9, result.RunS, float64(result.CopiedBytes)/1e9)
 			fmt.Fprintf(w, "\nlone miss: p50 %.2f s, p99 %.2f s\n\n", sweep.Percentile(result.LoneMissesS, 50), sweep.Percentile(result.LoneMissesS, 99))
 			sweep.Summarise(w, []sweep.Outcome{outcome}, 1)
 			return nil

@@ -85,6 +85,9 @@ func (d *donor) copy(class wire.Class, refs []manifest.Ref) {
 	n := d.node
 	finish := func(bool) {
 		for _, ref := range refs {
+			if n.disk.has(ref) && !n.w.settling {
+				n.w.result.CopiedBytes += int64(n.w.slice(ref).Bytes)
+			}
 			d.done(ref, n.disk.has(ref))
 		}
 	}

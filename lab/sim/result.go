@@ -57,6 +57,8 @@ type Traffic struct {
 	ChatterBytes int64 `json:"chatter_bytes"`
 	// DonorBytes is how many bytes of weights donors received.
 	DonorBytes int64 `json:"donor_bytes"`
+	// CopiedBytes is the part of that which donors kept on a tracker's order. They fetched the rest for chats.
+	CopiedBytes int64 `json:"copied_bytes"`
 	// CircuitBytes is how many bytes of weights trackers relayed between peers.
 	CircuitBytes int64 `json:"circuit_bytes"`
 	// SeedBytes is how many bytes of weights seeds sent.
@@ -76,6 +78,7 @@ func (t *Traffic) Add(u Traffic) {
 	t.NeededBytes += u.NeededBytes
 	t.ChatterBytes += u.ChatterBytes
 	t.DonorBytes += u.DonorBytes
+	t.CopiedBytes += u.CopiedBytes
 	t.CircuitBytes += u.CircuitBytes
 	t.SeedBytes += u.SeedBytes
 	t.SeedDistinctBytes += u.SeedDistinctBytes

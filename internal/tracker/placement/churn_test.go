@@ -23,6 +23,8 @@ var (
 	seeds  = flag.Int("seeds", 1, "seeds of each policy in TestChurn")
 	first  = flag.Uint64("first-seed", 1, "the first of those seeds")
 	nights = flag.Bool("nights", false, "have half of the donors go off each night, in TestChurn")
+	seeded = flag.Bool("with-seed", false, "keep the seed up, in TestChurn")
+	chats  = flag.Bool("chats", false, "have chats use one slice in fifty all day, in TestChurn")
 	tuning = flag.String("policy", "{}", "changes to the default policy in TestChurn, as JSON")
 	rot    = flag.Float64("rot", 0.1, "the share of donors an hour whose disks silently spoil a tenth of their copies, in TestChurn")
 )
@@ -221,7 +223,22 @@ func (s *sim) spread() {
 		s.move(true)
 	}
 	s.planner.Policy.Unpaced = false
-	s.x.Leave(seed)
+	if !*seeded {
+		s.x.Leave(seed)
+	}
+}
+
+// chat has a new chatter use the popular slices, and leave.
+func (s *sim) chat() {
+	const popularOneIn = 50
+	var used []uint32
+	for i := uint32(0); i < simSlices; i += popularOneIn {
+		used = append(used, i)
+	}
+	s.joined++
+	p := s.x.Join(indextest.Peer(s.joined, wire.Chatter, wire.ReachDialable), indextest.Network(s.joined))
+	s.x.Report(p, &wire.Report{News: []wire.News{{Model: s.model.Name, Used: used}}}, s.now)
+	s.x.Leave(p)
 }
 
 func (s *sim) run(length time.Duration) (o outcome) {
@@ -233,6 +250,9 @@ func (s *sim) run(length time.Duration) (o outcome) {
 	for end, death := s.now.Add(length), s.now.Add(gap()); s.now.Before(end); s.now = s.now.Add(step) {
 		for ; death.Before(s.now); death = death.Add(gap()) {
 			s.replace(s.rng.IntN(len(s.live) + len(s.asleep)))
+		}
+		if *chats {
+			s.chat()
 		}
 		if *nights {
 			s.keepHours()
