@@ -85,9 +85,9 @@ func TestDonorsPassAModelOnInProportionToTheirUplinks(t *testing.T) {
 func TestTwoDonorsThatCopyFromOneHolderTrade(t *testing.T) {
 	t.Parallel()
 	// The seed sends 30 slices in 100 s. A holder needs 17 s to send one, and the last two copies come through one holder.
-	r := run(t, sim.DefaultOptions(), launch, fmt.Sprintf(spreading, 29, 50.4, 30, "{down: 100, up: 10, delay_ms: 8}"))
+	r := run(t, sim.DefaultOptions(), launch, fmt.Sprintf(spreading, 29, 50.4, 100, "{down: 100, up: 10, delay_ms: 8}"))
 	t.Log(r.SpreadS)
-	if len(r.SpreadS) < wire.Floor || r.SpreadS[wire.Floor-1]-r.SpreadS[0] > 21 {
+	if len(r.SpreadS) < wire.Floor || r.SpreadS[wire.Floor-1]-r.SpreadS[0] > 24 {
 		t.Errorf("every slice had one copy, two and three after %v s", r.SpreadS)
 	}
 }

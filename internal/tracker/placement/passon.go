@@ -77,8 +77,10 @@ func (r *round) isBehind(t *taker) bool {
 	return t.UpBytesPerS > 0 && r.passOnS(r.launch.owed[t.Peer], float64(t.UpBytesPerS)) > max(index.PaceSpan.Seconds(), slack*r.launch.fairS)
 }
 
-// dawdles reports whether t has long had orders, and finished none.
-func (r *round) dawdles(t *taker) bool { return t.OwingFor(r.now) > 2*index.PaceSpan }
+// dawdles reports whether t has had orders, and finished none, for much longer than a holder needs to pass a slice on.
+func (r *round) dawdles(t *taker) bool {
+	return t.OwingFor(r.now).Seconds() > 2*max(index.PaceSpan.Seconds(), r.launch.fairS)
+}
 
 // wouldHoldUp reports whether t is the last resort for s, because the spread of a model ends with its slowest copy.
 func (r *round) wouldHoldUp(t *taker, s *index.Slice) bool { return r.dawdles(t) && r.spreadsFreely(s) }
