@@ -29,6 +29,16 @@ type absence struct {
 // Absent returns the number of the pool's copies of s that are on donors which have gone lately, and may come back.
 func (pool *Pool) Absent(s *Slice) int { return int(s.sums[pool.id].absent) }
 
+// InOutage reports whether some of the donors that may come back went with many others.
+func (x *Index) InOutage() bool {
+	for _, a := range x.absences {
+		if a.inOutage {
+			return true
+		}
+	}
+	return false
+}
+
 // noteAbsent is called as p drops out of its pool.
 func (x *Index) noteAbsent(p *Peer) {
 	if p.pool == nil || p.suspect {

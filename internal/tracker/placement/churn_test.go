@@ -25,6 +25,7 @@ var (
 	nights = flag.Bool("nights", false, "have half of the donors go off each night, in TestChurn")
 	seeded = flag.Bool("with-seed", false, "keep the seed up, in TestChurn")
 	chats  = flag.Bool("chats", false, "have chats use one slice in fifty all day, in TestChurn")
+	upMbit = flag.Float64("up-mbit", 20, "each donor's uplink, in TestChurn")
 	tuning = flag.String("policy", "{}", "changes to the default policy in TestChurn, as JSON")
 	rot    = flag.Float64("rot", 0.1, "the share of donors an hour whose disks silently spoil a tenth of their copies, in TestChurn")
 )
@@ -35,7 +36,6 @@ const (
 	simSlices     = 15_000
 	simSliceBytes = 21_300_000
 	leavePerHour  = 0.15
-	upBytesPerS   = 20e6 / 8
 	// copyingShare is the fraction of an uplink that is free for copying. Chats are assumed to use the rest.
 	copyingShare = 0.5
 	step         = 10 * time.Second
@@ -45,6 +45,8 @@ const (
 	// readBytesPerS is how fast a donor reads its disk when it checks it.
 	readBytesPerS = 50e6
 )
+
+func upBytesPerS() float64 { return *upMbit * 1e6 / 8 }
 
 // TestChurn runs the real index and planner against donors that keep dying and disks that keep rotting,
 // with the seed gone after the first spread. It logs every slice that is left without a sound copy.
@@ -130,7 +132,7 @@ func summary(all []outcome) string {
 	n := float64(len(all))
 	return fmt.Sprintf("%d of %d seeds lost slices; least copies %d; a seed's mean: %.2f slices lost, %.0f s below the floor, %.1f%% of uplinks (%.0f Mbit/s), %.1f copies, %.0f spoiled",
 		losers, len(all), sum.least, float64(sum.lost)/n, sum.below.Seconds()/n, 100*sum.uplinkShare/n,
-		sum.uplinkShare/n*simDonors*upBytesPerS*8e-6, sum.meanCopies/n, float64(sum.spoiled)/n)
+		sum.uplinkShare/n*simDonors*upBytesPerS()*8e-6, sum.meanCopies/n, float64(sum.spoiled)/n)
 }
 
 type sim struct {
@@ -279,7 +281,7 @@ func (s *sim) run(length time.Duration) (o outcome) {
 			s.plan()
 		} else {
 			// Random placement gets the same share of the uplinks as the default policy does.
-			s.credit = min(s.credit, 0) + 0.07*simDonors*upBytesPerS*step.Seconds()
+			s.credit = min(s.credit, 0) + 0.07*simDonors*upBytesPerS()*step.Seconds()
 			s.orderAtRandom(false)
 		}
 		s.move(false)
@@ -287,7 +289,7 @@ func (s *sim) run(length time.Duration) (o outcome) {
 	o.lost = max(s.lost, len(s.losses))
 	o.least = s.least
 	o.losses = s.losses
-	o.uplinkShare = s.sentBytes / (simDonors * upBytesPerS * length.Seconds())
+	o.uplinkShare = s.sentBytes / (simDonors * upBytesPerS() * length.Seconds())
 	for _, n := range s.copies {
 		o.meanCopies += float64(n) / simSlices
 	}
@@ -305,7 +307,7 @@ func (s *sim) join() {
 	diskBytes := int64(5e9 * math.Pow(10, s.rng.Float64()))
 	d := &simDonor{
 		peer:   s.x.Join(indextest.Peer(s.joined, wire.Donor, reach), indextest.Network(s.joined)),
-		vitals: wire.Vitals{UpBytesPerS: upBytesPerS, Standing: wire.Keeping, Following: true, DiskBytes: diskBytes, FreeBytes: diskBytes},
+		vitals: wire.Vitals{UpBytesPerS: int64(upBytesPerS()), Standing: wire.Keeping, Following: true, DiskBytes: diskBytes, FreeBytes: diskBytes},
 		rotten: make(map[*index.Slice]bool),
 	}
 	if s.joined <= simDonors/2 {
@@ -443,7 +445,7 @@ func (s *sim) send(t *transfer) (sourced bool) {
 			from.sentAt = s.now
 			from.sentBytes = 0
 		}
-		n := min(t.missing, copyingShare*upBytesPerS*step.Seconds()-from.sentBytes)
+		n := min(t.missing, copyingShare*upBytesPerS()*step.Seconds()-from.sentBytes)
 		from.sentBytes += n
 		s.sentBytes += n
 		t.missing -= n

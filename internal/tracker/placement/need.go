@@ -74,7 +74,7 @@ func (r *round) priority(s *index.Slice) (priority int, wanted bool) {
 	copies := r.pool.Copies(s) + r.pool.Incoming(s)
 	level := r.Policy.level(s, copies)
 	// Copies beyond the headroom are paced anyway, and chats need their uplinks now.
-	mayWait := copies >= r.floor && (copies < r.Policy.Headroom || !r.anyInUse)
+	mayWait := copies >= r.floor && (copies < r.Policy.Headroom || !r.anyInUse) && !r.needsSpareNow(copies)
 	if absent := r.pool.Absent(s); absent > 0 && mayWait {
 		level = r.Policy.level(s, copies+absent)
 		r.waiting = true

@@ -42,6 +42,7 @@ const (
 // copying is charged to both.
 type budget struct {
 	cold, used bucket
+	upkeep     upkeep
 	at         time.Time
 }
 
@@ -53,7 +54,10 @@ func (b *bucket) refill(bytesPerS float64, d time.Duration) {
 	*b = bucket(min(bytes+bytesPerS*d.Seconds(), bytesPerS*budgetSavings.Seconds()))
 }
 
-func (b *budget) spend(bytes int64) {
+func (b *budget) spend(bytes int64, replaces bool) {
+	if replaces {
+		b.upkeep.excessBytes += float64(bytes)
+	}
 	b.cold -= bucket(bytes)
 	b.used -= bucket(bytes)
 }
@@ -72,5 +76,6 @@ func (b *budget) refill(x *index.Index, pool *index.Pool, policy Policy, now tim
 	}
 	b.cold.refill(policy.ColdUplinkShare*upBytesPerS, now.Sub(b.at))
 	b.used.refill(policy.UplinkShare*upBytesPerS, now.Sub(b.at))
+	b.upkeep.refill(policy.UpkeepShare*upBytesPerS, now.Sub(b.at), int64(policy.Ample)*sizeOf(x).bytes)
 	b.at = now
 }

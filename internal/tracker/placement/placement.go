@@ -32,6 +32,8 @@ type Policy struct {
 	UplinkShare float64
 	// ColdUplinkShare is like UplinkShare, for the slices that few chats use. It bounds what an idle swarm costs its donors.
 	ColdUplinkShare float64
+	// UpkeepShare is how much of the donors' upload speed may go, in the long run, to replacing lost copies (upkeep.go).
+	UpkeepShare float64
 	// GraceS is for how many seconds a donor that has gone has only its promised copies replaced, since it may be restarting.
 	GraceS float64
 	// OutageGraceS is like GraceS, for donors of which many have gone together. Those have seldom died.
@@ -47,7 +49,7 @@ type Policy struct {
 
 // DefaultPolicy returns the policy that trackers follow.
 func DefaultPolicy() Policy {
-	return Policy{Headroom: 5, Ample: 12, Hot: 36, UplinkShare: 0.07, ColdUplinkShare: 0.03, GraceS: 120, OutageGraceS: 900}
+	return Policy{Headroom: 5, Ample: 12, Hot: 36, UplinkShare: 0.07, ColdUplinkShare: 0.03, UpkeepShare: 0.033, GraceS: 120, OutageGraceS: 900}
 }
 
 // forgetAbsent ends the grace of the donors that have been away for too long.
@@ -149,6 +151,8 @@ type round struct {
 	mayRelay bool
 	// anyInUse means that chats are using some model.
 	anyInUse bool
+	// inOutage means that many donors have gone together, and may yet come back.
+	inOutage bool
 	// waiting means that some order was put off, and will become possible just by waiting.
 	waiting bool
 	// cramped means that copies are being deleted to make room for others.
@@ -201,6 +205,7 @@ func (p *Planner) newRound(x *index.Index, pool *index.Pool, now time.Time) *rou
 		promised: pool.Clearing(),
 		unmet:    p.Policy.Ample,
 		roomless: p.Policy.Ample,
+		inOutage: x.InOutage(),
 		keepsAll: p.Policy.KeepsSurplus,
 	}
 }
@@ -282,6 +287,9 @@ func (r *round) serve(priority int) {
 			queue[0], queue[i] = queue[i], queue[0]
 		}
 		s := queue[0]
+		if r.makesDo(s, level) {
+			continue
+		}
 
 		switch r.place(s, level) {
 		case placed:
@@ -417,7 +425,7 @@ func (r *round) order(t *taker, o Order) {
 		t.roomBytes -= o.Slice.Bytes()
 	}
 	if !o.Evict && !r.Policy.Unpaced {
-		r.budget.spend(o.Slice.Bytes())
+		r.budget.spend(o.Slice.Bytes(), r.replaces(o.Slice))
 	}
 	r.x.Begin(o.Task, r.now)
 	r.orders = append(r.orders, o)
