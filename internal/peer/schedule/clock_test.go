@@ -12,6 +12,7 @@ const clockedChunksPerS = 400
 // releasedPerS returns how many chunks a node's clock releases in a second, to many requesters whose batches all stay in the
 // transport.
 func releasedPerS(t *testing.T, carriedShare float64) int {
+	const batch = 8
 	n := newNode(t, wire.Peer{Role: wire.Donor, Reach: wire.ReachDialable}, 1, false)
 	n.uplink.chunksPerS = clockedChunksPerS
 	n.carriedShare = carriedShare
@@ -20,11 +21,11 @@ func releasedPerS(t *testing.T, carriedShare float64) int {
 		p := n.addPeer("requester")
 		p.manner = blocked
 		p.connect()
-		request := &wire.Request{Batch: 8, Load: 1, UrgencyMs: 1000, Asks: []wire.Ask{{Ref: ref(index), Chunks: allChunks(), Class: wire.ClassDemand}}}
+		request := &wire.Request{Batch: batch, Load: 1, UrgencyMs: 1000, Asks: []wire.Ask{{Ref: ref(index), Chunks: allChunks(), Class: wire.ClassDemand}}}
 		p.say(request)
 	}
 	n.run(oneWay+time.Second, never)
-	return n.released
+	return n.released - batch // The first batch found the transport empty, and did not wait for the clock.
 }
 
 func TestTheClockFollowsHowFullTheLinkIs(t *testing.T) {

@@ -121,10 +121,16 @@ func (l *downlink) roomAt(n *neighbour, class wire.Class) float64 {
 			room += bytes
 		}
 	}
-	if standing := l.StandingChunks*l.chunkBytes - n.pendingBytes; standing > max(room, 0) && !n.isOrigin() && l.isHungry() {
+	if standing := l.standingBytes() - n.pendingBytes; standing > max(room, 0) && !n.isOrigin() && l.isHungry() {
 		room = standing
 	}
 	return min(room, l.roomUnderCap(class))
+}
+
+// standingBytes returns how much a hungry chat keeps asked of each volunteer. A slow downlink would be swamped if all sent several chunks.
+func (l *downlink) standingBytes() float64 {
+	share := l.StandingS * l.capacity() / float64(max(len(l.neighbours), 1))
+	return min(max(share, l.chunkBytes), l.StandingChunks*l.chunkBytes)
 }
 
 // isHungry reports whether a chat in a crowd has much left to fetch, and is not filling its downlink. It then keeps a few chunks asked

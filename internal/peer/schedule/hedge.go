@@ -29,6 +29,7 @@ type overdue struct {
 // which costs nothing only while the downlink is idle. On a full downlink, a move must therefore gain much more.
 func (h *hedger) hedge() {
 	d := h.download
+	h.endWithdrawals()
 	if d.link.overCap(wire.ClassDemand) {
 		return
 	}
@@ -42,6 +43,10 @@ func (h *hedger) hedge() {
 		if to == nil {
 			continue
 		}
+		if h.canWait(o) {
+			h.withdraw(o, chunks)
+			continue
+		}
 		d.penalizeSilence(o.from, o.want)
 		d.cancelAt(o.from, o.want, chunks)
 		d.ask(to, o.want, chunks)
@@ -52,7 +57,7 @@ func (h *hedger) hedge() {
 func (h *hedger) overdueAsks() (late []overdue) {
 	d := h.download
 	awaitedGainS := h.HedgeS
-	if hasOtherWork := d.turn.inBulk && !d.turn.leads; hasOtherWork || d.link.full() {
+	if d.turn.hasOtherWork() || d.link.full() {
 		awaitedGainS = h.LazyHedgeS
 	}
 	for _, n := range h.neighbours {

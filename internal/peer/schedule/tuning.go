@@ -50,11 +50,16 @@ type Tuning struct {
 	ContestedLoad float64
 	// StandingChunks is how many chunks a chat in a crowd keeps asked of every volunteer, while it gets under HungryShare of its downlink.
 	StandingChunks, HungryShare float64
+	// StandingS is how much of the downlink's time those chunks may take together.
+	StandingS float64
 	// HedgeS is how much time must be gained for an awaited chunk to be moved to another source.
 	HedgeS float64
 	// LazyHedgeS is how much time must be gained for a chunk to be moved to another source while the downlink is full. It is more
 	// than HedgeS, because a chunk that then comes twice delays others.
 	LazyHedgeS float64
+	// WithdrawS is how long a chat that has other work waits for cancelled chunks before it asks another source for them.
+	// The time that a chunk needs to cross the downlink is added.
+	WithdrawS float64
 	// EndgameS is how little work must be left for the downlink before a chat's last chunks may be asked of two sources.
 	EndgameS float64
 	// TakeoverS is how much time must then be gained for a chunk to be asked of another source.
@@ -129,6 +134,8 @@ type Tuning struct {
 	LastCopyShare float64
 	// MinShare is the share of the uplink that is guaranteed to extra copies. The same share again is divided among the waiting networks.
 	MinShare float64
+	// SpareCopyShare takes the place of MinShare at a volunteer, for extra copies that another volunteer could supply.
+	SpareCopyShare float64
 	// HeavyNetworks is how many of the busiest networks can be throttled at once for overstating their urgency.
 	HeavyNetworks int
 	// HeavyTotal is the share of a volunteer's uplink that those busiest networks must have together before they are throttled.
@@ -194,22 +201,22 @@ func DefaultTuning() Tuning {
 		TickS: 0.25, QuickTickS: 0.06, TypicalChunksPerS: 24, StalledS: 3,
 
 		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, RateSpanS: 2.5,
-		ContestedLoad: 0.9, StandingChunks: 4, HungryShare: 0.95,
+		ContestedLoad: 0.9, StandingChunks: 4, HungryShare: 0.95, StandingS: 2,
 		HedgeS: 0.2, LazyHedgeS: 1.5, CarriedShare: 0.4, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
 		DealTrust: 4, PromiseS: 0.1, DealS: 1, LeadChunks: 2.5, BusyWaitS: 0.15, UploadWaitS: 0.3, OverdueGain: 1.5, ReplyBatchShare: 0.4,
-		EndgameS: 0.4, TakeoverS: 0.05, BusyTakeoverS: 0.1,
+		WithdrawS: 0.7, EndgameS: 0.4, TakeoverS: 0.05, BusyTakeoverS: 0.1,
 		StopS: 0.08, ReplyTokens: 32, ReplyTailShare: 0.3, MissesPerVariety: 1.5,
 
 		SureChance: 0.78, LikelyChance: 0.5, HorizonTokens: 250, PromptShare: 0.75, ReplyShare: 0.3, PriorSlices: 4,
 		TurnPrice: 0.8, ContendedPrice: 0.8, MaxGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1, EarlyChance: 0.95, EarlyS: 3,
 
-		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5, DrainShare: 0.96, ClockGain: 2,
+		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5, DrainShare: 0.98, ClockGain: 2,
 		RepairShare: 0.25, LastCopyShare: 0.9, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 0.25, SeedHeavyTotal: 2.0 / 3, HeavyGapS: 30,
-		HeavyBatchShare: 0.1, HeavyMemoryS: 5,
+		HeavyBatchShare: 0.1, HeavyMemoryS: 5, SpareCopyShare: 0.003,
 		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 
 		DialsPerS: 0.6, BurstS: 50, MissUplinks: 2, MeshSize: 40, Scouts: 4, HavesPerS: 12,
 
-		Helpers: 6, WishS: 1.2, RelayS: 1, SpreadWishes: 3, RelayCreditS: 1.5, NewcomerS: 15, BusyLoad: 0.7, OutbidS: 6, OutbidHelpers: 1,
+		Helpers: 12, WishS: 1.2, RelayS: 1, SpreadWishes: 3, RelayCreditS: 1.5, NewcomerS: 15, BusyLoad: 0.7, OutbidS: 6, OutbidHelpers: 1,
 	}
 }

@@ -99,10 +99,27 @@ func (d *downloader) urgencyS() float64 {
 	}
 	t.capacity = d.link.potential()
 	urgencyS := t.finalLateS() + d.CarriedShare*t.earlierS
-	if t.leads {
-		urgencyS += d.LeaderS
+	return urgencyS + d.leadS() + d.starvationS()
+}
+
+// leadS returns the bonus of a chat that leads in a new model. Until some chat has reached a layer, the bonus grows with the share of
+// the dense weights that has come. Otherwise the first chats would be kept level, and each newcomer would put off the first layer.
+func (d *downloader) leadS() float64 {
+	switch t := &d.turn; {
+	case t.leads:
+		return d.LeaderS
+	case t.model != nil && t.model.isUnexplored():
+		return d.LeaderS * t.bytes / max(1, t.bytes+d.downlinkS*d.link.capacity())
+	default:
+		return 0
 	}
-	return urgencyS + d.starvationS()
+}
+
+// isUnexplored reports whether a model has experts, and no chat is known to have asked for any.
+func (m *model) isUnexplored() bool {
+	hasExperts := m.contains(m.forecast.firstExpert)
+	usedHere := m.forecast.ahead > 0 || m.forecast.pastFirstPrompt
+	return hasExperts && !usedHere && m.countedLayers == 0
 }
 
 // forecastStops works out what the stops of the turn's reply will add to its lateness.
