@@ -83,7 +83,12 @@ type sentBatch struct {
 // batchFor returns how many chunks to send in one message at a given rate. Each message costs far more
 // CPU than each chunk in it does, but one message must not occupy the link for long.
 func (s *state) batchFor(rate, chunkBytes float64) int {
-	return int(max(1, min(rate*(s.BatchS+2*s.cpu.graceS())/chunkBytes, maxBatchChunks, maxBatchBytes/chunkBytes)))
+	return int(max(1, min(rate*(s.BatchS+2*s.cpu.graceS())/chunkBytes, float64(fullBatch(chunkBytes)))))
+}
+
+// fullBatch returns how many chunks one message has on a fast link.
+func fullBatch(chunkBytes float64) int {
+	return int(max(1, min(maxBatchChunks, maxBatchBytes/chunkBytes)))
 }
 
 // rate returns the bytes a second that the uplink is thought to carry.
@@ -217,6 +222,9 @@ func (u *uplink) release(n *neighbour, f sentBatch) {
 func (u *uplink) batchTo(n *neighbour, chunkBytes float64) int {
 	if u.unwrittenBytes[n.network] >= maxUnwrittenBytes {
 		return 1
+	}
+	if n.onLAN { // Only the requester knows how fast that is.
+		return min(fullBatch(chunkBytes), n.maxBatch)
 	}
 	return min(u.batchFor(u.rate(), chunkBytes), n.maxBatch)
 }
