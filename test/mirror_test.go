@@ -43,6 +43,23 @@ func TestAMirrorKeepsItsModelWholeAndFollowsARelease(t *testing.T) {
 	s.volunteer().beginChat().wantReply(s.want)
 }
 
+// A mirror offers the tracker none of the room that its model needs, so it must fill that by itself.
+func TestAMirrorUsesTheRoomThatItKeepsForItsModel(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	s.publishAs("other", 3)
+	s.awaitCatalog()
+	s.donor(0.8, "--mirror", model)
+	snug := s.donor(1.1, "--mirror", model)
+	s.await("one mirror is whole, and the other has most of the model", func(status wire.Status) bool {
+		m := status.Models[0]
+		return m.MinCopies == 1 && len(m.ByCopies) > 2 && m.ByCopies[2] > m.ByCopies[1]
+	})
+	if log := snug.stderr.String(); strings.Contains(log, "no room for all") {
+		t.Error(log)
+	}
+}
+
 func TestAMirrorOfEverythingNeedsNoSizeAndCopiesAStagedModel(t *testing.T) {
 	t.Parallel()
 	s := newReadySwarm(t)

@@ -118,12 +118,12 @@ func New(cfg Config) *Donor {
 
 		unwritable: rate.Sometimes{Interval: warnEvery},
 	}
-	cfg.Trackers.SetSpace(d.space)
+	cfg.Trackers.SetSpace(d.offeredSpace)
 	cfg.Trackers.SetFinder(d.findForWitness)
 	return d
 }
 
-// space returns the room that the donor offers to the trackers. It offers none while it is halted, or its disk takes no writes.
+// space returns the room that the donor has for copies. It has none to spare while it is halted, or its disk takes no writes.
 func (d *Donor) space() store.Space {
 	space := d.cfg.Store.Room.Space()
 	if d.withholdsRetired() {
@@ -132,6 +132,12 @@ func (d *Donor) space() store.Space {
 	if d.halted.Load() || d.driveAway.Load() || d.cfg.Store.Writes.Hang() || d.cfg.Store.Writes.Err() != nil {
 		space.LimitBytes = min(space.LimitBytes, space.UsedBytes)
 	}
+	return space
+}
+
+// offeredSpace returns the part of space that the donor offers to the trackers.
+func (d *Donor) offeredSpace() store.Space {
+	space := d.space()
 	space.LimitBytes -= min(d.mirrorBytes.Load(), max(space.LimitBytes-space.UsedBytes, 0))
 	return space
 }

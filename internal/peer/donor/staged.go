@@ -20,7 +20,7 @@ func (d *Donor) judgeEviction(hash manifest.Hash) retain.Step {
 
 // isFull works out retain.Donor.Full. As a tracker does, it sets aside the reserve and the room for the copies that are on order.
 func (d *Donor) isFull(signed catalog.Catalog) bool {
-	space := d.space()
+	space := d.offeredSpace()
 	spareBytes := space.LimitBytes - space.UsedBytes - wire.ReserveBytes(space.LimitBytes) - d.orderedBytes()
 	for _, m := range d.cfg.Metadata.Models() {
 		if !signed.IsReleased(m.ID()) {
