@@ -21,10 +21,15 @@ func TestAVouchedDonorsOwnKeyIsNoInvite(t *testing.T) {
 	bob.run("join", strings.TrimSpace(s.operator.run("invite", "bob")))
 	bob.donate(2)
 	s.awaitCopies(1, 1)
+	wantWords(t, s.operator.run("status"), "`kestrel enrol --present` for")
 	s.operator.run("enrol", "--present")
 	s.await("the donor counts", func(status wire.Status) bool { return status.Enrols && status.Donors == 1 })
 	s.operator.run("invite", "--revoke", "public")
-	s.operator.run("invite", "--revoke", "bob")
+	revoke := s.operator.begin("invite", "--revoke", "bob")
+	revoke.succeed()
+	if said := revoke.stderr.String(); strings.Contains(said, "lost") || !strings.Contains(said, "--present") {
+		t.Errorf("the donor's key is taken for an invite's: %s", said)
+	}
 
 	key, err := os.ReadFile(filepath.Join(datadir.Dir(bob.data).Node(wire.Donor), node.KeyFile))
 	check(t, err)

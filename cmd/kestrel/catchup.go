@@ -89,10 +89,5 @@ func tellWhatIsMissing(env *environment, folder *publish.Folder) {
 	if _, err := folder.Snapshot(); err != nil {
 		env.note("%v", err)
 	}
-	invites, _ := folder.Invites() // The catalogue has just been read.
-	for _, in := range invites {
-		if in.Nameless && !in.Revoked {
-			env.note("Invite %s still works, but its name is lost. Use that key in place of the name to revoke it.", in.Name)
-		}
-	}
+	noteNamelessInvites(env, folder)
 }

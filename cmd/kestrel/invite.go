@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -86,15 +85,31 @@ func revokeInvite(ctx context.Context, env *environment, name string) error {
 		return err
 	}
 	announceCatalog(ctx, env, folder)
-	invites, _ := folder.Invites() // An error in reading the catalogue is reported below.
-	if slices.ContainsFunc(invites, func(in publish.InviteState) bool { return in.Nameless && !in.Revoked }) {
-		env.note("Some invites whose names are lost still work. `kestrel invite --list` gives their keys, by which they can be revoked.")
-	}
+	noteNamelessInvites(env, folder)
 	c, err := folder.Catalog()
 	if err == nil && !c.Closed {
 		env.note("Revoked. People who had this invite can still join with the public one, unless you run `kestrel invite --revoke public`.")
 	}
 	return err
+}
+
+// noteNamelessInvites points out the keys that the operator cannot revoke by a name. One that is enrolled looks the same as a donor's
+// that `enrol --present` has added, and there may be thousands of those.
+func noteNamelessInvites(env *environment, folder *publish.Folder) {
+	invites, _ := folder.Invites() // The caller has just read the catalogue.
+	enrolled := false
+	for _, in := range invites {
+		switch {
+		case !in.Nameless || in.Revoked:
+		case in.Enrolled:
+			enrolled = true
+		default:
+			env.note("Invite %s still works, but its name is lost. Use that key in place of the name to revoke it.", in.Name)
+		}
+	}
+	if enrolled {
+		env.note("Donors that were enrolled with --present, or after a backup that you have restored, go by the keys in `kestrel invite --list`.")
+	}
 }
 
 func listInvites(env *environment) error {
