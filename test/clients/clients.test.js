@@ -44,6 +44,10 @@ withEach("a reply has its reasoning apart, and its tokens counted", async (ask) 
   assert.ok(reply.tokens[0] > prompt.length && reply.tokens[1] >= 5, String(reply.tokens));
 });
 
+test("Ollama's ps lists only the model that has been used", async () => {
+  assert.deepEqual((await ollama(url).ps()).models.map((m) => m.name), ["answers"]);
+});
+
 withEach("a limit on tokens cuts a reply short", async (ask) => {
   const reply = await ask({ model: "answers", maxTokens: 4 });
   assert.deepEqual([reply.text, reply.cutShort], ["It is", true]);

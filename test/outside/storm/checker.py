@@ -204,11 +204,12 @@ class Judge:
             heard = all(self.linked("nobody", t, e["began"] - 3, a) >= HEAR + 2 for t in ("host", "t2")) or self.linked("nobody", "host", e["began"] - 3, a) >= HEAR + 2
             if b > a and heard:
                 lan = [n for n, x in self.nodes.items() if x.get("lan") and not x["settings"].get("private")]
-                unaware = node in lan and any(n != node and any(gaps([(0, e["began"] - 3), (b, INF)], x, y)) for n in lan for x, y in self.apart(n, "host"))
-                if unaware:
-                    self.notes["excused: a member on the LAN may not have heard of a revocation"] += 1
-                elif node not in ("d0", "d5"):  # Their donor and chatter take slices from each other.
-                    came = [x for x in self.of["disk"] if x["node"] == node and a < x["t"] < b and x["came"]]
+                hears = lambda n: next((p + HEAR for p, q in gaps(self.apart(n, "host"), e["began"], b) if q - p >= HEAR), b)
+                known = max([a] + [hears(n) for n in lan if node in lan and n != node])
+                if known > a:
+                    self.notes["excused: seconds in which a member on the LAN may not have heard of a revocation"] += round(known - a)
+                if node not in ("d0", "d5"):  # Their donor and chatter take slices from each other.
+                    came = [x for x in self.of["disk"] if x["node"] == node and known < x["t"] < b and x["came"]]
                     self.check("G8", not came, "fetched while shut out", e, [(round(x["t"] - e["began"]), len(x["came"])) for x in came][:8])
                 self.check("G8", e["health"][0] in (None, 503), "healthy while shut out", e, e["health"])
                 went = [x for x in self.of["disk"] if x["node"] == node and x["role"] == "donor" and a < x["t"] < b and x["went"]]
@@ -551,7 +552,8 @@ class Judge:
             if not all(h in s for s in recent + known):
                 grown = had + sum(self.size[x] for x in e["came"])
                 surplus = len(others) >= 3 and any(h in s for s in recent + known)  # It may have been evicted while it was listed.
-                surplus |= len(others) >= 3 and any(h in self.slices[v] for c in self.may_know(node, t - HEAR, t) for v in c.get("staged", {}).values())
+                staged = any(h in self.slices[v] for c in self.may_know(node, t - HEAR, t) for v in c.get("staged", {}).values())
+                surplus |= staged and self.trust != "default" and len(self.invites(others, t - 30, t)) >= 3
                 self.check("D18", leaving or surplus or grown > 0.9 * cap - 3e6, "deleted a retired slice with room to spare", e, f"{h}: {had} of {cap}")
                 if not others and not proved and not any(h in s for s in recent + known):
                     self.judge_last_retired_copy(e, h)
