@@ -40,12 +40,16 @@ func FuzzPeers(f *testing.F) {
 		}
 		if self.Role != wire.Seed {
 			n.BeginTurn()
+			n.Prompt(model, 1)
 			n.Want(ref(1), wire.ClassDemand)
 			n.Want(ref(2), wire.ClassExtra)
 			n.Prefetch(model, []wire.Demand{{Index: 3, Asked: 100, Of: 100}})
 		}
 		for len(in.rest) > 0 {
 			in.randomEvent(pick(in, strangers...))
+			if self.Role != wire.Seed {
+				in.chatEvent(n)
+			}
 			n.run(pick(in, tick, tick, tick, 100*time.Millisecond, 2*time.Second), never)
 		}
 
@@ -94,12 +98,34 @@ func (in *choices) randomEvent(p *peer) {
 	}
 }
 
+// chatEvent sometimes moves the node's own chat on, or gives it a tracker's counts, which may be false.
+func (in *choices) chatEvent(n *node) {
+	switch {
+	case in.seldom():
+		counts := some(in, func() wire.Demand {
+			asked := pick(in, 1, 2, math.MaxInt32)
+			return wire.Demand{Index: in.index(), Asked: asked, Of: max(asked, in.amount())}
+		})
+		n.Counted(model, counts)
+		n.Prefetch(model, counts)
+	case in.seldom():
+		n.Used(in.ref())
+	case in.seldom():
+		n.Token(model)
+	case in.seldom():
+		n.EndTurn()
+		n.BeginTurn()
+		n.Prompt(model, 1)
+	}
+}
+
 func (in *choices) message(p *peer) wire.Message {
 	switch pick(in, wire.KindRequest, wire.KindRequest, wire.KindHave, wire.KindRefuse, wire.KindWish, wire.KindFollow, wire.KindPing, wire.KindGreeting) {
 	case wire.KindRequest:
 		return &wire.Request{
 			Received: pick[uint64](in, 0, p.link.received, p.link.received+1, math.MaxUint64), UrgencyMs: in.amount(), UpBytesPerS: int64(in.amount()),
 			Load: in.load(), Batch: pick(in, 0, 1, manifest.MaxChunks), Cancels: some(in, in.ask), Asks: some(in, in.ask),
+			OwnUrgencyMs: in.amount(), StarvationMs: in.amount(), Sponsor: pick[wire.Sponsor](in, 0, 1, 2),
 		}
 	case wire.KindHave:
 		parts := some(in, func() wire.Part { return wire.Part{Index: in.index(), Chunks: in.chunks()} })
