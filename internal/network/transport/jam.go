@@ -1,13 +1,10 @@
 package transport
 
 import (
-	"maps"
 	"time"
 
 	"github.com/apernet/quic-go/congestion"
 	"github.com/apernet/quic-go/monotime"
-
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // When a fast path suddenly becomes slow, it loses all that was in flight, which can be megabytes. QUIC repeats lost packets in
@@ -63,9 +60,7 @@ func (d *jamDetector) beginSpan(now monotime.Time) {
 // endJammed closes a stream that is jammed, and has the next ones to its peer start slowly.
 func (pc *Pacer) endJammed(p *Stream) {
 	pc.mu.Lock()
-	now := pc.now()
-	maps.DeleteFunc(pc.slowUntil, func(_ wire.PeerID, until time.Duration) bool { return until <= now })
-	pc.slowUntil[p.remote] = now + jamMemory
+	pc.slowUntil.set(p.remote, pc.now(), jamMemory)
 	pc.mu.Unlock()
 	p.Abort()
 }

@@ -4,17 +4,17 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"maps"
 	"net/netip"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network/governor"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 const (
 	// stallMemory is how long after a lane has stalled new connections to the same peer keep to QUIC.
 	stallMemory = 10 * time.Minute
+	// resetMemory is how soon a second reset counts as a stall. One alone may only mean that the peer was killed.
+	resetMemory = time.Minute
 	// maxExtraLanes bounds a node's lanes beyond the first of each connection. Each can hold megabytes of the kernel's memory.
 	maxExtraLanes = 3 * maxLanes
 )
@@ -33,6 +33,8 @@ type laneKeeper struct {
 	dialled int
 	// probed means that a probe has come, so that the peer is ready to be offered lanes.
 	probed bool
+	// reset means that a lane has been found reset, and the stream is being aborted.
+	reset bool
 	// acks has a source for each lane, except on systems that do not expose TCP's acknowledgements.
 	acks []ackSource
 	// packets counts the lanes' packets, as of the last span.
@@ -147,17 +149,38 @@ func (f *flow) steerLane(now time.Duration) {
 		go f.dialLane(k.dialled)
 	}
 	// The stream leaves its lane at once, so that it can follow the peer to a new address while it is idle.
-	if before := k.conn.preferredLanes.Swap(int32(k.choice.taken)); before > 0 && k.choice.taken == 0 {
+	wasTaken := k.conn.preferredLanes.Swap(int32(k.choice.taken)) > 0
+	if wasTaken && k.choice.taken == 0 {
 		go k.conn.sendMarks()
 	}
 	switch {
 	case k.choice.stalled:
-		maps.DeleteFunc(pc.noLaneUntil, func(_ wire.PeerID, until time.Duration) bool { return until <= now })
-		pc.noLaneUntil[k.stream.remote] = now + stallMemory
+		pc.noLaneUntil.set(k.stream.remote, now, stallMemory)
 		go k.stream.Abort()
+	case facts.lane.reset && wasTaken:
+		f.endIfLaneWasReset()
 	case facts.lane.inFlight:
 		// A governor that rested would not notice a stall.
 		pc.governor.Wake(now)
+	}
+}
+
+// endIfLaneWasReset aborts a stream that may have lost bytes with a lane, since the peer would wait for them. Some firewalls reset
+// every long TCP connection, so a peer to which that keeps happening is left to QUIC. The pacer's lock must be held.
+func (f *flow) endIfLaneWasReset() {
+	k := f.lane
+	pc := f.pacer
+	for lane := range k.conn.eachLane {
+		if k.reset || !tcpStateOf(lane.tcp).reset {
+			continue
+		}
+		k.reset = true
+		now := pc.now()
+		if now < pc.resetUntil[lane.remote] {
+			pc.noLaneUntil.set(lane.remote, now, stallMemory)
+		}
+		pc.resetUntil.set(lane.remote, now, resetMemory)
+		go k.stream.Abort()
 	}
 }
 

@@ -18,8 +18,10 @@ const (
 	// slowStartTrips is how many round trips TCP is given to reach a rate, once lanes have been taken.
 	slowStartTrips = 12
 
-	// laneStallTime is how long a lane may deliver nothing of what it has sent. The stream cannot go on without those bytes.
+	// laneStallTime is how long a lane may deliver next to nothing of what it has sent. The stream cannot go on without those bytes.
 	laneStallTime = 3 * time.Second
+	// trickleShare of a fast rate is next to nothing, since a lane has megabytes to deliver before the stream can leave it.
+	trickleShare = 0.01
 )
 
 // LaneBounds say which connections are worth a lane.
@@ -61,7 +63,9 @@ func defaultLaneBounds() LaneBounds {
 
 // tcpState is what the kernel knows of the sending side of a TCP connection. It is zero if that is nothing.
 type tcpState struct {
-	open       bool
+	open bool
+	// reset means that the connection has been broken off. One that the peer has only closed is not.
+	reset      bool
 	ackedBytes uint64
 	// sentPackets counts the packets with data, and repeatedPackets those of them that were repeats.
 	sentPackets, repeatedPackets uint32
@@ -79,6 +83,7 @@ func together(lanes []tcpState) (all tcpState) {
 			all.windowBytesPerS = window
 		}
 		all.open = lane.open && (i == 0 || all.open)
+		all.reset = all.reset || lane.reset
 		all.ackedBytes += lane.ackedBytes
 		all.sentPackets += lane.sentPackets
 		all.repeatedPackets += lane.repeatedPackets
@@ -117,8 +122,9 @@ type laneChoice struct {
 	// last holds the facts at lastAt, when the current span began.
 	last   laneFacts
 	lastAt time.Duration
-	// deliveredAt is when the lane was last seen to deliver, or to have nothing in flight.
+	// deliveredAt is when the lane was last seen to deliver, or to have nothing in flight, and deliveredBytes is its total then.
 	deliveredAt     time.Duration
+	deliveredBytes  uint64
 	rest, restUntil time.Duration
 }
 
@@ -136,12 +142,14 @@ func (c *laneChoice) step(now time.Duration, f laneFacts) {
 	sending := float64(f.sentBytes-c.last.sentBytes) / span.Seconds()
 	receiving := float64(f.receivedBytes-c.last.receivedBytes) / span.Seconds()
 	repeated := f.lane.repeatedPackets != c.last.lane.repeatedPackets
-	delivering := !c.last.lane.inFlight || !f.lane.inFlight || f.lane.ackedBytes != c.last.lane.ackedBytes
+	trickleBytes := uint64(trickleShare * c.FastBytesPerS * laneStallTime.Seconds())
+	delivering := !c.last.lane.inFlight || !f.lane.inFlight || f.lane.ackedBytes > c.deliveredBytes+trickleBytes
 	c.last = f
 	c.lastAt = now
 
 	if delivering {
 		c.deliveredAt = now
+		c.deliveredBytes = f.lane.ackedBytes
 	}
 	c.stalled = now-c.deliveredAt >= laneStallTime
 	c.wanted = max(c.wanted, c.lanesFor(max(sending, receiving), f.minRoundTrip))

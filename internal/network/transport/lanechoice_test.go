@@ -164,3 +164,18 @@ func TestASpanOnQUICEndsOnceItHasProvedFast(t *testing.T) {
 		t.Error("a lane was judged by part of a span")
 	}
 }
+
+func TestALaneThatOnlyTricklesHasStalled(t *testing.T) {
+	for bytesPerSpan, want := range map[uint64]bool{7_000: true, 100_000: false} {
+		w := newLaneWorld()
+		w.send(900)
+		w.facts.lane.inFlight = true
+		for w.now < 2*laneStallTime && !w.stalled {
+			w.facts.lane.ackedBytes += bytesPerSpan
+			w.send(0)
+		}
+		if w.stalled != want {
+			t.Errorf("at %d bytes in a span, stalled is %t", bytesPerSpan, w.stalled)
+		}
+	}
+}

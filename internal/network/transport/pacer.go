@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"sync"
@@ -23,12 +24,14 @@ type Pacer struct {
 	byAddr      map[probeAddr]*flow
 	subnetLocks map[netip.Prefix]*subnetLock
 	// slowUntil holds the peers whose connections have lately jammed, with the time until which new ones start slowly.
-	slowUntil  map[wire.PeerID]time.Duration
+	slowUntil  peerDeadlines
 	laneBounds LaneBounds
 	// extraLanes counts the lanes of all connections, apart from the first of each.
 	extraLanes int
 	// noLaneUntil holds the peers whose lanes have lately stalled, with the time until which they get no other.
-	noLaneUntil map[wire.PeerID]time.Duration
+	noLaneUntil peerDeadlines
+	// resetUntil holds the peers whose lanes have lately been reset, with the time until which that is remembered.
+	resetUntil peerDeadlines
 	// timer fires for the governor's next tick. It is nil until the first tick.
 	timer   *time.Timer
 	ticking bool
@@ -50,6 +53,14 @@ type probeAddr struct {
 	token   probeToken
 }
 
+// peerDeadlines says until when something holds for each of some peers.
+type peerDeadlines map[wire.PeerID]time.Duration
+
+func (d peerDeadlines) set(peer wire.PeerID, now, span time.Duration) {
+	maps.DeleteFunc(d, func(_ wire.PeerID, until time.Duration) bool { return until <= now })
+	d[peer] = now + span
+}
+
 // NewPacer returns a Pacer. It runs only while weights are moving, and needs no closing.
 func NewPacer(manner governor.Manner) *Pacer {
 	return &Pacer{
@@ -59,8 +70,9 @@ func NewPacer(manner governor.Manner) *Pacer {
 		subnetLocks: make(map[netip.Prefix]*subnetLock),
 		byAddr:      make(map[probeAddr]*flow),
 		laneBounds:  defaultLaneBounds(),
-		noLaneUntil: make(map[wire.PeerID]time.Duration),
-		slowUntil:   make(map[wire.PeerID]time.Duration),
+		noLaneUntil: make(peerDeadlines),
+		resetUntil:  make(peerDeadlines),
+		slowUntil:   make(peerDeadlines),
 	}
 }
 
@@ -157,6 +169,9 @@ func (pc *Pacer) remove(f *flow) {
 	close(f.ended)
 	pc.mu.Lock()
 	defer pc.mu.Unlock()
+	if f.lane != nil {
+		f.endIfLaneWasReset()
+	}
 	pc.governor.Remove(f.peer)
 	delete(pc.flows, f)
 	delete(pc.byAddr, f.addr)

@@ -50,13 +50,16 @@ func tcpStateOf(c *net.TCPConn) (state tcpState) {
 			return
 		}
 		roundTrip := time.Duration(max(info.Rtt, 1)) * time.Microsecond
+		// Bytes that wait although the peer has room for them are held up by this machine's own firewall or routes.
+		heldUp := info.Notsent_bytes > 0 && info.Snd_wnd >= info.Snd_mss
 		state = tcpState{
 			open:            info.State == unix.BPF_TCP_ESTABLISHED,
+			reset:           info.State == unix.BPF_TCP_CLOSE,
 			ackedBytes:      info.Bytes_acked,
 			sentPackets:     info.Data_segs_out,
 			repeatedPackets: info.Total_retrans,
 			windowBytesPerS: float64(info.Snd_cwnd) * float64(info.Snd_mss) / roundTrip.Seconds(),
-			inFlight:        info.Unacked > 0,
+			inFlight:        info.Unacked > 0 || heldUp,
 			backlog:         info.Notsent_bytes > 0,
 		}
 	})
