@@ -2,6 +2,7 @@
 
 **Decision.** A QUIC connection that is fast, on a short path, gets a TCP connection beside it, its *lane*. The sender moves the stream to the lane and back between two writes.
 The governor paces both, and its probes stay on UDP. A long path gets [several lanes](#long-paths). **A punched path keeps to QUIC, which is [only a little cheaper](#whole-batches-through-quic) than before.**
+[A later page](fast-link-limits.md) has the present figures.
 
 ## The problem
 
@@ -130,13 +131,10 @@ Four trials of `go run ./lab/household -seconds 8`, before and after all of this
 **The fork is still needed.** Upstream's 0.67.0 lets a program choose NewReno or Prague, but not supply its own. Prague needs ECN, and NewReno took [81 s for a slice at 2% loss](one-governor.md). We read its source, and did not run it.
 
 **Overlapping the disk's work with the connection's,** at both ends and with messages kept in order (802f3474), took `one` from 2.10 to 2.33 Gbit/s beside nginx's 3.10, as medians of three.
-That is 0.68 and 0.75 of nginx. It was ahead in every round, by 1 to 11%, but it doubles what a stalled peer holds, so it was removed.
+That is 0.68 and 0.75 of nginx. It was ahead in every round, by 1 to 11%, but it doubles what a stalled peer holds, so it was removed. It [came back](fast-link-limits.md) with a bound on that memory.
 
 ## What to do next
 
-1. **Measure on quiet cores,** with `LAYERS=24`, and run all of `make household`, `make hostile` and `home-links` there. Measure `lan` again too, since [members on a LAN](lan-members.md) now use plain TCP.
-2. **The ramp.** It took 2.5 s of a 10 s pull at 30 ms: 0.8 s of the governor's doublings, and then TCP's slow start and the governor's recovery from it.
-3. **The overlap,** if quiet cores show a larger gain, with batches of half the size.
-4. **TCP where UDP is blocked** has a lane's CPU and only 0.6 of its speed. We suspect the probes in its stream.
-5. **QUIC's own cost,** for punched paths. Most of it is inside the library.
-6. A sender on macOS or Windows takes no lane, since `tcpStateOf` reads only Linux's counters. A lane whose dial fails is not tried again, and keeps those after it out of use.
+1. **TCP where UDP is blocked** has a lane's CPU and only 0.6 of its speed. We suspect the probes in its stream.
+2. **QUIC's own cost,** for punched paths. Most of it is inside the library.
+3. A sender on macOS or Windows takes no lane, since `tcpStateOf` reads only Linux's counters. A lane whose dial fails is not tried again, and keeps those after it out of use.
