@@ -126,3 +126,14 @@ func TestALateNodeDialsEachNetworkInTurn(t *testing.T) {
 	}
 	t.Error("four networks of false holders keep it from the real one")
 }
+
+func TestAStallEveryFewSecondsIsNoOverload(t *testing.T) {
+	l, _ := newAwaiting(0)
+	for stalls := 1; stalls <= 10; stalls++ {
+		l.runLate(time.Millisecond, veryLate)
+		if grace := l.Grace(); grace != 0 {
+			t.Fatalf("after %d stalls it allows %v more for a round trip", stalls, grace)
+		}
+		l.runLate(3*time.Second, 0)
+	}
+}
