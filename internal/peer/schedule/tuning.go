@@ -144,6 +144,8 @@ type Tuning struct {
 	SeedHeavyTotal float64
 	// HeavyGapS is how far a network's stated urgency must exceed that of a waiting chat before the network can be throttled.
 	HeavyGapS float64
+	// CrowdSpread is how many times as late as a crowd its latest few chats may honestly be. Those are the fast downlinks that lead in a new model.
+	CrowdSpread float64
 	// HeavyBatchShare shortens the batches of a network that was throttled less than HeavyMemoryS ago.
 	HeavyBatchShare, HeavyMemoryS float64
 	// ScarceS is added to a request's urgency for each doubling that this node's uplink brings to the total uplink of the holders
@@ -212,7 +214,7 @@ func DefaultTuning() Tuning {
 
 		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5, DrainShare: 0.98, ClockGain: 2,
 		RepairShare: 0.25, LastCopyShare: 0.9, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 0.25, SeedHeavyTotal: 2.0 / 3, HeavyGapS: 30,
-		HeavyBatchShare: 0.1, HeavyMemoryS: 5, SpareCopyShare: 0.003,
+		HeavyBatchShare: 0.1, HeavyMemoryS: 5, CrowdSpread: 1.5, SpareCopyShare: 0.003,
 		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
 
 		DialsPerS: 0.6, BurstS: 50, MissUplinks: 2, MeshSize: 40, Scouts: 4, HavesPerS: 12,
