@@ -45,3 +45,27 @@ func TestATrackerThatIsBehindIsToldWhichQueriesHaveTimedOut(t *testing.T) {
 		}
 	})
 }
+
+func TestAChattersNewsDoesNotRushATrackerThatWasBehind(t *testing.T) {
+	for name, c := range map[string]struct {
+		role   wire.Role
+		s      *session
+		atOnce bool
+	}{
+		"a chatter's news":            {wire.Chatter, new(session), false},
+		"a donor's news":              {wire.Donor, new(session), true},
+		"a query":                     {wire.Chatter, &session{queue: []wire.Message{new(wire.Lookup)}}, true},
+		"a ping":                      {wire.Chatter, &session{pingNow: true}, true},
+		"any news after long silence": {wire.Chatter, &session{silent: true}, true},
+	} {
+		s := c.s
+		s.client = &Client{role: c.role}
+		s.client.trackers = newLinkSet(c.role, nil, &s.client.mu)
+		s.urgent = make(chan struct{}, 1)
+		s.heldBack = true
+		s.noteHeard(time.Now())
+		if atOnce := len(s.urgent) > 0; atOnce != c.atOnce {
+			t.Errorf("%s is sent at once: %v", name, atOnce)
+		}
+	}
+}
