@@ -1,15 +1,15 @@
-# An overloaded tracker drops a few peers, and the restart of one tracker among busy ones fails lookups
-
-**Open.**
+# An overloaded tracker dropped a few peers
 
 **Found by** load tests of [one tracker](../tracker-tail-latency.md) and of [six](../tracker-failover.md).
 
-**How it showed.** Offered five times what it could answer, a tracker dropped 4 peers of 50,000. With 150,000 peers, restarting one tracker of six failed thousands of lookups.
+**How it showed.** Offered five times what it could answer, a tracker dropped 4 peers of 50,000.
 
-**Cause.** An overloaded tracker drops requests at random, and a few peers are unlucky for the whole of a lease. The six trackers had no CPU to spare before the restart.
+**Cause.** An overloaded tracker drops requests at random, so a few peers are unlucky for the whole of a lease. Both ends then hang up.
 
-**What was tried.** A third part of this bug [is fixed](overloaded-tracker-counts-dead-donors.md). A longer lease would make the unlucky peers rarer, but not end them, and would keep every dead peer's session for as long. The run with six trackers needs 46 machines, and has not been repeated.
+**Fix.** A longer lease for everyone would keep every dead peer's session for as long. So a lease now grows only with the loss, which the gaps in the packets' numbers show, up to ten times.
+A tracker that is overloaded also speaks to the peers that it has long not heard, since what it sends is not dropped. [Its wasted work](../abandoned-queries.md) and [its count of dead donors](overloaded-tracker-counts-dead-donors.md) have their own pages.
 
-**Meanwhile,** run enough trackers that the rest can carry the swarm while one restarts. A peer that is dropped joins again by itself, and a lookup that fails is repeated.
+**What is left.** A peer that hears nothing for 30 s tries TCP, and if that is let in, the load test counts the move as a drop.
+With 150,000 peers on six trackers that had no CPU to spare, restarting one failed thousands of lookups. That run needs 46 machines, and has not been repeated. Run enough trackers that the rest can carry the swarm while one restarts.
 
-**Test.** `TestAPeerThatKeepsAskingKeepsItsSession` shows a peer being dropped. `make load-test` makes such a load.
+**Tests.** `TestAPeerThatKeepsAskingKeepsItsSession` and `TestAnOverloadedTrackerSpeaksToPeersThatItCannotHear`.
