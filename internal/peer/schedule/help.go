@@ -335,14 +335,15 @@ func (h *helper) needsAnyway(ref manifest.Ref) bool {
 }
 
 // isWorthFetching reports whether enough neighbours wish for a slice, and fetching it would not get in the way of this node's own chat.
-// A busy uplink takes on only what costs nothing, and only for a neighbour that outbids those whom it is serving.
+// A busy uplink takes on only a first stock, and what costs nothing for a neighbour that outbids those whom it is serving.
 func (h *helper) isWorthFetching(ref manifest.Ref, v votes) bool {
 	d := h.download
 	m := h.modelOf(ref)
 	early := h.needsAnyway(ref) && h.yieldsTo(v.mostUrgent)
 	wanted := v.needed > 0 || v.likely >= h.SpreadWishes || (early && m.copies[ref.Index] < fewHolders)
+	tooBusy := !early && h.link.load() > h.BusyLoad
 	switch w := d.wants.byRef[ref]; {
-	case !wanted, !early && h.link.load() > h.BusyLoad:
+	case !wanted, tooBusy && !h.needsStock(m):
 		return false
 	case w != nil:
 		return w.relayReason == notRelayed

@@ -45,6 +45,8 @@ type finder struct {
 	mesh           *mesh
 	download       *downloader
 	dials, lookups tokenBucket
+	// idleDials rations the dials that a chat in a crowd keeps for uplinks with room.
+	idleDials tokenBucket
 	// seedSources lists the seeds, as trackers last described them.
 	seedSources []wire.Source
 }
@@ -53,6 +55,7 @@ func newFinder(s *state, m *mesh, d *downloader) *finder {
 	return &finder{
 		state: s, mesh: m, download: d,
 		dials: tokenBucket{perS: s.DialsPerS, burstS: s.BurstS}, lookups: tokenBucket{perS: lookupsPerDial * s.DialsPerS, burstS: s.BurstS},
+		idleDials: tokenBucket{perS: s.IdleDialsPerS, burstS: idleDialBurstS},
 	}
 }
 
@@ -83,7 +86,7 @@ func (f *finder) findSources() {
 			f.Effects.Lookup(refs, wire.Class(class))
 		}
 	}
-	if linkHasRoom {
+	if linkHasRoom || (d.turn.inBulk && !f.cpu.overloaded()) {
 		f.discover()
 	}
 }
@@ -151,7 +154,7 @@ func (f *finder) discover() {
 func (f *finder) discovered(sources []wire.Source) {
 	for _, source := range sources {
 		worthDialling := f.mesh.mayDial(source.Peer) && f.mesh.promising(source.Peer)
-		if worthDialling && f.dials.take(f.now) {
+		if worthDialling && f.admitDiscovered(source) {
 			f.mesh.dial(source.Peer, false)
 		}
 	}

@@ -81,6 +81,8 @@ type Tuning struct {
 	UnmeasuredGain float64
 	// LeaderS is added to a chat's urgency while no other chat is known to have reached its layer.
 	LeaderS float64
+	// RareMissS is added to a chat's urgency at the sources of a missed expert that a prompt uses with less than RareChance.
+	RareMissS, RareChance float64
 	// SeedFactor spares the seed. The seed is not asked for a slice whose other holders together have SeedFactor times its uplink.
 	SeedFactor float64
 
@@ -156,6 +158,12 @@ type Tuning struct {
 	SpreaderS float64
 	// FirstCopyS is added to the urgency of an ask for chunks that have never left the seed.
 	FirstCopyS float64
+	// SeedGap is how many times its own duration a seed pauses after a repeated batch, while a chat leads in a new model.
+	SeedGap float64
+	// LeaderShare is the share of all first copies that the leader must be taking for the other chats to count as following it.
+	LeaderShare float64
+	// GiveWayGap is how many times further apart batches are released while a full link holds up a rare miss that outranks them by GiveWayS.
+	GiveWayGap, GiveWayS float64
 	// ReferS is how long an ask may wait at a seed before its sender is referred to the peers that already got the slice.
 	ReferS float64
 
@@ -163,6 +171,8 @@ type Tuning struct {
 
 	// DialsPerS limits the dials and lookups that would only add speed to a want which already has a source.
 	DialsPerS float64
+	// IdleDialsPerS is how many more dials a chat in a crowd may make, to peers whose uplinks have room.
+	IdleDialsPerS float64
 	// BurstS is how many seconds' worth of the rate limit on dials (DialsPerS) may be saved up and spent at once.
 	BurstS float64
 	// MissUplinks is how many times the downlink's rate a missed slice's connected holders must have before dials for it are rationed.
@@ -190,6 +200,8 @@ type Tuning struct {
 	NewcomerS float64
 	// BusyLoad is the load above which an uplink is too busy to take on work for others.
 	BusyLoad float64
+	// StockS is how much of a model, in seconds of its uplink, a node fetches for others at any load up to StockLoad.
+	StockS, StockLoad float64
 	// OutbidS is how far a chat's urgency must exceed that of its neighbours' chats before busy chatters fetch slices early for it.
 	OutbidS float64
 	// OutbidHelpers is how many helpers such a chat tells what it is going to need. They all borrow its urgency, so too many would
@@ -205,6 +217,7 @@ func DefaultTuning() Tuning {
 		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, RateSpanS: 2.5,
 		ContestedLoad: 0.9, StandingChunks: 4, HungryShare: 0.95, StandingS: 2,
 		HedgeS: 0.2, LazyHedgeS: 1.5, CarriedShare: 0.4, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
+		RareMissS: 12, RareChance: 0.08,
 		DealTrust: 4, PromiseS: 0.1, DealS: 1, LeadChunks: 2.5, BusyWaitS: 0.15, UploadWaitS: 0.3, OverdueGain: 1.5, ReplyBatchShare: 0.4,
 		WithdrawS: 0.7, EndgameS: 0.4, TakeoverS: 0.05, BusyTakeoverS: 0.1,
 		StopS: 0.08, ReplyTokens: 32, ReplyTailShare: 0.3, MissesPerVariety: 1.5,
@@ -215,10 +228,11 @@ func DefaultTuning() Tuning {
 		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5, DrainShare: 0.98, ClockGain: 2,
 		RepairShare: 0.25, LastCopyShare: 0.9, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 0.25, SeedHeavyTotal: 2.0 / 3, HeavyGapS: 30,
 		HeavyBatchShare: 0.1, HeavyMemoryS: 5, CrowdSpread: 1.5, SpareCopyShare: 0.003,
-		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, ReferS: 1,
+		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, SeedGap: 1.3, LeaderShare: 0.75, GiveWayGap: 3, GiveWayS: 5, ReferS: 1,
 
-		DialsPerS: 0.6, BurstS: 50, MissUplinks: 2, MeshSize: 40, Scouts: 4, HavesPerS: 12,
+		DialsPerS: 0.6, IdleDialsPerS: 0.5, BurstS: 50, MissUplinks: 2, MeshSize: 40, Scouts: 4, HavesPerS: 12,
 
 		Helpers: 12, WishS: 1.2, RelayS: 1, SpreadWishes: 3, RelayCreditS: 1.5, NewcomerS: 15, BusyLoad: 0.7, OutbidS: 6, OutbidHelpers: 1,
+		StockS: 4, StockLoad: 0.97,
 	}
 }

@@ -30,6 +30,6 @@ func (x *Index) Neighbours(asker *Peer, id manifest.ModelID, n int, now time.Tim
 		d.enterHolders(s, networksPerSlice)
 		d.enterFetchers(s, now)
 	}
-	d.enterSample(peerList{peers: x.volunteers}, 2*n)
+	d.enterSample(peerList{peers: x.volunteers}, networksPerSlice*n)
 	return d.winners(n, 0)
 }

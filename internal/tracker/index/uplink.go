@@ -57,7 +57,7 @@ func (x *Index) Uplink(p *Peer) float64 {
 // spareUplink returns p's unused upload speed, which is its weight when sources are drawn. Even a full uplink keeps
 // some weight, because its reported load is seconds old and a chat's requests go first.
 func (x *Index) spareUplink(p *Peer) float64 {
-	const minSpare = 0.1
+	const minSpare = 0.02
 	if p.UpBytesPerS == 0 {
 		// A peer that has measured no speed has not uploaded yet, so it gets a fair chance. The
 		// chance falls if it is suggested many times and still uploads nothing.

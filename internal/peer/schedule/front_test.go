@@ -1,0 +1,124 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const holderChunksPerS = 200
+
+// newHolder returns a node whose measured uplink carries some share of its capacity.
+func newHolder(carriedShare float64) *lone {
+	const rate = holderChunksPerS * loneChunkBytes
+	l := newLone()
+	l.governed = LinkRates{UpAllowedBytesPerS: rate, UpCapacityBytesPerS: rate, UpCarriedBytesPerS: carriedShare * rate}
+	l.At(l.clock)
+	return l
+}
+
+func (l *lone) request(n *neighbour, urgency time.Duration, a wire.Ask) {
+	l.Receive(n.peer.ID, &wire.Request{UrgencyMs: int(urgency.Milliseconds()), UpBytesPerS: int64(n.uplink), Batch: maxBatchChunks, Asks: []wire.Ask{a}})
+}
+
+func TestTheOnlyHolderFirstSendsWhatItHasNotPassedToAFastUplink(t *testing.T) {
+	for name, c := range map[string]struct {
+		firstChunksPerS int64
+		waited          time.Duration
+		repeats         bool
+	}{
+		"a fast peer has the chunks":   {holderChunksPerS, 0, false},
+		"only a slow peer has them":    {1, 0, true},
+		"it does not pass them on yet": {holderChunksPerS, 4 * time.Second, true},
+	} {
+		l := newHolder(0)
+		head := wire.Ask{Chunks: manifest.ChunkRange(0, 4)}
+		l.request(l.addVolunteer(2, c.firstChunksPerS, 0), 0, head)
+		l.Act()
+		repeater := l.addVolunteer(3, holderChunksPerS, 0)
+		l.request(repeater, 5*time.Second, head)
+		l.request(l.addVolunteer(4, holderChunksPerS, 0), 0, wire.Ask{Chunks: manifest.ChunkRange(0, 8)})
+		l.At(l.clock.Add(c.waited))
+		if repeats := l.upload.next().requester == repeater; repeats != c.repeats {
+			t.Errorf("%s. They are sent again first: %v", name, repeats)
+		}
+	}
+}
+
+func TestOnlyARareMissGoesAheadOfOtherChats(t *testing.T) {
+	const listed, unlisted = 1, 3
+	for name, c := range map[string]struct {
+		index        uint32
+		usedUnlisted float64
+		isRare       bool
+	}{
+		"chats keep to the same experts": {unlisted, 0, true},
+		"chats differ":                   {unlisted, 20, false},
+		"the expert is popular":          {listed, 0, false},
+	} {
+		l := newLone()
+		l.Counted(0, []wire.Demand{{Index: listed, Asked: 9, Of: 9}})
+		l.models[0].forecast.scores[0] = score{passed: 100, used: c.usedUnlisted}
+		l.addVolunteer(2, 100, 1, c.index)
+		l.NewcomerS = 0
+		l.BeginTurn()
+		l.Want(manifest.Ref{Index: c.index}, wire.ClassDemand)
+		l.Act()
+		r := last[*wire.Request](l)
+		if goesAhead := float64(r.UrgencyMs) >= 1000*l.RareMissS; goesAhead != c.isRare || r.Asks[0].Relay != c.isRare {
+			t.Errorf("%s, and the request is %+v", name, r)
+		}
+	}
+}
+
+func TestOnlyAFullUplinkGivesWayToARareMiss(t *testing.T) {
+	for _, c := range []struct {
+		carriedShare     float64
+		isRare, givesWay bool
+	}{{1, true, true}, {1, false, false}, {0.9, true, false}} {
+		l := newHolder(c.carriedShare)
+		l.MinShare = 1e-6 // So that no batch is owed to its network.
+		all := manifest.ChunkRange(0, loneChunks)
+		l.request(l.addVolunteer(2, 1, 0), 20*time.Second, wire.Ask{Chunks: all, Relay: c.isRare})
+		for number := range byte(40) {
+			l.request(l.addVolunteer(3+number, 1, 0), 0, wire.Ask{Chunks: all})
+		}
+		for range 400 {
+			l.pass(5 * time.Millisecond)
+		}
+		if givesWay := l.uploaded < holderChunksPerS; givesWay != c.givesWay {
+			t.Errorf("%+v: %d chunks are released in two seconds", c, l.uploaded)
+		}
+	}
+}
+
+func TestAChatInACrowdKeepsDialsForUplinksWithRoom(t *testing.T) {
+	l := newLone()
+	for number := range byte(l.MeshSize) {
+		l.addVolunteer(2+number, 10, 1)
+	}
+	l.find.dials.emptyAt = l.now
+	l.download.turn.inBulk = true
+	busy := wire.Source{Peer: wire.Peer{ID: wire.PeerID{100}}, Load: 1}
+	roomy := wire.Source{Peer: wire.Peer{ID: wire.PeerID{101}}, Load: 0.7}
+	l.Discovered([]wire.Source{busy, roomy})
+	if !slices.Equal(l.dialled, []wire.PeerID{roomy.ID}) {
+		t.Errorf("it dials %v", l.dialled)
+	}
+}
+
+func TestAFairlyBusyUplinkFetchesOnlyAFirstStockForOthers(t *testing.T) {
+	for _, hasStock := range []bool{false, true} {
+		l := newHolder(0.8)
+		l.upload.link.busy.add(l.now, 0.8)
+		if m := l.model(0); !hasStock {
+			clear(m.held)
+		}
+		if fetches := l.help.isWorthFetching(manifest.Ref{Index: 1}, votes{likely: l.SpreadWishes}); fetches == hasStock {
+			t.Errorf("it has a stock: %v, and fetches more: %v", hasStock, fetches)
+		}
+	}
+}

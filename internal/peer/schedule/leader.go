@@ -1,0 +1,54 @@
+package schedule
+
+import "github.com/kestrel-commons/kestrel/internal/wire"
+
+// The chat that is furthest into a new model sets the pace of all those behind it, and only the seed can supply it. But connections
+// share a full link equally, however they rank. So while that chat is taking first copies, other batches are followed by gaps,
+// which its connection fills. journal/the-peak.md says what the gaps gain, and where they would lose.
+
+// firstCopySpanS is the time over which a requester's share of a seed's first copies is averaged.
+const firstCopySpanS = 3.0
+
+// firstCopyMeter measures how fast a seed sends chunks that a chat awaits, and that no other peer has been sent.
+type firstCopyMeter struct{ moment, recent rateMeter }
+
+func (m *firstCopyMeter) add(now instant, bytes float64) {
+	m.moment.spanS = momentS
+	m.recent.spanS = firstCopySpanS
+	m.moment.add(now, bytes)
+	m.recent.add(now, bytes)
+}
+
+// raiseTo replaces each rate with another meter's, if that is higher.
+func (m *firstCopyMeter) raiseTo(now instant, other firstCopyMeter) {
+	if other.moment.rate(now) > m.moment.rate(now) {
+		m.moment = other.moment
+	}
+	if other.recent.rate(now) > m.recent.rate(now) {
+		m.recent = other.recent
+	}
+}
+
+// leaveRoom returns how many times its own duration a seed's batch is to postpone the next one. The gap shrinks with the leader's
+// rate, so a trickle cannot slow the seed. If other chats need many first copies too, they depend on the seed's throughput more than
+// on the leader. A batch is then followed by a gap only as far as volunteers could supply it.
+func (u *uploader) leaveRoom(n *neighbour, record *sentRecord, a wire.Ask, bytes float64) (stretch float64) {
+	if record == nil {
+		return 1
+	}
+	if firstCopy := a.ElsewhereBytesPerS == 0 && !a.Chunks.Minus(record.sent).Empty(); firstCopy {
+		if a.Class == wire.ClassDemand {
+			n.firstCopies.add(u.now, bytes)
+			u.toAll.add(u.now, bytes)
+			u.toLeader.raiseTo(u.now, n.firstCopies)
+		}
+		return 1
+	}
+	fastRate := fastShare * u.link.rate()
+	leading := min(1, u.toLeader.moment.rate(u.now)/fastRate)
+	gap := u.SeedGap * leading * leading
+	if othersFollow := u.toLeader.recent.rate(u.now) > u.LeaderShare*u.toAll.recent.rate(u.now); !othersFollow {
+		gap *= min(1, float64(a.ElsewhereBytesPerS)/fastRate)
+	}
+	return 1 + gap
+}
