@@ -18,7 +18,11 @@ type slowSwarm struct {
 	*swarm
 	open map[uint32]wire.Class
 	fail chan struct{}
+	// guessed is the latest draft's list.
+	guessed []uint32
 }
+
+func (s *slowSwarm) Drafted(_ manifest.ModelID, _, guessed []uint32) { s.guessed = guessed }
 
 func (s *slowSwarm) Fetch(ctx context.Context, class wire.Class, refs ...manifest.Ref) error {
 	s.mu.Lock()
@@ -55,7 +59,7 @@ func newSlowPager(t *testing.T, room int) (*slowSwarm, *pager.Pager) {
 	return s, p
 }
 
-func TestGuessesAreFetchedUntilTheyAreReplacedOrTheChatEnds(t *testing.T) {
+func TestExpectedSlicesAreFetchedUntilTheyAreReplacedOrTheChatEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, p := newSlowPager(t, 100)
 		if err := s.swarm.Fetch(t.Context(), wire.ClassDemand, s.manifest.Ref(4)); err != nil {
@@ -65,14 +69,17 @@ func TestGuessesAreFetchedUntilTheyAreReplacedOrTheChatEnds(t *testing.T) {
 		if absent := p.Expect(chat, []int{2}, []int{3, 4, 5}); !slices.Equal(absent, []int{2, 3, 5}) {
 			t.Errorf("the absent slices are %v", absent)
 		}
-		s.expectOpen(t, map[uint32]wire.Class{2: wire.ClassDemand, 3: wire.ClassPrefetch, 5: wire.ClassPrefetch})
+		s.expectOpen(t, map[uint32]wire.Class{2: wire.ClassDemand})
+		if !slices.Equal(s.guessed, []uint32{3, 4, 5}) {
+			t.Errorf("the exchange was told of the guesses %v", s.guessed)
+		}
 		p.Expect(chat, []int{3}, []int{6})
-		s.expectOpen(t, map[uint32]wire.Class{3: wire.ClassDemand, 6: wire.ClassPrefetch})
+		s.expectOpen(t, map[uint32]wire.Class{3: wire.ClassDemand})
 		end()
 		s.expectOpen(t, nil)
 
-		p.Expect(t.Context(), nil, []int{6})
-		s.expectOpen(t, map[uint32]wire.Class{6: wire.ClassPrefetch})
+		p.Expect(t.Context(), []int{6}, nil)
+		s.expectOpen(t, map[uint32]wire.Class{6: wire.ClassDemand})
 		s.fail <- struct{}{}
 		s.expectOpen(t, nil)
 		if len(s.used) > 0 {
@@ -86,6 +93,9 @@ func TestAGuessEvictsNothing(t *testing.T) {
 		s, p := newSlowPager(t, 3)
 		if absent := p.Expect(t.Context(), []int{2}, []int{3, 4, 5}); absent != nil {
 			t.Errorf("the engine would draft while it waits for %v", absent)
+		}
+		if s.guessed != nil {
+			t.Errorf("the exchange was told of the guesses %v", s.guessed)
 		}
 		s.expectOpen(t, nil)
 	})

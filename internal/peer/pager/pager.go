@@ -26,6 +26,7 @@ type Exchange interface {
 	Counted(model manifest.ModelID, demand []wire.Demand)
 	Prefetch(model manifest.ModelID, likely []wire.Demand)
 	Fill(model manifest.ModelID, indexes []uint32)
+	Drafted(model manifest.ModelID, needed, guessed []uint32)
 	Used(refs ...manifest.Ref)
 	BeginTurn()
 	Prompt(model manifest.ModelID, tokens int)

@@ -81,6 +81,8 @@ func (s *swarm) pager(t *testing.T) *pager.Pager {
 
 func (s *swarm) Fill(manifest.ModelID, []uint32) {}
 
+func (s *swarm) Drafted(_ manifest.ModelID, _, _ []uint32) {}
+
 func (s *swarm) Fetch(ctx context.Context, _ wire.Class, refs ...manifest.Ref) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -8,9 +8,9 @@ import (
 )
 
 // A chat cannot go on until the last chunk of a layer has come, and nobody can tell beforehand which source will be held up. So near
-// the end of a wait, the endgame gives the chunks that are expected last to other sources, for as long as that shortens the wait.
-// It cannot once they are expected no later than the downlink could bring them. A second copy would then only share the downlink
-// with the first.
+// the end of a wait, the endgame gives the chunks that are expected last to other sources, for as long as that is worth its price
+// (worth.go). It is worth nothing once they are expected no later than the downlink could bring them. A second copy would then only
+// share the downlink with the first.
 
 // backlog is the awaited chunks that one source owes, and that no other source has been asked for.
 type backlog struct {
@@ -60,11 +60,11 @@ func (h *hedger) takeovers(lanes []lane) (takeovers []takeover) {
 	}
 	for room := d.link.roomUnderCap(wire.ClassDemand); room > 0; {
 		from := latest(backlogs)
-		if from == nil || from.lastS < soonestEndS+d.TakeoverS {
+		if from == nil || from.lastS < soonestEndS+d.ForecastErrorS {
 			break
 		}
 		w, chunk := from.last()
-		to := h.taker(backlogs, w, chunk, from.lastS-d.TakeoverS)
+		to := h.taker(backlogs, from, soonestEndS)
 		if to == nil {
 			from.asks = nil
 			continue
@@ -93,15 +93,22 @@ func (d *downloader) drainS(lanes []lane) float64 {
 	return drainS + max(0, firstArrival.since(d.now))
 }
 
-// taker returns the source that is the cheapest to take a chunk over, or nil if none costs less than maxS. The cost is the time
-// until it could deliver, and the delay to the other chats that need its uplink.
-func (h *hedger) taker(backlogs []backlog, w *want, chunk manifest.ChunkSet, maxS float64) (best *backlog) {
+// taker returns the source at which the worth of a backlog's last chunk most exceeds its price, or nil if it does at none.
+func (h *hedger) taker(backlogs []backlog, from *backlog, soonestEndS float64) (best *backlog) {
+	d := h.download
+	w, chunk := from.last()
+	worthOfEnd := func(endS float64) float64 {
+		return d.link.worth(h.TakeoverShare*(from.lastS-endS-h.ForecastErrorS), w.chunkBytes)
+	}
+	bestMargin := 0.0
 	for i := range backlogs {
 		b := &backlogs[i]
-		costS := b.nextS(w.chunkBytes) + h.BusyTakeoverS*b.source.load
-		if costS < maxS && len(b.source.asks) < maxQueue && !h.couldTakeOver(b.source, w, chunk).Empty() {
+		price := d.prefetch.price(b.source)
+		margin := worthOfEnd(b.nextS(w.chunkBytes)) - price
+		pays := margin > bestMargin && worthOfEnd(soonestEndS) > price
+		if pays && len(b.source.asks) < maxQueue && !h.couldTakeOver(b.source, w, chunk).Empty() {
 			best = b
-			maxS = costS
+			bestMargin = margin
 		}
 	}
 	return best

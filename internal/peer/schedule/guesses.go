@@ -22,7 +22,8 @@ type guesses struct {
 	// popular lists the slices that most chats use, as many as fit on the disk.
 	popular []wire.Demand
 	// fill is the set of all the model's missing slices. It is nil unless the whole model is being fetched.
-	fill bitset
+	fill  bitset
+	draft draft
 
 	// likely is the set of missing slices that are popular, and that the user's chats will use with at least LikelyChance.
 	likely bitset
@@ -30,6 +31,8 @@ type guesses struct {
 	sure bitset
 	// byWorth ranks the missing slices of likely and of the fill. A tier is nil if it has never had any.
 	byWorth [tiers]bitset
+	// stopWorth is the worth of sparing a reply one stop.
+	stopWorth float64
 	// filledTiers has a bit for each tier that is not empty.
 	filledTiers uint32
 	// guessing means that some tier is not empty.
@@ -43,7 +46,10 @@ type guesses struct {
 }
 
 func newGuesses(f *forecast, slices int) guesses {
-	return guesses{forecast: f, used: f.used, likely: newBitset(slices), sure: newBitset(slices), guessedBytes: map[uint32]float64{}}
+	return guesses{
+		forecast: f, used: f.used, draft: draft{chance: f.DraftChance},
+		likely: newBitset(slices), sure: newBitset(slices), guessedBytes: map[uint32]float64{},
+	}
 }
 
 func (g *guesses) hasCandidates() bool { return len(g.popular) > 0 || g.fill != nil }
@@ -56,9 +62,8 @@ func (w *want) onlyFills() bool {
 	return w.model.fill != nil && w.guessed() && !w.model.likely.has(w.ref.Index)
 }
 
-// rank sorts the candidates that are not held by their worth. A right guess saves the slice's time in the downlink. If a reply
-// needs the slice, it also saves a stop of the engine, which takes stopWorth times as long as that.
-func (g *guesses) rank(held bitset, stopWorth float64) {
+// rank sorts the candidates that are not held by their worth.
+func (g *guesses) rank(held bitset) {
 	clear(g.likely)
 	clear(g.sure)
 	for _, tier := range g.byWorth {
@@ -66,7 +71,7 @@ func (g *guesses) rank(held bitset, stopWorth float64) {
 	}
 	g.filledTiers = 0
 	add := func(index uint32, c chances) {
-		tier := min(int(math.Ceil((c.inTurn+c.inReply*stopWorth)*tiersPerUnit)), tiers-1)
+		tier := min(int(math.Ceil(c.worth(g.stopWorth)*tiersPerUnit)), tiers-1)
 		if g.byWorth[tier] == nil {
 			g.byWorth[tier] = make(bitset, len(held))
 		}
@@ -111,8 +116,29 @@ func (g *guesses) tiersWorth(price float64) iter.Seq[bitset] {
 	}
 }
 
+// chances returns how likely a slice is to be used, by the engine's draft if that names it, and otherwise by the forecast.
+func (g *guesses) chances(index uint32) chances {
+	if chance := g.draft.chanceOf(index); chance > 0 {
+		return chances{inTurn: chance, inReply: chance, ever: chance}
+	}
+	return g.forecast.chances(index)
+}
+
+// isSure reports whether the turn is so likely to use a slice that it is fetched at any price.
+func (g *guesses) isSure(index uint32) bool {
+	return g.sure.has(index) || g.draft.chanceOf(index) >= g.forecast.SureChance
+}
+
+// isDueSoon reports whether a slice is to be guessed at almost the chat's own priority, because a later one would be of no use.
+func (g *guesses) isDueSoon(index uint32, price float64) bool {
+	return g.isSure(index) || (g.draft.chanceOf(index) > 0 && g.isWorth(index, price))
+}
+
 // isWorth reports whether a slice is worth a price.
 func (g *guesses) isWorth(index uint32, price float64) bool {
+	if g.draft.chanceOf(index) > 0 { // A draft changes too often to be ranked.
+		return g.chances(index).worth(g.stopWorth) >= price
+	}
 	for tier := range g.tiersWorth(price) {
 		if tier.has(index) {
 			return true
@@ -125,7 +151,7 @@ func (g *guesses) isWorth(index uint32, price float64) bool {
 // the turn is likely to use them. If wrong guesses counted, a chat that they held up would not know that it was late.
 func (g *guesses) credit(index uint32, bytes float64) float64 {
 	g.guessedBytes[index] += bytes
-	bytes *= g.forecast.chances(index).inTurn
+	bytes *= g.chances(index).inTurn
 	g.creditBytes += bytes
 	return bytes
 }
@@ -134,7 +160,7 @@ func (g *guesses) credit(index uint32, bytes float64) float64 {
 func (g *guesses) settleCredit() (changeBytes float64) {
 	creditBytes := int64(0) // Whole numbers add up to the same sum in any order, so simulations repeat exactly.
 	for index, bytes := range g.guessedBytes {
-		creditBytes += int64(bytes * g.forecast.chances(index).inTurn)
+		creditBytes += int64(bytes * g.chances(index).inTurn)
 	}
 	changeBytes = float64(creditBytes) - g.creditBytes
 	g.creditBytes = float64(creditBytes)

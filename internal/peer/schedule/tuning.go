@@ -62,10 +62,10 @@ type Tuning struct {
 	WithdrawS float64
 	// EndgameS is how little work must be left for the downlink before a chat's last chunks may be asked of two sources.
 	EndgameS float64
-	// TakeoverS is how much time must then be gained for a chunk to be asked of another source.
-	TakeoverS float64
-	// BusyTakeoverS is how much more must be gained if that source's uplink is fully loaded.
-	BusyTakeoverS float64
+	// ForecastErrorS is how much of the time that another source seems to gain for such a chunk is put down to error.
+	ForecastErrorS float64
+	// TakeoverShare is the share of the rest by which asking for that one chunk is expected to shorten the wait.
+	TakeoverShare float64
 	// CarriedShare is the share of one turn's final lateness that is added to the urgency of the next turn.
 	CarriedShare float64
 	// StopS is how much more than a round trip a reply is expected to lose at each stop for a missing expert.
@@ -105,6 +105,10 @@ type Tuning struct {
 	ReplyShare float64
 	// PriorSlices is how many of a chat's own picks weigh as much as those two assumptions.
 	PriorSlices float64
+	// DraftChance is how likely a slice that an engine's draft names is assumed to be used, until some drafts have been judged.
+	DraftChance float64
+	// DraftAheadS is how much work the downlink may have before no more drafted slices are begun.
+	DraftAheadS float64
 	// TurnPrice is the share of an unsure guess's time in the downlink by which it delays this node's own turn.
 	TurnPrice float64
 	// ContendedPrice is added to the price of an unsure guess at a source that other chats need.
@@ -219,10 +223,11 @@ func DefaultTuning() Tuning {
 		HedgeS: 0.2, LazyHedgeS: 1.5, CarriedShare: 0.4, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
 		RareMissS: 12, RareChance: 0.08,
 		DealTrust: 4, PromiseS: 0.1, DealS: 1, LeadChunks: 2.5, BusyWaitS: 0.15, UploadWaitS: 0.3, OverdueGain: 1.5, ReplyBatchShare: 0.4,
-		WithdrawS: 0.7, EndgameS: 0.4, TakeoverS: 0.05, BusyTakeoverS: 0.1,
+		WithdrawS: 0.7, EndgameS: 0.4, ForecastErrorS: 0.04, TakeoverShare: 0.15,
 		StopS: 0.08, ReplyTokens: 32, ReplyTailShare: 0.3, MissesPerVariety: 1.5,
 
 		SureChance: 0.78, LikelyChance: 0.5, HorizonTokens: 250, PromptShare: 0.75, ReplyShare: 0.3, PriorSlices: 4,
+		DraftChance: 0.85, DraftAheadS: 0.3,
 		TurnPrice: 0.8, ContendedPrice: 0.8, MaxGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1, EarlyChance: 0.95, EarlyS: 3,
 
 		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5, DrainShare: 0.98, ClockGain: 2,

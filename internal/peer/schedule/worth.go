@@ -1,0 +1,75 @@
+package schedule
+
+import "github.com/kestrel-commons/kestrel/internal/wire"
+
+// One rule decides every ask whose bytes may turn out to be of no use: it is made when its worth is at least its price.
+// Both are in units of the time that the downlink needs for those bytes.
+//
+// The worth is the wait that the ask is expected to save. For a popular slice, a slice of the fill or a drafted one, that comes from
+// the chance that the engine will use it. For the endgame's second ask, it comes from how much sooner the wait would end.
+// The price is the wait that the ask is expected to cause: to this node's own chat, whose chunks share the downlink with it,
+// and to other chats that need the same source. journal/guessing.md has the trials.
+
+// evidenceS is how long a sign that other chats need a source is believed.
+const evidenceS = 30
+
+// lateChatS is the urgency above which a neighbour's chat shows that the volunteers around it are short of uplink.
+const lateChatS = 30
+
+// worth returns the worth of asking for some bytes that are expected to save the chat savedS.
+func (l *downlink) worth(savedS, bytes float64) float64 { return savedS * l.capacity() / bytes }
+
+// worth returns the worth of fetching a slice on a guess. A right guess saves the slice's own time in the downlink.
+// If a reply needs the slice, it also saves a stop of the engine, which is worth stopWorth.
+func (c chances) worth(stopWorth float64) float64 { return c.inTurn + c.inReply*stopWorth }
+
+// linkPrice returns the price of this node's own downlink. Between turns it is free. During a turn, a guess that is asked for in
+// a gap mostly arrives together with the chunks that the chat awaits next.
+func (p *prefetcher) linkPrice() float64 {
+	if p.download.turn.inProgress() {
+		return p.TurnPrice
+	}
+	return 0
+}
+
+// price returns the least worth at which a source is asked for bytes that may be of no use.
+func (p *prefetcher) price(n *neighbour) float64 {
+	if p.isSpare(n) {
+		return p.linkPrice()
+	}
+	return p.linkPrice() + p.ContendedPrice
+}
+
+// rivals remembers the other chats that compete with this node's for sources.
+type rivals struct {
+	// chatSeenAt is when a neighbour was last known to have a chat under way, and lateChatSeenAt to have a late one.
+	chatSeenAt, lateChatSeenAt instant
+}
+
+// watch notes when the neighbours' chats last stated an urgency.
+func (r *rivals) watch(neighbours []*neighbour) {
+	for _, n := range neighbours {
+		if n.peer.Role != wire.Chatter || n.urgencyS <= 0 {
+			continue
+		}
+		r.chatSeenAt = max(r.chatSeenAt, n.urgencyAt)
+		if n.urgencyS > lateChatS {
+			r.lateChatSeenAt = max(r.lateChatSeenAt, n.urgencyAt)
+		}
+	}
+}
+
+// isSpare reports whether no other chat seems to need a source's uplink.
+//
+// A source serves guesses last, and may seem idle, but each batch that is on its way holds up the next miss of some reply. So any
+// chat nearby has a claim on an origin, which alone has the rarest slices, and a late chat has a claim on every source.
+//
+// A source that is not asked sends no updates, so its load counts only if this node's chat has fetched lately, and its
+// queueing only if it has delivered lately.
+func (p *prefetcher) isSpare(n *neighbour) bool {
+	lately := func(at instant) bool { return p.now.since(at) < evidenceS }
+	claimed := lately(p.rivals.lateChatSeenAt) || (n.isOrigin() && lately(p.rivals.chatSeenAt))
+	loaded := n.load > p.SpareLoad && lately(p.download.progressAt[wire.ClassDemand])
+	contended := n.yieldedS > p.SpareHeldS && lately(n.deliveredAt)
+	return !claimed && !loaded && !contended
+}
