@@ -24,6 +24,8 @@ type downlink struct {
 	slow *slowLink
 	// recent and moment measure the rate of arriving chunks, over recentS and over momentS.
 	recent, moment rateMeter
+	// needed measures the rate of the chunks that arrive in any class but the lowest.
+	needed rateMeter
 	// peak is the highest rate that the downlink has ever carried for momentS.
 	peak float64
 	// bytes counts all the bytes of chunks that have ever arrived.
@@ -45,7 +47,10 @@ type downlink struct {
 }
 
 func newDownlink(s *state, t *turn, slow *slowLink) downlink {
-	return downlink{state: s, turn: t, slow: slow, recent: rateMeter{spanS: recentS}, moment: rateMeter{spanS: momentS}, rttS: unknownRTTS}
+	return downlink{
+		state: s, turn: t, slow: slow, rttS: unknownRTTS,
+		recent: rateMeter{spanS: recentS}, moment: rateMeter{spanS: momentS}, needed: rateMeter{spanS: recentS},
+	}
 }
 
 // add records arriving bytes, whose ask was queued for heldS at its source.
@@ -113,7 +118,7 @@ func (l *downlink) roomAt(n *neighbour, class wire.Class) float64 {
 		return math.Inf(1)
 	}
 	room := l.room(class)
-	if class == wire.ClassExtra {
+	if class == wire.ClassExtra && !l.turn.prompting() {
 		return room
 	}
 	if !l.isContested(n) {
@@ -121,7 +126,8 @@ func (l *downlink) roomAt(n *neighbour, class wire.Class) float64 {
 			room += bytes
 		}
 	}
-	if standing := l.standingBytes() - n.pendingBytes; standing > max(room, 0) && !n.isOrigin() && l.isHungry() {
+	mayStand := class != wire.ClassExtra && !n.isOrigin()
+	if standing := l.standingBytes() - n.pendingBytes; standing > max(room, 0) && mayStand && l.isHungry() {
 		room = standing
 	}
 	return min(room, l.roomUnderCap(class))

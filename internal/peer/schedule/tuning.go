@@ -111,6 +111,8 @@ type Tuning struct {
 	DraftAheadS float64
 	// TurnPrice is the share of an unsure guess's time in the downlink by which it delays this node's own turn.
 	TurnPrice float64
+	// HeldUpPrice takes the place of TurnPrice while the chunks that a prompt needs use under HeldUpShare of the downlink.
+	HeldUpPrice, HeldUpShare float64
 	// ContendedPrice is added to the price of an unsure guess at a source that other chats need.
 	ContendedPrice float64
 	// MaxGuesses bounds how many slices are prefetched at once, because every plan looks at each of them.
@@ -227,7 +229,7 @@ func DefaultTuning() Tuning {
 		StopS: 0.08, ReplyTokens: 32, ReplyTailShare: 0.3, MissesPerVariety: 1.5,
 
 		SureChance: 0.78, LikelyChance: 0.5, HorizonTokens: 250, PromptShare: 0.75, ReplyShare: 0.3, PriorSlices: 4,
-		DraftChance: 0.85, DraftAheadS: 0.3,
+		DraftChance: 0.85, DraftAheadS: 0.3, HeldUpPrice: 0.3, HeldUpShare: 0.85,
 		TurnPrice: 0.8, ContendedPrice: 0.8, MaxGuesses: 128, SpareLoad: 0.3, SpareHeldS: 0.1, EarlyChance: 0.95, EarlyS: 3,
 
 		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5, DrainShare: 0.98, ClockGain: 2,

@@ -23,13 +23,29 @@ func (l *downlink) worth(savedS, bytes float64) float64 { return savedS * l.capa
 // If a reply needs the slice, it also saves a stop of the engine, which is worth stopWorth.
 func (c chances) worth(stopWorth float64) float64 { return c.inTurn + c.inReply*stopWorth }
 
+// prompting reports whether a turn is under way, and has not written a token yet.
+func (t *turn) prompting() bool { return t.inProgress() && !t.replying() }
+
 // linkPrice returns the price of this node's own downlink. Between turns it is free. During a turn, a guess that is asked for in
-// a gap mostly arrives together with the chunks that the chat awaits next.
+// a gap mostly arrives together with the chunks that the chat awaits next. But a prompt that busy sources hold up has gaps of seconds.
 func (p *prefetcher) linkPrice() float64 {
-	if p.download.turn.inProgress() {
+	link := &p.download.link
+	if p.download.turn.prompting() && link.needed.rate(p.now) >= p.HeldUpShare*link.capacity() {
 		return p.TurnPrice
 	}
-	return 0
+	return p.lowestLinkPrice()
+}
+
+// lowestLinkPrice returns the least that linkPrice can be in this part of a turn. A guess that is worth that is kept for the next gap.
+func (p *prefetcher) lowestLinkPrice() float64 {
+	switch t := &p.download.turn; {
+	case t.prompting():
+		return p.HeldUpPrice
+	case t.inProgress():
+		return p.TurnPrice
+	default:
+		return 0
+	}
 }
 
 // price returns the least worth at which a source is asked for bytes that may be of no use.
@@ -66,7 +82,12 @@ func (r *rivals) watch(neighbours []*neighbour) {
 //
 // A source that is not asked sends no updates, so its load counts only if this node's chat has fetched lately, and its
 // queueing only if it has delivered lately.
+//
+// During a prompt the loads are fresh, and a volunteer's alone decides.
 func (p *prefetcher) isSpare(n *neighbour) bool {
+	if p.download.turn.prompting() && !n.isOrigin() {
+		return n.load < p.BusyLoad
+	}
 	lately := func(at instant) bool { return p.now.since(at) < evidenceS }
 	claimed := lately(p.rivals.lateChatSeenAt) || (n.isOrigin() && lately(p.rivals.chatSeenAt))
 	loaded := n.load > p.SpareLoad && lately(p.download.progressAt[wire.ClassDemand])

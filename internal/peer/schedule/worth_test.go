@@ -33,3 +33,35 @@ func TestASecondAskMustGainMoreOnASlowerDownlink(t *testing.T) {
 		}
 	}
 }
+
+func TestAPromptThatIsHeldUpGuessesAtIdleSources(t *testing.T) {
+	const awaited, unsure = 1, 63
+	const downBytesPerS = 100 * loneChunkBytes
+	for name, c := range map[string]struct {
+		load            float64
+		served, guessed bool
+	}{
+		"held up, beside an idle source": {guessed: true},
+		"held up, beside a busy source":  {load: 0.8},
+		"served at its downlink's rate":  {served: true},
+	} {
+		l := newLone()
+		l.governed = LinkRates{DownCapacityBytesPerS: downBytesPerS}
+		l.pass(time.Millisecond)
+		l.BeginTurn()
+		l.Receive(other, &wire.Have{Whole: []uint32{awaited}, UpBytesPerS: 10 * downBytesPerS, Load: 1})
+		l.Want(manifest.Ref{Index: awaited}, wire.ClassDemand)
+		l.pass(time.Millisecond)
+		second := wire.PeerID{2}
+		l.Connected(second, netip.MustParsePrefix("198.51.100.0/24"))
+		l.Receive(second, &wire.Have{Whole: []uint32{unsure}, Load: c.load})
+		if c.served {
+			l.download.link.needed.add(l.now, downBytesPerS)
+		}
+		l.Prefetch(0, []wire.Demand{{Index: unsure, Asked: 55, Of: 100}})
+		l.pass(time.Millisecond)
+		if guessed := l.byID[second].askedChunks > 0; guessed != c.guessed {
+			t.Errorf("%s: guessed = %t", name, guessed)
+		}
+	}
+}
