@@ -88,10 +88,11 @@ func (h *hedger) holdsUp(o overdue) bool {
 	if h.cpu.overloaded() {
 		return o.want.lastResort && silenceS > h.StalledS+h.cpu.graceS()
 	}
-	nothingElseToAsk := o.want.unasked().Empty()
+	// Awaited slices share one deadline, so nothing is gained by finishing one of them before that.
+	isLastPart := o.want.unasked().Empty() && !o.want.awaited()
 	missesDeadline := o.want.awaited() && o.etaS > h.download.due.since(h.now)
 	silent := silenceS > h.StalledS || h.download.seemsDead(o.from)
-	return nothingElseToAsk || missesDeadline || silent
+	return isLastPart || missesDeadline || silent
 }
 
 // isOverdue reports whether a source's next chunk should have arrived by now.
