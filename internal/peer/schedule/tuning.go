@@ -68,8 +68,11 @@ type Tuning struct {
 	TakeoverShare float64
 	// CarriedShare is the share of one turn's final lateness that is added to the urgency of the next turn.
 	CarriedShare float64
-	// StopS is how much more than a round trip a reply is expected to lose at each stop for a missing expert.
+	// StopS is how much more than a round trip a guess is taken to save, if it spares a reply a stop for a missing expert.
 	StopS float64
+	// MinStopS is how much more than a round trip a chat's urgency allows for each stop. SharedStopS is added to that, times
+	// the downlink's share of the fastest neighbour's uplink.
+	MinStopS, SharedStopS float64
 	// ReplyTokens is how long a reply is expected to be, until this node has written some.
 	ReplyTokens float64
 	// ReplyTailShare is the share of that length that a reply is always expected to have left, however long it has gone on.
@@ -226,7 +229,7 @@ func DefaultTuning() Tuning {
 		RareMissS: 12, RareChance: 0.08,
 		DealTrust: 4, PromiseS: 0.1, DealS: 1, LeadChunks: 2.5, BusyWaitS: 0.15, UploadWaitS: 0.3, OverdueGain: 1.5, ReplyBatchShare: 0.4,
 		WithdrawS: 0.7, EndgameS: 0.4, ForecastErrorS: 0.04, TakeoverShare: 0.15,
-		StopS: 0.08, ReplyTokens: 32, ReplyTailShare: 0.3, MissesPerVariety: 1.5,
+		StopS: 0.08, MinStopS: 0.02, SharedStopS: 0.2, ReplyTokens: 32, ReplyTailShare: 0.3, MissesPerVariety: 1.5,
 
 		SureChance: 0.78, LikelyChance: 0.5, HorizonTokens: 250, PromptShare: 0.75, ReplyShare: 0.3, PriorSlices: 4,
 		DraftChance: 0.85, DraftAheadS: 0.3, HeldUpPrice: 0.3, HeldUpShare: 0.85,

@@ -125,7 +125,7 @@ func (m *model) isUnexplored() bool {
 // forecastStops works out what the stops of the turn's reply will add to its lateness.
 func (d *downloader) forecastStops() {
 	if t := &d.turn; t.model != nil {
-		t.stopsS = d.stopsLeft(t.model) * (d.link.rttS + d.StopS)
+		t.stopsS = d.stopsLeft(t.model) * d.stopCostS()
 	}
 }
 

@@ -18,6 +18,8 @@ func TestASecondAskMustGainMoreOnASlowerDownlink(t *testing.T) {
 		l.Connected(idle, netip.MustParsePrefix("198.51.100.0/24"))
 		l.Receive(other, &wire.Have{Whole: []uint32{ref.Index}, UpBytesPerS: 20 * loneChunkBytes})
 		l.BeginTurn()
+		l.Prompt(0, 10)
+		l.Token(0)
 		l.Want(ref, wire.ClassDemand)
 		l.Opened(ref, manifest.ChunkRange(0, loneChunks-1))
 		l.pass(10 * time.Millisecond)
@@ -84,5 +86,23 @@ func TestAnAskThatWillComeBeforeTheRestOfItsLayerIsNotMoved(t *testing.T) {
 		if asked := l.byID[second].askedChunks > 0; asked != moved {
 			t.Errorf("with %d more slices to wait for, it asked a second source: %v", restSlices, asked)
 		}
+	}
+}
+
+func TestAFastDownlinkExpectsToLoseMoreAtEachStop(t *testing.T) {
+	stopsS := func(downChunksPerS float64) float64 {
+		l := newLone()
+		l.governed = LinkRates{DownCapacityBytesPerS: downChunksPerS * loneChunkBytes}
+		l.pass(time.Millisecond)
+		l.Receive(other, &wire.Have{UpBytesPerS: 1000 * loneChunkBytes})
+		l.Counted(0, []wire.Demand{{Index: 1, Asked: 5, Of: 10}})
+		l.BeginTurn()
+		l.Prompt(0, 20)
+		l.Want(manifest.Ref{Index: 1}, wire.ClassDemand)
+		l.pass(time.Millisecond)
+		return l.download.turn.stopsS
+	}
+	if fast, slow := stopsS(500), stopsS(50); fast < 1.3*slow {
+		t.Errorf("a fast downlink expects to lose %.2f s, and a slow one %.2f s", fast, slow)
 	}
 }
