@@ -88,8 +88,10 @@ func (h *hedger) holdsUp(o overdue) bool {
 	if h.cpu.overloaded() {
 		return o.want.lastResort && silenceS > h.StalledS+h.cpu.graceS()
 	}
-	// Awaited slices share one deadline, so nothing is gained by finishing one of them before that.
-	isLastPart := o.want.unasked().Empty() && !o.want.awaited()
+	// Awaited slices share one deadline. To finish one before that is not worth a duplicate that would delay other chunks.
+	duplicateDelays := h.market.crowded || h.download.link.full()
+	canFinishLater := o.want.awaited() && duplicateDelays
+	isLastPart := o.want.unasked().Empty() && !canFinishLater
 	missesDeadline := o.want.awaited() && o.etaS > h.download.due.since(h.now)
 	silent := silenceS > h.StalledS || h.download.seemsDead(o.from)
 	return isLastPart || missesDeadline || silent

@@ -68,12 +68,12 @@ func TestAPromptThatIsHeldUpGuessesAtIdleSources(t *testing.T) {
 	}
 }
 
-func TestAnAskThatWillComeBeforeTheRestOfItsLayerIsNotMoved(t *testing.T) {
+func TestInACrowdAnAskThatWillComeBeforeTheRestOfItsLayerIsNotMoved(t *testing.T) {
 	for restSlices, moved := range map[uint32]bool{0: true, 20: false} {
 		l := newLone()
 		ref := manifest.Ref{Index: 1}
 		l.governed = LinkRates{DownCapacityBytesPerS: 40 * loneChunkBytes}
-		l.Receive(other, &wire.Have{Whole: []uint32{ref.Index}, UpBytesPerS: 20 * loneChunkBytes})
+		l.Receive(other, &wire.Have{Whole: []uint32{ref.Index}, UpBytesPerS: 20 * loneChunkBytes, Load: 0.8})
 		for i := range 1 + restSlices {
 			l.Want(manifest.Ref{Index: 1 + 2*i}, wire.ClassDemand)
 		}
@@ -81,7 +81,7 @@ func TestAnAskThatWillComeBeforeTheRestOfItsLayerIsNotMoved(t *testing.T) {
 		l.pass(10 * time.Millisecond)
 		second := wire.PeerID{2}
 		l.Connected(second, netip.MustParsePrefix("198.51.100.0/24"))
-		l.Receive(second, &wire.Have{Whole: []uint32{ref.Index}, UpBytesPerS: 200 * loneChunkBytes})
+		l.Receive(second, &wire.Have{Whole: []uint32{ref.Index}, UpBytesPerS: 200 * loneChunkBytes, Load: 0.8})
 		l.runLate(900*time.Millisecond, 0)
 		if asked := l.byID[second].askedChunks > 0; asked != moved {
 			t.Errorf("with %d more slices to wait for, it asked a second source: %v", restSlices, asked)
