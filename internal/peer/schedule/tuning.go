@@ -68,6 +68,8 @@ type Tuning struct {
 	TakeoverShare float64
 	// CarriedShare is the share of one turn's final lateness that is added to the urgency of the next turn.
 	CarriedShare float64
+	// MaxCarriedS bounds the urgency that is carried over in that way.
+	MaxCarriedS float64
 	// StopS is how much more than a round trip a guess is taken to save, if it spares a reply a stop for a missing expert.
 	StopS float64
 	// MinStopS is how much more than a round trip a chat's urgency allows for each stop. SharedStopS is added to that, times
@@ -225,7 +227,7 @@ func DefaultTuning() Tuning {
 
 		SourceAheadS: 0.18, DownlinkAheadS: 0.19, StaleAskS: 1.5, FullShare: 0.75, RateSpanS: 2.5,
 		ContestedLoad: 0.9, StandingChunks: 4, HungryShare: 0.95, StandingS: 2,
-		HedgeS: 0.2, LazyHedgeS: 1.5, CarriedShare: 0.4, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
+		HedgeS: 0.2, LazyHedgeS: 1.5, CarriedShare: 0.4, MaxCarriedS: 10, UnmeasuredGain: 2.5, LeaderS: 25, SeedFactor: 8,
 		RareMissS: 12, RareChance: 0.08,
 		DealTrust: 4, PromiseS: 0.1, DealS: 1, LeadChunks: 2.5, BusyWaitS: 0.15, UploadWaitS: 0.3, OverdueGain: 1.5, ReplyBatchShare: 0.4,
 		WithdrawS: 0.7, EndgameS: 0.4, ForecastErrorS: 0.04, TakeoverShare: 0.15,

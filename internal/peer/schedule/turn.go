@@ -88,7 +88,7 @@ func (t *turn) wait(seconds float64) {
 // will be at its end if it is served first from now on.
 //
 // A later turn inherits some lateness, so it does not start at the back of the queue. It needs far less than a first turn,
-// so serving it sooner delays the others by little.
+// so a small lead delays the others by little. In a crowd that is minutes late, a large one would bring its bytes forward into the peak.
 //
 // The chat that is furthest into a new model gets a bonus too, because nobody can prefetch a layer until one chat has learnt what it needs.
 // Chats that move together all wait on the same few holders, whereas those behind a leader draw on the holders of many layers at once.
@@ -98,7 +98,7 @@ func (d *downloader) urgencyS() float64 {
 		return 0
 	}
 	t.capacity = d.link.potential()
-	urgencyS := t.finalLateS() + d.CarriedShare*t.earlierS
+	urgencyS := t.finalLateS() + min(d.CarriedShare*t.earlierS, d.MaxCarriedS)
 	return urgencyS + d.leadS() + d.starvationS()
 }
 
