@@ -17,6 +17,16 @@ A swarm is wanted in the week that a model appears, and the pinned llama.cpp is 
 
 The result is not remembered, since a record would have to be tied to every file that the build loads. A parameter structure that has grown at its end has the same defaults, so on x86-64 we see how many bytes the library writes.
 
+## Real builds that it has judged
+
+| build | verdict |
+|---|---|
+| node-llama-cpp 3.21.1 and 3.22.1 (v0.4.0 and v0.5.0) | refused: `llama_context_params` differs |
+| 3.22.2 (v0.7.0) | refused: it crashes in the test's conversation |
+
+We also moved the pin to 3.22.2 with the script, to try that. The interface check passed, and so did every comparison of logits but those that read ahead, which crashed. That is probably because they give ggml a pick of -1, which v0.9.0 documents.
+So the test has to take every path of the engine: without reading ahead, this build would have been accepted, and crashed on the first model that was larger than the RAM.
+
 ## What it does not do
 
 A build of the pinned source as it is published is refused: without PR 22566, `llama_model_init_from_user` invents every optional tensor. Loading through a hollow file would lift that, and was not tried.

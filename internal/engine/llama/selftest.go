@@ -86,7 +86,7 @@ func selfTest(ctx context.Context, cfg Config) error {
 	}
 	got, err := lastLogits(New(cfg, published, engine.NewRecorder(layout, files)), first, second)
 	if err != nil {
-		return fmt.Errorf("it cannot load experts on demand, for which it needs llama.cpp's pull request 22566 or a later fix of llama_model_init_from_user: %w", err)
+		return fmt.Errorf("it cannot load experts on demand, for which it must be no older than %s, and have llama.cpp's pull request 22566 or a later fix of llama_model_init_from_user: %w", libs.Release, err)
 	}
 	if got != want {
 		return errors.New("it computes other logits with experts that are loaded on demand than with a whole file")
