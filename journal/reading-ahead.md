@@ -49,3 +49,20 @@ This disk reads 8 MB ahead at each page fault, which is probably what ruins llam
 - **Drafts were not tried here.** They recall 95%, but cost a whole pass, which is as long as the wait that they would save.
 - **Computing a layer in two goes is exact,** because ggml computes each pick of one token by itself, and gives zeros for a pick of -1. The gate checks that every node between a layer's first and last multiplication keeps the picks apart.
 - **A file that was just written is read through the page cache,** or the read would wait for the disk to take it first.
+
+## Beside stock, and the roofline
+
+**Twice stock's best is not established.** `lab/stock` measures it, but has run only on a shared machine, whose ten cores had a load of 45 to 100.
+
+| three passes, in turns, with two processors | tokens a second | MB for a token |
+|---|---|---|
+| Kestrel, which then computes on one thread | 17.1, 21.3, 15.1 | 41 to 44 |
+| llama-server, on two | 0.9, 1.2, 0.7 | 1,420 to 1,470 |
+
+Three other replies of Kestrel's, under more load, gave 10.6 to 14.0. llama-server reads nearly half of the model for each token, so its row still shows this disk's read-ahead of 8 MB, and not its best.
+Linux's default is 128 kB. `-read-ahead-kb` tries others, but the setting holds for the whole machine, so we left it alone.
+
+- **The disk allows about 120 tokens a second.** It gives random megabytes at 5.0 to 5.4 GB/s to four readers, 3.5 to 4.0 to one, and no more to sixteen.
+- **Here the processor is the limit.** In a profile of a reply, ggml's kernels have about 33% of the time, BLAKE3 has 26%, and copying from the readers' buffers has 3.5%. We had suspected the copy.
+- **Four changes could not be judged:** eight readers (11.9), those with parts of 512 kB (7.7), copying each part as soon as it is verified (10.6), and trusting guesses that are right 45% of the time (6.6). The unchanged build gave 12.7 in that pass.
+  Each ran once, and the load moved one build's speed twofold, so none was kept. They should be tried again with cores to spare.
