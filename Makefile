@@ -55,8 +55,8 @@ hostile: ## Attack real nodes, and fail if honest chats suffer more than they ma
 
 load-test: ## Load three trackers with a release to 23,000 peers, and then one with 50,000. Linux only; it takes 9 minutes, and the crowds need 18 GB and 16 more cores.
 	@CGO_ENABLED=0 go build -o bin/ ./cmd/kestrel ./lab/load
-	@bin/load run -program bin/kestrel -release -peers 23000 -slices 400000 -trackers 3 -kill -for 50s
-	@bin/load run -program bin/kestrel
+	@bin/load run -program bin/kestrel -release -peers 23000 -slices 400000 -trackers 3 -kill -for 50s; release=$$?; \
+	bin/load run -program bin/kestrel && exit $$release
 
 household: build ## Measure the transport on home links, beside a video call. Run it as root, on 4 quiet cores; it takes 12 minutes.
 	go run ./lab/household -program bin/kestrel

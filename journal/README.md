@@ -46,6 +46,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [fast-links](fast-links.md): A TCP lane beside a fast QUIC connection.
 - [lan-members](lan-members.md): one sealed multicast finds members on the link, who are asked first.
 - [address-families](address-families.md): reach and punching for IPv4 and IPv6 apart.
+- [broken-lanes](broken-lanes.md): A lane that trickles, is held back or keeps being reset is given up for QUIC.
 
 ## Trackers
 
@@ -56,6 +57,9 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [remembered-peers](remembered-peers.md): Chatting with no tracker, after a restart.
 - [tracker-admission](tracker-admission.md): Who gets a place on a tracker, and a server's second address.
 - [seeing-a-launch](seeing-a-launch.md): what an operator sees of a launch, from claims that decide nothing.
+- [demand-patches](demand-patches.md): At the peak of a release, trackers send only what has changed in the demand.
+- [idle-tracker](idle-tracker.md): How a tracker with many slices rests.
+- [abandoned-queries](abandoned-queries.md): What an overloaded tracker wastes.
 
 ## Web servers
 
@@ -94,6 +98,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [networks-not-names](networks-not-names.md): Why a tracker counts networks, and not identities.
 - [public-invite](public-invite.md): Why the public invite has a ticket.
 - [moving-a-name](moving-a-name.md): How a server learns that its name has moved.
+- [vouched-restorations](vouched-restorations.md): A seed puts a repair ahead of chats only when a tracker names it.
+- [between-misses](between-misses.md): A throttled network gets short batches between the misses of a chat.
 
 ## A volunteer's machine
 
@@ -210,7 +216,6 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 ### Open
 
 - [9.10-chats-fail-when-short-of-cpu](bugs/9.10-chats-fail-when-short-of-cpu.md): On a machine so short of CPU that a handshake takes over ten seconds, a chat fails although a holder is in reach.
-- [9.11-overloaded-tracker](bugs/9.11-overloaded-tracker.md): An overloaded tracker drops a few peers, and the restart of one tracker among busy ones fails lookups.
 - [9.12-rare-slice-with-no-tracker-or-seed](bugs/9.12-rare-slice-with-no-tracker-or-seed.md): With neither a tracker nor a seed, a chat in a swarm of thousands can miss a rare slice whose holder is alive.
 - [9.14-gpu-guard-not-run-again](bugs/9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
@@ -228,16 +233,6 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
 - [witnesses-slow-a-lowered-cap](bugs/witnesses-slow-a-lowered-cap.md): A lowered `disk` takes over a minute if gigabytes, or over a thousand slices, rest on a few holders.
-
-### Inherent
-
-No fix could remove these, so the manual states them as limits. Their tests still show them.
-
-- [9.3-rotten-copy-counts-until-read](bugs/9.3-rotten-copy-counts-until-read.md): A donor's rotten or deleted copy counts until it is read.
-- [9.5-enrolled-liar-is-one-false-copy](bugs/9.5-enrolled-liar-is-one-false-copy.md): An enrolled donor that lies is one false copy.
-- [9.17-dials-at-third-parties](bugs/9.17-dials-at-third-parties.md): A member can aim a few QUIC handshakes at a third party's IPv6 address, and a lying downloader can fill a router's buffer.
-- [9.18-housemate-behind-a-shallow-buffer](bugs/9.18-housemate-behind-a-shallow-buffer.md): Behind a router with a shallow buffer, a housemate's upload gets less of the link than it should.
-- [9.19-documents-contradict-each-other](bugs/9.19-documents-contradict-each-other.md): Some promises have conditions that the project had not set out to make.
 
 ### Fixed
 
@@ -392,16 +387,22 @@ No fix could remove these, so the manual states them as limits. Their tests stil
 - [8.14-web-over-16-requests](bugs/8.14-web-over-16-requests.md): A machine that donated and pulled made more than 16 requests at a time to a web server.
 - [9.1-repair-sticks-behind-symmetric-nat](bugs/9.1-repair-sticks-behind-symmetric-nat.md): With full disks and a donor behind symmetric NAT, slices stayed below three copies for good.
 - [9.2-unexplained-late-repairs](bugs/9.2-unexplained-late-repairs.md): Some repairs on older code were late or never ended, and were not explained.
+- [9.3-rotten-copy-counts-until-read](bugs/9.3-rotten-copy-counts-until-read.md): A donor's rotten or deleted copy counts until it is read.
 - [9.4-crowd-delays-first-copies](bugs/9.4-crowd-delays-first-copies.md): Under a crowd, half of a new model had no donor copy after 400 s.
+- [9.5-enrolled-liar-is-one-false-copy](bugs/9.5-enrolled-liar-is-one-false-copy.md): An enrolled donor that lies is one false copy.
 - [9.6-service-runs-unconfined](bugs/9.6-service-runs-unconfined.md): `service install` as root ran the node with none of the packaged unit's confinement.
 - [9.7-another-user-deletes-a-model](bugs/9.7-another-user-deletes-a-model.md): Any other user of the machine could delete a model, with no key.
 - [9.8-four-networks-with-false-sponsors](bugs/9.8-four-networks-with-false-sponsors.md): Four networks that named false sponsors could keep some of their names outside the throttle.
 - [9.9-old-invite-after-lost-seed-key](bugs/9.9-old-invite-after-lost-seed-key.md): With no tracker, an old invite was useless once the seed had lost its key.
+- [9.11-overloaded-tracker](bugs/9.11-overloaded-tracker.md): An overloaded tracker dropped a few peers.
 - [9.13-replaced-version-needs-a-slice](bugs/9.13-replaced-version-needs-a-slice.md): A conversation on a replaced version failed when it needed a new slice, although donors had that.
 - [9.15-engine-holds-the-ram](bugs/9.15-engine-holds-the-ram.md): The engine kept its memory while another program ran short.
 - [9.16-publish-waits-for-a-silent-server](bugs/9.16-publish-waits-for-a-silent-server.md): `publish URL` took five minutes to refuse a server that never answered.
 - [9.16-run-waits-on-a-silent-pipe](bugs/9.16-run-waits-on-a-silent-pipe.md): `kestrel run MODEL PROMPT` waited for ever if its standard input was an open pipe that nobody wrote to.
+- [9.17-dials-at-third-parties](bugs/9.17-dials-at-third-parties.md): A member can aim a few QUIC handshakes at a third party's IPv6 address, and a lying downloader can fill a router's buffer.
+- [9.18-housemate-behind-a-shallow-buffer](bugs/9.18-housemate-behind-a-shallow-buffer.md): Behind a router with a shallow buffer, a housemate's upload gets less of the link than it should.
 - [9.18-paused-node-renews-its-port](bugs/9.18-paused-node-renews-its-port.md): A paused node went on renewing its port mapping with the router.
+- [9.19-documents-contradict-each-other](bugs/9.19-documents-contradict-each-other.md): Some promises have conditions that the project had not set out to make.
 - [9.20-another-swarms-copies-dropped-for-room](bugs/9.20-another-swarms-copies-dropped-for-room.md): A donor that moved to another swarm deleted the first swarm's copies for room, with no witness.
 - [9.21-fill-leaves-out-tables](bugs/9.21-fill-leaves-out-tables.md): Fetching the rest of a model left out its lookup table.
 - [9.22-trimmed-history-changes-version](bugs/9.22-trimmed-history-changes-version.md): A conversation lost its version when its history was trimmed or edited, or after 4,096 other replies.
@@ -577,6 +578,8 @@ No fix could remove these, so the manual states them as limits. Their tests stil
 - [full-stand-in-cuts-manifest](bugs/full-stand-in-cuts-manifest.md): A full stand-in hung up on a visitor in the middle of a manifest.
 - [gap-after-reasoning-stops-reply](bugs/gap-after-reasoning-stops-reply.md): A stop string matched the blank line after the reasoning, and emptied the reply.
 - [garbled-count-stops-offline-chats](bugs/garbled-count-stops-offline-chats.md): A garbled count of traffic stopped even `run --offline`.
+- [gemma-is-not-told-of-parameters](bugs/gemma-is-not-told-of-parameters.md): Gemma 4 was not told of some of a tool's parameters.
+- [gemma-speaks-outside-its-turn](bugs/gemma-speaks-outside-its-turn.md): Gemma 4's earlier words and calls stood outside any turn.
 - [going-back-forgets-a-hosts-traffic](bugs/going-back-forgets-a-hosts-traffic.md): After going back to an earlier version, a host forgot the month's traffic.
 - [greeting-gets-useless-advice](bugs/greeting-gets-useless-advice.md): A new conversation with a made-up greeting was told to start a new one.
 - [guest-evicts-a-copied-import](bugs/guest-evicts-a-copied-import.md): Another user's chat evicted the copies of `import --copy`, if the file had once been imported in place.
@@ -615,6 +618,7 @@ No fix could remove these, so the manual states them as limits. Their tests stil
 - [init-keeps-restored-tracker-key](bugs/init-keeps-restored-tracker-key.md): `init` kept a tracker's earlier key if the seed's key was missing.
 - [inline-argument-swallows-next](bugs/inline-argument-swallows-next.md): An indented Qwen3.5 argument that closed on its own line swallowed the next.
 - [inline-reasoning-changes-version](bugs/inline-reasoning-changes-version.md): A client that sent reasoning back within the content was moved to other weights.
+- [install-overwrites-another-build](bugs/install-overwrites-another-build.md): Installing llama.cpp overwrote the user's own build.
 - [installed-unit-too-tight-and-too-loose](bugs/installed-unit-too-tight-and-too-loose.md): The unit of `service install` could lose its network before the hand-over, and confined root wrongly.
 - [interim-catalogue-ends-a-discard](bugs/interim-catalogue-ends-a-discard.md): A ban while the seed was down silently ended a `discard`.
 - [interim-catalogue-undoes-a-withdrawal](bugs/interim-catalogue-undoes-a-withdrawal.md): While the seed was down, a ban was sent out with a version that had been withdrawn.

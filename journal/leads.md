@@ -5,7 +5,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Copies, repair and leaving
 
-- `storm.py 280109 100 --staged --mirror --lan` fails D18. Four seconds after a release, a donor with room to spare deleted three slices of another staged model, which two donors and the seed still had (seen). `evictStaged` may pick a donor that has free room.
 - At e0ac4938, `make check` seed 270334 missed the last repair's 30 s, and in 270331 a failed turn did not say that its model had been replaced (seen). Both have fixes, the first for an inferred cause. No whole storm has run since.
 - If a drive goes while an heir is still fetching, `leave` has not ended after 300 s (seen).
 - One file whose sync keeps failing should keep its donor from counting.
@@ -60,6 +59,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - `enrol --present` sees at most 1,024 donors of each address family, and does not say so.
 - All web servers share one lane of each donor's first copies, so a slow one may hold up another's model.
 - A trusted donor's imported file is an anchor for a retired version, although another program, such as Ollama, may delete it at any time.
+- A full donor may lose staged copies while a donor with free room is resting after a failure.
+- A halted donor counts as full, so it deletes a staged copy on its leader's order, with an anchor's proof, whatever room it has.
+- A requester that never asks for a slice's last chunk keeps it "unsent" at a seed once the record expires, so repeats that can wait go on waiting.
 
 ## The scheduler
 
@@ -129,6 +131,10 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - With a GPU or Apple's Accelerate, and for DeepSeek V4, a prompt's batches are still large, and computed one after another.
 - A chat cannot reuse a system prompt from another chat that is still running.
 - Gemma 4's and Mistral's markup was tested on their real templates, but with no trained model. Mistral Small 3.2's `[CALL_ID]` is not read.
+- A reply beyond the RAM has not been compared fairly with llama-server. Run `lab/stock` with `-read-ahead-kb` on a quiet machine.
+- Gemma 4's template takes time with the square of the messages: 2 to 3 s for 500 calls, during which the model's other chats wait (seen). Near 1,200 calls it would pass the limit of 10 s.
+- The newest node-llama-cpp, 3.22.3, has no `qwen4moe`.
+- While a model unloads to make room for another, `ps` and new chats wait, for up to 5 s.
 
 ## The network
 
@@ -149,6 +155,11 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Placement and the simulation judge whether two nodes can meet by IPv4 alone.
 - [A LAN with public IPv4 addresses is not searched](lan-members.md), and a node that has reached `monthly-cap` stops its LAN traffic too.
 - `TestWeightsMoveToALaneUnderTheGovernor` timed out on cores that were many times overloaded (seen).
+- A lane that is reset still stops a pull for about 4 s, and twice before lanes are barred (seen). No test covers a sender whose own firewall drops TCP.
+- A chat's urgency leaves out slices that are held but unused (`stopForecast.count`), in private too. A tracker that chooses the counts, with a source, could read holdings from it, as it can from which prefetches are never asked for.
+- A member can fill all 48 extra lanes with four idle connections, and the 8 slots for reading ahead by not reading. Others then lose speed on fast links.
+- All of a model's queries go to one tracker; spreading them by slice would give a release more room. After a tracker dies, each peer's first lookup waits 200 ms. A busy tracker still surveys every slice in each plan.
+- The simulation charges trackers for whole lists of demand, which only stand-ins still send. The load test's peers fetch no manifests.
 
 ## The operator's commands
 
@@ -175,7 +186,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A listed tracker that trickles its catalogue holds up each of the operator's commands for three minutes, `trackers --remove` too.
 - A full tracker treats an operator's visit like any chatter's. It displaces a peer, or is refused and then passes for silence before signing.
 - After `rotate-key --stolen-folder`, `enrol --present` cannot enrol the same donors again, and says that no donor is here (seen).
-- `invite --revoke` calls vouched donors invites whose names are lost, and suggests revoking them (seen).
 - `release --when-ready` in a restored folder waits for a cancelled version, and does not say to run `catch-up` (seen).
 
 ## Upgrades
@@ -199,3 +209,5 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - test/outside/server/operator-fuzz.py and fault-matrix.py read `closed` as "the public invite is revoked", which it no longer means.
 - The checker takes a disowned version's web address for an anchor, although donors do not.
 - Donating and removing a model from the page, above all under an installed service; and the TCP lane under attack.
+- The crowd's bar in `make hostile` is set by one trial, whose first chat takes 2.5 to 6.9 s (seen). Why is not known.
+- The checker dates a lost copy from the last look that found it, so a long gap between looks should still give a false overcount.
