@@ -49,7 +49,7 @@ type Policy struct {
 
 // DefaultPolicy returns the policy that trackers follow.
 func DefaultPolicy() Policy {
-	return Policy{Headroom: 5, Ample: 12, Hot: 36, UplinkShare: 0.07, ColdUplinkShare: 0.03, UpkeepShare: 0.033, GraceS: 120, OutageGraceS: 900}
+	return Policy{Headroom: 5, Ample: 12, Hot: 36, UplinkShare: 0.07, ColdUplinkShare: 0.03, UpkeepShare: 0.031, GraceS: 120, OutageGraceS: 900}
 }
 
 // forgetAbsent ends the grace of the donors that have been away for too long.
