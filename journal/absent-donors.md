@@ -19,6 +19,9 @@ Half of the donors are cut off for ten minutes. Three copies then need 51 GB, an
 **The seed** gave repairs a quarter of its uplink. They now go before any chat that has another source, up to 90%, which costs those chats time. A larger share for all repairs would be simpler,
 but anybody can call an ask a repair, and could then have starved the chats that have no other source. The seed now [needs a tracker's word](vouched-restorations.md) that a slice has no copy.
 
+Since [only the repairs that a tracker vouches for](vouched-restorations.md) go first, four random seeds give 113, 143, 88 and 86 s (5 to 8, at 258b4a5e). Their bars, of 1.25 times the seed's time plus 15 s, are 124, 158, 98 and 94 s.
+Before that, a tenth of the seed went to repairs that were only queued at a busy holder, and so said that they had no other source.
+
 **The grace** is two minutes, which covers a restart, and fifteen if a tenth of the donors went together. We did not try a long grace for all, since it would leave many slices at three copies all evening.
 
 **Tight disks.** With room for 2.2 copies left, 18 of 1,612 slices with no copy had one after ten minutes. They come through one uplink, so the other repairs take the room first.
@@ -51,4 +54,4 @@ This is the outage's swarm with no outage, and with 30 chatters, before the last
 | 5, and no more for hot slices (an earlier scheduler) | 509 | 10.5 s | 5.3 s |
 
 The grace and the 3% took `donor-exodus`, seed 101, from a p99 of 85 s to 115 s. Turning off either alone changed nothing.
-So while chats use the swarm, the pace is 7% again, and copies beyond five have no grace. Only an idle swarm costs half.
+So while chats use the swarm, the pace is 7% again, and copies beyond five have no grace. [An allowance for upkeep](upkeep.md) now bounds what that costs in the long run.

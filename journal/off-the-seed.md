@@ -115,6 +115,8 @@ which is met, and 1.06 at 300, where dips in the seed's rate and the last slice'
 They take up to 22 s, probably because a holder still has one or two slices to pass on, and its two receivers trade little. That tail does not grow with the model, so it matters only for small ones.
 Four donors at 30 Mbit/s took 10 s longer to three copies than before. We have not found out why; copies that are extras have half the slots.
 
-**Not measured.** A gigabit launch needs more than four cores, so its three copies are only simulated: 1.09 to 1.72 with mixed links, and 1.15 with 200 homes. With 200 donors at 300 Mbit/s the cores were full in all three tries,
+**Not measured then.** A gigabit launch needs more than four cores, so its three copies are only simulated: 1.09 to 1.72 with mixed links, and 1.15 with 200 homes. With 200 donors at 300 Mbit/s the cores were full in all three tries,
 and the seed fell to between 5 and 50 Mbit/s, with 100 to 300 orders out. The simulation gives 1.03 for that swarm, also with probation. We think that starved donors answer late and the seed's governor backs off, but have not shown it.
-Running the donors under `nice` did not help, and let other work starve them. This needs a run on more cores.
+Running the donors under `nice` did not help, and let other work starve them.
+
+[Later runs on 32 quiet cores](passing-on.md#the-real-program) met the bars. That page also mends the slow third copies.

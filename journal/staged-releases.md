@@ -49,3 +49,4 @@ We had hoped for more than half. But at its peak `real-launch` uses over 90% of 
 
 **Left over.** In `real-launch` every slice has left the seed after 184 s, but the third copy takes 854 s or more, where the links would allow about 310 s. Meanwhile the donors use a sixth of their upload, and the seed a fifteenth of its own.
 We suspect that first copies land on slow uplinks, since no donor has measured its own yet, and that the idle seed is not asked for a slice that a donor has.
+[The causes were others](passing-on.md), and three copies now take about 210 s.
