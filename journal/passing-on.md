@@ -50,7 +50,7 @@ One case got worse: 100 donors with 25 Mbit/s each way have three copies after 1
 
 The tracker's rules apply only while nobody chats with the model. With them always on, donors received twice as much in `launch-small`, and its p99 excess was no better: 22.0 and 24.0 s, against 22.7 and 21.8 s before (seeds 21 and 22).
 As they stand it is 21.0 and 22.6 s.
-REALLAUNCH
+In `real-launch` it is 197 and 185 s, against 213 and 192 s with the rules off (seeds 101 and 102). Staged for 240 s, it is 189 and 179 s.
 
 ## The real program
 
