@@ -67,6 +67,7 @@ Taking tokens back is what a next turn does already. A hybrid model needs a copy
 Nor does a model with experts on the GPU, whose gate has not been taught to. `TestADraftLeavesNoTrace` compares every logit with the whole file's, and fails if the state is not restored or the sampler is not copied.
 
 A draft ends at the first layer after its expert has come, so it uses only time that would have been idle. Guesses evict nothing, count as no use, and cannot fail a chat.
+The scheduler fetches them by [the rule for all guesses](guessing.md#one-rule-for-drafts-and-the-endgame-too), whose page has what they gain with flat routing.
 
 An account in units of one wait gains one for each right guess. It loses one for each wrong guess, and the time of the layers that are computed twice. When it is overdrawn by 16, drafts rest for 64 tokens.
 That covers both a model that guesses badly and a machine whose tokens take longer than its waits.

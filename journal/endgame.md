@@ -27,7 +27,7 @@ We printed every ask and every batch of some stops, and saw four things.
 A *lane* (`lane.go`) forecasts one source. Its *pace* ignores samples in which the source had an equal share of the downlink. The forecast errs on the late side for slow and busy sources,
 because an early source gains nothing and a late one costs its whole delay. A stop of up to about 1.3 s is dealt out by the lanes. So stops use few, good sources, and prompts use all the others.
 
-The endgame then weighs gain against cost. The gain is how much sooner another source would deliver the last chunk, and there is none once the downlink is the limit. The cost is 0.05 s, and 0.1 s more at a fully loaded source.
+The endgame then weighs gain against cost. The gain is how much sooner another source would deliver the last chunk, and there is none once the downlink is the limit. The cost was 0.05 s, and 0.1 s more at a fully loaded source, in the trials below. It is now [the price of any guess](guessing.md#one-rule-for-drafts-and-the-endgame-too).
 A chunk that is not yet under way is moved, and not asked for twice.
 
 | a stop, and its duplicates, in ms | fibre | day | crowd |
@@ -70,7 +70,10 @@ In the two rounds of 16 runs, these changed the first turns' mean excess on fibr
 | `lone-reply`; `home-links` | 101 to 103, summed | 148; 226 | | 150; 231 |
 
 At e5695c52, which has other changes too, `donor-exodus` gave 115, 53 and 56 s on seeds 101 to 103, where 9144a3cb has 87, 63 and 44. Seed 101 loses it in prompts, at busy holders, while the seed is away. We did not find which change did that.
+
 ## Why `flagship` still waits
+
+[A third pass](a-replys-stops.md#a-third-pass) has later figures.
 
 A chat there loses 35 to 65 s in stops, of which round trips are 25 to 45. It loses 50 to 75 s more between 300 s and 850 s, when the seed's uplink is full.
 The reports show no peak, because half of all uplink is behind NAT and idle. In a tenth of that swarm, 84% of what the seed then sends is slices for which the receiver knows under 300 Mbit/s of other holders.
@@ -90,12 +93,6 @@ Over half goes to chatters behind symmetric NAT. The ideal swarm lets any uplink
 Every gap that the seed leaves is lost to all. With the seed's giving way to urgent chats (`YieldShare=0.5`), 892580f3 gave 153 / 119 on the whole swarm. A slightly later build without that gave 137 / 95.
 On the two tenths, at fde48511, that setting alone raised the means from 10.5 and 11.5 to 11.9 and 13.6.
 It also helps liars. With `--exaggerate 0.2`, four seeds of *crowd* sum to 206 s before the lanes, 214 with them, 240 at 3a87b90d, and 215 there without that setting.
-
-What we would try next:
-
-- **Infer the topic.** Neighbours announce what they hold, and one whose experts match this chat's in the first layers foretells the later ones. Banking and guesses in the gap both failed for want of good chances.
-- **Forecast a fast chat's stops better.** A full seed gave a 2.5 Gbit/s chat 1.5 Gbit/s whatever its rank, so its stops cost 0.10 to 0.14 s. Those chats are the slowest, and their urgency does not foresee it.
-- In *crowd*, an urgent batch is held for only 10 to 40 ms, and then takes 100 ms to cross a full uplink. No choice of sources changed that.
 
 ## The lab and the simulation
 

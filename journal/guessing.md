@@ -1,8 +1,8 @@
 # Guessing only when it pays
 
 **Decision.** A chatter fetches a slice on a guess when the wait that it expects to save is at least the wait that it expects to cause. The chance that its turn
-needs the slice is learnt from its own picks, set against the swarm's counts. Popular slices and the [fill](filling-the-link.md) are ranked together. This stands.
-[Drafts](drafting-ahead.md) and the [endgame](endgame.md) keep their own rules, for the reasons under "What is not in the rule".
+needs the slice is learnt from its own picks, set against the swarm's counts. Popular slices and the [fill](filling-the-link.md) are ranked together.
+[Drafts](drafting-ahead.md) and the [endgame](endgame.md)'s second asks pay [the same prices](#one-rule-for-drafts-and-the-endgame-too). A prompt that busy sources hold up [guesses at idle ones](#a-prompt-that-is-held-up). This stands.
 
 All figures are simulated, without a usage profile, and each is one run. The *quick set* is eight swarms of `scripts/draw-swarm --flat`: days 405 and 409, flagships 403, 407
 and 415, and launches 404, 406 and 410. Its figures are sums of p99 excess and of mean excess, in seconds. Nearly equal policies differ by 2 to 3% on it.
@@ -87,21 +87,65 @@ On `flagship`, D with no fill and no guesses between turns gives 166 s, so E lea
   fetched 10 to 30 s of wrong guesses. The drawn swarms have too few layers to show it. Chances now count as far as the token has got, which took `flagship` from 148 s to 135 (the 148 had `TurnPrice=1.4`).
 - **That a reply's expected length should count down,** as it does in the urgency. A stop on a short day fell from 68 to 61 ms, but `lone-reply` rose from 49 s to 69. `TurnPrice=1.4` gave 66 ms and 63 s.
 
-## What is not in the rule
+## One rule for drafts and the endgame too
 
-- **The endgame.** Pricing its second asks by the source's load lost 5%. It already asks only into idle time. On `flagship`, a third of the endgame (0.05 s) cut the surplus from 51 to 34 s,
-  but p99 excess rose from 168 to 191. It has since been [rebuilt](endgame.md) to weigh gain against cost too, but in seconds of one wait, so it shares no code with guesses.
-- **Drafts.** The engine's drafts are right 95% of the time, which is above any price, and the simulation has none to tune on. Their bytes now count as progress once the engine uses them.
-- **Whether to fill at all** stays in package `fill`, since it decides what the user is shown and how much disk is taken.
+From here on, the swarms are cut to fewer layers, with the dense weights, disks, arrivals and stays cut in proportion. Each takes 10 to 30 s to simulate.
+Figures are p99 / mean excess in seconds, averaged over a set.
 
-## Where the seconds still go, and what to try
+| set | swarms |
+|---|---|
+| *launch* | `real-launch` with 4 layers, seeds 101 to 103 |
+| *fibre* | `flagship` with 6 layers, the same seeds |
+| *drawn* | `--flat` 404, 406, 410, 414 and 416 with 4 layers, seed 1 |
 
-[The end of a wait](endgame.md) has later figures, and trials of the first two ideas below.
-On `flagship` the slowest turns lose 93 s to busy holders and 51 to surplus, and on `real-launch` 186 and 23.
-On the quick set they lose 23 s to busy holders, 9 to surplus and 7 to slices that only the seed has. On flat models, guessing is now only about level with not guessing, whose 373 s was measured before the forecast of stops.
-A right guess in every gap would do better than both, so there is more to gain:
+`worth.go` has the rule, and both prices.
 
-- Size the lowest class's bytes in flight by their worth, and time them to arrive in the gap. Now they are all or nothing.
-- Learn the two prices, from how much longer stops take with guesses in flight than without.
+**A second ask** is worth a share of the time by which it would end the wait sooner, less 0.04 s for the forecast's error. That replaced two thresholds in seconds, which ignored that a duplicate costs a slow downlink more.
+It is level with them, and no better.
+
+| | launch | its duplicates, % of uplink | fibre | drawn |
+|---|---|--:|---|---|
+| the thresholds | 52.3 / 29.8 | 1.9 | 21.5 / 12.9 | 35.1 / 15.0 |
+| a share of 0.08 | 54.2 / 30.0 | 2.0 | 20.3 / 13.1 | 35.0 / 15.2 |
+| **0.15**, with the next section's guesses | 52.1 / 29.6 | 2.1 | | |
+
+At 0.08, four idle swarms lost 1 to 5% of their p99. At 0.2, seed 101 of the launch had 2.4% of duplicates.
+
+**A drafted slice** has the chance that this model's last hundred or so had. So good drafts are fetched anywhere, middling ones only from idle sources, and bad ones not at all, although they are still scored.
+The pager's own window of fetches is gone. We simulated drafts as 2f546ee does, with the recalls that [their page](drafting-ahead.md) measured.
+
+| seed 101 | launch | fibre |
+|---|---|---|
+| no drafts | 46.1 / 27.3 | 23.6 / 16.2 |
+| the pager's window of 200 MB | 50.2 / 25.4 | 20.7 / 11.7 |
+| the rule, with up to 64 slices at once | 51.1 / 25.9 | 19.2 / 13.9 |
+| the rule, until the downlink has 0.15 s of work | 44.5 / 26.1 | 21.0 / 13.3 |
+| **0.3 s** | 48.9 / 25.7 | 21.3 / 12.0 |
+| 0.6 s | 49.7 / 26.4 | 19.8 / 12.4 |
+
+We had thought that drafts are right often enough to be above any price. But with drafts a reply's downlink is always full, and **its whole excess is wrong guesses**. Fetching further ahead only fetches more of those that the next draft would have withdrawn.
+So drafts take a quarter off the mean on fibre, and 6% in a crowd, where uplink is short and a stop wastes none.
+
+Two decisions stay outside, since they are not about the link. Package `fill` decides whether the rest of a model may take the disk. The engine decides whether a draft is worth its processor time.
+
+## A prompt that is held up
+
+On `flagship`, a prompt lost about 45 s while it waited for the full seed, with half of all uplink idle. With flat routing, a popular slice of a later layer is needed about half of the time.
+So while a prompt's needed chunks use under 85% of the downlink, its price is 0.3, and any volunteer with a load under 0.7 is spare. Asks that wait at busy sources no longer count against such guesses.
+
+| | without | with |
+|---|---|---|
+| `flagship`, seed 101, on 3151d0bc with other trials | 150 / 99 | 139 / 90 |
+| launch | 52.7 / 29.2 | 52.7 / 28.9 |
+| fibre; with sources up to a load of 0.95 | 20.5 / 13.0 | 20.2 / 12.6; 20.3 / 12.8 |
+| drawn | 34.3 / 14.8 | 34.1 / 14.5 |
+| `home-links`, 12 seeds summed, with only the price changed | 787 / 357 | 803 / 359 |
+
+Once other changes had relieved the seed, the price alone was worth 3 s of `flagship`'s mean. It costs a chat there 1 to 7% more bytes.
+
+## What to try next
+
+- **Infer the topic** from neighbours whose experts match this chat's. By the routing law of `flagship`, one chat on the same topic lifts a slice's chance from 0.36 to about 0.47, and two to 0.62. We did not build it.
+- Learn the prices, from how much longer stops take with guesses in flight than without.
 - A chatter learns of late chats only from those that ask it for something. The tracker knows of all, and could send a price with its counts.
-- Trackers list only slices that a quarter of chats use, with no word of topics. Chances for a reply are therefore low.
+- Give a draft's chance for each token ahead. The first is right 95% of the time, and the fifth 70%.
