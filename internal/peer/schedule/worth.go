@@ -16,6 +16,9 @@ const evidenceS = 30
 // lateChatS is the urgency above which a neighbour's chat shows that the volunteers around it are short of uplink.
 const lateChatS = 30
 
+// plentifulUplink is how many times a typical uplink a source must have for a prompt that is held up to guess freely there.
+const plentifulUplink = 2
+
 // worth returns the worth of asking for some bytes that are expected to save the chat savedS.
 func (l *downlink) worth(savedS, bytes float64) float64 { return savedS * l.capacity() / bytes }
 
@@ -50,10 +53,19 @@ func (p *prefetcher) lowestLinkPrice() float64 {
 
 // price returns the least worth at which a source is asked for bytes that may be of no use.
 func (p *prefetcher) price(n *neighbour) float64 {
-	if p.isSpare(n) {
-		return p.linkPrice()
+	price := p.linkPrice()
+	if p.download.turn.prompting() {
+		// A prompt keeps its sources' loads fresh. But on a slow uplink, even one batch holds up whoever asks next.
+		hasPlenty := !n.isOrigin() && n.load < p.BusyLoad && n.uplink > plentifulUplink*p.typicalRate()
+		if hasPlenty {
+			return price
+		}
+		price = p.TurnPrice
 	}
-	return p.linkPrice() + p.ContendedPrice
+	if p.isSpare(n) {
+		return price
+	}
+	return price + p.ContendedPrice
 }
 
 // rivals remembers the other chats that compete with this node's for sources.
@@ -82,12 +94,7 @@ func (r *rivals) watch(neighbours []*neighbour) {
 //
 // A source that is not asked sends no updates, so its load counts only if this node's chat has fetched lately, and its
 // queueing only if it has delivered lately.
-//
-// During a prompt the loads are fresh, and a volunteer's alone decides.
 func (p *prefetcher) isSpare(n *neighbour) bool {
-	if p.download.turn.prompting() && !n.isOrigin() {
-		return n.load < p.BusyLoad
-	}
 	lately := func(at instant) bool { return p.now.since(at) < evidenceS }
 	claimed := lately(p.rivals.lateChatSeenAt) || (n.isOrigin() && lately(p.rivals.chatSeenAt))
 	loaded := n.load > p.SpareLoad && lately(p.download.progressAt[wire.ClassDemand])

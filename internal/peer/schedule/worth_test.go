@@ -40,11 +40,12 @@ func TestAPromptThatIsHeldUpGuessesAtIdleSources(t *testing.T) {
 	const awaited, unsure = 1, 63
 	const downBytesPerS = 100 * loneChunkBytes
 	for name, c := range map[string]struct {
-		load            float64
-		served, guessed bool
+		load                  float64
+		slow, served, guessed bool
 	}{
 		"held up, beside an idle source": {guessed: true},
 		"held up, beside a busy source":  {load: 0.8},
+		"held up, beside a slow source":  {slow: true},
 		"served at its downlink's rate":  {served: true},
 	} {
 		l := newLone()
@@ -56,7 +57,11 @@ func TestAPromptThatIsHeldUpGuessesAtIdleSources(t *testing.T) {
 		l.pass(time.Millisecond)
 		second := wire.PeerID{2}
 		l.Connected(second, netip.MustParsePrefix("198.51.100.0/24"))
-		l.Receive(second, &wire.Have{Whole: []uint32{unsure}, Load: c.load})
+		have := &wire.Have{Whole: []uint32{unsure}, UpBytesPerS: downBytesPerS, Load: c.load}
+		if c.slow {
+			have.UpBytesPerS /= 10
+		}
+		l.Receive(second, have)
 		if c.served {
 			l.download.link.needed.add(l.now, downBytesPerS)
 		}
