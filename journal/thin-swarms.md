@@ -1,6 +1,6 @@
 # Large drawn swarms: the seed's queue, stripes and coded columns
 
-**Decision, which stands.** Nothing on this page is in the product. Coded columns halve the wait in one swarm and raise the mean in the five others that we ran. Plain columns get nine tenths
+**Decision, which stands.** A volunteer [throttles no chat that has come for only one slice](#the-curb-on-liars-held-the-leader-back). Nothing else on this page is in the product. Coded columns halve the wait in one swarm and raise the mean in the five others that we ran. Plain columns get nine tenths
 of that gain with no coding, so they are what to build, if anything. The trials are in the history: `git show 499f38ea:journal/archive/thin-swarms.patch` applies to e0ac4938,
 with environment variables as its switches, and `seed-order.patch` beside it applies to fde48511.
 
@@ -95,8 +95,46 @@ outside such a queue, marked asks lost the bonus altogether. The patch has the f
 
 Copies that count as repairs fail because they stall at the busy holder, and then come from the seed after all. Stripes were passed on three to four times each in 305, but only after the first chats had paid for them.
 
+## The curb on liars held the leader back
+
+`donor-exodus` had gone from 9144a3cb's 194 s to 248, summed over seeds 101 to 103. We suspected [the new placement](absent-donors.md), wrongly. With the curb on liars off, old and new were alike.
+
+Its chats move as a convoy, as in 302. A lone leader needs about 2.8 s a layer, which is what the slowest slice's five holders allow, and the convoy took 4. The holders sent each chunk three times before anybody had the slice.
+They were throttling the leader: it claims to be 30 s later than some follower, and whoever comes first to an idle donor has all of its recent traffic. Now the busiest networks must also have had one slice in all.
+
+| seeds 101 to 103, to 150 s | p99 / mean |
+|---|---|
+| 9144a3cb; with no curb | 143 / 22.7; 123 / 20.4 |
+| 3151d0bc; with no curb | 160 / 27.1; 123 / 17.9 |
+| the curb allows two thirds of the traffic, and not a quarter | 135 / 21.9 |
+| it allows a quarter of the uplink's capacity; an eighth | 124 / 19.0; 132 / 20.9 |
+| **it allows one slice, or that quarter if it is less** | 123 / 18.2 |
+| a chat asks whole holders first for the chunks that no other neighbour has; with no curb | 152 / 23.2; 122 / 17.9 |
+| and a holder sends first what it has not just sent, with no curb | 120 / 17.0 |
+| and all chats ask each holder for the same stripe; with no curb | 145 / 22.2; 127 / 18.1 |
+
+A quarter of the capacity would give liars the first six seconds of any uplink, which is longer than the chats of `make hostile` take. One slice is little wherever a chat's wait is short.
+The last three rows are super-seeding at volunteers, and are in [the patch of those trials](carrier-nat.md). On 302's first 100 s they gave 68, 73 and 71 s, against 66. Strict order does the same work: the leader pulls ahead, and the others follow a layer behind.
+
+Whole runs now sum to 115 s. We did not find which change had made the same curb bite harder than at 9144a3cb.
+
+## The whole set again
+
+| swarms | 2ef2e4ea, with the rule above | c1cfc72d, which [believes six networks](carrier-nat.md) | and the new order at the seed (`RS=1`) |
+|---|--:|--:|--:|
+| 301, 308, 309 and 314 | 658 | 631 | 612 |
+| 316 | 401 | 398 | 356 |
+| 303 and 305 | 309 | 299 | 303 |
+| 302 | 140 | 116 | 116 |
+| the other eight | 105 | 107 | 106 |
+| **sum** | 1,614 | 1,552 | 1,493 |
+| sum of the means | 805 | 772 | 759 |
+
+So the new order does hold at full size. Meanwhile 05d656b4 had stopped giving a rare miss the bonus for a fast uplink, which is its main part. The rest of it (no borrowed urgency, and a slice with no reachable holder counts as unsent)
+then gave 576 / 374 on 301, 309 and 316, against 578 / 371 without, so we left it out.
+
 ## What to try next
 
 - Get a rare slice's second copy without its first holder's uplink: the seed sends it through idle donors, a stripe each, and they keep their stripes.
 - Let a chat's forecast of its stops count rare slices at what they really cost. Models with a hot set have no forecast today.
-- Plain columns on slow donors.
+- Plain columns on slow donors. Only they, or a usage profile, can make the leader of a convoy faster than its slices' few holders.
