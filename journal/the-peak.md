@@ -3,7 +3,7 @@
 **Decision.** In a crowd, a chat fetches the rarest slices that its prompt is sure to need as if its engine awaited them, and keeps a few chunks asked of every neighbour.
 Uplinks announce when they fill or have room again, and time their batches by what the link really carries. A scarce miss may dial freely. This stands.
 A seed that gives way to a much later chat was built and removed; 191c42f4 has it.
-It does not reach the aim, which was a p99 excess of 17 s in `launch-night`. [What is left](#where-the-seconds-still-go) says why.
+It did not reach the aim, which was a p99 excess of 17 s in `launch-night`. [The next pass](second-copies.md) took up [what was left](#where-the-seconds-still-go).
 
 **Problem.** After [the going rate](going-rate.md), 85% of all uplink carried needed bytes at the peak of `launch-night`, and the oldest chats were 15 to 25 s later than the rest.
 

@@ -4,7 +4,7 @@ import "github.com/kestrel-commons/kestrel/internal/wire"
 
 // In a large crowd, a chat spends its dials on the holders of what it lacks, and those are busy. The uplinks that still idle belong to
 // volunteers that hold little or none of the model, such as those who chat with another. Two rules bring them in. A chat keeps some
-// dials for uplinks with room, and such an uplink stocks a few of the slices that it is then wished. See journal/the-peak.md.
+// dials for uplinks with room, and such an uplink stocks a few of the slices that it is then wished. See journal/second-copies.md.
 
 // idleDialBurstS is how many seconds' worth of the dials for idle uplinks may be saved up.
 const idleDialBurstS = 10

@@ -4,7 +4,7 @@ import "github.com/kestrel-commons/kestrel/internal/wire"
 
 // The chat that is furthest into a new model sets the pace of all those behind it, and only the seed can supply it. But connections
 // share a full link equally, however they rank. So while that chat is taking first copies, other batches are followed by gaps,
-// which its connection fills. journal/the-peak.md says what the gaps gain, and where they would lose.
+// which its connection fills. journal/second-copies.md says what the gaps gain, and where they would lose.
 
 // firstCopySpanS is the time over which a requester's share of a seed's first copies is averaged.
 const firstCopySpanS = 3.0

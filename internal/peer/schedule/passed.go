@@ -9,7 +9,7 @@ import (
 
 // All the chats behind the leader in a new model live on what its uplink and the rest of the seed's can pass on, which is hardly more
 // than one copy. Requesters hear of each other's chunks too late to keep from asking for the same ones. So the holder of a scarce
-// slice remembers which chunks it has passed to a fast uplink, and sends the others first. See journal/the-peak.md.
+// slice remembers which chunks it has passed to a fast uplink, and sends the others first. See journal/second-copies.md.
 
 // passedMemoryS is how long a node remembers that, after it last sent part of the slice.
 const passedMemoryS = 30.0

@@ -4,7 +4,7 @@ import "github.com/kestrel-commons/kestrel/internal/model/manifest"
 
 // In a crowd, all of a chat's sources begin to serve it at about the same time, when its urgency reaches the going rate. So an ask
 // that seems stuck is often on its way, and would come twice if it were moved at once. A chat that has other work therefore moves
-// it in two steps. It withdraws the ask, and asks again only for what has still not come a little later. See journal/the-peak.md.
+// it in two steps. It withdraws the ask, and asks again only for what has still not come a little later. See journal/second-copies.md.
 
 // withdrawal is the chunks of a want whose asks were cancelled, and which may not be asked for again before a time.
 type withdrawal struct {
