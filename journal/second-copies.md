@@ -11,7 +11,24 @@ A full run has 8,000 turns, so its p99 is about the 80th worst turn of the peak.
 
 ## The result
 
-RESULT
+| `launch-night`, seed 101 | worst | 80th worst | mean | efficiency from 120 to 150 s, % | level at 180 s |
+|---|--:|--:|--:|--:|--:|
+| 9144a3cb, to 240 s | 43.5 | 30.2 | 15.4 | | |
+| the last pass's best, to 240 s | 32.9 | 22.4 | 12.2 | 89.6 | 12.2 |
+| these changes, with a gap after every repeat at the seed, to 270 s | 23.6 | 14.3 | 7.6 | 93.9 | 8.3 |
+
+These are sums over three seeds, or three values of `--luck` for drawn swarms. They are of 05d656b4, before the seed's gaps and rare misses were narrowed.
+
+| p99, or p99 / mean | without these changes | with them |
+|---|---|---|
+| `launch-small`; 9144a3cb has 64.0 / 25.7 | 59.9 / 23.8 | 52.9 / 21.2 |
+| the same to 130 s with `--exaggerate 0.2`, two seeds | 66.0 / 29.1 | 64.4 / 28.5 |
+| drawn swarms 201 to 224 | 3,815 | 3,810 |
+| `walled-in`; `cold-tail` | 72.1 / 15.3; 16.6 / 7.8 | 72.5 / 13.3; 15.7 / 7.7 |
+| `home-links` | 225.0 / 99.3 | 214.7 / 109.2 |
+| `donor-exodus` to 150 s, against only the changes of 8a61ccfc | 115.5 / 15.4 | 124.5 / 18.6 |
+
+All of `donor-exodus`'s loss is on seed 101. There, undoing the record of passed chunks or the trackers' favour to idle peers each took 45.3 to 40.9, against 35.8.
 
 ## Instruments
 
@@ -59,6 +76,8 @@ A traced miss ranked first at an uplink of 500 Mbit/s, and got 50. The transport
 Giving way to every hungry chat idled fast donors 4 to 5.5% late in the whole, so only rare misses get it. Without it, the other models' open turns were up to 28 s late at 150 s, and with it 11.
 A rare miss also earns no bonus for its receiver's uplink, since nobody wants the slice next. At the seed that bonus had put fast uplinks 25 s ahead of slow ones.
 
+With flat routing the rule trades the mean for the p99: `home-links` went from 80.1 / 32.8 to 64.0 / 35.0. A miss now counts as rare only while two thirds of the prompt's picks are listed ones. That gives 68.9 / 35.4 against 79.8 / 33.9.
+
 ## The front
 
 **The first layer.** The first chats were kept level through the dense weights, so each newcomer put off the first layer. The one that is furthest now goes first, which took the bare front from 13.7 to 10.8.
@@ -74,7 +93,7 @@ A rare miss also earns no bonus for its receiver's uplink, since nobody wants th
 | after every one, if the connected chatters have much uplink | 24 | 345 / 300 |
 | after every one, if the leader takes three quarters of all first copies | 24 | 339 / 288 |
 
-What ships is the last row, and otherwise the fourth.
+The last row, with the fourth for other cases, cost drawn swarms 205 and 211 over a fifth. What ships needs both of the last two conditions, and is otherwise as before. Its front is at layer 23.
 
 **Second copies.** A faster leader only ran away: a traced slice then stayed with it alone for 10 s. All the others live on its uplink and the rest of the seed's, which come to under two copies of the stream.
 Both sent the same chunks to several peers. With a record of what has gone to a fast uplink, the front went from 17.6 to 13.6. The record stops counting against an ask after 3 s, so that a liar gains little by taking chunks.

@@ -122,3 +122,28 @@ func TestAFairlyBusyUplinkFetchesOnlyAFirstStockForOthers(t *testing.T) {
 		}
 	}
 }
+
+func TestASeedPausesAfterScarceRepeatsOnlyIfACrowdFollowsTheLeader(t *testing.T) {
+	for name, c := range map[string]struct {
+		chatters, leaders byte
+		pauses            bool
+	}{
+		"a crowd follows":              {8, 1, true},
+		"the seed is the main uplink":  {2, 1, false},
+		"others need first copies too": {8, 2, false},
+	} {
+		l := newHolder(1)
+		u := l.upload
+		ask := wire.Ask{Chunks: manifest.ChunkRange(0, loneChunks)}
+		const bytes = loneChunks * loneChunkBytes
+		for number := range c.chatters {
+			if n := l.addVolunteer(2+number, holderChunksPerS, 1); number < c.leaders {
+				u.leaveRoom(n, &sentRecord{}, ask, bytes)
+			}
+		}
+		l.maintain()
+		if stretch := u.leaveRoom(l.byID[other], &sentRecord{sent: ask.Chunks}, ask, bytes); (stretch > 1) != c.pauses {
+			t.Errorf("%s, and a repeat takes %v times its duration", name, stretch)
+		}
+	}
+}

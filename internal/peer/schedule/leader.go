@@ -30,8 +30,7 @@ func (m *firstCopyMeter) raiseTo(now instant, other firstCopyMeter) {
 }
 
 // leaveRoom returns how many times its own duration a seed's batch is to postpone the next one. The gap shrinks with the leader's
-// rate, so a trickle cannot slow the seed. If other chats need many first copies too, they depend on the seed's throughput more than
-// on the leader. A batch is then followed by a gap only as far as volunteers could supply it.
+// rate, so a trickle cannot slow the seed. Outside a crowd, a batch is followed by a gap only as far as volunteers could supply it.
 func (u *uploader) leaveRoom(n *neighbour, record *sentRecord, a wire.Ask, bytes float64) (stretch float64) {
 	if record == nil {
 		return 1
@@ -44,11 +43,18 @@ func (u *uploader) leaveRoom(n *neighbour, record *sentRecord, a wire.Ask, bytes
 		}
 		return 1
 	}
-	fastRate := fastShare * u.link.rate()
-	leading := min(1, u.toLeader.moment.rate(u.now)/fastRate)
-	gap := u.SeedGap * leading * leading
-	if othersFollow := u.toLeader.recent.rate(u.now) > u.LeaderShare*u.toAll.recent.rate(u.now); !othersFollow {
-		gap *= min(1, float64(a.ElsewhereBytesPerS)/fastRate)
+	rate := u.link.rate()
+	leading := min(1, u.toLeader.moment.rate(u.now)/(fastShare*rate))
+	gap := min(1, float64(a.ElsewhereBytesPerS)/rate)
+	if u.crowdFollowsLeader() {
+		gap = u.SeedGap
 	}
-	return 1 + gap
+	return 1 + leading*leading*gap
+}
+
+// crowdFollowsLeader reports whether the chats depend more on the leader's pace than on the seed's throughput. They do if they
+// need few first copies themselves, and have far more uplink than the seed.
+func (u *uploader) crowdFollowsLeader() bool {
+	needSameSlices := u.toLeader.recent.rate(u.now) > u.LeaderShare*u.toAll.recent.rate(u.now)
+	return needSameSlices && u.link.rate() < fastShare*u.market.chattersBytesPerS
 }

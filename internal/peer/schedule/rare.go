@@ -17,7 +17,16 @@ func (d *downloader) isRareMiss(w *want) bool {
 	}
 	layer := d.Facts.Layer(w.ref)
 	isCounted := layer >= 0 && layer < w.model.countedLayers
-	return isCounted && f.hazard(count{}) < d.RareChance
+	return isCounted && f.hazard(count{}) < d.RareChance && f.keepsToListed()
+}
+
+// keepsToListed reports whether at least two thirds of the first prompt's experts were ones that the trackers list.
+func (f *forecast) keepsToListed() bool {
+	listed := 0.0
+	for _, s := range f.scores[1:] {
+		listed += s.used
+	}
+	return listed >= 2*f.scores[0].used
 }
 
 // rareMissS returns the urgency that the chat adds at one source, because that owes it chunks of a rare miss.
