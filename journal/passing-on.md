@@ -1,7 +1,7 @@
 # Passing a new model on
 
-**Decision, which stands.** While nobody chats with a new model, first copies go to donors in proportion to what their uplinks can pass on, also behind NAT. Each holder has only a short queue of orders,
-and two donors that copy from one holder trade chunks. The seed still sends each slice once.
+**Decision, which stands.** While nobody chats with a new model, first copies go to donors in proportion to what their uplinks can pass on, also behind NAT.
+Two donors that copy from one holder trade chunks. The seed still sends each slice once.
 
 ## The problem
 
@@ -45,6 +45,20 @@ One case got worse: 100 donors with 25 Mbit/s each way have three copies after 1
 - **Receivers that are connected will trade.** Dialling each other gained nothing. Each asks for chunks in order from its own starting point, so one catches the other up, and then both ask the holder for the same ones.
 - **A donor that finishes nothing for 16 s is slow.** With uplinks of 10 Mbit/s that is every donor. The limit now grows with the swarm's time for a slice.
 - **A sharper draw for first copies** (the tenth power, for the fourth) changed nothing.
+
+## What liars gained
+
+The rules at first believed each donor's stated uplink in two places. Both were found by reading, and shown on the planner with 1,000 slices and about 40 donors (`passon_test.go`).
+
+| one liar | before these rules | with them, at 611f9d0a | now |
+|---|--:|--:|--:|
+| is not counted, and claims the whole model at 1 byte/s: time to three copies | 30 s | 2,505 s | 30 s |
+| claims a huge uplink, and passes nothing on: its first copies | 127 | 836 | 127 |
+
+- **The limit on holders' queues is gone.** It let a slice's only claimant hold all copying of the model to two orders at a time. Believing only counted donors would still have let one of those hold up its own eighth.
+- **The boast raised the average,** so every honest donor seemed behind, and the last resort was the only choice left. Now a donor that owes an eighth of the model is passed over whenever another is behind.
+
+The staged `real-launch` then has three copies after 216, 214 and 210 s, against 210, 214 and 207 s at 611f9d0a (simulated, seeds 11 to 13). The other tables on this page were made with the limit.
 
 ## With chats
 

@@ -19,14 +19,14 @@ type launch struct {
 	unsent map[manifest.ModelID]bool
 	// owed holds the copies that new slices still lack, charged to the donors that have them or are fetching them from an origin.
 	owed ledger
-	// ordered holds the part of that which is on order.
-	ordered ledger
 	// fairS is how soon the average donor would have passed on one more first copy.
 	fairS float64
+	// anyBehind means that some donor would take much longer than that.
+	anyBehind bool
 }
 
 func newLaunch() launch {
-	return launch{unspread: make(map[manifest.ModelID]bool), unsent: make(map[manifest.ModelID]bool), owed: ledger{}, ordered: ledger{}}
+	return launch{unspread: make(map[manifest.ModelID]bool), unsent: make(map[manifest.ModelID]bool), owed: ledger{}}
 }
 
 func (r *round) isNew(s *index.Slice) bool { return r.pool.PeakCopies(s) < r.floor && r.x.Seeded(s) }
@@ -47,17 +47,14 @@ func (r *round) noteNew(s *index.Slice) {
 	}
 	r.launch.owed.charge(r.x, s, int64(max(r.floor-len(s.Donors()), 0))*s.Bytes())
 	for t := range r.pool.Tasks(s) {
-		r.noteNewCopy(t)
+		r.noteFirstCopy(t)
 	}
 }
 
-// noteNewCopy records a task for a new slice in the round's launch.
-func (r *round) noteNewCopy(t *index.Task) {
-	switch {
-	case t.NeedsOrigin():
+// noteFirstCopy charges a task's donor with passing the slice on, if the task is to fetch it from an origin.
+func (r *round) noteFirstCopy(t *index.Task) {
+	if t.NeedsOrigin() {
 		r.launch.owed[t.Donor] += float64(passedOn * t.Slice.Bytes())
-	case !t.Evict:
-		r.launch.ordered.charge(r.x, t.Slice, t.Slice.Bytes())
 	}
 }
 

@@ -3,13 +3,12 @@ package placement
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 )
 
 // A new slice's second and third copies come through the uplinks of the donors that have it. So a model has spread when the donor with
-// the most to pass on, for its speed, has finished. The rules here keep that work in proportion to the uplinks, and keep each uplink busy.
+// the most to pass on, for its speed, has finished. The rules here keep that work in proportion to the uplinks.
 // See journal/passing-on.md.
 
 // A ledger says how many bytes each donor has to send.
@@ -24,19 +23,6 @@ func (l ledger) charge(x *index.Index, s *index.Slice, bytes int64) {
 	for _, p := range s.Donors() {
 		l[p] += float64(bytes) * x.Uplink(p) / uplinks
 	}
-}
-
-// holdersAreBusy reports whether every donor that has s, a slice that spreads freely, has enough on order to fill its uplink. More orders
-// would only wait there, until all the receivers' slots waited at the slowest holders and the fast ones were idle.
-func (r *round) holdersAreBusy(s *index.Slice) bool {
-	const few = 2
-	const ahead = 3 * time.Second
-	hasRoom := func(p *index.Peer) bool {
-		neverFull := p.UpBytesPerS == 0
-		// Slices differ in size, so room for half of one counts.
-		return neverFull || r.launch.ordered[p] < max((few-0.5)*float64(s.Bytes()), ahead.Seconds()*float64(p.UpBytesPerS))
-	}
-	return r.spreadsFreely(s) && len(s.Donors()) > 0 && !slices.ContainsFunc(s.Donors(), hasRoom)
 }
 
 // measureDebts works out how soon the average donor would have passed on one more first copy, if all shared the work fairly.
@@ -59,6 +45,9 @@ func (r *round) measureDebts() {
 		shareBytes := owedBytes / (measured + neverFullWeight*neverFull)
 		r.launch.fairS = r.passOnS(shareBytes, upBytesPerS/measured)
 	}
+	for i := range r.takers.all {
+		r.launch.anyBehind = r.launch.anyBehind || r.isBehind(&r.takers.all[i])
+	}
 }
 
 // passOnS returns how long an uplink needs for what it owes, and then for one more slice's copies.
@@ -77,6 +66,13 @@ func (r *round) isBehind(t *taker) bool {
 	return t.UpBytesPerS > 0 && r.passOnS(r.launch.owed[t.Peer], float64(t.UpBytesPerS)) > max(index.PaceSpan.Seconds(), slack*r.launch.fairS)
 }
 
+// wouldHoard reports whether t owes a good share of the model of s, and would get the first copies for which others are passed over.
+// One boast of a huge uplink makes all the other donors seem behind.
+func (r *round) wouldHoard(t *taker, s *index.Slice) bool {
+	_, tooMany := r.owedSlices(t, s)
+	return tooMany && r.launch.anyBehind
+}
+
 // dawdles reports whether t has had orders, and finished none, for much longer than a holder needs to pass a slice on.
 func (r *round) dawdles(t *taker) bool {
 	return t.OwingFor(r.now).Seconds() > 2*max(index.PaceSpan.Seconds(), r.launch.fairS)
@@ -90,15 +86,21 @@ func (r *round) wouldHoldUp(t *taker, s *index.Slice) bool { return r.dawdles(t)
 // uplink, so one that owes a good share of the model of s is the last resort.
 func (r *round) firstCopyWorth(t *taker, s *index.Slice) float64 {
 	const sharpness = 4
+	owedSlices, tooMany := r.owedSlices(t, s)
+	if tooMany {
+		return 0
+	}
+	return math.Pow(r.x.Uplink(t.Peer)/(1+owedSlices), sharpness)
+}
+
+// owedSlices returns about how many new slices t has to pass on, and whether that is a good share of the model of s.
+func (r *round) owedSlices(t *taker, s *index.Slice) (count float64, tooMany bool) {
 	const few = 2
 	const shares = 8
 	i := slices.IndexFunc(r.x.Models(), func(m *index.Model) bool { return len(m.Slices) > 0 && m.Slices[0].Ref().Model == s.Ref().Model })
 	m := r.x.Models()[i]
-	owedSlices := r.launch.owed[t.Peer] / passedOn / float64(m.Bytes) * float64(len(m.Slices))
-	if math.Round(owedSlices) >= float64(few+len(m.Slices)/shares) {
-		return 0
-	}
-	return math.Pow(r.x.Uplink(t.Peer)/(1+owedSlices), sharpness)
+	count = r.launch.owed[t.Peer] / passedOn / float64(m.Bytes) * float64(len(m.Slices))
+	return count, math.Round(count) >= float64(few+len(m.Slices)/shares)
 }
 
 // firstCopySlots returns how many more first copies than the usual few a donor may have on order. That is as many as it could pass on

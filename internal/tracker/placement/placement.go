@@ -343,7 +343,7 @@ func (r *round) place(s *index.Slice, level int) outcome {
 		return sourceless
 	case originMustWait, r.holdsBack(s, level), r.leavesRoomToBare(s, level), r.pool.TwinIncoming(s):
 		return deferred
-	case !task.FromSeed && (underWay >= fanOut*volunteers || r.holdersAreBusy(s)):
+	case !task.FromSeed && underWay >= fanOut*volunteers:
 		return deferred
 	}
 	// A copy of a slice that has fewer than three is a repair, which is guaranteed a share of any uplink. There are
@@ -397,9 +397,7 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	if level > 0 {
 		r.spareBytes -= s.Bytes()
 	}
-	if task.FromSeed || r.isNew(s) {
-		r.noteNewCopy(&task)
-	}
+	r.noteFirstCopy(&task)
 	r.order(taker, Order{Task: task})
 	return placed
 }

@@ -236,7 +236,7 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 	}
 
 	picky := r.mayPickAndChoose(s)
-	passedOver := func(t *taker) bool { return picky && (r.isBehind(t) || r.wouldHoldUp(t, s)) }
+	passedOver := func(t *taker) bool { return picky && (r.isBehind(t) || r.wouldHoard(t, s) || r.wouldHoldUp(t, s)) }
 
 	lane := r.copyLane(s, class, s.Volunteers(1) == 0)
 	idle := &r.takers.idle[lane]
