@@ -2,7 +2,7 @@
 
 **Decision, which stands.** A chat's urgency is the lateness that its turn will *end* with: what it has lost so far, and what the stops of its reply will cost. A stop that fits in the
 downlink is dealt out at once, each chunk to the source that could deliver it soonest. A chatter that has been late itself believes others who claim to be as late.
-[The end of a wait](endgame.md) later changed how the sources of a deal are chosen, and has the current figures.
+[The end of a wait](endgame.md) later changed how the sources of a deal are chosen, and [a third pass](#a-third-pass) has the current figures.
 
 **Problem.** With flat routing a reply stops hundreds of times for one or two experts. `real-launch` had a p99 excess of 270 s where a perfect swarm has 89.
 
@@ -118,8 +118,46 @@ A liar that knew an uploader's own lateness could claim just under 30 s more. It
 
 The aim was 0.7. We did not run those three settings one at a time here.
 
+## A third pass
+
+Figures are p99 / mean excess in seconds. *Launch*, *fibre* and *drawn* are [sets of cut swarms](guessing.md#one-rule-for-drafts-and-the-endgame-too).
+
+| | seeds | 9144a3cb | 3151d0bc | now | share of p99 | aim |
+|---|---|---|---|---|--:|--:|
+| `real-launch`, summed, at eead29f9 | 101 to 103 | 950 / 437 | 683 / 384 | 642 / 355 | 0.68 | 0.7 |
+| `flagship`, at 611f9d0a | 101 | 261 / 180 | 135 / 96 | 108 / 72 | 0.41 | 0.4 |
+
+Those include other changes to uploads and placement, which gave most of `flagship`'s gain in the mean.
+
+**A stop costs a fast downlink more.** In the launch it cost 0.08 s on 100 Mbit/s, 0.14 on 300 and 0.17 on 500, even when replies ranked first. In `flagship` it cost 0.06 s on 1 Gbit/s and 0.12 on 2.5.
+Traces showed why: a full uplink of 500 or 1,000 Mbit/s gave each connection 50 to 200. The urgency now allows a round trip, 0.02 s, and 0.2 s times the downlink's share of the fastest neighbour's uplink.
+By itself that took `flagship` from 117 / 73 to 94 / 73. The same chat, with 1,019 stops, is usually the worst, and it moves by 10 s with any change.
+A steeper form did nothing for `real-launch` (644 / 350 to 643 / 355). With no constant term, and two other trials, `flagship` rose from 135 to 150.
+
+**An awaited ask that will meet the layer's deadline is not moved,** in a crowd or on a full downlink. Applied everywhere, that took the launch from 52.3 / 29.8 to 52.7 / 29.2, and its duplicates from 1.9 to 1.5%.
+Drawn went from 34.6 / 15.1 to 34.3 / 14.8. But 12 seeds of `home-links` went from 780 / 354 to 803 / 359, hence the condition.
+
+| what gained nothing, each by itself on 3151d0bc | launch | fibre |
+|---|---|---|
+| no change | 52.3 / 29.8 | 21.5 / 12.9 |
+| senders pace each receiver at its downlink's rate | 52.6 / 29.6 | 20.9 / 13.0 |
+| that, and batches only by the clock; and prompts at 30% for each source | 52.2 / 29.7; 52.9 / 29.8 | 22.0 / 13.0 |
+| a fast node asks nothing of a slow one whose reply it serves | 51.8 / 29.5 | |
+| an oracle of the stops left, with their cost by downlink | 54.6 / 30.0 | 21.7 / 13.8 |
+| that cost, and replies expected to have 48 tokens | 55.0 / 30.5 | 22.6 / 14.0 |
+| a busy seed is not asked for what volunteers have at 0.4 of the downlink; at 0.15 | | 26.3 / 16.0; 37.6 / 19.6 |
+| `ScarceS=8` | | 24.0 / 13.1 |
+| `CarriedShare=0` | 50.7 / 30.7 | |
+
+With the oracle, the worst turns became slow chats that lost 5 to 12 s to duplicates. Two trials on the launch's seed 101, with replies ranked first, bound what a stop could gain.
+Dealing equally to all fast holders took it from 0.144 s to 0.136, with half as many duplicates again. Telling each sender its link's true backlog gave 0.139, or 0.112 with half the batch size, and took 3% off the mean.
+
+**Where the seconds still go.** In `real-launch` the median first turn is 158 to 215 s late, against a perfect swarm's p99 of 97 to 134. The peak is 89% efficient, and second turns go ahead of first ones.
+The worst turns are 30 to 40 s later still: they have 400 to 600 stops at 0.19 s. In `flagship` the worst loses 55 s in stops, and 53 before them at the full seed.
+
 ## What we would try next
 
-- Learn replies' lengths from the swarm, as a tracker learns which slices are used. The oracle was about 12 s better than the forecast, and the slowest turns are still the long replies.
+- **Space other batches out while any much more urgent chat has one unwritten,** as `rare.go` does for rare misses. With a margin of 5 s and a stretch of 1.5, the launch went from 53.3 / 29.1 to 51.0 / 28.5 at eead29f9,
+  and a stop from 0.185 s to 0.163. We had no time to try it against liars or a full seed, where [a like rule lost](endgame.md#why-flagship-still-waits).
+- Learn replies' lengths from the swarm. A request's token limit would foretell them exactly in the lab, but not for real users, so we did not use it.
 - Let the transport give one connection a larger share of the uplink. The governor paces all connections together, so on real links it could, though the emulated links would not show it.
-- The level itself, which is two thirds of what is left, falls only with the uplinks' efficiency.

@@ -73,3 +73,5 @@ An account in units of one wait gains one for each right guess. It loses one for
 That covers both a model that guesses badly and a machine whose tokens take longer than its waits.
 
 [The first reply from end to end](filling-the-link.md#on-llamacpp-from-end-to-end) has what it gains on llama.cpp itself.
+We ran its 1,000 Mbit/s case again at 611f9d0a, once each, on six cores of a busy host. From the first token to the last took 46.4 s with neither drafts nor the fill, 26.7 with the fill alone, and 24.5 with drafts alone.
+They fetched 968, 1,433 and 972 slices. The first run met the busiest time, which flatters the other two.

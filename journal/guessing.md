@@ -131,7 +131,7 @@ Two decisions stay outside, since they are not about the link. Package `fill` de
 ## A prompt that is held up
 
 On `flagship`, a prompt lost about 45 s while it waited for the full seed, with half of all uplink idle. With flat routing, a popular slice of a later layer is needed about half of the time.
-So while a prompt's needed chunks use under 85% of the downlink, its price is 0.3, and any volunteer with a load under 0.7 is spare. Asks that wait at busy sources no longer count against such guesses.
+So while a prompt's needed chunks use under 85% of the downlink, its price is 0.3, at any volunteer with a load under 0.7 and a fast uplink. Asks that wait at busy sources no longer count against such guesses.
 
 | | without | with |
 |---|---|---|
@@ -140,6 +140,9 @@ So while a prompt's needed chunks use under 85% of the downlink, its price is 0.
 | fibre; with sources up to a load of 0.95 | 20.5 / 13.0 | 20.2 / 12.6; 20.3 / 12.8 |
 | drawn | 34.3 / 14.8 | 34.1 / 14.5 |
 | `home-links`, 12 seeds summed, with only the price changed | 787 / 357 | 803 / 359 |
+
+Those runs guessed at slow uplinks too, which was a mistake. It took `donor-exodus` from 42 s to 69 on seed 101, though not on two others. Leaving them out (611f9d0a against eead29f9) took that seed from 56 to 53,
+the 12 seeds of `home-links` from 752 / 384 to 713 / 382, and `flagship` from 118 / 74 to 108 / 72.
 
 Once other changes had relieved the seed, the price alone was worth 3 s of `flagship`'s mean. It costs a chat there 1 to 7% more bytes.
 

@@ -2,6 +2,7 @@
 
 **Decision.** A node measures how late its own wake-ups are. From 40 ms it counts as *overloaded*: it keeps to the sources that it has, dials one peer at a time and waits
 longer for it, moves asks only as a last resort, sends larger batches, and plans and gossips less often. A node with CPU to spare is not affected. This stands (197ccf0).
+Since 5635aeef, lag counts only while 15% of recent wake-ups are late, so that [a stall is not taken for overload](#stalls-are-not-overload).
 
 ## The problem
 
@@ -80,10 +81,28 @@ On 2 cores, which is about a third of the need, seeds 44 and 45 took 242 and 229
 
 Where the CPU only just suffices, nothing is lost. Side by side at a lag of 25 ms, on a third of the swarm, p99 excess was 21.0 s with the change and 22.1 s without.
 
+## Stalls are not overload
+
+A drawn launch's mean excess rose by 24% in two lab runs whose timers were 43 ms late, and not in simulation. So we told every simulated node that its lag was 45 ms, without delaying anything.
+These are p99 / mean excess in seconds.
+
+| | as usual | overloaded, with no real delay |
+|---|---|---|
+| `flat-launch-512`, shortened; the mean of seeds 112 and 113 | 26.1 / 4.9 | 46.5 / 11.7 |
+| `flat-launch-406` with 4 layers | 16.0 / 6.4 | 42.8 / 20.9 |
+
+**The cure costs as much as the whole wait,** so it must not be taken needlessly. No single rule is to blame. On seed 112 to 120 s, all together gave a p99 of 44 s.
+It was 35 with hedging restored, 38 with dealing and the endgame, 39 with the true load, 39 with the usual batches, 40 with the usual plans and 41 with the search for sources.
+
+Two late wake-ups within some seconds were enough to begin it, and any busy virtual machine has those. Doing less cannot cure them. A real shortage makes many wake-ups late, so that is now required.
+A starved swarm is as safe as before: `launch-small` on 3 cores of a busy host, seed 41, gave 125.1 / 49.0 with the old test and 125.2 / 48.4 with the new, side by side, and no turn failed.
+[The lab's log](archive/flat-routing-in-the-lab.md#is-the-lab-slower-than-the-simulation) has the other runs.
+
 ## What is left
 
 - A newcomer's first dials leave before it has measured anything. [Their time-outs now stretch by themselves](bugs/11.1-attack-test-fails-when-starved.md), but only threefold.
 - An overloaded node says that it is busy, but still accepts every caller. A mob is limited by [other means](hostile-members.md).
+- The mode is all or nothing. Between 40 and 100 ms of lag, it might keep hedging and dealing.
 - We did not run `launch-night` short of CPU.
 
 ## The tests on four cores

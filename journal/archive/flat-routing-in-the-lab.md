@@ -112,3 +112,23 @@ The three single pairs are all of seed 142, where only the old run met the busy 
 | `bad-night` | 101 to 103 | 71 | 187 | 178 | 0.95 |
 | `lone-reply` | 101 to 103 | 531 | 148 | 150 | 1.01 |
 | `home-links` | 101 to 103 | 123 | 226 | 220 | 0.97 |
+
+## Is the lab slower than the simulation?
+
+The lab's 0.91 above and the simulation's 0.72 were of different swarms. These are the same swarms and seeds in both, as p99 / mean excess in seconds.
+The lab ran ten swarms at once on 32 cores, once each, with a lag of 6 to 18 ms. [The cut swarms](../guessing.md#one-rule-for-drafts-and-the-endgame-too) have 4 layers.
+
+| | 9144a3cb, simulated | 3151d0bc, simulated | 3151d0bc, in the lab |
+|---|---|---|---|
+| `flat-launch-512`, shortened, seed 112 | 30.1 / 4.6 | 25.1 / 4.3 | 25.9 / 5.1 |
+| the same, seed 113 | 34.9 / 5.7 | 27.2 / 5.4 | 27.0 / 5.9 |
+| 406, cut | 33.3 / 9.2 | 16.0 / 6.4 | 17.7 / 7.6 |
+| 414, cut | 72.1 / 27.7 | 55.9 / 25.8 | 54.6 / 25.9 |
+| `real-launch`, cut, seed 101 | 68.1 / 32.4 | 47.3 / 27.5 | 54.0 / 28.5 |
+| sum | 238.5 / 79.6 | 171.5 / 69.4 | 179.2 / 73.0 |
+
+So on a quiet host the lab is 5% slower. On a busy one, nodes [took stalls for a shortage of CPU](../late-work.md#stalls-are-not-overload), which the simulation never does.
+We had also suspected that the lab's engine reports its first token one pass later than the simulated one. Simulating that changed the means by 1%.
+
+We then ran 611f9d0a beside 9144a3cb, but with 16 swarms and llama.cpp at once. The lag was 70 to 400 ms, so **all those runs are void**. Five pairs summed to 332 / 118 for the old and 389 / 116 for the new, and no turn was wrong or failed.
+That p99 includes one turn of swarm 406 at 114 s, where the old had 58. We did not find its cause.
