@@ -31,6 +31,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [endgame](endgame.md): planning the end of a wait by when each source will finish, and why `flagship` still waits.
 - [the-peak](the-peak.md): in a crowd, rare slices are fetched early, every neighbour is kept asked, and the upload clock follows what the link carries.
 - [thin-swarms](thin-swarms.md): where large drawn swarms lose their seconds: the seed's queue, stripes and coded columns.
+- [second-copies](second-copies.md): Holders first send what they have not passed on, rare misses go ahead of bulk, and a crowd dials uplinks with room.
+- [carrier-nat](carrier-nat.md): Launches in which the uplinks that can be dialled are the scarce ones.
 
 ## The network
 
@@ -47,6 +49,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [lan-members](lan-members.md): one sealed multicast finds members on the link, who are asked first.
 - [address-families](address-families.md): reach and punching for IPv4 and IPv6 apart.
 - [broken-lanes](broken-lanes.md): A lane that trickles, is held back or keeps being reset is given up for QUIC.
+- [fast-link-limits](fast-link-limits.md): What limits a fast link once it is on TCP.
 
 ## Trackers
 
@@ -86,6 +89,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [staged-releases](staged-releases.md): a second list in the catalogue, which chatters never read.
 - [mirrors-and-imports](mirrors-and-imports.md): donors that keep whole models, or serve a file that their owner already has.
 - [absent-donors](absent-donors.md): further copies wait for an absent donor, slices with no copy go first, and an idle swarm copies less.
+- [passing-on](passing-on.md): Donors pass a new model on in proportion to their uplinks, and trade what they receive.
+- [upkeep](upkeep.md): What churn may cost donors, and how their traffic trades against waits.
 
 ## Trust and abuse
 

@@ -46,30 +46,28 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - One donor fills at 170 slices a second on loopback, whatever their size (seen).
 - Where nobody is trusted, [a repair can strand the last room](bugs/untrusted-surplus-blocks-repair.md) (seen). That did not show in 100 swarms of placement alone. Donors offer the room of retired copies that no anchor can prove, so the tracker may plan with room that is not there.
 - A donor whose download fell to 20 kB/s delayed a small web model's three copies to 68, 124 and 126 s, against 64 s before [first copies had one window](off-the-seed.md) (seen). One donor's share has been capped since, and that was not timed. A seed that chats keep busy should have the same tail.
-- With 200 donors on four full cores, a 300 Mbit/s seed fell to between 5 and 50 Mbit/s (seen). That may be only the lack of CPU; `go run ./lab/launch -donors 200 -seed-mbit 300 -slices 200` on 16 quiet cores would tell.
 - `leave --force` deletes a stopped donor's files without a permit of package `retain`.
 - An audit that is reading a slice just as the donor deletes it should count as failed.
-- In a simulated staged `real-launch`, all has left the seed at 184 s, but [three copies take 854 s or more](staged-releases.md), where the links allow about 310 s (seen).
 - With nobody trusted, tight disks and donors of uneven speed, a second model may never reach three copies, so `release --when-ready` waits for ever (seen in the planner alone).
 - Where only donors of 9144a3cb could take a staged slice, `status` gives the cause as a lack of room.
 - A staged model cannot be imported before its release. A mirror deletes no other model's slices for a new version of its own, and only warns.
 - With tight disks, 1,612 slices that have no copy and 30 chats, only 68 got one in ten minutes, of 340 that the seed could send (simulated).
 - On a starved core, `TestOneRoundOfLeavingFindsAnyHolderOfAWithdrawnModel` can fail with "keeps 11 slices" (4 of 180 at 9e2a28bc), probably by a witness's time-out.
-- The checker's `watch` measures its grace from when it has read the disks, and not from the tracker's answer, so a starved run reports too many copies (seen: 37 s apart).
 - `enrol --present` sees at most 1,024 donors of each address family, and does not say so.
 - All web servers share one lane of each donor's first copies, so a slow one may hold up another's model.
 - A trusted donor's imported file is an anchor for a retired version, although another program, such as Ollama, may delete it at any time.
 - A full donor may lose staged copies while a donor with free room is resting after a failure.
 - A halted donor counts as full, so it deletes a staged copy on its leader's order, with an anchor's proof, whatever room it has.
 - A requester that never asks for a slice's last chunk keeps it "unsent" at a seed once the record expires, so repeats that can wait go on waiting.
+- Three copies end 5 s after the roofline at 1 Gbit/s (seen). [The idle seed could send the last ones](passing-on.md).
+- A tracker that restarts has [its savings for upkeep](upkeep.md) anew.
+- A staged `real-launch` has only been simulated.
 
 ## The scheduler
 
-[The peak](the-peak.md), [the end of a wait](endgame.md) and [thin swarms](thin-swarms.md) each end with what to try next.
+[A launch's front](second-copies.md), [carrier NAT](carrier-nat.md), [the end of a wait](endgame.md) and [thin swarms](thin-swarms.md) each end with what to try next.
 
-- `make hostile` fails at c5ad0150: under "acknowledge early" in a settled swarm, a chat was slowed 2.27 times, and the limit is 2.26 (seen).
 - At c331615c `donor-exodus` sums to 248 s over seeds 101 to 103, against 9144a3cb's 194 (simulated). [The grace and pace of further copies](absent-donors.md) are suspected.
-- Duplicates grow to 3.5% of all uplink late in `launch-night` (simulated). The cause is not known.
 - Large swarms 303 and 305 lost 35 s between 9e2a28bc and fde48511 with a trial order at the seed (simulated). Which change did that is not known.
 - The upload clock that follows the governor has not run on kernel links.
 
@@ -151,7 +149,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A tracker that lacks many manifests asks for one every 500 ms. With 49 missing, the first chat took 19 s (seen).
 - Behind `HTTP_PROXY`, a plain HTTP origin is asked for by IP address. A proxy that takes the host from the request line, as HTTP says it must, then misses a name-based site, and the error is a 404 that does not name the proxy (seen with a stand-in).
 - Outbidding has been measured only on a fifth of `launch-night`. Run the whole with `schedule.OutbidS=1000` too, and remove the rule if that wins ([going-rate](going-rate.md)).
-- With CUBIC and 3.3% loss, a connection that tried [a lane](fast-links.md) and went back to QUIC was 16 to 20% slower than one that never tried (seen).
 - Placement and the simulation judge whether two nodes can meet by IPv4 alone.
 - [A LAN with public IPv4 addresses is not searched](lan-members.md), and a node that has reached `monthly-cap` stops its LAN traffic too.
 - `TestWeightsMoveToALaneUnderTheGovernor` timed out on cores that were many times overloaded (seen).
@@ -160,6 +157,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A member can fill all 48 extra lanes with four idle connections, and the 8 slots for reading ahead by not reading. Others then lose speed on fast links.
 - All of a model's queries go to one tracker; spreading them by slice would give a release more room. After a tracker dies, each peer's first lookup waits 200 ms. A busy tracker still surveys every slice in each plan.
 - The simulation charges trackers for whole lists of demand, which only stand-ins still send. The load test's peers fetch no manifests.
+- With CUBIC and 3.3% loss, each try of [a lane](fast-link-limits.md#a-lane-that-fails-under-loss) ends in a TCP timeout. That costs a tenth of the first ten seconds, and a quarter before Linux 6.15 (seen).
+- A new downlink with four fast senders [overshoots by 200 ms](fast-link-limits.md#the-start-up) once (simulated).
+- On cores too slow for QUIC to reach 500 Mbit/s, a long path gets no lanes (seen).
 
 ## The operator's commands
 
