@@ -130,7 +130,7 @@ func TestASeedPausesAfterScarceRepeatsOnlyIfACrowdFollowsTheLeader(t *testing.T)
 	}{
 		"a crowd follows":              {8, 1, true},
 		"the seed is the main uplink":  {2, 1, false},
-		"others need first copies too": {8, 2, false},
+		"others need first copies too": {8, 3, false},
 	} {
 		l := newHolder(1)
 		u := l.upload

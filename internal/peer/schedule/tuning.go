@@ -240,7 +240,7 @@ func DefaultTuning() Tuning {
 		BatchS: 0.05, ClockShare: 0.985, ProbeShare: 0.1, PrefetchSlackS: 5, DrainShare: 0.98, ClockGain: 2,
 		RepairShare: 0.25, LastCopyShare: 0.9, MinShare: 0.03, HeavyNetworks: 5, HeavyTotal: 0.25, SeedHeavyTotal: 2.0 / 3, HeavyGapS: 30,
 		HeavyBatchShare: 0.1, HeavyMemoryS: 5, CrowdSpread: 1.5, SpareCopyShare: 0.003,
-		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, SeedGap: 1.3, LeaderShare: 0.75, GiveWayGap: 3, GiveWayS: 5, ReferS: 1,
+		ScarceS: 2, SpreaderS: 7, FirstCopyS: 10, SeedGap: 1.3, LeaderShare: 0.4, GiveWayGap: 3, GiveWayS: 5, ReferS: 1,
 
 		DialsPerS: 0.6, IdleDialsPerS: 0.5, BurstS: 50, MissUplinks: 2, MeshSize: 40, Scouts: 4, HavesPerS: 12,
 
