@@ -831,9 +831,10 @@ def doctor(record):
     def interim(r):
         """An interim catalogue that lists a version of which the donors have few copies."""
         e, last = find(r, "status", lambda e: calm(e) and e["got"]), clean.changes[-1]
-        stolen = next(v for v in clean.versions if clean.versions[v]["stolen"])
+        unheld = lambda h: not any(clean.has(d, "donor", h, e["began"] - 16, e["t"]) for d in clean.donors)
+        scarce = next(v for v in clean.versions if v.startswith("synth@") and any(map(unheld, clean.slices[v])))
         e["got"]["catalog_version"] += 1
-        r.append(dict(last, kind="interim", began=e["t"], t=e["t"], catalog=e["got"]["catalog_version"], listed=dict(last["listed"], synth=stolen)))
+        r.append(dict(last, kind="interim", began=e["t"], t=e["t"], catalog=e["got"]["catalog_version"], listed=dict(last["listed"], synth=scarce)))
     def leave_with_two(r):
         """A small donor leaves in the calm, with a slice that only one other donor has."""
         t, h = clean.ending - 4, sorted(clean.slices[clean.changes[-1]["listed"]["synth"]])[0]
@@ -913,7 +914,12 @@ def doctor(record):
     missed = 0
     for promise, what, forge in forgeries:
         forged = json.loads(json.dumps(record))
-        forge(forged)
+        try:
+            forge(forged)
+        except StopIteration:
+            missed += 1
+            print(f"NOT TRIED, since the record has no such event: {what}", flush=True)
+            continue
         caught = count(Judge(forged).run(), promise) > count(clean, promise)
         missed += not caught
         print(f"{'caught' if caught else 'MISSED'} by {promise}: {what}", flush=True)
