@@ -122,10 +122,13 @@ The aim was 0.7. We did not run those three settings one at a time here.
 
 Figures are p99 / mean excess in seconds. *Launch*, *fibre* and *drawn* are [sets of cut swarms](guessing.md#one-rule-for-drafts-and-the-endgame-too).
 
-| | seeds | 9144a3cb | 3151d0bc | now | share of p99 | aim |
+| | seeds | 9144a3cb | 3151d0bc | 611f9d0a | share of p99 | aim |
 |---|---|---|---|---|--:|--:|
-| `real-launch`, summed, at eead29f9 | 101 to 103 | 950 / 437 | 683 / 384 | 642 / 355 | 0.68 | 0.7 |
-| `flagship`, at 611f9d0a | 101 | 261 / 180 | 135 / 96 | 108 / 72 | 0.41 | 0.4 |
+| `real-launch`, summed | 101 to 103 | 950 / 437 | 683 / 384 | 608 / 362 | 0.64 | 0.7 |
+| `flagship` | 101 | 261 / 180 | 135 / 96 | 108 / 72 | 0.41 | |
+| | 102 | 283 / 202 | 179 / 97 | 120 / 83 | 0.42 | |
+| | 103 | 225 / 150 | | 59 / 44 | 0.26 | |
+| | summed | 769 / 532 | | 287 / 199 | 0.37 | 0.4 |
 
 Those include other changes to uploads and placement, which gave most of `flagship`'s gain in the mean.
 
@@ -158,6 +161,6 @@ The worst turns are 30 to 40 s later still: they have 400 to 600 stops at 0.19 s
 ## What we would try next
 
 - **Space other batches out while any much more urgent chat has one unwritten,** as `rare.go` does for rare misses. With a margin of 5 s and a stretch of 1.5, the launch went from 53.3 / 29.1 to 51.0 / 28.5 at eead29f9,
-  and a stop from 0.185 s to 0.163. We had no time to try it against liars or a full seed, where [a like rule lost](endgame.md#why-flagship-still-waits).
+  and a stop from 0.185 s to 0.163. The whole `real-launch` gained less: 608 / 362 to 601 / 368. We had no time to try it against liars or a full seed, where [a like rule lost](endgame.md#why-flagship-still-waits).
 - Learn replies' lengths from the swarm. A request's token limit would foretell them exactly in the lab, but not for real users, so we did not use it.
 - Let the transport give one connection a larger share of the uplink. The governor paces all connections together, so on real links it could, though the emulated links would not show it.
