@@ -32,6 +32,15 @@ Each cell is the median of three alternating rounds: Gbit/s with its range, and 
 | `long` | 1.41 (1.33 to 1.52); 9.3, 6.3 | 4.73 (4.22 to 4.84); 1.9, 1.6 | 0.88; 1.7, 2.1 | | 5: **missed** |
 | `lan` | 1.52 (1.34 to 1.54); 8.7, 6.7 | 4.18 (3.98 to 4.75); 2.1, 1.8 | 4.71; 1.7, 1.2 | 5.23; 3.1, 1.6 | nginx: **missed,** at 0.89, before whole batches |
 
+A second run, of 87bffacd, had whole batches. Four cases shared the machine. The first round of a case was the slowest, by up to half, and we did not find out why.
+
+| | 87bffacd | nginx and curl | the bar | without the overlap | without one other change |
+|---|---|---|---|---|---|
+| `one` | 6.23 (3.01 to 6.70); 1.9, 1.5 | 4.65; 1.7, 1.3 | met, at 1.34; CPU 1.1 and 1.2 | 3.92 | hashing on one core: 5.75; 2.1, 1.7 |
+| `four` | 8.78 (8.51 to 9.16); 1.7, 1.6 | 10.77; 2.0, 0.8 | **missed,** at 1.50 of libtorrent's 5.85 | 8.70 | |
+| `long` | 5.03 (2.48 to 5.54); 2.0, 1.7 | | met, with no margin | 4.13 | the receipt: 4.53. The start-up: 5.26, so no gain was seen |
+| `lan` | 5.18 (2.75 to 5.42); 2.0, 1.8 | 4.58; 1.7, 1.3 | met, at 1.13 | 3.81 | whole batches: 4.25 |
+
 ### Home links
 
 All 27 trials of `go run ./lab/household -program PROGRAM` ran once for each version. Every rate was within 1% or 0.1 Mbit/s, and both versions missed the same bars. `home-links` ran once, on kernel links with seed 211.
@@ -48,7 +57,7 @@ All 27 trials of `go run ./lab/household -program PROGRAM` ran once for each ver
 
 ## Each change by itself
 
-Builds without one change each ran in the same run, but rounds of one build differed by up to 30%, which hid the small changes. So most rows give what the trace showed.
+Builds without one change each ran in the first run too, but rounds of one build differed by up to 30%, which hid the small changes. So most rows give what the trace showed.
 
 | change | what it removes | evidence |
 |---|---|---|
@@ -84,13 +93,13 @@ Over 1.4 GB, medians of five were 1.13 Gbit/s before, 1.33 now, and 1.49 for a b
 ## What failed, and wrong guesses
 
 - **Letting the kernel queue 1 MiB, not 128 KiB,** gave 4.75 for 5.00 in `one`, 3.90 for 4.18 in `lan`, and the same in `long`.
-- **Writes of 256 KiB** with that saved 15% of the sender's CPU in `lan`, and gained no speed.
+- **Writes of 256 KiB** with that saved 15% of the sender's CPU in `lan`, and gained no speed while batches had one chunk.
 - **Reno in place of BBR** gave 5.34 in `one` and 4.01 in `lan`. That is near the noise, and Reno fails under loss.
 - We expected copies and the scheduler to matter. They are 6% together.
 
 ## What to do next
 
-1. Measure each case alone on its machine, above all `lan`, which has not been timed on quiet cores with whole batches.
-2. `four` needs a sixth less CPU, and nginx itself only just meets its bar. Go's AES-GCM does not use VAES, and a holder hashes all that it sends.
+1. On a LAN, hand large batches to the kernel 256 KiB at a time, with a queue of 1 MiB. With whole batches a trial of that gave 6.39 (4.40 to 6.56) for 5.18.
+2. `four` needs a sixth to a quarter less CPU, and nginx itself has only 1.8 to 2.1 times libtorrent's speed. Go's AES-GCM does not use VAES, and a holder hashes all that it sends.
 3. At 30 ms the rate falls for 0.4 s while new lanes start slowly. QUIC could carry on meanwhile.
 4. A new downlink with four fast senders overshoots by 200 ms in the test world, with or without the start-up.
