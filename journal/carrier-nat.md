@@ -7,7 +7,7 @@ Nobody is favoured for its NAT: we built that in four forms, and it only moves t
 **Problem.** A fifth of `release-night` had a p99 excess of 234 s, and the aim was 194, or 0.6 of 9144a3cb's. A symmetric chat can use only dialable uplinks, and those were 97% busy.
 The two fluid swarms have 224 s, so there seemed to be [little to win](the-peak.md#carrier-nat).
 
-All figures are simulated, without a profile, and one run each. Pairs are p99 / mean excess in seconds, summed over a set. Nothing here was timed in the lab.
+All figures are simulated, without a profile, and one run each. Pairs are p99 / mean excess in seconds, summed over a set. Nothing here was compared in the lab; one run of 22 nodes there had no wrong or failed turn.
 
 | name | run | one core takes |
 |---|---|--:|

@@ -3,6 +3,7 @@
 **Decision, which stands.** An uploader takes the five busiest of the networks that claim to be 30 s later than some waiting chat. If they have had
 two thirds of the uplink together, they give way. That replaces the two conditions by which [fair shares](fair-shares.md) called a network heavy, and adds none.
 At a volunteer the share [has since become a quarter](bugs/two-attacks-reach-their-bar.md), and a chat that is prefetching counts as waiting.
+They must also [have had one slice](thin-swarms.md#the-curb-on-liars-held-the-leader-back), and [a lateness that six networks claim is believed](carrier-nat.md).
 
 **Problem.** `make hostile` missed [its bar](hostile-bars.md) in three runs of three at f6eb299. That commit had made the honest crowd kinder to a chat, from 6.3 times to
 between 3.6 and 4.4, and the bar follows the crowd. The attacks were as bad as before: 4.4 to 6.0 times.

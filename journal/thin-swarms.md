@@ -116,22 +116,26 @@ They were throttling the leader: it claims to be 30 s later than some follower, 
 A quarter of the capacity would give liars the first six seconds of any uplink, which is longer than the chats of `make hostile` take. One slice is little wherever a chat's wait is short.
 The last three rows are super-seeding at volunteers, and are in [the patch of those trials](carrier-nat.md). On 302's first 100 s they gave 68, 73 and 71 s, against 66. Strict order does the same work: the leader pulls ahead, and the others follow a layer behind.
 
-Whole runs now sum to 115 s. We did not find which change had made the same curb bite harder than at 9144a3cb.
+Whole runs summed to 115 s with the rule, and to 131 at ebfc84ef. There the seven guards sum to 951 s, against 9144a3cb's 1,097, and only `lone-reply` is worse, by 1%.
+We did not find which change had made the same curb bite harder than at 9144a3cb.
 
 ## The whole set again
 
-| swarms | 2ef2e4ea, with the rule above | c1cfc72d, which [believes six networks](carrier-nat.md) | and the new order at the seed (`RS=1`) |
-|---|--:|--:|--:|
-| 301, 308, 309 and 314 | 658 | 631 | 612 |
-| 316 | 401 | 398 | 356 |
-| 303 and 305 | 309 | 299 | 303 |
-| 302 | 140 | 116 | 116 |
-| the other eight | 105 | 107 | 106 |
-| **sum** | 1,614 | 1,552 | 1,493 |
-| sum of the means | 805 | 772 | 759 |
+| swarms | 2ef2e4ea, with the rule above | c1cfc72d, which [believes six networks](carrier-nat.md) | and the new order at the seed (`RS=1`) | ebfc84ef |
+|---|--:|--:|--:|--:|
+| 301, 308, 309 and 314 | 658 | 631 | 612 | 557 |
+| 316 | 401 | 398 | 356 | 354 |
+| 303 and 305 | 309 | 299 | 303 | 301 |
+| 302 | 140 | 116 | 116 | 116 |
+| the other eight | 105 | 107 | 106 | 103 |
+| **sum** | 1,614 | 1,552 | 1,493 | 1,429 |
+| sum of the means | 805 | 772 | 759 | 824 |
 
 So the new order does hold at full size. Meanwhile 05d656b4 had stopped giving a rare miss the bonus for a fast uplink, which is its main part. The rest of it (no borrowed urgency, and a slice with no reachable holder counts as unsent)
 then gave 576 / 374 on 301, 309 and 316, against 578 / 371 without, so we left it out.
+
+ebfc84ef is at 0.88 of 9144a3cb's p99, so **the aim is still missed, and the means are 2% above that commit's.** They rose after c1cfc72d, and we did not find which change did it.
+It is not the bound on inherited lateness, at least in 309: its mean went from 65 to 80, and is 78 without that.
 
 ## What to try next
 
