@@ -161,6 +161,6 @@ The worst turns are 30 to 40 s later still: they have 400 to 600 stops at 0.19 s
 ## What we would try next
 
 - **Space other batches out while any much more urgent chat has one unwritten,** as `rare.go` does for rare misses. With a margin of 5 s and a stretch of 1.5, the launch went from 53.3 / 29.1 to 51.0 / 28.5 at eead29f9,
-  and a stop from 0.185 s to 0.163. The whole `real-launch` gained less: 608 / 362 to 601 / 368. We had no time to try it against liars or a full seed, where [a like rule lost](endgame.md#why-flagship-still-waits).
+  and a stop from 0.185 s to 0.163. The whole `real-launch` gained less: 608 / 362 to 601 / 368, or 582 / 369 with `CarriedShare=0` too. We had no time to try it against liars or a full seed, where [a like rule lost](endgame.md#why-flagship-still-waits).
 - Learn replies' lengths from the swarm. A request's token limit would foretell them exactly in the lab, but not for real users, so we did not use it.
 - Let the transport give one connection a larger share of the uplink. The governor paces all connections together, so on real links it could, though the emulated links would not show it.
