@@ -1,6 +1,7 @@
 # What an overloaded tracker wastes
 
-**Decision.** A peer tells a tracker that is behind which queries it has stopped waiting for, and the tracker gives those empty answers. This stands. **The bar of 80% is not shown to be met.**
+**Decision.** A peer tells a tracker that is behind which queries it has stopped waiting for, and the tracker gives those empty answers. This stands. In one run it served 83% of its best, against a bar of 80%.
+**That margin is within the noise,** since the old code once gave 81%. The clear gain is that it serves a third more.
 
 ## The problem
 
@@ -29,6 +30,9 @@ The choice of whom to audit also grew with the overload, since overdue audits pi
 |---|---|---|---|---|---|---|---|
 | served before | 7,202 | 7,816 | 6,568 | 6,961 | 6,332 | 81% | 0 |
 | with `Abandon` and patches of demand | 8,630 | 9,746 | 9,615 | 6,294 | 2,656 | **27%** | 2 |
+| and the two later changes, at 827ea37c | 9,118 | 10,408 | 10,107 | 9,311 | 8,638 | 83% | 2 |
 
-Each row is one run, on a virtual machine of 32 cores. During the second, its processors waited 113 s for the host's, against 1 s during the first. In its last step the work
+Each row is one run, on a virtual machine of 32 cores. During the second, its processors waited 113 s for the host's, against 1 s during each of the others. In its last step the work
 that does not depend on the load took two to three times its usual share, so we think that the host took most of the core.
+
+The two peers of the last run were dropped within a minute of overload, so no lease had run out. We think that they moved to TCP, but did not confirm it.
