@@ -16,6 +16,11 @@ A full run has 8,000 turns, so its p99 is about the 80th worst turn of the peak.
 | 9144a3cb, to 240 s | 43.5 | 30.2 | 15.4 | | |
 | the last pass's best, to 240 s | 32.9 | 22.4 | 12.2 | 89.6 | 12.2 |
 | these changes, with a gap after every repeat at the seed, to 270 s | 23.6 | 14.3 | 7.6 | 93.9 | 8.3 |
+| 9a250856, where `LeaderShare` is 0.75, to 240 s | 36.4 | 15.1 | 8.3 | 94.8 | 8.4 |
+| **the same with 0.4, as shipped** | 24.4 | 14.2 | 7.9 | 94.1 | 8.2 |
+
+The last run's 18th worst is 19.0, against 9144a3cb's 32.7. Later turns can only raise the 80th worst, and no run went past 270 s. Seed 102 is harder: at 05d656b4 its bulk was 14 to 17 s late at 210 s, and still rising.
+In the lab, `launch-small` at 0.2 with seed 101 gave 17.4 / 5.6, where the last pass had 18.8 / 6.6. These runs include the other changes of the same days.
 
 These are sums over three seeds, or three values of `--luck` for drawn swarms. They are of 05d656b4, before the seed's gaps and rare misses were narrowed.
 
@@ -29,6 +34,7 @@ These are sums over three seeds, or three values of `--luck` for drawn swarms. T
 | `donor-exodus` to 150 s, against only the changes of 8a61ccfc | 115.5 / 15.4 | 124.5 / 18.6 |
 
 All of `donor-exodus`'s loss is on seed 101. There, undoing the record of passed chunks or the trackers' favour to idle peers each took 45.3 to 40.9, against 35.8.
+After the narrowing, `launch-small` has 53.1 / 21.4. Large swarm 305 has 159.6 / 104.6, and 157.2 / 100.7 without the rule for rare misses.
 
 ## Instruments
 
@@ -95,6 +101,8 @@ With flat routing the rule trades the mean for the p99: `home-links` went from 8
 
 The last row, with the fourth for other cases, cost drawn swarms 205 and 211 over a fifth. What ships needs both of the last two conditions, and is otherwise as before. Its front is at layer 23.
 
+**That instrument misled us.** It ends before the crowd's rare misses take a quarter of the first copies. In the whole, the leader was then 19.3 s late at 90 s. With 0.4 as the share it is 8.4, and flat launches 404 and 406 are unchanged.
+
 **Second copies.** A faster leader only ran away: a traced slice then stayed with it alone for 10 s. All the others live on its uplink and the rest of the seed's, which come to under two copies of the stream.
 Both sent the same chunks to several peers. With a record of what has gone to a fast uplink, the front went from 17.6 to 13.6. The record stops counting against an ask after 3 s, so that a liar gains little by taking chunks.
 
@@ -114,6 +122,7 @@ We had guessed that the rounds of announcing and asking were the limit, and that
 | Fast uplinks inherit the top urgency for scarce chunks, and hear of them first | Front: 14.2 against 13.6 |
 | Busy donors help a chat that outbids; idle ones are always wished | Bare front: 13.2; 14.8, against 13.7 |
 | `HavesPerS` 40; `SpreaderS` 14; `ScarceS` 6; `EarlyS` 1.2; `RelayCreditS` 4; no curb on liars | Bare front: 10.9; 10.9; 11.3; 11.8; 11.0; 11.0, against 10.8 |
+| `NewcomerS` 30; a clock at 99%; `SureChance` 0.9; `IdleDialsPerS` 1; twice the stock on two wishes; `GiveWayS` 11; `StandingS` 1.2 | Small: 17.5; 17.6; 17.3; 17.6; 17.1; 17.5; 17.2, against 17.4 |
 | `DialsPerS` 1.5; 0.3 | Bare front: level 6.7; 4.5, against 4.6. With more dials, fewer donors began to help. |
 
 ## Where the seconds still go
