@@ -153,6 +153,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [calibrated-links](calibrated-links.md): Adding what packets cost to the emulation.
 - [simulation](simulation.md): A simulation that can be believed.
 - [simulation-speed](simulation-speed.md): Making the simulation faster with identical results, and why not by more.
+- [launch-night-in-the-lab](launch-night-in-the-lab.md): The slowest turns of the largest launch end long after a short simulation stops.
 
 ## Testing
 

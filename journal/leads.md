@@ -5,7 +5,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 ## Copies, repair and leaving
 
-- At e0ac4938, `make check` seed 270334 missed the last repair's 30 s, and in 270331 a failed turn did not say that its model had been replaced (seen). Both have fixes, the first for an inferred cause. No whole storm has run since.
 - If a drive goes while an heir is still fetching, `leave` has not ended after 300 s (seen).
 - One file whose sync keeps failing should keep its donor from counting.
 - A drive with another donor's slices that is mounted after the start is not checked.
@@ -67,7 +66,12 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 [A launch's front](second-copies.md), [carrier NAT](carrier-nat.md), [the end of a wait](endgame.md) and [thin swarms](thin-swarms.md) each end with what to try next.
 
-- At c331615c `donor-exodus` sums to 248 s over seeds 101 to 103, against 9144a3cb's 194 (simulated). [The grace and pace of further copies](absent-donors.md) are suspected.
+- [In the lab, `launch-night`'s slowest turns are on 100 and 300 Mbit/s](launch-night-in-the-lab.md) (seen). A simulation that stops at 240 s ends before they do.
+- Between c1cfc72d and ebfc84ef, the large swarms' mean excess rose from 772 to 824 s in sum, where 9144a3cb has 809, and that of `home-links` from 99 to 111 (simulated). 9a250856 narrows the suspected rule, and they have not all run since.
+- A connection that a tracker relays for one stuck slice is then used for bulk. Trackers carried 1.9% of the bytes in a fifth of `release-night` (simulated).
+- [A node that is short of CPU stops hedging and dealing altogether](late-work.md), which alone doubles a crowd's waits (simulated).
+- A seed believes its chatters' stated uplinks when it decides that a crowd follows a leader.
+- A chatter does not check a list of demand against its digest, so a lying tracker's list would outlive a change to an honest tracker. That can cost only time and download.
 - Large swarms 303 and 305 lost 35 s between 9e2a28bc and fde48511 with a trial order at the seed (simulated). Which change did that is not known.
 - The upload clock that follows the governor has not run on kernel links.
 
@@ -160,6 +164,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - With CUBIC and 3.3% loss, each try of [a lane](fast-link-limits.md#a-lane-that-fails-under-loss) ends in a TCP timeout. That costs a tenth of the first ten seconds, and a quarter before Linux 6.15 (seen).
 - A new downlink with four fast senders [overshoots by 200 ms](fast-link-limits.md#the-start-up) once (simulated).
 - On cores too slow for QUIC to reach 500 Mbit/s, a long path gets no lanes (seen).
+- With 150,000 peers on six trackers that had no CPU to spare, [restarting one failed thousands of lookups](bugs/9.11-overloaded-tracker.md) (seen). That has not been run again.
+- A member with most of a tracker's sessions can lengthen every lease tenfold by skipping packet numbers. Counts of copies do not depend on leases.
 
 ## The operator's commands
 
@@ -211,3 +217,5 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Donating and removing a model from the page, above all under an installed service; and the TCP lane under attack.
 - The crowd's bar in `make hostile` is set by one trial, whose first chat takes 2.5 to 6.9 s (seen). Why is not known.
 - The checker dates a lost copy from the last look that found it, so a long gap between looks should still give a false overcount.
+- The outside storm passes even if it drew no power cut or revocation, which is common in 100 s.
+- `lab/launch` has not been run since f6264dcb removed the limit on holders' queues.
