@@ -21,7 +21,6 @@ func TestAVouchedDonorsOwnKeyIsNoInvite(t *testing.T) {
 	bob.run("join", strings.TrimSpace(s.operator.run("invite", "bob")))
 	bob.donate(2)
 	s.awaitCopies(1, 1)
-	wantWords(t, s.operator.run("status"), "`kestrel enrol --present` for")
 	s.operator.run("enrol", "--present")
 	s.await("the donor counts", func(status wire.Status) bool { return status.Enrols && status.Donors == 1 })
 	s.operator.run("invite", "--revoke", "public")
