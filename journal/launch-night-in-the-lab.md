@@ -36,8 +36,19 @@ This is the median excess of the crowd's first turns, by when they began and by 
 The chats on 500 Mbit/s are about as late as the simulation said. The p99 is set by the slower links, whose turns last at least 176 and 527 s, so most of them are still open at 240 s.
 Serving the latest chat first should make the three columns equal, and it does not.
 
-We have two guesses, and have tested neither in the lab. Duplicates cost a slow downlink the most, and cannot be made up afterwards; moving an ask in two steps has since reduced them.
-And [two late wake-ups made a node act as if it were short of CPU](late-work.md), until 5635aeef.
+The simulation shows the same once it runs long enough, and it names the cause. These are single runs of a quarter of the swarm, which take 15 minutes each:
+
+    kestrel-lab sim scenarios/launch-night.yaml --no-profile --seed 151 --fraction 0.25 --until 760
+
+| | p99 excess, s | mean, s | efficiency | duplicates, of all uplink | the slowest twentieth's seconds of surplus |
+|---|--:|--:|--:|--:|--:|
+| 3151d0bc | 47.7 | 9.7 | 88% | 2.5% | 22.5 |
+| deb7024d | 19.7 | 6.0 | 93% | 0.7% | 2.1 |
+| a perfect swarm | 9.2 | 2.5 | | | |
+
+At 3151d0bc the worst chats spent about 30 s receiving bytes that they did not need. No urgency can win that back, since a slow downlink is full already.
+That loss has since gone, most likely through [moving an ask in two steps](second-copies.md#the-bulk). **The lab has not yet confirmed this at full size.**
+We had also suspected that [nodes took stalls for a shortage of CPU](late-work.md), but the simulation has no stalls, and needs none to show the loss.
 
 ## A run that failed
 

@@ -66,7 +66,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 
 [A launch's front](second-copies.md), [carrier NAT](carrier-nat.md), [the end of a wait](endgame.md) and [thin swarms](thin-swarms.md) each end with what to try next.
 
-- [In the lab, `launch-night`'s slowest turns are on 100 and 300 Mbit/s](launch-night-in-the-lab.md) (seen). A simulation that stops at 240 s ends before they do.
+- **`make hostile` fails at 64765120** (seen, once). Under "claim to be late" in a launch, a chat was slowed 1.31 times, and the honest crowd's 1.01 is the limit. At c5ad0150 those were 0.82 and 1.98. The throttle was loosened in c86bce29 and c1cfc72d.
+- [`launch-night` has not run in the lab](launch-night-in-the-lab.md) since 3151d0bc.
 - Between c1cfc72d and ebfc84ef, the large swarms' mean excess rose from 772 to 824 s in sum, where 9144a3cb has 809, and that of `home-links` from 99 to 111 (simulated). 9a250856 narrows the suspected rule, and they have not all run since.
 - A connection that a tracker relays for one stuck slice is then used for bulk. Trackers carried 1.9% of the bytes in a fifth of `release-night` (simulated).
 - [A node that is short of CPU stops hedging and dealing altogether](late-work.md), which alone doubles a crowd's waits (simulated).
@@ -137,6 +138,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Gemma 4's template takes time with the square of the messages: 2 to 3 s for 500 calls, during which the model's other chats wait (seen). Near 1,200 calls it would pass the limit of 10 s.
 - The newest node-llama-cpp, 3.22.3, has no `qwen4moe`.
 - While a model unloads to make room for another, `ps` and new chats wait, for up to 5 s.
+- In one run of `TestRealClients`, llama.cpp's process stalled as it loaded, and could not be killed for 30 s; one chat failed, and the others went on (seen). Programs of far higher priority filled some of the machine's cores, so a thread may have starved on one. 24 more runs passed.
 
 ## The network
 

@@ -132,3 +132,17 @@ We had also suspected that the lab's engine reports its first token one pass lat
 
 We then ran 611f9d0a beside 9144a3cb, but with 16 swarms and llama.cpp at once. The lag was 70 to 400 ms, so **all those runs are void**. Five pairs summed to 332 / 118 for the old and 389 / 116 for the new, and no turn was wrong or failed.
 That p99 includes one turn of swarm 406 at 114 s, where the old had 58. We did not find its cause.
+
+## 72c218a6 in the lab
+
+The same cut swarms, old and new side by side on a quiet machine, once each. The lag was 3 or 4 ms, and no turn was wrong or failed. These swarms were also used for tuning. Figures are p99 / mean excess in seconds.
+
+| | 9144a3cb | 72c218a6 |
+|---|---|---|
+| `flat-launch-512`, shortened, seed 112 | 30.8 / 4.7 | 26.2 / 4.3 |
+| the same, seed 113 | 34.7 / 5.8 | 28.4 / 5.6 |
+| 406, cut | 34.4 / 9.6 | 17.1 / 7.0 |
+| 414, cut | 74.8 / 27.6 | 49.6 / 24.7 |
+| sum | 174.7 / 47.7 | 121.3 / 41.5 |
+
+We also paused the first two swarms for 60 ms in every 3 s. They had 26.6 / 4.6 and 28.7 / 6.0, but 32.2 / 5.6 and 32.7 / 6.9 with the old test for a shortage of CPU.
