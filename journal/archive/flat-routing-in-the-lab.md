@@ -146,3 +146,9 @@ The same cut swarms, old and new side by side on a quiet machine, once each. The
 | sum | 174.7 / 47.7 | 121.3 / 41.5 |
 
 We also paused the first two swarms for 60 ms in every 3 s. They had 26.6 / 4.6 and 28.7 / 6.0, but 32.2 / 5.6 and 32.7 / 6.9 with the old test for a shortage of CPU.
+
+## `release-night` at 3151d0bc
+
+    kestrel-lab run scenarios/release-night.yaml --no-profile --seed 151 --fraction 0.2 --slow 3 --out out/release-night
+
+This ran once, for two hours on three cores, with a lag of 8 ms. None of its 400 turns was wrong or failed. The p99 excess was 174 s, where a perfect swarm has 55, and the mean 86 s. The p99 stall was 1,361 s.
