@@ -29,6 +29,8 @@ import (
 const (
 	maxRequestBytes = 16 << 20
 	rewritePause    = 250 * time.Millisecond
+	// answerGrace is how long Close waits for a change or a stop to be answered.
+	answerGrace = 5 * time.Second
 )
 
 // Server answers calls from other processes. A nil Server does nothing, and its methods are safe to call.
@@ -37,6 +39,8 @@ type Server struct {
 	path string
 	// calls counts the calls that are in progress.
 	calls atomic.Int32
+	// changes counts those that change or stop the process. Such a call may itself be why the server is being closed.
+	changes atomic.Int32
 
 	// stop cancels the goroutine that keeps trying to write the file with the server's address.
 	stop    func()
@@ -66,6 +70,10 @@ func Offer(dataDir string, swarm []byte, process Process, open func() (Chatter, 
 	s.http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		s.calls.Add(1)
 		defer s.calls.Add(-1)
+		if r.URL.Path == "/change" || r.URL.Path == "/stop" {
+			s.changes.Add(1)
+			defer s.changes.Add(-1)
+		}
 		handler{at.Secret, process, open}.ServeHTTP(w, r)
 	})
 	raw, err := json.Marshal(at)
@@ -94,20 +102,31 @@ func (s *Server) keepWriting(ctx context.Context, raw []byte) {
 // Drain returns once no call is in progress, or ctx has ended. It calls slow if that takes more than a second.
 func (s *Server) Drain(ctx context.Context, slow func()) {
 	defer time.AfterFunc(time.Second, slow).Stop()
-	busy := func() bool { return s != nil && s.calls.Load() > 0 }
-	for busy() && ctx.Err() == nil {
+	if s != nil {
+		awaitZero(ctx, &s.calls)
+	}
+}
+
+// awaitZero returns once count is zero, or ctx has ended.
+func awaitZero(ctx context.Context, count *atomic.Int32) {
+	for count.Load() > 0 && ctx.Err() == nil {
 		time.Sleep(20 * time.Millisecond)
 	}
 }
 
-// Close deletes the file with the server's address, stops the server, and cancels the calls in progress.
+// Close deletes the file with the server's address, stops the server, and cancels the calls in progress. It first lets
+// any change or stop be answered.
 func (s *Server) Close() error {
 	if s == nil {
 		return nil
 	}
 	s.stop()
 	s.writing.Wait()
-	return errors.Join(os.Remove(s.path), s.http.Close())
+	err := os.Remove(s.path)
+	ctx, cancel := context.WithTimeout(context.Background(), answerGrace)
+	defer cancel()
+	awaitZero(ctx, &s.changes)
+	return errors.Join(err, s.http.Close())
 }
 
 type handler struct {
