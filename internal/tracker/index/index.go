@@ -174,9 +174,12 @@ func findTwins(linked, added []*Model) (repeatedBytes int64) {
 				continue
 			}
 			if earlier.twins == nil {
-				earlier.twins = new(twins)
+				earlier.twins = &twins{models: []*Model{earlier.model}}
 			}
 			s.twins = earlier.twins
+			if !slices.Contains(s.twins.models, m) {
+				s.twins.models = append(s.twins.models, m)
+			}
 			repeatedBytes += s.bytes
 		}
 	}

@@ -44,6 +44,8 @@ type Slice struct {
 
 // twins is shared by the slices that have one hash. A donor stores those once, so a copy of one is a copy of all.
 type twins struct {
+	// models lists the models that have the slices.
+	models []*Model
 	// ordered is the one that this tracker last told a donor of each pool to fetch.
 	ordered [pools]*Slice
 }

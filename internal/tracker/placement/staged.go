@@ -28,8 +28,8 @@ func (r *round) surveyReleased() {
 	}
 }
 
-// evictStaged has a donor that could hold s delete a staged copy that an origin can replace, and reports whether one will.
-// The order names no witnesses, since the donor gets the origin's proof by itself.
+// evictStaged has a donor that could hold s delete a staged copy that an anchor can prove, and reports whether one will.
+// The order names no witnesses, since the donor gets the anchor's proof by itself.
 func (r *round) evictStaged(s *index.Slice, class wire.Class, level int) bool {
 	if s.Staged() || level >= r.floor || !r.stagedWaits {
 		return false
@@ -48,7 +48,7 @@ func (r *round) evictStaged(s *index.Slice, class wire.Class, level int) bool {
 		}
 		var spares []*index.Slice
 		for held := range t.Holdings() {
-			if held.OnlyStaged() && r.x.Seeded(held) && t.Task(held) == nil {
+			if held.OnlyStaged() && r.hasAnchor(held) && t.Task(held) == nil {
 				spares = append(spares, held)
 			}
 		}
@@ -59,4 +59,11 @@ func (r *round) evictStaged(s *index.Slice, class wire.Class, level int) bool {
 		}
 	}
 	return false
+}
+
+// hasAnchor reports whether an origin or a trusted donor could prove s to one of its holders. Two donors that were both deleting s
+// would refuse to prove it to each other, so with no origin they take turns.
+func (r *round) hasAnchor(s *index.Slice) bool {
+	onTrustedDonor := !r.Policy.KeepsSurplus && r.pool.Copies(s) > 1 && !r.pool.Busy(s)
+	return onTrustedDonor || r.x.Seeded(s)
 }

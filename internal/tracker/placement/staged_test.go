@@ -68,15 +68,10 @@ func TestNoStagedCopyIsEvictedFromADonorThatHasRoom(t *testing.T) {
 	full := w.donors(2, 11, wire.ReachDialable)
 	roomy := w.donor(5000, wire.ReachDialable, 1)
 	roomy.TakesStaged = true
-	hold := func(m indextest.Model, holders ...*index.Peer) {
-		for _, p := range holders {
-			w.tell(p, wire.News{Model: m.Name, Held: m.All()})
-		}
-	}
-	hold(w.publish(11), full...)
-	hold(w.publish(1), roomy)
-	hold(w.publish(1000))
-	hold(w.publish(20), roomy)
+	w.hold(w.publish(11), full...)
+	w.hold(w.publish(1), roomy)
+	w.hold(w.publish(1000))
+	w.hold(w.publish(20), roomy)
 	w.Models()[3].Staged = true
 	for range 20 {
 		for _, o := range w.plan() {
@@ -86,5 +81,65 @@ func TestNoStagedCopyIsEvictedFromADonorThatHasRoom(t *testing.T) {
 			w.obey([]placement.Order{o})
 		}
 		w.pass(time.Second)
+	}
+}
+
+// Every disk is full, and three of them have only the staged model.
+func TestWithTheSeedAwayAStagedModelYieldsOnlyTheCopiesThatTrustedDonorsCanProve(t *testing.T) {
+	for _, trusted := range []bool{true, false} {
+		w := newWorld(t, 1)
+		w.planner.Policy.KeepsSurplus = !trusted
+		donors := w.donors(4, 20, wire.ReachDialable)
+		w.hold(w.publish(10), donors[0])
+		w.hold(w.publish(10), donors[0])
+		w.hold(w.publish(20), donors[1:]...)
+		w.Models()[2].Staged = true
+		w.Leave(w.seed)
+		w.runLettingStagedCopiesGo(2 * time.Minute)
+
+		wantStaged, wantReleased := 3, 1
+		if trusted {
+			wantStaged, wantReleased = 1, 2
+		}
+		if staged, released := w.status(2), w.status(0); staged.MinCopies != wantStaged || released.MinCopies < wantReleased {
+			t.Errorf("with trusted %v, the staged model has %v copies, and a released one %v", trusted, staged.ByCopies, released.ByCopies)
+		}
+	}
+}
+
+func (w *world) hold(m indextest.Model, holders ...*index.Peer) {
+	for _, p := range holders {
+		w.tell(p, wire.News{Model: m.Name, Held: m.All()})
+	}
+}
+
+func (w *world) runLettingStagedCopiesGo(d time.Duration) {
+	for range int(d.Seconds()) {
+		for _, o := range w.plan() {
+			if ref := o.Slice.Ref(); o.Evict && o.Slice.Staged() {
+				w.tell(o.Donor, wire.News{Model: ref.Model, Dropped: []uint32{ref.Index}})
+			} else {
+				w.obey([]placement.Order{o})
+			}
+		}
+		w.pass(time.Second)
+	}
+}
+
+func TestASliceThatTwoStagedModelsShareYieldsUntilOneIsReleased(t *testing.T) {
+	for _, bothStaged := range []bool{true, false} {
+		w := newWorld(t, 1)
+		w.planner.Policy.KeepsSurplus = true
+		donors := w.donors(3, 10, wire.ReachDialable)
+		w.hold(w.publish(10), donors[0])
+		staged := w.publish(10)
+		w.hold(staged, donors[1:]...)
+		w.SetModels(w.models[0], staged, twin{indextest.Model{Name: 3, Slices: 10}, staged})
+		w.Models()[1].Staged = true
+		w.Models()[2].Staged = bothStaged
+		w.runLettingStagedCopiesGo(2 * time.Minute)
+		if released := w.status(0); (released.MinCopies == wire.Floor) != bothStaged {
+			t.Errorf("with both staged %v, the released model has %v copies", bothStaged, released.ByCopies)
+		}
 	}
 }
