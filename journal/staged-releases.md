@@ -31,7 +31,19 @@ We ran its program in a swarm with a new tracker and seed. Its chatter lists and
 
 While a released slice waits for an order, staged ones get none. While one is being copied, staged copies go as extras. If a released slice has no other room, a staged copy is evicted, on the proof of an anchor alone.
 A storm showed that "no donor will take it" is not "no room": a donor with 17 MB free, kept for needier slices, lost staged copies. The planner now passes such a donor over, and a donor refuses unless a released slice that it lacks would not fit.
-A slice that a released or retired version also has never yields.
+A slice that a released version also has never yields.
+
+The first rules spared more staged copies than that, and so stopped repairs for good. We staged a version on six nearly full donors of the real program, and killed two of them. These are the released model's slices, of 190, that were short of three copies 110 s later:
+
+| case | why no staged copy yielded | slices short |
+|---|---|--:|
+| The seed died too, and donors were trusted | The planner wanted an origin, although a trusted donor is an anchor too | 88 |
+| Two staged models shared their experts | The planner spared every slice that was listed twice | 109 |
+| The staged version corrected an earlier staged one | The donor spared every slice that a retired version also had | 123 |
+| The previous version was staged, to go back to it | The same | 143, of which 29 had one copy |
+
+All four now end with none short. Sparing retired versions dated from when a donor with room would also delete a staged copy. By now it only kept copies that would have made way had they not been staged.
+Staged copies still keep their room on a mirror, and where no anchor is in reach.
 
 At first staged copies were always extras. That needed one rule fewer, but made them slower for no gain in a swarm with nothing to repair: the second copy of `real-launch` came at 1,122 s, against 720 s.
 

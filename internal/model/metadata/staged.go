@@ -32,19 +32,13 @@ func (l *Store) WithKey(key string) (*manifest.Manifest, bool) {
 	return s.model(entry.ID())
 }
 
-// OnlyStaged reports whether a slice is known to be in a staged model, and in no version that is or has been released.
+// OnlyStaged reports whether a slice is known to be in a staged model, and in no released one.
 func (l *Store) OnlyStaged(h manifest.Hash) bool {
 	s := l.current.Load()
 	mayHaveIt := func(entry catalog.Model) bool {
 		m, known := s.model(entry.ID())
 		return !known || m.Contains(h)
 	}
-	if slices.ContainsFunc(s.catalog.Models, mayHaveIt) {
-		return false
-	}
-	holders := slices.DeleteFunc(s.all(), func(m *manifest.Manifest) bool { return !m.Contains(h) })
-	return len(holders) > 0 && !slices.ContainsFunc(holders, func(m *manifest.Manifest) bool {
-		_, wasReleased := s.catalog.RetiredVersion(m.Hash())
-		return wasReleased || !s.catalog.IsStaged(m.ID())
-	})
+	listed := slices.ContainsFunc(s.models, func(m *manifest.Manifest) bool { return m.Contains(h) })
+	return listed && !slices.ContainsFunc(s.catalog.Models, mayHaveIt)
 }

@@ -53,16 +53,19 @@ func TestAVersionThatIsStagedAgainStaysRetiredForAChatter(t *testing.T) {
 	chatter := follower{must(metadata.OpenReleased(t.TempDir(), must(f.Invite()))), t}
 	must(chatter.Offer(must(f.Envelope()), m))
 	check(t, f.Withdraw("m"))
-	publishTiny(t, f, "m", 2)
+	released := publishTiny(t, f, "m", 2)
 	stageTiny(t, f, "m", 1)
 	chatter.want(f, first, "withdrawn")
-	if follow(t, f).OnlyStaged(m.Slice(m.Len() - 1).Hash) {
-		t.Error("staging has taken a retired version's protection away")
+	if !follow(t, f).OnlyStaged(m.Slice(m.Len() - 1).Hash) {
+		t.Error("a retired version that is staged again does not count as staged")
 	}
 	fresh := stageTiny(t, f, "m", 3)
 	donor := follow(t, f)
 	if m, _ := donor.Model(fresh.ModelID()); !donor.OnlyStaged(m.Slice(m.Len() - 1).Hash) {
 		t.Error("a new version's expert does not count as staged")
+	}
+	if m, _ := donor.Model(released.ModelID()); donor.OnlyStaged(m.Slice(m.Len() - 1).Hash) {
+		t.Error("the released version's expert counts as staged")
 	}
 }
 
