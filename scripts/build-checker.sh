@@ -11,12 +11,10 @@ older=${2:?usage: build-checker.sh FOLDER COMMIT}
 cd "$(dirname "$0")/.."
 export CGO_ENABLED=0
 go build -o "$out/" ./cmd/kestrel ./test/checker ./test/checker/liar
+scripts/build-commit.sh "$older" "$out/kestrel-older"
 
 overlay=$(mktemp -d)
 trap 'rm -r "$overlay"' EXIT
-mkdir "$overlay/older"
-git archive "$older" | tar -x -C "$overlay/older"
-go build -C "$overlay/older" -trimpath -o "$out/kestrel-older" ./cmd/kestrel
 
 time=$(go env GOROOT)/src/time/time.go
 sed -e '/^func Now() Time {$/{n;s/$/\n\tsec += clockSkewS/}' -e 's/^\t"errors"$/&\n\t"syscall"/' "$time" >"$overlay/time.go"

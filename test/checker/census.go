@@ -39,7 +39,7 @@ type holding struct {
 	shrinking bool
 	// forced means that the node's owner is deleting even its last copies.
 	forced bool
-	// outdated means that the node ran the older program at the last look. That program keeps no retired version's last copies.
+	// outdated means that the node ran the older program at the last look. That program deletes some copies without an anchor's proof.
 	outdated bool
 }
 

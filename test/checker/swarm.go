@@ -184,7 +184,7 @@ func (s *swarm) launch() {
 	}
 	s.seed.start("--advertise", s.seed.host.Addr.String()+":4101")
 	s.invite = strings.TrimSpace(s.operate("invite"))
-	if s.trustsEveryone() && s.older == "" {
+	if s.trustsEveryone() {
 		s.operate("enrol", "--everyone")
 	}
 	for i, m := range slices.Concat(s.donors, s.chatters) {

@@ -47,10 +47,4 @@ func (s *swarm) rollUpgrade(ctx context.Context) {
 	})
 	sleep(ctx, time.Until(over))
 	upgradeEvery(1)
-	if s.trustsEveryone() {
-		// The older program would not start a seed on a catalogue that says this.
-		s.seed.roomy.Lock()
-		defer s.seed.roomy.Unlock()
-		s.operate("enrol", "--everyone")
-	}
 }
