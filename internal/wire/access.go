@@ -6,15 +6,11 @@ import "net/netip"
 // rises with every change that an older peer could not work with. Each end of a connection learns both of the other
 // end's numbers in the handshake.
 //
-// Version 7 has one session with each tracker, made of datagrams, in place of a rendezvous and a stream for reports.
-// Version 8 adds Request.StarvationMs.
-// Version 9 adds Hello.CatalogHash, Catalog.Patch, State.CatalogDigest, Denied.CatalogDigest, Denied.TheftNotice, Challenge.Whole, Verified,
-// Challenge.Hashes, GetManifest.InParts, ManifestPart, Report.ObsoleteBytes and Status.KeepsSurplus.
 // Version 10 adds what testdata/frames-10.txt has beyond frames-9.txt.
 const (
 	Version = 10
 	// OldestVersion is the oldest protocol version that this one can talk to.
-	OldestVersion = 7
+	OldestVersion = 9
 )
 
 // Denial says why a peer may not be in the swarm.
@@ -50,13 +46,7 @@ func (*Denied) Kind() Kind { return KindDenied }
 func (m *Denied) fields(c *codec) {
 	bounded(c, &m.Why, Uninvited)
 	number(c, &m.CatalogVersion)
-	if c.ended() {
-		return
-	}
 	number(c, &m.CatalogDigest)
-	if c.ended() {
-		return
-	}
 	c.bytes(&m.TheftNotice, MaxTheftNoticeBytes)
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -180,13 +181,14 @@ func TestEveryMessageCanGainAField(t *testing.T) {
 }
 
 func TestAFieldThatAnOlderPeerLeavesOutIsZero(t *testing.T) {
-	want := &wire.Hello{CatalogVersion: 3}
+	want := &wire.State{CatalogVersion: 3, CatalogDigest: 5}
 	kind, fields, _ := split(t, wire.Append(nil, want))
-	const emptySoftwareBytes = 2
-	for _, leftOut := range []int{manifest.HashBytes, manifest.HashBytes + emptySoftwareBytes} {
-		if got, err := readOne(frameOf(kind, fields[:len(fields)-leftOut], nil)); err != nil || !reflect.DeepEqual(got, want) {
-			t.Errorf("got %+v, %v", got, err)
-		}
+	// Staged, which protocol 9 lacks, takes the last byte. CatalogDigest takes the one before it.
+	if got, err := readOne(frameOf(kind, fields[:len(fields)-1], nil)); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if got, err := readOne(frameOf(kind, fields[:len(fields)-2], nil)); !errors.Is(err, wire.ErrMalformed) {
+		t.Errorf("without a field that every version has, got %+v, %v", got, err)
 	}
 }
 

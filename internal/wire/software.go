@@ -12,7 +12,7 @@ const (
 // Software is the version of Kestrel that a node says that it runs. It is only shown to people, and
 // no decision depends on it.
 type Software struct {
-	// Protocol is the node's Version, or zero if it did not say.
+	// Protocol is the node's Version.
 	Protocol int `json:"protocol"`
 	// Build is the name of its release, as `kestrel --version` prints it.
 	Build string `json:"build"`

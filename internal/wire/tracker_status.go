@@ -208,13 +208,7 @@ func (m *Status) fields(c *codec) {
 	number(c, &m.Enrolled)
 	number(c, &m.Uncounted)
 	number(c, &m.SharingInvites)
-	if c.ended() {
-		return
-	}
 	list(c, &m.Versions, MaxVersionCounts, (*codec).versionCount)
-	if c.ended() {
-		return
-	}
 	c.bool(&m.KeepsSurplus)
 	if c.ended() {
 		return

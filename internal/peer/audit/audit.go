@@ -138,7 +138,7 @@ func checkAnswer(r *wire.Reader, s Sample, offset int, whole bool) error {
 			}
 			verified = true
 		case *wire.Hashes:
-			if hashed {
+			if hashed || (whole && !verified) {
 				return ErrDisproved
 			}
 			hashed = true
@@ -147,9 +147,6 @@ func checkAnswer(r *wire.Reader, s Sample, offset int, whole bool) error {
 			p.leaf = m.Data
 			if !p.proves(s.Slice, offset) {
 				return fmt.Errorf("%w: checking its sample of slice %v: %w", ErrDisproved, s.Ref, manifest.ErrMismatch)
-			}
-			if whole && !verified {
-				return errOldWitness
 			}
 			return nil
 		case *wire.Refuse:

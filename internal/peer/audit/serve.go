@@ -130,7 +130,6 @@ func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.M
 			// must not count as failed.
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: true})
 		}
-		// A donor of protocol version 8 or older asks for a keeper, but not for the whole slice, before it deletes a copy.
 		if !ok || (c.Keeper && !p.keeps(c, slice)) {
 			return append(messages, &wire.Refuse{Ref: spot.Ref, Busy: unvouched()})
 		}

@@ -11,10 +11,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// errOldWitness reports a peer of protocol version 8 or older. It proves one kilobyte of a file that may have been deleted, which
-// cannot justify deleting a copy.
-var errOldWitness = errors.New("the peer runs an older Kestrel, which does not verify a whole slice before it vouches for it")
-
 // Testimony is what a witness has proved.
 type Testimony struct {
 	// Witness is the peer that has answered.

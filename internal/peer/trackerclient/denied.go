@@ -57,7 +57,7 @@ func refusalIn(failure error) error {
 func (s *session) takeDenial(m *wire.Denied) {
 	s.client.trackers.noteRefusal(s.link, m)
 	own := s.client.metadata.Catalog().Stamp()
-	mayLift := own.Version > m.CatalogVersion || (own.Version > 0 && m.CatalogDigest != 0 && own.Digest != m.CatalogDigest)
+	mayLift := own.Version > m.CatalogVersion || (own.Version > 0 && own.Digest != m.CatalogDigest)
 	if mayLift && len(s.queue) < maxBacklog {
 		s.queue = append(s.queue, &wire.Catalog{Envelope: s.client.metadata.Envelope()})
 		s.sendWithin(0)

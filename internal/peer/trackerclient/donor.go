@@ -43,8 +43,7 @@ func (c *Client) Current() bool {
 // sharesCatalog reports whether a tracker has the node's catalogue. Two branches of a catalogue can have the same version.
 func (c *Client) sharesCatalog(state wire.State) bool {
 	own := c.metadata.Catalog().Stamp()
-	sameDigest := state.CatalogDigest == own.Digest || state.CatalogDigest == 0 // A tracker of protocol 8 sends none.
-	return state.CatalogVersion == own.Version && sameDigest
+	return state.CatalogVersion == own.Version && state.CatalogDigest == own.Digest
 }
 
 // Corroborated is like Current, but any tracker that has caught up will do. So it may be true under an old catalogue, but the

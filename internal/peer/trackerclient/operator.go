@@ -88,5 +88,5 @@ func hasRival(ctx context.Context, host *network.Host, tracker wire.Peer, envelo
 	hello := &wire.Hello{Self: wire.Peer{ID: host.Self().ID, Role: wire.Chatter}, CatalogVersion: sent.Version}
 	isCatalog := func(m wire.Message) bool { return m.Kind() == wire.KindCatalog }
 	state, err := visitWith[*wire.State](ctx, host, tracker, visitTimeout, isCatalog, hello)
-	return err == nil && state.CatalogVersion == sent.Version && state.CatalogDigest != 0 && state.CatalogDigest != sent.Stamp().Digest
+	return err == nil && state.CatalogVersion == sent.Version && state.CatalogDigest != sent.Stamp().Digest
 }

@@ -35,8 +35,6 @@ type Peer struct {
 	// enrolled means that the operator has enrolled the peer's invite.
 	enrolled  bool
 	probation bool
-	// old means that the peer speaks protocol 8 or older, and so does not verify a whole slice as a witness.
-	old bool
 	// delivered means that the peer, a new donor on probation, has reported holding the slice that it
 	// was ordered to fetch as a test.
 	delivered bool
@@ -98,9 +96,6 @@ func (p *Peer) OnProbation() bool { return p.probation }
 // Delivered reports whether p, a new donor on probation, says that it has fetched the slice that it was
 // given as a test.
 func (p *Peer) Delivered() bool { return p.delivered }
-
-// TakesWordOf reports whether p would delete a copy on the word of a witness, as far as their protocols go.
-func (p *Peer) TakesWordOf(witness *Peer) bool { return p.old || !witness.old }
 
 // Reported returns when p's last report came.
 func (p *Peer) Reported() time.Time { return p.reported }
@@ -205,12 +200,6 @@ func (x *Index) Move(p *Peer, reach wire.Reach, addrs []string) {
 		x.recount(p)
 	}
 	p.families = p.Families()
-}
-
-// SetProtocol records which version of the protocol p speaks. Until then it is taken to be the newest.
-func (x *Index) SetProtocol(p *Peer, version int) {
-	const firstWithWitnesses = 9
-	p.old = version < firstWithWitnesses
 }
 
 // SetSuspect stops, or resumes, counting p's copies and naming it as a source.

@@ -210,25 +210,6 @@ func TestEvictionsThatFailKeepNoCopyFromARetiredModelsRoom(t *testing.T) {
 	}
 }
 
-func TestAnOldDonorIsNamedAsAWitnessOnlyToAnotherOldOne(t *testing.T) {
-	w := newWorld(t, 1)
-	old := w.fullOfSpares()[:2]
-	for _, p := range old {
-		w.SetProtocol(p, 8)
-	}
-	w.publish(30)
-	for range 100 {
-		orders := w.plan()
-		for _, o := range orders {
-			if !slices.Contains(old, o.Donor) && slices.ContainsFunc(o.Witnesses, func(p *index.Peer) bool { return slices.Contains(old, p) }) {
-				t.Fatal("an upgraded donor is to evict on an old one's word")
-			}
-		}
-		w.obey(orders)
-		w.pass(time.Second)
-	}
-}
-
 func TestACopyIsMovedIntoARetiredModelsRoomToMakeWayForARepair(t *testing.T) {
 	w := newWorld(t, 1)
 	short, spare, other := w.publish(1), w.publish(1), w.publish(30)

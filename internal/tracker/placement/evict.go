@@ -273,7 +273,7 @@ func (r *round) witnessesFor(hash manifest.Hash, holders []*index.Peer, p *index
 	belowAll := x.Enrols() && !p.Enrolled()
 	for _, w := range holders {
 		reachable := r.mayRelay || p.Reach.Meets(w.Reach)
-		if !w.Counted() || !reachable || !p.TakesWordOf(w) {
+		if !w.Counted() || !reachable {
 			continue
 		}
 		if !belowAll && !wire.Outranks(hash, w.ID, p.ID) {

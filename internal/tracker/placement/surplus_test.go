@@ -537,22 +537,3 @@ func TestALeavingDonorIsToldForTenMinutesThatAnHeirIsAtWork(t *testing.T) {
 		t.Errorf("an heir that finishes nothing kept the leaver for %v", kept)
 	}
 }
-
-func TestRepairFindsRoomBesideOldDonors(t *testing.T) {
-	w := newWorld(t, 1)
-	spare, short := w.publish(20), w.publish(3)
-	for _, p := range w.donors(2, 20, wire.ReachDialable) {
-		w.tell(p, wire.News{Model: spare.Name, Held: spare.All()})
-	}
-	for _, p := range w.donors(2, 23, wire.ReachDialable) {
-		w.SetProtocol(p, 8)
-		w.tell(p, wire.News{Model: spare.Name, Held: spare.All()})
-		w.tell(p, wire.News{Model: short.Name, Held: short.All()})
-	}
-	w.runWithout(indextest.Model{}, 2*time.Minute)
-	var err error
-	if status := w.status(1); status.AtRisk > 0 {
-		err = fmt.Errorf("beside a model with four copies, the other's slices with 0, 1, 2... copies are %v", status.ByCopies)
-	}
-	knownbug.Shows(t, "old-witnesses-stop-repair", err)
-}
