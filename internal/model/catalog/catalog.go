@@ -160,10 +160,6 @@ func (m Model) ID() manifest.ModelID { return m.Manifest.ModelID() }
 // DiscardsRetired reports whether a donor that needs room may delete even the last copy of a model that is not listed.
 func (c Catalog) DiscardsRetired() bool { return c.DiscardIn != 0 && c.DiscardIn == c.Version }
 
-// ForbidsEviction reports whether the operator could have said whom to trust, and has not. A program that names no ancestors is too
-// old to say so, and its trackers fill every disk, so that repair depends on evictions.
-func (c Catalog) ForbidsEviction() bool { return !c.Evicts() && len(c.Ancestors) > 0 }
-
 // Named finds a released model by name.
 func (c Catalog) Named(name string) (Model, bool) {
 	return find(c.Models, func(m Model) bool { return m.Name == name })

@@ -112,7 +112,7 @@ func TestASeedWhoseFileIsDeletedIsNoWitness(t *testing.T) {
 	}
 }
 
-// An older Kestrel ignores the request to verify whole slices, and answers as it does an audit.
+// This witness ignores the request to verify whole slices, and answers as it does an audit.
 func TestAWitnessThatProvesOnlySamplesIsWorthNothing(t *testing.T) {
 	t.Parallel()
 	s, m, donors := full(t, 2)
@@ -176,22 +176,14 @@ func signAsOlderProgram(t *testing.T, s *trackertest.Swarm, donors []*trackertes
 	}
 }
 
-// An older Kestrel cannot sign whom to trust, and its tracker orders evictions all the same.
-func TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted(t *testing.T) {
+func TestACatalogueThatAnOlderProgramSignedTrustsNobody(t *testing.T) {
 	t.Parallel()
 	s, m, donors := full(t, 5)
 	signAsOlderProgram(t, s, donors)
-	for i := range m.Len() {
-		var evicting sync.WaitGroup
-		for _, d := range donors {
-			evicting.Go(func() { evict(t, d, m.Ref(i), donors...) })
-		}
-		evicting.Wait()
-		for _, d := range ranked(m.Slice(i), donors) {
-			evict(t, d, m.Ref(i), donors...)
-		}
-		if left := slices.DeleteFunc(slices.Clone(donors), func(d *trackertest.Node) bool { return !d.Store.Has(m.Slice(i).Hash) }); len(left) != wire.Floor {
-			t.Errorf("slice %d has %d copies left", i, len(left))
+	for _, d := range donors {
+		evict(t, d, m.Ref(0), donors...)
+		if !d.Store.Has(m.Slice(0).Hash) {
+			t.Error("a donor deleted its copy on the word of donors that nobody vouches for")
 		}
 	}
 }

@@ -159,7 +159,7 @@ func (d *Donor) eviction(s Slice) Reason {
 		return KeepMirrored
 	case s.Staged && d.Full: // No copies are promised before a release, so these yield to repair as a retired version's do.
 		return OnAnchor
-	case d.Catalog.ForbidsEviction():
+	case !d.Catalog.Evicts():
 		return KeepAmongStrangers
 	}
 	return OnQuorum

@@ -134,7 +134,7 @@ func TestNoPermitBreaksAPromise(t *testing.T) {
 			"the catalogue is the one that was judged under":  c.stamp == c.Catalog.Stamp(),
 			"another swarm's slice stays until that has it":   !c.NeededElsewhere && !c.HandedOn && (!c.OfOtherSwarm || (c.Leaving && c.Ours())),
 			"an eviction leaves three copies":                 c.purpose != Evict || (c.Staged && c.Full) || c.hasQuorum(),
-			"strangers get nothing evicted":                   c.purpose != Evict || (c.Staged && c.Full) || !c.Catalog.ForbidsEviction(),
+			"strangers get nothing evicted":                   c.purpose != Evict || (c.Staged && c.Full) || c.Catalog.Evicts(),
 			"a mirror is not evicted":                         c.purpose != Evict || !c.Mirrored,
 			"what may be listed does not make way":            c.purpose != MakeWay || (!c.Listed && !c.SuccessorUnknown && c.Corroborated),
 			"a sound file is not deleted for a damaged one's": !p.Covers(Copy) || (!c.Damaged && c.purpose != Scrap),
