@@ -86,7 +86,7 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	_, isCap := checked.node.caps()[name]
 	unlimited := isCap && value == "unlimited"
 	if unlimited {
-		value = "0" // Earlier versions understand this too.
+		value = "0" // Flags and settings files write no limit as zero.
 	}
 	if err == nil && value != "" {
 		err = flag.Value.Set(value)

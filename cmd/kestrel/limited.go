@@ -43,7 +43,7 @@ func (env *environment) prepareHosting(role wire.Role, log *slog.Logger) (*hosti
 // that has taken effect without a restart, as it has if neither is running.
 func changeHosting(ctx context.Context, env *environment, name, value string) (applied bool, err error) {
 	applied = true
-	// They are not told of a setting that only volunteers have, since one of an earlier version cannot answer.
+	// They are not told of a setting that only volunteers have, so that changing it does not wait for their answer.
 	if host, _, _ := env.cmd.Root().Find([]string{"host"}); host.Flags().Lookup(name) == nil {
 		return true, nil
 	}

@@ -49,11 +49,6 @@ func markFormat(dir string) error {
 		return err
 	}
 	// The node can work without the format file, so a failure to write it is ignored. The next start tries again.
-	durable.CreateEmpty(formatPath(dir))
+	durable.CreateEmpty(filepath.Join(dir, formatPrefix+strconv.Itoa(FolderFormat)))
 	return nil
-}
-
-// formatPath returns the file that records this build's format. Earlier builds empty it at each start, and this one never does.
-func formatPath(dir string) string {
-	return filepath.Join(dir, formatPrefix+strconv.Itoa(FolderFormat))
 }

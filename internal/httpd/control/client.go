@@ -117,9 +117,11 @@ func (c *Client) Export(ctx context.Context, model, path string) (chatter.Export
 		return chatter.Exported{}, err
 	}
 	defer durable.Discard(probe)
-	// A process of an earlier version does not know this call, and is left to write the files or to refuse.
 	writes, err := call[bool](ctx, c, "/writes", arguments{Probe: probe.Name()}, chatter.Callbacks{})
-	if writes || err != nil {
+	if err != nil {
+		return chatter.Exported{}, err
+	}
+	if writes {
 		return call[chatter.Exported](ctx, c, "/export", arguments{Model: model, Path: path, Probe: probe.Name()}, chatter.Callbacks{})
 	}
 	durable.Discard(probe)

@@ -47,8 +47,6 @@ type Config struct {
 	Private bool
 	// OwnedByService means that the folder belongs to a user who exists only to run Kestrel.
 	OwnedByService bool
-	// FormatFile is a file whose contents mean nothing to the node, and that earlier versions of Kestrel empty at each start.
-	FormatFile string
 
 	// TokenTime is how long the synthetic engine takes for each token, so that it can imitate a real model's speed.
 	TokenTime time.Duration

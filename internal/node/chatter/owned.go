@@ -31,9 +31,12 @@ const guestSuffix = ".guest"
 // guestsMarkedFile, in ownedDir, says that guests' chats have left such files. An earlier version marked only the owner's models.
 const guestsMarkedFile = "guests-marked"
 
-// watchingFile, in ownedDir, says that Config.FormatFile has been given some text. If that is gone, an earlier version has run
-// since, which may not have marked what the owner did.
-const watchingFile = "watching"
+// watchingFile, in ownedDir, was left by 9144a3cb, which also put some text in watchedFile. If the text is gone, a still earlier
+// version has run since, which may not have marked what the owner did. This version writes neither.
+const (
+	watchingFile = "watching"
+	watchedFile  = "format-2"
+)
 
 type guestKey struct{}
 
@@ -64,7 +67,7 @@ type ownedModels struct {
 func newOwnedModels(cfg *Config) *ownedModels {
 	o := &ownedModels{dataDir: cfg.DataDir, store: cfg.Store, ownerChats: !cfg.OwnedByService}
 	dir := filepath.Join(cfg.DataDir, ownedDir)
-	text, _ := os.ReadFile(cfg.FormatFile) // If it cannot be read, models may be spared needlessly.
+	text, _ := os.ReadFile(filepath.Join(cfg.DataDir, watchedFile)) // If it cannot be read, models may be spared needlessly.
 	wentBack := len(text) == 0 && exists(filepath.Join(dir, watchingFile))
 	switch {
 	case os.Mkdir(dir, 0o700) == nil || wentBack:
@@ -75,9 +78,7 @@ func newOwnedModels(cfg *Config) *ownedModels {
 		o.noteEarlierGuests()
 	}
 	durable.CreateEmpty(filepath.Join(dir, guestsMarkedFile))
-	if len(text) > 0 || durable.WriteFile(cfg.FormatFile, []byte("An earlier version empties this file.\n"), 0o600) == nil {
-		durable.CreateEmpty(filepath.Join(dir, watchingFile))
-	}
+	_ = os.Remove(filepath.Join(dir, watchingFile)) // If it stays, models may be spared needlessly.
 	return o
 }
 

@@ -290,7 +290,8 @@ func TestAGuestSparesWhatTheOwnerMayHaveUsedWithAnEarlierVersionAfterOtherGuests
 	u := newUser(t, s, node.Config{DiskBytes: 4000 + 2*2000})
 	u.publishOther("other", 1)
 	must(0, u.guestChat(u.model))(t)
-	// This is all that an earlier version's chat leaves, if its weights are there already.
+	// 9144a3cb left the first file. A still earlier version's chat only empties the second, if its weights are there already.
+	must(0, os.WriteFile(filepath.Join(u.cfg.DataDir, "owned", "watching"), nil, 0o600))(t)
 	must(0, os.WriteFile(filepath.Join(u.cfg.DataDir, fmt.Sprint("format-", node.FolderFormat)), nil, 0o600))(t)
 	u.restart()
 	before := u.held(s.Model)
