@@ -249,9 +249,7 @@ func (n *node) Lookup(refs []manifest.Ref, _ wire.Class) {
 			case p.Role == wire.Seed:
 				seeds = append(seeds, p.source())
 			case p.has[r.Index] && !p.unlisted:
-				source := p.source()
-				source.Whole = source.Whole && !p.hides
-				holders = append(holders, source)
+				holders = append(holders, p.source())
 			}
 		}
 		if !n.noTracker {

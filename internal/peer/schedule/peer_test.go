@@ -38,8 +38,6 @@ type peer struct {
 	manner  manner
 	has     [modelSlices]bool
 	uplink  pipe
-	// hides means that the peer announces nothing, and that trackers name it without saying what it has.
-	hides bool
 	// unlisted means that no tracker names the peer.
 	unlisted bool
 	private  bool
@@ -171,7 +169,7 @@ func (p *peer) hear(m wire.Message) {
 func (p *peer) announce() {
 	have := &wire.Have{Model: model, UpBytesPerS: p.upBytesPerS(), Load: p.load}
 	for index, held := range p.has {
-		if held && !p.hides {
+		if held {
 			have.Whole = append(have.Whole, uint32(index))
 		}
 	}

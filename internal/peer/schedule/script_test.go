@@ -21,7 +21,7 @@ import (
 //
 //	node [role=] [nat=] [has=SLICES] [rate=] [no-tracker] [no-room] [no-help] [replaced]    begins a story
 //	peer NAME [count=] [role=] [nat=] [network=] [has=SLICES] [rate=] [is=MANNER] [connected] [unlisted] [private] [helps]
-//	          [load=PERCENT] [late-receipts=TIME] [slow-handshake=TIME] [hides]
+//	          [load=PERCENT] [late-receipts=TIME] [slow-handshake=TIME]
 //	change NAME [is=] [rate=] [has=]    connect NAME    disconnect NAME
 //	want slices=SLICES [class=]    unwant slices=SLICES    likely slices=SLICES    fill slices=SLICES
 //	hurry slices=SLICES    lose slices=SLICES    gain slices=SLICES    end-turn
@@ -164,7 +164,6 @@ func (n *node) obey(c command) string {
 func (c command) describe(p *peer) {
 	c.identify(&p.Peer)
 	c.change(p)
-	p.hides = c.HasArg("hides")
 	p.unlisted = c.HasArg("unlisted")
 	p.private = c.HasArg("private")
 	p.helps = c.HasArg("helps")

@@ -295,10 +295,7 @@ func (f *finder) useAsSource(n *neighbour, w *want, source wire.Source) {
 		n.uplink = float64(source.UpBytesPerS)
 		n.load = source.Load
 	}
-	// A donor of an earlier build announces no slice that this node once had. Only a replaced version's holders are named
-	// without saying what they have, so each is asked once if a slice is still sought at its second lookup.
-	mayHideIt := w.search.lookups > 1 && f.Facts.IsReplaced(w.model.id) && !n.viewOrNew(w.model).isExcused(w.ref.Index)
-	if source.Whole || mayHideIt {
+	if source.Whole {
 		n.viewOrNew(w.model).gain(w.ref.Index)
 		f.download.markDirty(n)
 		f.download.replanSoon(w)

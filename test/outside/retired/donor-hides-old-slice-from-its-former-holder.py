@@ -6,7 +6,6 @@ donors only as peers to try. With --restart it is restarted, and with --replaced
 Promise (B7, A11): a replaced version is fetched from the donors that still have it, and a restart costs only time.
 Cause: a donor never announces a slice that it believes the neighbour to hold (gossip.tell, internal/peer/schedule/gossip.go), and nobody
 tells it that the neighbour has lost that slice (gossip.retract). For a listed model the tracker's answer hides that.
---old-donors runs the donors with the program of cb4b95a.
 --control restarts the chatter before the turn, so that the donors forget what it had."""
 from lib import *
 
@@ -24,8 +23,6 @@ def scenario():
     right = Node("reference").do("run", "--file", old, "a prompt", "--max-tokens", "50").stdout
     donors = [swarm.member(f"d{i}", ip=f"127.19.{i + 1}.1") for i in range(3)]
     for d in donors:
-        if "--old-donors" in sys.argv:
-            d.command[0] = os.environ["KESTREL_CB4B95A"]
         d.donate(size * 10)
     need(lambda: swarm.least("m") >= 3, 90, "three copies")
     names = donors[0].slices()
