@@ -7,6 +7,7 @@ from lib import *
 
 def test():
     op, donor = Machine("op", KESTREL if CONTROL or "--many" in sys.argv else older()), Machine("donor")
+    donor.program = op.program
     invite = op.init()
     op.do("publish", generate("m.gguf"), "--name", "m", "--no-profile")
     op.do("publish", generate("bad.gguf", 2), "--name", "bad", "--no-profile")
@@ -22,6 +23,10 @@ def test():
     op.stop()
     restore(op)
     op.program = KESTREL
+    if donor.program != KESTREL:
+        donor.stop()
+        donor.program = KESTREL
+        donor.start("donate", "--disk", "100MB", "--join", invite)
     own = ["198.51.100.0/24"] + ["192.0.2.0/24"] * ("--own" not in sys.argv)
     for network in own:
         op.do("ban", network)

@@ -7,6 +7,7 @@ from lib import *
 def test():
     restored = "--restored" in sys.argv
     op, donor = Machine("op", KESTREL if CONTROL or restored else older()), Machine("donor")
+    donor.program = op.program
     invite = op.init()
     op.do("publish", generate("m.gguf"), "--name", "m", "--no-profile")
     back_up(op)
@@ -16,6 +17,10 @@ def test():
     need(wait(lambda: os.path.exists(op.file("release")), 60), "share packed nothing")
     op.stop()
     op.program = KESTREL
+    if donor.program != KESTREL:
+        donor.stop()
+        donor.program = KESTREL
+        donor.start("donate", "--disk", "100MB", "--join", invite)
     if restored and not CONTROL:
         shutil.rmtree(op.file("operator"))
         shutil.copytree(path("backup", "operator"), op.file("operator"))

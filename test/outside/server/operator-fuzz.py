@@ -5,7 +5,7 @@ from lib import *
 import random
 
 rng = random.Random(int(sys.argv[1]))
-OLD = [os.environ[k] for k in ("KESTREL_0C4D4D6", "KESTREL_10A2536", "KESTREL_CB4B95A") if k in os.environ]
+OLD = [os.environ[k] for k in ("KESTREL_10A2536", "KESTREL_CB4B95A") if k in os.environ]
 
 
 def facts(c):

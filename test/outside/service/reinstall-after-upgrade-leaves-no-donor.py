@@ -5,12 +5,16 @@ Root has installed a donor's service with an earlier version, on a data folder t
 changelog advises. The new service runs as that user, cannot use the files that the earlier one made as root, and exits. The "earlier" service that is put
 back runs as that user too, so no donor runs, and the copies are gone from the swarm.
 The earlier version is 0c4d4d6. With --drive it is cb4b95a, and the donor's folder is linked to a drive of root's. --control adds --as-root."""
+import servicelib
 from servicelib import *
 
 
 def scenario():
     service_manager()
+    # This build talks both to the donor's earlier program and to the present one.
+    new, servicelib.KESTREL = KESTREL, os.environ["KESTREL_CB4B95A"]
     swarm = Swarm(m=generate("m", 2, 8)).start()
+    servicelib.KESTREL = new
     donor = swarm.member("donor")
     os.chown(donor.dir, 65534, 65534)
     if "--drive" in sys.argv:
