@@ -121,4 +121,4 @@ We thought of a high limit only while the seed is idle, but a seed is busiest ju
 - Where nobody is trusted and the seed is away, a retired version's room is no room for repair until `discard`.
 - An anchor's copy may be the only one that is left. An operator who deletes a retired version's file may delete its last copy.
 - A donor of 9144a3cb or older still deletes on any donor's word.
-- [Donors keep the rule on evictions too](bugs/lying-tracker-evicts-last-copies.md), but not under a catalogue that 0c4d4d6 or older has signed, since [that stopped repair](bugs/upgraded-donors-stop-repair.md) in the middle of an upgrade.
+- [Donors keep the rule on evictions too](bugs/lying-tracker-evicts-last-copies.md), but not under a catalogue that 0c4d4d6 or older has signed, since [that stopped repair](bugs/upgraded-donors-stop-repair.md) in the middle of an upgrade. That exemption [has since gone](dropping-old-protocols.md).

@@ -1,6 +1,6 @@
 # Another user's chat evicted a model that the owner had only chatted with under an earlier version
 
-**Fixed.**
+**Fixed.** Later builds [no longer write the line in `format-2`](../dropping-old-protocols.md), but still read that of 9144a3cb.
 
 **Found by** a review of [the fix for a pull after going back](guest-evicts-a-model-pulled-after-going-back.md).
 

@@ -14,4 +14,4 @@ Donors had once kept the rule too, but [that stopped repair under an old tracker
 **Cost.** If the operator signs with this version while donors still follow an older tracker, repair on full disks waits until the operator says whom to trust, as it will once that tracker is upgraded.
 A swarm that was begun with 0c4d4d6 or older is protected only from the operator's first change after the upgrade, and only on upgraded donors.
 
-**Test.** `TestWhereNobodyIsTrustedADonorObeysNoEviction`. `TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted` guards the old tracker's side.
+**Test.** `TestWhereNobodyIsTrustedADonorObeysNoEviction`. The exemption of old catalogues [has since gone](../dropping-old-protocols.md), as `TestACatalogueThatAnOlderProgramSignedTrustsNobody` checks.

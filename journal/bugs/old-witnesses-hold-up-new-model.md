@@ -1,6 +1,6 @@
 # In a half-upgraded swarm with full disks, a new version stayed at two copies
 
-**Fixed.**
+**Fixed.** The rule for old donors [went with protocol 8](../dropping-old-protocols.md).
 
 **Found by** an outside test of the operator's commands.
 
@@ -12,4 +12,4 @@
 
 **Cost.** A failed eviction can cost a retired model some copies, though [not its last](lying-tracker-displaces-withdrawn-model.md).
 
-**Test.** `TestAnOldDonorIsNamedAsAWitnessOnlyToAnotherOldOne` and `TestEvictionsThatFailKeepNoCopyFromARetiredModelsRoom`.
+**Test.** `TestEvictionsThatFailKeepNoCopyFromARetiredModelsRoom`.

@@ -1,6 +1,6 @@
 # In a half-upgraded swarm with full disks, repair can wait until the rest of the donors are upgraded
 
-**Open.** It is a cost of [not deleting on an old donor's word](1.5-witness-with-rotten-files.md).
+**Gone,** since [such donors can no longer join](../dropping-old-protocols.md). It was a cost of [not deleting on an old donor's word](1.5-witness-with-rotten-files.md).
 
 **Found by** an outside test of the operator's commands.
 
@@ -10,6 +10,4 @@
 
 **Fix.** The tracker [no longer orders the hopeless evictions](old-witnesses-hold-up-new-model.md), but that was not enough. An old donor proves one kilobyte of a file that may have rotted or been deleted, so taking its word would bring back the loss of copies. Nor would it do to download and verify the whole slice, since an old donor also serves a deleted file that it still has open, and does not say that it is about to delete its own copy. A repair that waits loses nothing.
 
-**Meanwhile.** Upgrade the remaining donors, or add disk.
-
-**Test.** `TestRepairFindsRoomBesideOldDonors`, which is expected to fail.
+**Test.** `TestAProgramThatIsTooOldIsToldToUpgradeAndKeepsItsData`.

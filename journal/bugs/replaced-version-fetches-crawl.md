@@ -10,6 +10,6 @@
 
 **Fix.** The tracker names them only as peers to try. The chatter asks each for what it announces itself.
 
-**Cost.** The first slice from each such donor waits one more round trip. A donor of an earlier build does not announce a slice that the chatter once had, so the chatter also asks each of them once, from a slice's second lookup on. That takes half a second longer.
+**Cost.** The first slice from each such donor waits one more round trip. A donor of an earlier build does not announce a slice that the chatter once had, so the chatter [used to](../dropping-old-protocols.md) ask each of them once anyway.
 
-**Test.** `TestAChatIsNotToldThatAFormerHolderStillHasASlice`, and the last story in the scheduler's `liars.txt`.
+**Test.** `TestAChatIsNotToldThatAFormerHolderStillHasASlice`.

@@ -1,6 +1,6 @@
 # When donors upgraded before their tracker, repair stopped for good
 
-**Fixed.**
+**Fixed.** The fix [went with protocol 8](../dropping-old-protocols.md), since no donor can follow such a tracker now.
 
 **Found by** an outside test of the fixes to copies and repair.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Under such a catalogue, strangers can have copies evicted as before, unless donors are enrolled, but only while [a seed or a web server proves the slice too](../whom-to-trust.md#every-deletion-needs-an-anchor).
 
-**Test.** `TestEveryoneEvictingAtOnceLeavesTheFloorWhereNobodyIsTrusted`.
+**Test.** None is left.
