@@ -5,7 +5,7 @@ Code that reads what an earlier program stored stays, even if only going back an
 
 ## The problem
 
-Protocols 7 and 8 cost more than their 13 optional fields. Their donors prove only a kilobyte of a slice, so the tracker had two kinds of witness, and
+Protocols 7 and 8 cost more than their four optional fields. Their donors prove only a kilobyte of a slice, so the tracker had two kinds of witness, and
 [repair could stop](bugs/old-witnesses-stop-repair.md) where both met. Their trackers needed two holes in the rules for deleting: a catalogue with no ancestors allowed
 [evictions on strangers' word](bugs/upgraded-donors-stop-repair.md), and a tracker that stated no digest was believed to have the donor's catalogue.
 
@@ -21,7 +21,10 @@ Each piece got one question, answered by reading: with no old program running an
 | [Stale marks of removal](bugs/rm-after-going-back-deletes-current.md), models with no owner's mark, and [two libraries](bugs/2.13-second-upgrade-hides-library.md) | Kept. They look like paths for going back, but the folders exist already, and would lose weights. |
 | Checking that a witness says `Verified` | Kept. A proof without it is now a false one. |
 
-Three guesses were wrong. A challenge with `Keeper` but not `Whole` was described as an old donor's, but a donor still sends one to test an order for a rescue.
+The first attempt made all 13 fields that 9144a3cb sends compulsory. The storm passed, but two scripts that run cb4b95a failed. Nine of those fields were added while the protocol's number stayed at 9,
+so such a build passed the handshake, and then got nothing, with no word of why. Those nine stay optional until protocol 9 goes.
+
+Three more guesses were wrong. A challenge with `Keeper` but not `Whole` was described as an old donor's, but a donor still sends one to test an order for a rescue.
 Whole catalogues in place of patches still go to the operator's commands. And `WantsVersion` must still be sent, or a running 9144a3cb names no reply's version.
 
 ## The cost

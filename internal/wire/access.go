@@ -6,6 +6,7 @@ import "net/netip"
 // rises with every change that an older peer could not work with. Each end of a connection learns both of the other
 // end's numbers in the handshake.
 //
+// Version 9 gained some fields after its first build, so those are optional for as long as that version is accepted.
 // Version 10 adds what testdata/frames-10.txt has beyond frames-9.txt.
 const (
 	Version = 10
@@ -46,7 +47,13 @@ func (*Denied) Kind() Kind { return KindDenied }
 func (m *Denied) fields(c *codec) {
 	bounded(c, &m.Why, Uninvited)
 	number(c, &m.CatalogVersion)
+	if c.ended() {
+		return
+	}
 	number(c, &m.CatalogDigest)
+	if c.ended() {
+		return
+	}
 	c.bytes(&m.TheftNotice, MaxTheftNoticeBytes)
 }
 
