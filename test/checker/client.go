@@ -65,7 +65,7 @@ func (c client) complete(ctx context.Context, t *turn) error {
 		return err
 	}
 	body, err := c.call(ctx, http.MethodPost, "/v1/chat/completions", request)
-	if !bytes.HasPrefix(body, []byte("{")) {
+	if !bytes.HasPrefix(bytes.TrimLeft(body, " "), []byte("{")) { // A slow answer follows spaces, which keep the connection open.
 		return errors.Join(t.takeStream(body), err)
 	}
 	return errors.Join(t.take(body), err)

@@ -16,9 +16,6 @@ import (
 	"github.com/kestrel-commons/kestrel/lab/netns/netnstest"
 )
 
-// lastRelease is the commit on which the storm begins, as OLDER in the Makefile is for the long one.
-const lastRelease = "9144a3cb"
-
 // A short storm. Its slack is wide, since the machine may be busy: `make check` holds the bounds tightly.
 func TestShortStorm(t *testing.T) {
 	netnstest.Require(t)
@@ -29,13 +26,9 @@ func TestShortStorm(t *testing.T) {
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("building: %v\n%s", err, out)
 	}
-	older := filepath.Join(bin, "kestrel-older")
-	if out, err := exec.Command("../../scripts/build-commit.sh", lastRelease, older).CombinedOutput(); err != nil {
-		t.Fatalf("building %s: %v\n%s", lastRelease, err, out)
-	}
 	dir := t.ArtifactDir()
 	out, err := exec.Command(filepath.Join(bin, "checker"), "storm",
-		"--kestrel", filepath.Join(bin, "kestrel"), "--older", older, "--liar", filepath.Join(bin, "liar"), "--out", dir,
+		"--kestrel", filepath.Join(bin, "kestrel"), "--liar", filepath.Join(bin, "liar"), "--out", dir,
 		"--donors", "9", "--chatters", "4", "--turns", "50", "--faults", "25", "--rest", "4s", "--think", "400ms",
 		"--patience", "3s", "--slack", "90s", "--limit", "15m").CombinedOutput()
 	t.Logf("%s", out)
