@@ -39,7 +39,8 @@ type holding struct {
 	shrinking bool
 	// forced means that the node's owner is deleting even its last copies.
 	forced bool
-	// outdated means that the node ran the older program at the last look. That program deletes some copies without an anchor's proof.
+	// outdated means that the node ran the older program at the last look. That program deletes a damaged file at once,
+	// and takes any donor's proof in place of an anchor's.
 	outdated bool
 }
 
@@ -73,7 +74,7 @@ func (s *swarm) look() {
 			}
 		}
 		for name := range h.sound {
-			if s.isPassing(name) && (unbound[m] || s.census.discarded[name]) {
+			if s.isPassing(name) && (h.forced || s.census.discarded[name]) {
 				continue
 			}
 			if found[name] == "" && m.role == donor && tamperings == h.tamperings {

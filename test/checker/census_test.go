@@ -3,6 +3,8 @@
 package main
 
 import (
+	"bytes"
+	"encoding/json"
 	"testing"
 	"time"
 )
@@ -22,5 +24,30 @@ func TestDonorsThatHaveBothDeletedASliceAreNotEachOthersHolders(t *testing.T) {
 	clear(s.census.holdings[s.donors[1]].deleted)
 	if others := s.otherHolders(s.donors[0], "x"); others != 1 {
 		t.Errorf("when the other has lost it to a fault, %d others count", others)
+	}
+}
+
+func TestADonorOfTheOlderProgramNeedsNoOriginButMustKeepARetiredLastCopy(t *testing.T) {
+	for _, witnessed := range []bool{false, true} {
+		var record bytes.Buffer
+		s := &swarm{options: &options{trustNobody: true, slack: time.Hour}, record: newRecorder(&record)}
+		old := &machine{role: donor, drive: &drive{nodeDir: t.TempDir()}}
+		witness := &machine{role: donor, drive: old.drive}
+		s.donors = []*machine{old, witness}
+		s.census.holdings = map[*machine]*holding{
+			old:     {sound: map[string]string{"x": "its digest"}, deleted: map[string]bool{}, outdated: true},
+			witness: {lastSeen: map[string]time.Time{}},
+		}
+		if witnessed {
+			s.census.holdings[witness].lastSeen["x"] = time.Now()
+		}
+		s.look()
+		var e event
+		if err := json.Unmarshal(record.Bytes(), &e); err != nil {
+			t.Fatalf("no deletion was recorded: %v", err)
+		}
+		if broken := judge([]event{e}, s.slack).broken[copies]; (len(broken) == 0) != witnessed {
+			t.Errorf("with a witness: %v, the judge found %q", witnessed, broken)
+		}
 	}
 }

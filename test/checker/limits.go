@@ -84,7 +84,9 @@ func (s *swarm) lowerCaps(meanwhile func()) {
 		s.look()
 		return within(donors, s.donorBytes()/2) && within(chatters, cacheBytes/2)
 	})
-	s.await(copies, "every slice is on three disks after that", noticeDeath+s.slack, s.atFloor)
+	if !s.await(copies, "every slice is on three disks after that", noticeDeath+s.slack, s.atFloor) {
+		s.logShortSlices()
+	}
 	setCaps(1)
 	s.setShrinking(donors, false)
 }
