@@ -33,4 +33,30 @@ A peer of protocol 8 or older is refused in the handshake, and its own program s
 
 A visit to a build before 9144a3cb now goes unnoticed. A model that guests have chatted with, and that the owner used only during that visit, stays the guests' until the owner next uses it.
 
-Every storm begins on 9144a3cb, the short one too, which had no upgrade before.
+## The storm
+
+`make check` begins on 9144a3cb. Its donors keep a retired version's last copy, which those of protocol 7 did not, so the census now holds them to that.
+It still lets them delete a damaged file, and take a donor's proof where nobody is trusted, since that release does both.
+
+`TestShortStorm` has no upgrade. We tried one, and it passed, but the upgrade raised the faults from about 57 to 167, and every change must pass that test on a busy machine.
+Two further short storms from 9144a3cb, with `--trust-nobody --seed 3`, both failed. Neither failure came from the deleted code.
+
+**Three copies did not return after three donors halved their caps.** This is [a repair that finds no room](../docs/contributing/promises.md#where-two-promises-meet).
+The record names only deleted slices, so we generated the eleven passing versions again, and looked each deletion up in their manifests.
+
+| what the record shows | copies |
+|---|---|
+| Room on the nine disks, before and after the halving | 3,078 and 2,565 |
+| Fourth and fifth copies of the main model a minute earlier, which nothing may evict | 659 |
+| Lacking once the three donors were within their caps | 50 |
+| Retired copies that then made way, all within two seconds | 28 |
+| Free on each of the other six disks when the 105 s were over | 0 |
+
+Of the two retired versions that had made way on the seed's proof, one was wholly gone by then, and the other was down to four slices, whose holders may have been liars.
+The thief's version has no anchor, and after the theft no web server counts as one. The record has no orders, so we cannot rule out that a few of those last copies could have made way, but they were too few.
+The trial now logs the short slices and each tracker's status when it fails. Its check is unchanged, and still takes no account of room.
+A thorough storm has about 12 MB to spare at that point, since its real model makes the disks larger, and the passing versions stay the same size.
+
+**A chat "hung up" after 103 s,** on a program that still had the old protocols. That was the checker's mistake. After 90 s [the API sends spaces](../docs/reference/api.md) before an answer that is not streamed,
+and the checker took any body that did not begin with a brace for a stream. The connection had ended in order, and the chatter logged no failure. The checker now reads such an answer, and judges it like any other.
+The chat's version was replaced in the middle of it, and it ended 60 s after its chatter woke from a pause. So it seems to have waited out its whole patience for the old version before it turned to the new one.
