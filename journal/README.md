@@ -169,6 +169,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 ## The code and its releases
 
 - [upgrades](upgrades.md): How messages and folders change without shutting anybody out.
+- [dropping-old-protocols](dropping-old-protocols.md): What went with protocols 7 and 8, and what stays because it reads stored data.
 - [releases](releases.md): Windows, and one download.
 - [a-role-is-a-type](a-role-is-a-type.md): Why each role has a type of its own, and the chatter a package.
 - [why-the-product-grew](why-the-product-grew.md): Where 17,000 new lines are, and why only 163 could be deleted.
@@ -230,7 +231,6 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
-- [old-witnesses-stop-repair](bugs/old-witnesses-stop-repair.md): In a half-upgraded swarm with full disks, repair can wait until the rest of the donors are upgraded.
 - [random-refusals-fail-a-chat](bugs/random-refusals-fail-a-chat.md): A web server that refuses most requests at random, and does not say for how long, fails a chat.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
 - [retired-room-slows-repair](bugs/retired-room-slows-repair.md): While a replaced model fills the disks, the repair of thousands of small slices takes longer than its bound.
@@ -759,6 +759,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [old-servers-seed-hides-the-new-one](bugs/old-servers-seed-hides-the-new-one.md): After a move, the old server's seed kept a new model from getting any copies.
 - [old-theft-revives-a-withdrawn-model](bugs/old-theft-revives-a-withdrawn-model.md): After a theft that 0c4d4d6 had declared, a withdrawn model could answer as the current one.
 - [old-witnesses-hold-up-new-model](bugs/old-witnesses-hold-up-new-model.md): In a half-upgraded swarm with full disks, a new version stayed at two copies.
+- [old-witnesses-stop-repair](bugs/old-witnesses-stop-repair.md): In a half-upgraded swarm with full disks, repair could wait until the rest of the donors were upgraded.
 - [ollama-calls-have-no-index](bugs/ollama-calls-have-no-index.md): The calls in an answer of Ollama's API were not numbered.
 - [ollama-generate-forgets-the-conversation](bugs/ollama-generate-forgets-the-conversation.md): A conversation through Ollama's `generate` silently lost its history.
 - [ollama-pull-takes-another-version](bugs/ollama-pull-takes-another-version.md): Ollama's `pull` of `NAME@VERSION` fetched another version, and reported success.
