@@ -70,6 +70,16 @@ func TestAMirrorOfEverythingNeedsNoSizeAndCopiesAStagedModel(t *testing.T) {
 	})
 }
 
+// A mirror needs no size, so one that stayed a mirror after leaving would fill the disk at its next start.
+func TestAMirrorThatHasLeftIsNoLongerAMirror(t *testing.T) {
+	t.Parallel()
+	m := newReadySwarm(t).volunteer()
+	m.run("config", "mirror", "true")
+	m.donate(2).kill()
+	m.run("leave", "--force")
+	wantWords(t, m.run("config", "mirror"), "false")
+}
+
 func TestADonorsImportedFileCountsUntilItChanges(t *testing.T) {
 	t.Parallel()
 	s := newReadySwarm(t)

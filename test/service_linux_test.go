@@ -42,6 +42,9 @@ echo "$1" >> "$0.log"
 		return paths
 	}
 
+	service("install", "--as-root", "--mirror")
+	wantWords(t, filepath.Base(installed()[0]), "donate")
+	begin("config", "--unset", "mirror").succeed()
 	service("install", "--as-root")
 	config := begin("config", "disk", share(1.1))
 	config.succeed()

@@ -94,7 +94,7 @@ func runLeave(ctx context.Context, env *environment, o leaveOptions) error {
 	if err := stopDonatingAtBoot(env); err != nil {
 		return err
 	}
-	if err := settings.Save(env.configPath, map[string]string{"disk": ""}); err != nil {
+	if err := settings.Save(env.configPath, map[string]string{"disk": "", "mirror": ""}); err != nil {
 		return err
 	}
 	env.note("This machine is no longer a donor, and %s of disk is free again. Thank you.", freedBytes)

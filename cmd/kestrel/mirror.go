@@ -17,6 +17,13 @@ import (
 type mirrorFlag struct{ donor.Mirrored }
 
 func (f *mirrorFlag) Set(text string) error {
+	// Taken for a model's name, "off" would turn mirroring on.
+	switch strings.ToLower(text) {
+	case "off", "no", "none":
+		text = "false"
+	case "on", "yes", "all":
+		text = "true"
+	}
 	if all, err := strconv.ParseBool(text); err == nil || text == "" {
 		f.Mirrored = donor.Mirrored{All: all}
 		return nil
@@ -65,6 +72,10 @@ func uncapMirror(env *environment) bool {
 		return false
 	}
 	env.node.limits.Disk = math.MaxInt64
-	env.note("No --disk is given, so this mirror may fill the disk until only %s is free.", env.node.limits.Headroom)
+	noteUncappedMirror(env)
 	return true
+}
+
+func noteUncappedMirror(env *environment) {
+	env.note("No --disk is given, so this mirror may fill the disk until only %s is free.", env.node.limits.Headroom)
 }

@@ -30,10 +30,10 @@ func newServiceCommand(env *environment) *cobra.Command {
 	install := &cobra.Command{
 		Use:   "install",
 		Short: "Start Kestrel now, and whenever this machine starts",
-		Long: `Install sets up a system service that runs kestrel donate on this data folder, or kestrel serve if no --disk
-is given. It also saves the settings that you give with it. It uses systemd, launchd or Windows's services. On
-Windows, run it as an administrator. On macOS, the service starts at login, or at boot if root installs it.
-If the new service does not start, the earlier service and settings are put back.
+		Long: `Install sets up a system service that runs kestrel donate on this data folder, or kestrel serve if neither
+--disk nor --mirror is given. It also saves the settings that you give with it. It uses systemd, launchd or
+Windows's services. On Windows, run it as an administrator. On macOS, the service starts at login, or at boot if
+root installs it. If the new service does not start, the earlier service and settings are put back.
 
 If root installs it through systemd, the service runs as the owner of the data folder, and is confined as the
 packaged unit is: it sees no home folder, so keep the files that you import elsewhere. Root's usual data folder
@@ -113,6 +113,9 @@ func installService(env *environment, cmd *cobra.Command, asRoot bool) error {
 		if err := checkDisk(env, env.node.limits.Disk); err != nil {
 			return err
 		}
+	} else if env.node.mirror.Any() {
+		command = "donate"
+		noteUncappedMirror(env)
 	}
 	invite, err := env.invite()
 	if err == nil && env.join != "" {
