@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -63,7 +64,7 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 				firstNo = time.Now()
 			}
 			if asked.Sub(firstNo) > catalogGrace {
-				return nil, fmt.Errorf("%w %q", ErrUnknownModel, name)
+				return nil, c.unknown(name)
 			}
 		}
 		select {
@@ -76,6 +77,21 @@ func (c *Client) Model(ctx context.Context, name string) (*manifest.Manifest, er
 			return m, nil
 		}
 	}
+}
+
+// unknown returns the error for a name that is not listed. It names the models that differ from it only in tag or case.
+func (c *Client) unknown(name string) error {
+	wanted, _, _ := strings.Cut(name, ":")
+	var near []string
+	for _, m := range c.metadata.Catalog().Models {
+		if bare, _, _ := strings.Cut(m.Name, ":"); strings.EqualFold(bare, wanted) {
+			near = append(near, m.Name)
+		}
+	}
+	if near == nil {
+		return fmt.Errorf("%w %q", ErrUnknownModel, name)
+	}
+	return fmt.Errorf("%w %q; the swarm has %s", ErrUnknownModel, name, strings.Join(near, ", "))
 }
 
 // explainWait returns the error with which a wait for a manifest ends when its context has.
