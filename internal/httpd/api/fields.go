@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"reflect"
@@ -23,7 +24,13 @@ func Unmarshal(raw []byte, v any, harmless ...string) error {
 	if err := checkFields(decoded, reflect.TypeOf(v).Elem(), harmless); err != nil {
 		return err
 	}
-	return json.Unmarshal(raw, v)
+	err := json.Unmarshal(raw, v)
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && wrong.Field != "" {
+		// The rest of the path has the names of embedded structs, which are not in the request.
+		field := wrong.Field[strings.LastIndex(wrong.Field, ".")+1:]
+		return fmt.Errorf("the field %s cannot take this JSON %.40s", field, wrong.Value)
+	}
+	return err
 }
 
 // Harmless is the type of a blank field whose tag names the JSON fields that its struct may ignore, because they cannot change
