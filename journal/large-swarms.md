@@ -6,7 +6,7 @@ Since ea86ece7 [only a seed ranks a guess last](launch-night.md). The trials tha
 
 ## The problem
 
-The second scheduler was tuned on small, dense swarms. In the brief's own, each donor holds a hundredth of the model, and there it was slower than the first: 61 s against 34 on `launch-night`.
+The second scheduler was tuned on small, dense swarms. In swarms of the size that Kestrel is meant for, each donor holds a hundredth of the model, and there it was slower than the first: 61 s against 34 on `launch-night`.
 
 The slowest turns of a large swarm are its first few, on the fastest downlinks. Nobody has counted the model's use yet, so those chats cannot prefetch. They go one layer at a time, and each layer needs a few
 slices that have a dozen holders of 25 Mbit/s. So the cost is paid for each layer, 20 to 60 times in a turn: 0.3 to 0.8 s, against a round trip or two for a perfect swarm.

@@ -5,7 +5,7 @@ and a chatter starts with 40 neighbours. They stand, since 77dfdfcf. The trials 
 
 ## The problem
 
-The round's first full run of `launch-night`, at c40e9a8, gave a p99 excess of 41.7 s. That is better than the 61 s of 55b2be3, but the margin of 36.9 s is far from its bar of 20.
+The first full run of `launch-night` after 55b2be3, at c40e9a8, gave a p99 excess of 41.7 s. That is better than the 61 s of 55b2be3, but the margin of 36.9 s is far from its bar of 20.
 The run was valid, with a lag of 10 ms, and none of its 8,000 turns was wrong or failed. It had 24 cores of a machine whose other 8 were building and testing, and simulations at idle priority shared its own.
 
     kestrel-lab run scenarios/launch-night.yaml --no-profile --seed 101 --slow 3 --out out/launch-night

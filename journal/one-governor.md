@@ -27,7 +27,7 @@ which had been [the main reason](why-real-links-were-slower.md) that real links 
 | pace writes, above the transport | pace packets, in QUIC's hook | one mechanism for QUIC, TCP and circuits, and a short write can go first |
 | a downlink competes with other traffic | it gives way, as the uplink does | its owner may be waiting for a reply |
 
-The middle column was reasoned about, and not built, except that the spike had stepped rates and paced requests; it held a lone download to 32 to 66 Mbit/s of 100.
+The middle column was reasoned about, and not built, except that a prototype had stepped rates and paced requests; it held a lone download to 32 to 66 Mbit/s of 100.
 
 ## The trade-off: a fork of quic-go, or today's transports
 
@@ -70,7 +70,7 @@ Either way a window that is too large costs more than one that is too small, sin
 
 ## What went wrong on the way
 
-- **We expected acknowledgements to be the trouble on 300/10.** They took 5 to 7 Mbit/s in the spike. Letting packets gather for 2 ms before QUIC reads them raised the upload
+- **We expected acknowledgements to be the trouble on 300/10.** They took 5 to 7 Mbit/s in the prototype. Letting packets gather for 2 ms before QUIC reads them raised the upload
   only from 7.6 to 8.1 Mbit/s, since a sender's bursts and the lab's links already bunch them. We kept it for the CPU: 0.5 cores for a gigabit instead of 0.7 or 0.8.
 - **A shallow buffer lost 5 to 11% of the call.** The loss was noticed and the rate cut, and the next tick raised it again: we counted dropped packets as having left the queue.
 - **A queue that stands when a peer is first probed is invisible.** With both directions full, the call's delay stayed at 35 ms for ten seconds. Now the rates dip for 150 ms two seconds after a start, every ten after that, and again at once whenever a dip uncovers more.

@@ -4,12 +4,12 @@
 
 ## The problem
 
-The lab's first runs of this round's scheduler were slower than 55b2be3 on two large swarms that wait for their seed: 200 s against 183, and 190 against 175. The seed was as full as before, and repeated less, so only the order could be at fault.
+The lab's first runs of the new scheduler were slower than 55b2be3 on two large swarms that wait for their seed: 200 s against 183, and 190 against 175. The seed was as full as before, and repeated less, so only the order could be at fault.
 We reproduced it in the simulation on large swarm 213, where the slowest turns were those of the *earliest* chatters. Serving the latest chat first should make that impossible.
 
 We logged each choice that the seed made. After 160 s, the chats that it served claimed to be 227 s late, which none could yet be. The rest was starvation. A chat that has had no chunk for 15 s adds the square of the further seconds
 to its urgency, so that it is served before it gives up. With 130 chats waiting for one seed, all of them starve in turn. The seed kept each claim until the chat's next request, and sent its whole ask meanwhile.
-So nearly all of the uplink went round the crowd, and every slice arrived late. We infer that two changes of this round had made that worse: asks at a seed grew larger, and requests came less often.
+So nearly all of the uplink went round the crowd, and every slice arrived late. We infer that two changes since 55b2be3 had made that worse: asks at a seed grew larger, and requests came less often.
 
 ## The options
 
@@ -18,7 +18,7 @@ The figures are simulated p99 excess in seconds, with each option by itself. The
 | | large 201 | large 213 | sum of ten |
 |---|--:|--:|--:|
 | 55b2be3 | 115 | 199 | 1,404 |
-| this round, before the change | 120 | 235 | 1,407 |
+| the new scheduler, before the change | 120 | 235 | 1,407 |
 | no bonus for the leading chat | 116 | 242 | 1,400 |
 | a smaller bonus for fast askers | 115 | 235 | 1,375 |
 | no throttle on heavy networks | 119 | 235 | 1,364 |

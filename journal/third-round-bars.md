@@ -1,7 +1,7 @@
 # The third round's bars for p99 excess
 
 **Where it stands.** The bars for the drawn swarms without a profile are met, and so are those of four named scenarios. `walled-in`, `real-routing` and `home-links` miss theirs.
-`launch-night` missed its bars midway. The large swarms with a profile have not been run in the lab, and nothing here was measured on the round's last commit.
+`launch-night` missed its bars midway. The large swarms with a profile have not been run in the lab, and nothing here was measured on the commit that was then released.
 
 ## In the lab
 

@@ -3,7 +3,7 @@
 **Decision, which stands.** A storm starts its swarm only as the guides do, and fails if it did not try what it claims to try. Separate machines cause their own faults from one plan.
 [The list of promises](../docs/contributing/promises.md) says what is checked now, and [the lab's page](../docs/contributing/lab.md#on-separate-machines) how to run the machines.
 
-**The problem.** Last round's storms passed 124,617 turns, and missed two broken promises. So we read the documents for promises, and the checker for what it lets pass.
+**The problem.** The earlier storms passed 124,617 turns, and missed two broken promises. So we read the documents for promises, and the checker for what it lets pass.
 
 ## What the storm let pass
 
@@ -74,7 +74,7 @@ All namespaces share the kernel's table of neighbours, and a storm has 2,600 ent
 
 ## Separate machines
 
-Last round somebody caused each fault by hand, on victims that the lab did not share, and one machine's record went missing without the judge noticing.
+Before, somebody caused each fault by hand, on victims that the lab did not share, and one machine's record went missing without the judge noticing.
 
 | choice | why |
 |---|---|

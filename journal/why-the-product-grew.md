@@ -5,7 +5,7 @@ delete. To be much smaller it would have to lose features or comments, and we re
 
 ## The problem
 
-This round's features were meant to be paid for by deleting what was no longer needed. They were not: the product grew by a third.
+The new features were meant to be paid for by deleting what was no longer needed. They were not: the product grew by a third.
 This command counts it:
 
     git ls-files 'internal/*.go' 'cmd/kestrel/*.go' | grep -v _test.go | xargs cat | wc -l
