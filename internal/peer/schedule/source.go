@@ -199,7 +199,7 @@ func (d *downloader) delivered(n *neighbour, w *want, chunks manifest.ChunkSet, 
 		d.takeBackSkipped(n, n.asks[i])
 	}
 	if n.onLAN {
-		d.link.recent.add(d.now, bytes) // The user sees this rate, but it says nothing of the downlink's capacity.
+		d.link.recent.add(d.now, bytes) // These bytes count as traffic, but say nothing of the downlink's capacity.
 	} else {
 		d.link.add(bytes, heldS)
 	}

@@ -10,7 +10,6 @@ type Stats struct {
 	// AwaitedSlices counts the slices that chats are waiting for, and AwaitedBytes is how much of them is still missing.
 	AwaitedSlices int
 	AwaitedBytes  int64
-	DownBytesPerS int64
 	UpBytesPerS   int64
 	// HelpedBytes counts the bytes that were fetched only to be passed on to neighbours.
 	HelpedBytes int64
@@ -20,14 +19,12 @@ type Stats struct {
 
 // Stats returns the current figures.
 func (s *Scheduler) Stats() Stats {
-	down := &s.download.link
 	up := &s.upload.link
 	stats := Stats{
-		Neighbours:    len(s.neighbours),
-		DownBytesPerS: int64(down.recent.rate(s.now)),
-		UpBytesPerS:   int64(up.recent.rate(s.now)),
-		HelpedBytes:   int64(s.help.fetched),
-		Waits:         s.download.turn.waits,
+		Neighbours:  len(s.neighbours),
+		UpBytesPerS: int64(up.recent.rate(s.now)),
+		HelpedBytes: int64(s.help.fetched),
+		Waits:       s.download.turn.waits,
 	}
 	for _, n := range s.neighbours {
 		stats.Sources += min(len(n.asks), 1)
