@@ -425,7 +425,10 @@ class Judge:
                 got = json.loads(e["out"]) if ok else {}
                 got = got.get("model", got)
                 version = f"{got.get('name')}@{got.get('version')}"
-                if what == "export":
+                if "--move" in e["args"]:
+                    self.notes[f"moves that {'worked' if ok else 'failed'}{' at the second try' * e['again']}"] += 1
+                    self.check("C26", not ok or e.get("sha") == self.versions[version]["sha"], "wrong file", e, version)
+                elif what == "export":
                     self.check("C18", e.get("sha") == self.versions[version]["sha"] if ok else "sha" not in e or e["code"] == -9 or self.hit(node, e["began"], e["t"]), "wrong file", e, version)
                 if ok and "@" in e["args"][1]:
                     self.check("B9", version == e["args"][1], "another version", e, version)
@@ -464,6 +467,8 @@ class Judge:
         if not e.get("trial"):
             return self.judge_outcome(e, model, ok, e["said"])
         node = e["node"]
+        if e.get("moved"):
+            return self.check("C26", ok or self.hit(node, e["began"] - 1, e["t"], "restart"), "a moved model does not run offline", e, e["said"][-300:])
         if e["began"] > self.ending:
             pulled = [c for c in self.commands[node, "pull"] + self.commands[node, "export"] if c["began"] > self.ending and c["code"] == 0 and c["args"][1] == name]
             if pulled and self.cap(node, "cache", self.ending, INF, min) > 60e6:
@@ -717,7 +722,7 @@ class Judge:
                 if e["described"][name]:
                     words[name] = e["described"][name]
 
-    # Staged versions, mirrors and the LAN
+    # Staged versions, mirrors, the LAN, saved contexts and parallel chats
 
     def judge_staging(self):
         """A version that has never been released is offered nowhere. That the old one goes on answering is judged with every other turn."""
@@ -758,9 +763,29 @@ class Judge:
             elif e["node"] in self.donors:
                 self.check("E18", e["sent"] > 1e6, "a donor sent no weights on its LAN", e, e["sent"])
 
+    def judge_contexts(self):
+        """The replies and their logits are judged with every other turn. This shows that some began from a saved context."""
+        for e in self.of["contexts"]:
+            settings = self.nodes[e["node"]]["settings"]
+            allowed = 0 if settings.get("private") else int(settings.get("saved-contexts", "0MB")[:-2]) * 10**6
+            self.check("H18", sum(e["sizes"]) <= allowed, "saved more than it may", e, e["sizes"])
+        long, resumed = [e for e in self.of["turn"] if "story" in e], 0
+        for e in (e for e in long if e["seen"]["done"]):
+            started = max(s["t"] for s in self.of["starting"] if s["node"] == e["node"] and s["t"] <= e["t"])
+            first = not any(x is not e and (x["node"], x["story"]) == (e["node"], e["story"]) and x["t"] > started and x["began"] < e["t"] for x in long)
+            resumed += first and json.loads(e["body"])["usage"]["prompt_tokens_details"]["cached_tokens"] >= 256
+        if long:
+            self.notes["turns that began from a saved context"] = resumed
+            self.check("B3 contexts", resumed, "no turn began from a saved context")
+
+    def count_parallel_chats(self):
+        done = [e for e in self.of["turn"] if e["seen"]["done"] and e["seen"]["version"].startswith("fl@")]
+        beside = lambda e, x: x is not e and (x["node"], x["seen"]["version"]) == (e["node"], e["seen"]["version"]) and x["began"] < e["began"] and e["t"] < x["t"]
+        self.notes["turns on llama.cpp that passed another of the same model"] = sum(any(beside(e, x) for x in done) for e in done)
+
     def run(self):
         for part in (self.judge_turns, self.judge_commands, self.judge_disks, self.judge_status, self.judge_repair, self.judge_processes, self.judge_operator, self.judge_shutting_out,
-                     self.judge_staging, self.judge_mirrors, self.judge_lan):
+                     self.judge_staging, self.judge_mirrors, self.judge_lan, self.judge_contexts, self.count_parallel_chats):
             part()
         self.notes["faults: thefts"] = sum("--stolen" in c["args"] for c in self.changes)
         for f in (f for fs in self.faults.values() for f in fs if f["end"] < INF):
@@ -880,7 +905,7 @@ def doctor(record):
         ("A3", "a cut connection", lambda r: turn(r).update(status=None, body="", broke="ConnectionResetError")),
         ("F3", "a 500", lambda r: fail(turn(r), 500, "something")),
         ("F5", "long silence", lambda r: (turn(r).update(silence=200), [e.update(stolen=0) for e in r if e["kind"] == "machine"])),
-        ("C18", "another file exported", lambda r: ran(r, "export").update(sha="0")),
+        ("C18", "another file exported", lambda r: ran(r, "export", lambda e: "--move" not in e["args"]).update(sha="0")),
         ("A4 C2", "no chat alone", lambda r: ran(r, "run", lambda e: e["began"] > clean.ending and e["node"] == "r1").update(code=1, out="")),
         ("A1 B4 C12", "a wrong slice", lambda r: (e := find(r, "disk", lambda e: e["came"])).update(wrong=e["came"][:1])),
         ("C12", "a donor over its cap", bloat),
@@ -910,6 +935,11 @@ def doctor(record):
     if clean.of["lan"]:
         forgeries += [("H17", "a private chatter announces itself", lambda r: find(r, "lan", lambda e: e["node"] == "c5").update(sent=100)),
                       ("E18", "the LAN carries only announcements", lambda r: find(r, "lan", lambda e: e["node"] == "d1").update(sent=2000))]
+    if clean.of["contexts"]:
+        forgeries += [("H18", "a private chatter saves a context", lambda r: find(r, "contexts", lambda e: e["node"] == "c5").update(sizes=[1]))]
+    if clean.checks["C26"]:
+        forgeries += [("C26", "another file after a move", lambda r: ran(r, "export", lambda e: "--move" in e["args"]).update(sha="0")),
+                      ("C26", "no chat after a move", lambda r: ran(r, "run", lambda e: e.get("moved")).update(code=1, out=""))]
     count = lambda judge, promise: sum(len(found) for (p, kind), found in judge.breaches.items() if promise in (p, f"{p}: {kind}"))
     missed = 0
     for promise, what, forge in forgeries:

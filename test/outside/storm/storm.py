@@ -5,6 +5,7 @@ Beside kills, pauses and cuts it has bans, revoked invites, enrolment, a thief o
 --default enrols nobody, and --everyone trusts all donors; both leave out the lying donors, which would be counted.
 --tight shrinks the two large donors, so that retired versions fill every disk, and has the operator change models three times as often and run `discard` now and then.
 --staged has the operator also stage versions, and then release or cancel them, while clients ask for them. --mirror adds a donor that keeps everything, and --lan puts four machines on one switch.
+--contexts has three chatters save long conversations, and --move has three run `export --move`.
 --no-eio leaves out the last of the faults. Needs root, Go, loop devices, e2fsprogs, fsfreeze, ip, tc, nft and nsenter. It takes SECONDS and three to five minutes more. --control leaves out the faults, the
 operator's changes, the limits on caches, and versions named by `list`. With --record it keeps the record in FILE, and the nodes' logs in FILE.logs. The seed fixes the choices, not the timing."""
 import base64, concurrent.futures, contextlib, datetime, hashlib, json, os, random, re, shutil, signal, subprocess, sys, threading, time, traceback
@@ -30,6 +31,7 @@ DONORS += [(name, None, 20, 200) for name in MIRRORS]
 CHATTERS = [("c0", None, {}), ("c1", "cone", {"cache": "6MB"}), ("c2", "symmetric", {"cache": "7MB", "no-idle-fetch": "true"}), ("c3", None, {"cache": "5MB", "memory": "1MB"}),
             ("c4", "cone", {"no-fill": "true", "no-idle-fetch": "true"}), ("c5", None, {"cache": "12MB", "private": "true"}), ("c6", "symmetric", {"no-fill": "true"}),
             ("c7", None, {"cache": "9MB", "no-draft": "true"}), ("r0", None, {"cache": "6MB"}), ("r1", "cone", {})]
+SAVERS, MOVERS = ["c0", "c6", "c5"] * ("--contexts" in sys.argv), ["c1", "c7", "r0"] * ("--move" in sys.argv)
 WORDS = "and the lord said unto him behold king house people land sea fish bread stone who why where Moses David water fire 1 2 7".split()
 record, writing, over, errors = [], threading.Lock(), threading.Event(), []
 
@@ -67,6 +69,8 @@ class Storm:
         self.world, self.rng, self.files, self.weights = world, random.Random(SEED), {}, {}
         self.old_talks, self.staged = {}, []
         self.prompts = [" ".join(self.rng.choices(WORDS, k=self.rng.choice([1, 3, 6, 20]))) for _ in range(60)]
+        self.stories = [" ".join(random.Random(f"{SEED}story{i}").choices(WORDS, k=300)) for i in range(3)]
+        self.unfinished_moves = {}
         self.calm, self.watching, self.names, self.signing, self.disks = threading.Event(), True, {}, threading.RLock(), {}
 
     # Setting up
@@ -129,6 +133,8 @@ class Storm:
             n.settings, n.invite = dict(settings, threads="1", listen=f":{PORT}", context="1024"), enrolled.get(n.name, invite)
             if n.name in MIRRORS:
                 n.settings["mirror"] = "true"
+            if n.name in SAVERS:
+                n.settings["saved-contexts"] = "20MB"
             if n.name in ON_DISKS:
                 self.disks[n.name] = lib.Disk(w, n.dir)
             n.busy, n.expected, n.backup, n.gate, n.commands, n.turns = threading.Lock(), False, None, threading.Event(), set(), []
@@ -247,7 +253,8 @@ class Storm:
         n.commands.discard(children[0])
         if args[0] == "export" and os.path.exists(args[2]):
             more["sha"] = hashlib.sha256(open(args[2], "rb").read()).hexdigest()
-            os.remove(args[2])
+            if "--move" not in args:
+                os.remove(args[2])
         logits = re.findall(r"logits=(\w+)", done.stderr)
         said = "\n".join(line for line in done.stderr.splitlines() if not line.startswith("time="))
         if done.returncode and "-v" in args:
@@ -290,13 +297,40 @@ class Storm:
             if turn + 1 < turns and over.wait(rng.choice([0.2, 0.5, 1, 8, 15])):
                 return
 
+    def ask_at_length(self, n, rng, story=None):
+        """Asks about a story that is long enough for its context to be saved."""
+        story = rng.randrange(len(self.stories)) if story is None else story
+        began, messages = time.time(), [user(f"{self.stories[story]} {rng.choice(self.prompts[:4])}")]
+        got = n.post(*lib.request("openai", "fl", messages, 6, False))
+        note("turn", node=n.name, began=began, api="openai", stream=False, model="fl", messages=messages, tokens=6, talk=f"{n.name}-{rng.getrandbits(40):x}", chained=False, story=story, **got)
+
+    def resume_trial(self, n, rng):
+        """A chatter is killed between two questions about one story."""
+        self.ask_at_length(n, rng, 0)
+        time.sleep(3)
+        self.restart(n, rng, 0, disk="same", how=signal.SIGKILL)
+        self.ask_at_length(n, rng, 0)
+
+    def export_by_moving(self, n, name, rng):
+        """Moves a model into a new file, or goes on with a move that failed. With no `serve`, it then chats offline from that file."""
+        name, path = self.unfinished_moves.pop(n.name, (name, f"{self.world.dir}/{n.name}-{rng.getrandbits(32)}.moved"))
+        again = os.path.exists(path)
+        done = self.command(n, "export", name, path, "--move", "--json", again=again)
+        if done.returncode and not again:
+            self.unfinished_moves[n.name] = name, path
+        elif not done.returncode and not n.process:
+            moved = json.loads(done.stdout)
+            self.run(n, f"{name}@{moved.get('model', moved)['version']}", rng.choice(self.prompts), 16, "--offline", trial=True, moved=True)
+
     def run(self, n, model, prompt, tokens, *flags, **more):
         return self.command(n, "run", model, prompt, "--max-tokens", tokens, "-v", *flags, **more)
 
     def use_commands(self, n, rng):
         model, what = self.pick_model(n, rng), rng.choices(["run", "list", "pull", "all", "export", "rm", "rm-old", "status", "show"], [14, 3, 1, 1.5, 1.5, 2.5, 0.5, 0.5, 0.5])[0]
         name = model.split("@")[0]
-        if what == "run" and n.name in ("c3", "c7") and rng.random() < 0.15:
+        if what == "run" and n.name in MOVERS and rng.random() < 0.3:
+            self.export_by_moving(n, name, rng)
+        elif what == "run" and n.name in ("c3", "c7") and rng.random() < 0.15:
             self.command(n, "import", name, f"{self.world.dir}/{name}{rng.randrange(3)}.gguf", "--json")
         elif what == "run":
             self.run(n, model, rng.choice(self.prompts), rng.choice([6, 16]))
@@ -717,6 +751,7 @@ class Storm:
         clients = [thread(self.client, n, self.converse, 3, k) for n in serving for k in "ab"] + [thread(self.client, n, self.converse, 2, "a") for n in (self.donors[0], self.donors[5])]
         clients += [thread(self.client, n, self.use_commands, 8 if n.process else 4, "c") for n in self.chatters + [self.donors[0], self.donors[5]]]
         clients += [thread(self.client, n, self.ask_for_staged, 6, "s") for n in serving + [self.donors[0], self.donors[-1]] if STAGED]
+        clients += [thread(self.client, self.world.nodes[name], self.ask_at_length, 10, "l") for name in SAVERS]
         note("begin")
         self.faults, end = [], time.time() + SECONDS
         if not control:
@@ -730,6 +765,10 @@ class Storm:
                     self.repair_trial()
         time.sleep(max(0, end - time.time()))
         self.calm.set()
+        for name in SAVERS:
+            self.strike(self.world.nodes[name], self.resume_trial)
+        for t in self.faults:
+            t.join()
         note("calm")
         time.sleep(45)
         over.set()
@@ -744,6 +783,8 @@ class Storm:
             note("final", node=n.name, metrics=self.metrics(n), health=n.get("/healthz"))
         for name in LAN:
             note("lan", node=name, sent=self.world.nodes[name].sent_on_lan())
+        for n in serving if SAVERS else ():
+            note("contexts", node=n.name, sizes=[os.path.getsize(f"{folder}/{name}") for folder, _, names in os.walk(f"{n.dir}/chatter/contexts") for name in names])
         self.alone()
         self.watching = False
         for t in self.threads:
