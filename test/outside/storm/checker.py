@@ -175,7 +175,7 @@ class Judge:
     def seed_proved(self, node, h, t):
         """Whether a seed can have given the proof for a deletion that was noted at t. A thief's seed is one for those who have his catalogue."""
         a = self.earliest(node, "donor", t) - PROOF
-        thiefs = any(c["by"] == "thief" and any(h in self.slices[v] for v in c["listed"].values()) for c in self.may_know(node, a, t))
+        thiefs = any(c["by"] == "thief" and any(h in self.slices[v] for v in [*c["listed"].values(), *c.get("staged", {}).values()]) for c in self.may_know(node, a, t))
         return thiefs or self.on_seed(h, a, t) and self.linked("nobody" if self.hit(node, a, t, "leave") else node, "host", a, t) > 0
 
     def tampered(self, node, t):
