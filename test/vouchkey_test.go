@@ -21,6 +21,9 @@ func TestAVouchedDonorsOwnKeyIsNoInvite(t *testing.T) {
 	bob.run("join", strings.TrimSpace(s.operator.run("invite", "bob")))
 	bob.donate(2)
 	s.awaitCopies(1, 1)
+	if status := s.operator.run("status"); strings.Contains(status, "--present") {
+		t.Errorf("with half of the room free, status suggests trusting whoever is there:\n%s", status)
+	}
 	s.operator.run("enrol", "--present")
 	s.await("the donor counts", func(status wire.Status) bool { return status.Enrols && status.Donors == 1 })
 	s.operator.run("invite", "--revoke", "public")
