@@ -133,7 +133,7 @@ func (s *swarm) newMachine(name, role string, nat netns.NAT) (_ *machine, err er
 
 func (m *machine) dial(_ context.Context, network, addr string) (conn net.Conn, err error) {
 	err = m.host.Do(func() error {
-		conn, err = net.DialTimeout(network, addr, time.Second)
+		conn, err = dialWithin(network, addr, time.Second)
 		return err
 	})
 	return conn, err
