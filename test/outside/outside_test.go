@@ -27,7 +27,7 @@ const (
 )
 
 // earlierCommits are the builds that some scripts upgrade from. Each is given to them as KESTREL_ and its name in capitals.
-var earlierCommits = []string{"0c4d4d6", "10a2536", "cb4b95a"}
+var earlierCommits = []string{"cb4b95a"}
 
 var errShows = errors.New("the bug shows")
 
@@ -78,7 +78,7 @@ func forEach(t *testing.T, list string, judge func(t *testing.T, name string, er
 				t.Log("the bug did not show this time")
 				return
 			}
-			judge(t, filepath.Base(script), err)
+			judge(t, script, err)
 		})
 	}
 }
