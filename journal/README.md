@@ -229,6 +229,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
+- [last-donated-copies-go-before-spare-ones](bugs/last-donated-copies-go-before-spare-ones.md): A conversation on a replaced version can fail because a donor has deleted its last donated copies, while others keep spare ones.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [random-refusals-fail-a-chat](bugs/random-refusals-fail-a-chat.md): A web server that refuses most requests at random, and does not say for how long, fails a chat.
