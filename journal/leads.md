@@ -214,7 +214,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - The outside storm's checker missed two of 29 forged records in one run: a second turn by another version, and a confirmation for a revoked chatter. It also dates a thief's change by the end of the command, which gave a false alarm.
 - Python's client packages, whole coding agents, and a real model's vocabulary. Only 15 real chat templates have been compared with Python's Jinja.
 - A full tracker has been tested with up to 256 places, not 60,000; `make load-test` has not been run since.
-- test/outside/server/operator-fuzz.py and fault-matrix.py read `closed` as "the public invite is revoked", which it no longer means.
 - The checker takes a disowned version's web address for an anchor, although donors do not.
 - Donating and removing a model from the page, above all under an installed service; and the TCP lane under attack.
 - The crowd's bar in `make hostile` is set by one trial, whose first chat takes 2.5 to 6.9 s (seen). Why is not known.

@@ -25,7 +25,7 @@ So the old claim is half true. Models do spell tags, and then the tokens settle 
 
 ## Options
 
-`test/outside/markup/call-that-may-only-be-shown-is-made.py` has five replies that show a call, for GLM with spelled tags and for Llama, through four APIs, streamed and not, and one required call.
+In b3648076, `test/outside/markup/call-that-may-only-be-shown-is-made.py` has five replies that show a call, for GLM with spelled tags and for Llama, through four APIs, streamed and not, and one required call.
 
 | option | |
 |---|---|

@@ -12,4 +12,4 @@
 
 **Cost.** The trace takes a few allocations for each QUIC packet, and 3 kB for each connection. `BenchmarkCost` shows no clear change in CPU for a handshake or a short message. Its cost at a gigabit has not been measured.
 
-**Test.** `TestAStreamOfUnreadTinyFramesIsClosed` and `TestTheGuardTellsHonestFramesFromCostlyOnes`. The script `network/tiny-quic-frames` measures it on real processes.
+**Test.** `TestAStreamOfUnreadTinyFramesIsClosed` and `TestTheGuardTellsHonestFramesFromCostlyOnes`. The script `tiny-quic-frames` measures it on real processes.

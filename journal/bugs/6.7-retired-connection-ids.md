@@ -12,4 +12,4 @@
 
 **Cost.** Honest peers that share the attacker's address must use TCP for that minute.
 
-**Test.** `TestAPeerThatRetiresTooManyIDsIsClosedAndMuted` and `TestTheGuardTellsHonestFramesFromCostlyOnes`. The script `network/retired-connection-ids` measures it on a real seed, which now grows by 10 MB.
+**Test.** `TestAPeerThatRetiresTooManyIDsIsClosedAndMuted` and `TestTheGuardTellsHonestFramesFromCostlyOnes`. The script `retired-connection-ids` measures it on a real seed, which now grows by 10 MB.

@@ -12,4 +12,4 @@
 
 **Cost.** A peer now gets each patch from every tracker.
 
-**Test.** `TestAPeerThatHeardOfChangesFromAnotherTrackerStillGetsPatches`. The script of the same name shows it.
+**Test.** `TestAPeerThatHeardOfChangesFromAnotherTrackerStillGetsPatches`.

@@ -13,4 +13,4 @@ A catalogue is now sent as a patch from 3 KiB, not 8 KiB, so that a ban is alway
 
 **Cost.** `GetManifest` gains a field within protocol 9, and `ManifestPart` is a new kind of message. If either end is of an earlier build, the manifest comes whole, as before. A session over TCP can still have 128 KiB queued ahead of a ban.
 
-**Test.** `TestABanOvertakesAManifestThatASlowTrackerIsSending`, `TestOnlyAnswersWaitBehindAManifestInParts`, `TestPartsCountAsOneTransferAndCannotGrowWithoutEnd`, and the script of the same name.
+**Test.** `TestABanOvertakesAManifestThatASlowTrackerIsSending`, `TestOnlyAnswersWaitBehindAManifestInParts`, `TestPartsCountAsOneTransferAndCannotGrowWithoutEnd`, and the script `ban-on-a-slow-line`.

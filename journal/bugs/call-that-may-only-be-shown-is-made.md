@@ -15,4 +15,4 @@ It broke B16, by which a call that is only quoted is content.
 
 **Fix.** [Only a tag's token is markup](../markup-is-tokens.md). A call in plain text is made only if it is all of the answer, and otherwise fails the reply. [The reference](../../docs/contributing/engines.md#replies) states the limit that is left.
 
-**Test.** `TestACallThatMayOnlyBeShownIsNotMade`, `TestOnlyTheTokenOfATagIsMarkup`, and the script of this name.
+**Test.** `TestACallThatMayOnlyBeShownIsNotMade`, `TestOnlyTheTokenOfATagIsMarkup`.

@@ -12,4 +12,4 @@
 
 **Cost.** `history/provenance.json` gains a field, which earlier versions ignore.
 
-**Test.** `TestCatchingUpKeepsThePrecautionsTakenInARestoredFolder`, and the script of this name.
+**Test.** `TestCatchingUpKeepsThePrecautionsTakenInARestoredFolder`.

@@ -12,4 +12,4 @@
 
 **Cost.** [A node that took the restored folder's catalogue](restored-branch-calls-withdrawn-replaced.md) counts the first version as replaced, as it did before the earlier fix.
 
-**Test.** `TestAJoinDoesNotWithdrawAVersionThatTheSwarmOnlyReplaced`, and the script of this name.
+**Test.** The script of this name.

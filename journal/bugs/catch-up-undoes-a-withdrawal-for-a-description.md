@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestADescriptionOutweighsNoChangeOfWeights`, and the script of this name.
+**Test.** `TestADescriptionOutweighsNoChangeOfWeights`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAWebAddressOutweighsNoChangeOfWeights`, and the script of this name.
+**Test.** `TestAWebAddressOutweighsNoChangeOfWeights`.

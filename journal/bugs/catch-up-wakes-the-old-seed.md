@@ -12,4 +12,4 @@
 
 **Cost.** If the old machine is later given that very address, the operator must delete the file, as the log says.
 
-**Test.** `TestAnOldServerThatMissedTheMoveHearsOfItAndOfLaterChanges`, and the script of this name.
+**Test.** `TestAnOldServerThatMissedTheMoveHearsOfItAndOfLaterChanges`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a machine needs a `chown -R`, or `--as-root`.
 
-**Test.** `TestNoServiceIsGivenToAUserWhoCannotReadItsWeights`, and the script of this name.
+**Test.** `TestNoServiceIsGivenToAUserWhoCannotReadItsWeights`.

@@ -12,4 +12,4 @@
 
 **Cost.** An earlier version does not see such a count, whether it runs beside that `host` or after going back.
 
-**Test.** `TestTheOwnerOfADataFolderCanReadWhatRootsHostHasSent`, and the script of this name. `TestAHostsCountOfTrafficOutlastsAnUpgrade` guards the other side.
+**Test.** `TestTheOwnerOfADataFolderCanReadWhatRootsHostHasSent`. `TestAHostsCountOfTrafficOutlastsAnUpgrade` guards the other side.

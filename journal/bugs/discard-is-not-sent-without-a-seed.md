@@ -12,4 +12,4 @@
 
 **Cost.** `discard` waits a few seconds for a tracker that does not answer.
 
-**Test.** `TestADiscardReachesTheTrackerWhileTheSeedIsDown`, and the script of this name.
+**Test.** `TestADiscardReachesTheTrackerWhileTheSeedIsDown`.

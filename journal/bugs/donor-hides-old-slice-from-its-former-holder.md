@@ -12,4 +12,4 @@
 
 **Cost.** In 16 simulated swarms there were 2% more messages, and the p99 ratio went from 1.582 to 1.644 (an interval of +0.02 to +0.13). No turn failed. The holder must be upgraded.
 
-**Test.** The story in `serving.txt` of a neighbour that is told of a slice that it has announced itself. The script of the same name shows it, also with `--replaced`.
+**Test.** The story in `serving.txt` of a neighbour that is told of a slice that it has announced itself.

@@ -12,4 +12,4 @@
 
 **Cost.** In that one case, going back still forgets what this version has counted.
 
-**Test.** `TestAHostKeepsItsCountWhereEarlierVersionsReadIt`, and the script of this name.
+**Test.** `TestAHostKeepsItsCountWhereEarlierVersionsReadIt`.

@@ -12,4 +12,4 @@
 
 **Cost.** The data folder gains the file `advertised-seed`.
 
-**Test.** `TestHostKeepsAnAddressThatWasAdvertisedBesideAnotherTracker`, and the script of this name.
+**Test.** `TestHostKeepsAnAddressThatWasAdvertisedBesideAnotherTracker`.

@@ -10,4 +10,4 @@
 
 **Fix.** The folder's catalogue renews the discard. The interim one does not have it.
 
-**Test.** `TestADiscardOutlastsAnInterimCatalogue`, and the script of this name.
+**Test.** `TestADiscardOutlastsAnInterimCatalogue`.

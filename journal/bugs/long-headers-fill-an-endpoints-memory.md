@@ -14,4 +14,4 @@ The same attack now costs 19 MB. Three thousand connections with the costliest h
 
 **Cost.** A browser that sends over 32 KiB of cookies is refused. During such an attack, only 512 new connections are accepted each second.
 
-**Test.** `TestALongHeaderIsRefused` and `TestStrangersHoldFewConnectionsAndShutNobodyOut`. The script of the same name shows it.
+**Test.** `TestALongHeaderIsRefused` and `TestStrangersHoldFewConnectionsAndShutNobodyOut`.

@@ -10,6 +10,6 @@
 
 **Fix.** A wrong slice ends the extension, and the server gets no other until it has sent right ones.
 
-**Cost.** The chat of the script now fails after 15 s, where it failed after 6 s before slow servers were given time. The script allows a little less than that, so it is in neither list of `test/outside`.
+**Cost.** That chat now fails after 15 s, where it failed after 6 s before slow servers were given time.
 
 **Test.** `TestAWebServerThatHasLiedLosesItsExtension`

@@ -10,4 +10,4 @@
 
 **Fix.** A seed [holds back](seed-announces-a-version-whose-file-is-away.md) only the models whose files are away.
 
-**Test.** The script of this name.
+**Test.** `TestOnlyTheReplacementWhoseFileIsAwayWaits`.

@@ -13,4 +13,4 @@ So `trackers --add` on the new machine now gives the seed a new key, and the old
 
 **Cost.** Each node makes one lookup a minute for each tracker that has a name, and an operator's tracker dials its own name every 20 s.
 
-**Test.** `TestAPeerFollowsItsTrackersNameToANewServer`, `TestAServerThatWasLeftBehindByAMoveOfItsNameStopsAnswering`, `TestAServerGoesOnUnlessItsNameLeadsToACatalogueThatRetiresItsSeed`, and the script of this name.
+**Test.** `TestAPeerFollowsItsTrackersNameToANewServer`, `TestAServerThatWasLeftBehindByAMoveOfItsNameStopsAnswering`, `TestAServerGoesOnUnlessItsNameLeadsToACatalogueThatRetiresItsSeed`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAServerThatMovedWithAnOldBackupHearsOfThatFromTheOldOne`, and the script of this name.
+**Test.** `TestAServerThatMovedWithAnOldBackupHearsOfThatFromTheOldOne`.

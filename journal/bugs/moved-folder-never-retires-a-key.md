@@ -15,4 +15,4 @@ The command now waits up to 40 s for a tracker that answers to catch up. If none
 
 **Cost.** In such a folder, `rotate-key` takes 40 s longer if the swarm has no donor, since its tracker then never catches up.
 
-**Test.** `TestARetiredKeyStopsNothingAndARotationUndoesNothing`, `TestAMovedFolderRetiresItsKeyOnceTheTrackerHasCaughtUp`, and the script of this name.
+**Test.** `TestARetiredKeyStopsNothingAndARotationUndoesNothing`, `TestAMovedFolderRetiresItsKeyOnceTheTrackerHasCaughtUp`.

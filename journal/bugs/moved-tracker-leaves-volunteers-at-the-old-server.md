@@ -12,4 +12,4 @@
 
 **Cost.** Every peer reconnects once when a tracker's address changes. While no listed address answers, replies say that they are not confirmed. Peers that run an earlier version stay with the old server until it stops.
 
-**Test.** `TestVolunteersFollowAServerThatMovesWhileTheOldOneRuns`, and the script of this name.
+**Test.** `TestVolunteersFollowAServerThatMovesWhileTheOldOneRuns`.

@@ -12,4 +12,4 @@
 
 **Cost.** A transfer over TCP takes a fifth more packets, and under 1% more of the link goes to headers. Other systems, and requests to web servers, are left to the system's own discovery of the MTU.
 
-**Test.** `TestBehindNAT/narrow,_no_UDP`, and the script of the same name.
+**Test.** `TestBehindNAT/narrow,_no_UDP`.

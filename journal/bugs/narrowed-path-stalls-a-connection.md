@@ -12,4 +12,4 @@
 
 **Cost.** A transfer over QUIC takes up to 18% more packets, and about 1% more of the link goes to headers. On loopback the CPU for a gigabyte changed by less than the noise between runs. The holder must be upgraded.
 
-**Test.** `TestQUICOutlastsAPathThatNarrowsToTheLeastMTUOfIPv6`, and the script `small-mtu-blocks-quic` with `--shrink`.
+**Test.** `TestQUICOutlastsAPathThatNarrowsToTheLeastMTUOfIPv6`.

@@ -13,4 +13,4 @@ Its guaranteed share of the uplink would have taken minutes to bring a chunk.
 
 **Cost.** It takes one short message for each such source in 2 s. In 16 simulated swarms the p99 ratio stayed at 1.582. Only the downloader must be upgraded.
 
-**Test.** The story of the besieged source in `priorities.txt`, among the scheduler's scripts. The script of the same name shows it.
+**Test.** The story of the besieged source in `priorities.txt`, among the scheduler's scripts.

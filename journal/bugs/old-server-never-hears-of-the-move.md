@@ -12,4 +12,4 @@
 
 **Cost.** After each change, a seed dials up to three addresses that the swarm has given up, at length once in five minutes. Those few kilobytes are not counted toward its limits.
 
-**Test.** `TestAnOldServerThatMissedTheMoveHearsOfItAndOfLaterChanges`, and the script of this name.
+**Test.** `TestAnOldServerThatMissedTheMoveHearsOfItAndOfLaterChanges`.

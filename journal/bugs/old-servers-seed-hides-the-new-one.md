@@ -12,4 +12,4 @@
 
 **Cost.** A seed whose backup is older than its own move serves nothing until `catch-up`. A thief of the signing key can pause the seed in this way, until `rotate-key --stolen`.
 
-**Test.** `TestVolunteersFollowAServerThatMovesWhileTheOldOneRuns`, and the script of this name.
+**Test.** `TestVolunteersFollowAServerThatMovesWhileTheOldOneRuns`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestALaterCharterIsNoNewsOfAnUndatedTheft`, and the script of this name.
+**Test.** `TestALaterCharterIsNoNewsOfAnUndatedTheft`.

@@ -10,4 +10,4 @@
 
 **Fix.** A slice is already hurried when its chat has had nothing for a third of its patience. Such a slice now starves by itself, at each source that owes it and has sent nothing meanwhile.
 
-**Test.** The story of the hurried slice at a besieged source in `priorities.txt`, among the scheduler's scripts. The script of the same name shows it.
+**Test.** The story of the hurried slice at a besieged source in `priorities.txt`, among the scheduler's scripts.

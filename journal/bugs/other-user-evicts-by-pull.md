@@ -12,4 +12,4 @@
 
 **Cost.** Another user's chat is refused if the owner's other models leave it no room, and the error says what to do. The folder `chatter/owned` is new, and the models that are on the disk in full at the upgrade count as the owner's.
 
-**Test.** `TestAGuestsChatEvictsNothingOfTheOwners`, `TestSavingAGuestsTurnAgainEvictsNothingOfTheOwners`, `TestOnlyTheOwnerDeletesWeightsWithoutAKey`, and the script of this name in `test/outside`.
+**Test.** `TestAGuestsChatEvictsNothingOfTheOwners`, `TestSavingAGuestsTurnAgainEvictsNothingOfTheOwners`, `TestOnlyTheOwnerDeletesWeightsWithoutAKey`.

@@ -12,4 +12,4 @@
 
 **Cost.** None beyond that fix's.
 
-**Test.** `TestAnOldServerThatMissedTheMoveHearsOfItAndOfLaterChanges`, and the script of this name.
+**Test.** `TestAnOldServerThatMissedTheMoveHearsOfItAndOfLaterChanges`.

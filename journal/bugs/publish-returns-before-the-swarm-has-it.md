@@ -12,4 +12,4 @@
 
 **Cost.** `publish` takes up to 250 ms longer, or six seconds beside a seed that is paused or cut off.
 
-**Test.** `TestPublishReturnsOnceTheTrackerHasTheModel`, and the script of this name.
+**Test.** `TestPublishReturnsOnceTheTrackerHasTheModel`.

@@ -14,4 +14,4 @@
 Behind twenty private pulls at an only holder with 2 Mbit/s, a chat took 160 s, where it had taken 69 s. Behind forty it had not ended after 400 s, where it had taken 93 s, but 19 of those pulls had failed, and now none did.
 Pulls that share among themselves cost little or nothing.
 
-**Test.** The last two stories of the besieged source in `priorities.txt`, among the scheduler's scripts. The script of the same name shows it.
+**Test.** The last two stories of the besieged source in `priorities.txt`, among the scheduler's scripts.

@@ -12,4 +12,4 @@
 
 **Cost.** One more short visit to each tracker for an urgent change.
 
-**Test.** `TestACommandSaysThatATrackerKeepsARivalCatalogue`, and the script of this name.
+**Test.** `TestACommandSaysThatATrackerKeepsARivalCatalogue`.

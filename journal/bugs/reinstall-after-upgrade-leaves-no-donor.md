@@ -10,4 +10,4 @@
 
 **Fix.** The command reads the earlier unit before it removes it, and puts back that very text.
 
-**Test.** `TestAFailedInstallPutsBackTheVeryUnitThatRan`, and the script of this name.
+**Test.** `TestAFailedInstallPutsBackTheVeryUnitThatRan`.

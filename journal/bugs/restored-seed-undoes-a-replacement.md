@@ -10,4 +10,4 @@
 
 **Fix.** A seed [holds a version back](seed-announces-a-version-whose-file-is-away.md) only if its operator's folder is no copy, and has no record of announcing it.
 
-**Test.** The script of this name.
+**Test.** `TestASeedHoldsBackNothingThatTheSwarmMayHaveHad`.

@@ -12,4 +12,4 @@
 
 **Cost.** In a folder that has been restored, moved or given another owner, and has made no change since with a tracker's word, replies are not confirmed for about 25 s after each start, or for two minutes if the swarm has no donor. One chat a minute waits 2 s meanwhile.
 
-**Test.** `TestARestoredServerDoesNotConfirmItsOwnCatalogue`, and the script of this name.
+**Test.** `TestARestoredServerDoesNotConfirmItsOwnCatalogue`.

@@ -12,4 +12,4 @@
 
 **Cost.** That of the earlier fix lasts until such a change.
 
-**Test.** `TestARestoredServerDoesNotConfirmItsOwnCatalogue`, and the script of this name.
+**Test.** `TestARestoredServerDoesNotConfirmItsOwnCatalogue`.

@@ -10,4 +10,4 @@
 
 **Fix.** A seed [holds a version back](seed-announces-a-version-whose-file-is-away.md) only if it is the swarm's only seed.
 
-**Test.** The script of this name.
+**Test.** `TestASeedHoldsBackNothingThatTheSwarmMayHaveHad`.

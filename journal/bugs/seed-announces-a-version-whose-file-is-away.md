@@ -25,4 +25,4 @@ We also weighed waiting for a tracker that has caught up. That delays bans by 25
 **Cost.** While a version waits, the seed asks the trackers for their catalogues every 10 s, and each command that signs takes 6 s longer and says that the seed is out of reach.
 With several seeds, or in a restored folder, the version is announced as before, and `/healthz` says that its file is missing.
 
-**Test.** `TestTheSeedAnnouncesNoReplacementWhoseFileIsAway`, `TestOnlyTheReplacementWhoseFileIsAwayWaits`, `TestASeedHoldsBackNothingThatTheSwarmMayHaveHad`, and the script of this name.
+**Test.** `TestTheSeedAnnouncesNoReplacementWhoseFileIsAway`, `TestOnlyTheReplacementWhoseFileIsAwayWaits`, `TestASeedHoldsBackNothingThatTheSwarmMayHaveHad`.

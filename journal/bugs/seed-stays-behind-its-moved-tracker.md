@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `TestASeedThatWasAdvertisedBesideItsOwnTrackerMovesWithIt`, and the script of this name.
+**Test.** `TestASeedThatWasAdvertisedBesideItsOwnTrackerMovesWithIt`.

@@ -16,4 +16,4 @@ A server that refuses with 503 [needed a further fix](redirect-halves-a-slow-rat
 **Cost.** A server that becomes busy for good, and gives no `Retry-After`, is reported as failing after up to 16 s, where it took 4 s. A redirect's target that answers 429 for good costs one more wait.
 Where each signed address served five requests, and then refused with `Retry-After: 15`, a chat took 195 s, where it had taken 90 s (one run).
 
-**Test.** `TestALimitOnTheRateOfRequestsCostsNoChunk`, `TestAServerThatStaysBusyWithoutSayingForHowLongIsSoonReported` and `TestARedirectThatHasWorkedOutlastsOneRefusal`. The script of the same name shows it, also with `--redirect`.
+**Test.** `TestALimitOnTheRateOfRequestsCostsNoChunk`, `TestAServerThatStaysBusyWithoutSayingForHowLongIsSoonReported` and `TestARedirectThatHasWorkedOutlastsOneRefusal`.

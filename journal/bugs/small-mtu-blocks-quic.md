@@ -13,4 +13,4 @@ If its own interface had that MTU, it reached the tracker over TCP, but no holde
 
 **Cost.** Both ends must be upgraded. Packets first grew from there if the path allowed, but [no longer do](narrowed-path-stalls-a-connection.md).
 
-**Test.** `TestQUICCrossesAPathWithTheLeastMTUOfIPv6`. The script of the same name shows it, also with `--local` and `--shrink`.
+**Test.** `TestQUICCrossesAPathWithTheLeastMTUOfIPv6`.

@@ -18,4 +18,4 @@ The same chats now take 0.2 s at most.
 The 512 further slots are needed: without them two dozen networks turn every newcomer to TCP, and shut out one of an earlier version. `TestHandshakesInProgressAreBounded` pins both numbers.
 A dialler of an earlier version still does not turn to TCP, so it must wait for a slot if the stranger is in its own network.
 
-**Test.** `TestHundredsOfSubnetsThatStallLeaveANewcomerItsHandshake`, `TestANewcomerGetsInOverTCPWhileQUICsHandshakesAreStalled` and `TestATrackerThatIsShortOfCPUIsNotTriedOverTCPToo`. The script of the same name shows it, also with `--neighbour`.
+**Test.** `TestHundredsOfSubnetsThatStallLeaveANewcomerItsHandshake`, `TestANewcomerGetsInOverTCPWhileQUICsHandshakesAreStalled` and `TestATrackerThatIsShortOfCPUIsNotTriedOverTCPToo`.

@@ -12,4 +12,4 @@
 
 **Cost.** If the folder no longer has the catalogue that the tracker has, every model is shown so until the tracker hears from the seed.
 
-**Test.** `TestStatusCountsNoCopiesOfAVersionThatTheTrackerHasNotHeardOf`, and the script of this name.
+**Test.** `TestStatusCountsNoCopiesOfAVersionThatTheTrackerHasNotHeardOf`.

@@ -14,4 +14,4 @@ A chunk is saved when it has waited for a second, so that a fast link writes not
 
 Two other designs were considered, and not built. A folder of its own would have needed its own cap, `rm` and privacy. Having the seed serve a web model's chunk hashes would verify every chunk as it arrives, but only while the seed is up, and not for models that are already published.
 
-**Test.** `TestAStoppedDownloadFromTheWebResumes`, `TestUnverifiedChunksOutlastARestartAndAreNeverRead`, `TestUnverifiedChunksKeepToTheCapAndGoFirst`, and the script of the same name.
+**Test.** `TestAStoppedDownloadFromTheWebResumes`, `TestUnverifiedChunksOutlastARestartAndAreNeverRead`, `TestUnverifiedChunksKeepToTheCapAndGoFirst`.

@@ -15,4 +15,4 @@ For a minute, new connections to that peer start at the governor's lowest rate, 
 
 **Cost.** The holder must be upgraded. Such a drop costs about 8 s, and the bytes that had arrived of unfinished chunks.
 
-**Test.** `TestAConnectionIsJammedOnlyIfWhatItLostWouldTakeLongToRepeat` and `TestAJammedConnectionIsClosedAndTheNextStartsSlowly`. The script of the same name shows it, also with `--downlink`.
+**Test.** `TestAConnectionIsJammedOnlyIfWhatItLostWouldTakeLongToRepeat` and `TestAJammedConnectionIsClosedAndTheNextStartsSlowly`.

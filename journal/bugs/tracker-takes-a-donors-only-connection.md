@@ -12,4 +12,4 @@
 
 **Cost.** Such a node is over its limit by its sessions with trackers, as H6 allows. It serves one peer at a time.
 
-**Test.** `TestSessionsWithTrackersLeaveRoomForOnePeer`, and the script of the same name.
+**Test.** `TestSessionsWithTrackersLeaveRoomForOnePeer`.

@@ -20,4 +20,4 @@ In 100 s the chat now gets 6.0 MB of a possible 9.6 at 64 kbit/s, and 19 MB of 2
 **Cost.** The holders must be upgraded. [A lone holder that has just become slow](suddenly-slow-holder-delivers-nothing.md) needed another fix. A holder below about 45 kbit/s still cannot send one chunk within a chat's patience. If only older holders flood a slow downlink, and one of them seems set to finish its chunk, the chatter may wait 45 s before it hangs up on them, where it waited 15 s.
 
 **Test.** `TestAPathBelowTheGovernorsFloorIsFilledButNotFlooded`, `TestProbesLeaveACrawlingUplinkToTheWeights`, `TestARoundTripThatJumpsIsLearned` and `TestASourceWhoseBytesWaitBehindLostPacketsIsKeptUntilItsChunkIsOverdue`.
-The script of [a related bug](slow-holders-are-hung-up-on.md) shows it with `KBIT=64`, or with `--sudden`.
+The script of [a related bug](slow-holders-are-hung-up-on.md), which b3648076 has, shows it with `KBIT=64`, or with `--sudden`.

@@ -12,4 +12,4 @@
 
 **Cost.** `withdraw` waits a few seconds for a tracker that does not answer.
 
-**Test.** `TestAWithdrawalInAPauseReachesASecondTracker`, and the script of this name.
+**Test.** `TestAWithdrawalInAPauseReachesASecondTracker`.

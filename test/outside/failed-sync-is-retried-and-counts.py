@@ -50,6 +50,7 @@ def scenario():
     left = leaver.do("leave", "--patience", "20s", check=False, timeout=300)
     mover.kill()
     sh("umount", folder)
+    sh("rm", "-f", f"{pool}/filler")  # A mount writes too.
     sh("mount", "-o", "loop", image, folder)
     lost = [n for n in genuine if not any(n in d.slices() and read(d, n) == genuine[n] for d in (mover, leaver))]
     say("the leaver kept", len(leaver.slices()), "slices; lost:", [n[:12] for n in lost][:5], "; named in failed syncs:", sum(n[:12] in " ".join(re.findall(r"syncing the file of slice (\w+)", mover.log())) for n in lost))
