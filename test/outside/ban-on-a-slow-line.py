@@ -1,6 +1,10 @@
 #!/usr/bin/env python3
 """G8: a ban overtakes manifests when the tracker's line itself is slow, and no max-upload is set."""
-import base64, contextlib, glob, json, time
+import base64
+import contextlib
+import glob
+import json
+import time
 from storm import lib
 
 

@@ -4,7 +4,9 @@
 After the backup, the operator withdraws m, publishes v2 under that name, and later replaces v2 with v3. The server is restored, its tracker's address is signed again
 before it has heard from the swarm, and it catches up. keepWithdrawn then raises name_reused_in above every version, so v2 counts as withdrawn: a volunteer
 who is on v2 can no longer fetch from the donors. --control signs nothing before catch-up."""
-import os, shutil, time
+import os
+import shutil
+import time
 from lib import CONTROL, ROOT, Host, Node, generate, last, main, need
 
 

@@ -3,7 +3,8 @@
 has its name. Does the model still work offline?
 
 --control lets the export finish."""
-import os, struct
+import os
+import struct
 from lib import CONTROL, ROOT, Host, Node, generate, main
 
 

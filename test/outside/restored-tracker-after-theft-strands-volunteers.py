@@ -4,7 +4,8 @@
 The server is restored from operator/ alone, and the root key has signed three charters since, the last of which declares a theft. `join` exits 0, but the
 volunteers never dial the new tracker, and the server never hears that it is behind. leadsToRestoredServer in datadir/join.go gives up because a catalogue
 that declares a theft follows every earlier one, and vet then saves the invite with no word. --control makes all three rotations plain."""
-import shutil, time
+import shutil
+import time
 from lib import CONTROL, ROOT, Host, Node, generate, last, main, wait
 
 
