@@ -33,6 +33,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [thin-swarms](thin-swarms.md): where large drawn swarms lose their seconds: the seed's queue, stripes and coded columns.
 - [second-copies](second-copies.md): Holders first send what they have not passed on, rare misses go ahead of bulk, and a crowd dials uplinks with room.
 - [carrier-nat](carrier-nat.md): Launches in which the uplinks that can be dialled are the scarce ones.
+- [referred-to-liars](referred-to-liars.md): Why a seed sent chats to peers that only claimed to be fast and idle.
 
 ## The network
 
@@ -231,6 +232,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
 - [last-donated-copies-go-before-spare-ones](bugs/last-donated-copies-go-before-spare-ones.md): A conversation on a replaced version can fail because a donor has deleted its last donated copies, while others keep spare ones.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
+- [mirrors-pin-spare-copies](bugs/mirrors-pin-spare-copies.md): Beside a mirror or an imported file, some spare copies never make way.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [random-refusals-fail-a-chat](bugs/random-refusals-fail-a-chat.md): A web server that refuses most requests at random, and does not say for how long, fails a chat.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.

@@ -61,6 +61,9 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Three copies end 5 s after the roofline at 1 Gbit/s (seen). [The idle seed could send the last ones](passing-on.md).
 - A tracker that restarts has [its savings for upkeep](upkeep.md) anew.
 - A staged `real-launch` has only been simulated.
+- `status` leaves imported files out of the disk that it says is lacking. It asked for 15 MB while every slice had three copies (seen).
+- In storm 280132 one right turn, through a cache smaller than its model, took 23 s on cores with no idle time. Alone it takes 1 s. The cause is not known.
+- With the seed away, staged copies yield in random order, so one slice may be left with one copy while another has three.
 
 ## The scheduler
 
@@ -129,7 +132,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A real call is made if a limit on tokens cuts its quotation's closing fence short (seen).
 - A spelled `<think>` with a real `</think>` leaves the reasoning in the content (seen; the reference says so).
 - A model's U+FDD2 comes as U+FFFD (seen).
-- The APIs answer `max_tokens: 1.5` with Go's own error about JSON (seen).
 - A request whose template or schema runs away ends llama.cpp's process, and with it the other chats with that model.
 - With a GPU or Apple's Accelerate, and for DeepSeek V4, a prompt's batches are still large, and computed one after another.
 - A chat cannot reuse a system prompt from another chat that is still running.
@@ -159,7 +161,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - [A LAN with public IPv4 addresses is not searched](lan-members.md), and a node that has reached `monthly-cap` stops its LAN traffic too.
 - `TestWeightsMoveToALaneUnderTheGovernor` timed out on cores that were many times overloaded (seen).
 - A lane that is reset still stops a pull for about 4 s, and twice before lanes are barred (seen). No test covers a sender whose own firewall drops TCP.
-- A chat's urgency leaves out slices that are held but unused (`stopForecast.count`), in private too. A tracker that chooses the counts, with a source, could read holdings from it, as it can from which prefetches are never asked for.
 - A member can fill all 48 extra lanes with four idle connections, and the 8 slots for reading ahead by not reading. Others then lose speed on fast links.
 - All of a model's queries go to one tracker; spreading them by slice would give a release more room. After a tracker dies, each peer's first lookup waits 200 ms. A busy tracker still surveys every slice in each plan.
 - The simulation charges trackers for whole lists of demand, which only stand-ins still send. The load test's peers fetch no manifests.
@@ -168,6 +169,8 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - On cores too slow for QUIC to reach 500 Mbit/s, a long path gets no lanes (seen).
 - With 150,000 peers on six trackers that had no CPU to spare, [restarting one failed thousands of lookups](bugs/9.11-overloaded-tracker.md) (seen). That has not been run again.
 - A member with most of a tracker's sessions can lengthen every lease tenfold by skipping packet numbers. Counts of copies do not depend on leases.
+- While no tracker answers, a chatter that has `no-lan` gives no manifest to a machine that names it with `config peer` (seen).
+- On Linux, each request that changes something reads all of `/proc/net/tcp` to find its owner. With 166,000 sockets on the machine that took 0.8 s (seen).
 
 ## The operator's commands
 
@@ -220,3 +223,4 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - The checker dates a lost copy from the last look that found it, so a long gap between looks should still give a false overcount.
 - The outside storm passes even if it drew no power cut or revocation, which is common in 100 s.
 - `lab/launch` has not been run since f6264dcb removed the limit on holders' queues.
+- No storm has a donor with an imported file, or uses up the allowance for upkeep.
