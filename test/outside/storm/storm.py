@@ -69,7 +69,7 @@ class Storm:
         self.world, self.rng, self.files, self.weights = world, random.Random(SEED), {}, {}
         self.old_talks, self.staged = {}, []
         self.prompts = [" ".join(self.rng.choices(WORDS, k=self.rng.choice([1, 3, 6, 20]))) for _ in range(60)]
-        self.stories = [" ".join(random.Random(f"{SEED}story{i}").choices(WORDS, k=300)) for i in range(3)]
+        self.stories = [" ".join(random.Random(f"{SEED}story{i}").choices(WORDS, k=450)) for i in range(3)]
         self.unfinished_moves = {}
         self.calm, self.watching, self.names, self.signing, self.disks = threading.Event(), True, {}, threading.RLock(), {}
 
@@ -299,13 +299,13 @@ class Storm:
 
     def ask_at_length(self, n, rng, story=None):
         """Asks about a story that is long enough for its context to be saved."""
-        story = rng.randrange(len(self.stories)) if story is None else story
-        began, messages = time.time(), [user(f"{self.stories[story]} {rng.choice(self.prompts[:4])}")]
+        story, question = (rng.randrange(len(self.stories)), rng.choice(self.prompts[:4])) if story is None else (story, self.prompts[0])
+        began, messages = time.time(), [user(f"{self.stories[story]} {question}")]
         got = n.post(*lib.request("openai", "fl", messages, 6, False))
         note("turn", node=n.name, began=began, api="openai", stream=False, model="fl", messages=messages, tokens=6, talk=f"{n.name}-{rng.getrandbits(40):x}", chained=False, story=story, **got)
 
     def resume_trial(self, n, rng):
-        """A chatter is killed between two questions about one story."""
+        """A chatter is killed between two askings of one question."""
         self.ask_at_length(n, rng, 0)
         time.sleep(3)
         self.restart(n, rng, 0, disk="same", how=signal.SIGKILL)
