@@ -12,3 +12,5 @@ Its nodes also share their processors, so it cannot show what one machine's lack
 
 Play `flat-machines` on 35 virtual machines with 72 cores in all: old and new on the same seed, and the new once more with power cuts. Judge every reply, and set each run beside the lab's of the same file and seed.
 The simulation foretells 0.78 to 0.81 of the old p99 excess on seeds 181 to 183. Volunteers have two cores each, as last time. Fewer than 24 chatters would be no more of a crowd than kernel links carry.
+
+On seed 171 the new version lost, 81 s to 70. One pair cannot tell that from chance, so the same machines play one more, on seed 172.
