@@ -21,7 +21,7 @@ func enrolPresent(ctx context.Context, env *environment, only []string) error {
 	if err != nil {
 		return err
 	}
-	donors, err := unenrolledDonors(ctx, folder)
+	donors, err := unenrolledDonors(ctx, env, folder)
 	if err != nil {
 		return err
 	}
@@ -57,18 +57,23 @@ func enrolPresent(ctx context.Context, env *environment, only []string) error {
 }
 
 // unenrolledDonors asks a tracker for the donors that keep slices, have failed no audit, and are not enrolled.
-func unenrolledDonors(ctx context.Context, folder *publish.Folder) (donors []wire.Member, _ error) {
+func unenrolledDonors(ctx context.Context, env *environment, folder *publish.Folder) (donors []wire.Member, _ error) {
 	c, err := folder.Catalog()
 	if err != nil {
 		return nil, err
 	}
+	ask := func(within netip.Prefix) (*wire.Peers, error) { return node.Peers(ctx, folder, within) }
 	for _, family := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()} {
-		peers, err := node.Peers(ctx, folder, netip.PrefixFrom(family, 0))
+		members, crowded, err := donorsIn(netip.PrefixFrom(family, 0), ask)
 		if err != nil {
 			return nil, err
 		}
-		for _, m := range peers.Members {
-			keepsSlices := m.Role == wire.Donor.String() && m.Slices > 0 && !m.Suspect
+		for _, network := range crowded {
+			env.note("A tracker lists only %d of the donors in %v, so any others there are left out. Give those invites with `kestrel enrol --from FILE`.",
+				wire.MaxListed, network)
+		}
+		for _, m := range members {
+			keepsSlices := m.Slices > 0 && !m.Suspect
 			// Where nobody is enrolled, a donor that does not count is on probation or leaving.
 			eligible := m.Counted != c.Enrols() && !slices.Contains(c.Enrolled, catalog.Key(m.ID.VouchKey()))
 			if keepsSlices && eligible {
@@ -77,6 +82,41 @@ func unenrolledDonors(ctx context.Context, folder *publish.Folder) (donors []wir
 		}
 	}
 	return donors, nil
+}
+
+// donorsIn lists the donors in a range of addresses. One answer from a tracker has at most wire.MaxListed members, and gives
+// donors their places first, so a range that fills it with donors is asked for in halves. A tracker does not divide
+// a single network. One that fills an answer by itself is returned in crowded.
+func donorsIn(within netip.Prefix, ask func(netip.Prefix) (*wire.Peers, error)) (donors []wire.Member, crowded []netip.Prefix, _ error) {
+	peers, err := ask(within)
+	if err != nil {
+		return nil, nil, err
+	}
+	listed := slices.DeleteFunc(peers.Members, func(m wire.Member) bool { return m.Role != wire.Donor.String() })
+	switch {
+	case len(listed) < wire.MaxListed:
+		return listed, nil, nil
+	case within.Bits() >= listed[0].Network.Bits():
+		return listed, []netip.Prefix{within}, nil
+	}
+	for _, half := range halves(within) {
+		found, full, err := donorsIn(half, ask)
+		if err != nil {
+			return nil, nil, err
+		}
+		donors = append(donors, found...)
+		crowded = append(crowded, full...)
+	}
+	return donors, crowded, nil
+}
+
+// halves divides a range of at least two addresses.
+func halves(whole netip.Prefix) [2]netip.Prefix {
+	bit := whole.Bits()
+	raw := whole.Addr().AsSlice()
+	raw[bit/8] |= 0x80 >> (bit % 8)
+	middle, _ := netip.AddrFromSlice(raw) // The bytes are those of an address.
+	return [2]netip.Prefix{netip.PrefixFrom(whole.Addr(), bit+1), netip.PrefixFrom(middle, bit+1)}
 }
 
 // namesMember reports whether some text is a member's id, or a network or an address that it is in.
