@@ -163,7 +163,7 @@ func noteReach(env *environment, name, value string) {
 	if strings.Contains(value, ",") && size.Set(value) == nil && size >= units.MB {
 		env.note("A comma separates thousands, so %s is %s. Write a fraction with a point.", value, size)
 	}
-	if n, err := strconv.Atoi(value); err == nil && n > 0 && units.Bytes(n) < units.MB && name == "monthly-cap" {
+	if name == "monthly-cap" && lacksUnit(value) {
 		env.note("%[1]s has no unit, so the cap is %[1]s bytes a month. For gigabytes, write %[1]sGB.", value)
 	}
 	if value == "" || !env.dir.RunsSwarm() {

@@ -53,7 +53,7 @@ func (e *engineFlags) declare(cmd *cobra.Command) {
 	flags.Uint8Var(&e.parallel, "parallel", 0, "let this many chats with one model take turns, while others wait (default 4 if memory allows, or 1 on a GPU)")
 	flags.Var(&e.keyType, "cache-type-k", "keep a conversation's keys in this `type`, such as q8_0, which takes half the memory but changes replies")
 	flags.Var(&e.valueType, "cache-type-v", "keep a conversation's values in this `type`: "+ipc.CacheTypes)
-	flags.Var(&e.savedContexts, "saved-contexts", "keep up to this much of long conversations on disk, words included, to go on quickly after a restart, such as 10GB (default none)")
+	flags.Var(sizeWithUnit{&e.savedContexts}, "saved-contexts", "keep up to this much of long conversations on disk, words included, to go on quickly after a restart, such as 10GB (default none)")
 	e.keepAlive = api.KeepAlive(engine.Given(defaultKeepAlive))
 	flags.Var(&e.keepAlive, "keep-alive", "keep an idle model in memory for this long, or forever")
 	settings.Declare(flags, "gpu-layers", "gpu-experts", "threads", "context", "memory", "no-draft", "parallel", "cache-type-k", "cache-type-v", "saved-contexts", "keep-alive")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strconv"
 	"strings"
 	"time"
 
@@ -95,6 +96,22 @@ func hideZeroDefaults(cmd *cobra.Command, names ...string) {
 	for _, name := range names {
 		cmd.Flags().Lookup(name).DefValue = ""
 	}
+}
+
+// sizeWithUnit is the value of a size that is of no use below a megabyte, so that a small bare number must be a mistake.
+type sizeWithUnit struct{ *units.Bytes }
+
+func (s sizeWithUnit) Set(text string) error {
+	if lacksUnit(text) {
+		return fmt.Errorf("%[1]s has no unit, and would be only %[1]s bytes; for gigabytes, write %[1]sGB", strings.TrimSpace(text))
+	}
+	return s.Bytes.Set(text)
+}
+
+// lacksUnit reports whether some text is a bare number, and too small to be meant as bytes.
+func lacksUnit(text string) bool {
+	n, err := strconv.ParseFloat(strings.ReplaceAll(strings.TrimSpace(text), ",", ""), 64)
+	return err == nil && n > 0 && n < float64(units.MB)
 }
 
 // listenAddr is the value of --listen. It refuses what no node could listen at, so that such a value is never saved.

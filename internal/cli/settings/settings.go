@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/BurntSushi/toml"
@@ -47,7 +48,25 @@ func (w *written) Set(text string) error {
 	if err == nil {
 		w.text = text
 	}
+	if _, unexplained := err.(*strconv.NumError); unexplained { //nolint:errorlint // A flag that wraps the error has explained it.
+		return fmt.Errorf("%q is not %s", text, describeType(w.Type()))
+	}
 	return err
+}
+
+// describeType says which values a flag of one of pflag's own types takes. Their errors are strconv's, which mean little to a user.
+func describeType(name string) string {
+	switch name {
+	case "bool":
+		return "true or false"
+	case "uint8":
+		return "a whole number from 0 to 255"
+	case "uint16":
+		return "a whole number from 0 to 65535"
+	case "uint32":
+		return "a whole number from 0 to 4294967295"
+	}
+	return "a number that this setting can have"
 }
 
 // Given returns the settings that have been given a value, and each value as it was written.
