@@ -38,3 +38,11 @@ func TestDonateIsRefusedBesideAServeThatLacksItsVariablesOrItsFile(t *testing.T)
 		})
 	}
 }
+
+func TestAMirrorBesideServeSaysHowToGoOn(t *testing.T) {
+	t.Parallel()
+	m := newReadySwarm(t).volunteer()
+	m.daemon("serve")
+	m.begin("donate", "--mirror").fail("in use", "`kestrel serve`", "stop it, and run this command again")
+	m.begin("donate", "--mirror", "--disk", "10MB").fail("in use", "`kestrel serve`", "stop it, and run this command again")
+}

@@ -30,7 +30,8 @@ It also offers the chat page and the APIs, as kestrel serve does. Weights for yo
 While it runs, kestrel config changes its limits, kestrel pause stops its traffic, and kestrel leave ends the
 donation and frees the disk.
 
-If kestrel serve is running on the data folder, donate asks that to donate too, and exits.`,
+If kestrel serve is running on the data folder, donate asks that to donate too, and exits. To start a
+mirror, stop kestrel serve first.`,
 		Example: "  kestrel donate --disk 20GB\n  kestrel donate --disk 200GB --max-upload 10Mbit --monthly-cap 500GB\n  kestrel donate --disk 1TB --mirror qwen3",
 		Args:    takesMirrored(env),
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runVolunteer(cmd.Context(), env, runDonate) },
@@ -71,6 +72,9 @@ func runDonate(ctx context.Context, env *environment) (err error) {
 		if asked, err := donateThroughServe(ctx, env); asked || err != nil {
 			return err
 		}
+	}
+	if err := refuseBesideServe(ctx, env); err != nil {
+		return err
 	}
 	p, ctx, err := env.openVolunteer(ctx, env.daemonLog())
 	if err != nil {

@@ -174,6 +174,24 @@ func donateThroughServe(ctx context.Context, env *environment) (asked bool, _ er
 	return true, nil
 }
 
+// refuseBesideServe returns an error that says how to go on, if a kestrel serve has the data folder. It is for a donation that
+// donateThroughServe could not pass on.
+func refuseBesideServe(ctx context.Context, env *environment) error {
+	var status control.Status
+	if running, found := env.findRunning(ctx); found {
+		status, _ = running.Status(ctx) // If it does not answer, the folder's lock still refuses the command.
+	}
+	if status.Command != "serve" {
+		return nil
+	}
+	step := "stop it, and run this command again"
+	if _, isService := installedService(env, "serve"); isService {
+		step = "run `kestrel service install` with these flags"
+	}
+	return fmt.Errorf("the data folder %s is %w, a `kestrel serve` that cannot take on these settings while it runs; %s, "+
+		"and you will still have the chat page and the APIs", env.dir, node.ErrInUse, step)
+}
+
 // canTakeTerms reports whether a process with the settings theirs can donate as this command was told to, by flags, variables
 // and files. Of those, it is passed only the size, and flags that apply at once.
 func canTakeTerms(env *environment, theirs map[string]string) bool {
