@@ -55,6 +55,10 @@ func TestAnOwnerSeesAndFreesTheMemoryOfRealModels(t *testing.T) {
 		}
 	}
 
+	reason := post("/api/generate", `{"model": "two"}`)["done_reason"]
+	if loaded := user.run("ps"); reason != "load" || strings.Contains(loaded, "two") {
+		t.Errorf("an empty request must load nothing, but it ended with %v, and ps shows:\n%s", reason, loaded)
+	}
 	chat("one", "one:Q4_K_M")
 	chat("two", "two")
 	chat("one", "one:Q4_K_M")
