@@ -235,6 +235,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [mirrors-pin-spare-copies](bugs/mirrors-pin-spare-copies.md): Beside a mirror or an imported file, some spare copies never make way.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [random-refusals-fail-a-chat](bugs/random-refusals-fail-a-chat.md): A web server that refuses most requests at random, and does not say for how long, fails a chat.
+- [restarted-tracker-spends-the-reserve](bugs/restarted-tracker-spends-the-reserve.md): Where nobody is enrolled, a restarted tracker gives the room for repairs to a model that does not fit.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
 - [retired-room-slows-repair](bugs/retired-room-slows-repair.md): While a replaced model fills the disks, the repair of thousands of small slices takes longer than its bound.
 - [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle donor and busy holders, or a tracker that orders nothing.
