@@ -79,3 +79,7 @@ Two runs before [that fix](bugs/two-attacks-reach-their-bar.md) had missed the c
 
 A second run, after [starving chats and pulls](bugs/newcomer-starves-behind-honest-crowd.md) had been made to repeat their urgency, met every bar too.
 In a settled swarm the crowd slowed a chat 4.01 times, the three attacks that download 1.52 to 1.57 times, and the other ten 1.05 to 1.21 times. At a launch those figures were 2.09, 0.73 to 1.07, and 0.31 to 0.33.
+
+## After the crowd had become kinder again
+
+A run at 64765120 missed the crowd's bar at a launch, because [the seed referred chats to the liars](referred-to-liars.md). That page has the fix and its trials.

@@ -137,6 +137,42 @@ then gave 576 / 374 on 301, 309 and 316, against 578 / 371 without, so we left i
 ebfc84ef is at 0.88 of 9144a3cb's p99, so **the aim is still missed, and the means are 2% above that commit's.** They rose after c1cfc72d, and we did not find which change did it.
 It is not the bound on inherited lateness, at least in 309: its mean went from 65 to 80, and is 78 without that.
 
+## After the rules were narrowed
+
+9a250856 [narrowed two rules](second-copies.md) that we suspected. This is one run of each swarm with the scheduler of a1d20079, without a profile. The named ones are sums over seeds 101 to 103, and no turn failed.
+
+| p99 / mean | 9144a3cb | now |
+|---|---|---|
+| **large swarms 301 to 316** | 1,616 / 809 | 1,417 / 799 |
+| of those, 316 | 379 / 236 | 349 / 253 |
+| 308 | 172 / 75 | 159 / 83 |
+| 303 and 305 | 305 / 163 | 278 / 169 |
+| the other twelve | 760 / 335 | 631 / 294 |
+| **drawn swarms 201 to 224** | 1,380 / 523 | 1,229 / 506 |
+| **the seven named guards** | 1,097 / 472 | 949 / 456 |
+| `real-routing` | 250 / 97 | 216 / 92 |
+| `cold-tail` | 18 / 9 | 17 / 8 |
+| `walled-in` | 74 / 16 | 72 / 14 |
+| `donor-exodus` | 194 / 19 | 130 / 13 |
+| `bad-night` | 187 / 83 | 154 / 71 |
+| `lone-reply` | 148 / 148 | 149 / 149 |
+| `home-links` | 226 / 99 | 211 / 111 |
+
+The large swarms' means are back under 9144a3cb's, though not down to c1cfc72d's 772. Their p99 is still 0.88 of it.
+
+**The mean of `home-links` is still 12% higher,** or 4% over twelve seeds. The cause is the rule that puts [rare misses](second-copies.md#rare-misses) first. It trades the mean for the p99, which is no bug, so we changed nothing.
+
+| one change at a time | `home-links`, seeds 101 to 112 | 308 | 316 |
+|---|---|---|---|
+| 9144a3cb | 796 / 362 | 172 / 75 | 379 / 236 |
+| now | 718 / 378 | 159 / 83 | 349 / 253 |
+| no miss is rare (`RareChance=0`) | 777 / 361 | 155 / 78 | 350 / 249 |
+| no wide gaps at the seed (`LeaderShare=9`) | 710 / 373 | | |
+| no stock, and almost no dials for idle uplinks | 712 / 376 | | |
+| six helpers | 719 / 377 | | |
+
+That rule explains over half of the rise in 308, and little of that in 316, whose cause we have not found.
+
 ## What to try next
 
 - Get a rare slice's second copy without its first holder's uplink: the seed sends it through idle donors, a stripe each, and they keep their stripes.
