@@ -64,6 +64,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - `status` leaves imported files out of the disk that it says is lacking. It asked for 15 MB while every slice had three copies (seen).
 - In storm 280132 one right turn, through a cache smaller than its model, took 23 s on cores with no idle time. Alone it takes 1 s. The cause is not known.
 - With the seed away, staged copies yield in random order, so one slice may be left with one copy while another has three.
+- On a starved machine with slow syncs, a repair behind a silent first tracker left 845 to 1,100 of 2,020 slices undone after 80 s, against 2 to 784 on 9144a3cb, in four pairs of runs (seen). On a tmpfs it took 32 s, against 36 s. The cause is not known.
 
 ## The scheduler
 

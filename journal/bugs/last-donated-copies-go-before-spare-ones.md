@@ -16,4 +16,4 @@ So the quickest donor is given orders until it has none left. Besides, two donor
 
 **Meanwhile.** Begin a new conversation, or run `kestrel pull --all` before the model is replaced. An operator can move the old file away, since donors then keep its last copies, even if the new version lacks room.
 
-**Test.** `TestOtherDonorsSpareCopiesMakeWayBeforeALastDonatedOne`.
+**Test.** `TestOtherDonorsSpareCopiesMakeWayBeforeALastDonatedOne`. The two scripts keep their workloads, so they fail `make outside` in most runs until this is fixed.
