@@ -162,14 +162,14 @@ func runHost(ctx context.Context, env *environment, opts hostOptions, use func(c
 // the background. If traffic is paused, what --releases names is not read until a page needs it.
 func (o *hostOptions) prepareReleases(ctx context.Context, paused bool, note func(string, ...any)) (offer func() release.Offer, ready <-chan struct{}) {
 	const packingWait = 5 * time.Second
-	offer = sync.OnceValue(func() release.Offer { return o.openReleases(ctx, note, o.offer) })
+	packing := sync.OnceValue(func() release.Offer { return o.openReleases(ctx, note, o.offer) })
 	done := make(chan struct{})
 	if paused && o.releases != "" {
 		close(done)
-		return offer, done
+		return packing, done
 	}
 	go func() {
-		offer()
+		packing()
 		close(done)
 	}()
 	select {
@@ -177,7 +177,10 @@ func (o *hostOptions) prepareReleases(ctx context.Context, paused bool, note fun
 	case <-ctx.Done():
 	case <-time.After(packingWait):
 	}
-	return offer, done
+	return func() release.Offer {
+		<-done // Nobody may be told of an archive before the page offers it.
+		return packing()
+	}, done
 }
 
 // witnessed wraps the page on the tracker's port, so that each visitor is reported to the witness as proof that the port is
