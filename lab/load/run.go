@@ -205,7 +205,10 @@ func (t *trial) runCrowd(ctx context.Context, first int, lookupRates *os.File) e
 		return err
 	}
 	// On a machine that is short of cores, the crowd must not take the tracker's. Its own delays still count in the waits.
-	lower(cmd.Process.Pid)
+	// A small crowd cannot take them, and at a low priority any other busy program would starve it.
+	if t.peers > t.crowdPeers() {
+		lower(cmd.Process.Pid)
+	}
 	t.crowdPIDs <- cmd.Process.Pid
 	return errors.Join(errors.New("a process that runs simulated peers has stopped"), t.timeline.read(lines), cmd.Wait())
 }
@@ -329,11 +332,30 @@ func (t *trial) measureLookups(ctx context.Context, span time.Duration) (m measu
 		m.cores = append(m.cores, used.coresSince(before[i]))
 		m.peakMB = max(m.peakMB, used.peakMB)
 	}
-	m.figures = t.timeline.between(from, from+int64(span.Seconds()))
+	to, err := t.awaitReport(ctx, from+int64(span.Seconds()))
+	if err != nil {
+		return m, err
+	}
+	span = time.Duration(to-from) * time.Second
+	m.figures = t.timeline.between(from, to)
 	fmt.Fprintf(t.out, "%d peers, %.0f lookups and %.0f calls a second: p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms; failed: %d; cores: %.2f\n",
 		m.InTouch, float64(m.Waits.count())/span.Seconds(), float64(m.Calls)/span.Seconds(),
 		m.Waits.quantileMs(0.5), m.Waits.quantileMs(0.99), m.Waits.quantileMs(0.999), m.Waits.quantileMs(1), m.Failed, m.cores)
 	return m, nil
+}
+
+// awaitReport returns the first second, from the given one on, at which a crowd has reported. A crowd that is short of processor
+// time skips reports, and its next one has what happened meanwhile.
+func (t *trial) awaitReport(ctx context.Context, earliest int64) (int64, error) {
+	for time.Since(time.Unix(earliest, 0)) < recoveryLimit {
+		if at, ok := t.timeline.firstFrom(earliest); ok {
+			return at, nil
+		}
+		if err := t.wait(ctx, time.Second); err != nil {
+			return 0, err
+		}
+	}
+	return 0, fmt.Errorf("no crowd has reported for %v", recoveryLimit)
 }
 
 func (t *trial) usages() (all []usage, _ error) {
