@@ -34,6 +34,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [second-copies](second-copies.md): Holders first send what they have not passed on, rare misses go ahead of bulk, and a crowd dials uplinks with room.
 - [carrier-nat](carrier-nat.md): Launches in which the uplinks that can be dialled are the scarce ones.
 - [referred-to-liars](referred-to-liars.md): Why a seed sent chats to peers that only claimed to be fast and idle.
+- [flat-routing-on-real-packets](flat-routing-on-real-packets.md): Whether the scheduler keeps its gain on separate machines, with NAT and loss.
 
 ## The network
 

@@ -69,10 +69,12 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## The scheduler
 
 [A launch's front](second-copies.md), [carrier NAT](carrier-nat.md), [the end of a wait](endgame.md) and [thin swarms](thin-swarms.md) each end with what to try next.
+- The crowd's bar in `make hostile` is set by one trial. At a launch it was 1.01 to 1.55 in four runs, and the attacks now reach 0.88 (seen).
+- A peer that lies only about its uplink, or from six networks, should still [have a seed refer chats to it](referred-to-liars.md#not-tried), at up to a second for each slice.
+- After a stall of its CPU, up to eight batches stood in a capped seed's transport for seconds, and a chat took 4.8 s and not 1.8 s (seen).
+- [Mean excess is above 9144a3cb's](thin-swarms.md#after-the-rules-were-narrowed) in `home-links`, by 4% over twelve seeds, because rare misses go first. In large swarm 316 it is 7% above, and why is not known (simulated).
 
-- **`make hostile` fails at 64765120** (seen, once). Under "claim to be late" in a launch, a chat was slowed 1.31 times, and the honest crowd's 1.01 is the limit. At c5ad0150 those were 0.82 and 1.98. The throttle was loosened in c86bce29 and c1cfc72d.
 - [`launch-night` has not run in the lab](launch-night-in-the-lab.md) since 3151d0bc.
-- Between c1cfc72d and ebfc84ef, the large swarms' mean excess rose from 772 to 824 s in sum, where 9144a3cb has 809, and that of `home-links` from 99 to 111 (simulated). 9a250856 narrows the suspected rule, and they have not all run since.
 - A connection that a tracker relays for one stuck slice is then used for bulk. Trackers carried 1.9% of the bytes in a fifth of `release-night` (simulated).
 - [A node that is short of CPU stops hedging and dealing altogether](late-work.md), which alone doubles a crowd's waits (simulated).
 - A seed believes its chatters' stated uplinks when it decides that a crowd follows a leader.
@@ -220,7 +222,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A full tracker has been tested with up to 256 places, not 60,000; `make load-test` has not been run since.
 - The checker takes a disowned version's web address for an anchor, although donors do not.
 - Donating and removing a model from the page, above all under an installed service; and the TCP lane under attack.
-- The crowd's bar in `make hostile` is set by one trial, whose first chat takes 2.5 to 6.9 s (seen). Why is not known.
 - The checker dates a lost copy from the last look that found it, so a long gap between looks should still give a false overcount.
 - The outside storm passes even if it drew no power cut or revocation, which is common in 100 s.
 - `lab/launch` has not been run since f6264dcb removed the limit on holders' queues.
