@@ -327,8 +327,7 @@ class Judge:
         """E1 for chats. Other commands that fetch are held to A11, which lets a fault cost only time."""
         node, a, b, name, promise = e["node"], e["began"], e["t"], model.split("@")[0], "E1 turns" if chat else "A11 commands"
         if done:
-            replaced = len({c["listed"].get(name) for c in self.listings(a, b)}) > 1  # The seed stops sending a version once it is replaced.
-            if chat and not replaced and not self.lied(a, b) and not self.hit(node, a - 30, b) and self.linked(node, "host", a - 30, b) >= b - a + 29 and not self.starved(a, b):
+            if chat and not self.lied(a, b) and not self.hit(node, a - 30, b) and self.linked(node, "host", a - 30, b) >= b - a + 29 and not self.starved(a, b):
                 self.check("A7", b - a < 14, "a slow turn with the seed in reach", e, model)
             if chat and self.nodes[node]["nat"]:
                 self.check("A10 E8", True)
