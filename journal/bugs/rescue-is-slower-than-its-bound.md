@@ -10,4 +10,4 @@
 
 **Fix.** Once such a tracker has stepped in, it plans in every round, and the donor reports to it as promptly as to its leader. The donor asks its leader about all the waiting orders at once. Only a slice for which the leader names three holders is still checked by itself. The same repair now ends 32 s after the death.
 
-**Test.** `TestATrackerThatIsNotFollowedRepairsAsFastAsDonorsFinish`.
+**Test.** `TestATrackerThatIsNotFollowedRepairsAsFastAsDonorsFinish`, and the script of this name.
