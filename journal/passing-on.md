@@ -90,3 +90,21 @@ On 10 cores the links lagged by 22 ms, against 1 to 4 ms in the new program's ot
 
 **The roofline.** Packet headers and the first order's 2.2 s give 1.05. The last holder then needs 6.7 s to send its slice once, which gives 1.11 for three copies at 1 Gbit/s. We are 5 s from that.
 The idle seed could send the last copies, but donors would need a new kind of order for it, and the tail does not grow with the model. We did not try it.
+
+## The slow seed again, without the limit on queues
+
+These ran one at a time, on four cores of a busy machine, with the 30 Mbit/s seed and with slices on disk. Every run is given.
+
+| donors | 258b4a5e | f80c34c0 |
+|--:|--:|--:|
+| 4 | | 1.05 / 1.15 |
+| 40 | | 1.05 / 1.12 |
+| 200 | 1.06 / 1.10, and 1.06 / 1.11 | 1.06 / **stuck**, then 1.06 / 1.11 twice |
+
+**In the stuck run, the last slice stayed at one copy,** and no order was out in the four minutes until we stopped it. Each of the 200 donors has room for only one slice, and most slices had nine copies or more, so the disks were full.
+We blame the new donors' trials, which `trialSource` lets make spare copies while the model spreads. Nobody is trusted there, so no spare copy makes way. The other four runs also ended with about eight copies of a slice, and only a few donors to spare.
+They are too few to tell the two commits apart. This is not fixed.
+
+**Short of CPU, slices finish in bursts.** On overloaded cores, 40 new donors once had only 10 whole slices when the seed had sent 19 slices' worth. On cores with time to spare, f80c34c0 had 22 of 24, twice.
+We then put that swarm on two cores, beside 24 busy loops. It stayed at 3 whole slices from 30 to 71 s, while the seed went from 4.7 to 10.5 sent, and it ended at 22 of 24. So the bytes were not lost.
+Both gaps are about the window's eight places. We think that the seed serves the next donor whenever the one whose turn it is asks late, which keeps its uplink full. We did not trace that.
