@@ -52,7 +52,27 @@ This disk reads 8 MB ahead at each page fault, which is probably what ruins llam
 
 ## Beside stock, and the roofline
 
-**Twice stock's best is not established.** `lab/stock` measures it, but has run only on a shared machine, whose ten cores had a load of 45 to 100.
+**A reply is 1.9 times as fast as stock's best, which just misses the bar of twice.** The median of six replies at 7387e2b8 is 31 tokens a second. llama-server's fastest was 16.6, and 9144a3cb's median is 10.9.
+These ran in turns on eight cores of an otherwise idle virtual machine with an AMD EPYC, whose disk gave four readers 5.6 to 6.1 GB/s. Each of Kestrel's runs ended with a reply that matched the whole file's.
+
+    go run ./lab/stock -stock llama-server -stock-threads 4,8 -read-ahead-kb 128,512,2048 -seed 161 reply
+
+| tokens a second | seed 161 | 162 | 163 | MB for a token |
+|---|--:|--:|--:|--:|
+| 9144a3cb | 10.9 | 13.4 | 10.6 | 64 to 68 |
+| **7387e2b8**, twice | 26.8, 31.2 | 30.7, 19.7 | 31.8, 35.8 | 45 to 49 |
+| llama-server on 8 threads, with a read-ahead of 32 kB | | | 15.2 | 56 |
+| **64 kB** | | 14.9 | 16.6 | 63 to 67 |
+| 128 kB | 13.3 | 14.0 | 15.0 | 71 to 78 |
+| 256 kB | | 11.6 | | 97 |
+| 512 kB; 2,048 kB | 9.5; 3.5 | | | 155; 389 |
+| on 4 threads, with 128; 512; 2,048 kB | 10.6; 9.6; 4.2 | | | 82; 144; 465 |
+
+Each pass tried stock around its best setting so far. Against the median of the three passes' bests the ratio would be 2.1, but the first pass had not found 64 kB. The machine's host was busy during the reply at 19.7.
+
+In one run, a fresh history of 4,105 tokens read the model 0.79 times, against stock's 1.00, but **took longer: 16.0 s against 12.0.** Five short requests beside a long reply took 0.39 to 0.49 s, and stock's 0.04 to 0.09.
+
+An earlier comparison ran on a shared machine, whose ten cores had a load of 45 to 100.
 
 | three passes, in turns, with two processors | tokens a second | MB for a token |
 |---|---|---|
