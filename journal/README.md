@@ -34,7 +34,6 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [second-copies](second-copies.md): Holders first send what they have not passed on, rare misses go ahead of bulk, and a crowd dials uplinks with room.
 - [carrier-nat](carrier-nat.md): Launches in which the uplinks that can be dialled are the scarce ones.
 - [referred-to-liars](referred-to-liars.md): Why a seed sent chats to peers that only claimed to be fast and idle.
-- [flat-routing-on-real-packets](flat-routing-on-real-packets.md): Whether the scheduler keeps its gain on separate machines, with NAT and loss.
 
 ## The network
 
@@ -156,6 +155,10 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [simulation](simulation.md): A simulation that can be believed.
 - [simulation-speed](simulation-speed.md): Making the simulation faster with identical results, and why not by more.
 - [launch-night-in-the-lab](launch-night-in-the-lab.md): The slowest turns of the largest launch end long after a short simulation stops.
+- [flat-routing-against-libtorrent](flat-routing-against-libtorrent.md): Half of libtorrent's p99 excess with no hot set, where the bar was a third.
+- [flat-routing-on-real-packets](flat-routing-on-real-packets.md): The lab's gain on a launch did not hold on 35 machines.
+- [the-main-job-in-the-lab](the-main-job-in-the-lab.md): The long scenarios beside 9144a3cb and their bars, and what is left of the wait.
+- [the-simulation-against-the-lab](the-simulation-against-the-lab.md): The short scenarios beside 9144a3cb, with deaths at the peak.
 
 ## Testing
 
@@ -167,6 +170,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [what-memory-hides](what-memory-hides.md): Why llama.cpp's last turn failed offline, and how a change to the storm hid that.
 - [rot-under-a-running-chatter](rot-under-a-running-chatter.md): Why a chat could not be repeated offline, and what it costs that it now can.
 - [rare-failures](rare-failures.md): Tests that fail once in a while.
+- [outside-check-5](outside-check-5.md): The promises, checked from outside after the redesigns, with the runs that failed.
 
 ## The code and its releases
 

@@ -47,7 +47,7 @@ The simulation shows the same once it runs long enough, and it names the cause. 
 | a perfect swarm | 9.2 | 2.5 | | | |
 
 At 3151d0bc the worst chats spent about 30 s receiving bytes that they did not need. No urgency can win that back, since a slow downlink is full already.
-That loss has since gone, most likely through [moving an ask in two steps](second-copies.md#the-bulk). **The lab has not yet confirmed this at full size.**
+That loss has since gone, most likely through [moving an ask in two steps](second-copies.md#the-bulk). [The lab has confirmed that at full size](the-main-job-in-the-lab.md), with 17.6 s on another seed.
 We had also suspected that [nodes took stalls for a shortage of CPU](late-work.md), but the simulation has no stalls, and needs none to show the loss.
 
 ## A run that failed

@@ -52,7 +52,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A staged model cannot be imported before its release. A mirror deletes no other model's slices for a new version of its own, and only warns.
 - With tight disks, 1,612 slices that have no copy and 30 chats, only 68 got one in ten minutes, of 340 that the seed could send (simulated).
 - On a starved core, `TestOneRoundOfLeavingFindsAnyHolderOfAWithdrawnModel` can fail with "keeps 11 slices" (4 of 180 at 9e2a28bc), probably by a witness's time-out.
-- `enrol --present` sees at most 1,024 donors of each address family, and does not say so.
 - All web servers share one lane of each donor's first copies, so a slow one may hold up another's model.
 - A trusted donor's imported file is an anchor for a retired version, although another program, such as Ollama, may delete it at any time.
 - A full donor may lose staged copies while a donor with free room is resting after a failure.
@@ -65,16 +64,22 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - In storm 280132 one right turn, through a cache smaller than its model, took 23 s on cores with no idle time. Alone it takes 1 s. The cause is not known.
 - With the seed away, staged copies yield in random order, so one slice may be left with one copy while another has three.
 - On a starved machine with slow syncs, a repair behind a silent first tracker left 845 to 1,100 of 2,020 slices undone after 80 s, against 2 to 784 on 9144a3cb, in four pairs of runs (seen). On a tmpfs it took 32 s, against 36 s. The cause is not known.
+- With 200 new donors that have room for one slice each, and nobody enrolled, spare copies filled every disk, and the last slice [stayed at one copy](passing-on.md) (seen in one run of three). Trials are the likely cause.
+- Where nobody is trusted, the storm's trial of halved caps takes no account of room, so a short storm can fail there (seen).
+- Where nobody is trusted and a repair only just fits, `status` can call the stuck slices queued, and say that no disk is lacking (seen).
 
 ## The scheduler
 
 [A launch's front](second-copies.md), [carrier NAT](carrier-nat.md), [the end of a wait](endgame.md) and [thin swarms](thin-swarms.md) each end with what to try next.
+
 - The crowd's bar in `make hostile` is set by one trial. At a launch it was 1.01 to 1.55 in four runs, and the attacks now reach 0.88 (seen).
 - A peer that lies only about its uplink, or from six networks, should still [have a seed refer chats to it](referred-to-liars.md#not-tried), at up to a second for each slice.
 - After a stall of its CPU, up to eight batches stood in a capped seed's transport for seconds, and a chat took 4.8 s and not 1.8 s (seen).
 - [Mean excess is above 9144a3cb's](thin-swarms.md#after-the-rules-were-narrowed) in `home-links`, by 4% over twelve seeds, because rare misses go first. In large swarm 316 it is 7% above, and why is not known (simulated).
-
-- [`launch-night` has not run in the lab](launch-night-in-the-lab.md) since 3151d0bc.
+- **[A launch on separate machines](flat-routing-on-real-packets.md) is no faster than on 9144a3cb,** and its mean excess is a quarter higher (seen). Its second turns are slower in the lab too.
+- With a tiny flat model, 24 chatters and 25 Mbit/s downlinks, p99 excess is 1.2 to 1.6 times 9144a3cb's (simulated). One pair in the lab gave 0.9.
+- [An outage of 20 s at the peak](the-simulation-against-the-lab.md#deaths-at-the-peak) of `launch-small` adds 37 s to its p99 (seen). Where the other 17 s go is not known.
+- The lab's timers lag more than with 9144a3cb, often twofold, on the same CPU in all (seen).
 - A connection that a tracker relays for one stuck slice is then used for bulk. Trackers carried 1.9% of the bytes in a fifth of `release-night` (simulated).
 - [A node that is short of CPU stops hedging and dealing altogether](late-work.md), which alone doubles a crowd's waits (simulated).
 - A seed believes its chatters' stated uplinks when it decides that a crowd follows a leader.
@@ -104,6 +109,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 ## Versions and conversations
 
 - If a newer version has only its dense weights here and the name is withdrawn, the APIs should still list only the bare name, with which new prompts fail although the older version is whole. B8 asks for that while a tracker is in reach, and the error names the whole version.
+- A chat whose version is replaced before its first token seems to wait out its whole patience, if some chunks have lately come, before it turns to the new one (seen: 103 s).
 
 ## The chat page and the terminal
 
@@ -113,6 +119,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - If the page's connection breaks and the node then loses the reply, that turn shows its error. It should lack the note that later replies will not see it.
 - A `serve` that was told to donate does not donate after its next start, and starting to donate ends a reply in progress (seen). The data folder is unlocked for a moment then, and the process should exit if another command takes it.
 - A tab follows one reply at a time, so Send waits in its other conversations (seen).
+- `config monthly-cap 100` is saved as 100 bytes, with only a note (seen).
 
 ## Prompts, tool calls and the APIs
 
@@ -139,7 +146,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - With a GPU or Apple's Accelerate, and for DeepSeek V4, a prompt's batches are still large, and computed one after another.
 - A chat cannot reuse a system prompt from another chat that is still running.
 - Gemma 4's and Mistral's markup was tested on their real templates, but with no trained model. Mistral Small 3.2's `[CALL_ID]` is not read.
-- A reply beyond the RAM has not been compared fairly with llama-server. Run `lab/stock` with `-read-ahead-kb` on a quiet machine.
 - Gemma 4's template takes time with the square of the messages: 2 to 3 s for 500 calls, during which the model's other chats wait (seen). Near 1,200 calls it would pass the limit of 10 s.
 - The newest node-llama-cpp, 3.22.3, has no `qwen4moe`.
 - While a model unloads to make room for another, `ps` and new chats wait, for up to 5 s.
@@ -201,6 +207,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A full tracker treats an operator's visit like any chatter's. It displaces a peer, or is refused and then passes for silence before signing.
 - After `rotate-key --stolen-folder`, `enrol --present` cannot enrol the same donors again, and says that no donor is here (seen).
 - `release --when-ready` in a restored folder waits for a cancelled version, and does not say to run `catch-up` (seen).
+- `kestrel peers NETWORK` lists at most 1,024 peers, and does not say so.
 
 ## Upgrades
 
@@ -208,6 +215,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - In a swarm that this version made, a 9144a3cb donor that was started with `--join` cannot `leave`: it waits, says that its invite is revoked, and keeps its files. `leave --join INVITE` works, and so does one start on this version.
 - 9144a3cb's `kestrel invite`, in a folder that this version made, says that the public invite is revoked. Its signing commands do say to upgrade.
 - A join no longer raises `name_reused_in`, so a volunteer on 9144a3cb may call a version replaced that a restored folder withdrew.
+- Nine optional fields remain because protocol 9 grew without a new number. Delete them with protocol 9.
 
 ## Not tried from outside
 
@@ -224,5 +232,4 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Donating and removing a model from the page, above all under an installed service; and the TCP lane under attack.
 - The checker dates a lost copy from the last look that found it, so a long gap between looks should still give a false overcount.
 - The outside storm passes even if it drew no power cut or revocation, which is common in 100 s.
-- `lab/launch` has not been run since f6264dcb removed the limit on holders' queues.
 - No storm has a donor with an imported file, or uses up the allowance for upkeep.

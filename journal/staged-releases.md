@@ -57,6 +57,8 @@ These are simulated, once each: `kestrel-lab sim SCENARIO --no-profile --seed N 
 | `real-launch`, 12 | 900 s | 3 | 257.5 / 249.0 s | 133.1 / 123.2 s |
 | `launch-small`, 2 | 600 s | 0, since the seed needs 690 s | 17.1 / 15.2 s | 6.9 / 6.0 s |
 
+The lab agrees. At b3648076, on seed 161, `real-launch` had a p99 excess of 157.8 s unstaged and 149.3 s after 900 s of staging, with means of 82.2 and 74.0 s.
+
 We had hoped for more than half. But at its peak `real-launch` uses over 90% of every kind of uplink, staged or not, and staging adds no upload. It saves only what donors would have fetched meanwhile.
 
 **Left over.** In `real-launch` every slice has left the seed after 184 s, but the third copy takes 854 s or more, where the links would allow about 310 s. Meanwhile the donors use a sixth of their upload, and the seed a fifteenth of its own.
