@@ -116,13 +116,16 @@ func (r *round) enlist(heeds func(*index.Peer) bool) {
 		t.slots[webLane] += more
 		late := false
 		for _, task := range p.Tasks() {
+			if !task.Evict {
+				t.roomBytes -= task.Slice.Bytes()
+			}
+			if !task.Evict && !hasSource(r.x, task.Slice) { // The donor can only wait, so it is neither busy nor to blame.
+				continue
+			}
 			t.slots[r.taskLane(task)]--
 			isRepair := !task.Evict && task.Class == wire.ClassRepair
 			fromDonors := !task.FromSeed && r.pool.PeakCopies(task.Slice) > 0
 			late = late || (task.Overdue && isRepair && fromDonors && !task.New)
-			if !task.Evict {
-				t.roomBytes -= task.Slice.Bytes()
-			}
 		}
 		if late || r.now.Sub(p.FailedAt()) < restAfterFailure {
 			r.waiting = true

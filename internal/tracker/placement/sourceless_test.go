@@ -1,0 +1,37 @@
+package placement_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestOrdersThatHaveLostTheirSourceHoldUpNoOtherRepair(t *testing.T) {
+	for _, wait := range []time.Duration{time.Second, time.Minute} { // After a minute, the orders are overdue.
+		w := newWorld(t, 1)
+		doomed, lasting := w.publish(40), w.publish(1)
+		holders := w.donors(3, doomed.Slices, wire.ReachDialable)
+		others := w.donors(3, lasting.Slices, wire.ReachDialable)
+		for i := range wire.Floor {
+			w.tell(holders[i], wire.News{Model: doomed.Name, Held: doomed.All()})
+			w.tell(others[i], wire.News{Model: lasting.Name, Held: lasting.All()})
+		}
+		w.settle()
+
+		w.Leave(holders[0])
+		roomy := w.donors(1, 100, wire.ReachDialable)[0]
+		if n := len(w.plan()); n == 0 || n >= doomed.Slices {
+			t.Fatalf("%d orders do not show that the donor's slots are full", n)
+		}
+		for _, p := range append(holders[1:], w.seed, others[0]) {
+			w.Leave(p)
+		}
+		w.pass(wait)
+
+		orders := w.plan()
+		if len(orders) != 1 || orders[0].Donor != roomy || orders[0].Slice.Ref().Model != lasting.Name {
+			t.Errorf("after %v there are %d orders, and there should be one for the slice that can be repaired", wait, len(orders))
+		}
+	}
+}
