@@ -61,12 +61,12 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A tracker that restarts has [its savings for upkeep](upkeep.md) anew.
 - A staged `real-launch` has only been simulated.
 - `status` leaves imported files out of the disk that it says is lacking. It asked for 15 MB while every slice had three copies (seen).
-- In storm 280132 one right turn, through a cache smaller than its model, took 23 s on cores with no idle time. Alone it takes 1 s. The cause is not known.
 - With the seed away, staged copies yield in random order, so one slice may be left with one copy while another has three.
 - On a starved machine with slow syncs, a repair behind a silent first tracker left 845 to 1,100 of 2,020 slices undone after 80 s, against 2 to 784 on 9144a3cb, in four pairs of runs (seen). On a tmpfs it took 32 s, against 36 s. The cause is not known.
 - With 200 new donors that have room for one slice each, and nobody enrolled, spare copies filled every disk, and the last slice [stayed at one copy](passing-on.md) (seen in one run of three). Trials are the likely cause.
 - Where nobody is trusted, the storm's trial of halved caps takes no account of room, so a short storm can fail there (seen).
 - Where nobody is trusted and a repair only just fits, `status` can call the stuck slices queued, and say that no disk is lacking (seen).
+- In storms 280132 and 280134, one right `run` on llama.cpp, through a cache smaller than its model, took 23 and 15 s where 1 to 5 s is usual (seen). The cores had almost no idle time.
 
 ## The scheduler
 
@@ -180,6 +180,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A member with most of a tracker's sessions can lengthen every lease tenfold by skipping packet numbers. Counts of copies do not depend on leases.
 - While no tracker answers, a chatter that has `no-lan` gives no manifest to a machine that names it with `config peer` (seen).
 - On Linux, each request that changes something reads all of `/proc/net/tcp` to find its owner. With 166,000 sockets on the machine that took 0.8 s (seen).
+- In storm 270411, `kestrel_trackers` [did not read 0](outside-check-5.md#a-banned-chatter-that-seemed-to-keep-a-tracker) for 15 s after both trackers had refused a banned chatter (seen).
 
 ## The operator's commands
 
@@ -233,3 +234,5 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - The checker dates a lost copy from the last look that found it, so a long gap between looks should still give a false overcount.
 - The outside storm passes even if it drew no power cut or revocation, which is common in 100 s.
 - No storm has a donor with an imported file, or uses up the allowance for upkeep.
+- **No long storm has run since a2e28846,** which changed placement. Run `make check` first, with a seed that trusts nobody.
+- The second storm wrongly wants a replaced or disowned version to answer offline by its bare name. It also takes a thief's seed as an anchor without checking that it was up.

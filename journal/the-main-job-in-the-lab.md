@@ -25,7 +25,8 @@ Each scenario takes 30 to 100 minutes, so each ran once, with old and new side b
 - The last three have under 100 turns, so their p99 is their worst turn. In simulation `flagship` missed its bar on two seeds of three.
 - `real-launch`'s median rose by 10 s.
 
-@RN4@
+Two fifths of `release-night` also ran, on seed 161 and in real time, for the new build alone. Its 800 turns had a p99 excess of 209.1 s, where a perfect swarm has 145.4, and a mean of 72.9 s against 30.5. The lag was 40 ms.
+It took 39 minutes on shared cores. A larger fraction should fit 90 minutes at `--slow 2` on a whole machine, and we did not run one.
 
 ## Where the seconds went, and where they still go
 
@@ -39,7 +40,7 @@ These are the causes that the lab gives for the slowest 1% of turns, old and the
 | `real-day` | 77, 1 | 4, 6 | 1, 3 | |
 | `launch-night`, new only | 0.2 | 11 | 7 | 0.7 |
 
-- [Guessing only when it pays](guessing.md) is all of the gain in `flagship` and `real-day`. In the two crowded launches, shorter queues gained at least as much.
+- [Guessing only when it pays](guessing.md) is all of the gain in `flagship` and `real-day`. In the two crowded launches, shorter queues gained about as much, or more.
 - **The tail grew in all four,** and is now a fifth to nearly a half of the excess. A likely reason is that a chat which fetches less ahead stops more often. We would work on that next: [a reply's stops](a-replys-stops.md) has what a round trip allows.
 - At the peak, needed bytes filled 89% of all uplink in `launch-night` and `real-launch`. In `release-night` they filled 74%, and 18% stood idle. [Carrier NAT](carrier-nat.md) is the limit there: the p99 of chats behind it fell from 328 to 157 s, and that of open ones from 152 to 122.
 
@@ -52,5 +53,5 @@ At 600 s, when the last chatter has arrived, the seed, one tracker and the busie
 | old | 260.2 | 272.5 | 107.7 | 116.9 |
 | new | 157.8 | 174.6 | 82.2 | 92.6 |
 
-Both lose less than the outage, since the whole model has left the seed by then. In `launch-small` it has not, and [the same deaths cost 37 s](the-simulation-against-the-lab.md#deaths-at-the-peak).
+Both lose less than the outage, probably because the whole model has left the seed by then. In `launch-small` it has not, and [the same deaths cost 37 s](the-simulation-against-the-lab.md#deaths-at-the-peak).
 We first started these runs with the deaths at 500 s, and stopped them at once on seeing that the quiet run's peak came later.
