@@ -181,6 +181,7 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - While no tracker answers, a chatter that has `no-lan` gives no manifest to a machine that names it with `config peer` (seen).
 - On Linux, each request that changes something reads all of `/proc/net/tcp` to find its owner. With 166,000 sockets on the machine that took 0.8 s (seen).
 - In storm 270411, `kestrel_trackers` [did not read 0](outside-check-5.md#a-banned-chatter-that-seemed-to-keep-a-tracker) for 15 s after both trackers had refused a banned chatter (seen).
+- **`TestAPathThatKeepsResettingLanesIsLeftToQUIC` failed once** in `make test`, on a busy machine: ten connections in a row were lost with their lanes (seen). The cause is not known.
 
 ## The operator's commands
 
