@@ -11,7 +11,7 @@
 | option | |
 |---|---|
 | a temporary name, and a rename at the end, as `export` does | Temporary files are deleted after a kill, and here they would be the only copy. The lists of imports would have to follow the rename too. |
-| a record of the steps that are done | It could disagree with the file. The file is its own record: a slice that verifies there is not written again. |
+| a record of the steps that are done | It could disagree with the file. The file is its own record: a slice that verifies there is not fetched again, though it is [written again](bugs/repeated-move-trusts-failed-write.md) unless it is known to be saved. |
 | one list of imports, rewritten at each step | That is 38 MB, 1,280 times, for 320 GB. Each step has its own list, and one replaces them at the end. |
 | **the final name, with the first slice last** | An unfinished file begins with zeros, so no program takes it for a model, and the next move knows it. |
 

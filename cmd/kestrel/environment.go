@@ -87,6 +87,7 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 	return node.Config{
 		DataDir:       env.dir.Node(role),
 		OperatorDir:   env.dir.Operator(),
+		SeedDir:       env.dir.Node(wire.Seed),
 		Invite:        invite,
 		Build:         buildVersion(),
 		Log:           log.With("role", role),

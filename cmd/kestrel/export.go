@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -18,8 +19,8 @@ func newExportCommand(env *environment) *cobra.Command {
 		Use:   "export MODEL FILE",
 		Short: "Write a model's GGUF file, for use with other programs",
 		Long: `Export writes an exact copy of the GGUF file that was published, downloading whatever this machine lacks. It
-overwrites FILE. A model that was published in several parts is written as FILE-00001-of-0000N.gguf and so on,
-and FILE itself must then not exist.
+overwrites FILE, unless another model has been imported or published from it. A model that was published in
+several parts is written as FILE-00001-of-0000N.gguf and so on, and FILE itself must then not exist.
 
 The weights are then on your disk twice. With --move they leave the cache as they are written, so little free
 space is needed, and Kestrel goes on chatting and uploading from FILE, which must be a new name. If a move is
@@ -28,6 +29,9 @@ interrupted, keep FILE and run the same command again.`,
 		Args:              takes(2, 2),
 		ValidArgsFunction: completeModel(env),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if writesTo(env.stdout, args[1]) || writesTo(env.stderr, args[1]) {
+				return fmt.Errorf("%s is where this command prints its messages; give the name of the file to write, such as model.gguf", args[1])
+			}
 			ctx := cmd.Context()
 			return withChatter(ctx, env, func(c control.Chatter) error {
 				stop := progress.NewLine(env.stderr).Work(ctx, "exporting", c.Progress)
@@ -53,4 +57,15 @@ interrupted, keep FILE and run the same command again.`,
 	env.node.declareChatter(cmd)
 	env.declareJSON(cmd)
 	return cmd
+}
+
+// writesTo reports whether an output goes to the file at path.
+func writesTo(output io.Writer, path string) bool {
+	f, isFile := output.(*os.File)
+	if !isFile {
+		return false
+	}
+	opened, openedErr := f.Stat()
+	named, namedErr := os.Stat(path)
+	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }

@@ -13,6 +13,10 @@ import (
 // TempSuffix ends the name of a file that is still being written.
 const TempSuffix = ".tmp"
 
+// A FileID tells a file from every other on this machine, whatever path leads to it. A copy has another. The Device may change
+// when the disk is mounted again.
+type FileID struct{ Device, Inode uint64 }
+
 // WriteFile replaces the file at path. When it returns nil, the new contents
 // are on disk under that name.
 func WriteFile(path string, data []byte, perm fs.FileMode) error {

@@ -68,6 +68,8 @@ type Config struct {
 
 	// OperatorDir is the operator's folder (see package publish), which has the models that a seed serves.
 	OperatorDir string
+	// SeedDir is the data folder of the same owner's seed, which need not exist. A chatter exports over none of its models' files.
+	SeedDir string
 	// BesideTracker is the id of the tracker that runs in the same process as a seed, or zero.
 	BesideTracker wire.PeerID
 	// Enlist, if it is not nil, is called once a seed has its folder and its sockets, and before it contacts anyone. It

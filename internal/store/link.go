@@ -59,7 +59,9 @@ type linkTable struct {
 	RawPaths [][]byte `json:",omitempty"`
 	// Inline means that the table's one slice lies in the index file itself, after its chunk hashes.
 	Inline bool `json:",omitempty"`
-	Slices []linkedSlice
+	// Unfinished means that the files are those of a move that has not ended. They then show which slices the store had.
+	Unfinished bool `json:",omitempty"`
+	Slices     []linkedSlice
 	// Stamps describes each file as it was when its slices were checked. Earlier versions saved neither this nor ImportedAt.
 	Stamps     []stamp   `json:",omitempty"`
 	ImportedAt time.Time `json:",omitzero"`
@@ -111,17 +113,22 @@ func (link *linkedSlice) paths() (paths []string) {
 // The argument checked describes each file as it was before the caller read the slices from it. No copy is given up for
 // a file that has changed since then, or that is not described.
 func (im *Imports) Link(paths []string, checked []fs.FileInfo, links []Link) error {
-	return im.link(paths, checked, links, true)
+	return im.link(&linkTable{Paths: paths}, checked, links, true)
+}
+
+// LinkUnfinished is like Link, for files into which only some of a model has been moved. See SurveyUnfinished.
+func (im *Imports) LinkUnfinished(paths []string, checked []fs.FileInfo, links []Link) error {
+	return im.link(&linkTable{Paths: paths, Unfinished: true}, checked, links, true)
 }
 
 // LinkAhead is like Link, for files that are about to replace others under the same paths. It keeps the
 // earlier imports of those paths, so the slices can be read whether or not the replacement happens.
 func (im *Imports) LinkAhead(paths []string, checked []fs.FileInfo, links []Link) error {
-	return im.link(paths, checked, links, false)
+	return im.link(&linkTable{Paths: paths}, checked, links, false)
 }
 
-func (im *Imports) link(paths []string, checked []fs.FileInfo, links []Link, supersede bool) error {
-	table := &linkTable{Paths: paths, ImportedAt: time.Now()}
+func (im *Imports) link(table *linkTable, checked []fs.FileInfo, links []Link, supersede bool) error {
+	table.ImportedAt = time.Now()
 	for _, info := range checked {
 		table.Stamps = append(table.Stamps, stampOf(info))
 	}
@@ -282,7 +289,7 @@ func (im *Imports) saveSubset(old *linkTable, kept []*linkedSlice) (*linkTable, 
 		return nil, err
 	}
 	defer index.Close()
-	table := &linkTable{Paths: old.Paths, Stamps: old.Stamps, ImportedAt: old.ImportedAt, restOf: old}
+	table := &linkTable{Paths: old.Paths, Unfinished: old.Unfinished, Stamps: old.Stamps, ImportedAt: old.ImportedAt, restOf: old}
 	var all []byte
 	for _, link := range kept {
 		hashes := make([]byte, link.Chunks()*manifest.HashBytes)

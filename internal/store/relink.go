@@ -326,6 +326,17 @@ func (im *Imports) ImportedFrom(path string) (held []manifest.Hash, imported boo
 	return held, imported
 }
 
+// AwaitsUnfinished reports whether the store lacks slices that were imported from a path with LinkUnfinished.
+func (im *Imports) AwaitsUnfinished(path string) bool {
+	s := im.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	lacking := func(link linkedSlice) bool { return s.index.entries[link.Hash] == nil }
+	return slices.ContainsFunc(im.tables, func(t *linkTable) bool {
+		return t.Unfinished && slices.Contains(t.Paths, path) && slices.ContainsFunc(t.Slices, lacking)
+	})
+}
+
 // Imported reports whether a slice can be read from an imported file, even if the store has a copy of
 // its own too. Evicting that copy costs nothing, so it must then be a file that has not been written since its import.
 func (im *Imports) Imported(h manifest.Hash) bool {
@@ -383,22 +394,47 @@ func HasImports(dir string) bool {
 // without opening the store. It leaves out whatever cannot be read.
 func SurveyImports(dir string) map[manifest.Hash]bool {
 	imported := make(map[manifest.Hash]bool)
+	_ = eachTable(dir, func(d disk, table *linkTable) {
+		table.seen = table.stat(d)
+		for h, link := range table.byHash {
+			imported[h] = imported[h] || link.untouched()
+		}
+	})
+	return imported
+}
+
+// SurveyUnfinished lists the slices that a store's folder has imported with LinkUnfinished, whether or not their files are present.
+func SurveyUnfinished(dir string) (hashes []manifest.Hash, _ error) {
+	if !HasImports(dir) {
+		return nil, nil
+	}
+	err := eachTable(dir, func(_ disk, table *linkTable) {
+		if table.Unfinished {
+			hashes = slices.AppendSeq(hashes, maps.Keys(table.byHash))
+		}
+	})
+	return hashes, err
+}
+
+// eachTable calls visit for each list of imported slices in a store's folder. It returns an error if it has missed one that may be
+// readable later.
+func eachTable(dir string, visit func(disk, *linkTable)) error {
 	d, err := peekFolder(dir)
 	if err != nil {
-		return imported
+		return err
 	}
 	defer d.Close()
-	listing, _ := d.List()
+	listing, missed := d.List()
 	for _, item := range listing {
 		if !strings.HasSuffix(item.Name(), indexSuffix) {
 			continue
 		}
-		if table, err := readTable(d, item.Name()); err == nil {
-			table.seen = table.stat(d)
-			for h, link := range table.byHash {
-				imported[h] = imported[h] || link.untouched()
-			}
+		table, err := readTable(d, item.Name())
+		if err == nil {
+			visit(d, table)
+		} else if _, ofTheDisk := errors.AsType[*fs.PathError](err); ofTheDisk {
+			missed = err
 		}
 	}
-	return imported
+	return missed
 }

@@ -2,10 +2,12 @@ package synth
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -17,9 +19,9 @@ import (
 )
 
 // Generate writes a synthetic model to path. It writes to a temporary file first, so path never
-// holds a partial model.
+// holds a partial model. It replaces only an empty file or a synthetic model, which can be made again.
 func Generate(path string, spec Spec) error {
-	if err := spec.check(); err != nil {
+	if err := cmp.Or(spec.check(), checkReplaceable(path)); err != nil {
 		return err
 	}
 	header, err := spec.header()
@@ -31,10 +33,34 @@ func Generate(path string, spec Spec) error {
 		return err
 	}
 	defer os.Remove(f.Name())
-	if err := spec.write(f, header); err != nil {
+	if err := cmp.Or(spec.write(f, header), checkReplaceable(path)); err != nil {
 		return errors.Join(err, f.Close())
 	}
 	return durable.Commit(f, path)
+}
+
+// checkReplaceable returns an error unless replacing the file at path would lose nothing.
+func checkReplaceable(path string) error {
+	info, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if info.Mode().IsRegular() && (info.Size() == 0 || isSynthetic(path)) {
+		return nil
+	}
+	return fmt.Errorf("%s exists, and is not a synthetic model; give another name, or delete that file first", path)
+}
+
+func isSynthetic(path string) bool {
+	model, err := gguf.OpenWhatThereIs(path)
+	if err != nil {
+		return false
+	}
+	defer model.Close()
+	_, err = specOf(model[0].Header)
+	return err == nil
 }
 
 func (s Spec) write(w io.Writer, header *gguf.Header) error {

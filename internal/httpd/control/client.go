@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
+	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -39,7 +40,7 @@ func Find(ctx context.Context, dataDir string) (*Client, bool) {
 func FindProcess(ctx context.Context, dataDir string) (*Client, bool) {
 	c := &Client{dataDir: dataDir}
 	raw, err := os.ReadFile(filepath.Join(dataDir, fileName))
-	if err != nil || json.Unmarshal(raw, &c.at) != nil {
+	if err != nil || json.Unmarshal(raw, &c.at) != nil || !c.at.holds(dataDir) {
 		return nil, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
@@ -126,7 +127,7 @@ func (c *Client) Export(ctx context.Context, model, path string) (chatter.Export
 	}
 	durable.Discard(probe)
 	return chatter.ReceiveExport(path, func(sink chatter.ExportSink) (chatter.Exported, error) {
-		to, err := chatter.MeasureDestination(path, filepath.Join(c.dataDir, wire.Chatter.String()))
+		to, err := chatter.MeasureDestination(path, filepath.Join(c.dataDir, wire.Chatter.String(), node.SlicesDir))
 		if err != nil {
 			return chatter.Exported{}, err
 		}

@@ -11,7 +11,9 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/inventory"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
@@ -75,6 +77,16 @@ type endpoint struct {
 	Swarm []byte `json:"swarm"`
 	// NoChatter means that the process will exit when its own work is done, so other commands must not use its chatter.
 	NoChatter bool `json:"no_chatter,omitzero"`
+	// Folder is the folder that the process holds. It is zero if the process has not said.
+	Folder durable.FileID `json:"folder,omitzero"`
+}
+
+// holds reports whether the endpoint's process may be the one that holds dataDir. A copy of a folder has the original's file.
+func (e endpoint) holds(dataDir string) bool {
+	if e.Folder == (durable.FileID{}) {
+		return node.InUse(dataDir)
+	}
+	return e.Folder == durable.IDOf(dataDir)
 }
 
 // arguments holds the arguments of any call; each method uses a few of its fields. It is sent as a gob, because JSON

@@ -59,7 +59,10 @@ func Offer(dataDir string, swarm []byte, process Process, open func() (Chatter, 
 	if err != nil {
 		return nil, err
 	}
-	at := endpoint{Addr: listener.Addr().String(), Certificate: certificate.Certificate[0], Secret: rand.Text(), Swarm: swarm, NoChatter: open == nil}
+	at := endpoint{
+		Addr: listener.Addr().String(), Certificate: certificate.Certificate[0], Secret: rand.Text(),
+		Swarm: swarm, NoChatter: open == nil, Folder: durable.IDOf(dataDir),
+	}
 	s := &Server{
 		http: &http.Server{
 			ReadHeaderTimeout: 10 * time.Second,

@@ -1,7 +1,9 @@
 package gguf
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -40,6 +42,30 @@ func OpenWhatThereIs(path string) (Model, error) {
 			return nil, err
 		}
 		model = append(model, part)
+	}
+	return model, nil
+}
+
+// OpenHeadless opens a model's files without reading their headers, so that they have no tensors. It takes a path as OpenWhatThereIs
+// does, and finds the other parts by their names.
+func OpenHeadless(path string) (model Model, err error) {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		path = cmp.Or(firstPartOf(path), path)
+	}
+	names := []string{path}
+	var number, count int
+	if _, err := fmt.Sscanf(path[max(len(path)-len(PartName("", 0, 1)), 0):], "-%5d-of-%5d.gguf", &number, &count); err == nil && count > 1 {
+		if names, err = PartNames(path, number-1, count); err != nil {
+			return nil, err
+		}
+	}
+	for _, name := range names {
+		source, err := openLocal(name)
+		if err != nil {
+			model.Close()
+			return nil, err
+		}
+		model = append(model, &File{Source: source, Header: new(Header), Size: source.Size()})
 	}
 	return model, nil
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/kestrel-commons/kestrel/internal/durable"
 )
 
 // AbsPath returns the absolute path of the file that the system opens for path. Unlike filepath.Abs,
@@ -32,6 +34,7 @@ func AbsPath(path string) (string, error) {
 
 // Sync writes the model's local files, and their names, to the disk. A file that has just been
 // copied or downloaded would otherwise be lost in a power cut, although something now depends on it.
+// Later reads come from the disk where the system allows, since bytes that it has failed to write may still be in memory.
 func (m Model) Sync() error {
 	for _, f := range m {
 		for _, path := range []string{f.Name(), filepath.Dir(f.Name())} {
@@ -39,7 +42,9 @@ func (m Model) Sync() error {
 			if err != nil {
 				continue
 			}
-			err = errors.Join(opened.Sync(), opened.Close())
+			err = opened.Sync()
+			durable.DropCached(opened)
+			err = errors.Join(err, opened.Close())
 			// Any other error means that the system does not sync what was opened only for reading.
 			if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
 				return fmt.Errorf("%s could not be written to its disk: %w", path, err)

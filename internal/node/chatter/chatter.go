@@ -47,6 +47,8 @@ type Config struct {
 	Private bool
 	// OwnedByService means that the folder belongs to a user who exists only to run Kestrel.
 	OwnedByService bool
+	// PublishedFrom returns the versions that have been published from a file on this machine.
+	PublishedFrom func(path string) []manifest.Hash
 
 	// TokenTime is how long the synthetic engine takes for each token, so that it can imitate a real model's speed.
 	TokenTime time.Duration
@@ -73,7 +75,8 @@ type Chatter struct {
 	models loadedModels
 	waits  waits
 	// planning lets one export at a time look at the disk's room and set its share aside.
-	planning sync.Mutex
+	planning     sync.Mutex
+	destinations destinations
 }
 
 // New returns a Chatter whose chats and downloads all end when ctx does.
@@ -82,6 +85,7 @@ func New(ctx context.Context, cfg Config) *Chatter {
 	c := &Chatter{cfg: cfg, ctx: ctx, disk: disk{cfg.Store, cfg.DataDir, pager.NewRoom(cfg.Store)}}
 	c.models.keepAlive = cfg.Llama.KeepAlive.Or(-1)
 	c.models.log = cfg.Log
+	c.destinations.cfg = &c.cfg
 	if ram, err := mem.VirtualMemory(); err == nil {
 		c.models.ramBytes = ipc.UsableRAM(int64(ram.Total))
 	}

@@ -8,7 +8,6 @@ import (
 	"math"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -42,8 +41,12 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 		return Exported{}, err
 	}
 	paths := partPaths(path, len(m.FileBytes()))
-	overImport, err := c.checkDestinations(m, path, paths)
+	release, err := c.destinations.reserve(paths)
 	if err != nil {
+		return Exported{}, err
+	}
+	defer release()
+	if _, err := c.destinations.check(m, path, paths); err != nil {
 		return Exported{}, err
 	}
 	to, err := MeasureDestination(path, c.cfg.Store.Dir())
@@ -64,6 +67,14 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 		return Exported{}, err
 	}
 	if err := c.writeModel(ctx, m, plan, func(p ExportPiece) error { return p.writeTo(files) }); err != nil {
+		return Exported{}, err
+	}
+	// The download may have taken hours, and the sync minutes, in which an old file may have been imported or published.
+	if _, err := syncAll(files); err != nil {
+		return Exported{}, err
+	}
+	overImport, err := c.destinations.check(m, path, paths)
+	if err := cmp.Or(err, record.checkUndisturbed()); err != nil {
 		return Exported{}, err
 	}
 	if overImport {
@@ -123,36 +134,6 @@ func (c *Chatter) commitOverImport(ctx context.Context, m *manifest.Manifest, re
 	}
 	c.markOwned(m)
 	return errors.Join(c.cfg.Store.Imports.Link(paths, written, links), c.saveManifest(m))
-}
-
-// checkDestinations returns an error if one of an export's names is taken by something that must not be overwritten. It
-// also reports whether the model itself has been imported from one of them.
-func (c *Chatter) checkDestinations(m *manifest.Manifest, named string, paths []string) (overImport bool, _ error) {
-	if err := checkPlainFiles(append([]string{named}, paths...)); err != nil {
-		return false, err
-	}
-	if _, err := os.Stat(named); err == nil && !slices.Contains(paths, named) {
-		return false, fmt.Errorf("%s is published in parts, which get numbered names, so the file %s would stay as it is and be mistaken for them; "+
-			"delete that file, or export to another name", m.Name(), named)
-	}
-	for _, path := range paths {
-		held, imported := c.cfg.Store.Imports.ImportedFrom(path)
-		if slices.ContainsFunc(held, func(h manifest.Hash) bool { return !m.Contains(h) }) {
-			return false, fmt.Errorf("%s has been imported, and may have this machine's only copy of another model's or version's weights; "+
-				"export to another name, or first remove that model with `kestrel rm`", path)
-		}
-		overImport = overImport || imported
-	}
-	return overImport, nil
-}
-
-func checkPlainFiles(paths []string) error {
-	for _, path := range paths {
-		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-			return fmt.Errorf("%s is not a plain file; give the name of the file to write, such as model.gguf", path)
-		}
-	}
-	return nil
 }
 
 // Destination describes the place to which a model is exported.

@@ -32,6 +32,8 @@ type exportRecord struct {
 	path     string
 	temps    []string
 	complete bool
+	// replaces has the stamp that each final name had when the temporary files were made.
+	replaces map[string]string
 }
 
 // partStamps tells a part's new file, and the old one that it is to replace, from any that the user puts there later.
@@ -111,7 +113,9 @@ func recordExport(dataDir string, paths []string) *exportRecord {
 
 // create makes the temporary files. The caller must close those that it returns, even after an error.
 func (r *exportRecord) create() (files []*os.File, _ error) {
+	r.replaces = make(map[string]string)
 	for _, temp := range r.temps {
+		r.replaces[r.final(temp)] = stampOf(r.final(temp))
 		f, err := os.OpenFile(temp, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
 			return files, err
@@ -120,6 +124,21 @@ func (r *exportRecord) create() (files []*os.File, _ error) {
 		files = append(files, f)
 	}
 	return files, nil
+}
+
+// checkUndisturbed returns an error if a final name has another file than when the export began. The user has not agreed to lose that one.
+func (r *exportRecord) checkUndisturbed() error {
+	for path, before := range r.replaces {
+		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		if stampOf(path) != before {
+			return fmt.Errorf("another command or program has written %s since this export began, so it is left as it is; export to another name", path)
+		}
+	}
+	return nil
 }
 
 func closeAll(files []*os.File) {
@@ -140,6 +159,9 @@ func (r *exportRecord) commit(files []*os.File) error {
 		return err
 	}
 	r.saveStamps()
+	if err := r.checkUndisturbed(); err != nil {
+		return err
+	}
 	switch err := os.Rename(r.path, r.path+completeSuffix); {
 	case err == nil:
 		_ = durable.SyncDir(filepath.Dir(r.path))

@@ -49,7 +49,7 @@ func (c *Chatter) StreamExport(ctx context.Context, model string, to Destination
 		return Exported{}, err
 	}
 	paths := partPaths(to.Path, len(m.FileBytes()))
-	overImport, err := c.checkDestinations(m, to.Path, paths)
+	overImport, err := c.destinations.check(m, to.Path, paths)
 	if err != nil {
 		return Exported{}, err
 	}
@@ -70,6 +70,9 @@ func (c *Chatter) StreamExport(ctx context.Context, model string, to Destination
 		defer writing.Unlock()
 		return sink.Write(p)
 	})
+	if err == nil {
+		_, err = c.destinations.check(m, to.Path, paths)
+	}
 	return Exported{c.describe(m), paths}, err
 }
 

@@ -34,6 +34,11 @@ func (f *foreignModel) hasPublishedSizes() bool {
 	return slices.EqualFunc(f.files, f.manifest.FileBytes(), func(file *gguf.File, size int64) bool { return file.Size == size })
 }
 
+// mayBeUnfinishedMove reports whether the files look like those of a move of this version, which has yet to write their header.
+func (f *foreignModel) mayBeUnfinishedMove() bool {
+	return f.hasPublishedSizes() && isUnfinishedMove(f.files[0])
+}
+
 // hasPublishedHeader reports whether the files have the published sizes, and the published headers.
 func (f *foreignModel) hasPublishedHeader() bool { return len(f.publishedHeader()) > 0 }
 

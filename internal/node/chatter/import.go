@@ -45,7 +45,11 @@ func (c *Chatter) link(ctx context.Context, from *foreignModel) (matched []int, 
 	if err != nil {
 		return nil, err
 	}
-	if err := c.cfg.Store.Imports.Link(from.paths(), from.files.AsOpened(), links); err != nil {
+	record := c.cfg.Store.Imports.Link
+	if isUnfinishedMove(from.files[0]) {
+		record = c.cfg.Store.Imports.LinkUnfinished
+	}
+	if err := record(from.paths(), from.files.AsOpened(), links); err != nil {
 		return nil, err
 	}
 	// The files may have been written or replaced while they were being read.
@@ -80,7 +84,7 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker,
 	if err != nil {
 		return inventory.Model{}, err
 	}
-	files, err := gguf.OpenWhatThereIs(path)
+	files, err := openUserFiles(path)
 	if err != nil {
 		return inventory.Model{}, err
 	}
@@ -93,7 +97,8 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker,
 	c.cfg.Inventory.Freshen(ctx)
 	retired := slices.DeleteFunc(c.resolver.versions(model), func(m *manifest.Manifest) bool {
 		from := foreignModel{manifest: m, files: files}
-		return namesVersion(model) || c.cfg.Inventory.Listed(m) || c.cfg.Metadata.Disowned(m.Hash()) || (!from.hasPublishedHeader() && !needed(&from))
+		mayMatch := func() bool { return from.hasPublishedHeader() || from.mayBeUnfinishedMove() || needed(&from) }
+		return namesVersion(model) || c.cfg.Inventory.Listed(m) || c.cfg.Metadata.Disowned(m.Hash()) || !mayMatch()
 	})
 	// The files' own versions go first. Another that shares their weights may then need nothing more.
 	var own, others []*manifest.Manifest
@@ -131,11 +136,12 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker,
 	}
 	for _, m := range retired {
 		from := &foreignModel{manifest: m, files: files}
-		if mayMatchBetter := fewestLacking > 0 && from.hasPublishedHeader(); !mayMatchBetter && !needed(from) {
+		isGuess := from.mayBeUnfinishedMove()
+		if mayMatchBetter := fewestLacking > 0 && (isGuess || from.hasPublishedHeader()); !mayMatchBetter && !needed(from) {
 			continue
 		}
 		// The files have this version's header or are needed for it, so a failure here says more than the listed version's.
-		if err := try(m); err != nil {
+		if err := try(m); err != nil && (!isGuess || !errors.Is(err, errOtherFile)) {
 			return inventory.Model{}, err
 		}
 	}
@@ -145,6 +151,16 @@ func (c *Chatter) importing(ctx context.Context, model, path string, take taker,
 		return inventory.Model{}, err
 	}
 	return c.describe(best), nil
+}
+
+// openUserFiles opens a model's files, even those of a move that has yet to write their header.
+func openUserFiles(path string) (gguf.Model, error) {
+	files, err := gguf.OpenHeadless(path)
+	if err == nil && isUnfinishedMove(files[0]) {
+		return files, nil
+	}
+	files.Close()
+	return gguf.OpenWhatThereIs(path)
 }
 
 // importVersion takes one version of a model from the user's files, and returns how many of its slices they lack, apart
@@ -159,7 +175,9 @@ func (c *Chatter) importVersion(ctx context.Context, from *foreignModel, take ta
 		})
 		switch {
 		case err == nil:
-			from.matchTensors(published)
+			if !from.mayBeUnfinishedMove() {
+				from.matchTensors(published)
+			}
 			from.header = header
 		case !from.hasPublishedSizes():
 			return 0, fmt.Errorf("the file %s is incomplete, or its header differs from that of the model %s, so the published header is needed, but it could not be fetched: %w",

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,7 +14,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node/inventory"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/store"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/units"
 )
 
@@ -35,11 +39,27 @@ func (c *Chatter) Move(ctx context.Context, model, path string) (Exported, error
 		return Exported{}, err
 	}
 	mv := &move{fetcher: c.fetcher, store: c.cfg.Store, manifest: m, paths: partPaths(path, len(m.FileBytes()))}
-	imported, err := c.checkDestinations(m, path, mv.paths)
+	release, err := c.destinations.reserve(mv.paths)
 	if err != nil {
 		return Exported{}, err
 	}
-	err = mv.open(imported)
+	defer release()
+	// The header is written last, and no chat works without it.
+	defer c.cfg.Store.Cache.Hold(retain.Pin, m.Slice(0).Hash)()
+	imported, err := c.destinations.check(m, path, mv.paths)
+	if err != nil {
+		return Exported{}, err
+	}
+	if err := mv.inspect(imported); err != nil {
+		return Exported{}, err
+	}
+	_, replaced := c.cfg.Metadata.Replaced(m.ID())
+	if canFetch := replaced || c.cfg.Inventory.Listed(m); !canFetch && !mv.resumes {
+		if lacking := c.disk.toDownload(m, c.disk.lost(m, allSlices(m))); len(lacking) > 0 {
+			return Exported{}, fmt.Errorf("%w of %d slices of %s, so nothing was moved: %s", exchange.ErrNoHolder, len(lacking), inventory.FullName(m), c.retiredReason(m))
+		}
+	}
+	err = mv.open()
 	defer closeAll(mv.files)
 	if err := cmp.Or(err, c.saveManifest(m)); err != nil {
 		return Exported{}, err
@@ -48,7 +68,7 @@ func (c *Chatter) Move(ctx context.Context, model, path string) (Exported, error
 		return Exported{}, err
 	}
 	c.markOwned(m)
-	if err := mv.run(ctx, c.disk.missing(m, allSlices(m))); err != nil {
+	if err := mv.run(ctx); err != nil {
 		return Exported{}, fmt.Errorf("%w; keep %s, which may have some of the weights already, and run the same command to go on", err, mv.paths[0])
 	}
 	return Exported{c.describe(m), mv.paths}, nil
@@ -63,29 +83,61 @@ type move struct {
 	files    []*os.File
 	// resumes means that one of the files was there already.
 	resumes bool
+	// found lists the slices that the files had already, in order.
+	found []int
+	// saved holds those slices that an earlier move or import has seen safely on the files' disk.
+	saved map[manifest.Hash]bool
 }
 
-// open opens or creates the files. It takes over only those that an earlier move has begun, or that are imported already.
-func (mv *move) open(imported bool) error {
-	sizes := mv.manifest.FileBytes()
+// inspect returns an error if one of the files exists, unless an earlier move has begun it, or it is imported already.
+func (mv *move) inspect(imported bool) error {
 	isUnfinished := beginsWithZeros(mv.paths[0])
+	mv.saved = make(map[manifest.Hash]bool)
 	for i, path := range mv.paths {
-		info, err := os.Stat(path)
-		if err != nil || info.Size() == 0 {
+		name, err := os.Lstat(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			if mv.store.Imports.AwaitsUnfinished(path) {
+				return fmt.Errorf("an earlier move put weights in %s, which is missing; mount its drive, or move the model to another name", path)
+			}
+			continue
+		}
+		info, statErr := os.Stat(path)
+		if err := cmp.Or(err, statErr); err != nil {
+			return err
+		}
+		// A link such as /dev/fd/3 leads elsewhere in the next process.
+		if isNew := info.Size() == 0 && name.Mode().IsRegular(); isNew {
 			continue
 		}
 		mv.resumes = true
-		if isOurs := info.Size() == sizes[i] && (imported || isUnfinished); !isOurs {
+		if isOurs := info.Size() == mv.manifest.FileBytes()[i] && (imported || isUnfinished); !isOurs {
 			return fmt.Errorf("%s exists already; move the model to another name", path)
 		}
+		held, _ := mv.store.Imports.ImportedFrom(path)
+		for _, hash := range held {
+			mv.saved[hash] = true
+		}
 	}
+	return nil
+}
+
+// open opens or creates the files. It never shortens one.
+func (mv *move) open() error {
 	for i, path := range mv.paths {
 		f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
 		if err != nil {
 			return err
 		}
 		mv.files = append(mv.files, f)
-		if err := f.Truncate(sizes[i]); err != nil {
+		info, err := f.Stat()
+		switch size := mv.manifest.FileBytes()[i]; {
+		case err != nil:
+		case info.Size() == 0:
+			err = f.Truncate(size)
+		case info.Size() != size || !mv.resumes:
+			err = fmt.Errorf("another program has just written %s; move the model to another name", path)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -98,8 +150,13 @@ func beginsWithZeros(path string) bool {
 		return false
 	}
 	defer f.Close()
+	return isUnfinishedMove(f)
+}
+
+// isUnfinishedMove reports whether a model's first file looks as it does until a move ends.
+func isUnfinishedMove(first io.ReaderAt) bool {
 	var magic [4]byte
-	_, err = f.ReadAt(magic[:], 0)
+	_, err := first.ReadAt(magic[:], 0)
 	return err == nil && magic == [4]byte{}
 }
 
@@ -110,7 +167,11 @@ func (mv *move) checkOverwritesNothing(ctx context.Context) error {
 		if err := manifest.ReadExtents(mv.files, mv.manifest.Extents(i), 0, found); err != nil {
 			return err
 		}
-		if slices.Max(found) == 0 || manifest.Cut(found, mv.manifest.ChunkBytes()).Slice() == mv.manifest.Slice(i) {
+		if slices.Max(found) == 0 {
+			continue
+		}
+		if manifest.Cut(found, mv.manifest.ChunkBytes()).Slice() == mv.manifest.Slice(i) {
+			mv.found = append(mv.found, i)
 			continue
 		}
 		err := mv.fetcher.exportBatch(ctx, mv.manifest, []int{i}, func(p ExportPiece) error {
@@ -129,18 +190,29 @@ func (mv *move) checkOverwritesNothing(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-// run moves every slice. Those that are here go first, so that fetching the missing ones evicts none. The start of the header goes
-// last and alone, so that no program takes an unfinished file for a model.
-func (mv *move) run(ctx context.Context, missing []int) error {
-	here := slices.DeleteFunc(allSlices(mv.manifest)[1:], func(i int) bool {
-		_, isMissing := slices.BinarySearch(missing, i)
-		return isMissing
-	})
-	missing = slices.DeleteFunc(missing, func(i int) bool { return i == 0 })
+// run moves every slice. Those that the files or the cache have go first, so that they are safe before anything is fetched. The start of
+// the header goes last and alone, so that no program takes an unfinished file for a model.
+func (mv *move) run(ctx context.Context) error {
+	var found, here, missing []int
+	mv.fetcher.disk.lost(mv.manifest, allSlices(mv.manifest))
+	for _, i := range allSlices(mv.manifest)[1:] {
+		switch _, isFound := slices.BinarySearch(mv.found, i); {
+		case isFound:
+			found = append(found, i)
+		case mv.store.Has(mv.manifest.Slice(i).Hash):
+			here = append(here, i)
+		default:
+			missing = append(missing, i)
+		}
+	}
 	var all []store.Link
-	for _, left := range [][]int{here, missing, {0}} {
+	for _, left := range [][]int{found, here, missing, {0}} {
 		for len(left) > 0 {
-			links, err := mv.write(ctx, left)
+			step, err := mv.nextStep(left)
+			if err := cmp.Or(context.Cause(ctx), err); err != nil {
+				return err
+			}
+			links, err := mv.write(ctx, step)
 			if err == nil {
 				err = mv.handOver(links)
 			}
@@ -148,17 +220,17 @@ func (mv *move) run(ctx context.Context, missing []int) error {
 				return err
 			}
 			all = append(all, links...)
-			left = left[len(links):]
+			left = left[len(step):]
 		}
 	}
 	// One list of imports takes the place of those of the steps.
 	return mv.handOver(all)
 }
 
-// write makes sure that the files have the first few of some slices, and returns a link for each of those.
-func (mv *move) write(ctx context.Context, left []int) (links []store.Link, _ error) {
+// nextStep returns the first few of some slices: as many as the files' disk has room for, and the cache can take without evicting.
+func (mv *move) nextStep(left []int) ([]int, error) {
 	to, err := MeasureDestination(mv.paths[0], mv.store.Dir())
-	if err := cmp.Or(context.Cause(ctx), err); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	roomBytes := to.FreeBytes
@@ -166,19 +238,34 @@ func (mv *move) write(ctx context.Context, left []int) (links []store.Link, _ er
 		roomBytes -= mv.store.Room.SetAsideBytes() + mv.store.Room.HeadroomBytes()
 	}
 	// A slice that has to be fetched takes its room twice.
-	roomBytes = min(roomBytes/2, max(moveStepBytes, int64(mv.manifest.SliceBytes(left[0]))))
-	var step, unwritten []int
-	for _, i := range left {
-		if roomBytes -= int64(mv.manifest.SliceBytes(i)); roomBytes < 0 {
-			break
+	firstBytes := int64(mv.manifest.SliceBytes(left[0]))
+	if roomBytes < 2*firstBytes {
+		return nil, fmt.Errorf("the disk that holds %s needs %s free, beside any --headroom", mv.paths[0], units.Bytes(2*firstBytes))
+	}
+	roomBytes = min(roomBytes/2, moveStepBytes)
+	spareBytes := max(mv.store.Room.SpareBytes(), 0)
+	for n, i := range left {
+		bytes := int64(mv.manifest.SliceBytes(i))
+		roomBytes -= bytes
+		if _, isFound := slices.BinarySearch(mv.found, i); !isFound && !mv.store.Has(mv.manifest.Slice(i).Hash) {
+			spareBytes -= bytes
 		}
-		step = append(step, i)
-		if _, err := readLink(mv.manifest, mv.files, i); err != nil {
-			unwritten = append(unwritten, i)
+		if roomBytes < 0 || spareBytes < 0 {
+			return left[:max(n, 1)], nil
 		}
 	}
-	if step == nil {
-		return nil, fmt.Errorf("the disk that holds %s needs %s free, beside any --headroom", mv.paths[0], units.Bytes(2*mv.manifest.SliceBytes(left[0])))
+	return left, nil
+}
+
+// write makes sure that the files have some slices, and returns a link for each.
+func (mv *move) write(ctx context.Context, step []int) (links []store.Link, _ error) {
+	var unwritten []int
+	for _, i := range step {
+		if _, err := readLink(mv.manifest, mv.files, i); err != nil {
+			unwritten = append(unwritten, i)
+		} else if err := mv.rewriteUnlessSaved(i); err != nil {
+			return nil, err
+		}
 	}
 	if err := mv.fetcher.exportBatch(ctx, mv.manifest, unwritten, func(p ExportPiece) error { return p.writeTo(mv.files) }); err != nil {
 		return nil, err
@@ -193,13 +280,35 @@ func (mv *move) write(ctx context.Context, left []int) (links []store.Link, _ er
 	return links, nil
 }
 
+// rewriteUnlessSaved writes a slice in the files over itself. The system reports a failed write only once, and goes on reading its bytes
+// from memory, so without this the next sync could succeed and save nothing.
+func (mv *move) rewriteUnlessSaved(i int) error {
+	if hash := mv.manifest.Slice(i).Hash; mv.saved[hash] && mv.store.Imports.Linked(hash) {
+		return nil
+	}
+	for _, e := range mv.manifest.Extents(i) {
+		piece := ExportPiece{e.File, e.Offset, make([]byte, e.Length)}
+		if _, err := mv.files[e.File].ReadAt(piece.Data, e.Offset); err != nil {
+			return err
+		}
+		if err := piece.writeTo(mv.files); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // handOver makes what has been written durable, imports some slices from it, and only then deletes the cache's copies of them.
 func (mv *move) handOver(links []store.Link) error {
 	written, err := syncAll(mv.files)
 	if err != nil {
 		return err
 	}
-	if err := mv.store.Imports.Link(mv.paths, written, links); err != nil {
+	record := mv.store.Imports.LinkUnfinished
+	if len(links) == mv.manifest.Len() {
+		record = mv.store.Imports.Link
+	}
+	if err := record(mv.paths, written, links); err != nil {
 		return err
 	}
 	var hashes []manifest.Hash

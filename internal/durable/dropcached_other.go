@@ -1,0 +1,8 @@
+//go:build !linux
+
+package durable
+
+import "os"
+
+// DropCached does nothing on this system.
+func DropCached(*os.File) {}
