@@ -147,5 +147,5 @@ func TestAnUpgradeKeepsTheLinkOfAShare(t *testing.T) {
 		wantWords(t, joining.stderr.String(), "revoked")
 		err = errors.New("the link from before the upgrade is refused")
 	}
-	knownbug.Shows(t, "9.19-documents-contradict-each-other", err)
+	knownbug.Shows(t, "9.19-documents-contradict-each-other", err, "the link from before the upgrade is refused")
 }

@@ -171,7 +171,7 @@ func TestNoMemberCanAimADialAtAThirdParty(t *testing.T) {
 	if r := planRoute(self, ipOf(self.Addrs[0]), Vet(claim, SubnetOf(ipOf(claim.Addrs[0])))); r.hasGuesses() {
 		err = errors.New("an address that nobody has seen the member use is dialled")
 	}
-	knownbug.Shows(t, "9.17-dials-at-third-parties", err)
+	knownbug.Shows(t, "9.17-dials-at-third-parties", err, "an address that nobody has seen the member use is dialled")
 }
 
 func TestAPunchedConnectionIsMadeAgainWithNoTracker(t *testing.T) {

@@ -59,5 +59,5 @@ func TestAPeerWhoseHandshakeIsVerySlowCanBeReached(t *testing.T) {
 	if err == nil {
 		c.Close()
 	}
-	knownbug.Shows(t, "9.10-chats-fail-when-short-of-cpu", err)
+	knownbug.Shows(t, "9.10-chats-fail-when-short-of-cpu", err, "cannot connect to chatter .*(deadline exceeded|timeout)")
 }

@@ -44,7 +44,7 @@ func TestSlicesBesideAnEarlierVersionsNoteOfADriveHaveBeenMoved(t *testing.T) {
 	os.Mkdir(filepath.Join(dir, SlicesDir), 0o700)
 	os.WriteFile(filepath.Join(dir, ownDriveFile), nil, 0o600)
 	forgetFormerDrive(dir)
-	knownbug.Shows(t, "donor-moved-before-the-upgrade-stays-idle", watchOwnDrive(dir))
+	knownbug.Shows(t, "donor-moved-before-the-upgrade-stays-idle", watchOwnDrive(dir), "the drive that this donor had at .* is not there")
 }
 
 func TestADeletedFolderOfSlicesIsNotTakenForADrive(t *testing.T) {

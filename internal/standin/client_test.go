@@ -119,5 +119,5 @@ func TestASearchWithoutTrackersOrSeedCoversThousandsOfDonors(t *testing.T) {
 	if covered := searchAmong(t, donors) * (1 + anchorLinks); covered < donors {
 		err = fmt.Errorf("a chat hears about %d of %d donors at most before it gives up", covered, donors)
 	}
-	knownbug.Shows(t, "9.12-rare-slice-with-no-tracker-or-seed", err)
+	knownbug.Shows(t, "9.12-rare-slice-with-no-tracker-or-seed", err, "donors at most before it gives up")
 }

@@ -243,5 +243,5 @@ func TestAnEnrolledLiarIsNotCounted(t *testing.T) {
 	if tr.Status().Suspects == 0 {
 		err = fmt.Errorf("a donor with %d slices counts as a copy of all %d", len(liar.Store.List()), m.Len())
 	}
-	knownbug.Shows(t, "9.5-enrolled-liar-is-one-false-copy", err)
+	knownbug.Shows(t, "9.5-enrolled-liar-is-one-false-copy", err, "slices counts as a copy of all")
 }

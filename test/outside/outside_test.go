@@ -37,7 +37,7 @@ func TestOpenBugs(t *testing.T) {
 		if err != nil && !errors.Is(err, errShows) {
 			t.Fatal(err)
 		}
-		knownbug.Shows(t, name, err)
+		knownbug.Shows(t, name, err, "the bug shows")
 	})
 }
 

@@ -206,7 +206,7 @@ func TestAHousemateWhoBeginsWithTheNodeGetsTheLinkAtOnce(t *testing.T) {
 	if got := w.tcpUpload(home).mbitIn(20 * s); got < 16 {
 		err = fmt.Errorf("in its first 20 s the housemate gets %.1f Mbit/s of 20", got)
 	}
-	knownbug.Shows(t, "9.18-housemate-behind-a-shallow-buffer", err)
+	knownbug.Shows(t, "9.18-housemate-behind-a-shallow-buffer", err, "in its first 20 s the housemate gets")
 }
 
 // Wi-Fi stops for a moment whenever it scans for other networks.

@@ -359,7 +359,7 @@ func TestAServerThatRefusesMostRequestsAtRandomStillFeedsAChat(t *testing.T) {
 			}
 		}
 	})
-	knownbug.Shows(t, "random-refusals-fail-a-chat", late)
+	knownbug.Shows(t, "random-refusals-fail-a-chat", late, "an expert took")
 }
 
 func TestABusyOrWrongMirrorGivesWayToTheHub(t *testing.T) {

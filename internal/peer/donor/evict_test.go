@@ -178,5 +178,5 @@ func TestASurplusCopyThatAnEarlierSwarmListsMakesWayForARepair(t *testing.T) {
 	if d.Store.Has(m.Slice(0).Hash) {
 		err = errors.New("it keeps a fourth copy, although three others were proved")
 	}
-	knownbug.Shows(t, "new-swarm-never-evicts-inherited-copies", err)
+	knownbug.Shows(t, "new-swarm-never-evicts-inherited-copies", err, "it keeps a fourth copy, although three others were proved")
 }

@@ -37,5 +37,5 @@ func TestOtherDonorsSpareCopiesMakeWayBeforeALastDonatedOne(t *testing.T) {
 	if lost := lostSlices(old, donors); lost > 0 {
 		err = fmt.Errorf("%d of the retired version's slices are left only at the seed", lost)
 	}
-	knownbug.Shows(t, "last-donated-copies-go-before-spare-ones", err)
+	knownbug.Shows(t, "last-donated-copies-go-before-spare-ones", err, "of the retired version's slices are left only at the seed")
 }

@@ -205,7 +205,7 @@ func TestAWitnessKeepsUpWithARepairOfSmallSlices(t *testing.T) {
 	if _, excused := errors.AsType[*audit.ExcusedError](err); err != nil && !excused {
 		t.Fatal(err)
 	}
-	knownbug.Shows(t, "retired-room-slows-repair", err)
+	knownbug.Shows(t, "retired-room-slows-repair", err, "the peer cannot prove just now")
 }
 
 func TestAnInterruptedForceDeletesNoLastCopyThatItCouldSpare(t *testing.T) {
@@ -250,5 +250,5 @@ func TestAWitnessKeepsUpWithALoweredCap(t *testing.T) {
 	if proved < wanted {
 		err = fmt.Errorf("the witness proved %d slices in 3 s", proved)
 	}
-	knownbug.Shows(t, "witnesses-slow-a-lowered-cap", err)
+	knownbug.Shows(t, "witnesses-slow-a-lowered-cap", err, "the witness proved")
 }

@@ -130,6 +130,6 @@ func TestSilentRotStopsCountingWithinMinutes(t *testing.T) {
 		if left := len(disk.List()); left > 0 {
 			err = fmt.Errorf("%d rotten slices still count", left)
 		}
-		knownbug.Shows(t, "9.3-rotten-copy-counts-until-read", err)
+		knownbug.Shows(t, "9.3-rotten-copy-counts-until-read", err, "rotten slices still count")
 	})
 }

@@ -95,7 +95,7 @@ func TestALyingLeaderFillsNoDiskWithNeedlessCopies(t *testing.T) {
 	d.TrackerClient.OrderFrom(s.Trackers[0].ID, orders)
 	needless := m.Slice(int(orders.Fetch[0].Ref.Index)).Hash
 	s.Await("it has obeyed", func() bool { return d.Store.Durable(needless) })
-	knownbug.Shows(t, "lying-tracker-wastes-room", fmt.Errorf("it took a fourth copy of slice %v into the second half of its disk", orders.Fetch[0].Ref))
+	knownbug.Shows(t, "lying-tracker-wastes-room", fmt.Errorf("it took a fourth copy of slice %v into the second half of its disk", orders.Fetch[0].Ref), "into the second half of its disk")
 }
 
 func TestALyingLeaderDisplacesNoWithdrawnModel(t *testing.T) {

@@ -38,5 +38,5 @@ func TestSpareCopiesMakeWayBesideMirrors(t *testing.T) {
 	if status := publishAmongSpares(t, true); status.AtRisk > 0 {
 		err = fmt.Errorf("beside two mirrors, the new model's slices with 0, 1, 2... copies are %v", status.ByCopies)
 	}
-	knownbug.Shows(t, "mirrors-pin-spare-copies", err)
+	knownbug.Shows(t, "mirrors-pin-spare-copies", err, "beside two mirrors, the new model's slices with 0, 1, 2")
 }

@@ -522,5 +522,5 @@ func TestAnIdleDonorDelaysARepairByItsStatedTimeEvenIfTheHoldersAreBusy(t *testi
 	if took := w.now.Sub(began); took > 41*time.Second {
 		err = fmt.Errorf("the repair was given to another donor only after %v", took)
 	}
-	knownbug.Shows(t, "some-repairs-outlast-their-bound", err)
+	knownbug.Shows(t, "some-repairs-outlast-their-bound", err, "the repair was given to another donor only after")
 }

@@ -21,5 +21,5 @@ func TestTheReserveOutlastsATrackersRestart(t *testing.T) {
 	w.settle()
 	w.Leave(donors[0])
 	w.settle()
-	knownbug.Shows(t, "restarted-tracker-spends-the-reserve", w.shortfall())
+	knownbug.Shows(t, "restarted-tracker-spends-the-reserve", w.shortfall(), `copies are \[0 0 [1-9]`)
 }
