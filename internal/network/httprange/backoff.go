@@ -46,6 +46,9 @@ func (f *File) backOff(asked time.Duration) time.Duration {
 }
 
 func (f *File) holdBack(asked time.Duration) {
+	if f.usual != nil {
+		f.usual.backOff(asked)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now := time.Now()
@@ -94,6 +97,9 @@ func quotaReset(h http.Header) (wait time.Duration) {
 
 // wait returns how much longer requests for the file must be held back.
 func (f *File) wait() time.Duration {
+	if f.usual != nil {
+		return f.usual.wait()
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return time.Until(f.busyUntil)

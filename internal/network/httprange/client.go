@@ -62,7 +62,9 @@ type Config struct {
 type Client struct {
 	cfg        Config
 	transports []*http.Transport
-	overhead   overhead
+	overhead   *overhead
+	// parent is the Client whose Stranger this is, or nil.
+	parent *Client
 
 	mu sync.Mutex
 	// files has each File by its address, and servers has the slots of each host that those addresses name.
@@ -76,7 +78,7 @@ func NewClient(cfg Config) *Client {
 	if cfg.Halted == nil {
 		cfg.Halted = func() error { return nil }
 	}
-	c := &Client{cfg: cfg, files: map[string]*File{}, servers: map[string]*slots{}}
+	c := &Client{cfg: cfg, overhead: new(overhead), files: map[string]*File{}, servers: map[string]*slots{}}
 	var transport http.RoundTripper
 	if cfg.Permit == nil {
 		transport = c.newTransport(new(net.Dialer), http.ProxyFromEnvironment)

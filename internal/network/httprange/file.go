@@ -43,6 +43,8 @@ type File struct {
 	address *url.URL
 	// mirror is where the user's own mirror has the file. It is nil if there is none.
 	mirror *url.URL
+	// usual, in a Stranger's File, is the parent's File for the same address. The two obey each other's waits.
+	usual *File
 	// slots is shared by all the files whose addresses name the same server.
 	slots *slots
 	// locating is a lock that lets only one request at a time follow the redirects from address.
@@ -80,6 +82,9 @@ func (c *Client) File(address string) (*File, error) {
 	u, err := url.Parse(address)
 	if err != nil {
 		return nil, err
+	}
+	if c.parent != nil {
+		return c.strangersFile(address)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -23,9 +23,9 @@ const (
 
 // A WebVerifier downloads slices from a model's web server, and keeps none of them.
 type WebVerifier interface {
-	// VerifyOnWeb calls sound with the index of each slice as soon as all of it has come right, until sound returns false. It returns
-	// manifest.ErrMismatch if all the other slices have come too, and were wrong.
-	VerifyOnWeb(ctx context.Context, m *manifest.Manifest, url string, indexes []int, sound func(index int) (more bool)) error
+	// VerifyOnWeb calls sound with the index of each slice that has all come right, and when the server was asked for it,
+	// until sound returns false. It returns manifest.ErrMismatch if all the other slices have come too, and were wrong.
+	VerifyOnWeb(ctx context.Context, m *manifest.Manifest, url string, indexes []int, sound func(index int, askedAt time.Time) (more bool)) error
 }
 
 // askWeb is askAnchor for a web origin.
@@ -37,11 +37,11 @@ func (d *Donor) askWeb(ctx context.Context, a retain.Anchor, hashes []manifest.H
 		indexes = append(indexes, int(a.Model.Refs(hash)[0].Index))
 	}
 	anyRight := false
-	err := d.cfg.Web.VerifyOnWeb(ctx, a.Model, a.URL, indexes, func(i int) bool {
+	err := d.cfg.Web.VerifyOnWeb(ctx, a.Model, a.URL, indexes, func(i int, askedAt time.Time) bool {
 		hash := a.Model.Slice(i).Hash
 		anyRight = true
 		delete(unproved, hash)
-		return proved(retain.Proof{Hash: hash, FromWeb: true, At: time.Now()})
+		return proved(retain.Proof{Hash: hash, FromWeb: true, At: askedAt})
 	})
 	if !errors.Is(err, manifest.ErrMismatch) {
 		return err

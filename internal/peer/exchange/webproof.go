@@ -17,9 +17,10 @@ import (
 const webProofStepBytes = 16 << 20
 
 // VerifyOnWeb downloads some slices from the web server at url, within the download cap, and keeps none of them. It calls sound with
-// the index of each that has come whole and right, until sound returns false. It ends at the first request that fails.
-func (x *Exchange) VerifyOnWeb(ctx context.Context, m *manifest.Manifest, url string, indexes []int, sound func(index int) (more bool)) error {
-	server, err := webseed.NewServer(x.cfg.Web, m, url)
+// the index of each that has come whole and right, and when the server was asked for it, until sound returns false. It ends at the
+// first request that fails.
+func (x *Exchange) VerifyOnWeb(ctx context.Context, m *manifest.Manifest, url string, indexes []int, sound func(index int, askedAt time.Time) (more bool)) error {
+	server, err := webseed.NewWitness(x.cfg.Web, m, url)
 	if err != nil {
 		return err
 	}
@@ -37,8 +38,13 @@ func (x *Exchange) VerifyOnWeb(ctx context.Context, m *manifest.Manifest, url st
 	defer running.Wait()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	p := &webProof{x: x, model: m, ctx: ctx, fail: fail, arrivals: make(chan hashedChunk), unfinished: make(map[int]*sliceHashes)}
-	session := webseed.NewSession(server, p, pacer)
+	// There is room for all of a step's arrivals, or they would hold the server's slots while Date waited for one.
+	maxChunks := 0
+	for _, index := range indexes {
+		maxChunks = min(maxChunks+m.Slice(index).Chunks(), webProofStepBytes/m.ChunkBytes()+1)
+	}
+	p := &webProof{x: x, model: m, ctx: ctx, fail: fail, arrivals: make(chan hashedChunk, maxChunks), unfinished: make(map[int]*sliceHashes)}
+	session := webseed.NewSession(server.Server, p, pacer)
 	running.Go(func() { session.Run(ctx) })
 
 	p.unasked = slices.Compact(slices.Sorted(slices.Values(indexes)))
@@ -55,14 +61,17 @@ func (x *Exchange) VerifyOnWeb(ctx context.Context, m *manifest.Manifest, url st
 			case <-ctx.Done():
 				return context.Cause(ctx)
 			case c := <-p.arrivals:
-				if p.completes(c) && !sound(c.slice) {
-					return nil
+				hashes, whole := p.completes(c)
+				if !whole {
+					continue
+				}
+				if askedAt, err := server.Date(ctx, c.slice, hashes); err != nil || !sound(c.slice, askedAt) {
+					return err
 				}
 			}
 		}
 	}
 	if p.mismatches > 0 {
-		server.ForgetRedirects()
 		return fmt.Errorf("%d slices from the web server: %w", p.mismatches, manifest.ErrMismatch)
 	}
 	return nil
@@ -112,7 +121,7 @@ func (p *webProof) nextRequest(bytes int) (r *wire.Request, chunks int) {
 }
 
 // completes notes a chunk, and reports whether its slice is now whole and right.
-func (p *webProof) completes(c hashedChunk) bool {
+func (p *webProof) completes(c hashedChunk) (manifest.ChunkHashes, bool) {
 	slice := p.model.Slice(c.slice)
 	hashes := p.unfinished[c.slice]
 	if hashes == nil {
@@ -121,14 +130,14 @@ func (p *webProof) completes(c hashedChunk) bool {
 	}
 	copy(hashes.raw[c.number*manifest.HashBytes:], c.sum[:])
 	if hashes.arrived++; hashes.arrived < slice.Chunks() {
-		return false
+		return manifest.ChunkHashes{}, false
 	}
 	delete(p.unfinished, c.slice)
-	_, err := slice.VerifyHashes(hashes.raw)
+	verified, err := slice.VerifyHashes(hashes.raw)
 	if err != nil {
 		p.mismatches++
 	}
-	return err == nil
+	return verified, err == nil
 }
 
 // Arrived implements webseed.Receiver.

@@ -32,10 +32,7 @@ func (s *Server) versions(ctx context.Context) ([]httprange.Version, error) {
 // checkSlice fetches a whole slice of the Server's model, and returns an error unless it matches the manifest.
 // The bytes are not kept, and count as the client's overhead.
 func (s *Server) checkSlice(ctx context.Context, m *manifest.Manifest, index int) error {
-	files := make([]fileReader, len(s.files))
-	for i := range files {
-		files[i] = fileReader{ctx: ctx, server: s, file: i}
-	}
+	files := s.readers(ctx)
 	slice := m.Slice(index)
 	buf := make([]byte, min(slice.Bytes, slice.ChunkBytes*max(1, maxRequestBytes/slice.ChunkBytes)))
 	var hashes []byte
@@ -57,6 +54,14 @@ type fileReader struct {
 	ctx    context.Context
 	server *Server
 	file   int
+}
+
+func (s *Server) readers(ctx context.Context) []fileReader {
+	files := make([]fileReader, len(s.files))
+	for i := range files {
+		files[i] = fileReader{ctx: ctx, server: s, file: i}
+	}
+	return files
 }
 
 func (r fileReader) ReadAt(p []byte, offset int64) (int, error) {

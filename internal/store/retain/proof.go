@@ -20,7 +20,7 @@ type Proof struct {
 	Invite  catalog.Key
 	// FromWeb means that the witness is instead the model's web origin, and has sent the whole slice.
 	FromWeb bool
-	// At is when a peer was asked, or when a web server's last byte came.
+	// At is when the witness was asked. An answer may wait in a buffer for any time.
 	At time.Time
 }
 
