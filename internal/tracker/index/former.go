@@ -76,11 +76,16 @@ func (x *Index) possibleKeepers(asker *Peer, ref manifest.Ref) []wire.Source {
 			keepers = append(keepers, p.source(noneKnown))
 		}
 	}
+	return x.withSeeds(keepers, asker, true)
+}
+
+// withSeeds ends a list of sources with the seeds, which say that they have all of the slice if whole is set.
+func (x *Index) withSeeds(sources []wire.Source, asker *Peer, whole bool) []wire.Source {
 	var seeds []wire.Source
 	for p := range x.Seeds() {
 		if p != asker && len(seeds) < wire.MaxSources/4 {
-			seeds = append(seeds, p.source(true))
+			seeds = append(seeds, p.source(whole))
 		}
 	}
-	return append(keepers[:min(len(keepers), wire.MaxSources-len(seeds))], seeds...)
+	return append(sources[:min(len(sources), wire.MaxSources-len(seeds))], seeds...)
 }

@@ -39,7 +39,8 @@ func (x *Index) Sources(asker *Peer, ref manifest.Ref, now time.Time) []wire.Sou
 	s := x.Slice(ref)
 	if s == nil {
 		// The asker must learn from each donor what it still has, since it shuns a source that refuses what it was said to have.
-		return x.formerDonors(asker, ref, false)
+		// The same goes for a seed, which uploads a replaced version while it has the file, and no withdrawn one.
+		return x.withSeeds(x.formerDonors(asker, ref, false), asker, false)
 	}
 	seeds := x.seedSources(asker, s)
 	d := x.newDraw(asker, x.spareUplink)
