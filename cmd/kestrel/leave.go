@@ -76,7 +76,7 @@ func runLeave(ctx context.Context, env *environment, o leaveOptions) error {
 	if err == nil {
 		err = vacate(ctx, env, o)
 	}
-	if errors.Is(err, donor.ErrUnanchored) {
+	if errors.Is(err, donor.ErrUnanchored) || errors.Is(err, donor.ErrLastImport) {
 		node.MarkLeaving(dir)
 		env.note("A donor that runs on this data folder will take no new copies, and will delete the rest once that is safe. " +
 			"To stay a donor after all, give it a size again, as in `kestrel donate --disk 20GB`.")

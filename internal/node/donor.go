@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -43,6 +44,7 @@ var errNoTracker = errors.New("this donor kept its weights, because no tracker i
 type Donor struct {
 	*Volunteer
 	donor *donor.Donor
+	lent  *lender
 	// ofOtherSwarm reports whether a slice was donated to another swarm.
 	ofOtherSwarm func(manifest.Hash) bool
 }
@@ -71,9 +73,9 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 			fetchedForThisSwarm := fetched.has(h) && len(n.metadata.Refs(h)) > 0
 			return !fetchedForThisSwarm && v.inventory.OfOtherSwarm(h)
 		}
-		d := &Donor{Volunteer: v, ofOtherSwarm: ofOtherSwarm}
+		d := &Donor{Volunteer: v, lent: lendImports(v), ofOtherSwarm: ofOtherSwarm}
 		d.donor = donor.New(donor.Config{
-			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v, fetched, lendImports(v)}, Log: n.log,
+			Host: n.host, Trackers: v.trackerClient, Metadata: n.metadata, Store: v.store, Fetcher: donorFetcher{v, fetched, d.lent}, Log: n.log,
 			AgesFile:     filepath.Join(n.swarmDir, swarmdir.Ages),
 			Web:          v.exchange,
 			OfOtherSwarm: ofOtherSwarm,
@@ -158,21 +160,23 @@ func (d *Donor) Close() error {
 
 // Leave makes the donor hand the swarm's slices over to other donors, and delete each one once an anchor has proved it. It gives
 // up on the rest when it has been unable to delete anything for as long as patience. It keeps the slices that another
-// swarm still needs.
+// swarm still needs. It fails if an imported file has a slice that nobody else has.
 func (d *Donor) Leave(ctx context.Context, patience time.Duration, terms donor.Terms) error {
+	d.donor.RefuseOrders()
+	d.lent.awaitAll(ctx) // A tracker releases a donor only once, by what it has reported until then.
 	d.donor.Resign()
 	if !d.handOver(ctx, patience) {
 		if ctx.Err() == nil && d.donor.SlicesToVacate() > 0 {
 			return errNoTracker
 		}
-		return context.Cause(ctx)
+		return cmp.Or(context.Cause(ctx), d.donor.CheckImportsHandedOn(ctx))
 	}
 	d.donor.Vacate(terms)
 	whileChanging(ctx, patience, func() (int64, bool) {
 		left := d.donor.SlicesToVacate()
 		return int64(left), left > 0
 	})
-	return context.Cause(ctx)
+	return cmp.Or(context.Cause(ctx), d.donor.DeleteErr(), d.donor.CheckImportsHandedOn(ctx))
 }
 
 // handOver reports whether other donors have fetched all that they are going to. If the tracker is lost meanwhile, it waits for

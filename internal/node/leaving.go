@@ -28,12 +28,13 @@ func CancelLeaving(dir string) bool { return os.Remove(filepath.Join(dir, leavin
 // FinishLeaving is like Leave, but works in the background for as long as the donor runs. It keeps other swarms' slices.
 func (d *Donor) FinishLeaving() {
 	const patience = time.Minute
-	d.donor.Resign()
+	const retry = 5 * time.Second
+	d.donor.RefuseOrders()
 	d.log.Warn("this donor is leaving: it takes no new copies, and deletes each that it has once the swarm's seed, the model's web server " +
 		"or a trusted donor has proved its own; to stay, start it with `kestrel donate --disk SIZE`")
 	d.tasks.Go(func() {
 		for d.Leave(d.ctx, patience, donor.Terms{StillNeeded: d.ofOtherSwarm}) != nil {
-			if !ctxtime.Sleep(d.ctx, time.Second) {
+			if !ctxtime.Sleep(d.ctx, retry) {
 				return
 			}
 		}

@@ -32,6 +32,12 @@ func (l *lender) awaitOrdered(ctx context.Context, hashes []manifest.Hash) {
 	l.files.Await(ctx, hashes)
 }
 
+// awaitAll returns once every imported file has been checked. A donor that is leaving has no trial to wait for.
+func (l *lender) awaitAll(ctx context.Context) {
+	l.ordered.Store(true)
+	l.files.Refresh(ctx)
+}
+
 // lendImports has a donor hold this swarm's slices in the files that its owner has imported. As in donorFetcher.Fetch, it takes
 // nothing from a private chatter.
 func lendImports(v *Volunteer) *lender {
@@ -47,6 +53,7 @@ func lendImports(v *Volunteer) *lender {
 		awaitsTrial := !l.ordered.Load() && time.Now().Before(from)
 		return !awaitsTrial && !MayBePrivate(v.cfg.SiblingDir)
 	})
+	l.files.Swarm = v.cfg.Invite.Root
 	v.tasks.Go(func() { l.files.Follow(v.ctx, lentFilesPeriod) })
 	return l
 }

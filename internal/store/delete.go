@@ -13,12 +13,17 @@ import (
 // unfinished one (drop), one that could not be saved or that is cached and has twice read wrong (discard), and the twin of one that
 // is sound (chooseTwin).
 
-// Delete deletes a slice if the permit holds, and reports whether it held. It asks that after any wait for other work on the disk.
-func (s *Store) Delete(permit retain.Permit) bool {
+// Delete deletes a slice if the permit holds, and reports whether it did. It asks the permit after any wait for other work on the
+// disk. If the disk refuses, the slice stays in the store, and the error says why.
+func (s *Store) Delete(permit retain.Permit) (deleted bool, err error) {
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
-	held, _ := s.delete(func() []retain.Permit { return []retain.Permit{permit} })
-	return held > 0
+	held, undeleted := s.delete(func() []retain.Permit { return []retain.Permit{permit} })
+	for _, f := range undeleted {
+		err = f.err
+		s.takeBack(f)
+	}
+	return held > 0 && err == nil, err
 }
 
 // An undeletedFile has left the index, or is in quarantine, but is still on the disk.

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+	"syscall"
 	"testing"
 	"time"
 
@@ -53,7 +55,19 @@ func TestAPermitIsCheckedAfterTheWaitForTheDisk(t *testing.T) {
 	}
 	step := new(retain.Donor).Judge(retain.Slice{Hash: x.Hash, Listed: true}, retain.Shed)
 	permit := step.Permit(moment, retain.Proof{Hash: x.Hash, FromWeb: true, At: provedAt})
-	if !permit.Holds() || s.Delete(permit) || !s.Has(x.Hash) {
+	if deleted, _ := s.Delete(permit); !permit.Holds() || deleted || !s.Has(x.Hash) {
 		t.Error("a slice was deleted on a proof that had gone stale")
+	}
+}
+
+func TestASliceThatTheDiskWillNotDeleteStillCounts(t *testing.T) {
+	x := newSample(1)
+	disk := newMemDisk()
+	s := openMem(t, disk, Options{})
+	mustAdd(t, s, x)
+	disk.fail("remove", syscall.EROFS)
+	deleted, err := s.Delete(forced(retain.Slice{Hash: x.Hash}))
+	if deleted || !errors.Is(err, syscall.EROFS) || !s.Durable(x.Hash) {
+		t.Errorf("deleted is %v, the error is %v, and the store has %v", deleted, err, s.List())
 	}
 }

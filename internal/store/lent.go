@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -18,6 +19,9 @@ import (
 // Other donors rely on a donated copy, so it asks more than the chatter does. A slice is linked only once it has been read and
 // synced here, and a file loses all of its links as soon as it is seen to change. Nothing is believed from an earlier run.
 type LentFiles struct {
+	// Swarm is the root key of the donor's swarm (mark.go). It must be set before the first Refresh.
+	Swarm catalog.Key
+
 	store *Store
 	// wanted reports whether the donor should hold a slice.
 	wanted func(manifest.Hash) bool
@@ -43,6 +47,8 @@ type loan struct {
 	seen []fs.FileInfo
 	// tried holds the slices that have been read since the files last changed.
 	tried map[manifest.Hash]bool
+	// marked holds the files open while this donor vouches for them (mark.go).
+	marked []*os.File
 }
 
 // NewLentFiles returns a LentFiles for a donor's store, and unlinks whatever an earlier run has left in that.
@@ -83,7 +89,8 @@ func (l *LentFiles) Await(ctx context.Context, hashes []manifest.Hash) {
 	}
 }
 
-// Refresh brings the store into line with the chatter's imports, and with the present state of their files.
+// Refresh brings the store into line with the chatter's imports, and with the present state of their files. It returns once
+// the store's watchers have been told.
 func (l *LentFiles) Refresh(ctx context.Context) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -96,11 +103,15 @@ func (l *LentFiles) Refresh(ctx context.Context) {
 	}
 	for _, loan := range settled {
 		untried := func(link linkedSlice) bool { return !loan.tried[link.Hash] && l.wanted(link.Hash) }
-		if slices.ContainsFunc(loan.theirs.Slices, untried) && l.allowed() {
+		due := slices.ContainsFunc(loan.theirs.Slices, untried) && l.allowed()
+		if inUse := due || loan.ours != nil; inUse && !l.mark(loan) {
+			l.end(loan)
+		} else if due {
 			l.verify(ctx, loan)
 		}
 	}
-	l.store.Imports.Relink() // A link that has failed for a passing reason is tried again.
+	l.store.Imports.Relink()                // A link that has failed for a passing reason is tried again.
+	_ = l.store.watchers.awaitDelivery(ctx) // It fails only if ctx has ended.
 }
 
 // list finds the chatter's imports, if its folder has changed.
@@ -173,6 +184,7 @@ func (l *LentFiles) end(loan *loan) {
 	l.unlink(loan.ours)
 	loan.ours = nil
 	loan.tried = nil
+	loan.unmark()
 }
 
 // unlink stops using a table, which may be nil, and deletes its index file.

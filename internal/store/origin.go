@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -32,6 +33,9 @@ type Source struct {
 // Origin is the seed's Reader. It serves slices straight from the models' files,
 // which it never writes, and verifies them as a Store does.
 type Origin struct {
+	// Swarm is the root key of the seed's swarm (mark.go). It must be set before the first Set.
+	Swarm catalog.Key
+
 	watchers watchers
 
 	// mu is never held while a file is touched, since one model's drive may hang while the others work.
@@ -67,7 +71,7 @@ func (o *Origin) Set(sources ...Source) error {
 			all = append(all, known[i])
 			known = slices.Delete(known, i, i+1)
 		} else {
-			all = append(all, &openSource{Source: source, limiter: newIOLimiter()})
+			all = append(all, &openSource{Source: source, limiter: newIOLimiter(), mark: seedMark(o.Swarm)})
 		}
 	}
 	err := errors.Join(forEach(all, func(s *openSource) error {

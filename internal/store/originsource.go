@@ -21,6 +21,8 @@ type openSource struct {
 	Source
 	limiter ioLimiter
 	syncer  fileSyncer
+	// mark is the seed's mark on the files (mark.go).
+	mark int64
 	// overdue counts the calls that unlessHung has given up on, and that have not yet returned.
 	overdue atomic.Int32
 
@@ -86,6 +88,7 @@ func (s *openSource) openPaths() (*openFiles, error) {
 			fresh.close()
 			return nil, err
 		}
+		setMark(f, s.mark)
 		fresh.parts = append(fresh.parts, limitedFile{f, s.limiter})
 	}
 	return fresh, nil

@@ -125,12 +125,24 @@ func (q *Quarantine) Recover(ctx context.Context) {
 
 // reread reads a slice's file, if that is in quarantine, and reports whether the store now has the slice again.
 func (q *Quarantine) reread(h manifest.Hash) bool {
+	recovered, _ := q.recheck(h)
+	return recovered
+}
+
+// ReadsWrong reads a slice's file, if that is in quarantine, and reports whether it has wrong bytes or too few. A file that cannot be
+// read may be intact, and one that verifies counts again.
+func (q *Quarantine) ReadsWrong(h manifest.Hash) bool {
+	_, wrong := q.recheck(h)
+	return wrong
+}
+
+func (q *Quarantine) recheck(h manifest.Hash) (recovered, wrong bool) {
 	s := q.store
 	s.mu.Lock()
 	f := s.index.quarantined[h]
 	s.mu.Unlock()
 	if f == nil {
-		return false
+		return false, false
 	}
 	err := s.found.verifyAndSync(f.slice) // Somebody else may have just copied the file here.
 
@@ -153,7 +165,7 @@ func (q *Quarantine) reread(h manifest.Hash) bool {
 		s.index.setQuarantined(h, nil)
 		s.index.setState(&entry{slice: f.slice, have: allChunks(f.slice), renamed: true, durable: true}, whole)
 		s.watchers.announce(Event{h, Stored})
-		return true
+		return true, false
 	case err == nil && e.state == filling: // The replacement may yet be given up.
 		f.pause = 0
 		f.dueAt = time.Time{}
@@ -162,5 +174,5 @@ func (q *Quarantine) reread(h manifest.Hash) bool {
 		back.takesRoom = true
 		s.index.setQuarantined(h, &back)
 	}
-	return false
+	return false, spoilt(err)
 }

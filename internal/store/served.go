@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -129,36 +128,8 @@ func (s *Served) Sample(hash manifest.Hash, offset int) (hashes manifest.ChunkHa
 	return hashes, chunk, err
 }
 
-// sampleOf computes the slice's chunk hashes itself, since the operator's folder drops those of a retired version.
-func (s *Served) sampleOf(v Source, index, offset int) (hashes manifest.ChunkHashes, sampled []byte, _ error) {
-	extents := v.Manifest.Extents(index)
-	files := make([]io.ReaderAt, len(v.Paths))
-	for _, e := range extents {
-		if e.File == manifest.Zeros || files[e.File] != nil {
-			continue
-		}
-		f, err := os.Open(v.Paths[e.File])
-		if err != nil {
-			return hashes, nil, err
-		}
-		defer f.Close()
-		files[e.File] = f
-	}
-	slice := v.Manifest.Slice(index)
-	var sums []byte
-	buf := make([]byte, slice.ChunkBytes)
-	for i := range slice.Chunks() {
-		start, length := slice.Span(i, 1)
-		if err := manifest.ReadExtents(files, extents, int64(start), buf[:length]); err != nil {
-			return hashes, nil, err
-		}
-		sum := manifest.Sum(buf[:length])
-		sums = append(sums, sum[:]...)
-		if i == offset/slice.ChunkBytes {
-			sampled = slices.Clone(buf[:length])
-		}
-	}
-	hashes, err := slice.VerifyHashes(sums)
+func (s *Served) sampleOf(v Source, index, offset int) (manifest.ChunkHashes, []byte, error) {
+	hashes, sampled, err := sampleOnDisk(v.Manifest.Slice(index), v.Paths, v.Manifest.Extents(index), offset)
 	if err == nil { // The sync comes last, because the file may have been written to during the reading.
 		err = s.syncer.sync(v.Paths)
 	}

@@ -73,6 +73,10 @@ type Reader interface {
 	// Reopen also syncs the file, which may have been restored from a backup a moment ago.
 	Reopen(manifest.Hash) error
 
+	// VerifyOnDisk verifies all of a durable slice as the disk has it, whatever the system has cached. A proof that lets
+	// another node delete its copy needs that.
+	VerifyOnDisk(manifest.Hash) error
+
 	// Watch calls f for each later event, in order, until stop is called. No lock is held during
 	// the call, so f may use the Reader. It must not block for long, because other events wait
 	// behind it. An event arrives some time after the change that it reports, and a few may arrive

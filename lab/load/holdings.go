@@ -67,6 +67,9 @@ func (h *holdings) List() []manifest.Hash {
 // Reopen implements [store.Reader].
 func (*holdings) Reopen(manifest.Hash) error { return nil }
 
+// VerifyOnDisk implements [store.Reader].
+func (*holdings) VerifyOnDisk(manifest.Hash) error { return nil }
+
 // Watch implements [store.Reader].
 func (h *holdings) Watch(f func(store.Event)) (stop func()) {
 	h.mu.Lock()

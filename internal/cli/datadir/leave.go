@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -28,7 +29,7 @@ type Donation struct {
 	Manifests []*manifest.Manifest
 }
 
-// DonatedSwarms returns the swarms whose slices the donor may have. The argument named selects the current swarm,
+// DonatedSwarms returns the swarms whose slices the donor may have, in its own files or imported ones. The argument named selects the current swarm,
 // as it does for Invite. If some slice is in no manifest on the disk, any swarm that the donor has run in may be its owner.
 func (d Dir) DonatedSwarms(named string) (donations []Donation) {
 	// The errors are ignored. RemoveDonor refuses to delete whatever is not handed over because of them.
@@ -40,6 +41,10 @@ func (d Dir) DonatedSwarms(named string) (donations []Donation) {
 	if len(roots) == 0 && currentErr == nil {
 		roots = append(roots, current.Root)
 	}
+	var lent []manifest.Hash
+	if cache := d.slices(wire.Chatter); store.HasImports(cache) && !node.MayBePrivate(d.Node(wire.Chatter)) {
+		lent = slices.Collect(maps.Keys(store.SurveyImports(cache)))
+	}
 	unknown := slices.Clone(files)
 	listed := make(map[catalog.Key][]*manifest.Manifest)
 	owners := make(map[catalog.Key]bool)
@@ -47,7 +52,8 @@ func (d Dir) DonatedSwarms(named string) (donations []Donation) {
 		manifests := swarmdir.Manifests(d.Node(wire.Donor), root)
 		isTheirs := func(f store.File) bool { return inventory.AnyContains(manifests, f.Slice.Hash) }
 		listed[root] = manifests
-		owners[root] = slices.ContainsFunc(files, isTheirs)
+		lends := slices.ContainsFunc(lent, func(h manifest.Hash) bool { return inventory.AnyContains(manifests, h) })
+		owners[root] = lends || slices.ContainsFunc(files, isTheirs)
 		unknown = slices.DeleteFunc(unknown, isTheirs)
 	}
 

@@ -2,6 +2,8 @@ package audit
 
 import (
 	"context"
+	"errors"
+	"os"
 	"slices"
 	"time"
 
@@ -40,8 +42,8 @@ func seedReads() readLimit { return readLimit{readBytes: 4 << 20, perS: 128, bur
 // proofBytes is the most that one proof takes of the uplink.
 const proofBytes = 3000
 
-// scanBytes is roughly how much a witness reads at a time.
-const scanBytes = 1 << 20
+// maxReaders is how many slices a witness reads at a time. Each read that waits for the disk occupies a thread.
+const maxReaders = 8
 
 // Node describes the node that answers challenges.
 type Node struct {
@@ -70,6 +72,7 @@ type prover struct {
 	limit    readLimit
 	reads    *network.SubnetLimiter
 	upload   *network.Cap
+	readers  chan struct{}
 }
 
 // Serve makes host answer challenges from the slices in holdings.
@@ -79,6 +82,7 @@ func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, node
 		samples: network.NewSubnetLimiter(samplesPerS, sampleBurst),
 		limit:   donorReads(),
 		upload:  network.NewCap(nil),
+		readers: make(chan struct{}, maxReaders),
 	}
 	if host.Self().Role == wire.Seed {
 		p.limit = seedReads()
@@ -159,7 +163,11 @@ func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
 			if err := p.upload.Wait(ctx, to.Subnet(), proofBytes, proofBytes); err != nil {
 				return err
 			}
-			if made, err := read(); err == nil {
+			made, err := read()
+			if errors.Is(err, os.ErrDeadlineExceeded) { // A plain refusal would say that this node lacks the slice.
+				return wire.Write(to, &wire.Refuse{Ref: spot.Ref, Busy: true})
+			}
+			if err == nil {
 				answer = append([]wire.Message{&wire.Verified{Ref: spot.Ref}}, made.messages(slice, spot)...)
 			}
 		}
@@ -234,14 +242,15 @@ func (p proof) messages(slice manifest.Slice, spot wire.Spot) []wire.Message {
 	}
 }
 
-// verify reads all of a slice. The holdings check every chunk that is read against its hash.
-func (p *prover) verify(slice manifest.Slice) (err error) {
-	step := max(scanBytes/slice.ChunkBytes, 1)
-	var buf []byte
-	for first := 0; first < slice.Chunks() && err == nil; first += step {
-		buf, err = p.holdings.ReadChunks(slice, first, min(step, slice.Chunks()-first), buf)
+// verify reads all of a slice from the disk.
+func (p *prover) verify(slice manifest.Slice) error {
+	select {
+	case p.readers <- struct{}{}:
+		defer func() { <-p.readers }()
+		return p.holdings.VerifyOnDisk(slice.Hash)
+	case <-time.After(Timeout):
+		return os.ErrDeadlineExceeded
 	}
-	return err
 }
 
 // read makes the proof for one position in a slice, from the chunk that is on the disk.

@@ -99,3 +99,39 @@ func TestALeaverAccountsForTheDamagedFilesThatItKeeps(t *testing.T) {
 		t.Errorf("without the manifest it keeps %d files, and calls %d orphans", m.Len(), orphans)
 	}
 }
+
+func TestAFileThatCannotBeReadStaysUntilItsRoomIsNeeded(t *testing.T) {
+	t.Parallel()
+	s, m, donors := untrusted(t, 1)
+	d, slice := donors[0], m.Slice(3)
+	d.Donor.Halt("it is to fetch no replacement")
+	// A folder can be opened and deleted, but not read.
+	path := store.FileOf(d.Store.Dir(), slice).Path
+	must(t, os.Remove(path))
+	must(t, os.Mkdir(path, 0o700))
+	must(t, d.Store.Checker.Check(t.Context()))
+	scrapped := func() bool {
+		donor.RemoveQuarantined(d.Donor, t.Context(), []manifest.Hash{slice.Hash})
+		_, err := os.Stat(path)
+		return err != nil
+	}
+	if scrapped() {
+		t.Fatal("it was deleted, though no wrong byte was read")
+	}
+	d.Donor.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
+	s.Await("a donor that is leaving deletes it", scrapped)
+}
+
+func TestARetiredSliceThatComesBackIsOfferedAsRoom(t *testing.T) {
+	t.Parallel()
+	s, m, donors := untrusted(t, 1)
+	d, slice := donors[0], m.Slice(3)
+	path := store.FileOf(d.Store.Dir(), slice).Path
+	data, err := os.ReadFile(path)
+	must(t, err)
+	withdraw(t, s, d, "m")
+	s.Await("its sweeps have ended", func() bool { return donor.Situation(d.Donor).WasCertain })
+	quarantine(t, d.Store, slice)
+	must(t, os.WriteFile(path, data, 0o600))
+	s.Await("it offers all the room again", func() bool { return d.Store.Room.ObsoleteBytes() == m.Bytes() })
+}

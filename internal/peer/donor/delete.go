@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -32,7 +33,19 @@ func (d *Donor) delete(step retain.Step, proofs ...retain.Proof) bool {
 	if step.HandsOn(proofs...) {
 		d.vacancy.Load().handedOn.Store(step.Hash(), true)
 	}
-	return d.cfg.Store.Delete(step.Permit(d.moment, proofs...))
+	deleted, err := d.cfg.Store.Delete(step.Permit(d.moment, proofs...))
+	if deleted || err != nil {
+		d.deleteErr.Store(&err)
+	}
+	return deleted
+}
+
+// DeleteErr returns an error if the disk refused the donor's last deletion.
+func (d *Donor) DeleteErr() error {
+	if err := d.deleteErr.Load(); err != nil && *err != nil {
+		return fmt.Errorf("the disk refuses to delete donated weights (%w); make it writable, and try again", *err)
+	}
+	return nil
 }
 
 // An errand is the slices that one anchor is to prove.

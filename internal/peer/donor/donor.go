@@ -87,6 +87,8 @@ type Donor struct {
 	// mirrorBytes is the room that a Mirror still needs. It is not offered to the trackers, who would fill it with other models.
 	mirrorBytes atomic.Int64
 
+	// deleteErr is what came of the last deletion that was permitted.
+	deleteErr atomic.Pointer[error]
 	// halted means that the owner's limits forbid fetching new copies just now.
 	halted atomic.Bool
 	// driveAway means that Config.CheckDrive last returned an error.
@@ -195,12 +197,17 @@ func signal(c chan<- struct{}) {
 	}
 }
 
-// Resign tells the trackers to stop counting this donor's copies, and makes the donor take no more orders.
-func (d *Donor) Resign() {
+// RefuseOrders makes the donor take no more orders.
+func (d *Donor) RefuseOrders() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.leaving = true
 	d.stopWork()
+}
+
+// Resign is like RefuseOrders, and also tells the trackers to stop counting this donor's copies.
+func (d *Donor) Resign() {
+	d.RefuseOrders()
 	d.cfg.Trackers.SetStanding(wire.Leaving)
 }
 

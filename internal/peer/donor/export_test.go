@@ -19,6 +19,7 @@ var (
 
 	ExamineWitness = (*Donor).examineWitness
 	TrimObsolete   = (*Donor).trimObsolete
+	Situation      = (*Donor).situation
 	Space          = (*Donor).space
 )
 

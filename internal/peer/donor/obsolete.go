@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -14,10 +16,19 @@ import (
 const (
 	sweepEvery = time.Hour
 	sweepRetry = 2 * time.Second
+	// gainedDelay lets one sweep serve for many of the slices of a drive that has come back.
+	gainedDelay = time.Second
 )
 
-// followCatalog looks for obsolete slices whenever the catalogue's models change, and every sweepEvery, until ctx ends.
+// followCatalog looks for obsolete slices whenever the catalogue's models change, whenever the store gains a slice that is not listed,
+// as when a drive comes back, and every sweepEvery, until ctx ends.
 func (d *Donor) followCatalog(ctx context.Context) {
+	gained := make(chan struct{}, 1)
+	defer d.cfg.Store.Watch(func(e store.Event) {
+		if e.Kind == store.Stored && len(d.cfg.Metadata.Refs(e.Hash)) == 0 {
+			signal(gained)
+		}
+	})()
 	for {
 		changed := d.cfg.Metadata.Changed()
 		pause := sweepEvery
@@ -28,6 +39,8 @@ func (d *Donor) followCatalog(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-changed:
+		case <-gained:
+			ctxtime.Sleep(ctx, gainedDelay)
 		case <-time.After(pause):
 		}
 	}

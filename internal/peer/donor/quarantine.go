@@ -12,7 +12,8 @@ import (
 )
 
 // The store keeps a file that has failed its check in quarantine, where it takes room and counts as no copy. The donor gets rid of
-// it by fetching the slice again. If it cannot, or has no use for the slice, it deletes the file once an anchor has proved the slice.
+// it by fetching the slice again. If it cannot, or has no use for the slice, it deletes the file once an anchor has proved the slice,
+// but only if the file still reads wrong or its room is needed.
 
 const (
 	// A file in quarantine is tried again after firstQuarantineRetry, and then after twice as long each time, up to
@@ -74,15 +75,26 @@ func (d *Donor) replace(ctx context.Context, hashes []manifest.Hash) {
 	_ = d.cfg.Store.Sync(ctx) // A slice that could not be saved leaves its old file in quarantine.
 }
 
-// removeQuarantined deletes those of some files that are still in quarantine, and whose slices an anchor proves. Like a sound
-// file, one that several swarms list goes only when the donor has left them all.
+// removeQuarantined reads again those of some files that are still in quarantine, and deletes the unwanted ones whose slices an
+// anchor proves. Like a sound file, one that several swarms list goes only when the donor has left them all.
 func (d *Donor) removeQuarantined(ctx context.Context, hashes []manifest.Hash) {
 	for _, hash := range hashes {
-		if samples := d.samplesOf(hash); len(samples) > 0 && d.judge(hash, retain.Scrap).NeedsProof() {
+		if samples := d.samplesOf(hash); len(samples) > 0 && d.judgeScrap(hash).NeedsProof() {
 			done := d.cfg.Trackers.Deleting(hash)
-			proofs := d.findAnchorsProof(ctx, samples[0])
-			d.delete(d.judge(hash, retain.Scrap), proofs...)
+			if proofs := d.findAnchorsProof(ctx, samples[0]); len(proofs) > 0 {
+				d.delete(d.judgeScrap(hash), proofs...)
+			}
 			done()
 		}
 	}
+}
+
+// judgeScrap is like judge, for a file in quarantine, which it reads first.
+func (d *Donor) judgeScrap(hash manifest.Hash) retain.Step {
+	readsWrong := d.cfg.Store.Quarantine.ReadsWrong(hash)
+	now := d.situation()
+	now.OverLimit = d.ExcessBytes() > 0
+	slice := d.about(hash)
+	slice.ReadsWrong = readsWrong
+	return now.Judge(slice, retain.Scrap)
 }

@@ -2,6 +2,8 @@ package donor
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,6 +11,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // Terms say what a donor whose owner wants all the disk back may delete.
@@ -81,4 +84,26 @@ func (d *Donor) RetiredDeleted() int64 {
 		return v.retired.Load()
 	}
 	return 0
+}
+
+// ErrLastImport tells an owner why a donor that has no files of its own is still needed.
+var ErrLastImport = errors.New("no other copy was found of part of a model file that you have imported")
+
+// CheckImportsHandedOn returns an error unless each listed slice that lies in the owner's imported files has another source.
+// No file is deleted on the answer, so a tracker's word is enough.
+func (d *Donor) CheckImportsHandedOn(ctx context.Context) error {
+	var refs []manifest.Ref
+	for _, hash := range d.cfg.Store.List() {
+		listed := d.cfg.Metadata.Refs(hash)
+		if imported := len(listed) > 0 && d.cfg.Store.Imports.Linked(hash); imported && len(d.anchorsOf(hash, nil)) == 0 {
+			refs = append(refs, listed[0])
+		}
+	}
+	lists, _ := d.cfg.Trackers.Holders(ctx, refs) // With no answer, each may be the last copy.
+	handedOn := slices.DeleteFunc(lists, func(holders []wire.Source) bool { return len(holders) == 0 })
+	if last := len(refs) - len(handedOn); last > 0 {
+		return fmt.Errorf("%w (%d slices), so the swarm may lose that model without this donor; "+
+			"try again once another donor has room, or leave all the same with `kestrel leave --force`, which keeps your file", ErrLastImport, last)
+	}
+	return nil
 }

@@ -36,6 +36,9 @@ type Donor struct {
 	// Full means that some released slice, which the donor lacks, would not fit in the room that it offers.
 	Full bool
 
+	// OverLimit means that the donor stores more than its owner allows.
+	OverLimit bool
+
 	// Leaving means that the owner wants all the disk back.
 	Leaving bool
 	// DeleteReplaced means that the owner, in leaving, has said to delete even the last copies of replaced versions.
@@ -80,6 +83,8 @@ type Slice struct {
 	Mirrored bool
 	// Damaged means that the donor has no sound copy, though it may have a file in quarantine.
 	Damaged bool
+	// ReadsWrong means that the file in quarantine has just been read, and had wrong bytes or too few.
+	ReadsWrong bool
 }
 
 // Retired reports whether the slice belongs, in this swarm, only to versions that have been replaced or withdrawn.

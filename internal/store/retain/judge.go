@@ -95,7 +95,16 @@ func (d *Donor) reason(s Slice, purpose Purpose) Reason {
 		return d.shedding(s)
 	case purpose == Evict:
 		return d.eviction(s)
-	case purpose == Scrap && s.Damaged && s.Ours():
+	case purpose == Scrap:
+		return d.scrapping(s)
+	}
+	return KeepUnknown
+}
+
+// scrapping keeps a file that merely cannot be read, unless its room is needed, since its drive may only be resetting.
+func (d *Donor) scrapping(s Slice) Reason {
+	unwanted := s.ReadsWrong || d.OverLimit || d.Leaving
+	if s.Damaged && s.Ours() && unwanted {
 		return OnAnchor
 	}
 	return KeepUnknown

@@ -130,16 +130,17 @@ func TestNoPermitBreaksAPromise(t *testing.T) {
 			t.Fatalf("a user's file, or another slice, may be deleted: %+v", c)
 		}
 		for promise, kept := range map[string]bool{
-			"a last copy goes only if it has been given up":   c.anchored() || c.givenUp(),
-			"the catalogue is the one that was judged under":  c.stamp == c.Catalog.Stamp(),
-			"another swarm's slice stays until that has it":   !c.NeededElsewhere && !c.HandedOn && (!c.OfOtherSwarm || (c.Leaving && c.Ours())),
-			"an eviction leaves three copies":                 c.purpose != Evict || (c.Staged && c.Full) || c.hasQuorum(),
-			"strangers get nothing evicted":                   c.purpose != Evict || (c.Staged && c.Full) || c.Catalog.Evicts(),
-			"a mirror is not evicted":                         c.purpose != Evict || !c.Mirrored,
-			"what may be listed does not make way":            c.purpose != MakeWay || (!c.Listed && !c.SuccessorUnknown && c.Corroborated),
-			"a sound file is not deleted for a damaged one's": !p.Covers(Copy) || (!c.Damaged && c.purpose != Scrap),
-			"an orphan is known to be in no listed model":     c.Ours() || (c.HasManifests && (c.WasCertain || c.Current)),
-			"a deletion has a purpose":                        c.purpose != 0,
+			"a last copy goes only if it has been given up":    c.anchored() || c.givenUp(),
+			"the catalogue is the one that was judged under":   c.stamp == c.Catalog.Stamp(),
+			"another swarm's slice stays until that has it":    !c.NeededElsewhere && !c.HandedOn && (!c.OfOtherSwarm || (c.Leaving && c.Ours())),
+			"an eviction leaves three copies":                  c.purpose != Evict || (c.Staged && c.Full) || c.hasQuorum(),
+			"strangers get nothing evicted":                    c.purpose != Evict || (c.Staged && c.Full) || c.Catalog.Evicts(),
+			"a mirror is not evicted":                          c.purpose != Evict || !c.Mirrored,
+			"what may be listed does not make way":             c.purpose != MakeWay || (!c.Listed && !c.SuccessorUnknown && c.Corroborated),
+			"a sound file is not deleted for a damaged one's":  !p.Covers(Copy) || (!c.Damaged && c.purpose != Scrap),
+			"an orphan is known to be in no listed model":      c.Ours() || (c.HasManifests && (c.WasCertain || c.Current)),
+			"a file that may be intact goes only for its room": c.purpose != Scrap || c.ReadsWrong || c.OverLimit || c.Leaving,
+			"a deletion has a purpose":                         c.purpose != 0,
 		} {
 			if !kept && c.purpose != Force {
 				t.Fatalf("not so: %s: %+v", promise, c)
@@ -180,6 +181,7 @@ func TestAnOwnerGetsTheDiskBackWhileTheSeedAnswers(t *testing.T) {
 		if !inTouch || staysAnyway {
 			continue
 		}
+		c.OverLimit = true
 		c.stamp = c.Catalog.Stamp()
 		c.proofs = []Proof{{Hash: c.Hash, Witness: seed, At: noon}}
 		frees := func(purpose Purpose) bool {

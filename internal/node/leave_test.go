@@ -1,0 +1,46 @@
+package node_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+)
+
+func TestALeaverHandsOnItsImportedCopyOrSaysThatItCannot(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	own := filepath.Join(t.TempDir(), "own.gguf")
+	data, _ := os.ReadFile(s.File)
+	os.WriteFile(own, data, 0o600)
+	cfg := node.Config{DataDir: t.TempDir(), SiblingDir: t.TempDir(), DiskBytes: 1}
+	chatter := s.StartChatter(node.Config{DataDir: cfg.SiblingDir})
+	if _, err := chatter.Import(t.Context(), s.Model.Name(), own); err != nil {
+		t.Fatal(err)
+	}
+	chatter.Close()
+	s.Seed.Close()
+
+	leaver := s.StartDonor(cfg)
+	s.Await("the manifest, and the tracker to miss the seed", func() bool {
+		lists, err := leaver.TrackerClient().Holders(t.Context(), []manifest.Ref{s.Model.Ref(0)})
+		return err == nil && len(lists[0]) == 0 && len(leaver.Metadata().Models()) > 0
+	})
+	leave := func() error {
+		return leaver.Leave(t.Context(), time.Minute, donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
+	}
+	if err := leave(); !errors.Is(err, donor.ErrLastImport) {
+		t.Fatalf("with the only copy, leaving gives %v", err)
+	}
+	heir := s.StartDonor(node.Config{DiskBytes: 10 * s.Model.Bytes()})
+	s.Await("the leaver to be free", func() bool { return leave() == nil })
+	if held := len(heir.Store().List()); held < s.Model.Len() {
+		t.Errorf("the other donor has %d of %d slices", held, s.Model.Len())
+	}
+}

@@ -1,0 +1,42 @@
+package store
+
+import (
+	"hash/crc32"
+	"os"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+)
+
+// One file is one copy, however many of a swarm's nodes have it. So a node marks each file of a user's that it vouches for, for as
+// long as it has the file open. A mark is an advisory lock for reading, on a byte far beyond the file's end, so it changes nothing.
+// Each swarm has a range of such bytes. Seeds take the first, each donor has one of its own, and the file counts for the lowest mark.
+
+// marksPerSwarm is the length of that range.
+const marksPerSwarm = 1 << 29
+
+func seedMark(swarm catalog.Key) int64 {
+	return 1<<62 + int64(crc32.ChecksumIEEE(swarm[:]))*marksPerSwarm
+}
+
+// mark marks a loan's files until unmark, and reports whether they count as this donor's.
+func (l *LentFiles) mark(loan *loan) (counts bool) {
+	first := seedMark(l.Swarm)
+	own := first + 1 + int64(crc32.ChecksumIEEE([]byte(l.store.Dir())))%(marksPerSwarm-1)
+	if loan.marked == nil {
+		for _, path := range loan.theirs.Paths {
+			if f, err := os.Open(path); err == nil { // A file that cannot be opened supplies no slice.
+				setMark(f, own)
+				loan.marked = append(loan.marked, f)
+			}
+		}
+	}
+	return !slices.ContainsFunc(loan.marked, func(f *os.File) bool { return hasMark(f, first, own) })
+}
+
+func (loan *loan) unmark() {
+	for _, f := range loan.marked {
+		f.Close()
+	}
+	loan.marked = nil
+}

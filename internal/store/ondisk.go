@@ -1,0 +1,89 @@
+package store
+
+import (
+	"io"
+	"os"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// After a write has failed, Linux reports that once, to whichever program asks first, and goes on serving the unwritten pages from
+// memory. Such a file verifies, and syncs without an error. So the bytes that permit a deletion are read from the disk itself.
+
+// VerifyOnDisk implements Reader.
+func (s *Store) VerifyOnDisk(hash manifest.Hash) error {
+	s.mu.Lock()
+	e, err := s.index.find(hash)
+	if err == nil && !e.durable {
+		err = ErrMissing
+	}
+	s.mu.Unlock()
+	if err != nil {
+		return sliceError(hash, err)
+	}
+	if e.link != nil {
+		_, _, err = sampleOnDisk(e.slice, e.link.table.Paths, e.link.Extents, 0)
+		return s.handleError(e, err)
+	}
+	f, err := os.Open(FileOf(s.Dir(), e.slice).Path)
+	if err == nil {
+		err = verifyFile(bypassCache(f), e.slice)
+		f.Close()
+	}
+	return s.handleError(e, err)
+}
+
+// VerifyOnDisk implements Reader.
+func (o *Origin) VerifyOnDisk(h manifest.Hash) error {
+	err := ErrMissing
+	var slice manifest.Slice
+	for _, s := range o.served() {
+		refs := s.Manifest.Refs(h)
+		if len(refs) == 0 || s.overdue.Load() > 0 {
+			continue
+		}
+		index := int(refs[0].Index)
+		slice = s.Manifest.Slice(index)
+		if _, _, err = sampleOnDisk(slice, s.Paths, s.Manifest.Extents(index), 0); err == nil {
+			return nil
+		}
+	}
+	// A slice that is still sound in memory stays on offer, so that donors can copy it. An ordinary read withdraws any other.
+	_ = o.serve(slice, verify)
+	return sliceError(h, err)
+}
+
+// sampleOnDisk verifies a slice that lies in the files which are now at some paths. It returns the slice's chunk hashes, and the chunk
+// that has a given byte. It computes those hashes itself, since the operator's folder drops those of a retired version.
+func sampleOnDisk(slice manifest.Slice, paths []string, extents []manifest.Extent, offset int) (hashes manifest.ChunkHashes, sampled []byte, _ error) {
+	files := make([]io.ReaderAt, len(paths))
+	for _, e := range extents {
+		if e.File == manifest.Zeros || files[e.File] != nil {
+			continue
+		}
+		f, err := os.Open(paths[e.File])
+		if err != nil {
+			return hashes, nil, err
+		}
+		defer f.Close()
+		files[e.File] = bypassCache(f)
+	}
+	var sums []byte
+	buf := make([]byte, min(slice.Bytes, max(1, scanBytes/slice.ChunkBytes)*slice.ChunkBytes))
+	for start := 0; start < slice.Bytes; start += len(buf) {
+		data := buf[:min(len(buf), slice.Bytes-start)]
+		if err := manifest.ReadExtents(files, extents, int64(start), data); err != nil {
+			return hashes, nil, err
+		}
+		for chunk := range slices.Chunk(data, slice.ChunkBytes) {
+			if len(sums)/manifest.HashBytes == offset/slice.ChunkBytes {
+				sampled = slices.Clone(chunk)
+			}
+			sum := manifest.Sum(chunk)
+			sums = append(sums, sum[:]...)
+		}
+	}
+	hashes, err := slice.VerifyHashes(sums)
+	return hashes, sampled, err
+}

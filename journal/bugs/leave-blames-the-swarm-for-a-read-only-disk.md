@@ -1,0 +1,15 @@
+# On a read-only disk, `leave` said that no other copy was proved, and advised `--force`
+
+**Fixed.**
+
+**Found by** an outside search for lost data.
+
+**How it showed.** The seed had every slice, and yet `leave` kept all 130 "because no other copy of them was proved". After a lowered `disk`, 65 sound copies stopped counting although their files stayed.
+
+**Cause.** `Store.Delete` threw away the list of files that it could not unlink, and reported them as deleted.
+
+**Fix.** It takes such a file back, and returns the error. `leave` reports that.
+
+**Cost.** None.
+
+**Test.** `TestASliceThatTheDiskWillNotDeleteStillCounts`, and the script of this name.
