@@ -15,4 +15,4 @@
 | reserve against imports too | An import may name any part of a split model, so its names are known late. The second check covers it. |
 | **reserve, check again, and compare the file's size and time with those at the start** | A file that came later is one that the user never agreed to lose, whoever wrote it. |
 
-A file that only another data folder has imported is not known, and is replaced as any other file is.
+Another data folder's file is known only on Linux, and only while a seed or a donor serves it and so has it marked. Otherwise it is replaced as any other file is.

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
@@ -15,6 +17,9 @@ type Cache struct {
 	store *Store
 	// refusedCap is the last cap that Options.CheckCap refused. Store.namesMu guards it.
 	refusedCap int64
+	// snapshotted holds the slices whose files a snapshot or a backup shared at snapshottedAt. Store.namesMu guards both.
+	snapshotted   map[manifest.Hash]bool
+	snapshottedAt time.Time
 	// savingOrder is held while Options.OrderFile is written.
 	savingOrder sync.Mutex
 
@@ -151,6 +156,10 @@ type footprint struct{ capBytes, diskBytes int64 }
 // spared returns true. The caller can then store the wanted ones without evicting. The function spared
 // must not use the store.
 func (c *Cache) MakeRoom(wanted []manifest.Slice, spared func(manifest.Hash) bool) error {
+	return c.inSteps(func() error { return c.makeRoomFor(wanted, spared) })
+}
+
+func (c *Cache) makeRoomFor(wanted []manifest.Slice, spared func(manifest.Hash) bool) error {
 	s := c.store
 	s.namesMu.Lock()
 	defer s.namesMu.Unlock()
@@ -181,8 +190,24 @@ func (c *Cache) AddSparing(slice manifest.Slice, data []byte, spared func(manife
 	return c.store.add(slice, data, false)
 }
 
-// makeRoom evicts enough for some new slices to fit. If that much may not go, it evicts nothing and returns ErrFull. The function
-// spared may be nil. The caller must hold Store.namesMu.
+// errMeasureAgain means that makeRoom must see what its deletions have freed before it goes on.
+var errMeasureAgain = fmt.Errorf("%w yet", ErrFull)
+
+// inSteps calls try, which may call makeRoom, for as long as that has more to do. The caller must hold none of the store's locks.
+func (c *Cache) inSteps(try func() error) error {
+	for {
+		c.store.Room.Settle()
+		if err := try(); !errors.Is(err, errMeasureAgain) {
+			return err
+		}
+	}
+}
+
+// snapshotListingAge is for how long Cache.snapshotted is relied on.
+const snapshotListingAge = 10 * time.Second
+
+// makeRoom evicts enough for some new slices to fit, or as much as it can before it returns errMeasureAgain. If enough may not go, it
+// evicts nothing and returns ErrFull. The function spared may be nil. The caller must hold Store.namesMu.
 func (c *Cache) makeRoom(added footprint, evict bool, spared func(manifest.Hash) bool) error {
 	s := c.store
 	freeBytes, err := s.Room.freeBytes()
@@ -191,27 +216,84 @@ func (c *Cache) makeRoom(added footprint, evict bool, spared func(manifest.Hash)
 	}
 	need := c.need(evict)
 	need.Spared = spared
+	if time.Since(c.snapshottedAt) > snapshotListingAge {
+		c.snapshotted = nil
+	}
+	stuck := s.Room.meter.stuckWithin(stuckPause)
 	if need.Evicts {
 		if err := c.checkCap(); err != nil {
 			return err
 		}
 		shared := s.Sibling.list()
-		need.Shared = func(f retain.File) bool { return f.(*entry).renamed && shared[f.Slice().Hash] }
+		need.Shared = func(f retain.File) bool {
+			return f.(*entry).renamed && (stuck || shared[f.Slice().Hash] || c.snapshotted[f.Slice().Hash])
+		}
 	}
-	s.delete(func() []retain.Permit {
+	plan := func() (permits []retain.Permit, left retain.Need) {
 		need.CapBytes = s.index.heldBytes() + added.capBytes - max(s.opts.CapBytes, s.Room.floorBytes)
 		if added.diskBytes > 0 {
 			need.DiskBytes = s.index.owedBytes() + added.diskBytes + s.opts.HeadroomBytes - freeBytes
 		}
-		switch permits, left := s.facts().Evict(need); {
+		return s.facts().Evict(need)
+	}
+	s.mu.Lock()
+	victims, _ := plan()
+	s.mu.Unlock()
+	if need.DiskBytes > 0 {
+		c.lookForSnapshot(victims)
+	}
+	s.delete(func() []retain.Permit {
+		switch permits, left := plan(); {
 		case left.Met():
+			if step := s.index.firstStep(permits); need.DiskBytes > 0 && len(step) < len(permits) {
+				err = errMeasureAgain
+				return step
+			}
 			return permits
 		case left.CapBytes > 0:
 			err = fmt.Errorf("%w: the store has reached its size limit of %d bytes", ErrFull, s.opts.CapBytes)
+		case s.Room.meter.stuckWithin(freeingPatience):
+			err = errMeasureAgain
 		default:
 			err = fmt.Errorf("%w: the disk has only %d bytes free, and %d bytes must be left for other programs", ErrFull, freeBytes, s.opts.HeadroomBytes)
+			if stuck || len(c.snapshotted) > 0 {
+				err = fmt.Errorf("%w; deleting other weights would not free enough, as when a snapshot or a backup holds their files", err)
+			}
 		}
 		return nil
 	})
 	return err
+}
+
+// firstStep returns as many of some permits as may be used before the disk is measured again.
+func (x *index) firstStep(permits []retain.Permit) []retain.Permit {
+	bytes := 0
+	for i, p := range permits {
+		if bytes >= maxUnfreedBytes {
+			return permits[:i]
+		}
+		bytes += x.entries[p.Hash()].slice.Bytes
+	}
+	return permits
+}
+
+// lookForSnapshot fills in c.snapshotted if any of the files that are about to go turns out to be shared. The caller must hold
+// Store.namesMu.
+func (c *Cache) lookForSnapshot(victims []retain.Permit) {
+	s := c.store
+	isShared := func(h manifest.Hash) bool {
+		slice, found := s.Find(h)
+		return found && s.Room.meter.isShared(fileName(slice, true))
+	}
+	isNews := func(p retain.Permit) bool { return !c.snapshotted[p.Hash()] && isShared(p.Hash()) }
+	if !slices.ContainsFunc(victims, isNews) {
+		return
+	}
+	c.snapshotted = make(map[manifest.Hash]bool)
+	for _, h := range s.List() {
+		if isShared(h) {
+			c.snapshotted[h] = true
+		}
+	}
+	c.snapshottedAt = time.Now()
 }

@@ -49,3 +49,8 @@ func versionOf(path string) fileVersion {
 	}
 	return fileVersion{inode: stat.Ino, bytes: stat.Size, changedNs: stat.Ctim.Nano()}
 }
+
+func hasOtherLinks(path string) bool {
+	var stat unix.Stat_t
+	return unix.Stat(path, &stat) == nil && stat.Nlink > 1
+}

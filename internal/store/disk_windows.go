@@ -47,3 +47,13 @@ func DifferentDisks(a, b string) bool {
 }
 
 func versionOf(string) fileVersion { return fileVersion{} }
+
+func hasOtherLinks(path string) bool {
+	f, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	var info windows.ByHandleFileInformation
+	return windows.GetFileInformationByHandle(windows.Handle(f.Fd()), &info) == nil && info.NumberOfLinks > 1
+}

@@ -12,11 +12,14 @@ import (
 // long as it has the file open. A mark is an advisory lock for reading, on a byte far beyond the file's end, so it changes nothing.
 // Each swarm has a range of such bytes. Seeds take the first, each donor has one of its own, and the file counts for the lowest mark.
 
-// marksPerSwarm is the length of that range.
-const marksPerSwarm = 1 << 29
+const (
+	// firstMark is where the first of those ranges begins, and marksPerSwarm is the length of each.
+	firstMark     = 1 << 62
+	marksPerSwarm = 1 << 29
+)
 
 func seedMark(swarm catalog.Key) int64 {
-	return 1<<62 + int64(crc32.ChecksumIEEE(swarm[:]))*marksPerSwarm
+	return firstMark + int64(crc32.ChecksumIEEE(swarm[:]))*marksPerSwarm
 }
 
 // mark marks a loan's files until unmark, and reports whether they count as this donor's.

@@ -11,6 +11,7 @@ import (
 // Room measures what a store holds against its limits.
 type Room struct {
 	store *Store
+	meter *meter
 	// asideBytes is how much of the disk's free space has been set aside for files outside the store.
 	asideBytes atomic.Int64
 	// floorBytes is what SetFloor was last given. Store.mu guards it.

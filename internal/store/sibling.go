@@ -188,7 +188,8 @@ func (sib *Sibling) sharesFile(d disk, slice manifest.Slice) bool {
 }
 
 // FreeableBytes returns how much disk space removing a slice would free. It returns zero for a
-// slice that lies in an imported file, or whose file the sibling store shares.
+// slice that lies in an imported file, or whose file the sibling store, a backup or a snapshot shares, and for every slice while
+// deletions are seen to free nothing.
 func (r *Room) FreeableBytes(h manifest.Hash) int64 {
 	s := r.store
 	s.mu.Lock()
@@ -198,8 +199,9 @@ func (r *Room) FreeableBytes(h manifest.Hash) int64 {
 		return 0
 	}
 	bytes := e.writtenBytes()
+	name := e.name()
 	s.mu.Unlock()
-	if s.Sibling.sharesFile(s.disk, e.slice) {
+	if r.meter.isShared(name) || r.meter.stuckWithin(stuckPause) {
 		return 0
 	}
 	return bytes

@@ -18,6 +18,7 @@ type Space struct {
 
 // Space measures the store's room. If the disk cannot be measured, the store has no room for more.
 func (r *Room) Space() Space {
+	r.Settle()
 	freeBytes, err := r.freeBytes()
 	r.store.mu.Lock()
 	defer r.store.mu.Unlock()
@@ -28,6 +29,7 @@ func (r *Room) Space() Space {
 // those that have their room already, and is zero if the disk cannot be measured.
 func (r *Room) LackingBytes(wanted map[manifest.Hash]int) int64 {
 	s := r.store
+	r.Settle()
 	freeBytes, err := r.freeBytes()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -71,9 +73,12 @@ func (r *Room) SetAside(bytes int64) { r.asideBytes.Add(bytes) }
 // SetAsideBytes returns how much is set aside.
 func (r *Room) SetAsideBytes() int64 { return r.asideBytes.Load() }
 
+// Settle waits until a disk that is near its headroom shows what the store has lately deleted and written.
+func (r *Room) Settle() { r.meter.settle(r.HeadroomBytes()) }
+
 // freeBytes returns the disk's free space, less what is set aside.
 func (r *Room) freeBytes() (int64, error) {
-	bytes, err := r.store.disk.FreeBytes()
+	bytes, err := r.meter.freeBytes(r.HeadroomBytes())
 	return bytes - r.SetAsideBytes(), err
 }
 

@@ -169,8 +169,9 @@ func open(d disk, opts Options) (*Store, error) {
 	if opts.BeforeAdd == nil {
 		opts.BeforeAdd = func(manifest.Hash) error { return nil }
 	}
-	s := &Store{opts: opts, disk: d, index: newIndex()}
-	s.Room = Room{store: s}
+	metered := newMeter(d)
+	s := &Store{opts: opts, disk: metered, index: newIndex()}
+	s.Room = Room{store: s, meter: metered}
 	s.Cache = Cache{store: s, ledger: retain.NewLedger()}
 	s.Imports = Imports{store: s, copying: make(map[manifest.Hash]int)}
 	s.Sibling = Sibling{store: s, dir: opts.SiblingDir}

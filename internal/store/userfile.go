@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"os"
 	"slices"
 
@@ -20,4 +21,14 @@ func IsAmongFiles(path string, others []string) bool {
 		}), nil
 	})
 	return found
+}
+
+// IsServed reports whether a running seed or donor of any data folder has marked a file as one that it serves. See mark.go.
+func IsServed(path string) bool {
+	f, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return hasMark(f, firstMark, math.MaxInt64)
 }

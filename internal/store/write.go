@@ -15,6 +15,14 @@ import (
 //
 // The room stays reserved until the slice is whole, abandoned or dropped.
 func (s *Store) Begin(hashes manifest.ChunkHashes, evict bool) (have manifest.ChunkSet, err error) {
+	err = s.Cache.inSteps(func() error {
+		have, err = s.begin(hashes, evict)
+		return err
+	})
+	return have, err
+}
+
+func (s *Store) begin(hashes manifest.ChunkHashes, evict bool) (have manifest.ChunkSet, err error) {
 	slice := hashes.Slice()
 	if !plausible(slice) {
 		return have, sliceError(slice.Hash, errors.New("the slice cannot be stored, because its stated size or number of chunks is invalid"))

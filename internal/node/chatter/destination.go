@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
 // destinations decides which files an export or a move may write. It is safe for concurrent use.
@@ -65,7 +66,9 @@ func (d *destinations) check(m *manifest.Manifest, named string, paths []string)
 			return false, fmt.Errorf("%s has been imported, and may have this machine's only copy of another model's or version's weights; "+
 				"export to another name, or first remove that model with `kestrel rm`", path)
 		}
-		if slices.ContainsFunc(d.cfg.PublishedFrom(path), func(version manifest.Hash) bool { return version != m.Hash() }) {
+		published := d.cfg.PublishedFrom(path)
+		ofAnotherFolder := !imported && published == nil && store.IsServed(path)
+		if ofAnotherFolder || slices.ContainsFunc(published, func(version manifest.Hash) bool { return version != m.Hash() }) {
 			return false, fmt.Errorf("%s has been published, and may be the swarm's only copy of another model or version; "+
 				"export to another name, or first delete that file", path)
 		}

@@ -229,6 +229,7 @@ func (mv *move) run(ctx context.Context) error {
 
 // nextStep returns the first few of some slices: as many as the files' disk has room for, and the cache can take without evicting.
 func (mv *move) nextStep(left []int) ([]int, error) {
+	mv.store.Room.Settle()
 	to, err := MeasureDestination(mv.paths[0], mv.store.Dir())
 	if err != nil {
 		return nil, err
