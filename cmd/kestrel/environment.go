@@ -227,6 +227,7 @@ func (env *environment) configure(cmd *cobra.Command) error {
 			env.typedSettings = append(env.typedSettings, flag.Name)
 		}
 	})
+	namesSwarm := cmd.Flags().Changed("join")
 	if err := settings.FromEnvironment(cmd.Flags()); err != nil {
 		return err
 	}
@@ -255,6 +256,15 @@ func (env *environment) configure(cmd *cobra.Command) error {
 	}
 	if err := env.readSettingsFiles(cmd); err != nil {
 		return err
+	}
+	// The operator's commands act on the swarm that is run from the data folder. Only a tracker can serve another.
+	if namesSwarm && cmd.GroupID == operatorGroup && cmd.Name() != "tracker" {
+		own, noSwarm := env.dir.OwnInvite("")
+		named, err := env.invite()
+		isOwn := env.join == own.Root.String() || (err == nil && named.Root == own.Root)
+		if env.dir.RunsSwarm() && noSwarm == nil && env.join != "" && !isOwn {
+			return fmt.Errorf("--join does not name the swarm that is run from %s, and `%s` can act on no other; give that swarm's data folder with --data", env.dir, cmd.CommandPath())
+		}
 	}
 	// Of the operator's commands, only init and the printing of an invite need no network.
 	if cmd.GroupID == operatorGroup && cmd.Name() != "init" && cmd.Name() != "invite" {

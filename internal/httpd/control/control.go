@@ -58,6 +58,8 @@ type Status struct {
 	DonatedBytes int64 `json:"donated_bytes"`
 	// ExcessBytes is how far the donor is over its disk cap, counting the slices of retired models too.
 	ExcessBytes int64 `json:"excess_bytes"`
+	// Obstacle says what keeps the donor over its limits, if that is not the want of a proof.
+	Obstacle string `json:"obstacle,omitempty"`
 	// Build names the release that the process runs.
 	Build string `json:"build,omitzero"`
 	// ShutOut is the reason why the trackers reject this donor. It is empty if they accept it.
