@@ -123,14 +123,15 @@ func (x *Exchange) tick(f *fetch) {
 }
 
 // outOfReach reports whether a fetch must end because a slice's model has left the catalogue. Donors keep a replaced version for a
-// while, so a chat goes on with one for as long as chunks come. No seed backs them up, so it soon gives up if none begins to.
+// while, so a chat, a pull or an export goes on with one for as long as chunks come. No seed backs them up, so it soon gives up if none begins to.
 func (x *Exchange) outOfReach(f *fetch, ref manifest.Ref) bool {
 	if _, listed := x.cfg.Metadata.Model(ref.Model); listed {
 		return false
 	}
 	_, replaced := x.cfg.Metadata.Replaced(ref.Model)
 	deliveredLately := time.Since(x.unlistedChunkAt) < x.cfg.Patience
-	return !replaced || f.class != wire.ClassDemand || f.patience.seemsUnheld(deliveredLately)
+	userWaits := f.class == wire.ClassDemand || f.class == wire.ClassPrefetch
+	return !replaced || !userWaits || f.patience.seemsUnheld(deliveredLately)
 }
 
 func withdrawn(ref manifest.Ref) error {

@@ -192,7 +192,7 @@ func (f *finder) dialCandidates(w *want, shortfall float64, starved bool) {
 		}
 		f.mesh.putUntriedNetworksFirst(candidates)
 	}
-	dialsAll := w.lastResort && w.class != wire.ClassExtra
+	dialsAll := w.lastResort && f.download.isWorthARelay(w)
 	for _, p := range candidates {
 		switch {
 		case f.mesh.dialling[p.ID]:

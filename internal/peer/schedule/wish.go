@@ -79,11 +79,21 @@ func (x *wisher) needsRelay(w *want) bool {
 	case search.unreachable == 0 && x.now.since(search.referredAt) < x.StalledS:
 		return false // The slice is queued at a busy seed, where a neighbour that relayed it would only join the same queue.
 	case w.lastResort:
-		return w.class != wire.ClassExtra
+		return x.download.isWorthARelay(w)
 	default:
 		holdsChatUp := w.awaited() && w.finishS > x.download.downlinkS+x.RelayS
 		return holdsChatUp && search.unreachable > 0
 	}
+}
+
+// isWorthARelay reports whether a stalled want may use another's uplink to get round NAT. Of the lowest class, only a download that a
+// chatter's user has asked for may, and only once it is stuck with every holder out of reach.
+func (d *downloader) isWorthARelay(w *want) bool {
+	if w.class != wire.ClassExtra {
+		return true
+	}
+	cutOff := w.search.reachable == 0 && w.search.unreachable > 0 && w.nearby.Empty()
+	return d.role == wire.Chatter && w.hasCaller() && cutOff && d.stuck(w)
 }
 
 // likely returns the slices that the chat awaits or is sure to need, if the swarm is not keeping its downlink full.
