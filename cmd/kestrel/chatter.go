@@ -130,7 +130,7 @@ func tellOfUploads(env *environment) {
 		return
 	}
 	if dir := env.dir.Node(wire.Chatter); node.HoldsPrivateSlices(dir) {
-		env.note("Kestrel will upload nothing from your chats, because weights that a private chat downloaded may still be here, and could reveal its topic.\n"+
+		env.note("Kestrel will upload nothing from your chats, because weights that a private or offline chat added may still be here, and could reveal its topic.\n"+
 			"To upload again, delete them with `kestrel rm MODEL`, or accept that risk and delete %s.", filepath.Join(dir, node.PrivateFile))
 		return
 	}

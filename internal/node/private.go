@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -17,7 +18,8 @@ import (
 
 // Anyone who learns which slices a private chat has fetched can use that to confirm a guess at its prompt. So a
 // chatter that has been private stays private, whatever its settings at a later start, until all those slices are
-// deleted.
+// deleted. That includes the slices which an unfinished move has put in its file, and those which an offline chat has taken
+// from the same owner's donor.
 
 // PrivateFile names a file in the folder of a chatter that has been private. It lists the slices that the chatter had
 // before it became private, one hash to a line. Every other slice is kept secret, so damage to the list cannot reveal
@@ -44,6 +46,8 @@ func findPrivateSlices(dir string) (here, elsewhere bool) {
 	}
 	files, err := store.Survey(filepath.Join(dir, SlicesDir))
 	here = err != nil || slices.ContainsFunc(files, func(f store.File) bool { return !public[f.Slice.Hash.String()] })
+	moved, err := store.SurveyUnfinished(filepath.Join(dir, SlicesDir))
+	here = here || err != nil || slices.ContainsFunc(moved, func(h manifest.Hash) bool { return !public[h.String()] })
 	present, absent := marksIn(dir, list)
 	// An earlier version left no mark, so its empty folder may be a bare mount point.
 	unmarkedAndEmpty := len(present)+len(absent)+len(files) == 0
@@ -116,6 +120,28 @@ func (l *publicList) keepMarked() {
 	}
 }
 
+// offlinePrivacy makes an offline chatter private for later starts, if its chats add slices to the store.
+type offlinePrivacy struct {
+	dir     string
+	chatted *atomic.Bool
+	// list is nil until the first such slice.
+	list *publicList
+}
+
+// strike is like publicList.strike, but lets slices pass until the first chat.
+func (o *offlinePrivacy) strike(slice manifest.Hash) error {
+	if !o.chatted.Load() {
+		return nil
+	}
+	if o.list == nil {
+		if _, err := settlePrivacy(o.dir, true); err != nil {
+			return err
+		}
+		o.list = readPublicList(o.dir)
+	}
+	return o.list.strike(slice)
+}
+
 // MayBePrivate reports whether the chatter in dir is private, or was when it last ran.
 func MayBePrivate(dir string) bool {
 	_, err := os.Stat(filepath.Join(dir, PrivateFile))
@@ -151,10 +177,18 @@ func settlePrivacy(dir string, asked bool) (private bool, err error) {
 	// The error is ignored. Any slice that this listing of the store misses is treated as private, which is safe.
 	files, _ := store.Survey(filepath.Join(dir, SlicesDir))
 	list = fmt.Appendln(nil, strings.Join(marks, "\n"))
+	public := make(map[manifest.Hash]bool)
 	for _, f := range files {
 		if f.Final {
-			list = fmt.Appendln(list, f.Slice.Hash)
+			public[f.Slice.Hash] = true
 		}
+	}
+	moved, _ := store.SurveyUnfinished(filepath.Join(dir, SlicesDir))
+	for _, hash := range moved {
+		public[hash] = true
+	}
+	for hash := range public {
+		list = fmt.Appendln(list, hash)
 	}
 	if durable.WriteFile(path, list, 0o600) == nil {
 		return true, nil

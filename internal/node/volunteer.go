@@ -3,6 +3,7 @@ package node
 import (
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -19,10 +20,13 @@ type Volunteer struct {
 	*Peer
 	store     *store.Store
 	inventory *inventory.Inventory
+	// chatted means that a chat has begun since the start.
+	chatted atomic.Bool
 }
 
 // startVolunteer opens the store of slices, and starts trading them.
 func startVolunteer(n *Node) (*Volunteer, error) {
+	v := new(Volunteer)
 	dir := filepath.Join(n.cfg.DataDir, SlicesDir)
 	opts := store.Options{CapBytes: n.cfg.DiskBytes, HeadroomBytes: n.cfg.HeadroomBytes, SiblingDir: n.cfg.siblingSlicesDir(), Log: n.log}
 	if n.role == wire.Chatter {
@@ -33,6 +37,8 @@ func startVolunteer(n *Node) (*Volunteer, error) {
 		if n.cfg.Private {
 			opts.OrderFile = "" // The order would show which experts the latest chats have used.
 			opts.BeforeAdd = readPublicList(n.cfg.DataDir).strike
+		} else if n.cfg.Offline {
+			opts.BeforeAdd = (&offlinePrivacy{dir: n.cfg.DataDir, chatted: &v.chatted}).strike
 		}
 	}
 	slices, err := store.Open(dir, opts)
@@ -41,7 +47,8 @@ func startVolunteer(n *Node) (*Volunteer, error) {
 	}
 	n.own(slices)
 	n.tasks.Go(func() { slices.Quarantine.Recover(n.ctx) })
-	v := &Volunteer{Peer: startPeer(n, slices, slices), store: slices}
+	v.store = slices
+	v.Peer = startPeer(n, slices, slices)
 	v.inventory = inventory.New(inventory.Config{
 		Metadata: n.metadata, Store: slices, Trackers: v.trackers, Paused: v.Paused,
 		OtherSwarms: func() ([]*manifest.Manifest, error) { return swarmdir.InUse(n.cfg.DataDir, n.swarmDir) },

@@ -45,6 +45,8 @@ type Config struct {
 	Paused func() error
 	// Private means that the chatter must save nothing that comes from the text of a chat.
 	Private bool
+	// BeforeChat is called as each chat begins.
+	BeforeChat func()
 	// OwnedByService means that the folder belongs to a user who exists only to run Kestrel.
 	OwnedByService bool
 	// PublishedFrom returns the versions that have been published from a file on this machine.
@@ -77,6 +79,8 @@ type Chatter struct {
 	// planning lets one export at a time look at the disk's room and set its share aside.
 	planning     sync.Mutex
 	destinations destinations
+	// renewContinuity is what resolver.noticeGap has returned.
+	renewContinuity func()
 }
 
 // New returns a Chatter whose chats and downloads all end when ctx does.
@@ -97,6 +101,7 @@ func New(ctx context.Context, cfg Config) *Chatter {
 		fingerprints: newFingerprints(filepath.Join(cfg.SwarmDir, swarmdir.Replies), cfg.Private, cfg.Log),
 		otherSwarms:  sync.OnceValue(func() map[string][]record { return readOtherSwarms(&c.cfg) }),
 	}
+	c.renewContinuity = c.resolver.noticeGap()
 	c.fetcher = &fetcher{Exchange: cfg.Exchange, cfg: &c.cfg, disk: c.disk}
 	c.prefetcher = pager.NewPrefetcher(c.fetcher, cfg.Trackers)
 	c.filler = pager.NewFiller(pager.FillerConfig{Exchange: c.fetcher, Store: cfg.Store})
@@ -108,6 +113,7 @@ func New(ctx context.Context, cfg Config) *Chatter {
 // It returns when the context given to New has ended, and nothing more is being fetched in the background.
 func (c *Chatter) RunHousekeeping() {
 	var tasks sync.WaitGroup
+	tasks.Go(c.renewContinuity)
 	tasks.Go(func() { c.tendCache() })
 	if models := c.cfg.Metadata.All(); len(models) > 0 {
 		// This also gives the folder of an earlier version its spare files. A failure is reported by the next chat or pull.
@@ -123,6 +129,7 @@ func (c *Chatter) RunHousekeeping() {
 func (c *Chatter) CloseEngines() error {
 	err := c.models.close()
 	_ = c.resolver.fingerprints.flush() // An earlier failure to save has been logged.
+	c.renewContinuity()
 	return err
 }
 

@@ -96,7 +96,12 @@ func (f *fetcher) fetch(ctx context.Context, class wire.Class, evict bool, refs 
 
 // Prefetch starts fetching slices that a chat is likely to need. It leaves out those that the same owner's donor has,
 // since a chat can take them from the disk at any time.
+//
+// A private chatter fetches none. Whoever chooses the list would see which of them it has, and could so test a guess at a prompt.
 func (f *fetcher) Prefetch(model manifest.ModelID, likely []wire.Demand) {
+	if f.cfg.Private {
+		return
+	}
 	f.Exchange.Prefetch(model, slices.DeleteFunc(slices.Clone(likely), func(d wire.Demand) bool {
 		slice, known := f.cfg.Metadata.Slice(manifest.Ref{Model: model, Index: d.Index})
 		return known && !f.cfg.Store.Has(slice.Hash) && f.cfg.Store.Sibling.Has(slice.Hash)
@@ -159,11 +164,12 @@ func (f *fetcher) readSlice(ctx context.Context, m *manifest.Manifest, i int, bu
 }
 
 // hotSet returns the indexes of the dense slices and of the experts that the swarm's chatters commonly use. If no
-// tracker answers, it returns the error too, and goes by the usage profile that the operator published, if there is one.
-func (f *fetcher) hotSet(ctx context.Context, m *manifest.Manifest) ([]int, error) {
+// tracker answers, or the chatter is private (see Prefetch), it goes by the usage profile that the operator published, if there is one.
+func (f *fetcher) hotSet(ctx context.Context, m *manifest.Manifest) []int {
 	hot := m.DenseSlices()
 	demand, err := f.cfg.Trackers.Demand(ctx, m.ID())
-	if err != nil {
+	if err != nil || f.cfg.Private {
+		demand = nil
 		// A profile that cannot be decoded counts as empty.
 		profile, _ := popularity.Decode(f.cfg.Metadata.Catalog().Profiles[m.Hash()], m.Len())
 		for i, chats := range profile.Uses {
@@ -178,7 +184,7 @@ func (f *fetcher) hotSet(ctx context.Context, m *manifest.Manifest) ([]int, erro
 		}
 	}
 	slices.Sort(hot)
-	return slices.Compact(hot), err
+	return slices.Compact(hot)
 }
 
 // backlog counts the slices and bytes that pulls still need. The exchange counts only what chats are waiting for.

@@ -92,7 +92,7 @@ func (c *Chatter) Forecast(ctx context.Context, model string) (Forecast, error) 
 		ctx, cancel := context.WithTimeout(ctx, forecastTimeout)
 		defer cancel()
 		// If no tracker says which experts are popular, the forecast is only less accurate.
-		hot, _ := c.fetcher.hotSet(ctx, m)
+		hot := c.fetcher.hotSet(ctx, m)
 		f.FirstReplyBytes = max(f.FirstReplyBytes, bytesOf(m, c.disk.toDownload(m, hot)))
 	}
 

@@ -165,7 +165,7 @@ func (c *Chatter) finishWhole(ctx context.Context, name string, id manifest.Mode
 func (f *fetcher) byPopularity(ctx context.Context, m *manifest.Manifest) []int {
 	ctx, cancel := context.WithTimeout(ctx, idleRetry)
 	defer cancel()
-	hot, _ := f.hotSet(ctx, m) // The error is ignored. With no tracker to say which slices are popular, any order will do.
+	hot := f.hotSet(ctx, m)
 	return append(hot, slices.DeleteFunc(allSlices(m), func(i int) bool {
 		_, found := slices.BinarySearch(hot, i)
 		return found

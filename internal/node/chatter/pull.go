@@ -24,8 +24,7 @@ func (c *Chatter) Pull(ctx context.Context, model string, all bool) (inventory.M
 	}
 	wanted := allSlices(m)
 	if !all {
-		// The error is ignored, because a chat fetches whichever popular experts this misses.
-		wanted, _ = c.fetcher.hotSet(ctx, m)
+		wanted = c.fetcher.hotSet(ctx, m)
 	}
 	c.disk.lost(m, wanted)
 	if err := c.disk.settleDoubts(ctx, m, wanted); err != nil {

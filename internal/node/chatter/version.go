@@ -116,8 +116,8 @@ func (f *fingerprints) adviceOnDoubt(versions ...string) string {
 	if files == nil {
 		return advice
 	}
-	return advice + ", and its messages are sent back unchanged. A private machine forgets its conversations at a restart; " +
-		"once all of a version's are over, delete the file " + strings.Join(files, " or ")
+	return advice + ", and its messages are sent back unchanged. A private machine forgets its conversations at a restart, " +
+		"and any machine may after a restore or an upgrade; once all of a version's are over, delete the file " + strings.Join(files, " or ")
 }
 
 // choose returns the version of a model that a new conversation gets, leaving out those in tried. It takes the first

@@ -41,6 +41,8 @@ const (
 	Replies = "replies"
 
 	Unrecorded = "unrecorded"
+	// Continuity is the folder by which a chatter notices that its swarm's folder has been restored from a backup.
+	Continuity = "continuity"
 )
 
 const swarmsDir = "swarms"

@@ -64,7 +64,7 @@ func (x effects) Dial(p wire.Peer, allowRelay bool) {
 			x.do(func() { x.sched.DialFailed(p.ID) })
 			return
 		}
-		x.join(conn, true)
+		x.join(conn, true, x.isOnlooker(p))
 	})
 }
 
@@ -75,7 +75,12 @@ func (x effects) Lookup(refs []manifest.Ref, class wire.Class) {
 			if err != nil {
 				x.cfg.Log.Debug("could not ask the trackers who holds some slices", "err", err)
 			}
-			x.do(func() { x.sched.Found(refs, sources) })
+			x.do(func() {
+				for i := range min(len(refs), len(sources)) {
+					sources[i] = x.shunOnlookers(refs[i], sources[i])
+				}
+				x.sched.Found(refs, sources)
+			})
 		})
 	}
 }
@@ -89,6 +94,7 @@ func (x effects) Discover(model manifest.ModelID, n int) {
 	}
 	x.background(lookupTimeout, func(ctx context.Context) {
 		if sources, err := x.cfg.Trackers.Neighbours(ctx, model, n); err == nil {
+			sources = slices.DeleteFunc(sources, func(s wire.Source) bool { return x.isOnlooker(s.Peer) })
 			x.do(func() { x.sched.Discovered(sources) })
 		}
 	})

@@ -168,7 +168,7 @@ func New(cfg Config) *Exchange {
 	}, time.Now())
 	x.alarm = time.AfterFunc(time.Hour, x.onAlarm)
 	if !cfg.Private {
-		cfg.Host.Handle(network.Exchange, func(conn network.Conn) { x.join(conn, false) })
+		cfg.Host.Handle(network.Exchange, func(conn network.Conn) { x.join(conn, false, false) })
 		cfg.Host.WhenFull(func(caller netip.Prefix, callerConns int) (dropped bool) {
 			x.do(func() { dropped = x.sched.DropIdle(caller, callerConns) })
 			return dropped

@@ -27,6 +27,8 @@ type link struct {
 	madeAt  time.Time
 	// onLAN means that the neighbour is on this machine's LAN, so the owner's caps do not apply to it.
 	onLAN bool
+	// onlooker is what Exchange.isOnlooker said of the neighbour.
+	onlooker bool
 	// earlyFollow is the neighbour's last subscription (Follow) to this node's list of a model's slices, if this node lacked that
 	// model's manifest when it came. The Exchange's lock guards it.
 	earlyFollow *wire.Follow
@@ -46,8 +48,8 @@ type link struct {
 }
 
 // join offers the scheduler a new connection.
-func (x *Exchange) join(conn network.Conn, dialled bool) {
-	l := &link{x: x, conn: conn, id: conn.Remote(), dialled: dialled, madeAt: time.Now(), onLAN: x.cfg.Host.OnLAN(conn)}
+func (x *Exchange) join(conn network.Conn, dialled, onlooker bool) {
+	l := &link{x: x, conn: conn, id: conn.Remote(), dialled: dialled, onlooker: onlooker, madeAt: time.Now(), onLAN: x.cfg.Host.OnLAN(conn)}
 	l.ctx, l.cancel = context.WithCancel(x.ctx)
 	joined := false
 	x.do(func() {

@@ -1,0 +1,54 @@
+package chatter_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/chatter"
+	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+)
+
+func TestAConversationFromAGapInTheRecordDoesNotChangeVersions(t *testing.T) {
+	t.Parallel()
+	for _, gap := range []string{"restore", "upgrade"} {
+		t.Run(gap, func(t *testing.T) {
+			u := newUser(t, nodetest.New(t), node.Config{})
+			u.pull(u.model)
+			answer(t, u.Chatter, u.model, 0, talk("earlier"))
+			u.Close()
+			dir := filepath.Dir(filepath.Dir(u.libraryFiles("*")[0]))
+			backup := t.TempDir()
+			must(0, os.CopyFS(backup, os.DirFS(dir)))(t)
+			u.restart()
+			reply, old := answer(t, u.Chatter, u.model, 0, talk("one"))
+			u.Close()
+			if gap == "restore" {
+				must(0, os.RemoveAll(dir))(t)
+				must(0, os.CopyFS(dir, os.DirFS(backup)))(t)
+			} else {
+				must(0, os.RemoveAll(filepath.Join(dir, "replies")))(t)
+				must(0, os.RemoveAll(filepath.Join(dir, "continuity")))(t)
+			}
+			u.restart()
+			example := talk("two", "A made-up example.", "go on")
+			answer(t, u.Chatter, u.model, 0, talk("three", "Another example.", "go on"))
+			newest := replaceModel(t, u.swarm, u.Chatter)
+			u.restart()
+			expectDoubt(t, u.Chatter, u.model, talk("one", reply, "go on"), old, newest)
+			if _, got := answer(t, u.Chatter, chatter.Continuing(old), 0, talk("one", reply, "go on")); got != old {
+				t.Errorf("the reply is from %s, want %s", got, old)
+			}
+
+			for _, path := range must(filepath.Glob(filepath.Join(dir, "unrecorded", "*")))(t) {
+				end := must(time.Parse(time.RFC3339, string(must(os.ReadFile(path))(t))))(t)
+				must(0, os.WriteFile(path, []byte(end.AddDate(0, 0, -8).Format(time.RFC3339)), 0o600))(t)
+			}
+			if _, got := answer(t, u.Chatter, u.model, 0, example); got != newest {
+				t.Errorf("eight days later, a made-up example is answered by %s, want %s", got, newest)
+			}
+		})
+	}
+}
