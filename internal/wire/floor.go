@@ -24,11 +24,12 @@ func ReserveBytes(diskBytes int64) int64 { return diskBytes / 20 }
 // Where donors are enrolled, the witnesses must have Floor different enrolled invites.
 // A donor that is not enrolled is nobody's witness, so every enrolled one outranks it.
 func Outranks(slice manifest.Hash, a, b PeerID) bool {
-	rankA := rank(slice, a)
-	rankB := rank(slice, b)
+	rankA := Rank(slice, a)
+	rankB := Rank(slice, b)
 	return bytes.Compare(rankA[:], rankB[:]) > 0
 }
 
-func rank(slice manifest.Hash, id PeerID) manifest.Hash {
+// Rank returns what Outranks compares.
+func Rank(slice manifest.Hash, id PeerID) manifest.Hash {
 	return manifest.Sum(append(slice[:], id[:]...))
 }

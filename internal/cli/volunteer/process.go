@@ -4,6 +4,7 @@ package volunteer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"slices"
@@ -23,6 +24,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
+	"github.com/kestrel-commons/kestrel/internal/units"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -188,6 +190,13 @@ func (p *Process) Change(ctx context.Context, name, value string, force bool) (a
 		return false, nil
 	case name == "disk" && value == "" && settings.Saved(defaultsPath, name) == "":
 		return false, errors.New("the setting disk cannot be unset while a donor is running; to stop donating and free the disk, run `kestrel leave`")
+	}
+	if name == "disk" && !force && p.donor != nil {
+		var size units.Bytes
+		_ = size.Set(value) // A bad size stays zero, and is refused below.
+		if err := p.donor.Donor().CheckCap(int64(size)); err != nil && size > 0 {
+			return false, fmt.Errorf("disk cannot be set to %s, because %w", size, err)
+		}
 	}
 	if err := settings.Change(p.cfg.Flags, flag, value); err != nil {
 		return false, err

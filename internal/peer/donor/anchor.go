@@ -21,6 +21,10 @@ func (d *Donor) isSeed(id wire.PeerID) bool {
 	return slices.Contains(d.cfg.Metadata.Catalog().Seeds, id)
 }
 
+func (d *Donor) rememberedSeeds() []wire.Source {
+	return slices.DeleteFunc(d.cfg.Trackers.Remembered(), func(s wire.Source) bool { return !d.isSeed(s.ID) })
+}
+
 // anchorsOf returns those of a slice's holders that may be anchors, and then its web origins, which cost a download.
 func (d *Donor) anchorsOf(hash manifest.Hash, holders []wire.Source) (anchors []retain.Anchor) {
 	meta := d.cfg.Metadata
@@ -60,6 +64,9 @@ func (d *Donor) askAnchor(ctx context.Context, e errand, patience time.Duration,
 	ctx, cancel := context.WithTimeout(ctx, challengeTimeout)
 	defer cancel()
 	testimony, err := d.examineWitness(ctx, audit.Claim{Peer: e.Peer, Samples: e.samples, Keeper: !d.isSeed(e.Peer.ID), Patience: patience})
+	if answered := err == nil || len(testimony.Proved) > 0; answered && d.isSeed(e.Peer.ID) {
+		d.way.withheld.hear(e.Peer.ID, true)
+	}
 	for _, proof := range testimony.Proofs() {
 		if !retain.Anchored(d.cfg.Metadata.Catalog(), proof) {
 			return errUntrusted
@@ -80,17 +87,21 @@ func (d *Donor) findAnchorsProof(ctx context.Context, sample audit.Sample) (proo
 		lists, _ := d.cfg.Trackers.Holders(lookup, []manifest.Ref{sample.Ref}) // If no tracker answers, only a web origin is asked.
 		holders = slices.Concat(lists...)
 	} else {
-		holders = slices.DeleteFunc(d.cfg.Trackers.Remembered(), func(s wire.Source) bool { return !d.isSeed(s.ID) })
+		holders = d.rememberedSeeds()
 	}
 	for _, a := range d.anchorsOf(sample.Slice.Hash, holders) {
-		// An anchor that fails is passed over.
-		_ = d.askAnchor(ctx, errand{a, []audit.Sample{sample}}, witnessTimeout, func(proof retain.Proof) bool {
-			proofs = append(proofs, proof)
-			return false
-		})
-		if len(proofs) > 0 {
+		if proofs, _ = d.askForOne(ctx, a, sample); len(proofs) > 0 { // An anchor that fails is passed over.
 			break
 		}
 	}
 	return proofs
+}
+
+// askForOne returns an anchor's proof of one slice, if it gives any.
+func (d *Donor) askForOne(ctx context.Context, a retain.Anchor, sample audit.Sample) (proofs []retain.Proof, err error) {
+	err = d.askAnchor(ctx, errand{Anchor: a, samples: []audit.Sample{sample}}, witnessTimeout, func(proof retain.Proof) bool {
+		proofs = append(proofs, proof)
+		return false
+	})
+	return proofs, err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ import (
 const (
 	// witnessBatchBytes is roughly the most that one challenge asks a witness to read, so that a slow disk can answer in time.
 	witnessBatchBytes = 128 << 20
+	// relookEvery is how often the other copies are looked up while proofs trickle in, as those of a web server do.
+	relookEvery = time.Second
 	// excusePause is how long a witness is left alone after it has said that it is asked too often.
 	excusePause = time.Second / 2
 )
@@ -52,6 +55,8 @@ func (d *Donor) DeleteErr() error {
 type errand struct {
 	retain.Anchor
 	samples []audit.Sample
+	// census, if it is set, spares the slices that have become scarcer since the errand was planned.
+	census *census
 }
 
 func errandsOf(plan []retain.Deletion) (errands []errand) {
@@ -72,18 +77,25 @@ func errandsOf(plan []retain.Deletion) (errands []errand) {
 // deleteProved deletes those of an errand's slices that its anchor proves, for as long as room is lacking. The purpose is Shed or
 // MakeWay. It returns an error if the anchor stops answering.
 func (d *Donor) deleteProved(ctx context.Context, e errand, purpose retain.Purpose, patience time.Duration) (provedAny bool, err error) {
-	lackingBytes := d.ExcessBytes
+	lackingBytes := d.sheddableBytes
 	if purpose == retain.MakeWay {
 		lackingBytes = d.lackingBytes
 	}
 	left := e.samples
 	for heard := time.Now(); len(left) > 0 && err == nil && lackingBytes() > 0; {
 		batch := firstBatch(left)
-		err = d.askAnchor(ctx, errand{e.Anchor, batch}, patience, func(proof retain.Proof) bool {
+		scarcer := make(map[manifest.Hash]bool)
+		var lookedAt time.Time
+		err = d.askAnchor(ctx, errand{Anchor: e.Anchor, samples: batch}, patience, func(proof retain.Proof) bool {
 			provedAny = true
+			if time.Since(lookedAt) > relookEvery {
+				maps.Copy(scarcer, e.census.lookAgain(ctx, batch))
+				lookedAt = time.Now()
+			}
 			d.removing.Lock()
 			defer d.removing.Unlock()
-			if lackingBytes() > 0 { // The owner may have raised the cap again.
+			stillDue := lackingBytes() > 0 && !scarcer[proof.Hash] && d.freesRoom(proof.Hash)
+			if stillDue {
 				d.delete(d.judge(proof.Hash, purpose), proof)
 			}
 			return lackingBytes() > 0

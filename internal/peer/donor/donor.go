@@ -170,6 +170,7 @@ func (d *Donor) Run(ctx context.Context) error {
 	running.Go(func() { d.followCatalog(ctx) })
 	running.Go(func() { d.keepManifestsSound(ctx) })
 	running.Go(func() { d.keepWithinCap(ctx) })
+	running.Go(func() { d.watchAnchors(work) })
 	running.Go(func() { d.clear(work) })
 	running.Go(func() { d.watchWrites(work) })
 	running.Go(func() { d.watchDrive(work) })

@@ -20,6 +20,7 @@ var (
 	ExamineWitness = (*Donor).examineWitness
 	TrimObsolete   = (*Donor).trimObsolete
 	Situation      = (*Donor).situation
+	TryNewAnchor   = (*Donor).tryNewAnchor
 	Space          = (*Donor).space
 )
 
@@ -27,11 +28,11 @@ const FirstPatience = firstPatience
 
 // Shed runs a round of shedding, in which some peers are ruled out as anchors.
 func Shed(ctx context.Context, d *Donor, ruledOut ...wire.PeerID) {
-	failures := make(map[retain.AnchorID]int)
+	rounds := newShedding()
 	for _, id := range ruledOut {
-		failures[retain.Anchor{Peer: wire.Peer{ID: id}}.ID()] = retain.WitnessChances
+		rounds.failures[retain.Anchor{Peer: wire.Peer{ID: id}}.ID()] = retain.WitnessChances
 	}
-	d.shed(ctx, failures)
+	d.shed(ctx, rounds)
 }
 
 // RemoveOn deletes a slice if some proofs suffice.
@@ -55,4 +56,21 @@ func ShedOnto(ctx context.Context, d *Donor, witness wire.Peer) {
 // OutwaitManifests makes the donor stop expecting the manifests that it lacks.
 func OutwaitManifests(d *Donor) {
 	d.missing.Store(&missingSince{d.cfg.Metadata.Catalog().Version, time.Now().Add(-manifestPatience)})
+}
+
+// WithholdForLong leaves the donor as many searches would that no anchor answered.
+func WithholdForLong(d *Donor) {
+	for range 10 {
+		d.way.withheld.begin(d.cfg.Metadata.Catalog().Version, make(map[wire.PeerID]bool))
+	}
+}
+
+// PlanToShedAll looks up every slice, and returns a function that sheds them onto a witness.
+func PlanToShedAll(ctx context.Context, d *Donor, witness wire.Peer) (carryOut func()) {
+	held := d.sheddable(ctx, newShedding())
+	e := errand{Anchor: retain.Anchor{Peer: witness}, census: newCensus(d, held)}
+	for _, h := range held {
+		e.samples = append(e.samples, h.Sample)
+	}
+	return func() { d.deleteProved(ctx, e, retain.Shed, witnessTimeout) }
 }

@@ -1,8 +1,6 @@
 package donor
 
 import (
-	"slices"
-
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -11,34 +9,18 @@ import (
 // the slices that are to go copied first. The trackers are already at work on those that are below the floor. For one that is at the
 // floor only with this donor's copy, the donor stops reporting that copy, until another has been made.
 
-// handOn chooses the copies that the trackers are not to count, given the holdings with the best supplied first. Where donors are
+// handOn chooses the copies that the trackers are not to count, given the holdings in the order of deletion. Where donors are
 // trusted it chooses none, since another holder is then an anchor.
 func (d *Donor) handOn(held []holding) {
 	unreported := make(map[manifest.Hash]bool)
 	usedBytes, capBytes := d.cfg.Store.Room.Usage()
 	if !d.vacating() && !d.cfg.Metadata.Catalog().Evicts() {
-		// Among equals the order is by hash, so that each round chooses the same slices.
-		held = slices.SortedFunc(slices.Values(held), func(a, b holding) int {
-			if more := d.countDonors(b.holders) - d.countDonors(a.holders); more != 0 {
-				return more
-			}
-			return slices.Compare(a.Slice.Hash[:], b.Slice.Hash[:])
-		})
 		for ; len(held) > 0 && usedBytes > capBytes; held = held[1:] {
 			usedBytes -= int64(held[0].Slice.Bytes)
-			if d.countDonors(held[0].holders) == wire.Floor-1 {
+			if sources := d.sourcesIfProved(held[0]); len(sources.Donors) == wire.Floor-1 && !sources.Doubled {
 				unreported[held[0].Slice.Hash] = true
 			}
 		}
 	}
 	d.cfg.Trackers.SetUnreported(unreported)
-}
-
-func (d *Donor) countDonors(holders []wire.Source) (n int) {
-	for _, h := range holders {
-		if !d.isSeed(h.ID) {
-			n++
-		}
-	}
-	return n
 }

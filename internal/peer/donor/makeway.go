@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -23,14 +22,13 @@ import (
 //
 // A seed or a web origin proves such a slice, but only donors serve it to the conversations that began with that version. So the
 // donor first goes through its obsolete slices for those that another donor keeps, and only then through the rest, as far as room is
-// needed. Those that are then left seem to be last copies, so it stops offering their room for a while.
+// needed. Those that are then left seem to be last copies, so it stops offering their room for a while (withhold.go).
 
 const (
-	// minWithholding and maxWithholding bound how long that is. It doubles for as long as no slice can be deleted.
-	minWithholding = 5 * time.Second
-	maxWithholding = 10 * time.Minute
 	// inventoryPatience is how long an order for a copy waits for other donors to say which retired slices they keep.
 	inventoryPatience = 2 * time.Second
+	// inventoryLife is how long their word is relied on. A search rests whenever it has freed enough, perhaps for days.
+	inventoryLife = 20 * time.Second
 	// firstPatience is how long an anchor may take before the search turns to the others. A repair needs room just when
 	// donors have died, and the trackers go on naming those for some seconds.
 	firstPatience = time.Second
@@ -53,8 +51,7 @@ const (
 
 // A wayMaker is the state of a donor's search for obsolete slices that it may delete.
 type wayMaker struct {
-	// withheld is nil until a search has ended without enough room.
-	withheld atomic.Pointer[withholding]
+	withheld withholding
 
 	// mu is held during a search, and guards the other fields.
 	mu sync.Mutex
@@ -63,6 +60,8 @@ type wayMaker struct {
 	// untried lists the slices that the search has yet to come to, the next one last.
 	untried []manifest.Hash
 	stage   stage
+	// orderedAt is when untried was put in order.
+	orderedAt time.Time
 	// late holds the anchors that have taken longer than firstPatience, and postponed the slices that they may have. Those are
 	// tried again at the end of the stage, during which patient is set.
 	late      map[retain.AnchorID]bool
@@ -70,18 +69,8 @@ type wayMaker struct {
 	patient   bool
 	// failed holds the anchors that have not answered during the search.
 	failed map[retain.AnchorID]bool
-	pause  time.Duration
-}
-
-// A withholding says until when the room of the obsolete slices is not offered, unless the catalogue changes.
-type withholding struct {
-	until   time.Time
-	version uint64
-}
-
-func (d *Donor) withholdsRetired() bool {
-	w := d.way.withheld.Load()
-	return w != nil && time.Now().Before(w.until) && w.version == d.cfg.Metadata.Catalog().Version
+	// answered holds the peers that have answered all that they were last asked.
+	answered map[wire.PeerID]bool
 }
 
 // withoutRetired returns space less the room that the obsolete slices fill.
@@ -93,13 +82,18 @@ func withoutRetired(space store.Space) store.Space {
 
 // lackingBytes returns how much must be deleted for the donor to be within its limits, with all the slices that it is fetching.
 func (d *Donor) lackingBytes() int64 {
+	return max(d.cfg.Store.Room.LackingBytes(d.wantedSlices()), d.ExcessBytes())
+}
+
+// wantedSlices returns the size of each slice that the donor is fetching.
+func (d *Donor) wantedSlices() map[manifest.Hash]int {
 	d.mu.Lock()
+	defer d.mu.Unlock()
 	wanted := make(map[manifest.Hash]int, len(d.fetching))
 	for _, slice := range d.fetching {
 		wanted[slice.Hash] = slice.Bytes
 	}
-	d.mu.Unlock()
-	return max(d.cfg.Store.Room.LackingBytes(wanted), d.ExcessBytes())
+	return wanted
 }
 
 // makeWay deletes obsolete slices until no room is lacking, or no more may be deleted.
@@ -120,6 +114,9 @@ func (d *Donor) makeWay(ctx context.Context) {
 		if w.version != now.Catalog.Version {
 			w.begin(now.Catalog.Version)
 		}
+		if len(w.untried) > 0 && time.Since(w.orderedAt) > inventoryLife {
+			w.untried = d.slicesOfStage(ctx, w.stage, w.untried)
+		}
 		if len(w.untried) == 0 && len(w.postponed) > 0 {
 			w.untried = w.postponed
 			w.postponed = nil
@@ -128,7 +125,7 @@ func (d *Donor) makeWay(ctx context.Context) {
 		if len(w.untried) == 0 && w.stage < lastResort {
 			w.stage++
 			w.patient = false
-			w.untried = d.slicesOfStage(ctx, w.stage)
+			w.untried = d.slicesOfStage(ctx, w.stage, d.cfg.Store.Room.Obsolete())
 			continue
 		}
 		if len(w.untried) == 0 {
@@ -136,7 +133,9 @@ func (d *Donor) makeWay(ctx context.Context) {
 			return
 		}
 		if now.Discards() {
-			d.delete(now.Judge(d.about(w.next()), retain.MakeWay))
+			if hash := w.next(); d.freesRoom(hash) {
+				d.delete(now.Judge(d.about(hash), retain.MakeWay))
+			}
 			continue
 		}
 		d.makeWayFrom(ctx, d.nextCandidates(max(lackingBytes, minSearchBytes), least))
@@ -150,28 +149,30 @@ func (w *wayMaker) begin(version uint64) {
 	w.postponed = nil
 	w.late = make(map[retain.AnchorID]bool)
 	w.failed = make(map[retain.AnchorID]bool)
+	w.answered = make(map[wire.PeerID]bool)
 }
 
-// slicesOfStage returns the slices to try in a stage, the first one last. Where donors are trusted, their proofs show which slices
-// are spare. Elsewhere an origin proves them all, and the order rests on the other donors' word.
-func (d *Donor) slicesOfStage(ctx context.Context, s stage) []manifest.Hash {
-	// In a random order, two donors seldom need each other as witnesses for one slice at the same time.
-	obsolete := shuffled(d.cfg.Store.Room.Obsolete())
-	trusts := d.cfg.Metadata.Catalog().Evicts()
-	if trusts && s == outranked {
+// slicesOfStage returns those of some obsolete slices that a stage is to try, the first one last. Where donors are trusted, their
+// proofs show which slices are spare. Elsewhere an origin proves them all, and the order rests on the other donors' word.
+func (d *Donor) slicesOfStage(ctx context.Context, s stage, obsolete []manifest.Hash) (chosen []manifest.Hash) {
+	var keepers map[manifest.Hash][]wire.Source
+	takesAll := s == lastResort || d.cfg.Metadata.Catalog().Evicts()
+	switch {
+	case !takesAll:
+		keepers = d.retiredKeepers(ctx, obsolete, inventoryPatience)
+	case s == outranked:
 		return nil
 	}
-	if trusts || s == lastResort {
-		return obsolete
+	d.way.orderedAt = time.Now()
+	held := make([]holding, len(obsolete))
+	for i, hash := range obsolete {
+		held[i] = holding{Sample: audit.Sample{Slice: manifest.Slice{Hash: hash}}, holders: keepers[hash]}
 	}
-	keepers := d.retiredKeepers(ctx, obsolete, inventoryPatience)
-	if self := d.cfg.Host.Self().ID; s < spareAnywhere {
-		for hash, ids := range keepers {
-			keepers[hash] = slices.DeleteFunc(ids, func(id wire.PeerID) bool { return !wire.Outranks(hash, id, self) })
+	for _, h := range slices.Backward(d.inOrder(held, d.sourcesIfProved)) {
+		if spare := s == spareAnywhere && len(h.holders) > 0; spare || takesAll || h.place.Outranked() {
+			chosen = append(chosen, h.Slice.Hash)
 		}
 	}
-	chosen := mostKeptFirst(obsolete, keepers)
-	slices.Reverse(chosen)
 	return chosen
 }
 
@@ -187,8 +188,7 @@ func (w *wayMaker) next() manifest.Hash {
 }
 
 func (w *wayMaker) end() {
-	w.pause = min(max(2*w.pause, minWithholding), maxWithholding)
-	w.withheld.Store(&withholding{time.Now().Add(w.pause), w.version})
+	w.withheld.begin(w.version, w.answered)
 	w.version = 0
 }
 
@@ -199,6 +199,9 @@ func (d *Donor) nextCandidates(bytes int64, least int) (candidates []audit.Sampl
 		}
 	}
 	for samples := range d.provable(untried, retain.MakeWay) {
+		if !d.freesRoom(samples[0].Slice.Hash) {
+			continue
+		}
 		candidates = append(candidates, samples[0])
 		bytes -= int64(samples[0].Slice.Bytes)
 		if enough := bytes <= 0 && len(candidates) >= least; enough || len(candidates) == wire.MaxHashedSpots {
@@ -250,8 +253,9 @@ func (d *Donor) tryAnchor(ctx context.Context, e errand) (settled bool) {
 	fails := func(patience time.Duration) bool {
 		provedAny, err := d.deleteProved(ctx, e, retain.MakeWay, patience)
 		if provedAny {
-			w.pause = 0
+			w.withheld.shorten()
 		}
+		w.answered[e.Peer.ID] = err == nil
 		return err != nil
 	}
 	switch id := e.ID(); {

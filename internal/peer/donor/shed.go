@@ -1,7 +1,10 @@
 package donor
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 	"maps"
 	"math/rand/v2"
@@ -16,11 +19,10 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/units"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // An owner who lowers the disk cap, or raises the headroom, gets the space back, even if some slices are then left with fewer than
-// wire.Floor copies. The trackers repair those. The donor deletes the slices with the most other copies first.
+// wire.Floor copies. The trackers repair those. Package retain says which slices go first.
 //
 // This is called shedding, and it is done in rounds. Each slice to be deleted needs the proof of one anchor (package retain). While
 // there is none the donor keeps its files and fetches nothing, and tries again in each round.
@@ -39,6 +41,8 @@ const (
 	// sweepPatience is how long a donor that is over its cap waits to learn whether some of its slices are obsolete, before it
 	// deletes listed ones in their place. It is longer than a tracker takes to catch up.
 	sweepPatience = 3 * time.Minute
+	// trackerPatience is how long a donor waits for a tracker, which may only be restarting, before it sheds without one.
+	trackerPatience = 15 * time.Second
 	// stuckPausePerSlice lengthens the pause after a round that has deleted nothing, up to maxStuckPause. Each round looks up
 	// every slice, and an anchor may be away for days.
 	stuckPausePerSlice = time.Millisecond
@@ -52,10 +56,52 @@ const (
 	witnessesAtOnce  = 16
 )
 
-// A holding is one of this donor's slices, and what is known of the other copies.
-type holding struct {
-	audit.Sample
-	holders []wire.Source
+var errAwaitsAnchor = fmt.Errorf("%w; they will be deleted once one is, or a week after their model was withdrawn, "+
+	"or at once if you run `kestrel config disk SIZE --force`", ErrUnanchored)
+
+// ErrOtherSwarm tells an owner why no shedding can meet a disk cap.
+var ErrOtherSwarm = errors.New("the slices that were donated to another swarm take more than the disk limit by themselves; " +
+	"to pass them on and free that room, run `kestrel leave`, and then donate again")
+
+// shedding is what the rounds remember while the donor is over its limits.
+type shedding struct {
+	// failures counts, for each anchor, the rounds in which it has failed to prove its copies.
+	failures map[retain.AnchorID]int
+	// fruitless counts the latest rounds that had a plan, and deleted nothing.
+	fruitless int
+	// answeredAt is when a tracker last answered, or else when the shedding began.
+	answeredAt time.Time
+}
+
+func newShedding() *shedding {
+	return &shedding{failures: make(map[retain.AnchorID]int), answeredAt: time.Now()}
+}
+
+// reach returns how much to plan for. That doubles while nothing is deleted, since no anchor may have the slices that come first.
+func (s *shedding) reach(needBytes int64) int64 {
+	const maxDoublings = 16
+	return needBytes << min(max(s.fruitless-retain.WitnessChances, 0), maxDoublings)
+}
+
+// Obstacle returns what keeps the donor from meeting its limits even if an anchor answers, or nil.
+func (d *Donor) Obstacle() error {
+	if d.otherSwarmsOverCap() {
+		return ErrOtherSwarm
+	}
+	return d.DeleteErr()
+}
+
+func (d *Donor) otherSwarmsOverCap() bool {
+	_, capBytes := d.cfg.Store.Room.Usage()
+	return d.overCap() && d.CheckCap(capBytes) != nil
+}
+
+// CheckCap returns ErrOtherSwarm if shedding could never meet a disk cap.
+func (d *Donor) CheckCap(capBytes int64) error {
+	if d.cfg.Store.Room.WholeBytes(d.ofOtherSwarm) > capBytes {
+		return ErrOtherSwarm
+	}
+	return nil
 }
 
 // ExcessBytes returns how many bytes the donor stores beyond its disk cap, or beyond what leaves the headroom free.
@@ -65,10 +111,15 @@ func (d *Donor) ExcessBytes() int64 {
 		return usedBytes
 	}
 	heldBytes := usedBytes + d.cfg.Store.Room.ObsoleteBytes()
-	if d.belowHeadroom.Load() {
-		return max(heldBytes-capBytes, min(d.cfg.Store.Room.Space().ShortBytes, heldBytes), 0)
+	return max(heldBytes-capBytes, min(d.shortBytes(), heldBytes))
+}
+
+// shortBytes returns how much of the disk the donor is to free for the headroom.
+func (d *Donor) shortBytes() int64 {
+	if !d.belowHeadroom.Load() {
+		return 0
 	}
-	return max(heldBytes-capBytes, 0)
+	return d.cfg.Store.Room.Space().ShortBytes
 }
 
 func (d *Donor) overCap() bool {
@@ -78,18 +129,17 @@ func (d *Donor) overCap() bool {
 
 // keepWithinCap deletes slices whenever the donor stores more than its owner allows, until ctx ends.
 func (d *Donor) keepWithinCap(ctx context.Context) {
-	failures := make(map[retain.AnchorID]int) // failures counts, for each anchor, the rounds in which it has failed to prove its copies.
+	rounds := newShedding()
 	var warned time.Time
 	for {
 		pause := capCheckEvery
 		d.trimObsolete(ctx)
 		if excessBytes := d.ExcessBytes(); excessBytes > 0 {
 			pause += rand.N(maxShedPause)
-			if stuck := d.shed(ctx, failures); stuck && !d.vacating() && time.Since(warned) > warnEvery {
+			if stuck := d.shed(ctx, rounds); stuck && !d.vacating() && time.Since(warned) > warnEvery {
 				warned = time.Now()
-				d.cfg.Log.Warn("this donor is over its disk cap or its headroom, and keeps the slices that are left, because "+ErrUnanchored.Error()+"; "+
-					"they will be deleted once one is, or a week after their model was withdrawn, "+
-					"or at once if you run `kestrel config disk SIZE --force`", "excess", units.Bytes(d.ExcessBytes()))
+				d.cfg.Log.Warn("this donor is over its disk cap or its headroom, and keeps the slices that are left, because "+cmp.Or(d.Obstacle(), errAwaitsAnchor).Error(),
+					"excess", units.Bytes(d.ExcessBytes()))
 			}
 			if d.ExcessBytes() >= excessBytes {
 				pause += min(time.Duration(len(d.cfg.Store.List()))*stuckPausePerSlice, maxStuckPause)
@@ -97,7 +147,7 @@ func (d *Donor) keepWithinCap(ctx context.Context) {
 		}
 		if d.ExcessBytes() == 0 {
 			d.handOn(nil)
-			clear(failures)
+			rounds = newShedding()
 			warned = time.Time{}
 		}
 		if !ctxtime.Sleep(ctx, pause) {
@@ -124,38 +174,70 @@ func (d *Donor) trimObsolete(ctx context.Context) {
 	}
 }
 
-// shed runs one round of deleting slices to get under the disk cap. It returns true if it found no slice that it could safely delete.
-func (d *Donor) shed(ctx context.Context, failures map[retain.AnchorID]int) (stuck bool) {
-	excessBytes := d.ExcessBytes()
+// sheddableBytes returns the part of the excess that shedding is to free.
+func (d *Donor) sheddableBytes() int64 {
 	// Listed slices go in place of obsolete ones only once those have turned out to be last copies.
-	if !d.vacating() && !d.withholdsRetired() {
-		excessBytes -= d.cfg.Store.Room.ObsoleteBytes()
+	if d.vacating() || d.withholdsRetired() {
+		return d.ExcessBytes()
 	}
-	if !d.vacating() && time.Since(d.started) < sweepPatience {
-		excessBytes -= d.unsweptBytes()
+	return d.ExcessBytes() - d.cfg.Store.Room.ObsoleteBytes()
+}
+
+// neededBytes is like sheddableBytes, but goes over every slice to leave out what would be deleted in vain.
+func (d *Donor) neededBytes() int64 {
+	bytes := d.sheddableBytes()
+	if d.vacating() {
+		return bytes
 	}
-	if excessBytes <= 0 {
+	if time.Since(d.started) < sweepPatience || d.situation().Certain() {
+		bytes -= d.unsweptBytes()
+	}
+	if d.otherSwarmsOverCap() {
+		return min(bytes, d.shortBytes())
+	}
+	return bytes
+}
+
+// shed runs one round of deleting slices to get under the disk cap. It returns true if it found no slice that it could safely delete.
+func (d *Donor) shed(ctx context.Context, rounds *shedding) (stuck bool) {
+	if d.neededBytes() <= 0 {
 		d.handOn(nil)
-		return false
+		return d.Obstacle() != nil
 	}
 	before := d.ExcessBytes()
-	held := d.bestSuppliedFirst(ctx, d.cfg.Trackers.Holders)
-	plan := retain.Plan(d.worthShedding(held), excessBytes, failures)
-	if len(plan) == 0 {
-		clear(failures) // Peers that failed to prove their copies get another chance in the next round.
+	held := d.sheddable(ctx, rounds)
+	var known *census
+	if !d.vacating() { // A donor that is leaving has no other slice to take in a scarce one's place.
+		known = newCensus(d, held)
 	}
-	d.shedOntoAnchors(ctx, plan, failures)
-	if d.ExcessBytes() < before {
+	stuck = true
+	for left := held; len(left) > 0 && ctx.Err() == nil; left = known.remaining() {
+		needBytes := d.neededBytes()
+		if needBytes > 0 {
+			needBytes = rounds.reach(max(needBytes, int64(left[0].Slice.Bytes)))
+		}
+		plan := retain.Plan(d.worthShedding(left), needBytes, rounds.failures)
+		stuck = stuck && len(plan) == 0
+		d.shedOntoAnchors(ctx, plan, known, rounds.failures)
+	}
+	switch {
+	case d.ExcessBytes() < before:
+		rounds.fruitless = 0
 		held = nil
-	} else if d.vacating() {
+	case stuck:
+		clear(rounds.failures) // Peers that failed to prove their copies get another chance in the next round.
+	default:
+		rounds.fruitless++
+	}
+	if d.vacating() && d.ExcessBytes() >= before {
 		d.canvass(ctx)
 	}
 	d.handOn(held)
-	return len(plan) == 0
+	return stuck || d.DeleteErr() != nil
 }
 
 // shedOntoAnchors deletes the slices that their anchors prove, and counts a failure for each anchor that proves none.
-func (d *Donor) shedOntoAnchors(ctx context.Context, plan []retain.Deletion, failures map[retain.AnchorID]int) {
+func (d *Donor) shedOntoAnchors(ctx context.Context, plan []retain.Deletion, known *census, failures map[retain.AnchorID]int) {
 	var (
 		mu        sync.Mutex
 		examining errgroup.Group
@@ -163,6 +245,7 @@ func (d *Donor) shedOntoAnchors(ctx context.Context, plan []retain.Deletion, fai
 	examining.SetLimit(witnessesAtOnce)
 	slow := maps.Clone(failures)
 	for _, e := range errandsOf(plan) {
+		e.census = known
 		patience := witnessTimeout
 		if slow[e.ID()] > 0 {
 			patience = challengeTimeout
@@ -180,31 +263,19 @@ func (d *Donor) shedOntoAnchors(ctx context.Context, plan []retain.Deletion, fai
 	_ = examining.Wait() // No goroutine of the group returns an error.
 }
 
-// A holdersFunc returns the other holders of each of some slices, or of the first few if it fails.
-type holdersFunc func(context.Context, []manifest.Ref) ([][]wire.Source, error)
-
-// lookUp returns the holdings of the samples for which a tracker answers. Until one does, every copy counts as the last.
-func lookUp(ctx context.Context, samples []audit.Sample, holders holdersFunc) (held []holding) {
-	refs := make([]manifest.Ref, len(samples))
-	for i, s := range samples {
-		refs[i] = s.Ref
-	}
-	lists, _ := holders(ctx, refs)
-	for i, list := range lists {
-		held = append(held, holding{samples[i], list})
-	}
-	return held
-}
-
-// bestSuppliedFirst returns the slices that can be shed, beginning with those for which a tracker lists the most other holders.
-func (d *Donor) bestSuppliedFirst(ctx context.Context, holders holdersFunc) []holding {
+// sheddable returns the slices that can be shed, in the order in which they are to go.
+func (d *Donor) sheddable(ctx context.Context, rounds *shedding) []holding {
 	var samples []audit.Sample
 	for ofSlice := range d.provable(slices.Values(d.cfg.Store.List()), retain.Shed) {
 		samples = append(samples, ofSlice[0])
 	}
-	held := lookUp(ctx, shuffled(samples), holders)
-	slices.SortStableFunc(held, func(a, b holding) int { return len(b.holders) - len(a.holders) })
-	return held
+	held := lookUp(ctx, samples, d.cfg.Trackers.Holders)
+	if len(held) > 0 {
+		rounds.answeredAt = time.Now()
+	} else if time.Since(rounds.answeredAt) >= trackerPatience && !d.vacating() {
+		held = d.askRemembered(ctx, samples, inventoryPatience)
+	}
+	return d.inOrder(held, d.sourcesIfProved)
 }
 
 // deletionOf returns a holding with its anchors, except for those that are ruled out.
@@ -214,14 +285,23 @@ func (d *Donor) deletionOf(h holding, ruledOut func(retain.Anchor) bool) retain.
 
 // worthShedding yields those of some holdings whose deletion would bring the donor nearer to its limits.
 func (d *Donor) worthShedding(held []holding) iter.Seq[retain.Deletion] {
-	onlyForHeadroom := !d.overCap() && !d.vacating()
 	return func(yield func(retain.Deletion) bool) {
 		for _, h := range held {
-			// A file that the owner's chats use too stays on the disk when the donor deletes it.
-			freesNothing := onlyForHeadroom && d.cfg.Store.Room.FreeableBytes(h.Slice.Hash) == 0
-			if !freesNothing && !yield(d.deletionOf(h, func(retain.Anchor) bool { return false })) {
+			if d.freesRoom(h.Slice.Hash) && !yield(d.deletionOf(h, func(retain.Anchor) bool { return false })) {
 				return
 			}
 		}
 	}
+}
+
+// freesRoom reports whether deleting a slice would give the donor room that it lacks. Any deletion makes room under the cap. But a
+// file that the owner's chats or a snapshot hold too stays on the disk.
+func (d *Donor) freesRoom(hash manifest.Hash) bool {
+	room := &d.cfg.Store.Room
+	usedBytes, capBytes := room.Usage()
+	wantedBytes := usedBytes + room.ObsoleteBytes()
+	for _, bytes := range d.wantedSlices() {
+		wantedBytes += int64(bytes)
+	}
+	return d.vacating() || wantedBytes > capBytes || room.FreeableBytes(hash) > 0
 }

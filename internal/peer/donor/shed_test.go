@@ -43,7 +43,7 @@ func TestADonorThatStartsOverItsCapDeletesAWithdrawnModelFirst(t *testing.T) {
 	d := s.Donors(1, 50)[0]
 	s.Publish("old", 10)
 	s.AwaitRest(s.Trackers[0], 1, 1)
-	withdraw(t, s, d, "old")
+	must(t, s.Folder.Withdraw("old")) // The seed keeps the file, so neither model's copies are the last.
 	live := s.Publish("live", 5)
 	awaitWhole(s, live, []*trackertest.Node{d})
 	d.Stop()

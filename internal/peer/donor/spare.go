@@ -15,18 +15,48 @@ import (
 
 const inventoriesAtOnce = 32
 
-// retiredKeepers returns the other donors that say that they keep each of some retired slices. Their word is no proof, and only
-// orders deletions. Each lookup may take as long as patience, and so may all the donors' answers together.
-func (d *Donor) retiredKeepers(ctx context.Context, hashes []manifest.Hash, patience time.Duration) map[manifest.Hash][]wire.PeerID {
+// retiredKeepers returns the other donors that say that they keep each of some retired slices. Each lookup may take as long as
+// patience, and so may all the donors' answers together.
+func (d *Donor) retiredKeepers(ctx context.Context, hashes []manifest.Hash, patience time.Duration) map[manifest.Hash][]wire.Source {
 	possible := make(map[*manifest.Manifest]map[wire.PeerID]wire.Peer)
 	for _, r := range d.cfg.Metadata.Retired() {
 		possible[r.Manifest] = d.possibleDonors(ctx, r.Manifest, hashes, patience)
 	}
+	return d.askInventories(ctx, possible, patience)
+}
+
+// askRemembered takes the place of lookUp while no tracker answers. The holders are the remembered donors that say that they keep a
+// slice, and the remembered seeds.
+func (d *Donor) askRemembered(ctx context.Context, samples []audit.Sample, patience time.Duration) (held []holding) {
+	var seeds []wire.Source
+	donors := make(map[wire.PeerID]wire.Peer)
+	for _, s := range d.cfg.Trackers.Remembered() {
+		if d.isSeed(s.ID) {
+			seeds = append(seeds, s)
+		} else {
+			donors[s.ID] = s.Peer
+		}
+	}
+	possible := make(map[*manifest.Manifest]map[wire.PeerID]wire.Peer)
+	for _, m := range d.cfg.Metadata.All() {
+		if slices.ContainsFunc(samples, func(s audit.Sample) bool { return s.Ref.Model == m.ID() }) {
+			possible[m] = donors
+		}
+	}
+	keepers := d.askInventories(ctx, possible, patience)
+	for _, s := range samples {
+		held = append(held, holding{Sample: s, holders: slices.Concat(keepers[s.Slice.Hash], seeds)})
+	}
+	return held
+}
+
+// askInventories returns the donors that say that they keep each of this donor's slices. Their word is no proof, and only orders deletions.
+func (d *Donor) askInventories(ctx context.Context, possible map[*manifest.Manifest]map[wire.PeerID]wire.Peer, patience time.Duration) map[manifest.Hash][]wire.Source {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var (
 		mu      sync.Mutex
-		keepers = make(map[manifest.Hash][]wire.PeerID)
+		keepers = make(map[manifest.Hash][]wire.Source)
 		asking  errgroup.Group
 	)
 	asking.SetLimit(inventoriesAtOnce)
@@ -34,11 +64,12 @@ func (d *Donor) retiredKeepers(ctx context.Context, hashes []manifest.Hash, pati
 		for _, peer := range peers {
 			asking.Go(func() error {
 				indexes, _ := audit.Inventory(ctx, d.cfg.Host, peer, m) // A donor that does not answer counts as having none.
+				isPeer := func(s wire.Source) bool { return s.ID == peer.ID }
 				mu.Lock()
 				defer mu.Unlock()
 				for _, i := range indexes {
-					if hash := m.Slice(int(i)).Hash; d.cfg.Store.Has(hash) && !slices.Contains(keepers[hash], peer.ID) {
-						keepers[hash] = append(keepers[hash], peer.ID)
+					if hash := m.Slice(int(i)).Hash; d.cfg.Store.Has(hash) && !slices.ContainsFunc(keepers[hash], isPeer) {
+						keepers[hash] = append(keepers[hash], wire.Source{Peer: peer})
 					}
 				}
 				return nil
@@ -65,11 +96,4 @@ func (d *Donor) possibleDonors(ctx context.Context, m *manifest.Manifest, hashes
 		}
 	}
 	return donors
-}
-
-// mostKeptFirst returns those of some slices that have keepers, beginning with those that have the most.
-func mostKeptFirst(hashes []manifest.Hash, keepers map[manifest.Hash][]wire.PeerID) []manifest.Hash {
-	spare := slices.DeleteFunc(slices.Clone(hashes), func(h manifest.Hash) bool { return len(keepers[h]) == 0 })
-	slices.SortStableFunc(spare, func(a, b manifest.Hash) int { return len(keepers[b]) - len(keepers[a]) })
-	return spare
 }

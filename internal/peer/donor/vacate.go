@@ -65,7 +65,7 @@ func (d *Donor) canvass(ctx context.Context) {
 	for _, h := range lookUp(ctx, samples, d.cfg.Trackers.PossibleHolders) {
 		plan = append(plan, d.deletionOf(h, retain.Anchor.OnWeb)) // A web origin is no guess, and the round has just asked it.
 	}
-	d.shedOntoAnchors(ctx, plan, make(map[retain.AnchorID]int))
+	d.shedOntoAnchors(ctx, plan, nil, make(map[retain.AnchorID]int))
 }
 
 // RetiredKept counts the slices, sound or damaged, that belong only to retired versions, and that Vacate has kept for want of an anchor. One

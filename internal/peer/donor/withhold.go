@@ -1,0 +1,119 @@
+package donor
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+const (
+	// minWithholding and maxWithholding bound how long retired room is withheld. That doubles for as long as no slice can be deleted.
+	minWithholding = 5 * time.Second
+	maxWithholding = 10 * time.Minute
+	// anchorWatchEvery is how often a donor that withholds room asks a tracker whether an anchor has come back.
+	anchorWatchEvery = 2 * time.Second
+)
+
+// A withholding keeps the room of obsolete slices from the trackers, after a search has found no anchor for them. It ends early if the
+// catalogue changes, or an anchor turns up that the search could not ask. It is safe for concurrent use.
+type withholding struct {
+	mu      sync.Mutex
+	until   time.Time
+	version uint64
+	pause   time.Duration
+	// heard holds the peers that have had their say on the slices.
+	heard map[wire.PeerID]bool
+	// endedBy holds the peers that have ended a withholding, since one last ran its course. Each does so only once, or a seed that
+	// fails only on retired slices would keep listed ones from ever being shed in their place.
+	endedBy map[wire.PeerID]bool
+}
+
+func (w *withholding) begin(version uint64, answered map[wire.PeerID]bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if ranItsCourse := !w.until.IsZero(); ranItsCourse || w.endedBy == nil {
+		w.endedBy = make(map[wire.PeerID]bool)
+	}
+	w.pause = min(max(2*w.pause, minWithholding), maxWithholding)
+	w.until = time.Now().Add(w.pause)
+	w.version = version
+	w.heard = maps.Clone(answered)
+	maps.Copy(w.heard, w.endedBy)
+}
+
+// shorten makes the next withholding a first one, since an anchor has proved a slice.
+func (w *withholding) shorten() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.pause = 0
+	clear(w.endedBy)
+}
+
+func (w *withholding) lasts(version uint64) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return time.Now().Before(w.until) && w.version == version
+}
+
+func (w *withholding) hasHeard(id wire.PeerID) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.heard[id]
+}
+
+// hear notes a peer's answer. It ends the withholding if the peer is new to it, and may prove some of the slices.
+func (w *withholding) hear(id wire.PeerID, mayProve bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.heard[id] || !time.Now().Before(w.until) {
+		return
+	}
+	w.heard[id] = true
+	if mayProve {
+		w.endedBy[id] = true
+		w.until = time.Time{}
+	}
+}
+
+func (d *Donor) withholdsRetired() bool {
+	return d.way.withheld.lasts(d.cfg.Metadata.Catalog().Version)
+}
+
+// watchAnchors looks for anchors that have come back whenever room is withheld, until ctx ends.
+func (d *Donor) watchAnchors(ctx context.Context) {
+	for ctxtime.Sleep(ctx, anchorWatchEvery) {
+		if !d.withholdsRetired() {
+			continue
+		}
+		if obsolete := shuffled(d.cfg.Store.Room.Obsolete()); len(obsolete) > 0 {
+			d.tryNewAnchor(ctx, obsolete[0])
+		}
+	}
+}
+
+// tryNewAnchor asks for a slice of one holder that the withholding has not heard. That is a seed if possible, since those come last.
+func (d *Donor) tryNewAnchor(ctx context.Context, hash manifest.Hash) {
+	var anchor retain.Anchor
+	var sample *audit.Sample
+	for _, h := range lookUp(ctx, d.samplesOf(hash), d.cfg.Trackers.Holders) {
+		for _, a := range d.anchorsOf(hash, h.holders) {
+			if !a.OnWeb() && !d.way.withheld.hasHeard(a.Peer.ID) {
+				anchor = a
+				sample = &h.Sample
+			}
+		}
+	}
+	if sample == nil {
+		return
+	}
+	if proofs, err := d.askForOne(ctx, anchor, *sample); err == nil {
+		d.way.withheld.hear(anchor.Peer.ID, len(proofs) > 0)
+	}
+}

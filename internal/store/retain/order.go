@@ -1,0 +1,122 @@
+package retain
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// One order decides what a donor deletes first, whatever the purpose (journal/order-of-deletion.md). It rests on others' word, and
+// permits nothing.
+
+// Sources is what a donor has been told of a slice's other copies.
+type Sources struct {
+	// Doubled means that the donor has verified the slice in an imported file too, and would go on serving it from there.
+	Doubled bool
+	// Anchored means that an anchor is known to have the slice, or that it is to go only once one has proved it.
+	Anchored bool
+	// Donors lists the other donors that are said to have it.
+	Donors []wire.PeerID
+	// Presumed means that it should have a source of which nothing is known, such as a web server that has not answered.
+	Presumed bool
+}
+
+// A risk says what may come of deleting a slice, from the least to the worst.
+type risk int
+
+const (
+	losesNoCopy risk = iota
+	keepsASource
+	// restsOnHigherDonor means that a donor has it which, if it is honest, gives it up later than this one.
+	restsOnHigherDonor
+	restsOnLowerDonor
+	restsOnPresumption
+	losesLastCopy
+)
+
+// A worth says how much a slice is wanted here, from the least to the most.
+type worth int
+
+const (
+	damagedFile worth = iota
+	unlisted
+	staged
+	released
+	mirrored
+)
+
+// A Place is a slice's position in the order of deletion.
+type Place struct {
+	risk  risk
+	worth worth
+	// donors counts the other donors that have the slice, and higher those of them that outrank this one.
+	donors, higher int
+	rank           manifest.Hash
+}
+
+// Place returns a slice's position in the order of deletion.
+func (d *Donor) Place(s Slice, sources Sources) Place {
+	p := Place{worth: worthOf(s), donors: len(sources.Donors), rank: wire.Rank(s.Hash, d.Self)}
+	for _, id := range sources.Donors {
+		if wire.Outranks(s.Hash, id, d.Self) {
+			p.higher++
+		}
+	}
+	reliesOnHigher := p.higher >= wire.Floor || (p.higher > 0 && d.Catalog.Evicts())
+	switch {
+	case s.OfOtherSwarm: // This swarm's copies are of no use to that one.
+		p.risk = restsOnPresumption
+	case sources.Doubled:
+		p.risk = losesNoCopy
+	case sources.Anchored || reliesOnHigher:
+		p.risk = keepsASource
+	case p.higher > 0:
+		p.risk = restsOnHigherDonor
+	case p.donors > 0:
+		p.risk = restsOnLowerDonor
+	case sources.Presumed:
+		p.risk = restsOnPresumption
+	default:
+		p.risk = losesLastCopy
+	}
+	return p
+}
+
+func worthOf(s Slice) worth {
+	switch {
+	case s.Damaged:
+		return damagedFile
+	case s.Mirrored:
+		return mirrored
+	case s.OfOtherSwarm:
+		return released
+	case !s.Listed:
+		return unlisted
+	case s.Staged:
+		return staged
+	}
+	return released
+}
+
+// Compare returns a negative number if p's slice is to go before q's. Among slices that would keep wire.Floor copies, those go first
+// for which this donor ranks lowest. So donors that shrink at one moment take different slices, without a word between them.
+func (p Place) Compare(q Place) int {
+	return cmp.Or(p.compareRoughly(q), q.higher-p.higher, q.donors-p.donors, slices.Compare(p.rank[:], q.rank[:]))
+}
+
+// compareRoughly ignores copies beyond wire.Floor, of which a tracker names only a sample.
+func (p Place) compareRoughly(q Place) int {
+	return cmp.Or(int(p.risk-q.risk), int(p.worth-q.worth),
+		min(q.donors, wire.Floor)-min(p.donors, wire.Floor), min(q.higher, wire.Floor)-min(p.higher, wire.Floor))
+}
+
+// ScarcerThan reports whether a slice has lost copies that matter, since it had an earlier place.
+func (p Place) ScarcerThan(earlier Place) bool { return p.compareRoughly(earlier) > 0 }
+
+// Safe reports whether the slice keeps a source even if other donors delete what they can at the same moment.
+func (p Place) Safe() bool { return p.risk <= keepsASource }
+
+// Outranked reports whether a donor of higher rank has the slice.
+func (p Place) Outranked() bool { return p.higher > 0 }
