@@ -86,6 +86,8 @@ type Donor struct {
 	belowHeadroom atomic.Bool
 	// mirrorBytes is the room that a Mirror still needs. It is not offered to the trackers, who would fill it with other models.
 	mirrorBytes atomic.Int64
+	// sourcelessMirrorBytes is the part of that room whose slices nobody can send just now.
+	sourcelessMirrorBytes atomic.Int64
 
 	// deleteErr is what came of the last deletion that was permitted.
 	deleteErr atomic.Pointer[error]
@@ -99,6 +101,8 @@ type Donor struct {
 	busy map[manifest.Ref]bool
 	// fetching holds those of them that are to be fetched.
 	fetching map[manifest.Ref]manifest.Slice
+	// raisable holds those that were ordered as extra copies, and not yet as repairs.
+	raisable map[manifest.Ref]bool
 	leaving  bool
 	stopWork context.CancelFunc
 }
@@ -116,6 +120,7 @@ func New(cfg Config) *Donor {
 		released: make(chan struct{}, 1),
 		busy:     make(map[manifest.Ref]bool),
 		fetching: make(map[manifest.Ref]manifest.Slice),
+		raisable: make(map[manifest.Ref]bool),
 		stopWork: func() {},
 
 		unwritable: rate.Sometimes{Interval: warnEvery},
@@ -140,7 +145,12 @@ func (d *Donor) space() store.Space {
 // offeredSpace returns the part of space that the donor offers to the trackers.
 func (d *Donor) offeredSpace() store.Space {
 	space := d.space()
-	space.LimitBytes -= min(d.mirrorBytes.Load(), max(space.LimitBytes-space.UsedBytes, 0))
+	freeBytes := max(space.LimitBytes-space.UsedBytes, 0)
+	mirrorBytes := d.mirrorBytes.Load()
+	keptBytes := min(max(mirrorBytes-d.sourcelessMirrorBytes.Load(), 0), freeBytes)
+	space.LimitBytes -= keptBytes
+	// The rest of a mirror's room is offered as a retired model's is, so that it gets only promised copies with nowhere else to go.
+	space.ObsoleteBytes = max(space.ObsoleteBytes, min(mirrorBytes, freeBytes)-keptBytes)
 	return space
 }
 

@@ -21,6 +21,7 @@ var (
 	TrimObsolete   = (*Donor).trimObsolete
 	Situation      = (*Donor).situation
 	TryNewAnchor   = (*Donor).tryNewAnchor
+	OfferedSpace   = (*Donor).offeredSpace
 	Space          = (*Donor).space
 )
 

@@ -4,12 +4,14 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/units"
@@ -19,6 +21,8 @@ import (
 const (
 	// mirrorBatch is how many of its missing slices a mirror looks up at a time.
 	mirrorBatch = 256
+	// mirrorSample is how many of them it watches for the loss of their sources.
+	mirrorSample = 32
 	// mirrorFetches is how many slices a mirror fetches from other donors at once.
 	mirrorFetches = 8
 	// mirrorOriginFetches is the same for slices that only an origin has. It is small, because it comes on top of the tracker's orders.
@@ -50,6 +54,8 @@ func (c Mirrored) Has(meta *metadata.Store, h manifest.Hash) bool {
 type Mirror struct {
 	donor  *Donor
 	models Mirrored
+	// sample holds some of the slices that were last found missing, chosen at random.
+	sample atomic.Pointer[[]manifest.Ref]
 	// cramped and unknown limit the warnings that the models do not fit, and that a name is not in the catalogue.
 	cramped, unknown rate.Sometimes
 }
@@ -61,6 +67,9 @@ func NewMirror(d *Donor, models Mirrored) *Mirror {
 
 // Run keeps the mirror complete, as models are published and slices are lost, until ctx ends.
 func (m *Mirror) Run(ctx context.Context) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { m.watchSources(ctx) })
 	for pause := mirrorRetry; ctx.Err() == nil; {
 		changed := m.donor.cfg.Metadata.Changed()
 		if m.fetchSome(ctx) > 0 {
@@ -76,6 +85,19 @@ func (m *Mirror) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// watchSources estimates how much of the mirror's room is kept for slices that have no source, until ctx ends.
+func (m *Mirror) watchSources(ctx context.Context) {
+	d := m.donor
+	for ctxtime.Sleep(ctx, sourceCheckEvery) {
+		bytes := d.mirrorBytes.Load()
+		if sample := m.sample.Load(); bytes > 0 && sample != nil {
+			d.sourcelessMirrorBytes.Store(int64(float64(bytes) * d.sourcelessShare(ctx, *sample, d.cfg.Trackers.Holders)))
+		} else {
+			d.sourcelessMirrorBytes.Store(0)
+		}
+	}
 }
 
 // fetchSome fetches a batch of the missing slices, and returns how many it has gained. It turns to the origin only if no donor has
@@ -141,6 +163,7 @@ func (m *Mirror) missing() (batch []manifest.Ref) {
 		})
 	}
 	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	m.sample.Store(new(slices.Clone(all[:min(len(all), mirrorSample)])))
 	for _, ref := range all[:min(len(all), mirrorBatch)] {
 		if slice, listed := d.cfg.Metadata.Slice(ref); listed && int64(slice.Bytes) <= roomBytes {
 			roomBytes -= int64(slice.Bytes)

@@ -16,12 +16,18 @@ func (d *Donor) carryOut(ctx context.Context, orders *wire.Orders, running *sync
 	d.checkOrdered(ctx, orders.Fetch)
 	var batches [wire.ClassExtra + 1][]manifest.Ref
 	for _, a := range orders.Fetch {
-		if d.keeps(a.Ref) { // The donor already has the slice. The tracker sent this order before it got the report of that.
+		class := max(a.Class, wire.ClassRepair) // A tracker must not be able to give copies a chat's priority.
+		switch {
+		case d.keeps(a.Ref): // The tracker sent this order before it got the report of the slice.
 			d.cfg.Trackers.Done(a.Ref, true)
-		} else if d.halted.Load() {
+		case d.halted.Load():
 			d.cfg.Trackers.Done(a.Ref, false)
-		} else if d.claim(a.Ref) {
-			class := max(a.Class, wire.ClassRepair) // A tracker must not be able to give copies a chat's priority.
+		case class == wire.ClassRepair && d.setRaisable(a.Ref, false):
+			running.Go(func() {
+				_ = d.fetchWhileSourced(ctx, class, []manifest.Ref{a.Ref}) // The fetches share one download, on which the first reports.
+			})
+		case d.claim(a.Ref):
+			d.setRaisable(a.Ref, class != wire.ClassRepair)
 			batches[class] = append(batches[class], a.Ref)
 		}
 	}
@@ -71,11 +77,24 @@ func (d *Donor) claim(ref manifest.Ref) bool {
 	return true
 }
 
+// setRaisable records whether a slice is being fetched only as an extra copy, and reports whether it was.
+func (d *Donor) setRaisable(ref manifest.Ref, raisable bool) (was bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	was = d.raisable[ref]
+	delete(d.raisable, ref)
+	if raisable {
+		d.raisable[ref] = true
+	}
+	return was
+}
+
 func (d *Donor) finish(ref manifest.Ref, ok bool, successes *atomic.Int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.busy, ref)
 	delete(d.fetching, ref)
+	delete(d.raisable, ref)
 	d.cfg.Trackers.Done(ref, ok)
 	if ok {
 		successes.Add(1)
@@ -100,7 +119,7 @@ func (d *Donor) fetch(ctx context.Context, class wire.Class, refs []manifest.Ref
 	}
 	d.mu.Unlock()
 	d.makeWay(ctx)
-	if err := d.cfg.Fetcher.Fetch(ctx, class, refs...); err != nil {
+	if err := d.fetchWhileSourced(ctx, class, refs); err != nil {
 		d.cfg.Log.Debug("could not fetch slices that a tracker assigned", "class", class, "slices", len(refs), "error", err)
 		if err := d.cfg.Store.Writes.Err(); err != nil {
 			d.unwritable.Do(func() {

@@ -60,7 +60,7 @@ func (x *Index) hear(p *Peer, m *Model, news *wire.News, now time.Time) {
 			if t.Evict {
 				p.evictionFailedAt = now
 				p.pool.evictionFailedAt = now
-			} else {
+			} else if t.FromWeb || x.HasSource(s) {
 				p.failedAt = now
 			}
 			if t.FromWeb {

@@ -72,6 +72,9 @@ func (s *Slice) Trials() int { return int(s.trials) }
 // Copies returns the number of copies of s that count toward the three that each slice is promised.
 func (x *Index) Copies(s *Slice) int { return x.counted.Copies(s) }
 
+// HasSource reports whether a connected peer or a web server has s.
+func (x *Index) HasSource(s *Slice) bool { return s.Volunteers(1) > 0 || x.Seeded(s) }
+
 // Volunteers returns how many donors and chatters could send s. It stops counting at limit.
 func (s *Slice) Volunteers(limit int) (n int) {
 	for _, holders := range [...]peerList{{peers: s.donors}, s.chatterList()} {

@@ -58,6 +58,8 @@ type Task struct {
 	Trial bool
 	// Foreign means that another tracker gave the order, so its priority class is only a guess.
 	Foreign bool
+	// Raised means that the task replaces the donor's order for an extra copy. An earlier build goes on fetching it as that.
+	Raised bool
 
 	Overdue bool
 	began   time.Time
@@ -114,6 +116,9 @@ func (x *Index) Tasks() int { return x.tasks }
 // ends when the donor reports on the slice, leaves its pool or stops being active.
 func (x *Index) Begin(task Task, now time.Time) {
 	t := &task
+	if t.Raised {
+		x.end(t.Donor.Task(t.Slice))
+	}
 	t.began = now
 	if t.FromSeed {
 		t.origin = x.originOf(t)

@@ -360,6 +360,12 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	r.sparesRetired = level < r.floor && evicts && r.takers.anyObsolete && r.surplus.maxFiles > r.floor
 	defer func() { r.sparesRetired = false }()
 	taker, full := r.choose(s, task.Class, level)
+	if taker == nil && r.lostCopy(s) {
+		if taker = r.fetchingExtra(s); taker != nil {
+			task.Raised = true
+			taker.roomBytes += s.Bytes() // The earlier order has been charged already.
+		}
+	}
 	makingRoom := taker == nil && full && r.sparesRetired && r.makeRoom(s, task.Class, level)
 	// A repair waits for further evictions only if there are enough surplus copies to make room for all repairs.
 	awaitsEvictions := r.pool.Clearing() > 0 && (!r.lostCopy(s) || r.unorderedBytes <= r.surplus.bytes)

@@ -35,3 +35,33 @@ func TestOrdersThatHaveLostTheirSourceHoldUpNoOtherRepair(t *testing.T) {
 		}
 	}
 }
+
+func TestADonorThatGivesUpOnASliceWithNoSourceTakesARepairAtOnce(t *testing.T) {
+	w := newWorld(t, 1)
+	w.publish(1)
+	holders := w.donors(3, 1, wire.ReachDialable)
+	w.settle()
+	doomed := w.publish(1)
+	heir := w.donors(1, 1, wire.ReachDialable)[0]
+	w.plan()
+	w.Leave(w.seed)
+	w.Leave(holders[0])
+	w.tell(heir, wire.News{Model: doomed.Name, Failed: doomed.All()})
+	if orders := w.plan(); len(orders) != 1 || orders[0].Class != wire.ClassRepair {
+		t.Errorf("the orders are %+v", orders)
+	}
+}
+
+func TestASpareCopyOnOrderBecomesTheRepair(t *testing.T) {
+	w := newWorld(t, 1)
+	w.publish(1)
+	holders := w.donors(3, 1, wire.ReachDialable)
+	w.settle()
+	heir := w.donors(1, 100, wire.ReachDialable)[0]
+	for _, class := range []wire.Class{wire.ClassExtra, wire.ClassRepair} {
+		if orders := append(w.plan(), w.plan()...); len(orders) != 1 || orders[0].Donor != heir || orders[0].Class != class {
+			t.Fatalf("the orders are %+v, and there should be one of class %v", orders, class)
+		}
+		w.Leave(holders[0])
+	}
+}

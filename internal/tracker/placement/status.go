@@ -94,14 +94,11 @@ func (d Doubted) Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 // Diagnose is Doubted.Diagnose with no donor in doubt.
 func Diagnose(x *index.Index, m *index.Model) wire.ModelStatus { return Doubted{}.Diagnose(x, m) }
 
-// hasSource reports whether a connected peer or a web server has s.
-func hasSource(x *index.Index, s *index.Slice) bool { return s.Volunteers(1) > 0 || x.Seeded(s) }
-
 // causeOf says why s has fewer copies than promised. The donors must be sorted with the most free space first, and late
 // holds the slices that one of them is late in fetching.
 func causeOf(x *index.Index, s *index.Slice, copies int, donors []*index.Peer, late map[*index.Slice]bool) wire.Cause {
 	switch {
-	case !hasSource(x, s):
+	case !x.HasSource(s):
 		return wire.CauseNoSource
 	case x.Counted().Incoming(s) > 0:
 		return wire.CauseCopying

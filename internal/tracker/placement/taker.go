@@ -119,13 +119,13 @@ func (r *round) enlist(heeds func(*index.Peer) bool) {
 			if !task.Evict {
 				t.roomBytes -= task.Slice.Bytes()
 			}
-			if !task.Evict && !hasSource(r.x, task.Slice) { // The donor can only wait, so it is neither busy nor to blame.
+			if !task.Evict && !r.x.HasSource(task.Slice) { // The donor can only wait, so it is neither busy nor to blame.
 				continue
 			}
 			t.slots[r.taskLane(task)]--
 			isRepair := !task.Evict && task.Class == wire.ClassRepair
 			fromDonors := !task.FromSeed && r.pool.PeakCopies(task.Slice) > 0
-			late = late || (task.Overdue && isRepair && fromDonors && !task.New)
+			late = late || (task.Overdue && isRepair && fromDonors && !task.New && !task.Raised)
 		}
 		if late || r.now.Sub(p.FailedAt()) < restAfterFailure {
 			r.waiting = true
@@ -198,6 +198,19 @@ func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *tak
 		}
 	}
 	return r.chooseRoom(s, class, level, false)
+}
+
+// fetchingExtra returns a donor that has s on order as an extra copy, which waits behind every chat, or nil.
+func (r *round) fetchingExtra(s *index.Slice) *taker {
+	for i := range r.takers.all {
+		t := &r.takers.all[i]
+		task := t.Task(s)
+		abandonedExtra := task != nil && task.Overdue && task.Class == wire.ClassExtra && !task.Evict && !task.Foreign
+		if abandonedExtra && wouldCount(r.pool, t.Peer, s) {
+			return t
+		}
+	}
+	return nil
 }
 
 // lostCopy reports whether s is released, once had its promised copies, and now has fewer.
@@ -329,7 +342,12 @@ func (r *round) reach(t *taker, s *index.Slice) float64 {
 
 // mayHold reports whether a copy of s on p would add to the pool's count.
 func mayHold(pool *index.Pool, p *index.Peer, s *index.Slice) bool {
-	return lacks(p, s) && (pool.Networks() < index.SpreadNetworks || inNetwork(pool, s, p) < index.PerNetwork)
+	return lacks(p, s) && wouldCount(pool, p, s)
+}
+
+// wouldCount reports whether p's network has fewer copies of s than count there.
+func wouldCount(pool *index.Pool, p *index.Peer, s *index.Slice) bool {
+	return pool.Networks() < index.SpreadNetworks || inNetwork(pool, s, p) < index.PerNetwork
 }
 
 // lacks reports whether p knows of s, and neither has it nor has an order for it.
