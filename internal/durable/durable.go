@@ -38,7 +38,7 @@ func WriteFile(path string, data []byte, perm fs.FileMode) error {
 // Commit closes a temporary file and makes it the file at path, which must be
 // in the same folder. If that fails it removes the temporary file.
 func Commit(temp *os.File, path string) error {
-	inheritOwner(temp, path)
+	InheritOwner(temp, path)
 	err := errors.Join(temp.Sync(), temp.Close())
 	if err == nil {
 		err = os.Rename(temp.Name(), path)
@@ -65,7 +65,7 @@ func Mkdir(dir string, perm fs.FileMode) error {
 // error for whoever uses the file to report.
 func CreateEmpty(path string) {
 	if f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err == nil {
-		inheritOwner(f, path)
+		InheritOwner(f, path)
 		f.Close()
 	}
 }

@@ -2,9 +2,8 @@ package durable
 
 import "os"
 
-// On Windows, a new file or folder inherits its folder's rights by itself.
-
-func inheritOwner(*os.File, string) {}
+// InheritOwner does nothing on Windows, where a new file or folder inherits its folder's rights by itself.
+func InheritOwner(*os.File, string) {}
 
 func inheritFolderOwner(string) {}
 

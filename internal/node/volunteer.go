@@ -39,6 +39,8 @@ func startVolunteer(n *Node) (*Volunteer, error) {
 			opts.BeforeAdd = readPublicList(n.cfg.DataDir).strike
 		} else if n.cfg.Offline {
 			opts.BeforeAdd = (&offlinePrivacy{dir: n.cfg.DataDir, chatted: &v.chatted}).strike
+		} else {
+			opts.MayTakeIn = func() bool { return !MayBePrivate(n.cfg.DataDir) }
 		}
 	}
 	slices, err := store.Open(dir, opts)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
@@ -26,6 +27,8 @@ type Cache struct {
 	// Store.mu guards the fields below.
 
 	ledger *retain.Ledger
+	// listed is the folder that the index was last filled from.
+	listed durable.FileID
 	// orderChanged means that a turn or a pull has held a slice since SaveOrder was last called.
 	orderChanged bool
 }

@@ -138,11 +138,25 @@ func (d *folder) Open(name string, flag int) (file, error) {
 	}
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	f, err := d.root.OpenFile(name, flag, 0o600)
+	f, err := d.openOrCreate(name, flag)
 	if err != nil {
 		return nil, err
 	}
 	return limitedFile{f, d.limiter}, nil
+}
+
+// openOrCreate opens a file. One that root creates goes to the owner of the folder, who could not read it otherwise.
+func (d *folder) openOrCreate(name string, flag int) (*os.File, error) {
+	if flag&os.O_CREATE != 0 {
+		f, err := d.root.OpenFile(name, flag|os.O_EXCL, 0o600)
+		if err == nil {
+			durable.InheritOwner(f, filepath.Join(d.dir, name))
+		}
+		if !errors.Is(err, fs.ErrExist) {
+			return f, err
+		}
+	}
+	return d.root.OpenFile(name, flag, 0o600)
 }
 
 func (d *folder) Stat(name string) (fs.FileInfo, error) { return os.Stat(filepath.Join(d.dir, name)) }

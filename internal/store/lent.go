@@ -48,7 +48,7 @@ type loan struct {
 	// tried holds the slices that have been read since the files last changed.
 	tried map[manifest.Hash]bool
 	// marked holds the files open while this donor vouches for them (mark.go).
-	marked []*os.File
+	marked []userFile
 }
 
 // NewLentFiles returns a LentFiles for a donor's store, and unlinks whatever an earlier run has left in that.
@@ -95,6 +95,7 @@ func (l *LentFiles) Refresh(ctx context.Context) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.list()
+	l.lookAtDrives()
 	var settled []*loan
 	for _, loan := range l.loans {
 		if !l.endIfChanged(loan) {
@@ -112,6 +113,19 @@ func (l *LentFiles) Refresh(ctx context.Context) {
 	}
 	l.store.Imports.Relink()                // A link that has failed for a passing reason is tried again.
 	_ = l.store.watchers.awaitDelivery(ctx) // It fails only if ctx has ended.
+}
+
+// lookAtDrives gives the new loans their first look. It looks at all loans together, so that hung drives cost one wait between them.
+func (l *LentFiles) lookAtDrives() {
+	var looks sync.WaitGroup
+	for _, loan := range l.loans {
+		looks.Go(func() {
+			if now := loan.theirs.drive.statAll(loan.theirs.Paths); loan.seen == nil {
+				loan.seen = now
+			}
+		})
+	}
+	looks.Wait()
 }
 
 // list finds the chatter's imports, if its folder has changed.
@@ -134,7 +148,7 @@ func (l *LentFiles) list() {
 			table, err := peekTable(dir, name)
 			complete = complete && err == nil
 			if err == nil {
-				loans[name] = &loan{theirs: table, seen: statAll(table.Paths)}
+				loans[name] = &loan{theirs: table}
 			}
 		}
 	}
@@ -160,18 +174,9 @@ func peekTable(dir, name string) (*linkTable, error) {
 	return readTable(d, name)
 }
 
-// statAll describes some files, with nil for each that is missing.
-func statAll(paths []string) []fs.FileInfo {
-	infos := make([]fs.FileInfo, len(paths))
-	for i, path := range paths {
-		infos[i], _ = os.Stat(path) // It is nil after an error.
-	}
-	return infos
-}
-
 // endIfChanged ends a loan if its files have changed since the last look, and reports whether they have.
 func (l *LentFiles) endIfChanged(loan *loan) bool {
-	now := statAll(loan.theirs.Paths)
+	now := loan.theirs.drive.statAll(loan.theirs.Paths)
 	changed := !slices.EqualFunc(loan.seen, now, sameVersion)
 	if changed {
 		loan.seen = now
@@ -227,7 +232,7 @@ func (l *LentFiles) verify(ctx context.Context, loan *loan) {
 			continue
 		}
 		hashes, err := link.verifiedHashes(theirFolder)
-		tried[link.Hash] = !overloaded(err)
+		tried[link.Hash] = !overloaded(err) && !isAny(err, ctxtime.ErrStalled)
 		if err == nil {
 			table.Slices = append(table.Slices, linkedSlice{Slice: link.Slice, Extents: link.Extents})
 			tail = append(tail, hashes...)

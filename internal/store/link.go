@@ -36,6 +36,8 @@ type Imports struct {
 	store *Store
 	// copies is held for reading by each call of Copy, so that taking it waits for them. It is taken before Store.namesMu.
 	copies sync.RWMutex
+	// adding is held for reading while a table is on the disk but not yet among the tables. It is taken before Store.namesMu.
+	adding sync.RWMutex
 
 	// Store.mu guards the fields below.
 
@@ -71,14 +73,15 @@ type linkTable struct {
 	// name is the name of the index file.
 	name   string
 	byHash map[manifest.Hash]*linkedSlice
-	// seen describes the files as Relink last found them, with nil for a missing one. Store.mu
-	// guards it and hasFailures.
+	// seen describes the files as Relink last found them, with nil for a missing one. It is nil if the index file is
+	// missing or the drive does not answer. Store.mu guards it and hasFailures.
 	seen []fs.FileInfo
 	// hasFailures means that some of the links may have failed.
 	hasFailures bool
 	// look is the check of the files that is under way, if there is one. Store.mu guards it.
 	look *look
 
+	drive  userDrive
 	syncer fileSyncer
 }
 
@@ -154,6 +157,8 @@ func (im *Imports) LinkBytes(slice manifest.Slice, data []byte) error {
 // earlier import of the same slices from the same files.
 func (im *Imports) addTable(table *linkTable, tail []byte, supersede bool) error {
 	s := im.store
+	im.adding.RLock()
+	defer im.adding.RUnlock()
 	if err := im.saveTable(table, tail); err != nil {
 		return err
 	}
@@ -320,19 +325,22 @@ func writeIndex(d disk, name string, index []byte) error {
 	return errors.Join(err, f.Sync(), f.Close(), d.Sync())
 }
 
-// loadLinks reads an index file that an earlier run saved. One that cannot be read is left for a later start.
-func (im *Imports) loadLinks(name string) {
+// loadLinks reads an index file that an earlier run saved. One that cannot be read is left for later. The caller must hold Store.namesMu,
+// unless the store is still being opened.
+func (im *Imports) loadLinks(name string) error {
 	s := im.store
 	table, err := readTable(s.disk, name)
 	if err != nil {
-		s.opts.Log.Warn("cannot read a list of imported slices; import the model again", "file", name, "err", err)
-		return
+		return err
 	}
 	if info, err := s.disk.Stat(name); err == nil && table.ImportedAt.IsZero() {
 		table.ImportedAt = info.ModTime()
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	im.tables = append(im.tables, table)
 	slices.SortStableFunc(im.tables, func(a, b *linkTable) int { return a.ImportedAt.Compare(b.ImportedAt) })
+	return nil
 }
 
 func readTable(d disk, name string) (*linkTable, error) {
@@ -405,7 +413,7 @@ func (link *linkedSlice) open(d disk) (file, error) {
 		if e.File == manifest.Zeros || f.files[e.File] != nil {
 			continue
 		}
-		part, err := os.Open(paths[e.File])
+		part, err := link.table.drive.open(paths[e.File])
 		if err != nil {
 			f.Close()
 			return nil, err

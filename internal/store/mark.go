@@ -2,7 +2,6 @@ package store
 
 import (
 	"hash/crc32"
-	"os"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -28,13 +27,13 @@ func (l *LentFiles) mark(loan *loan) (counts bool) {
 	own := first + 1 + int64(crc32.ChecksumIEEE([]byte(l.store.Dir())))%(marksPerSwarm-1)
 	if loan.marked == nil {
 		for _, path := range loan.theirs.Paths {
-			if f, err := os.Open(path); err == nil { // A file that cannot be opened supplies no slice.
-				setMark(f, own)
+			if f, err := loan.theirs.drive.open(path); err == nil { // A file that cannot be opened supplies no slice.
+				setMark(f.File, own)
 				loan.marked = append(loan.marked, f)
 			}
 		}
 	}
-	return !slices.ContainsFunc(loan.marked, func(f *os.File) bool { return hasMark(f, first, own) })
+	return !slices.ContainsFunc(loan.marked, func(f userFile) bool { return hasMark(f.File, first, own) })
 }
 
 func (loan *loan) unmark() {

@@ -3,7 +3,6 @@ package store
 import (
 	"io"
 	"io/fs"
-	"os"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -22,7 +21,7 @@ func (s *Store) Modified(hash manifest.Hash) (time.Time, error) {
 		return time.Time{}, sliceError(hash, err)
 	}
 	if e.link != nil {
-		return latestWrite(os.Stat, e.link.paths()...) // No lock is held, since the user's drive may not answer.
+		return latestWrite(e.link.table.drive.stat, e.link.paths()...) // No lock is held, since the user's drive may not answer.
 	}
 	// Hold the lock on names, so that the slice's file cannot be renamed between choosing its name and
 	// reading its time.

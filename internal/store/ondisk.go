@@ -4,7 +4,9 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -23,7 +25,11 @@ func (s *Store) VerifyOnDisk(hash manifest.Hash) error {
 		return sliceError(hash, err)
 	}
 	if e.link != nil {
-		_, _, err = sampleOnDisk(e.slice, e.link.table.Paths, e.link.Extents, 0)
+		limit := drivePatience * time.Duration(1+e.slice.Bytes/scanBytes)
+		_, err = ctxtime.Within(&e.link.table.drive.Guard, limit, func() (any, error) {
+			_, _, err := sampleOnDisk(e.slice, e.link.table.Paths, e.link.Extents, 0)
+			return nil, err
+		})
 		return s.handleError(e, err)
 	}
 	f, err := os.Open(FileOf(s.Dir(), e.slice).Path)

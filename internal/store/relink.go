@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -18,10 +20,8 @@ import (
 const (
 	// linkRetry is how long a link rests after a read that failed without showing that the file had changed.
 	linkRetry = time.Minute
-	// lookPatience is how long Relink waits for a drive to answer. Open waits for firstLookPatience,
-	// which lets a sleeping disk spin up.
-	lookPatience      = 2 * time.Second
-	firstLookPatience = 15 * time.Second
+	// lookPatience is how long Relink waits for a drive to answer. Open waits for drivePatience.
+	lookPatience = 2 * time.Second
 )
 
 // A look is a goroutine's check of one table's files.
@@ -33,8 +33,12 @@ type look struct {
 
 // Relink looks at the imported files again. It stops using those that are gone, and takes up those
 // that have come back or been rewritten. It reads no weights. A drive that does not answer delays it
-// only once, and its files count as unchanged until it does.
-func (im *Imports) Relink() { im.relinkWithin(lookPatience) }
+// only once, and after drivePatience its files count as gone until it does. It also takes in the store's own
+// folder, if another drive has been mounted there.
+func (im *Imports) Relink() {
+	im.store.Cache.rescanIfReplaced()
+	im.relinkWithin(lookPatience)
+}
 
 func (im *Imports) relinkWithin(patience time.Duration) {
 	var looks []*look
@@ -95,18 +99,45 @@ func (im *Imports) relink(table *linkTable, now []fs.FileInfo) {
 }
 
 // stat describes the user's files, with nil for each that is missing. It returns nil if the table's
-// own index file is missing.
+// own index file is missing, or their drive does not answer.
 func (t *linkTable) stat(d disk) []fs.FileInfo {
 	if _, err := d.Stat(t.name); err != nil {
 		return nil
 	}
-	infos := make([]fs.FileInfo, len(t.Paths))
-	for i, path := range t.Paths {
-		if info, err := os.Stat(path); err == nil {
-			infos[i] = info
-		}
+	infos := t.drive.statAll(t.Paths)
+	if t.drive.Stalled() {
+		return nil
 	}
 	return infos
+}
+
+// AwaitDrives returns once the drives that some slices were imported from are answering, and their files are in use again, or ctx has
+// ended.
+func (im *Imports) AwaitDrives(ctx context.Context, wanted func() []manifest.Slice) {
+	im.store.mu.Lock()
+	silent := slices.DeleteFunc(slices.Clone(im.tables), func(t *linkTable) bool { return t.seen != nil })
+	im.store.mu.Unlock()
+	if len(silent) == 0 {
+		return
+	}
+	needed := wanted()
+	for _, table := range silent {
+		if !slices.ContainsFunc(needed, func(slice manifest.Slice) bool { return table.byHash[slice.Hash] != nil }) {
+			continue
+		}
+		for im.isAwaited(table) {
+			if !ctxtime.Sleep(ctx, lookPatience/10) {
+				return
+			}
+		}
+		im.Relink()
+	}
+}
+
+func (im *Imports) isAwaited(table *linkTable) bool {
+	im.store.mu.Lock()
+	defer im.store.mu.Unlock()
+	return table.look != nil || table.drive.Stalled()
 }
 
 // present reports whether all the files in which a slice lies were there when they were last looked at.
@@ -192,10 +223,10 @@ func (im *Imports) linkLocked(h manifest.Hash) bool {
 }
 
 // failLinkLocked records that a linked entry could not be read, and returns the entries to drop. If
-// the file is gone, those are all that read from it.
+// the file is gone or its drive does not answer, those are all that read from it.
 func (im *Imports) failLinkLocked(e *entry, cause error) (failed []*entry) {
 	table := e.link.table
-	if !errors.Is(cause, fs.ErrNotExist) {
+	if !isAny(cause, fs.ErrNotExist, ctxtime.ErrStalled) {
 		e.link.failedAt = time.Now()
 		e.link.changed = spoilt(cause)
 		table.hasFailures = true

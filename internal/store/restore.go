@@ -5,12 +5,14 @@ import (
 	"os"
 	"strings"
 
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // restore rebuilds the store's entries from its folder. It must run before
 // other goroutines can use the store. It ignores files whose names the store did not make.
 func (s *Store) restore() error {
+	s.Cache.listed = durable.IDOf(s.Dir())
 	listing, err := s.disk.List()
 	if err != nil {
 		return err
@@ -34,12 +36,14 @@ func (s *Store) restore() error {
 	for _, item := range listing {
 		switch name := item.Name(); {
 		case strings.HasSuffix(name, indexSuffix):
-			s.Imports.loadLinks(name)
+			if err := s.Imports.loadLinks(name); err != nil {
+				s.opts.Log.Warn("cannot read a list of imported slices; import the model again", "file", name, "err", err)
+			}
 		case strings.HasSuffix(name, sharingSuffix):
 			s.discardFile(name)
 		}
 	}
-	s.Imports.relinkWithin(firstLookPatience)
+	s.Imports.relinkWithin(drivePatience)
 	s.Imports.warnOfAbsent()
 	// A drive that is slow to answer may add entries at any moment from here on.
 	s.namesMu.Lock()

@@ -110,6 +110,8 @@ type Options struct {
 	// BeforeAdd, if it is set, is called before a slice gets a file in the folder, and never twice at
 	// once. If it returns an error, the slice is not stored.
 	BeforeAdd func(manifest.Hash) error
+	// MayTakeIn, if it is set, is asked before Cache.Rescan takes in any files. It must not use the store.
+	MayTakeIn func() bool
 	// Log receives warnings about damaged or undeletable files. If it is nil, they are discarded.
 	Log *slog.Logger
 }

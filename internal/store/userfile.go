@@ -1,12 +1,70 @@
 package store
 
 import (
+	"io/fs"
 	"math"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
+
+// drivePatience is how long one call on a user's file may take, before its drive counts as away. It lets a sleeping disk spin up.
+const drivePatience = 15 * time.Second
+
+// A userDrive reaches some of the user's files, with a time limit. Once a call is overdue, all fail with ctxtime.ErrStalled until that
+// one has returned. The zero value is ready for concurrent use.
+type userDrive struct{ ctxtime.Guard }
+
+func (d *userDrive) stat(path string) (fs.FileInfo, error) {
+	return ctxtime.Within(&d.Guard, drivePatience, func() (fs.FileInfo, error) { return os.Stat(path) })
+}
+
+// statAll describes some files, with nil for each that is missing or cannot be looked at.
+func (d *userDrive) statAll(paths []string) []fs.FileInfo {
+	infos := make([]fs.FileInfo, len(paths))
+	for i, path := range paths {
+		infos[i], _ = d.stat(path) // It is nil after an error.
+	}
+	return infos
+}
+
+func (d *userDrive) open(path string) (userFile, error) {
+	f, err := ctxtime.Within(&d.Guard, drivePatience, func() (*os.File, error) { return os.Open(path) })
+	return userFile{f, d}, err
+}
+
+// A userFile is a file on a userDrive that is open for reading.
+type userFile struct {
+	*os.File
+	drive *userDrive
+}
+
+// ReadAt reads in pieces, so that a drive which is only slow does not run out of time.
+func (f userFile) ReadAt(p []byte, offset int64) (n int, _ error) {
+	for piece := range slices.Chunk(p, scanBytes) {
+		at := offset + int64(n)
+		data, err := ctxtime.Within(&f.drive.Guard, drivePatience, func() ([]byte, error) {
+			data := make([]byte, len(piece)) // A read that ends too late must not write into p.
+			read, err := f.File.ReadAt(data, at)
+			return data[:read], err
+		})
+		n += copy(piece, data)
+		if err != nil {
+			return n, err
+		}
+	}
+	return n, nil
+}
+
+// Close has a time limit too, since closing a file may ask its server.
+func (f userFile) Close() error {
+	if _, err := ctxtime.Within(&f.drive.Guard, drivePatience, func() (any, error) { return nil, f.File.Close() }); err != nil {
+		go f.File.Close()
+	}
+	return nil
+}
 
 // IsAmongFiles reports whether path leads to the same file as one of the others. It gives up on their drive if that does not answer.
 func IsAmongFiles(path string, others []string) bool {

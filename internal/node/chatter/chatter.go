@@ -43,6 +43,8 @@ type Config struct {
 	SiblingMetadata *metadata.Store
 	// Paused returns the reason why the chatter may not use the network, or nil if it may.
 	Paused func() error
+	// Patience is how long a chat waits for weights without any progress. Zero means exchange.DefaultPatience.
+	Patience time.Duration
 	// Private means that the chatter must save nothing that comes from the text of a chat.
 	Private bool
 	// BeforeChat is called as each chat begins.

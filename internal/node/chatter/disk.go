@@ -136,10 +136,11 @@ func bytesOf(m *manifest.Manifest, indexes []int) (total int64) {
 }
 
 // tendCache runs every half minute until the node stops. The cache can be over its cap because it started so, or
-// because chats were using the slices when the cap was lowered. Each pass also saves the order of use, looks for imported
-// files that have come back, and frees the disk space of slices that the same owner's donor has too.
+// because chats were using the slices when the cap was lowered. Each pass also saves the order of use, looks for slices
+// and imported files that have come back, and frees the disk space of slices that the same owner's donor has too.
 func (c *Chatter) tendCache() {
 	for range ctxtime.Tick(c.ctx, 30*time.Second) {
+		c.cfg.Store.Cache.Rescan()
 		c.cfg.Store.Cache.Trim()
 		c.cfg.Store.Cache.SaveOrder()
 		c.cfg.Store.Imports.Relink()

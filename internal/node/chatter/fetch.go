@@ -77,9 +77,21 @@ func (f *fetcher) fetch(ctx context.Context, class wire.Class, evict bool, refs 
 	if len(refs) == 0 {
 		return nil
 	}
+	wanted := func() []manifest.Slice { return f.slicesOf(refs) }
 	if paused := f.cfg.Paused(); paused != nil {
+		// A drive that is slow to wake is the only source.
+		ctx, cancel := context.WithTimeout(ctx, cmp.Or(f.cfg.Patience, exchange.DefaultPatience))
+		defer cancel()
+		f.cfg.Store.Imports.AwaitDrives(ctx, wanted)
+		if len(f.cfg.Inventory.Adopt(ctx, refs, evict)) == 0 {
+			return nil
+		}
 		return fmt.Errorf("%w of the weights that this machine lacks: %w", exchange.ErrNoHolder, paused)
 	}
+	// If such a drive wakes during the download, the exchange hears of its slices from the store.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go f.cfg.Store.Imports.AwaitDrives(ctx, wanted)
 	download := f.cfg.Exchange.FetchWithoutEvicting
 	if evict {
 		download = f.cfg.Exchange.Fetch
