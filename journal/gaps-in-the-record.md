@@ -1,6 +1,6 @@
 # Conversations that the record of replies has missed
 
-**Decision (stands).** A chatter notices that its swarm's folder has been restored, or comes from a build that recorded no replies. For a week it then suspects that a conversation which it does not recognise began with a version that it had. If that version has been replaced, the turn is refused with both names. An empty folder suspects nothing.
+**Decision (stands).** A chatter notices that its swarm's folder has been restored, had no room for some replies, or comes from a build that recorded no replies. For a week it then suspects that a conversation which it does not recognise began with a version that it had. If that version has been replaced, the turn is refused with both names. An empty folder suspects nothing.
 
 ## The problem
 

@@ -81,8 +81,6 @@ type Chatter struct {
 	// planning lets one export at a time look at the disk's room and set its share aside.
 	planning     sync.Mutex
 	destinations destinations
-	// renewContinuity is what resolver.noticeGap has returned.
-	renewContinuity func()
 }
 
 // New returns a Chatter whose chats and downloads all end when ctx does.
@@ -103,7 +101,7 @@ func New(ctx context.Context, cfg Config) *Chatter {
 		fingerprints: newFingerprints(filepath.Join(cfg.SwarmDir, swarmdir.Replies), cfg.Private, cfg.Log),
 		otherSwarms:  sync.OnceValue(func() map[string][]record { return readOtherSwarms(&c.cfg) }),
 	}
-	c.renewContinuity = c.resolver.noticeGap()
+	c.resolver.noticeGap()
 	c.fetcher = &fetcher{Exchange: cfg.Exchange, cfg: &c.cfg, disk: c.disk}
 	c.prefetcher = pager.NewPrefetcher(c.fetcher, cfg.Trackers)
 	c.filler = pager.NewFiller(pager.FillerConfig{Exchange: c.fetcher, Store: cfg.Store})
@@ -115,7 +113,7 @@ func New(ctx context.Context, cfg Config) *Chatter {
 // It returns when the context given to New has ended, and nothing more is being fetched in the background.
 func (c *Chatter) RunHousekeeping() {
 	var tasks sync.WaitGroup
-	tasks.Go(c.renewContinuity)
+	tasks.Go(c.resolver.fingerprints.renewContinuity)
 	tasks.Go(func() { c.tendCache() })
 	if models := c.cfg.Metadata.All(); len(models) > 0 {
 		// This also gives the folder of an earlier version its spare files. A failure is reported by the next chat or pull.
@@ -131,7 +129,7 @@ func (c *Chatter) RunHousekeeping() {
 func (c *Chatter) CloseEngines() error {
 	err := c.models.close()
 	_ = c.resolver.fingerprints.flush() // An earlier failure to save has been logged.
-	c.renewContinuity()
+	c.resolver.fingerprints.renewContinuity()
 	return err
 }
 

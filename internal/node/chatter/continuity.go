@@ -16,8 +16,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/swarmdir"
 )
 
-// The record of replies has a gap if its folder has been restored from a backup, or was last used by a build that kept none. A
-// conversation that is not recognised may then have begun in that gap. See journal/gaps-in-the-record.md.
+// The record of replies has a gap if its folder has been restored from a backup, was last used by a build that kept none, or
+// had no room for it. A conversation that is not recognised may then have begun in that gap.
+// See journal/gaps-in-the-record.md.
 
 // gapDoubt is for how long after finding a gap a chatter suspects that. Made-up examples look the same, and must work again.
 const gapDoubt = 7 * 24 * time.Hour
@@ -42,12 +43,27 @@ func (dir continuityMark) describe(anchor string) (string, error) {
 	return fmt.Sprint(anchor, " ", madeNs), nil
 }
 
-// check reports whether there is a mark, and whether it is the original.
-func (dir continuityMark) check() (exists, isOriginal bool) {
+type markState int
+
+const (
+	markOriginal markState = iota
+	markAbsent
+	markCopied
+	markSpoilt
+)
+
+func (dir continuityMark) check() markState {
 	text, err := os.ReadFile(dir.path())
 	anchor, _, _ := strings.Cut(string(text), " ")
-	now, anchorErr := dir.describe(anchor)
-	return !errors.Is(err, fs.ErrNotExist), anchorErr == nil && now == string(text)
+	switch now, anchorErr := dir.describe(anchor); {
+	case errors.Is(err, fs.ErrNotExist):
+		return markAbsent
+	case anchorErr != nil:
+		return markSpoilt
+	case now != string(text):
+		return markCopied
+	}
+	return markOriginal
 }
 
 // renew makes a new anchor, so that even a backup which is copied over the folder has to create its own. If that fails, the old mark stays.
@@ -62,29 +78,63 @@ func (dir continuityMark) renew() {
 	if err != nil || durable.WriteFile(dir.path(), []byte(text), 0o600) != nil {
 		return
 	}
-	for _, entry := range old {
+	dir.removeAnchors(old)
+}
+
+// spoil deletes the anchor, which needs no room on the disk.
+func (dir continuityMark) spoil() {
+	entries, _ := os.ReadDir(string(dir)) // Nothing more can be done on a disk that cannot even be read.
+	dir.removeAnchors(entries)
+	_ = durable.SyncDir(string(dir))
+}
+
+func (dir continuityMark) removeAnchors(among []fs.DirEntry) {
+	for _, entry := range among {
 		if path := filepath.Join(string(dir), entry.Name()); path != dir.path() {
 			_ = os.Remove(path)
 		}
 	}
 }
 
-// noticeGap marks as unrecorded the versions that may have given replies which the record lacks. The caller must call renew once the
-// chatter runs, and again when it stops.
-func (r resolver) noticeGap() (renew func()) {
+// markWhetherBehind has the next start find a gap, for as long as some reply is unsaved. The caller must hold f.mu.
+func (f *fingerprints) markWhetherBehind() {
+	behind := len(f.unrecorded.due) > 0
+	for _, v := range f.byVersion {
+		behind = behind || (!f.private && v.saved != len(v.ordered))
+	}
+	switch {
+	case f.continuity == "" || behind == f.behind:
+	case behind:
+		f.continuity.spoil()
+	default:
+		f.continuity.renew()
+	}
+	f.behind = behind
+}
+
+// renewContinuity must be called once the chatter runs, and again when it stops.
+func (f *fingerprints) renewContinuity() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.continuity != "" && !f.behind {
+		f.continuity.renew()
+	}
+}
+
+// noticeGap marks as unrecorded the versions that may have given replies which the record lacks. It must be called before any chat.
+func (r resolver) noticeGap() {
 	mark := continuityMark(filepath.Join(r.cfg.SwarmDir, swarmdir.Continuity))
-	exists, isOriginal := mark.check()
+	state := mark.check()
 	_, err := os.Stat(r.fingerprints.dir)
-	keptNoRecord := !exists && errors.Is(err, fs.ErrNotExist)
-	isRestored := exists && !isOriginal
+	anyMayHaveAnswered := state == markSpoilt || (state == markAbsent && errors.Is(err, fs.ErrNotExist))
 	for _, m := range r.cfg.Metadata.All() {
 		// Since a backup was made, new conversations have had no older version than its newest.
-		if keptNoRecord || (isRestored && slices.IndexFunc(r.versions(m.Name()), isVersion(m)) == 0) {
+		if anyMayHaveAnswered || (state == markCopied && slices.IndexFunc(r.versions(m.Name()), isVersion(m)) == 0) {
 			r.fingerprints.unrecorded.doubtUntil(inventory.VersionOf(m.Hash()), time.Now().Add(gapDoubt))
 		}
 	}
-	if len(r.fingerprints.unrecorded.unsaved) > 0 {
-		return func() {} // The next start must find the gap again.
+	// If the doubt could not be saved, the next start must find the gap again.
+	if len(r.fingerprints.unrecorded.unsaved) == 0 {
+		r.fingerprints.continuity = mark
 	}
-	return mark.renew
 }

@@ -13,7 +13,7 @@ import (
 
 func TestAConversationFromAGapInTheRecordDoesNotChangeVersions(t *testing.T) {
 	t.Parallel()
-	for _, gap := range []string{"restore", "upgrade"} {
+	for _, gap := range []string{"restore", "upgrade", "full disk"} {
 		t.Run(gap, func(t *testing.T) {
 			u := newUser(t, nodetest.New(t), node.Config{})
 			u.pull(u.model)
@@ -22,14 +22,23 @@ func TestAConversationFromAGapInTheRecordDoesNotChangeVersions(t *testing.T) {
 			dir := filepath.Dir(filepath.Dir(u.libraryFiles("*")[0]))
 			backup := t.TempDir()
 			must(0, os.CopyFS(backup, os.DirFS(dir)))(t)
+			replies := filepath.Join(dir, "replies")
+			if gap == "full disk" { // Nothing can be saved while a file has the folder's name.
+				must(0, os.Rename(replies, replies+".away"))(t)
+				must(0, os.WriteFile(replies, nil, 0o600))(t)
+			}
 			u.restart()
 			reply, old := answer(t, u.Chatter, u.model, 0, talk("one"))
 			u.Close()
-			if gap == "restore" {
+			switch gap {
+			case "restore":
 				must(0, os.RemoveAll(dir))(t)
 				must(0, os.CopyFS(dir, os.DirFS(backup)))(t)
-			} else {
-				must(0, os.RemoveAll(filepath.Join(dir, "replies")))(t)
+			case "full disk":
+				must(0, os.Remove(replies))(t)
+				must(0, os.Rename(replies+".away", replies))(t)
+			case "upgrade":
+				must(0, os.RemoveAll(replies))(t)
 				must(0, os.RemoveAll(filepath.Join(dir, "continuity")))(t)
 			}
 			u.restart()

@@ -150,12 +150,16 @@ func (t *trail) grow(content string) {
 	}
 	content = strings.TrimLeftFunc(content, unicode.IsSpace)
 	t.prints.noteUnfinished(t, content)
+	var prints []fingerprint
 	for ; t.next <= min(len(content), maxOpeningBytes); t.next = max(2*t.next, 1) {
 		openings := []fingerprint{t.turn.opening(content[:t.next]), t.turn.openingInAnyHistory(content[:t.next])}
 		if t.next < minTellingBytes {
 			t.short = append(t.short, openings...)
 		}
-		t.prints.add(t.version, false, openings...)
+		prints = append(prints, openings...)
+	}
+	if prints != nil {
+		t.prints.add(t.version, true, prints...) // The client may outlive a power cut here, with whatever it has been sent.
 	}
 }
 
@@ -167,7 +171,7 @@ func (t *trail) identify(piece engine.Piece) engine.Piece {
 	call := *piece.Call
 	call.ID = engine.NewCallID()
 	if !t.hasCall {
-		t.prints.add(t.version, false, t.turn.callID(call.ID))
+		t.prints.add(t.version, true, t.turn.callID(call.ID))
 	}
 	t.hasCall = true
 	return engine.Piece{Call: &call}

@@ -47,6 +47,9 @@ type fingerprints struct {
 	unread map[string]bool
 	// unfinished has the trails of the latest replies that are under way or were cut off, oldest first.
 	unfinished []*trail
+	// continuity, unless it is empty, is spoilt for as long as behind is set, which means that the disk lacks something.
+	continuity continuityMark
+	behind     bool
 }
 
 func newFingerprints(dir string, private bool, log *slog.Logger) *fingerprints {
@@ -176,6 +179,7 @@ func (f *fingerprints) flush() error {
 
 // saveAll writes what the files lack. The caller must hold f.mu.
 func (f *fingerprints) saveAll(sync bool) error {
+	defer f.markWhetherBehind()
 	if f.private {
 		return f.unrecorded.save()
 	}
@@ -212,6 +216,9 @@ func (f *fingerprints) save(version string, v *versionPrints, sync bool) error {
 	_, err = file.Write(encodePrints(v.ordered[v.saved:]))
 	if err == nil && sync {
 		err = file.Sync()
+	}
+	if isNew := v.saved == 0; err == nil && isNew {
+		err = errors.Join(durable.SyncDir(f.dir), durable.SyncDir(filepath.Dir(f.dir)))
 	}
 	return errors.Join(err, file.Close())
 }

@@ -36,6 +36,8 @@ type Trackers interface {
 	Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error)
 	// Model fetches the manifest of a model that the catalogue lists, and adds it to the metadata.
 	Model(ctx context.Context, name string) (*manifest.Manifest, error)
+	// Trouble returns nil while some tracker answers.
+	Trouble() error
 }
 
 // Config describes an Exchange.

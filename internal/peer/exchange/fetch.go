@@ -41,6 +41,8 @@ type fetch struct {
 	evicts   bool
 	missing  []manifest.Ref
 	patience patience
+	// cutOff means that at some time since bytes last came, no tracker has answered.
+	cutOff bool
 	// done receives the outcome. Only the first outcome counts.
 	done chan error
 }
@@ -73,7 +75,11 @@ func (x *Exchange) await(ctx context.Context, f *fetch, refs []manifest.Ref) err
 		case <-x.ctx.Done():
 			return ErrStopped
 		case <-ticker.C:
-			x.do(func() { x.tick(f) })
+			cutOff := x.cfg.Trackers.Trouble() != nil
+			x.do(func() {
+				f.cutOff = cutOff || (f.cutOff && f.patience.sinceBytes > 0)
+				x.tick(f)
+			})
 		}
 	}
 }
@@ -107,7 +113,7 @@ func (x *Exchange) tick(f *fetch) {
 	exhausted := !excused && f.patience.tick()
 	withdrawnAt := slices.IndexFunc(f.missing, func(ref manifest.Ref) bool {
 		_, listed := x.cfg.Metadata.Model(ref.Model)
-		return x.outOfReach(f, ref) || (exhausted && !listed)
+		return x.outOfReach(f, ref) || (exhausted && !listed && !f.cutOff)
 	})
 	waited := f.patience.sinceBytes
 	switch {
@@ -123,7 +129,8 @@ func (x *Exchange) tick(f *fetch) {
 }
 
 // outOfReach reports whether a fetch must end because a slice's model has left the catalogue. Donors keep a replaced version for a
-// while, so a chat, a pull or an export goes on with one for as long as chunks come. No seed backs them up, so it soon gives up if none begins to.
+// while, so a chat, a pull or an export goes on with one for as long as chunks come. No seed backs them up, so it soon gives up if none begins to,
+// unless that may be the fault of its own connection.
 func (x *Exchange) outOfReach(f *fetch, ref manifest.Ref) bool {
 	if _, listed := x.cfg.Metadata.Model(ref.Model); listed {
 		return false
@@ -131,7 +138,8 @@ func (x *Exchange) outOfReach(f *fetch, ref manifest.Ref) bool {
 	_, replaced := x.cfg.Metadata.Replaced(ref.Model)
 	deliveredLately := time.Since(x.unlistedChunkAt) < x.cfg.Patience
 	userWaits := f.class == wire.ClassDemand || f.class == wire.ClassPrefetch
-	return !replaced || !userWaits || f.patience.seemsUnheld(deliveredLately)
+	unheld := !f.cutOff && f.patience.seemsUnheld(deliveredLately)
+	return !replaced || !userWaits || unheld
 }
 
 func withdrawn(ref manifest.Ref) error {
