@@ -1,16 +1,15 @@
-# Where nobody is enrolled, a restarted tracker gives the room for repairs to a model that does not fit
+# Where nobody was enrolled, a restarted tracker gave the room for repairs to a model that did not fit
 
-**Open.** No copy is lost, but the next repair may find no room.
+**Fixed.**
 
 **Found by** an outside test of the reserve on the real programs.
 
 **How it showed.** A second model was too large for six donors, and stopped at the last 5% of their disks, as it should. After the tracker's restart it took that too. A small donor then died, and 22 of the first model's 190 slices stayed at two copies.
-Without the restart, all were repaired.
 
-**Cause.** A tracker keeps no history. So at its start it takes every slice that has a copy to have had three (`AssumeFloorWasReached`), and the new model's missing copies become repairs.
+**Cause.** A tracker kept no history. So at its start it took every slice that had a copy to have had three, and the new model's missing copies became repairs.
 
-**Fix.** A guess from the counts would be wrong after an outage, when the reserve matters most. The tracker would have to save which models have had all their copies.
+**Fix.** A tracker saves which models have never had all their copies, in `spreading.json`, and assumes nothing of those. A guess from the counts would be wrong after an outage, when the reserve matters most.
 
-**Meanwhile.** Withdraw a model that does not fit before you restart the tracker. Afterwards, withdraw it or add disk.
+**Cost.** A tracker that has lost the file does as before. If a model finished spreading while the tracker was away, copies that it lost meanwhile are made as a new model's are, outside the reserve.
 
-**Test.** `TestTheReserveOutlastsATrackersRestart` is expected to fail.
+**Test.** `TestTheReserveOutlastsATrackersRestart` and `TestARestartedTrackerKnowsWhichModelsNeverHadTheirCopies`.

@@ -97,6 +97,16 @@ func (pool *Pool) Dialable(s *Slice) int { return int(s.sums[pool.id].dialable) 
 // PeakCopies returns the most copies of s that the pool has had at once.
 func (pool *Pool) PeakCopies(s *Slice) int { return int(s.sums[pool.id].peak) }
 
+// HasSpread reports whether every slice of a model has had its promised copies at some time.
+func (pool *Pool) HasSpread(m *Model) bool {
+	for i := range m.Slices {
+		if pool.PeakCopies(&m.Slices[i]) < wire.Floor {
+			return false
+		}
+	}
+	return true
+}
+
 // AssumeFloorWasReached is for a tracker that has just started, and so cannot tell a slice that has lost copies from a new one. It
 // takes every slice that has a copy to have had its promised number, since repairing a new slice in haste costs little.
 func (pool *Pool) AssumeFloorWasReached(models []*Model) {

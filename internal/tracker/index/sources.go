@@ -37,6 +37,9 @@ func (x *Index) Lookup(asker *Peer, ref manifest.Ref, now time.Time) []wire.Sour
 // Sources returns the sources of a slice that asker should try, best first and the seeds last.
 func (x *Index) Sources(asker *Peer, ref manifest.Ref, now time.Time) []wire.Source {
 	s := x.Slice(ref)
+	if s == nil && x.model(ref.Model) != nil {
+		return nil
+	}
 	if s == nil {
 		// The asker must learn from each donor what it still has, since it shuns a source that refuses what it was said to have.
 		// The same goes for a seed, which uploads a replaced version while it has the file, and no withdrawn one.

@@ -36,6 +36,7 @@ func (r *round) survey() {
 			if r.pool.Copies(s) < r.floor && r.foreign.waitedTooLong(r.pool, s, r.now) {
 				s.DistrustForeign()
 			}
+			r.missingBytes += int64(max(r.floor-r.pool.Copies(s), 0)) * s.Bytes()
 			r.noteSurplus(s)
 			r.noteNew(s)
 			if priority, wanted := r.priority(s); wanted {

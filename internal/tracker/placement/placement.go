@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -72,6 +73,9 @@ type Order struct {
 // A Planner makes the orders that one tracker gives to its donors.
 type Planner struct {
 	Policy Policy
+	// Spreading lists the models that have never had all their promised copies. Plan replaces the list. A tracker that restarts
+	// should give its new Planner the last one, or those models' missing copies count as repairs, and take the reserve.
+	Spreading []manifest.ModelID
 
 	rng             *rand.Rand
 	countedBudget   budget
@@ -80,6 +84,8 @@ type Planner struct {
 	neglect         neglect
 	// began means that Plan has been called.
 	began bool
+	// assumedSpread lists the models that had copies then, and were not known to be spreading.
+	assumedSpread []manifest.ModelID
 
 	// The buffers below are kept between rounds only to save allocations.
 
@@ -123,9 +129,14 @@ type round struct {
 	// largestBytes is the size of the largest slice. It is known once trialSlices has run.
 	largestBytes int64
 	// tight means that nothing may be evicted, and that the donors' disks are nearly full.
-	tight  bool
-	window window
-	launch launch
+	tight bool
+	// roomIsOwed is like tight, but counts the room that the missing promised copies will take as full.
+	roomIsOwed bool
+	outlook    outlook
+	window     window
+	launch     launch
+	// missingBytes is the size of all the promised copies that have yet to be made.
+	missingBytes int64
 	// unorderedBytes is the size of the lost copies that are not yet on order.
 	unorderedBytes int64
 	// bareBytes is the room that is set aside for bare slices (bare.go), and spareBytes is what that leaves for other copies.
@@ -171,10 +182,7 @@ type round struct {
 func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bool) {
 	idle := x.Tasks() == 0
 
-	if !p.began {
-		p.began = true
-		x.Counted().AssumeFloorWasReached(x.Models())
-	}
+	p.recall(x)
 	p.Policy.forgetAbsent(x, now)
 	p.Policy.keepReserve(x)
 	p.foreign.forget(now)
@@ -217,8 +225,10 @@ func (r *round) orderCopies() {
 	if len(r.takers.all) == 0 {
 		return
 	}
-	r.tight = r.Policy.KeepsSurplus && r.nearlyFull()
 	r.survey()
+	r.tight = r.Policy.KeepsSurplus && r.nearlyFull(0)
+	r.roomIsOwed = r.Policy.KeepsSurplus && r.nearlyFull(r.missingBytes)
+	r.lookAhead()
 	r.measureRoom()
 	r.measureDebts()
 	for priority := range r.needs {
@@ -262,7 +272,7 @@ func (r *round) serveLeftovers(priority int) {
 // now. They get no disk space that a needier slice would have to take back, and no bandwidth while repairs are
 // waiting for it.
 func (r *round) mayGrow(level int) bool {
-	if level >= r.floor && (r.backlog || r.tight) {
+	if level >= r.floor && (r.backlog || r.roomIsOwed) {
 		return false
 	}
 	return level <= r.unmet || (level < r.affordable && !r.cramped)
@@ -431,6 +441,8 @@ func (r *round) order(t *taker, o Order) {
 	if !o.Evict && !r.Policy.Unpaced {
 		r.budget.spend(o.Slice.Bytes(), r.replaces(o.Slice))
 	}
+	r.countInOutlook(o.Slice, -1)
 	r.x.Begin(o.Task, r.now)
+	r.countInOutlook(o.Slice, 1)
 	r.orders = append(r.orders, o)
 }

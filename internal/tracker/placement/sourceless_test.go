@@ -65,3 +65,13 @@ func TestASpareCopyOnOrderBecomesTheRepair(t *testing.T) {
 		w.Leave(holders[0])
 	}
 }
+
+func TestASeedIsNamedAsASourceOfARetiredVersion(t *testing.T) {
+	w := newWorld(t, 1)
+	m := w.publish(1)
+	w.SetModels()
+	sources := w.Sources(w.join(wire.Chatter, wire.ReachDialable, 1), m.Ref(0), w.now)
+	if len(sources) != 1 || sources[0].ID != w.seed.ID || sources[0].Whole {
+		t.Errorf("the sources are %+v", sources)
+	}
+}

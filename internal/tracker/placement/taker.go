@@ -252,7 +252,11 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 	}
 
 	picky := r.mayPickAndChoose(s)
-	passedOver := func(t *taker) bool { return picky && (r.isBehind(t) || r.wouldHoard(t, s) || r.wouldHoldUp(t, s)) }
+	minWeight := r.outlook.minWeight(r.takers.all, func(t *taker) bool { return t.fits(s, v) && suits(t) })
+	passedOver := func(t *taker) bool {
+		hindersLaunch := picky && (r.isBehind(t) || r.wouldHoard(t, s) || r.wouldHoldUp(t, s))
+		return hindersLaunch || r.outlook.weight(t) < minWeight
+	}
 
 	lane := r.copyLane(s, class, s.Volunteers(1) == 0)
 	idle := &r.takers.idle[lane]
@@ -316,7 +320,7 @@ func (r *round) worth(t *taker, s *index.Slice) float64 {
 	if inNetwork(r.pool, s, t.Peer) > 0 {
 		worth /= 8
 	}
-	return max(worth, math.SmallestNonzeroFloat32)
+	return max(worth*r.outlook.weight(t), math.SmallestNonzeroFloat32)
 }
 
 // reach returns the fraction of the total upload speed of s's donors that t can connect to.

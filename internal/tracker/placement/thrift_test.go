@@ -82,3 +82,18 @@ func TestLackForANewModel(t *testing.T) {
 		}
 	}
 }
+
+func TestSpareCopiesLeaveRoomForAModelThatWaitsForItsSeed(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner.Policy.KeepsSurplus = true
+	w.donors(10, 100, dialable)
+	w.publish(100)
+	late := w.publish(200)
+	w.tell(w.seed, wire.News{Model: late.Name, Dropped: late.All()})
+	w.settle()
+	w.tell(w.seed, wire.News{Model: late.Name, Held: late.All()})
+	w.settle()
+	if status := w.status(1); status.AtRisk > 0 {
+		t.Errorf("its slices with 0, 1, 2... copies are %v", status.ByCopies)
+	}
+}
