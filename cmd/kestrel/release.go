@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -92,11 +93,11 @@ func releaseModel(ctx context.Context, env *environment, m catalog.Model, whenRe
 	if noAnswer == nil && copies < wire.Floor && !whenReady {
 		env.note("Some slices of %s have %d of their %d copies so far, so the first chats may be slow.", m.Name, copies, wire.Floor)
 	}
+	var supplied []manifest.Hash
 	if copies > 0 {
-		announceWhole(ctx, env, folder) // Donors can serve all of the model, so it need not wait for the seed.
-	} else {
-		announceCatalog(ctx, env, folder)
+		supplied = append(supplied, m.Manifest)
 	}
+	announceSupplied(ctx, env, folder, supplied, nil)
 	return nil
 }
 

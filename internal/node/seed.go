@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/peer/webseed"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -21,10 +20,15 @@ import (
 type Seed struct {
 	*Peer
 	operator *publish.Folder
-	origin   *store.Origin
+	files    *store.SeedReader
 	// lacksRecords is true while a listed model cannot be served because its records are damaged or missing.
 	lacksRecords atomic.Bool
 	webWatch     *webseed.Watch
+
+	// offerMu is held while the seed changes what it uploads, and guards published and retired. Those are the versions that have
+	// files here, and that the operator's folder lists or has retired.
+	offerMu            sync.Mutex
+	published, retired []store.Source
 
 	mu sync.Mutex
 	// ownersPause is why the owner has paused the seed, or is empty.
@@ -44,13 +48,14 @@ func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
 			}
 		}
 		n.metadata.SetDiskPatience(holderDiskPatience)
-		origin := store.NewOrigin()
-		n.own(origin)
-		s := &Seed{Peer: startPeer(n, origin, nil), operator: operator, origin: origin, ownersPause: cfg.Paused}
+		files := store.NewSeedReader(store.NewOrigin())
+		n.own(files)
+		s := &Seed{Peer: startPeer(n, files, nil), operator: operator, files: files, ownersPause: cfg.Paused}
 		s.webWatch = webseed.NewWatch(s.web, s.webOrigins, n.log)
 		n.tasks.Go(func() { s.webWatch.Run(n.ctx) })
 		n.tasks.Go(func() { operator.Follow(n.ctx, n.log, s.serve) })
 		n.tasks.Go(s.watchOperator)
+		n.tasks.Go(s.followSwarm)
 		n.tasks.Go(s.heedRestorations)
 		n.tasks.Go(s.tellFormerServers)
 		n.forgetRetired()
@@ -74,37 +79,7 @@ func (s *Seed) heedRestorations() {
 func (s *Seed) SetLimits(l Limits) { setRate(s.up, l.UpBytesPerS) }
 
 // Origin returns the slices that the seed serves.
-func (s *Seed) Origin() *store.Origin { return s.origin }
-
-// serve makes the seed offer what the operator has published. It opens the files before it announces the catalogue, and
-// takes the manifests together with it, so that no peer hears of a model that the seed cannot send yet.
-func (s *Seed) serve(snapshot publish.Snapshot) error {
-	s.lacksRecords.Store(len(snapshot.Sources) < len(snapshot.Catalog.All()))
-	var sources []store.Source
-	var manifests []*manifest.Manifest
-	for _, source := range snapshot.Sources {
-		manifests = append(manifests, source.Manifest)
-		if len(source.Paths) > 0 {
-			sources = append(sources, store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes})
-		}
-	}
-	if err := s.served.SetListed(sources); err != nil {
-		s.log.Warn("the seed cannot record its models' files, so after a restart it may not prove a retired version to donors that need its room", "error", err)
-	}
-	errs := []error{s.origin.Set(sources...)}
-	envelope, waiting := s.operator.WithCopies(s.swarmsCatalogs).Servable(snapshot, s.Self().ID)
-	_, err := s.metadata.Offer(envelope, manifests...)
-	errs = append(errs, waiting, err)
-	// The seed may have had this catalogue already, from a peer, but not its manifests.
-	for _, m := range manifests {
-		if _, err := s.metadata.Add(m.Raw()); waiting == nil {
-			errs = append(errs, err)
-		}
-	}
-	s.pauseIfDue()
-	s.log.Info("the seed is serving the models in its catalogue", "version", snapshot.Catalog.Version, "models", len(snapshot.Sources))
-	return errors.Join(errs...)
-}
+func (s *Seed) Origin() *store.Origin { return s.files.Origin }
 
 // watchOperator logs an error whenever the swarm has a newer catalogue than the operator's folder, as after restoring
 // an old backup.

@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -211,13 +212,14 @@ func AwaitCatalog(ctx context.Context, tracker *node.Tracker, folder *publish.Fo
 }
 
 // Interim returns the catalogue to announce in place of the folder's, and the models that it holds back, if the swarm cannot get
-// those from this machine's seed. It returns no models if the folder's own catalogue can be announced.
-func Interim(ctx context.Context, dir datadir.Dir, folder *publish.Folder) (envelope []byte, heldBack []string, _ error) {
+// those from this machine's seed. It returns no models if the folder's own catalogue can be announced. The versions in supplied
+// need no seed.
+func Interim(ctx context.Context, dir datadir.Dir, folder *publish.Folder, supplied ...manifest.Hash) (envelope []byte, heldBack []string, _ error) {
 	copies, passedOn := AwaitSeed(ctx, dir, folder)
 	if passedOn {
 		return nil, nil, nil
 	}
-	return folder.WithCopies(func() []publish.Copy { return copies }).Interim()
+	return folder.WithCopies(func() []publish.Copy { return copies }).Interim(supplied...)
 }
 
 // AwaitSeed waits briefly for this machine's seed, if it is running, to tell the swarm of the folder's models, and reports

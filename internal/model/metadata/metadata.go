@@ -42,6 +42,8 @@ type Store struct {
 	// trustedEpoch is the epoch in which the latest theft that this node has heard of was declared.
 	trustedEpoch atomic.Uint64
 	notice       atomic.Pointer[theftNotice]
+	// ownReplaced holds what SetOwnReplaced was last given.
+	ownReplaced atomic.Pointer[[]*manifest.Manifest]
 
 	// mu is held while a new state is built and saved.
 	mu     sync.Mutex
@@ -74,6 +76,7 @@ func open(f folder, invite catalog.Invite) (*Store, error) {
 	s.replaced = make(chan struct{})
 	l.current.Store(s)
 	l.newest.Store(&invite)
+	l.ownReplaced.Store(new([]*manifest.Manifest))
 	l.loadRival(s.catalog)
 	l.markTheft(s.catalog.Charter, nil)
 	return l, nil

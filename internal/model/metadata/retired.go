@@ -44,14 +44,30 @@ func (l *Store) Disowned(h manifest.Hash) bool {
 
 // Replaced returns a retired manifest if the catalogue lists a successor of it, and the
 // operator has not disowned it. A conversation that began with such a version may still fetch its
-// slices from the donors that have them. Nobody fetches a model that has been withdrawn.
+// slices from the donors and seeds that have them. Nobody fetches a model that has been withdrawn.
 func (l *Store) Replaced(id manifest.ModelID) (*manifest.Manifest, bool) {
+	for _, m := range *l.ownReplaced.Load() {
+		if m.ID() == id {
+			return m, true
+		}
+	}
 	for _, r := range l.Retired() {
 		if r.ID() == id {
 			return r.Manifest, l.HasSuccessor(r) && !l.Disowned(r.Hash())
 		}
 	}
 	return nil, false
+}
+
+// SetOwnReplaced gives a seed's Store the manifests of the replaced versions that the seed has. They come from the operator's own
+// records, so they need no catalogue that lists them, and are not saved.
+func (l *Store) SetOwnReplaced(manifests []*manifest.Manifest) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if was := l.ownReplaced.Swap(&manifests); !slices.Equal(*was, manifests) {
+		s := *l.current.Load()
+		_ = l.replace(&s) // This only tells the watchers, and adds nothing that needs saving.
+	}
 }
 
 // HasSuccessor reports whether a retired version has given way to one that is listed. A later model that only reuses its name is none.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // errUnchanged is returned by an edit that finds nothing to change. Nothing is signed, and the
@@ -33,8 +34,9 @@ type draft struct {
 	confirmed bool
 	// precautions are those that CatchUp must keep.
 	precautions precautions
-	// unconfirmed is as in provenance.
+	// unconfirmed and released are as in provenance.
 	unconfirmed bool
+	released    []manifest.Hash
 	// endsTheft means that the draft must be signed even if the catalogue is full. The folder may be behind a thief's
 	// catalogue, and then no other command can make room.
 	endsTheft bool
@@ -98,7 +100,10 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 			return err
 		}
 		own := f.ownProvenance()
-		d := &draft{folder: f, parent: parent, parentEnvelope: envelope, restored: f.restoredWith(parent), precautions: own.Precautions, unconfirmed: own.Unconfirmed}
+		d := &draft{
+			folder: f, parent: parent, parentEnvelope: envelope,
+			restored: f.restoredWith(parent), precautions: own.Precautions, unconfirmed: own.Unconfirmed, released: own.Released,
+		}
 		// The draft is decoded again, so that it shares no list with its parent.
 		if d.Catalog, err = catalog.Inspect(envelope); err != nil {
 			return err
@@ -206,11 +211,7 @@ func (d *draft) save(signed []byte) error {
 		err = errors.Join(err, write())
 	}
 	f.removeLeftovers(d.Catalog)
-	for _, m := range d.parent.All() {
-		if _, still := d.Model(m.ID()); !still {
-			f.forget(m.Manifest)
-		}
-	}
+	f.forgetRecords(d.parent, d.Catalog)
 	if err != nil {
 		return fmt.Errorf("the change has been signed, but run the command again, since it could not be finished: %w", err)
 	}

@@ -14,7 +14,7 @@
 //	models/HASH.chunks       the hashes of all its chunks, slice after slice
 //	models/HASH.files        where its GGUF files are; the files themselves are never copied
 //
-// A model that is published from a web server has only its manifest here.
+// A model that is published from a web server has only its manifest here. A retired version keeps its records for a while.
 //
 // Slicing a model is slow, but nobody else sees any effect until the catalogue
 // changes. That is one atomic write, which a running seed notices (see Follow).
@@ -147,6 +147,9 @@ func (d *draft) list(entry catalog.Model, profile popularity.Profile) {
 		}
 	})
 	d.Models = append(d.Models, entry)
+	if !d.parent.IsReleased(entry.ID()) {
+		d.released = union(d.released, entry.Manifest)
+	}
 }
 
 // replace calls remove to take out of the draft whatever an entry replaces, and then sets the entry's profile. Without a new

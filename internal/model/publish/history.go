@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // The history lets CatchUp tell which side of a fork has changed what. Errors in writing it are
@@ -30,6 +31,8 @@ type provenance struct {
 	Precautions precautions `json:"precautions,omitzero"`
 	// Unconfirmed means that no change since the restore was made with a tracker's word that the folder is current.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Released lists the current versions that this very folder has released, and that so did not come with a backup.
+	Released []manifest.Hash `json:"released,omitempty"`
 }
 
 // MayBeOld reports whether the folder has been restored or copied, and has not made a change since with a tracker's word
@@ -65,7 +68,8 @@ func (f *Folder) restoredWith(current catalog.Catalog) catalog.Stamp {
 
 // provenance returns what the folder is to note once the draft has been saved.
 func (d *draft) provenance() provenance {
-	return provenance{Restored: d.restored, Precautions: d.precautions, Unconfirmed: d.unconfirmed}
+	released := slices.DeleteFunc(slices.Clone(d.released), func(h manifest.Hash) bool { return !d.IsReleased(h.ModelID()) })
+	return provenance{Restored: d.restored, Precautions: d.precautions, Unconfirmed: d.unconfirmed, Released: released}
 }
 
 // noteSaved records that the folder itself has just saved its catalogue.

@@ -12,8 +12,9 @@ import (
 //
 // Interim then signs a catalogue that has every other change, but the trackers' versions of those models, and
 // returns their names too. The folder's catalogue is signed again to descend from it, and waits for the seed.
-func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
-	return f.interim(func(catalog.Model) bool { return true })
+// The versions in supplied do not wait, because donors have all of them.
+func (f *Folder) Interim(supplied ...manifest.Hash) (envelope []byte, heldBack []string, _ error) {
+	return f.interim(func(m catalog.Model) bool { return !slices.Contains(supplied, m.Manifest) })
 }
 
 // interim is like Interim, but holds back only the models for which mayHoldBack returns true.

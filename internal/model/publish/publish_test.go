@@ -226,7 +226,8 @@ func TestASeedFollowsTheFolderWithoutTheKey(t *testing.T) {
 		expect(b, a)
 		f.Withdraw("b")
 		keys := must(filepath.Glob(f.path("signing-*.pem")))
-		if records := must(os.ReadDir(f.path(ModelsDir))); len(keys) != 1 || len(records) != 3 {
+		// Three versions have three records each, since the two that are retired keep theirs for a while.
+		if records := must(os.ReadDir(f.path(ModelsDir))); len(keys) != 1 || len(records) != 3*3 {
 			t.Errorf("left %v and %v", keys, records)
 		}
 		os.Remove(keys[0])

@@ -3,6 +3,7 @@ package publish
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -15,7 +16,13 @@ type loneSeed struct{ saved []byte }
 
 func (s *loneSeed) announce(f *Folder) catalog.Catalog {
 	knowing := f.WithCopies(func() []Copy { return []Copy{{Envelope: s.saved}} })
-	s.saved, _ = knowing.Servable(must(f.Snapshot()), wire.PeerID{2})
+	snapshot := must(f.Snapshot())
+	s.saved, _ = knowing.Servable(snapshot, wire.PeerID{2}, func(h manifest.Hash) bool {
+		return slices.ContainsFunc(snapshot.Sources, func(source *Source) bool {
+			_, err := os.Stat(source.Paths[0])
+			return source.Manifest.Hash() == h && err == nil
+		})
+	})
 	return must(catalog.Inspect(s.saved))
 }
 
@@ -84,5 +91,48 @@ func TestASeedHoldsBackNothingThatTheSwarmMayHaveHad(t *testing.T) {
 		if versionOf(seed.announce(f), "m") != replacement {
 			t.Errorf("if %s, the earlier version is signed back in", name)
 		}
+	}
+}
+
+func TestAVersionThatACopiedFolderHasItselfPublishedWaitsForItsFile(t *testing.T) {
+	f := newPublicFolder(t)
+	var seed loneSeed
+	served := publishTiny(t, f, "m", 1)
+	seed.announce(f)
+	f = backUp(t, f)
+	_, file := replaceWithFile(t, f)
+	check(t, os.Remove(file))
+	for range 2 {
+		if versionOf(seed.announce(f), "m") != served {
+			t.Fatal("the replacement has gone out without its file")
+		}
+	}
+}
+
+func TestTheReleaseOfAStagedVersionWaitsForItsFile(t *testing.T) {
+	f := newPublicFolder(t)
+	var seed loneSeed
+	served := publishTiny(t, f, "m", 1)
+	file := tiny(2).Write(t)
+	staged := must(f.Publish(t.Context(), file, Options{Name: "m", Staged: true})).Hash()
+	seed.announce(f)
+	check(t, os.Remove(file), f.Release("m", staged))
+	if versionOf(seed.announce(f), "m") != served {
+		t.Error("the release has gone out without its file")
+	}
+}
+
+func TestOnlyTheVersionThatDonorsSupplyGoesOutWithoutTheSeed(t *testing.T) {
+	f := newFolder(t)
+	served := publishTiny(t, f, "m", 1)
+	publishTiny(t, f, "n", 2)
+	staged := stageTiny(t, f, "n", 3)
+	tracker := backUp(t, f)
+	publishTiny(t, f, "m", 4)
+	check(t, f.Release("n", staged))
+	envelope, _, err := hearing(f, tracker).Interim(staged)
+	check(t, err)
+	if c := must(catalog.Inspect(envelope)); versionOf(c, "m") != served || versionOf(c, "n") != staged {
+		t.Errorf("the swarm is sent %q", facts(c))
 	}
 }

@@ -83,14 +83,6 @@ func (f *Folder) source(entry catalog.Model) (*Source, error) {
 	return s, nil
 }
 
-// forget deletes the folder's files about a withdrawn model. It ignores errors, because a file that
-// stays only wastes space.
-func (f *Folder) forget(h manifest.Hash) {
-	for _, suffix := range []string{manifestSuffix, chunksSuffix, filesSuffix} {
-		_ = os.Remove(f.modelPath(h, suffix))
-	}
-}
-
 func (f *Folder) modelPath(h manifest.Hash, suffix string) string {
 	return filepath.Join(f.dir, ModelsDir, h.String()+suffix)
 }
@@ -111,12 +103,25 @@ func (f *Folder) Snapshot() (Snapshot, error) {
 	for _, entry := range c.All() {
 		source, sourceErr := f.source(entry)
 		if sourceErr != nil {
-			err = errors.Join(err, fmt.Errorf("model %s must be published again: %w", entry.Name, sourceErr))
+			err = errors.Join(err, fmt.Errorf("model %s must be published again, with `%s` for its version %.12s: %w", entry.Name, publishCommand(c, entry), entry.Manifest, sourceErr))
 			continue
 		}
 		s.Sources = append(s.Sources, source)
 	}
 	return s, err
+}
+
+// publishCommand returns the command that publishes a model's file again, and changes nothing else about it.
+func publishCommand(c catalog.Catalog, m catalog.Model) string {
+	where := "FILE"
+	if m.URL != "" {
+		where = "URL"
+	}
+	command := "kestrel publish " + where + " --name " + m.Name
+	if c.IsStaged(m.ID()) {
+		command += " --staged"
+	}
+	return command
 }
 
 // Follow calls apply with the folder's snapshot, at once and after every change of the catalogue or

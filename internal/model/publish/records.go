@@ -1,0 +1,89 @@
+package publish
+
+import (
+	"os"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+)
+
+// The folder keeps the records of its latest keptRetired retired versions, and of any other for as long as donors keep it. A seed
+// proves those to donors that need their room, and uploads the replaced ones.
+const (
+	keptRetired    = 32
+	keptRetiredFor = 7 * 24 * time.Hour
+)
+
+// forgetRecords deletes the records of the versions that was names, and for which now has no more use. The time of modification of a
+// retired version's paths is when it was retired. Errors are ignored, because a file that stays only wastes space.
+func (f *Folder) forgetRecords(was, now catalog.Catalog) {
+	announced, _ := f.announced() // The swarm goes on listing a version while its replacement waits.
+	retired := retiredVersions(now)
+	needed := slices.Concat(manifestsOf(now.All()), announced, retired[:min(len(retired), keptRetired)])
+	for _, h := range without(manifestsOf(was.Models), manifestsOf(now.Models)...) {
+		_ = os.Chtimes(f.modelPath(h, filesSuffix), time.Time{}, time.Now())
+	}
+	for _, h := range without(append(manifestsOf(was.All()), retiredVersions(was)...), needed...) {
+		paths, err := os.Stat(f.modelPath(h, filesSuffix))
+		inItsWeek := err == nil && slices.Contains(retired, h) && time.Since(paths.ModTime()) < keptRetiredFor
+		if inItsWeek {
+			continue
+		}
+		for _, suffix := range []string{manifestSuffix, chunksSuffix, filesSuffix} {
+			_ = os.Remove(f.modelPath(h, suffix))
+		}
+	}
+}
+
+// retiredVersions returns the versions that c names as retired, the latest first.
+func retiredVersions(c catalog.Catalog) (versions []manifest.Hash) {
+	for _, r := range slices.Backward(c.Retired) {
+		versions = append(versions, r.Manifest)
+	}
+	return versions
+}
+
+// RetiredSources returns the versions that c has retired, and whose files the folder still knows, the latest first.
+func (f *Folder) RetiredSources(c catalog.Catalog) (sources []*Source) {
+	announced, _ := f.announced()
+	for _, h := range without(union(retiredVersions(c), announced...), manifestsOf(c.All())...) {
+		// A version has no such records if it was on a web server, or an earlier build or another copy of the folder retired it.
+		if source, err := f.source(catalog.Model{Manifest: h}); err == nil {
+			sources = append(sources, source)
+		}
+	}
+	return sources
+}
+
+// Replaced returns the retired versions with which a conversation may go on under c: those that are not withdrawn, discarded or disowned.
+func (f *Folder) Replaced(c catalog.Catalog) (replaced []manifest.Hash) {
+	if c.DiscardsRetired() {
+		return nil
+	}
+	var sinceTheft []manifest.Hash
+	// If the history does not reach back to the latest theft, it is left to the chatters to know what that has disowned.
+	knowsAllSince := len(c.Thefts) > 0 && len(c.Ancestors) > 0 && c.Ancestors[0].Version <= c.LatestTheft()*catalog.EpochVersions
+	for _, stamp := range c.Ancestors {
+		if knowsAllSince && stamp.Version/catalog.EpochVersions >= c.LatestTheft() {
+			var then catalog.Catalog
+			then, knowsAllSince = f.earlier(c, stamp)
+			sinceTheft = union(sinceTheft, manifestsOf(then.Models)...)
+		}
+	}
+	for _, r := range c.Retired {
+		disowned := knowsAllSince && !slices.Contains(sinceTheft, r.Manifest)
+		if !disowned && c.HasSuccessor(r.Name, r.Manifest, 0) {
+			replaced = append(replaced, r.Manifest)
+		}
+	}
+	return replaced
+}
+
+func manifestsOf(models []catalog.Model) (hashes []manifest.Hash) {
+	for _, m := range models {
+		hashes = append(hashes, m.Manifest)
+	}
+	return hashes
+}

@@ -1,0 +1,102 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// A replacement is a swarm with no donor, whose model is to be replaced, and a chatter that knows the first version.
+type replacement struct {
+	*nodetest.Swarm
+	t       *testing.T
+	seed    node.Config
+	chatter *node.Chatter
+}
+
+func newReplacement(t *testing.T) *replacement {
+	r := &replacement{t: t}
+	r.Swarm = nodetest.Publish(t, r.modelFile(1), publish.Options{Name: "m"}, func(cfg *node.Config) { r.seed = *cfg })
+	r.chatter = r.StartChatter(node.Config{})
+	_, err := r.chatter.TrackerClient().Model(t.Context(), "m")
+	r.check(err)
+	return r
+}
+
+func (r *replacement) check(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *replacement) modelFile(seed uint64) string {
+	spec := synth.DefaultSpec()
+	spec.Layers = 2
+	spec.Experts = 8
+	spec.SliceBytes = 2000
+	spec.DenseBytes = 4000
+	spec.Seed = seed
+	file := filepath.Join(r.t.TempDir(), "model.gguf")
+	r.check(synth.Generate(file, spec))
+	return file
+}
+
+// replace publishes another version, and returns its file.
+func (r *replacement) replace() string {
+	file := r.modelFile(2)
+	_, err := r.Operator.Publish(r.t.Context(), file, publish.Options{Name: "m"})
+	r.check(err)
+	return file
+}
+
+// restoreSeed starts the seed again with nothing but its key and the operator's folder.
+func (r *replacement) restoreSeed() {
+	cfg := r.seed
+	cfg.DataDir = r.t.TempDir()
+	cfg.Listen = "127.0.0.1:0"
+	r.check(os.Rename(filepath.Join(r.seed.DataDir, node.KeyFile), filepath.Join(cfg.DataDir, node.KeyFile)))
+	var err error
+	cfg.Invite, err = r.Operator.Invite()
+	r.check(err)
+	r.Seed, err = node.StartSeed(r.t.Context(), cfg)
+	r.check(err)
+	r.t.Cleanup(func() { r.Seed.Close() })
+}
+
+func (r *replacement) fetchOfFirstVersion() error {
+	ref := manifest.Ref{Model: r.Model.ID(), Index: uint32(r.Model.Len() - 1)}
+	return r.chatter.Exchange().Fetch(r.t.Context(), wire.ClassDemand, ref)
+}
+
+func TestARestoredSeedUploadsAReplacedVersionUntilItIsWithdrawn(t *testing.T) {
+	r := newReplacement(t)
+	r.replace()
+	isReplacedOn := func(n node.Member) bool {
+		_, replaced := n.Metadata().Replaced(r.Model.ID())
+		return replaced
+	}
+	r.Await("the chatter to hear of the replacement", func() bool { return isReplacedOn(r.chatter) })
+	r.check(r.Seed.Close())
+	r.restoreSeed()
+	r.Await("the seed to offer the replaced version", func() bool { return isReplacedOn(r.Seed) && r.Seed.TrackerClient().InTouch() })
+	r.check(r.fetchOfFirstVersion())
+
+	r.check(r.Operator.Withdraw("m"))
+	r.Await("the seed to stop offering it", func() bool { return !isReplacedOn(r.Seed) })
+}
+
+func TestASeedUploadsTheEarlierVersionWhileItsReplacementWaits(t *testing.T) {
+	r := newReplacement(t)
+	r.check(r.Seed.Close())
+	r.check(os.Remove(r.replace()))
+	r.restoreSeed()
+	r.check(r.fetchOfFirstVersion())
+}
