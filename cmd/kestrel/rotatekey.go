@@ -46,11 +46,11 @@ and seed new keys, removes every other seed, and revokes every named invite. Res
 				return err
 			}
 			folder = root.of(folder)
-			if resumed, err := hosting.FinishReplacingKeys(env.dir); err != nil {
+			// Keys that an interrupted command has left may have been stolen since, so they are put in place and then replaced too.
+			if finished, err := hosting.FinishReplacingKeys(env.dir); err != nil {
 				return err
-			} else if resumed && stolenFolder {
-				env.note("An earlier run had been interrupted, and is now finished. %s", afterStolenFolder)
-				return reportOwnInvite(env, folder)
+			} else if finished {
+				env.note("An earlier command was interrupted, and the keys that it made for this server are now in place.")
 			}
 			copies := swarm.Collect()
 			before, _ := folder.Catalog() // It has just been read.

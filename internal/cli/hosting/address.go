@@ -19,11 +19,13 @@ import (
 const defaultTrackerPort = 4100
 
 // WithPort checks a tracker's address, and gives it the default port if it has none.
-func WithPort(addr string) (string, error) {
+func WithPort(addr string) (string, error) { return withPortOr(addr, defaultTrackerPort) }
+
+func withPortOr(addr string, defaultPort uint16) (string, error) {
 	host, port, err := net.SplitHostPort(addr)
 	if err != nil {
 		host = strings.Trim(addr, "[]")
-		port = strconv.Itoa(defaultTrackerPort)
+		port = strconv.Itoa(int(defaultPort))
 	}
 	n, err := strconv.ParseUint(port, 10, 16)
 	validPort := err == nil && n != 0
@@ -57,7 +59,7 @@ func portOf(addr string) uint16 {
 }
 
 // ChangeTrackers returns a list of trackers with one added or removed. Exactly one of add, which is ID@HOST[:PORT],
-// and remove, which is an ID, is not empty. Adding a tracker that is on the list changes its address.
+// and remove, which is an ID, is not empty. Adding a tracker that is on the list changes its address, and keeps its port unless another is given.
 func ChangeTrackers(trackers []wire.Peer, add, remove string) ([]wire.Peer, error) {
 	idText, addr, _ := strings.Cut(add+remove, "@")
 	var id wire.PeerID
@@ -67,7 +69,13 @@ func ChangeTrackers(trackers []wire.Peer, add, remove string) ([]wire.Peer, erro
 	others := slices.DeleteFunc(slices.Clone(trackers), func(t wire.Peer) bool { return t.ID == id })
 	switch {
 	case add != "":
-		addr, err := WithPort(addr)
+		port := uint16(defaultTrackerPort)
+		for _, t := range trackers {
+			if t.ID == id && len(t.Addrs) > 0 {
+				port = portOf(t.Addrs[0])
+			}
+		}
+		addr, err := withPortOr(addr, port)
 		return append(others, trackerAt(id, addr)), err
 	case len(others) == len(trackers):
 		return nil, errors.New("the swarm has no tracker with that id")

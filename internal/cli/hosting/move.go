@@ -17,6 +17,10 @@ import (
 // moved under the same name, it also gives the seed a new key, and returns true.
 func SignTrackers(dir datadir.Dir, folder *publish.Folder, add, remove string) (newSeedKey bool, _ error) {
 	change := func(trackers []wire.Peer) ([]wire.Peer, error) { return ChangeTrackers(trackers, add, remove) }
+	// A key that an interrupted command has listed must not be written over.
+	if _, err := FinishReplacingKeys(dir); err != nil {
+		return false, err
+	}
 	if !movesUnderSameName(dir, folder, add) {
 		return false, folder.ChangeTrackers(change)
 	}
@@ -29,16 +33,19 @@ func SignTrackers(dir datadir.Dir, folder *publish.Folder, add, remove string) (
 	return true, errors.Join(signErr, finishErr)
 }
 
-// movesUnderSameName reports whether add gives the tracker of a folder that was copied here, with its seed's key, a host name that
-// it already has. The catalogue would then have nothing to tell this server from the old one.
+// movesUnderSameName reports whether add gives the tracker of this data folder, which has a seed's key too, a host name that it
+// already has. The catalogue would then have nothing to tell this server from the old one. A disk image shows no sign of having
+// been copied, so the command is taken for a move unless the seed is running here already, in a folder that is no copy.
 func movesUnderSameName(dir datadir.Dir, folder *publish.Folder, add string) bool {
 	c, _ := folder.Catalog() // The command fails by itself if it cannot read the catalogue, or if add is malformed.
-	added, err := ChangeTrackers(nil, add, "")
-	if err != nil || !folder.MayBeOld() || !slices.ContainsFunc(c.Seeds, dir.HasNode(wire.Seed)) {
+	changed, err := ChangeTrackers(c.Trackers, add, "")
+	staysHere := node.InUse(dir.Node(wire.Seed)) && !folder.MayBeOld()
+	if err != nil || staysHere || !slices.ContainsFunc(c.Seeds, dir.HasNode(wire.Seed)) {
 		return false
 	}
-	id := added[0].ID
-	addr := added[0].Addrs[0]
+	added := changed[len(changed)-1]
+	id := added.ID
+	addr := added.Addrs[0]
 	hasAddr := func(t wire.Peer) bool {
 		return t.ID == id && slices.ContainsFunc(t.Addrs, func(listed string) bool { return strings.EqualFold(listed, addr) })
 	}

@@ -162,7 +162,11 @@ func TestAnOldServerTakesTheNewerCatalogueThatItsNameLeadsTo(t *testing.T) {
 }
 
 func TestRepeatingATrackersAddressOnItsOwnServerKeepsTheSeedsKey(t *testing.T) {
-	if newServer(t).readdress() {
+	s := newServer(t)
+	running, err := node.Lock(s.dir.Node(wire.Seed))
+	s.check(err)
+	defer running.Close()
+	if s.readdress() {
 		t.Error("the seed of a server that has not moved has a new key")
 	}
 }
@@ -176,4 +180,32 @@ func TestAnOldServerStopsAlthoughTheNewOneHasRevokedItsInvite(t *testing.T) {
 	tracker := old.startTracker(elsewhere, old.folder)
 	tracker.YieldToSuccessor(old.folder, old.dir.HasNode(wire.Seed))
 	old.await("the old server to stop", tracker.Host().Paused)
+}
+
+// A folder that has signed with a tracker's word, or that has moved as a disk image, does not look like a copy.
+func TestAMoveRenewsTheSeedsKeyAlthoughTheFolderShowsNoSignOfIt(t *testing.T) {
+	if !newServer(t).readdress() {
+		t.Error("the seed has kept the key that the old server has too")
+	}
+}
+
+func TestAMoveKeepsTheRecordOfWhoWasRevoked(t *testing.T) {
+	old := newServer(t)
+	_, err := old.folder.Enrol("mallory")
+	old.check(err, old.folder.Revoke("mallory"))
+	moved := old.copied()
+	moved.readdress()
+	if _, err := moved.folder.Enrol("mallory"); !errors.Is(err, publish.ErrRevoked) {
+		t.Errorf("enrolling the revoked name again gave %v", err)
+	}
+}
+
+func TestAMovedTrackerKeepsItsPortUnlessAnotherIsGiven(t *testing.T) {
+	id := wire.PeerID{1}
+	for given, want := range map[string]string{"new.example": "new.example:5100", "new.example:6100": "new.example:6100"} {
+		got, err := ChangeTrackers([]wire.Peer{trackerAt(id, "old.example:5100")}, fmt.Sprintf("%x@%s", id[:], given), "")
+		if err != nil || got[0].Addrs[0] != want {
+			t.Errorf("%s gave %v, %v", given, got, err)
+		}
+	}
 }

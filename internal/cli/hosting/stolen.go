@@ -57,7 +57,7 @@ func prepareKey(nodeDir string) (current, next wire.PeerID, err error) {
 }
 
 // FinishReplacingKeys puts in place each new key that the catalogue lists, and reports whether there was any. Call it before
-// a tracker or a seed starts, in case ReplaceNodesAndInvites was interrupted.
+// a tracker or a seed starts, in case ReplaceNodesAndInvites or SignTrackers was interrupted.
 func FinishReplacingKeys(dir datadir.Dir) (replaced bool, _ error) {
 	if err := takeBackListedKeys(dir); err != nil {
 		return false, err
@@ -78,7 +78,10 @@ func FinishReplacingKeys(dir datadir.Dir) (replaced bool, _ error) {
 		key, _ := catalog.ParseSigner(text) // A damaged key has the zero id, which is not listed.
 		if err == nil && c.IsOperator(wire.PeerID(key.Key())) {
 			replaced = true
-			_ = folder.FreeRevokedNames() // A name that stays taken must not keep the node on its stolen key.
+			// A move replaces only the seed's key, and must keep the record of who was revoked.
+			if afterTheft := role == wire.Tracker || slices.ContainsFunc(c.BannedPeers, dir.HasNode(wire.Tracker)); afterTheft {
+				_ = folder.FreeRevokedNames() // A name that stays taken must not keep the node on its stolen key.
+			}
 			err = errors.Join(os.Rename(path, filepath.Join(dir.Node(role), node.KeyFile)), durable.SyncDir(dir.Node(role)))
 		}
 		if err != nil {
