@@ -102,7 +102,7 @@ func carryOver(t *testing.T, r recording) {
 	r.operator.run("publish", second, "--name", "second")
 	s.awaitCatalog()
 	r.chatter.begin("run", "--max-tokens", "3", "second", prompt).wantReply(reference(t, second, prompt, 3))
-	r.operator.run("invite", "--revoke", "anna")
+	r.operator.run("invite", "--revoke", "anna", "--leave-open")
 	s.awaitCopies(0, 0)
 }
 

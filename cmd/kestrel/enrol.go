@@ -58,7 +58,7 @@ kestrel invite --list.`,
 				return announceEnrolment(cmd.Context(), env, folder)
 			}
 			if remove {
-				if err := folder.Unenrol(args[0]); err != nil {
+				if err := unenrol(cmd.Context(), env, folder, args[0]); err != nil {
 					return err
 				}
 				return announceEnrolment(cmd.Context(), env, folder)

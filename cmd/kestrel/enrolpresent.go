@@ -56,12 +56,49 @@ func enrolPresent(ctx context.Context, env *environment, only []string) error {
 	})
 }
 
-// unenrolledDonors asks a tracker for the donors that keep slices, have failed no audit, and are not enrolled.
-func unenrolledDonors(ctx context.Context, env *environment, folder *publish.Folder) (donors []wire.Member, _ error) {
+// unenrolledDonors asks a tracker for the donors that `enrol --present` may take.
+func unenrolledDonors(ctx context.Context, env *environment, folder *publish.Folder) ([]wire.Member, error) {
 	c, err := folder.Catalog()
 	if err != nil {
 		return nil, err
 	}
+	donors, err := presentDonors(ctx, env, folder)
+	return slices.DeleteFunc(donors, func(m wire.Member) bool { return !mayEnrol(c, m) }), err
+}
+
+// mayEnrol reports whether a donor keeps slices, has failed no audit, and is neither revoked nor enrolled in any way. A tracker counts
+// only the slices of listed versions, so an established donor may seem to have none.
+func mayEnrol(c catalog.Catalog, m wire.Member) bool {
+	// Where some are enrolled, the others' trials may take long, so a donor that is still on trial is taken too.
+	keepsSlices := m.Counted || m.Established || (c.Enrols() && m.Slices > 0)
+	enrolled := c.IsEnrolled(c.Credential(m.ID, m.Invite)) || (c.Enrols() && m.Counted)
+	return keepsSlices && !m.Suspect && !enrolled && !c.RevokesDonor(m.ID)
+}
+
+// unenrol stops trusting the donor of an invite, which may have been enrolled by its id too.
+func unenrol(ctx context.Context, env *environment, folder *publish.Folder, name string) error {
+	invites, err := folder.Invites()
+	if err != nil {
+		return err
+	}
+	isNamed := slices.ContainsFunc(invites, func(in publish.InviteState) bool { return in.Name == name && !in.Nameless })
+	someByID := slices.ContainsFunc(invites, func(in publish.InviteState) bool { return in.Nameless && in.Enrolled && !in.Revoked })
+	if !isNamed || !someByID {
+		return folder.Unenrol(name)
+	}
+	donors, _ := presentDonors(ctx, env, folder) // The removal must work without a tracker, and the note below then says what is left.
+	if err := folder.Unenrol(name, donors...); err != nil {
+		return err
+	}
+	names := folder.InviteNames()
+	if !slices.ContainsFunc(donors, func(m wire.Member) bool { return names[m.Invite] == name }) {
+		env.note("No donor with that invite is here. If --present has also enrolled it by its id, it goes on counting until you remove that key too; `kestrel invite --list` has the keys.")
+	}
+	return nil
+}
+
+// presentDonors asks a tracker for the donors that are in the swarm now.
+func presentDonors(ctx context.Context, env *environment, folder *publish.Folder) (donors []wire.Member, _ error) {
 	ask := func(within netip.Prefix) (*wire.Peers, error) { return node.Peers(ctx, folder, within) }
 	for _, family := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Unspecified()} {
 		members, crowded, err := donorsIn(netip.PrefixFrom(family, 0), ask)
@@ -72,14 +109,7 @@ func unenrolledDonors(ctx context.Context, env *environment, folder *publish.Fol
 			env.note("A tracker lists only %d of the donors in %v, so any others there are left out. Give those invites with `kestrel enrol --from FILE`.",
 				wire.MaxListed, network)
 		}
-		for _, m := range members {
-			keepsSlices := m.Slices > 0 && !m.Suspect
-			// Where nobody is enrolled, a donor that does not count is on probation or leaving.
-			eligible := m.Counted != c.Enrols() && !slices.Contains(c.Enrolled, catalog.Key(m.ID.VouchKey()))
-			if keepsSlices && eligible {
-				donors = append(donors, m)
-			}
-		}
+		donors = append(donors, members...)
 	}
 	return donors, nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -53,5 +54,26 @@ func TestANetworkWithTooManyDonorsToListIsNamedAndHidesNoOther(t *testing.T) {
 	}
 	if !slices.ContainsFunc(donors, func(d wire.Member) bool { return namesMember("203.0.113.1", d) }) {
 		t.Error("the donor in the other network was left out")
+	}
+}
+
+func TestWhichOfThePresentDonorsAreEnrolled(t *testing.T) {
+	alice := catalog.Key{1}
+	var enrolling catalog.Catalog
+	enrolling.Enrolled = []catalog.Key{alice}
+	for name, c := range map[string]struct {
+		catalog catalog.Catalog
+		donor   wire.Member
+		want    bool
+	}{
+		"it is full of a replaced version":          {catalog.Catalog{}, wire.Member{Counted: true, Established: true}, true},
+		"it is so, and others are enrolled":         {enrolling, wire.Member{Established: true}, true},
+		"it is on trial":                            {catalog.Catalog{}, wire.Member{Slices: 1}, false},
+		"it is on trial, and is enrolled by a name": {enrolling, wire.Member{Slices: 1, Invite: alice}, false},
+		"it has failed an audit":                    {enrolling, wire.Member{Slices: 1, Suspect: true}, false},
+	} {
+		if got := mayEnrol(c.catalog, c.donor); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func newInviteCommand(env *environment) *cobra.Command {
-	var revoke, list bool
+	var revoke, list, leaveOpen bool
 	cmd := &cobra.Command{
 		Use:   "invite [NAME]",
 		Short: "Print an invite to your swarm, or revoke one",
@@ -25,7 +25,7 @@ To revoke an invite whose name this machine has lost, give its key from --list, 
 
 Revoking an invite locks out everyone who uses it, until they join with another. They keep their data. No
 invite can be worked out from another. The exception is the public invite of a swarm that an earlier version
-made, and --revoke tells you if yours is one.`,
+made. There, --revoke asks you to revoke the public invite first.`,
 		Example: "  kestrel invite\n  kestrel invite forum\n  kestrel invite --revoke forum\n  kestrel invite --revoke public",
 		Args:    takes(0, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -35,7 +35,7 @@ made, and --revoke tells you if yours is one.`,
 			case revoke && len(args) == 0:
 				return errors.New("say which invite to revoke; `kestrel invite --list` names them")
 			case revoke:
-				return revokeInvite(cmd.Context(), env, args[0])
+				return revokeInvite(cmd.Context(), env, args[0], leaveOpen)
 			case len(args) == 0:
 				return printPublicInvite(env)
 			}
@@ -44,6 +44,7 @@ made, and --revoke tells you if yours is one.`,
 	}
 	cmd.Flags().BoolVar(&revoke, "revoke", false, "revoke the invite with this name")
 	cmd.Flags().BoolVar(&list, "list", false, "list the invites' names")
+	cmd.Flags().BoolVar(&leaveOpen, "leave-open", false, "revoke an invite although its users can work out the public one, and come back with that")
 	cmd.MarkFlagsMutuallyExclusive("revoke", "list")
 	env.declareJSON(cmd)
 	return cmd
@@ -76,10 +77,18 @@ func makeInvite(ctx context.Context, env *environment, name string) error {
 	return reportInvite(env, invite)
 }
 
-func revokeInvite(ctx context.Context, env *environment, name string) error {
+func revokeInvite(ctx context.Context, env *environment, name string, leaveOpen bool) error {
 	folder, err := env.openToSign(ctx)
 	if err != nil {
 		return err
+	}
+	before, err := folder.Catalog()
+	if err != nil {
+		return err
+	}
+	if !before.Closed && name != publish.PublicInvite && !leaveOpen {
+		return errors.New("nothing was revoked, because it would shut nobody out: an earlier version made this swarm, and anybody can work out its public invite from any other. " +
+			"First give those who use the public invite a new one, from `kestrel invite everyone`, and run `kestrel invite --revoke public`. Or add --leave-open")
 	}
 	if err := folder.Revoke(name); err != nil {
 		return err
@@ -87,10 +96,16 @@ func revokeInvite(ctx context.Context, env *environment, name string) error {
 	announceCatalog(ctx, env, folder)
 	noteNamelessInvites(env, folder)
 	c, err := folder.Catalog()
-	if err == nil && !c.Closed {
+	if err != nil {
+		return err
+	}
+	if !c.Closed {
 		env.note("Revoked. People who had this invite can still join with the public one, unless you run `kestrel invite --revoke public`.")
 	}
-	return err
+	if len(c.RevokedDonors) > len(before.RevokedDonors) && c.Enrols() {
+		env.note("If that key is a donor's id, its owner can come back under a new id, as a donor that does not count, until you also revoke the invite with which it joined.")
+	}
+	return env.report(map[string]bool{"revoked": true}, func(io.Writer) {})
 }
 
 // noteNamelessInvites points out the keys that the operator cannot revoke by a name. One that is enrolled looks the same as a donor's

@@ -104,11 +104,19 @@ func releaseModel(ctx context.Context, env *environment, m catalog.Model, whenRe
 // awaitCopies waits until a staged model is ready for its release, or is no longer staged. It outlasts a tracker's restart.
 func awaitCopies(ctx context.Context, env *environment, m catalog.Model) error {
 	const askEvery = 2 * time.Second
+	folder, err := env.openToSign(ctx)
+	if err != nil {
+		return err
+	}
 	line := progress.NewLine(env.stderr)
 	defer line.Clear()
 	env.note("Waiting until donors hold %d copies of %s. `kestrel status` shows how far they are.", wire.Floor, m.Name)
 	for {
-		if _, c, err := operatorsCatalog(env); err != nil || !c.IsStaged(m.ID()) {
+		if c, err := folder.Catalog(); err != nil || !c.IsStaged(m.ID()) {
+			return err
+		}
+		// A swarm that is ahead of the folder may have released or cancelled the version, which then gets no copies as a staged one.
+		if err := folder.CheckCurrent(); err != nil {
 			return err
 		}
 		status, err := askOwnTracker(ctx, env)

@@ -56,6 +56,8 @@ type Heard struct {
 	Envelopes [][]byte
 	// Confirmed holds those of the Envelopes that came from a tracker which has caught up with the swarm.
 	Confirmed [][]byte
+	// Newest holds those of the Envelopes that came from a tracker which is sure that the swarm has no newer catalogue.
+	Newest [][]byte
 	// Admitted lists the trackers that admitted the visitor.
 	Admitted []wire.Peer
 	// Denial is why a tracker refused the visitor, if one did.
@@ -90,11 +92,14 @@ func askCatalogs(ctx context.Context, invite catalog.Invite, identity catalog.Si
 	var visits sync.WaitGroup
 	for _, tracker := range invite.Trackers {
 		visits.Go(func() {
-			envelopes, ready, err := trackerclient.Catalogs(ctx, host, tracker, dialTimeout)
+			envelopes, state, err := trackerclient.Catalogs(ctx, host, tracker, dialTimeout)
 			mu.Lock()
 			defer mu.Unlock()
 			heard.Envelopes = append(heard.Envelopes, envelopes...)
-			if ready {
+			if state.CatalogConfirmed {
+				heard.Newest = append(heard.Newest, envelopes...)
+			}
+			if state.Ready {
 				heard.Confirmed = append(heard.Confirmed, envelopes...)
 			}
 			if denial, denied := errors.AsType[*wire.Denied](err); denied {

@@ -109,6 +109,7 @@ func (t *Tracker) peers(within netip.Prefix) wire.Peers {
 			answer.Members = append(answer.Members, wire.Member{
 				ID: p.ID, Network: p.Network, Role: p.Role.String(), Reach: p.Reach.String(),
 				Slices: p.Claims(), Counted: p.Counted(), Suspect: p.Suspect(),
+				Established: p.Established(), Invite: t.sessions[p.ID].conn.Ticket(),
 			})
 		}
 	}

@@ -8,8 +8,9 @@ import "net/netip"
 //
 // Version 9 gained some fields after its first build, so those are optional for as long as that version is accepted.
 // Version 10 adds what testdata/frames-10.txt has beyond frames-9.txt.
+// Version 11 tells the operator which invite each member has used, and whether it is an established donor.
 const (
-	Version = 10
+	Version = 11
 	// OldestVersion is the oldest protocol version that this one can talk to.
 	OldestVersion = 9
 )
@@ -169,6 +170,10 @@ type Member struct {
 	// Counted means that the peer's slices count toward the promised number of copies.
 	Counted bool `json:"counted"`
 	Suspect bool `json:"suspect"`
+	// Established means that the peer is a donor which has passed its trial, and is not leaving.
+	Established bool `json:"-"`
+	// Invite is the public key of the ticket with which the peer has joined, or zero if it has none.
+	Invite [32]byte `json:"-"`
 }
 
 // Kind implements Message.
@@ -194,4 +199,11 @@ func (m *Peers) fields(c *codec) {
 		c.bool(&p.Counted)
 		c.bool(&p.Suspect)
 	})
+	if c.ended() {
+		return
+	}
+	for i := range m.Members {
+		c.bool(&m.Members[i].Established)
+		c.fixed(m.Members[i].Invite[:])
+	}
 }

@@ -83,8 +83,10 @@ func (c *Copies) Collect() (copies []publish.Copy) {
 		c.cutShort = context.Cause(c.ctx)
 	}
 	for _, envelope := range c.heard.Envelopes {
-		confirmed := slices.ContainsFunc(c.heard.Confirmed, func(other []byte) bool { return bytes.Equal(other, envelope) })
-		copies = append(copies, publish.Copy{Envelope: envelope, Confirmed: confirmed})
+		isThis := func(other []byte) bool { return bytes.Equal(other, envelope) }
+		copies = append(copies, publish.Copy{
+			Envelope: envelope, Confirmed: slices.ContainsFunc(c.heard.Confirmed, isThis), Newest: slices.ContainsFunc(c.heard.Newest, isThis),
+		})
 	}
 	return copies
 }

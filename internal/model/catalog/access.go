@@ -31,6 +31,9 @@ type Access struct {
 	Invites []Key `json:"invites,omitempty"`
 	// Revoked holds the public key of each named invite that has been revoked.
 	Revoked []Key `json:"revoked,omitempty"`
+	// RevokedDonors holds those of the revoked keys that may stand for a donor's id, and that the operator has revoked one by one.
+	// Such a donor is shut out, whichever invite it has.
+	RevokedDonors []Key `json:"revoked_donors,omitempty"`
 	// Closed means that the public invite has been revoked, so only holders of named invites may
 	// join.
 	Closed bool `json:"closed,omitempty"`
@@ -105,7 +108,7 @@ func (c Catalog) Denies(id wire.PeerID, addr netip.Addr, ticket Key) wire.Denial
 		return wire.Admitted
 	case c.bans(id, addr):
 		return wire.Banned
-	case !c.Honours(ticket):
+	case !c.Honours(ticket), len(c.RevokedDonors) > 0 && slices.Contains(c.RevokedDonors, id.VouchKey()):
 		return wire.Uninvited
 	}
 	return wire.Admitted
@@ -122,7 +125,7 @@ func (a Access) check() error {
 	switch {
 	case len(a.BannedPeers) > MaxBans || len(a.BannedNetworks) > MaxBans:
 		return fmt.Errorf("at most %d peers and as many networks can be banned; lift some bans, or ban a wider network", MaxBans)
-	case len(a.Invites)+len(a.Revoked) > MaxInvites || len(a.Enrolled) > MaxInvites:
+	case len(a.Invites)+len(a.Revoked) > MaxInvites || max(len(a.Enrolled), len(a.RevokedDonors)) > MaxInvites:
 		return fmt.Errorf("a swarm has at most %d named invites; those that have been revoked count too, until `kestrel invite --revoke public` has closed the swarm", MaxInvites)
 	case slices.Contains(slices.Concat(a.Invites, a.Revoked, a.Enrolled), Key{}):
 		return errors.New("the catalogue lists a named invite whose key is empty")

@@ -129,6 +129,10 @@ type Model struct {
 	// withdrawn, or zero if it never was. It stands in for Catalog.Retired for the versions which that does not name.
 	NameReusedIn uint64 `json:"name_reused_in,omitzero"`
 	About
+	// DescriptionSet and LicenseSet mean that the operator has set that text, which the name's later versions then keep. Otherwise it
+	// is from this version's file, unless an earlier build signed the entry.
+	DescriptionSet bool `json:"description_set,omitzero"`
+	LicenseSet     bool `json:"license_set,omitzero"`
 }
 
 // Entry returns the catalogue's entry for the model that m describes.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -48,7 +49,12 @@ func (s *Stamp) UnmarshalText(text []byte) (err error) {
 func (c Catalog) Stamp() Stamp { return Stamp{c.Version, c.digest} }
 
 // SetParents records that c was made from these catalogues, and so includes their changes.
-func (c *Catalog) SetParents(parents ...Catalog) {
+func (c *Catalog) SetParents(parents ...Catalog) { c.SetParentsSince(math.MaxUint64, parents...) }
+
+// SetParentsSince is like SetParents, for a folder that may have parted from the swarm at any version from since on. However many
+// changes have been made, the list of ancestors goes on reaching back that far, so that Follows assumes nothing about the swarm's
+// side. A list that is too long loses its middle instead.
+func (c *Catalog) SetParentsSince(since uint64, parents ...Catalog) {
 	var all []Stamp
 	// horizon is the version from which on every parent names its ancestors. A list that went further back would
 	// have gaps, and Follows would take the catalogues in them for strangers.
@@ -67,9 +73,16 @@ func (c *Catalog) SetParents(parents ...Catalog) {
 	all = slices.Compact(all)
 	// The oldest version is kept with all of its stamps or not at all, or Follows would take one of
 	// them for a stranger.
-	for len(all) > MaxAncestors {
+	for len(all) > MaxAncestors && all[0].Version < since {
 		oldest := all[0].Version
 		all = slices.DeleteFunc(all, func(s Stamp) bool { return s.Version == oldest })
+	}
+	for middle := MaxAncestors / 2; len(all) > MaxAncestors; {
+		if slices.ContainsFunc(parents, func(parent Catalog) bool { return parent.Stamp() == all[middle] }) {
+			middle++
+		} else {
+			all = slices.Delete(all, middle, middle+1)
+		}
 	}
 	c.Ancestors = all
 }

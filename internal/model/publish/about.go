@@ -3,6 +3,7 @@ package publish
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"reflect"
@@ -89,14 +90,14 @@ func (f *Folder) Describe(name string, change func(*catalog.About)) error {
 		named := func(m catalog.Model) bool { return m.Name == name }
 		i := slices.IndexFunc(d.Models, named)
 		if staged := slices.IndexFunc(d.Staged, named); i < 0 && staged >= 0 {
-			change(&d.Staged[staged].About)
+			setTexts(&d.Staged[staged], change)
 			d.after = append(d.after, func() error { return f.editNameRecord(name, func(r *nameRecord) { change(&r.ForRelease) }) })
 			return nil
 		}
 		if i < 0 {
 			return fmt.Errorf("unknown model %q: it is not in the catalogue", name)
 		}
-		change(&d.Models[i].About)
+		setTexts(&d.Models[i], change)
 		var said catalog.About
 		change(&said)
 		d.after = append(d.after, func() error {
@@ -106,32 +107,111 @@ func (f *Folder) Describe(name string, change func(*catalog.About)) error {
 	})
 }
 
+// setTexts calls change on an entry's texts, and marks those that it sets as the operator's.
+func setTexts(entry *catalog.Model, change func(*catalog.About)) {
+	said := markedTexts(*entry)
+	change(&said)
+	change(&entry.About)
+	overrideTexts(entry, said)
+}
+
+// markedTexts returns the texts that an entry marks as the operator's.
+func markedTexts(entry catalog.Model) (said catalog.About) {
+	if entry.DescriptionSet {
+		said.Description = entry.Description
+	}
+	if entry.LicenseSet {
+		said.License = entry.License
+	}
+	return said
+}
+
+// overrideTexts gives an entry the operator's texts, and marks only those. It keeps its own where the operator has none.
+func overrideTexts(entry *catalog.Model, said catalog.About) {
+	entry.About = firstOfEach(said, entry.About)
+	entry.DescriptionSet = said.Description != ""
+	entry.LicenseSet = said.License != ""
+}
+
+// firstOfEach returns the first description and the first licence that are not empty.
+func firstOfEach(choices ...catalog.About) (first catalog.About) {
+	for _, about := range choices {
+		first.Description = cmp.Or(first.Description, about.Description)
+		first.License = cmp.Or(first.License, about.License)
+	}
+	return first
+}
+
+// saidOf returns the texts that Describe has set for the latest released version of a name.
+func (f *Folder) saidOf(c catalog.Catalog, name string) catalog.About {
+	earlier := f.entriesOf(c, name)
+	if len(earlier) == 0 {
+		return catalog.About{}
+	}
+	return firstOfEach(markedTexts(earlier[0]), except(earlier[0].About, f.nameRecords()[name].FromFile))
+}
+
 // describe gives an entry that is about to be listed the texts that Describe has set for its name. It
 // keeps the entry's other texts, which are from the model's file.
 func (d *draft) describe(entry *catalog.Model) {
 	f := d.folder
-	var said, fromFile catalog.About
-	if earlier := f.entriesOf(d.parent, entry.Name); len(earlier) > 0 {
-		said = except(earlier[0].About, f.nameRecords()[entry.Name].FromFile)
-	}
-	forRelease := f.nameRecords()[entry.Name].ForRelease
-	said.Description = cmp.Or(forRelease.Description, said.Description)
-	said.License = cmp.Or(forRelease.License, said.License)
-	if said.Description == "" {
-		fromFile.Description = entry.Description
-	}
-	if said.License == "" {
-		fromFile.License = entry.License
-	}
-	entry.Description = cmp.Or(said.Description, fromFile.Description)
-	entry.License = cmp.Or(said.License, fromFile.License)
 	name := entry.Name
-	d.after = append(d.after, func() error {
-		return f.editNameRecord(name, func(r *nameRecord) {
-			r.FromFile = fromFile
-			r.ForRelease = catalog.About{}
-		})
+	staged, _ := d.parent.StagedNamed(name)
+	said := firstOfEach(markedTexts(staged), f.nameRecords()[name].ForRelease, f.saidOf(d.parent, name))
+	overrideTexts(entry, said)
+	fromFile := except(entry.About, said)
+	d.after = append(d.after, func() error { return f.noteFromFile(name, fromFile) })
+	if i := slices.Index(d.Staged, staged); i >= 0 {
+		overrideTexts(&d.Staged[i], catalog.About{}) // From now on, the released entry has the name's texts.
+	}
+}
+
+func (f *Folder) noteFromFile(name string, texts catalog.About) error {
+	return f.editNameRecord(name, func(r *nameRecord) {
+		r.FromFile = texts
+		r.ForRelease = catalog.About{}
 	})
+}
+
+// noteTextsOfNewVersions records which texts are from the files of the versions that a folder has taken from the swarm.
+func (f *Folder) noteTextsOfNewVersions(was, now catalog.Catalog) (err error) {
+	for _, m := range now.Models {
+		if !was.IsReleased(m.ID()) {
+			said := firstOfEach(markedTexts(m), f.saidOf(was, m.Name))
+			err = errors.Join(err, f.noteFromFile(m.Name, except(m.About, said)))
+		}
+	}
+	return err
+}
+
+// mergeTexts gives the version that wins a join its description and its licence, each by itself. What the operator has set for the
+// name on either side stays, and the swarm's if on both. Any other text is that very version's.
+func mergeTexts(m *catalog.Model, base, ours, theirs catalog.Catalog) {
+	described := func(c catalog.Catalog) catalog.Model {
+		released, _ := c.Named(m.Name)
+		staged, _ := c.StagedNamed(m.Name)
+		return cmp.Or(released, staged)
+	}
+	thisVersion := func(c catalog.Catalog) catalog.Model {
+		entry, _ := c.Model(m.ID())
+		return entry
+	}
+	own := thisVersion(ours)
+	other := thisVersion(theirs)
+	m.About = mergeAbout(thisVersion(base).About, cmp.Or(own, other).About, cmp.Or(other, own).About)
+	was := described(base)
+	overrideTexts(m, mergeAbout(markedTexts(was), markedTexts(cmp.Or(described(ours), was)), markedTexts(cmp.Or(described(theirs), was))))
+}
+
+// mergeAbout returns theirs, with our texts where they have not changed those of base.
+func mergeAbout(base, ours, theirs catalog.About) catalog.About {
+	if theirs.Description == base.Description {
+		theirs.Description = ours.Description
+	}
+	if theirs.License == base.License {
+		theirs.License = ours.License
+	}
+	return theirs
 }
 
 // aboutIn returns the texts in a model's own metadata, unless a catalogue cannot hold them.

@@ -155,8 +155,9 @@ func (f *Folder) updateInvite(name string, edit func(*draft, catalog.Key) error)
 }
 
 // Unenrol stops trusting the donor that uses an enrolled invite. That donor stays in the swarm,
-// unless the invite is also revoked. See Revoke for what name may be.
-func (f *Folder) Unenrol(name string) error {
+// unless the invite is also revoked. See Revoke for what name may be. Any of the given members that uses the invite is no longer
+// enrolled by its id either.
+func (f *Folder) Unenrol(name string, members ...wire.Member) error {
 	return f.update(func(d *draft) error {
 		key, err := d.findInvite(name)
 		if err != nil {
@@ -166,6 +167,11 @@ func (f *Folder) Unenrol(name string) error {
 			return fmt.Errorf("the invite %v is not enrolled", key)
 		}
 		d.Enrolled = without(d.Enrolled, key)
+		for _, m := range members {
+			if m.Invite == key {
+				d.Enrolled = without(d.Enrolled, m.ID.VouchKey())
+			}
+		}
 		return nil
 	})
 }
@@ -198,6 +204,9 @@ func (f *Folder) Revoke(name string) error {
 			return d.close()
 		}
 		d.revoke(key)
+		if _, named := f.InviteNames()[key]; !named && !catalog.IsInvite(name) {
+			d.RevokedDonors = union(d.RevokedDonors, key)
+		}
 		if own, err := f.loadTicket(OperatorInvite); err == nil && own.Key() == key {
 			// The operator needs an invite once the public one has been revoked.
 			_, err = d.admit(OperatorInvite)
@@ -239,6 +248,7 @@ func (d *draft) forgetOldRevocations() {
 		}
 	}
 	d.Revoked = without(d.Revoked, forgotten...)
+	d.RevokedDonors = d.RevokedDonors[max(0, len(d.RevokedDonors)-catalog.MaxInvites):]
 	for name, key := range d.folder.tickets() {
 		// A ticket that stayed would be listed again when its name is next used.
 		if slices.Contains(forgotten, key) {

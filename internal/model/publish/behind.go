@@ -27,6 +27,8 @@ type Copy struct {
 	Path string
 	// Confirmed means that the copy came from a tracker which has caught up with the swarm.
 	Confirmed bool
+	// Newest means that the copy came from a tracker which is sure that the swarm has no newer catalogue.
+	Newest bool
 }
 
 // WithCopies returns a Folder for the same swarm that calls collect before each change, and compares
@@ -160,4 +162,17 @@ func confirms(copies []Copy, c catalog.Catalog) bool {
 		theirs, err := catalog.Verify(copied.Envelope, c.Root)
 		return copied.Confirmed && err == nil && theirs.Stamp() == c.Stamp()
 	})
+}
+
+// latestAgreed returns the latest version, of c and its ancestors, that some tracker is sure to be the swarm's newest, or else zero.
+func latestAgreed(copies []Copy, c catalog.Catalog) (version uint64) {
+	for _, copied := range copies {
+		if !copied.Newest {
+			continue
+		}
+		if theirs, err := catalog.Verify(copied.Envelope, c.Root); err == nil && c.Follows(theirs) {
+			version = max(version, theirs.Version)
+		}
+	}
+	return version
 }

@@ -61,6 +61,7 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		case !dryRun:
 			return ErrRetiredKey
 		}
+		d.milestones.Agreed = ahead[len(ahead)-1].Version
 		base, found := f.commonAncestor(d.parent, ahead[0].Catalog, d.restored)
 		descends := found && base.Stamp() == d.parent.Stamp() && ahead[0].Version > d.parent.Version
 		released := releaseHeldBack(d.parent, ahead)
@@ -71,6 +72,7 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		merelyBehind := keep != Mine && len(ahead) == 1 && !hasOwnChanges
 		if merelyBehind {
 			d.Catalog = ahead[0].Catalog
+			d.milestones.Discarded = d.DiscardIn
 		} else if err := d.join(ahead, keep); err != nil {
 			return err
 		}
@@ -92,6 +94,7 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		// Sealing may have appointed a new key.
 		done.Folder = changes(d.parent, d.Catalog)
 		done.Swarm = changes(ahead[0].Catalog, d.Catalog)
+		d.after = append(d.after, func() error { return f.noteTextsOfNewVersions(d.parent, d.Catalog) })
 		for _, joined := range ahead {
 			d.keepInHistory(joined.Stamp(), joined.Envelope)
 		}
@@ -114,7 +117,7 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 // left to sign.
 func (d *draft) adopt(newer verifiedCopy) error {
 	f := d.folder
-	if err := f.rememberUnlisted(d.parent, newer.Catalog); err != nil {
+	if err := errors.Join(f.rememberUnlisted(d.parent, newer.Catalog), f.noteTextsOfNewVersions(d.parent, newer.Catalog)); err != nil {
 		return err
 	}
 	if err := durable.WriteFile(f.path(catalogFile), newer.Envelope, 0o644); err != nil {
@@ -135,7 +138,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	joined := d.parent
 	parents := []catalog.Catalog{d.parent}
 	var removedTrackers, bannedEarlier []wire.PeerID
-	var addedTrackers []wire.Peer
+	var ownTrackers, addedTrackers []wire.Peer
 	for i, theirs := range copies {
 		base, found := d.folder.commonAncestor(d.parent, theirs.Catalog, d.restored)
 		var parted catalog.Catalog
@@ -151,7 +154,10 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		case found && keep == Swarms:
 			removedTrackers = union(removedTrackers, trackersRemoved(base.Charter, d.parent.Charter)...)
 			if i == 0 && lacksTheft(d.parent.Charter, theirs.Charter) {
-				// The operator had no other side to choose, and no thief can have added a tracker.
+				// The operator had no other side to choose, and no thief can have added or moved a tracker.
+				ownTrackers = slices.DeleteFunc(slices.Clone(d.parent.Trackers), func(t wire.Peer) bool {
+					return slices.ContainsFunc(base.Trackers, func(was wire.Peer) bool { return reflect.DeepEqual(was, t) })
+				})
 				addedTrackers = trackersBeyond(d.parent.Trackers, base.Trackers)
 			}
 		}
@@ -189,12 +195,19 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	for _, side := range append(withoutRetired(d.parent, copies), verifiedCopy{Catalog: d.parent}) {
 		joined.Closed = joined.Closed || side.Closed
 		joined.Revoked = union(joined.Revoked, side.Revoked...)
+		joined.RevokedDonors = union(joined.RevokedDonors, side.RevokedDonors...)
 		for _, id := range joined.Seeds {
 			// A ban from before the two sides parted has been lifted by the side that lists the seed.
 			newlyBanned := slices.Contains(side.BannedPeers, id) && !slices.Contains(bannedEarlier, id)
 			if newlyBanned && !side.IsOperator(id) {
 				removedSeeds = union(removedSeeds, id)
 			}
+		}
+	}
+	joined.Trackers = slices.Clone(joined.Trackers)
+	for _, moved := range ownTrackers {
+		if i := slices.IndexFunc(joined.Trackers, func(t wire.Peer) bool { return t.ID == moved.ID }); i >= 0 {
+			joined.Trackers[i] = moved
 		}
 	}
 	for _, t := range trackersBeyond(addedTrackers, joined.Trackers) {
@@ -207,7 +220,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		joined.Trackers = rest
 	}
 	joined.Invites = without(joined.Invites, joined.Revoked...)
-	joined.SetParents(parents...)
+	joined.SetParentsSince(d.milestones.Agreed, parents...)
 	d.Catalog = d.precautions.addTo(joined)
 	for _, theirs := range copies {
 		d.noteWithdrawals(theirs.Catalog)
@@ -335,6 +348,7 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c.BannedPeers = mergeSets(base.BannedPeers, ours.BannedPeers, theirs.BannedPeers)
 	c.BannedNetworks = mergeSets(base.BannedNetworks, ours.BannedNetworks, theirs.BannedNetworks)
 	c.Revoked = mergeSets(base.Revoked, ours.Revoked, theirs.Revoked)
+	c.RevokedDonors = mergeSets(base.RevokedDonors, ours.RevokedDonors, theirs.RevokedDonors)
 	c.Invites = without(mergeSets(base.Invites, ours.Invites, theirs.Invites), c.Revoked...)
 	c.Enrolled = mergeSets(base.Enrolled, ours.Enrolled, theirs.Enrolled)
 	if theirs.TrustsEveryone == base.TrustsEveryone {
@@ -356,7 +370,7 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 			continue
 		}
 		m := candidates[i]
-		m.About = mergeAbout(name, base, ours, theirs)
+		mergeTexts(&m, base, ours, theirs)
 		m.URL = mergeURL(m, base, ours, theirs)
 		c.Models = append(c.Models, m)
 	}
@@ -394,22 +408,11 @@ func mergeMaps[K, V comparable](base, ours, theirs map[K]V) map[K]V {
 	return merged
 }
 
-// mergeAbout returns the description of a model that at least one side lists.
-func mergeAbout(name string, base, ours, theirs catalog.Catalog) catalog.About {
-	was, _ := base.Named(name)
-	own, weList := ours.Named(name)
-	other, theyList := theirs.Named(name)
-	if weList && (!theyList || other.About == was.About) {
-		return own.About
-	}
-	return other.About
-}
-
 // mergeURL returns the web address of a version of a model that at least one side lists.
 func mergeURL(m catalog.Model, base, ours, theirs catalog.Catalog) string {
-	was, _ := base.Named(m.Name)
-	own, _ := ours.Named(m.Name)
-	other, _ := theirs.Named(m.Name)
+	was, _ := base.Model(m.ID())
+	own, _ := ours.Model(m.ID())
+	other, _ := theirs.Model(m.ID())
 	theyKeptIt := other.Manifest == was.Manifest && other.URL == was.URL
 	if own.Manifest == m.Manifest && (other.Manifest != m.Manifest || theyKeptIt) {
 		return own.URL
@@ -423,6 +426,7 @@ func weightsByName(c catalog.Catalog) map[string]catalog.Model {
 	models := make(map[string]catalog.Model)
 	for _, m := range c.Models {
 		m.About = catalog.About{}
+		overrideTexts(&m, catalog.About{})
 		m.URL = ""
 		models[m.Name] = m
 	}
@@ -466,6 +470,9 @@ func facts(c catalog.Catalog) (lines []string) {
 		say("staged model %s@%.12s", m.Name, m.Manifest)
 		if m.URL != "" {
 			say("web address of the staged %s: %s", m.Name, m.URL)
+		}
+		if m.About != (catalog.About{}) {
+			say("description of the staged %s: %q, licence %q", m.Name, m.Description, m.License)
 		}
 	}
 	for _, id := range c.BannedPeers {

@@ -37,6 +37,7 @@ type draft struct {
 	// unconfirmed and released are as in provenance.
 	unconfirmed bool
 	released    []manifest.Hash
+	milestones  milestones
 	// endsTheft means that the draft must be signed even if the catalogue is full. The folder may be behind a thief's
 	// catalogue, and then no other command can make room.
 	endsTheft bool
@@ -60,6 +61,8 @@ func (f *Folder) update(edit func(*draft) error) error {
 		}
 		someRefuse = len(aheadOf(d.parent, copies)) > 0
 		d.confirmed = confirms(copies, d.parent)
+		d.milestones.Agreed = max(d.milestones.Agreed, latestAgreed(copies, d.parent))
+		d.SetParentsSince(d.milestones.Agreed, d.parent)
 		if err := edit(d); err != nil {
 			return err
 		}
@@ -71,8 +74,8 @@ func (f *Folder) update(edit func(*draft) error) error {
 			_, still := d.Model(m.ID())
 			return !still
 		})
-		if d.parent.DiscardsRetired() && !retiresOne {
-			d.DiscardIn = d.Version
+		if !retiresOne {
+			d.renewDiscard()
 		}
 		return nil
 	})
@@ -80,6 +83,14 @@ func (f *Folder) update(edit func(*draft) error) error {
 		f.warn(ErrRetiredKey)
 	}
 	return err
+}
+
+// renewDiscard carries the parent's discard on, for as long as the draft's ancestors reach back to it. Beyond that, a donor could
+// take the draft in place of a catalogue that it does not descend from, whose models the operator has never discarded.
+func (d *draft) renewDiscard() {
+	if d.parent.DiscardsRetired() && d.Ancestors[0].Version <= d.milestones.Discarded {
+		d.DiscardIn = d.Version
+	}
 }
 
 // commit is the only way in which an existing catalogue changes. It reads, checks, signs and saves
@@ -103,6 +114,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		d := &draft{
 			folder: f, parent: parent, parentEnvelope: envelope,
 			restored: f.restoredWith(parent), precautions: own.Precautions, unconfirmed: own.Unconfirmed, released: own.Released,
+			milestones: f.milestonesUpTo(parent),
 		}
 		// The draft is decoded again, so that it shares no list with its parent.
 		if d.Catalog, err = catalog.Inspect(envelope); err != nil {
@@ -111,7 +123,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		d.parent = withRetired(parent, f.unlistedEntries())
 		d.Retired = slices.Clone(d.parent.Retired)
 		d.Version++
-		d.SetParents(parent)
+		d.SetParentsSince(d.milestones.Agreed, parent)
 		d.DiscardIn = 0 // A discard holds only where an edit renews it.
 		if err := edit(d); errors.Is(err, errUnchanged) {
 			return nil

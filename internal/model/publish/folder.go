@@ -202,6 +202,7 @@ func (f *Folder) Withdraw(name string) error {
 func (f *Folder) DiscardRetired() error {
 	return f.update(func(d *draft) error {
 		d.DiscardIn = d.Version
+		d.milestones.Discarded = d.Version
 		return nil
 	})
 }

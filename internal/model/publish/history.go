@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -33,6 +34,30 @@ type provenance struct {
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 	// Released lists the current versions that this very folder has released, and that so did not come with a backup.
 	Released []manifest.Hash `json:"released,omitempty"`
+	milestones
+}
+
+// milestones are versions of the catalogue that the folder remembers. They are as true of a backup as of the folder itself.
+type milestones struct {
+	// Agreed is the latest version that is known to have been the swarm's newest. The two may have parted at any time since.
+	Agreed uint64 `json:"agreed,omitempty"`
+	// Discarded is the version in which the operator last ran discard.
+	Discarded uint64 `json:"discarded,omitempty"`
+}
+
+// milestonesUpTo returns the folder's milestones, given its catalogue. If they are lost, that catalogue stands for both.
+func (f *Folder) milestonesUpTo(current catalog.Catalog) milestones {
+	p, _ := f.savedProvenance()
+	return milestones{
+		Agreed:    min(cmp.Or(p.Agreed, current.Version), current.Version),
+		Discarded: min(cmp.Or(p.Discarded, current.Version), current.Version),
+	}
+}
+
+func (f *Folder) savedProvenance() (p provenance, readable bool) {
+	text, _ := os.ReadFile(filepath.Join(f.dir, historyDir, provenanceFile))
+	err := json.Unmarshal(text, &p)
+	return p, err == nil
 }
 
 // MayBeOld reports whether the folder has been restored or copied, and has not made a change since with a tracker's word
@@ -40,9 +65,9 @@ type provenance struct {
 func (f *Folder) MayBeOld() bool { return f.ownProvenance().Unconfirmed }
 
 // ownProvenance returns what the folder itself has noted, and not what came with a backup.
-func (f *Folder) ownProvenance() (p provenance) {
-	text, _ := os.ReadFile(filepath.Join(f.dir, historyDir, provenanceFile))
-	if json.Unmarshal(text, &p) != nil || p.SavedNs != f.catalogChangedNs() {
+func (f *Folder) ownProvenance() provenance {
+	p, readable := f.savedProvenance()
+	if !readable || p.SavedNs != f.catalogChangedNs() {
 		return provenance{Unconfirmed: true}
 	}
 	return p
@@ -51,10 +76,9 @@ func (f *Folder) ownProvenance() (p provenance) {
 // restoredWith returns the catalogue that the folder had when it was last restored, given the one that
 // it has now. It returns zero if the folder has never been restored, or that no longer matters.
 func (f *Folder) restoredWith(current catalog.Catalog) catalog.Stamp {
-	var p provenance
-	text, _ := os.ReadFile(filepath.Join(f.dir, historyDir, provenanceFile))
+	p, readable := f.savedProvenance()
 	switch {
-	case json.Unmarshal(text, &p) != nil:
+	case !readable:
 		return current.Stamp()
 	case p.SavedNs == f.catalogChangedNs():
 		return p.Restored
@@ -69,7 +93,7 @@ func (f *Folder) restoredWith(current catalog.Catalog) catalog.Stamp {
 // provenance returns what the folder is to note once the draft has been saved.
 func (d *draft) provenance() provenance {
 	released := slices.DeleteFunc(slices.Clone(d.released), func(h manifest.Hash) bool { return !d.IsReleased(h.ModelID()) })
-	return provenance{Restored: d.restored, Precautions: d.precautions, Unconfirmed: d.unconfirmed, Released: released}
+	return provenance{Restored: d.restored, Precautions: d.precautions, Unconfirmed: d.unconfirmed, Released: released, milestones: d.milestones}
 }
 
 // noteSaved records that the folder itself has just saved its catalogue.

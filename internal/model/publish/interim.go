@@ -63,11 +63,9 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 		if interim, err = catalog.Inspect(envelope); err != nil {
 			return err
 		}
-		d.SetParents(interim)
+		d.SetParentsSince(d.milestones.Agreed, interim)
 		d.Version++
-		if d.parent.DiscardsRetired() {
-			d.DiscardIn = d.Version
-		}
+		d.renewDiscard()
 		d.keepInHistory(interim.Stamp(), envelope)
 		return nil
 	})

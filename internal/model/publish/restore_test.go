@@ -233,3 +233,14 @@ func TestAWebAddressOutweighsNoChangeOfWeights(t *testing.T) {
 		}
 	}
 }
+
+func TestCatchingUpWithATheftKeepsTheRestoredServersNewAddress(t *testing.T) {
+	swarm := newFolder(t)
+	restored := backUp(t, swarm)
+	moved := []string{"moved:1"}
+	check(t, swarm.RotateStolenKey(), restored.SetTrackers([]wire.Peer{{ID: wire.PeerID{1}, Addrs: moved}}))
+	must(hearing(restored, swarm).CatchUp(Swarms, false))
+	if trackers := must(restored.Catalog()).Trackers; len(trackers) != 1 || !slices.Equal(trackers[0].Addrs, moved) {
+		t.Errorf("the trackers are %v", trackers)
+	}
+}

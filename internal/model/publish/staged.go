@@ -21,6 +21,8 @@ func (d *draft) publish(entry catalog.Model, metadata gguf.Metadata, profile pop
 	if d.IsReleased(entry.ID()) {
 		return fmt.Errorf("this version of %s cannot be staged, because it has been released already", entry.Name)
 	}
+	earlier, _ := d.StagedNamed(entry.Name)
+	overrideTexts(&entry, markedTexts(earlier))
 	d.replace(entry, profile, func() { d.unstage(entry.Name) })
 	d.Staged = append(d.Staged, entry)
 	return nil
@@ -79,6 +81,7 @@ func mergeStaged(base, ours, theirs, joined catalog.Catalog) (staged []catalog.M
 		}
 		return versions
 	}
+	onlyStaged := func(c catalog.Catalog) catalog.Catalog { return catalog.Catalog{Staged: c.Staged} }
 	was := byName(base)
 	merged := mergeMaps(was, byName(ours), byName(theirs))
 	for name, h := range byName(ours) {
@@ -94,6 +97,9 @@ func mergeStaged(base, ours, theirs, joined catalog.Catalog) (staged []catalog.M
 		if old, _ := base.StagedNamed(name); own.Manifest == merged[name] && (m == old || m.Manifest != own.Manifest) {
 			side = ours
 			m = own
+		}
+		if _, released := joined.Named(name); !released {
+			mergeTexts(&m, onlyStaged(base), onlyStaged(ours), onlyStaged(theirs))
 		}
 		_, retired := joined.RetiredVersion(m.Manifest)
 		_, stagedThoughRetired := side.RetiredVersion(m.Manifest)

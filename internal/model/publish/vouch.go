@@ -2,7 +2,6 @@ package publish
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -14,9 +13,10 @@ func (f *Folder) Vouch(donors ...wire.PeerID) error {
 	return f.update(func(d *draft) error {
 		for _, id := range donors {
 			key := catalog.Key(id.VouchKey())
-			if slices.Contains(d.Revoked, key) {
+			if d.RevokesDonor(id) {
 				return fmt.Errorf("the donor %v has been revoked; name the other donors, or ban this one", key)
 			}
+			d.Revoked = without(d.Revoked, key)
 			d.Invites = union(d.Invites, key)
 			d.Enrolled = union(d.Enrolled, key)
 			d.precautions.Enrolled = union(d.precautions.Enrolled, key)

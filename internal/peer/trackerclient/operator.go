@@ -29,9 +29,9 @@ func Peers(ctx context.Context, host *network.Host, trackers []wire.Peer, within
 }
 
 // Catalogs returns the signed catalogues that a tracker has: its own, and for the operator also one that conflicts with it.
-// They have not been verified. It also reports whether the tracker has caught up with the swarm.
+// They have not been verified. It also returns the tracker's state, which says how far they can be relied on.
 // The error is a *wire.Denied if the tracker does not admit the host.
-func Catalogs(ctx context.Context, host *network.Host, tracker wire.Peer, dialTimeout time.Duration) (envelopes [][]byte, ready bool, _ error) {
+func Catalogs(ctx context.Context, host *network.Host, tracker wire.Peer, dialTimeout time.Duration) (envelopes [][]byte, _ wire.State, _ error) {
 	const maxCatalogs = 4
 	hello := &wire.Hello{Self: wire.Peer{ID: host.Self().ID, Role: wire.Chatter}}
 	state, err := visitWith[*wire.State](ctx, host, tracker, dialTimeout, func(m wire.Message) bool {
@@ -41,7 +41,10 @@ func Catalogs(ctx context.Context, host *network.Host, tracker wire.Peer, dialTi
 		}
 		return ok && len(envelopes) <= maxCatalogs
 	}, hello)
-	return envelopes, err == nil && state.Ready, err
+	if err != nil {
+		return envelopes, wire.State{}, err
+	}
+	return envelopes, *state, nil
 }
 
 // Announce sends a catalogue to all the trackers. Its error names each tracker that does not have that version afterwards.

@@ -1,0 +1,50 @@
+package publish
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func admitsWithPublicInvite(f *Folder, id wire.PeerID) bool {
+	c := must(f.Catalog())
+	return c.Denies(id, netip.Addr{}, c.PublicTicket) == wire.Admitted
+}
+
+func TestADonorWhoseIDIsRevokedIsOutForGood(t *testing.T) {
+	f := newPublicFolder(t)
+	revoked, other := wire.PeerID{7}, wire.PeerID{8}
+	check(t, f.Vouch(revoked, other))
+	swarm := backUp(t, f)
+	check(t, swarm.Revoke(catalog.Key(revoked.VouchKey()).String()))
+	must(hearing(f, swarm).CatchUp(Mine, false))
+	check(t, f.RotateStolenKey(), f.ReplaceNodesAndInvites(NodeKeys{Tracker: wire.PeerID{1}}, NodeKeys{wire.PeerID{3}, wire.PeerID{4}}))
+	if admitsWithPublicInvite(f, revoked) || f.Vouch(revoked) == nil {
+		t.Error("the revoked donor is admitted, or can be enrolled again")
+	}
+	if !admitsWithPublicInvite(f, other) {
+		t.Error("the remedy for a theft has shut out a donor that uses the public invite")
+	}
+}
+
+func TestAfterATheftDonorsCanBeEnrolledByTheirIDsAgain(t *testing.T) {
+	f := newPublicFolder(t)
+	donor := wire.PeerID{7}
+	check(t, f.Vouch(donor), f.RotateStolenKey(), f.ReplaceNodesAndInvites(NodeKeys{Tracker: wire.PeerID{1}}, NodeKeys{wire.PeerID{3}, wire.PeerID{4}}))
+	check(t, f.Vouch(donor))
+	if !must(f.Catalog()).IsEnrolled(donor.VouchKey()) {
+		t.Error("the donor does not count")
+	}
+}
+
+func TestRemovingADonorByNameRemovesItsIDToo(t *testing.T) {
+	f := newPublicFolder(t)
+	alice := wire.Member{ID: wire.PeerID{7}, Invite: must(f.Enrol("alice")).Ticket.Key()}
+	other := wire.Member{ID: wire.PeerID{8}}
+	check(t, f.Vouch(alice.ID, other.ID), f.Unenrol("alice", alice, other))
+	if c := must(f.Catalog()); len(c.Enrolled) != 1 || !c.IsEnrolled(other.ID.VouchKey()) {
+		t.Errorf("the enrolled keys are %v", c.Enrolled)
+	}
+}

@@ -1,0 +1,26 @@
+# How a catalogue shows its descent after any number of changes
+
+**Decision.** A full list of ancestors drops its oldest stamp only once a tracker has confirmed a later version. Until then it drops one from its middle. A discard is renewed only while the list reaches back to it. This stands.
+
+## The problem
+
+A catalogue names 256 ancestors, and a node assumes that it descends from anything older. So 257 changes in a restored folder passed for a descendant of the swarm's catalogue, and silently undid whatever the backup lacked.
+
+## The options
+
+| option | why not |
+|---|---|
+| Stop assuming descent. | Every node that was away for 256 changes would be stuck, and nodes of earlier builds would go on assuming it. |
+| Refuse the 256th change while the folder looks restored. | A snapshot does not look restored. |
+| Refuse the 256th change since a tracker last confirmed the folder. | This was the first plan. It breaks a script that makes 300 invites while `host` is stopped, and the change that it refuses may be a ban. |
+| **Keep the old end of the list, and drop the middle.** | Chosen. Nothing is refused, `Follows` is unchanged, and earlier builds are protected too. |
+
+Keeping only the one confirmed stamp was a wrong guess. A confirmation is noted at the next change, so the swarm usually has a version just after the noted one, and that would have been dropped first. Hence 128 stamps stay at each end.
+
+The last agreed version is in `history/provenance.json`, and is believed whatever the files' times are, since an older value is only more careful.
+
+## What it costs
+
+A node that holds one of the dropped stamps sees a conflict, which `catch-up` mends. That takes over 128 changes that no tracker confirmed on each side of the one that it has.
+
+A tracker can be wrong, if every node with the newer catalogue stays away for 256 confirmed changes. Those nodes then do lose their branch. The bound on a discard is for that case: the later model keeps its week.

@@ -1,0 +1,66 @@
+//go:build unix
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func folderOf(t *testing.T, m *machine) *publish.Folder {
+	folder, err := publish.Open(filepath.Join(m.data, "operator"))
+	check(t, err)
+	return folder
+}
+
+func TestTheRemedyForAStolenFolderReplacesEveryKeyAfterAKilledMove(t *testing.T) {
+	t.Parallel()
+	operator := newMachine(t)
+	tracker := mustParseInvite(t, operator.run("init", "localhost:1")).Trackers[0].ID
+	seedKey := filepath.Join(operator.data, "seed", node.KeyFile)
+	formerKey, err := os.ReadFile(seedKey)
+	check(t, err)
+	operator.run("trackers", "--add", fmt.Sprintf("%x@localhost:1", tracker[:]))
+	// This is what the command leaves if it is killed just after it has signed.
+	check(t, os.Rename(seedKey, filepath.Join(operator.data, "seed", "identity.next")))
+	check(t, os.WriteFile(seedKey, formerKey, 0o600))
+	loot, err := folderOf(t, operator).Catalog()
+	check(t, err)
+
+	operator.run("rotate-key", "--stolen-folder", "--force")
+	c, err := folderOf(t, operator).Catalog()
+	check(t, err)
+	if slices.ContainsFunc([]wire.PeerID{wire.PeerID(loot.Key), loot.Seeds[0], tracker}, c.IsOperator) {
+		t.Errorf("a stolen key still works: %+v", c)
+	}
+}
+
+func TestARevocationThatWouldShutNobodyOutIsRefused(t *testing.T) {
+	t.Parallel()
+	operator := newMachine(t)
+	// The public invite of such a folder has no ticket, as in a swarm that 9144a3cb made.
+	folder, err := publish.Init(filepath.Join(operator.data, "operator"), nil, nil)
+	check(t, err)
+	_, err = folder.NamedInvite("mallory")
+	check(t, err)
+	operator.begin("invite", "--revoke", "mallory").fail("--revoke public", "--leave-open")
+	operator.run("invite", "--revoke", "public")
+	operator.run("invite", "--revoke", "mallory")
+}
+
+func TestAReleaseDoesNotWaitInAFolderThatIsBehind(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.operator.run("publish", generate(t, 2), "--name", model, "--no-profile", "--staged")
+	restored := newMachine(t)
+	check(t, os.CopyFS(filepath.Join(restored.data, "operator"), os.DirFS(filepath.Join(s.operator.data, "operator"))))
+	s.operator.run("release", model)
+	restored.begin("release", model, "--when-ready").fail("catch-up")
+}
