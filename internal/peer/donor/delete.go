@@ -4,7 +4,9 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +20,8 @@ import (
 const (
 	// witnessBatchBytes is roughly the most that one challenge asks a witness to read, so that a slow disk can answer in time.
 	witnessBatchBytes = 128 << 20
+	// relookEvery is how often the other copies are looked up while proofs trickle in, as those of a web server do.
+	relookEvery = time.Second
 	// excusePause is how long a witness is left alone after it has said that it is asked too often.
 	excusePause = time.Second / 2
 )
@@ -32,13 +36,27 @@ func (d *Donor) delete(step retain.Step, proofs ...retain.Proof) bool {
 	if step.HandsOn(proofs...) {
 		d.vacancy.Load().handedOn.Store(step.Hash(), true)
 	}
-	return d.cfg.Store.Delete(step.Permit(d.moment, proofs...))
+	deleted, err := d.cfg.Store.Delete(step.Permit(d.moment, proofs...))
+	if deleted || err != nil {
+		d.deleteErr.Store(&err)
+	}
+	return deleted
+}
+
+// DeleteErr returns an error if the disk refused the donor's last deletion.
+func (d *Donor) DeleteErr() error {
+	if err := d.deleteErr.Load(); err != nil && *err != nil {
+		return fmt.Errorf("the disk refuses to delete donated weights (%w); make it writable, and try again", *err)
+	}
+	return nil
 }
 
 // An errand is the slices that one anchor is to prove.
 type errand struct {
 	retain.Anchor
 	samples []audit.Sample
+	// census, if it is set, spares the slices that have become scarcer since the errand was planned.
+	census *census
 }
 
 func errandsOf(plan []retain.Deletion) (errands []errand) {
@@ -59,18 +77,25 @@ func errandsOf(plan []retain.Deletion) (errands []errand) {
 // deleteProved deletes those of an errand's slices that its anchor proves, for as long as room is lacking. The purpose is Shed or
 // MakeWay. It returns an error if the anchor stops answering.
 func (d *Donor) deleteProved(ctx context.Context, e errand, purpose retain.Purpose, patience time.Duration) (provedAny bool, err error) {
-	lackingBytes := d.ExcessBytes
+	lackingBytes := d.sheddableBytes
 	if purpose == retain.MakeWay {
 		lackingBytes = d.lackingBytes
 	}
 	left := e.samples
 	for heard := time.Now(); len(left) > 0 && err == nil && lackingBytes() > 0; {
 		batch := firstBatch(left)
-		err = d.askAnchor(ctx, errand{e.Anchor, batch}, patience, func(proof retain.Proof) bool {
+		scarcer := make(map[manifest.Hash]bool)
+		var lookedAt time.Time
+		err = d.askAnchor(ctx, errand{Anchor: e.Anchor, samples: batch}, patience, func(proof retain.Proof) bool {
 			provedAny = true
+			if time.Since(lookedAt) > relookEvery {
+				maps.Copy(scarcer, e.census.lookAgain(ctx, batch))
+				lookedAt = time.Now()
+			}
 			d.removing.Lock()
 			defer d.removing.Unlock()
-			if lackingBytes() > 0 { // The owner may have raised the cap again.
+			stillDue := lackingBytes() > 0 && !scarcer[proof.Hash] && d.freesRoom(proof.Hash)
+			if stillDue {
 				d.delete(d.judge(proof.Hash, purpose), proof)
 			}
 			return lackingBytes() > 0
