@@ -64,3 +64,19 @@ func TestAReleaseDoesNotWaitInAFolderThatIsBehind(t *testing.T) {
 	s.operator.run("release", model)
 	restored.begin("release", model, "--when-ready").fail("catch-up")
 }
+
+// To the server, a restart looks just like a rollback to a snapshot.
+func TestARestartedServerDoesNotTakeItsOwnWord(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.seed.kill()
+	s.tracker.kill()
+	s.startTracker()
+	s.startSeed()
+	s.await("the seed is back", func(status wire.Status) bool {
+		return slices.ContainsFunc(status.Peers, func(c wire.Census) bool { return c.Role == wire.Seed.String() })
+	})
+	if s.insider(node.Config{}).TrackerClient().Freshen(t.Context()) {
+		t.Error("the catalogue is confirmed, although the server has heard from nobody")
+	}
+}

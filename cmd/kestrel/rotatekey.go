@@ -96,8 +96,7 @@ and seed new keys, removes every other seed, and revokes every named invite. Res
 // rotateKey replaces a signing key that was not stolen. The old key is retired only on the word of a tracker that has
 // caught up, so a folder that looks restored gives one that is running the time for that.
 func rotateKey(ctx context.Context, env *environment, folder *publish.Folder, swarm *datadir.Copies) error {
-	// A tracker catches up 25 s after the first donor has redialled.
-	const patience = 40 * time.Second
+	const patience = hosting.CatchUpPatience
 	undecided := func() bool { return folder.Unconfirmed() && folder.CheckCurrent() == nil }
 	if undecided() && swarm.Answered() {
 		env.note("Waiting up to %v for a tracker to catch up, since this folder has been restored or moved.", patience)

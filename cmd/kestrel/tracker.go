@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"os"
 	"runtime/debug"
@@ -45,9 +47,9 @@ func (o *trackerOptions) start(ctx context.Context, dir datadir.Dir, cfg node.Co
 	cfg.Hosting = o.hosting
 	cfg.NewSwarm = o.newSwarm
 	folder, noFolder := dir.OpenOperator()
-	if noFolder == nil {
-		cfg.Restored = folder.MayBeOld()
-	}
+	_, noCatalog := os.Stat(node.CatalogPaths(cfg.DataDir)[0])
+	firstStart := noFolder == nil && errors.Is(noCatalog, fs.ErrNotExist) && !folder.MayBeOld()
+	cfg.Restored = !firstStart
 	n, err := hosting.StartTracker(ctx, cfg, o.unpaced)
 	if err == nil && noFolder == nil {
 		n.YieldToSuccessor(folder, dir.HasNode(wire.Seed))

@@ -4,25 +4,44 @@ import (
 	"net/netip"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // enforceAccess makes the host refuse the peers that the catalogue denies, and gives it the seeds' signed addresses.
-// It follows every change of the catalogue.
+// It follows every change of the catalogue, and of its rival.
 func (n *Node) enforceAccess() {
-	enforced := n.metadata.Catalog()
-	n.host.SetGate(n.gateOf(enforced))
-	n.host.SetSeeds(n.metadata.Seeds())
+	var enforced [2]catalog.Stamp
+	enforce := func(c, rival catalog.Catalog) {
+		enforced = [2]catalog.Stamp{c.Stamp(), rival.Stamp()}
+		n.host.SetGate(n.gateOf(n.heeding(c, rival)))
+		n.host.SetSeeds(n.metadata.Seeds())
+	}
+	rival, _ := n.metadata.RivalInForce()
+	enforce(n.metadata.Catalog(), rival)
 	n.tasks.Go(func() {
 		for c := range n.metadata.Watch(n.ctx) {
-			if c.Version != enforced.Version {
-				n.host.SetGate(n.gateOf(c))
-				n.host.SetSeeds(n.metadata.Seeds())
-				enforced = c
+			if rival, _ := n.metadata.RivalInForce(); enforced != [2]catalog.Stamp{c.Stamp(), rival.Stamp()} {
+				enforce(c, rival)
 			}
 		}
 	})
+}
+
+// heeding returns the catalogue by which the node admits peers, given a rival that may be zero. A tracker or a seed may have been
+// restored, and then the rival is the swarm's.
+func (n *Node) heeding(c, rival catalog.Catalog) catalog.Catalog {
+	isServer := n.role == wire.Tracker || n.role == wire.Seed
+	if !isServer || rival.Version == 0 {
+		return c
+	}
+	// Only the operator's folder can tell a new ban from one that c has lifted. A machine without one has signed no fork.
+	base := rival
+	if folder, err := publish.Open(n.cfg.OperatorDir); err == nil && n.cfg.OperatorDir != "" {
+		base = folder.AtFork(c, rival)
+	}
+	return c.WithDenialsOf(rival, base)
 }
 
 // gateOf returns the check that decides, by a catalogue, whether a peer may connect.

@@ -49,6 +49,7 @@ func StartSeed(ctx context.Context, cfg Config) (*Seed, error) {
 		}
 		n.metadata.SetDiskPatience(holderDiskPatience)
 		files := store.NewSeedReader(store.NewOrigin())
+		files.Swarm = cfg.Invite.Root
 		n.own(files)
 		s := &Seed{Peer: startPeer(n, files, nil), operator: operator, files: files, ownersPause: cfg.Paused}
 		s.webWatch = webseed.NewWatch(s.web, s.webOrigins, n.log)
@@ -74,6 +75,9 @@ func (s *Seed) heedRestorations() {
 		}
 	}
 }
+
+// Go runs a task beside the seed, with a context that ends when the seed stops. Close waits for the task.
+func (s *Seed) Go(task func(context.Context)) { s.tasks.Go(func() { task(s.ctx) }) }
 
 // SetLimits applies a new limit on the rate of upload. A seed downloads and stores nothing.
 func (s *Seed) SetLimits(l Limits) { setRate(s.up, l.UpBytesPerS) }

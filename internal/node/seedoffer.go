@@ -57,9 +57,10 @@ func (s *Seed) serve(snapshot publish.Snapshot) error {
 	return errors.Join(errs...)
 }
 
-// openFiles opens the files of the published versions, and of any other that c lists.
+// openFiles opens the files of the published versions, and of any other that c lists. It leaves out those that are suspended.
 func (s *Seed) openFiles(c catalog.Catalog) error {
-	return s.files.Set(slices.Concat(s.published, s.stillListed(c))...)
+	isSuspended := func(source store.Source) bool { return s.metadata.Suspended(source.Manifest.ID()) }
+	return s.files.Set(slices.DeleteFunc(slices.Concat(s.published, s.stillListed(c)), isSuspended)...)
 }
 
 // stillListed returns the versions that the folder has retired but c lists, as it does while their replacements wait.
@@ -71,15 +72,20 @@ func (s *Seed) offerReplaced(versions []manifest.Hash) {
 	s.metadata.SetOwnReplaced(s.files.SetReplaced(s.served, versions))
 }
 
-// followSwarm keeps what the seed uploads in step with the swarm's catalogue, which may be ahead of the folder's, and with the
-// replaced versions' files, until the seed stops.
+// followSwarm keeps what the seed uploads in step with the swarm's catalogue, which may be ahead of the folder's, with its rival, and
+// with the replaced versions' files, until the seed stops.
 func (s *Seed) followSwarm() {
-	var seen catalog.Stamp
+	var seen, seenRival catalog.Stamp
 	var replaced []manifest.Hash
 	for s.ctx.Err() == nil {
 		changed := s.metadata.Changed()
 		s.offerMu.Lock()
-		if c := s.metadata.Catalog(); c.Stamp() != seen {
+		c := s.metadata.Catalog()
+		if rival, _ := s.metadata.RivalInForce(); rival.Stamp() != seenRival {
+			seenRival = rival.Stamp()
+			_ = s.openFiles(c) // The seed reports files that cannot be opened when it reads the operator's folder.
+		}
+		if c.Stamp() != seen {
 			seen = c.Stamp()
 			replaced = s.operator.Replaced(c)
 		}

@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/synth"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -99,4 +102,42 @@ func TestASeedUploadsTheEarlierVersionWhileItsReplacementWaits(t *testing.T) {
 	r.check(os.Remove(r.replace()))
 	r.restoreSeed()
 	r.check(r.fetchOfFirstVersion())
+}
+
+func TestAServerHeedsWhatARivalHasRetiredOrRevokedUntilItCatchesUp(t *testing.T) {
+	r := newReplacement(t)
+	mallory, err := r.Operator.NamedInvite("mallory")
+	r.check(err)
+	dir := t.TempDir()
+	r.check(os.CopyFS(dir, withoutHistory{os.DirFS(r.seed.OperatorDir)}))
+	swarm, err := publish.Open(dir)
+	r.check(err)
+	r.check(errors.Join(swarm.Withdraw("m"), swarm.Revoke("mallory"), r.Operator.TrustEveryone(true)))
+	r.Await("the server's own change", func() bool { return r.Tracker.Metadata().Catalog().TrustsEveryone })
+	rival, err := swarm.Envelope()
+	r.check(err)
+	for _, n := range []node.Member{r.Tracker, r.Seed} {
+		_, err = n.Metadata().Offer(rival)
+		r.check(err)
+	}
+
+	slice := r.Model.Slice(0).Hash
+	r.Await("the seed to stop uploading the model", func() bool { return !r.Seed.Origin().Has(slice) })
+	r.Await("the tracker to refuse the revoked invite", func() bool {
+		heard, _ := node.AskCatalogs(t.Context(), mallory, catalog.NewSigner())
+		return heard.Denial != nil
+	})
+	_, err = r.Operator.WithCopies(func() []publish.Copy { return []publish.Copy{{Envelope: rival}} }).CatchUp(publish.Mine, false)
+	r.check(err)
+	r.check(r.fetchOfFirstVersion())
+}
+
+// withoutHistory is an operator's folder whose history seems empty. A running seed writes there, which would disturb a copying.
+type withoutHistory struct{ fs.FS }
+
+func (w withoutHistory) ReadDir(name string) ([]fs.DirEntry, error) {
+	if name == "history" {
+		return nil, nil
+	}
+	return fs.ReadDir(w.FS, name)
 }

@@ -49,7 +49,7 @@ func (r *SeedReader) SetReplaced(served *Served, replaced []manifest.Hash) (mani
 		if i := slices.IndexFunc(r.known, source.isOpenAs); i >= 0 {
 			known = append(known, r.known[i])
 		} else {
-			known = append(known, &openSource{Source: source, limiter: newIOLimiter()})
+			known = append(known, &openSource{Source: source, limiter: newIOLimiter(), mark: seedMark(r.Swarm)})
 		}
 	}
 	for i, err := range forEach(known, func(s *openSource) error { return s.unlessHung(s.checkSizes) }) {

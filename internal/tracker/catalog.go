@@ -41,6 +41,7 @@ func (t *Tracker) followMetadata() {
 	}
 	t.index.SetSeeds(catalog.Seeds)
 	t.index.SetEnrolment(enrolmentOf(catalog.Access))
+	t.enrolled = catalog.EnrolledInvites()
 	t.planner.Policy.KeepsSurplus = !catalog.Evicts()
 	t.index.SetModels(layouts...)
 	for _, m := range t.index.Models() {
@@ -66,28 +67,6 @@ func enrolmentOf(access catalog.Access) index.Enrolment {
 		enrolment[index.Invite(ticket)] = access.Honours(ticket)
 	}
 	return enrolment
-}
-
-// confirmCatalog tells the peers when the tracker becomes sure that its catalogue is the newest, or stops being sure. A
-// tracker may have restarted with an old disk, so it is sure only once it has heard from a seed or from the whole swarm. One that
-// has since lost its seeds and all its donors may be cut off from the operator. A seed that was restored with the tracker knows no
-// more than the tracker does.
-func (t *Tracker) confirmCatalog(now time.Time) {
-	if t.hadDonorAt.IsZero() || slices.ContainsFunc(t.index.Donors(), func(p *index.Peer) bool { return !p.Quiet() }) {
-		t.hadDonorAt = now
-	}
-	// A donor that only reconnects is not lost.
-	confirmed := t.state.Ready && now.Sub(t.hadDonorAt) < wire.Heartbeat
-	trustsSeeds := t.state.Ready || !now.Before(t.doubtsSeedsUntil)
-	for seed := range t.index.Seeds() {
-		confirmed = confirmed || (trustsSeeds && t.sessions[seed.ID].version <= t.state.CatalogVersion)
-	}
-	confirmed = confirmed && (t.cfg.Metadata.Rival() == nil || t.cfg.Metadata.RivalIsRetired())
-	if confirmed != t.state.CatalogConfirmed {
-		state := *t.state
-		state.CatalogConfirmed = confirmed
-		t.announce(&state)
-	}
 }
 
 // queueState queues the tracker's state for a peer, after the catalogue if the peer's is older.
@@ -124,7 +103,7 @@ func (s *session) sendCatalog() {
 
 func (s *session) sendManifest(query *wire.GetManifest, now time.Time) {
 	answer := new(wire.Manifest)
-	if m, ok := s.tracker.cfg.Metadata.WithKey(query.Name); ok {
+	if m, ok := s.tracker.cfg.Metadata.WithKey(query.Name); ok && !s.tracker.cfg.Metadata.Suspended(m.ID()) {
 		answer.Raw = m.Raw()
 	} else {
 		answer.Unsure = !s.tracker.checkWithSeeds(now)

@@ -209,3 +209,14 @@ func TestAMovedTrackerKeepsItsPortUnlessAnotherIsGiven(t *testing.T) {
 		}
 	}
 }
+
+func TestASeedWithANewIDSignsNothingBeforeItHasHeardTheSwarm(t *testing.T) {
+	s := newServer(t)
+	s.check(os.Remove(filepath.Join(s.dir.Node(wire.Seed), node.KeyFile)))
+	seed, err := StartSeed(t.Context(), s.dir, node.Config{DataDir: s.dir.Node(wire.Seed), OperatorDir: s.dir.Operator(), Listen: elsewhere}, "")
+	s.check(err)
+	s.check(seed.Close())
+	if c, err := s.folder.Catalog(); err != nil || c.Version != 1 {
+		t.Errorf("the catalogue has version %d: %v", c.Version, err)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 	"strconv"
@@ -115,11 +116,12 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	if cfg.Invite, err = folder.Invite(); err != nil {
 		return nil, err
 	}
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	cfg.Hosting.TrackerMayBeLocal = true
 	cfg.Hosting.OnThisMachine = dir.HasNode(wire.Chatter, wire.Donor)
 	cfg.Hosting.Advertised = addr
 	cfg.Listen = withSeedPort(cfg.Listen, addr)
-	cfg.Enlist = func() error {
+	enlist := func() error {
 		if !slices.Contains(c.Seeds, id) || addr != c.SeedAddrs[id] {
 			err := folder.ListSeed(id, formerly, advertise)
 			if errors.Is(err, publish.ErrBehind) {
@@ -136,7 +138,39 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		}
 		return nil
 	}
-	return node.StartSeed(ctx, cfg)
+	// A seed has a new id when its key is lost, as after a restore. To sign then might fork the catalogue, so it first hears
+	// from the swarm. One that cannot sign at all says so at once.
+	_, noSigner := folder.Signer()
+	if slices.Contains(c.Seeds, id) || byHand != "" || noSigner != nil || hasHeardSwarm(folder) {
+		cfg.Enlist = enlist
+		return node.StartSeed(ctx, cfg)
+	}
+	seed, err := node.StartSeed(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Log.Warn("this seed has a new id, and signs that into the catalogue once the volunteers have had time to reconnect", "within", CatchUpPatience)
+	seed.Go(func(ctx context.Context) {
+		for deadline := time.Now().Add(CatchUpPatience); !hasHeardSwarm(folder) && time.Now().Before(deadline); {
+			if !ctxtime.Sleep(ctx, time.Second) {
+				return
+			}
+		}
+		if err := enlist(); err != nil {
+			cfg.Log.Error("nobody will use this seed until it is started again", "error", err)
+		}
+	})
+	return seed, nil
+}
+
+// CatchUpPatience is how long the operator's side waits for a tracker to catch up. That takes 25 s from when the first donor has
+// redialled, and never happens in a swarm that has no donor.
+const CatchUpPatience = 40 * time.Second
+
+// hasHeardSwarm reports whether some tracker has caught up with the swarm, or the folder is known to be behind it.
+func hasHeardSwarm(folder *publish.Folder) bool {
+	informed := func(c publish.Copy) bool { return c.Confirmed || c.Newest }
+	return slices.ContainsFunc(folder.Copies(), informed) || folder.CheckCurrent() != nil
 }
 
 // followTracker returns the new address of a seed that is listed at addr, beside where some tracker is or was. That is beside

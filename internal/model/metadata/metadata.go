@@ -58,8 +58,10 @@ type state struct {
 	// models holds the listed manifests that this node has, in the catalogue's order.
 	models []*manifest.Manifest
 	// retired holds the manifests that the catalogue no longer lists, most recently listed first.
-	retired  []Retired
-	replaced chan struct{}
+	retired []Retired
+	// suspended lists the versions for which Store.Suspended holds.
+	suspended []manifest.ModelID
+	replaced  chan struct{}
 }
 
 // Open loads the Store in dir, creating it if need be. It ignores files that are damaged or belong
@@ -78,6 +80,7 @@ func open(f folder, invite catalog.Invite) (*Store, error) {
 	l.newest.Store(&invite)
 	l.ownReplaced.Store(new([]*manifest.Manifest))
 	l.loadRival(s.catalog)
+	s.suspended = l.suspendedIn(s.catalog)
 	l.markTheft(s.catalog.Charter, nil)
 	return l, nil
 }
@@ -185,6 +188,7 @@ func (s *state) next(c catalog.Catalog, envelope []byte, added ...*manifest.Mani
 
 // replace makes s the current state, and saves it.
 func (l *Store) replace(s *state) error {
+	s.suspended = l.suspendedIn(s.catalog)
 	s.replaced = make(chan struct{})
 	close(l.current.Swap(s).replaced)
 	return l.folder.save(s)

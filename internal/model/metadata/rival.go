@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 const rivalFile = "rival.json"
@@ -33,6 +34,30 @@ func (l *Store) Rival() []byte {
 func (l *Store) RivalIsRetired() bool {
 	r := l.rival.Load()
 	return r != nil && l.Catalog().Retires(r.catalog.Charter)
+}
+
+// RivalInForce returns the Rival, unless the current catalogue has retired its key, or declared that stolen.
+func (l *Store) RivalInForce() (catalog.Catalog, bool) { return l.rivalInForceBeside(l.Catalog()) }
+
+func (l *Store) rivalInForceBeside(own catalog.Catalog) (catalog.Catalog, bool) {
+	r := l.rival.Load()
+	isItsKey := func(theft catalog.Theft) bool { return theft.Key == r.catalog.Key }
+	if r == nil || own.Retires(r.catalog.Charter) || slices.ContainsFunc(own.Thefts, isItsKey) {
+		return catalog.Catalog{}, false
+	}
+	return r.catalog, true
+}
+
+// Suspended reports whether a listed version has been retired by the RivalInForce. Such a version is handed to nobody new until the
+// operator has joined the two catalogues. It stays listed, so that nothing is deleted on a rival's word.
+func (l *Store) Suspended(id manifest.ModelID) bool {
+	return slices.Contains(l.current.Load().suspended, id)
+}
+
+// suspendedIn returns the versions in a catalogue for which Suspended is to hold.
+func (l *Store) suspendedIn(own catalog.Catalog) []manifest.ModelID {
+	rival, _ := l.rivalInForceBeside(own) // The zero catalogue retires nothing.
+	return own.RetiredBy(rival)
 }
 
 func (l *Store) loadRival(own catalog.Catalog) {

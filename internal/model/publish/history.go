@@ -150,6 +150,12 @@ func (f *Folder) commonAncestor(ours, theirs catalog.Catalog, restored catalog.S
 	return c, found && theirs.Follows(c)
 }
 
+// AtFork returns the catalogue at which two others parted, or zero if the history does not have it.
+func (f *Folder) AtFork(a, b catalog.Catalog) catalog.Catalog {
+	base, _ := f.earlier(a, a.Fork(b))
+	return base
+}
+
 // earlier returns ours, or a catalogue from the history, by its stamp.
 func (f *Folder) earlier(ours catalog.Catalog, stamp catalog.Stamp) (catalog.Catalog, bool) {
 	if stamp == ours.Stamp() {

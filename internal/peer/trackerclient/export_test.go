@@ -49,6 +49,9 @@ func (c *Client) PretendSession(pushes bool) func() []*wire.Report {
 		if pushes || (len(reports) > 0 && reports[0].Ping) {
 			s.noteHeard(time.Now())
 		}
+		for len(s.calls) > 0 {
+			s.answer(new(wire.Sources), time.Now())
+		}
 		return reports
 	}
 }

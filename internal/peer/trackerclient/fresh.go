@@ -15,22 +15,37 @@ const (
 	// freshenGap is for how long, after no tracker has confirmed the catalogue in time, later chats do not wait for one. It keeps
 	// an offline node from being delayed before every chat.
 	freshenGap = time.Minute
-	// freshFor is how long a tracker's last message is trusted. A tracker answers at least
-	// every second heartbeat, so after a longer silence this node may have been asleep or cut off.
+	// freshFor is how long a tracker's answer is trusted, from when the question was asked. A chatter asks at least
+	// every second heartbeat, so after a longer time this node may have been asleep or cut off.
 	freshFor = 2*wire.Heartbeat + overdueAfter
 	// othersPatience is how long a chat waits for the other trackers, once one has spoken.
 	othersPatience = time.Second
 )
 
 // Fresh reports whether the node's catalogue is known to be the newest. That is so if a
-// tracker which has spoken lately has confirmed its own catalogue, and the node has that very one. A server that
+// tracker which has answered a recent question has confirmed its own catalogue, and the node has that very one. A server that
 // the tracker has moved from confirms nothing, since the operator's later changes go to the new one.
 func (c *Client) Fresh() bool {
 	return c.anySession(func(s *session) bool {
 		state := s.state
 		moved := s.conn != nil && !s.conn.IsAt(c.metadata.CurrentAddrs(s.link.tracker))
-		return state.CatalogConfirmed && c.sharesCatalog(state) && !moved
+		return s.answeredLately() && state.CatalogConfirmed && c.sharesCatalog(state) && !moved
 	})
+}
+
+// answeredLately reports whether the tracker has answered a question that was asked within freshFor.
+func (s *session) answeredLately() bool { return s.greeted && since(s.currentAt) < freshFor }
+
+// checkCurrency queues a query that asks for nothing, unless one is on its way, and reports whether it has. Answers come in order,
+// so this one can be dated. A State cannot, since a tracker also sends those unasked.
+func (s *session) checkCurrency(now time.Time) bool {
+	if s.checkedAt.After(s.currentAt) || len(s.calls) >= maxBacklog {
+		return false
+	}
+	s.checkedAt = now
+	s.calls = append(s.calls, call{want: wire.KindSources, asked: now})
+	s.queue = append(s.queue, new(wire.FindNeighbours))
+	return true
 }
 
 // InTouch reports whether any tracker is talking to the node. One that is still catching up
@@ -99,7 +114,7 @@ func (c *Client) awaitsTracker(timeIsUp bool) (awaits bool) {
 	defer c.mu.Unlock()
 	for _, l := range c.trackers.links {
 		s := l.session
-		spokeLately := s != nil && s.greeted && since(s.heardAt) < freshFor
+		spokeLately := s != nil && s.answeredLately()
 		failing := (l.failure != nil && l.tried) || l.refusal != nil || (s != nil && s.silent)
 		switch {
 		case spokeLately, failing, since(l.missedAt) < freshenGap:
@@ -107,6 +122,9 @@ func (c *Client) awaitsTracker(timeIsUp bool) (awaits bool) {
 			l.missedAt = time.Now()
 		default:
 			awaits = true
+			if s != nil && s.checkCurrency(time.Now()) {
+				s.sendWithin(0)
+			}
 		}
 	}
 	return awaits

@@ -13,8 +13,8 @@ func TestTheFirstTrackerToAnswerDoesNotSettleTheCatalogue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, sessions := withSessions(t, 3)
 		speak := func(s *session) {
-			s.noteHeard(time.Now())
 			s.handle(&wire.State{CatalogConfirmed: true}, time.Now())
+			answerQuestion(s)
 		}
 		freshen := func(want time.Duration, why string) {
 			t.Helper()
@@ -37,7 +37,7 @@ func TestTheFirstTrackerToAnswerDoesNotSettleTheCatalogue(t *testing.T) {
 
 func TestATrackerWhoseCatalogueWasRefusedConfirmsNothing(t *testing.T) {
 	client, sessions := withSessions(t, 1)
-	sessions[0].noteHeard(time.Now())
+	answerQuestion(sessions[0])
 	sessions[0].handle(&wire.State{CatalogConfirmed: true, CatalogVersion: 7}, time.Now())
 	if client.Fresh() {
 		t.Error("the node's catalogue counts as the newest")
@@ -51,7 +51,7 @@ func TestACatalogueThatIsOnItsWayIsWaitedFor(t *testing.T) {
 		// send has the first tracker send a part of a catalogue each second, while the second confirms the old one.
 		send := func(seconds int) {
 			for s := 1; s <= seconds && t.Context().Err() == nil; s++ {
-				sessions[1].noteHeard(time.Now())
+				answerQuestion(sessions[1])
 				client.NoteProgress(sessions[0].link.tracker, wire.Header{Kind: wire.KindCatalog}, s*10_000)
 				ctxtime.Sleep(t.Context(), time.Second)
 			}
@@ -87,4 +87,33 @@ func TestATrackerOnAnotherBranchOfTheCatalogueBearsOutNoDeletion(t *testing.T) {
 			t.Errorf("the digests are equal: %v; current: %v; corroborated: %v", same, client.Current(), client.Corroborated())
 		}
 	}
+}
+
+// answerQuestion has the node ask its tracker something, and the tracker answer all that it has been asked.
+func answerQuestion(s *session) {
+	s.client.mu.Lock()
+	s.checkCurrency(time.Now())
+	for len(s.calls) > 0 {
+		s.answer(new(wire.Sources), time.Now())
+	}
+	s.client.mu.Unlock()
+	s.noteHeard(time.Now())
+}
+
+func TestMessagesThatWaitedOutAPauseConfirmNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, sessions := withSessions(t, 1)
+		s := sessions[0]
+		s.checkCurrency(time.Now())
+		time.Sleep(45 * time.Second)
+		for _, waited := range []wire.Message{&wire.State{CatalogConfirmed: true}, new(wire.Sources)} {
+			s.noteHeard(time.Now())
+			if err := s.handle(waited, time.Now()); err != nil || client.Fresh() {
+				t.Errorf("after an old %T, the catalogue counts as the newest, or: %v", waited, err)
+			}
+		}
+		if answerQuestion(s); !client.Fresh() {
+			t.Error("the answer to a new question confirms nothing")
+		}
+	})
 }

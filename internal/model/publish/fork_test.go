@@ -1,0 +1,36 @@
+package publish
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestARivalSuspendsOnlyWhatItHasChangedSinceTheFork(t *testing.T) {
+	ours := newFolder(t)
+	replaced := publishTiny(t, ours, "replaced", 1)
+	publishTiny(t, ours, "taken-back", 2)
+	publishTiny(t, ours, "gone-back", 3)
+	publishTiny(t, ours, "gone-back", 4)
+	check(t, ours.Withdraw("taken-back"), ours.Ban(nil, networks("10.0.0.0/8")))
+	theirs := backUp(t, ours)
+	publishTiny(t, theirs, "replaced", 5)
+	check(t, theirs.Ban(nil, networks("192.0.2.0/24")), ours.Lift(nil, networks("10.0.0.0/8")))
+	publishTiny(t, ours, "taken-back", 2)
+	publishTiny(t, ours, "gone-back", 3)
+
+	c, rival := must(ours.Catalog()), must(theirs.Catalog())
+	if got := c.RetiredBy(rival); !slices.Equal(got, []manifest.ModelID{replaced.ModelID()}) {
+		t.Errorf("the suspended versions are %v, want only %v", got, replaced.ModelID())
+	}
+	gate := c.WithDenialsOf(rival, ours.AtFork(c, rival))
+	for addr, want := range map[string]wire.Denial{"10.0.0.1": wire.Admitted, "192.0.2.1": wire.Banned} {
+		if got := gate.Denies(wire.PeerID{9}, netip.MustParseAddr(addr), catalog.Key{}); got != want {
+			t.Errorf("%s gets %v, want %v", addr, got, want)
+		}
+	}
+}

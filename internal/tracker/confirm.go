@@ -1,0 +1,109 @@
+package tracker
+
+import (
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// manyNetworks is how many networks' donors stand for the whole swarm, where the operator has enrolled none.
+const manyNetworks = 8
+
+// A certainty decides whether the tracker is sure that its catalogue is the newest. A tracker may have come back with an old disk,
+// and its seed with it, and it may be cut off from the operator together with some donors.
+type certainty struct {
+	// doubtsSeedsUntil is when a tracker that has started stops waiting for the swarm to bear its seeds out.
+	doubtsSeedsUntil time.Time
+	// wokeAt is when the tracker last noticed that it had stood still for long.
+	wokeAt time.Time
+	// hadSeed means that a seed's word has counted since the tracker started or woke.
+	hadSeed bool
+	// hadDonorsAt is when enough donors were last in touch to confirm the catalogue without a seed.
+	hadDonorsAt time.Time
+}
+
+// witnesses describes who is in touch with a tracker, and would have told it of a newer catalogue.
+type witnesses struct {
+	// caughtUp means that the donors have had their time to reconnect.
+	caughtUp bool
+	// seed means that a seed is in touch, and has no newer catalogue.
+	seed bool
+	// donors counts the donors that are in touch, counted those whose copies count, and networks the networks that those are in.
+	donors, counted, networks int
+	// enrolled is how many donors the catalogue enrols.
+	enrolled int
+	// onlyTracker means that the catalogue lists this tracker and no other, so that every change is sent here.
+	onlyTracker bool
+}
+
+// standForSwarm reports whether so many donors are in touch that they are unlikely all to have missed a change.
+func (w witnesses) standForSwarm() bool {
+	if w.enrolled > 0 {
+		return w.counted >= wire.Floor && 2*w.counted > w.enrolled
+	}
+	return w.networks >= manyNetworks
+}
+
+// noteWaking records that the tracker has stood still. Its sessions may have died meanwhile, which takes wire.Silence to show.
+func (c *certainty) noteWaking(now time.Time) {
+	c.wokeAt = now
+	c.hadSeed = false
+}
+
+// sure reports whether the catalogue is confirmed. It must be called at every tick.
+func (c *certainty) sure(now time.Time, w witnesses) bool {
+	if now.Sub(c.wokeAt) < wire.Silence {
+		return false
+	}
+	// No single member ends the wait, since it may have been away for as long as the tracker.
+	if w.caughtUp && w.donors > 1 {
+		c.doubtsSeedsUntil = time.Time{}
+	}
+	bySeed := w.seed && !now.Before(c.doubtsSeedsUntil)
+	c.hadSeed = c.hadSeed || bySeed
+	hearsEveryChange := w.onlyTracker && c.hadSeed && w.donors > 0
+	if hearsEveryChange || w.standForSwarm() {
+		c.hadDonorsAt = now
+	}
+	// A donor that only reconnects is not lost.
+	return bySeed || (w.caughtUp && now.Sub(c.hadDonorsAt) < wire.Heartbeat)
+}
+
+// confirmCatalog tells the peers when the tracker becomes sure that its catalogue is the newest, or stops being sure.
+func (t *Tracker) confirmCatalog(now time.Time) {
+	trackers := t.cfg.Metadata.Catalog().Trackers
+	w := witnesses{
+		caughtUp: t.state.Ready, networks: t.index.Counted().Networks(), enrolled: t.enrolled,
+		onlyTracker: len(trackers) == 1 && trackers[0].ID == t.id,
+	}
+	for seed := range t.index.Seeds() {
+		w.seed = w.seed || t.sessions[seed.ID].version <= t.state.CatalogVersion
+	}
+	for _, p := range t.index.Donors() {
+		if p.Quiet() {
+			continue
+		}
+		w.donors++
+		if p.Counted() {
+			w.counted++
+		}
+	}
+	unrivalled := t.cfg.Metadata.Rival() == nil || t.cfg.Metadata.RivalIsRetired()
+	t.setConfirmed(t.certainty.sure(now, w) && unrivalled)
+}
+
+// doubtIfWoken takes the confirmation back if the tracker has stood still for long, before it answers anybody.
+func (t *Tracker) doubtIfWoken(now time.Time) {
+	if t.catchUp.overdue(now) {
+		t.certainty.noteWaking(now)
+		t.setConfirmed(false)
+	}
+}
+
+func (t *Tracker) setConfirmed(confirmed bool) {
+	if confirmed != t.state.CatalogConfirmed {
+		state := *t.state
+		state.CatalogConfirmed = confirmed
+		t.announce(&state)
+	}
+}

@@ -1,0 +1,36 @@
+# When a catalogue counts as the newest
+
+**Decision.** Every start of a tracker but a swarm's first is treated as a restore. A chatter dates a confirmation from a question of its own. A server that has heard of a conflicting catalogue suspends what that has revoked, banned or retired. This stands.
+
+## The problem
+
+A tracker doubted its seed only if a file's time of change showed the operator's folder to be a copy, which a snapshot does not. Without a seed, it took 25 s with any one donor for the word of the whole swarm. A chatter dated a message by when it read it. And a restored server that had forked went on obeying its own catalogue, while it reported the swarm's.
+
+## The tracker
+
+| who is in touch | it confirms |
+|---|---|
+| a seed, and two donors | once it has caught up, after 25 s |
+| a seed | after two minutes |
+| most of the enrolled donors and at least three, or donors in eight networks if none is enrolled | once it has caught up |
+| any donor | only if it is the swarm's one tracker, and a seed's word has counted since it started |
+
+After standing still for 10 s, it confirms nothing for 15 s, in which dead sessions show. The last row is sound because every change is sent to a swarm's only tracker. A second tracker cannot tell a stopped seed from being cut off with a donor.
+
+Recording a counter outside the data folder was rejected, since a snapshot of the machine takes that back too. Never confirming without a donor was rejected, since `share` usually has none.
+
+A seed with a new id signs itself in once a tracker has caught up, or after 40 s. The full two minutes would outlast a newcomer's patience in a swarm with no donor, and the suspension below makes a late fork harmless.
+
+## The chatter
+
+The first idea was to date a tracker's `State` from the latest ping. That fails, because a tracker also sends those unasked, so one that waited out a pause would pass for the answer to a new ping. The second was to notice gaps between messages, which misses a backlog that trickles in. Answers to queries come in order and can be matched. So a chatter adds an empty query to each heartbeat that it sends, and any answer counts from when its question was asked. Trackers of earlier builds answer that too.
+
+## A rival
+
+Taking the rival in place of the server's own catalogue would undo the operator's changes, and would let a thief delete models. So nothing is unlisted: the tracker names no holder and gives no manifest, and the seed uploads nothing. A ban counts only if the history shows that it was made since the fork, or has lost the fork. A tracker with no operator's folder heeds only revocations.
+
+## What it costs
+
+After a restart, replies are marked unconfirmed for 25 s, or for two minutes with fewer than two donors. In a small swarm whose tracker restarts while the seed is down, that lasts until the seed is back. Meanwhile a process waits 2 s before its first new conversation, and then at most once a minute. Repairs and `leave` wait for no confirmation. A chatter's heartbeat and its answer are each about a dozen bytes longer.
+
+A server that is rolled back while everybody who knows better stays away for two minutes still confirms its catalogue. Nothing could tell it otherwise.
