@@ -38,7 +38,8 @@ chatted. To make it, publish runs six short chats with FILE, for ten minutes at 
 the model. With --imatrix it takes the profile from llama.cpp's importance matrix instead, which also works
 with a URL.
 
-Given a URL, publish reads the model once from that web server, without saving it, and signs the URL too.
+Given a URL, publish reads the model from that web server, without saving it, and signs the URL too. It
+reads it twice, to rule out a damaged download, unless the server states its SHA-256 as Hugging Face does.
 Volunteers then download from that server whatever they cannot get from each other, and the seed uploads no
 weights. Plain HTTP is refused, unless the server is on this machine's own network or you give --trust-http.
 
@@ -145,7 +146,7 @@ func (p *publisher) publish(ctx context.Context, folder *publish.Folder, where s
 		},
 		Rereading: func() {
 			status.Clear()
-			env.note("The web server does not say whether the file has changed (it sends no strong ETag), so Kestrel reads it a second time to check.")
+			env.note("Kestrel cannot check this download against a hash from the web server, so it reads the model a second time to compare.")
 		},
 	})
 }

@@ -44,7 +44,7 @@ func TestAFileReplacedOnItsServerIsNotSigned(t *testing.T) {
 		values     [2]string
 		wantReread bool
 	}{
-		"a strong tag":          {"ETag", [2]string{`"a"`, `"b"`}, false},
+		"a strong tag":          {"ETag", [2]string{`"a"`, `"b"`}, true},
 		"a weak tag that stays": {"ETag", [2]string{`W/"a"`, `W/"a"`}, true},
 		"a time":                {"Last-Modified", [2]string{monday, tuesday}, true},
 		"a time that stays":     {"Last-Modified", [2]string{monday, monday}, true},

@@ -41,10 +41,10 @@ type Options struct {
 	Staged bool
 	// TrustHTTP allows a model to be read over plain HTTP from outside this machine's own network.
 	TrustHTTP bool
-	// Progress, if set, is called after each slice, never concurrently.
+	// Progress, if set, is called as the hashing goes on, never concurrently.
 	Progress func(doneBytes, totalBytes int64)
 	// Rereading, if set, is called before a model on a web server is read a second time to check
-	// that it has not changed. Progress then starts again from zero.
+	// the first reading. Progress then starts again from zero.
 	Rereading func()
 	// Waiting, if set, is called when a web server has asked for no requests for a while.
 	Waiting func(time.Duration)
@@ -196,7 +196,9 @@ func (f *Folder) hash(ctx context.Context, s *slicedModel, opts Options, cut man
 	if s.chunks, err = os.CreateTemp(f.path(ModelsDir), slicingPattern); err != nil {
 		return err
 	}
-	s.manifest, err = makeManifest(ctx, s.files, opts, cut, reading{min(runtime.GOMAXPROCS(0), maxWorkers), manifest.DefaultChunkBytes}, s.chunks)
+	s.manifest, err = makeManifest(s.files, opts.Name, cut, func(layout *manifest.Layout) ([]manifest.Hash, error) {
+		return hashSlices(ctx, s.files, layout, reading{min(runtime.GOMAXPROCS(0), maxWorkers), manifest.DefaultChunkBytes}, s.chunks, opts.Progress)
+	})
 	return err
 }
 
@@ -216,29 +218,12 @@ func (f *Folder) removeAbandonedHashes() {
 // keepFirstLayout hashes s again as the first releases cut models, if one of them may have published
 // it under this name. If that gives a version which the name has had, s becomes that version.
 func (f *Folder) keepFirstLayout(ctx context.Context, s *slicedModel, opts Options) error {
-	c, err := f.Catalog()
-	if err != nil {
-		return err
-	}
-	cut := manifest.Options{ChunkBytes: opts.ChunkBytes, FirstLayout: true}
-	layout, err := manifest.LayOut(s.files, cut)
-	if err != nil || s.manifest.Engine() == manifest.EngineSynth {
-		return nil //nolint:nilerr // A model that cannot be cut in that way never was.
-	}
-	var candidates []manifest.Hash
-	for _, entry := range f.entriesOf(c, opts.Name) {
-		if entry.Manifest == s.manifest.Hash() {
-			break
-		}
-		if entry.Slices == layout.Len() && entry.Bytes == layout.Bytes() && entry.DenseBytes == layout.DenseBytes() {
-			candidates = append(candidates, entry.Manifest)
-		}
-	}
+	candidates := f.firstLayoutVersions(s.manifest, firstLayoutOf(s.files, opts))
 	if len(candidates) == 0 {
 		return nil
 	}
 	old := &slicedModel{files: s.files}
-	err = f.hash(ctx, old, opts, cut)
+	err := f.hash(ctx, old, opts, firstCut(opts))
 	if err == nil && slices.Contains(candidates, old.manifest.Hash()) {
 		*s, *old = *old, *s
 	}
@@ -247,12 +232,41 @@ func (f *Folder) keepFirstLayout(ctx context.Context, s *slicedModel, opts Optio
 	return err
 }
 
+func firstCut(opts Options) manifest.Options {
+	return manifest.Options{ChunkBytes: opts.ChunkBytes, FirstLayout: true}
+}
+
+// firstLayoutOf returns how the first releases cut a model, or nil if they could not.
+func firstLayoutOf(model gguf.Model, opts Options) *manifest.Layout {
+	layout, err := manifest.LayOut(model, firstCut(opts))
+	if err != nil {
+		return nil
+	}
+	return layout
+}
+
+// firstLayoutVersions returns the versions that m's name has had since it last was m, and that have the sizes of its first layout.
+func (f *Folder) firstLayoutVersions(m *manifest.Manifest, layout *manifest.Layout) (candidates []manifest.Hash) {
+	if layout == nil || m.Engine() == manifest.EngineSynth {
+		return nil
+	}
+	c, _ := f.Catalog() // The command fails by itself if it cannot read the catalogue.
+	for _, entry := range f.entriesOf(c, m.Name()) {
+		if entry.Manifest == m.Hash() {
+			break
+		}
+		if entry.Slices == layout.Len() && entry.Bytes == layout.Bytes() && entry.DenseBytes == layout.DenseBytes() {
+			candidates = append(candidates, entry.Manifest)
+		}
+	}
+	return candidates
+}
+
 // reading says how many goroutines read a model's files, and how many bytes each reads at once.
 type reading struct{ workers, bytesAtOnce int }
 
-// makeManifest reads and hashes a whole model, and returns its manifest. If chunks is not nil, it
-// also writes the hash of every chunk there.
-func makeManifest(ctx context.Context, model gguf.Model, opts Options, cut manifest.Options, how reading, chunks io.WriterAt) (*manifest.Manifest, error) {
+// makeManifest cuts a model into slices, has them hashed, and returns its manifest.
+func makeManifest(model gguf.Model, name string, cut manifest.Options, hash func(*manifest.Layout) ([]manifest.Hash, error)) (*manifest.Manifest, error) {
 	if err := model.CheckParts(); len(model) > 1 && err != nil {
 		return nil, fmt.Errorf("the %d parts of %s do not belong together: %w", len(model), model[0].Name(), err)
 	}
@@ -260,14 +274,14 @@ func makeManifest(ctx context.Context, model gguf.Model, opts Options, cut manif
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", model[0].Name(), err)
 	}
-	if err := manifest.CheckName(opts.Name); err != nil {
+	if err := manifest.CheckName(name); err != nil {
 		return nil, err
 	}
-	hashes, err := hashSlices(ctx, model, layout, how, chunks, opts.Progress)
+	hashes, err := hash(layout)
 	if err != nil {
 		return nil, err
 	}
-	return manifest.New(opts.Name, manifest.EngineFor(model), layout, hashes)
+	return manifest.New(name, manifest.EngineFor(model), layout, hashes)
 }
 
 func defaultName(firstFile string, parts int) string {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 	"path"
+	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
@@ -29,9 +30,8 @@ func (f *Folder) AddURL(m *manifest.Manifest, address string) error {
 // model's files. It keeps none of the weights, and records the address of the first file in the
 // catalogue.
 //
-// Hashing takes many requests, so a file that is replaced meanwhile would yield a mixture of two
-// models. If the server cannot rule that out, the model is read twice, and signed only if both
-// readings agree.
+// An answer may be damaged on the way, and a file that is replaced meanwhile would yield a mixture of two models. So the files
+// must have the hashes that their server states. If it states none, the model is read twice, and signed only if both readings agree.
 func (f *Folder) PublishURL(ctx context.Context, address string, open func(address string) (gguf.Source, error), opts Options) (catalog.Model, error) {
 	u, err := url.Parse(address)
 	if err != nil {
@@ -40,20 +40,31 @@ func (f *Folder) PublishURL(ctx context.Context, address string, open func(addre
 	if err := cmp.Or(f.checkCanSign(), catalog.CheckURL(u.String())); err != nil {
 		return catalog.Model{}, err
 	}
-	model, err := hashWebModel(ctx, u.String(), open, opts)
+	cut := manifest.Options{ChunkBytes: opts.ChunkBytes}
+	model, err := hashWebModel(ctx, u.String(), open, opts, cut)
 	if err != nil {
 		return catalog.Model{}, err
 	}
-	if !model.knownUnchanged {
+	if candidates := f.firstLayoutVersions(model.manifest, model.firstLayout); len(candidates) > 0 {
+		old, err := hashWebModel(ctx, u.String(), open, opts, firstCut(opts))
+		if err != nil {
+			return catalog.Model{}, err
+		}
+		if slices.Contains(candidates, old.manifest.Hash()) {
+			model = old
+			model.verified = true
+		}
+	}
+	if !model.verified {
 		if opts.Rereading != nil {
 			opts.Rereading()
 		}
-		again, err := hashWebModel(ctx, u.String(), open, opts)
+		again, err := hashWebModel(ctx, u.String(), open, opts, cut)
 		if err != nil {
 			return catalog.Model{}, err
 		}
 		if again.manifest.Hash() != model.manifest.Hash() {
-			return catalog.Model{}, fmt.Errorf("%s: the file changed on its server between two readings", u)
+			return catalog.Model{}, fmt.Errorf("%s: the file changed on its server between two readings, or was damaged on the way; try again", u)
 		}
 	}
 	profile, err := opts.profile(ctx, model.manifest)
@@ -73,13 +84,14 @@ type webModel struct {
 	manifest     *manifest.Manifest
 	metadata     gguf.Metadata
 	firstFileURL string
-	// knownUnchanged means that the server confirmed that none of the files changed while they were
-	// being read.
-	knownUnchanged bool
+	// firstLayout is how the first releases would have cut the model, or nil if they could not.
+	firstLayout *manifest.Layout
+	// verified means that what was read has a hash which was known beforehand.
+	verified bool
 }
 
-func hashWebModel(ctx context.Context, address string, open func(address string) (gguf.Source, error), opts Options) (webModel, error) {
-	model, err := gguf.OpenModelWith(address, open)
+func hashWebModel(ctx context.Context, address string, open func(address string) (gguf.Source, error), opts Options, cut manifest.Options) (webModel, error) {
+	model, files, err := openWebModel(address, open)
 	if err != nil {
 		return webModel{}, err
 	}
@@ -92,40 +104,35 @@ func hashWebModel(ctx context.Context, address string, open func(address string)
 		return webModel{}, err
 	}
 	opts.Name = cmp.Or(opts.Name, defaultName(path.Base(first.Path), len(model)))
-	m, err := makeManifest(ctx, model, opts, manifest.Options{ChunkBytes: opts.ChunkBytes}, reading{maxWorkers, webReadBytes}, nil)
-	if err != nil {
-		return webModel{}, err
+	result := webModel{metadata: model[0].Metadata, firstFileURL: first.String(), firstLayout: firstLayoutOf(model, opts)}
+	result.manifest, err = makeManifest(model, opts.Name, cut, func(layout *manifest.Layout) ([]manifest.Hash, error) {
+		if !slices.ContainsFunc(files, func(f *webFile) bool { return f.sha256 == nil }) {
+			if plan := planReading(layout, len(files)); plan.fitsInMemory() {
+				result.verified = true
+				return plan.hashSlices(ctx, files, webReadBytes, opts.Progress)
+			}
+		}
+		return hashSlices(ctx, model, layout, reading{maxWorkers, webReadBytes}, nil, opts.Progress)
+	})
+	if err == nil {
+		_, err = model.CheckUnchanged()
 	}
-	conclusive, err := model.CheckUnchanged()
-	if err == nil && conclusive {
-		err = checkSample(model, m)
-	}
-	if err != nil {
-		return webModel{}, err
-	}
-	return webModel{manifest: m, metadata: model[0].Metadata, firstFileURL: first.String(), knownUnchanged: conclusive}, nil
+	return result, err
 }
 
-// checkSample reads some slices again, and returns an error if any has changed. A server makes its
-// ETag of a file's length and time, so it misses a file that is overwritten in place and given its
-// old time.
-func checkSample(model gguf.Model, m *manifest.Manifest) error {
-	const maxSampled = 32
-	const slicesPerSampled = 50
-	buf := make([]byte, m.ChunkBytes()*max(1, webReadBytes/m.ChunkBytes()))
-	// The sample has the first dense slice and the first expert, which were read early.
-	sample := []int{0, m.FirstExpert()}
-	for step, i := max(slicesPerSampled, m.Len()/maxSampled), 0; i < m.Len(); i += step {
-		sample = union(sample, i)
-	}
-	for _, i := range sample {
-		sums, err := hashChunks(model, m.Layout, i, buf)
+func openWebModel(address string, open func(address string) (gguf.Source, error)) (model gguf.Model, files []*webFile, err error) {
+	model, err = gguf.OpenModelWith(address, func(address string) (gguf.Source, error) {
+		source, err := open(address)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if manifest.Sum(sums) != m.Slice(i).Hash {
-			return fmt.Errorf("%s: the file changed on its server while it was being read", model[0].Name())
+		return newWebFile(source), nil
+	})
+	for _, part := range model {
+		if f, ok := part.Source.(*webFile); ok {
+			f.parsed = true
+			files = append(files, f)
 		}
 	}
-	return nil
+	return model, files, err
 }

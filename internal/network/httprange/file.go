@@ -3,6 +3,7 @@ package httprange
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -53,6 +54,9 @@ type File struct {
 	mirrorFailed atomic.Bool
 	// bypassedMirror means that the redirects that last led to an answer began at address.
 	bypassedMirror atomic.Bool
+
+	// statedSHA256 is the hash that a server last gave for the whole file, or nil if none has.
+	statedSHA256 atomic.Pointer[[sha256.Size]byte]
 
 	mu sync.Mutex
 	// location is where the last redirects led. It is nil until a request has succeeded, and after one has failed.
@@ -371,6 +375,7 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 		if err != nil {
 			return nil, err
 		}
+		f.noteStatedHash(resp.Header)
 		if resp.StatusCode == http.StatusPartialContent || resp.StatusCode == http.StatusOK {
 			f.found(start, u)
 			return resp, nil
