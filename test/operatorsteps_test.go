@@ -80,3 +80,13 @@ func TestARestartedServerDoesNotTakeItsOwnWord(t *testing.T) {
 		t.Error("the catalogue is confirmed, although the server has heard from nobody")
 	}
 }
+
+func TestAnOperatorsCommandActsOnNoSwarmButTheOneThatIsNamed(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	other := mustParseInvite(t, newMachine(t).run("init", "localhost:1")).String()
+	for _, command := range [][]string{{"withdraw", model}, {"invite"}, {"invite", "--revoke", "public"}} {
+		s.operator.begin(append(command, "--join", other)...).fail("--data")
+	}
+	s.operator.run("withdraw", model, "--join", s.invite.String())
+}
