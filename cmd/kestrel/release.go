@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -92,22 +93,30 @@ func releaseModel(ctx context.Context, env *environment, m catalog.Model, whenRe
 	if noAnswer == nil && copies < wire.Floor && !whenReady {
 		env.note("Some slices of %s have %d of their %d copies so far, so the first chats may be slow.", m.Name, copies, wire.Floor)
 	}
+	var supplied []manifest.Hash
 	if copies > 0 {
-		announceWhole(ctx, env, folder) // Donors can serve all of the model, so it need not wait for the seed.
-	} else {
-		announceCatalog(ctx, env, folder)
+		supplied = append(supplied, m.Manifest)
 	}
+	announceSupplied(ctx, env, folder, supplied, nil)
 	return nil
 }
 
 // awaitCopies waits until a staged model is ready for its release, or is no longer staged. It outlasts a tracker's restart.
 func awaitCopies(ctx context.Context, env *environment, m catalog.Model) error {
 	const askEvery = 2 * time.Second
+	folder, err := env.openToSign(ctx)
+	if err != nil {
+		return err
+	}
 	line := progress.NewLine(env.stderr)
 	defer line.Clear()
 	env.note("Waiting until donors hold %d copies of %s. `kestrel status` shows how far they are.", wire.Floor, m.Name)
 	for {
-		if _, c, err := operatorsCatalog(env); err != nil || !c.IsStaged(m.ID()) {
+		if c, err := folder.Catalog(); err != nil || !c.IsStaged(m.ID()) {
+			return err
+		}
+		// A swarm that is ahead of the folder may have released or cancelled the version, which then gets no copies as a staged one.
+		if err := folder.CheckCurrent(); err != nil {
 			return err
 		}
 		status, err := askOwnTracker(ctx, env)

@@ -42,6 +42,8 @@ type Store struct {
 	// trustedEpoch is the epoch in which the latest theft that this node has heard of was declared.
 	trustedEpoch atomic.Uint64
 	notice       atomic.Pointer[theftNotice]
+	// ownReplaced holds what SetOwnReplaced was last given.
+	ownReplaced atomic.Pointer[[]*manifest.Manifest]
 
 	// mu is held while a new state is built and saved.
 	mu     sync.Mutex
@@ -56,8 +58,10 @@ type state struct {
 	// models holds the listed manifests that this node has, in the catalogue's order.
 	models []*manifest.Manifest
 	// retired holds the manifests that the catalogue no longer lists, most recently listed first.
-	retired  []Retired
-	replaced chan struct{}
+	retired []Retired
+	// suspended lists the versions for which Store.Suspended holds.
+	suspended []manifest.ModelID
+	replaced  chan struct{}
 }
 
 // Open loads the Store in dir, creating it if need be. It ignores files that are damaged or belong
@@ -74,7 +78,9 @@ func open(f folder, invite catalog.Invite) (*Store, error) {
 	s.replaced = make(chan struct{})
 	l.current.Store(s)
 	l.newest.Store(&invite)
+	l.ownReplaced.Store(new([]*manifest.Manifest))
 	l.loadRival(s.catalog)
+	s.suspended = l.suspendedIn(s.catalog)
 	l.markTheft(s.catalog.Charter, nil)
 	return l, nil
 }
@@ -182,6 +188,7 @@ func (s *state) next(c catalog.Catalog, envelope []byte, added ...*manifest.Mani
 
 // replace makes s the current state, and saves it.
 func (l *Store) replace(s *state) error {
+	s.suspended = l.suspendedIn(s.catalog)
 	s.replaced = make(chan struct{})
 	close(l.current.Swap(s).replaced)
 	return l.folder.save(s)

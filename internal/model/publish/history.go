@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
 // The history lets CatchUp tell which side of a fork has changed what. Errors in writing it are
@@ -30,6 +32,32 @@ type provenance struct {
 	Precautions precautions `json:"precautions,omitzero"`
 	// Unconfirmed means that no change since the restore was made with a tracker's word that the folder is current.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
+	// Released lists the current versions that this very folder has released, and that so did not come with a backup.
+	Released []manifest.Hash `json:"released,omitempty"`
+	milestones
+}
+
+// milestones are versions of the catalogue that the folder remembers. They are as true of a backup as of the folder itself.
+type milestones struct {
+	// Agreed is the latest version that is known to have been the swarm's newest. The two may have parted at any time since.
+	Agreed uint64 `json:"agreed,omitempty"`
+	// Discarded is the version in which the operator last ran discard.
+	Discarded uint64 `json:"discarded,omitempty"`
+}
+
+// milestonesUpTo returns the folder's milestones, given its catalogue. If they are lost, that catalogue stands for both.
+func (f *Folder) milestonesUpTo(current catalog.Catalog) milestones {
+	p, _ := f.savedProvenance()
+	return milestones{
+		Agreed:    min(cmp.Or(p.Agreed, current.Version), current.Version),
+		Discarded: min(cmp.Or(p.Discarded, current.Version), current.Version),
+	}
+}
+
+func (f *Folder) savedProvenance() (p provenance, readable bool) {
+	text, _ := os.ReadFile(filepath.Join(f.dir, historyDir, provenanceFile))
+	err := json.Unmarshal(text, &p)
+	return p, err == nil
 }
 
 // MayBeOld reports whether the folder has been restored or copied, and has not made a change since with a tracker's word
@@ -37,9 +65,9 @@ type provenance struct {
 func (f *Folder) MayBeOld() bool { return f.ownProvenance().Unconfirmed }
 
 // ownProvenance returns what the folder itself has noted, and not what came with a backup.
-func (f *Folder) ownProvenance() (p provenance) {
-	text, _ := os.ReadFile(filepath.Join(f.dir, historyDir, provenanceFile))
-	if json.Unmarshal(text, &p) != nil || p.SavedNs != f.catalogChangedNs() {
+func (f *Folder) ownProvenance() provenance {
+	p, readable := f.savedProvenance()
+	if !readable || p.SavedNs != f.catalogChangedNs() {
 		return provenance{Unconfirmed: true}
 	}
 	return p
@@ -48,10 +76,9 @@ func (f *Folder) ownProvenance() (p provenance) {
 // restoredWith returns the catalogue that the folder had when it was last restored, given the one that
 // it has now. It returns zero if the folder has never been restored, or that no longer matters.
 func (f *Folder) restoredWith(current catalog.Catalog) catalog.Stamp {
-	var p provenance
-	text, _ := os.ReadFile(filepath.Join(f.dir, historyDir, provenanceFile))
+	p, readable := f.savedProvenance()
 	switch {
-	case json.Unmarshal(text, &p) != nil:
+	case !readable:
 		return current.Stamp()
 	case p.SavedNs == f.catalogChangedNs():
 		return p.Restored
@@ -65,7 +92,8 @@ func (f *Folder) restoredWith(current catalog.Catalog) catalog.Stamp {
 
 // provenance returns what the folder is to note once the draft has been saved.
 func (d *draft) provenance() provenance {
-	return provenance{Restored: d.restored, Precautions: d.precautions, Unconfirmed: d.unconfirmed}
+	released := slices.DeleteFunc(slices.Clone(d.released), func(h manifest.Hash) bool { return !d.IsReleased(h.ModelID()) })
+	return provenance{Restored: d.restored, Precautions: d.precautions, Unconfirmed: d.unconfirmed, Released: released, milestones: d.milestones}
 }
 
 // noteSaved records that the folder itself has just saved its catalogue.
@@ -120,6 +148,12 @@ func (f *Folder) commonAncestor(ours, theirs catalog.Catalog, restored catalog.S
 	}
 	c, found := f.earlier(ours, base)
 	return c, found && theirs.Follows(c)
+}
+
+// AtFork returns the catalogue at which two others parted, or zero if the history does not have it.
+func (f *Folder) AtFork(a, b catalog.Catalog) catalog.Catalog {
+	base, _ := f.earlier(a, a.Fork(b))
+	return base
 }
 
 // earlier returns ours, or a catalogue from the history, by its stamp.
