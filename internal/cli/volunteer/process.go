@@ -168,6 +168,9 @@ func (p *Process) Status(context.Context) (control.Status, error) {
 		status.DonatedBytes, _ = p.donor.Store().Room.Usage()
 		status.ShutOut = p.donor.ShutOut()
 		status.ExcessBytes = p.donor.Donor().ExcessBytes()
+		if err := p.donor.Donor().Obstacle(); err != nil && status.ExcessBytes > 0 {
+			status.Obstacle = err.Error()
+		}
 	}
 	return status, nil
 }
