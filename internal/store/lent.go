@@ -47,6 +47,10 @@ type loan struct {
 	seen []fs.FileInfo
 	// tried holds the slices that have been read since the files last changed.
 	tried map[manifest.Hash]bool
+	// unsettled lists those of them that are not lent although no wrong byte was read. They are tried again at retryAt.
+	unsettled []*linkedSlice
+	retryAt   time.Time
+	pause     time.Duration
 	// marked holds the files open while this donor vouches for them (mark.go).
 	marked []userFile
 }
@@ -104,7 +108,7 @@ func (l *LentFiles) Refresh(ctx context.Context) {
 	}
 	for _, loan := range settled {
 		untried := func(link linkedSlice) bool { return !loan.tried[link.Hash] && l.wanted(link.Hash) }
-		due := slices.ContainsFunc(loan.theirs.Slices, untried) && l.allowed()
+		due := (slices.ContainsFunc(loan.theirs.Slices, untried) || l.worthRetrying(loan)) && l.allowed()
 		if inUse := due || loan.ours != nil; inUse && !l.mark(loan) {
 			l.end(loan)
 		} else if due {
@@ -189,6 +193,8 @@ func (l *LentFiles) end(loan *loan) {
 	l.unlink(loan.ours)
 	loan.ours = nil
 	loan.tried = nil
+	loan.unsettled = nil
+	loan.pause = 0
 	loan.unmark()
 }
 
@@ -218,6 +224,9 @@ func (l *LentFiles) verify(ctx context.Context, loan *loan) {
 	}
 	tried := make(map[manifest.Hash]bool)
 	var tail []byte
+	var sound []*linkedSlice
+	loan.unsettled = nil
+	defer loan.retryLater()
 	lookedAt := time.Now()
 	for i := range loan.theirs.Slices {
 		if ctx.Err() != nil {
@@ -236,6 +245,9 @@ func (l *LentFiles) verify(ctx context.Context, loan *loan) {
 		if err == nil {
 			table.Slices = append(table.Slices, linkedSlice{Slice: link.Slice, Extents: link.Extents})
 			tail = append(tail, hashes...)
+			sound = append(sound, link)
+		} else if !spoilt(err) && !isAny(err, fs.ErrNotExist) {
+			loan.unsettled = append(loan.unsettled, link)
 		}
 	}
 	loan.tried = tried
@@ -256,10 +268,35 @@ func (l *LentFiles) verify(ctx context.Context, loan *loan) {
 	}
 	if err != nil {
 		s.opts.Log.Warn("this donor does not serve an imported file", "files", table.Paths, "err", err)
+		loan.unsettled = append(sound, loan.unsettled...)
 		return
 	}
 	l.unlink(loan.ours)
 	loan.ours = table
+}
+
+// retryLater sets the time of the next try, as for a file in quarantine.
+func (loan *loan) retryLater() {
+	loan.pause = min(max(2*loan.pause, firstReread), maxReread)
+	loan.retryAt = time.Now().Add(loan.pause)
+}
+
+// worthRetrying reports whether a loan's unsettled slices are due, and one of them reads right now. So a bad sector does not have
+// the whole file read again and again.
+func (l *LentFiles) worthRetrying(loan *loan) bool {
+	if len(loan.unsettled) == 0 || time.Now().Before(loan.retryAt) {
+		return false
+	}
+	if theirFolder, err := peekFolder(l.store.opts.SiblingDir); err == nil {
+		defer theirFolder.Close()
+		for _, link := range loan.unsettled {
+			if _, err := link.verifiedHashes(theirFolder); err == nil {
+				return true
+			}
+		}
+	}
+	loan.retryLater()
+	return false
 }
 
 func (l *LentFiles) endOthersIfChanged(except *loan) {

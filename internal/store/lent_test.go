@@ -3,6 +3,7 @@ package store
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -47,5 +48,43 @@ func TestADonorHoldsOnlyWhatItHasVerifiedOfAnImportedFile(t *testing.T) {
 	wantHeld("after the model's removal", false, false)
 	if _, err := os.Stat(path); err != nil || HasImports(donorDir) {
 		t.Errorf("the donor still names the file, or has deleted it: %v", err)
+	}
+}
+
+// A refusingDisk opens no file while err is set.
+type refusingDisk struct {
+	disk
+	err error
+}
+
+func (d *refusingDisk) Open(name string, flag int) (file, error) {
+	if d.err != nil {
+		return nil, d.err
+	}
+	return d.disk.Open(name, flag)
+}
+
+func TestAnImportCountsOnceTheDonorsDiskTakesItsList(t *testing.T) {
+	_, cache, _, cacheDir := siblings(t, 10)
+	x := newSample(1)
+	path := filepath.Join(t.TempDir(), "mine")
+	want(t, os.WriteFile(path, x.data, 0o600), nil)
+	want(t, cache.Imports.Link([]string{path}, nil, []Link{linkAt(x, 0)}), nil)
+	folder, err := openFolder(t.TempDir())
+	want(t, err, nil)
+	disk := &refusingDisk{disk: folder}
+	donor, err := open(disk, Options{SiblingDir: cacheDir})
+	want(t, err, nil)
+	defer donor.Close()
+	lent := NewLentFiles(donor, func(manifest.Hash) bool { return true }, func() bool { return true })
+	for _, failure := range []error{syscall.ENOSPC, nil} {
+		disk.err = failure
+		lent.Refresh(t.Context())
+		if counts := donor.Durable(x.Hash); counts != (failure == nil) {
+			t.Errorf("while the disk gives %v, it is %v that the import counts", failure, counts)
+		}
+		for _, loan := range lent.loans {
+			loan.retryAt = loan.retryAt.Add(-firstReread)
+		}
 	}
 }
