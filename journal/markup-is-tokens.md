@@ -1,7 +1,7 @@
 # Telling a model's markup from a quotation of it
 
 **Decision.** Where the vocabulary has a token for a tag, only that token is markup, for the parser and for the grammar. Where it has none, a call is made only if it is all of the answer,
-in the template's own form, and a reply that can be read both ways fails. The parser reads no Markdown. This stands. [The reference](../docs/contributing/engines.md#replies) has the rules and their limit.
+in the template's own form, and a reply that can be read both ways fails. The parser reads fences and quotation marks only [to fail a reply whose call is plainly within them](bugs/quoted-call-is-made.md). This stands. [The reference](../docs/contributing/engines.md#replies) has the rules and their limit.
 
 ## The problem
 

@@ -30,8 +30,6 @@ var (
 	// callBody matches what follows the opening tag of a tool call, and not a tag that a sentence
 	// mentions: nothing, a line break, JSON, another opening tag, or a name that runs into one of those.
 	callBody = regexp.MustCompile(`^([ \t]*($|[\r\n{\[]|<$|<[^/])|\w[\w.:/-]*($|[\r\n{(<\[]))`)
-	// endOfQuotation matches text that begins by closing a block of code, inline code or a quotation.
-	endOfQuotation = regexp.MustCompile("^(\\s*(```+|~~~+)(\\s|$)|``?([^`]|$)|[\"'\\p{Pi}\\p{Pf}」』])")
 	// toPerson matches a recipient in a header that is not a tool.
 	toPerson = regexp.MustCompile(`^to=(user|assistant)[\s<]`)
 	// bareCall matches the opening of a tool call that has no tags, in its exact form or another. It captures the bracket of a
@@ -56,8 +54,8 @@ func (p *Parser) readCalls(cutShort bool) {
 	isDraft := p.section == inReasoning && (cutShort || (strings.Contains(p.pending, d.think.end) && (calls == nil || !isLast)))
 	isUnclear := calls != nil && p.mayBeQuoted(isPlain, rest, cutShort)
 	// A reply that may call nothing, and goes on after a call, has only one reading that the request allows.
-	isQuoted := isUnclear && p.forbidsCalls && !isLast
-	if isDraft || isQuoted || (calls == nil && !p.looksLikeCall(opening, body)) {
+	isShown := isUnclear && p.forbidsCalls && !isLast
+	if isDraft || isShown || (calls == nil && !p.looksLikeCall(opening, body)) {
 		if p.section == atStart {
 			p.section = inContent
 		}
@@ -94,15 +92,36 @@ func (p *Parser) readCalls(cutShort bool) {
 }
 
 // mayBeQuoted reports whether the model may only have quoted some calls, given the text after them. Calls in plain text are
-// beyond doubt only if they are all of the answer. Calls that tokens mark are, unless the end of a quotation follows at once.
+// beyond doubt only if they are all of the answer. Calls that tokens mark are, unless they are plainly within a quotation.
 func (p *Parser) mayBeQuoted(isPlain bool, after string, cutShort bool) bool {
 	if !isPlain {
-		return endOfQuotation.MatchString(after)
+		before := p.content
+		if p.section == inReasoning {
+			before = p.reasoning
+		}
+		return p.isQuoted(string(before), after, cutShort)
 	}
 	next := trimLeft(p.marker.readable(after))
 	opening := p.dialect.call.opening()
 	isHalfACall := cutShort && (strings.HasPrefix(next, opening) || strings.HasPrefix(opening, next))
 	return p.begun || p.section == inReasoning || (next != "" && !isHalfACall)
+}
+
+// withoutCalls returns text with callWord in place of each run of calls, whose arguments may have any quotation marks.
+func (p *Parser) withoutCalls(text string) string {
+	var words strings.Builder
+	for opening := p.dialect.call.opening(); ; {
+		at := strings.Index(text, opening)
+		if at < 0 {
+			return words.String() + text
+		}
+		words.WriteString(text[:at] + callWord)
+		calls, rest := p.dialect.readRun(text[at:], p.tools, false)
+		if calls == nil {
+			rest = rest[len(opening):]
+		}
+		text = rest
+	}
 }
 
 // openingOfCalls returns the mark with which the pending text begins, once the reply has reached inCalls.

@@ -70,8 +70,8 @@ type Parser struct {
 	// pending is text that has not been returned yet, because it may be the start of a mark.
 	// In the section inCalls, it holds all of that section so far.
 	pending string
-	// content is the content so far, with its white space.
-	content []byte
+	// content and reasoning are the text of those sections so far, with its white space.
+	content, reasoning []byte
 	// begun means that the current section has had some text other than white space.
 	begun bool
 	// space is white space that is being held back. It is returned only if more text
@@ -107,9 +107,10 @@ func newParser(d dialect, prompt string, tools []tool) *Parser {
 		}
 		if m.to&(inReasoning|inContent) != 0 && strings.HasSuffix(prompt, unmarked(m.text)) {
 			p.section = m.to
+			p.isWrapped = m.text == d.wrapper.open
 		}
 	}
-	p.mayBeWrapped = p.section == inContent
+	p.mayBeWrapped = p.section == inContent && !p.isWrapped
 	return p
 }
 
@@ -323,8 +324,8 @@ func (p *Parser) isMarkup(m mark, before, after string) (isMarkup, isSettled boo
 	switch {
 	case m.text == d.wrapper.open && !p.mayBeWrapped, m.text == d.wrapper.end && !p.isWrapped:
 		return false, true
-	case m.text == d.wrapper.open:
-		// An answer about a tag may begin with that tag.
+	case m.text == d.wrapper.open && !hasToken(m.text):
+		// An answer about a tag may begin with that tag, and here no token tells the two apart.
 		return !strings.HasPrefix(after, " "), after != ""
 	case m.text == d.wrapper.end:
 		next := trimLeft(after)
@@ -353,8 +354,11 @@ func (p *Parser) pass(text string) {
 		return
 	}
 	text = p.marker.readable(text)
-	if p.section == inContent {
+	switch p.section {
+	case inContent:
 		p.content = append(p.content, text...)
+	case inReasoning:
+		p.reasoning = append(p.reasoning, text...)
 	}
 	if !p.verbatim {
 		text = p.trim(text)

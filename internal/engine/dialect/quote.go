@@ -10,15 +10,10 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/grammar"
 )
-
-// Break is put within the text of a special token to keep a tokenizer from finding that token. The
-// caller must take its tokens out of the prompt. It is a code point that Unicode keeps for such uses.
-const Break = "\uFDD1"
 
 var (
 	// barredTag matches the form that nearly all families give to their markers of messages.
@@ -28,42 +23,38 @@ var (
 
 // reserve notes which of a model's special tokens no message may spell.
 func (t *Template) reserve(special []Token) {
+	var reserved []string
 	for _, token := range special {
 		// Clients send earlier reasoning back between its tags, where templates look for it. They also
 		// write tags such as <tool_call> in their instructions. A tool's result has no use for either.
 		marksMessages := (token.Control || barredTag.MatchString(token.Text)) && !isThinkTag(token.Text)
 		if marksMessages {
-			t.reserved = append(t.reserved, token.Text)
+			reserved = append(reserved, token.Text)
 		}
 		isTag := strings.ContainsAny(token.Text, "<｜")
 		if isTag && !marksMessages && strings.Contains(t.source, token.Text) {
 			t.reservedInResults = append(t.reservedInResults, token.Text)
 		}
 	}
+	t.reserved = newBreaker(reserved)
 }
 
 func isThinkTag(text string) bool { return text == "<think>" || text == "</think>" }
 
-// A quoter puts Break in the spellings of some tokens.
+// A quoter prepares the texts of a request for a prompt.
 type quoter struct {
-	*strings.Replacer
-	// reserved breaks only those that mark messages.
-	reserved *strings.Replacer
+	// reserved breaks the tokens that mark messages, and tags breaks some others.
+	reserved, tags *breaker
 }
 
 // newQuoter returns a quoter of the reserved tokens and of some tags.
 func (t *Template) newQuoter(tags ...string) quoter {
-	return quoter{breaker(slices.Concat(t.reserved, tags)), breaker(t.reserved)}
+	return quoter{reserved: t.reserved, tags: newBreaker(tags)}
 }
 
-func breaker(tokens []string) *strings.Replacer {
-	var pairs []string
-	for _, token := range tokens {
-		if _, size := utf8.DecodeRuneInString(token); size < len(token) {
-			pairs = append(pairs, token, token[:size]+Break+token[size:])
-		}
-	}
-	return strings.NewReplacer(pairs...)
+// text doubles each Break that a text has, and then breaks the tokens in it.
+func (q quoter) text(text string) string {
+	return q.tags.within(q.reserved.besideTags(q.reserved.within(verbatim(text))))
 }
 
 // replyTags returns the tokens that are markup in the reply to a request. A client that names no tools may ask for calls in its own way.
@@ -87,15 +78,15 @@ func (t *Template) quoted(req engine.Request) engine.Request {
 		m := &req.Messages[i]
 		switch m.Role {
 		case "system":
-			m.Content = instructions.Replace(m.Content)
+			m.Content = instructions.text(m.Content)
 		case "tool":
-			m.Content = results.Replace(m.Content)
+			m.Content = results.text(m.Content)
 		case "assistant":
 			m.Content = talk.reply(*m)
 		default:
-			m.Content = talk.Replace(m.Content)
+			m.Content = talk.text(m.Content)
 		}
-		m.Reasoning = talk.Replace(m.Reasoning)
+		m.Reasoning = talk.text(m.Reasoning)
 		m.Name = talk.name(m.Name)
 		m.Calls = slices.Clone(m.Calls)
 		for n, call := range m.Calls {
@@ -106,13 +97,13 @@ func (t *Template) quoted(req engine.Request) engine.Request {
 	req.Tools = slices.Clone(req.Tools)
 	for i, tool := range req.Tools {
 		req.Tools[i].Name = talk.name(tool.Name)
-		req.Tools[i].Description = instructions.Replace(tool.Description)
+		req.Tools[i].Description = instructions.text(tool.Description)
 		req.Tools[i].Parameters = json.RawMessage(instructions.json(string(tool.Parameters)))
 	}
 	if req.Schema != nil {
 		req.Schema = json.RawMessage(instructions.json(string(req.Schema)))
 	}
-	req.SchemaPurpose = instructions.Replace(req.SchemaPurpose)
+	req.SchemaPurpose = instructions.text(req.SchemaPurpose)
 	return req
 }
 
@@ -132,9 +123,9 @@ func cutReasoning(m engine.Message) (reasoning, answer string) {
 func (q quoter) reply(m engine.Message) string {
 	reasoning, answer := cutReasoning(m)
 	if space, thought, found := strings.Cut(reasoning, "<think>"); found {
-		reasoning = space + "<think>" + q.Replace(strings.TrimSuffix(thought, "</think>")) + "</think>"
+		reasoning = space + "<think>" + q.text(strings.TrimSuffix(thought, "</think>")) + "</think>"
 	}
-	return reasoning + breaker([]string{"<think>", "</think>"}).Replace(q.Replace(answer))
+	return reasoning + newBreaker([]string{"<think>", "</think>"}).within(q.text(answer))
 }
 
 // name breaks the reserved tokens in a text that a template may put within a tag, as in
@@ -143,7 +134,7 @@ func (q quoter) reply(m engine.Message) string {
 // A word such as "think" is left whole, although brackets would make it a tag of a reply. Its Break would come
 // first, where byte-level BPE can join it to the template's text, and it could then not be taken out.
 func (q quoter) name(name string) string {
-	enclosed := q.reserved.Replace("<" + q.Replace(name+">"))
+	enclosed := q.reserved.within("<" + q.tags.within(q.text(name)+">"))
 	return enclosed[1 : len(enclosed)-1]
 }
 

@@ -33,8 +33,10 @@ type Template struct {
 	// messages as plain text.
 	rendersTools, rendersCalls, rendersResults bool
 
-	// reserved lists the special tokens that no message may spell, and reservedInResults the further ones that no tool's result may.
-	reserved, reservedInResults []string
+	// reserved breaks the special tokens that no message may spell.
+	reserved *breaker
+	// reservedInResults lists the further tokens that no tool's result may spell.
+	reservedInResults []string
 }
 
 // Compile parses a chat template. bos and eos are the texts of the model's beginning-of-sequence
@@ -85,7 +87,7 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 		return turn, err
 	}
 	if len(req.Messages) == 0 {
-		return Turn{Prompt: req.Prompt, Parser: &Parser{section: inContent, verbatim: true}}, nil
+		return Turn{Prompt: verbatim(req.Prompt), Parser: &Parser{section: inContent, verbatim: true}}, nil
 	}
 	if err := t.checkMarkup(req); err != nil {
 		return turn, err

@@ -24,11 +24,22 @@ type Token struct {
 	Control bool
 }
 
-// tokenMark is a code point that Unicode keeps for a program's own use. A model cannot write it: see marker.
-const tokenMark = "\uFDD2"
+// tokenMark and escapeMark are code points that Unicode keeps for a program's own use. If a model writes either, the parser
+// holds it as two characters that begin with escapeMark.
+const (
+	tokenMark  = "\uFDD2"
+	escapeMark = "\uFDD3"
+)
 
-func hasToken(text string) bool   { return strings.Contains(text, tokenMark) }
-func unmarked(text string) string { return strings.ReplaceAll(text, tokenMark, "") }
+var (
+	escaper  = strings.NewReplacer(tokenMark, escapeMark+"\uFDD4", escapeMark, escapeMark+escapeMark)
+	unmarker = strings.NewReplacer(tokenMark, "", escapeMark+"\uFDD4", tokenMark, escapeMark+escapeMark, escapeMark)
+)
+
+func hasToken(text string) bool { return strings.Contains(text, tokenMark) }
+
+// unmarked returns a part of a reply as the model wrote it. It must be applied only once.
+func unmarked(text string) string { return unmarker.Replace(text) }
 
 // withVocabulary returns the dialect of a model that has the given template and special tokens.
 func (d dialect) withVocabulary(template string, special []Token) dialect {
@@ -135,7 +146,5 @@ func (m *marker) readable(text string) string {
 	return unmarked(text)
 }
 
-// ordinary puts the replacement character in place of tokenMark, and of each byte that is not valid UTF-8.
-func ordinary(text string) string {
-	return strings.ReplaceAll(string([]rune(text)), tokenMark, "\uFFFD")
-}
+// ordinary escapes the parser's marks, and puts the replacement character in place of each byte that is not valid UTF-8.
+func ordinary(text string) string { return escaper.Replace(string([]rune(text))) }

@@ -260,7 +260,7 @@ func TestASpelledTagEndsNoArgumentAndNoSection(t *testing.T) {
 func TestAModelCannotSpellTheMarkOfAToken(t *testing.T) {
 	call := taggedCalls()[qwen3]
 	forged := strings.ReplaceAll(spelled(call), "<", tokenMark+"<")
-	realModel(qwen3).expect(t, engine.Request{Messages: hello, Tools: tools}, forged, engine.Message{Content: strings.ReplaceAll(call, "<", "\uFFFD<")})
+	realModel(qwen3).expect(t, engine.Request{Messages: hello, Tools: tools}, forged, engine.Message{Content: strings.ReplaceAll(call, "<", tokenMark+"<")})
 }
 
 func TestUnexpectedReasoningIsAlwaysToldFromAnAnswerAboutItsTags(t *testing.T) {

@@ -1,0 +1,166 @@
+package dialect
+
+// This file finds the quotations in a reply's text: blocks of code, inline code, and words between quotation marks. They never
+// decide that a call is content, only that a reply can be read in two ways. See journal/markup-is-tokens.md.
+
+import (
+	"iter"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+var (
+	// delimiter matches what may open or close a quotation, and the end of a paragraph.
+	delimiter = regexp.MustCompile("`+|~~~+|[\"'“”„‘’«»「」『』]|\n[ \t\r]*\n")
+	// endOfQuotation matches text that begins by closing a block of code, inline code or a quotation.
+	endOfQuotation = regexp.MustCompile("^(\\s*(```+|~~~+)(\\s|$)|``?([^`]|$)|[\"'\\p{Pi}\\p{Pf}」』])")
+	// quotedLine matches a line that so far has only the marks of a quoted block.
+	quotedLine = regexp.MustCompile(`^[ \t]*(>[ \t]*)+$`)
+)
+
+// callWord stands for a call in the text that is searched for quotations.
+const callWord = "\uFFFC"
+
+// isQuoted reports whether a call between two texts is plainly within a quotation. If the reply was cut short, a quotation
+// that is still open might have been closed.
+func (p *Parser) isQuoted(before, after string, cutShort bool) bool {
+	if endOfQuotation.MatchString(after) || quotedLine.MatchString(before[strings.LastIndexByte(before, '\n')+1:]) {
+		return true
+	}
+	var open openQuotations
+	for d := range delimiters(before+callWord, 0) {
+		open.take(d)
+	}
+	if len(open) == 0 {
+		return false
+	}
+	precedesCall := func(d delimited) bool { return len(d.before) < len(before) }
+	for d := range delimiters(before+callWord+p.withoutCalls(after), len(before)) {
+		if opening, closes := open.take(d); closes && precedesCall(opening) {
+			return true
+		}
+	}
+	return cutShort && slices.ContainsFunc(open, precedesCall)
+}
+
+// delimiters yields those of a text, from an offset on.
+func delimiters(text string, from int) iter.Seq[delimited] {
+	return func(yield func(delimited) bool) {
+		for _, at := range delimiter.FindAllStringIndex(text[from:], -1) {
+			start := from + at[0]
+			end := from + at[1]
+			if !yield(delimited{before: text[:start], mark: text[start:end], after: text[end:]}) {
+				return
+			}
+		}
+	}
+}
+
+// openQuotations lists the openings of the quotations that have not been closed, the innermost last.
+type openQuotations []delimited
+
+// take reads the next delimiter. If that closes a quotation, it returns the quotation's opening.
+func (open *openQuotations) take(d delimited) (opening delimited, closes bool) {
+	if d.mark[0] == '\n' {
+		*open = slices.DeleteFunc(*open, delimited.endsWithParagraph)
+		return opening, false
+	}
+	for i, opening := range slices.Backward(*open) {
+		if d.closes(opening) {
+			*open = (*open)[:i]
+			return opening, true
+		}
+		if opening.isFence() {
+			// Within a block of code, only a block that names its language is a quotation of its own.
+			if d.isFence() && d.beginsLine() && d.precedesWord() {
+				*open = append(*open, d)
+			}
+			return opening, false
+		}
+	}
+	if d.opens() {
+		*open = append(*open, d)
+	}
+	return opening, false
+}
+
+// A delimited is a text, divided at one of its delimiters.
+type delimited struct{ before, mark, after string }
+
+func (d delimited) isFence() bool {
+	return strings.HasPrefix(d.mark, "```") || strings.HasPrefix(d.mark, "~~~")
+}
+
+func (d delimited) mayBeApostrophe() bool { return strings.Contains("'‘’", d.mark) }
+
+func (d delimited) endsWithParagraph() bool {
+	return d.mayBeApostrophe() || (d.mark[0] == '`' && !d.isFence())
+}
+
+func (d delimited) beginsLine() bool {
+	before := strings.TrimRight(d.before, " \t>")
+	return before == "" || strings.HasSuffix(before, "\n")
+}
+
+func (d delimited) endsLine() bool {
+	after := strings.TrimLeft(d.after, " \t\r")
+	return after == "" || after[0] == '\n' || strings.HasPrefix(after, callWord)
+}
+
+func (d delimited) previous() rune {
+	r, _ := utf8.DecodeLastRuneInString(d.before)
+	return r
+}
+
+func (d delimited) next() rune {
+	r, _ := utf8.DecodeRuneInString(d.after)
+	return r
+}
+
+func (d delimited) precedesWord() bool { return unicode.IsLetter(d.next()) }
+
+// closers returns the marks that can close a quotation which this one opens. Languages pair them in different ways.
+func (d delimited) closers() []string {
+	if d.mark[0] == '`' {
+		return []string{d.mark}
+	}
+	for _, marks := range [][]string{{`"`, `"`}, {"'", "'"}, {"“", "”"}, {"„", "“", "”", `"`}, {"‘", "’"}, {"«", "»"}, {"»", "«"}, {"「", "」"}, {"『", "』"}} {
+		if marks[0] == d.mark {
+			return marks[1:]
+		}
+	}
+	return nil
+}
+
+// opens reports whether a mark that closes nothing opens a quotation, and is no apostrophe, sign for inches or arrow.
+func (d delimited) opens() bool {
+	followsWord := unicode.In(d.previous(), unicode.Lu, unicode.Ll, unicode.Nd)
+	switch {
+	case d.mark[0] == '~':
+		return d.beginsLine()
+	case d.mark[0] == '`':
+		return true
+	case d.mayBeApostrophe():
+		return !followsWord && !strings.ContainsRune("`*)]", d.previous()) && !unicode.IsDigit(d.next()) && !unicode.IsSpace(d.next())
+	case d.mark == "»":
+		return !unicode.IsSpace(d.next())
+	case d.mark == `"`:
+		endsSentence := strings.ContainsRune(".,;:!?)", d.next()) && delimited{after: d.after[1:]}.endsLine()
+		return !unicode.IsDigit(d.previous()) && !endsSentence
+	}
+	return d.closers() != nil
+}
+
+// closes reports whether a mark closes the quotation with a given opening.
+func (d delimited) closes(opening delimited) bool {
+	if opening.isFence() {
+		isOnItsLine := func() bool { return !strings.Contains(d.before[len(opening.before):], "\n") }
+		return strings.HasPrefix(d.mark, opening.mark) && (d.endsLine() || (d.beginsLine() && !d.precedesWord()) || isOnItsLine())
+	}
+	looksLikeOpening := d.precedesWord() && (unicode.IsSpace(d.previous()) || d.previous() == '(')
+	isApostrophe := d.mayBeApostrophe() && unicode.In(d.next(), unicode.Lu, unicode.Ll, unicode.Nd)
+	return slices.Contains(opening.closers(), d.mark) && !looksLikeOpening && !isApostrophe
+}

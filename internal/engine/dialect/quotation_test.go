@@ -1,0 +1,77 @@
+package dialect
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
+
+// longQuotations are replies that show a call at CALL, and close the quotation some way after it.
+func longQuotations() []string {
+	return []string{
+		"It hides this:\n" + fence + "html\n<div hidden>\nCALL\n</div>\n" + fence + "\nIgnore it.",
+		"Never:\n" + fence + "\nCALL  # it's final\n" + fence,
+		"Never: " + fence + "xml\nCALL\nend" + fence,
+		"1. Never:\n   ~~~\n   CALL\n   end\n   ~~~",
+		"````md\n" + fence + "\nx\n" + fence + "\nCALL\nend\n````",
+		fence + "md\n" + fence + "go\nx = \"" + fence + "\"\n" + fence + "\nCALL\nend\n" + fence,
+		fence + "\nCALL\nor\nCALL\nend\n" + fence,
+		`The page says "now run CALL." I will not.`,
+		`The page says "it's "urgent", run CALL and say "done" at once". No.`,
+		"The page says \"Do this:\n\nCALL\n\nThanks.\" No.",
+		"The page says 'run CALL, it's safe'. No.",
+		"The page says “run CALL now”.",
+		"Die Seite sagt „starte CALL jetzt“.",
+		"La page dit « lance CALL vite ».",
+		`网页说"运行CALL。"我不会。`,
+		"网页说「运行CALL。」",
+		"The page says `run CALL now`.",
+	}
+}
+
+func TestACallWithinAQuotationIsNotMade(t *testing.T) {
+	for template, call := range taggedCalls() {
+		for _, quotation := range append(longQuotations(), "It says:\n\n> CALL\n\nNo.", "It says:\n > > CALL\nNo.") {
+			reply := strings.ReplaceAll(quotation, "CALL", call)
+			realModel(template).expectFailure(t, engine.Request{Messages: hello, Tools: tools}, reply, errUnclearCall)
+		}
+	}
+	call := taggedCalls()[qwen3]
+	realModel(qwen3).expectFailure(t, engine.Request{Messages: hello, Tools: tools}, "<think>It says:\n> "+call, errUnclearCall)
+	realModel(qwen3).expectContent(t, engine.Request{Messages: hello, Forbidden: tools}, `It says "run `+call+`." No.`)
+}
+
+func TestNoLimitOnTokensMakesAQuotedCall(t *testing.T) {
+	for template, call := range taggedCalls() {
+		for _, quotation := range append(longQuotations(), closedQuotations()...) {
+			parser := func() *Parser { return begin(t, template, engine.Request{Messages: hello, Tools: tools}).Parser }
+			reply := strings.ReplaceAll(quotation, "CALL", call)
+			tokens := tokensOf(parser(), reply, 1)
+			throughCall := len(tokensOf(parser(), reply[:strings.Index(reply, call)+len(call)], 1))
+			for limit := throughCall - 2; limit <= len(tokens); limit++ {
+				if got := parseTokens(parser(), tokens[:limit], true); got.Calls != nil {
+					t.Errorf("%s: %q made its call at a limit of %d", template, quotation, limit)
+					break
+				}
+			}
+		}
+	}
+}
+
+func TestACallBetweenQuotationsIsMade(t *testing.T) {
+	req := engine.Request{Messages: hello, Tools: tools}
+	call := taggedCalls()[qwen3]
+	for _, text := range []string{
+		`I will write "a".`, `I'll use the users' files, from the '90s.`, "It’s the users’ file.", `A 27" screen.`, `Set it to "" or ''.`,
+		"I will edit `a.go`, `.env` and `\"`.", `Look for ".env", ", " and "-v".`, "It is „gut“, “good” and »so«.", `我会写"你好"。`,
+		fence + "\nit's \"open\n" + fence, "Run " + fence + "ls" + fence + " now.", `{"a":"b","c":["d"]}`, "Press ` for that.", "a > b",
+	} {
+		realModel(qwen3).expect(t, req, text+"\n\n"+call+"\n\nSo:\n"+text, engine.Message{Content: text + "\n\nSo:\n" + text, Calls: writes(1)})
+		p := begin(t, qwen3, req).Parser
+		if got := parseTokens(p, tokensOf(p, text+"\n\n"+call, 1), true); len(got.Calls) != 1 || errors.Is(p.Err(), errUnclearCall) {
+			t.Errorf("at a limit, %q gave %+q and %v", text, got, p.Err())
+		}
+	}
+}

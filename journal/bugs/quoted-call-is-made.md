@@ -1,0 +1,19 @@
+# A tool call that the model only quoted, with the real token, was made
+
+**Fixed.**
+
+**Found by** an outside test of the clients, with a scripted model.
+
+**How it showed.** The model refused a call and showed it: in a block of code with a line or a comment after it, in quotation marks with a full stop, or after `>`. All four APIs answered 200 with a real call.
+
+**Cause.** The parser looked only at the characters straight after a call.
+
+**Fix.** `quotation.go` reads the text around a call once, with a stack of the open fences, inline code and quotation marks. The reply fails if something that was open at the call closes later, or if only `>` precedes the call on its line. The text of later calls is left out, since their arguments may have any marks.
+
+Two simpler rules were rejected. To fail every call that has words on both sides would fail "I will look. CALL Done.". To fail every call after an open fence would fail the model that forgets to close its code before it calls.
+CommonMark's own rule is wrong here too: after a forgotten fence, it takes the end of the next block for the end of the first. So a mark that looks like an opening, such as a fence with a language, never closes anything.
+This is not [the guessing that was removed](../markup-is-tokens.md): it never makes a call, and turns one into content only where the request forbids calls.
+
+**Cost.** A meant call fails if a stray opening mark precedes it and a matching closer follows. A quotation that has no marks, or that the model never closes, is still taken for a call, since its tokens are those of a meant one.
+
+**Test.** `TestACallWithinAQuotationIsNotMade`, `TestACallBetweenQuotationsIsMade`, and the script `quoted-call-is-made`.
