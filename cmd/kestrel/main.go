@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
 	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
+	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 )
 
 // These are the exit statuses that shells report for a process that Ctrl-C, or a closed pipe, has killed.
@@ -39,7 +40,7 @@ func main() {
 		fmt.Fprintln(os.Stderr, "kestrel: interrupted")
 		os.Exit(exitInterrupted)
 	default:
-		fmt.Fprintln(os.Stderr, "kestrel:", strings.Join(strings.Fields(err.Error()), " "))
+		fmt.Fprintln(os.Stderr, "kestrel:", progress.Visible(strings.Join(strings.Fields(err.Error()), " ")))
 		os.Exit(1)
 	}
 }

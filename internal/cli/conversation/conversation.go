@@ -185,7 +185,7 @@ func (c *Conversation) stoppableTurn(ctx context.Context, before []engine.Messag
 	case turnCtx.Err() != nil:
 		fmt.Fprintln(c.Notes, "Stopped.")
 	default:
-		fmt.Fprintln(c.Notes, "kestrel:", err)
+		fmt.Fprintln(c.Notes, "kestrel:", progress.Visible(err.Error()))
 	}
 	return nil
 }

@@ -7,12 +7,18 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"syscall"
 	"time"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/engine"
 )
 
 // maxSilence is how long standard input may stay open with nothing in it, unless a command is piped to this one.
@@ -54,7 +60,25 @@ func (c *Conversation) ReadPiped(ctx context.Context) (string, error) {
 	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, syscall.EBADF) {
 		return "", fmt.Errorf("reading standard input: %w", err)
 	}
-	return trim(string(text)), nil
+	return decode(text)
+}
+
+// decode returns the text of a file. It is in UTF-8, unless a byte order mark says that it is in UTF-16.
+func decode(file []byte) (string, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), file)
+	if err != nil {
+		return "", fmt.Errorf("reading standard input: %w", err)
+	}
+	// A command such as head -c may have cut the last character in half.
+	whole, _ := engine.WholeRunes(string(text))
+	number := 0
+	for line := range strings.Lines(whole) {
+		number++
+		if !utf8.ValidString(line) || strings.Contains(line, "\x00") {
+			return "", fmt.Errorf("line %d of standard input is not text in UTF-8; save the file as plain text in that encoding, or convert it with a tool such as iconv or pdftotext", number)
+		}
+	}
+	return trim(strings.ToValidUTF8(string(text), "\uFFFD")), nil
 }
 
 // outlastsSilence waits until standard input has been silent for too long, and returns true, or until ctx ends.

@@ -32,10 +32,10 @@ func insertWholeCharacters(shell *readline.Shell) {
 //go:linkname editorInput github.com/reeflective/readline/internal/core.Stdin
 var editorInput io.ReadCloser
 
-// readWholeCharacters keeps the line editor from getting part of a character, which it would drop.
-func readWholeCharacters() {
+// readWholeKeys keeps the line editor from getting part of a character, which it would drop, or part of a special key.
+func readWholeKeys(shell *readline.Shell) {
 	if terminal, ok := editorInput.(*os.File); ok {
-		editorInput = wholeCharacters{terminal}
+		editorInput = &keyReader{wholeCharacters: wholeCharacters{terminal}, shell: shell}
 	}
 }
 

@@ -101,7 +101,8 @@ func New(historyPath string, isPrivate func() bool) Editor {
 func newShell(historyPath string, isPrivate func() bool) *readline.Shell {
 	shell := readline.NewShell(inputrc.WithApp("kestrel"))
 	insertWholeCharacters(shell)
-	readWholeCharacters()
+	readWholeKeys(shell)
+	ignorePasteKeys(shell)
 	shell.Prompt.Primary(func() string { return prompt })
 	shell.Prompt.Secondary(func() string { return "... " })
 	// The editor steps down to erase what is below the message. On the last row it would erase the message instead, and then

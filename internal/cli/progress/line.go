@@ -119,12 +119,14 @@ func (l *Line) clear() {
 	}
 }
 
-// Print erases the status, and then writes text to out, which may be the same terminal.
+// Print erases the status, and then writes text to out, which may be the same terminal. A terminal gets the text as
+// Visible gives it, and anything else gets its exact bytes.
 func (l *Line) Print(out io.Writer, text string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.clear()
-	if l.width != nil && IsTerminal(out) {
+	if IsTerminal(out) {
+		text = Visible(text)
 		lastRow := strings.LastIndexByte(text, '\n') + 1
 		if lastRow > 0 {
 			l.column = 0

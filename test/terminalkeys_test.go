@@ -1,0 +1,28 @@
+//go:build unix
+
+package test
+
+import (
+	"strconv"
+	"testing"
+)
+
+func TestAKeyThatShowsNothingChangesNoMessage(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	tty := s.volunteer().terminal("run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
+	tty.await(">>>")
+	var want string
+	for _, key := range []string{"IC", "C-v", "NPage", "F1", "F5", "S-F3", "S-Right", "S-Home"} {
+		tty.press(key, "typed,")
+		want += "typed,"
+	}
+	for _, key := range []string{"IC", "C-v", "Escape", "C-x"} {
+		tty.press(key)
+		tty.paste("collé,")
+		want += "collé,"
+	}
+	// The keys that have a command still work, and so does Esc for Meta.
+	tty.press("Home", "DC", "T", "End", " end", "Escape", "b", "the ", "Enter")
+	tty.await(reference(t, s.file, "T"+want[1:]+" the end", tokens) + " >>>")
+}
