@@ -15,6 +15,7 @@ need git command -v git
 need iproute2 command -v ip
 need nftables command -v nft
 need python3-libtorrent /usr/bin/python3 -c "import libtorrent"
+need python3-jinja2 /usr/bin/python3 -c "import jinja2"
 need python3-yaml /usr/bin/python3 -c "import yaml"
 need nginx-light command -v nginx
 need npm command -v npm

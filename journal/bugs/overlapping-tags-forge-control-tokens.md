@@ -10,7 +10,8 @@
 
 **Fix.** The `breaker` looks for a token at every byte. A property test, which mixes pieces of a family's tags into every field of a request, showed two more ways.
 A text that ends with `]~!b` is completed by the template's own `[e~[`, and one that begins with `~b]` by the `]~b]` before it. Our first fix for those missed `~!b`, which takes a bracket from each side. All such beginnings and ends are now worked out from the vocabulary, and broken.
+Reading real templates showed one more: some delete `/think` from a message, which joins `<|im_/thinkend|>` into a token. What such a deletion joins is now broken too.
 
 **Cost.** None for a family whose tags cannot overlap. A control token of one character cannot be broken.
 
-**Test.** `TestNoMixtureOfPiecesOfTagsBecomesAControlToken`, on eight real templates and one in MiniMax's manner. It lists every place where a tokenizer could find a tag, and wants the same list as for plain text.
+**Test.** `TestNoMixtureOfPiecesOfTagsBecomesAControlToken`, on eight real templates and one in MiniMax's manner. It lists every place where a tokenizer could find a tag, and wants the same list as for plain text. There is also `TestATemplateThatDeletesAWordJoinsNoControlToken`.

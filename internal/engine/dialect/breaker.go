@@ -3,13 +3,14 @@ package dialect
 import (
 	"slices"
 	"strings"
-	"unicode"
 	"unicode/utf8"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/jinja"
 )
 
 // Break is put within the text of a special token to keep a tokenizer from finding that token. The caller must take its tokens
 // out of the prompt, but keep one of each two that follow each other. It is a code point that Unicode keeps for such uses.
-const Break = "\uFDD1"
+const Break = string(jinja.Mark)
 
 // verbatim returns the prompt that reaches a model as the given text.
 func verbatim(text string) string { return strings.ReplaceAll(text, Break, Break+Break) }
@@ -78,7 +79,7 @@ func (b *breaker) within(text string) string {
 // besideTags breaks the tokens that a text's start or end would form with a tag beside it, even if the template trims the text.
 // Break goes between the text's own characters where it can, since a tokenizer may join it to white space.
 func (b *breaker) besideTags(text string) string {
-	body := strings.TrimRightFunc(text, isTrimmed)
+	body := strings.TrimRightFunc(text, jinja.IsSpace)
 	for _, head := range b.heads {
 		if strings.HasSuffix(body, head) {
 			at := len(body)
@@ -89,7 +90,7 @@ func (b *breaker) besideTags(text string) string {
 			break
 		}
 	}
-	body = strings.TrimLeftFunc(text, isTrimmed)
+	body = strings.TrimLeftFunc(text, jinja.IsSpace)
 	for _, tail := range b.tails {
 		if strings.HasPrefix(body, tail) {
 			at := len(text) - len(body)
@@ -102,5 +103,10 @@ func (b *breaker) besideTags(text string) string {
 	return text
 }
 
-// isTrimmed reports whether Python takes a character for white space.
-func isTrimmed(r rune) bool { return unicode.IsSpace(r) || ('\x1c' <= r && r <= '\x1f') }
+// rejoined breaks the tokens that a template has put together by deleting parts of a text, as some do with "/no_think".
+func (b *breaker) rejoined(before, after string) string {
+	if hasRealTokens := b.within(before) != before; hasRealTokens {
+		return after
+	}
+	return b.within(after)
+}

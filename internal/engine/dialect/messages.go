@@ -7,9 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ardanlabs/jinja"
-
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/jinja"
 )
 
 // messages returns a conversation in the form that the template expects.
@@ -54,36 +53,19 @@ func withEmptyRepliesFilled(messages []engine.Message) []engine.Message {
 	return messages
 }
 
-// probe is text that is put in a conversation to see whether the template renders it.
-const probe = "kestrel-probe-"
-
-// shows reports whether the template renders messages with all of the texts in them.
-func (t *Template) shows(req engine.Request, messages []engine.Message, texts ...string) bool {
-	prompt, err := t.render(req, messages)
-	return err == nil && !slices.ContainsFunc(texts, func(text string) bool { return !strings.Contains(prompt, text) })
-}
-
 // withEverySystemMessage puts the system messages that the template would drop or refuse into the
 // user's messages. Many templates know only an opening one, and some know none.
 func (t *Template) withEverySystemMessage(req engine.Request, messages []engine.Message) []engine.Message {
-	marked := slices.Clone(messages)
-	var marks []string
-	for i, m := range messages {
-		if m.Role == "system" {
-			marked[i].Content = fmt.Sprint(probe, i, "-")
-			marks = append(marks, marked[i].Content)
-		}
-	}
+	isSystem := func(m engine.Message) bool { return m.Role == "system" }
 	// They are probed together, since a template may keep only the last.
-	if marks == nil || t.shows(req, marked, marks...) {
+	if lost, err := t.leftOut(req, messages, isSystem); err == nil && len(lost) == 0 {
 		return messages
 	}
-	keepsOpening := messages[0].Role == "system" &&
-		t.shows(req, []engine.Message{{Role: "system", Content: probe}, {Role: "user", Content: "Hello"}}, probe)
+	keepsOpening := isSystem(messages[0]) && t.shows(req, []engine.Message{{Role: "system", Content: probe}, {Role: "user", Content: "Hello"}})
 	if keepsOpening {
 		// Some templates drop it from certain conversations. One that they refuse is refused for another reason.
-		prompt, err := t.render(req, systemFromUser(marked, true))
-		keepsOpening = err != nil || strings.Contains(prompt, marks[0])
+		lost, _ := t.leftOut(req, systemFromUser(messages, true), isSystem)
+		keepsOpening = len(lost) == 0
 	}
 	return systemFromUser(messages, keepsOpening)
 }
@@ -117,7 +99,7 @@ func (t *Template) withNames(req engine.Request) []engine.Message {
 	for _, role := range []string{"user", "assistant"} {
 		if slices.ContainsFunc(req.Messages, func(m engine.Message) bool { return m.Role == role && m.Name != "" }) {
 			greeting := engine.Message{Role: "user", Content: "Hello"}
-			hasPlace[role] = t.shows(req, []engine.Message{greeting, {Role: role, Name: probe, Content: "Hello"}, greeting}, probe)
+			hasPlace[role] = t.shows(req, []engine.Message{greeting, {Role: role, Name: probe, Content: "Hello"}, greeting})
 		}
 	}
 	messages := slices.Clone(req.Messages)
@@ -333,12 +315,16 @@ func resultsFromUser(messages []engine.Message) (changed []engine.Message) {
 	return changed
 }
 
-func (t *Template) message(m engine.Message, numbers *largeNumbers) jinja.Value {
+func (t *Template) message(m engine.Message) any {
 	if len(m.Calls) > 0 && !t.rendersCalls {
 		m.Content += t.writeCalls(m.Calls)
 		m.Calls = nil
 	}
-	fields := []any{"role", m.Role, "content", m.Content}
+	var content any = m.Content
+	if t.takesParts[m.Role] {
+		content = jinja.List(jinja.Dict("type", "text", "text", m.Content))
+	}
+	fields := []any{"role", m.Role, "content", content}
 	if m.Reasoning != "" {
 		fields = append(fields, "reasoning_content", m.Reasoning, "thinking", m.Reasoning)
 	}
@@ -348,14 +334,14 @@ func (t *Template) message(m engine.Message, numbers *largeNumbers) jinja.Value 
 	if m.Role == "tool" {
 		fields = append(fields, "tool_call_id", m.CallID)
 	}
-	var calls []jinja.Value
+	var calls []any
 	for _, call := range m.Calls {
-		calls = append(calls, dict("id", call.ID, "type", "function", "function", dict("name", call.Name, "arguments", numbers.fromJSON(call.Arguments))))
+		calls = append(calls, jinja.Dict("id", call.ID, "type", "function", "function", jinja.Dict("name", call.Name, "arguments", jinja.FromJSON(call.Arguments))))
 	}
 	if calls != nil {
-		fields = append(fields, "tool_calls", calls)
+		fields = append(fields, "tool_calls", jinja.List(calls...))
 	}
-	return dict(fields...)
+	return jinja.Dict(fields...)
 }
 
 func (d dialect) writeCalls(calls []engine.Call) string {

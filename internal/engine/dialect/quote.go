@@ -24,7 +24,9 @@ var (
 // reserve notes which of a model's special tokens no message may spell.
 func (t *Template) reserve(special []Token) {
 	var reserved []string
+	t.special = make(map[string]bool)
 	for _, token := range special {
+		t.special[token.Text] = true
 		// Clients send earlier reasoning back between its tags, where templates look for it. They also
 		// write tags such as <tool_call> in their instructions. A tool's result has no use for either.
 		marksMessages := (token.Control || barredTag.MatchString(token.Text)) && !isThinkTag(token.Text)

@@ -1,23 +1,20 @@
 package dialect
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"reflect"
 	"regexp"
 	"slices"
 	"strings"
 
-	"github.com/ardanlabs/jinja"
-
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/jinja"
 )
 
 // chatML is the template that is used for a model that has none of its own. llama.cpp falls back to
 // the same one.
-const chatML = "{% for m in messages %}<|im_start|>{{ m.role }}\n{{ m.content }}<|im_end|>\n{% endfor %}<|im_start|>assistant\n"
+const chatML = "{% for m in messages %}<|im_start|>{{ m.role }}\n{{ m.content }}<|im_end|>\n{% endfor %}{{ '<|im_start|>assistant\n' }}"
 
 // Template is a model's compiled chat template, together with the markup of the model's family.
 type Template struct {
@@ -25,6 +22,16 @@ type Template struct {
 	jinja    *jinja.Template
 	source   string
 	bos, eos string
+	options  jinja.Options
+	// interruption is the error that has ended the work of a copy from Until.
+	interruption error
+
+	// takesParts has the roles whose content the template reads only as a list of typed parts.
+	takesParts map[string]bool
+	// ignoresUser means that the template renders a user's message in no form. See CheckTemplate.
+	ignoresUser bool
+	// omitsEffortNone means that the template turns reasoning off only if it is given no reasoning_effort.
+	omitsEffortNone bool
 
 	// reasons means that the template has markup for reasoning before it answers.
 	reasons bool
@@ -37,12 +44,18 @@ type Template struct {
 	reserved *breaker
 	// reservedInResults lists the further tokens that no tool's result may spell.
 	reservedInResults []string
+	// special has the text of each special token.
+	special map[string]bool
 }
 
 // Compile parses a chat template. bos and eos are the texts of the model's beginning-of-sequence
 // and end-of-sequence tokens, and special lists all of its special tokens.
 func Compile(source, bos, eos string, special []Token) (*Template, error) {
-	compiled, err := jinja.Compile(asInPython(cmp.Or(source, chatML)))
+	// llama.cpp takes this one name for a template.
+	if source == "" || source == "chatml" {
+		source = chatML
+	}
+	compiled, err := jinja.Compile(source)
 	if err != nil {
 		return nil, fmt.Errorf("the model's chat template cannot be read: %w", err)
 	}
@@ -57,7 +70,22 @@ func Compile(source, bos, eos string, special []Token) (*Template, error) {
 		rendersResults: hasCalls,
 	}
 	t.reserve(special)
+	t.options.Rejoined = t.reserved.rejoined
+	t.learnForms()
 	return t, nil
+}
+
+// Until returns a copy of the template for one call of Begin, which calls interrupt at every step of the template. If that
+// returns an error, Begin stops and returns it.
+func (t *Template) Until(interrupt func() error) *Template {
+	one := *t
+	one.options.Interrupt = func() error {
+		if one.interruption == nil {
+			one.interruption = interrupt()
+		}
+		return one.interruption
+	}
+	return &one
 }
 
 // Recommended returns the sampling settings that the publisher of the model's family recommends, if
@@ -76,11 +104,8 @@ type Turn struct {
 	demands demands
 }
 
-// Begin renders the prompt for a request, and prepares to parse the reply. Its errors are all
-// *engine.RequestError.
-//
-// A template is a program, and may never end. Nothing can interrupt it, so call Begin only in a
-// process that can be killed.
+// Begin renders the prompt for a request, and prepares to parse the reply. Its own errors are all
+// *engine.RequestError. A template is a program, and may never end: see Until.
 func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 	req.Tools, err = checkedTools(req)
 	if err != nil {
@@ -97,13 +122,16 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 	if err != nil {
 		return turn, err
 	}
-	turn.Prompt, err = t.render(shown, messages)
+	turn.Prompt, err = t.renderAll(shown, messages)
 	if err != nil && slices.ContainsFunc(req.Messages, isEmptyReply) {
 		req.Messages = withEmptyRepliesFilled(req.Messages)
 		return t.Begin(req)
 	}
 	if err != nil {
-		turn.Prompt, err = t.render(shown, alternating(messages))
+		turn.Prompt, err = t.renderAll(shown, alternating(messages))
+	}
+	if t.interruption != nil {
+		return turn, t.interruption
 	}
 	if err != nil {
 		return turn, engine.Refuse("the model's chat template refuses this conversation: %v", err)
@@ -155,38 +183,37 @@ const unknownDate = "unknown"
 // render runs the chat template on messages, with the tools and the settings of a request. The
 // variables are the same as Hugging Face's transformers library passes.
 func (t *Template) render(req engine.Request, messages []engine.Message) (string, error) {
-	var values []jinja.Value
-	numbers := new(largeNumbers)
+	var values []any
 	for _, m := range messages {
-		values = append(values, t.message(m, numbers))
+		values = append(values, t.message(m))
 	}
-	variables := pythonFunctions()
-	maps.Copy(variables, map[string]jinja.Value{
-		"messages":              jinja.NewList(values),
-		"add_generation_prompt": jinja.NewBool(true),
-		"bos_token":             jinja.NewString(t.bos),
-		"eos_token":             jinja.NewString(t.eos),
-		"yesterday":             jinja.NewString(unknownDate),
-		"strftime_now": jinja.NewCallable("strftime_now", func([]jinja.Value, map[string]jinja.Value) (jinja.Value, error) {
-			return jinja.NewString(unknownDate), nil
-		}),
-	})
+	variables := map[string]any{
+		"messages":              jinja.List(values...),
+		"tools":                 nil,
+		"documents":             nil,
+		"add_generation_prompt": true,
+		"bos_token":             t.bos,
+		"eos_token":             t.eos,
+		"yesterday":             unknownDate,
+		"strftime_now":          jinja.Constant(unknownDate),
+	}
 	if len(req.Tools) > 0 && t.rendersTools {
-		var tools []jinja.Value
+		var tools []any
 		for _, tool := range req.Tools {
-			tools = append(tools, dict("type", "function", "function",
-				dict("name", tool.Name, "description", t.description(tool), "parameters", numbers.fromJSON(string(tool.Parameters)))))
+			tools = append(tools, jinja.Dict("type", "function", "function",
+				jinja.Dict("name", tool.Name, "description", t.description(tool), "parameters", jinja.FromJSON(string(tool.Parameters)))))
 		}
-		variables["tools"] = jinja.NewList(tools)
+		variables["tools"] = jinja.List(tools...)
 	}
 	if req.Effort != "" {
-		thinking := jinja.NewBool(req.Effort != engine.EffortNone)
+		thinking := req.Effort != engine.EffortNone
 		variables["enable_thinking"] = thinking
 		variables["thinking"] = thinking
-		variables["reasoning_effort"] = jinja.NewString(string(t.nearestEffort(req.Effort)))
+		if thinking || !t.omitsEffortNone {
+			variables["reasoning_effort"] = string(t.nearestEffort(req.Effort))
+		}
 	}
-	prompt, err := t.jinja.RenderValues(variables)
-	return strings.NewReplacer(*numbers...).Replace(prompt), err
+	return t.jinja.Render(variables, t.options)
 }
 
 // nearestEffort returns the level of reasoning to ask the template for. Some templates know only a
@@ -203,59 +230,4 @@ func (t *Template) nearestEffort(effort engine.Effort) engine.Effort {
 		return engine.EffortHigh
 	}
 	return effort
-}
-
-// dict makes a Jinja dictionary from alternating keys and values.
-func dict(pairs ...any) jinja.Value {
-	d := jinja.NewDict()
-	for i := 0; i < len(pairs); i += 2 {
-		value, ok := pairs[i+1].(jinja.Value)
-		if !ok {
-			value = jinja.FromGoValue(pairs[i+1])
-		}
-		d.AsDict().Set(pairs[i].(string), value)
-	}
-	return d
-}
-
-// largeNumbers lists the integers that the library would round, each after a smaller one that stands in
-// for it until the prompt is finished.
-type largeNumbers []string
-
-// firstStandIn is an integer that no conversation is likely to have.
-const firstStandIn int64 = 9_182_736_455_000_000_000
-
-// fromJSON converts valid JSON to a Jinja value. It keeps the order of keys, because that affects
-// the prompt.
-func (numbers *largeNumbers) fromJSON(text string) jinja.Value {
-	d := json.NewDecoder(strings.NewReader(text))
-	d.UseNumber()
-	return numbers.nextValue(d)
-}
-
-func (numbers *largeNumbers) nextValue(d *json.Decoder) jinja.Value {
-	token, _ := d.Token()
-	if number, ok := token.(json.Number); ok && !strings.ContainsAny(string(number), ".eE") {
-		if _, err := number.Int64(); err != nil {
-			standIn := firstStandIn + int64(len(*numbers))
-			*numbers = append(*numbers, fmt.Sprint(standIn), string(number))
-			return jinja.NewInt(standIn)
-		}
-	}
-	if _, nested := token.(json.Delim); !nested {
-		return jinja.FromGoValue(token)
-	}
-	defer d.Token() //nolint:errcheck // This consumes the closing bracket, which valid JSON always has.
-	var items []jinja.Value
-	for d.More() {
-		items = append(items, numbers.nextValue(d))
-	}
-	if token == json.Delim('[') {
-		return jinja.NewList(items)
-	}
-	object := jinja.NewDict()
-	for i := 0; i < len(items); i += 2 {
-		object.AsDict().Set(items[i].AsString(), items[i+1])
-	}
-	return object
 }

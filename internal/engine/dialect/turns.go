@@ -32,11 +32,14 @@ func joinRuns(messages []engine.Message, role string) (joined []engine.Message) 
 	return joined
 }
 
-// alternating returns a copy of a conversation in which the user speaks once, and is answered, before speaking again.
+// alternating returns a copy of a conversation in which the user speaks first, and is answered before speaking again.
 func alternating(messages []engine.Message) (changed []engine.Message) {
 	for i, m := range joinRuns(joinRuns(messages, "user"), "assistant") {
 		if interrupts := m.Role == "user" && i > 0 && changed[len(changed)-1].Role == "tool"; interrupts {
 			changed = append(changed, engine.Message{Role: "assistant", Content: emptyReply})
+		}
+		if speaksFirst := m.Role == "assistant" && (i == 0 || (i == 1 && changed[0].Role == "system")); speaksFirst {
+			changed = append(changed, engine.Message{Role: "user", Content: emptyReply})
 		}
 		changed = append(changed, m)
 	}

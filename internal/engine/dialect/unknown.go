@@ -67,15 +67,23 @@ var lastTag = regexp.MustCompile(`(` + markupTag.String() + `)\w*\s*$`)
 // closingTag matches the tags that end a section, among those that markupTag has found.
 var closingTag = regexp.MustCompile(`(?i)^./|end|close|stop`)
 
+// openingOfReasoning returns the tag with which a prompt leaves the model's reasoning open, or "" if it does not.
+func openingOfReasoning(prompt string) string {
+	const longestTag = 100
+	found := lastTag.FindStringSubmatch(prompt[max(len(prompt)-longestTag, 0):])
+	if found == nil || !reasoningTag.MatchString(found[0]) || closingTag.MatchString(found[1]) {
+		return ""
+	}
+	return found[1]
+}
+
 // checkOpening refuses a prompt that ends by opening the model's reasoning with a tag that the
 // parser does not know, since the reasoning would pass for content.
 func (t *Template) checkOpening(prompt string, begins section) error {
-	const longestTag = 100
-	found := lastTag.FindStringSubmatch(prompt[max(len(prompt)-longestTag, 0):])
-	if found == nil || begins == inReasoning || !strings.Contains(t.source, found[1]) {
-		return nil
-	}
-	if reasoningTag.MatchString(found[0]) && !closingTag.MatchString(found[1]) {
+	tag := openingOfReasoning(prompt)
+	// A template may put a tag together from parts.
+	isTheModels := tag != "" && (t.special[tag] || strings.Contains(t.source, tag))
+	if isTheModels && begins != inReasoning {
 		return refuseMarkup(foreignReasoning)
 	}
 	return nil

@@ -10,11 +10,13 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	_ "github.com/ardanlabs/jinja" // This keeps the module in go.mod, for the templates in its test data.
 )
 
 // These name the chat templates of real models, for Template. The templates belong to their
 // publishers, so they are not kept in this repository. Those whose names have a colon come from a
-// package that scripts/install-test-deps.sh downloads, and the others come with the Jinja library.
+// package that scripts/install-test-deps.sh downloads, and the others come with a Go module.
 const (
 	TemplateQwen3         = "Qwen3-8B-Q8_0"
 	TemplateQwen3Coder    = "qwen3-coder:30b"
