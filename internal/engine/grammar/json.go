@@ -50,15 +50,18 @@ func (b *Builder) SchemaWithQuote(s *Schema, quote string) (Expr, error) {
 type compiler struct {
 	*Builder
 	expander
-	// compiled holds the rule for each set of nodes that has been met, by their JSON pointers.
+	// compiled holds the rule for each set of nodes that has been met, by their forms.
 	compiled map[string]Expr
-	depth    int
+	// merged holds the rule for each set of tails that has been merged, by their own rules.
+	merged     map[string]Expr
+	mergeSteps int
+	depth      int
 	// quote is the tag on both sides of a string, or empty for JSON.
 	quote string
 }
 
 func (b *Builder) compiler(s *Schema) *compiler {
-	return &compiler{Builder: b, expander: expander{schema: s}, compiled: make(map[string]Expr)}
+	return &compiler{Builder: b, expander: expander{schema: s}, compiled: make(map[string]Expr), merged: make(map[string]Expr)}
 }
 
 // value returns an expression for the values that match all of the nodes. It names the rule before
@@ -67,12 +70,12 @@ func (c *compiler) value(nodes ...*node) Expr {
 	if len(nodes) == 0 {
 		return c.anyValue()
 	}
-	var pointers []string
+	var forms []int
 	for _, n := range nodes {
-		pointers = append(pointers, n.pointer)
+		forms = append(forms, c.schema.meant(n).form)
 	}
-	slices.Sort(pointers)
-	key := fmt.Sprintf("%q", slices.Compact(pointers))
+	slices.Sort(forms)
+	key := fmt.Sprint(slices.Compact(forms))
 	if rule, ok := c.compiled[key]; ok {
 		return rule
 	}
@@ -100,6 +103,7 @@ func (c *compiler) value(nodes ...*node) Expr {
 // ofKinds returns an expression for the values of the shapes that are of one of the kinds.
 func (c *compiler) ofKinds(shapes []shape, kinds []string) Expr {
 	var choices []Expr
+	var containers []*tail
 	for _, s := range shapes {
 		if s.constants() != nil {
 			for _, constant := range c.validConstants(s, kinds) {
@@ -109,12 +113,18 @@ func (c *compiler) ofKinds(shapes []shape, kinds []string) Expr {
 		}
 		for _, kind := range kinds {
 			amongNumbers := kind == "integer" && s.allows("number")
-			if s.allows(kind) && !amongNumbers {
-				choices = append(choices, c.typed(kind, s))
+			switch {
+			case !s.allows(kind) || amongNumbers:
+			case kind == "object":
+				containers = append(containers, c.object(s))
+			case kind == "array":
+				containers = append(containers, c.array(s))
+			default:
+				choices = append(choices, c.scalar(kind, s))
 			}
 		}
 	}
-	return OneOf(choices...)
+	return OneOf(append(choices, c.merge(containers))...)
 }
 
 // validConstants returns those of a shape's constants that are of one of the kinds, and obey its
@@ -144,12 +154,8 @@ func (c *compiler) matches(n *node, value json.RawMessage) bool {
 	return matches
 }
 
-func (c *compiler) typed(kind string, s shape) Expr {
+func (c *compiler) scalar(kind string, s shape) Expr {
 	switch kind {
-	case "object":
-		return c.object(s)
-	case "array":
-		return c.array(s)
 	case "string":
 		if c.quote != "" {
 			return Sequence(Literal(c.quote), c.bareStrings([]shape{s}, c.quote, c.Through(c.quote)))
@@ -163,32 +169,31 @@ func (c *compiler) typed(kind string, s shape) Expr {
 	return Literal("null")
 }
 
-func (c *compiler) object(s shape) Expr {
-	// Build the rules from the last property to the first. The rule in opening matches the
-	// remaining properties when none has been written yet. The rule in following matches them when
+func (c *compiler) object(s shape) *tail {
+	// Build the tails from the last property to the first. The tail in opening matches the
+	// remaining properties when none has been written yet. The tail in following matches them when
 	// one has, so that each needs a comma before it.
-	opening := Empty
-	following := Empty
+	opening := c.tail(`ws "}"`, nil, nil)
+	following := opening
 	if other := c.otherMember(s); other != never {
-		following = c.name(c.Any(Sequence(`"," ws`, other)))
-		opening = Optional(Sequence(other, following))
+		following = c.tail(c.Any(Sequence(`"," ws`, other)), following, nil)
+		opening = c.tail(other, following, opening)
 	}
 	names, required := s.names()
 	for _, name := range slices.Backward(names) {
 		pair := never
 		if c.isAllowedName(s, name) {
-			pair = c.name(Sequence(c.key(name), `":" ws`, c.value(s.property(name)...)))
+			pair = Sequence(c.key(name), `":" ws`, c.value(s.property(name)...))
 		}
-		first := Sequence(pair, following)
-		later := Sequence(`"," ws`, pair)
-		if !required[name] {
-			first = OneOf(first, opening)
-			later = Optional(later)
+		next := following
+		if required[name] {
+			opening = nil
+			following = nil
 		}
-		opening = c.name(first)
-		following = c.name(Sequence(later, following))
+		opening = c.tail(pair, next, opening)
+		following = c.tail(Sequence(`"," ws`, pair), next, following)
 	}
-	return Sequence(`"{" ws`, opening, `ws "}"`)
+	return c.tail(`"{" ws`, opening, nil)
 }
 
 // otherMember returns an expression for a member that an object's shape does not declare.
@@ -205,10 +210,10 @@ func (c *compiler) isAllowedName(s shape, name string) bool {
 	return !s.has(func(n *node) bool { return n.keyNames != nil && !c.matches(n.keyNames, []byte(Quote(name))) })
 }
 
-func (c *compiler) array(s shape) Expr {
+func (c *compiler) array(s shape) *tail {
 	minCount, maxCount := s.counts(func(n *node) (low, high *int64) { return n.minItems, n.maxItems })
 	if maxCount != unbounded && minCount > maxCount {
-		return never
+		return c.tail(never, nil, nil)
 	}
 	tuple := 0
 	for _, n := range s {
@@ -237,20 +242,25 @@ func (c *compiler) array(s shape) Expr {
 		listed = min(listed, maxCount)
 		maxRest = maxCount - listed
 	}
-	elements := c.repeat(Sequence(`"," ws`, element(tuple)), max(minCount-listed, 0), maxRest)
-	for i := listed - 1; i >= 0; i-- {
-		elements = Sequence(element(i), elements)
-		if i > 0 {
-			elements = Sequence(`"," ws`, elements)
-		} else {
-			elements = Sequence(elements, "ws")
-		}
-		if i >= minCount {
-			elements = Optional(elements)
-		}
-		elements = c.name(elements)
+	end := c.tail(`ws "]"`, nil, nil)
+	endOfEmpty := c.tail(`"]"`, nil, nil)
+	elements := c.tail(c.repeat(Sequence(`"," ws`, element(tuple)), max(minCount-listed, 0), maxRest), end, nil)
+	if listed == 0 {
+		elements = endOfEmpty
 	}
-	return Sequence(`"[" ws`, elements, `"]"`)
+	for i := listed - 1; i >= 0; i-- {
+		first := element(i)
+		instead := endOfEmpty
+		if i > 0 {
+			first = Sequence(`"," ws`, first)
+			instead = end
+		}
+		if i < minCount {
+			instead = nil
+		}
+		elements = c.tail(first, elements, instead)
+	}
+	return c.tail(`"[" ws`, elements, nil)
 }
 
 func jsonLiteral(raw json.RawMessage) Expr {

@@ -33,6 +33,8 @@ type Schema struct {
 	root *node
 	// nodes holds the parts of the schema that have been read, by their JSON pointers.
 	nodes map[string]*node
+	// forms numbers the texts that stand for what nodes say. See noteForm.
+	forms map[string]int
 	// idle lists the JSON pointers of the keywords that are annotations, or null.
 	idle []string
 
@@ -53,6 +55,10 @@ type Schema struct {
 // A node is one schema within a Schema, with the keywords that a grammar can express.
 type node struct {
 	pointer string
+	// form is a number that only nodes which say the same have in common.
+	form int
+	// onlyRefers means that the node says nothing but its $ref.
+	onlyRefers bool
 	// err says why no grammar can be made for the node. Its other fields are still filled in.
 	err error
 	// impossible means that no value is valid, as for the schema false.
@@ -87,7 +93,7 @@ type node struct {
 // Parse reads a JSON schema. It does not fail, because even a faulty schema can tell the types of a
 // tool's arguments. Faults are reported when a grammar or a validator is made.
 func Parse(raw json.RawMessage) *Schema {
-	s := &Schema{raw: raw, nodes: make(map[string]*node), named: make(map[string]*node)}
+	s := &Schema{raw: raw, nodes: make(map[string]*node), named: make(map[string]*node), forms: make(map[string]int)}
 	s.root = s.read("", bytes.TrimSpace(raw))
 	return s
 }
@@ -122,6 +128,7 @@ func (s *Schema) read(pointer string, raw json.RawMessage) *node {
 			n.err = cmp.Or(n.err, s.readKeyword(n, keyword.name, keyword.value))
 		}
 	}
+	s.noteForm(n, keywords)
 	return n
 }
 
@@ -129,8 +136,7 @@ func (s *Schema) read(pointer string, raw json.RawMessage) *node {
 // is ever ignored.
 func (s *Schema) readKeyword(n *node, keyword string, raw json.RawMessage) (err error) {
 	at := child(n.pointer, keyword)
-	isAbsent := string(raw) == "null" && keyword != "const"
-	if isAbsent || slices.Contains(annotations, keyword) || strings.HasPrefix(keyword, "x-") {
+	if isIdle(member{keyword, raw}) {
 		s.idle = append(s.idle, at)
 		return nil
 	}
@@ -170,8 +176,12 @@ func (s *Schema) readKeyword(n *node, keyword string, raw json.RawMessage) (err 
 		}
 		n.impossible = true
 	case "type":
-		if raw[0] == '"' {
-			raw = fmt.Appendf(nil, "[%s]", raw)
+		if names, isString := unquote(raw); isString {
+			if strings.Contains(names, ",") {
+				// It comes first, since nullable adds to the list.
+				s.respelled = slices.Insert(s.respelled, 0, at)
+			}
+			raw, _ = json.Marshal(typeList(names)) // Strings can always be encoded.
 		}
 		err = json.Unmarshal(raw, &n.types)
 		if i := slices.IndexFunc(n.types, func(t string) bool { return !slices.Contains(allKinds, t) }); i >= 0 {
@@ -231,6 +241,14 @@ func (s *Schema) readKeyword(n *node, keyword string, raw json.RawMessage) (err 
 		return fmt.Errorf("the schema's %s is not valid JSON Schema: %w", keyword, err)
 	}
 	return nil
+}
+
+// typeList returns the types that a string names. Ollama's Python package joins those of a union with commas.
+func typeList(names string) (list []any) {
+	for name := range strings.SplitSeq(names, ",") {
+		list = append(list, strings.TrimSpace(name))
+	}
+	return list
 }
 
 // likelyKind returns the type that is meant by a name such as STRING or str.
