@@ -1,6 +1,18 @@
 package engine
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"math"
+)
+
+const (
+	// minTemperature is the lowest temperature that is not taken for 0. Below it, only logits that differ by a rounding error
+	// would have a chance against the highest.
+	minTemperature = 1e-5
+	// maxAmount limits what a setting may add to a logit, or multiply or divide it by. Logits have 32 bits, and must not overflow
+	// when a bias, the penalties and the temperature all apply.
+	maxAmount = 1e15
+)
 
 // Sampling says how each token is chosen. The zero value always picks the likeliest token.
 //
@@ -33,17 +45,38 @@ type Sampling struct {
 func (s Sampling) Check() error {
 	isShare := func(o Optional[float64]) bool { return o.Value >= 0 && o.Value <= 1 }
 	sharesInRange := isShare(s.TopP) && isShare(s.MinP) && isShare(s.TypicalP)
+	isModest := func(amount float64) bool { return math.Abs(amount) <= maxAmount }
+	repeat := s.RepeatPenalty.Or(1)
 	switch {
 	case s.Temperature.Value < 0 || s.TopK.Value < 0:
 		return Refuse("temperature and top_k cannot be negative")
 	case !sharesInRange:
 		return Refuse("top_p, min_p and typical_p must be from 0 to 1")
-	case s.RepeatPenalty.Or(1) <= 0:
+	case !isModest(s.Temperature.Value) || !isModest(s.PresencePenalty.Value) || !isModest(s.FrequencyPenalty.Value):
+		return Refuse("temperature, presence_penalty and frequency_penalty must be numbers within %g of 0", maxAmount)
+	case repeat <= 0:
 		return Refuse("repeat_penalty must be above 0; 1 is no penalty")
+	case !isModest(repeat) || !isModest(1/repeat):
+		return Refuse("repeat_penalty must be from %g to %g; 1 is no penalty", 1/maxAmount, maxAmount)
 	case s.RepeatLastN.Value < -1:
 		return Refuse("repeat_last_n must be a number of tokens, or -1 for all")
 	}
+	for _, bias := range s.LogitBias {
+		// A bias may be as low as it likes, since that only forbids its token.
+		if !isModest(max(bias, 0)) {
+			return Refuse("each logit_bias must be a number of at most %g", maxAmount)
+		}
+	}
 	return nil
+}
+
+// Rounded returns the settings with a temperature of 0 in place of one that is next to it. Clients whose libraries leave
+// out a zero send the smallest number that they can instead.
+func (s Sampling) Rounded() Sampling {
+	if s.Temperature.Value > 0 && s.Temperature.Value < minTemperature {
+		s.Temperature.Value = 0
+	}
+	return s
 }
 
 // Optional is a setting for which zero and "not given" differ. In JSON it is its value, or null. A

@@ -3,6 +3,7 @@ package engine
 import (
 	"encoding/json"
 	"errors"
+	"math"
 	"reflect"
 	"testing"
 )
@@ -31,5 +32,16 @@ func TestSettingsOutOfRangeAreTheRequestsFault(t *testing.T) {
 	}
 	if err := new(Sampling).Check(); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestSettingsThatWouldOverflowALogitAreRefused(t *testing.T) {
+	for _, s := range []Sampling{
+		{Temperature: Given(1e39)}, {Temperature: Given(math.NaN())}, {RepeatPenalty: Given(1e-40)}, {RepeatPenalty: Given(1e39)},
+		{PresencePenalty: Given(-1e39)}, {FrequencyPenalty: Given(1e39)}, {LogitBias: map[int]float64{3: 1e39}},
+	} {
+		if _, ok := errors.AsType[*RequestError](s.Check()); !ok {
+			t.Errorf("%+v gave %v", s, s.Check())
+		}
 	}
 }

@@ -69,7 +69,10 @@ func checkLlama(ctx context.Context, cfg llama.Config) Finding {
 		return found("engine", Warning, "%v", err)
 	}
 	device, err := llama.Probe(ctx, cfg)
+	_, damaged := errors.AsType[*llama.DamagedError](err)
 	switch {
+	case damaged:
+		return found("engine", Warning, "real models run on %s, but %v", device, err)
 	case errors.Is(err, libs.ErrNotInstalled):
 		return found("engine", Warning, "real models need llama.cpp, which is not installed").advise("Run `kestrel engine install`.")
 	case err != nil:

@@ -2,6 +2,7 @@ package llama
 
 import (
 	"context"
+	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
@@ -93,6 +94,16 @@ func (f *feeder) supply(ctx context.Context, need ipc.Need) (located []manifest.
 			release()
 			return nil, func() {}, err
 		}
+		located[n] = withAbsolutePaths(located[n])
 	}
 	return located, release, nil
+}
+
+func withAbsolutePaths(l manifest.Location) manifest.Location {
+	l.FormerPath = absolute(l.FormerPath)
+	l.Paths = slices.Clone(l.Paths)
+	for i, path := range l.Paths {
+		l.Paths[i] = absolute(path)
+	}
+	return l
 }

@@ -144,3 +144,14 @@ func TestTheCheckPassesSoundModelsOfAnySize(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileWithASmallAlignmentLoadsWhole(t *testing.T) {
+	t.Parallel()
+	// The weights of at most one of these begin at a multiple of 32.
+	for _, padding := range []string{"", "12345678"} {
+		path := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 1, Metadata: gguf.Metadata{
+			{Key: gguf.KeyAlignment, Value: uint32(8)}, {Key: "general.description", Value: padding},
+		}}.Write(t)
+		expect(t, closing(t, llama.NewFile(onCPU(t), path)), ask("Hi"), chat(t, openWeights(t, path).engine(t, onCPU(t)), ask("Hi")))
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"regexp"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -93,14 +94,23 @@ func NewFile(cfg Config, path string) *Engine {
 	return newEngine(cfg, ipc.Load{File: path}, feeder{})
 }
 
-// Probe starts llama.cpp without a model, and returns the device that it would use.
+// A DamagedError means that llama.cpp runs, but without some backends whose files are damaged.
+type DamagedError struct{ Reasons []string }
+
+func (e *DamagedError) Error() string { return strings.Join(e.Reasons, "; ") }
+
+// Probe starts llama.cpp without a model, and returns the device that it would use. It does that with a *DamagedError too.
 func Probe(ctx context.Context, cfg Config) (device string, err error) {
 	e := newEngine(cfg, ipc.Load{}, feeder{})
 	defer e.Close()
 	if err := e.Load(ctx); err != nil {
 		return "", err
 	}
-	return e.child.Load().loaded.Device, nil
+	loaded := e.child.Load().loaded
+	if loaded.PassedOver != nil {
+		err = &DamagedError{Reasons: loaded.PassedOver}
+	}
+	return loaded.Device, err
 }
 
 // failedAssertion matches what llama.cpp prints when it aborts, which is how it refuses some models.
@@ -326,15 +336,20 @@ func (e *Engine) startChild(ctx context.Context, f *feeder) (child *process, err
 	if err := e.checkBuild(ctx); err != nil {
 		return nil, err
 	}
-	child, err = start(e.cfg.ChildArgs)
+	child, err = start(e.cfg.ChildArgs, e.load.Settings.Libraries)
 	if err != nil {
 		return nil, err
 	}
+	e.load.File = absolute(e.load.File)
+	e.load.SavedDir = absolute(e.load.SavedDir)
 	e.load.FitsDisk = f.fitsDisk()
 	child.loaded, err = child.do(ctx, ipc.Command{Load: &e.load}, f, nil)
 	if err != nil {
 		child.stop()
 		return nil, err
+	}
+	for _, why := range child.loaded.PassedOver {
+		e.cfg.Log.Warn("llama.cpp goes on without one of its backends, and may be slower for it", "err", why)
 	}
 	e.cfg.Log.Info("llama.cpp is ready", "device", child.loaded.Device, "context", child.loaded.ContextTokens, "pid", child.cmd.Process.Pid)
 	return child, nil

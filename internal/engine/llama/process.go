@@ -9,9 +9,12 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -60,7 +63,9 @@ type call struct {
 	events chan ipc.Event
 }
 
-func start(args []string) (*process, error) {
+// start starts the child process in the folder of llama.cpp's libraries. They have the system look for their dependencies in
+// the current folder, so that must be one whose files are trusted as code.
+func start(args []string, librariesDir string) (*process, error) {
 	if len(args) == 0 {
 		return nil, errors.New("this program cannot run real models")
 	}
@@ -69,6 +74,7 @@ func start(args []string) (*process, error) {
 		return nil, err
 	}
 	p := &process{cmd: exec.Command(program, args...), exited: make(chan struct{}), silent: make(chan struct{}), calls: make(map[int64]call)}
+	p.cmd.Dir = librariesDir
 	if runtime.GOOS == "linux" {
 		// This name still means the running program after its file has been upgraded or deleted.
 		p.cmd.Path = "/proc/self/exe"
@@ -91,6 +97,24 @@ func start(args []string) (*process, error) {
 	go p.watch()
 	go p.route()
 	return p, nil
+}
+
+// absolute returns the path by which the child process, which has another current folder, finds a file. It keeps an empty
+// path empty.
+func absolute(path string) string {
+	if path == "" || filepath.IsAbs(path) {
+		return path
+	}
+	if runtime.GOOS == "windows" {
+		full, _ := filepath.Abs(path) // If there is no current folder, the path names no file anyway.
+		return cmp.Or(full, path)
+	}
+	// filepath.Abs would go by $PWD, and cancel a ".." against the name before it, which may be that of a symbolic link.
+	dir, err := syscall.Getwd()
+	if err != nil {
+		return path
+	}
+	return strings.TrimSuffix(dir, "/") + "/" + path
 }
 
 // end records how the child process has ended, unless that is already known.

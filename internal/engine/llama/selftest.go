@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/specimen"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
@@ -85,7 +86,7 @@ func selfTest(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("it cannot run a small test model: %w", err)
 	}
 	got, err := lastLogits(New(cfg, published, engine.NewRecorder(layout, files)), first, second)
-	if err != nil {
+	if err != nil && !errors.Is(err, ipc.ErrNotNumbers) {
 		return fmt.Errorf("it cannot load experts on demand, for which it must be no older than %s, and have llama.cpp's pull request 22566 or a later fix of llama_model_init_from_user: %w", libs.Release, err)
 	}
 	if got != want {

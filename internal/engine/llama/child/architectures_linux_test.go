@@ -23,7 +23,7 @@ func TestOurListOfArchitecturesIsTheLibrarys(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l, err := openLibrary(dir)
+	l, err := openLibrary(dir, true)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -156,6 +156,11 @@ func (s *slot) generate(r *reply, sampler *sampler, limit int) (sum manifest.Has
 			_, _ = digest.Write(unsafe.Slice((*byte)(unsafe.Pointer(&logits[0])), 4*len(logits)))
 		}
 		next, err := sampler.next(logits)
+		if errors.Is(err, ipc.ErrNotNumbers) {
+			// Some kernels of attention multiply the cells that they ignore by 0, which does not get rid of an infinity. So
+			// any that this chat left in the context could fail the next one too.
+			s.kv.forget()
+		}
 		if err != nil {
 			return sum, err
 		}

@@ -291,7 +291,7 @@ func TestOurMirrorsMatchTheLibrary(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l, err := openLibrary(dir)
+	l, err := openLibrary(dir, true)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -19,7 +19,7 @@ import (
 // gives each one's name in C.
 type library struct {
 	backendInit                        func()
-	loadBackends                       func(dir string)
+	loadBackend                        func(path string) uintptr
 	setLogger                          func(callback, _ uintptr)
 	systemInfo                         func() string
 	tensorOverhead                     func() uintptr
@@ -66,6 +66,7 @@ type library struct {
 	vocab                              func(modelHandle) vocabHandle
 	vocabSize                          func(vocabHandle) int32
 	bos, eos                           func(vocabHandle) token
+	forbiddenTokens                    func(_ vocabHandle, count *int32) *token
 	wantsBOS                           func(vocabHandle) bool
 	endsReply                          func(vocabHandle, token) bool
 	isControl                          func(vocabHandle, token) bool
@@ -107,7 +108,9 @@ type library struct {
 	createPool func(*threadPoolParams) uintptr
 	setPool    func(cpu *backend, pool uintptr)
 
-	find func(symbol string) (uintptr, error)
+	find symbolFinder
+	// passedOver says which backends' files were not loaded because they are damaged.
+	passedOver []string
 
 	// kept pins the Go values that C code keeps pointers to. They are never unpinned, because the
 	// process runs one model and then exits.
@@ -120,7 +123,7 @@ type library struct {
 func (l *library) symbols() map[string]any {
 	return map[string]any{
 		"llama_backend_init":                &l.backendInit,
-		"ggml_backend_load_all_from_path":   &l.loadBackends,
+		"ggml_backend_load":                 &l.loadBackend,
 		"llama_log_set":                     &l.setLogger,
 		"llama_print_system_info":           &l.systemInfo,
 		"ggml_tensor_overhead":              &l.tensorOverhead,
@@ -172,6 +175,7 @@ func (l *library) symbols() map[string]any {
 		"llama_vocab_bos":                   &l.bos,
 		"llama_vocab_eos":                   &l.eos,
 		"llama_vocab_get_add_bos":           &l.wantsBOS,
+		"llama_vocab_get_suppress_tokens":   &l.forbiddenTokens,
 		"llama_vocab_is_eog":                &l.endsReply,
 		"llama_vocab_is_control":            &l.isControl,
 		"llama_vocab_get_attr":              &l.attributes,
@@ -210,13 +214,13 @@ func (l *library) symbols() map[string]any {
 	}
 }
 
-func openLibrary(dir string) (*library, error) {
+func openLibrary(dir string, cpuOnly bool) (*library, error) {
 	path, _ := libs.MainIn(dir)
 	// Unless this environment variable is set, ggml starts a debugger when one of its assertions fails.
 	if err := os.Setenv("GGML_NO_BACKTRACE", "1"); err != nil {
 		return nil, err
 	}
-	find, err := loadLibrary(path)
+	find, err := loadMain(path)
 	if err != nil {
 		return nil, err
 	}
@@ -232,7 +236,7 @@ func openLibrary(dir string) (*library, error) {
 		return nil, fmt.Errorf("the interface of %s is not the one that this program was built for: %w", path, err)
 	}
 	l.setLogger(purego.NewCallback(l.log), 0)
-	l.loadBackends(dir)
+	l.loadBackends(dir, cpuOnly)
 	l.backendInit()
 	if l.deviceOfType(deviceCPU) == nil {
 		return nil, l.failure("find a backend for this CPU")

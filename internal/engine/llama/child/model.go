@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 
@@ -21,6 +22,8 @@ const (
 	// companionsPattern matches the experts' small biases and scales. They stay in RAM with their
 	// experts, because on a GPU they would cost a round trip between each two of an expert's matrices.
 	companionsPattern = `.*_exps\.(bias|scale)$`
+	// mappedAlignment is the alignment that ggml asserts of the tensors in a file that it maps.
+	mappedAlignment = 32
 )
 
 // A model is a model that llama.cpp has loaded, together with its cached conversations.
@@ -66,7 +69,7 @@ type model struct {
 
 func load(cmd ipc.Load, p *parent) (m *model, err error) {
 	m = &model{Load: cmd, used: &p.used, progress: &p.progress, cancelled: p.cancelled, yield: p.yield}
-	m.library, err = openLibrary(cmd.Settings.Libraries)
+	m.library, err = openLibrary(cmd.Settings.Libraries, cmd.Settings.CPUOnly)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +114,11 @@ func (m *model) loadWhole(path string) error {
 		tensors = append(tensors, f.Tensors...)
 	}
 	m.makePlan(files[0].Metadata, tensors)
-	m.handle = m.loadFile(files[0].Name(), m.params(m.cpuBufferType()))
+	params := m.params(m.cpuBufferType())
+	if slices.ContainsFunc(tensors, func(t gguf.Tensor) bool { return t.Offset%mappedAlignment != 0 }) {
+		params.loadMode = loadWithoutMapping
+	}
+	m.handle = m.loadFile(files[0].Name(), params)
 	if m.handle == 0 {
 		return m.loadFailure("load the model")
 	}

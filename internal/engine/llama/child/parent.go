@@ -78,6 +78,7 @@ func (p *parent) serve(c *command, cmd ipc.Command) {
 	}
 	if err == nil {
 		done.Device = p.model.device()
+		done.PassedOver = p.model.passedOver
 		done.ContextTokens = p.model.contextTokens
 	}
 	done.Failure = ipc.FailureOf(err)

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
@@ -17,7 +18,13 @@ import (
 // llama.cpp's server uses the same number.
 const defaultRepeatLastN = 64
 
-var errDeadEnd = errors.New("no token of this model can continue the reply as the schema demands")
+// negligibleOdds are so low, beside those of the likeliest token, that no draw could fall on a token that has them.
+const negligibleOdds = 1e-30
+
+var (
+	errDeadEnd      = errors.New("no token of this model can continue the reply as the schema demands")
+	errAllForbidden = errors.New("no token can continue the reply, because logit_bias and the model's file forbid them all")
+)
 
 // A sampler chooses the tokens of one reply, with llama.cpp's own samplers in their usual order.
 type sampler struct {
@@ -30,9 +37,10 @@ type sampler struct {
 }
 
 func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*sampler, error) {
+	s = s.Rounded()
 	// A request for a temperature of 0 asks for the likeliest tokens, so it gets no penalty but its own.
 	if s.Recommended && s.Temperature != engine.Given(0.0) {
-		s = withDefaults(s, m.recommended)
+		s = withDefaults(s, m.recommended).Rounded()
 	}
 	if err := s.Check(); err != nil {
 		return nil, err
@@ -43,6 +51,9 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 			return nil, engine.Refuse("logit_bias names token %d, but the model has only %d", t, m.words.size)
 		}
 		biases = append(biases, logitBias{token: token(t), bias: float32(s.LogitBias[t])})
+	}
+	for _, t := range m.words.forbidden() {
+		biases = append(biases, logitBias{token: t, bias: float32(math.Inf(-1))})
 	}
 	made := &sampler{lib: m.library, candidates: make([]candidate, m.words.size)}
 	if grammar != "" {
@@ -64,9 +75,12 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 	if s.Temperature.Value == 0 {
 		steps = append(steps, m.newGreedy())
 	} else {
+		steps = append(steps, m.newTopK(int32(min(s.TopK.Value, m.words.size))))
+		if typical := cmp.Or(s.TypicalP.Value, 1); typical < 1 {
+			// llama.cpp takes the logarithm of each token's probability, so none may be 0.
+			steps = append(steps, m.newMinP(negligibleOdds, 1), m.newTypical(float32(typical), 1))
+		}
 		steps = append(steps,
-			m.newTopK(int32(min(s.TopK.Value, m.words.size))),
-			m.newTypical(float32(cmp.Or(s.TypicalP.Value, 1)), 1),
 			m.newTopP(float32(s.TopP.Or(1)), 1),
 			m.newMinP(float32(s.MinP.Value), 1),
 			m.newTemperature(float32(s.Temperature.Value)),
@@ -84,9 +98,15 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 }
 
 func (s *sampler) next(logits []float32) (token, error) {
+	if !areNumbers(logits) {
+		return 0, ipc.ErrNotNumbers
+	}
 	// First choose a token without the grammar, and check only that choice. Checking every token is slow, and the
 	// model's first choice nearly always fits.
 	choice := s.choose(logits, nil)
+	if choice == noToken {
+		return 0, errAllForbidden
+	}
 	if s.grammar != nil {
 		if !s.grammar.allows(choice) {
 			choice = s.choose(logits, s.grammar)
@@ -100,7 +120,19 @@ func (s *sampler) next(logits []float32) (token, error) {
 	return choice, nil
 }
 
-// choose picks one of the tokens that a grammar allows, or any if that is nil.
+// areNumbers reports whether logits show no sign of an overflow. Every comparison with NaN is false, so llama.cpp's samplers
+// would end on the first or the last token. A multiplication by a quantised matrix takes NaN for 0, and then all are equal.
+func areNumbers(logits []float32) (differ bool) {
+	for _, logit := range logits {
+		if math.IsNaN(float64(logit)) || logit > math.MaxFloat32 {
+			return false
+		}
+		differ = differ || logit != logits[0]
+	}
+	return differ
+}
+
+// choose picks one of the tokens that a grammar allows, or any if that is nil. It returns noToken if all are ruled out.
 func (s *sampler) choose(logits []float32, grammar *constraint) token {
 	for t, logit := range logits {
 		s.candidates[t] = candidate{token: token(t), logit: logit}
@@ -110,7 +142,10 @@ func (s *sampler) choose(logits []float32, grammar *constraint) token {
 	}
 	list := &candidateList{first: &s.candidates[0], count: uint64(len(logits))}
 	s.lib.apply(s.chain, list)
-	return s.candidates[list.selected].token
+	if chosen := s.candidates[list.selected]; chosen.logit >= -math.MaxFloat32 {
+		return chosen.token
+	}
+	return noToken
 }
 
 // clone returns a sampler that will draw the same random numbers. It leaves out any grammar, which is slow to copy.

@@ -28,10 +28,10 @@ func decommit(pages []byte) error {
 	return err
 }
 
-// loadLibrary loads a shared library and its dependencies, and returns a function that looks up
-// their symbols.
-func loadLibrary(path string) (find func(name string) (uintptr, error), err error) {
-	handle, err := purego.Dlopen(path, purego.RTLD_NOW|purego.RTLD_GLOBAL)
+// loadLibrary loads a shared library and its dependencies. Its symbols stay its own, since the variants of a backend all
+// have the same.
+func loadLibrary(path string) (symbolFinder, error) {
+	handle, err := purego.Dlopen(path, purego.RTLD_NOW|purego.RTLD_LOCAL)
 	if err != nil {
 		return nil, fmt.Errorf("this system cannot load llama.cpp: %w", err)
 	}

@@ -5,7 +5,6 @@ package child
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sys/windows"
@@ -34,31 +33,16 @@ func decommit(pages []byte) error {
 	return windows.VirtualFree(addressOf(pages), uintptr(len(pages)), windows.MEM_DECOMMIT)
 }
 
-// loadLibrary loads llama.cpp's DLLs, and returns a function that looks up a symbol in each in
-// turn. Unlike Unix, Windows does not search a library's dependencies for a symbol.
-func loadLibrary(path string) (find func(name string) (uintptr, error), err error) {
-	dir := filepath.Dir(path)
-	if err := windows.SetDllDirectory(dir); err != nil {
-		return nil, err
+// loadLibrary has Windows look for a DLL's dependencies beside that DLL, and not beside this program, which may lie among
+// a user's downloads.
+func loadLibrary(path string) (symbolFinder, error) {
+	// A backend whose driver is missing must fail without a dialogue box.
+	windows.SetErrorMode(windows.SetErrorMode(0) | windows.SEM_FAILCRITICALERRORS)
+	handle, err := windows.LoadLibraryEx(path, 0, windows.LOAD_WITH_ALTERED_SEARCH_PATH)
+	if err != nil {
+		return nil, fmt.Errorf("this system cannot load llama.cpp's %s; is Microsoft's Visual C++ Redistributable installed? %w", path, err)
 	}
-	var handles []windows.Handle
-	ggml := "ggml" + filepath.Base(path)[len("llama"):]
-	for _, name := range []string{filepath.Base(path), ggml, "ggml-base.dll"} {
-		handle, err := windows.LoadLibrary(filepath.Join(dir, name))
-		if err != nil {
-			return nil, fmt.Errorf("this system cannot load llama.cpp; is Microsoft's Visual C++ Redistributable installed? %w", err)
-		}
-		handles = append(handles, handle)
-	}
-	return func(name string) (address uintptr, err error) {
-		for _, handle := range handles {
-			address, err = windows.GetProcAddress(handle, name)
-			if err == nil {
-				break
-			}
-		}
-		return address, err
-	}, nil
+	return func(name string) (uintptr, error) { return windows.GetProcAddress(handle, name) }, nil
 }
 
 func observe() activity {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/dialect"
 )
@@ -115,6 +116,13 @@ func (v vocabulary) text(t token) string {
 		return ""
 	}
 	return string(sized(32, func(out []byte) int32 { return v.lib.tokenToPiece(v.handle, t, &out[0], int32(len(out)), 0, true) }))
+}
+
+// forbidden lists the tokens that the model's file says must never be chosen. llama.cpp leaves that to its caller.
+func (v vocabulary) forbidden() []token {
+	var count int32
+	first := v.lib.forbiddenTokens(v.handle, &count)
+	return unsafe.Slice(first, count)
 }
 
 func (v vocabulary) isControl(t token) bool { return v.lib.isControl(v.handle, t) }

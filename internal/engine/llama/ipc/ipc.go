@@ -15,6 +15,8 @@
 // lets the parent tell a long computation from a frozen process. A child whose computation stalls
 // while the rest of it runs ends itself.
 //
+// The child runs in the folder of llama.cpp's libraries, so every path that it is sent must be absolute.
+//
 // The child exits as soon as its standard input closes, so it cannot outlive its parent, even if
 // the parent crashes. If it is frozen at the time, the operating system ends it.
 package ipc
@@ -173,6 +175,8 @@ type Done struct {
 	MustExit bool
 	// Device describes the CPU or GPU on which a Load has put the model.
 	Device string
+	// PassedOver has a sentence on each of llama.cpp's files that a Load has left out because it is damaged.
+	PassedOver []string
 	// ContextTokens is the size, in tokens, of the context that a Load has created.
 	ContextTokens int
 	Result        engine.Result
@@ -189,6 +193,10 @@ type Done struct {
 	// Recalled holds the bytes of the slice that a Recall asked for.
 	Recalled []byte
 }
+
+// ErrNotNumbers means that the model has computed logits from which no token can be chosen.
+var ErrNotNumbers = errors.New("the model's computation overflowed or gave no number, so it has no reply; " +
+	"try --cache-type-k bf16 --cache-type-v bf16, and if that fails too, tell the operator that the model's file is faulty")
 
 // Failure carries an error from the child process to its parent. It preserves the error types that
 // callers need to distinguish. The zero value means no error.
@@ -215,6 +223,8 @@ func (f Failure) Err() error {
 		return f.Request
 	case f.TooLong != nil:
 		return f.TooLong
+	case f.Text == ErrNotNumbers.Error():
+		return ErrNotNumbers
 	case f.Text != "":
 		return errors.New(f.Text)
 	}
