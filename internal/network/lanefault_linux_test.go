@@ -2,6 +2,7 @@ package network
 
 import (
 	"errors"
+	"io"
 	"net/netip"
 	"os"
 	"slices"
@@ -88,11 +89,45 @@ func TestAPathThatKeepsResettingLanesIsLeftToQUIC(t *testing.T) {
 			}
 			err = roundTrip(c, 100_000)
 		}
+		t.Log("the connection ended with", err)
 		if c.Close(); err == nil {
 			return
 		}
 	}
 	t.Errorf("%d connections in a row were lost with their lanes", maxResets)
+}
+
+// The end of the QUIC connection closes its lanes, and with them the evidence of the reset.
+func TestAResetLaneCountsEvenIfThePeerHangsUpFirst(t *testing.T) {
+	hosts := eagerPeers(newWorld(t), wire.ReachDialable, wire.ReachDialable)
+	hosts[1].Handle(Exchange, func(c Conn) { io.Copy(c, c) }) // The test says when the callee hangs up.
+	for range 2 {
+		c := dialOverQUIC(t, hosts, Direct)
+		eventually(t, "both ends to use a lane", func() bool {
+			if err := roundTrip(c, 20_000); err != nil {
+				t.Fatal(err)
+			}
+			return len(usedLanes(hosts[1], hosts[0])) > 0 && len(usedLanes(hosts[0], hosts[1])) > 0
+		})
+		resetLane(usedLanes(hosts[1], hosts[0])[0])
+		for _, p := range hosts[1].sockets.Streams() {
+			if p.Remote() == hosts[0].id {
+				p.Abort()
+			}
+		}
+		eventually(t, "the caller to close its lane", func() bool { return len(usedLanes(hosts[0], hosts[1])) == 0 })
+		c.Close()
+	}
+
+	c := dialOverQUIC(t, hosts, Direct)
+	for began := time.Now(); time.Since(began) < time.Second; {
+		if err := roundTrip(c, 100_000); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(usedLanes(hosts[1], hosts[0])) > 0 {
+		t.Error("the third connection uses a lane")
+	}
 }
 
 func resetLane(lane *transport.Stream) {

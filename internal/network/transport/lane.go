@@ -113,6 +113,7 @@ func (f *flow) attachLane(number int, lane *Stream) {
 	}
 	pc.mu.Unlock()
 	context.AfterFunc(f.quic.raw.Context(), func() {
+		f.noteLaneResets()
 		lane.Abort()
 		pc.mu.Lock()
 		defer pc.mu.Unlock()
@@ -162,6 +163,17 @@ func (f *flow) steerLane(now time.Duration) {
 	case facts.lane.inFlight:
 		// A governor that rested would not notice a stall.
 		pc.governor.Wake(now)
+	}
+}
+
+// noteLaneResets looks for a reset while the kernel can still tell of one, which is only until the lane's socket is closed.
+// A flow that has ended has looked already, and its half-closed lanes can seem to have been reset.
+func (f *flow) noteLaneResets() {
+	pc := f.pacer
+	pc.mu.Lock()
+	defer pc.mu.Unlock()
+	if _, running := pc.flows[f]; running {
+		f.endIfLaneWasReset()
 	}
 }
 
