@@ -145,6 +145,32 @@ func TestAMemberCanAimFewDialsAtAThirdPartysIPv6Address(t *testing.T) {
 	}
 }
 
+func TestAnUnannouncedLANAddressGetsOnlyARationOfQUIC(t *testing.T) {
+	w := newWorld(t)
+	w.noUDP = true // A dial over QUIC ends before it sends anything.
+	h, printer := w.start(cone, Config{}), w.start(dialable, Config{})
+	const router = "203.0.113.7:1"
+	for _, reach := range []wire.Reach{dialable, unknown, cone, symmetric} {
+		claim := wire.Peer{Reach: reach, Addrs: []string{router, "192.168.1.200:9100"}}
+		if r := planRoute(wire.Peer{Reach: cone}, ipOf(router), claim); slices.Contains(r.direct, claim.Addrs[1]) {
+			t.Errorf("a %v peer's LAN address is dialled as if it were proven", reach)
+		}
+	}
+
+	inHome := []string{printer.sockets.Addr().String()}
+	for range 100 {
+		if p, err := h.connector.dialGuesses(t.Context(), wire.Peer{ID: printer.id, Addrs: []string{router}}, route{nearby: inHome}); err == nil {
+			p.Abort()
+			t.Fatal("it was dialled over TCP")
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if dials := w.dialled[printer.id]; dials != maxUnprovenPerTarget {
+		t.Errorf("%d dials were aimed at it", dials)
+	}
+}
+
 // Behind a carrier's NAT, or in the same subnet, a stranger can name this node's router as its own.
 func TestAMemberBehindTheSameRouterCannotPassAThirdPartyOffAsItsLAN(t *testing.T) {
 	const router, lan, ourIPv6LAN, thirdParty = "203.0.113.7:1", "192.168.1.2:1", "[2001:db8:1::2]:1", "[2001:db8:dead::1]:443"

@@ -110,7 +110,8 @@ type route struct {
 	announced []string
 	// direct holds the addresses at which the peer should accept a dial.
 	direct []string
-	// nearby holds the LAN addresses of a peer that is behind the same router as this node.
+	// nearby holds the LAN addresses of a peer that has the same public address as this node. It may be in another home behind
+	// a carrier's NAT, and name any machine in this one. So these are tried with the same care as unproven ones.
 	nearby []string
 	// unproven holds IPv6 addresses that only the peer itself has stated. They could
 	// belong to a third party, so they are tried only over UDP.
@@ -199,8 +200,7 @@ func planRoute(self wire.Peer, public netip.Addr, to wire.Peer) route {
 	// A seed is also dialled by its signed name, which may lead to it in the other family.
 	bySignedName := to.Role == wire.Seed && to.Reach == wire.ReachDialable
 	if takesDial(theirs.IPv4, ours.IPv4) || takesDial(theirs.IPv6, ours.IPv6) || bySignedName {
-		r.direct = append(to.Addrs[:1:1], r.nearby...)
-		r.nearby = nil
+		r.direct = to.Addrs[:1:1]
 	}
 	return r
 }
@@ -323,23 +323,13 @@ func except(addrs []string, dial dialer) dialer {
 }
 
 // dialGuesses tries the addresses that might reach a peer behind NAT: those on this node's LAN, and IPv6
-// ones that only the peer has stated.
+// ones that only the peer has stated. A third party gets only a few packets of QUIC, which no other service understands.
 func (cn *connector) dialGuesses(ctx context.Context, to wire.Peer, r route) (*transport.Stream, error) {
-	limited, cancel := context.WithTimeout(ctx, nearbyTimeout)
+	limited, cancel := withRunningTimeout(ctx, cn.withGrace(nearbyTimeout))
 	defer cancel()
-	var tries []try
-	if len(r.nearby) > 0 {
-		tries = append(tries, try{0, func(ctx context.Context) (*transport.Stream, error) {
-			return cn.dialAddrs(ctx, to.ID, r.nearby, cn.dialForWeights)
-		}})
-	}
-	if len(r.unproven) > 0 {
-		tries = append(tries, try{addrWait, func(ctx context.Context) (*transport.Stream, error) {
-			return cn.dialAddrs(ctx, to.ID, cn.host.introducers.permitOwnClaims(to, r.unproven), cn.dialQUIC)
-		}})
-	}
-	p, err := first(limited, tries...)
-	onlyWay := !r.punch && !r.reverse
+	rationed := cn.host.introducers.permitOwnClaims(to, slices.Concat(r.nearby, r.unproven))
+	p, err := cn.dialAddrs(limited, to.ID, rationed, cn.dialQUIC)
+	onlyWay := !r.punch && !r.reverse && len(r.direct) == 0
 	failed := err != nil && ctx.Err() == nil
 	if failed && onlyWay {
 		cn.calls.rememberFailure(to.ID)

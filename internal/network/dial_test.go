@@ -277,7 +277,7 @@ func TestPlanRoute(t *testing.T) {
 		"no verdicts yet":     {peer(unknown), peer(unknown, elsewhere), route{direct: []string{elsewhere}, reverse: true, punch: true}},
 		"another's LAN":       {peer(cone), peer(symmetric, elsewhere, lan), route{}},
 		"our own LAN":         {peer(symmetric), peer(symmetric, outer, lan), route{nearby: []string{lan}}},
-		"mapped, on our LAN":  {peer(cone), peer(dialable, outer, lan), route{direct: []string{outer, lan}}},
+		"mapped, on our LAN":  {peer(cone), peer(dialable, outer, lan), route{direct: []string{outer}, nearby: []string{lan}}},
 		"IPv6 at both ends":   {peer(cone, outer, "[2001:db8:1::1]:1"), peer(cone, elsewhere, lan, v6), route{unproven: []string{v6}, punch: true}},
 		"IPv6 only at theirs": {peer(symmetric), peer(cone, elsewhere, v6), route{}},
 	}
