@@ -99,6 +99,7 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 		NoRelay:       env.node.noRelay,
 		WholeLink:     env.node.wholeLink,
 		LAN:           !env.node.noLAN && !env.node.private,
+		TrustProxy:    env.node.trustProxy,
 		NamedPeers:    env.node.peers,
 		Private:       env.node.private && role == wire.Chatter,
 		Patience:      env.node.patience,

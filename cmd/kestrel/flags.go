@@ -26,6 +26,7 @@ type nodeOptions struct {
 	noRelay        bool
 	wholeLink      bool
 	noLAN          bool
+	trustProxy     bool
 	peers          hostList
 
 	limits limits.Limits
@@ -43,17 +44,18 @@ type nodeOptions struct {
 func (o *nodeOptions) declareNetwork(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.Var((*listenAddr)(&o.listen), "listen", "listen for peers at this `host:port`, on TCP and UDP; either part may be left out")
-	flags.Var(&o.limits.MaxUpload, "max-upload", "limit the upload speed, such as 5Mbit or 1MB/s; 0 is no limit")
-	flags.Var(&o.limits.MaxDownload, "max-download", "limit the download speed, such as 50Mbit; 0 is no limit")
+	flags.Var(&o.limits.MaxUpload, "max-upload", "limit the upload speed, such as 5Mbit or 1MB/s, except to members on your LAN; 0 is no limit")
+	flags.Var(&o.limits.MaxDownload, "max-download", "limit the download speed, such as 50Mbit, except from members on your LAN; 0 is no limit")
 	flags.IntVar(&o.maxConnections, "max-connections", 0, "limit the number of connections to peers; a tracker is let in beyond it (default 100 for volunteers)")
 	flags.BoolVar(&o.noRelay, "no-relay", false, "do not fetch weights in order to pass them on to other peers")
 	flags.BoolVar(&o.wholeLink, "whole-link", false, "use all your bandwidth, as suits a server, instead of slowing down for other traffic (always on for the seed, except in kestrel share)")
 	flags.BoolVar(&o.noLAN, "no-lan", false, "do not look for the swarm's members on your own network, nor announce this machine there")
-	flags.Var(&o.limits.MonthlyCap, "monthly-cap", "stop all traffic until next month after sending and receiving this much, such as 500GB; 0 is no limit")
+	flags.BoolVar(&o.trustProxy, "trust-proxy", false, "send HTTPS_PROXY the names that this machine cannot look up, and rely on it to keep a swarm out of your own network")
+	flags.Var(&o.limits.MonthlyCap, "monthly-cap", "stop all traffic until next month after sending and receiving this much, such as 500GB, not counting members on your LAN; 0 is no limit")
 	flags.Var(&o.limits.QuietHours, "quiet-hours", "stop all traffic in these hours of each day, such as 18:00-23:00")
 	flags.BoolVar(&o.limits.Paused, "paused", false, "stop all traffic until kestrel resume")
 	flags.Lookup("paused").Hidden = true
-	settings.Declare(flags, "listen", "max-upload", "max-download", "monthly-cap", "quiet-hours", "paused", "max-connections", "no-relay", "whole-link", "no-lan")
+	settings.Declare(flags, "listen", "max-upload", "max-download", "monthly-cap", "quiet-hours", "paused", "max-connections", "no-relay", "whole-link", "no-lan", "trust-proxy")
 	hideZeroDefaults(cmd, "max-upload", "max-download", "monthly-cap")
 }
 

@@ -21,6 +21,16 @@ func (env *environment) stopReason(l limits.Limits) string {
 	return traffic.Paused
 }
 
+// meterDownload returns what keeps the reading of a web model to max-download, and counts it. Once that count reaches the
+// monthly cap, whileUnpaused ends the command.
+func (env *environment) meterDownload() *limits.Download {
+	l := env.node.limits
+	if !runsNodes(env.cmd) {
+		_, l, _ = env.nextSettings() // Another setting that is wrong is no concern of this command.
+	}
+	return limits.NewDownload(env.dir.PublishingTrafficFile(), l)
+}
+
 // checkOnline refuses an operator's command while offline is set. Such a command does not go on without the network,
 // because it asks the trackers whether this folder has missed a change.
 func (env *environment) checkOnline() error {

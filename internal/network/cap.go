@@ -29,10 +29,12 @@ func NewCap(limiter *rate.Limiter) *Cap {
 	return &Cap{limiter: limiter, queues: make(map[netip.Prefix]*capQueue)}
 }
 
+func (c *Cap) limits() bool { return c != nil && c.limiter != nil && c.limiter.Limit() != rate.Inf }
+
 // Wait blocks until n more bytes may be sent to a subnet, or ctx ends. It reserves turnBytes at a
 // time, so that a large write gets no more bandwidth than a small one.
 func (c *Cap) Wait(ctx context.Context, subnet netip.Prefix, n, turnBytes int) error {
-	if c.limiter == nil || c.limiter.Limit() == rate.Inf {
+	if !c.limits() {
 		return nil
 	}
 	q := c.join(subnet)

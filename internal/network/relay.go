@@ -27,18 +27,29 @@ const (
 // A relay forwards connections between peers that cannot reach each other, within a bandwidth limit. The limit is
 // shared equally among subnets, so that opening more connections wins no more of it.
 type relay struct {
-	cap     *Cap
+	// ownersCap is the owner's limit on all uploads, which may change at any time. While there is none, defaultCap applies.
+	ownersCap, defaultCap *Cap
+
 	relayed atomic.Int64
 
 	mu       sync.Mutex
 	circuits *subnetQuota
 }
 
-func newRelay(limit *Cap) *relay {
-	if limit == nil {
-		limit = NewCap(rate.NewLimiter(trackerRelayBytesPerS, 4*relayBytes))
+func newRelay(ownersCap *Cap) *relay {
+	return &relay{
+		ownersCap:  ownersCap,
+		defaultCap: NewCap(rate.NewLimiter(trackerRelayBytesPerS, 4*relayBytes)),
+		circuits:   newSubnetQuota(maxCircuits, usualShare),
 	}
-	return &relay{cap: limit, circuits: newSubnetQuota(maxCircuits, usualShare)}
+}
+
+// cap returns the limit that is in force.
+func (r *relay) cap() *Cap {
+	if r.ownersCap.limits() {
+		return r.ownersCap
+	}
+	return r.defaultCap
 }
 
 // RelayedBytes returns how many bytes this tracker has relayed between peers.
@@ -101,7 +112,7 @@ func (r *relay) copy(ctx context.Context, caller netip.Prefix, dst io.WriteClose
 	buf := make([]byte, relayBytes)
 	for {
 		n, readErr := src.Read(buf)
-		err := r.cap.Wait(ctx, caller, n, relayBytes)
+		err := r.cap().Wait(ctx, caller, n, relayBytes)
 		if err != nil {
 			return
 		}

@@ -2,6 +2,7 @@ package network
 
 import (
 	"context"
+	"io"
 	"net/netip"
 	"slices"
 	"sync"
@@ -106,6 +107,26 @@ func TestARelaysCapIsSharedBySubnet(t *testing.T) {
 		for name, got := range map[string]int64{"greedy": greedy.Load(), "modest": modest.Load()} {
 			if share := float64(got) / (bytesPerS * seconds); share < 0.48 || share > 0.52 {
 				t.Errorf("the %s subnet got %.0f%% of the cap", name, 100*share)
+			}
+		}
+	})
+}
+
+func TestARelayKeepsToItsDefaultWhileItsOwnerSetsNoCap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		owners := rate.NewLimiter(rate.Inf, 4*relayBytes)
+		r := newRelay(NewCap(owners))
+		defer cancel()
+		for _, c := range []struct{ limit, wantBytesPerS float64 }{
+			{float64(rate.Inf), trackerRelayBytesPerS}, {1e6, 1e6}, {float64(rate.Inf), trackerRelayBytesPerS},
+		} {
+			owners.SetLimit(rate.Limit(c.limit))
+			began := time.Now()
+			sink := endless{new(atomic.Int64)}
+			r.copy(ctx, netip.Prefix{}, sink, io.LimitReader(sink, int64(10*c.wantBytesPerS)))
+			if took := time.Since(began).Round(time.Second); took != 10*time.Second {
+				t.Errorf("with a cap of %g, ten seconds' worth took %v", c.limit, took)
 			}
 		}
 	})

@@ -45,6 +45,8 @@ type Config struct {
 	WholeLink bool
 	// LAN lets a node that is not private announce itself on its LAN, and look for members there.
 	LAN bool
+	// TrustProxy leaves it to the user's proxy to judge the names of web servers that this machine cannot look up.
+	TrustProxy bool
 	// NamedPeers lists the machines at which the user says that members are, each as host or host:port.
 	NamedPeers []string
 
@@ -70,6 +72,8 @@ type Config struct {
 	OperatorDir string
 	// BesideTracker is the id of the tracker that runs in the same process as a seed, or zero.
 	BesideTracker wire.PeerID
+	// UplinkOf, if it is not nil, is a tracker with which a seed shares one cap on upload.
+	UplinkOf *Tracker
 	// Enlist, if it is not nil, is called once a seed has its folder and its sockets, and before it contacts anyone. It
 	// may sign the seed into the catalogue, which a seed that cannot start must not do.
 	Enlist func() error

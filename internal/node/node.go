@@ -67,10 +67,10 @@ type Node struct {
 	swarmDir string
 	metadata *metadata.Store
 	host     *network.Host
-	// relayCap limits the rate of a tracker's relayed connections and manifests together, to relayRate. Other roles
-	// have neither unless they start with a limit.
-	relayCap  *network.Cap
-	relayRate *rate.Limiter
+	// up caps the rate of upload. The nodes of one process share it.
+	up *rate.Limiter
+	// relayCap shares up among a tracker's relayed connections and manifests.
+	relayCap *network.Cap
 	// onPeer, if set, is called with the id of each peer whose access is checked.
 	onPeer atomic.Pointer[func(wire.PeerID)]
 
@@ -132,10 +132,8 @@ func (n *Node) open() error {
 	}
 	n.shareCatalogWithSibling()
 	n.tasks.Go(n.reportRivals)
-	if n.cfg.UpBytesPerS > 0 || n.role == wire.Tracker {
-		n.relayRate = newLimiter(n.cfg.UpBytesPerS)
-		n.relayCap = network.NewCap(n.relayRate)
-	}
+	n.up = uploadLimiter(n.cfg)
+	n.relayCap = network.NewCap(n.up)
 	n.host, err = listen(n.cfg.DataDir, network.Config{
 		Key: n.key, Ticket: n.cfg.Invite.Ticket.Private(), Role: n.role, Listen: n.cfg.Listen,
 		MaxConns: n.cfg.MaxConns, NoRelay: n.cfg.NoRelay, RelayCap: n.relayCap,
@@ -148,6 +146,17 @@ func (n *Node) open() error {
 	n.own(n.host)
 	n.enforceAccess()
 	return nil
+}
+
+// uploadLimiter returns the limiter of the node beside which this one runs, or else a new one.
+func uploadLimiter(cfg Config) *rate.Limiter {
+	switch {
+	case cfg.Sibling != nil:
+		return cfg.Sibling.up
+	case cfg.UplinkOf != nil:
+		return cfg.UplinkOf.up
+	}
+	return newLimiter(cfg.UpBytesPerS)
 }
 
 // Split returns an error that describes the conflict if the node has seen a catalogue which conflicts with its own.

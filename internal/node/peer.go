@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"golang.org/x/time/rate"
-
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/node/linkspeed"
@@ -26,8 +24,7 @@ type Peer struct {
 	trackers      *standin.Client
 	trackerClient *trackerclient.Client
 	exchange      *exchange.Exchange
-	// up and down cap the rates of upload and download. A chatter shares them with a donor in the same process.
-	up   *rate.Limiter
+	// down caps the rate of download. A chatter shares it with a donor in the same process.
 	down *exchange.DownloadCap
 	// web downloads from models' web servers. A chatter shares it with a donor in the same process.
 	web          *httprange.Client
@@ -43,11 +40,9 @@ type Peer struct {
 func startPeer(n *Node, holdings store.Reader, downloads *store.Store) *Peer {
 	p := &Peer{Node: n}
 	p.paused.Store(&p.cfg.Paused)
-	p.up = newLimiter(p.cfg.UpBytesPerS)
 	p.down = new(exchange.DownloadCap)
 	p.down.Set(p.cfg.DownBytesPerS)
 	if sibling := p.cfg.Sibling; sibling != nil {
-		p.up = sibling.up
 		p.down = sibling.down
 	}
 	p.localTracker.path = filepath.Join(p.swarmDir, localTrackerFile)

@@ -54,7 +54,7 @@ func (t *Tracker) Tracker() *tracker.Tracker { return t.tracker }
 func (t *Tracker) RelayedBytes() int64 { return t.host.RelayedBytes() }
 
 // SetLimits applies a new limit on the rate at which the tracker relays, and sends manifests.
-func (t *Tracker) SetLimits(l Limits) { setRate(t.relayRate, l.UpBytesPerS) }
+func (t *Tracker) SetLimits(l Limits) { setRate(t.up, l.UpBytesPerS) }
 
 // SetPaused stops all of the tracker's traffic at once, or resumes it if the reason is empty. A tracker that has
 // been replaced stays paused.

@@ -38,7 +38,7 @@ func (p *Peer) webClient() *httprange.Client {
 	}
 	client := httprange.NewClient(httprange.Config{
 		Permit: p.permitWebServer, Halted: p.Paused, Hub: httprange.HubFromEnvironment(), WaitFiles: waitFiles, Transport: p.cfg.WebEdge,
-		Verifies: true,
+		Verifies: true, TrustProxy: p.cfg.TrustProxy,
 	})
 	p.own(client)
 	return client

@@ -41,9 +41,12 @@ func (d Dir) trafficFilesOf(role wire.Role) (inside, outside string) {
 	return filepath.Join(d.Node(role), "traffic.json"), d.path("traffic-" + role.String() + ".json")
 }
 
+// PublishingTrafficFile is like TrafficFile, for the models that are read from web servers in order to be published.
+func (d Dir) PublishingTrafficFile() string { return d.path("traffic-publishing.json") }
+
 // OtherTrafficFiles returns all the files that count this machine's traffic, but one.
 func (d Dir) OtherTrafficFiles(except string) []string {
-	all := []string{d.TrafficFile()}
+	all := []string{d.TrafficFile(), d.PublishingTrafficFile()}
 	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
 		inside, outside := d.trafficFilesOf(role)
 		all = append(all, inside, outside)

@@ -35,6 +35,8 @@ type Config struct {
 	// Permit, if set, is called with each IP address just before it is dialled, and may forbid it. So neither DNS
 	// nor a redirect can bypass the check. File proxy.go says how it is kept behind the user's proxy.
 	Permit func(netip.Addr) error
+	// TrustProxy lets the user's proxy be sent an HTTPS name whose addresses Permit has not seen, because the lookup failed.
+	TrustProxy bool
 	// Halted, if set, returns an error while the Client must not download anything.
 	Halted func() error
 	// Hub is the site that `hf:` names refer to, and the only server that is sent the access token.
@@ -48,6 +50,8 @@ type Config struct {
 	Verifies bool
 	// Waiting, if set, is called when a server has asked for no requests for more than a few seconds.
 	Waiting func(time.Duration)
+	// Received, if set, is told of each piece that a Reader has read. It may hold the Reader up, or end it with an error.
+	Received func(ctx context.Context, bytes int) error
 	// PermitPlain, if set, is called with the IP address that has answered a request over plain HTTP, and may refuse the
 	// answer. The address is zero if a proxy hides it.
 	PermitPlain func(netip.Addr) error
@@ -89,7 +93,8 @@ func NewClient(cfg Config) *Client {
 			return cfg.Permit(addr.Addr())
 		}
 		transport = &vettedProxy{
-			permit: cfg.Permit, choose: proxyFromEnvironment, lookUp: net.DefaultResolver.LookupNetIP, lookups: map[string]lookup{},
+			permit: cfg.Permit, trusted: cfg.TrustProxy, choose: proxyFromEnvironment,
+			lookUp: net.DefaultResolver.LookupNetIP, lookups: map[string]lookup{},
 			direct:  c.newTransport(&net.Dialer{Control: permit}, nil),
 			proxied: c.newTransport(new(net.Dialer), chosenProxy),
 		}

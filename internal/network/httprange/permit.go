@@ -18,7 +18,8 @@ var ErrForbidden = errors.New("the address is inside this machine's own network,
 func Beside(trackers []string) func(netip.Addr) error {
 	return func(ip netip.Addr) error {
 		ip = ip.Unmap().WithZone("")
-		lan, isLocal := localNetworkOf(translated(ip))
+		own, _ := net.InterfaceAddrs()
+		lan, isLocal := localNetworkOf(translated(ip), own)
 		outside := func(tracker string) bool { return !vouchesFor(tracker, lan) }
 		forbidden := isLocal && (len(trackers) == 0 || slices.ContainsFunc(trackers, outside))
 		if forbidden {
@@ -57,14 +58,17 @@ func isLocalName(host string) bool {
 }
 
 // localNetworkOf reports whether ip is private or on one of this machine's own networks, and returns that network.
-func localNetworkOf(ip netip.Addr) (lan netip.Prefix, isLocal bool) {
+func localNetworkOf(ip netip.Addr, own []net.Addr) (lan netip.Prefix, isLocal bool) {
 	// A loopback, link-local or multicast address counts as a local network by itself.
 	if !ip.IsGlobalUnicast() {
 		return netip.PrefixFrom(ip, ip.BitLen()), true
 	}
+	// A tunnel that gives each name a stand-in address takes them from this range, and puts all of it on its interface.
+	if netip.MustParsePrefix("198.18.0.0/15").Contains(ip) {
+		return netip.PrefixFrom(ip, ip.BitLen()), slices.ContainsFunc(own, func(a net.Addr) bool { return strings.HasPrefix(a.String(), ip.String()+"/") })
+	}
 	networks := []string{"10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10", "fc00::/7", "0.0.0.0/8"}
 	// The machine's own networks count as local too, since a home's IPv6 addresses are public ones behind a firewall.
-	own, _ := net.InterfaceAddrs()
 	for _, addr := range own {
 		networks = append(networks, addr.String())
 	}

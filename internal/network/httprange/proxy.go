@@ -22,16 +22,20 @@ import (
 // given the address that was permitted, and not the name.
 
 const (
-	// lookupTimeout is short, because a network that has only a proxy may never answer a lookup of an outside name.
-	lookupTimeout = 2 * time.Second
-	lookupLasts   = time.Minute
+	// lookupTimeout allows for two name servers that are down, which cost 5 s each.
+	lookupTimeout = 15 * time.Second
+	// trustedLookupTimeout is short, because a network that has only a proxy may never answer a lookup of an outside name.
+	trustedLookupTimeout = 2 * time.Second
+	lookupLasts          = time.Minute
 )
 
 // A vettedProxy sends requests through the user's proxy, to servers that Config.Permit allows. It is safe for concurrent use.
 type vettedProxy struct {
 	permit func(netip.Addr) error
-	choose func(*url.URL) (*url.URL, error)
-	lookUp func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	// trusted is Config.TrustProxy.
+	trusted bool
+	choose  func(*url.URL) (*url.URL, error)
+	lookUp  func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	// direct checks each address as it dials it. proxied dials only the proxy, which the user has chosen.
 	direct, proxied http.RoundTripper
 
@@ -80,12 +84,13 @@ func (p *vettedProxy) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 
 	addrs := server.addrs
+	if len(addrs) == 0 {
+		if err := p.checkUnresolved(req.URL, proxy); err != nil {
+			return nil, err
+		}
+	}
 	sent := req.Clone(context.WithValue(req.Context(), proxyKey{}, proxy))
 	if req.URL.Scheme != "https" {
-		if len(addrs) == 0 {
-			return nil, fmt.Errorf("this machine cannot look up the server's name, and so cannot check where the proxy %s would send "+
-				"a plain HTTP request; the model needs an https address", proxy.Host)
-		}
 		sent.URL.Host = net.JoinHostPort(addrs[0].String(), cmp.Or(req.URL.Port(), "80"))
 		// Opaque puts the address in the request's first line. Otherwise that would repeat the Host header.
 		sent.URL.Opaque = "//" + sent.URL.Host + req.URL.EscapedPath()
@@ -99,6 +104,18 @@ func (p *vettedProxy) RoundTrip(req *http.Request) (*http.Response, error) {
 		route.Server = addrs[0] // The download crosses the Internet connection, though the proxy may be on this side of it.
 	}
 	return resp, nil
+}
+
+// checkUnresolved returns an error unless the proxy may be sent a name that this machine could not look up.
+func (p *vettedProxy) checkUnresolved(server, proxy *url.URL) error {
+	const cause = "this machine cannot look up the server's name, and so cannot check where the proxy %s would send the request; "
+	switch {
+	case server.Scheme != "https":
+		return fmt.Errorf(cause+"if only the proxy can look names up, the model needs an https address", proxy.Host)
+	case !p.trusted:
+		return fmt.Errorf(cause+"if only the proxy can look names up, run `kestrel config trust-proxy true`", proxy.Host)
+	}
+	return nil
 }
 
 // looksLocal reports whether a name that cannot be resolved here might mean a private machine to a proxy. Some proxies
@@ -117,8 +134,12 @@ func (p *vettedProxy) vet(ctx context.Context, host string) lookup {
 	if time.Since(known.at) < lookupLasts {
 		return known
 	}
+	timeout := lookupTimeout
+	if p.trusted {
+		timeout = trustedLookupTimeout
+	}
 	// A request that is cancelled must not leave the name taken for one that cannot be resolved.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), lookupTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	addrs, _ := p.lookUp(ctx, "ip", host) // A failure leaves no addresses.
 	found := lookup{mayBeLocal: len(addrs) == 0 && looksLocal(host), at: time.Now()}
@@ -128,6 +149,9 @@ func (p *vettedProxy) vet(ctx context.Context, host string) lookup {
 		found.refusal = cmp.Or(found.refusal, p.permit(ip))
 	}
 	slices.SortStableFunc(found.addrs, func(a, b netip.Addr) int { return a.BitLen() - b.BitLen() })
+	if len(addrs) == 0 && !p.trusted {
+		return found // The request fails, so the next one must ask again.
+	}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -17,6 +17,8 @@ const readTries = 9
 // ErrChanged reports a file that was replaced while it was being read.
 var ErrChanged = errors.New("the file changed on its server while it was being read")
 
+var errStopped = errors.New("the download was stopped")
+
 // A Reader reads a File as if it were on a disk, and retries after temporary failures. It fails with
 // ErrChanged as soon as the server shows that the file has changed since it was opened.
 type Reader struct {
@@ -106,7 +108,7 @@ func (r *Reader) ReadAt(p []byte, offset int64) (n int, err error) {
 			continue
 		}
 		failures++
-		permanent := errors.Is(err, ErrRefused) || errors.Is(err, ErrChanged)
+		permanent := errors.Is(err, ErrRefused) || errors.Is(err, ErrChanged) || errors.Is(err, errStopped)
 		if failures == readTries || permanent {
 			return n, err
 		}
@@ -129,5 +131,19 @@ func (r *Reader) readOnce(p []byte, offset int64) (int, error) {
 	if answer.FileBytes != r.bytes || answer.Version != r.version {
 		return 0, fmt.Errorf("%s: %w", r.Name(), ErrChanged)
 	}
-	return io.ReadFull(answer, p)
+	received := r.file.client.cfg.Received
+	if received == nil {
+		return io.ReadFull(answer, p)
+	}
+	const pieceBytes = 64 << 10
+	total := 0
+	for total < len(p) && err == nil {
+		var n int
+		n, err = io.ReadFull(answer, p[total:min(total+pieceBytes, len(p))])
+		total += n
+		if refusal := received(r.ctx, n); refusal != nil {
+			return total, fmt.Errorf("%w: %w", errStopped, refusal)
+		}
+	}
+	return total, err
 }
