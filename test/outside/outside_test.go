@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -27,23 +28,51 @@ const (
 )
 
 // earlierCommits are the builds that some scripts upgrade from. Each is given to them as KESTREL_ and its name in capitals.
-var earlierCommits = []string{"cb4b95a"}
+var earlierCommits = []string{"cb4b95a", "55b2be3", "9144a3cb", "82c33128"}
 
 var errShows = errors.New("the bug shows")
 
+// A script is one line of a list: NAME [FLAGS] [| SYMPTOM] [# shows by chance].
+type script struct {
+	name  string
+	flags []string
+	// symptom is a regular expression for the last line that the script prints while its bug shows.
+	symptom       string
+	showsByChance bool
+}
+
+func parseScript(line string) script {
+	line, byChance := strings.CutSuffix(strings.TrimSpace(line), "# shows by chance")
+	command, symptom, _ := strings.Cut(line, "|")
+	words := strings.Fields(command)
+	return script{name: words[0], flags: words[1:], symptom: strings.TrimSpace(symptom), showsByChance: byChance}
+}
+
+// command returns what runs the script. One in a folder builds networks and mounts of its own, so it gets namespaces that lead nowhere.
+func (s script) command() []string {
+	command := append([]string{"python3", "-u", s.name + ".py"}, s.flags...)
+	if path.Dir(s.name) == "." {
+		return command
+	}
+	return append([]string{
+		"unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc", "bash", "-c", `ip link set lo up && "$@"; exit`, "-",
+		"env", "--default-signal", // A background job ignores some signals, and the nodes would inherit that.
+	}, command...)
+}
+
 // TestOpenBugs runs the scripts in open.txt, each of which must still show its bug.
 func TestOpenBugs(t *testing.T) {
-	forEach(t, "open.txt", func(t *testing.T, name string, err error) {
-		if err != nil && !errors.Is(err, errShows) {
-			t.Fatal(err)
+	forEach(t, "open.txt", func(t *testing.T, s script, err error) {
+		if s.symptom == "" {
+			t.Fatal("its line names no symptom")
 		}
-		knownbug.Shows(t, name, err, "the bug shows")
+		knownbug.Shows(t, path.Base(s.name), err, "^"+errShows.Error()+": .*"+s.symptom)
 	})
 }
 
 // TestFixedBugs runs the scripts in fixed.txt, each of which must say that its promise holds.
 func TestFixedBugs(t *testing.T) {
-	forEach(t, "fixed.txt", func(t *testing.T, _ string, err error) {
+	forEach(t, "fixed.txt", func(t *testing.T, _ script, err error) {
 		if err != nil {
 			t.Error(err)
 		}
@@ -51,7 +80,7 @@ func TestFixedBugs(t *testing.T) {
 }
 
 // forEach runs the scripts of a list side by side, and passes the outcome of each to judge.
-func forEach(t *testing.T, list string, judge func(t *testing.T, name string, err error)) {
+func forEach(t *testing.T, list string, judge func(t *testing.T, s script, err error)) {
 	text, err := os.ReadFile(list)
 	if err != nil {
 		t.Fatal(err)
@@ -65,38 +94,44 @@ func forEach(t *testing.T, list string, judge func(t *testing.T, name string, er
 		ports <- firstPort + i*portsEach
 	}
 	for line := range strings.Lines(string(text)) {
-		command, remark, _ := strings.Cut(line, "#")
-		args := strings.Fields(command)
-		script := args[0]
-		args[0] += ".py"
-		t.Run(script, func(t *testing.T) {
+		s := parseScript(line)
+		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			port := <-ports
 			defer func() { ports <- port }()
-			err := run(t.Context(), args, slices.Concat(os.Environ(), env, []string{fmt.Sprint("PORT=", port), "KESTREL_NO_LAN=true"}))
-			if err == nil && strings.Contains(remark, "shows by chance") {
+			err := run(t.Context(), s.command(), append(slices.Clip(env), fmt.Sprint("PORT=", port), "TMPDIR="+sharedTempDir(t)))
+			if err == nil && s.showsByChance {
 				t.Log("the bug did not show this time")
 				return
 			}
-			judge(t, script, err)
+			judge(t, s, err)
 		})
 	}
 }
 
-// build builds the program, and those of earlierCommits, and returns the variables that tell a script where they are.
-func build(t *testing.T) []string {
-	dir, err := os.MkdirTemp("", "outside") //nolint:usetesting // Some scripts run the program as another user.
+// sharedTempDir returns a temporary folder that every user may write, since some scripts run the program as another user.
+func sharedTempDir(t *testing.T) string {
+	dir, err := os.MkdirTemp("", "ko") //nolint:usetesting // The parent of t.TempDir is private, and its name is too long for a socket's.
+	if err == nil {
+		err = os.Chmod(dir, 0o777|os.ModeSticky)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { os.RemoveAll(dir) })
+	return dir
+}
+
+// build builds the program, and those of earlierCommits, and returns the scripts' environment, which says where they are.
+func build(t *testing.T) []string {
+	dir := sharedTempDir(t)
 	source, _ := filepath.Abs("../..")
-	const script = `dir=$1 && shift && chmod 755 "$dir" && go build -o "$dir/kestrel" ./cmd/kestrel || exit
+	const steps = `dir=$1 && shift && go build -o "$dir/kestrel" ./cmd/kestrel || exit
 		for commit; do
 			mkdir "$dir/$commit" && git archive "$commit" | tar -x -C "$dir/$commit" &&
 				go build -C "$dir/$commit" -o "$dir/kestrel-$commit" ./cmd/kestrel || exit
 		done`
-	cmd := exec.Command("sh", append([]string{"-c", script, "sh", dir}, earlierCommits...)...)
+	cmd := exec.Command("sh", append([]string{"-c", steps, "sh", dir}, earlierCommits...)...)
 	cmd.Dir = source
 	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := cmd.CombinedOutput(); err != nil {
@@ -106,7 +141,12 @@ func build(t *testing.T) []string {
 	if err != nil {
 		t.Fatal(err)
 	}
-	env := []string{libs.EnvDir + "=" + engine, "KESTREL=" + dir + "/kestrel", "KESTREL_SRC=" + source, "PYTHONDONTWRITEBYTECODE=1"}
+	env := slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(strings.ToUpper(variable), "=")
+		return strings.HasPrefix(name, "HF_") || strings.HasSuffix(name, "_PROXY")
+	})
+	env = append(env, libs.EnvDir+"="+engine, "KESTREL="+dir+"/kestrel", "KESTREL_SRC="+source, "KESTREL_NO_LAN=true",
+		"PYTHONDONTWRITEBYTECODE=1", "PYTHONPATH="+source+"/test/outside")
 	for _, commit := range earlierCommits {
 		env = append(env, "KESTREL_"+strings.ToUpper(commit)+"="+dir+"/kestrel-"+commit)
 	}
@@ -117,7 +157,7 @@ func build(t *testing.T) []string {
 func run(ctx context.Context, args, env []string) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, "python3", args...)
+	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
 	cmd.Env = env
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGTERM) }
