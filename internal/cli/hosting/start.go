@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -114,11 +116,12 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	if cfg.Invite, err = folder.Invite(); err != nil {
 		return nil, err
 	}
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	cfg.Hosting.TrackerMayBeLocal = true
 	cfg.Hosting.OnThisMachine = dir.HasNode(wire.Chatter, wire.Donor)
 	cfg.Hosting.Advertised = addr
 	cfg.Listen = withSeedPort(cfg.Listen, addr)
-	cfg.Enlist = func() error {
+	enlist := func() error {
 		if !slices.Contains(c.Seeds, id) || addr != c.SeedAddrs[id] {
 			err := folder.ListSeed(id, formerly, advertise)
 			if errors.Is(err, publish.ErrBehind) {
@@ -135,7 +138,39 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		}
 		return nil
 	}
-	return node.StartSeed(ctx, cfg)
+	// A seed has a new id when its key is lost, as after a restore. To sign then might fork the catalogue, so it first hears
+	// from the swarm. One that cannot sign at all says so at once.
+	_, noSigner := folder.Signer()
+	if slices.Contains(c.Seeds, id) || byHand != "" || noSigner != nil || hasHeardSwarm(folder) {
+		cfg.Enlist = enlist
+		return node.StartSeed(ctx, cfg)
+	}
+	seed, err := node.StartSeed(ctx, cfg)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Log.Warn("this seed has a new id, and signs that into the catalogue once the volunteers have had time to reconnect", "within", CatchUpPatience)
+	seed.Go(func(ctx context.Context) {
+		for deadline := time.Now().Add(CatchUpPatience); !hasHeardSwarm(folder) && time.Now().Before(deadline); {
+			if !ctxtime.Sleep(ctx, time.Second) {
+				return
+			}
+		}
+		if err := enlist(); err != nil {
+			cfg.Log.Error("nobody will use this seed until it is started again", "error", err)
+		}
+	})
+	return seed, nil
+}
+
+// CatchUpPatience is how long the operator's side waits for a tracker to catch up. That takes 25 s from when the first donor has
+// redialled, and never happens in a swarm that has no donor.
+const CatchUpPatience = 40 * time.Second
+
+// hasHeardSwarm reports whether some tracker has caught up with the swarm, or the folder is known to be behind it.
+func hasHeardSwarm(folder *publish.Folder) bool {
+	informed := func(c publish.Copy) bool { return c.Confirmed || c.Newest }
+	return slices.ContainsFunc(folder.Copies(), informed) || folder.CheckCurrent() != nil
 }
 
 // followTracker returns the new address of a seed that is listed at addr, beside where some tracker is or was. That is beside
@@ -211,13 +246,14 @@ func AwaitCatalog(ctx context.Context, tracker *node.Tracker, folder *publish.Fo
 }
 
 // Interim returns the catalogue to announce in place of the folder's, and the models that it holds back, if the swarm cannot get
-// those from this machine's seed. It returns no models if the folder's own catalogue can be announced.
-func Interim(ctx context.Context, dir datadir.Dir, folder *publish.Folder) (envelope []byte, heldBack []string, _ error) {
+// those from this machine's seed. It returns no models if the folder's own catalogue can be announced. The versions in supplied
+// need no seed.
+func Interim(ctx context.Context, dir datadir.Dir, folder *publish.Folder, supplied ...manifest.Hash) (envelope []byte, heldBack []string, _ error) {
 	copies, passedOn := AwaitSeed(ctx, dir, folder)
 	if passedOn {
 		return nil, nil, nil
 	}
-	return folder.WithCopies(func() []publish.Copy { return copies }).Interim()
+	return folder.WithCopies(func() []publish.Copy { return copies }).Interim(supplied...)
 }
 
 // AwaitSeed waits briefly for this machine's seed, if it is running, to tell the swarm of the folder's models, and reports
