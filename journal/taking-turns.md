@@ -24,7 +24,7 @@ Only the last was built.
 - **A chat that waits for the network steps aside** before it takes any place in the arena. It gives its slices up as soon as they have come. Otherwise, on a full disk, it would hold room while waiting for its turn, and the chat whose turn it is would wait for that room.
   Where the disk cannot hold the model, stepping aside means asking twice, so a chat that is alone does not, and a newcomer waits for that one fetch.
 - **A GPU's gate has one log of picks,** so there chats change only between passes. Its memory is all planned for experts, so the default there is one chat.
-- **A cancelled chat that does not stop** used to have its process killed after 5 s. That now waits until no other chat wants the process. A template or schema that runs away still ends them all.
+- **A cancelled chat that does not stop** used to have its process killed after 5 s. That now waits until no other chat wants the process. A template or schema that runs away [fails alone](a-request-fails-alone.md).
 
 ## Which models stay
 

@@ -85,7 +85,7 @@ func TestTheWindowsReleaseUnderWine(t *testing.T) {
 
 	// The engine's own tests find llama.cpp beside themselves, as the program does.
 	for pkg, tests := range map[string]string{
-		"llama":       "LogitsEqualTheWholeFilesOnTheCPU|LeastDiskAndMemory|EachSettingOfTheSampler|SchemasGrammar|HybridResumes|StaysDamaged",
+		"llama":       "LogitsEqualTheWholeFilesOnTheCPU|LeastDiskAndMemory|EachSettingOfTheSampler|SchemasGrammar|HybridResumes|StaysDamaged|ALongWord",
 		"llama/child": "Unreadable|OurMirrors",
 	} {
 		program := filepath.Join(w.release, "test.exe")

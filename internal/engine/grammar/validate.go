@@ -77,6 +77,7 @@ func (s *Schema) PrepareValidation() error {
 		}
 		s.validator, err = s.library.Compile(schemaURL)
 		if err == nil {
+			attachBudget(s.validator)
 			return nil
 		}
 		firstErr = cmp.Or(firstErr, err)
@@ -94,12 +95,13 @@ func (s *Schema) Validate(text string) error {
 	if err != nil {
 		return errors.New("it is not complete JSON")
 	}
-	err = s.validator.Validate(value)
+	err = budgetOf(s.validator).validate(s.validator, value, len(text))
 	cause, ok := errors.AsType[*jsonschema.ValidationError](err)
 	if !ok {
 		return err
 	}
-	for len(cause.Causes) == 1 || (len(cause.Causes) > 1 && cause.ErrorKind.KeywordPath() == nil) {
+	// A verdict that was first reached under "not" or "if" has no details.
+	for len(cause.Causes) > 0 && cause.Causes[0].ErrorKind != nil && (len(cause.Causes) == 1 || cause.ErrorKind.KeywordPath() == nil) {
 		cause = cause.Causes[0]
 	}
 	_, place, _ := strings.Cut(cause.SchemaURL, "#")
@@ -116,7 +118,13 @@ func (s *Schema) matches(n *node, raw json.RawMessage) (bool, error) {
 		return false, err
 	}
 	value, err := jsonschema.UnmarshalJSON(bytes.NewReader(raw))
-	return err == nil && part.Validate(value) == nil, err
+	if err != nil {
+		return false, err
+	}
+	if err = budgetOf(s.validator).validate(part, value, len(raw)); errors.Is(err, ErrTooCostly) {
+		return false, err
+	}
+	return err == nil, nil
 }
 
 // holder returns the object that has the member at a JSON pointer in a decoded document, and that

@@ -149,7 +149,7 @@ func TestAValidationThatNeverEndsIsStopped(t *testing.T) {
 		levels += fmt.Sprintf(`"l%d": {"allOf": [{"$ref": "#/$defs/l%d"}, {"$ref": "#/$defs/l%[2]d"}]}, `, i, i+1)
 	}
 	req := ask("Hi")
-	req.Tools = []engine.Tool{{Name: "f", Strict: true, Parameters: json.RawMessage(`{"$ref": "#/$defs/l0", "$defs": {` + levels + `"l60": {"type": "object"}}}`)}}
+	req.Tools = []engine.Tool{{Name: "f", Strict: true, Parameters: json.RawMessage(`{"unevaluatedProperties": false, "$ref": "#/$defs/l0", "$defs": {` + levels + `"l60": {"type": "object"}}}`)}}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	if _, err := try(ctx, e, req); err == nil || !strings.Contains(err.Error(), "simplify the schema") {

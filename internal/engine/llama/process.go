@@ -255,10 +255,6 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 			// Prefer the parent's own error, such as a slice that could not be fetched. The child's
 			// error is then only a consequence of it.
 			err = cmp.Or(context.Cause(ctx), event.Done.Failure.Err())
-			if event.Done.MustExit {
-				_, _ = p.stderr.Write([]byte("it was ended because another request's template or schema took too much time or memory\n"))
-				p.stop()
-			}
 			return *event.Done, err
 		case event.Need != nil:
 			var supply ipc.Supply

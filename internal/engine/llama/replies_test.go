@@ -316,7 +316,7 @@ func TestATemplateThatNeverEndsIsStopped(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			e := smallEngine(t, llamatest.Model{Template: "{% if messages[0].content == 'Loop' %}" + body + "{% endif %}Hi"})
+			e := smallEngine(t, llamatest.Model{Template: "{% if messages[0].content == 'Loop' %}" + body + "{% endif %}{{ messages[0].content }}"})
 			want := chat(t, e, ask("Hi"))
 			if _, err := try(t.Context(), e, ask("Loop")); err == nil || !regexp.MustCompile("may be in an endless loop|stack").MatchString(err.Error()) {
 				t.Errorf("got %v", err)

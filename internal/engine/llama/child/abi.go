@@ -131,6 +131,9 @@ type device struct {
 	initBackend uintptr
 }
 
+// vocabBPE is LLAMA_VOCAB_TYPE_BPE, of the C type enum llama_vocab_type.
+const vocabBPE = 2
+
 // These are some bits of the C type enum llama_token_attr.
 const (
 	tokenUnknown     = 1 << 0

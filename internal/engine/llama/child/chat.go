@@ -5,39 +5,37 @@ package child
 import (
 	"errors"
 	"fmt"
-	"runtime/metrics"
-	"slices"
-	"strings"
 	"time"
-	"unicode"
 	"unsafe"
 
 	"lukechampine.com/blake3"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/dialect"
+	"github.com/kestrel-commons/kestrel/internal/engine/grammar"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// workTime and workBytes limit the time and the memory that a chat template may use to render a
-// prompt, or a schema to validate a reply. Real ones need far less.
+// These bound the work that is done aside. Ordinary requests need far less.
 const (
-	workTime  = 10 * time.Second
-	workBytes = 256 << 20
+	// renderTime, and renderTimeEach for each message, limit a chat template. Some look through the history at every message.
+	renderTime     = 10 * time.Second
+	renderTimeEach = 10 * time.Millisecond
+	renderBytes    = 256 << 20
+	// prepareTime limits rendering of any length, tokenizing, and compiling a grammar.
+	prepareTime = 5 * time.Minute
+	// schemaTime limits the choice of one token under a grammar, and the validation of a reply.
+	schemaTime = 10 * time.Second
 )
-
-// errRunaway means that some work has passed those limits and still runs, so the parent must stop
-// this process.
-var errRunaway = errors.New("it took too much time or memory")
 
 func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	req := *cmd.Chat
-	turn, err := m.begin(req)
+	turn, prompt, err := m.begin(req, p)
 	if err != nil {
 		return done, err
 	}
-	prompt := m.words.tokenize(turn.Prompt)
+	prompt = m.words.withBOS(prompt)
 	if len(prompt) == 0 {
 		return done, engine.Refuse("the prompt is empty")
 	}
@@ -45,9 +43,18 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	if err != nil {
 		return done, err
 	}
-	sampler, err := m.newSampler(req.Sampling, turn.Grammar, prompt)
+	if turn.Grammar != "" && p.strays.Load() >= maxStrays {
+		return done, errors.New("llama.cpp is still busy with the schemas of earlier requests, which took too long; try again in a while")
+	}
+	sampler, err := aside(p, bounds{time: prepareTime}, func(interrupted func() error) (*sampler, error) {
+		made, err := m.newSampler(req.Sampling, turn.Grammar, prompt)
+		if err == nil && interrupted() != nil {
+			made.free()
+		}
+		return made, err
+	})
 	if err != nil {
-		return done, err
+		return done, blameSchema(err)
 	}
 	defer sampler.free()
 	s, err := m.takeSlot(p)
@@ -63,7 +70,7 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 		}
 	}
 
-	r := &reply{parent: p, turn: turn, stops: req.Stop, stopper: engine.NewStopper(req.Stop), oneCall: req.OneCall}
+	r := &reply{turn: turn, stops: req.Stop, stopper: engine.NewStopper(req.Stop), oneCall: req.OneCall}
 	r.PromptTokens = len(prompt)
 	batches := s.cuts().split(prompt)
 	s.loadSaved(batches, p)
@@ -71,7 +78,7 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	if err != nil {
 		return done, err
 	}
-	done.Logits, err = s.generate(r, sampler, limit)
+	done.Logits, err = s.generate(p, r, sampler, limit)
 	done.Result = r.Result
 	if err == nil && !req.Unsaved {
 		done.NotSaved = ipc.FailureOf(s.save(batches, cmd.FreeDiskBytes, p))
@@ -84,78 +91,51 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	return done, err
 }
 
-// begin renders the prompt with the model's chat template, and refuses one that is far too long.
-func (m *model) begin(req engine.Request) (dialect.Turn, error) {
-	var turn dialect.Turn
-	err := withinLimits(func() (err error) {
-		turn, err = m.template.Begin(req)
-		return err
-	})
+// begin renders the prompt with the model's chat template, and tokenizes it. It refuses one that is far too long.
+func (m *model) begin(req engine.Request, p *parent) (dialect.Turn, []token, error) {
+	within := bounds{time: min(renderTime+time.Duration(len(req.Messages))*renderTimeEach, prepareTime), heapBytes: renderBytes}
+	turn, err := aside(p, within, func(interrupted func() error) (dialect.Turn, error) { return m.template.Until(interrupted).Begin(req) })
 	if errors.Is(err, errRunaway) {
-		return dialect.Turn{}, fmt.Errorf("the model's chat template was stopped, because %w, and may be in an endless loop", err)
+		return turn, nil, fmt.Errorf("the model's chat template was stopped, because %w; the conversation may be too long, or the template may be in an endless loop", err)
 	}
 	if err != nil {
-		return turn, err
+		return turn, nil, err
 	}
-	if estimate, tooLong := m.words.exceeds(turn.Prompt, m.contextTokens); tooLong {
-		return turn, &engine.TooLongError{PromptTokens: estimate, ContextTokens: m.contextTokens}
+	prompt, err := aside(p, bounds{time: prepareTime}, func(interrupted func() error) ([]token, error) {
+		return m.words.tokenize(turn.Prompt, m.contextTokens, interrupted)
+	})
+	if errors.Is(err, errRunaway) {
+		return turn, nil, engine.Refuse("the prompt could not be divided into tokens, because %v; shorten it", err)
 	}
-	return turn, nil
+	return turn, prompt, err
 }
 
 // tokensOf does the work of engine.Tokenizer.
-func (m *model) tokensOf(req engine.Request) (numbers []int32, _ error) {
-	turn, err := m.begin(req)
+func (m *model) tokensOf(req engine.Request, p *parent) (numbers []int32, _ error) {
+	_, prompt, err := m.begin(req, p)
 	if err != nil {
 		return nil, err
 	}
-	tokenize := m.words.tokenize
-	if len(req.Messages) == 0 {
-		tokenize = m.words.split
+	if len(req.Messages) > 0 {
+		prompt = m.words.withBOS(prompt)
 	}
-	for _, t := range tokenize(turn.Prompt) {
+	for _, t := range prompt {
 		numbers = append(numbers, int32(t))
 	}
 	return numbers, nil
 }
 
-// withinLimits does some work that cannot be interrupted. If that exceeds its limits, withinLimits
-// leaves it running and returns errRunaway.
-func withinLimits(work func() error) error {
-	done := make(chan error, 1)
-	maxBytes := heapBytes() + workBytes
-	go func() { done <- work() }()
-	// Count ticks instead of reading the clock, so that time during which the machine is suspended
-	// does not count.
-	const tick = 10 * time.Millisecond
-	ticks := time.Tick(tick)
-	for spent := time.Duration(0); spent < workTime && heapBytes() < maxBytes; spent += tick {
-		select {
-		case err := <-done:
-			return err
-		case <-ticks:
-		}
-	}
-	return errRunaway
-}
-
-func heapBytes() uint64 {
-	sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
-	metrics.Read(sample)
-	return sample[0].Value.Uint64()
-}
-
 // generate adds up to limit tokens to the conversation. It returns a hash of their logits,
 // if the settings ask for one.
-func (s *slot) generate(r *reply, sampler *sampler, limit int) (sum manifest.Hash, err error) {
-	drafts := &drafter{slot: s, expect: r.parent.expect}
+func (s *slot) generate(p *parent, r *reply, sampler *sampler, limit int) (sum manifest.Hash, err error) {
+	drafts := &drafter{slot: s, expect: p.expect}
 	digest := blake3.New(manifest.HashBytes, nil)
 	for {
 		logits := unsafe.Slice(s.logits(s.context, -1), s.words.size)
 		if s.Settings.HashLogits {
 			_, _ = digest.Write(unsafe.Slice((*byte)(unsafe.Pointer(&logits[0])), 4*len(logits)))
 		}
-		next, err := sampler.next(logits)
+		next, err := sampler.nextAside(p, logits)
 		if errors.Is(err, ipc.ErrNotNumbers) {
 			// Some kernels of attention multiply the cells that they ignore by 0, which does not get rid of an infinity. So
 			// any that this chat left in the context could fail the next one too.
@@ -168,11 +148,17 @@ func (s *slot) generate(r *reply, sampler *sampler, limit int) (sum manifest.Has
 			break
 		}
 		r.add(s.words.describe(next))
+		p.emit(r.take())
 		if r.stopped() {
 			break
 		}
 		if err := r.turn.Parser.Err(); err != nil {
 			return sum, err
+		}
+		if r.dueForRehearsal(r.ReplyTokens == limit) {
+			if ended, err := tryToEnd(p, r, (*reply).rehearseEnd); ended || err != nil {
+				return manifest.Hash(digest.Sum(nil)), err
+			}
 		}
 		if r.ReplyTokens == limit {
 			r.Finish = engine.FinishLength
@@ -183,7 +169,7 @@ func (s *slot) generate(r *reply, sampler *sampler, limit int) (sum manifest.Has
 			return sum, errCancelled
 		}
 		// Other chats make better use of a wait for the network than a draft does.
-		if s.canDraft() && r.parent.cpu.alone() {
+		if s.canDraft() && p.cpu.alone() {
 			err = drafts.evaluate(next, sampler, limit-r.ReplyTokens-1)
 		} else {
 			err = s.evaluate([]token{next})
@@ -192,144 +178,25 @@ func (s *slot) generate(r *reply, sampler *sampler, limit int) (sum manifest.Has
 			return sum, err
 		}
 	}
-	return manifest.Hash(digest.Sum(nil)), r.finish()
+	_, err = tryToEnd(p, r, func(r *reply) (bool, error) { return true, r.finish() })
+	return manifest.Hash(digest.Sum(nil)), err
 }
 
-// A reply turns the tokens that the model generates into pieces, sends those to the parent process,
-// and counts the tokens.
-type reply struct {
-	engine.Result
-	parent  *parent
-	turn    dialect.Turn
-	stops   []string
-	stopper *engine.Stopper
-	// shown lists the control tokens that the parser has been told to keep, so that the stopper sees
-	// them. They are removed afterwards.
-	shown []string
-	// content is the content that has been sent, and calls are the tool calls, which are held back
-	// until they have been checked.
-	content strings.Builder
-	calls   []engine.Call
-	// hasContent means that the stopper has been given some content.
-	hasContent bool
-	// oneCall means that the reply ends where a second call begins, and atSecondCall that it has.
-	oneCall, atSecondCall bool
+// tryToEnd calls end on a copy of a reply. If that reports that it has ended the copy, the copy becomes the reply, and its rest is sent.
+func tryToEnd(p *parent, r *reply, end func(*reply) (bool, error)) (ended bool, _ error) {
+	c := r.clone()
+	ended, err := aside(p, bounds{time: schemaTime}, func(func() error) (bool, error) { return end(c) })
+	if ended {
+		*r = *c
+		p.emit(r.take())
+	}
+	return ended, blameSchema(err)
 }
 
-func (r *reply) add(next dialect.Token) {
-	text := next.Text
-	r.ReplyTokens++
-	if r.turn.Parser.Reasoning() {
-		r.ReasoningTokens++
-	}
-	inStop := func(stop string) bool { return strings.Contains(stop, text) }
-	if next.Control && text != "" && slices.ContainsFunc(r.stops, inStop) {
-		next.Control = false
-		if !slices.Contains(r.shown, text) {
-			r.shown = append(r.shown, text)
-		}
-	}
-	for _, piece := range r.turn.Parser.Feed(next) {
-		r.send(piece)
-	}
-	if space := r.turn.Parser.HeldSpace(); !r.stopped() && r.stopper.WouldStop(space) {
-		last, _ := r.stopper.Feed(space)
-		r.emit(engine.Piece{Content: strings.TrimRightFunc(last, unicode.IsSpace)})
-	}
-	r.stopAtTag(r.turn.Parser.HeldSpace() + r.turn.Parser.HeldTag())
-}
-
-// stopAtTag ends the reply if some markup of a call has a stop string that begins as a tag does. Other stop strings, such as a
-// line break, are meant for the content.
-func (r *reply) stopAtTag(markup string) {
-	for _, stop := range r.stops {
-		isTag := strings.HasPrefix(strings.TrimSpace(stop), "<")
-		if isTag && !r.stopped() && strings.Contains(markup, stop) {
-			last, _ := r.stopper.Feed(stop)
-			r.emit(engine.Piece{Content: last})
-		}
-	}
-}
-
-// finish sends the rest of the reply. It fails if the reply cannot be read, or is not what the
-// request demands.
-func (r *reply) finish() error {
-	cutShort := r.Finish == engine.FinishLength
-	var rest []engine.Piece
-	if err := usingSchemas(func() error { rest = r.turn.Parser.Finish(cutShort); return nil }); err != nil {
-		return err
-	}
-	for _, piece := range rest {
-		r.send(piece)
-	}
-	if r.stopped() {
-		// Whatever follows the stop string is no part of the reply, so it need not be readable.
-		r.Finish = engine.FinishStop
-		r.Stop = r.stopper.Found()
-	} else {
-		endedEarlier := r.atSecondCall || (r.oneCall && r.turn.Parser.BrokeInLaterCall())
-		if err := r.turn.Parser.Err(); err != nil && !endedEarlier {
-			return err
-		}
-		r.emit(engine.Piece{Content: r.stopper.Rest()})
-	}
-	if err := usingSchemas(func() error { return r.turn.Check(r.content.String(), r.calls, r.Finish == engine.FinishLength) }); err != nil {
-		return err
-	}
-	for _, call := range r.calls {
-		r.emit(engine.Piece{Call: &call})
-	}
-	if r.calls != nil && r.Finish == engine.FinishStop {
-		r.Finish = engine.FinishCalls
-	}
-	return nil
-}
-
-// usingSchemas does work that validates a reply. A small schema can make that take for ever, if its
-// references branch.
-func usingSchemas(work func() error) error {
-	err := withinLimits(work)
-	if errors.Is(err, errRunaway) {
-		return fmt.Errorf("the reply could not be checked against the request's schema, because %w; simplify the schema", err)
+// blameSchema explains an error that comes from work on a schema that has passed its bounds.
+func blameSchema(err error) error {
+	if errors.Is(err, errRunaway) || errors.Is(err, grammar.ErrTooCostly) {
+		return fmt.Errorf("the reply could not be checked against the request's schema, because %w; simplify the schema", errRunaway)
 	}
 	return err
 }
-
-func (r *reply) send(piece engine.Piece) {
-	switch {
-	case r.stopped() || r.atSecondCall:
-	case piece.Call != nil && r.oneCall && r.calls != nil:
-		r.atSecondCall = true
-	case piece.Call != nil:
-		before, after := r.turn.Parser.MarkupAround(*piece.Call)
-		r.stopAtTag(before)
-		if !r.stopped() {
-			r.calls = append(r.calls, *piece.Call)
-			r.stopAtTag(after)
-		}
-	case piece.Content != "":
-		if !r.hasContent {
-			r.hasContent = true
-			r.stopper.Precede(r.turn.Parser.OpeningSpace())
-		}
-		piece.Content, _ = r.stopper.Feed(piece.Content)
-		r.emit(piece)
-	default:
-		// The content breaks off for reasoning, and a client may show the two parts apart.
-		if rest := r.stopper.Rest(); rest != "" {
-			r.emit(engine.Piece{Content: rest})
-		}
-		r.emit(piece)
-	}
-}
-
-func (r *reply) emit(piece engine.Piece) {
-	for _, control := range r.shown {
-		piece.Content = strings.ReplaceAll(piece.Content, control, "")
-		piece.Reasoning = strings.ReplaceAll(piece.Reasoning, control, "")
-	}
-	r.content.WriteString(piece.Content)
-	r.parent.emit(piece)
-}
-
-func (r *reply) stopped() bool { return r.stopper.Found() != "" }

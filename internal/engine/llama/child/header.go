@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/dialect"
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 )
 
@@ -27,6 +28,10 @@ func (m *model) checkHeader(raw []byte) error {
 		return err
 	}
 	if err := m.judge(header); err != nil {
+		return engine.Refuse("%v", err)
+	}
+	template, _ := header.Metadata.String("tokenizer.chat_template")
+	if err := dialect.CheckTemplate(template); err != nil {
 		return engine.Refuse("%v", err)
 	}
 	p := m.onCPU()

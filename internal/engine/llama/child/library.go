@@ -64,7 +64,7 @@ type library struct {
 	slidingWindow                      func(modelHandle) int32
 	chatTemplate                       func(_ modelHandle, name *byte) string
 	vocab                              func(modelHandle) vocabHandle
-	vocabSize                          func(vocabHandle) int32
+	vocabSize, vocabKind               func(vocabHandle) int32
 	bos, eos                           func(vocabHandle) token
 	forbiddenTokens                    func(_ vocabHandle, count *int32) *token
 	wantsBOS                           func(vocabHandle) bool
@@ -172,6 +172,7 @@ func (l *library) symbols() map[string]any {
 		"llama_model_chat_template":         &l.chatTemplate,
 		"llama_model_get_vocab":             &l.vocab,
 		"llama_vocab_n_tokens":              &l.vocabSize,
+		"llama_vocab_type":                  &l.vocabKind,
 		"llama_vocab_bos":                   &l.bos,
 		"llama_vocab_eos":                   &l.eos,
 		"llama_vocab_get_add_bos":           &l.wantsBOS,

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/dialect"
@@ -58,6 +59,9 @@ type model struct {
 	// disguises returns constraint.shownAs, which takes a pass over the vocabulary when it is first needed.
 	disguises   func() map[token]token
 	recommended engine.Sampling
+
+	// announcedBytes is the sum of all that freeUp has been told of.
+	announcedBytes atomic.Int64
 
 	slots []*slot
 	// queue has a channel for each chat that waits for a slot, in the order in which they came.
@@ -187,9 +191,14 @@ func (m *model) prepare() (err error) {
 	m.pool = m.newThreadPool(m.threads)
 	m.parked = &parking{limitBytes: m.parkedBytes}
 	m.words = newVocabulary(m.library, m.handle)
+	m.words.maxLetters = m.maxLetters()
 	bos := m.words.text(m.bos(m.words.handle))
 	eos := m.words.text(m.eos(m.words.handle))
-	m.template, err = dialect.Compile(m.chatTemplate(m.handle, nil), bos, eos, m.words.specialTokens())
+	source := m.chatTemplate(m.handle, nil)
+	if err := dialect.CheckTemplate(source); err != nil {
+		return err
+	}
+	m.template, err = dialect.Compile(source, bos, eos, m.words.specialTokens())
 	if err != nil {
 		return err
 	}
@@ -212,6 +221,7 @@ func (m *model) layerable() bool { return m.gpu == nil && m.deviceOfType(deviceA
 
 // freeUp has experts make room in the RAM for some more bytes, which the caller is about to use all at once.
 func (m *model) freeUp(bytes int64) {
+	m.announcedBytes.Add(bytes)
 	if m.experts != nil {
 		m.experts.arena.freeUp(bytes)
 	}

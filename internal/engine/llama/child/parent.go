@@ -5,7 +5,6 @@ package child
 import (
 	"context"
 	"encoding/gob"
-	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -22,7 +21,9 @@ type parent struct {
 	sending  sync.Mutex
 	events   *gob.Encoder
 	progress progress
-	cpu      timeshare
+	// strays counts the work that aside has abandoned, and that still runs.
+	strays atomic.Int32
+	cpu    timeshare
 
 	current
 	// model is nil until a Load has finished.
@@ -71,7 +72,7 @@ func (p *parent) serve(c *command, cmd ipc.Command) {
 	case cmd.Recall.Given:
 		done.Recalled, err = p.model.recall(cmd.Recall.Value)
 	case cmd.OnlyTokenize:
-		done.Tokens, err = p.model.tokensOf(*cmd.Chat)
+		done.Tokens, err = p.model.tokensOf(*cmd.Chat, p)
 	default:
 		done, err = p.model.chat(cmd, p)
 		done.Used = p.used.order
@@ -82,7 +83,6 @@ func (p *parent) serve(c *command, cmd ipc.Command) {
 		done.ContextTokens = p.model.contextTokens
 	}
 	done.Failure = ipc.FailureOf(err)
-	done.MustExit = errors.Is(err, errRunaway)
 	p.endTurn()
 	p.cpu.leave()
 	c.ended.Store(true)
@@ -181,8 +181,8 @@ func (c *command) nextSupply(shrink func()) ipc.Supply {
 	}
 }
 
-func (p *parent) emit(piece engine.Piece) {
-	if piece != (engine.Piece{}) {
+func (p *parent) emit(pieces []engine.Piece) {
+	for _, piece := range pieces {
 		p.send(ipc.Event{Piece: piece})
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -27,8 +26,6 @@ func Run() error {
 	// Ignore Ctrl-C and SIGTERM. They reach the whole process group, and the parent decides what to
 	// do about them.
 	signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM)
-	// Limit the stack, because a chat template may recurse for ever.
-	debug.SetMaxStack(64 << 20)
 	// Ask Linux to kill this process first if memory runs out all the same. That costs one chat, and
 	// no other program's work. Other systems have no such file.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
@@ -40,6 +37,7 @@ func Run() error {
 	}
 	p := &parent{events: gob.NewEncoder(pipes.Events)}
 	go p.shrinkWhileIdle()
+	go p.exitForStrays()
 	go sendHeartbeats(pipes.Heartbeat, &stallWatch{progress: &p.progress, observe: observe})
 	commands := make(map[int64]*command)
 	for decoder := gob.NewDecoder(os.Stdin); ; {

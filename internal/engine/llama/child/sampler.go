@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
@@ -34,6 +35,8 @@ type sampler struct {
 	// grammar restricts the choice, and is nil if the reply has no grammar.
 	grammar    *constraint
 	candidates []candidate
+	// choosing counts the calls of next that nextAside has begun and that have not returned.
+	choosing sync.WaitGroup
 }
 
 func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*sampler, error) {
@@ -97,6 +100,22 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 	return made, nil
 }
 
+// nextAside is like next, but lets other chats go on if a grammar makes the choice slow. llama.cpp follows every reading of the
+// reply so far, and an ambiguous schema can have very many.
+func (s *sampler) nextAside(p *parent, logits []float32) (token, error) {
+	if s.grammar == nil {
+		return s.next(logits)
+	}
+	// The logits lie in the context, which may be gone before an abandoned choice ends.
+	logits = slices.Clone(logits)
+	s.choosing.Add(1)
+	choice, err := aside(p, bounds{time: schemaTime}, func(func() error) (token, error) {
+		defer s.choosing.Done()
+		return s.next(logits)
+	})
+	return choice, blameSchema(err)
+}
+
 func (s *sampler) next(logits []float32) (token, error) {
 	if !areNumbers(logits) {
 		return 0, ipc.ErrNotNumbers
@@ -153,11 +172,15 @@ func (s *sampler) clone() *sampler {
 	return &sampler{lib: s.lib, chain: s.lib.cloneSampler(s.chain), candidates: s.candidates}
 }
 
+// free releases the sampler in the background, once any choice that was abandoned has ended.
 func (s *sampler) free() {
-	s.lib.freeSampler(s.chain)
-	if s.grammar != nil {
-		s.lib.freeSampler(s.grammar.handle)
-	}
+	go func() {
+		s.choosing.Wait()
+		s.lib.freeSampler(s.chain)
+		if s.grammar != nil {
+			s.lib.freeSampler(s.grammar.handle)
+		}
+	}()
 }
 
 // samplingIn returns the sampling settings that a model's metadata recommends, or none if they are

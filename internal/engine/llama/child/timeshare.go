@@ -66,6 +66,13 @@ func (t *timeshare) alone() bool {
 	return t.members <= 1
 }
 
+// empty reports whether there is no command at all.
+func (t *timeshare) empty() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.members == 0
+}
+
 // ifIdle calls f unless a command is computing, and lets none go on until f has returned.
 func (t *timeshare) ifIdle(f func()) {
 	t.mu.Lock()

@@ -171,8 +171,6 @@ type Supply struct {
 // Done is the child's last event for a command, and carries the command's result.
 type Done struct {
 	Failure Failure
-	// MustExit means that the child cannot serve another command, so the parent must stop it.
-	MustExit bool
 	// Device describes the CPU or GPU on which a Load has put the model.
 	Device string
 	// PassedOver has a sentence on each of llama.cpp's files that a Load has left out because it is damaged.

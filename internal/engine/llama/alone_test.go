@@ -1,0 +1,72 @@
+package llama_test
+
+// The tests in this file check that a request which is slow or fails costs no other chat anything.
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
+)
+
+// inOneProcess returns an engine, and fails the test unless its first child process still answers at the end.
+func inOneProcess(t *testing.T, m llamatest.Model, edit func(*variant)) *llama.Engine {
+	m.Arch = llamatest.Qwen3MoE
+	m.Layers = 1
+	m.Experts = 2
+	cfg := onCPU(t)
+	cfg.ContextTokens = 65536
+	log := new(childLog)
+	cfg.Log = slog.New(log)
+	e := openWeights(t, writeVariant(t, m, func(v *variant) {
+		v.set("qwen3moe.context_length", uint32(cfg.ContextTokens))
+		edit(v)
+	})).engine(t, cfg)
+	t.Cleanup(func() {
+		if _, err := try(context.Background(), e, brief("Hi")); err != nil || len(log.pids) != 1 {
+			t.Errorf("the children were %v, and a last chat gave %v", log.pids, err)
+		}
+	})
+	return e
+}
+
+func TestALongWordIsTokenized(t *testing.T) {
+	t.Parallel()
+	for _, family := range []string{"gpt-4o", "deepseek-v3", "tekken"} {
+		e := inOneProcess(t, llamatest.Model{BPE: true}, func(v *variant) { v.set("tokenizer.ggml.pre", family) })
+		for _, unit := range []string{"ACGT", "acgt", "----", "    ", "1234"} {
+			// This vocabulary has a token for each byte.
+			word := strings.Repeat(unit, 15_000)
+			if tokens, err := e.Tokenize(t.Context(), engine.Request{Prompt: word}); err != nil || len(tokens) != len(word) {
+				t.Errorf("%s made %d tokens of a run of %q, with the error %v", family, len(tokens), unit, err)
+			}
+		}
+	}
+}
+
+func TestARunawayRequestLeavesTheProcessAlone(t *testing.T) {
+	t.Parallel()
+	template := `{% if messages[0].content == 'Grow' %}{% set ns = namespace(all=[]) %}` +
+		`{% for a in range(9999) %}{% set ns.all = ns.all + ['x' * 1000000] %}{% endfor %}{% endif %}` + llamatest.Template(t, llamatest.TemplateQwen3)
+	e := inOneProcess(t, llamatest.Model{Template: template, Says: `<tool_call>¦{"name": "f", "arguments": {}}¦</tool_call>`}, func(*variant) {})
+	if _, err := try(t.Context(), e, ask("Grow")); !strings.Contains(fmt.Sprint(err), "template was stopped") {
+		t.Errorf("the template gave %v", err)
+	}
+
+	var levels string
+	for i := range 60 {
+		levels += fmt.Sprintf(`"l%d": {"allOf": [{"$ref": "#/$defs/l%d"}, {"$ref": "#/$defs/l%[2]d"}]}, `, i, i+1)
+	}
+	for keywords, wantErr := range map[string]bool{"": false, `"unevaluatedProperties": false, `: true} {
+		req := ask("Hi")
+		req.Tools = []engine.Tool{{Name: "f", Strict: true, Parameters: []byte(`{` + keywords + `"$ref": "#/$defs/l0", "$defs": {` + levels + `"l60": {"type": "object"}}}`)}}
+		if _, err := try(t.Context(), e, req); (err != nil) != wantErr {
+			t.Errorf("a schema with %q gave %v", keywords, err)
+		}
+	}
+}

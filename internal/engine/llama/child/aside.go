@@ -1,0 +1,121 @@
+//go:build (linux || darwin || windows) && (amd64 || arm64)
+
+package child
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+)
+
+// This file has the work that a request may make slow, and that needs no context: rendering, tokenizing, the steps of a grammar,
+// and validation. It never keeps other chats waiting, and never costs them the process. See journal/a-request-fails-alone.md.
+
+const (
+	// turnGrace is how long a command keeps its turn while it waits. Most waits are shorter, and a command that gave its turn up
+	// for each would get one token for each layer of another chat's prompt.
+	turnGrace = 10 * time.Millisecond
+	// maxStrays is how much abandoned work may still be running when a request with a grammar is accepted.
+	maxStrays = 4
+	// strayIdleS is how many seconds the process may be idle with abandoned work running, before it exits to end that work.
+	strayIdleS = 15
+)
+
+// errRunaway means that some work has passed its bounds.
+var errRunaway = errors.New("it took too much time or memory")
+
+// bounds limit some work. If heapBytes is zero, its memory is not watched.
+type bounds struct {
+	time      time.Duration
+	heapBytes int64
+}
+
+// aside does some work in a goroutine of its own. If the command is cancelled or the work passes its bounds, aside returns at
+// once, and the function that work was given begins to return an error. Work that cannot obey is left to end by itself, so it
+// must own whatever it uses.
+func aside[T any](p *parent, within bounds, work func(interrupted func() error) (T, error)) (result T, err error) {
+	type outcome struct {
+		result T
+		err    error
+	}
+	var abandoned atomic.Bool
+	done := make(chan outcome, 1)
+	exceeded := p.model.watchHeap(within.heapBytes)
+	go func() {
+		var o outcome
+		o.result, o.err = work(func() error {
+			if abandoned.Load() {
+				return errCancelled
+			}
+			return nil
+		})
+		done <- o
+	}()
+	ticks := time.Tick(turnGrace)
+	select {
+	case o := <-done:
+		return o.result, o.err
+	case <-ticks:
+	}
+	cancelled := p.command.Done()
+	p.stepAside(func() {
+		// Count ticks instead of reading the clock, so that time during which the process is suspended does not count.
+		for spent := turnGrace; err == nil; spent += turnGrace {
+			select {
+			case o := <-done:
+				result, err = o.result, o.err
+				return
+			case <-cancelled:
+				err = errCancelled
+			case <-ticks:
+				if spent >= within.time || exceeded() {
+					err = errRunaway
+				}
+			}
+		}
+		abandoned.Store(true)
+		p.strays.Add(1)
+		go func() {
+			<-done
+			p.strays.Add(-1)
+		}()
+	})
+	return result, err
+}
+
+// watchHeap returns a function that reports whether the heap has grown by more than limitBytes from now on, beyond what chats have
+// announced with freeUp.
+func (m *model) watchHeap(limitBytes int64) (exceeded func() bool) {
+	if limitBytes == 0 {
+		return func() bool { return false }
+	}
+	unannounced := func() int64 {
+		sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+		metrics.Read(sample)
+		return int64(sample[0].Value.Uint64()) - m.announcedBytes.Load()
+	}
+	maxBytes := unannounced() + limitBytes
+	return func() bool {
+		if unannounced() < maxBytes {
+			return false
+		}
+		runtime.GC() // It may be only garbage.
+		return unannounced() >= maxBytes
+	}
+}
+
+// exitForStrays ends the process once it has no command, and only abandoned work keeps a core busy. The parent starts another
+// for the next chat.
+func (p *parent) exitForStrays() {
+	ticks := time.Tick(time.Second)
+	for idleS := 0; idleS < strayIdleS; idleS++ {
+		<-ticks
+		if p.strays.Load() == 0 || !p.cpu.empty() {
+			idleS = 0
+		}
+	}
+	os.Exit(0)
+}

@@ -1,0 +1,47 @@
+//go:build (linux || darwin || windows) && (amd64 || arm64)
+
+package child
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestSlowWorkGivesUpTheTurnAndIsAbandoned(t *testing.T) {
+	for _, want := range []error{errRunaway, errCancelled} {
+		synctest.Test(t, func(t *testing.T) {
+			p := &parent{model: new(model)}
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			p.cpu.join()
+			p.beginTurn(current{command: &command{Context: ctx}})
+			otherComputed := false
+			go func() {
+				p.cpu.join()
+				otherComputed = true
+				p.cpu.leave()
+				if errors.Is(want, errCancelled) {
+					cancel()
+				}
+			}()
+			unstuck := make(chan struct{})
+			_, err := aside(p, bounds{time: time.Minute}, func(interrupted func() error) (int, error) {
+				<-unstuck
+				if interrupted() == nil {
+					t.Error("the work was not told to stop")
+				}
+				return 0, nil
+			})
+			if !errors.Is(err, want) || !otherComputed || p.strays.Load() != 1 {
+				t.Errorf("got %v, want %v; another command computed: %v; strays: %d", err, want, otherComputed, p.strays.Load())
+			}
+			close(unstuck)
+			if synctest.Wait(); p.strays.Load() != 0 {
+				t.Error("work that has ended still counts")
+			}
+		})
+	}
+}
