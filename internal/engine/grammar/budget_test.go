@@ -49,3 +49,7 @@ func TestAValidationGivesUpByItself(t *testing.T) {
 		t.Errorf("a deep value gave %v", err)
 	}
 }
+
+func TestTypesThatAreJoinedByCommasAreValidatedAsAList(t *testing.T) {
+	wantExact(t, `{"properties": {"code": {"type": "array, string"}}}`, `{"code": "1"}`, `{"code": [1]}`, `{"code": 1}`)
+}

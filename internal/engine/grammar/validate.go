@@ -52,6 +52,8 @@ func (s *Schema) PrepareValidation() error {
 		object, keyword := holder(document, pointer)
 		if keyword == "nullable" {
 			allowNull(object)
+		} else if names, ok := object[keyword].(string); ok && keyword == "type" {
+			object[keyword] = typeList(names)
 		} else if object != nil {
 			object[pydanticBounds[keyword]] = object[keyword]
 		}
