@@ -26,12 +26,13 @@ func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, ou
 	}
 	for tried := []*manifest.Manifest{m}; ; tried = append(tried, m) {
 		reply, err := c.compute(ctx, model, m, req, out)
+		_, onlyOutOfReach := errors.AsType[*exchange.NoHolderError](err)
 		switch {
 		case err == nil:
 			return reply.result, nil
 		case ctx.Err() != nil || !lacksWeights(err):
 			return reply.result, err
-		case continued && !c.cfg.Inventory.Listed(m):
+		case continued && !c.cfg.Inventory.Listed(m) && !onlyOutOfReach:
 			return reply.result, fmt.Errorf("%w; this conversation's version of the model is no longer published, and a conversation cannot change versions, so start a new one", err)
 		case continued || reply.begun:
 			return reply.result, err
