@@ -26,6 +26,7 @@ No rule can free a full disk among strangers. But honest swarms filled their dis
 
 Our wrong guess was that this happens only on nearly full disks. One large donor makes the swarm look roomy, while its room is of no use for the slices that it holds.
 The zero was luck, too. Another draw, of 12,000 swarms, left 86 short before and 9 after. Sorting the slices by their choices left 11, and waiting more strictly left 9. What remains needs an exact matching, which slices of unequal sizes do not have.
+A reviewer pointed out that a stranger who claims the most room could hold up every repair by working slowly. So the waiting ends after 10 s, and only the preference stays. Repairs that take minutes therefore gain less than these figures say.
 
 ## What did not
 

@@ -40,6 +40,7 @@ func StartTracker(ctx context.Context, cfg Config) (*Tracker, error) {
 			Build: cfg.Build, Host: n.host, Key: n.key, Metadata: n.metadata, Uplink: n.relayCap, Log: n.log,
 			NewSwarm: cfg.NewSwarm, Restored: cfg.Restored,
 		})
+		t.rememberSpreading()
 		n.run("tracker", t.tracker.Run)
 		n.forgetRetired()
 		return t, nil

@@ -10,6 +10,6 @@
 
 **Fix.** A tracker saves which models have never had all their copies, in `spreading.json`, and assumes nothing of those. A guess from the counts would be wrong after an outage, when the reserve matters most.
 
-**Cost.** A tracker that has lost the file does as before. If a model finished spreading while the tracker was away, copies that it lost meanwhile are made as a new model's are, outside the reserve.
+**Cost.** A tracker that has lost the file, or has been away for ten minutes, does as before, since a stale list would slow real repairs. If a model finished spreading while the tracker was away, copies that it lost meanwhile are made as a new model's are, outside the reserve.
 
 **Test.** `TestTheReserveOutlastsATrackersRestart` and `TestARestartedTrackerKnowsWhichModelsNeverHadTheirCopies`.

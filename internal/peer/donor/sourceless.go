@@ -33,7 +33,9 @@ func (d *Donor) fetchWhileSourced(ctx context.Context, class wire.Class, refs []
 			before := chunks
 			chunks = d.chunksOf(refs)
 			inTheWay := chunks == before && d.isFull(d.cfg.Metadata.Catalog())
-			if inTheWay && d.sourcelessShare(ctx, refs, sourcesOf) > 0 {
+			// Holders is asked too, because Lookup gives remembered peers in place of a tracker's answer.
+			lost := inTheWay && d.sourcelessShare(ctx, refs, d.cfg.Trackers.Holders) > 0
+			if lost && d.sourcelessShare(ctx, refs, sourcesOf) > 0 {
 				stop(errNoSource)
 			}
 		}

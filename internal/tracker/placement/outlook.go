@@ -1,7 +1,9 @@
 package placement
 
 import (
+	"cmp"
 	"math"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 )
@@ -15,6 +17,8 @@ const (
 	outlookSharpness = 16
 	// outlookPatience is how many times a busy donor must outweigh an idle one, for a repair to wait for it.
 	outlookPatience = 100
+	// maxOutlookWait is for how long on end repairs wait for such donors, which may be strangers that are slow on purpose.
+	maxOutlookWait = 10 * time.Second
 )
 
 // An outlook says how much use each donor's room can be to the slices that have lost copies, beyond those on order. The zero value
@@ -23,10 +27,17 @@ type outlook struct {
 	// shortBytes is the size of those slices, and barredBytes that of the ones which a donor has or is fetching.
 	shortBytes  int64
 	barredBytes map[*index.Peer]int64
+	// patient means that a repair may wait for a busy donor.
+	patient bool
 }
 
 // lookAhead gives the round an outlook, if it needs one.
 func (r *round) lookAhead() {
+	if r.floor == 0 {
+		return
+	}
+	since := cmp.Or(r.outlookSince, r.now)
+	r.outlookSince = time.Time{}
 	if !r.Policy.KeepsSurplus || r.unorderedBytes == 0 {
 		return
 	}
@@ -42,7 +53,10 @@ func (r *round) lookAhead() {
 	}
 	if float64(usableBytes) >= outlookSlack*float64(r.unorderedBytes) {
 		r.outlook = outlook{}
+		return
 	}
+	r.outlookSince = since
+	r.outlook.patient = r.now.Sub(since) < maxOutlookWait
 }
 
 // countInOutlook adds s to the round's outlook, or takes it off, if it lacks a lost copy that is not on order.
@@ -72,7 +86,7 @@ func (o *outlook) weight(t *taker) float64 {
 
 // minWeight returns the weight below which a donor is passed over, given those that could take the copy now or later.
 func (o *outlook) minWeight(takers []taker, couldTake func(*taker) bool) (weight float64) {
-	for i := 0; o.barredBytes != nil && i < len(takers); i++ {
+	for i := 0; o.patient && i < len(takers); i++ {
 		if t := &takers[i]; couldTake(t) {
 			weight = max(weight, o.weight(t)/outlookPatience)
 		}

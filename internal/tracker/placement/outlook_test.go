@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -77,4 +78,26 @@ func TestWhereNobodyIsTrustedARepairThatFitsIsFinished(t *testing.T) {
 	}
 	// Any more than a few is a plain failure: the outlook is no exact matching, but it is close to one.
 	knownbug.Shows(t, "untrusted-surplus-blocks-repair", err, `^[1-3] swarms leave room stranded`)
+}
+
+func TestASlowDonorWithMostOfTheRoomHoldsUpOtherRepairsOnlyBriefly(t *testing.T) {
+	w := newWorld(t, 1)
+	w.planner.Policy.KeepsSurplus = true
+	holders := w.donors(3, 100, dialable)
+	w.publish(100)
+	w.settle()
+	w.Leave(holders[0])
+	slow, small := w.donors(1, 1000, dialable)[0], w.donors(1, 20, dialable)[0]
+	var owed []placement.Order
+	for second := 0; len(small.Tasks()) == 0; second++ {
+		if second > 10 {
+			t.Fatalf("the small donor has no order, and the slow one has %d slices", slow.Claims())
+		}
+		if second%5 == 0 { // It is never quite late.
+			w.obey(owed)
+			owed = nil
+		}
+		owed = append(owed, w.plan()...)
+		w.pass(time.Second)
+	}
 }

@@ -82,6 +82,8 @@ type Planner struct {
 	uncountedBudget budget
 	foreign         foreignWaits
 	neglect         neglect
+	// outlookSince is since when every round has had an outlook, or zero if the last had none.
+	outlookSince time.Time
 	// began means that Plan has been called.
 	began bool
 	// assumedSpread lists the models that had copies then, and were not known to be spreading.
