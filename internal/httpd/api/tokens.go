@@ -1,9 +1,9 @@
 package api
 
-import "context"
+import "time"
 
-// Tokenize returns the tokens of a turn's prompt, as engine.Tokenizer does.
-func (t Turn) Tokenize(ctx context.Context, backend Backend) ([]int32, error) {
+// Tokenize returns the tokens of a turn's prompt, as engine.Tokenizer does. It pads the response while the model loads.
+func (c *Conn) Tokenize(backend Backend, t Turn) (tokens []int32, _ error) {
 	req, err := t.request()
 	if err != nil {
 		return nil, err
@@ -12,5 +12,18 @@ func (t Turn) Tokenize(ctx context.Context, backend Backend) ([]int32, error) {
 	if err != nil {
 		return nil, err
 	}
-	return chatter.Tokenize(ctx, t.Model, req)
+	done := make(chan error)
+	go func() {
+		tokens, err = chatter.Tokenize(c.Context(), t.Model, req)
+		done <- err
+	}()
+	pad := c.Padding()
+	for ticks := time.Tick(KeepAliveInterval); ; {
+		select {
+		case <-ticks:
+			pad()
+		case err := <-done:
+			return tokens, err
+		}
+	}
 }

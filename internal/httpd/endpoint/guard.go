@@ -2,10 +2,13 @@ package endpoint
 
 import (
 	"crypto/subtle"
+	"fmt"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"path"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/rs/cors"
@@ -26,6 +29,19 @@ type Access struct {
 	Origins []string
 }
 
+// originForm matches what an allowed site must look like for any Origin header to match it.
+var originForm = regexp.MustCompile(`^([^/]+://[^/?#]+|[^/?#]*\*|\*[^/?#]*|null)/?$`)
+
+// CheckOrigins returns an error if one of the sites could never be a page's.
+func (a Access) CheckOrigins() error {
+	for _, site := range a.Origins {
+		if !originForm.MatchString(site) {
+			return fmt.Errorf("allow-origin %q would allow no page; write a site with its scheme and without a path, as in https://chat.example", site)
+		}
+	}
+	return nil
+}
+
 // A guard checks the API key, and blocks requests that another site's page makes through the owner's browser. Listening on
 // loopback does not stop those. Such a page could spend the owner's bandwidth on chats, or learn from the map of slices what
 // the owner's chats were about.
@@ -39,8 +55,12 @@ type guard struct {
 func newGuard(access Access, next http.Handler) guard {
 	g := guard{key: access.Key, next: next}
 	if len(access.Origins) > 0 {
+		var origins []string
+		for _, site := range access.Origins {
+			origins = append(origins, strings.TrimSuffix(site, "/")) // A browser shows a site with a final slash, but sends none.
+		}
 		g.origins = cors.New(cors.Options{
-			AllowedOrigins: access.Origins, AllowedHeaders: []string{"*"}, ExposedHeaders: []string{"X-Should-Retry", "Kestrel-Version"},
+			AllowedOrigins: origins, AllowedHeaders: []string{"*"}, ExposedHeaders: []string{"X-Should-Retry", "Kestrel-Version"},
 			AllowedMethods: []string{http.MethodGet, http.MethodPost}, AllowPrivateNetwork: true,
 		})
 	}
@@ -76,7 +96,8 @@ func (g guard) allowsOrigin(r *http.Request) bool {
 }
 
 func (g guard) checkKey(w http.ResponseWriter, r *http.Request) {
-	if g.key != "" && subtle.ConstantTimeCompare([]byte(keyOf(r)), []byte(g.key)) != 1 {
+	isRight := func(key string) bool { return subtle.ConstantTimeCompare([]byte(key), []byte(g.key)) == 1 }
+	if g.key != "" && !slices.ContainsFunc(keysOf(r), isRight) {
 		w.Header().Set("WWW-Authenticate", `Basic realm="kestrel"`)
 		refuse(w, r, http.StatusUnauthorized, "invalid_api_key", "the API key is missing or wrong; send it as a bearer token, or in a browser as the password, with any user name")
 		return
@@ -155,12 +176,12 @@ func namesHost(address, host string) bool {
 	return err == nil && strings.EqualFold(u.Host, host)
 }
 
-func keyOf(r *http.Request) string {
-	if _, password, ok := r.BasicAuth(); ok {
-		return password
-	}
+// keysOf returns whatever a request offers as a key. Some clients and proxies send another token beside the right one.
+func keysOf(r *http.Request) []string {
+	_, password, _ := r.BasicAuth()
+	keys := []string{password, r.Header.Get("X-Api-Key")}
 	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
-		return token
+		keys = append(keys, token)
 	}
-	return r.Header.Get("X-Api-Key") // Anthropic's clients send the key in this header.
+	return keys
 }

@@ -147,3 +147,23 @@ func TestAnotherSiteCannotUseARememberedPasswordOverPlainHTTP(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRightKeyAndSiteAreLetInHoweverTheyCome(t *testing.T) {
+	g := newGuard(Access{Key: "k", Origins: []string{"https://chat.example/"}}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	for _, tc := range []struct {
+		header http.Header
+		want   int
+	}{
+		{http.Header{"X-Api-Key": {"k"}, "Authorization": {"Bearer other"}}, 200},
+		{http.Header{"X-Api-Key": {"k"}, "Authorization": {"Basic YTpi"}}, 200},
+		{http.Header{"X-Api-Key": {"other"}, "Authorization": {"Bearer k"}}, 200},
+		{http.Header{"X-Api-Key": {"other"}, "Authorization": {"Bearer other"}}, 401},
+		{http.Header{"X-Api-Key": {"k"}, "Origin": {"https://chat.example"}}, 200},
+	} {
+		r, w := httptest.NewRequest(http.MethodGet, "/v1/models", nil), httptest.NewRecorder()
+		r.Header = tc.header
+		if g.ServeHTTP(w, r); w.Code != tc.want {
+			t.Errorf("%+v: got %d", tc, w.Code)
+		}
+	}
+}

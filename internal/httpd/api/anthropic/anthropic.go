@@ -32,7 +32,7 @@ func Mount(mux *http.ServeMux, backend api.Backend) {
 		if err != nil {
 			return err
 		}
-		tokens, err := t.Tokenize(c.Context(), backend)
+		tokens, err := c.Tokenize(backend, t)
 		count := len(tokens)
 		if long, ok := errors.AsType[*engine.TooLongError](err); ok {
 			count = long.PromptTokens

@@ -77,8 +77,6 @@ func (r *response) End(reply api.Reply) {
 
 // Fail sends both "error" and "response.failed", since clients differ in which of the two they look for.
 func (r *response) Fail(f *api.Failure) {
-	// The client has the ids of a reply that it has stopped, or that has failed, and may refer to them.
-	r.keep(r.id, r.output)
 	event := Error(f).(api.Object)
 	event["code"] = f.Code
 	event["message"] = f.Error()
@@ -159,13 +157,15 @@ func (r *response) object(status string) api.Object {
 // sendAbout sends an event about the last output item. Every item has one part, so the part's index is always 0.
 func (r *response) sendAbout(kind string, fields api.Object) {
 	maps.Copy(fields, api.Object{"item_id": r.last().ID, "output_index": len(r.output) - 1, "content_index": 0, "summary_index": 0})
-	r.send(kind, fields)
+	r.send(kind, r.conn.WithVersion(fields))
 }
 
 func (r *response) send(kind string, fields api.Object) {
 	if !r.request.Stream {
 		return
 	}
+	// A client may stop the reply at any event, and at once refer to what it has been sent.
+	r.keep(r.id, r.output)
 	fields["type"] = kind
 	fields["sequence_number"] = r.events
 	r.events++

@@ -99,7 +99,7 @@ func (s *server) respond(c *api.Conn) error {
 	}
 	answer := newResponse(c, r, func(id string, output []item) {
 		if r.Store.Or(true) {
-			s.responses.add(id, slices.Concat(items, output))
+			s.responses.put(stored{id: id, input: items, output: slices.Clone(output)})
 		}
 	})
 	if r.Stream {
@@ -201,14 +201,16 @@ type store struct {
 
 type stored struct {
 	id string
-	// items is the whole conversation, up to and including this response.
-	items []item
+	// input is the whole conversation before this response, and output is the response so far.
+	input, output []item
 }
 
-func (s *store) add(id string, items []item) {
+// put stores a response as the latest, in place of any earlier state of it.
+func (s *store) put(response stored) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.recent = append(s.recent[max(0, len(s.recent)+1-storedResponses):], stored{id, items})
+	s.recent = slices.DeleteFunc(s.recent, func(r stored) bool { return r.id == response.id })
+	s.recent = append(s.recent[max(0, len(s.recent)+1-storedResponses):], response)
 }
 
 // expand returns a request's whole conversation: that of the previous response, if one is named, followed by the input. It
@@ -222,7 +224,7 @@ func (s *store) expand(previous string, in input) (items []item, _ error) {
 		if i < 0 {
 			return nil, forgotten(previous)
 		}
-		items = slices.Clone(recent[i].items)
+		items = slices.Concat(recent[i].input, recent[i].output)
 	}
 	referred := referredTo(in, recent)
 	for _, it := range in {
@@ -253,9 +255,11 @@ func referredTo(in input, recent []stored) map[string]*item {
 		}
 	}
 	for _, r := range recent {
-		for i, it := range r.items {
-			if _, wanted := referred[it.ID]; wanted && it.isOutput {
-				referred[it.ID] = &r.items[i]
+		for _, items := range [][]item{r.input, r.output} {
+			for i, it := range items {
+				if _, wanted := referred[it.ID]; wanted && it.isOutput {
+					referred[it.ID] = &items[i]
+				}
 			}
 		}
 	}

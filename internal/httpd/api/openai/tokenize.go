@@ -39,7 +39,7 @@ func (s *server) tokenize(c *api.Conn) error {
 			r.Model = models[0].Name
 		}
 	}
-	tokens, err := api.Turn{Model: r.Model, Request: engine.Request{Prompt: r.Content}}.Tokenize(c.Context(), s.backend)
+	tokens, err := c.Tokenize(s.backend, api.Turn{Model: r.Model, Request: engine.Request{Prompt: r.Content}})
 	if err == nil {
 		c.JSON(api.Object{"tokens": append([]int32{}, tokens...)})
 	}
