@@ -105,7 +105,7 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	if err == nil && name == "cache" {
 		err = env.dir.CheckCache(checked.node.limits.Cache)
 	}
-	if err != nil {
+	if err = cmp.Or(err, checkSpelling(checked, name, value)); err != nil {
 		return err
 	}
 
@@ -157,8 +157,24 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	return nil
 }
 
+// checkSpelling refuses to save a value that its flag takes, but that may not mean what the user wants. It has been set in checked.
+func checkSpelling(checked *environment, name, value string) error {
+	switch {
+	case value == "":
+		return nil
+	case slices.Contains([]string{"headroom", "memory", "cache"}, name) && mayMeanGigabytes(value):
+		return sizeWithUnit{new(units.Bytes)}.Set(value)
+	case name == "http":
+		return new(listenAddr).Set(value)
+	}
+	return checked.http.access().CheckOrigins()
+}
+
 // noteReach tells the user where a setting that has been saved may not do what they expect.
 func noteReach(env *environment, name, value string) {
+	if err := env.checkNoServiceMissed("config …"); err != nil && env.cmd.Name() == "config" {
+		env.note("Note that %v.", err)
+	}
 	var size units.Bytes
 	if strings.Contains(value, ",") && size.Set(value) == nil && size >= units.MB {
 		env.note("A comma separates thousands, so %s is %s. Write a fraction with a point.", value, size)
@@ -191,14 +207,9 @@ func (env *environment) settingsUsers(ctx context.Context, running *control.Clie
 		}
 	}
 	isLimit := slices.Contains(append(hosting.LiveSettings(), "max-connections", "whole-link"), name)
-	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
-		if !isLimit {
-			break
-		}
-		if host, found := control.FindProcess(ctx, env.dir.Node(role)); found {
-			if status, err := host.Status(ctx); err == nil {
-				use(status.Settings["config"])
-			}
+	if isLimit {
+		for _, host := range env.hostStatuses(ctx) {
+			use(host.Settings["config"])
 		}
 	}
 	if running != nil {
@@ -215,6 +226,18 @@ func (env *environment) settingsUsers(ctx context.Context, running *control.Clie
 		return service.Args[0], files
 	}
 	return "", files
+}
+
+// hostStatuses describes the tracker and the seed that are running on the data folder.
+func (env *environment) hostStatuses(ctx context.Context) (statuses []control.Status) {
+	for _, role := range []wire.Role{wire.Tracker, wire.Seed} {
+		if host, found := control.FindProcess(ctx, env.dir.Node(role)); found {
+			if status, err := host.Status(ctx); err == nil {
+				statuses = append(statuses, status)
+			}
+		}
+	}
+	return statuses
 }
 
 // saveSetting saves a setting in each of some files. A pause goes in the data folder's own file, and out of the others.
@@ -241,10 +264,10 @@ func sameFileAs(path string) func(other string) bool {
 	return func(other string) bool { return other == path || sameFile(path, other) }
 }
 
-// saveTypedSettings saves the settings that are on the command line, so that every later command uses them.
-func saveTypedSettings(ctx context.Context, env *environment) error {
+// saveTypedSettings saves some of the settings that are on the command line, so that every later command uses them.
+func saveTypedSettings(ctx context.Context, env *environment, names []string) error {
 	given := settings.Given(env.cmd.Flags())
-	for _, name := range env.typedSettings {
+	for _, name := range names {
 		if err := changeSetting(ctx, env, name, given[name], false); err != nil {
 			return err
 		}
@@ -254,7 +277,7 @@ func saveTypedSettings(ctx context.Context, env *environment) error {
 }
 
 // volunteerStatus describes the kestrel that is running on the data folder. If none is, it describes the settings that one
-// would start with.
+// would start with, and the limits of any tracker or seed that is running there.
 func volunteerStatus(ctx context.Context, env *environment) (control.Status, error) {
 	if running, ok := env.findRunning(ctx); ok {
 		return running.Status(ctx)
@@ -264,6 +287,14 @@ func volunteerStatus(ctx context.Context, env *environment) (control.Status, err
 		return control.Status{}, err
 	}
 	traffic, err := limits.ReadStatus(env.dir.TrafficFile(), next, env.dir.OtherTrafficFiles(env.dir.TrafficFile())...)
+	for _, host := range env.hostStatuses(ctx) {
+		traffic.Paused = cmp.Or(host.Traffic.Paused, traffic.Paused)
+		for name, value := range host.Settings {
+			if slices.Contains(hosting.LiveSettings(), name) {
+				given[name] = value
+			}
+		}
+	}
 	return control.Status{Settings: given, Traffic: traffic, DonatedBytes: int64(env.dir.DonatedBytes())}, err
 }
 

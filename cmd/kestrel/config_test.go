@@ -15,6 +15,15 @@ func TestConfigRefusesAMistakenNumberInPlainWords(t *testing.T) {
 		{"saved-contexts", "0", ""},
 		{"saved-contexts", "100kB", ""},
 		{"saved-contexts", "2000000000", ""},
+		{"headroom", "20", "write 20GB"},
+		{"headroom", "0", ""},
+		{"memory", "16", "write 16GB"},
+		{"cache", "100", "write 100GB"},
+		{"listen", ":99999", "not a host:port"},
+		{"http", "8080", "not a host:port"},
+		{"allow-origin", "chat.example", "with its scheme"},
+		{"allow-origin", "https://chat.example/app", "without a path"},
+		{"allow-origin", "https://chat.example/,chrome-extension://*,*.example,*", ""},
 		{"parallel", "300", `"300" is not a whole number from 0 to 255`},
 		{"parallel", "255", ""},
 		{"threads", "many", "from 0 to 65535"},
@@ -34,5 +43,14 @@ func TestConfigRefusesAMistakenNumberInPlainWords(t *testing.T) {
 		if !right {
 			t.Errorf("config %s %s saved %q, with the error %v; want the refusal %q", c.name, c.value, saved, err, c.refusal)
 		}
+	}
+}
+
+func TestAHeadroomThatWasSavedWithoutAUnitIsInGigabytes(t *testing.T) {
+	path := filepath.Join(t.TempDir(), settings.FileName)
+	settings.Save(path, map[string]string{"headroom": "20"})
+	flags, env := blankSettings()
+	if err := settings.FromFile(flags, path, anyKey); err != nil || env.node.limits.Headroom != 20e9 {
+		t.Errorf("got %v and %v", env.node.limits.Headroom, err)
 	}
 }

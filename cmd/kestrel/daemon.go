@@ -42,7 +42,12 @@ func declareDaemonFlags(env *environment, cmd *cobra.Command, usualHTTP string) 
 	flags.StringVar(&env.http.apiKey, "api-key", "", "require this `key` on every request to --http; needed if other machines can reach that address")
 	settings.Declare(flags, "http", "api-key")
 	env.declareJSON(cmd)
-	cmd.PreRunE = func(*cobra.Command, []string) error { return env.http.check() }
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if err := env.http.access().CheckOrigins(); err != nil {
+			env.note("%v.", err)
+		}
+		return env.http.check()
+	}
 }
 
 // check refuses a bad --http. It runs early, before any node has started and written to the data folder.

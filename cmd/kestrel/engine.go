@@ -48,7 +48,7 @@ func (e *engineFlags) declare(cmd *cobra.Command) {
 	flags.IntVar(&e.gpuExperts, "gpu-experts", -1, "put the experts of this many `layers` on the GPU too; -1 is as many as fit")
 	flags.Uint16Var(&e.threads, "threads", 0, "compute on this many threads (default half the CPUs, up to 16)")
 	flags.Uint32Var(&e.contextTokens, "context", 0, "the longest conversation, in `tokens` (default what the model and the memory allow)")
-	flags.Var(&e.memory, "memory", "limit the RAM that is used for experts, such as 16GB (default what other programs leave free)")
+	flags.Var(gigabytesIfBare{&e.memory}, "memory", "limit the RAM that is used for experts, such as 16GB (default what other programs leave free)")
 	flags.BoolVar(&e.noDraft, "no-draft", false, "while a reply waits for an expert, do not compute ahead to guess which experts to download next")
 	flags.Uint8Var(&e.parallel, "parallel", 0, "let this many chats with one model take turns, while others wait (default 4 if memory allows, or 1 on a GPU)")
 	flags.Var(&e.keyType, "cache-type-k", "keep a conversation's keys in this `type`, such as q8_0, which takes half the memory but changes replies")

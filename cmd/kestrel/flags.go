@@ -64,7 +64,7 @@ func (o *nodeOptions) declareChatter(cmd *cobra.Command) {
 	o.limits.Headroom = defaultHeadroom
 	flags := cmd.Flags()
 	flags.Var(&o.limits.Cache, "cache", "limit the disk that is used for your own chats' weights, such as 100GB; 0 is no limit")
-	flags.Var(&o.limits.Headroom, "headroom", "always leave this much of the disk free")
+	flags.Var(gigabytesIfBare{&o.limits.Headroom}, "headroom", "always leave this much of the disk free")
 	flags.DurationVar(&o.patience, "patience", exchange.DefaultPatience, "give up on a download after this long without any progress")
 	flags.DurationVar(&o.tokenTime, "token-time", 0, "make synthetic (test) models spend this long on each token, as a real model would")
 	flags.Lookup("token-time").Hidden = true
@@ -108,17 +108,36 @@ func (s sizeWithUnit) Set(text string) error {
 	return s.Bytes.Set(text)
 }
 
+// gigabytesIfBare is the value of a size that takes a small bare number for gigabytes. An error would keep an unattended node from starting.
+type gigabytesIfBare struct{ *units.Bytes }
+
+func (s gigabytesIfBare) Set(text string) error {
+	if mayMeanGigabytes(text) {
+		text = strings.TrimSpace(text) + "GB"
+	}
+	return s.Bytes.Set(text)
+}
+
 // lacksUnit reports whether some text is a bare number, and too small to be meant as bytes.
-func lacksUnit(text string) bool {
+func lacksUnit(text string) bool { return isBareNumberBelow(text, float64(units.MB)) }
+
+// mayMeanGigabytes reports whether some text is a bare number, and small enough to be meant as gigabytes.
+func mayMeanGigabytes(text string) bool { return isBareNumberBelow(text, 10_000) }
+
+func isBareNumberBelow(text string, limit float64) bool {
 	n, err := strconv.ParseFloat(strings.ReplaceAll(strings.TrimSpace(text), ",", ""), 64)
-	return err == nil && n > 0 && n < float64(units.MB)
+	return err == nil && n > 0 && n < limit
 }
 
 // listenAddr is the value of --listen. It refuses what no node could listen at, so that such a value is never saved.
 type listenAddr string
 
 func (a *listenAddr) Set(text string) error {
-	if _, _, err := net.SplitHostPort(text); text != "" && err != nil {
+	_, port, err := net.SplitHostPort(text)
+	if err == nil && port != "" {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if text != "" && err != nil {
 		return fmt.Errorf("%q is not a host:port, such as :4200 or 192.0.2.1:4200", text)
 	}
 	*a = listenAddr(text)

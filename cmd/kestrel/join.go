@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -33,7 +34,7 @@ with it. Models from swarms that you joined before stay on the disk, and kestrel
 				return err
 			}
 			// The settings are saved before joining, so that a kestrel that is already running here applies them.
-			if err := saveTypedSettings(cmd.Context(), env); err != nil {
+			if err := saveTypedSettings(cmd.Context(), env, env.typedSettings); err != nil {
 				return err
 			}
 			models, _, err := joinSwarm(cmd.Context(), env)
@@ -165,6 +166,12 @@ func vetInvite(ctx context.Context, env *environment) (catalog.Invite, error) {
 // them with a model's name first.
 func followLink(ctx context.Context, env *environment, link string, words []string, isPiped bool) ([]string, error) {
 	env.join = link
+	if _, err := env.invite(); err != nil {
+		return nil, err
+	}
+	if err := saveTypedSettings(ctx, env, env.typedLimits()); err != nil {
+		return nil, err
+	}
 	models, doubt, err := joinSwarm(ctx, env)
 	if err != nil {
 		return nil, err
@@ -175,6 +182,16 @@ func followLink(ctx context.Context, env *environment, link string, words []stri
 		env.note("Joined. Next time, `%s run %s` is enough.", os.Args[0], words[0])
 	}
 	return words, err
+}
+
+// typedLimits names the settings on the command line that limit what Kestrel uses or reveals. The others, such as --offline
+// or a cap of 0, are taken to be meant for one chat.
+func (env *environment) typedLimits() []string {
+	all := strings.Fields("max-upload max-download monthly-cap quiet-hours max-connections cache headroom memory no-relay no-lan no-idle-fetch no-fill private")
+	return slices.DeleteFunc(slices.Clone(env.typedSettings), func(name string) bool {
+		limit, isCap := env.node.caps()[name]
+		return !slices.Contains(all, name) || (isCap && limit == 0)
+	})
 }
 
 // withModel returns the arguments with a model's name first. If they do not begin with one and the swarm has only one model,

@@ -17,6 +17,9 @@ time every day, set quiet-hours.`,
 			if err := changeSetting(cmd.Context(), env, "paused", "true", false); err != nil {
 				return err
 			}
+			if err := env.checkNoServiceMissed("pause"); err != nil {
+				return err
+			}
 			env.note("Paused. Nothing is sent or fetched until `kestrel resume`.")
 			return nil
 		},
@@ -31,6 +34,9 @@ func newResumeCommand(env *environment) *cobra.Command {
 		Args:    takes(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := changeSetting(cmd.Context(), env, "paused", "", false); err != nil {
+				return err
+			}
+			if err := env.checkNoServiceMissed("resume"); err != nil {
 				return err
 			}
 			status, err := volunteerStatus(cmd.Context(), env)

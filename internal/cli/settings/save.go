@@ -1,6 +1,7 @@
 package settings
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -53,8 +54,14 @@ func Save(path string, values map[string]string) error {
 	}
 
 	edited := strings.Join(lines, "")
-	if _, err := toml.Decode(edited, new(map[string]any)); err != nil {
+	var saved map[string]any
+	if _, err := toml.Decode(edited, &saved); err != nil {
 		return fmt.Errorf("cannot save the setting without breaking %s, so edit that file yourself: %w", path, err)
+	}
+	for name, value := range values {
+		if cmp.Or[any](saved[name], "") != value {
+			return fmt.Errorf("cannot tell which line of %s sets %s, so edit that file yourself", path, name)
+		}
 	}
 	perm := fs.FileMode(0o600) // Only the owner may read a new file, since it may hold an invite or an API key.
 	if info, err := os.Stat(path); err == nil {
@@ -73,5 +80,5 @@ func lineFor(name, value string) (string, error) {
 
 func keyOf(line string) string {
 	key, _, _ := strings.Cut(line, "=")
-	return strings.Trim(key, " \t\"'")
+	return strings.Trim(key, "\uFEFF \t\"'") // Some editors begin a file with a byte order mark.
 }

@@ -25,3 +25,14 @@ func TestSettingsThatAreSavedAtOnceAreAllKept(t *testing.T) {
 		t.Errorf("the file has %q (%v)", text, err)
 	}
 }
+
+func TestASettingIsUnsetOrSaveFails(t *testing.T) {
+	for text, mayFail := range map[string]bool{"\uFEFFpaused = true\r\ncache = \"1GB\"\r\n": false, `"p\u0061used" = true`: true} {
+		path := filepath.Join(t.TempDir(), FileName)
+		os.WriteFile(path, []byte(text), 0o600)
+		err := Save(path, map[string]string{"paused": ""})
+		if left := Saved(path, "paused"); (err == nil && left != "") || (err != nil && !mayFail) {
+			t.Errorf("%q still has %q, with the error %v", text, left, err)
+		}
+	}
+}
