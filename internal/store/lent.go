@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -18,6 +19,9 @@ import (
 // Other donors rely on a donated copy, so it asks more than the chatter does. A slice is linked only once it has been read and
 // synced here, and a file loses all of its links as soon as it is seen to change. Nothing is believed from an earlier run.
 type LentFiles struct {
+	// Swarm is the root key of the donor's swarm (mark.go). It must be set before the first Refresh.
+	Swarm catalog.Key
+
 	store *Store
 	// wanted reports whether the donor should hold a slice.
 	wanted func(manifest.Hash) bool
@@ -43,6 +47,12 @@ type loan struct {
 	seen []fs.FileInfo
 	// tried holds the slices that have been read since the files last changed.
 	tried map[manifest.Hash]bool
+	// unsettled lists those of them that are not lent although no wrong byte was read. They are tried again at retryAt.
+	unsettled []*linkedSlice
+	retryAt   time.Time
+	pause     time.Duration
+	// marked holds the files open while this donor vouches for them (mark.go).
+	marked []userFile
 }
 
 // NewLentFiles returns a LentFiles for a donor's store, and unlinks whatever an earlier run has left in that.
@@ -83,11 +93,13 @@ func (l *LentFiles) Await(ctx context.Context, hashes []manifest.Hash) {
 	}
 }
 
-// Refresh brings the store into line with the chatter's imports, and with the present state of their files.
+// Refresh brings the store into line with the chatter's imports, and with the present state of their files. It returns once
+// the store's watchers have been told.
 func (l *LentFiles) Refresh(ctx context.Context) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.list()
+	l.lookAtDrives()
 	var settled []*loan
 	for _, loan := range l.loans {
 		if !l.endIfChanged(loan) {
@@ -96,11 +108,28 @@ func (l *LentFiles) Refresh(ctx context.Context) {
 	}
 	for _, loan := range settled {
 		untried := func(link linkedSlice) bool { return !loan.tried[link.Hash] && l.wanted(link.Hash) }
-		if slices.ContainsFunc(loan.theirs.Slices, untried) && l.allowed() {
+		due := (slices.ContainsFunc(loan.theirs.Slices, untried) || l.worthRetrying(loan)) && l.allowed()
+		if inUse := due || loan.ours != nil; inUse && !l.mark(loan) {
+			l.end(loan)
+		} else if due {
 			l.verify(ctx, loan)
 		}
 	}
-	l.store.Imports.Relink() // A link that has failed for a passing reason is tried again.
+	l.store.Imports.Relink()                // A link that has failed for a passing reason is tried again.
+	_ = l.store.watchers.awaitDelivery(ctx) // It fails only if ctx has ended.
+}
+
+// lookAtDrives gives the new loans their first look. It looks at all loans together, so that hung drives cost one wait between them.
+func (l *LentFiles) lookAtDrives() {
+	var looks sync.WaitGroup
+	for _, loan := range l.loans {
+		looks.Go(func() {
+			if now := loan.theirs.drive.statAll(loan.theirs.Paths); loan.seen == nil {
+				loan.seen = now
+			}
+		})
+	}
+	looks.Wait()
 }
 
 // list finds the chatter's imports, if its folder has changed.
@@ -123,7 +152,7 @@ func (l *LentFiles) list() {
 			table, err := peekTable(dir, name)
 			complete = complete && err == nil
 			if err == nil {
-				loans[name] = &loan{theirs: table, seen: statAll(table.Paths)}
+				loans[name] = &loan{theirs: table}
 			}
 		}
 	}
@@ -149,18 +178,9 @@ func peekTable(dir, name string) (*linkTable, error) {
 	return readTable(d, name)
 }
 
-// statAll describes some files, with nil for each that is missing.
-func statAll(paths []string) []fs.FileInfo {
-	infos := make([]fs.FileInfo, len(paths))
-	for i, path := range paths {
-		infos[i], _ = os.Stat(path) // It is nil after an error.
-	}
-	return infos
-}
-
 // endIfChanged ends a loan if its files have changed since the last look, and reports whether they have.
 func (l *LentFiles) endIfChanged(loan *loan) bool {
-	now := statAll(loan.theirs.Paths)
+	now := loan.theirs.drive.statAll(loan.theirs.Paths)
 	changed := !slices.EqualFunc(loan.seen, now, sameVersion)
 	if changed {
 		loan.seen = now
@@ -173,6 +193,9 @@ func (l *LentFiles) end(loan *loan) {
 	l.unlink(loan.ours)
 	loan.ours = nil
 	loan.tried = nil
+	loan.unsettled = nil
+	loan.pause = 0
+	loan.unmark()
 }
 
 // unlink stops using a table, which may be nil, and deletes its index file.
@@ -201,6 +224,9 @@ func (l *LentFiles) verify(ctx context.Context, loan *loan) {
 	}
 	tried := make(map[manifest.Hash]bool)
 	var tail []byte
+	var sound []*linkedSlice
+	loan.unsettled = nil
+	defer loan.retryLater()
 	lookedAt := time.Now()
 	for i := range loan.theirs.Slices {
 		if ctx.Err() != nil {
@@ -215,10 +241,13 @@ func (l *LentFiles) verify(ctx context.Context, loan *loan) {
 			continue
 		}
 		hashes, err := link.verifiedHashes(theirFolder)
-		tried[link.Hash] = !overloaded(err)
+		tried[link.Hash] = !overloaded(err) && !isAny(err, ctxtime.ErrStalled)
 		if err == nil {
 			table.Slices = append(table.Slices, linkedSlice{Slice: link.Slice, Extents: link.Extents})
 			tail = append(tail, hashes...)
+			sound = append(sound, link)
+		} else if !spoilt(err) && !isAny(err, fs.ErrNotExist) {
+			loan.unsettled = append(loan.unsettled, link)
 		}
 	}
 	loan.tried = tried
@@ -239,10 +268,35 @@ func (l *LentFiles) verify(ctx context.Context, loan *loan) {
 	}
 	if err != nil {
 		s.opts.Log.Warn("this donor does not serve an imported file", "files", table.Paths, "err", err)
+		loan.unsettled = append(sound, loan.unsettled...)
 		return
 	}
 	l.unlink(loan.ours)
 	loan.ours = table
+}
+
+// retryLater sets the time of the next try, as for a file in quarantine.
+func (loan *loan) retryLater() {
+	loan.pause = min(max(2*loan.pause, firstReread), maxReread)
+	loan.retryAt = time.Now().Add(loan.pause)
+}
+
+// worthRetrying reports whether a loan's unsettled slices are due, and one of them reads right now. So a bad sector does not have
+// the whole file read again and again.
+func (l *LentFiles) worthRetrying(loan *loan) bool {
+	if len(loan.unsettled) == 0 || time.Now().Before(loan.retryAt) {
+		return false
+	}
+	if theirFolder, err := peekFolder(l.store.opts.SiblingDir); err == nil {
+		defer theirFolder.Close()
+		for _, link := range loan.unsettled {
+			if _, err := link.verifiedHashes(theirFolder); err == nil {
+				return true
+			}
+		}
+	}
+	loan.retryLater()
+	return false
 }
 
 func (l *LentFiles) endOthersIfChanged(except *loan) {

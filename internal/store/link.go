@@ -36,6 +36,8 @@ type Imports struct {
 	store *Store
 	// copies is held for reading by each call of Copy, so that taking it waits for them. It is taken before Store.namesMu.
 	copies sync.RWMutex
+	// adding is held for reading while a table is on the disk but not yet among the tables. It is taken before Store.namesMu.
+	adding sync.RWMutex
 
 	// Store.mu guards the fields below.
 
@@ -59,7 +61,9 @@ type linkTable struct {
 	RawPaths [][]byte `json:",omitempty"`
 	// Inline means that the table's one slice lies in the index file itself, after its chunk hashes.
 	Inline bool `json:",omitempty"`
-	Slices []linkedSlice
+	// Unfinished means that the files are those of a move that has not ended. They then show which slices the store had.
+	Unfinished bool `json:",omitempty"`
+	Slices     []linkedSlice
 	// Stamps describes each file as it was when its slices were checked. Earlier versions saved neither this nor ImportedAt.
 	Stamps     []stamp   `json:",omitempty"`
 	ImportedAt time.Time `json:",omitzero"`
@@ -69,14 +73,15 @@ type linkTable struct {
 	// name is the name of the index file.
 	name   string
 	byHash map[manifest.Hash]*linkedSlice
-	// seen describes the files as Relink last found them, with nil for a missing one. Store.mu
-	// guards it and hasFailures.
+	// seen describes the files as Relink last found them, with nil for a missing one. It is nil if the index file is
+	// missing or the drive does not answer. Store.mu guards it and hasFailures.
 	seen []fs.FileInfo
 	// hasFailures means that some of the links may have failed.
 	hasFailures bool
 	// look is the check of the files that is under way, if there is one. Store.mu guards it.
 	look *look
 
+	drive  userDrive
 	syncer fileSyncer
 }
 
@@ -111,17 +116,22 @@ func (link *linkedSlice) paths() (paths []string) {
 // The argument checked describes each file as it was before the caller read the slices from it. No copy is given up for
 // a file that has changed since then, or that is not described.
 func (im *Imports) Link(paths []string, checked []fs.FileInfo, links []Link) error {
-	return im.link(paths, checked, links, true)
+	return im.link(&linkTable{Paths: paths}, checked, links, true)
+}
+
+// LinkUnfinished is like Link, for files into which only some of a model has been moved. See SurveyUnfinished.
+func (im *Imports) LinkUnfinished(paths []string, checked []fs.FileInfo, links []Link) error {
+	return im.link(&linkTable{Paths: paths, Unfinished: true}, checked, links, true)
 }
 
 // LinkAhead is like Link, for files that are about to replace others under the same paths. It keeps the
 // earlier imports of those paths, so the slices can be read whether or not the replacement happens.
 func (im *Imports) LinkAhead(paths []string, checked []fs.FileInfo, links []Link) error {
-	return im.link(paths, checked, links, false)
+	return im.link(&linkTable{Paths: paths}, checked, links, false)
 }
 
-func (im *Imports) link(paths []string, checked []fs.FileInfo, links []Link, supersede bool) error {
-	table := &linkTable{Paths: paths, ImportedAt: time.Now()}
+func (im *Imports) link(table *linkTable, checked []fs.FileInfo, links []Link, supersede bool) error {
+	table.ImportedAt = time.Now()
 	for _, info := range checked {
 		table.Stamps = append(table.Stamps, stampOf(info))
 	}
@@ -147,6 +157,8 @@ func (im *Imports) LinkBytes(slice manifest.Slice, data []byte) error {
 // earlier import of the same slices from the same files.
 func (im *Imports) addTable(table *linkTable, tail []byte, supersede bool) error {
 	s := im.store
+	im.adding.RLock()
+	defer im.adding.RUnlock()
 	if err := im.saveTable(table, tail); err != nil {
 		return err
 	}
@@ -282,7 +294,7 @@ func (im *Imports) saveSubset(old *linkTable, kept []*linkedSlice) (*linkTable, 
 		return nil, err
 	}
 	defer index.Close()
-	table := &linkTable{Paths: old.Paths, Stamps: old.Stamps, ImportedAt: old.ImportedAt, restOf: old}
+	table := &linkTable{Paths: old.Paths, Unfinished: old.Unfinished, Stamps: old.Stamps, ImportedAt: old.ImportedAt, restOf: old}
 	var all []byte
 	for _, link := range kept {
 		hashes := make([]byte, link.Chunks()*manifest.HashBytes)
@@ -313,19 +325,22 @@ func writeIndex(d disk, name string, index []byte) error {
 	return errors.Join(err, f.Sync(), f.Close(), d.Sync())
 }
 
-// loadLinks reads an index file that an earlier run saved. One that cannot be read is left for a later start.
-func (im *Imports) loadLinks(name string) {
+// loadLinks reads an index file that an earlier run saved. One that cannot be read is left for later. The caller must hold Store.namesMu,
+// unless the store is still being opened.
+func (im *Imports) loadLinks(name string) error {
 	s := im.store
 	table, err := readTable(s.disk, name)
 	if err != nil {
-		s.opts.Log.Warn("cannot read a list of imported slices; import the model again", "file", name, "err", err)
-		return
+		return err
 	}
 	if info, err := s.disk.Stat(name); err == nil && table.ImportedAt.IsZero() {
 		table.ImportedAt = info.ModTime()
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	im.tables = append(im.tables, table)
 	slices.SortStableFunc(im.tables, func(a, b *linkTable) int { return a.ImportedAt.Compare(b.ImportedAt) })
+	return nil
 }
 
 func readTable(d disk, name string) (*linkTable, error) {
@@ -398,7 +413,7 @@ func (link *linkedSlice) open(d disk) (file, error) {
 		if e.File == manifest.Zeros || f.files[e.File] != nil {
 			continue
 		}
-		part, err := os.Open(paths[e.File])
+		part, err := link.table.drive.open(paths[e.File])
 		if err != nil {
 			f.Close()
 			return nil, err

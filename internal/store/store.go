@@ -73,6 +73,10 @@ type Reader interface {
 	// Reopen also syncs the file, which may have been restored from a backup a moment ago.
 	Reopen(manifest.Hash) error
 
+	// VerifyOnDisk verifies all of a durable slice as the disk has it, whatever the system has cached. A proof that lets
+	// another node delete its copy needs that.
+	VerifyOnDisk(manifest.Hash) error
+
 	// Watch calls f for each later event, in order, until stop is called. No lock is held during
 	// the call, so f may use the Reader. It must not block for long, because other events wait
 	// behind it. An event arrives some time after the change that it reports, and a few may arrive
@@ -106,6 +110,8 @@ type Options struct {
 	// BeforeAdd, if it is set, is called before a slice gets a file in the folder, and never twice at
 	// once. If it returns an error, the slice is not stored.
 	BeforeAdd func(manifest.Hash) error
+	// MayTakeIn, if it is set, is asked before Cache.Rescan takes in any files. It must not use the store.
+	MayTakeIn func() bool
 	// Log receives warnings about damaged or undeletable files. If it is nil, they are discarded.
 	Log *slog.Logger
 }
@@ -165,8 +171,9 @@ func open(d disk, opts Options) (*Store, error) {
 	if opts.BeforeAdd == nil {
 		opts.BeforeAdd = func(manifest.Hash) error { return nil }
 	}
-	s := &Store{opts: opts, disk: d, index: newIndex()}
-	s.Room = Room{store: s}
+	metered := newMeter(d)
+	s := &Store{opts: opts, disk: metered, index: newIndex()}
+	s.Room = Room{store: s, meter: metered}
 	s.Cache = Cache{store: s, ledger: retain.NewLedger()}
 	s.Imports = Imports{store: s, copying: make(map[manifest.Hash]int)}
 	s.Sibling = Sibling{store: s, dir: opts.SiblingDir}

@@ -3,6 +3,7 @@ package httprange
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -43,6 +44,8 @@ type File struct {
 	address *url.URL
 	// mirror is where the user's own mirror has the file. It is nil if there is none.
 	mirror *url.URL
+	// usual, in a Stranger's File, is the parent's File for the same address. The two obey each other's waits.
+	usual *File
 	// slots is shared by all the files whose addresses name the same server.
 	slots *slots
 	// locating is a lock that lets only one request at a time follow the redirects from address.
@@ -51,6 +54,9 @@ type File struct {
 	mirrorFailed atomic.Bool
 	// bypassedMirror means that the redirects that last led to an answer began at address.
 	bypassedMirror atomic.Bool
+
+	// statedSHA256 is the hash that a server last gave for the whole file, or nil if none has.
+	statedSHA256 atomic.Pointer[[sha256.Size]byte]
 
 	mu sync.Mutex
 	// location is where the last redirects led. It is nil until a request has succeeded, and after one has failed.
@@ -80,6 +86,9 @@ func (c *Client) File(address string) (*File, error) {
 	u, err := url.Parse(address)
 	if err != nil {
 		return nil, err
+	}
+	if c.parent != nil {
+		return c.strangersFile(address)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -366,6 +375,7 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 		if err != nil {
 			return nil, err
 		}
+		f.noteStatedHash(resp.Header)
 		if resp.StatusCode == http.StatusPartialContent || resp.StatusCode == http.StatusOK {
 			f.found(start, u)
 			return resp, nil

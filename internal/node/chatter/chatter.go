@@ -43,10 +43,16 @@ type Config struct {
 	SiblingMetadata *metadata.Store
 	// Paused returns the reason why the chatter may not use the network, or nil if it may.
 	Paused func() error
+	// Patience is how long a chat waits for weights without any progress. Zero means exchange.DefaultPatience.
+	Patience time.Duration
 	// Private means that the chatter must save nothing that comes from the text of a chat.
 	Private bool
+	// BeforeChat is called as each chat begins.
+	BeforeChat func()
 	// OwnedByService means that the folder belongs to a user who exists only to run Kestrel.
 	OwnedByService bool
+	// PublishedFrom returns the versions that have been published from a file on this machine.
+	PublishedFrom func(path string) []manifest.Hash
 
 	// TokenTime is how long the synthetic engine takes for each token, so that it can imitate a real model's speed.
 	TokenTime time.Duration
@@ -73,7 +79,8 @@ type Chatter struct {
 	models loadedModels
 	waits  waits
 	// planning lets one export at a time look at the disk's room and set its share aside.
-	planning sync.Mutex
+	planning     sync.Mutex
+	destinations destinations
 }
 
 // New returns a Chatter whose chats and downloads all end when ctx does.
@@ -82,6 +89,7 @@ func New(ctx context.Context, cfg Config) *Chatter {
 	c := &Chatter{cfg: cfg, ctx: ctx, disk: disk{cfg.Store, cfg.DataDir, pager.NewRoom(cfg.Store)}}
 	c.models.keepAlive = cfg.Llama.KeepAlive.Or(-1)
 	c.models.log = cfg.Log
+	c.destinations.cfg = &c.cfg
 	if ram, err := mem.VirtualMemory(); err == nil {
 		c.models.ramBytes = ipc.UsableRAM(int64(ram.Total))
 	}
@@ -93,6 +101,7 @@ func New(ctx context.Context, cfg Config) *Chatter {
 		fingerprints: newFingerprints(filepath.Join(cfg.SwarmDir, swarmdir.Replies), cfg.Private, cfg.Log),
 		otherSwarms:  sync.OnceValue(func() map[string][]record { return readOtherSwarms(&c.cfg) }),
 	}
+	c.resolver.noticeGap()
 	c.fetcher = &fetcher{Exchange: cfg.Exchange, cfg: &c.cfg, disk: c.disk}
 	c.prefetcher = pager.NewPrefetcher(c.fetcher, cfg.Trackers)
 	c.filler = pager.NewFiller(pager.FillerConfig{Exchange: c.fetcher, Store: cfg.Store})
@@ -104,6 +113,7 @@ func New(ctx context.Context, cfg Config) *Chatter {
 // It returns when the context given to New has ended, and nothing more is being fetched in the background.
 func (c *Chatter) RunHousekeeping() {
 	var tasks sync.WaitGroup
+	tasks.Go(c.resolver.fingerprints.renewContinuity)
 	tasks.Go(func() { c.tendCache() })
 	if models := c.cfg.Metadata.All(); len(models) > 0 {
 		// This also gives the folder of an earlier version its spare files. A failure is reported by the next chat or pull.
@@ -119,6 +129,7 @@ func (c *Chatter) RunHousekeeping() {
 func (c *Chatter) CloseEngines() error {
 	err := c.models.close()
 	_ = c.resolver.fingerprints.flush() // An earlier failure to save has been logged.
+	c.resolver.fingerprints.renewContinuity()
 	return err
 }
 

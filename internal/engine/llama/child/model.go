@@ -6,8 +6,10 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/dialect"
@@ -21,6 +23,8 @@ const (
 	// companionsPattern matches the experts' small biases and scales. They stay in RAM with their
 	// experts, because on a GPU they would cost a round trip between each two of an expert's matrices.
 	companionsPattern = `.*_exps\.(bias|scale)$`
+	// mappedAlignment is the alignment that ggml asserts of the tensors in a file that it maps.
+	mappedAlignment = 32
 )
 
 // A model is a model that llama.cpp has loaded, together with its cached conversations.
@@ -56,6 +60,9 @@ type model struct {
 	disguises   func() map[token]token
 	recommended engine.Sampling
 
+	// announcedBytes is the sum of all that freeUp has been told of.
+	announcedBytes atomic.Int64
+
 	slots []*slot
 	// queue has a channel for each chat that waits for a slot, in the order in which they came.
 	queue  []chan struct{}
@@ -66,7 +73,7 @@ type model struct {
 
 func load(cmd ipc.Load, p *parent) (m *model, err error) {
 	m = &model{Load: cmd, used: &p.used, progress: &p.progress, cancelled: p.cancelled, yield: p.yield}
-	m.library, err = openLibrary(cmd.Settings.Libraries)
+	m.library, err = openLibrary(cmd.Settings.Libraries, cmd.Settings.CPUOnly)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +118,11 @@ func (m *model) loadWhole(path string) error {
 		tensors = append(tensors, f.Tensors...)
 	}
 	m.makePlan(files[0].Metadata, tensors)
-	m.handle = m.loadFile(files[0].Name(), m.params(m.cpuBufferType()))
+	params := m.params(m.cpuBufferType())
+	if slices.ContainsFunc(tensors, func(t gguf.Tensor) bool { return t.Offset%mappedAlignment != 0 }) {
+		params.loadMode = loadWithoutMapping
+	}
+	m.handle = m.loadFile(files[0].Name(), params)
 	if m.handle == 0 {
 		return m.loadFailure("load the model")
 	}
@@ -180,9 +191,14 @@ func (m *model) prepare() (err error) {
 	m.pool = m.newThreadPool(m.threads)
 	m.parked = &parking{limitBytes: m.parkedBytes}
 	m.words = newVocabulary(m.library, m.handle)
+	m.words.maxLetters = m.maxLetters()
 	bos := m.words.text(m.bos(m.words.handle))
 	eos := m.words.text(m.eos(m.words.handle))
-	m.template, err = dialect.Compile(m.chatTemplate(m.handle, nil), bos, eos, m.words.specialTokens())
+	source := m.chatTemplate(m.handle, nil)
+	if err := dialect.CheckTemplate(source); err != nil {
+		return err
+	}
+	m.template, err = dialect.Compile(source, bos, eos, m.words.specialTokens())
 	if err != nil {
 		return err
 	}
@@ -205,6 +221,7 @@ func (m *model) layerable() bool { return m.gpu == nil && m.deviceOfType(deviceA
 
 // freeUp has experts make room in the RAM for some more bytes, which the caller is about to use all at once.
 func (m *model) freeUp(bytes int64) {
+	m.announcedBytes.Add(bytes)
 	if m.experts != nil {
 		m.experts.arena.freeUp(bytes)
 	}
