@@ -346,6 +346,8 @@ func describeVolunteer(w io.Writer, status control.Status, leaving bool) {
 	}
 	if leaving {
 		fmt.Fprintln(w, "The donor is leaving, and keeps each slice only until it is safe to delete. To free the disk now, run `kestrel leave --force`.")
+	} else if status.Obstacle != "" {
+		fmt.Fprintf(w, "The donor is %s over its disk limit, because %s.\n", units.Bytes(status.ExcessBytes), status.Obstacle)
 	} else if status.ExcessBytes > 0 {
 		fmt.Fprintf(w, "The donor is %s over its disk limit, because it keeps each slice until another copy of it is proved "+
 			"by the swarm's seed, the model's web server or a donor that the operator trusts. To delete them now, run `kestrel config disk SIZE --force`.\n",
