@@ -85,10 +85,10 @@ func joinSwarm(ctx context.Context, env *environment) (models []inventory.Model,
 			return err
 		}
 		switch progress, err := c.Progress(ctx); {
-		case err != nil || progress.Unconfirmed:
-			doubt = "no tracker has confirmed this machine's list of models"
 		case progress.HasWithdrawn:
 			doubt = "this swarm's operator has withdrawn a model"
+		case err != nil || progress.Unconfirmed:
+			doubt = "no tracker has confirmed this machine's list of models"
 		}
 		return saveJoined(env, invite, files)
 	})
