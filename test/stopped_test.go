@@ -142,10 +142,15 @@ func TestNoCommandUsesTheNetworkDuringAPause(t *testing.T) {
 		operator.run("config", "--unset", name)
 	}
 
-	// A seed with a new key signs itself into the catalogue as it starts.
+	// A seed with a new key wants to hear from the trackers as it starts.
 	operator.run("pause")
 	check(t, os.RemoveAll(filepath.Join(operator.data, "seed")))
-	operator.daemon("seed").kill()
+	seed := operator.daemon("seed")
+	eventually(t, "the seed has saved the catalogue", func() bool {
+		_, err := os.Stat(node.CatalogPaths(filepath.Join(operator.data, "seed"))[0])
+		return err == nil
+	})
+	seed.kill()
 	elsewhere, err := loopback.FreeAddr()
 	check(t, err)
 	operator.daemon("host", "--listen", elsewhere, "--releases", "https://"+addr, "--public-http", "127.0.0.1:0").kill()

@@ -91,8 +91,9 @@ func TestAWebServerIsEnoughForASwarm(t *testing.T) {
 	other := newMachine(t)
 	other.run("init", "127.0.0.1:1")
 	other.query(&local, "publish", s.file, "--chunk", strconv.Itoa(chunkBytes))
-	if entry.Manifest != local.Manifest || s.web.sentBytes() > modelBytes*11/10 {
-		t.Errorf("got manifest %v from %d bytes, want %v from about %d", entry.Manifest, s.web.sentBytes(), local.Manifest, modelBytes)
+	// This server states no hash, so the model is read twice.
+	if entry.Manifest != local.Manifest || s.web.sentBytes() > 2*modelBytes*11/10 {
+		t.Errorf("got manifest %v from %d bytes, want %v from about %d", entry.Manifest, s.web.sentBytes(), local.Manifest, 2*modelBytes)
 	}
 
 	m := s.volunteer()

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/hosting"
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -37,15 +36,10 @@ func (env *environment) openWithSwarm(ctx context.Context) (*publish.Folder, *da
 // announceCatalog sends the signed catalogue to the trackers at once, for a change that is urgent. If that fails, the change
 // still stands, and the seed passes it on later.
 func announceCatalog(ctx context.Context, env *environment, folder *publish.Folder, trackers ...wire.Peer) {
-	announceSupplied(ctx, env, folder, nil, trackers)
-}
-
-// announceSupplied is like announceCatalog, given some versions that need not wait for the seed, since donors have all of them.
-func announceSupplied(ctx context.Context, env *environment, folder *publish.Folder, supplied []manifest.Hash, trackers []wire.Peer) {
 	envelope, err := folder.Envelope()
 	if err == nil {
 		// If no interim catalogue can be signed, the urgent change goes out with the rest.
-		if interim, heldBack, err := hosting.Interim(ctx, env.dir, folder, supplied...); err == nil && heldBack != nil {
+		if interim, heldBack, err := hosting.Interim(ctx, env.dir, folder); err == nil && heldBack != nil {
 			envelope = interim
 			env.note("The seed is stopped, paused or out of reach, so the swarm keeps the earlier version of %s until it is back.", strings.Join(heldBack, " and "))
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/progress"
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -83,21 +82,21 @@ func releaseModel(ctx context.Context, env *environment, m catalog.Model, whenRe
 	if err != nil {
 		return err
 	}
-	if err := folder.Release(m.Name, m.Manifest); err != nil {
-		return err
-	}
 	copies := 0
 	if noAnswer == nil {
 		copies = stagedStatuses(status, m)[0].MinCopies
 	}
+	release := folder.Release
+	if copies > 0 {
+		release = folder.ReleaseSupplied
+	}
+	if err := release(m.Name, m.Manifest); err != nil {
+		return err
+	}
 	if noAnswer == nil && copies < wire.Floor && !whenReady {
 		env.note("Some slices of %s have %d of their %d copies so far, so the first chats may be slow.", m.Name, copies, wire.Floor)
 	}
-	var supplied []manifest.Hash
-	if copies > 0 {
-		supplied = append(supplied, m.Manifest)
-	}
-	announceSupplied(ctx, env, folder, supplied, nil)
+	announceCatalog(ctx, env, folder)
 	return nil
 }
 

@@ -220,3 +220,14 @@ func TestASeedWithANewIDSignsNothingBeforeItHasHeardTheSwarm(t *testing.T) {
 		t.Errorf("the catalogue has version %d: %v", c.Version, err)
 	}
 }
+
+func TestASeedsKeyThatWasReplacedDoesNotComeBackWithABackup(t *testing.T) {
+	s := newServer(t)
+	ended, err := node.Identity(s.dir.Node(wire.Seed))
+	s.check(err, s.folder.ListSeed(wire.PeerID{9}, ended, ""))
+	_, err = ReplaceBannedKeys(s.dir)
+	s.check(err)
+	if s.dir.HasNode(wire.Seed)(ended) {
+		t.Error("the seed would sign its former key in again")
+	}
+}

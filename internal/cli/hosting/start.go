@@ -15,7 +15,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
-	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -150,11 +149,19 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		return nil, err
 	}
 	cfg.Log.Warn("this seed has a new id, and signs that into the catalogue once the volunteers have had time to reconnect", "within", CatchUpPatience)
+	swarm.AskOnlyIf(func() bool { return seed.Paused() == nil })
 	seed.Go(func(ctx context.Context) {
 		for deadline := time.Now().Add(CatchUpPatience); !hasHeardSwarm(folder) && time.Now().Before(deadline); {
 			if !ctxtime.Sleep(ctx, time.Second) {
 				return
 			}
+			if seed.Paused() != nil {
+				deadline = time.Now().Add(CatchUpPatience)
+			}
+		}
+		// A tracker tells only listed seeds of a conflicting catalogue, and it is the seed that reports a folder as behind.
+		for _, copied := range folder.Copies() {
+			_, _ = seed.Metadata().Offer(copied.Envelope) // A forged one is dropped.
 		}
 		if err := enlist(); err != nil {
 			cfg.Log.Error("nobody will use this seed until it is started again", "error", err)
@@ -246,14 +253,13 @@ func AwaitCatalog(ctx context.Context, tracker *node.Tracker, folder *publish.Fo
 }
 
 // Interim returns the catalogue to announce in place of the folder's, and the models that it holds back, if the swarm cannot get
-// those from this machine's seed. It returns no models if the folder's own catalogue can be announced. The versions in supplied
-// need no seed.
-func Interim(ctx context.Context, dir datadir.Dir, folder *publish.Folder, supplied ...manifest.Hash) (envelope []byte, heldBack []string, _ error) {
+// those from this machine's seed. It returns no models if the folder's own catalogue can be announced.
+func Interim(ctx context.Context, dir datadir.Dir, folder *publish.Folder) (envelope []byte, heldBack []string, _ error) {
 	copies, passedOn := AwaitSeed(ctx, dir, folder)
 	if passedOn {
 		return nil, nil, nil
 	}
-	return folder.WithCopies(func() []publish.Copy { return copies }).Interim(supplied...)
+	return folder.WithCopies(func() []publish.Copy { return copies }).Interim()
 }
 
 // AwaitSeed waits briefly for this machine's seed, if it is running, to tell the swarm of the folder's models, and reports

@@ -141,6 +141,14 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	var ownTrackers, addedTrackers []wire.Peer
 	for i, theirs := range copies {
 		base, found := d.folder.commonAncestor(d.parent, theirs.Catalog, d.restored)
+		// What this copy has inherited together with one that is joined already is not its own change.
+		for _, other := range copies[:i] {
+			if fork := other.Fork(theirs.Catalog); found && fork.Version > base.Version && keep != Mine && keep != Swarms {
+				if base, found = d.folder.earlier(d.parent, fork); !found {
+					return fmt.Errorf("the swarm has split in two, at a catalogue that this folder lacks. Run `kestrel catch-up` in a folder that has signed one of the two. Here, %w", ErrMustChoose)
+				}
+			}
+		}
 		var parted catalog.Catalog
 		if found {
 			base, theirs.Catalog = d.folder.withRetiredAtFork(base, joined, theirs.Catalog)
@@ -181,6 +189,9 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 			return err
 		}
 		parents = append(parents, theirs.Catalog)
+		if keep != Mine {
+			joined.Retired = d.withoutLateCancellations(joined.Retired, theirs.Catalog)
+		}
 		// A withdrawal stands whichever side is kept, unless that side lists the version.
 		retired := mergeRetired(parted, joined, theirs.Catalog)
 		joined = merge(base, joined, theirs.Catalog)
@@ -363,7 +374,7 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c.Models = nil
 	c.Profiles = make(map[manifest.Hash][]byte)
 	for _, name := range slices.Sorted(maps.Keys(models)) {
-		// If the other side has withdrawn the version that wins, its own takes that one's place.
+		// If the other side has withdrawn or cancelled the version that wins, its own takes that one's place.
 		candidates := []catalog.Model{models[name], weightsByName(theirs)[name], weightsByName(ours)[name]}
 		i := slices.IndexFunc(candidates, func(m catalog.Model) bool { return m.Name == name && !c.Withdraws(m.Manifest) })
 		if i < 0 {

@@ -182,7 +182,7 @@ func (d *draft) nameReusedIn(entry catalog.Model) uint64 {
 	return d.parent.Version + 1
 }
 
-// Withdraw takes a model off the catalogue: its released version if it has one, and otherwise its staged one. Its GGUF files are left alone.
+// Withdraw takes a model off the catalogue: its released version if it has one, or its staged one if it has had no other. Its GGUF files are left alone.
 func (f *Folder) Withdraw(name string) error {
 	return f.update(func(d *draft) error {
 		if _, ok := d.Named(name); ok {
@@ -192,7 +192,11 @@ func (f *Folder) Withdraw(name string) error {
 		if _, ok := d.StagedNamed(name); !ok {
 			return fmt.Errorf("unknown model %q: it is not in the catalogue", name)
 		}
-		d.unstage(name)
+		// The command may be a repeat of the one that withdrew the released version.
+		if len(f.entriesOf(d.parent, name)) > 0 {
+			return fmt.Errorf("%s has been withdrawn already; to cancel its staged version too, run `kestrel withdraw --staged %[1]s`", name)
+		}
+		d.cancel(name)
 		return nil
 	})
 }

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"testing"
@@ -33,4 +34,31 @@ func TestARivalSuspendsOnlyWhatItHasChangedSinceTheFork(t *testing.T) {
 			t.Errorf("%s gets %v, want %v", addr, got, want)
 		}
 	}
+}
+
+func TestAFolderThatIsOlderThanASplitDoesNotJoinItsSides(t *testing.T) {
+	server := newFolder(t)
+	laptop := backUp(t, server)
+	publishTiny(t, server, "m", 2)
+	restored := backUp(t, server)
+	newest := publishTiny(t, server, "m", 3)
+	check(t, server.TrustEveryone(true), restored.Ban(nil, networks("10.0.0.0/8")))
+	if _, err := hearing(laptop, server, restored).CatchUp(Unchosen, false); !errors.Is(err, ErrMustChoose) {
+		t.Errorf("on the laptop: %v", err)
+	}
+	must(hearing(restored, server).CatchUp(Unchosen, false))
+	if versionOf(must(restored.Catalog()), "m") != newest {
+		t.Error("the advice does not keep the newest version")
+	}
+}
+
+func TestAJoinDoesNotReleaseAVersionThatTheSwarmHasCancelled(t *testing.T) {
+	swarm := newFolder(t)
+	released := publishTiny(t, swarm, "m", 1)
+	faulty := stageTiny(t, swarm, "m", 2)
+	restored := backUp(t, swarm)
+	check(t, swarm.Unstage("m"), restored.Release("m", faulty))
+	mended := stageTiny(t, swarm, "m", 3)
+	must(hearing(restored, swarm).CatchUp(Unchosen, false))
+	wantVersions(t, restored, released, mended)
 }

@@ -12,9 +12,8 @@ import (
 //
 // Interim then signs a catalogue that has every other change, but the trackers' versions of those models, and
 // returns their names too. The folder's catalogue is signed again to descend from it, and waits for the seed.
-// The versions in supplied do not wait, because donors have all of them.
-func (f *Folder) Interim(supplied ...manifest.Hash) (envelope []byte, heldBack []string, _ error) {
-	return f.interim(func(m catalog.Model) bool { return !slices.Contains(supplied, m.Manifest) })
+func (f *Folder) Interim() (envelope []byte, heldBack []string, _ error) {
+	return f.interim(func(catalog.Model) bool { return true })
 }
 
 // interim is like Interim, but holds back only the models for which mayHoldBack returns true.
@@ -27,6 +26,7 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 		if !slices.Contains(d.parent.Ancestors, theirs.Stamp()) || lacksTheft(theirs.Charter, d.Charter) {
 			return errUnchanged
 		}
+		unannounced := f.neverAnnounced(d.parent)
 		interim := d.Catalog
 		interim.Models = slices.Clone(d.Models)
 		for i, m := range d.Models {
@@ -35,7 +35,8 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 			wasOurs := slices.ContainsFunc(f.entriesOf(d.parent, m.Name), func(entry catalog.Model) bool { return entry.Manifest == served.Manifest })
 			withdrawn := !d.HasSuccessor(m.Name, served.Manifest, theirs.Version)
 			announced := slices.ContainsFunc(copies, func(c Copy) bool { return c.Lists(d.Root, m) })
-			if wasOurs && !withdrawn && !announced && mayHoldBack(m) {
+			undoesNothing := !announced && (slices.Contains(unannounced, m) || served.Manifest == m.Manifest)
+			if wasOurs && !withdrawn && undoesNothing && mayHoldBack(m) {
 				interim.Models[i] = served
 				heldBack = append(heldBack, m.Name)
 			}

@@ -19,10 +19,10 @@ const (
 // forgetRecords deletes the records of the versions that was names, and for which now has no more use. The time of modification of a
 // retired version's paths is when it was retired. Errors are ignored, because a file that stays only wastes space.
 func (f *Folder) forgetRecords(was, now catalog.Catalog) {
-	announced, _ := f.announced() // The swarm goes on listing a version while its replacement waits.
+	announced := f.announced() // The swarm goes on listing a version while its replacement waits.
 	retired := retiredVersions(now)
 	needed := slices.Concat(manifestsOf(now.All()), announced, retired[:min(len(retired), keptRetired)])
-	for _, h := range without(manifestsOf(was.Models), manifestsOf(now.Models)...) {
+	for _, h := range without(manifestsOf(was.All()), manifestsOf(now.All())...) {
 		_ = os.Chtimes(f.modelPath(h, filesSuffix), time.Time{}, time.Now())
 	}
 	for _, h := range without(append(manifestsOf(was.All()), retiredVersions(was)...), needed...) {
@@ -47,7 +47,7 @@ func retiredVersions(c catalog.Catalog) (versions []manifest.Hash) {
 
 // RetiredSources returns the versions that c has retired, and whose files the folder still knows, the latest first.
 func (f *Folder) RetiredSources(c catalog.Catalog) (sources []*Source) {
-	announced, _ := f.announced()
+	announced := f.announced()
 	for _, h := range without(union(retiredVersions(c), announced...), manifestsOf(c.All())...) {
 		// A version has no such records if it was on a web server, or an earlier build or another copy of the folder retired it.
 		if source, err := f.source(catalog.Model{Manifest: h}); err == nil {

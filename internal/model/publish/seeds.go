@@ -35,6 +35,9 @@ func (f *Folder) ListSeed(id, formerly wire.PeerID, addr string) error {
 			d.removeSeeds(d.likeliestDeadSeed())
 		}
 		d.addSeed(id, addr)
+		if formerly != id && slices.Contains(d.parent.Seeds, formerly) {
+			d.banStolen(formerly) // Deleting the key is how an operator ends one that has leaked, and a backup may still have it.
+		}
 		return nil
 	})
 }

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,23 +15,19 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// announcedFile, in the history, lists the released versions in the last catalogue that a seed has taken from this folder. It is kept
-// here, because the seed's and the tracker's own folders may come back from an older disk.
+// announcedFile, in the history, lists the released versions in the last catalogue that a seed has taken from this folder, and
+// those that have gone out without a seed since. It is kept here, because the seed's and the tracker's own folders may come back from an older disk.
 const announcedFile = "announced.json"
 
 // Servable returns the catalogue that a seed is to announce for a snapshot. That is the snapshot's own, unless it replaces a model
 // with one whose files are away. It is then an interim one, and the error says what waits.
 //
-// To hold back a version that the swarm has already had would undo a replacement. So a version waits only if nobody else can have
-// announced it: the seed is the only one, no other copy of the folder has had it, and neither the folder's record nor any node's
-// catalogue has it. The function hasFiles tells whether the seed has found a version's files.
+// Nothing waits if there is another seed, which may have announced it. The function hasFiles tells whether the seed has found a
+// version's files.
 func (f *Folder) Servable(s Snapshot, seed wire.PeerID, hasFiles func(manifest.Hash) bool) (envelope []byte, waiting error) {
-	announced, recorded := f.announced()
-	own := f.ownProvenance()
 	var away []manifest.Hash
-	for _, m := range s.Catalog.Models {
-		onlyHere := !own.Unconfirmed || slices.Contains(own.Released, m.Manifest)
-		if onlyHere && !slices.Contains(announced, m.Manifest) && !s.canServe(m, hasFiles) {
+	for _, m := range f.neverAnnounced(s.Catalog) {
+		if !s.canServe(m, hasFiles) {
 			away = append(away, m.Manifest)
 		}
 	}
@@ -48,19 +45,50 @@ func (f *Folder) Servable(s Snapshot, seed wire.PeerID, hasFiles func(manifest.H
 	}
 
 	c, _ := catalog.Inspect(envelope) // The folder has signed it.
-	if released := manifestsOf(c.Models); !recorded || !slices.Equal(released, announced) {
-		text, _ := json.Marshal(released)
-		// A seed may have the folder only to read, and then signs nothing either.
-		_ = durable.WriteFile(filepath.Join(f.dir, historyDir, announcedFile), text, 0o644)
+	if slices.Equal(f.announced(), manifestsOf(c.Models)) {
+		return envelope, waiting
 	}
+	// A seed may have the folder only to read, and then signs nothing either.
+	_ = f.locked(func() error {
+		current, err := f.Catalog()
+		if err != nil {
+			return err
+		}
+		return f.noteAnnounced(current, manifestsOf(c.Models)...)
+	})
 	return envelope, waiting
 }
 
-// announced returns what announcedFile lists, and whether that could be read. Without it, the nodes' catalogues decide.
-func (f *Folder) announced() (versions []manifest.Hash, recorded bool) {
+// neverAnnounced returns the released models of c that the swarm cannot have had from this folder, or from another copy of it. Only
+// those may wait for the seed, since to hold back any other would undo a replacement. That no tracker at hand lists a version
+// shows nothing, because a tracker may be out of date.
+func (f *Folder) neverAnnounced(c catalog.Catalog) []catalog.Model {
+	announced := f.announced()
+	own := f.ownProvenance()
+	return slices.DeleteFunc(slices.Clone(c.Models), func(m catalog.Model) bool {
+		cameWithCopy := own.Unconfirmed && !slices.Contains(own.Released, m.Manifest)
+		return cameWithCopy || slices.Contains(announced, m.Manifest)
+	})
+}
+
+// noteAnnounced adds some versions to announcedFile, and drops any other that c does not offer. The caller must hold the folder's lock.
+func (f *Folder) noteAnnounced(c catalog.Catalog, versions ...manifest.Hash) error {
+	was := f.announced()
+	now := slices.DeleteFunc(union(slices.Clone(was), versions...), func(h manifest.Hash) bool {
+		return !c.IsReleased(h.ModelID()) && !slices.Contains(versions, h)
+	})
+	if slices.Equal(now, was) {
+		return nil
+	}
+	text, _ := json.Marshal(now) // Hashes always marshal.
+	return errors.Join(durable.Mkdir(f.path(historyDir), 0o755), durable.WriteFile(filepath.Join(f.dir, historyDir, announcedFile), text, 0o644))
+}
+
+// announced returns what announcedFile lists.
+func (f *Folder) announced() (versions []manifest.Hash) {
 	text, _ := os.ReadFile(filepath.Join(f.dir, historyDir, announcedFile))
-	err := json.Unmarshal(text, &versions)
-	return versions, err == nil
+	_ = json.Unmarshal(text, &versions) // Without the record, the nodes' catalogues decide.
+	return versions
 }
 
 // canServe reports whether a model's records are sound, and the seed has any files that it needs.

@@ -129,10 +129,35 @@ func TestOnlyTheVersionThatDonorsSupplyGoesOutWithoutTheSeed(t *testing.T) {
 	staged := stageTiny(t, f, "n", 3)
 	tracker := backUp(t, f)
 	publishTiny(t, f, "m", 4)
-	check(t, f.Release("n", staged))
-	envelope, _, err := hearing(f, tracker).Interim(staged)
+	check(t, f.ReleaseSupplied("n", staged))
+	envelope, _, err := hearing(f, tracker).Interim()
 	check(t, err)
 	if c := must(catalog.Inspect(envelope)); versionOf(c, "m") != served || versionOf(c, "n") != staged {
 		t.Errorf("the swarm is sent %q", facts(c))
+	}
+}
+
+func TestAStaleTrackerHasNoCommandTakeAReplacementBack(t *testing.T) {
+	for name, goOut := range map[string]func(f *Folder, h manifest.Hash) *Folder{
+		"a seed has announced it": func(f *Folder, h manifest.Hash) *Folder {
+			check(t, f.Release("m", h))
+			new(loneSeed).announce(f)
+			return f
+		},
+		"it came with a backup": func(f *Folder, h manifest.Hash) *Folder {
+			check(t, f.Release("m", h))
+			return backUp(t, f)
+		},
+		"its release has announced it": func(f *Folder, h manifest.Hash) *Folder {
+			check(t, f.ReleaseSupplied("m", h))
+			return f
+		},
+	} {
+		f := newPublicFolder(t)
+		publishTiny(t, f, "m", 1)
+		stale := backUp(t, f)
+		if _, heldBack, err := hearing(goOut(f, stageTiny(t, f, "m", 2)), stale).Interim(); heldBack != nil || err != nil {
+			t.Errorf("if %s, %v is held back: %v", name, heldBack, err)
+		}
 	}
 }

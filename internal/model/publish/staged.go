@@ -37,7 +37,12 @@ func (f *Folder) Stage(m *manifest.Manifest, profile popularity.Profile, address
 
 // Release offers a staged model to chatters, in place of any model with the same name. It refuses if the version that is staged is
 // no longer the one with the manifest h.
-func (f *Folder) Release(name string, h manifest.Hash) error {
+func (f *Folder) Release(name string, h manifest.Hash) error { return f.release(name, h, false) }
+
+// ReleaseSupplied is like Release, for a version of which donors have every slice. It goes out without waiting for the seed.
+func (f *Folder) ReleaseSupplied(name string, h manifest.Hash) error { return f.release(name, h, true) }
+
+func (f *Folder) release(name string, h manifest.Hash, supplied bool) error {
 	return f.update(func(d *draft) error {
 		entry, _ := d.StagedNamed(name)
 		switch {
@@ -47,6 +52,10 @@ func (f *Folder) Release(name string, h manifest.Hash) error {
 			return fmt.Errorf("nothing was released, because %s@%.12s is no longer staged; `kestrel status` shows what is", name, h)
 		}
 		d.list(entry, popularity.Profile{})
+		if supplied {
+			otherNames := without(f.announced(), manifestsOf(f.entriesOf(d.parent, name))...)
+			d.after = append(d.after, func() error { return f.noteAnnounced(d.Catalog, append(otherNames, h)...) })
+		}
 		return nil
 	})
 }
@@ -57,8 +66,34 @@ func (f *Folder) Unstage(name string) error {
 		if _, ok := d.StagedNamed(name); !ok {
 			return fmt.Errorf("no version of %q is staged", name)
 		}
-		d.unstage(name)
+		d.cancel(name)
 		return nil
+	})
+}
+
+// cancel withdraws the staged version of a name. The record tells a join that this version must not be released.
+func (d *draft) cancel(name string) {
+	entry, _ := d.StagedNamed(name)
+	if _, known := d.RetiredVersion(entry.Manifest); !known {
+		d.Retired = append(d.Retired, catalog.RetiredVersion{Name: name, Manifest: entry.Manifest, WithdrawnIn: d.Version})
+	}
+	d.unstage(name)
+}
+
+// withoutLateCancellations leaves out the versions that this folder has only staged and cancelled, and that theirs has released.
+// People are chatting with those already.
+func (d *draft) withoutLateCancellations(retired []catalog.RetiredVersion, theirs catalog.Catalog) []catalog.RetiredVersion {
+	return slices.DeleteFunc(slices.Clone(retired), func(r catalog.RetiredVersion) bool {
+		if !theirs.IsReleased(r.Manifest.ModelID()) || !slices.Contains(d.parent.Retired, r) {
+			return false
+		}
+		return slices.ContainsFunc(d.parent.Ancestors, func(stamp catalog.Stamp) bool {
+			if stamp.Version+1 != r.WithdrawnIn {
+				return false
+			}
+			before, _ := d.folder.earlier(d.parent, stamp) // A catalogue that is not kept stages nothing.
+			return before.IsStaged(r.Manifest.ModelID())
+		})
 	})
 }
 

@@ -136,3 +136,14 @@ func TestAReleaseThatWaitsForTheSeedStaysStaged(t *testing.T) {
 	wantVersions(t, tracker, first, next)
 	wantVersions(t, f, next, manifest.Hash{})
 }
+
+func TestARepeatedWithdrawalLeavesTheStagedVersion(t *testing.T) {
+	f := newFolder(t)
+	publishTiny(t, f, "m", 1)
+	staged := stageTiny(t, f, "m", 2)
+	check(t, f.Withdraw("m"))
+	if f.Withdraw("m") == nil {
+		t.Error("the second withdrawal has succeeded")
+	}
+	wantVersions(t, f, manifest.Hash{}, staged)
+}
