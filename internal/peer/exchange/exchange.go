@@ -36,6 +36,8 @@ type Trackers interface {
 	Neighbours(ctx context.Context, model manifest.ModelID, n int) ([]wire.Source, error)
 	// Model fetches the manifest of a model that the catalogue lists, and adds it to the metadata.
 	Model(ctx context.Context, name string) (*manifest.Manifest, error)
+	// Trouble returns nil while some tracker answers.
+	Trouble() error
 }
 
 // Config describes an Exchange.
@@ -168,7 +170,7 @@ func New(cfg Config) *Exchange {
 	}, time.Now())
 	x.alarm = time.AfterFunc(time.Hour, x.onAlarm)
 	if !cfg.Private {
-		cfg.Host.Handle(network.Exchange, func(conn network.Conn) { x.join(conn, false) })
+		cfg.Host.Handle(network.Exchange, func(conn network.Conn) { x.join(conn, false, false) })
 		cfg.Host.WhenFull(func(caller netip.Prefix, callerConns int) (dropped bool) {
 			x.do(func() { dropped = x.sched.DropIdle(caller, callerConns) })
 			return dropped

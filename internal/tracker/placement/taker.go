@@ -119,13 +119,13 @@ func (r *round) enlist(heeds func(*index.Peer) bool) {
 			if !task.Evict {
 				t.roomBytes -= task.Slice.Bytes()
 			}
-			if !task.Evict && !hasSource(r.x, task.Slice) { // The donor can only wait, so it is neither busy nor to blame.
+			if !task.Evict && !r.x.HasSource(task.Slice) { // The donor can only wait, so it is neither busy nor to blame.
 				continue
 			}
 			t.slots[r.taskLane(task)]--
 			isRepair := !task.Evict && task.Class == wire.ClassRepair
 			fromDonors := !task.FromSeed && r.pool.PeakCopies(task.Slice) > 0
-			late = late || (task.Overdue && isRepair && fromDonors && !task.New)
+			late = late || (task.Overdue && isRepair && fromDonors && !task.New && !task.Raised)
 		}
 		if late || r.now.Sub(p.FailedAt()) < restAfterFailure {
 			r.waiting = true
@@ -200,6 +200,19 @@ func (r *round) choose(s *index.Slice, class wire.Class, level int) (chosen *tak
 	return r.chooseRoom(s, class, level, false)
 }
 
+// fetchingExtra returns a donor that has s on order as an extra copy, which waits behind every chat, or nil.
+func (r *round) fetchingExtra(s *index.Slice) *taker {
+	for i := range r.takers.all {
+		t := &r.takers.all[i]
+		task := t.Task(s)
+		abandonedExtra := task != nil && task.Overdue && task.Class == wire.ClassExtra && !task.Evict && !task.Foreign
+		if abandonedExtra && wouldCount(r.pool, t.Peer, s) {
+			return t
+		}
+	}
+	return nil
+}
+
 // lostCopy reports whether s is released, once had its promised copies, and now has fewer.
 func (r *round) lostCopy(s *index.Slice) bool {
 	return r.pool.Copies(s) < r.floor && r.pool.PeakCopies(s) >= r.floor && !s.Staged()
@@ -239,7 +252,11 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 	}
 
 	picky := r.mayPickAndChoose(s)
-	passedOver := func(t *taker) bool { return picky && (r.isBehind(t) || r.wouldHoard(t, s) || r.wouldHoldUp(t, s)) }
+	minWeight := r.outlook.minWeight(r.takers.all, func(t *taker) bool { return t.fits(s, v) && suits(t) })
+	passedOver := func(t *taker) bool {
+		hindersLaunch := picky && (r.isBehind(t) || r.wouldHoard(t, s) || r.wouldHoldUp(t, s))
+		return hindersLaunch || r.outlook.weight(t) < minWeight
+	}
 
 	lane := r.copyLane(s, class, s.Volunteers(1) == 0)
 	idle := &r.takers.idle[lane]
@@ -303,7 +320,7 @@ func (r *round) worth(t *taker, s *index.Slice) float64 {
 	if inNetwork(r.pool, s, t.Peer) > 0 {
 		worth /= 8
 	}
-	return max(worth, math.SmallestNonzeroFloat32)
+	return max(worth*r.outlook.weight(t), math.SmallestNonzeroFloat32)
 }
 
 // reach returns the fraction of the total upload speed of s's donors that t can connect to.
@@ -329,7 +346,12 @@ func (r *round) reach(t *taker, s *index.Slice) float64 {
 
 // mayHold reports whether a copy of s on p would add to the pool's count.
 func mayHold(pool *index.Pool, p *index.Peer, s *index.Slice) bool {
-	return lacks(p, s) && (pool.Networks() < index.SpreadNetworks || inNetwork(pool, s, p) < index.PerNetwork)
+	return lacks(p, s) && wouldCount(pool, p, s)
+}
+
+// wouldCount reports whether p's network has fewer copies of s than count there.
+func wouldCount(pool *index.Pool, p *index.Peer, s *index.Slice) bool {
+	return pool.Networks() < index.SpreadNetworks || inNetwork(pool, s, p) < index.PerNetwork
 }
 
 // lacks reports whether p knows of s, and neither has it nor has an order for it.
