@@ -1,0 +1,76 @@
+package publish
+
+import (
+	"fmt"
+
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+)
+
+// changes describes how the catalogue now differs from was, in one line for each thing added or removed.
+func changes(was, now catalog.Catalog) []string {
+	lines := []string{}
+	before := facts(was)
+	after := facts(now)
+	for _, fact := range without(before, after...) {
+		lines = append(lines, "- "+fact)
+	}
+	for _, fact := range without(after, before...) {
+		lines = append(lines, "+ "+fact)
+	}
+	return lines
+}
+
+// facts describes each thing that a catalogue says.
+func facts(c catalog.Catalog) (lines []string) {
+	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	say("signing key %v", c.Key)
+	for _, t := range c.Trackers {
+		say("tracker %v at %q", t.ID, t.Addrs)
+	}
+	for _, id := range c.Seeds {
+		say("seed %v at %q", id, c.SeedAddrs[id])
+	}
+	for _, m := range c.Models {
+		say("model %s@%.12s", m.Name, m.Manifest)
+		if m.URL != "" {
+			say("web address of %s: %s", m.Name, m.URL)
+		}
+		if m.About != (catalog.About{}) {
+			say("description of %s: %q, licence %q", m.Name, m.Description, m.License)
+		}
+	}
+	for _, m := range c.Staged {
+		say("staged model %s@%.12s", m.Name, m.Manifest)
+		if m.URL != "" {
+			say("web address of the staged %s: %s", m.Name, m.URL)
+		}
+		if m.About != (catalog.About{}) {
+			say("description of the staged %s: %q, licence %q", m.Name, m.Description, m.License)
+		}
+	}
+	for _, id := range c.BannedPeers {
+		say("ban of %v", id)
+	}
+	for _, n := range c.BannedNetworks {
+		say("ban of %v", n)
+	}
+	for _, key := range without(c.Invites, c.PublicTicket) {
+		say("invite %v", key)
+	}
+	for _, key := range c.Enrolled {
+		say("enrolment of invite %v", key)
+	}
+	if c.TrustsEveryone {
+		say("trust in every donor")
+	}
+	if c.DiscardsRetired() {
+		say(discardFact)
+	}
+	if c.HasPublicInvite() {
+		say("invite %s", PublicInvite)
+	}
+	return lines
+}
+
+// discardFact is what facts says of a catalogue that discards.
+const discardFact = "discard of the last copies of withdrawn and replaced models"
