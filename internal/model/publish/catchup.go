@@ -141,6 +141,14 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	var ownTrackers, addedTrackers []wire.Peer
 	for i, theirs := range copies {
 		base, found := d.folder.commonAncestor(d.parent, theirs.Catalog, d.restored)
+		// What this copy has inherited together with one that is joined already is not its own change.
+		for _, other := range copies[:i] {
+			if fork := other.Fork(theirs.Catalog); found && fork.Version > base.Version && keep != Mine && keep != Swarms {
+				if base, found = d.folder.earlier(d.parent, fork); !found {
+					return fmt.Errorf("the swarm has split in two, at a catalogue that this folder lacks. Run `kestrel catch-up` in a folder that has signed one of the two. Here, %w", ErrMustChoose)
+				}
+			}
+		}
 		var parted catalog.Catalog
 		if found {
 			base, theirs.Catalog = d.folder.withRetiredAtFork(base, joined, theirs.Catalog)
@@ -181,6 +189,9 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 			return err
 		}
 		parents = append(parents, theirs.Catalog)
+		if keep != Mine {
+			joined.Retired = d.withoutLateCancellations(joined.Retired, theirs.Catalog)
+		}
 		// A withdrawal stands whichever side is kept, unless that side lists the version.
 		retired := mergeRetired(parted, joined, theirs.Catalog)
 		joined = merge(base, joined, theirs.Catalog)
@@ -363,7 +374,7 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c.Models = nil
 	c.Profiles = make(map[manifest.Hash][]byte)
 	for _, name := range slices.Sorted(maps.Keys(models)) {
-		// If the other side has withdrawn the version that wins, its own takes that one's place.
+		// If the other side has withdrawn or cancelled the version that wins, its own takes that one's place.
 		candidates := []catalog.Model{models[name], weightsByName(theirs)[name], weightsByName(ours)[name]}
 		i := slices.IndexFunc(candidates, func(m catalog.Model) bool { return m.Name == name && !c.Withdraws(m.Manifest) })
 		if i < 0 {
@@ -432,72 +443,3 @@ func weightsByName(c catalog.Catalog) map[string]catalog.Model {
 	}
 	return models
 }
-
-// changes describes how the catalogue now differs from was, in one line for each thing added or removed.
-func changes(was, now catalog.Catalog) []string {
-	lines := []string{}
-	before := facts(was)
-	after := facts(now)
-	for _, fact := range without(before, after...) {
-		lines = append(lines, "- "+fact)
-	}
-	for _, fact := range without(after, before...) {
-		lines = append(lines, "+ "+fact)
-	}
-	return lines
-}
-
-// facts describes each thing that a catalogue says.
-func facts(c catalog.Catalog) (lines []string) {
-	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
-	say("signing key %v", c.Key)
-	for _, t := range c.Trackers {
-		say("tracker %v at %q", t.ID, t.Addrs)
-	}
-	for _, id := range c.Seeds {
-		say("seed %v at %q", id, c.SeedAddrs[id])
-	}
-	for _, m := range c.Models {
-		say("model %s@%.12s", m.Name, m.Manifest)
-		if m.URL != "" {
-			say("web address of %s: %s", m.Name, m.URL)
-		}
-		if m.About != (catalog.About{}) {
-			say("description of %s: %q, licence %q", m.Name, m.Description, m.License)
-		}
-	}
-	for _, m := range c.Staged {
-		say("staged model %s@%.12s", m.Name, m.Manifest)
-		if m.URL != "" {
-			say("web address of the staged %s: %s", m.Name, m.URL)
-		}
-		if m.About != (catalog.About{}) {
-			say("description of the staged %s: %q, licence %q", m.Name, m.Description, m.License)
-		}
-	}
-	for _, id := range c.BannedPeers {
-		say("ban of %v", id)
-	}
-	for _, n := range c.BannedNetworks {
-		say("ban of %v", n)
-	}
-	for _, key := range without(c.Invites, c.PublicTicket) {
-		say("invite %v", key)
-	}
-	for _, key := range c.Enrolled {
-		say("enrolment of invite %v", key)
-	}
-	if c.TrustsEveryone {
-		say("trust in every donor")
-	}
-	if c.DiscardsRetired() {
-		say(discardFact)
-	}
-	if c.HasPublicInvite() {
-		say("invite %s", PublicInvite)
-	}
-	return lines
-}
-
-// discardFact is what facts says of a catalogue that discards.
-const discardFact = "discard of the last copies of withdrawn and replaced models"
