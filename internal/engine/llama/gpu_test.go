@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -217,4 +218,21 @@ func TestChatsTakeTurnsOnAGPU(t *testing.T) {
 		})
 	}
 	chats.Wait()
+}
+
+func TestAConversationOnAGPUOutlastsARestart(t *testing.T) {
+	cfg, device, _ := onAGPU(t)
+	if strings.Contains(device, "llvmpipe") || runtime.GOOS != "linux" {
+		t.Skip("only Linux saves a GPU's contexts, and their thousands of tokens would take minutes on the software device")
+	}
+	cfg.SavedContextBytes = 1 << 30
+	document := letters(1, 5000)
+	for _, arch := range []string{llamatest.Qwen3MoE, llamatest.GPTOSS, llamatest.Qwen3Next} {
+		path := llamatest.Model{Arch: arch, Quantised: true, Experts: 4}.Write(t)
+		dir := t.TempDir()
+		afterARestart(t, cfg, path, dir, brief(document))
+		if reused := afterARestart(t, cfg, path, dir, brief(document, "Yes.", "Why?")); reused < 75 {
+			t.Errorf("%d%% of %s's prompt was reused", reused, arch)
+		}
+	}
 }

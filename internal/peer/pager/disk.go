@@ -74,7 +74,10 @@ func (p *Pager) FitsNow(indexes []int) bool {
 
 // bytesWithDense returns how much of the store the dense slices and the given ones take together.
 func (p *Pager) bytesWithDense(indexes []int) int64 {
-	bytes := p.footprint().denseBytes
+	return p.footprint().denseBytes + p.bytesBesidesDense(indexes)
+}
+
+func (p *Pager) bytesBesidesDense(indexes []int) (bytes int64) {
 	for _, i := range indexes {
 		if slice := p.cfg.Manifest.Slice(i); i >= p.cfg.Manifest.Dense() && !p.cfg.Store.Imports.Imported(slice.Hash) {
 			bytes += int64(slice.Bytes)

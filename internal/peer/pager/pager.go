@@ -114,15 +114,22 @@ func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err
 	p.spared.Store(SparedBy(ctx))
 	p.noteUse(indexes)
 	p.claimForTurn(indexes)
-	unpin := p.cfg.Store.Cache.Hold(retain.Pin, p.cfg.Manifest.HashesOf(indexes)...)
+	unpin, _ := p.pin(indexes)
 	if p.Ready(indexes) {
 		return unpin, nil
 	}
 	unpin()
 
 	dense := slices.Min(indexes) < p.cfg.Manifest.Dense()
-	letGo, err := p.cfg.Room.take(ctx, !dense && len(indexes) > 1, func() error {
-		unpin = p.cfg.Store.Cache.Hold(retain.Pin, p.cfg.Manifest.HashesOf(indexes)...)
+	room := p.cfg.Room
+	letGo, err := room.take(ctx, !dense && len(indexes) > 1, func() error {
+		var othersPinnedBytes int64
+		unpin, othersPinnedBytes = p.pin(indexes)
+		// A download that finds no room wastes its first chunks, and its holder is not asked again at once.
+		if othersPinnedBytes > 0 && othersPinnedBytes+room.othersBytes(p)+p.bytesWithDense(indexes) > room.capacityBytes() {
+			unpin()
+			return store.ErrFull
+		}
 		p.startPrefetch()
 		err := p.fetch(ctx, wire.ClassDemand, indexes)
 		if err != nil {
@@ -137,6 +144,13 @@ func (p *Pager) Acquire(ctx context.Context, indexes []int) (release func(), err
 		letGo() // The dense slices are held for the whole turn, so nobody may wait for them.
 	}
 	return func() { unpin(); letGo() }, nil
+}
+
+// pin keeps slices from being evicted until unpin is called. It returns how many bytes of experts other chats have pinned.
+func (p *Pager) pin(indexes []int) (unpin func(), othersBytes int64) {
+	release := p.cfg.Store.Cache.Hold(retain.Pin, p.cfg.Manifest.HashesOf(indexes)...)
+	othersBytes, forget := p.cfg.Room.notePinned(p.bytesBesidesDense(indexes))
+	return func() { release(); forget() }, othersBytes
 }
 
 // fetch fetches those of the slices that are not in the store.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -32,6 +33,9 @@ type Room struct {
 	entrance chan struct{}
 	// crowded is a semaphore that the chat that is waiting for room holds. No other download begins meanwhile.
 	crowded chan struct{}
+
+	// pinnedBytes is the size of the groups of experts that chats have acquired or are downloading.
+	pinnedBytes atomic.Int64
 
 	mu sync.Mutex
 	// turns counts the admitted turns of each model.
@@ -146,10 +150,16 @@ func (r *Room) take(ctx context.Context, divisible bool, try func() error) (rele
 		case !alone && !r.held(): // The other holders have let go meanwhile, so there is no need to pause.
 		case !r.pause(ctx):
 			return nil, context.Cause(ctx)
-		case alone:
+		case alone && r.pinnedBytes.Load() == 0:
 			waited += min(time.Since(began), crowdedPatience/crowdedTries)
 		}
 	}
+}
+
+// notePinned counts some bytes of experts as pinned until release is called, and returns how many other chats have pinned. A chat
+// may have to wait long for its turn to read them, but then lets go, so whoever lacks their room does not give up meanwhile.
+func (r *Room) notePinned(bytes int64) (othersBytes int64, release func()) {
+	return r.pinnedBytes.Add(bytes) - bytes, r.releaser(func() { r.pinnedBytes.Add(-bytes) })
 }
 
 // regain calls try, which downloads a damaged slice again, until it finds room. Another download may have taken the room

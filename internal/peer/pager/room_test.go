@@ -87,3 +87,13 @@ func TestADamagedSliceWaitsForRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestAChatWaitsForTheRoomOfAnExpertThatAnotherIsAboutToRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newSwarm(t, 2).pager(t)
+		defer acquire(t, p, 0)()
+		acquire(t, p, 1)()
+		time.AfterFunc(5*time.Minute, acquire(t, p, 1))
+		acquire(t, p, 2)()
+	})
+}

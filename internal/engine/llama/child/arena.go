@@ -38,7 +38,10 @@ const (
 // The arena holds copies, and does not map the store's files. A mapping would show whatever the
 // disk holds when a page is read, which may not be what was verified.
 type arena struct {
-	layout      *manifest.Layout
+	layout *manifest.Layout
+	// await returns those of some absent experts that fetch can be given now. Other chats may use the arena while it waits.
+	await func(missing []int) (ready []int, err error)
+	// fetch must let no other chat use the arena. It may leave out experts that have to be awaited again.
 	fetch       fetcher
 	budgetBytes int64
 	// lentBytes is how much of the budget is in use for other things just now.
@@ -83,6 +86,7 @@ type use struct {
 func newArena(layout *manifest.Layout, fetch fetcher, budgetBytes int64) (*arena, error) {
 	a := &arena{
 		layout: layout, fetch: fetch, budgetBytes: budgetBytes, spareBytes: spareRAMBytes,
+		await:  func(missing []int) ([]int, error) { return missing, nil },
 		starts: make([]int, layout.Len()+1), uses: slices.Repeat([]use{{score: math.Inf(-1)}}, layout.Len()),
 	}
 	for i := layout.FirstExpert(); i < layout.Len(); i++ {
@@ -126,23 +130,37 @@ func (a *arena) lacking(wanted []int) []int {
 // layer. It loads them even if they exceed the budget, since the layer cannot be computed without
 // them.
 func (a *arena) ensure(wanted []int) error {
-	var missing []int
-	now := float64(a.passes) / halfLifePasses
-	for _, slice := range wanted {
-		u := &a.uses[slice]
-		u.score = now + math.Log2(1+math.Exp2(u.score-now))
-		if !u.resident {
-			missing = append(missing, slice)
-		}
-	}
+	a.notePicks(wanted)
 	defer a.hold(wanted)()
-	if len(missing) > 0 {
-		return a.bringIn(missing)
+	if slices.ContainsFunc(wanted, a.lacks) {
+		return a.complete(wanted)
 	}
 	if time.Since(a.checkedAt) < pressureInterval {
 		return nil
 	}
 	return a.shrinkUnderPressure()
+}
+
+func (a *arena) notePicks(picked []int) {
+	now := float64(a.passes) / halfLifePasses
+	for _, slice := range picked {
+		u := &a.uses[slice]
+		u.score = now + math.Log2(1+math.Exp2(u.score-now))
+	}
+}
+
+// complete loads those of some held experts that are absent, a group at a time.
+func (a *arena) complete(wanted []int) error {
+	for missing := a.lacking(wanted); len(missing) > 0; missing = a.lacking(wanted) {
+		ready, err := a.await(missing)
+		if err == nil {
+			err = a.bringIn(a.lacking(ready))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // hold keeps some experts from being evicted until release is called.

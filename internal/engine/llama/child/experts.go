@@ -41,9 +41,8 @@ type experts struct {
 	arena     *arena
 	used      *usage
 	cancelled func() bool
-	// await lets other chats compute, until it is this one's turn again and some slices are on the disk. It is nil with a
-	// GPU, whose gate can serve only one pass at a time.
-	await func(slices []int) error
+	// yield lets other chats compute, if it is their turn. It is nil with a GPU, whose gate can serve only one pass at a time.
+	yield func()
 	// readAhead starts to read some experts from the disk, in the given order. It is nil if the RAM can hold the whole model.
 	readAhead func(slices []int)
 	stacks    map[*tensor]*stack

@@ -5,6 +5,7 @@ package child
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"runtime"
 	"slices"
 
@@ -18,7 +19,7 @@ const (
 	// maxReaders is how many slices are read and verified at once. Several are needed because one
 	// core verifies more slowly than a disk reads.
 	maxReaders = 8
-	// maxReads is how many times reading one slice may fail before the fetch fails.
+	// maxReads is how many times reading a slice that has just been supplied may fail before the fetch fails.
 	maxReads = 4
 )
 
@@ -37,7 +38,10 @@ type reader func(buf []byte) error
 // connect gives a model whose experts are loaded on demand the ways of waiting for them that suit it.
 func (p *parent) connect(m *model) {
 	if m.gpu == nil {
-		m.experts.await = p.await
+		p.sharesPasses = true
+		m.experts.yield = p.yield
+		m.experts.arena.await = p.await
+		m.experts.arena.fetch = p.read
 	}
 	if m.beyondRAM {
 		p.ahead = newReadAhead()
@@ -49,97 +53,121 @@ func (p *parent) connect(m *model) {
 	}
 }
 
+// supplies is what one command knows of the slices that it has asked for.
+type supplies struct {
+	// held has the slices of the latest Supply, which the parent keeps on the disk until the command's next event.
+	held map[int]manifest.Location
+	// unreadable lists the slices whose reads have failed since the command last asked for any.
+	unreadable []int
+	// failures counts, for each slice, the reads in a row that have failed although it was held.
+	failures map[int]int
+}
+
+// fetch implements fetcher. It reads each group of slices before it asks for the next, which may take that one's room on the disk.
 func (p *parent) fetch(wanted []int, take func(slice int, read reader) error) error {
-	// failures counts the failed reads of each slice.
-	failures := make(map[int]int)
-	counted := func(slice int, read reader) error {
-		defer p.progress.steps.Add(1)
-		return take(slice, read)
-	}
-	var unreadable []int
 	for len(wanted) > 0 {
-		located := p.remembered(wanted)
-		if located == nil || unreadable != nil {
-			located = p.ask(wanted, unreadable, p.supply)
+		ready, err := p.await(wanted)
+		if err == nil {
+			err = p.read(ready, take)
 		}
-		if len(located) == 0 {
-			return errNoSlices
+		if err != nil {
+			return err
 		}
-		unreadable = nil
-		for n, err := range p.takeAll(wanted, located, counted) {
-			if err == nil {
-				continue
-			}
-			unreadable = append(unreadable, wanted[n])
-			if failures[wanted[n]]++; failures[wanted[n]] == maxReads {
-				return fmt.Errorf("the engine's process cannot read slice %d from the disk: %w", wanted[n], err)
-			}
-		}
-		wanted = slices.Concat(unreadable, wanted[len(located):])
+		wanted = without(wanted, without(ready, p.unreadable))
 	}
 	return nil
 }
 
-// await lets other commands compute until it is this one's turn again, and some slices have been downloaded. If the disk
-// cannot hold the whole model, it waits only for the first group of them, and they may be evicted again before they are read.
-func (p *parent) await(wanted []int) error {
-	wanted = slices.DeleteFunc(wanted, func(slice int) bool { return p.remembered([]int{slice}) != nil })
-	wouldAskTwice := p.locations == nil
-	if len(wanted) == 0 || (wouldAskTwice && p.cpu.alone()) {
-		p.yield()
-		return nil
+// await waits until some of the wanted slices can be read, and returns those. It asks the parent for nothing if the command holds
+// any of them, or knows where all of them were.
+func (p *parent) await(wanted []int) (ready []int, _ error) {
+	isHeld := func(slice int) bool {
+		_, held := p.held[slice]
+		return held
 	}
-	for len(wanted) > 0 {
-		located := p.ask(wanted, nil, p.supplyAside)
-		if len(located) == 0 {
-			return errNoSlices
+	unlocated := slices.DeleteFunc(slices.Clone(wanted), p.isLocated)
+	if len(unlocated) > 0 && !slices.ContainsFunc(wanted, isHeld) {
+		if p.ask(unlocated); len(p.held) == 0 {
+			return nil, errNoSlices
 		}
-		if wouldAskTwice {
-			break
+	}
+	return slices.DeleteFunc(slices.Clone(wanted), func(slice int) bool { return !p.isLocated(slice) }), nil
+}
+
+// read calls take for slices that await has just returned, and then gives up their room on the disk. It never waits for the parent.
+// A slice that cannot be read is forgotten, so that the next await asks for it.
+func (p *parent) read(ready []int, take func(slice int, read reader) error) error {
+	defer p.release()
+	for n, err := range p.takeAll(ready, take) {
+		slice := ready[n]
+		if err == nil {
+			delete(p.failures, slice)
+			p.unreadable = without(p.unreadable, ready[n:n+1])
+			continue
 		}
-		wanted = wanted[len(located):]
+		delete(p.locations, slice)
+		p.unreadable = append(p.unreadable, slice)
+		if _, held := p.held[slice]; held {
+			p.failures[slice]++
+		}
+		if p.failures[slice] == maxReads {
+			return fmt.Errorf("the engine's process cannot read slice %d from the disk: %w", slice, err)
+		}
 	}
 	return nil
 }
 
-// remembered returns where the wanted slices were last found on disk, or nil if any has no known
-// location. A stale location costs only a failed read, since whatever is read there is verified.
-func (p *parent) remembered(wanted []int) (located []manifest.Location) {
-	for _, slice := range wanted {
-		location, ok := p.locations[slice]
-		if !ok {
-			return nil
-		}
-		located = append(located, location)
+// release lets the parent evict the slices that the command holds.
+func (p *parent) release() {
+	if p.held != nil {
+		p.send(ipc.Event{Release: true})
 	}
-	return located
 }
 
-// ask has the parent process fetch some slices, and returns their locations on disk. It may return
-// locations for only the first few.
-func (p *parent) ask(wanted, unreadable []int, wait func() ipc.Supply) []manifest.Location {
-	p.send(ipc.Event{Need: &ipc.Need{Slices: wanted, Unreadable: unreadable, Used: p.used.unreported()}})
+// locate returns where a slice is, or last was. A stale location costs only a failed read, since whatever is read there is verified.
+func (p *parent) locate(slice int) (location manifest.Location, ok bool) {
+	if location, ok = p.held[slice]; !ok {
+		location, ok = p.locations[slice]
+	}
+	return location, ok
+}
+
+func (p *parent) isLocated(slice int) bool {
+	_, ok := p.locate(slice)
+	return ok
+}
+
+// ask has the parent process fetch some slices. The command then holds the first few of them, or none if they cannot be had.
+func (p *parent) ask(wanted []int) {
+	p.send(ipc.Event{Need: &ipc.Need{Slices: wanted, Unreadable: p.unreadable, Used: p.used.unreported()}})
+	p.unreadable = nil
+	wait := p.supply
+	if p.sharesPasses {
+		wait = p.supplyAside
+	}
 	located := wait().Located
-	for n := range located {
+	p.held = make(map[int]manifest.Location)
+	for n, location := range located {
 		// The pages of a lookup table are kept nowhere but in the page cache.
-		located[n].Uncached = p.ahead != nil && !p.model.experts.layout.IsPage(wanted[n])
-		if p.locations != nil {
-			p.locations[wanted[n]] = located[n]
-		}
+		location.Uncached = p.ahead != nil && !p.model.experts.layout.IsPage(wanted[n])
+		p.held[wanted[n]] = location
 	}
-	return located
+	if p.locations != nil {
+		maps.Copy(p.locations, p.held)
+	}
 }
 
-// takeAll calls take, in parallel, for each of the wanted slices that has a location, and returns
-// each call's error.
-func (p *parent) takeAll(wanted []int, located []manifest.Location, take func(slice int, read reader) error) []error {
-	errs := make([]error, len(located))
+// takeAll calls take, in parallel, for slices that have locations, and returns each call's error.
+func (p *parent) takeAll(ready []int, take func(slice int, read reader) error) []error {
+	errs := make([]error, len(ready))
 	var readers errgroup.Group
 	readers.SetLimit(min(runtime.GOMAXPROCS(0), maxReaders))
-	for n, location := range located {
+	for n, slice := range ready {
+		location, _ := p.locate(slice)
 		readers.Go(func() error {
-			errs[n] = take(wanted[n], func(buf []byte) error {
-				if p.ahead != nil && p.ahead.copyTo(buf, wanted[n]) {
+			defer p.progress.steps.Add(1)
+			errs[n] = take(slice, func(buf []byte) error {
+				if p.ahead != nil && p.ahead.copyTo(buf, slice) {
 					return nil
 				}
 				return location.Read(buf)
@@ -154,7 +182,7 @@ func (p *parent) takeAll(wanted []int, located []manifest.Location, take func(sl
 
 // expect implements expecter, by asking the parent process to prefetch the slices.
 func (p *parent) expect(needed, guessed []int) (absent []int) {
-	nothingToFetch := len(guessed) == 0 && p.remembered(needed) != nil
+	nothingToFetch := len(guessed) == 0 && len(needed) > 0 && !slices.ContainsFunc(needed, func(slice int) bool { return !p.isLocated(slice) })
 	if nothingToFetch && !p.expecting {
 		return nil
 	}

@@ -88,6 +88,7 @@ func (g *cpuGate) pass(b *backend, whole *graph) error {
 				return err
 			}
 			computed = i + 1
+			loaded = routing{} // Other chats may have computed meanwhile.
 			continue
 		}
 		s, err := g.usedBy(node)
@@ -205,13 +206,13 @@ func (e *experts) awaitPicked(r routing, beforeFetch func()) (wanted []int, isDr
 	return wanted, false, nil
 }
 
-// shareWait lets other chats compute before a layer, and while its experts are downloaded. No experts may be held.
+// shareWait lets other chats compute before a layer, and while its experts are downloaded. If the disk has room for only some
+// of them, it waits for those. No experts are held in RAM meanwhile.
 func (e *experts) shareWait(wanted []int) error {
-	if e.await == nil {
+	if e.yield == nil {
 		return nil
 	}
-	own := e.drafter
-	e.drafter = nil
-	defer func() { e.drafter = own }()
-	return e.await(e.arena.lacking(wanted))
+	e.yield()
+	_, err := e.arena.await(e.arena.lacking(wanted))
+	return err
 }

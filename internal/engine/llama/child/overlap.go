@@ -62,10 +62,17 @@ func usesAny(node *tensor, others []*tensor) bool {
 // computes a section from expertsSection with the others meanwhile, and then with the rest. ggml computes each pick by itself
 // anyway, so the result is the same. It returns how many nodes it has computed.
 func (g *cpuGate) loadWhileComputing(b *backend, whole *graph, section []*tensor, wanted []int, first int) (computed int, _ error) {
-	absent := g.arena.lacking(wanted)
-	if section == nil || len(absent) == 0 {
+	if section == nil || !slices.ContainsFunc(wanted, g.arena.lacks) {
 		return 0, g.arena.ensure(wanted)
 	}
+	g.arena.notePicks(wanted)
+	defer g.arena.hold(wanted)()
+	// Other chats may compute during a wait, so there is none while this one does.
+	ready, err := g.arena.await(g.arena.lacking(wanted))
+	if err != nil {
+		return 0, err
+	}
+	absent := g.arena.lacking(wanted)
 	early := g.numbersIn(section[0].sources[2])
 	late := slices.Repeat([]int32{noExpert}, len(early))
 	for i, n := range early {
@@ -85,12 +92,15 @@ func (g *cpuGate) loadWhileComputing(b *backend, whole *graph, section []*tensor
 	}
 
 	loaded := make(chan error, 1)
-	go func() { loaded <- g.arena.ensure(wanted) }()
-	err := g.computeFor(b, whole, section, early)
+	go func() { loaded <- g.arena.bringIn(among(ready, absent)) }()
+	err = g.computeFor(b, whole, section, early)
 	if len(loaded) == 0 && !g.spareCores {
 		g.freeCores(b)
 	}
 	if err := errors.Join(err, <-loaded); err != nil {
+		return 0, err
+	}
+	if err := g.arena.complete(wanted); err != nil {
 		return 0, err
 	}
 	last := section[len(section)-1]

@@ -33,6 +33,9 @@ type parent struct {
 	locations map[int]manifest.Location
 	// ahead is nil unless the model is larger than the RAM.
 	ahead *readAhead
+	// sharesPasses means that other commands may compute while one is in the midst of a pass. A GPU's gate can serve only one
+	// pass at a time.
+	sharesPasses bool
 }
 
 // current is the state of the command whose turn it is.
@@ -43,6 +46,7 @@ type current struct {
 	// expecting means that the parent may still be prefetching the slices from the last call of
 	// expect.
 	expecting bool
+	supplies
 }
 
 // A command is one that is being served. Its context ends when the parent process cancels it.
@@ -59,7 +63,7 @@ func (p *parent) serve(c *command, cmd ipc.Command) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	p.cpu.join()
-	p.beginTurn(current{command: c})
+	p.beginTurn(current{command: c, supplies: supplies{failures: make(map[int]int)}})
 	var done ipc.Done
 	var err error
 	switch {
@@ -102,6 +106,8 @@ func (p *parent) endTurn() current {
 
 // yield lets other commands compute, if it is their turn.
 func (p *parent) yield() {
+	p.release()
+	defer p.setDraftAside()()
 	state := p.endTurn()
 	p.cpu.yield()
 	p.beginTurn(state)
@@ -109,11 +115,23 @@ func (p *parent) yield() {
 
 // stepAside lets other commands compute during a wait, which must not use the model.
 func (p *parent) stepAside(wait func()) {
+	defer p.setDraftAside()()
 	state := p.endTurn()
 	r := p.cpu.suspend()
 	wait()
 	p.cpu.resume(r)
 	p.beginTurn(state)
+}
+
+// setDraftAside keeps the passes of other commands from the drafter of the current one, until restore is called.
+func (p *parent) setDraftAside() (restore func()) {
+	e := p.model.experts
+	if e == nil {
+		return func() {}
+	}
+	own := e.drafter
+	e.drafter = nil
+	return func() { e.drafter = own }
 }
 
 func (p *parent) shrinkWhileIdle() {
@@ -135,6 +153,7 @@ func (p *parent) shrinkBetweenTurns() {
 // send sends an event of the current command to the parent process.
 func (p *parent) send(event ipc.Event) {
 	event.ID = p.command.id
+	p.held = nil
 	p.progress.whileWaiting(func() { p.write(event) })
 }
 
@@ -158,14 +177,15 @@ func (p *parent) supply() (answer ipc.Supply) {
 	return answer
 }
 
-// supplyAside is like supply, but lets other commands compute. It gives the slices up at once, because the command that
-// computes meanwhile may be waiting for their room on the disk.
+// supplyAside is like supply, but lets other commands compute unless the answer comes at once. Since no command waits for room on
+// the disk during its turn, one that holds some will get the turn in which to read it. See journal/waiting-for-slices.md.
 func (p *parent) supplyAside() (answer ipc.Supply) {
 	c := p.command
-	p.stepAside(func() {
-		answer = c.nextSupply(p.shrinkBetweenTurns)
-		p.write(ipc.Event{ID: c.id, Release: true})
-	})
+	select {
+	case answer = <-c.supplies:
+	case <-time.After(turnGrace):
+		p.stepAside(func() { answer = c.nextSupply(p.shrinkBetweenTurns) })
+	}
 	return answer
 }
 

@@ -70,7 +70,9 @@ func (t *table) gather(list *tensor) error {
 		slice, offset := t.pages.Locate(int64(row) * rowBytes)
 		bySlice[slice] = append(bySlice[slice], piece{from: offset, to: int64(n) * rowBytes})
 	}
-	t.prepare(list)
+	// Other chats may use the table while this one waits for a page.
+	gatheredBytes := make([]byte, int64(len(rows))*rowBytes)
+	defer t.prepare(list, gatheredBytes)
 	wanted := slices.Sorted(maps.Keys(bySlice))
 	t.used.add(wanted)
 	return t.fetch(wanted, func(slice int, read reader) error {
@@ -79,16 +81,16 @@ func (t *table) gather(list *tensor) error {
 			return err
 		}
 		for _, p := range bySlice[slice] {
-			copy(t.gatheredBytes[p.to:], page[p.from:][:rowBytes])
+			copy(gatheredBytes[p.to:], page[p.from:][:rowBytes])
 		}
 		return nil
 	})
 }
 
 // prepare sizes the gathered and ordinals tensors for a list of rows.
-func (t *table) prepare(list *tensor) {
+func (t *table) prepare(list *tensor, gatheredBytes []byte) {
 	count := list.dims[0]
-	t.gatheredBytes = make([]byte, count*t.strides[1])
+	t.gatheredBytes = gatheredBytes
 	*t.gathered = *t.tensor
 	t.gathered.data = addressOf(t.gatheredBytes)
 	t.gathered.dims[1] = count

@@ -146,8 +146,7 @@ type Event struct {
 // Need asks the parent to fetch slices and say where they are on disk.
 type Need struct {
 	Slices []int
-	// Unreadable lists the members of Slices that the parent has just supplied, but whose files
-	// were missing or damaged.
+	// Unreadable lists the slices whose files the child has found missing or damaged since its last Need.
 	Unreadable []int
 	// Used lists the slices that the turn has used for the first time since the last Need, so that
 	// the parent can keep them on disk.
