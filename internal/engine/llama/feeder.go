@@ -15,6 +15,8 @@ type feeder struct {
 	weights engine.Cache
 	layout  *manifest.Layout
 	keeper  *keeper
+	// reserve is nil unless conversations are saved.
+	reserve Reserver
 	// onAcquire is one request's callback, which is told of the slices that the engine
 	// acquires. It may be nil.
 	onAcquire func(slices []int)

@@ -38,6 +38,8 @@ type keeper struct {
 	cache  engine.Cache
 	layout *manifest.Layout
 	log    *slog.Logger
+	// whileFetching calls fetch for finishTurn, and may let other turns use the keeper meanwhile.
+	whileFetching func(fetch func())
 
 	// kept lists the slices that the last turn needs. neededAt says, for every slice that a turn has
 	// needed, when the latest such turn began. Only one goroutine at a time uses them.
@@ -61,7 +63,14 @@ type check struct {
 type recaller func(ctx context.Context, slice int) ([]byte, error)
 
 func newKeeper(cache engine.Cache, layout *manifest.Layout, log *slog.Logger) *keeper {
-	return &keeper{cache: cache, layout: layout, log: log, checks: make([]check, layout.Len()), neededAt: make(map[int]time.Time)}
+	return &keeper{
+		cache: cache, layout: layout, log: log, whileFetching: directly,
+		checks: make([]check, layout.Len()), neededAt: make(map[int]time.Time),
+	}
+}
+
+func directly(f func()) {
+	f()
 }
 
 // observe calls read, which must verify a slice's file. If that succeeds, it records when the file
@@ -113,7 +122,7 @@ func (k *keeper) finishTurn(ctx context.Context, began time.Time, used []int, re
 		budgetBytes -= k.layout.SliceBytes(unchanged[0])
 		unchanged = unchanged[1:]
 	}
-	lost, err := k.verifyAndRestore(ctx, now, recall)
+	lost, err := k.verifyAndRestore(engine.Hurried(ctx), now, recall)
 	return append(lost, unchanged...), err
 }
 
@@ -196,8 +205,12 @@ func (k *keeper) verifyAndRestore(ctx context.Context, all []int, recall recalle
 	if len(lost) == 0 || errors.Is(err, errNoRoom) {
 		return lost, err
 	}
+	whileFetching := directly
+	if engine.IsHurried(ctx) {
+		whileFetching = k.whileFetching
+	}
 	for group := range engine.Groups(k.cache, lost) {
-		if err := k.cache.Refetch(ctx, group); err != nil {
+		if whileFetching(func() { err = k.cache.Refetch(ctx, group) }); err != nil {
 			return lost, err
 		}
 	}

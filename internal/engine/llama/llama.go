@@ -58,9 +58,8 @@ type Engine struct {
 	// architecture is the model's architecture, as its manifest states it.
 	architecture string
 	// isSelfTest means that the engine is part of the test of its build of llama.cpp.
-	isSelfTest    bool
-	freeDiskBytes func() int64
-	logits        atomic.Pointer[manifest.Hash]
+	isSelfTest bool
+	logits     atomic.Pointer[manifest.Hash]
 
 	closed context.Context
 	close  context.CancelFunc
@@ -72,7 +71,7 @@ type Engine struct {
 	// child is the process that runs llama.cpp. It is nil until a chat needs it.
 	child atomic.Pointer[process]
 
-	// keeping lets one turn at a time use the keeper.
+	// keeping lets one turn at a time use the keeper. No turn holds it during a download.
 	keeping sync.Mutex
 	// stopScrub cancels the goroutine that verifies slices' files between turns, and waits for it.
 	stopScrub atomic.Pointer[func()]
@@ -84,6 +83,12 @@ func New(cfg Config, m *manifest.Manifest, weights engine.Cache) *Engine {
 	e := newEngine(cfg, ipc.Load{Manifest: m.Raw()}, feeder{weights: weights, layout: m.Layout})
 	e.architecture = m.Traits().Architecture
 	e.feeder.keeper = newKeeper(weights, m.Layout, e.cfg.Log)
+	e.feeder.keeper.whileFetching = func(fetch func()) {
+		e.keeping.Unlock()
+		fetch()
+		e.keeping.Lock()
+		e.endScrub()
+	}
 	return e
 }
 
@@ -153,7 +158,7 @@ func newEngine(cfg Config, load ipc.Load, f feeder) *Engine {
 	}
 	load.Settings = cfg.Settings
 	load.Settings.HashLogits = cfg.HashLogits || cfg.Log.Enabled(context.Background(), slog.LevelDebug)
-	e := &Engine{cfg: cfg, load: load, feeder: f, busy: make(chan struct{}, 1), freeDiskBytes: func() int64 { return 0 }}
+	e := &Engine{cfg: cfg, load: load, feeder: f, busy: make(chan struct{}, 1)}
 	e.closed, e.close = context.WithCancel(context.Background())
 	return e
 }
@@ -173,7 +178,7 @@ func (e *Engine) chat(ctx context.Context, req engine.Request, emit func(engine.
 	e.endScrub()
 	err = e.withChild(ctx, req.OnAcquire, func(ctx context.Context, child *process, f *feeder) (emitted bool, err error) {
 		began := time.Now()
-		done, err = child.do(ctx, ipc.Command{Chat: &req, LocalLayers: f.localLayers(), FreeDiskBytes: e.freeDiskBytes()}, f, func(piece engine.Piece) error {
+		done, err = child.do(ctx, ipc.Command{Chat: &req, LocalLayers: f.localLayers()}, f, func(piece engine.Piece) error {
 			emitted = true
 			return emit(piece)
 		})
@@ -213,6 +218,9 @@ func (e *Engine) keep(ctx context.Context, child *process, began time.Time, used
 	defer e.keeping.Unlock()
 	e.endScrub()
 	left, err := keeper.finishTurn(ctx, began, used, child.recall)
+	if keeper.kept == nil {
+		return err // YieldDisk has been called meanwhile.
+	}
 
 	var scrubbing sync.WaitGroup
 	ctx, cancel := context.WithCancel(e.closed)

@@ -260,6 +260,10 @@ func (p *process) do(ctx context.Context, cmd ipc.Command, f *feeder, emit func(
 			var supply ipc.Supply
 			supply.Located, releaseSupplied, err = f.supply(ctx, *event.Need)
 			p.send(ipc.Command{ID: cmd.ID, Supply: &supply})
+		case event.ReserveBytes > 0:
+			var supply ipc.Supply
+			releaseSupplied, supply.Reserved = f.reserve(event.ReserveBytes)
+			p.send(ipc.Command{ID: cmd.ID, Supply: &supply})
 		case event.Expect != nil:
 			absent := f.weights.Expect(ctx, event.Expect.Needed, event.Expect.Guessed)
 			p.send(ipc.Command{ID: cmd.ID, Supply: &ipc.Supply{Absent: absent}})

@@ -1,9 +1,12 @@
 package llama_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,4 +98,51 @@ func TestAChatPassesAnyKindOfDownload(t *testing.T) {
 			passing.Wait()
 		})
 	}
+}
+
+// unrestorableWeights has lost its files while it is armed, and makes the download that would replace them wait until it is released.
+type unrestorableWeights struct {
+	*localWeights
+	armed           atomic.Bool
+	stuck, released chan struct{}
+}
+
+func (w *unrestorableWeights) Restore(int, []byte) error { return fs.ErrInvalid }
+
+func (w *unrestorableWeights) Verify(int) error {
+	if w.armed.Load() {
+		return fs.ErrNotExist
+	}
+	return nil
+}
+
+func (w *unrestorableWeights) Refetch(context.Context, []int) error {
+	w.armed.Store(false)
+	close(w.stuck)
+	<-w.released
+	return fs.ErrNotExist
+}
+
+func TestAChatEndsWhileAnotherFetchesWhatItMustKeep(t *testing.T) {
+	t.Parallel()
+	w := &unrestorableWeights{localWeights: openWeights(t, smallModel(t)), stuck: make(chan struct{}), released: make(chan struct{})}
+	w.fits = true
+	e := closing(t, llama.New(onCPU(t), w.Manifest, w))
+	want := chat(t, e, brief("Hi"))
+
+	w.armed.Store(true)
+	var passing sync.WaitGroup
+	passing.Go(func() {
+		<-w.stuck
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		context.AfterFunc(ctx, func() { close(w.released) })
+		if got, err := try(ctx, e, brief("Hi")); cmp.Or(err, ctx.Err()) != nil || got != want {
+			t.Errorf("got %v, %v; want %v", got, cmp.Or(err, ctx.Err()), want)
+		}
+	})
+	if got := chat(t, e, brief("Hi")); got.text != want.text || got.result.NotKept == "" {
+		t.Errorf("the chat that lost its files gave %v", got)
+	}
+	passing.Wait()
 }

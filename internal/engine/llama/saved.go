@@ -11,13 +11,17 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
+// A Reserver keeps some bytes of the disk free for a file until release is called. It reports whether the disk has them to spare.
+// The caller must call release either way.
+type Reserver func(bytes int64) (release func(), ok bool)
+
 // SaveContexts has the engine keep up to Config.SavedContextBytes of conversations in a folder, which other models may share,
-// and resume them after a restart. They hold the users' words. freeDiskBytes says how much more may be written to the disk.
+// and resume them after a restart. They hold the users' words. Each is written only if reserve finds room for it.
 // It must be called before the first chat.
-func (e *Engine) SaveContexts(dir string, freeDiskBytes func() int64) {
+func (e *Engine) SaveContexts(dir string, reserve Reserver) {
 	e.load.SavedDir = dir
 	e.load.SavedBytes = e.cfg.SavedContextBytes
-	e.freeDiskBytes = freeDiskBytes
+	e.feeder.reserve = reserve
 }
 
 // RemoveSavedContexts deletes the conversations with one model from a folder that was given to SaveContexts.

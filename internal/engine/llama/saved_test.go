@@ -1,7 +1,6 @@
 package llama_test
 
 import (
-	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -17,7 +16,7 @@ func afterARestart(t *testing.T, cfg llama.Config, path, dir string, req engine.
 	t.Helper()
 	e := openWeights(t, path).engine(t, cfg)
 	defer e.Close()
-	e.SaveContexts(dir, func() int64 { return math.MaxInt64 })
+	e.SaveContexts(dir, func(int64) (func(), bool) { return func() {}, true })
 	_, result := reply(t, e, req)
 	if e.Logits() != afresh(t, cfg, path, req).logits {
 		t.Errorf("after %+v, the logits differ from those of a fresh start", result)
@@ -83,7 +82,7 @@ func TestSavedContextsStayWithinTheirLimit(t *testing.T) {
 		cfg := onCPU(t)
 		cfg.SavedContextBytes = limitBytes
 		e := w.engine(t, cfg)
-		e.SaveContexts(dir, func() int64 { return freeBytes })
+		e.SaveContexts(dir, func(bytes int64) (func(), bool) { return func() {}, bytes <= freeBytes })
 		chat(t, e, req)
 		return must(os.ReadDir(dir))
 	}
@@ -120,5 +119,23 @@ func TestAQuantisedContextGivesTheFilesLogits(t *testing.T) {
 	logits := func(cfg llama.Config) any { return afresh(t, cfg, path, brief("Hi")).logits }
 	if keys := logits(onlyKeys); keys == logits(cfg) || keys == logits(onCPU(t)) {
 		t.Error("a cache type has no effect")
+	}
+}
+
+func TestAContextsRoomIsReservedAfterTheTurnsDownloadsAndUntilItIsWritten(t *testing.T) {
+	t.Parallel()
+	w := openWeights(t, llamatest.Model{Arch: llamatest.Qwen3MoE, Quantised: true, Layers: 1, Experts: 4}.Write(t))
+	e := w.engine(t, saving(t))
+	dir := t.TempDir()
+	var asksBefore int
+	var reservedBytes, writtenBytes int64
+	e.SaveContexts(dir, func(bytes int64) (func(), bool) {
+		asksBefore = len(w.asks)
+		reservedBytes = bytes
+		return func() { writtenBytes = must(must(os.ReadDir(dir))[0].Info()).Size() }, true
+	})
+	chat(t, e, brief(letters(1, 400)))
+	if asksBefore != len(w.asks) || reservedBytes != writtenBytes {
+		t.Errorf("after %d of %d downloads, %d bytes were reserved for a file of %d", asksBefore, len(w.asks), reservedBytes, writtenBytes)
 	}
 }

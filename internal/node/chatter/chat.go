@@ -139,7 +139,10 @@ func (c *Chatter) Pager(ctx context.Context, model string) (*pager.Pager, error)
 }
 
 func (c *Chatter) newPager(m *manifest.Manifest) (*pager.Pager, error) {
-	return pager.New(pager.Config{Manifest: m, Exchange: c.fetcher, Store: c.cfg.Store, Trackers: c.cfg.Trackers, Prefetcher: c.prefetcher, Filler: c.filler, Room: c.disk.room})
+	return pager.New(pager.Config{
+		Manifest: m, Exchange: c.fetcher, Store: c.cfg.Store, Trackers: c.cfg.Trackers, Prefetcher: c.prefetcher, Filler: c.filler,
+		LastProgress: c.cfg.Exchange.LastProgress, Room: c.disk.room,
+	})
 }
 
 // load creates the pager and the engine of a model. It fetches no weights.
@@ -151,6 +154,7 @@ func (c *Chatter) load(m *manifest.Manifest) (*loadedModel, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.deleteUnwantedContexts()
 	switch m.Engine() {
 	case manifest.EngineSynth:
 		return &loadedModel{pager: p, engine: synth.New(m, p, synth.Options{TokenTime: c.cfg.TokenTime})}, nil

@@ -42,11 +42,16 @@ type patience struct {
 	underCap time.Duration
 	// owedBytes is the debt to the download cap at the first tick after a verified chunk.
 	owedBytes float64
+	// movedAt is when bytes last came, or were held back only by the download cap.
+	movedAt time.Time
 }
 
-func (p *patience) chunkCame() { *p = patience{} }
+func (p *patience) chunkCame() { *p = patience{movedAt: time.Now()} }
 
-func (p *patience) chunkComing() { p.chunkBegun = true }
+func (p *patience) chunkComing() {
+	p.chunkBegun = true
+	p.movedAt = time.Now()
+}
 
 // seemsUnheld reports whether nobody has so much as begun to send a chunk, for a quarter of the fetch's patience.
 // That proves nothing while donors have lately delivered other slices, since a slow one may still be sending an earlier chunk.
@@ -57,7 +62,10 @@ func (p *patience) seemsUnheld(deliveredLately bool) bool {
 // unverifiedCame notes bytes from a web server that cannot be verified yet. They do not reset the deadline, since a server could
 // send wrong bytes for hours. But they show that the fetch is not stuck, and moving its other slices ahead would only keep this one
 // from being finished.
-func (p *patience) unverifiedCame() { p.sinceBytes = 0 }
+func (p *patience) unverifiedCame() {
+	p.sinceBytes = 0
+	p.movedAt = time.Now()
+}
 
 // webSliceComing notes part of a slice from a web server, which may take the given time to be whole. That extends the deadline
 // once, and only while bytes keep coming.
@@ -102,6 +110,7 @@ func (p *patience) waitsForCap(tick time.Duration, limit schedule.DownloadCap, c
 		return false
 	}
 	p.underCap += tick
+	p.movedAt = time.Now()
 	return true
 }
 
@@ -127,6 +136,20 @@ func (x *Exchange) extendDeadlines(ref manifest.Ref, news func(*patience)) {
 			}
 		}
 	}
+}
+
+// LastProgress returns when the download of any of some slices last moved, or the zero time if none has.
+func (x *Exchange) LastProgress(refs ...manifest.Ref) (last time.Time) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	for _, ref := range refs {
+		for _, f := range x.waiting[ref] {
+			if f.patience.movedAt.After(last) {
+				last = f.patience.movedAt
+			}
+		}
+	}
+	return last
 }
 
 // queues reports whether fetches of a class wait their turn behind others.

@@ -1,7 +1,6 @@
 package pager
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/units"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // A footprint says how much of the store a turn needs. It leaves out the slices that lie in imported files.
@@ -90,16 +88,6 @@ func (p *Pager) bytesBesidesDense(indexes []int) (bytes int64) {
 func (p *Pager) Pin(indexes []int) (release func()) {
 	p.claimForTurn(indexes)
 	return p.cfg.Store.Cache.Hold(retain.Turn, p.cfg.Manifest.HashesOf(indexes)...)
-}
-
-// Refetch implements engine.Cache. It asks as a chat does, since only a chat may fetch a version that has been replaced.
-func (p *Pager) Refetch(ctx context.Context, indexes []int) error {
-	ctx = Sparing(ctx, p.lastSpared())
-	release, _, err := p.cfg.Room.attempt(func() error { return p.fetch(ctx, wire.ClassDemand, indexes) })
-	if err == nil {
-		release()
-	}
-	return err
 }
 
 // Modified implements engine.Cache.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -48,6 +49,8 @@ type Config struct {
 	Trackers   Trackers
 	Prefetcher *Prefetcher
 	Filler     *Filler
+	// LastProgress returns when the download of any of some slices last moved.
+	LastProgress func(refs ...manifest.Ref) time.Time
 	// Room is shared by all the Pagers of a Store. If it is nil, the Pager has the Store to itself.
 	Room *Room
 }

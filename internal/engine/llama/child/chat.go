@@ -81,7 +81,7 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	done.Logits, err = s.generate(p, r, sampler, limit)
 	done.Result = r.Result
 	if err == nil && !req.Unsaved {
-		done.NotSaved = ipc.FailureOf(s.save(batches, cmd.FreeDiskBytes, p))
+		done.NotSaved = ipc.FailureOf(s.save(batches, p))
 	}
 	if m.gpuGate != nil {
 		// Count every expert of a layer that is wholly on the GPU as used, because such a layer

@@ -19,6 +19,7 @@ import (
 	"lukechampine.com/blake3"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
@@ -137,7 +138,8 @@ func (s *savedContexts) lacks(prompt [][]token) bool {
 }
 
 // add saves a conversation, in place of its own earlier turns and then of the files that were used longest ago.
-func (s *savedContexts) add(c parkedConversation) error {
+// It changes nothing unless reserve finds room on the disk.
+func (s *savedContexts) add(c parkedConversation, reserve func(bytes int64) bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var header savedHeader
@@ -150,8 +152,9 @@ func (s *savedContexts) add(c parkedConversation) error {
 	if err := errors.Join(gob.NewEncoder(&head).Encode(header), durable.Mkdir(s.dir, 0o700)); err != nil {
 		return err
 	}
-	roomBytes := s.limitBytes - int64(head.Len()) - c.bytes()
-	if roomBytes < 0 {
+	fileBytes := int64(head.Len()) + c.bytes()
+	roomBytes := s.limitBytes - fileBytes
+	if roomBytes < 0 || !reserve(fileBytes) {
 		return errNoRoomToSave
 	}
 	for path, history := range s.index() {
@@ -207,14 +210,21 @@ func (s *slot) loadSaved(prompt [][]token, p *parent) {
 }
 
 // save writes the context, which has evaluated a prompt, to the disk if that lacks much of it.
-func (s *slot) save(prompt [][]token, freeDiskBytes int64, p *parent) (err error) {
+func (s *slot) save(prompt [][]token, p *parent) (err error) {
 	if s.saved == nil || !s.saved.lacks(prompt) {
 		return nil
 	}
-	c, ok := s.kv.snapshot(min(s.parkedBytes, s.saved.limitBytes, freeDiskBytes))
+	c, ok := s.kv.snapshot(min(s.parkedBytes, s.saved.limitBytes))
 	if !ok {
 		return errNoRoomToSave
 	}
-	p.stepAside(func() { err = s.saved.add(c) })
+	own := p.command
+	p.stepAside(func() {
+		err = s.saved.add(c, func(bytes int64) bool {
+			p.write(ipc.Event{ID: own.id, ReserveBytes: bytes})
+			return (<-own.supplies).Reserved
+		})
+		p.write(ipc.Event{ID: own.id, Release: true})
+	})
 	return err
 }

@@ -49,8 +49,6 @@ type Command struct {
 	OnlyTokenize bool
 	// LocalLayers lists the layers whose experts are all on the local disk. It is sent with a Chat.
 	LocalLayers []int
-	// FreeDiskBytes is the most that a Chat may write to Load.SavedDir.
-	FreeDiskBytes int64
 }
 
 // Load is the first command that the child process gets. If none of Manifest, File and Header is
@@ -137,10 +135,12 @@ type Event struct {
 	ID int64
 	// Release says only what every event implies: that the slices of the command's last Supply need not stay on the disk.
 	Release bool
-	Need    *Need
-	Expect  *Expect
-	Piece   engine.Piece
-	Done    *Done
+	// ReserveBytes asks for room for a file in Load.SavedDir, until the command's next event.
+	ReserveBytes int64
+	Need         *Need
+	Expect       *Expect
+	Piece        engine.Piece
+	Done         *Done
 }
 
 // Need asks the parent to fetch slices and say where they are on disk.
@@ -158,13 +158,15 @@ type Expect struct {
 	Needed, Guessed []int
 }
 
-// Supply is the parent's answer to the child's Need or Expect.
+// Supply is the parent's answer to the child's Need, Expect or ReserveBytes.
 type Supply struct {
 	// Located says where the slices of a Need are on disk. It may cover only the first of them, and
 	// the child then asks again for the rest. It is empty if the slices could not be fetched.
 	Located []manifest.Location
 	// Absent lists the slices of an Expect that are not on the disk yet.
 	Absent []int
+	// Reserved means that the disk has room for the file.
+	Reserved bool
 }
 
 // Done is the child's last event for a command, and carries the command's result.
