@@ -66,9 +66,29 @@ func Publish(ctx context.Context, folder *publish.Folder, where string, opts pub
 	if err != nil {
 		return catalog.Model{}, err
 	}
+	if address, err = addressForMembers(ctx, client, folder, address); err != nil {
+		return catalog.Model{}, err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	return folder.PublishURL(ctx, address, func(address string) (gguf.Source, error) { return client.Open(ctx, address) }, opts)
+}
+
+// addressForMembers returns the web address to sign for a model, which is never one that the swarm's members would refuse.
+func addressForMembers(ctx context.Context, client *httprange.Client, folder *publish.Folder, address string) (string, error) {
+	c, err := folder.Catalog()
+	if err != nil {
+		return "", err
+	}
+	refusal := httprange.CheckForMembers(address, addrsOf(c.Trackers))
+	if refusal == nil {
+		return address, nil
+	}
+	if own, ok := client.OnHub(ctx, address); ok {
+		return own, nil
+	}
+	return "", fmt.Errorf("the model is not published, because no volunteer would fetch it from %s (%w); "+
+		"publish the file itself or a public address, or unset HF_ENDPOINT if it names that server", address, refusal)
 }
 
 // Peers asks the trackers which subnets download and upload the most. Given a subnet, it asks for the peers in it

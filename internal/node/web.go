@@ -89,11 +89,15 @@ func (s *Seed) WebProblems() []string { return s.webWatch.Problems() }
 // permitWebServer allows an address in the machine's own network only if the swarm's trackers are there too. The invite must
 // say so, since the user chose that. And one must really have answered there, since anybody can write such an invite.
 func (p *Peer) permitWebServer(ip netip.Addr) error {
-	var invited []string
-	for _, t := range p.cfg.Invite.Trackers {
-		invited = append(invited, t.Addrs...)
-	}
+	invited := addrsOf(p.cfg.Invite.Trackers)
 	return cmp.Or(httprange.Beside(invited)(ip), httprange.Beside(strings.Fields(p.localTracker.address()))(ip))
+}
+
+func addrsOf(trackers []wire.Peer) (addrs []string) {
+	for _, t := range trackers {
+		addrs = append(addrs, t.Addrs...)
+	}
+	return addrs
 }
 
 // localTracker remembers the last address in the machine's own network at which one of the swarm's trackers has answered.

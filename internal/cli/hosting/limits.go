@@ -46,8 +46,8 @@ func NewLimiter(dir datadir.Dir, role wire.Role, flags *pflag.FlagSet, l *limits
 		return nil, err
 	}
 	own := dir.TrafficFileOf(role)
-	enforcer, err := limits.Open(own, *l, log, dir.OtherTrafficFiles(own)...)
-	return &Limiter{dir: dir, log: log, enforcer: enforcer, flags: flags, limits: l}, err
+	enforcer := limits.Open(own, *l, log, dir.OtherTrafficFiles(own)...)
+	return &Limiter{dir: dir, log: log, enforcer: enforcer, flags: flags, limits: l}, nil
 }
 
 // Paused returns why the nodes may not use the network, or "" if they may.

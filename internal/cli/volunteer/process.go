@@ -74,10 +74,7 @@ func Open(ctx context.Context, cfg Config) (*Process, context.Context, error) {
 	if err := cfg.Reread(); err != nil {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
-	enforcer, err := limits.Open(cfg.Dir.TrafficFile(), *cfg.Limits, cfg.Log, cfg.Dir.OtherTrafficFiles(cfg.Dir.TrafficFile())...)
-	if err != nil {
-		return nil, nil, errors.Join(err, lock.Close())
-	}
+	enforcer := limits.Open(cfg.Dir.TrafficFile(), *cfg.Limits, cfg.Log, cfg.Dir.OtherTrafficFiles(cfg.Dir.TrafficFile())...)
 	ctx, stop := context.WithCancelCause(ctx)
 	go maxprocs.Adapt(ctx)
 	return &Process{cfg: cfg, enforcer: enforcer, lock: lock, stop: stop}, ctx, nil

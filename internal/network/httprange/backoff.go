@@ -74,6 +74,10 @@ func retryAfter(h http.Header) time.Duration {
 		return time.Duration(seconds) * time.Second
 	}
 	if at, err := http.ParseTime(h.Get("Retry-After")); err == nil {
+		// The date is by the server's clock, which need not agree with this machine's.
+		if now, err := http.ParseTime(h.Get("Date")); err == nil {
+			return max(at.Sub(now), 0)
+		}
 		return max(time.Until(at), 0)
 	}
 	return quotaReset(h)

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// crawlBytes is how much an answer must bring in each Config.Silence of waiting, or its remainder is asked for again.
+const crawlBytes = 32 << 10
+
 // body reads a response's bytes. Its timeout runs only during a read, so
 // that a slow caller is never blamed on the server.
 type body struct {
@@ -16,6 +19,9 @@ type body struct {
 	from     io.ReadCloser
 	left     int64
 	watchdog *time.Timer
+	// waited is how long reads have waited for recentBytes, which starts again from zero at crawlBytes.
+	waited      time.Duration
+	recentBytes int
 	// end cancels the request, and frees its slot.
 	end func()
 }
@@ -25,10 +31,15 @@ func (b *body) failed(err error) {
 	if !errors.Is(err, context.Canceled) && !errors.Is(err, errCrowded) {
 		b.file.ForgetRedirect()
 	}
+	// Whatever silenced this connection, such as a change of address, has probably silenced the idle ones too.
+	if errors.Is(err, errSilent) || errors.Is(err, context.DeadlineExceeded) {
+		cmp.Or(b.file.client.parent, b.file.client).Close()
+	}
 }
 
 func (b *body) Read(p []byte) (int, error) {
-	if b.left == 0 {
+	// A crawling answer ends early, like one that has only the start of its range. The rest then comes over another connection.
+	if b.left == 0 || b.waited > b.file.client.cfg.Silence {
 		return 0, io.EOF
 	}
 	if err := b.file.client.cfg.Halted(); err != nil {
@@ -36,7 +47,9 @@ func (b *body) Read(p []byte) (int, error) {
 	}
 	b.watchdog.Reset(b.file.client.cfg.Silence)
 	defer b.watchdog.Stop()
+	began := time.Now()
 	n, err := b.from.Read(p[:min(int64(len(p)), b.left)])
+	b.notePace(n, time.Since(began))
 	b.left -= int64(n)
 	b.file.client.overhead.receivedBytes.Add(-int64(n))
 	switch {
@@ -49,6 +62,15 @@ func (b *body) Read(p []byte) (int, error) {
 	}
 	b.failed(err)
 	return n, err
+}
+
+func (b *body) notePace(bytes int, waited time.Duration) {
+	b.waited += waited
+	b.recentBytes += bytes
+	if b.recentBytes >= crawlBytes {
+		b.waited = 0
+		b.recentBytes = 0
+	}
 }
 
 func (b *body) Close() error {

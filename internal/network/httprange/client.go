@@ -109,6 +109,8 @@ func NewClient(cfg Config) *Client {
 }
 
 func (c *Client) newTransport(dialer *net.Dialer, proxy func(*http.Request) (*url.URL, error)) *http.Transport {
+	// The dialler divides this time among a name's addresses. With none, it would wait for a dead one until the request had failed.
+	dialer.Timeout = c.cfg.Silence * 3 / 4
 	transport := &http.Transport{
 		Proxy:                  proxy,
 		DialContext:            c.overhead.dialWith(dialer),

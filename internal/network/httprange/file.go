@@ -371,7 +371,7 @@ func (f *File) follow(ctx context.Context, start *url.URL, byteRange string) (*h
 		if f.wait() > 0 {
 			return nil, ErrBusy
 		}
-		resp, err := f.ask(ctx, u, byteRange)
+		resp, err := f.ask(f.markIfMirror(ctx, start, u), u, byteRange)
 		if err != nil {
 			return nil, err
 		}

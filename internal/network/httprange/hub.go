@@ -62,6 +62,21 @@ func (h Hub) mirrorOf(u *url.URL) *url.URL {
 	return mirror
 }
 
+// OnHub returns the hub's own address for a file on the user's mirror, if the hub gives that file to anybody who asks.
+func (c *Client) OnHub(ctx context.Context, address string) (_ string, ok bool) {
+	u, err := url.Parse(address)
+	if err != nil {
+		return "", false
+	}
+	parts, onMirror := c.cfg.Hub.fileAt(u)
+	if !onMirror {
+		return "", false
+	}
+	own := defaultEndpoint + "/" + strings.Join(parts, "/")
+	_, err = c.Stranger().Open(ctx, own)
+	return own, err == nil
+}
+
 // IsRemote reports whether a name is a URL or a model on the hub, and not a path on this machine.
 func IsRemote(name string) bool {
 	return strings.HasPrefix(name, HubPrefix) || strings.HasPrefix(name, "http://") || strings.HasPrefix(name, "https://") || lacksScheme(name)

@@ -1,10 +1,12 @@
 package httprange
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strings"
 )
@@ -17,16 +19,62 @@ var ErrForbidden = errors.New("the address is inside this machine's own network,
 // could have volunteers send requests to their own routers and printers.
 func Beside(trackers []string) func(netip.Addr) error {
 	return func(ip netip.Addr) error {
-		ip = ip.Unmap().WithZone("")
 		own, _ := net.InterfaceAddrs()
-		lan, isLocal := localNetworkOf(translated(ip), own)
-		outside := func(tracker string) bool { return !vouchesFor(tracker, lan) }
-		forbidden := isLocal && (len(trackers) == 0 || slices.ContainsFunc(trackers, outside))
-		if forbidden {
-			return fmt.Errorf("refusing to download from %v: %w", ip, ErrForbidden)
-		}
-		return nil
+		return permit(ip, trackers, own)
 	}
+}
+
+// permit is the rule of Beside, for a machine whose interfaces have the given addresses.
+func permit(ip netip.Addr, trackers []string, own []net.Addr) error {
+	ip = ip.Unmap().WithZone("")
+	lan, isLocal := localNetworkOf(translated(ip), own)
+	outside := func(tracker string) bool { return !vouchesFor(tracker, lan) }
+	forbidden := isLocal && (len(trackers) == 0 || slices.ContainsFunc(trackers, outside))
+	if forbidden {
+		return fmt.Errorf("refusing to download from %v: %w", ip, ErrForbidden)
+	}
+	return nil
+}
+
+// ownersChoiceKey marks the context of a request to the user's own mirror, which Config.Permit does not judge.
+type ownersChoiceKey struct{}
+
+// markIfMirror marks a request to u if that is on the mirror's site, unless the signed address has redirected there.
+func (f *File) markIfMirror(ctx context.Context, start, u *url.URL) context.Context {
+	onMirror := f.mirror != nil && u.Scheme == f.mirror.Scheme && u.Host == f.mirror.Host
+	if onMirror && start != f.address {
+		return context.WithValue(ctx, ownersChoiceKey{}, true)
+	}
+	return ctx
+}
+
+// CheckForMembers returns an error if the members of a swarm with the given trackers would all refuse a web address.
+// It looks no name up, since this machine may be given a private address for a server that others reach at a public one.
+func CheckForMembers(address string, trackers []string) error {
+	u, err := url.Parse(address)
+	if err != nil {
+		return err
+	}
+	host := strings.TrimSuffix(strings.ToLower(u.Hostname()), ".")
+	if host == "localhost" || strings.HasSuffix(host, ".localhost") {
+		host = "127.0.0.1"
+	}
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return permit(ip, trackers, nil)
+	}
+	if isLocalName(host) && slices.ContainsFunc(trackers, isOnTheInternet) {
+		return fmt.Errorf("refusing to download from %s: %w", host, ErrForbidden)
+	}
+	return nil
+}
+
+func isOnTheInternet(tracker string) bool {
+	host, _, _ := net.SplitHostPort(strings.ToLower(tracker))
+	if ip, err := netip.ParseAddr(host); err == nil {
+		_, isLocal := localNetworkOf(ip.Unmap(), nil)
+		return !isLocal
+	}
+	return !isLocalName(host)
 }
 
 // translated returns the IPv4 address that NAT64 or 6to4 would send a packet for ip to, or else ip itself.

@@ -71,26 +71,31 @@ func (p *vettedProxy) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	direct := p.direct
+	ownersChoice := req.Context().Value(ownersChoiceKey{}) != nil
+	if ownersChoice {
+		direct = p.proxied // It checks no address, and uses no proxy unless one is chosen below.
+	}
 	if proxy == nil {
-		return p.direct.RoundTrip(req)
+		return direct.RoundTrip(req)
 	}
 	server := p.vet(req.Context(), req.URL.Hostname())
 	// A server in this machine's own network needs no proxy, and the dialler decides whether it may be called.
 	if server.mayBeLocal {
-		return p.direct.RoundTrip(req)
+		return direct.RoundTrip(req)
 	}
 	if server.refusal != nil {
 		return nil, server.refusal
 	}
 
 	addrs := server.addrs
-	if len(addrs) == 0 {
+	if len(addrs) == 0 && !ownersChoice {
 		if err := p.checkUnresolved(req.URL, proxy); err != nil {
 			return nil, err
 		}
 	}
 	sent := req.Clone(context.WithValue(req.Context(), proxyKey{}, proxy))
-	if req.URL.Scheme != "https" {
+	if req.URL.Scheme != "https" && !ownersChoice {
 		sent.URL.Host = net.JoinHostPort(addrs[0].String(), cmp.Or(req.URL.Port(), "80"))
 		// Opaque puts the address in the request's first line. Otherwise that would repeat the Host header.
 		sent.URL.Opaque = "//" + sent.URL.Host + req.URL.EscapedPath()

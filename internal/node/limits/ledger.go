@@ -81,7 +81,7 @@ func (l *ledger) add(now time.Time, sentBytes, receivedBytes int64) {
 }
 
 // sumLedgers adds up the counts in some files as they stand now. It skips a file that cannot be read, which stops the
-// process that owns it from starting.
+// traffic of the process that owns it.
 func sumLedgers(paths []string, now time.Time) (sum ledger) {
 	for _, path := range paths {
 		book, _ := readLedger(path)

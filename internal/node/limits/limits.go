@@ -105,8 +105,8 @@ type Enforcer struct {
 	running sync.WaitGroup
 	// otherLedgers are the files in which the machine's other processes count their traffic.
 	otherLedgers []string
-	// savesNothing means that the process is offline, and must leave an unreadable count for one that is not to find.
-	savesNothing bool
+	// unreadable is why the count could not be read under a monthly cap, or nil. The file is then left for its owner to delete.
+	unreadable error
 	// saved is the ledger as it is on the disk. Only Open, run and Close use it.
 	saved ledger
 
@@ -126,16 +126,13 @@ type Enforcer struct {
 
 // Open starts an Enforcer that keeps its counts in the file at ledgerPath. The caller must have locked the data
 // folder. The counts in otherLedgers are those of the machine's other processes, which share the monthly cap.
-func Open(ledgerPath string, l Limits, log *slog.Logger, otherLedgers ...string) (*Enforcer, error) {
+func Open(ledgerPath string, l Limits, log *slog.Logger, otherLedgers ...string) *Enforcer {
 	book, err := readLedger(ledgerPath)
-	lostCount := err != nil && l.MonthlyCap > 0
-	if lostCount && !l.Offline {
-		// An unreadable count of traffic is an error only if there is a monthly cap. Counting from zero again could
-		// exceed that cap, which may cost the owner money.
-		return nil, err
+	if l.MonthlyCap == 0 {
+		err = nil // Counting from zero again can exceed no cap.
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	e := &Enforcer{path: ledgerPath, otherLedgers: otherLedgers, log: log, stop: stop, saved: book, limits: l, ledger: book, savesNothing: lostCount}
+	e := &Enforcer{path: ledgerPath, otherLedgers: otherLedgers, log: log, stop: stop, saved: book, limits: l, ledger: book, unreadable: err}
 	if l.MonthlyCap > 0 {
 		// No traffic may begin before it is known that its count can be saved.
 		e.ledger.add(time.Now(), 0, 0)
@@ -143,7 +140,7 @@ func Open(ledgerPath string, l Limits, log *slog.Logger, otherLedgers ...string)
 	}
 	e.check()
 	e.running.Go(func() { e.run(ctx) })
-	return e, nil
+	return e
 }
 
 // Close saves the counts of traffic. Close the nodes first, so that all their traffic is counted.
@@ -255,7 +252,7 @@ func (e *Enforcer) check() (changed bool) {
 	if e.limits.idleHaltReason(e.monthBytes()) != e.idleHalted {
 		e.apply()
 	}
-	reason := cmp.Or(e.limits.pauseReason(now, e.monthBytes()), e.unsavedReason())
+	reason := cmp.Or(e.limits.pauseReason(now, e.monthBytes()), e.uncountedReason())
 	if reason == e.reason {
 		return false
 	}
@@ -270,9 +267,12 @@ func (e *Enforcer) check() (changed bool) {
 // monthBytes returns the whole machine's traffic in this month. The caller must hold e.mu.
 func (e *Enforcer) monthBytes() int64 { return e.ledger.Bytes + e.othersBytes }
 
-// unsavedReason returns a reason to pause if there is a monthly cap and the count cannot be saved, since the next process
-// would forget the traffic. Otherwise it returns "". The caller must hold e.mu.
-func (e *Enforcer) unsavedReason() string {
+// uncountedReason returns a reason to pause if there is a monthly cap, and the count cannot be read or saved. Going on could
+// exceed that cap, which may cost the owner money. Otherwise it returns "". The caller must hold e.mu.
+func (e *Enforcer) uncountedReason() string {
+	if e.limits.MonthlyCap > 0 && e.unreadable != nil {
+		return fmt.Sprintf("Kestrel has stopped all traffic until its next start, because it %v", e.unreadable)
+	}
 	if e.limits.MonthlyCap == 0 || !e.saveFailed {
 		return ""
 	}
@@ -299,7 +299,7 @@ func (e *Enforcer) save() {
 }
 
 func (e *Enforcer) write(book ledger) {
-	if e.savesNothing {
+	if e.unreadable != nil {
 		return
 	}
 	err := book.save(e.path)
@@ -327,7 +327,7 @@ func (e *Enforcer) Status() Status {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	status := e.limits.status(e.ledger, e.otherLedgers, time.Now())
-	status.Paused = cmp.Or(status.Paused, e.unsavedReason())
+	status.Paused = cmp.Or(status.Paused, e.uncountedReason())
 	return status
 }
 

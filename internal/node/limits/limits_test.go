@@ -27,10 +27,7 @@ func (s *sender) Traffic() (int64, int64) { return s.sent.Load(), 0 }
 
 // runFor runs a fake node that sends one byte a second unless it is paused, and returns how many bytes it sent.
 func runFor(t *testing.T, d time.Duration, ledgerPath string, l Limits) int64 {
-	e, err := Open(ledgerPath, l, slog.New(slog.DiscardHandler))
-	if err != nil {
-		t.Fatal(err)
-	}
+	e := Open(ledgerPath, l, slog.New(slog.DiscardHandler))
 	defer e.Close()
 	var s sender
 	e.Add(&s, wire.Donor)
@@ -139,10 +136,7 @@ func TestAMachinesProcessesShareTheMonthlyCap(t *testing.T) {
 		seeds := filepath.Join(t.TempDir(), "seed.json")
 		l := Limits{MonthlyCap: 10}
 		runFor(t, time.Minute, seeds, l)
-		e, err := Open(filepath.Join(t.TempDir(), "donor.json"), l, slog.New(slog.DiscardHandler), seeds)
-		if err != nil {
-			t.Fatal(err)
-		}
+		e := Open(filepath.Join(t.TempDir(), "donor.json"), l, slog.New(slog.DiscardHandler), seeds)
 		defer e.Close()
 		var donor sender
 		if e.Add(&donor, wire.Donor); !donor.paused.Load() {
@@ -179,6 +173,20 @@ func TestAGarbledCountStopsNoOfflineCommandAndIsKept(t *testing.T) {
 		runFor(t, 2*time.Minute, path, Limits{MonthlyCap: 100, Offline: true})
 		if _, err := ReadStatus(path, Limits{}); err == nil {
 			t.Error("the count has begun again from zero")
+		}
+	})
+}
+
+func TestAGarbledCountStopsTrafficButNoCommand(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "traffic.json")
+		if err := os.WriteFile(path, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		for range 2 {
+			if sent := runFor(t, 2*time.Minute, path, Limits{MonthlyCap: 100}); sent > 0 {
+				t.Errorf("%d bytes were sent", sent)
+			}
 		}
 	})
 }
