@@ -1,6 +1,11 @@
 package synth
 
-import "github.com/kestrel-commons/kestrel/internal/engine"
+import (
+	"cmp"
+	"math"
+
+	"github.com/kestrel-commons/kestrel/internal/engine"
+)
 
 // checkSampling refuses the settings that change the odds of certain tokens, since a synthetic model has no vocabulary.
 func checkSampling(s engine.Sampling) error {
@@ -22,7 +27,21 @@ func checkSampling(s engine.Sampling) error {
 	return nil
 }
 
-// isGreedy reports whether the settings leave only the likeliest token to choose.
-func isGreedy(s engine.Sampling) bool {
-	return s.Temperature.Value <= 0 || s.TopK.Value == 1 || s.TopP == engine.Given(0.0) || s.MinP.Value == 1
+// likelyReplies is how many replies top_p and typical_p take their share of.
+const likelyReplies = 1 << 16
+
+// draw returns the state that sets a sampled reply apart from the greedy one, for which it is zero. A synthetic model draws a whole
+// reply at once. All are about equally likely, and the greedy one comes first, so the settings only limit how many there are.
+func draw(s engine.Sampling) state {
+	if s.Rounded().Temperature.Value <= 0 || s.MinP.Value == 1 {
+		return 0
+	}
+	choice := uint64(s.Seed)
+	if share := s.TopP.Or(1) * cmp.Or(s.TypicalP.Value, 1); share < 1 || s.TopK.Value > 0 {
+		choices := min(cmp.Or(s.TopK.Value, likelyReplies), likelyReplies)
+		if choice %= uint64(max(math.Ceil(share*float64(choices)), 1)); choice == 0 {
+			return 0
+		}
+	}
+	return state(choice).mix(golden)
 }

@@ -95,7 +95,7 @@ func (e *Engine) Play(ctx context.Context, req engine.Request, script Script, em
 // Tokenize implements engine.Tokenizer. A word's token is a hash of it.
 func (e *Engine) Tokenize(_ context.Context, req engine.Request) (tokens []int32, _ error) {
 	for _, m := range conversation(req) {
-		for word := range strings.FieldsSeq(m.Content) {
+		for word := range strings.FieldsSeq(m.Signed()) {
 			tokens = append(tokens, int32(digest([]byte(word))>>33))
 		}
 	}

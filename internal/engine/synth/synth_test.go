@@ -339,10 +339,28 @@ func TestNoSettingOfTheSamplerIsIgnored(t *testing.T) {
 		{RepeatPenalty: engine.Given(1.1), RepeatLastN: engine.Given(0)},
 		{Temperature: warm, TopK: engine.Given(1)},
 		{Temperature: warm, TopP: engine.Given(0.0)},
+		{Temperature: warm, Seed: 7, TopP: engine.Given(1e-6)},
+		{Temperature: warm, Seed: 7, TypicalP: engine.Given(1e-6)},
+		{Temperature: warm, Seed: 6, TopK: engine.Given(2)},
+		{Temperature: engine.Given(1e-45), Seed: 7},
 		{Temperature: warm, MinP: engine.Given(1.0)},
 	} {
 		if got, err := reply(s); got != greedy || err != nil {
 			t.Errorf("%+v gave %q and %v, want %q", s, got, err, greedy)
 		}
+	}
+}
+
+func TestAWritersNameReachesTheModel(t *testing.T) {
+	f := generate(t, smallSpec())
+	reply := func(m engine.Message) (text string) {
+		req := engine.Request{Messages: []engine.Message{m}, MaxTokens: 5}
+		if _, err := New(f, f, Options{}).Chat(t.Context(), req, func(p engine.Piece) error { text += p.Content; return nil }); err != nil {
+			t.Fatal(err)
+		}
+		return text
+	}
+	if got, want := reply(engine.Message{Role: "user", Name: "Ann", Content: "Hi"}), reply(engine.Message{Role: "user", Content: "Ann: Hi"}); got != want {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -30,7 +30,7 @@ func (t *transcript) next() token { return token{hidden: t.seen} }
 func (t *transcript) read(messages []engine.Message) (tokens []token) {
 	for _, m := range messages {
 		t.absorb(m.Role)
-		for i, word := range strings.Fields(m.Content) {
+		for i, word := range strings.Fields(m.Signed()) {
 			if m.Role == replyRole {
 				// Leave the word of an earlier reply's token out of that token's state. When the
 				// reply was generated, the token picked its experts before its word was chosen, and

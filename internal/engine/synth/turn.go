@@ -39,9 +39,7 @@ func (t *turn) reply(ctx context.Context, req engine.Request, emit func(engine.P
 	for layer := range m.layers {
 		t.routers = append(t.routers, m.law.router(t.script.Topic%m.law.topics, layer))
 	}
-	if !isGreedy(req.Sampling) {
-		t.outcome = state(req.Sampling.Seed).mix(golden)
-	}
+	t.outcome = draw(req.Sampling)
 	text := transcript{seen: m.dense}
 	prompt := text.read(conversation(req))
 	result := engine.Result{PromptTokens: len(prompt)}
