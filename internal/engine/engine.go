@@ -66,17 +66,12 @@ type Cache interface {
 	Restore(slice int, data []byte) error
 
 	// Refetch fetches slices that no reply needs. It waits for as long as they are arriving,
-	// but never for room on the disk. See Hurried.
+	// but never for room on the disk.
 	Refetch(ctx context.Context, slices []int) error
+
+	// RefetchPromptly is like Refetch, but gives up after a few seconds in which nothing arrives, since it holds up a finished reply.
+	RefetchPromptly(ctx context.Context, slices []int) error
 }
-
-type hurriedKey struct{}
-
-// Hurried returns a context for a Refetch that holds up a finished reply, and so must give up after a few seconds in which nothing arrives.
-func Hurried(ctx context.Context) context.Context { return context.WithValue(ctx, hurriedKey{}, true) }
-
-// IsHurried reports whether a context comes from Hurried.
-func IsHurried(ctx context.Context) bool { return ctx.Value(hurriedKey{}) != nil }
 
 // Engine computes replies with one model.
 type Engine interface {

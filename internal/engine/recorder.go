@@ -93,3 +93,6 @@ func (r *Recorder) FitsNow([]int) bool { return true }
 
 // Refetch implements Cache.
 func (r *Recorder) Refetch(context.Context, []int) error { return nil }
+
+// RefetchPromptly implements Cache.
+func (r *Recorder) RefetchPromptly(context.Context, []int) error { return nil }

@@ -64,13 +64,9 @@ type recaller func(ctx context.Context, slice int) ([]byte, error)
 
 func newKeeper(cache engine.Cache, layout *manifest.Layout, log *slog.Logger) *keeper {
 	return &keeper{
-		cache: cache, layout: layout, log: log, whileFetching: directly,
+		cache: cache, layout: layout, log: log, whileFetching: func(fetch func()) { fetch() },
 		checks: make([]check, layout.Len()), neededAt: make(map[int]time.Time),
 	}
-}
-
-func directly(f func()) {
-	f()
 }
 
 // observe calls read, which must verify a slice's file. If that succeeds, it records when the file
@@ -122,7 +118,10 @@ func (k *keeper) finishTurn(ctx context.Context, began time.Time, used []int, re
 		budgetBytes -= k.layout.SliceBytes(unchanged[0])
 		unchanged = unchanged[1:]
 	}
-	lost, err := k.verifyAndRestore(engine.Hurried(ctx), now, recall)
+	lost, err := k.restoreOrFetch(ctx, now, recall, func(ctx context.Context, group []int) (err error) {
+		k.whileFetching(func() { err = k.cache.RefetchPromptly(ctx, group) })
+		return err
+	})
 	return append(lost, unchanged...), err
 }
 
@@ -201,16 +200,17 @@ func (k *keeper) close(recall recaller) {
 // damaged, from the child's memory or else from the swarm. It waits for as long as they are
 // arriving. It returns those that it could not save, and the reason.
 func (k *keeper) verifyAndRestore(ctx context.Context, all []int, recall recaller) (lost []int, err error) {
+	return k.restoreOrFetch(ctx, all, recall, k.cache.Refetch)
+}
+
+// restoreOrFetch is like verifyAndRestore, with another way to fetch.
+func (k *keeper) restoreOrFetch(ctx context.Context, all []int, recall recaller, refetch func(context.Context, []int) error) (lost []int, err error) {
 	lost, err = k.restore(ctx, all, recall)
 	if len(lost) == 0 || errors.Is(err, errNoRoom) {
 		return lost, err
 	}
-	whileFetching := directly
-	if engine.IsHurried(ctx) {
-		whileFetching = k.whileFetching
-	}
 	for group := range engine.Groups(k.cache, lost) {
-		if whileFetching(func() { err = k.cache.Refetch(ctx, group) }); err != nil {
+		if err := refetch(ctx, group); err != nil {
 			return lost, err
 		}
 	}

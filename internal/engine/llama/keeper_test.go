@@ -91,6 +91,8 @@ func (d *lossyDisk) Refetch(ctx context.Context, all []int) error {
 	return d.Restore(all[0], nil)
 }
 
+func (d *lossyDisk) RefetchPromptly(ctx context.Context, all []int) error { return d.Refetch(ctx, all) }
+
 func TestATurnIsKeptHoweverLongThatTakes(t *testing.T) {
 	stack := gguf.Tensor{Name: "blk.0.ffn_up_exps.weight", Type: gguf.I8, Dims: []int64{8, 1, 5}, Offset: 8}
 	layout, err := manifest.LayOut(gguf.Model{{Header: &gguf.Header{Tensors: []gguf.Tensor{stack}}, Size: 48}}, manifest.Options{})

@@ -96,13 +96,14 @@ func (w *localWeights) Expect(context.Context, []int, []int) []int {
 	return nil
 }
 
-func (w *localWeights) Fits([]int) bool                      { return w.fits }
-func (w *localWeights) FitsNow([]int) bool                   { return w.fits }
-func (w *localWeights) Refetch(context.Context, []int) error { return nil }
-func (w *localWeights) Pin([]int) func()                     { return func() {} }
-func (w *localWeights) Modified(int) (time.Time, error)      { return time.Time{}, nil }
-func (w *localWeights) Verify(int) error                     { return nil }
-func (w *localWeights) Restore(int, []byte) error            { return nil }
+func (w *localWeights) Fits([]int) bool                              { return w.fits }
+func (w *localWeights) FitsNow([]int) bool                           { return w.fits }
+func (w *localWeights) Refetch(context.Context, []int) error         { return nil }
+func (w *localWeights) RefetchPromptly(context.Context, []int) error { return nil }
+func (w *localWeights) Pin([]int) func()                             { return func() {} }
+func (w *localWeights) Modified(int) (time.Time, error)              { return time.Time{}, nil }
+func (w *localWeights) Verify(int) error                             { return nil }
+func (w *localWeights) Restore(int, []byte) error                    { return nil }
 
 func (w *localWeights) Acquire(ctx context.Context, ask []int) (func(), error) {
 	w.mu.Lock()

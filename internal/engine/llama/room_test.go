@@ -62,6 +62,21 @@ func TestAChatOutlastsACacheThatIsLoweredUnderItsModel(t *testing.T) {
 	expect(t, c.engine, req, afresh(t, onCPU(t), path, req))
 }
 
+// passWhileStuck expects a request to be answered after stuck has been closed, and only then closes released.
+func passWhileStuck(t *testing.T, e *llama.Engine, req engine.Request, want outcome, stuck, released chan struct{}) (wait func()) {
+	var passing sync.WaitGroup
+	passing.Go(func() {
+		<-stuck
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		context.AfterFunc(ctx, func() { close(released) })
+		if got, err := try(ctx, e, req); cmp.Or(err, ctx.Err()) != nil || got != want {
+			t.Errorf("got %v, %v; want %v", got, cmp.Or(err, ctx.Err()), want)
+		}
+	})
+	return passing.Wait
+}
+
 func TestAChatPassesAnyKindOfDownload(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
@@ -84,18 +99,8 @@ func TestAChatPassesAnyKindOfDownload(t *testing.T) {
 			wantRemote := afresh(t, onCPU(t), path, remote)
 
 			w.armed.Store(true)
-			var passing sync.WaitGroup
-			passing.Go(func() {
-				<-w.stuck
-				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-				defer cancel()
-				context.AfterFunc(ctx, func() { close(w.released) })
-				if got, err := try(ctx, e, local); err != nil || got != wantLocal {
-					t.Errorf("got %v, %v; want %v", got, err, wantLocal)
-				}
-			})
+			defer passWhileStuck(t, e, local, wantLocal, w.stuck, w.released)()
 			expect(t, e, remote, wantRemote)
-			passing.Wait()
 		})
 	}
 }
@@ -116,7 +121,7 @@ func (w *unrestorableWeights) Verify(int) error {
 	return nil
 }
 
-func (w *unrestorableWeights) Refetch(context.Context, []int) error {
+func (w *unrestorableWeights) RefetchPromptly(context.Context, []int) error {
 	w.armed.Store(false)
 	close(w.stuck)
 	<-w.released
@@ -131,18 +136,8 @@ func TestAChatEndsWhileAnotherFetchesWhatItMustKeep(t *testing.T) {
 	want := chat(t, e, brief("Hi"))
 
 	w.armed.Store(true)
-	var passing sync.WaitGroup
-	passing.Go(func() {
-		<-w.stuck
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		context.AfterFunc(ctx, func() { close(w.released) })
-		if got, err := try(ctx, e, brief("Hi")); cmp.Or(err, ctx.Err()) != nil || got != want {
-			t.Errorf("got %v, %v; want %v", got, cmp.Or(err, ctx.Err()), want)
-		}
-	})
+	defer passWhileStuck(t, e, brief("Hi"), want, w.stuck, w.released)()
 	if got := chat(t, e, brief("Hi")); got.text != want.text || got.result.NotKept == "" {
 		t.Errorf("the chat that lost its files gave %v", got)
 	}
-	passing.Wait()
 }

@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
-	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// hurriedPatience is how long a Refetch that holds up a finished reply waits while nothing arrives. It leaves time to find
+// hurriedPatience is how long RefetchPromptly waits while nothing arrives. It leaves time to find
 // a holder and dial it.
 const hurriedPatience = 5 * time.Second
 
@@ -19,21 +18,25 @@ var errNothingArrives = errors.New("no holder is sending them")
 
 // Refetch implements engine.Cache. It asks as a chat does, since only a chat may fetch a version that has been replaced.
 func (p *Pager) Refetch(ctx context.Context, indexes []int) error {
-	ctx, cancel := context.WithCancelCause(Sparing(ctx, p.lastSpared()))
-	var watching sync.WaitGroup
-	defer watching.Wait()
-	defer cancel(nil)
-	if engine.IsHurried(ctx) {
-		watching.Go(func() {
-			p.awaitSilence(ctx, indexes)
-			cancel(errNothingArrives)
-		})
-	}
+	ctx = Sparing(ctx, p.lastSpared())
 	release, _, err := p.cfg.Room.attempt(func() error { return p.fetch(ctx, wire.ClassDemand, indexes) })
 	if err == nil {
 		release()
 	}
 	return err
+}
+
+// RefetchPromptly implements engine.Cache.
+func (p *Pager) RefetchPromptly(ctx context.Context, indexes []int) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer cancel(nil)
+	watching.Go(func() {
+		p.awaitSilence(ctx, indexes)
+		cancel(errNothingArrives)
+	})
+	return p.Refetch(ctx, indexes)
 }
 
 // awaitSilence returns when nothing of some slices has arrived for hurriedPatience, or ctx ends.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
-	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/pager"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -36,12 +35,12 @@ func TestAFinishedReplyWaitsOnlyWhileItsSlicesArrive(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			ctx := t.Context()
+			refetch := p.Refetch
 			if test.hurried {
-				ctx = engine.Hurried(ctx)
+				refetch = p.RefetchPromptly
 			}
 			var gaveUp time.Duration
-			if p.Refetch(ctx, []int{3}) != nil {
+			if refetch(t.Context(), []int{3}) != nil {
 				gaveUp = time.Since(began)
 			}
 			if gaveUp != test.givesUp {

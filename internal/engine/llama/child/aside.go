@@ -43,7 +43,7 @@ func aside[T any](p *parent, within bounds, work func(interrupted func() error) 
 	}
 	var abandoned atomic.Bool
 	done := make(chan outcome, 1)
-	exceeded := p.model.watchHeap(within.heapBytes)
+	exceeded := p.model.heap.watch(within.heapBytes)
 	go func() {
 		var o outcome
 		o.result, o.err = work(func() error {
@@ -86,18 +86,32 @@ func aside[T any](p *parent, within bounds, work func(interrupted func() error) 
 	return result, err
 }
 
-// watchHeap returns a function that reports whether the heap has grown by more than limitBytes from now on, beyond what chats have
-// announced with freeUp.
-func (m *model) watchHeap(limitBytes int64) (exceeded func() bool) {
+// A heapLedger knows how much of the heap's growth is due to contexts, so that a template is not blamed for it.
+type heapLedger struct {
+	// announcedBytes is the sum of all that chats have said they would allocate.
+	announcedBytes atomic.Int64
+	// pendingBytes is the part of that which may not have been allocated when another command's turn begins.
+	pendingBytes atomic.Int64
+}
+
+// expect announces some bytes that will be allocated outside a turn, before done is called.
+func (h *heapLedger) expect(bytes int64) (done func()) {
+	h.announcedBytes.Add(bytes)
+	h.pendingBytes.Add(bytes)
+	return func() { h.pendingBytes.Add(-bytes) }
+}
+
+// watch returns a function that reports whether the heap has grown by more than limitBytes from now on, beyond what was announced.
+func (h *heapLedger) watch(limitBytes int64) (exceeded func() bool) {
 	if limitBytes == 0 {
 		return func() bool { return false }
 	}
 	unannounced := func() int64 {
 		sample := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 		metrics.Read(sample)
-		return int64(sample[0].Value.Uint64()) - m.announcedBytes.Load()
+		return int64(sample[0].Value.Uint64()) - h.announcedBytes.Load()
 	}
-	maxBytes := unannounced() + limitBytes
+	maxBytes := unannounced() + h.pendingBytes.Load() + limitBytes
 	return func() bool {
 		if unannounced() < maxBytes {
 			return false

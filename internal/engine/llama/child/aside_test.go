@@ -5,6 +5,7 @@ package child
 import (
 	"context"
 	"errors"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,4 +45,24 @@ func TestSlowWorkGivesUpTheTurnAndIsAbandoned(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAContextThatIsBeingLoadedDoesNotCountAgainstATemplate(t *testing.T) {
+	const limitBytes = 16 << 20
+	var heap heapLedger
+	runtime.GC()
+	begunBefore := heap.watch(limitBytes)
+	done := heap.expect(2 * limitBytes)
+	begunDuring := heap.watch(limitBytes)
+	loaded := make([]byte, 2*limitBytes)
+	done()
+	if begunBefore() || begunDuring() {
+		t.Error("the context was counted")
+	}
+	own := make([]byte, 2*limitBytes)
+	if !begunBefore() || !begunDuring() {
+		t.Error("the template's own memory was not counted")
+	}
+	runtime.KeepAlive(loaded)
+	runtime.KeepAlive(own)
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/dialect"
@@ -60,8 +59,7 @@ type model struct {
 	disguises   func() map[token]token
 	recommended engine.Sampling
 
-	// announcedBytes is the sum of all that freeUp has been told of.
-	announcedBytes atomic.Int64
+	heap heapLedger
 
 	slots []*slot
 	// queue has a channel for each chat that waits for a slot, in the order in which they came.
@@ -221,7 +219,7 @@ func (m *model) layerable() bool { return m.gpu == nil && m.deviceOfType(deviceA
 
 // freeUp has experts make room in the RAM for some more bytes, which the caller is about to use all at once.
 func (m *model) freeUp(bytes int64) {
-	m.announcedBytes.Add(bytes)
+	m.heap.announcedBytes.Add(bytes)
 	if m.experts != nil {
 		m.experts.arena.freeUp(bytes)
 	}

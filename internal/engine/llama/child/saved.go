@@ -201,6 +201,8 @@ func (s *slot) loadSaved(prompt [][]token, p *parent) {
 		return
 	}
 	s.freeUp(info.Size())
+	// The checkpoints are copied out of the file's bytes.
+	defer s.heap.expect(2 * info.Size())()
 	var c parkedConversation
 	var found bool
 	p.stepAside(func() { c, found = s.saved.load(path) })
