@@ -9,7 +9,7 @@
 **Cause.** No GPU could be had.
 
 **Fix.** None is known to be needed. The same tests pass on Vulkan's software device. With the check in `gpuGate.audit` taken out, `TestAnAbsentExpertOnAGPUIsNeverUsed` fails there in both of its cases, with wrong text. So it does test the guard.
-`TestAConversationOnAGPUOutlastsARestart` is for saved conversations, and runs only on a real GPU.
+`TestAConversationOnAGPUOutlastsARestart` is for saved conversations, and needs a real GPU, so it has never run.
 
 **Meanwhile.** Run that test on your GPU, or give `--gpu-layers 0`.
 
