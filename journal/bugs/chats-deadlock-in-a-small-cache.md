@@ -10,7 +10,8 @@
 
 **Fix.** No chat waits for room or the network during its turn, and each releases its slices as soon as it has read them. See [how a chat waits for slices](../waiting-for-slices.md).
 With the deadlock gone, our test sometimes took 41 s and not 1. A chat learnt that there was no room only by downloading, and the next try for that slice then took half a second. The pager now looks at what other chats have pinned first, and the script gets 584 chats answered in place of 84.
+On one busy core, the test then found a false notice that weights could not be saved, when another chat evicted the last experts of a turn that had never fitted. Such a turn now has no notice.
 
 **Cost.** One more message to the parent for each group of slices. The speed work did not have to be undone.
 
-**Test.** `TestFourChatsShareASmallCache`, `TestAChatWaitsForTheRoomOfAnExpertThatAnotherIsAboutToRead`, and the script `chats-deadlock-in-a-small-cache`.
+**Test.** `TestFourChatsShareASmallCache`, `TestATurnThatCannotFitHasNoNoticeOfItsEvictedExperts`, `TestAChatWaitsForTheRoomOfAnExpertThatAnotherIsAboutToRead`, and the script `chats-deadlock-in-a-small-cache`.

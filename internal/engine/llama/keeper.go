@@ -100,7 +100,8 @@ func (k *keeper) lastCheck(slice int) check {
 // up to rereadBytesPerTurn of the others. It returns the slices that it has not verified or could not
 // save, which the caller should pass to scrub in the background. An error says why some were not saved.
 func (k *keeper) finishTurn(ctx context.Context, began time.Time, used []int, recall recaller) (left []int, _ error) {
-	if !k.cache.Fits(used) {
+	fits := k.cache.Fits(used)
+	if !fits {
 		// The disk cannot hold all of the turn's slices, so check only those that it still has.
 		// Writing back one of the others would just evict another.
 		used = slices.DeleteFunc(slices.Clone(used), func(slice int) bool { return !k.cache.Ready([]int{slice}) })
@@ -122,6 +123,10 @@ func (k *keeper) finishTurn(ctx context.Context, began time.Time, used []int, re
 		k.whileFetching(func() { err = k.cache.RefetchPromptly(ctx, group) })
 		return err
 	})
+	if !fits && !slices.ContainsFunc(lost, func(slice int) bool { return slice < k.layout.Dense() }) {
+		// Another chat has evicted the last of the turn's experts. They were never promised to stay.
+		return unchanged, nil
+	}
 	return append(lost, unchanged...), err
 }
 

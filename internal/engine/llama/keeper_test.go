@@ -189,3 +189,24 @@ func TestSilentRotIsMendedForEveryTurnAndUpToTheExit(t *testing.T) {
 		}
 	})
 }
+
+// sharedDisk is a cache too small for a turn, whose experts another chat evicts just as the turn ends.
+type sharedDisk struct{ lossyDisk }
+
+func (*sharedDisk) Fits([]int) bool    { return false }
+func (*sharedDisk) FitsNow([]int) bool { return false }
+func (*sharedDisk) Ready([]int) bool   { return true }
+
+func TestATurnThatCannotFitHasNoNoticeOfItsEvictedExperts(t *testing.T) {
+	stack := gguf.Tensor{Name: "blk.0.ffn_up_exps.weight", Type: gguf.I8, Dims: []int64{8, 1, 2}, Offset: 8}
+	layout, err := manifest.LayOut(gguf.Model{{Header: &gguf.Header{Tensors: []gguf.Tensor{stack}}, Size: 24}}, manifest.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, hasDense := range []bool{true, false} {
+		k := newKeeper(&sharedDisk{lossyDisk{present: map[int]bool{0: hasDense}}}, layout, slog.New(slog.DiscardHandler))
+		if left, err := k.finishTurn(t.Context(), time.Now(), []int{1, 2}, nil); (err == nil) != hasDense || (len(left) == 0) != hasDense {
+			t.Errorf("with the dense weights there: %v, it left %v, with the error %v", hasDense, left, err)
+		}
+	}
+}
