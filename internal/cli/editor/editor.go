@@ -103,6 +103,7 @@ func newShell(historyPath string, isPrivate func() bool) *readline.Shell {
 	insertWholeCharacters(shell)
 	readWholeKeys(shell)
 	ignorePasteKeys(shell)
+	countWordsInCharacters(shell)
 	shell.Prompt.Primary(func() string { return prompt })
 	shell.Prompt.Secondary(func() string { return "... " })
 	// The editor steps down to erase what is below the message. On the last row it would erase the message instead, and then
