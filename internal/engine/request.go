@@ -104,6 +104,8 @@ const (
 	EffortLow    Effort = "low"
 	EffortMedium Effort = "medium"
 	EffortHigh   Effort = "high"
+	// EffortMax is the highest level that a model has.
+	EffortMax Effort = "max"
 )
 
 // RequestError means that the request itself is invalid, so sending it again will not help.

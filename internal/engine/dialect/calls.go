@@ -25,6 +25,8 @@ const (
 var (
 	// headerMarkup matches the tags and words with which a header begins.
 	headerMarkup = regexp.MustCompile(`^(\s*` + tokenMark + `?<\|constrain\|>\s*\w+|\s*` + headerTag + `(\s*` + headerWord + `)*)*`)
+	// analysisChannel matches the part of a header that announces reasoning. Some vocabularies put a space after each tag.
+	analysisChannel = regexp.MustCompile(`<\|channel\|>\s*analysis`)
 	// restOfHeader matches what may follow a tool's name in a header.
 	restOfHeader = regexp.MustCompile(`^(\s+\w+|\s*` + headerTag + `\w*)*\s*$`)
 	// callBody matches what follows the opening tag of a tool call, and not a tag that a sentence
@@ -209,7 +211,7 @@ func (p *Parser) endHeader(cutShort bool) section {
 	text := p.header[len(markup):]
 	p.header = ""
 	announced := inContent
-	if strings.Contains(markup, "<|channel|>analysis") {
+	if analysisChannel.MatchString(markup) {
 		announced = inReasoning
 	}
 	if announced == inReasoning && strings.HasPrefix(trimLeft(text), "to=") && !cutShort {

@@ -67,8 +67,8 @@ type dialect struct {
 	// unknown means that the model's family is not in this package's table of known families. See
 	// unknown.go.
 	unknown bool
-	// foreignTags are the tags for reasoning and tool calls that were found in an unknown family's
-	// template. The parser cannot interpret them.
+	// foreignTags are the tags for reasoning and tool calls that were found in the template, and
+	// that the parser cannot interpret.
 	foreignTags []string
 	// foreignCalls means that an unknown family has its own markup for tool calls.
 	foreignCalls bool
@@ -100,6 +100,19 @@ func dialects() []dialect {
 				{"<|end|>", inReasoning | inContent, inHeader},
 			},
 			oneCall: true, sampling: sampling(1, 1, 0),
+		},
+		{ // This entry is for the Muse models, which reason in a message to themselves. Their calls are not read.
+			signature: "to=self<|message|>",
+			think:     pair{" to=self<|message|>", "<|eom|><|start|>assistant"},
+			answer:    "to=user<|message|>",
+			start:     inHeader,
+			marks: []mark{
+				{"to=self<|message|>", inHeader, inReasoning},
+				{"to=user<|message|>", inHeader, inContent},
+				{"<|message|>", inHeader, inContent},
+				{"<|eom|>", inReasoning | inContent, inHeader},
+			},
+			call: hermesCall, unknown: true, foreignCalls: true,
 		},
 		{ // This entry is the markup for reasoning and tool calls of the Kimi K3 models.
 			signature: "<|open|>",
@@ -195,6 +208,7 @@ func dialectOf(template string) dialect {
 	d := unknownDialect(template)
 	if at >= 0 {
 		d = all[at]
+		d.foreignTags = d.otherTags(template)
 	}
 	// These are the tags of Hunyuan and of ERNIE.
 	for _, tags := range []pair{{"<answer>", "</answer>"}, {"<response>", "</response>"}} {

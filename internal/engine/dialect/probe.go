@@ -100,7 +100,7 @@ func (t *Template) renderAll(req engine.Request, messages []engine.Message) (str
 	// If the template refuses the probes, the messages themselves decide.
 	lost, _ := t.leftOut(req, messages, func(m engine.Message) bool { return !t.ignoresUser && strings.TrimSpace(m.Content) != "" })
 	if len(lost) == 0 {
-		return t.render(req, messages)
+		return t.renderOpened(req, messages)
 	}
 	var split []engine.Message
 	for i, m := range messages {

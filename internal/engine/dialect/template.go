@@ -223,6 +223,14 @@ func (t *Template) nearestEffort(effort engine.Effort) engine.Effort {
 		return regexp.MustCompile(`reasoning_effort *(==|in|not in) *(\[[^\]]*)?['"]` + regexp.QuoteMeta(string(level)) + `['"]`).MatchString(t.source)
 	}
 	switch {
+	case effort == engine.EffortMax:
+		// A template may have its highest level only as a default, and compare nothing with it.
+		for _, level := range []string{"max", "xhigh"} {
+			if strings.Contains(t.source, "'"+level+"'") || strings.Contains(t.source, `"`+level+`"`) {
+				return engine.Effort(level)
+			}
+		}
+		return engine.EffortHigh
 	case effort == engine.EffortNone && !names(engine.EffortNone):
 		// Some models always reason, and do not accept "none".
 		return engine.EffortLow

@@ -4,6 +4,7 @@ package dialect
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 )
@@ -69,4 +70,20 @@ func withContentLast(messages []engine.Message) []engine.Message {
 		}
 	}
 	return messages
+}
+
+// renderOpened is like render, but makes sure that a prompt opens the model's turn even if the model has spoken last. Some
+// templates open it only after the user's turn, and the model would then write the user's next message.
+func (t *Template) renderOpened(req engine.Request, messages []engine.Message) (string, error) {
+	prompt, err := t.render(req, messages)
+	talk := slices.DeleteFunc(slices.Clone(messages), func(m engine.Message) bool { return m.Role == "system" })
+	if err != nil || len(talk) == 0 || talk[len(talk)-1].Role != "assistant" {
+		return prompt, err
+	}
+	prompted, _ := t.render(req, append(slices.Clip(messages), engine.Message{Role: "user", Content: emptyReply}))
+	lastTag := strings.LastIndexAny(prompted, "<[")
+	if lastTag > strings.LastIndex(prompted, emptyReply) && !strings.HasSuffix(prompt, prompted[lastTag:]) {
+		return prompted, nil
+	}
+	return prompt, nil
 }

@@ -31,6 +31,21 @@ func unknownDialect(template string) dialect {
 	return d
 }
 
+// otherTags returns the pairs of tags for reasoning or calls that a template has, and the dialect lacks. A model may have a known
+// family's signature, and yet some markup of its own.
+func (d dialect) otherTags(template string) (tags []string) {
+	found := unknownDialect(template).foreignTags
+	for _, open := range found {
+		end := open[:1] + "/" + open[1:]
+		isForReplies := reasoningTag.MatchString(open) || strings.Contains(open, "tool_call")
+		isKnown := slices.ContainsFunc(d.texts(), func(text *string) bool { return strings.Contains(*text, open) })
+		if isForReplies && !isKnown && slices.Contains(found, end) {
+			tags = append(tags, open, end)
+		}
+	}
+	return tags
+}
+
 // isCommonTag reports whether a tag belongs to the common markup that the parser understands for unknown
 // families.
 func isCommonTag(tag string) bool {

@@ -95,6 +95,18 @@ func asksForNothing(field, value string) bool {
 	return value == off[field] || slices.Contains([]string{"null", "[]", "{}", `""`}, value)
 }
 
+// RefuseMisplaced returns an error if an object of some type has text that only objects of other types have a use for. The
+// object's texts are given by the names of their fields, and own names those that its type uses. A mere copy of one is allowed.
+func RefuseMisplaced(kind string, texts map[string]string, own ...string) error {
+	for _, name := range slices.Sorted(maps.Keys(texts)) {
+		isUsed := slices.ContainsFunc(own, func(field string) bool { return texts[field] == texts[name] })
+		if !isUsed && !slices.Contains([]string{"", "null", "{}"}, texts[name]) {
+			return engine.Refuse("the field %s has no place in this %s; use %s", name, kind, strings.Join(own, " or "))
+		}
+	}
+	return nil
+}
+
 // Text is a message's text. In JSON it is either a string, or a list of parts that must all be text.
 type Text string
 
@@ -149,8 +161,10 @@ func (e *Effort) UnmarshalJSON(raw []byte) error {
 		*e = Effort(engine.EffortLow)
 	case "medium", "true":
 		*e = Effort(engine.EffortMedium)
-	case "high", "xhigh", "max":
+	case "high":
 		*e = Effort(engine.EffortHigh)
+	case "xhigh", "max":
+		*e = Effort(engine.EffortMax)
 	default:
 		return fmt.Errorf("%.20s is not a level of reasoning; use none, low, medium or high", raw)
 	}

@@ -227,6 +227,12 @@ func (b blocks) messages(role string) ([]engine.Message, error) {
 	rest := engine.Message{Role: role}
 	var content, thoughts strings.Builder
 	for _, block := range b {
+		texts := map[string]string{"text": block.Text, "thinking": block.Thinking, "input": string(block.Input), "content": string(block.Content)}
+		if own := map[string]string{"text": "text", "thinking": "thinking", "tool_use": "input", "tool_result": "content"}[block.Type]; own != "" {
+			if err := api.RefuseMisplaced(block.Type, texts, own); err != nil {
+				return nil, err
+			}
+		}
 		switch block.Type {
 		case "text":
 			continues := role == "assistant" && api.ContinuesReply(block.Text)

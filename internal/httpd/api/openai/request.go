@@ -55,6 +55,12 @@ func (b toolbox) offer(t *api.Turn) error {
 			if member.Type != "function" || f.Name == "" {
 				return engine.Refuse("tools must be functions with names; remove the tool of type %.20q", member.Type)
 			}
+			if err := api.RefuseMisplaced("tool", map[string]string{
+				"description": member.Description, "parameters": string(member.Parameters),
+				"function.description": f.Description, "function.parameters": string(f.Parameters),
+			}, "function.description", "function.parameters"); err != nil {
+				return err
+			}
 			f.Name = qualify(namespace, f.Name)
 			if namespace != "" && outer.Description != "" {
 				f.Description = strings.TrimSpace(outer.Description + "\n\n" + f.Description)
@@ -136,7 +142,7 @@ type namedSchema struct {
 
 func (f format) demand(t *api.Turn) error {
 	switch {
-	case f.Type == "" && (f.Schema != nil || f.JSONSchema.Schema != nil):
+	case (f.Type == "" || f.Type == "text") && (f.Schema != nil || f.JSONSchema.Schema != nil):
 		return engine.Refuse("a format with a schema needs the type json_schema")
 	case f.Type == "" || f.Type == "text":
 		return nil

@@ -142,6 +142,17 @@ func limitReasoning(messages []engine.Message, context string) error {
 	return nil
 }
 
+// checkTexts refuses an item whose text is in a field that its type does not use.
+func (it item) checkTexts() error {
+	kind := cmp.Or(it.Type, itemMessage)
+	own := map[string][]string{itemMessage: {"content"}, itemReasoning: {"content", "summary"}, itemCall: {"arguments"}, "function_call_output": {"output"}}[kind]
+	if own == nil {
+		return nil // It is refused for its type.
+	}
+	texts := map[string]string{"content": string(it.Content), "summary": string(it.Summary), "arguments": it.Arguments, "output": string(it.Output)}
+	return api.RefuseMisplaced(kind, texts, own...)
+}
+
 // messagesOf converts items into chat messages. It joins the items of each of the assistant's turns into one message.
 func messagesOf(items []item) (messages []engine.Message, _ error) {
 	// These hold the text of the assistant's latest turn so far.
@@ -163,6 +174,9 @@ func messagesOf(items []item) (messages []engine.Message, _ error) {
 		m.Append(engine.Piece{Call: p.Call})
 	}
 	for _, it := range items {
+		if err := it.checkTexts(); err != nil {
+			return nil, err
+		}
 		switch kind := cmp.Or(it.Type, itemMessage); {
 		case kind == itemMessage && it.Role == "assistant":
 			followsText := len(messages) > 0 && messages[len(messages)-1].Role == "assistant" && content.Len() > 0
