@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/cli/volunteer"
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -44,7 +46,7 @@ func useChatter(ctx context.Context, env *environment, shareable bool, use func(
 		return err
 	}
 	defer closeInto(&err, p)
-	n, err := p.StartChatter(ctx)
+	n, err := startChatter(ctx, env, p)
 	if err != nil {
 		return err
 	}
@@ -59,6 +61,22 @@ func useChatter(ctx context.Context, env *environment, shareable bool, use func(
 		env.note("Waiting to exit until another kestrel command, which uses this one's connection to the swarm, has finished. Ctrl-C stops both.")
 	})
 	return use(n)
+}
+
+// startChatter starts the chatter of a command that is no daemon. If the saved address cannot be used, it takes another port, or else
+// loopback. It never takes all addresses in place of one, which may have been chosen to keep Kestrel within a tunnel.
+func startChatter(ctx context.Context, env *environment, p *volunteer.Process) (*node.Chatter, error) {
+	host, _, _ := net.SplitHostPort(env.node.listen)
+	isSaved := env.node.listen != "" && env.given["listen"] == ""
+	n, err := p.StartChatter(ctx)
+	for _, other := range []string{net.JoinHostPort(host, "0"), "127.0.0.1:0"} {
+		if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "listen" && isSaved {
+			env.note("Kestrel %v. This command tries %s instead; `kestrel config listen` changes the address.", err, other)
+			env.node.listen = other
+			n, err = p.StartChatter(ctx)
+		}
+	}
+	return n, err
 }
 
 // historyPath returns the file that keeps what the user types in conversations, or "" if nothing should be kept.
