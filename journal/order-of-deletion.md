@@ -10,12 +10,12 @@ Shedding, handing on, making way and forcing each had a sort of their own. Outsi
 
 | key | first | last |
 |---|---|---|
-| what may be lost | nothing, since an import doubles the file; then a slice that keeps a sure source; one that a donor of higher rank has; one that any donor has; one whose source is only presumed | a last copy |
+| what may be lost | nothing, since an import doubles the file; then a discarded slice; one that keeps a sure source; one that a donor of higher rank has; one that any donor has; one whose source is only presumed | a last copy |
 | what it is | a damaged file; a retired slice; a staged one; a released one | a mirrored one |
 | other donors, up to three | three | none |
 | those of them that outrank this donor | many | none |
 
-A source is sure if the deletion needs a proof anyway, if a tracker names a seed for a listed slice, if a seed or web server has just proved one slice of that version, or if three donors of higher rank have it. Where donors are trusted, one of those will do.
+A source is sure if the deletion needs a proof anyway, if a tracker names a seed for a listed slice and an origin has just proved another of that version, or if three donors of higher rank have it. Where donors are trusted, one of those will do.
 
 The last key is what keeps donors apart. All donors rank a slice's holders alike, so its three highest give it up last, and no message passes between them. Where that is not enough, a donor looks each batch up again between its proofs and its deletion, and puts back a slice that has become scarcer.
 
@@ -23,12 +23,13 @@ The last key is what keeps donors apart. All donors rank a slice's holders alike
 
 - **Most copies first, with rank only for ties,** as the finder suggested. We dropped it on paper: if ten hot slices have six copies and the rest have four, all six donors begin with the same ten.
 - **Any known source is as good as any other.** A reviewer refuted that for `--force`. Two donors with the only copies of a withdrawn model would each delete on the other's word, and keep slices that the seed has. Hence the grades of risk.
-- **A web address is a source.** The model may have been taken down, which is just when the copies matter. `--force` has one slice of each version proved instead, and an address that gives none is only presumed.
-- **A fixed order can starve.** The old shuffle let a donor get past slices that no anchor would prove. Now the plan doubles after each fruitless round beyond the second, while deletion still stops at the need.
+- **A web address is a source.** The model may have been taken down, which is just when the copies matter. `--force` asks it instead.
+- **One proof stands for a version, and a tracker's word for a seed.** An outside test [refuted](bugs/force-takes-one-slice-for-a-version.md) [both](bugs/force-trusts-a-seed-whose-file-is-gone.md).
+- **A fixed order can starve.** The old shuffle let a donor get past slices that no anchor would prove. Now the plan doubles after each fruitless round beyond the second, while deletion still stops at the need. That [was too slow](bugs/lowered-disk-crawls-beside-a-lost-file.md), so a seed's refusals are remembered too.
 - **Planning afresh after each second look** would never end beside two trackers that disagree. A round therefore records only changes for the worse.
 
 ## Cost
 
-One more lookup for each 16 slices that are shed. `--force` may download one slice of each web model, and wait 23 s for an origin that does not answer.
+One more lookup for each 16 slices that are shed. `--force` may wait 23 s for an origin that does not answer, and spend as long again on proofs.
 
-A paused donor can ask nobody. With `--force` it presumes that listed slices have a source, since the swarm repairs those, and keeps retired ones longest.
+A paused donor can ask nobody. With `--force` it takes doubles first, and then retired slices. [The opposite guess lost data](bugs/force-keeps-a-discarded-version.md).

@@ -3,9 +3,9 @@
 package test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -258,10 +258,10 @@ func TestASliceThatAMovedDonorFetchesAgainIsStillTheEarlierSwarms(t *testing.T) 
 	path := m.slices(wire.Donor)[0].Path
 	check(t, os.Remove(path))
 	check(t, os.Symlink(filepath.Base(path), path))
-	d = m.donate(1.1)
+	m.donate(1.1)
 	second.awaitCopies(1, 1)
-	m.run("config", "disk", share(0.1))
-	eventually(t, "it has deleted all that it may", func() bool { return strings.Contains(d.stderr.String(), "no other copy") })
+	// If the slice counted as the second swarm's, the donor could meet this cap by deleting it.
+	m.begin("config", "disk", fmt.Sprint(modelBytes-1)).fail("another swarm", "kestrel leave")
 	if held := m.heldBytes(wire.Donor); held != modelBytes {
 		t.Errorf("it kept %d of the %d bytes of the first swarm's only donated copy", held, modelBytes)
 	}

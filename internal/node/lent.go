@@ -24,6 +24,8 @@ const trialPatience = time.Minute
 type lender struct {
 	files   *store.LentFiles
 	ordered atomic.Bool
+	// leaving means that the donor must know what it has, even if it cannot serve that.
+	leaving atomic.Bool
 }
 
 // awaitOrdered returns once it is settled whether the imported files supply the slices of an order.
@@ -35,6 +37,7 @@ func (l *lender) awaitOrdered(ctx context.Context, hashes []manifest.Hash) {
 // awaitAll returns once every imported file has been checked. A donor that is leaving has no trial to wait for.
 func (l *lender) awaitAll(ctx context.Context) {
 	l.ordered.Store(true)
+	l.leaving.Store(true)
 	l.files.Refresh(ctx)
 }
 
@@ -54,6 +57,8 @@ func lendImports(v *Volunteer) *lender {
 		return !awaitsTrial && !MayBePrivate(v.cfg.SiblingDir)
 	})
 	l.files.Swarm = v.cfg.Invite.Root
+	l.files.Donor = v.Self().ID
+	l.files.Absent = func() bool { return !l.leaving.Load() && (v.Paused() != nil || v.ShutOut() != "") }
 	v.tasks.Go(func() { l.files.Follow(v.ctx, lentFilesPeriod) })
 	return l
 }

@@ -134,3 +134,11 @@ func (s *Store) unlink(name string) error {
 func (s *Store) discardFile(name string) {
 	_ = s.unlink(name) // The failure is logged, and only costs room.
 }
+
+// FinishedExcessBytes returns how much must be deleted for the finished files alone to be within the cap. It may be negative.
+func (r *Room) FinishedExcessBytes() int64 {
+	s := r.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.index.heldBytes() - s.index.byState[filling].bytes - s.index.byState[abandoned].bytes - s.opts.CapBytes
+}

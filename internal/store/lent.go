@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // LentFiles lets a donor's store hold the slices in the files that the same owner's chatter has imported.
@@ -19,8 +20,11 @@ import (
 // Other donors rely on a donated copy, so it asks more than the chatter does. A slice is linked only once it has been read and
 // synced here, and a file loses all of its links as soon as it is seen to change. Nothing is believed from an earlier run.
 type LentFiles struct {
-	// Swarm is the root key of the donor's swarm (mark.go). It must be set before the first Refresh.
+	// Swarm is the root key of the donor's swarm, and Donor is its id (mark.go). They must be set before the first Refresh.
 	Swarm catalog.Key
+	Donor wire.PeerID
+	// Absent, if it is set, reports whether the donor can serve nobody just now, and so should leave its files to another.
+	Absent func() bool
 
 	store *Store
 	// wanted reports whether the donor should hold a slice.
@@ -107,6 +111,10 @@ func (l *LentFiles) Refresh(ctx context.Context) {
 		}
 	}
 	for _, loan := range settled {
+		if l.Absent != nil && l.Absent() {
+			loan.unmark()
+			continue
+		}
 		untried := func(link linkedSlice) bool { return !loan.tried[link.Hash] && l.wanted(link.Hash) }
 		due := (slices.ContainsFunc(loan.theirs.Slices, untried) || l.worthRetrying(loan)) && l.allowed()
 		if inUse := due || loan.ours != nil; inUse && !l.mark(loan) {

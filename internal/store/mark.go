@@ -21,10 +21,14 @@ func seedMark(swarm catalog.Key) int64 {
 	return firstMark + int64(crc32.ChecksumIEEE(swarm[:]))*marksPerSwarm
 }
 
+func (l *LentFiles) ownMark() int64 {
+	return seedMark(l.Swarm) + 1 + int64(crc32.ChecksumIEEE(append([]byte(l.store.Dir()), l.Donor[:]...)))%(marksPerSwarm-1)
+}
+
 // mark marks a loan's files until unmark, and reports whether they count as this donor's.
 func (l *LentFiles) mark(loan *loan) (counts bool) {
 	first := seedMark(l.Swarm)
-	own := first + 1 + int64(crc32.ChecksumIEEE([]byte(l.store.Dir())))%(marksPerSwarm-1)
+	own := l.ownMark()
 	if loan.marked == nil {
 		for _, path := range loan.theirs.Paths {
 			if f, err := loan.theirs.drive.open(path); err == nil { // A file that cannot be opened supplies no slice.

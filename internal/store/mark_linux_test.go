@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func TestOneFileIsOneCopyWhoeverHasIt(t *testing.T) {
@@ -44,4 +45,20 @@ func TestOneFileIsOneCopyWhoeverHasIt(t *testing.T) {
 	wantCopies("while a seed serves it", 0)
 	files.close()
 	wantCopies("once the seed has stopped", 1)
+	for i, paused := range donors {
+		paused.Absent = func() bool { return true }
+		paused.Refresh(t.Context())
+		if donors[1-i].Refresh(t.Context()); !donors[1-i].store.Has(x.Hash) {
+			t.Error("a paused donor keeps the file from the other")
+		}
+		paused.Absent = nil
+	}
+}
+
+func TestDonorsWhoseFoldersHaveOnePathHaveDifferentMarks(t *testing.T) {
+	s := openDir(t, t.TempDir(), Options{})
+	first, second := &LentFiles{store: s, Donor: wire.PeerID{1}}, &LentFiles{store: s, Donor: wire.PeerID{2}}
+	if first.ownMark() == second.ownMark() {
+		t.Error("neither would yield to the other")
+	}
 }

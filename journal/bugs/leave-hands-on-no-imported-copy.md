@@ -8,7 +8,7 @@
 
 **Cause.** There were two. `leave` chose the swarms to hand over in by the donor's own files, so with only an import it started no donor at all. And a donor that it did start resigned while it was still reading the import, so the tracker released it as holding nothing.
 
-**Fix.** Imports count in the choice of swarms. A leaver refuses orders at once, but resigns only when its imports have been checked. If a listed slice of an import then has no other holder and no web address, `leave` fails and says so, and the donor goes on leaving in the background.
+**Fix.** Imports count in the choice of swarms. A leaver refuses orders at once, but resigns only when its imports have been checked. If a slice of an import then has no other source [that answers](leave-trusts-a-dead-seed.md), `leave` fails and says so, and the donor goes on leaving in the background.
 
 **Cost.** `leave` reads each imported file once. `rm MODEL` still ends an import with no hand-over.
 

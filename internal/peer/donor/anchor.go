@@ -97,9 +97,9 @@ func (d *Donor) findAnchorsProof(ctx context.Context, sample audit.Sample) (proo
 	return proofs
 }
 
-// askForOne returns an anchor's proof of one slice, if it gives any.
-func (d *Donor) askForOne(ctx context.Context, a retain.Anchor, sample audit.Sample) (proofs []retain.Proof, err error) {
-	err = d.askAnchor(ctx, errand{Anchor: a, samples: []audit.Sample{sample}}, witnessTimeout, func(proof retain.Proof) bool {
+// askForOne returns an anchor's proof of one of some slices, if it gives any.
+func (d *Donor) askForOne(ctx context.Context, a retain.Anchor, samples ...audit.Sample) (proofs []retain.Proof, err error) {
+	err = d.askAnchor(ctx, errand{Anchor: a, samples: samples}, witnessTimeout, func(proof retain.Proof) bool {
 		proofs = append(proofs, proof)
 		return false
 	})

@@ -70,7 +70,7 @@ type census struct {
 
 	mu   sync.Mutex
 	held map[manifest.Hash]holding
-	// outdated means that some slice has become scarcer since the last call of remaining.
+	// outdated means that some slice has become scarcer, or been refused, since the last call of remaining.
 	outdated bool
 }
 
@@ -105,7 +105,16 @@ func (c *census) lookAgain(ctx context.Context, samples []audit.Sample) map[mani
 	return scarcer
 }
 
-// remaining returns the holdings that still have their files, in their new order, or nil if none has become scarcer.
+// outdate makes the round plan again.
+func (c *census) outdate() {
+	if c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.outdated = true
+	}
+}
+
+// remaining returns the holdings that still have their files, in their new order, or nil unless the census is outdated.
 func (c *census) remaining() (held []holding) {
 	if c == nil {
 		return nil

@@ -57,6 +57,8 @@ type errand struct {
 	samples []audit.Sample
 	// census, if it is set, spares the slices that have become scarcer since the errand was planned.
 	census *census
+	// refuses, if it is set, is called with each slice that the anchor says that it cannot prove.
+	refuses func(manifest.Hash)
 }
 
 func errandsOf(plan []retain.Deletion) (errands []errand) {
@@ -74,20 +76,25 @@ func errandsOf(plan []retain.Deletion) (errands []errand) {
 	return shuffled(errands)
 }
 
-// deleteProved deletes those of an errand's slices that its anchor proves, for as long as room is lacking. The purpose is Shed or
-// MakeWay. It returns an error if the anchor stops answering.
+// deleteProved deletes those of an errand's slices that its anchor proves, for as long as room is lacking. The purpose is Shed,
+// MakeWay or Force. It returns an error if the anchor stops answering.
 func (d *Donor) deleteProved(ctx context.Context, e errand, purpose retain.Purpose, patience time.Duration) (provedAny bool, err error) {
 	lackingBytes := d.sheddableBytes
 	if purpose == retain.MakeWay {
 		lackingBytes = d.lackingBytes
 	}
+	if purpose == retain.Force {
+		lackingBytes = d.forcedBytes
+	}
 	left := e.samples
 	for heard := time.Now(); len(left) > 0 && err == nil && lackingBytes() > 0; {
 		batch := firstBatch(left)
 		scarcer := make(map[manifest.Hash]bool)
+		proved := make(map[manifest.Hash]bool)
 		var lookedAt time.Time
 		err = d.askAnchor(ctx, errand{Anchor: e.Anchor, samples: batch}, patience, func(proof retain.Proof) bool {
 			provedAny = true
+			proved[proof.Hash] = true
 			if time.Since(lookedAt) > relookEvery {
 				maps.Copy(scarcer, e.census.lookAgain(ctx, batch))
 				lookedAt = time.Now()
@@ -100,8 +107,15 @@ func (d *Donor) deleteProved(ctx context.Context, e errand, purpose retain.Purpo
 			}
 			return lackingBytes() > 0
 		})
-		// An order is waiting for the room, so a witness that is asked too often is waited for. Shedding leaves that to its next round.
-		if excused, ok := errors.AsType[*audit.ExcusedError](err); ok && purpose == retain.MakeWay {
+		if heardAll := err == nil && lackingBytes() > 0; heardAll && e.refuses != nil {
+			for _, s := range batch {
+				if !proved[s.Slice.Hash] {
+					e.refuses(s.Slice.Hash)
+				}
+			}
+		}
+		// An order or the owner is waiting, so a witness that is asked too often is waited for. Shedding leaves that to its next round.
+		if excused, ok := errors.AsType[*audit.ExcusedError](err); ok && purpose != retain.Shed {
 			batch = batch[:slices.IndexFunc(batch, func(s audit.Sample) bool { return s.Ref == excused.Ref })]
 			if (len(batch) > 0 || time.Since(heard) <= patience) && ctxtime.Sleep(ctx, excusePause) {
 				err = nil

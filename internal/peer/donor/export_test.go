@@ -59,10 +59,14 @@ func OutwaitManifests(d *Donor) {
 	d.missing.Store(&missingSince{d.cfg.Metadata.Catalog().Version, time.Now().Add(-manifestPatience)})
 }
 
-// WithholdForLong leaves the donor as many searches would that no anchor answered.
-func WithholdForLong(d *Donor) {
+// WithholdForLong leaves the donor as many searches would that no anchor answered, but for any that refused everything.
+func WithholdForLong(d *Donor, refusers ...wire.PeerID) {
+	answered := make(map[wire.PeerID]bool)
+	for _, id := range refusers {
+		answered[id] = true
+	}
 	for range 10 {
-		d.way.withheld.begin(d.cfg.Metadata.Catalog().Version, make(map[wire.PeerID]bool))
+		d.way.withheld.begin(d.cfg.Metadata.Catalog().Version, answered)
 	}
 }
 
@@ -74,4 +78,11 @@ func PlanToShedAll(ctx context.Context, d *Donor, witness wire.Peer) (carryOut f
 		e.samples = append(e.samples, h.Sample)
 	}
 	return func() { d.deleteProved(ctx, e, retain.Shed, witnessTimeout) }
+}
+
+// CanvassTwice asks the guessed holders as two rounds of leaving would.
+func CanvassTwice(ctx context.Context, d *Donor) {
+	rounds := newShedding()
+	d.canvass(ctx, rounds)
+	d.canvass(ctx, rounds)
 }

@@ -1,15 +1,20 @@
 package donor_test
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // twin returns a donor that does nothing by itself. It has a copy of a node's slices, and speaks through that node.
@@ -85,6 +90,51 @@ func TestALoweredCapTakesTheDoublesOfAnImportFirst(t *testing.T) {
 	t.Parallel()
 	s, imported, other, n := twoModels(t)
 	d, files := twin(t, n, donor.Config{})
+	importFirst(t, s, imported, files)
+	files.Room.SetLimits(other.Bytes(), 0)
+	donor.Shed(t.Context(), d)
+	wantOnly(t, files, other, imported)
+}
+
+// goneWeb is a web server that has taken its model down.
+type goneWeb struct{}
+
+func (goneWeb) VerifyOnWeb(context.Context, *manifest.Manifest, string, []int, func(int, time.Time) bool) error {
+	return os.ErrNotExist
+}
+
+func TestAnImportIsHandedOnOnlyToASourceThatAnswers(t *testing.T) {
+	t.Parallel()
+	s, m, donors := untrusted(t, 1)
+	n := donors[0]
+	d, files := twin(t, n, donor.Config{Web: goneWeb{}})
+	importFirst(t, s, m, files)
+	for _, hash := range files.List() {
+		storetest.Lose(files, hash)
+	}
+	must(t, d.CheckImportsHandedOn(t.Context()))
+	wantLast := func(when string) {
+		t.Helper()
+		if err := d.CheckImportsHandedOn(t.Context()); !errors.Is(err, donor.ErrLastImport) {
+			t.Errorf("%s, the check gives %v", when, err)
+		}
+	}
+	deleteSeedsFile(t, s, "m")
+	wantLast("with the seed's file deleted")
+	must(t, s.Folder.AddURL(m, "http://site.invalid/m.gguf"))
+	s.Await("it has the address", func() bool { return n.Metadata.Catalog().All()[0].URL != "" })
+	wantLast("with a dead web address")
+	must(t, s.Folder.Withdraw("m"))
+	s.Await("it has heard", func() bool { return len(n.Metadata.Retired()) > 0 })
+	wantLast("with the model withdrawn")
+	must(t, s.Folder.DiscardRetired())
+	d.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
+	s.Await("a discard frees it", func() bool { return d.CheckImportsHandedOn(t.Context()) == nil })
+}
+
+// importFirst links a copy of the file of the swarm's first model into a store.
+func importFirst(t *testing.T, s *trackertest.Swarm, imported *manifest.Manifest, files *store.Store) {
+	t.Helper()
 	data, err := os.ReadFile(s.Files[0])
 	must(t, err)
 	own := filepath.Join(t.TempDir(), "own.gguf")
@@ -98,9 +148,6 @@ func TestALoweredCapTakesTheDoublesOfAnImportFirst(t *testing.T) {
 	checked, err := os.Stat(own)
 	must(t, err)
 	must(t, files.Imports.Link([]string{own}, []os.FileInfo{checked}, links))
-	files.Room.SetLimits(other.Bytes(), 0)
-	donor.Shed(t.Context(), d)
-	wantOnly(t, files, other, imported)
 }
 
 func TestACapThatAnotherSwarmsSlicesExceedDeletesNothingInVain(t *testing.T) {
@@ -170,4 +217,133 @@ func TestASliceThatHasBecomeScarceSinceThePlanIsSpared(t *testing.T) {
 	if left := files.List(); len(left) != 1 || left[0] != m.Slice(3).Hash {
 		t.Errorf("it kept %d slices, and not just the one that the other donor has lost", len(left))
 	}
+}
+
+func TestWithTheServerLostAForcedCapKeepsTheListedModel(t *testing.T) {
+	t.Parallel()
+	s, old, live, n := twoModels(t)
+	must(t, s.Folder.Withdraw("m"))
+	s.Await("it has heard", func() bool { return n.Store.Room.ObsoleteBytes() == old.Bytes() })
+	s.Seed.Stop()
+	s.Trackers[0].Stop()
+	d, files := twin(t, n, donor.Config{})
+	files.Room.SetLimits(live.Bytes(), 0)
+	d.Force(t.Context())
+	wantOnly(t, files, live, old)
+}
+
+func TestACapIsMetFromTheModelWhoseFileTheSeedStillHas(t *testing.T) {
+	t.Parallel()
+	s, lost, seeded, n := twoModels(t)
+	deleteSeedsFile(t, s, "m")
+	for _, meet := range []func(*donor.Donor, context.Context){(*donor.Donor).Force, func(d *donor.Donor, ctx context.Context) { donor.Shed(ctx, d) }} {
+		d, files := twin(t, n, donor.Config{Mirrors: seeded.Contains}) // So the lost model comes first in the order.
+		files.Room.SetLimits(lost.Bytes(), 0)
+		meet(d, t.Context())
+		wantOnly(t, files, lost, seeded)
+	}
+}
+
+func TestAForcedCapKeepsTheOneSliceThatHasRottedAtTheSeed(t *testing.T) {
+	t.Parallel()
+	s, m, donors := untrusted(t, 1)
+	must(t, s.Folder.Withdraw("m"))
+	s.Await("it has heard", func() bool { return donors[0].Store.Room.ObsoleteBytes() == m.Bytes() })
+	const rotten = 4
+	data, err := os.ReadFile(s.Files[0])
+	must(t, err)
+	data[m.Extents(rotten)[0].Offset]++
+	must(t, os.WriteFile(s.Files[0], data, 0o600))
+	s.Trackers[0].Stop()
+	d, files := twin(t, donors[0], donor.Config{})
+	files.Room.SetLimits(trackertest.SliceBytes, 0)
+	d.Force(t.Context())
+	if left := files.List(); len(left) != 1 || left[0] != m.Slice(rotten).Hash {
+		t.Errorf("it kept %d slices, and not just the last copy", len(left))
+	}
+}
+
+func TestAForcedCapDeletesNoCopyForADownload(t *testing.T) {
+	t.Parallel()
+	_, m, donors := untrusted(t, 1)
+	d, files := twin(t, donors[0], donor.Config{})
+	hashes, err := files.Hashes(m.Slice(3))
+	must(t, err)
+	storetest.Lose(files, m.Slice(3).Hash)
+	_, err = files.Begin(hashes, false)
+	must(t, err)
+	files.Room.SetLimits(m.Bytes()-1, 0)
+	d.Force(t.Context())
+	if held := len(files.List()); held < m.Len()-1 {
+		t.Errorf("it kept only %d of %d slices, which all fit", held, m.Len()-1)
+	}
+}
+
+// A sluggishDisk takes longer over each proof than a witness is given at first.
+type sluggishDisk struct {
+	store.Reader
+	ctx context.Context
+}
+
+func (d sluggishDisk) VerifyOnDisk(h manifest.Hash) error {
+	ctxtime.Sleep(d.ctx, 9*time.Second)
+	return d.Reader.VerifyOnDisk(h)
+}
+
+func TestALeaverWaitsLongerForAGuessedHolderThatWasSlow(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	n := s.Donors(1, 50)[0]
+	slow := s.Add(wire.Donor, 50)
+	slow.Disguise = func(r store.Reader) store.Reader { return sluggishDisk{r, t.Context()} }
+	m := s.Publish("m", 5)
+	awaitWhole(s, m, []*trackertest.Node{n, slow.Start()})
+	s.AwaitRest(s.Trackers[0], 2, 1)
+	withdraw(t, s, n, "m")
+	d, files := twin(t, n, donor.Config{})
+	for _, hash := range files.List()[1:] {
+		storetest.Lose(files, hash)
+	}
+	files.Room.SetObsolete(files.List()[0], false)
+	d.Vacate(donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
+	donor.CanvassTwice(t.Context(), d)
+	if len(files.List()) > 0 {
+		t.Error("it keeps a slice that another donor has")
+	}
+}
+
+func TestWithheldRoomIsOfferedAgainWhenTheSeedsFileReturns(t *testing.T) {
+	t.Parallel()
+	s, m, donors := untrusted(t, 1)
+	must(t, s.Folder.Withdraw("m"))
+	s.Await("it has heard", func() bool { return donors[0].Store.Room.ObsoleteBytes() == m.Bytes() })
+	d, _ := twin(t, donors[0], donor.Config{})
+	donor.WithholdForLong(d, s.Seed.ID)
+	s.Await("it offers the room", func() bool {
+		donor.TryNewAnchor(d, t.Context(), m.Slice(1).Hash)
+		return donor.Space(d).ObsoleteBytes > 0
+	})
+}
+
+func TestADonorLetsGoOfARetiredFileThatItsOwnersCacheShares(t *testing.T) {
+	t.Parallel()
+	s, m, donors := untrusted(t, 1)
+	n := donors[0]
+	must(t, s.Folder.Withdraw("m"))
+	files, err := store.Open(t.TempDir(), store.Options{SiblingDir: n.Store.Dir()})
+	must(t, err)
+	defer files.Close()
+	for i := range m.Len() {
+		if !files.Sibling.Adopt(m.Slice(i), false) {
+			t.Fatal("a file could not be shared")
+		}
+	}
+	must(t, files.Sync(t.Context()))
+	d := donor.New(donor.Config{Host: n.Host, Trackers: n.TrackerClient, Metadata: n.Metadata, Store: files})
+	files.Room.SetLimits(0, 1<<60)
+	s.Await("it has let go", func() bool {
+		donor.Sweep(d, time.Now())
+		donor.TrimObsolete(d, t.Context())
+		return len(files.List()) == 0
+	})
 }

@@ -67,20 +67,30 @@ var ErrOtherSwarm = errors.New("the slices that were donated to another swarm ta
 type shedding struct {
 	// failures counts, for each anchor, the rounds in which it has failed to prove its copies.
 	failures map[retain.AnchorID]int
+	// canvassed is like failures, for the holders that a leaving donor has guessed at.
+	canvassed map[retain.AnchorID]int
+	// refusals holds each refusal that a seed has given, until no other slice is left to try. Unlike a donor's, it would be repeated.
+	refusals sync.Map
 	// fruitless counts the latest rounds that had a plan, and deleted nothing.
 	fruitless int
 	// answeredAt is when a tracker last answered, or else when the shedding began.
 	answeredAt time.Time
 }
 
-func newShedding() *shedding {
-	return &shedding{failures: make(map[retain.AnchorID]int), answeredAt: time.Now()}
+type refusal struct {
+	seed retain.AnchorID
+	hash manifest.Hash
 }
 
-// reach returns how much to plan for. That doubles while nothing is deleted, since no anchor may have the slices that come first.
-func (s *shedding) reach(needBytes int64) int64 {
+func newShedding() *shedding {
+	return &shedding{failures: make(map[retain.AnchorID]int), canvassed: make(map[retain.AnchorID]int), answeredAt: time.Now()}
+}
+
+// reach returns how much to plan for. That doubles while nothing is deleted, in rounds or in one round's plans, since no
+// anchor may have the slices that come first.
+func (s *shedding) reach(needBytes int64, fruitlessPlans int) int64 {
 	const maxDoublings = 16
-	return needBytes << min(max(s.fruitless-retain.WitnessChances, 0), maxDoublings)
+	return needBytes << min(max(s.fruitless-retain.WitnessChances, 0)+fruitlessPlans, maxDoublings)
 }
 
 // Obstacle returns what keeps the donor from meeting its limits even if an anchor answers, or nil.
@@ -211,14 +221,19 @@ func (d *Donor) shed(ctx context.Context, rounds *shedding) (stuck bool) {
 		known = newCensus(d, held)
 	}
 	stuck = true
+	fruitlessPlans := 0
 	for left := held; len(left) > 0 && ctx.Err() == nil; left = known.remaining() {
 		needBytes := d.neededBytes()
 		if needBytes > 0 {
-			needBytes = rounds.reach(max(needBytes, int64(left[0].Slice.Bytes)))
+			needBytes = rounds.reach(max(needBytes, int64(left[0].Slice.Bytes)), fruitlessPlans)
 		}
-		plan := retain.Plan(d.worthShedding(left), needBytes, rounds.failures)
+		plan := retain.Plan(d.worthShedding(left, rounds), needBytes, rounds.failures)
 		stuck = stuck && len(plan) == 0
-		d.shedOntoAnchors(ctx, plan, known, rounds.failures)
+		excessBytes := d.ExcessBytes()
+		d.shedOntoAnchors(ctx, plan, known, rounds)
+		if fruitlessPlans++; d.ExcessBytes() < excessBytes {
+			fruitlessPlans = 0
+		}
 	}
 	switch {
 	case d.ExcessBytes() < before:
@@ -226,18 +241,20 @@ func (d *Donor) shed(ctx context.Context, rounds *shedding) (stuck bool) {
 		held = nil
 	case stuck:
 		clear(rounds.failures) // Peers that failed to prove their copies get another chance in the next round.
+		rounds.refusals.Clear()
 	default:
 		rounds.fruitless++
 	}
 	if d.vacating() && d.ExcessBytes() >= before {
-		d.canvass(ctx)
+		d.canvass(ctx, rounds)
 	}
 	d.handOn(held)
 	return stuck || d.DeleteErr() != nil
 }
 
 // shedOntoAnchors deletes the slices that their anchors prove, and counts a failure for each anchor that proves none.
-func (d *Donor) shedOntoAnchors(ctx context.Context, plan []retain.Deletion, known *census, failures map[retain.AnchorID]int) {
+func (d *Donor) shedOntoAnchors(ctx context.Context, plan []retain.Deletion, known *census, rounds *shedding) {
+	failures := rounds.failures
 	var (
 		mu        sync.Mutex
 		examining errgroup.Group
@@ -250,8 +267,15 @@ func (d *Donor) shedOntoAnchors(ctx context.Context, plan []retain.Deletion, kno
 		if slow[e.ID()] > 0 {
 			patience = challengeTimeout
 		}
+		if d.isSeed(e.Peer.ID) {
+			e.refuses = func(hash manifest.Hash) {
+				rounds.refusals.Store(refusal{e.ID(), hash}, true)
+				known.outdate()
+			}
+		}
 		examining.Go(func() error {
-			if provedAny, err := d.deleteProved(ctx, e, retain.Shed, patience); !provedAny {
+			provedAny, err := d.deleteProved(ctx, e, retain.Shed, patience)
+			if onlyRefused := err == nil && e.refuses != nil; !provedAny && !onlyRefused {
 				d.cfg.Log.Debug("a holder did not prove that it has the slices that this donor wants to delete", "holder", e.Anchor, "error", err)
 				mu.Lock()
 				defer mu.Unlock()
@@ -284,10 +308,14 @@ func (d *Donor) deletionOf(h holding, ruledOut func(retain.Anchor) bool) retain.
 }
 
 // worthShedding yields those of some holdings whose deletion would bring the donor nearer to its limits.
-func (d *Donor) worthShedding(held []holding) iter.Seq[retain.Deletion] {
+func (d *Donor) worthShedding(held []holding, rounds *shedding) iter.Seq[retain.Deletion] {
 	return func(yield func(retain.Deletion) bool) {
 		for _, h := range held {
-			if d.freesRoom(h.Slice.Hash) && !yield(d.deletionOf(h, func(retain.Anchor) bool { return false })) {
+			hasRefused := func(a retain.Anchor) bool {
+				_, refused := rounds.refusals.Load(refusal{a.ID(), h.Slice.Hash})
+				return refused
+			}
+			if d.freesRoom(h.Slice.Hash) && !yield(d.deletionOf(h, hasRefused)) {
 				return
 			}
 		}
@@ -303,5 +331,7 @@ func (d *Donor) freesRoom(hash manifest.Hash) bool {
 	for _, bytes := range d.wantedSlices() {
 		wantedBytes += int64(bytes)
 	}
-	return d.vacating() || wantedBytes > capBytes || room.FreeableBytes(hash) > 0
+	// The cache evicts no file that the donor has, so the donor lets go of a retired slice first.
+	cacheMayEvict := len(d.cfg.Metadata.Refs(hash)) == 0 && d.cfg.Store.Sibling.Has(hash)
+	return d.vacating() || wantedBytes > capBytes || cacheMayEvict || room.FreeableBytes(hash) > 0
 }

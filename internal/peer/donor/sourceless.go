@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -20,6 +21,7 @@ const sourceCheckEvery = 2 * time.Second
 var errNoSource = errors.New("nobody has a slice that was ordered, and the room may be needed for a repair")
 
 // fetchWhileSourced is like Fetcher.Fetch, but gives up early if the donor is full, nothing arrives, and a slice has no source.
+// It also gives up if the donor is over its cap.
 func (d *Donor) fetchWhileSourced(ctx context.Context, class wire.Class, refs []manifest.Ref) error {
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -30,6 +32,9 @@ func (d *Donor) fetchWhileSourced(ctx context.Context, class wire.Class, refs []
 	}
 	watching.Go(func() {
 		for chunks := d.chunksOf(refs); ctxtime.Sleep(ctx, sourceCheckEvery); {
+			if d.overCap() { // The owner has lowered the cap.
+				stop(store.ErrFull)
+			}
 			before := chunks
 			chunks = d.chunksOf(refs)
 			inTheWay := chunks == before && d.isFull(d.cfg.Metadata.Catalog())

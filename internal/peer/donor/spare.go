@@ -2,6 +2,7 @@ package donor
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -28,26 +29,32 @@ func (d *Donor) retiredKeepers(ctx context.Context, hashes []manifest.Hash, pati
 // askRemembered takes the place of lookUp while no tracker answers. The holders are the remembered donors that say that they keep a
 // slice, and the remembered seeds.
 func (d *Donor) askRemembered(ctx context.Context, samples []audit.Sample, patience time.Duration) (held []holding) {
-	var seeds []wire.Source
-	donors := make(map[wire.PeerID]wire.Peer)
-	for _, s := range d.cfg.Trackers.Remembered() {
-		if d.isSeed(s.ID) {
-			seeds = append(seeds, s)
-		} else {
-			donors[s.ID] = s.Peer
-		}
-	}
-	possible := make(map[*manifest.Manifest]map[wire.PeerID]wire.Peer)
-	for _, m := range d.cfg.Metadata.All() {
-		if slices.ContainsFunc(samples, func(s audit.Sample) bool { return s.Ref.Model == m.ID() }) {
-			possible[m] = donors
-		}
-	}
-	keepers := d.askInventories(ctx, possible, patience)
+	remembered := d.cfg.Trackers.Remembered()
 	for _, s := range samples {
-		held = append(held, holding{Sample: s, holders: slices.Concat(keepers[s.Slice.Hash], seeds)})
+		held = append(held, holding{Sample: s, holders: remembered})
+	}
+	keepers := d.confirmKeepers(ctx, held, patience)
+	seeds := d.rememberedSeeds()
+	for i, h := range held {
+		held[i].holders = slices.Concat(keepers[h.Slice.Hash], seeds)
 	}
 	return held
+}
+
+// confirmKeepers is like askInventories, for the donors among the holders of some slices. One that has died or is leaving names nothing.
+func (d *Donor) confirmKeepers(ctx context.Context, held []holding, patience time.Duration) map[manifest.Hash][]wire.Source {
+	possible := make(map[*manifest.Manifest]map[wire.PeerID]wire.Peer)
+	for _, m := range d.cfg.Metadata.All() {
+		donors := make(map[wire.PeerID]wire.Peer)
+		for _, h := range held {
+			for i := 0; h.Ref.Model == m.ID() && i < len(h.holders); i++ {
+				donors[h.holders[i].ID] = h.holders[i].Peer
+			}
+		}
+		maps.DeleteFunc(donors, func(id wire.PeerID, _ wire.Peer) bool { return d.isSeed(id) })
+		possible[m] = donors
+	}
+	return d.askInventories(ctx, possible, patience)
 }
 
 // askInventories returns the donors that say that they keep each of this donor's slices. Their word is no proof, and only orders deletions.

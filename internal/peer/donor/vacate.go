@@ -11,7 +11,6 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
-	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // Terms say what a donor whose owner wants all the disk back may delete.
@@ -56,7 +55,7 @@ func (d *Donor) SlicesToVacate() int {
 
 // canvass asks every anchor that may have a copy of a remaining slice, by each version that has the slice. A tracker can only guess
 // who has a retired version, and the owner's patience would end before the guesses had been tried one round at a time.
-func (d *Donor) canvass(ctx context.Context) {
+func (d *Donor) canvass(ctx context.Context, rounds *shedding) {
 	var samples []audit.Sample
 	for ofSlice := range d.provable(slices.Values(d.cfg.Store.List()), retain.Shed) {
 		samples = append(samples, ofSlice...)
@@ -65,7 +64,7 @@ func (d *Donor) canvass(ctx context.Context) {
 	for _, h := range lookUp(ctx, samples, d.cfg.Trackers.PossibleHolders) {
 		plan = append(plan, d.deletionOf(h, retain.Anchor.OnWeb)) // A web origin is no guess, and the round has just asked it.
 	}
-	d.shedOntoAnchors(ctx, plan, nil, make(map[retain.AnchorID]int))
+	d.shedOntoAnchors(ctx, plan, nil, &shedding{failures: rounds.canvassed})
 }
 
 // RetiredKept counts the slices, sound or damaged, that belong only to retired versions, and that Vacate has kept for want of an anchor. One
@@ -89,19 +88,29 @@ func (d *Donor) RetiredDeleted() int64 {
 // ErrLastImport tells an owner why a donor that has no files of its own is still needed.
 var ErrLastImport = errors.New("no other copy was found of part of a model file that you have imported")
 
-// CheckImportsHandedOn returns an error unless each listed slice that lies in the owner's imported files has another source.
-// No file is deleted on the answer, so a tracker's word is enough.
+// CheckImportsHandedOn returns an error unless each slice that lies in the owner's imported files has another source, or is no longer
+// wanted. No file is deleted on the answer, so any donor's own word is enough.
 func (d *Donor) CheckImportsHandedOn(ctx context.Context) error {
-	var refs []manifest.Ref
-	for _, hash := range d.cfg.Store.List() {
-		listed := d.cfg.Metadata.Refs(hash)
-		if imported := len(listed) > 0 && d.cfg.Store.Imports.Linked(hash); imported && len(d.anchorsOf(hash, nil)) == 0 {
-			refs = append(refs, listed[0])
+	now := d.situation()
+	retiredAt := d.ages.update(d.cfg.Metadata.Retired(), now.Catalog.Version)
+	wanted := slices.DeleteFunc(d.cfg.Store.List(), func(hash manifest.Hash) bool {
+		slice := d.about(hash)
+		if !slice.Imported || !slice.Ours() {
+			return true
 		}
-	}
-	lists, _ := d.cfg.Trackers.Holders(ctx, refs) // With no answer, each may be the last copy.
-	handedOn := slices.DeleteFunc(lists, func(holders []wire.Source) bool { return len(holders) == 0 })
-	if last := len(refs) - len(handedOn); last > 0 {
+		slice.Imported = false // The question is whether a donated copy would have to stay.
+		if slice.Retired() {
+			slice.UnlistedSince = d.unlistedSince(hash, retiredAt)
+		}
+		return now.Judge(slice, retain.Expire).Waived()
+	})
+	found := d.survey(ctx, wanted, forcePatience)
+	onlyOnDonors := slices.DeleteFunc(found.held, func(h holding) bool {
+		_, onOrigin := found.originOf(h)
+		return onOrigin
+	})
+	keepers := d.confirmKeepers(ctx, onlyOnDonors, forcePatience)
+	if last := len(slices.DeleteFunc(onlyOnDonors, func(h holding) bool { return len(keepers[h.Slice.Hash]) > 0 })); last > 0 {
 		return fmt.Errorf("%w (%d slices), so the swarm may lose that model without this donor; "+
 			"try again once another donor has room, or leave all the same with `kestrel leave --force`, which keeps your file", ErrLastImport, last)
 	}

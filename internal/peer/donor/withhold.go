@@ -3,6 +3,7 @@ package donor
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	maxWithholding = 10 * time.Minute
 	// anchorWatchEvery is how often a donor that withholds room asks a tracker whether an anchor has come back.
 	anchorWatchEvery = 2 * time.Second
+	// askSeedEvery is how often it asks a seed that has refused the slices for one of them again.
+	askSeedEvery = 10 * time.Second
 )
 
 // A withholding keeps the room of obsolete slices from the trackers, after a search has found no anchor for them. It ends early if the
@@ -30,6 +33,8 @@ type withholding struct {
 	pause   time.Duration
 	// heard holds the peers that have had their say on the slices.
 	heard map[wire.PeerID]bool
+	// refusedAt holds when each peer that has answered the whole search was last asked.
+	refusedAt map[wire.PeerID]time.Time
 	// endedBy holds the peers that have ended a withholding, since one last ran its course. Each does so only once, or a seed that
 	// fails only on retired slices would keep listed ones from ever being shed in their place.
 	endedBy map[wire.PeerID]bool
@@ -46,6 +51,12 @@ func (w *withholding) begin(version uint64, answered map[wire.PeerID]bool) {
 	w.version = version
 	w.heard = maps.Clone(answered)
 	maps.Copy(w.heard, w.endedBy)
+	w.refusedAt = make(map[wire.PeerID]time.Time)
+	for id, whole := range answered {
+		if whole {
+			w.refusedAt[id] = time.Now()
+		}
+	}
 }
 
 // shorten makes the next withholding a first one, since an anchor has proved a slice.
@@ -82,6 +93,27 @@ func (w *withholding) hear(id wire.PeerID, mayProve bool) {
 	}
 }
 
+// mayAskAgain reports whether it is time to ask a seed that has refused the slices, and if so starts the next wait.
+func (w *withholding) mayAskAgain(seed wire.PeerID) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	at, refused := w.refusedAt[seed]
+	due := refused && time.Since(at) >= askSeedEvery
+	if due {
+		w.refusedAt[seed] = time.Now()
+	}
+	return due
+}
+
+// relent ends the withholding if a peer that had refused all the slices has now proved one.
+func (w *withholding) relent(id wire.PeerID) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if _, refused := w.refusedAt[id]; refused {
+		w.until = time.Time{}
+	}
+}
+
 func (d *Donor) withholdsRetired() bool {
 	return d.way.withheld.lasts(d.cfg.Metadata.Catalog().Version)
 }
@@ -92,19 +124,24 @@ func (d *Donor) watchAnchors(ctx context.Context) {
 		if !d.withholdsRetired() {
 			continue
 		}
-		if obsolete := shuffled(d.cfg.Store.Room.Obsolete()); len(obsolete) > 0 {
-			d.tryNewAnchor(ctx, obsolete[0])
+		for samples := range d.provable(slices.Values(shuffled(d.cfg.Store.Room.Obsolete())), retain.MakeWay) {
+			if hash := samples[0].Slice.Hash; d.freesRoom(hash) {
+				d.tryNewAnchor(ctx, hash)
+			}
+			break
 		}
 	}
 }
 
 // tryNewAnchor asks for a slice of one holder that the withholding has not heard. That is a seed if possible, since those come last.
+// A seed that has been heard is asked again now and then, since its file may have been away.
 func (d *Donor) tryNewAnchor(ctx context.Context, hash manifest.Hash) {
 	var anchor retain.Anchor
 	var sample *audit.Sample
 	for _, h := range lookUp(ctx, d.samplesOf(hash), d.cfg.Trackers.Holders) {
 		for _, a := range d.anchorsOf(hash, h.holders) {
-			if !a.OnWeb() && !d.way.withheld.hasHeard(a.Peer.ID) {
+			due := !d.way.withheld.hasHeard(a.Peer.ID) || (d.isSeed(a.Peer.ID) && d.way.withheld.mayAskAgain(a.Peer.ID))
+			if due && !a.OnWeb() {
 				anchor = a
 				sample = &h.Sample
 			}
@@ -115,5 +152,8 @@ func (d *Donor) tryNewAnchor(ctx context.Context, hash manifest.Hash) {
 	}
 	if proofs, err := d.askForOne(ctx, anchor, *sample); err == nil {
 		d.way.withheld.hear(anchor.Peer.ID, len(proofs) > 0)
+		if len(proofs) > 0 {
+			d.way.withheld.relent(anchor.Peer.ID)
+		}
 	}
 }

@@ -70,6 +70,8 @@ func drawTrial(r *rand.Rand) trial {
 		p.At = noon.Add(-time.Duration(r.IntN(16)) * time.Second)
 		c.proofs = append(c.proofs, p)
 	}
+	c.ReadsWrong = oneIn(2)
+	c.OverLimit = oneIn(2)
 	c.stamp = c.Catalog.Stamp()
 	if oneIn(8) {
 		c.stamp.Digest++

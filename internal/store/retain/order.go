@@ -28,6 +28,8 @@ type risk int
 
 const (
 	losesNoCopy risk = iota
+	// losesDiscarded means that the operator has given the slice up.
+	losesDiscarded
 	keepsASource
 	// restsOnHigherDonor means that a donor has it which, if it is honest, gives it up later than this one.
 	restsOnHigherDonor
@@ -70,6 +72,8 @@ func (d *Donor) Place(s Slice, sources Sources) Place {
 		p.risk = restsOnPresumption
 	case sources.Doubled:
 		p.risk = losesNoCopy
+	case s.Retired() && !s.SuccessorUnknown && d.Catalog.DiscardsRetired():
+		p.risk = losesDiscarded
 	case sources.Anchored || reliesOnHigher:
 		p.risk = keepsASource
 	case p.higher > 0:
@@ -115,7 +119,7 @@ func (p Place) compareRoughly(q Place) int {
 // ScarcerThan reports whether a slice has lost copies that matter, since it had an earlier place.
 func (p Place) ScarcerThan(earlier Place) bool { return p.compareRoughly(earlier) > 0 }
 
-// Safe reports whether the slice keeps a source even if other donors delete what they can at the same moment.
+// Safe reports whether the slice is discarded, or keeps a source even if other donors delete what they can at the same moment.
 func (p Place) Safe() bool { return p.risk <= keepsASource }
 
 // Outranked reports whether a donor of higher rank has the slice.

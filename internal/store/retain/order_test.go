@@ -32,11 +32,16 @@ func TestTheOrderOfDeletionKeepsItsPromises(t *testing.T) {
 		if d.Place(first.Slice, first.Sources).Compare(d.Place(later.Slice, later.Sources)) > 0 {
 			first, later = later, first
 		}
+		discarded := func(c candidate) bool { return c.Retired() && !c.SuccessorUnknown && d.Catalog.DiscardsRetired() }
+		if discarded(first) && (first.Doubled || !later.Doubled) {
+			continue
+		}
 		bothProved := first.Anchored && later.Anchored && !first.Doubled && !first.Damaged && !later.Damaged
 		alike := bothProved && first.Listed == later.Listed && first.Staged == later.Staged && first.Mirrored == later.Mirrored
 		onStrangersWord := !first.Doubled && !first.Anchored && len(first.Donors) < 3 && !d.Catalog.Evicts()
 		for promise, kept := range map[string]bool{
 			"a last copy goes after every other":             first.sourced() || !later.sourced(),
+			"a discarded slice goes early":                   first.Doubled || !discarded(later),
 			"a web address is better than nothing":           first.sourced() || first.Presumed || !later.Presumed,
 			"the double of an import goes first":             first.Doubled || !later.Doubled,
 			"a seed is better than a stranger or two":        !onStrangersWord || !later.Anchored,

@@ -148,6 +148,9 @@ func (n *Node) openHoldings(ctx context.Context) store.Reader {
 				if _, err := meta.Add(source.Manifest.Raw()); err != nil {
 					return err
 				}
+				if len(source.Paths) == 0 { // The model is on a web server.
+					continue
+				}
 				sources = append(sources, store.Source{Manifest: source.Manifest, Paths: source.Paths, ChunkHashes: source.ChunkHashes})
 			}
 			return errors.Join(served.SetListed(sources), origin.Set(sources...))

@@ -1,0 +1,133 @@
+package donor
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// originSamples is how many of a version's slices an origin is asked for, before it is taken to lack the version.
+const originSamples = 3
+
+// A survey is what a donor can learn in seconds of the other copies of many slices, when there is no time to have each proved.
+type survey struct {
+	donor *Donor
+	held  []holding
+	// onSeed has each slice that a tracker has answered for, and says whether it knows of a seed that has it.
+	onSeed map[manifest.Hash]bool
+	// origins holds, for each version, a seed or web server that has just proved one of its slices. A tracker also names a seed that has
+	// died, or whose file has been deleted.
+	origins map[manifest.ModelID]retain.Anchor
+	// refused holds the versions of which a seed has answered, and proved nothing.
+	refused map[manifest.ModelID]bool
+}
+
+// survey asks about some slices. Each answer may take as long as patience.
+func (d *Donor) survey(ctx context.Context, hashes []manifest.Hash, patience time.Duration) *survey {
+	var listed, unlisted []audit.Sample
+	var unlistedHashes []manifest.Hash
+	for _, hash := range hashes {
+		sample := append(d.samplesOf(hash), audit.Sample{Slice: manifest.Slice{Hash: hash}})[0]
+		if d.about(hash).Listed {
+			listed = append(listed, sample)
+		} else {
+			unlisted = append(unlisted, sample)
+			unlistedHashes = append(unlistedHashes, hash)
+		}
+	}
+	s := &survey{donor: d, onSeed: make(map[manifest.Hash]bool)}
+	s.held = lookUp(ctx, listed, func(ctx context.Context, refs []manifest.Ref) ([][]wire.Source, error) {
+		return d.holdersBriefly(ctx, refs, patience)
+	})
+	unanswered := listed[len(s.held):]
+	if d.cfg.Trackers.Led() {
+		keepers := d.retiredKeepers(ctx, unlistedHashes, patience)
+		for _, sample := range unlisted {
+			s.held = append(s.held, holding{Sample: sample, holders: keepers[sample.Slice.Hash]})
+		}
+	} else {
+		unanswered = append(unanswered, unlisted...)
+	}
+	for _, h := range s.held {
+		s.onSeed[h.Slice.Hash] = len(d.donorsAmong(h.holders)) < len(h.holders)
+	}
+	if len(unanswered) > 0 && len(unanswered) >= len(listed) { // The tracker has gone, though the donor may have yet to notice.
+		clear(s.onSeed)
+	}
+	s.held = append(s.held, d.askRemembered(ctx, unanswered, patience)...)
+	s.askOrigins(ctx, patience)
+	return s
+}
+
+// askOrigins fills in origins and refused.
+func (s *survey) askOrigins(ctx context.Context, patience time.Duration) {
+	d := s.donor
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	samples := make(map[manifest.ModelID][]audit.Sample)
+	for _, h := range s.held {
+		if len(samples[h.Ref.Model]) < originSamples && d.about(h.Slice.Hash).Ours() {
+			samples[h.Ref.Model] = append(samples[h.Ref.Model], h.Sample)
+		}
+	}
+	s.origins = make(map[manifest.ModelID]retain.Anchor)
+	s.refused = make(map[manifest.ModelID]bool)
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for version, some := range samples {
+		for _, a := range d.anchorsOf(some[0].Slice.Hash, d.rememberedSeeds()) {
+			asking.Go(func() {
+				proofs, err := d.askForOne(ctx, a, some...)
+				mu.Lock()
+				defer mu.Unlock()
+				if len(proofs) > 0 {
+					s.origins[version] = a
+				} else if err == nil {
+					s.refused[version] = true
+				}
+			})
+		}
+	}
+	asking.Wait()
+}
+
+// originOf returns an origin that probably has a slice, since it has proved another of that version and no tracker denies it.
+func (s *survey) originOf(h holding) (_ retain.Anchor, found bool) {
+	origin, found := s.origins[h.Ref.Model]
+	seeded, answered := s.onSeed[h.Slice.Hash]
+	denied := answered && !seeded && !origin.OnWeb() && s.donor.about(h.Slice.Hash).Listed
+	return origin, found && !denied
+}
+
+// sources returns what is known of a slice's other copies.
+func (s *survey) sources(h holding) retain.Sources {
+	_, probable := s.originOf(h)
+	seeded, answered := s.onSeed[h.Slice.Hash]
+	hasWebAddress := len(s.donor.anchorsOf(h.Slice.Hash, nil)) > 0
+	seedIsSilent := seeded && !s.refused[h.Ref.Model]
+	sources := s.donor.sourcesIfProved(h)
+	sources.Anchored = seeded && probable
+	sources.Presumed = probable || seedIsSilent || hasWebAddress || !answered
+	return sources
+}
+
+// holdersBriefly is like trackerclient.Client.Holders, but goes on only for as long as the trackers answer promptly, and returns
+// the lists that it has by then.
+func (d *Donor) holdersBriefly(ctx context.Context, refs []manifest.Ref, patience time.Duration) (lists [][]wire.Source, _ error) {
+	for batch := range slices.Chunk(refs, wire.MaxLookupRefs) {
+		lookup, cancel := context.WithTimeout(ctx, patience)
+		found, err := d.cfg.Trackers.Holders(lookup, batch)
+		cancel()
+		if err != nil {
+			return lists, err
+		}
+		lists = append(lists, found...)
+	}
+	return lists, nil
+}
