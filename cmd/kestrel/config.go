@@ -46,10 +46,12 @@ unless you add --force.`,
 				return errors.New("--force works only with a new disk size, as in `kestrel config disk 10GB --force`")
 			case unset && len(args) != 1:
 				return errors.New("usage: kestrel config --unset NAME")
-			case unset:
-				return changeSetting(cmd.Context(), env, args[0], "", false)
-			case len(args) == 2:
-				return changeSetting(cmd.Context(), env, args[0], args[1], force)
+			case unset || len(args) == 2:
+				value := strings.Join(args[1:], "")
+				if err := changeSetting(cmd.Context(), env, args[0], value, force); err != nil {
+					return err
+				}
+				return env.report(map[string]string{"setting": args[0], "value": value}, func(io.Writer) {})
 			case len(args) == 1:
 				return showSetting(cmd.Context(), env, args[0])
 			}

@@ -54,3 +54,15 @@ func TestAHeadroomThatWasSavedWithoutAUnitIsInGigabytes(t *testing.T) {
 		t.Errorf("got %v and %v", env.node.limits.Headroom, err)
 	}
 }
+
+func TestConfigPrintsAChangeAsJSON(t *testing.T) {
+	for args, want := range map[string]string{"parallel 2": `{"setting":"parallel","value":"2"}`, "--unset parallel": `{"setting":"parallel","value":""}`} {
+		var out strings.Builder
+		root := newRoot()
+		root.SetOut(&out)
+		root.SetArgs(append([]string{"--data", t.TempDir(), "config", "--json"}, strings.Fields(args)...))
+		if err := root.ExecuteContext(t.Context()); err != nil || out.String() != want+"\n" {
+			t.Errorf("%s printed %q, with the error %v", args, out.String(), err)
+		}
+	}
+}
