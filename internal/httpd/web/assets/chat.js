@@ -213,7 +213,7 @@ function showTurn(turn, item) {
   $(".reasoning summary", item).textContent = live && !turn.content ? "Thinking…" : "Reasoning";
   $(".reasoning div", item).textContent = reply.reasoning;
   $(".assistant", item).replaceChildren(render(reply.content));
-  $(".error", item).textContent = turn.error ?? "";
+  $(".error", item).textContent = turn.error ?? reply.error ?? "";
 
   const notes = reply.tokens ? [count(reply.tokens, "token"), `${reply.tokensPerS.toFixed(1)} tokens/s`] : [];
   if (reply.cutShort && !live) notes.push(reply.tokens ? "reached the limit on tokens" : reply.replyId ? "unfinished" : "stopped");
@@ -302,9 +302,10 @@ async function follow(conversation, method) {
     }
     delete turn.earlier;
   } catch (error) {
-    if (!controller.signal.aborted) Object.assign(turn, { error: error.message, cutShort: false });
     // A TypeError means that the connection has broken, as it does when the page reloads.
     mayGoOn = error instanceof TypeError;
+    const message = mayGoOn ? `The connection to Kestrel failed (${error.message}). Check that it is running, and then press Retry.` : error.message;
+    if (!controller.signal.aborted) Object.assign(turn, { error: message, cutShort: false });
   }
   if (!mayGoOn) delete turn.replyId;
   cancelAnimationFrame(frame);
@@ -327,6 +328,7 @@ $("#compose").onsubmit = (event) => {
     replying.controller.abort();
   } else if (prompt && checkSettings()) {
     $("#prompt").value = "";
+    sessionStorage.removeItem("draft");
     converse({ id: conversations.newId(), prompt });
   }
 };
@@ -342,6 +344,16 @@ $("#prompt").onkeydown = (event) => {
   if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
   event.preventDefault();
   if (!replying) $("#send").click();
+};
+
+// A message that has not been sent outlasts a reload.
+$("#prompt").value ||= sessionStorage.getItem("draft") ?? "";
+$("#prompt").oninput = () => {
+  try {
+    sessionStorage.setItem("draft", $("#prompt").value);
+  } catch {
+    sessionStorage.removeItem("draft"); // It is too long for the browser's storage.
+  }
 };
 
 $("#new").onclick = () => {

@@ -58,8 +58,9 @@ export function save(conversation, live) {
   Object.assign(conversation, { turns: merged(conversation, stored, live), savedAt });
 }
 
-// kept returns the reply that stands for a turn: the one from before a Retry, unless that has brought a whole one.
-export const kept = (turn) => turn.earlier ?? turn;
+// kept returns the reply that stands for a turn: the one from before a Retry, unless that has brought a whole one, or the
+// earlier one had failed and the Retry has brought some words.
+export const kept = (turn) => (turn.earlier?.error && !isLeftOut(turn) ? turn : (turn.earlier ?? turn));
 
 // isLeftOut returns whether later requests leave a turn out, because its reply failed or never began.
 export const isLeftOut = ({ content, reasoning, error }) => Boolean(error) || !(content || reasoning);

@@ -1,6 +1,6 @@
 // This module runs the buttons that fill and free this machine's disk: donating, and removing a model.
 
-/** @typedef {(path: string, options: RequestInit) => Promise<unknown>} Ask */
+/** @typedef {(path: string, options: RequestInit) => Promise<Response>} Ask */
 
 /** @param {string} id */
 const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -55,7 +55,10 @@ export function showRemove(ask, model) {
   byId("remove").hidden = !model;
   byId("remove").onclick = () => {
     if (confirm(`Delete what your chats have fetched of ${model}? Donated copies, imported files and your conversations stay.`)) {
-      act("remove-refusal", () => ask("ui/remove", { method: "POST", body: new URLSearchParams({ model }) }));
+      act("remove-refusal", async () => {
+        const response = await ask("ui/remove", { method: "POST", body: new URLSearchParams({ model }) });
+        if ((await response.json()) === 0) throw new Error("No disk was freed. What is here of this model is donated, imported, or shared with another model.");
+      });
     }
   };
 }

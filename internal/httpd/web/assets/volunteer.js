@@ -36,6 +36,7 @@ const refreshNow = poll(refresh, () => (chat.isReplying() ? 300 : 1500));
 chat.events.addEventListener("change", () => {
   forecastFor = null;
   idleRefusal = "";
+  $("#remove-refusal").textContent = "";
   typing = false;
   $("#progress").hidden = !chat.isAwaitingReply();
   refreshNow();
@@ -157,7 +158,9 @@ function showGiving(state, upRate, downRate) {
   showFigure("month", bytes(traffic.month_bytes), traffic.monthly_cap_bytes ? `of ${bytes(traffic.monthly_cap_bytes)}` : "no limit");
   showFigure("sent", bytes(traffic.sent_bytes), `${bytes(upRate)}/s`);
   showFigure("received", bytes(traffic.received_bytes), `${bytes(downRate)}/s`);
-  if (donor) showFigure("kept", bytes(donor.used_bytes), `${count(donor.slices, "slice")}; the limit is ${bytes(donor.cap_bytes)}`);
+  // A mirror, or a donor that is leaving, may have the largest integer for its limit.
+  const limit = Number.isSafeInteger(donor?.cap_bytes) ? `; the limit is ${bytes(donor.cap_bytes)}` : "";
+  if (donor) showFigure("kept", bytes(donor.used_bytes), count(donor.slices, "slice") + limit);
   else showFigure("kept", "–", "not donating");
   const paths = Object.entries(state.paths).filter(([, n]) => n > 0);
   const total = paths.reduce((sum, [, n]) => sum + n, 0);
