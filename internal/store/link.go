@@ -97,6 +97,8 @@ type linkedSlice struct {
 	failedAt time.Time
 	// changed means that the read found other bytes than the slice's.
 	changed bool
+	// rechecked means that Recheck has read the slice since its files last changed. Store.mu guards it.
+	rechecked bool
 }
 
 // paths returns the user's files in which the slice lies.

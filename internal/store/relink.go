@@ -85,6 +85,7 @@ func (im *Imports) relink(table *linkTable, now []fs.FileInfo) {
 			if rewritten || (!link.changed && time.Since(link.failedAt) > linkRetry) {
 				link.failedAt = time.Time{}
 			}
+			link.rechecked = link.rechecked && !rewritten
 			table.hasFailures = table.hasFailures || !link.failedAt.IsZero()
 			best := im.bestLinkLocked(h)
 			switch e := im.store.index.entries[h]; {
@@ -222,14 +223,18 @@ func (im *Imports) linkLocked(h manifest.Hash) bool {
 	return true
 }
 
+func (link *linkedSlice) failLocked(cause error) {
+	link.failedAt = time.Now()
+	link.changed = spoilt(cause)
+	link.table.hasFailures = true
+}
+
 // failLinkLocked records that a linked entry could not be read, and returns the entries to drop. If
 // the file is gone or its drive does not answer, those are all that read from it.
 func (im *Imports) failLinkLocked(e *entry, cause error) (failed []*entry) {
 	table := e.link.table
 	if !isAny(cause, fs.ErrNotExist, ctxtime.ErrStalled) {
-		e.link.failedAt = time.Now()
-		e.link.changed = spoilt(cause)
-		table.hasFailures = true
+		e.link.failLocked(cause)
 		return []*entry{e}
 	}
 	missing, _ := errors.AsType[*fs.PathError](cause)

@@ -8,8 +8,8 @@ import (
 )
 
 // Rescan takes in the finished files and the lists of imports that have appeared in a cache's folder, as they do when its drive is
-// mounted late or comes back. Like Open, it reads no weights. It does nothing for a donor, which verifies such files first: see
-// Checker.WatchFiles.
+// mounted late or comes back. It forgets the slices whose files have gone. Like Open, it reads no weights. It does nothing for a
+// donor, which verifies such files first: see Checker.WatchFiles.
 func (c *Cache) Rescan() {
 	s := c.store
 	if !s.opts.Evict || !s.Imports.adding.TryLock() {
@@ -28,6 +28,18 @@ func (c *Cache) Rescan() {
 	if _, err := s.disk.FreeBytes(); err != nil {
 		return
 	}
+	names := make(map[string]bool, len(listing))
+	for _, item := range listing {
+		names[item.Name()] = true
+	}
+	s.forget(func() (gone []*entry) {
+		for e := range s.index.byState[whole].all() {
+			if e.durable && !names[e.name()] {
+				gone = append(gone, e)
+			}
+		}
+		return gone
+	})
 	var lists []string
 	s.mu.Lock()
 	c.listed = folder

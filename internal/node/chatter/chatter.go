@@ -114,7 +114,8 @@ func New(ctx context.Context, cfg Config) *Chatter {
 func (c *Chatter) RunHousekeeping() {
 	var tasks sync.WaitGroup
 	tasks.Go(c.resolver.fingerprints.renewContinuity)
-	tasks.Go(func() { c.tendCache() })
+	tasks.Go(c.tendCache)
+	tasks.Go(c.tendHoldings)
 	if models := c.cfg.Metadata.All(); len(models) > 0 {
 		// This also gives the folder of an earlier version its spare files. A failure is reported by the next chat or pull.
 		_ = c.cfg.Metadata.RewriteIfDamaged(models[0])

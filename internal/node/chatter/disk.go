@@ -136,15 +136,33 @@ func bytesOf(m *manifest.Manifest, indexes []int) (total int64) {
 }
 
 // tendCache runs every half minute until the node stops. The cache can be over its cap because it started so, or
-// because chats were using the slices when the cap was lowered. Each pass also saves the order of use, looks for slices
-// and imported files that have come back, and frees the disk space of slices that the same owner's donor has too.
+// because chats were using the slices when the cap was lowered. Each pass also trims the saved conversations, saves the order of
+// use, and frees the disk space of slices that the same owner's donor has too.
 func (c *Chatter) tendCache() {
-	for range ctxtime.Tick(c.ctx, 30*time.Second) {
-		c.cfg.Store.Cache.Rescan()
+	c.trimContexts()
+	for range ctxtime.Tick(c.ctx, tendEvery) {
+		c.trimContexts()
 		c.cfg.Store.Cache.Trim()
 		c.cfg.Store.Cache.SaveOrder()
-		c.cfg.Store.Imports.Relink()
 		c.cfg.Store.Sibling.Deduplicate(c.ctx)
+	}
+}
+
+const tendEvery = 30 * time.Second
+
+// tendHoldings keeps what the chatter says that it has in line with its files, until the node stops. It looks again soon after a
+// read has failed, since a tracker whose audit that was names this node to nobody until it passes another.
+func (c *Chatter) tendHoldings() {
+	s := c.cfg.Store
+	for s.Imports.Recheck(c.ctx); ctxtime.Sleep(c.ctx, time.Second); s.Imports.Recheck(c.ctx) {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-s.Checker.Rot():
+		case <-time.After(tendEvery):
+		}
+		s.Cache.Rescan()
+		s.Imports.Relink()
 	}
 }
 
