@@ -90,3 +90,15 @@ func TestAnOperatorsCommandActsOnNoSwarmButTheOneThatIsNamed(t *testing.T) {
 	}
 	s.operator.run("withdraw", model, "--join", s.invite.String())
 }
+
+func TestChangesOfAccessPrintTheirResultsAsJSON(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.operator.run("enrol", "alice")
+	for _, command := range [][]string{{"enrol", "--remove", "alice"}, {"enrol", "--everyone"}, {"invite", "--revoke", "alice"}} {
+		var result map[string]any
+		if s.operator.query(&result, command...); len(result) == 0 {
+			t.Errorf("%v has printed no result", command)
+		}
+	}
+}

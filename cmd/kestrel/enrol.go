@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -55,13 +56,13 @@ kestrel invite --list.`,
 				if err := folder.TrustEveryone(!remove); err != nil {
 					return err
 				}
-				return announceEnrolment(cmd.Context(), env, folder)
+				return reportEnrolment(cmd.Context(), env, folder)
 			}
 			if remove {
 				if err := unenrol(cmd.Context(), env, folder, args[0]); err != nil {
 					return err
 				}
-				return announceEnrolment(cmd.Context(), env, folder)
+				return reportEnrolment(cmd.Context(), env, folder)
 			}
 			invite, err := folder.Enrol(args[0])
 			if err != nil {
@@ -81,6 +82,15 @@ kestrel invite --list.`,
 	cmd.MarkFlagsMutuallyExclusive("present", "from", "remove")
 	env.declareJSON(cmd)
 	return cmd
+}
+
+// reportEnrolment is like announceEnrolment, for a command whose only result is whom the operator now trusts.
+func reportEnrolment(ctx context.Context, env *environment, folder *publish.Folder) error {
+	if err := announceEnrolment(ctx, env, folder); err != nil {
+		return err
+	}
+	c, _ := folder.Catalog() // It has just been read.
+	return env.report(map[string]any{"enrolled_donors": c.EnrolledInvites(), "trusts_everyone": c.TrustsEveryone}, func(io.Writer) {})
 }
 
 // announceEnrolment sends the catalogue to the trackers, and warns if too few donors are enrolled to keep three copies.

@@ -30,6 +30,8 @@ const (
 type catchUp struct {
 	// since is when the tracker began to wait for the donors' reports.
 	since time.Time
+	// began is like since, but is not put off while no donor is connected.
+	began time.Time
 	done  bool
 	// looked is when the tracker last checked whether it has heard from the whole swarm.
 	looked time.Time
@@ -61,7 +63,7 @@ func presenceIn(x *index.Index) int {
 }
 
 func newCatchUp(newSwarm bool, now time.Time) catchUp {
-	return catchUp{since: now, done: newSwarm, looked: now}
+	return catchUp{since: now, began: now, done: newSwarm, looked: now}
 }
 
 // noteModels pauses planning briefly after a model is added to the index, so
@@ -79,6 +81,12 @@ func (c *catchUp) noteShed(now time.Time, shed, peers int) {
 
 // overdue reports whether the tracker has just woken from a long pause, and has yet to notice.
 func (c *catchUp) overdue(now time.Time) bool { return now.Sub(c.looked) > longPause }
+
+// waitedInVain reports whether the tracker has yet to catch up, although the donors have had all their time. Orders wait for a
+// first donor for ever, but a swarm that has lost all its donors must not go unreported.
+func (c *catchUp) waitedInVain(now time.Time) bool {
+	return !c.done && !c.overdue(now) && now.Sub(c.began) >= maxCatchUpTime
+}
 
 // mayPlan reports whether the index is complete enough for the tracker to order copies.
 func (c *catchUp) mayPlan(now time.Time) bool { return c.done && !now.Before(c.settled) }
@@ -117,6 +125,7 @@ func (c *catchUp) ready(now time.Time, presence int) bool {
 	}
 	if stalled || cutOff {
 		c.since = now
+		c.began = now
 		c.done = false
 		c.counts = nil
 	}

@@ -69,3 +69,18 @@ func TestATrackerThatWakesConfirmsNothingAtFirst(t *testing.T) {
 		}
 	})
 }
+
+func TestATrackerThatNoDonorReachesReportsTheLackOfCopies(t *testing.T) {
+	meta, m := published(t)
+	synctest.Test(t, func(t *testing.T) {
+		tr := tracker.New(tracker.Config{Key: trackerKey, Metadata: meta})
+		tr.Step()
+		if runFor(tr, time.Minute, nil); tr.WaitedInVain() {
+			t.Error("the donors have not had their time")
+		}
+		runFor(tr, 2*time.Minute, nil)
+		if status := tr.Status(); !tr.WaitedInVain() || status.Ready || status.Models[0].AtRisk != m.Len() {
+			t.Errorf("after three minutes, the status is %+v", status)
+		}
+	})
+}

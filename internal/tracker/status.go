@@ -20,14 +20,23 @@ func (t *Tracker) Status() (status wire.Status) {
 	return status
 }
 
+// WaitedInVain reports whether the counts of copies in Status are to be believed although the tracker is not ready, because it has
+// long waited for donors that have not come.
+func (t *Tracker) WaitedInVain() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.catchUp.waitedInVain(time.Now())
+}
+
 func (t *Tracker) status() wire.Status {
 	signed := t.cfg.Metadata.Catalog()
 	now := time.Now()
 	ready := t.state.Ready && !t.catchUp.overdue(now)
 	unheard := t.unheardDonors(now)
-	lack := t.shortfalls.lack(t.planner.Policy, signed.All(), ready)
+	counts := ready || t.catchUp.waitedInVain(now)
+	lack := t.shortfalls.lack(t.planner.Policy, signed.All(), counts)
 	status := wire.Status{
-		Models:         t.shortfalls.modelStatuses(signed.Models, unheard, ready, lack.Bytes == 0),
+		Models:         t.shortfalls.modelStatuses(signed.Models, unheard, counts, lack.Bytes == 0),
 		Lack:           lack,
 		Peers:          []wire.Census{},
 		Ready:          ready,
@@ -40,7 +49,7 @@ func (t *Tracker) status() wire.Status {
 		KeepsSurplus:   t.planner.Policy.KeepsSurplus,
 		Enrolled:       t.cfg.Metadata.Catalog().EnrolledInvites(),
 	}
-	for i, m := range t.shortfalls.modelStatuses(signed.Staged, unheard, ready, lack.Bytes == 0) {
+	for i, m := range t.shortfalls.modelStatuses(signed.Staged, unheard, counts, lack.Bytes == 0) {
 		status.Staged = append(status.Staged, wire.StagedStatus{ModelStatus: m, Manifest: signed.Staged[i].Manifest})
 	}
 	seeds := slices.Collect(t.index.Seeds())

@@ -125,7 +125,7 @@ func (s scrape) swarm(t *tracker.Tracker) {
 	s.add("swarm_orders", "Copies of slices that donors have been told to fetch, and have not finished.", float64(status.Orders))
 	s.add("swarm_seed_bytes_per_second", "The upload rate that the seeds report.", float64(t.SeedBytesPerS()))
 	s.claims(status.Claims)
-	if !status.Ready {
+	if !status.Ready && !t.WaitedInVain() {
 		return // The tracker's counts of copies are too low until donors have reported, and would set off false alerts.
 	}
 	s.add("swarm_lacking_bytes", "Disk that donors must add for every model to have its copies.", float64(status.Lack.Bytes))
