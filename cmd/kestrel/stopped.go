@@ -24,11 +24,22 @@ func (env *environment) stopReason(l limits.Limits) string {
 // meterDownload returns what keeps the reading of a web model to max-download, and counts it. Once that count reaches the
 // monthly cap, whileUnpaused ends the command.
 func (env *environment) meterDownload() *limits.Download {
-	l := env.node.limits
-	if !runsNodes(env.cmd) {
-		_, l, _ = env.nextSettings() // Another setting that is wrong is no concern of this command.
+	_, atStart, _ := env.nextSettings() // Another setting that is wrong is no concern of this command.
+	given := atStart
+	if runsNodes(env.cmd) {
+		given = env.node.limits
 	}
-	return limits.NewDownload(env.dir.PublishingTrafficFile(), l)
+	// A flag holds until the same setting is changed.
+	return limits.NewDownload(env.dir.PublishingTrafficFile(), func() limits.Limits {
+		_, l, _ := env.nextSettings()
+		if l.MaxDownload == atStart.MaxDownload {
+			l.MaxDownload = given.MaxDownload
+		}
+		if l.MonthlyCap == atStart.MonthlyCap {
+			l.MonthlyCap = given.MonthlyCap
+		}
+		return l
+	})
 }
 
 // checkOnline refuses an operator's command while offline is set. Such a command does not go on without the network,

@@ -89,6 +89,9 @@ func (s *Seed) WebProblems() []string { return s.webWatch.Problems() }
 // permitWebServer allows an address in the machine's own network only if the swarm's trackers are there too. The invite must
 // say so, since the user chose that. And one must really have answered there, since anybody can write such an invite.
 func (p *Peer) permitWebServer(ip netip.Addr) error {
+	if httprange.IsStandIn(ip) {
+		return nil
+	}
 	invited := addrsOf(p.cfg.Invite.Trackers)
 	return cmp.Or(httprange.Beside(invited)(ip), httprange.Beside(strings.Fields(p.localTracker.address()))(ip))
 }

@@ -8,7 +8,7 @@
 
 **Cause.** Every network of the machine's interfaces counted as the home.
 
-**Fix.** That range is reserved for benchmarks, so no home uses it. In it, only the machine's own addresses count as local.
+**Fix.** A volunteer may call an address in that range if its interface has a /16 or more of it, unless it is the machine's own. The first fix took the whole range for the Internet, for every purpose. That was wrong, since a real network can use it: the storm's does, and `publish` then refused its plain HTTP server.
 
 **Cost.** The tunnel's own rules decide where such a name leads.
 

@@ -36,6 +36,27 @@ func permit(ip netip.Addr, trackers []string, own []net.Addr) error {
 	return nil
 }
 
+// IsStandIn reports whether ip is one that a tunnel on this machine has given to some name on the Internet. Such a tunnel takes
+// its addresses from 198.18.0.0/15, and puts at least half of that range on its interface.
+func IsStandIn(ip netip.Addr) bool {
+	own, _ := net.InterfaceAddrs()
+	return isStandIn(ip.Unmap(), own)
+}
+
+func isStandIn(ip netip.Addr, own []net.Addr) (standIn bool) {
+	for _, addr := range own {
+		network, err := netip.ParsePrefix(addr.String())
+		if err != nil || !network.Contains(ip) {
+			continue
+		}
+		if network.Bits() > 16 || network.Addr() == ip {
+			return false
+		}
+		standIn = netip.MustParsePrefix("198.18.0.0/15").Contains(ip)
+	}
+	return standIn
+}
+
 // ownersChoiceKey marks the context of a request to the user's own mirror, which Config.Permit does not judge.
 type ownersChoiceKey struct{}
 
@@ -110,10 +131,6 @@ func localNetworkOf(ip netip.Addr, own []net.Addr) (lan netip.Prefix, isLocal bo
 	// A loopback, link-local or multicast address counts as a local network by itself.
 	if !ip.IsGlobalUnicast() {
 		return netip.PrefixFrom(ip, ip.BitLen()), true
-	}
-	// A tunnel that gives each name a stand-in address takes them from this range, and puts all of it on its interface.
-	if netip.MustParsePrefix("198.18.0.0/15").Contains(ip) {
-		return netip.PrefixFrom(ip, ip.BitLen()), slices.ContainsFunc(own, func(a net.Addr) bool { return strings.HasPrefix(a.String(), ip.String()+"/") })
 	}
 	networks := []string{"10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "100.64.0.0/10", "fc00::/7", "0.0.0.0/8"}
 	// The machine's own networks count as local too, since a home's IPv6 addresses are public ones behind a firewall.

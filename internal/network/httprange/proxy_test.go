@@ -140,11 +140,12 @@ func TestASlowOrFailedLookupIsNoAnswer(t *testing.T) {
 func TestATunnelsStandInAddressesAreNotTheHome(t *testing.T) {
 	own := []net.Addr{
 		&net.IPNet{IP: net.IPv4(198, 18, 0, 1), Mask: net.CIDRMask(16, 32)},
-		&net.IPNet{IP: net.IPv4(198, 51, 100, 1), Mask: net.CIDRMask(24, 32)},
+		&net.IPNet{IP: net.IPv4(198, 19, 1, 1), Mask: net.CIDRMask(24, 32)},
+		&net.IPNet{IP: net.IPv4(10, 0, 0, 1), Mask: net.CIDRMask(8, 32)},
 	}
-	for ip, want := range map[string]bool{"198.18.0.9": false, "198.18.0.1": true, "198.51.100.9": true} {
-		if _, isLocal := localNetworkOf(netip.MustParseAddr(ip), own); isLocal != want {
-			t.Errorf("%s is local: %v", ip, isLocal)
+	for ip, want := range map[string]bool{"198.18.0.9": true, "198.18.0.1": false, "198.19.1.9": false, "10.0.0.9": false} {
+		if got := isStandIn(netip.MustParseAddr(ip), own); got != want {
+			t.Errorf("%s is a stand-in: %v", ip, got)
 		}
 	}
 }

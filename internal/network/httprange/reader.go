@@ -14,6 +14,9 @@ import (
 // twice as long each time, about two minutes in all.
 const readTries = 9
 
+// PieceBytes is the most that Config.Received is told of at once.
+const PieceBytes = 64 << 10
+
 // ErrChanged reports a file that was replaced while it was being read.
 var ErrChanged = errors.New("the file changed on its server while it was being read")
 
@@ -135,11 +138,10 @@ func (r *Reader) readOnce(p []byte, offset int64) (int, error) {
 	if received == nil {
 		return io.ReadFull(answer, p)
 	}
-	const pieceBytes = 64 << 10
 	total := 0
 	for total < len(p) && err == nil {
 		var n int
-		n, err = io.ReadFull(answer, p[total:min(total+pieceBytes, len(p))])
+		n, err = io.ReadFull(answer, p[total:min(total+PieceBytes, len(p))])
 		total += n
 		if refusal := received(r.ctx, n); refusal != nil {
 			return total, fmt.Errorf("%w: %w", errStopped, refusal)

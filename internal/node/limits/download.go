@@ -1,42 +1,53 @@
 package limits
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"net/netip"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/kestrel-commons/kestrel/internal/network"
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 )
 
 // A Download keeps to the owner's limits what a command reads from a web server without a node. It adds to the count that is
 // in its file at each save, so several commands can use one file. It is safe for concurrent use.
 type Download struct {
-	path   string
-	limits Limits
-	cap    *network.Cap
+	path string
+	// current returns the owner's limits as they are now.
+	current func() Limits
+	limiter *rate.Limiter
 
 	mu           sync.Mutex
 	unsavedBytes int64
 	savedAt      time.Time
+	// limits is what current returned at readAt.
+	limits Limits
+	readAt time.Time
 }
 
 // NewDownload returns a Download that counts its bytes in the file at ledgerPath.
-func NewDownload(ledgerPath string, l Limits) *Download {
-	var limiter *rate.Limiter
-	if l.MaxDownload > 0 {
-		limiter = rate.NewLimiter(rate.Limit(l.MaxDownload), int(max(l.MaxDownload/20, 1)))
-	}
-	return &Download{path: ledgerPath, limits: l, cap: network.NewCap(limiter), savedAt: time.Now()}
+func NewDownload(ledgerPath string, current func() Limits) *Download {
+	return &Download{path: ledgerPath, current: current, limiter: rate.NewLimiter(rate.Inf, httprange.PieceBytes), savedAt: time.Now()}
 }
 
-// Receive counts some bytes, and waits until more may be read. Under a monthly cap it fails if the count cannot be saved.
+// refresh takes up any change of the limits. The caller must hold d.mu.
+func (d *Download) refresh() {
+	if time.Since(d.readAt) < checkEvery {
+		return
+	}
+	d.limits = d.current()
+	d.readAt = time.Now()
+	d.limiter.SetLimit(cmp.Or(rate.Limit(d.limits.MaxDownload), rate.Inf))
+}
+
+// Receive counts a piece of at most httprange.PieceBytes, and waits until more may be read. Under a monthly cap it fails if the count cannot be saved.
 func (d *Download) Receive(ctx context.Context, bytes int) error {
-	capped := d.limits.MonthlyCap > 0
 	d.mu.Lock()
+	d.refresh()
+	capped := d.limits.MonthlyCap > 0
 	d.unsavedBytes += int64(bytes)
 	muchIsUnsaved := capped && float64(d.unsavedBytes) > saveShare*float64(d.limits.MonthlyCap)
 	due := muchIsUnsaved || time.Since(d.savedAt) > saveEvery
@@ -46,7 +57,7 @@ func (d *Download) Receive(ctx context.Context, bytes int) error {
 			return err
 		}
 	}
-	return d.cap.Wait(ctx, netip.Prefix{}, bytes, bytes)
+	return d.limiter.WaitN(ctx, bytes)
 }
 
 // Save adds to the file what has been received since the last save.
