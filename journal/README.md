@@ -92,6 +92,9 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [absent-donors](absent-donors.md): further copies wait for an absent donor, slices with no copy go first, and an idle swarm copies less.
 - [passing-on](passing-on.md): Donors pass a new model on in proportion to their uplinks, and trade what they receive.
 - [upkeep](upkeep.md): What churn may cost donors, and how their traffic trades against waits.
+- [order-of-deletion](order-of-deletion.md): One order decides what a donor deletes first.
+- [room-without-trust](room-without-trust.md): How a swarm that trusts nobody saves its room.
+- [retired-versions-at-the-seed](retired-versions-at-the-seed.md): What a seed keeps, proves and uploads of a version that is no longer listed.
 
 ## Trust and abuse
 
@@ -106,6 +109,8 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [moving-a-name](moving-a-name.md): How a server learns that its name has moved.
 - [vouched-restorations](vouched-restorations.md): A seed puts a repair ahead of chats only when a tracker names it.
 - [between-misses](between-misses.md): A throttled network gets short batches between the misses of a chat.
+- [when-a-catalogue-is-confirmed](when-a-catalogue-is-confirmed.md): When a catalogue counts as the newest.
+- [ancestors-reach-the-last-agreement](ancestors-reach-the-last-agreement.md): How a catalogue shows its descent after any number of changes.
 
 ## A volunteer's machine
 
@@ -122,6 +127,9 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [time-per-slice](time-per-slice.md): Every command at 15,000 and 150,000 slices.
 - [donating-from-the-page](donating-from-the-page.md): How `serve` becomes a donor, and stops being one.
 - [moving-out](moving-out.md): `export --move` writes the file in place, the first slice last.
+- [export-destinations](export-destinations.md): Which files an export may replace.
+- [deleting-for-room](deleting-for-room.md): When a deletion frees nothing.
+- [gaps-in-the-record](gaps-in-the-record.md): Conversations that the record of replies has missed.
 
 ## Engines
 
@@ -142,6 +150,9 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [taking-turns](taking-turns.md): chats take turns, each in its own context; which models stay loaded.
 - [saved-contexts](saved-contexts.md): contexts on the disk, and what they are keyed by.
 - [other-builds](other-builds.md): another build of llama.cpp must pass a test of its interface and its logits.
+- [own-jinja](own-jinja.md): Rendering chat templates as Python does.
+- [a-request-fails-alone](a-request-fails-alone.md): How a slow request is kept from the others.
+- [waiting-for-slices](waiting-for-slices.md): How a chat waits for slices, beside other chats.
 
 ## Measuring
 
@@ -235,18 +246,18 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
-- [last-donated-copies-go-before-spare-ones](bugs/last-donated-copies-go-before-spare-ones.md): A conversation on a replaced version can fail because a donor has deleted its last donated copies, while others keep spare ones.
+- [last-donated-copies-go-before-spare-ones](bugs/last-donated-copies-go-before-spare-ones.md): A donor can delete a retired version's last donated copies, while others keep spare ones.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
 - [mirrors-pin-spare-copies](bugs/mirrors-pin-spare-copies.md): Beside a mirror or an imported file, some spare copies never make way.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [random-refusals-fail-a-chat](bugs/random-refusals-fail-a-chat.md): A web server that refuses most requests at random, and does not say for how long, fails a chat.
-- [restarted-tracker-spends-the-reserve](bugs/restarted-tracker-spends-the-reserve.md): Where nobody is enrolled, a restarted tracker gives the room for repairs to a model that does not fit.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
 - [retired-room-slows-repair](bugs/retired-room-slows-repair.md): While a replaced model fills the disks, the repair of thousands of small slices takes longer than its bound.
 - [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle donor and busy holders, or a tracker that orders nothing.
 - [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
+- [wiped-chatter-changes-a-conversations-version](bugs/wiped-chatter-changes-a-conversations-version.md): After a chatter loses its disk, an API conversation goes on with another version.
 - [witnesses-slow-a-lowered-cap](bugs/witnesses-slow-a-lowered-cap.md): A lowered `disk` takes over a minute if gigabytes, or over a thousand slices, rest on a few holders.
 
 ### Fixed
@@ -435,10 +446,14 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [11.3-probes-test-on-a-starved-machine](bugs/11.3-probes-test-on-a-starved-machine.md): `TestProbesCrossEveryPath` failed on a starved machine.
 - [11.3-silent-witness-test-fails-when-starved](bugs/11.3-silent-witness-test-fails-when-starved.md): `TestSilentWitnessIsPassedOver` could fail on a starved machine.
 - [a-move-overwrote-a-tuned-copy](bugs/a-move-overwrote-a-tuned-copy.md): `export --move` overwrote a file that had replaced an imported one.
+- [address-change-fails-web-chat](bugs/address-change-fails-web-chat.md): A chat with a web model failed when the laptop got another address.
 - [adopted-copies-count-unsynced](bugs/adopted-copies-count-unsynced.md): A donor vouched for its owner's chat weights that had just been copied and had not reached the disk.
+- [alert-is-silent-with-no-donors](bugs/alert-is-silent-with-no-donors.md): With no donor left, a restart of `host` silenced the guide's only alert.
+- [allow-origin-with-slash-does-nothing](bugs/allow-origin-with-slash-does-nothing.md): `allow-origin https://chat.example/` was accepted, but allowed nobody.
 - [anchor-in-a-group-cuts-the-value](bugs/anchor-in-a-group-cuts-the-value.md): A pattern with an anchor in only one alternative silently cut a value.
 - [angle-brackets-miscount-length](bugs/angle-brackets-miscount-length.md): In a required call between tags, a valid string with `<` in it could not be ended.
 - [answer-tags-reach-content](bugs/answer-tags-reach-content.md): The tags around an answer of Hunyuan or ERNIE came as content.
+- [answer-tags-reach-the-content](bugs/answer-tags-reach-the-content.md): An answer kept its `<answer>` tags if it began with a space.
 - [answer-that-begins-with-think-is-empty](bugs/answer-that-begins-with-think-is-empty.md): An answer that began by naming `<think>` came as reasoning.
 - [answer-that-names-both-tags-loses-its-start](bugs/answer-that-names-both-tags-loses-its-start.md): An answer that began by naming both tags of reasoning lost its start.
 - [argument-name-forges-a-message](bugs/argument-name-forges-a-message.md): The name of an earlier call's argument could still forge a system message.
@@ -446,13 +461,17 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [assistant-texts-run-together](bugs/assistant-texts-run-together.md): Two texts of the assistant's ran together if thinking or a call stood between them.
 - [background-pull-ends-at-republish](bugs/background-pull-ends-at-republish.md): A background pull ended without a word when the model was published again.
 - [background-pull-forgotten](bugs/background-pull-forgotten.md): A background pull could be forgotten.
+- [background-pull-never-crosses-nat](bugs/background-pull-never-crosses-nat.md): `pull --background` fetched nothing from donors that only a relay could reach.
 - [bad-mirror-hides-signed-address](bugs/bad-mirror-hides-signed-address.md): A volunteer's mirror that was busy, or sent wrong bytes, failed every chat.
+- [ban-beside-a-release-undoes-it](bugs/ban-beside-a-release-undoes-it.md): A `ban` that ran beside a `release` took the release back.
 - [ban-goes-whole-after-a-tracker-was-late](bugs/ban-goes-whole-after-a-tracker-was-late.md): A tracker that had once been late with a change sent the next one whole.
 - [ban-near-tracker-breaks-relay](bugs/ban-near-tracker-breaks-relay.md): A ban in the tracker's own network broke every relayed connection.
 - [ban-waits-behind-a-manifest](bugs/ban-waits-behind-a-manifest.md): A ban took more than seconds to reach the peers to which a slow tracker was sending a large manifest.
 - [banned-friend-spends-monthly-cap](bugs/banned-friend-spends-monthly-cap.md): The page of a `share` served a banned network, which could use up the monthly cap.
 - [banned-node-hides-the-ban](bugs/banned-node-hides-the-ban.md): A banned node's `/healthz` and `leave` did not name the ban.
+- [bare-headroom-fills-the-disk](bugs/bare-headroom-fills-the-disk.md): `config headroom 20` silently removed the guard against a full disk.
 - [bent-fence-runs-a-shown-call](bugs/bent-fence-runs-a-shown-call.md): A call that was shown in code was still made if the fences were miscounted, or the block had none.
+- [borrowed-signature-shows-reasoning](bugs/borrowed-signature-shows-reasoning.md): MiniMax M3's reasoning came as its answer, with its tags.
 - [branching-schema-holds-the-engine](bugs/branching-schema-holds-the-engine.md): A strict tool whose references branch held the engine while its call was validated.
 - [broken-second-call-fails-one-call](bugs/broken-second-call-fails-one-call.md): With `parallel_tool_calls: false`, a broken second call failed the sound first one.
 - [bursty-web-server-stalls-pull](bugs/bursty-web-server-stalls-pull.md): A web server that limited its rate but allowed a small burst stalled a pull.
@@ -469,14 +488,20 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [call-shown-after-a-real-one-is-made](bugs/call-shown-after-a-real-one-is-made.md): A shown call was made after a real one, at a limit on tokens, or in a quotation.
 - [call-that-may-only-be-shown-is-made](bugs/call-that-may-only-be-shown-is-made.md): A tool call is made if its reply reads the same whether the call is shown or meant.
 - [cancel-fails-after-withdrawal](bugs/cancel-fails-after-withdrawal.md): `pull --cancel` failed once the model had been withdrawn.
+- [carrier-neighbour-has-your-lan-dialled](bugs/carrier-neighbour-has-your-lan-dialled.md): A stranger behind the same provider's NAT could have a chatter dial any address in its home.
 - [catch-up-adopts-older-catalogue](bugs/catch-up-adopts-older-catalogue.md): `catch-up` could take the folder back to an older charter.
+- [catch-up-advice-releases-a-staged-version](bugs/catch-up-advice-releases-a-staged-version.md): Doing what `catch-up` asked released a version that was only staged.
+- [catch-up-after-a-theft-undoes-the-move](bugs/catch-up-after-a-theft-undoes-the-move.md): After a theft, `catch-up` sent a moved swarm back to its lost server.
 - [catch-up-after-theft-drops-live-tracker](bugs/catch-up-after-theft-drops-live-tracker.md): After a theft and a restore, `catch-up` put a dead tracker in place of the live one.
 - [catch-up-after-upgrade-undoes-changes](bugs/catch-up-after-upgrade-undoes-changes.md): Without a common ancestor, `catch-up` undid the swarm's changes or dropped the folder's.
+- [catch-up-drops-a-staged-models-licence](bugs/catch-up-drops-a-staged-models-licence.md): `catch-up` dropped the licence that the operator had given a staged model.
 - [catch-up-forgets-where-it-parted](bugs/catch-up-forgets-where-it-parted.md): `catch-up` could lose track of where a folder and the swarm had parted, and then drop the folder's own changes.
+- [catch-up-in-a-third-folder-undoes-changes](bugs/catch-up-in-a-third-folder-undoes-changes.md): `catch-up` in a folder that was older than a fork undid the swarm's newest changes.
 - [catch-up-inherits-a-thiefs-discard](bugs/catch-up-inherits-a-thiefs-discard.md): `catch-up` could take a thief's `discard` unseen.
 - [catch-up-leaves-old-key](bugs/catch-up-leaves-old-key.md): `catch-up` left a replaced signing key in the folder.
 - [catch-up-lifts-a-repeated-ban](bugs/catch-up-lifts-a-repeated-ban.md): `catch-up` lifted a ban that the operator had just made.
 - [catch-up-loses-tracker-changes](bugs/catch-up-loses-tracker-changes.md): `catch-up` and `rotate-key --stolen` kept one side's whole charter.
+- [catch-up-releases-a-cancelled-version](bugs/catch-up-releases-a-cancelled-version.md): `catch-up` offered everyone a staged version that the operator had cancelled.
 - [catch-up-removes-a-seed-that-came-back](bugs/catch-up-removes-a-seed-that-came-back.md): `catch-up` removed a seed that had been let back in since the backup.
 - [catch-up-reopens-closed-swarm](bugs/catch-up-reopens-closed-swarm.md): `catch-up --keep mine` or `--keep swarm` brought revoked invites back, and could open a closed swarm.
 - [catch-up-revives-removed-node](bugs/catch-up-revives-removed-node.md): `catch-up --keep` brought back a seed or a tracker that the other side had removed.
@@ -489,6 +514,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [catch-up-undoes-a-withdrawal-for-an-address](bugs/catch-up-undoes-a-withdrawal-for-an-address.md): `catch-up` undid a withdrawal or a replacement for the sake of a web address.
 - [catch-up-wakes-the-old-seed](bugs/catch-up-wakes-the-old-seed.md): After a move, `catch-up` on the old server set its seed against the new one.
 - [changed-first-part-hides-all-parts](bugs/changed-first-part-hides-all-parts.md): If the first part of a split model changed on its web server, no other part was fetched.
+- [chats-deadlock-in-a-small-cache](bugs/chats-deadlock-in-a-small-cache.md): Chats at the same time, through a small cache, hung with no error.
 - [chatters-hide-witnesses](bugs/chatters-hide-witnesses.md): In a crowded swarm, `leave` and a lowered cap found no witness, although other donors had every slice.
 - [child-is-another-program](bugs/child-is-another-program.md): After the program's file was replaced or deleted, a running node could not start llama.cpp.
 - [cleared-setting-skips-defaults](bugs/cleared-setting-skips-defaults.md): Clearing a saved limit left the packaged service with none until its restart.
@@ -499,10 +525,13 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [common-exchange-dispels-private-doubt](bugs/common-exchange-dispels-private-doubt.md): After a private restart, an old conversation that ended with thanks went to the new version.
 - [config-disk-misleads](bugs/config-disk-misleads.md): `config disk` promised what a restart would not do, broke a stopped donor's service, and refused to go back to a default.
 - [config-ends-leave](bugs/config-ends-leave.md): Changing any limit while `leave` ran made it give up.
+- [config-hides-that-host-is-stopped](bugs/config-hides-that-host-is-stopped.md): A server had stopped at its cap, but `config` showed no limit and no pause.
 - [config-saves-unusable-value](bugs/config-saves-unusable-value.md): `config patience 0s` was saved, and every later command failed.
 - [confined-service-cannot-read-its-copies](bugs/confined-service-cannot-read-its-copies.md): A service that was installed again could not read its copies on a linked drive.
 - [confined-service-misses-monthly-cap](bugs/confined-service-misses-monthly-cap.md): A confined service did not count what root's seed had sent toward the monthly cap.
+- [containers-count-one-file-thrice](bugs/containers-count-one-file-thrice.md): Donors in containers counted one imported file as three copies.
 - [control-tag-is-dropped-from-content](bugs/control-tag-is-dropped-from-content.md): A tag that the vocabulary calls a control token is dropped from the content.
+- [copied-folder-commands-the-original](bugs/copied-folder-commands-the-original.md): Commands in a copy of a data folder acted on the original.
 - [copies-in-one-network-never-make-room](bugs/copies-in-one-network-never-make-room.md): Copies that did not count, because their network had two already, never made room.
 - [copy-fails-for-another-versions-header](bugs/copy-fails-for-another-versions-header.md): `import --copy` failed for want of the header of a version that only shared the file's weights.
 - [copy-leaves-an-imported-version-in-the-file](bugs/copy-leaves-an-imported-version-in-the-file.md): `import --copy` left a replaced version in the file, if that had been imported under another header.
@@ -512,14 +541,19 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [copy-of-a-partial-version-evicts-a-whole-one](bugs/copy-of-a-partial-version-evicts-a-whole-one.md): `import --copy` reported success although a version that the file had in part left no room for the others.
 - [copy-of-old-header-evicts-the-new](bugs/copy-of-old-header-evicts-the-new.md): `import --copy` evicted a slice of the listed version for a replaced version's header.
 - [copy-of-three-versions-evicts-one](bugs/copy-of-three-versions-evicts-one.md): `import --copy` reported success although a third version had evicted another.
+- [counting-tokens-waits-in-silence](bugs/counting-tokens-waits-in-silence.md): A first `count_tokens` gave no sign of life while it waited for weights.
 - [crowded-swarm-evicts-for-ever](bugs/crowded-swarm-evicts-for-ever.md): A donor that is too small for a needy slice deletes and fetches a spare copy for ever.
+- [ctrl-w-deletes-earlier-words](bugs/ctrl-w-deletes-earlier-words.md): Ctrl-W after a word that is not ASCII also deleted the text before it.
 - [cut-off-tracker-displaces-withdrawn-model](bugs/cut-off-tracker-displaces-withdrawn-model.md): A second tracker that had lost sight of some donors had a withdrawn model's last copies deleted.
+- [cut-quotation-makes-the-call](bugs/cut-quotation-makes-the-call.md): A quoted tool call was made if the limit on tokens fell before the quotation's end.
 - [cut-reply-passes-for-another-versions](bugs/cut-reply-passes-for-another-versions.md): A conversation changes version if its client cuts every reply to exactly another version's whole reply.
 - [cut-seed-blocks-manifest](bugs/cut-seed-blocks-manifest.md): A peer that was cut off in mid-manifest kept a tracker from asking others in its network.
 - [damaged-catalogue-runs-old-version](bugs/damaged-catalogue-runs-old-version.md): With one damaged file, an offline chat got the replaced version although the new one was whole.
+- [damaged-gpu-library-stops-cpu-chats](bugs/damaged-gpu-library-stops-cpu-chats.md): A GPU library that was cut short crashed every chat, even with `--gpu-layers 0`.
 - [damaged-slice-finds-no-room](bugs/damaged-slice-finds-no-room.md): A damaged slice failed a chat at once if the cache was crowded.
 - [damaged-spare-is-never-mended](bugs/damaged-spare-is-never-mended.md): A donor never wrote a damaged spare file again, so two faults far apart lost a retired version.
 - [damaged-ticket-outlives-stolen-folder](bugs/damaged-ticket-outlives-stolen-folder.md): A damaged ticket kept its name unusable after `--stolen-folder`.
+- [dead-web-address-hides-the-live-one](bugs/dead-web-address-hides-the-live-one.md): One dead address of a web server failed every chat, although its other address worked.
 - [dead-web-server-holds-shared-slices](bugs/dead-web-server-holds-shared-slices.md): One model's dead web server kept donors from copying another model that shared its slices.
 - [dead-web-server-stops-rescue](bugs/dead-web-server-stops-rescue.md): While the first tracker was cut off from the seed and another model's web server was down, a new model got no copy.
 - [decimal-comma-multiplies-limit](bugs/decimal-comma-multiplies-limit.md): A limit with a decimal comma was taken as ten or a hundred times as much.
@@ -541,48 +575,64 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [donor-hides-old-slice-from-its-former-holder](bugs/donor-hides-old-slice-from-its-former-holder.md): A holder never told a neighbour of a slice that the neighbour had once had itself.
 - [donor-hides-own-models](bugs/donor-hides-own-models.md): Under `donate`, the APIs hid a withdrawn model that the owner had pulled.
 - [donor-ignores-lowered-cache](bugs/donor-ignores-lowered-cache.md): Under `donate`, or with nothing running, a lowered `cache` deleted nothing.
+- [donor-on-btrfs-deletes-and-refetches](bugs/donor-on-btrfs-deletes-and-refetches.md): On btrfs, a donor at its headroom deleted slices and fetched them again, over and over.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
 - [dot-matches-a-carriage-return](bugs/dot-matches-a-carriage-return.md): A pattern's `.` passes the validation for a carriage return.
+- [download-holds-up-local-chats](bugs/download-holds-up-local-chats.md): A chat whose weights were all here waited out another chat's download.
 - [draft-in-unopened-reasoning-is-made](bugs/draft-in-unopened-reasoning-is-made.md): A call that is drafted in reasoning which was never opened is made.
 - [drive-lost-during-leave-is-thanked](bugs/drive-lost-during-leave-is-thanked.md): `leave` reported success when the drive with the slices went while it ran.
 - [drive-lost-mid-fetch-ends-drive-check](bugs/drive-lost-mid-fetch-ends-drive-check.md): A few slices in the bare mount point made a donor stop looking for its drive.
 - [drive-mounted-after-the-start-is-never-noted](bugs/drive-mounted-after-the-start-is-never-noted.md): A drive that was mounted after its donor had started was never missed.
 - [dropped-call-changes-version](bugs/dropped-call-changes-version.md): With `parallel_tool_calls: false`, an unchanged conversation moved to other weights.
 - [earlier-call-arguments-changed](bugs/earlier-call-arguments-changed.md): The arguments of earlier calls were changed on their way back to the model.
+- [early-change-keeps-old-server-alive](bugs/early-change-keeps-old-server-alive.md): After a move by the guide, the old server never stopped.
 - [echoed-fields-refused](bugs/echoed-fields-refused.md): Two client packages were refused for fields that ask for nothing.
 - [emptied-donors-folder-locks-its-chatter-out](bugs/emptied-donors-folder-locks-its-chatter-out.md): A chatter filled a donor's emptied folder, and was then refused its own slices.
 - [empty-replies-change-the-version](bugs/empty-replies-change-the-version.md): Two empty replies handed a conversation to another version.
 - [empty-reply-gives-the-replaced-version](bugs/empty-reply-gives-the-replaced-version.md): A new conversation whose first reply was empty got the replaced version.
 - [empty-reply-is-forgotten](bugs/empty-reply-is-forgotten.md): A conversation changed version if its only unchanged reply was empty.
 - [empty-reply-refuses-conversation](bugs/empty-reply-refuses-conversation.md): A conversation was refused for good after a reply that was stopped before its first token.
+- [engine-loads-code-from-the-current-folder](bugs/engine-loads-code-from-the-current-folder.md): A chat ran any library that lay in the folder where Kestrel was started.
+- [enrol-present-leaves-out-counted-donors](bugs/enrol-present-leaves-out-counted-donors.md): Just after a replacement, `enrol --present` left out five of six donors.
 - [escaped-key-reaches-client](bugs/escaped-key-reaches-client.md): Kimi K3's parameter `R&D` reached the client as `R&amp;D`.
 - [example-in-argument-replaces-another](bugs/example-in-argument-replaces-another.md): Markup that a Qwen3.5 argument quoted replaced another argument.
 - [export-evicts-what-a-pull-fetched](bugs/export-evicts-what-a-pull-fetched.md): An export through a full cache evicted slices that a finished pull needed.
 - [export-over-import-loses-model](bugs/export-over-import-loses-model.md): Exporting a model over the file that it was imported from left it unusable offline.
+- [export-overwrites-a-moved-model](bugs/export-overwrites-a-moved-model.md): An export overwrote the file to which another model had been moved meanwhile.
 - [export-overwrites-cached-import](bugs/export-overwrites-cached-import.md): An export could overwrite another model's imported file while that model was also cached.
 - [export-through-linked-folder](bugs/export-through-linked-folder.md): `export m ../FILE` in a linked folder overwrote a file in another folder.
 - [export-trusts-a-second-import](bugs/export-trusts-a-second-import.md): `export` wrote over the only sound copy of another model, if a second imported file had rotted.
+- [export-writes-over-a-published-model](bugs/export-writes-over-a-published-model.md): An operator's `export` destroyed another model's published file.
 - [failed-copy-passes-as-old-version](bugs/failed-copy-passes-as-old-version.md): A failed `import --copy` of a new version exited 0, and reported the old version.
 - [failed-eviction-beside-a-donor](bugs/failed-eviction-beside-a-donor.md): Making room beside a donor could delete slices and still fail.
 - [failed-install-changes-swarm](bugs/failed-install-changes-swarm.md): A failed `service install --join` put the earlier service back in the other swarm.
 - [failed-service-install-removes-the-service](bugs/failed-service-install-removes-the-service.md): A `service install` that failed left no service, and one with a typo said that it ran.
 - [failed-stream-never-names-its-version](bugs/failed-stream-never-names-its-version.md): A stream that waited, sent some text and then failed never named its version.
 - [failed-sync-is-retried-and-counts](bugs/failed-sync-is-retried-and-counts.md): A found file whose sync had failed counted after a second sync, which saved nothing.
+- [fake-ip-tunnel](bugs/fake-ip-tunnel.md): Behind a tunnel that gives each name a stand-in address, no web server could be used.
 - [fence-within-code-hides-a-call](bugs/fence-within-code-hides-a-call.md): A real call came as content after a block of code that had three backticks within a line.
 - [fence-within-code-runs-a-shown-call](bugs/fence-within-code-runs-a-shown-call.md): A call that was shown in a block of code was made if the earlier text had a stray fence.
 - [file-replaced-during-import](bugs/file-replaced-during-import.md): A file that was replaced during its import cost the cache's copy of the model.
+- [finished-reply-waits-for-unneeded-weights](bugs/finished-reply-waits-for-unneeded-weights.md): With the swarm gone, a finished reply was held back for a minute, and so was everybody else's.
 - [first-tracker-blocks-first-copies](bugs/first-tracker-blocks-first-copies.md): While the first tracker was cut off from the seed, a new model got no copy.
 - [first-tracker-blocks-repair](bugs/first-tracker-blocks-repair.md): A first tracker that was cut off from the holders, or gave no orders, stopped all repair.
 - [first-tracker-keeps-new-donors-on-probation](bugs/first-tracker-keeps-new-donors-on-probation.md): A first tracker that gave no orders kept every new donor on probation.
 - [flaky-web-server-is-throttled](bugs/flaky-web-server-is-throttled.md): A web server that failed one request in ten made the node throttle itself.
+- [forbidden-tokens-are-chosen](bugs/forbidden-tokens-are-chosen.md): Tokens that the model's file forbids were chosen.
 - [force-deletes-last-before-spare](bugs/force-deletes-last-before-spare.md): `config disk --force` deleted a withdrawn model's last copies before its spare ones.
+- [force-deletes-last-copies-before-spare-ones](bugs/force-deletes-last-copies-before-spare-ones.md): `config disk --force` deleted last copies, and kept slices that the seed and another donor had.
+- [force-deletes-last-copies-for-a-download](bugs/force-deletes-last-copies-for-a-download.md): `--force` deleted last copies to keep room for a download.
+- [force-keeps-a-discarded-version](bugs/force-keeps-a-discarded-version.md): With no tracker, `--force` deleted the current version's last copies, and kept a discarded one.
 - [force-outlives-its-command](bugs/force-outlives-its-command.md): `config disk --force` also forced a later, unforced change.
+- [force-takes-one-slice-for-a-version](bugs/force-takes-one-slice-for-a-version.md): `--force` deleted a last copy because the seed proved another slice of that version.
+- [force-trusts-a-seed-whose-file-is-gone](bugs/force-trusts-a-seed-whose-file-is-gone.md): `--force` took last copies for spare ones, although the seed's file had been deleted.
 - [forgotten-mark-ends-privacy](bugs/forgotten-mark-ends-privacy.md): A chatter forgot that a folder which was away had private slices.
 - [forked-catalogue-bears-out-a-deletion](bugs/forked-catalogue-bears-out-a-deletion.md): A tracker on another branch of the catalogue counted as having the donor's own.
 - [fresh-slice-is-not-watched](bugs/fresh-slice-is-not-watched.md): A slice that was overwritten within 20 s of its arrival went on counting as a copy.
 - [frozen-leave-skips-hand-over](bugs/frozen-leave-skips-hand-over.md): A `leave` that was stopped for 90 s gave up handing on as soon as it was continued.
 - [frozen-seed-gets-unserved-model-announced](bugs/frozen-seed-gets-unserved-model-announced.md): While the seed hung, `ban` announced a waiting `publish`, and new chats failed.
 - [full-catalogue-blocks-theft-remedy](bugs/full-catalogue-blocks-theft-remedy.md): `rotate-key --stolen` failed if the catalogue was nearly full.
+- [full-disk-changes-a-conversations-version](bugs/full-disk-changes-a-conversations-version.md): A conversation that was held on a full disk went on with another version after a restart.
 - [full-disk-forgets-the-monthly-cap](bugs/full-disk-forgets-the-monthly-cap.md): On a full disk, each command forgot its traffic, so `monthly-cap` was never reached.
 - [full-disk-forgets-theft](bugs/full-disk-forgets-theft.md): A volunteer who heard of a theft while its disk was full ran the thief's model by its bare name afterwards.
 - [full-disk-loses-conversations-version](bugs/full-disk-loses-conversations-version.md): A conversation that began on a full disk, or whose record once could not be read, went on with other weights.
@@ -591,10 +641,14 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [full-network-evicts-others](bugs/full-network-evicts-others.md): A network that had used up its share of a node's connections got more, and others lost theirs.
 - [full-screen-erases-the-reply](bugs/full-screen-erases-the-reply.md): Once a conversation filled the terminal, its prompt vanished and typing erased the last reply.
 - [full-stand-in-cuts-manifest](bugs/full-stand-in-cuts-manifest.md): A full stand-in hung up on a visitor in the middle of a manifest.
+- [function-keys-type-letters](bugs/function-keys-type-letters.md): PageDown, F5 and Shift with an arrow put stray characters in a message.
 - [gap-after-reasoning-stops-reply](bugs/gap-after-reasoning-stops-reply.md): A stop string matched the blank line after the reasoning, and emptied the reply.
+- [garbled-count-stops-local-chats](bugs/garbled-count-stops-local-chats.md): A damaged count of traffic stopped chats with a model that was wholly on the disk.
 - [garbled-count-stops-offline-chats](bugs/garbled-count-stops-offline-chats.md): A garbled count of traffic stopped even `run --offline`.
+- [gemma-gets-parameters-in-another-order](bugs/gemma-gets-parameters-in-another-order.md): Gemma 4 was shown a tool's parameters in another order than in Python.
 - [gemma-is-not-told-of-parameters](bugs/gemma-is-not-told-of-parameters.md): Gemma 4 was not told of some of a tool's parameters.
 - [gemma-speaks-outside-its-turn](bugs/gemma-speaks-outside-its-turn.md): Gemma 4's earlier words and calls stood outside any turn.
+- [generate-writes-over-a-published-model](bugs/generate-writes-over-a-published-model.md): `generate` destroyed a real model's file.
 - [going-back-forgets-a-hosts-traffic](bugs/going-back-forgets-a-hosts-traffic.md): After going back to an earlier version, a host forgot the month's traffic.
 - [greeting-gets-useless-advice](bugs/greeting-gets-useless-advice.md): A new conversation with a made-up greeting was told to start a new one.
 - [guest-evicts-a-copied-import](bugs/guest-evicts-a-copied-import.md): Another user's chat evicted the copies of `import --copy`, if the file had once been imported in place.
@@ -614,19 +668,25 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [history-outlasts-going-private](bugs/history-outlasts-going-private.md): An open conversation went on saving its history after the machine had become private.
 - [honest-donors-waits-only-grow](bugs/honest-donors-waits-only-grow.md): An honest donor's wait after a failed audit only ever grew.
 - [host-forgets-an-advertised-address](bugs/host-forgets-an-advertised-address.md): `host` replaced a seed's advertised address that was beside another tracker's.
+- [host-sends-twice-its-max-upload](bugs/host-sends-twice-its-max-upload.md): `host` sent over twice its `--max-upload`.
 - [hostile-tracker-fills-memory](bugs/hostile-tracker-fills-memory.md): A hostile tracker could fill a peer's memory with orders that were declined, or by listing a model many times.
 - [https-publish-falls-to-http](bugs/https-publish-falls-to-http.md): `publish` followed a redirect from HTTPS to HTTP, and sent the hub's token over it.
+- [hub-name-forms](bugs/hub-name-forms.md): `publish hf:OWNER/REPO:Q6_K` did not find a file whose name went on after the quantisation.
 - [hub-page-publishes-another-file](bugs/hub-page-publishes-another-file.md): The address of some of a hub's pages published another file than the one named.
 - [hung-disk-silences-a-donor](bugs/hung-disk-silences-a-donor.md): A donor whose disk took no writes fell silent at the next publish, and served nobody.
 - [hung-disk-stops-the-tracker](bugs/hung-disk-stops-the-tracker.md): A tracker whose disk hung lost every donor at the next publish.
 - [hung-drive-freezes-the-seed](bugs/hung-drive-freezes-the-seed.md): With one model on a drive that hung, the seed passed on no change of the catalogue.
 - [hung-drive-stops-other-chats](bugs/hung-drive-stops-other-chats.md): A network drive that stopped answering hung chats with other models.
 - [hung-file-stops-the-seed](bugs/hung-file-stops-the-seed.md): One model's file on a drive that hung stopped the seed from serving every other model.
+- [hung-import-hangs-the-chat](bugs/hung-import-hangs-the-chat.md): A chat hung when an imported file's drive stopped answering.
+- [hung-import-keeps-a-donor-from-starting](bugs/hung-import-keeps-a-donor-from-starting.md): A donor did not finish starting while an imported file's drive did not answer.
+- [hung-new-file-stops-every-publish](bugs/hung-new-file-stops-every-publish.md): While one new model's drive did not answer, the seed announced no other model.
 - [hung-sync-keeps-offering-room](bugs/hung-sync-keeps-offering-room.md): A donor whose syncs hung went on offering room, and held up `leave`.
 - [hyphen-before-space-class-makes-a-range](bugs/hyphen-before-space-class-makes-a-range.md): A hyphen before `\s` in a pattern's class made a range.
 - [idle-leader-keeps-retired-room](bugs/idle-leader-keeps-retired-room.md): Behind a first tracker that ordered nothing, or named a wrong catalogue, a replaced version's room was never used.
 - [ignored-request-fields](bugs/ignored-request-fields.md): Some fields of a request were accepted and then ignored.
 - [import-beside-copy-reports-less](bugs/import-beside-copy-reports-less.md): Beside `import --copy` or `rm`, an import reported less than the whole model.
+- [import-never-counts-after-a-full-disk](bugs/import-never-counts-after-a-full-disk.md): A donor that started on a full disk never counted its imported file.
 - [import-refuses-unfinished-download](bugs/import-refuses-unfinished-download.md): `import` refused an unfinished download, and the name that `export` had been given for a split model.
 - [import-takes-an-earlier-export](bugs/import-takes-an-earlier-export.md): `export` of a model in parts left an earlier file under the name that it was given.
 - [imported-header-evicted](bugs/imported-header-evicted.md): A model that was imported from a file with another header stopped working offline once the cache filled.
@@ -644,11 +704,13 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [join-accepts-saved-revoked-invite](bugs/join-accepts-saved-revoked-invite.md): `join` said "Joined" with a saved invite that had been revoked.
 - [join-drops-new-link-silently](bugs/join-drops-new-link-silently.md): `join` threw a moved swarm's new link away if the host was off.
 - [join-fails-beside-shut-out-donor](bugs/join-fails-beside-shut-out-donor.md): `join` with a fresh invite saved nothing beside a donor whose invite was revoked.
+- [join-flag-changes-the-wrong-swarm](bugs/join-flag-changes-the-wrong-swarm.md): `withdraw --join ID` succeeded, but took the model out of another swarm.
 - [join-from-an-earlier-builds-catalogue-undoes-a-publish](bugs/join-from-an-earlier-builds-catalogue-undoes-a-publish.md): After an upgrade, `catch-up` undid a `publish`, or revived a withdrawn version.
 - [join-leaves-a-secret-invite-readable](bugs/join-leaves-a-secret-invite-readable.md): `kestrel join` copied a named invite into a running node's settings file, which others could read.
 - [join-misses-running-settings-file](bugs/join-misses-running-settings-file.md): `kestrel join` left a revoked invite in the file of a donor that ran with `--config`.
 - [join-setting-outranks-join](bugs/join-setting-outranks-join.md): A `join` in the settings file outranked a later `kestrel join`, which still said that it had joined.
 - [json-after-a-call-is-made](bugs/json-after-a-call-is-made.md): Plain JSON after a closed call is made as a second call.
+- [json-prints-nothing](bugs/json-prints-nothing.md): `--json` printed nothing for `config NAME VALUE`, `invite --revoke` and two forms of `enrol`.
 - [junk-uses-a-hosts-monthly-cap](bugs/junk-uses-a-hosts-monthly-cap.md): Junk sent to a tracker used up its host's monthly cap.
 - [keep-mine-after-two-moves-revives-key](bugs/keep-mine-after-two-moves-revives-key.md): `catch-up --keep mine` revived a retired key if the folder's epoch had passed the swarm's.
 - [keep-mine-revives-retired-key](bugs/keep-mine-revives-retired-key.md): `catch-up --keep mine` appointed a retired or stolen signing key again.
@@ -661,6 +723,9 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [killed-export-through-a-service-leaves-its-file](bugs/killed-export-through-a-service-leaves-its-file.md): A killed export beside a confined service left its temporary file for good.
 - [killed-stolen-folder-is-not-finished](bugs/killed-stolen-folder-is-not-finished.md): After a killed `rotate-key --stolen-folder`, the invites could not be made again under their names.
 - [kimi-vl-reasoning-reaches-content](bugs/kimi-vl-reasoning-reaches-content.md): Kimi-VL's reasoning came as content.
+- [known-private-prefetch-confirms-a-guess](bugs/known-private-prefetch-confirms-a-guess.md): An idle private machine confirmed a guess at its prompt, by what it did not prefetch.
+- [known-proxy-only-name-leads-home](bugs/known-proxy-only-name-leads-home.md): A name that only the proxy could resolve led a volunteer's proxy into the home.
+- [lane-reset-is-not-counted](bugs/lane-reset-is-not-counted.md): A path that kept resetting lanes could go on being given them.
 - [large-integer-shown-as-a-string](bugs/large-integer-shown-as-a-string.md): An earlier call's integer above 2^63 was shown to DeepSeek V4 and Kimi K3 as a string.
 - [late-donor-shows-as-no-room](bugs/late-donor-shows-as-no-room.md): While a slow donor was late with its orders, `status` gave the cause as `no room`.
 - [late-drive-ends-older-privacy](bugs/late-drive-ends-older-privacy.md): A first start without the drive still ended the privacy of an earlier version's folder.
@@ -673,14 +738,20 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [later-system-message-erases-first](bugs/later-system-message-erases-first.md): A later system message erased the opening one.
 - [leaders-excuses-stop-rescue](bugs/leaders-excuses-stop-rescue.md): A first tracker that named false holders stopped another tracker's repairs.
 - [leave-after-theft-deletes-withdrawn-model](bugs/leave-after-theft-deletes-withdrawn-model.md): After `rotate-key --stolen`, `leave` deleted the last copies of a model that the operator had withdrawn.
+- [leave-blames-the-swarm-for-a-read-only-disk](bugs/leave-blames-the-swarm-for-a-read-only-disk.md): On a read-only disk, `leave` said that no other copy was proved, and advised `--force`.
 - [leave-deletes-other-files](bugs/leave-deletes-other-files.md): `leave` deleted files that were not the donor's.
 - [leave-deletes-replaced-last-copies](bugs/leave-deletes-replaced-last-copies.md): `leave` deleted the only copies of a version that the operator had just replaced.
 - [leave-deletes-withdrawn-last-copies](bugs/leave-deletes-withdrawn-last-copies.md): `leave` deleted the only copies of a withdrawn model.
 - [leave-forsakes-heir-on-slow-link](bugs/leave-forsakes-heir-on-slow-link.md): `leave` deleted its copies while a donor on a slow link was still fetching them.
 - [leave-forsakes-heir-that-fetches-elsewhere](bugs/leave-forsakes-heir-that-fetches-elsewhere.md): `leave` went after 90 s while a slow heir was fetching its slices from the other holders.
+- [leave-hands-on-no-imported-copy](bugs/leave-hands-on-no-imported-copy.md): `leave` took the swarm's only copy with it, if that was an imported file.
 - [leave-ignores-newer-format](bugs/leave-ignores-newer-format.md): `leave` deleted a donor's folder of a newer format.
 - [leave-keeps-what-another-donor-has](bugs/leave-keeps-what-another-donor-has.md): `leave` kept slices of a withdrawn model, and failed, although another donor had them.
+- [leave-never-waits-for-a-slow-guessed-holder](bugs/leave-never-waits-for-a-slow-guessed-holder.md): `leave` never waited for a slow holder that the tracker could only guess at.
 - [leave-skips-hand-over-on-eio](bugs/leave-skips-hand-over-on-eio.md): One failed listing of the slices made `leave` delete the last copies with no hand-over.
+- [leave-takes-a-retired-import](bugs/leave-takes-a-retired-import.md): An importer left with thanks, after another donor had deleted a withdrawn model on its proof.
+- [leave-trusts-a-dead-seed](bugs/leave-trusts-a-dead-seed.md): `leave` took away the only imported copy, because the tracker still named a dead seed.
+- [leave-trusts-a-dead-web-address](bugs/leave-trusts-a-dead-web-address.md): `leave` took away the only imported copy of a model that its web server had taken down.
 - [leave-trusts-another-swarms-witness](bugs/leave-trusts-another-swarms-witness.md): Where two swarms listed the same file, a witness in one let a donor delete the other's last copies.
 - [leave-waits-for-a-hung-heir](bugs/leave-waits-for-a-hung-heir.md): `leave` could wait for ever for a donor that never finished reading its disk.
 - [leave-waits-for-a-second-release](bugs/leave-waits-for-a-second-release.md): Every `leave` waited 8 s at its end for nothing.
@@ -697,6 +768,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [link-takes-a-withdrawn-name-for-a-prompt](bugs/link-takes-a-withdrawn-name-for-a-prompt.md): `run LINK MODEL` took the name of a withdrawn model for a prompt, on a machine that had never used it.
 - [list-argument-becomes-string](bugs/list-argument-becomes-string.md): A list for a parameter that may be a list or a string arrived as a string.
 - [listed-name-of-whole-model-fails](bugs/listed-name-of-whole-model-fails.md): A pulled model's name stood for a withdrawn version that had been removed.
+- [little-room-fails-on-evicted-files](bugs/little-room-fails-on-evicted-files.md): On a nearly full disk, or after `cache` was lowered, chats failed with "cannot read slice".
 - [llama-drops-an-opening-call](bugs/llama-drops-an-opening-call.md): Llama was not shown a call that opened a trimmed history.
 - [llama-list-is-lost-before-a-sentence](bugs/llama-list-is-lost-before-a-sentence.md): Llama's list of calls came as text if a sentence followed it, or a limit cut it short.
 - [llama-list-leaves-brackets](bugs/llama-list-leaves-brackets.md): Llama's JSON list of calls left its brackets in the content.
@@ -707,16 +779,26 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [long-catalogue-delays-a-ban](bugs/long-catalogue-delays-a-ban.md): A ban took more than seconds to reach everybody if the catalogue was long and the tracker's uplink was small for the swarm.
 - [long-catalogue-runs-old-version](bugs/long-catalogue-runs-old-version.md): On a slow link a long catalogue never arrived, and every new chat was answered by the replaced version.
 - [long-headers-fill-an-endpoints-memory](bugs/long-headers-fill-an-endpoints-memory.md): Anybody who reached the HTTP endpoint could fill its memory with headers, without the API key.
+- [long-history-ends-other-chats](bugs/long-history-ends-other-chats.md): One long conversation ended everybody else's chats with that model.
 - [long-message-ends-history](bugs/long-message-ends-history.md): After one very long message, no later one was recalled in the terminal.
 - [long-prompt-holds-the-engine](bugs/long-prompt-holds-the-engine.md): A prompt that was far too long held the engine for minutes before it was refused.
 - [long-redirect-spends-monthly-cap](bugs/long-redirect-spends-monthly-cap.md): A stranger without the link could use up the monthly cap of a `share` by asking for a long path.
 - [long-retry-after-fails-pull](bugs/long-retry-after-fails-pull.md): A web server that answered once in five seconds, and said so, failed a pull.
+- [long-word-ends-other-chats](bugs/long-word-ends-other-chats.md): One long run of letters crashed llama.cpp, and ended everybody's chats with that model.
 - [loose-clue-outvotes-call-id](bugs/loose-clue-outvotes-call-id.md): A call with other arguments outvoted the very call, after a made-up greeting.
 - [loose-fence-runs-a-shown-call](bugs/loose-fence-runs-a-shown-call.md): A call that was shown in code was made if a fence shared its line with other text.
 - [lost-retired-manifest-stops-leave](bugs/lost-retired-manifest-stops-leave.md): A donor that had lost both copies of a retired version's manifest kept those slices when it left.
 - [lower-case-reasoning-is-content](bugs/lower-case-reasoning-is-content.md): Reasoning that was not expected can be confused with an answer that begins by naming its tags.
 - [lowered-cache-deadlocks-two-chats](bugs/lowered-cache-deadlocks-two-chats.md): Lowering the cache under two chats stalled both for 20 s, and failed one.
 - [lowered-cap-deletes-last-before-spare](bugs/lowered-cap-deletes-last-before-spare.md): A slightly lower `disk` deleted a withdrawn model's last copies before its spare ones.
+- [lowered-disk-breaks-a-mirror-that-fits](bugs/lowered-disk-breaks-a-mirror-that-fits.md): Lowering a mirror's `disk` deleted part of the mirrored model, although all of it fitted.
+- [lowered-disk-crawls-beside-a-lost-file](bugs/lowered-disk-crawls-beside-a-lost-file.md): A lowered `disk` was not met within its minute if the seed had lost another model's file.
+- [lowered-disk-deletes-listed-before-withdrawn](bugs/lowered-disk-deletes-listed-before-withdrawn.md): After the seed had been away, a lowered `disk` deleted the current model and kept the withdrawn one.
+- [lowered-disk-empties-the-present-swarm](bugs/lowered-disk-empties-the-present-swarm.md): Beside an earlier swarm's slices, a lowered `disk` deleted all of the present swarm's, and was never met.
+- [lowered-disk-keeps-doubles-of-an-import](bugs/lowered-disk-keeps-doubles-of-an-import.md): A lowered `disk` deleted third copies, and kept files that the donor's own import doubled.
+- [lowered-disk-waits-for-a-tracker](bugs/lowered-disk-waits-for-a-tracker.md): While the tracker was down, a lowered `disk` freed nothing.
+- [lowered-disks-delete-the-same-slices](bugs/lowered-disks-delete-the-same-slices.md): Donors that shrank at the same time deleted the same slices.
+- [lowered-saved-contexts-keeps-words](bugs/lowered-saved-contexts-keeps-words.md): A lowered `--saved-contexts` left all the old conversations on the disk.
 - [lying-tracker-displaces-withdrawn-model](bugs/lying-tracker-displaces-withdrawn-model.md): A lying tracker that donors followed could have a withdrawn or replaced model deleted within its week.
 - [lying-tracker-evicts-last-copies](bugs/lying-tracker-evicts-last-copies.md): Where nobody was trusted, a lying tracker with donors of its own had a listed model's last copies evicted.
 - [lying-tracker-fails-pulls](bugs/lying-tracker-fails-pulls.md): One tracker that named false holders failed `pull` and `export` for good.
@@ -724,6 +806,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [lying-tracker-stops-first-copies](bugs/lying-tracker-stops-first-copies.md): A lying tracker that nobody followed kept a model from getting its first copy.
 - [lying-web-server-outlasts-patience](bugs/lying-web-server-outlasts-patience.md): A web server that had sent a wrong slice kept the extra patience that it had been given.
 - [maintenance-page-is-asked-again](bugs/maintenance-page-is-asked-again.md): After a site's maintenance, a node asked the page about it again and waited twice.
+- [many-changes-in-a-restored-folder-lift-a-ban](bugs/many-changes-in-a-restored-folder-lift-a-ban.md): Many changes in a restored folder silently lifted a ban, and brought back a replaced model.
 - [many-networks-fill-memory](bugs/many-networks-fill-memory.md): Many networks together could run a node out of memory.
 - [mapped-ban-bans-nobody](bugs/mapped-ban-bans-nobody.md): A ban written as an IPv4-mapped prefix shut nobody out.
 - [mark-on-bare-mount-point-ends-privacy](bugs/mark-on-bare-mount-point-ends-privacy.md): Privacy that had begun without the drive of the slices ended at the next start without it.
@@ -732,14 +815,23 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [message-is-left-out-after-reasoning](bugs/message-is-left-out-after-reasoning.md): A message was left out of the conversation if its reply ended while the model was reasoning.
 - [message-name-is-dropped](bugs/message-name-is-dropped.md): The `name` of a system message or of an assistant's never reaches the model.
 - [min-length-frees-required-call](bugs/min-length-frees-required-call.md): After a string with a `minLength`, the grammar of a required call enforced nothing.
+- [mirror-at-home-is-never-asked](bugs/mirror-at-home-is-never-asked.md): A volunteer's hub mirror on their own network was never used.
+- [mirror-keeps-room-for-slices-with-no-source](bugs/mirror-keeps-room-for-slices-with-no-source.md): A nearly empty mirror took no repair while its own model had no source.
 - [mismatched-parts-are-published](bugs/mismatched-parts-are-published.md): `publish` signed parts of a split model that did not belong together.
+- [misplaced-field-is-dropped](bugs/misplaced-field-is-dropped.md): A question, a result or a tool's parameters in a neighbouring field was dropped.
 - [missed-relisting-shortens-the-week](bugs/missed-relisting-shortens-the-week.md): A donor that was off while a model was published and withdrawn again could delete it at once.
 - [missing-file-holds-back-other-models](bugs/missing-file-holds-back-other-models.md): One model's missing file held back the replacements of the others.
+- [most-effort-is-taken-for-less](bugs/most-effort-is-taken-for-less.md): Asking for the most reasoning gave GLM 5.2 and Kimi K3 less than asking for nothing.
 - [move-by-name-leaves-volunteers-at-the-old-server](bugs/move-by-name-leaves-volunteers-at-the-old-server.md): If a server was moved by its host name alone and the old one stayed up, a new model could get no copies.
+- [move-by-the-guide-changes-the-port](bugs/move-by-the-guide-changes-the-port.md): A move by the guide stranded a swarm that was not on port 4100.
+- [move-forgets-who-was-revoked](bugs/move-forgets-who-was-revoked.md): Moving the server deleted the record of who was revoked.
 - [move-from-an-old-backup-is-never-noticed](bugs/move-from-an-old-backup-is-never-noticed.md): A server that had moved with an old backup never heard that it was behind.
+- [move-writes-where-it-cannot-see](bugs/move-writes-where-it-cannot-see.md): A move could truncate a file that it had failed to look at, or write to the command's own output.
 - [moved-donor-counts-but-is-no-witness](bugs/moved-donor-counts-but-is-no-witness.md): A donor whose folders had been brought onto one disk took its drive to be away.
 - [moved-donors-never-make-room](bugs/moved-donors-never-make-room.md): Donors that had been in another swarm with the same file refused every eviction.
+- [moved-folder-announces-a-version-whose-file-is-away](bugs/moved-folder-announces-a-version-whose-file-is-away.md): After a `chown` of the server's folder, a replacement went out without its file.
 - [moved-folder-never-retires-a-key](bugs/moved-folder-never-retires-a-key.md): In an operator's folder that was upgraded or moved, a key that was replaced before any tracker had caught up could still stop all signing.
+- [moved-private-weights-are-offered](bugs/moved-private-weights-are-offered.md): An unfinished `export --move` ended privacy.
 - [moved-server-keeps-old-seed-address](bugs/moved-server-keeps-old-seed-address.md): After the server's tracker was given a new address, invites still had the seed's old one.
 - [moved-tracker-leaves-volunteers-at-the-old-server](bugs/moved-tracker-leaves-volunteers-at-the-old-server.md): Volunteers stayed with the old server after its tracker had moved, and got replaced models as confirmed.
 - [moved-tracker-takes-seeds-address](bugs/moved-tracker-takes-seeds-address.md): Moving only the tracker signed in a false address for the seed.
@@ -748,6 +840,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [nearly-full-disks-never-repair](bugs/nearly-full-disks-never-repair.md): Where nobody was enrolled and the disks were nearly full, a dead donor's slices sometimes stayed at two copies.
 - [needier-slices-block-room-they-cannot-use](bugs/needier-slices-block-room-they-cannot-use.md): Slices that found no room stopped the repair of others, on a donor that held all of them already.
 - [nested-fields-ignored](bugs/nested-fields-ignored.md): The descriptions of a schema and of a namespace never reached the model.
+- [nested-union-freezes-the-model](bugs/nested-union-freezes-the-model.md): A short reply under an ordinary recursive schema froze the model for everybody.
 - [new-conversation-gets-old-version](bugs/new-conversation-gets-old-version.md): A new conversation with a made-up example was answered by a replaced version.
 - [new-link-ignored-by-running-node](bugs/new-link-ignored-by-running-node.md): `run NEW-LINK` said "Joined" and then failed, on a machine whose node was running.
 - [new-models-copies-starve-repair](bugs/new-models-copies-starve-repair.md): A new model that came from a slow chatter stopped the repair of every other.
@@ -759,36 +852,49 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [notice-calls-genuine-version-withdrawn](bugs/notice-calls-genuine-version-withdrawn.md): A machine that had only the notice of a theft called the current version withdrawn, and `rm --withdrawn` deleted it.
 - [nullable-is-ignored](bugs/nullable-is-ignored.md): `nullable: true` was ignored.
 - [num-ctx-is-ignored](bugs/num-ctx-is-ignored.md): Ollama's `num_ctx` was silently ignored.
+- [offline-chat-on-a-donor-shows-its-prompt](bugs/offline-chat-on-a-donor-shows-its-prompt.md): After an offline chat on a donor's machine, other members could confirm its prompt.
 - [offline-chat-shows-in-what-is-evicted](bugs/offline-chat-shows-in-what-is-evicted.md): What a cache evicted showed which slices an offline or private chat had used.
 - [old-catalogue-conflicts-after-join](bugs/old-catalogue-conflicts-after-join.md): After `catch-up` had joined a backup from before an upgrade, a returning volunteer refused the swarm's catalogue.
 - [old-host-fails-every-setting](bugs/old-host-fails-every-setting.md): While a `host` of an earlier version ran, every `config NAME VALUE` failed.
 - [old-invite-captures-a-volunteer](bugs/old-invite-captures-a-volunteer.md): Joining with an old invite could tie a volunteer to an old server for good.
+- [old-model-at-a-new-address-is-fetched-again](bugs/old-model-at-a-new-address-is-fetched-again.md): Giving a model from 55b2be3 a web address made a new version of it.
 - [old-seed-stays-with-its-own-tracker](bugs/old-seed-stays-with-its-own-tracker.md): After a move, the old seed stayed with the old tracker, and a new model got no copies.
 - [old-server-never-hears-of-the-move](bugs/old-server-never-hears-of-the-move.md): An old server that was down during a move never heard of it, and went on confirming replaced models.
 - [old-servers-seed-hides-the-new-one](bugs/old-servers-seed-hides-the-new-one.md): After a move, the old server's seed kept a new model from getting any copies.
 - [old-theft-revives-a-withdrawn-model](bugs/old-theft-revives-a-withdrawn-model.md): After a theft that 0c4d4d6 had declared, a withdrawn model could answer as the current one.
+- [old-version-is-lost-within-its-week](bugs/old-version-is-lost-within-its-week.md): Seconds after a replacement, nobody could fetch the old version, and half of it was only in the seed's old file.
 - [old-witnesses-hold-up-new-model](bugs/old-witnesses-hold-up-new-model.md): In a half-upgraded swarm with full disks, a new version stayed at two copies.
 - [old-witnesses-stop-repair](bugs/old-witnesses-stop-repair.md): In a half-upgraded swarm with full disks, repair could wait until the rest of the donors were upgraded.
 - [ollama-calls-have-no-index](bugs/ollama-calls-have-no-index.md): The calls in an answer of Ollama's API were not numbered.
 - [ollama-generate-forgets-the-conversation](bugs/ollama-generate-forgets-the-conversation.md): A conversation through Ollama's `generate` silently lost its history.
 - [ollama-pull-takes-another-version](bugs/ollama-pull-takes-another-version.md): Ollama's `pull` of `NAME@VERSION` fetched another version, and reported success.
+- [ollama-union-type-is-misread](bugs/ollama-union-type-is-misread.md): A tool from Ollama's Python package was given a number where it wanted a string.
 - [one-bad-web-byte-fails-other-chats](bugs/one-bad-web-byte-fails-other-chats.md): One wrong slice on a web server failed chats that did not need it.
+- [one-call-is-reported-as-cut-short](bugs/one-call-is-reported-as-cut-short.md): With `parallel_tool_calls: false`, the model ran on unseen, and its finished call was reported as cut short.
 - [one-call-keeps-later-text](bugs/one-call-keeps-later-text.md): With `parallel_tool_calls: false`, the model's second call was dropped, and the text after it was kept.
+- [one-slow-web-answer-fails-chat](bugs/one-slow-web-answer-fails-chat.md): One crawling connection to a web server failed a chat.
 - [one-trackers-denial-fails-newcomer](bugs/one-trackers-denial-fails-newcomer.md): A tracker that lied about a ban could fail a newcomer at once, although the seed would have served it.
 - [one-wrong-read-deletes-a-sound-file](bugs/one-wrong-read-deletes-a-sound-file.md): One wrong reading deleted a slice's file, even if that file was sound.
 - [open-argument-takes-in-the-next](bugs/open-argument-takes-in-the-next.md): A Qwen3.5 argument whose tag was not closed took in the next argument.
+- [opening-greeting-is-refused](bugs/opening-greeting-is-refused.md): Mistral's models refused a conversation that opens with the assistant's greeting.
 - [operator-shut-out-of-own-swarm](bugs/operator-shut-out-of-own-swarm.md): An operator who had joined their own swarm was shut out of it when that invite was revoked.
+- [operators-mirror-is-signed-for-everyone](bugs/operators-mirror-is-signed-for-everyone.md): An operator's own hub mirror was signed as the model's address, although the hub had the model.
+- [orders-with-no-source-hold-up-repair](bugs/orders-with-no-source-hold-up-repair.md): When the seed died while sending a new model, another model's repair took 72 s instead of 11.
 - [other-arguments-change-version](bugs/other-arguments-change-version.md): An agent's conversation changed version once the new one had called the same tool.
 - [other-chat-hides-a-starving-one](bugs/other-chat-hides-a-starving-one.md): One chat that was getting chunks hid the starvation of another on the same node.
 - [other-site-borrows-the-password](bugs/other-site-borrows-the-password.md): Over plain HTTP to another machine, another site's GET with a remembered password was not refused.
 - [other-swarm-continues-conversation](bugs/other-swarm-continues-conversation.md): Another swarm's model of the same name went on with a program's conversation.
 - [other-user-evicts-by-pull](bugs/other-user-evicts-by-pull.md): Without a key, another user of the machine could evict the owner's weights by chatting with another model.
 - [outage-skips-hand-over](bugs/outage-skips-hand-over.md): `leave` stopped handing on if the tracker or the other donors were off the network for 17 s.
+- [overflow-gives-nonsense-with-status-200](bugs/overflow-gives-nonsense-with-status-200.md): When a model's logits were not numbers, one token was repeated as the answer.
+- [overlapping-tags-forge-control-tokens](bugs/overlapping-tags-forge-control-tokens.md): A message's text became control tokens where a family's tags can overlap.
 - [overloaded-tracker-counts-dead-donors](bugs/overloaded-tracker-counts-dead-donors.md): An overloaded tracker did not replace a dead donor's copies for three minutes.
 - [overwritten-import-evicts-other-model](bugs/overwritten-import-evicts-other-model.md): `pull` and `export` of a model whose imported file had been overwritten evicted every other model.
 - [overwritten-import-excuses-small-cache](bugs/overwritten-import-excuses-small-cache.md): A mistyped `cache` deleted a pulled model, if that had once been imported from a file that was since overwritten.
+- [overwritten-import-hides-every-other-model](bugs/overwritten-import-hides-every-other-model.md): One overwritten import shut a volunteer out as a source of all its models.
 - [own-chat-spends-monthly-cap](bugs/own-chat-spends-monthly-cap.md): A sharer's own chats counted twice against `monthly-cap`.
 - [own-chatter-on-the-old-server-confirms-a-replaced-version](bugs/own-chatter-on-the-old-server-confirms-a-replaced-version.md): After a move, a chatter on the old server got a replaced version as confirmed.
+- [own-hub-mirror-proves-a-lost-model](bugs/own-hub-mirror-proves-a-lost-model.md): With `HF_ENDPOINT` set, `leave` deleted the last copies of a model that the hub had taken down.
 - [own-node-vouches-as-local-tracker](bugs/own-node-vouches-as-local-tracker.md): An operator could open a volunteer's own network by naming the volunteer as a tracker on loopback.
 - [packaged-donor-returns-after-leave](bugs/packaged-donor-returns-after-leave.md): After `leave`, the packaged donor filled the disk again at the next boot.
 - [packaged-export-vanishes](bugs/packaged-export-vanishes.md): Beside a packaged service, `export` wrote into the service's private folder.
@@ -800,9 +906,11 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [page-leaves-out-a-turn-under-way](bugs/page-leaves-out-a-turn-under-way.md): The page left a turn that was still under way out of the history of the next message.
 - [page-loses-indentation](bugs/page-loses-indentation.md): The chat page stripped the indentation of a message's first line.
 - [page-reload-drops-a-waiting-message](bugs/page-reload-drops-a-waiting-message.md): A message that waited for an earlier reply was never asked if the page was reloaded.
+- [page-says-too-little](bugs/page-says-too-little.md): The volunteer's page gave a limit of 9223 PB, said nothing when Remove freed nothing, and lost a draft.
 - [page-table-drops-text](bugs/page-table-drops-text.md): The chat page left out part of a table's row.
 - [passing-eio-deletes-copies](bugs/passing-eio-deletes-copies.md): Two seconds of read errors deleted intact copies.
 - [password-of-a-script-is-refused](bugs/password-of-a-script-is-refused.md): A program that gave the key as a password was refused if it called itself Mozilla.
+- [paste-after-ctrl-v-is-lost](bugs/paste-after-ctrl-v-is-lost.md): Text that was pasted after Ctrl-V, Insert or Esc was lost.
 - [paste-after-fg-is-cut](bugs/paste-after-fg-is-cut.md): Text that was pasted during a reply, after Ctrl-Z and `fg`, was cut or split.
 - [paste-during-reply-is-cut](bugs/paste-during-reply-is-cut.md): Text that was pasted during a reply was cut, or sent line by line.
 - [pasted-docstring-is-not-sent](bugs/pasted-docstring-is-not-sent.md): A pasted Python module that began with a docstring was not sent, or lost its quotes.
@@ -811,17 +919,24 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [pattern-with-bracket-is-misread](bugs/pattern-with-bracket-is-misread.md): A pattern such as `^\[[^]]+\]$` forced replies that broke it, and failed valid calls.
 - [pause-lets-a-stale-folder-sign](bugs/pause-lets-a-stale-folder-sign.md): A pause or Ctrl-C made a command sign from a folder that was behind.
 - [pause-misses-starting-share](bugs/pause-misses-starting-share.md): `pause` missed a `share` that was starting, and a download from its page.
+- [pause-misses-the-packaged-service](bugs/pause-misses-the-packaged-service.md): Beside the packaged service, `kestrel pause` said that nothing was sent, and the uploads went on.
 - [pause-saved-in-the-wrong-file](bugs/pause-saved-in-the-wrong-file.md): `pause` and `config` saved to a file that `serve --config FILE` never reads.
+- [paused-donor-deletes-on-an-old-web-answer](bugs/paused-donor-deletes-on-an-old-web-answer.md): After a pause, a donor deleted last copies on the word of a web server that had gone.
+- [paused-donor-hides-anothers-import](bugs/paused-donor-hides-anothers-import.md): A paused donor kept a running one from serving the file that both had imported.
 - [paused-node-answers-packets](bugs/paused-node-answers-packets.md): A paused node still answered UDP packets, and went on with the dials that it had begun.
 - [paused-seed-gets-unserved-model-announced](bugs/paused-seed-gets-unserved-model-announced.md): While the seed was paused, `invite` or `ban` announced a waiting `publish`, and new chats failed.
 - [paused-share-moves-the-seed](bugs/paused-share-moves-the-seed.md): A `share` with a given address that started while paused listed its seed at another port.
 - [paused-share-opens-ports-at-start](bugs/paused-share-opens-ports-at-start.md): A paused `share` that was started again opened its ports on the router, and only then closed them.
 - [paused-share-renews-ports](bugs/paused-share-renews-ports.md): A paused `share` went on renewing its ports with the router.
 - [piped-text-loses-indentation](bugs/piped-text-loses-indentation.md): The first line of piped or pasted text lost its indentation.
+- [piped-utf16-is-garbled](bugs/piped-utf16-is-garbled.md): A piped file in UTF-16 reached the model as garbage.
 - [plain-call-reaches-content](bugs/plain-call-reaches-content.md): Four plain forms of a call reached the client as content.
 - [plausible-requests-refused](bugs/plausible-requests-refused.md): Some requests that real clients send were refused.
 - [popular-old-slice-is-not-found](bugs/popular-old-slice-is-not-found.md): A tracker named only the same 16 of the donors that had a retired slice.
 - [power-cut-after-success](bugs/power-cut-after-success.md): A power cut soon after `publish` or `import` lost the model's file.
+- [power-cut-changes-a-conversations-version](bugs/power-cut-changes-a-conversations-version.md): After a power cut during its first reply, a conversation went on with another version.
+- [private-chat-is-shown-to-the-lan](bugs/private-chat-is-shown-to-the-lan.md): A private chatter asked a stranger on its own LAN for nearly every slice of a chat.
+- [private-chat-leaves-saved-contexts](bugs/private-chat-leaves-saved-contexts.md): A private chat with a synthetic model left saved conversations on the disk.
 - [private-lookups-reach-donors](bugs/private-lookups-reach-donors.md): A private chatter told donors which slices it sought, although a tracker answered.
 - [private-restart-changes-conversations-version](bugs/private-restart-changes-conversations-version.md): After a private restart, a conversation changed version if the new one had given its reply to another question.
 - [private-restart-changes-version](bugs/private-restart-changes-version.md): On a private machine, a conversation went on with new weights after a restart.
@@ -831,6 +946,8 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [publish-deletes-withdrawn-last-copies](bugs/publish-deletes-withdrawn-last-copies.md): On disks that were full to the headroom, a `publish` deleted a withdrawn model's last copies.
 - [publish-fails-but-has-signed](bugs/publish-fails-but-has-signed.md): A `publish` whose last sync failed did not say that the model had been replaced.
 - [publish-returns-before-the-swarm-has-it](bugs/publish-returns-before-the-swarm-has-it.md): A conversation that began just after `publish` got the replaced version.
+- [publish-signs-a-damaged-download](bugs/publish-signs-a-damaged-download.md): One damaged answer while `publish hf:` read a model was signed.
+- [publish-signs-the-operators-own-mirror](bugs/publish-signs-the-operators-own-mirror.md): `publish` signed a web address that every volunteer had to refuse.
 - [publish-through-linked-folder](bugs/publish-through-linked-folder.md): In a folder that was entered through a symbolic link, `publish ../m.gguf` signed another file.
 - [pull-all-without-engine](bugs/pull-all-without-engine.md): `pull --all` said nothing of a missing llama.cpp, so no chat then worked offline.
 - [pull-beside-donor-evicts-and-fails](bugs/pull-beside-donor-evicts-and-fails.md): A pull that could not fit beside files shared with the donor evicted other models, and failed.
@@ -845,11 +962,15 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [quit-key-leaves-no-echo](bugs/quit-key-leaves-no-echo.md): The terminal's quit key, pressed during a reply, left it without echo.
 - [quoted-call-fails-the-reply](bugs/quoted-call-fails-the-reply.md): A tool call that was quoted on several lines failed the reply.
 - [quoted-call-in-a-tag-is-made](bugs/quoted-call-in-a-tag-is-made.md): A call that Llama only quoted was made again, if a tag, a bracket or a comma ended its line.
+- [quoted-call-is-made](bugs/quoted-call-is-made.md): A tool call that the model only quoted, with the real token, was made.
 - [quoted-function-tag-fails-reply](bugs/quoted-function-tag-fails-reply.md): An answer that quoted `<function=NAME>` failed.
 - [quoted-json-becomes-a-call](bugs/quoted-json-becomes-a-call.md): Llama's prose that quoted the JSON of a call became a call.
 - [rate-limited-web-server-stalls-pull](bugs/rate-limited-web-server-stalls-pull.md): A web server that allows five requests a second and no burst failed a chat.
 - [read-error-deletes-a-file](bugs/read-error-deletes-a-file.md): A passing read error deleted a slice's file.
+- [read-errors-delete-intact-copies](bugs/read-errors-delete-intact-copies.md): Two seconds of read errors made a donor delete all its intact copies of a replaced version.
+- [reasoning-off-turns-it-on](bugs/reasoning-off-turns-it-on.md): Turning reasoning off turned it on for Hy3, and the reasoning came as the answer.
 - [reasoning-that-begins-with-a-space-is-content](bugs/reasoning-that-begins-with-a-space-is-content.md): Reasoning that began with a space came as content.
+- [reasoning-to-self-is-the-answer](bugs/reasoning-to-self-is-the-answer.md): Muse Spark's reasoning and headers were run together with its answer.
 - [recheck-swaps-another-models-file](bugs/recheck-swaps-another-models-file.md): A damaged slice in one model made the seed give up another model's sound file.
 - [redirect-halves-a-slow-rate-limit](bugs/redirect-halves-a-slow-rate-limit.md): A web server that redirected to itself, and limited its rate with 503, was used at half of that rate.
 - [redirected-conversation-cuts-messages](bugs/redirected-conversation-cuts-messages.md): With its output redirected, a conversation cut long lines and split messages of several lines.
@@ -868,20 +989,32 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [reinstall-after-upgrade-leaves-no-donor](bugs/reinstall-after-upgrade-leaves-no-donor.md): After an upgrade, a failed `service install` put back a service that could not start.
 - [relay-wait-is-paid-for-each-layer](bugs/relay-wait-is-paid-for-each-layer.md): A chat behind a symmetric NAT waited 10 s for each further holder that needed a tracker's relay.
 - [relayed-slices-fill-a-donor-for-good](bugs/relayed-slices-fill-a-donor-for-good.md): Where nobody was enrolled, slices that a donor relayed filled its disk with spare copies.
+- [release-announces-another-models-waiting-version](bugs/release-announces-another-models-waiting-version.md): Releasing one model took another away from everybody.
+- [release-offers-a-version-that-nobody-has](bugs/release-offers-a-version-that-nobody-has.md): `release` replaced a working model with one whose file was away.
+- [release-waits-for-ever-in-a-restored-folder](bugs/release-waits-for-ever-in-a-restored-folder.md): In a restored folder, `release --when-ready` waited for ever.
 - [reload-sends-a-message-without-the-reply-before-it](bugs/reload-sends-a-message-without-the-reply-before-it.md): The chat page could send a waiting message without the turn before it.
+- [remembered-redirect-proves-a-lost-model](bugs/remembered-redirect-proves-a-lost-model.md): A donor deleted the last copies of a model that had been taken down, because an old download link still worked.
 - [remounted-drive-stays-uncounted](bugs/remounted-drive-stays-uncounted.md): After a donor's drive was unmounted for a moment, its copies were served to nobody.
 - [removal-without-the-drive-ends-older-privacy](bugs/removal-without-the-drive-ends-older-privacy.md): A chat and a removal without the drive ended the privacy of an earlier version's folder.
+- [removed-donor-is-still-enrolled](bugs/removed-donor-is-still-enrolled.md): `enrol --remove` succeeded, but the donor went on counting.
 - [removed-seed-is-counted](bugs/removed-seed-is-counted.md): `status` counted a seed that had been removed from the catalogue.
 - [removed-tracker-holds-model-back](bugs/removed-tracker-holds-model-back.md): A removed tracker that still ran could make a ban go out with an earlier version of a model.
 - [renamed-folder-forgets-its-drive](bugs/renamed-folder-forgets-its-drive.md): A data folder that was renamed while its drive was away forgot the drive.
+- [repair-ignores-the-returned-seed](bugs/repair-ignores-the-returned-seed.md): A repair went on waiting for room after the seed had come back.
+- [repair-waits-as-a-spare-copy](bugs/repair-waits-as-a-spare-copy.md): Under chats, a slice that was on order as a spare copy took up to six times the bound to be repaired.
+- [repeated-move-trusts-failed-write](bugs/repeated-move-trusts-failed-write.md): A move that was run again after a write error deleted the cache, and left a file that was never saved.
+- [repeated-withdraw-cancels-the-staged-version](bugs/repeated-withdraw-cancels-the-staged-version.md): Running `withdraw` again silently cancelled the staged version.
 - [replaced-catalogue-drops-waiting-publish](bugs/replaced-catalogue-drops-waiting-publish.md): Copying the tracker's catalogue over a lost one dropped a `publish` that was waiting for the seed.
 - [replaced-turn-not-kept](bugs/replaced-turn-not-kept.md): A turn on a replaced version could not fetch its lost weights again, although donors had them.
+- [replaced-version-cannot-be-exported](bugs/replaced-version-cannot-be-exported.md): `export` of a replaced version said `no reachable holder`, while donors had all of it.
 - [replaced-version-fails-on-a-slow-link](bugs/replaced-version-fails-on-a-slow-link.md): A conversation on a replaced version failed on a link that needs over 15 s for a chunk.
 - [replaced-version-fetches-crawl](bugs/replaced-version-fetches-crawl.md): Once a replaced version had made way, a turn on it waited seconds for each slice.
 - [replaced-version-gives-up-between-chunks](bugs/replaced-version-gives-up-between-chunks.md): A conversation on a replaced version gave up on a slow donor when it moved on to the next layer.
 - [replacement-shuts-out-the-page](bugs/replacement-shuts-out-the-page.md): After the operator replaced a model, another user's chats were refused with no clear remedy if the cache was full.
+- [reply-commands-the-terminal](bugs/reply-commands-the-terminal.md): A reply in `kestrel run` could write to the clipboard, unseen.
 - [reply-loses-indentation](bugs/reply-loses-indentation.md): A reply lost the indentation of its first line.
 - [rescue-is-slower-than-its-bound](bugs/rescue-is-slower-than-its-bound.md): Behind a first tracker that ordered nothing, a donor was given only 6 to 12 repairs a second.
+- [response-after-a-reply-opens-no-turn](bugs/response-after-a-reply-opens-no-turn.md): With DeepSeek V3.1, a response that followed a reply was written in the user's place.
 - [responses-ignore-a-request-for-encrypted-reasoning](bugs/responses-ignore-a-request-for-encrypted-reasoning.md): A client that asked for encrypted reasoning lost the model's reasoning.
 - [responses-ignore-a-request-for-log-probabilities](bugs/responses-ignore-a-request-for-log-probabilities.md): A request for log probabilities in `include` was ignored.
 - [responses-joins-two-messages](bugs/responses-joins-two-messages.md): `responses` ran two messages of the assistant together.
@@ -889,18 +1022,28 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [restart-forgets-last-use](bugs/restart-forgets-last-use.md): After a restart the cache evicted the model that was used last, and kept one that was never used.
 - [restart-skips-hand-over](bugs/restart-skips-hand-over.md): If the tracker was restarted or paused during `leave`, the donor stopped handing on, and deleted its copies.
 - [restart-starves-repair](bugs/restart-starves-repair.md): Donors that died while the tracker restarted were repaired in the lowest class, if chats were busy.
+- [restarted-seed-proves-an-unsaved-file](bugs/restarted-seed-proves-an-unsaved-file.md): A restarted seed vouched for a file that its disk had never saved.
 - [restarted-serve-ends-a-conversations-privacy](bugs/restarted-serve-ends-a-conversations-privacy.md): A conversation lost its privacy when `serve` was restarted or suspended.
 - [restarted-serve-strands-conversation](bugs/restarted-serve-strands-conversation.md): A conversation in the terminal never recovered from a restart of `serve`.
 - [restarted-tracker-rescues-nothing](bugs/restarted-tracker-rescues-nothing.md): A second tracker that had been restarted never ordered the repair that the first neglected.
+- [restarted-tracker-spends-the-reserve](bugs/restarted-tracker-spends-the-reserve.md): Where nobody is enrolled, a restarted tracker gives the room for repairs to a model that does not fit.
 - [restore-drops-waiting-publish](bugs/restore-drops-waiting-publish.md): After a restore, `catch-up` undid a `publish` that had been waiting for the seed.
+- [restore-lists-a-replaced-seed-key-again](bugs/restore-lists-a-replaced-seed-key-again.md): A restore made a seed's replaced key trusted again.
+- [restore-pins-an-old-licence-on-new-versions](bugs/restore-pins-an-old-licence-on-new-versions.md): After a restore, later versions of a model were shown under an earlier one's licence.
 - [restore-revives-stolen-seed-key](bugs/restore-revives-stolen-seed-key.md): After `rotate-key --stolen-folder`, a restore signed the stolen seed key back into the catalogue.
 - [restore-revives-undone-waiting-version](bugs/restore-revives-undone-waiting-version.md): After a restore, `catch-up` brought back a waiting version that the operator had undone.
 - [restored-branch-calls-withdrawn-replaced](bugs/restored-branch-calls-withdrawn-replaced.md): A node that joined a restored server before `catch-up` could count a withdrawn version as replaced.
+- [restored-chatter-changes-a-conversations-version](bugs/restored-chatter-changes-a-conversations-version.md): After a chatter's folder was restored, a conversation went on with another version.
 - [restored-copies-count-unsynced](bugs/restored-copies-count-unsynced.md): A donor vouched for files that had been copied into its folder and had not reached the disk.
+- [restored-discard-deletes-a-later-model](bugs/restored-discard-deletes-a-later-model.md): A `discard` from before the backup destroyed a model that was published later.
 - [restored-file-is-served-late](bugs/restored-file-is-served-late.md): A seed served a large file that was put back only as fast as it could read it again.
+- [restored-seed-forgets-the-replaced-version](bugs/restored-seed-forgets-the-replaced-version.md): After a restore, the seed no longer freed room for a new version.
+- [restored-seed-proves-no-replaced-version](bugs/restored-seed-proves-no-replaced-version.md): After a restore, donors that held a replaced version could not leave.
 - [restored-seed-undoes-a-replacement](bugs/restored-seed-undoes-a-replacement.md): A restored seed that lacked a new model's file signed the replaced version back in.
 - [restored-server-confirms-a-replaced-version](bugs/restored-server-confirms-a-replaced-version.md): A restored server confirmed its old catalogue before it had heard from the swarm.
+- [restored-server-hands-out-what-it-knows-is-withdrawn](bugs/restored-server-hands-out-what-it-knows-is-withdrawn.md): A restored server forked by itself, and handed out models that it knew were retired.
 - [restored-server-never-meets-second-tracker](bugs/restored-server-never-meets-second-tracker.md): A restored server with a new tracker never heard that it was behind, if another tracker still ran or a theft had been declared.
+- [restored-server-readmits-whom-it-knows-is-revoked](bugs/restored-server-readmits-whom-it-knows-is-revoked.md): A restored server served a revoked member, although it had heard of the revocation.
 - [restored-server-that-signed-confirms-a-replaced-version](bugs/restored-server-that-signed-confirms-a-replaced-version.md): A restored server that had signed anything confirmed its old catalogue.
 - [restored-share-strands-friends](bugs/restored-share-strands-friends.md): A link with a swarm's new address said "Joined" and did nothing.
 - [restored-tracker-strands-volunteers](bugs/restored-tracker-strands-volunteers.md): Volunteers never dialled the new tracker of a server that was restored from an old backup.
@@ -909,9 +1052,14 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [retired-model-holds-back-second-copies](bugs/retired-model-holds-back-second-copies.md): On disks full of a retired model, no new slice got a second copy until a slow model had wholly arrived.
 - [retired-room-is-never-moved-into](bugs/retired-room-is-never-moved-into.md): A repair waited although a copy could have been moved into a retired model's room to make way for it.
 - [retry-in-second-tab-loses-reply](bugs/retry-in-second-tab-loses-reply.md): A Retry in a second tab threw away the reply that the first was still getting.
+- [returned-drive-hides-retired-room](bugs/returned-drive-hides-retired-room.md): A drive that was mounted a few seconds late held up repair for up to an hour.
+- [returning-second-tracker-confirms-a-replaced-version](bugs/returning-second-tracker-confirms-a-replaced-version.md): A second tracker that had missed a replacement confirmed the old version.
 - [returning-stranger-undoes-a-third-copy](bugs/returning-stranger-undoes-a-third-copy.md): Where nobody was enrolled, a stranger who came back could have a third real copy deleted, or the only one.
 - [returning-strangers-delete-real-copies](bugs/returning-strangers-delete-real-copies.md): Where nobody was enrolled, a stranger who came back had real copies deleted, down to one.
+- [revoked-member-returns-to-an-upgraded-swarm](bugs/revoked-member-returns-to-an-upgraded-swarm.md): In an upgraded swarm, a revoked member got back in with no other invite.
+- [revoked-present-donor-stays-in](bugs/revoked-present-donor-stays-in.md): Revoking a donor that `enrol --present` had enrolled did not shut it out.
 - [rewritten-question-changes-version](bugs/rewritten-question-changes-version.md): A client that rewrites its earlier questions was moved to other weights.
+- [right-key-is-refused-beside-another](bugs/right-key-is-refused-beside-another.md): The right key in `X-Api-Key` was refused if the request had another token too.
 - [rm-after-going-back-deletes-current](bugs/rm-after-going-back-deletes-current.md): `rm --withdrawn` deleted the current version, if an earlier Kestrel had pulled it after a removal.
 - [rm-deletes-exported-model](bugs/rm-deletes-exported-model.md): `rm` of one model deleted the weights of another that `export` had fetched again.
 - [rm-fails-on-full-disk](bugs/rm-fails-on-full-disk.md): On a full disk `rm` freed nothing.
@@ -920,15 +1068,20 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [rm-unprotects-other-swarms-model](bugs/rm-unprotects-other-swarms-model.md): `rm` in one swarm let another user's chat evict the same model of another swarm.
 - [rm-with-a-stale-catalogue-deletes-current](bugs/rm-with-a-stale-catalogue-deletes-current.md): `rm MODEL@OLD` still deleted the current version's weights if it was the first command since the replacement.
 - [rm-with-full-cache-leaves-nothing-offline](bugs/rm-with-full-cache-leaves-nothing-offline.md): With a full cache, `rm MODEL@OLD` deleted the old header and could not store a longer new one.
+- [rolled-back-server-confirms-a-replaced-version](bugs/rolled-back-server-confirms-a-replaced-version.md): A server that was rolled back to a snapshot confirmed a replaced version.
 - [roots-service-reads-every-file](bugs/roots-service-reads-every-file.md): The service that root installed was less confined than the packaged one.
 - [rotate-key-prints-secret-invite](bugs/rotate-key-prints-secret-invite.md): In a closed swarm, `rotate-key` passed off the operator's secret invite as "the new invite".
 - [rotation-after-a-rollback-confirms-a-replaced-version](bugs/rotation-after-a-rollback-confirms-a-replaced-version.md): After a disk was rolled back to a snapshot, `rotate-key` let the tracker confirm a replaced version.
 - [rotation-after-restore-undoes-changes](bugs/rotation-after-restore-undoes-changes.md): `rotate-key` on a restored server undid newer changes, once one out-of-date donor had connected.
 - [rotten-imports-still-stop-chats](bugs/rotten-imports-still-stop-chats.md): Chats failed if a file that had been imported under several names rotted.
 - [run-ignores-context-variable](bugs/run-ignores-context-variable.md): Under `serve`, `KESTREL_CONTEXT` was silently ignored by `run`.
+- [run-link-forgets-limits](bugs/run-link-forgets-limits.md): Limits that were given with `run LINK` were forgotten.
 - [run-refuses-a-continuing-name](bugs/run-refuses-a-continuing-name.md): `kestrel run NAME~VERSION` said that the model was unknown.
 - [running-serve-misses-theft](bugs/running-serve-misses-theft.md): A running `serve --offline` went on answering with a thief's model after `status` had heard of the theft.
 - [same-router-escapes-the-ration](bugs/same-router-escapes-the-ration.md): A member who named a peer's own router could aim that peer's dials at a third party without limit.
+- [saved-context-eats-headroom](bugs/saved-context-eats-headroom.md): A saved conversation took disk that `headroom` should leave free.
+- [saved-context-ends-other-chats](bugs/saved-context-ends-other-chats.md): Resuming a large saved conversation failed other requests.
+- [saved-listen-stops-local-chats](bugs/saved-listen-stops-local-chats.md): A model that was wholly on the disk did not run, because another program had the saved port.
 - [schema-invents-time-zone](bugs/schema-invents-time-zone.md): Under a schema, a model was made to invent a time zone.
 - [schema-key-forges-a-message](bugs/schema-key-forges-a-message.md): A key in a tool's schema could still forge a message.
 - [second-catch-up-must-drop-changes](bugs/second-catch-up-must-drop-changes.md): After `catch-up` had joined a partly up-to-date donor's changes, the next one could not join the rest.
@@ -936,22 +1089,29 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [second-terminal-loses-its-chatter](bugs/second-terminal-loses-its-chatter.md): A second terminal's conversation failed with no remedy once the first had left.
 - [second-tracker-fills-disks-and-stops-repair](bugs/second-tracker-fills-disks-and-stops-repair.md): A lying tracker that no donor followed filled every disk with needless copies, and so stopped repair for good.
 - [seed-announces-a-version-whose-file-is-away](bugs/seed-announces-a-version-whose-file-is-away.md): The seed announced a replacement whose file it could not open, and new chats then failed.
+- [seed-drops-the-version-that-the-swarm-keeps](bugs/seed-drops-the-version-that-the-swarm-keeps.md): While a replacement waited for its file, the seed stopped serving the earlier version.
 - [seed-stays-behind-its-moved-tracker](bugs/seed-stays-behind-its-moved-tracker.md): A seed that had been advertised beside its own tracker did not move with it.
 - [seed-stopped-in-a-pause-gets-model-announced](bugs/seed-stopped-in-a-pause-gets-model-announced.md): A `publish` that a paused seed had saved was announced once that seed had been stopped.
 - [seed-swaps-sound-file-for-damaged](bugs/seed-swaps-sound-file-for-damaged.md): A seed closed the last sound copy of a model for a replacement that only a sample had verified.
+- [seeds-own-file-counts-as-a-copy](bugs/seeds-own-file-counts-as-a-copy.md): `status` counted the seed's own file as one of the three copies.
 - [separate-home-hides-absent-drive](bugs/separate-home-hides-absent-drive.md): With the data folder on a file system of its own, neither a donor nor `leave` missed an absent drive.
+- [serve-ignores-a-returned-drive](bugs/serve-ignores-a-returned-drive.md): `serve` never used the weights on a drive that was mounted late.
 - [serve-still-crawls-on-a-replaced-version](bugs/serve-still-crawls-on-a-replaced-version.md): A `serve` that had met the donors earlier still took minutes for a turn on a replaced version.
 - [service-missed-by-other-path](bugs/service-missed-by-other-path.md): `leave` missed the service when the data folder was named through a symbolic link.
 - [service-path-with-percent](bugs/service-path-with-percent.md): `service install` did not escape `%` or `\` for systemd.
 - [share-before-dns-never-asks-router](bugs/share-before-dns-never-asks-router.md): If its name did not resolve when `share` started, it never asked the router for its ports.
+- [share-ignores-a-lowered-max-download](bugs/share-ignores-a-lowered-max-download.md): `share` went on reading a web model at the old speed after `max-download` was lowered.
 - [share-link-displaces-enrolled-invite](bugs/share-link-displaces-enrolled-invite.md): `run LINK` replaced a donor's enrolled invite with the link's.
 - [share-page-escapes-limits](bugs/share-page-escapes-limits.md): A download from a share's page went on through `pause`.
+- [share-reads-a-web-model-past-every-cap](bugs/share-reads-a-web-model-past-every-cap.md): `share` read a web model at full speed, past `monthly-cap`, and counted none of it.
 - [share-revokes-public-invite-of-init](bugs/share-revokes-public-invite-of-init.md): `share` revoked the public invite of a swarm that `init` had made and an earlier version had shared.
 - [share-silent-on-move-behind-nat](bugs/share-silent-on-move-behind-nat.md): `share` did not say when the provider moved the home behind its own NAT.
+- [shared-files-never-make-room](bugs/shared-files-never-make-room.md): A replaced version that the owner had also pulled filled the disk for good.
 - [shared-opening-dispels-doubt](bugs/shared-opening-dispels-doubt.md): An opening that two versions shared chose the wrong one, where the turn should have been refused.
 - [shared-opening-outranks-whole-reply](bugs/shared-opening-outranks-whole-reply.md): A version that had begun a reply alike took over a trimmed conversation.
 - [shared-slices-are-ordered-twice](bugs/shared-slices-are-ordered-twice.md): A slice that two models shared was ordered once for each.
 - [shared-slices-folder-loses-last-copies](bugs/shared-slices-folder-loses-last-copies.md): Two nodes whose `slices` led to one folder deleted each other's last copies.
+- [short-cut-ends-an-old-conversation](bugs/short-cut-ends-an-old-conversation.md): After 14 s without a network, a conversation on a replaced version was told to start again.
 - [short-maintenance-waits-are-doubled](bugs/short-maintenance-waits-are-doubled.md): A page about maintenance that asked for short waits doubled each of them.
 - [short-patience-doubles-download-cap](bugs/short-patience-doubles-download-cap.md): With a short `--patience`, a chat downloaded at twice its `max-download`.
 - [short-ranges-under-a-rate-limit](bugs/short-ranges-under-a-rate-limit.md): A web server that limited its rate and sent only the start of each range stalled chats.
@@ -965,17 +1125,23 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [slow-donors-hold-the-seed](bugs/slow-donors-hold-the-seed.md): Slow donors could hold all of the seed's places for first copies.
 - [slow-holders-are-hung-up-on](bugs/slow-holders-are-hung-up-on.md): A node with a fast link hung up on holders that were slow themselves.
 - [slow-holders-get-double-orders](bugs/slow-holders-get-double-orders.md): On slow and busy uplinks, repairs were ordered twice, and took longer than the bound.
+- [slow-name-server-fails-chat-behind-proxy](bugs/slow-name-server-fails-chat-behind-proxy.md): Behind a proxy, one dead name server failed every chat with a plain HTTP model.
+- [slow-name-server-leads-proxy-home](bugs/slow-name-server-leads-proxy-home.md): A name server that took three seconds got a volunteer's proxy sent into the home.
 - [slow-named-pipe-fails-run](bugs/slow-named-pipe-fails-run.md): `run` gave up after a minute on a named pipe that another command had open for writing.
 - [slow-rate-limit-wastes-every-answer](bugs/slow-rate-limit-wastes-every-answer.md): A web server that answered once in three seconds, and did not say so, failed a chat.
+- [slow-schema-ends-other-chats](bugs/slow-schema-ends-other-chats.md): One request's tool schema ended everybody else's chats with that model.
 - [slow-stop-ends-stream-in-order](bugs/slow-stop-ends-stream-in-order.md): If the engine was slow to stop, a shutdown still passed half a reply for a whole one.
 - [slow-tracker-gets-unserved-model](bugs/slow-tracker-gets-unserved-model.md): If the tracker was slow to answer, `ban` still announced a `publish` that was waiting for the seed.
 - [slow-witness-never-counts](bugs/slow-witness-never-counts.md): A donor never got under its cap if its witness read less than about 4 MB/s.
+- [small-alignment-crashes-run-file](bugs/small-alignment-crashes-run-file.md): A model whose file was aligned to 8 bytes worked in a swarm, but crashed `run --file`.
 - [small-cache-wipes-by-other-model](bugs/small-cache-wipes-by-other-model.md): A cache that was too small for a pulled model still deleted it, at a smaller model's first chat.
 - [small-donors-stop-all-eviction](bugs/small-donors-stop-all-eviction.md): Two small donors in other networks stopped all eviction in a swarm that was all in one.
 - [small-donors-stop-third-copies](bugs/small-donors-stop-third-copies.md): Two small donors in other networks kept a swarm that was all in one at two copies.
 - [small-eviction-takes-dense-weights](bugs/small-eviction-takes-dense-weights.md): A small eviction left a pulled model unable to start.
 - [small-mtu-blocks-quic](bugs/small-mtu-blocks-quic.md): A path with an MTU of 1,280 bytes, as behind many VPNs, carried no QUIC.
+- [snapshot-makes-eviction-empty-the-cache](bugs/snapshot-makes-eviction-empty-the-cache.md): On a full disk with a snapshot, a small pull deleted the whole cache, and still failed.
 - [space-does-not-send-clear](bugs/space-does-not-send-clear.md): A space did not send `/clear` to the model, as the help said that it would.
+- [spaced-channel-puts-reasoning-in-the-answer](bugs/spaced-channel-puts-reasoning-in-the-answer.md): With a space after `<|channel|>`, reasoning came as the answer.
 - [spare-copies-outlive-withdrawn-model](bugs/spare-copies-outlive-withdrawn-model.md): Where donors were trusted, a new model deleted a withdrawn one while spare copies filled the disks.
 - [spare-that-rots-under-a-running-donor-is-not-mended](bugs/spare-that-rots-under-a-running-donor-is-not-mended.md): A spare manifest that rotted while its donor ran was not mended, so a second fault lost a retired version's manifest.
 - [split-address-with-a-query](bugs/split-address-with-a-query.md): `publish` refused a split model whose address has a query.
@@ -985,6 +1151,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [stale-imports-still-stop-chats](bugs/stale-imports-still-stop-chats.md): Chats failed if four earlier imports led to a file that had been overwritten.
 - [stale-obsolete-mark-deletes-last-copies](bugs/stale-obsolete-mark-deletes-last-copies.md): A donor that had missed the undoing of a withdrawal deleted the listed model's last copies.
 - [stale-tracker-confirms-old-model](bugs/stale-tracker-confirms-old-model.md): A tracker that was cut off from the operator had a replaced model answer as the newest.
+- [stale-tracker-has-a-replacement-undone](bugs/stale-tracker-has-a-replacement-undone.md): On a stale tracker's word, a command took back a replacement that the swarm already had.
 - [stalled-handshakes-shut-out-newcomers](bugs/stalled-handshakes-shut-out-newcomers.md): Strangers who stalled their QUIC handshakes kept newcomers from a tracker and a seed.
 - [start-deletes-a-file-being-moved](bugs/start-deletes-a-file-being-moved.md): A donor deleted a file that was still being moved in.
 - [start-deletes-export-named-files](bugs/start-deletes-export-named-files.md): A start deleted any file in the chatter's folder whose name began with `export-`.
@@ -993,20 +1160,27 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [status-forgets-theft](bugs/status-forgets-theft.md): `status` and `doctor` saved nothing of a theft that a tracker told them of.
 - [status-refuses-banned-operator](bugs/status-refuses-banned-operator.md): `status` was refused to an operator whose own network was banned.
 - [status-waits-for-a-dead-tracker](bugs/status-waits-for-a-dead-tracker.md): After a new signing key, every `status` waited three seconds for a tracker that was down.
+- [stolen-folder-bars-present-donors-for-good](bugs/stolen-folder-bars-present-donors-for-good.md): After `rotate-key --stolen-folder`, `enrol --present` could not enrol the same donors again.
 - [stolen-folder-interrupted-says-nothing](bugs/stolen-folder-interrupted-says-nothing.md): Ctrl-C in the first wait of `rotate-key --stolen-folder` said only "interrupted".
 - [stolen-folder-keeps-thiefs-tracker](bugs/stolen-folder-keeps-thiefs-tracker.md): On a replacement machine, `rotate-key --stolen-folder` left the stolen tracker listed without a word.
 - [stolen-folder-leaves-thiefs-model](bugs/stolen-folder-leaves-thiefs-model.md): `rotate-key --stolen-folder` hid the theft from members, and could lose the tracker's new key.
+- [stolen-folder-replaces-nothing-after-a-killed-move](bugs/stolen-folder-replaces-nothing-after-a-killed-move.md): After a killed `trackers --add`, `rotate-key --stolen-folder` replaced nothing.
 - [stolen-folder-restart-strands-volunteers](bugs/stolen-folder-restart-strands-volunteers.md): `rotate-key --stolen-folder` said to restart before the volunteers had heard of the new keys.
 - [stolen-folder-signs-before-saving-keys](bugs/stolen-folder-signs-before-saving-keys.md): A killed `rotate-key --stolen-folder` listed a tracker whose key was never saved.
 - [stop-at-a-calls-tag-ignored](bugs/stop-at-a-calls-tag-ignored.md): A stop string that is a call's tag was ignored.
 - [stop-of-white-space-ignored](bugs/stop-of-white-space-ignored.md): A stop string was not seen in white space at the edge of the content.
 - [stop-on-special-token-ignored](bugs/stop-on-special-token-ignored.md): A stop string that is a control token was ignored.
+- [stop-string-lets-the-model-run-on](bugs/stop-string-lets-the-model-run-on.md): With tools, a stop string did not stop the model, which ran on until the context was full.
 - [stopped-and-trimmed-changes-version](bugs/stopped-and-trimmed-changes-version.md): A conversation changed version if its reply was stopped and its history was then trimmed.
 - [stopped-donors-folder-is-emptied-by-another-chatter](bugs/stopped-donors-folder-is-emptied-by-another-chatter.md): A chatter deleted the copies of a stopped donor whose folder it shared.
 - [stopped-donors-folder-is-emptied-by-another-donor](bugs/stopped-donors-folder-is-emptied-by-another-donor.md): A donor deleted the copies of a stopped donor whose folder it shared.
+- [stopped-move-has-evicted-the-header](bugs/stopped-move-has-evicted-the-header.md): `export --move` evicted the model's own header.
 - [stopped-reply-dispels-doubt](bugs/stopped-reply-dispels-doubt.md): After a private restart, an old conversation went to a new version that had begun a reply alike and been stopped.
+- [stopped-response-is-not-found](bugs/stopped-response-is-not-found.md): Going on at once from a stopped response sometimes got 404.
 - [stopped-response-is-unknown](bugs/stopped-response-is-unknown.md): After the user stopped a reply, every later turn that referred to it got a 404.
+- [stopped-response-names-no-version](bugs/stopped-response-names-no-version.md): After a wait for weights, a `/v1/responses` stream that broke off never named its version.
 - [stopped-retry-erases-the-reply](bugs/stopped-retry-erases-the-reply.md): A `/retry` that was stopped while reasoning erased the earlier reply.
+- [stopped-retry-unmarks-a-broken-reply](bugs/stopped-retry-unmarks-a-broken-reply.md): After Retry and Stop, the page showed a broken reply with no mark, and dropped the new words.
 - [stopped-web-pull-loses-what-arrived](bugs/stopped-web-pull-loses-what-arrived.md): Stopping a download from a web server lost what had come of the unfinished slices.
 - [storm-discards-before-its-timed-trials](bugs/storm-discards-before-its-timed-trials.md): The storm ran `discard` before all its timed trials, and never checked a retired version's last copies.
 - [storm-ends-before-an-attack-has-hit](bugs/storm-ends-before-an-attack-has-hit.md): A storm failed because its only attack on manifests came while a tracker was down.
@@ -1024,11 +1198,16 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [sudo-join-locks-serve-out](bugs/sudo-join-locks-serve-out.md): `sudo kestrel join` or `run` in a stopped service's folder left `chatter/` to root.
 - [sudo-leaves-unreadable-files](bugs/sudo-leaves-unreadable-files.md): `config` and `rotate-key` under `sudo` left files that the service's user could not read.
 - [sudo-locks-the-service-out](bugs/sudo-locks-the-service-out.md): After `sudo kestrel config` or `sudo kestrel rotate-key`, the packaged service never started again.
+- [sudo-move-on-a-linked-drive-hides-the-model](bugs/sudo-move-on-a-linked-drive-hides-the-model.md): After root's pull or move onto a linked drive, the service could not run the model.
 - [sudo-run-appends-through-a-link](bugs/sudo-run-appends-through-a-link.md): Under `sudo`, a conversation appended its messages to any file that `history` was a link to.
 - [sudo-run-takes-the-history](bugs/sudo-run-takes-the-history.md): A conversation under `sudo` left the data folder's owner without a history.
 - [synthetic-model-ignores-penalties](bugs/synthetic-model-ignores-penalties.md): A synthetic model ignored `logit_bias`, the penalties and a `top_k` of 1.
+- [synthetic-model-ignores-samplers](bugs/synthetic-model-ignores-samplers.md): A synthetic model accepted `top_p` and a writer's `name`, and ignored them.
 - [tabs-use-up-connections](bugs/tabs-use-up-connections.md): With three tabs waiting for replies, the page did not load in a fourth.
 - [tcp-session-cuts-long-upload](bugs/tcp-session-cuts-long-upload.md): A peer on TCP hung up on its tracker in the middle of a long upload.
+- [template-constructs-change-the-prompt](bugs/template-constructs-change-the-prompt.md): Nine ordinary constructs of Jinja silently gave another prompt than in Python.
+- [template-is-told-of-null-tools](bugs/template-is-told-of-null-tools.md): With templates like OLMo 3's, a plain chat's system message got `<functions>null</functions>`.
+- [template-leaves-out-the-question](bugs/template-leaves-out-the-question.md): With some chat templates the model never saw the question, and its answer got status 200.
 - [template-loses-white-space](bugs/template-loses-white-space.md): Chat templates lost white space.
 - [template-prints-lists-without-escapes](bugs/template-prints-lists-without-escapes.md): Qwen3-Coder's prompt differed from its publisher's for a nested schema.
 - [terminal-escapes](bugs/terminal-escapes.md): A tracker or an operator could send escapes to a volunteer's terminal.
@@ -1036,13 +1215,16 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [thief-revives-removed-tracker](bugs/thief-revives-removed-tracker.md): A thief of the signing key could make `rotate-key --stolen` list a removed tracker again.
 - [think-tag-cuts-earlier-reply](bugs/think-tag-cuts-earlier-reply.md): An earlier reply that mentioned `</think>` lost all that came before the tag.
 - [tie-between-versions-changes-version](bugs/tie-between-versions-changes-version.md): A trimmed conversation changed version if another had begun with its first exchange.
+- [tiny-temperature-gives-nonsense](bugs/tiny-temperature-gives-nonsense.md): A temperature of 1e-45 gave nonsense, with status 200.
 - [tool-named-think-is-garbled](bugs/tool-named-think-is-garbled.md): A tool named `think` reaches the model with stray bytes before its name.
 - [tool-runner-refused](bugs/tool-runner-refused.md): The agent loop of Anthropic's package failed at its first request.
 - [top-p-zero-is-no-limit](bugs/top-p-zero-is-no-limit.md): `run --top-p 0` sampled from every token.
+- [tracker-relays-with-no-limit](bugs/tracker-relays-with-no-limit.md): A tracker relayed as fast as it could, and not at 50 Mbit/s.
 - [tracker-takes-a-donors-only-connection](bugs/tracker-takes-a-donors-only-connection.md): A donor with a very low `max-connections` counted as a copy, but refused every peer.
 - [two-attacks-reach-their-bar](bugs/two-attacks-reach-their-bar.md): Members who claimed to be late slowed a chat more than an honest crowd does.
 - [two-cut-replies-outvote-a-whole-one](bugs/two-cut-replies-outvote-a-whole-one.md): Two cut replies handed a trimmed conversation to another version.
 - [two-exports-take-the-headroom](bugs/two-exports-take-the-headroom.md): Two exports, or an export and a download, could take the headroom.
+- [two-noncharacters-are-changed](bugs/two-noncharacters-are-changed.md): A model's U+FDD2 came as U+FFFD, and a user's U+FDD1 never reached the model.
 - [two-wrong-answers-return-to-the-mirror](bugs/two-wrong-answers-return-to-the-mirror.md): Two wrong answers at once turned a node back to the mirror that sent them.
 - [typed-tab-is-dropped](bugs/typed-tab-is-dropped.md): The line editor dropped a typed Tab.
 - [unanswered-eviction-stays-open](bugs/unanswered-eviction-stays-open.md): An order to evict a slice that the donor was still busy with kept its place for ten minutes.
@@ -1051,6 +1233,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [unclean-path-counts-as-chat](bugs/unclean-path-counts-as-chat.md): A path with an escaped `..` counted as a chat API, though the router sent it elsewhere.
 - [unclosed-reasoning-is-an-empty-success](bugs/unclosed-reasoning-is-an-empty-success.md): `run` wrote nothing and succeeded if the model ended within its reasoning.
 - [uncounted-copies-displace-withdrawn-model](bugs/uncounted-copies-displace-withdrawn-model.md): Donors that were not enrolled deleted a withdrawn model's last copies to make spare copies.
+- [unfinished-move-cannot-be-taken-back](bugs/unfinished-move-cannot-be-taken-back.md): A move that could never finish emptied the cache into a file that no command took back.
 - [unfollowed-tracker-never-evicts](bugs/unfollowed-tracker-never-evicts.md): Behind a first tracker that ordered nothing, repair on full disks waited for room.
 - [unlisted-tracker-moves-the-seed](bugs/unlisted-tracker-moves-the-seed.md): With the tracker's key lost, `host` moved to the default ports and did not say what to do.
 - [unopened-reasoning-passes-as-content](bugs/unopened-reasoning-passes-as-content.md): Reasoning that the model had not opened came as content, with its closing tag.
@@ -1063,7 +1246,9 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [unseen-donors-folder-is-emptied-by-another-donor](bugs/unseen-donors-folder-is-emptied-by-another-donor.md): A donor deleted the copies of a stopped donor that shared its folder of slices from out of its sight.
 - [unserved-model-freezes-retired-room](bugs/unserved-model-freezes-retired-room.md): While a listed model's manifest could not be had, no retired copy made way, so repair and lowered caps waited for the seed.
 - [unserved-version-freezes-retired-room](bugs/unserved-version-freezes-retired-room.md): A model that reused a withdrawn name while the seed was down still kept the old copies from making way.
+- [unset-misses-the-first-line](bugs/unset-misses-the-first-line.md): `config --unset` changed nothing if the file began with a byte order mark.
 - [unwritable-count-forgets-the-monthly-cap](bugs/unwritable-count-forgets-the-monthly-cap.md): On a full disk where the count of traffic could not be written over, each command forgot its traffic.
+- [upgrade-changes-a-conversations-version](bugs/upgrade-changes-a-conversations-version.md): After an upgrade from 55b2be3, a conversation went on with another version.
 - [upgrade-drops-packaged-invite](bugs/upgrade-drops-packaged-invite.md): After the upgrade, a packaged donor dropped the working invite in its defaults for an old one that `join` had saved.
 - [upgrade-locks-guests-out](bugs/upgrade-locks-guests-out.md): After an upgrade, a model that only other users had fetched shut them out of the rest.
 - [upgrade-ties-the-page-to-one-model](bugs/upgrade-ties-the-page-to-one-model.md): After the upgrade, a packaged service's page was refused every model but the last one used.
@@ -1089,5 +1274,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [withdrawn-version-is-fetched-again](bugs/withdrawn-version-is-fetched-again.md): A withdrawn version was fetched again once its name had been given to other weights.
 - [witness-proves-an-unsynced-file](bugs/witness-proves-an-unsynced-file.md): A seed or a donor was a witness with a file that a power cut would have lost.
 - [woken-donor-deletes-on-old-evidence](bugs/woken-donor-deletes-on-old-evidence.md): A donor that woke from a pause went on deleting on old evidence.
+- [woken-node-confirms-a-replaced-version](bugs/woken-node-confirms-a-replaced-version.md): After a pause, `serve` started new conversations on a replaced version, and called it confirmed.
 - [wrong-clock-skips-the-week](bugs/wrong-clock-skips-the-week.md): A wrong clock could make a donor delete a withdrawn model at once.
+- [wrong-clock-stretches-retry-after](bugs/wrong-clock-stretches-retry-after.md): On a machine whose clock was behind, a two-second `Retry-After` shut the web server out for an hour.
 - [zero-limit-means-no-limit](bugs/zero-limit-means-no-limit.md): `config max-upload 0` lifted the limit, where its owner wanted no uploads.

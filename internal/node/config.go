@@ -82,7 +82,7 @@ type Config struct {
 	// NewSwarm tells a tracker that no peer holds any slices yet, so it need not wait for peers to report what they
 	// hold.
 	NewSwarm bool
-	// Restored tells a tracker that the operator's folder beside it has been restored or copied, and so may be out of date.
+	// Restored tells a tracker that its disk may be an old one, as at every start but a swarm's first.
 	Restored bool
 	// Hosting describes the network of the operator's machine, for the nodes that run there.
 	Hosting network.Hosting

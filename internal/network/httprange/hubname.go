@@ -165,8 +165,14 @@ func (n hubName) choose(files []string) (string, error) {
 	}
 
 	quantisation := cmp.Or(n.quantisation, usualQuantisation)
-	ending := regexp.MustCompile(`(?i)(^|[-._/])` + regexp.QuoteMeta(quantisation) + `(-\d{5}-of-\d{5})?\.gguf$`)
-	matches := slices.DeleteFunc(slices.Clone(models), func(file string) bool { return !ending.MatchString(file) })
+	followedBy := func(rest string) []string {
+		pattern := regexp.MustCompile(`(?i)(^|[-._/])` + regexp.QuoteMeta(quantisation) + rest + `\.gguf$`)
+		return slices.DeleteFunc(slices.Clone(models), func(file string) bool { return !pattern.MatchString(file) })
+	}
+	matches := followedBy(`(-\d{5}-of-\d{5})?`)
+	if len(matches) == 0 {
+		matches = followedBy(`[-.][^/]*`) // An underscore would make it another quantisation, as in Q6_K_L.
+	}
 	if len(matches) == 1 {
 		return matches[0], nil
 	}

@@ -93,3 +93,15 @@ func TestNamesAndPagesOnTheHub(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuantisationNeedNotEndItsFilesName(t *testing.T) {
+	for want, files := range map[string][]string{
+		"m-Q6_K-mtp.gguf": {"m-Q4_K_M.gguf", "m-Q6_K-mtp.gguf", "m-Q6_K_L.gguf"},
+		"m-Q6_K.gguf":     {"m-Q6_K-mtp.gguf", "m-Q6_K.gguf"},
+		"":                {"m-Q6_K-mtp.gguf", "m-Q6_K-v2.gguf"},
+	} {
+		if got, err := (hubName{quantisation: "Q6_K"}).choose(files); got != want {
+			t.Errorf("got %q (%v), want %q", got, err, want)
+		}
+	}
+}
