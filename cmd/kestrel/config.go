@@ -189,7 +189,7 @@ func noteReach(env *environment, name, value string) {
 	}
 	switch offline, _ := strconv.ParseBool(value); {
 	case name == "max-download":
-		env.note("The setting max-download does not slow a tracker or seed, which download no weights, nor `kestrel publish`.")
+		env.note("The setting max-download does not slow a tracker or seed, which download no weights.")
 	case name == "offline" && offline:
 		env.note("No tracker or seed will start while offline is set, but one that is running goes on. `kestrel pause` stops its traffic at once.")
 	}
