@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -172,9 +173,12 @@ func (d *Donor) Leave(ctx context.Context, patience time.Duration, terms donor.T
 		return cmp.Or(context.Cause(ctx), d.donor.CheckImportsHandedOn(ctx))
 	}
 	d.donor.Vacate(terms)
+	// Only a new low is progress, since a slice that the disk will not delete leaves the count for a moment at each try.
+	fewest := math.MaxInt
 	whileChanging(ctx, patience, func() (int64, bool) {
 		left := d.donor.SlicesToVacate()
-		return int64(left), left > 0
+		fewest = min(fewest, left)
+		return int64(fewest), left > 0
 	})
 	return cmp.Or(context.Cause(ctx), d.donor.DeleteErr(), d.donor.CheckImportsHandedOn(ctx))
 }
