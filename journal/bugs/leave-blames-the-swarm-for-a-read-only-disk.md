@@ -8,7 +8,7 @@
 
 **Cause.** `Store.Delete` threw away the list of files that it could not unlink, and reported them as deleted.
 
-**Fix.** It takes such a file back, and returns the error. `leave` reports that. Taking files back made the count of those left flicker, which `leave` took for progress: one run lasted 141 s, and another 69. Only a new low counts now.
+**Fix.** It takes such a file back, and returns the error. `leave` reports that. Taking files back made the count of those left flicker, which by our reading `leave` could take for progress without end: one run lasted 141 s, and another 69. Only a new low counts now. That can still renew its patience once, and a later run took 131 s.
 
 **Cost.** None.
 
