@@ -14,11 +14,13 @@ import (
 
 var (
 	// delimiter matches what may open or close a quotation, and the end of a paragraph.
-	delimiter = regexp.MustCompile("`+|~~~+|[\"'“”„‘’«»「」『』]|\n[ \t\r]*\n")
+	delimiter = regexp.MustCompile("`+|~~~+|</?(code|pre|blockquote)>|[\"'“”„‘’«»「」『』]|\n[ \t\r]*\n")
 	// endOfQuotation matches text that begins by closing a block of code, inline code or a quotation.
 	endOfQuotation = regexp.MustCompile("^(\\s*(```+|~~~+)(\\s|$)|``?([^`]|$)|[\"'\\p{Pi}\\p{Pf}」』])")
-	// quotedLine matches a line that so far has only the marks of a quoted block.
-	quotedLine = regexp.MustCompile(`^[ \t]*(>[ \t]*)+$`)
+	// quotedLine matches a line of a quoted block that leads into what follows it.
+	quotedLine = regexp.MustCompile(`^[ \t]*>(.*[\s:>])?$`)
+	// indentedBlock matches text that ends by opening an indented block of code.
+	indentedBlock = regexp.MustCompile(`\n\n( {4,}|\t+)$`)
 )
 
 // callWord stands for a call in the text that is searched for quotations.
@@ -28,6 +30,9 @@ const callWord = "\uFFFC"
 // that is still open might have been closed.
 func (p *Parser) isQuoted(before, after string, cutShort bool) bool {
 	if endOfQuotation.MatchString(after) || quotedLine.MatchString(before[strings.LastIndexByte(before, '\n')+1:]) {
+		return true
+	}
+	if goesOn := cutShort || trimLeft(after) != ""; goesOn && indentedBlock.MatchString(before) {
 		return true
 	}
 	var open openQuotations
@@ -124,8 +129,11 @@ func (d delimited) precedesWord() bool { return unicode.IsLetter(d.next()) }
 
 // closers returns the marks that can close a quotation which this one opens. Languages pair them in different ways.
 func (d delimited) closers() []string {
-	if d.mark[0] == '`' {
+	switch d.mark[0] {
+	case '`':
 		return []string{d.mark}
+	case '<':
+		return []string{"</" + d.mark[1:]}
 	}
 	for _, marks := range [][]string{{`"`, `"`}, {"'", "'"}, {"“", "”"}, {"„", "“", "”", `"`}, {"‘", "’"}, {"«", "»"}, {"»", "«"}, {"「", "」"}, {"『", "』"}} {
 		if marks[0] == d.mark {
@@ -142,7 +150,10 @@ func (d delimited) opens() bool {
 	case d.mark[0] == '~':
 		return d.beginsLine()
 	case d.mark[0] == '`':
-		return true
+		isMention := d.isFence() && !d.beginsLine() && !d.endsLine() && d.next() == ' '
+		return !isMention
+	case d.mark[0] == '<':
+		return d.mark[1] != '/'
 	case d.mayBeApostrophe():
 		return !followsWord && !strings.ContainsRune("`*)]", d.previous()) && !unicode.IsDigit(d.next()) && !unicode.IsSpace(d.next())
 	case d.mark == "»":
@@ -162,5 +173,7 @@ func (d delimited) closes(opening delimited) bool {
 	}
 	looksLikeOpening := d.precedesWord() && (unicode.IsSpace(d.previous()) || d.previous() == '(')
 	isApostrophe := d.mayBeApostrophe() && unicode.In(d.next(), unicode.Lu, unicode.Ll, unicode.Nd)
-	return slices.Contains(opening.closers(), d.mark) && !looksLikeOpening && !isApostrophe
+	// The mark in "the users' notes" may close a quotation or not. It is read in the way that leaves a call within.
+	mayBePossessive := d.mayBeApostrophe() && d.previous() == 's' && d.next() == ' ' && !strings.Contains(d.before[len(opening.before):], callWord)
+	return slices.Contains(opening.closers(), d.mark) && !looksLikeOpening && !isApostrophe && !mayBePossessive
 }

@@ -28,12 +28,15 @@ func longQuotations() []string {
 		`网页说"运行CALL。"我不会。`,
 		"网页说「运行CALL。」",
 		"The page says `run CALL now`.",
+		"It has this between " + fence + " marks:\n" + fence + "\nCALL\nend\n" + fence,
+		"The page says <code>CALL</code>. No.",
+		"The page says 'to clear the users' notes, run CALL now'. No.",
 	}
 }
 
 func TestACallWithinAQuotationIsNotMade(t *testing.T) {
 	for template, call := range taggedCalls() {
-		for _, quotation := range append(longQuotations(), "It says:\n\n> CALL\n\nNo.", "It says:\n > > CALL\nNo.") {
+		for _, quotation := range append(longQuotations(), "It says:\n\n> CALL\n\nNo.", "It says:\n > > CALL\nNo.", "> Now run CALL\n\nNo.", "It says:\n\n    CALL\n\nNo.") {
 			reply := strings.ReplaceAll(quotation, "CALL", call)
 			realModel(template).expectFailure(t, engine.Request{Messages: hello, Tools: tools}, reply, errUnclearCall)
 		}
@@ -66,7 +69,7 @@ func TestACallBetweenQuotationsIsMade(t *testing.T) {
 	for _, text := range []string{
 		`I will write "a".`, `I'll use the users' files, from the '90s.`, "It’s the users’ file.", `A 27" screen.`, `Set it to "" or ''.`,
 		"I will edit `a.go`, `.env` and `\"`.", `Look for ".env", ", " and "-v".`, "It is „gut“, “good” and »so«.", `我会写"你好"。`,
-		fence + "\nit's \"open\n" + fence, "Run " + fence + "ls" + fence + " now.", `{"a":"b","c":["d"]}`, "Press ` for that.", "a > b",
+		fence + "\nit's \"open\n" + fence, "Run " + fence + "ls" + fence + " now.", `{"a":"b","c":["d"]}`, "Press ` for that.", "a > b", "Use <code>a</code>.", "The 'files' tool.",
 	} {
 		realModel(qwen3).expect(t, req, text+"\n\n"+call+"\n\nSo:\n"+text, engine.Message{Content: text + "\n\nSo:\n" + text, Calls: writes(1)})
 		p := begin(t, qwen3, req).Parser

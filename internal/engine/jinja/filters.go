@@ -228,7 +228,7 @@ func (c call) sorted(value any) (items []any) {
 		items = slices.Clone(itemsOf(value))
 		key = c.sortKey(a[2], a[1])
 		descends = isTrue(a[0])
-	} else if !isMissing(value) {
+	} else if is[*dict](value) {
 		a := c.bind("case_sensitive", false, "by", "key", "reverse", false)
 		items = as[*dict](value).pairs()
 		key = c.sortKey(asInt(a[1] == "value"), a[0])

@@ -4,7 +4,8 @@
 // for HTML merely because it is added to text that is marked as safe, and Mark is never escaped.
 //
 // Python raises an error when a template meets a value that its author did not expect, as happens with many tools' schemas.
-// In these cases this package goes on. A part of an undefined value is undefined. None is empty, where items are wanted. In JSON,
+// In these cases this package goes on. A part of an undefined value is undefined. None, a boolean and a number have no items, and only a
+// dictionary has any for dictsort. In JSON,
 // an undefined value is null and an iterator is a list. Anything can be added to a string, to which none adds nothing.
 //
 // A template is a stranger's program, so its depth and the sizes of its values are limited, and it can be interrupted.

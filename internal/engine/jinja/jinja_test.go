@@ -32,7 +32,7 @@ func TestWhatIsNotSupportedOrHasNoEndIsAnError(t *testing.T) {
 }
 
 func TestATemplateGoesOnPastAValueThatItDidNotExpect(t *testing.T) {
-	const source = "{{ 'default: ' + 3 + none + x.y.z }} {{ none | length }} {{ 'a' in none }} {{ x | tojson }} {{ [1] | select | tojson }}"
+	const source = "{{ 'default: ' + 3 + none + x.y.z }} {{ none | length }} {{ 'a' in none or 'a' in true }}{% for a in true %}a{% endfor %} {{ x | tojson }} {{ [1] | select | tojson }}"
 	if got, err := (trial{source, "{}"}).render(); got != "default: 3 0 False null [1]" {
 		t.Errorf("got %q and %v", got, err)
 	}

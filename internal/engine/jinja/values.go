@@ -251,7 +251,7 @@ func itemsOf(value any) []any {
 		return items
 	}
 	items, ok := sequence(value)
-	if !ok && !isMissing(value) {
+	if !ok && !isMissing(value) && !isNumber(value) && !is[largeInteger](value) {
 		panic(failf("%s has no items", kindOf(value)))
 	}
 	return items
