@@ -23,6 +23,6 @@ func TestAKeyThatShowsNothingChangesNoMessage(t *testing.T) {
 		want += "collé,"
 	}
 	// The keys that have a command still work, and so does Esc for Meta.
-	tty.press("Home", "DC", "T", "End", " end", "Escape", "b", "the ", "Enter")
-	tty.await(reference(t, s.file, "T"+want[1:]+" the end", tokens) + " >>>")
+	tty.press("Home", "DC", "T", "End", " end", "Escape", "b", "the ", "\x1b\x1b[D", "at ", "Enter")
+	tty.await(reference(t, s.file, "T"+want[1:]+" at the end", tokens) + " >>>")
 }

@@ -59,7 +59,16 @@ func (r *keyReader) Read(p []byte) (int, error) {
 // sift takes more input, and returns what the editor should now be given.
 func (r *keyReader) sift(input string) string {
 	var kept strings.Builder
+	if r.held == escape && !r.inPaste && strings.HasPrefix(input, escape) {
+		r.held = "" // That Esc was a key by itself.
+	}
 	for r.held += input; r.held != ""; {
+		// Some terminals send Alt with an arrow as Esc and the arrow.
+		for arrow, meta := range map[string]string{"\x1b\x1b[D": "\x1bb", "\x1b\x1b[C": "\x1bf"} {
+			if rest, found := strings.CutPrefix(r.held, arrow); found && !r.inPaste && r.shell.Keymap.IsEmacs() {
+				r.held = meta + rest
+			}
+		}
 		key, keep := r.firstKey(r.held)
 		if key == "" {
 			break
