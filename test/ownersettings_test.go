@@ -12,6 +12,11 @@ func TestRunWithALinkSavesTheLimitsThatItIsGiven(t *testing.T) {
 	if saved := m.config().Settings; saved["monthly-cap"] != "6GB" || saved["patience"] == "1m" {
 		t.Errorf("the settings are %v", saved)
 	}
+	m.run("config", "no-relay", "true")
+	m.run("run", s.invite.String(), model, "hello", "--max-tokens", "1", "--monthly-cap", "9GB", "--no-relay=false", "--headroom", "1MB")
+	if saved := m.config().Settings; saved["monthly-cap"] != "6GB" || saved["no-relay"] != "true" {
+		t.Errorf("after a chat with looser limits, the settings are %v", saved)
+	}
 }
 
 func TestConfigShowsTheLimitAtWhichARunningSeedHasStopped(t *testing.T) {

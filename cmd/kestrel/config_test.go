@@ -66,3 +66,18 @@ func TestConfigPrintsAChangeAsJSON(t *testing.T) {
 		}
 	}
 }
+
+func TestABadSettingLiftsNoLimit(t *testing.T) {
+	for want, saved := range map[string]map[string]string{
+		"set to be offline": {"max-upload": "5", "offline": "true"},
+		"monthly-cap":       {"cache": "much", "monthly-cap": "5 gigs"},
+	} {
+		dir := t.TempDir()
+		settings.Save(filepath.Join(dir, settings.FileName), saved)
+		root := newRoot()
+		root.SetArgs([]string{"--data", dir, "publish", filepath.Join(dir, "m.gguf")})
+		if err := root.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%v gave %v", saved, err)
+		}
+	}
+}

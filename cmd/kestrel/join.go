@@ -184,14 +184,29 @@ func followLink(ctx context.Context, env *environment, link string, words []stri
 	return words, err
 }
 
-// typedLimits names the settings on the command line that limit what Kestrel uses or reveals. The others, such as --offline
-// or a cap of 0, are taken to be meant for one chat.
+// typedLimits names the settings on the command line that limit what Kestrel uses or reveals more than the saved ones do. The
+// others, such as --offline or a higher cap, are taken to be meant for one chat.
 func (env *environment) typedLimits() []string {
-	all := strings.Fields("max-upload max-download monthly-cap quiet-hours max-connections cache headroom memory no-relay no-lan no-idle-fetch no-fill private")
-	return slices.DeleteFunc(slices.Clone(env.typedSettings), func(name string) bool {
-		limit, isCap := env.node.caps()[name]
-		return !slices.Contains(all, name) || (isCap && limit == 0)
-	})
+	flags, saved := blankSettings()
+	_ = env.readSaved(flags, anyKey) // A bad file is reported when a command starts.
+	_ = settings.FromFile(flags, env.defaultsPath, anyKey)
+	typed := &env.node
+	isLower := func(limit, than int64) bool { return limit > 0 && (than == 0 || limit < than) }
+	isStricter := map[string]bool{
+		"headroom":        typed.limits.Headroom > saved.node.limits.Headroom,
+		"memory":          isLower(int64(typed.engine.memory), int64(saved.node.engine.memory)),
+		"max-connections": isLower(int64(typed.maxConnections), int64(saved.node.maxConnections)),
+		"quiet-hours":     env.given["quiet-hours"] != "" && !flags.Changed("quiet-hours"),
+		"no-relay":        typed.noRelay,
+		"no-lan":          typed.noLAN,
+		"no-idle-fetch":   typed.limits.NoIdleFetch,
+		"no-fill":         typed.limits.NoFill,
+		"private":         typed.private,
+	}
+	for name, limit := range typed.caps() {
+		isStricter[name] = isLower(limit, saved.node.caps()[name])
+	}
+	return slices.DeleteFunc(slices.Clone(env.typedSettings), func(name string) bool { return !isStricter[name] })
 }
 
 // withModel returns the arguments with a model's name first. If they do not begin with one and the swarm has only one model,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
 )
@@ -34,8 +35,14 @@ func (env *environment) meterDownload() *limits.Download {
 // checkOnline refuses an operator's command while offline is set. Such a command does not go on without the network,
 // because it asks the trackers whether this folder has missed a change.
 func (env *environment) checkOnline() error {
-	// Another setting that is wrong is no concern of this command.
-	if _, l, _ := env.nextSettings(); l.Offline {
+	given, l, err := env.nextSettings()
+	// A limit that cannot be read must not count as none. Another setting that is wrong is no concern of this command.
+	for _, name := range []string{"offline", "paused", "quiet-hours", "monthly-cap", "max-download"} {
+		if err != nil && given[name] == "" && settings.Saved(env.configPath, name) != "" {
+			return err
+		}
+	}
+	if l.Offline {
 		return fmt.Errorf("this machine is set to be offline, and `%s` needs the network; run `kestrel config --unset offline`, "+
 			"or set KESTREL_OFFLINE=false for this command", env.cmd.CommandPath())
 	}

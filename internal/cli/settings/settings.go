@@ -122,7 +122,8 @@ func FromEnvironment(flags *pflag.FlagSet) error {
 }
 
 // FromFile gives each setting that is still unset its value in the file at path, if that file exists. All commands share the
-// file, so it may have keys that flags lacks. A key is an error only if known returns false for it.
+// file, so it may have keys that flags lacks. A key is an error only if known returns false for it. A bad key does not keep
+// the others from being set.
 func FromFile(flags *pflag.FlagSet, path string, known func(key string) bool) error {
 	var values map[string]any
 	if _, err := toml.DecodeFile(path, &values); errors.Is(err, fs.ErrNotExist) {
@@ -130,21 +131,22 @@ func FromFile(flags *pflag.FlagSet, path string, known func(key string) bool) er
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	var errs []error
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		if !known(key) {
-			return fmt.Errorf("%s: there is no setting %q", path, key)
-		}
-		if flag := flags.Lookup(key); !IsSetting(flag) || flag.Changed {
-			continue
-		}
-		if _, isList := values[key].([]any); isList {
-			return fmt.Errorf("%s: %s takes one value, not a list", path, key)
-		}
-		if err := flags.Set(key, fmt.Sprint(values[key])); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
+		_, isList := values[key].([]any)
+		switch flag := flags.Lookup(key); {
+		case !known(key):
+			errs = append(errs, fmt.Errorf("%s: there is no setting %q", path, key))
+		case !IsSetting(flag) || flag.Changed:
+		case isList:
+			errs = append(errs, fmt.Errorf("%s: %s takes one value, not a list", path, key))
+		default:
+			if err := flags.Set(key, fmt.Sprint(values[key])); err != nil {
+				errs = append(errs, fmt.Errorf("%s: %w", path, err))
+			}
 		}
 	}
-	return nil
+	return errors.Join(errs...)
 }
 
 // Saved returns the value that the file at path has for a setting. It returns "" if there is none, or if the file cannot be read.
