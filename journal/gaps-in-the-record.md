@@ -18,7 +18,7 @@ An API request carries its history, and no version. A history with unknown repli
 
 ## Telling a copy
 
-An empty anchor is made at each start and stop, and a second file records its name and time of creation. A program that restores the anchor cannot put that time back. Inode numbers were considered first, but ext4 gives a restored file its old number again, and FAT changes them at each mount. A file that holds its own time would look restored after a kill between its making and its filling.
+An empty anchor is made as each reply begins, and a second file records its name and time of creation. A program that restores the anchor cannot put that time back. Making it at each start and stop instead [missed a backup of a running node](bugs/running-backup-changes-a-conversations-version.md), and had even a refused command change the folder. Inode numbers were considered first, but ext4 gives a restored file its old number again, and FAT changes them at each mount. A file that holds its own time would look restored after a kill between its making and its filling.
 
 ## What is not noticed
 

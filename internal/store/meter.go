@@ -1,6 +1,8 @@
 package store
 
 import (
+	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -31,7 +33,7 @@ type meter struct {
 	mu sync.Mutex
 	// lateFreedBytes have been deleted since catchUp, and lateFilledBytes written.
 	lateFreedBytes, lateFilledBytes int64
-	// short means that the latest reading was below the headroom.
+	// short means that the latest reading was below the headroom, or near zero.
 	short bool
 	// unfreedBytes have been deleted in vain since then. The last of those deletions was at unfreedAt, and left leftFreeBytes free.
 	unfreedBytes  int64
@@ -51,7 +53,7 @@ func (m *meter) freeBytes(headroomBytes int64) (int64, error) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.short = free < headroomBytes
+	m.short = free < max(headroomBytes, maxUnfreedBytes)
 	if cameLate := free-m.leftFreeBytes > m.unfreedBytes/2; cameLate || !m.short {
 		m.unfreedBytes = 0
 	}
@@ -129,6 +131,41 @@ func (m *meter) noteDeleted(bytes, freeBefore, freeAfter int64) {
 	m.unfreedBytes += bytes
 	m.unfreedAt = time.Now()
 	m.leftFreeBytes = freeAfter
+}
+
+// stuckNameFormat names an empty file that tells the next process of a meter's unfreedAt and leftFreeBytes, since each command
+// would otherwise delete maxUnfreedBytes anew.
+const stuckNameFormat = "deleting-frees-nothing-%d-%d"
+
+// saveStuck leaves such a file if deletions free nothing. On a disk that has no room even for that, the next process finds out again.
+func (m *meter) saveStuck() {
+	if !m.stuckWithin(stuckPause) {
+		return
+	}
+	m.mu.Lock()
+	name := fmt.Sprintf(stuckNameFormat, m.unfreedAt.Unix(), m.leftFreeBytes)
+	m.mu.Unlock()
+	if f, err := m.Open(name, os.O_RDWR|os.O_CREATE); err == nil {
+		f.Close()
+	}
+}
+
+// restoreStuck takes up what a file in the folder says, if saveStuck has left it, and deletes it once it is out of date.
+func (m *meter) restoreStuck(name string) {
+	var atS, leftFreeBytes int64
+	if _, err := fmt.Sscanf(name, stuckNameFormat, &atS, &leftFreeBytes); err != nil {
+		return
+	}
+	at := time.Unix(atS, 0)
+	if age := time.Since(at); age < 0 || age > stuckPause {
+		_ = m.disk.Remove(name) // One that stays is out of date next time too.
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.unfreedBytes = maxUnfreedBytes
+	m.unfreedAt = at
+	m.leftFreeBytes = leftFreeBytes
 }
 
 // Rename implements disk.

@@ -62,9 +62,15 @@ func openLazy(t *testing.T) (*Store, *lazyDisk) {
 
 func TestEvictionStopsWhenItFreesNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, _ := openLazy(t)
+		s, d := openLazy(t)
 		for i := range 3 {
 			want(t, add(s, newSample(i), 1), ErrFull)
+			want(t, add(s, newSample(i), 1), ErrFull)
+			want(t, s.Close(), nil)
+			next, err := open(d, s.opts)
+			want(t, err, nil)
+			defer next.Close()
+			s = next
 		}
 		if left := len(s.List()); left != 100-maxUnfreedBytes/largeSliceBytes {
 			t.Errorf("under a snapshot that cannot be seen, %d of 100 slices are left", left)

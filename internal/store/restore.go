@@ -22,6 +22,7 @@ func (s *Store) restore() error {
 		slice, final, ok := parseName(item.Name())
 		switch {
 		case !ok:
+			s.Room.meter.restoreStuck(item.Name())
 		case !final:
 			unfinished = append(unfinished, slice)
 		case s.index.entries[slice.Hash] != nil:

@@ -205,6 +205,9 @@ func (s *Store) Close() error {
 	close(s.commits.stop)
 	<-s.commits.stopped
 	s.Cache.SaveOrder()
+	if s.opts.Evict {
+		s.Room.meter.saveStuck()
+	}
 	s.handles.closeAll()
 	return s.disk.Close()
 }

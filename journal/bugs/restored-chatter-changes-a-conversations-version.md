@@ -10,6 +10,6 @@
 
 **Fix.** The chatter notices a restored folder, and then refuses such a conversation, naming the versions that can go on with it. [The rule](../gaps-in-the-record.md) also lists the restores that it cannot notice.
 
-**Cost.** For a week after a restore or a copy, made-up examples are refused too if the model has been replaced since the backup, unless the client names a version. After that week an unknown conversation counts as new again. Each start and stop writes one small file.
+**Cost.** For a week after a restore or a copy, made-up examples are refused too if the machine has a version of the model that has been replaced, unless the client names a version. After that week an unknown conversation counts as new again. Each reply begins by writing one small file.
 
 **Test.** `TestAConversationFromAGapInTheRecordDoesNotChangeVersions`, and the script `restored-chatter-changes-a-conversations-version`.

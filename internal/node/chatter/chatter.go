@@ -47,6 +47,8 @@ type Config struct {
 	Patience time.Duration
 	// Private means that the chatter must save nothing that comes from the text of a chat.
 	Private bool
+	// WasPrivate means that the chatter has been private at some time.
+	WasPrivate bool
 	// BeforeChat is called as each chat begins.
 	BeforeChat func()
 	// OwnedByService means that the folder belongs to a user who exists only to run Kestrel.
@@ -113,7 +115,6 @@ func New(ctx context.Context, cfg Config) *Chatter {
 // It returns when the context given to New has ended, and nothing more is being fetched in the background.
 func (c *Chatter) RunHousekeeping() {
 	var tasks sync.WaitGroup
-	tasks.Go(c.resolver.fingerprints.renewContinuity)
 	tasks.Go(c.tendCache)
 	tasks.Go(c.tendHoldings)
 	if models := c.cfg.Metadata.All(); len(models) > 0 {
@@ -130,7 +131,6 @@ func (c *Chatter) RunHousekeeping() {
 func (c *Chatter) CloseEngines() error {
 	err := c.models.close()
 	_ = c.resolver.fingerprints.flush() // An earlier failure to save has been logged.
-	c.resolver.fingerprints.renewContinuity()
 	return err
 }
 

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -43,27 +42,12 @@ func (dir continuityMark) describe(anchor string) (string, error) {
 	return fmt.Sprint(anchor, " ", madeNs), nil
 }
 
-type markState int
-
-const (
-	markOriginal markState = iota
-	markAbsent
-	markCopied
-	markSpoilt
-)
-
-func (dir continuityMark) check() markState {
+// check reports whether there is a mark, and whether it is the original, and unspoilt.
+func (dir continuityMark) check() (exists, isIntact bool) {
 	text, err := os.ReadFile(dir.path())
 	anchor, _, _ := strings.Cut(string(text), " ")
-	switch now, anchorErr := dir.describe(anchor); {
-	case errors.Is(err, fs.ErrNotExist):
-		return markAbsent
-	case anchorErr != nil:
-		return markSpoilt
-	case now != string(text):
-		return markCopied
-	}
-	return markOriginal
+	now, anchorErr := dir.describe(anchor)
+	return !errors.Is(err, fs.ErrNotExist), anchorErr == nil && now == string(text)
 }
 
 // renew makes a new anchor, so that even a backup which is copied over the folder has to create its own. If that fails, the old mark stays.
@@ -112,7 +96,7 @@ func (f *fingerprints) markWhetherBehind() {
 	f.behind = behind
 }
 
-// renewContinuity must be called once the chatter runs, and again when it stops.
+// renewContinuity must be called once each reply's first fingerprints have been added, so that every earlier backup has another anchor.
 func (f *fingerprints) renewContinuity() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -124,17 +108,19 @@ func (f *fingerprints) renewContinuity() {
 // noticeGap marks as unrecorded the versions that may have given replies which the record lacks. It must be called before any chat.
 func (r resolver) noticeGap() {
 	mark := continuityMark(filepath.Join(r.cfg.SwarmDir, swarmdir.Continuity))
-	state := mark.check()
+	exists, isIntact := mark.check()
 	_, err := os.Stat(r.fingerprints.dir)
-	anyMayHaveAnswered := state == markSpoilt || (state == markAbsent && errors.Is(err, fs.ErrNotExist))
-	for _, m := range r.cfg.Metadata.All() {
-		// Since a backup was made, new conversations have had no older version than its newest.
-		if anyMayHaveAnswered || (state == markCopied && slices.IndexFunc(r.versions(m.Name()), isVersion(m)) == 0) {
+	keptNoRecord := !exists && errors.Is(err, fs.ErrNotExist)
+	if keptNoRecord || (exists && !isIntact) {
+		for _, m := range r.cfg.Metadata.All() {
 			r.fingerprints.unrecorded.doubtUntil(inventory.VersionOf(m.Hash()), time.Now().Add(gapDoubt))
 		}
 	}
-	// If the doubt could not be saved, the next start must find the gap again.
-	if len(r.fingerprints.unrecorded.unsaved) == 0 {
-		r.fingerprints.continuity = mark
+	if len(r.fingerprints.unrecorded.unsaved) > 0 {
+		return // The next start must find the gap again.
+	}
+	r.fingerprints.continuity = mark
+	if !isIntact {
+		mark.renew()
 	}
 }

@@ -13,12 +13,11 @@ import (
 
 func TestAConversationFromAGapInTheRecordDoesNotChangeVersions(t *testing.T) {
 	t.Parallel()
-	for _, gap := range []string{"restore", "upgrade", "full disk"} {
+	for _, gap := range []string{"restore", "upgrade", "full disk", "restore in place"} {
 		t.Run(gap, func(t *testing.T) {
 			u := newUser(t, nodetest.New(t), node.Config{})
 			u.pull(u.model)
 			answer(t, u.Chatter, u.model, 0, talk("earlier"))
-			u.Close()
 			dir := filepath.Dir(filepath.Dir(u.libraryFiles("*")[0]))
 			backup := t.TempDir()
 			must(0, os.CopyFS(backup, os.DirFS(dir)))(t)
@@ -27,13 +26,18 @@ func TestAConversationFromAGapInTheRecordDoesNotChangeVersions(t *testing.T) {
 				must(0, os.Rename(replies, replies+".away"))(t)
 				must(0, os.WriteFile(replies, nil, 0o600))(t)
 			}
-			u.restart()
 			reply, old := answer(t, u.Chatter, u.model, 0, talk("one"))
-			u.Close()
+			if gap != "restore in place" { // That one follows a kill, so the stop must not be what shows it.
+				u.Close()
+			}
 			switch gap {
 			case "restore":
 				must(0, os.RemoveAll(dir))(t)
 				must(0, os.CopyFS(dir, os.DirFS(backup)))(t)
+			case "restore in place":
+				for _, saved := range must(filepath.Glob(filepath.Join(backup, "[cr]*", "*")))(t) {
+					must(0, os.WriteFile(filepath.Join(dir, saved[len(backup):]), must(os.ReadFile(saved))(t), 0o600))(t)
+				}
 			case "full disk":
 				must(0, os.Remove(replies))(t)
 				must(0, os.Rename(replies+".away", replies))(t)
@@ -60,4 +64,21 @@ func TestAConversationFromAGapInTheRecordDoesNotChangeVersions(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARestoreCastsDoubtOnAVersionThatWasAlreadyReplaced(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{})
+	u.pull(u.model)
+	_, old := answer(t, u.Chatter, u.model, 0, talk("earlier"))
+	newest := replaceModel(t, u.swarm, u.Chatter)
+	u.pull(u.model)
+	u.Close()
+	backup := t.TempDir()
+	must(0, os.CopyFS(backup, os.DirFS(u.cfg.DataDir)))(t)
+	u.restart()
+	reply, _ := answer(t, u.Chatter, chatter.Continuing(old), 0, talk("one"))
+	u.cfg.DataDir = backup
+	u.restart()
+	expectDoubt(t, u.Chatter, u.model, talk("one", reply, "go on"), old, newest)
 }

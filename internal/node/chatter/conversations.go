@@ -123,9 +123,11 @@ func (t turnContext) alone(reply engine.Message) []fingerprint {
 // A trail records the fingerprints of one reply as it grows. Each is recorded before the client has its text, since the
 // client may hang up and go on at any moment. A nil trail records nothing.
 type trail struct {
-	prints  *fingerprints
-	version string
-	turn    turnContext
+	// recorded means that record has been called.
+	recorded bool
+	prints   *fingerprints
+	version  string
+	turn     turnContext
 	// next is the length of the next opening to record.
 	next  int
 	short []fingerprint
@@ -159,7 +161,7 @@ func (t *trail) grow(content string) {
 		prints = append(prints, openings...)
 	}
 	if prints != nil {
-		t.prints.add(t.version, true, prints...) // The client may outlive a power cut here, with whatever it has been sent.
+		t.record(prints...) // The client may outlive a power cut here, with whatever it has been sent.
 	}
 }
 
@@ -171,7 +173,7 @@ func (t *trail) identify(piece engine.Piece) engine.Piece {
 	call := *piece.Call
 	call.ID = engine.NewCallID()
 	if !t.hasCall {
-		t.prints.add(t.version, true, t.turn.callID(call.ID))
+		t.record(t.turn.callID(call.ID))
 	}
 	t.hasCall = true
 	return engine.Piece{Call: &call}
@@ -193,7 +195,16 @@ func (t *trail) end(reply engine.Message, cutOff bool) {
 			prints = append(prints, t.turn.endedEmpty(), t.turn.endedEmpty().cancellation())
 		}
 	}
+	t.record(prints...)
+}
+
+// record saves some of the reply's fingerprints.
+func (t *trail) record(prints ...fingerprint) {
 	t.prints.add(t.version, true, prints...)
+	if !t.recorded {
+		t.recorded = true
+		t.prints.renewContinuity()
+	}
 }
 
 // longestOpening returns the longest opening of a reply's content that has a fingerprint.

@@ -159,6 +159,11 @@ func (r *exportRecord) commit(files []*os.File) error {
 		return err
 	}
 	r.saveStamps()
+	for _, temp := range r.temps {
+		if _, err := os.Stat(temp); err != nil {
+			return fmt.Errorf("the export's temporary file has gone while it was being written; export again: %w", err)
+		}
+	}
 	if err := r.checkUndisturbed(); err != nil {
 		return err
 	}

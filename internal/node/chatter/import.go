@@ -167,6 +167,11 @@ func openUserFiles(path string) (gguf.Model, error) {
 // from its header.
 func (c *Chatter) importVersion(ctx context.Context, from *foreignModel, take taker) (lacking int, err error) {
 	m := from.manifest
+	if from.mayBeUnfinishedMove() {
+		if err := c.checkMayTakeBack(from.files[0].Name()); err != nil {
+			return 0, err
+		}
+	}
 	if !from.hasPublishedHeader() {
 		header := make(map[int][]byte)
 		published, err := m.ReadHeaders(func(i int) (_ []byte, err error) {

@@ -67,11 +67,26 @@ func (c *Chatter) Move(ctx context.Context, model, path string) (Exported, error
 	if err := mv.checkOverwritesNothing(ctx); err != nil {
 		return Exported{}, err
 	}
+	if slices.ContainsFunc(m.HashesOf(mv.found), func(h manifest.Hash) bool { return !c.cfg.Store.Imports.Knows(h) }) {
+		if err := c.checkMayTakeBack(mv.paths[0]); err != nil {
+			return Exported{}, err
+		}
+	}
 	c.markOwned(m)
 	if err := mv.run(ctx); err != nil {
 		return Exported{}, fmt.Errorf("%w; keep %s, which may have some of the weights already, and run the same command to go on", err, mv.paths[0])
 	}
 	return Exported{c.describe(m), mv.paths}, nil
+}
+
+// checkMayTakeBack returns an error if the slices in an unfinished move's file may be private ones that the chatter has since forgotten,
+// and would now offer to others.
+func (c *Chatter) checkMayTakeBack(path string) error {
+	if c.cfg.WasPrivate && !c.cfg.Private {
+		return fmt.Errorf("%s is an unfinished move's file, and its weights could reveal a private chat that this machine once had; "+
+			"run the command again with --private, or delete that file", path)
+	}
+	return nil
 }
 
 // A move writes a model's slices to their places in its files, which have their final names and sizes from the start.

@@ -52,3 +52,23 @@ func TestPrivateSlicesStayPrivateInAnUnfinishedMove(t *testing.T) {
 		t.Error("the whole model counts as a secret")
 	}
 }
+
+func TestAForgottenPrivateMoveIsTakenBackOnlyInPrivate(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, nodetest.New(t), node.Config{Private: true})
+	u.pull(u.model)
+	storetest.Lose(u.Store(), u.swarm.Model.Slice(u.swarm.Model.Len()-1).Hash)
+	u.SetPaused("offline")
+	path := filepath.Join(t.TempDir(), "model.gguf")
+	u.Move(t.Context(), u.model, path)
+	must(u.Remove(t.Context(), u.model))(t)
+	u.cfg.Paused = "offline"
+	for _, u.cfg.Private = range []bool{false, true} {
+		u.restart()
+		u.Move(t.Context(), u.model, path)
+		u.Import(t.Context(), u.model, path)
+		if held := u.held(u.swarm.Model); (held > 0) != u.cfg.Private || node.HoldsPrivateSlices(u.cfg.DataDir) != u.cfg.Private {
+			t.Errorf("when private is %v, it has taken back %d slices", u.cfg.Private, held)
+		}
+	}
+}

@@ -117,6 +117,8 @@ type Exchange struct {
 	relayCacheQuota *rate.Limiter
 	// unlistedChunkAt is when a chunk last came of a model that had left the catalogue.
 	unlistedChunkAt time.Time
+	// failedHolders is used only by a private node.
+	failedHolders failedHolders
 	// diskFullAt is when the store last refused a slice.
 	diskFullAt time.Time
 	// heldUpNotedAt is when the links were last looked at for bytes that are held up behind lost packets.
@@ -161,6 +163,7 @@ func New(cfg Config) *Exchange {
 		storingBehind:   make(overlapSlots, maxOverlaps),
 		idleWriters:     make(chan *link),
 		relayCacheQuota: newRelayCacheQuota(),
+		failedHolders:   failedHolders{},
 	}
 	x.ctx, x.stop = context.WithCancel(context.Background())
 	x.sched = schedule.New(schedule.Config{

@@ -1,7 +1,9 @@
 package exchange
 
 import (
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/schedule"
@@ -42,18 +44,51 @@ func (x *Exchange) isOnlooker(p wire.Peer) bool {
 
 // shunOnlookers removes the onlookers from a slice's sources, unless the slice needs them. It runs under the lock.
 func (x *Exchange) shunOnlookers(ref manifest.Ref, sources []wire.Source) []wire.Source {
-	starved := slices.ContainsFunc(x.waiting[ref], func(f *fetch) bool { return f.patience.sinceBytes >= hurryTicks })
-	if !x.cfg.Private || starved {
+	if !x.cfg.Private {
 		return sources
 	}
-	return withoutOnlookers(sources, x.isOnlooker, (webServers{x}).Origin(ref.Model) == schedule.WebOrigin)
+	others := slices.DeleteFunc(slices.Clone(sources), func(s wire.Source) bool { return x.isOnlooker(s.Peer) })
+	if len(others) == len(sources) {
+		return sources
+	}
+	var holders []holder
+	for _, s := range others {
+		if s.Whole {
+			holders = append(holders, holder{peer: s.ID, connected: x.links[s.ID] != nil})
+		}
+	}
+	if (webServers{x}).Origin(ref.Model) == schedule.WebOrigin {
+		holders = append(holders, holder{webServerOf: ref.Model})
+	}
+	starved := slices.ContainsFunc(x.waiting[ref], func(f *fetch) bool { return f.patience.sinceBytes >= hurryTicks })
+	if x.failedHolders.needOnlooker(holders, starved, time.Now()) {
+		return sources
+	}
+	return others
 }
 
-// withoutOnlookers returns the other sources if one of those has the whole slice, or a web server has. Otherwise it returns all.
-func withoutOnlookers(sources []wire.Source, isOnlooker func(wire.Peer) bool, onTheWeb bool) []wire.Source {
-	others := slices.DeleteFunc(slices.Clone(sources), func(s wire.Source) bool { return isOnlooker(s.Peer) })
-	if onTheWeb || slices.ContainsFunc(others, func(s wire.Source) bool { return s.Whole }) {
-		return others
+// A holder is a peer that has a whole slice, or else a model's web server.
+type holder struct {
+	peer        wire.PeerID
+	connected   bool
+	webServerOf manifest.ModelID
+}
+
+// failedHolderPause is for how long a holder that has let one fetch starve is not waited for by others.
+const failedHolderPause = 2 * time.Minute
+
+// failedHolders says when each holder last did that. One that has connected or left since counts as another.
+type failedHolders map[holder]time.Time
+
+// needOnlooker reports whether a slice's other holders are not worth waiting for.
+func (failed failedHolders) needOnlooker(holders []holder, starved bool, now time.Time) bool {
+	maps.DeleteFunc(failed, func(_ holder, at time.Time) bool { return now.Sub(at) > failedHolderPause })
+	for _, h := range holders {
+		if starved {
+			failed[h] = now
+		} else if failed[h].IsZero() {
+			return false
+		}
 	}
-	return sources
+	return true
 }
