@@ -4,12 +4,16 @@ package dialect
 // amounts to, so that it can end the reply at a stop string or a second call.
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
 	"slices"
 	"strings"
 )
+
+// separators are what may stand between two calls.
+const separators = ",; \t\r\n"
 
 // Clone returns a parser that can be fed or finished without changing p. The two must not be used at the same time.
 func (p *Parser) Clone() *Parser {
@@ -37,13 +41,21 @@ type Settled struct {
 // Settled returns the part of the reply that more tokens cannot turn into a call, or into another call. The parser must hold
 // calls. If none of what it holds is settled, ok is false.
 func (p *Parser) Settled() (s Settled, ok bool) {
+	d := &p.dialect
+	markup := []string{d.call.opening(), d.calls.end}
+	for _, m := range p.marks {
+		markup = append(markup, m.text)
+	}
 	tail, end := 0, 0
-	for end < len(p.pending) {
-		length, isOpen, isCall := p.spanOfCall(p.pending[end:])
-		if isOpen {
-			s.CallFollows = isCall
+	for afterCall := false; end < len(p.pending); {
+		rest := p.pending[end:]
+		length, isOpen, isCall := p.spanOfCall(rest, afterCall)
+		isHalfATag := slices.ContainsFunc(markup, func(tag string) bool { return len(rest) < len(tag) && strings.HasPrefix(tag, rest) })
+		if isOpen || isHalfATag {
+			s.CallFollows = isOpen && isCall
 			break
 		}
+		afterCall = length > 0 || (afterCall && strings.Contains(separators, rest[:1]))
 		end += max(length, 1)
 		if length > 0 {
 			tail = end
@@ -52,7 +64,7 @@ func (p *Parser) Settled() (s Settled, ok bool) {
 	if end < len(p.openingOfCalls()) {
 		return Settled{}, false
 	}
-	if tail > 0 && strings.Trim(p.pending[tail:end], ",; \n") == "" {
+	if tail > 0 && strings.Trim(p.pending[tail:end], separators) == "" {
 		// This may be only what separates two calls.
 		end = tail
 	}
@@ -64,36 +76,60 @@ func (p *Parser) Settled() (s Settled, ok bool) {
 }
 
 // spanOfCall returns the length of the whole call with which text begins, or of any JSON that could have been one. If instead
-// text may be the start of a call, isOpen is true, and isCall says whether it can no longer be anything else.
-func (p *Parser) spanOfCall(text string) (length int, isOpen, isCall bool) {
+// text may be the start of a call, isOpen is true, and isCall says whether it can no longer be anything else. Straight after a
+// call, the next needs no opening tag.
+func (p *Parser) spanOfCall(text string, afterCall bool) (length int, isOpen, isCall bool) {
 	d := &p.dialect
 	if d.isBare() {
+		for _, announcer := range d.announcers {
+			if rest, found := strings.CutPrefix(text, announcer); found {
+				rest = trimLeft(rest)
+				_, isOpen, isCall = p.spanOfCall(cmp.Or(rest, "{"), false)
+				return 0, isOpen, isCall
+			}
+		}
 		if text[0] != '{' && text[0] != '[' {
 			return 0, false, false
 		}
-		decoder := json.NewDecoder(strings.NewReader(text))
-		err := decoder.Decode(new(json.RawMessage))
+		length, isOpen = spanOfJSON(text)
 		found := bareCall.FindStringSubmatch(text)
-		isCall = found != nil && found[3] != "" && toolNamed(p.tools, found[2]) != nil
-		return int(decoder.InputOffset()), errors.Is(err, io.ErrUnexpectedEOF), isCall
+		return length, isOpen, found != nil && found[3] != "" && toolNamed(p.tools, found[2]) != nil
 	}
-	for _, form := range []pattern{d.call, d.variant} {
+	opens := func(form pattern) bool {
 		// The first test spares nearly every byte the cost of dividing the pattern.
-		if form == "" || trimLeft(string(form))[0] != text[0] || !strings.HasPrefix(text, form.opening()) {
-			continue
-		}
-		call, after := d.readCall(text, p.tools, false)
-		length = len(text) - len(after)
-		// A call in JSON is read without its closing tag too, but that tag may still come.
-		isClosed := strings.HasSuffix(text[:length], form.closing()) || !strings.HasPrefix(form.closing(), trimLeft(after))
-		if call != nil && isClosed {
-			return length, false, true
-		}
-		body := unmarked(text[len(form.opening()):])
-		if form != d.call {
-			return 0, true, false
-		}
-		return 0, callBody.MatchString(body), callBody.MatchString(body+"\x00") && body != "<"
+		return form != "" && trimLeft(string(form))[0] == text[0] && strings.HasPrefix(text, form.opening())
 	}
-	return 0, false, false
+	isJSON := afterCall && text[0] == '{'
+	if !isJSON && !opens(d.call) && !opens(d.variant) {
+		return 0, false, false
+	}
+	call, after := d.readCall(text, p.tools, false)
+	length = len(text) - len(after)
+	// A call in JSON is read without its closing tag too, but that tag may still come.
+	isClosed := strings.HasSuffix(text[:length], d.call.closing()) || !strings.HasPrefix(d.call.closing(), trimLeft(after))
+	switch {
+	case call != nil && isClosed:
+		return length, false, true
+	case call != nil:
+		return 0, true, !isJSON
+	case isJSON:
+		_, isOpen = spanOfJSON(text)
+		return 0, isOpen, false
+	case !opens(d.call):
+		return 0, true, false
+	}
+	body := unmarked(text[len(d.call.opening()):])
+	// The reader takes more than callBody does: any white space, and then any name that a tool has.
+	mayBegin := func(word string) bool {
+		return strings.HasPrefix(trimLeft(body), word) || strings.HasPrefix(word, trimLeft(body))
+	}
+	mayBeRead := mayBegin("{") || mayBegin("<") || slices.ContainsFunc(p.tools, func(t tool) bool { return mayBegin(t.Name) })
+	return 0, mayBeRead || callBody.MatchString(body), callBody.MatchString(body+"\x00") && body != "<"
+}
+
+// spanOfJSON returns the length of the JSON value with which text begins, or else whether text is the start of one.
+func spanOfJSON(text string) (length int, isOpen bool) {
+	decoder := json.NewDecoder(strings.NewReader(text))
+	err := decoder.Decode(new(json.RawMessage))
+	return int(decoder.InputOffset()), errors.Is(err, io.ErrUnexpectedEOF)
 }
