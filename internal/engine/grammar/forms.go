@@ -20,7 +20,7 @@ func isIdle(keyword member) bool {
 // noteForm sets the form of a node that has just been read from some keywords.
 func (s *Schema) noteForm(n *node, keywords []member) {
 	keywords = slices.DeleteFunc(keywords, isIdle)
-	n.onlyRefers = len(keywords) == 1 && n.ref != ""
+	n.onlyRefers = len(keywords) == 1 && (n.ref != "" || len(n.allOf) == 1)
 	text := fmt.Appendf(nil, "%v %v %q", n.impossible, n.err, n.names)
 	for _, keyword := range keywords {
 		text = fmt.Appendf(text, " %q", keyword.name)
@@ -32,7 +32,7 @@ func (s *Schema) noteForm(n *node, keywords []member) {
 	for _, name := range n.names {
 		others = append(others, n.properties[name])
 	}
-	for _, parts := range [][]*node{n.allOf, n.anyOf, n.oneOf, n.prefix, others} {
+	for _, parts := range [][]*node{n.allOf, inOrderOfForms(n.anyOf), inOrderOfForms(n.oneOf), n.prefix, others} {
 		text = append(text, ';')
 		for i, part := range parts {
 			if part != nil {
@@ -46,13 +46,22 @@ func (s *Schema) noteForm(n *node, keywords []member) {
 	n.form = s.forms[string(text)]
 }
 
+// inOrderOfForms returns a sorted copy of some alternatives, whose order means nothing.
+func inOrderOfForms(nodes []*node) []*node {
+	return slices.SortedFunc(slices.Values(nodes), func(a, b *node) int { return a.form - b.form })
+}
+
 // meant returns the node that another leads to, if that is nothing but a reference, and otherwise the node itself.
 func (s *Schema) meant(n *node) *node {
 	for range maxDepth {
-		if !n.onlyRefers || s.resolve(n.ref) == nil {
-			break
+		switch {
+		case n.onlyRefers && n.allOf != nil:
+			n = n.allOf[0]
+		case n.onlyRefers && s.resolve(n.ref) != nil:
+			n = s.resolve(n.ref)
+		default:
+			return n
 		}
-		n = s.resolve(n.ref)
 	}
 	return n
 }

@@ -57,7 +57,7 @@ type node struct {
 	pointer string
 	// form is a number that only nodes which say the same have in common.
 	form int
-	// onlyRefers means that the node says nothing but its $ref.
+	// onlyRefers means that the node says nothing but its $ref, or an allOf of one part.
 	onlyRefers bool
 	// err says why no grammar can be made for the node. Its other fields are still filled in.
 	err error

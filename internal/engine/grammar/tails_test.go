@@ -12,15 +12,21 @@ import (
 func TestANestedUnionHasOneReading(t *testing.T) {
 	const term = `{"$ref": "#", "description": "For SIGN."}`
 	for name, test := range map[string]struct{ alternative, before, after string }{
-		"objects":  {`{"properties": {"left": ` + term + `, "op": {"const": "SIGN"}}, "required": ["left", "op"]}`, `{"left":`, `,"op":"+"}`},
-		"optional": {`{"properties": {"SIGN": {"type": "null"}, "left": ` + term + `}}`, `{"left":`, `}`},
-		"lists":    {`{"properties": {"children": {"type": "array", "items": ` + term + `}, "op": {"const": "SIGN"}}}`, `{"children":[`, `],"op":"-"}`},
-		"tuples":   {`{"type": "array", "prefixItems": [` + term + `, {"const": "SIGN"}]}`, `[`, `,"*"]`},
-		"by zod":   {`{"properties": {"left": {"$ref": "#/$defs/SIGN"}, "op": {"const": "SIGN"}}}`, `{"left":`, `,"op":"+"}`},
+		"objects":   {`{"properties": {"left": ` + term + `, "op": {"const": "SIGN"}}, "required": ["left", "op"]}`, `{"left":`, `,"op":"+"}`},
+		"optional":  {`{"properties": {"SIGN": {"type": "null"}, "left": ` + term + `}}`, `{"left":`, `}`},
+		"lists":     {`{"properties": {"children": {"type": "array", "items": ` + term + `}, "op": {"const": "SIGN"}}}`, `{"children":[`, `],"op":"-"}`},
+		"tuples":    {`{"type": "array", "prefixItems": [` + term + `, {"const": "SIGN"}]}`, `[`, `,"*"]`},
+		"reordered": {`{"properties": {"left": {"anyOf": [ORDER]}, "op": {"const": "SIGN"}}}`, `{"left":`, `,"op":"+"}`},
+		"wrapped":   {`{"properties": {"left": {"allOf": [{"$ref": "#/$defs/SIGN"}]}, "op": {"const": "SIGN"}}}`, `{"left":`, `,"op":"+"}`},
+		"by zod":    {`{"properties": {"left": {"$ref": "#/$defs/SIGN"}, "op": {"const": "SIGN"}}}`, `{"left":`, `,"op":"+"}`},
 	} {
 		schema := `{"$defs": {"+": {"$ref": "#"}, "-": {"$ref": "#/$defs/+"}, "*": {"$ref": "#"}}, "anyOf": [{"type": "boolean"}`
 		for _, sign := range []string{"+", "-", "*"} {
-			schema += ", " + strings.ReplaceAll(test.alternative, "SIGN", sign)
+			order := term + `, {"type": "null"}`
+			if sign == "-" {
+				order = `{"type": "null"}, ` + term
+			}
+			schema += ", " + strings.NewReplacer("SIGN", sign, "ORDER", order).Replace(test.alternative)
 		}
 		m := matcherOf(t, schema+"]}")
 		const depth = 5
