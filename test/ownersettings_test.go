@@ -13,6 +13,7 @@ func TestRunWithALinkSavesTheLimitsThatItIsGiven(t *testing.T) {
 		t.Errorf("the settings are %v", saved)
 	}
 	m.run("config", "no-relay", "true")
+	m.begin("run", s.invite.String(), "mistyped", "hello", "--monthly-cap", "1GB").fail("name one of")
 	m.run("run", s.invite.String(), model, "hello", "--max-tokens", "1", "--monthly-cap", "9GB", "--no-relay=false", "--headroom", "1MB")
 	if saved := m.config().Settings; saved["monthly-cap"] != "6GB" || saved["no-relay"] != "true" {
 		t.Errorf("after a chat with looser limits, the settings are %v", saved)

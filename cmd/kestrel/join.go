@@ -166,17 +166,14 @@ func vetInvite(ctx context.Context, env *environment) (catalog.Invite, error) {
 // them with a model's name first.
 func followLink(ctx context.Context, env *environment, link string, words []string, isPiped bool) ([]string, error) {
 	env.join = link
-	if _, err := env.invite(); err != nil {
-		return nil, err
-	}
-	if err := saveTypedSettings(ctx, env, env.typedLimits()); err != nil {
-		return nil, err
-	}
 	models, doubt, err := joinSwarm(ctx, env)
 	if err != nil {
 		return nil, err
 	}
 	words, err = withModel(models, doubt, words, isPiped)
+	if err == nil {
+		err = saveTypedSettings(ctx, env, env.typedLimits())
+	}
 	if err == nil {
 		// The message uses the program's own path, because a program that was just downloaded is not on the PATH.
 		env.note("Joined. Next time, `%s run %s` is enough.", os.Args[0], words[0])

@@ -8,7 +8,7 @@
 
 **Cause.** Only `join` saved the settings on its command line.
 
-**Fix.** `run LINK` saves the typed limits on traffic, disk, memory and privacy before it joins, and says so. It does not save all settings, as `join` does: `--offline`, `--context` or a cap of 0 on a chat's command line is more likely meant for that chat.
+**Fix.** `run LINK` saves the typed limits on traffic, disk, memory and privacy once it has joined and found the model, and says so. Saving them first, as `join` does, let a mistyped command trim a running node's cache. It does not save all settings, as `join` does: `--offline`, `--context` or a cap of 0 on a chat's command line is more likely meant for that chat.
 
 **Cost.** A limit that was meant for the first chat only must be unset.
 
