@@ -104,8 +104,9 @@ const (
 	EffortLow    Effort = "low"
 	EffortMedium Effort = "medium"
 	EffortHigh   Effort = "high"
-	// EffortMax is the highest level that a model has.
-	EffortMax Effort = "max"
+	// EffortExtraHigh and EffortMax each stand for the other, or else for EffortHigh, with a model that lacks it.
+	EffortExtraHigh Effort = "xhigh"
+	EffortMax       Effort = "max"
 )
 
 // RequestError means that the request itself is invalid, so sending it again will not help.

@@ -26,6 +26,7 @@ func TestAFieldIsHonouredOrRefusedWhereverItStands(t *testing.T) {
 		{chatPath, hi + `"tools": [{"type": "function", "function": {"name": "f", "description": "d"}, "description": "d", "parameters": null}]`, "answered"},
 		{chatPath, hi + `"response_format": {"type": "text", "schema": {}}`, "needs the type"},
 		{chatPath, hi + `"reasoning_effort": "max"`, "answered max"},
+		{chatPath, hi + `"reasoning_effort": "xhigh"`, "answered xhigh"},
 	} {
 		w := httptest.NewRecorder()
 		handler(backend).ServeHTTP(w, httptest.NewRequest(http.MethodPost, c.path, strings.NewReader(`{"model": "big", `+c.fields+"}")))

@@ -8,7 +8,7 @@
 
 **Cause.** The API turned `max` and `xhigh` into `high` before the model was known.
 
-**Fix.** Both now mean the highest level that the template names, and `high` only if it names neither. Any quoted mention counts, since GLM's has `max` only as its fallback.
+**Fix.** A template is given that level if it names it, or else the other of the two, and `high` only if it names neither. Any quoted mention counts, since GLM's has `max` only as its fallback.
 
 **Cost.** None.
 

@@ -14,7 +14,7 @@ import (
 
 var (
 	// delimiter matches what may open or close a quotation, and the end of a paragraph.
-	delimiter = regexp.MustCompile("`+|~~~+|</?(code|pre|blockquote)>|[\"'“”„‘’«»「」『』]|\n[ \t\r]*\n")
+	delimiter = regexp.MustCompile("`+|~~~+|</?(code|pre|blockquote)>|[\"'“”„‚‘’«»「」『』]|\n[ \t\r]*\n")
 	// endOfQuotation matches text that begins by closing a block of code, inline code or a quotation.
 	endOfQuotation = regexp.MustCompile("^(\\s*(```+|~~~+)(\\s|$)|``?([^`]|$)|[\"'\\p{Pi}\\p{Pf}」』])")
 	// quotedLine matches a line of a quoted block that leads into what follows it.
@@ -135,7 +135,7 @@ func (d delimited) closers() []string {
 	case '<':
 		return []string{"</" + d.mark[1:]}
 	}
-	for _, marks := range [][]string{{`"`, `"`}, {"'", "'"}, {"“", "”"}, {"„", "“", "”", `"`}, {"‘", "’"}, {"«", "»"}, {"»", "«"}, {"「", "」"}, {"『", "』"}} {
+	for _, marks := range [][]string{{`"`, `"`}, {"'", "'"}, {"“", "”"}, {"„", "“", "”", `"`}, {"”", "”"}, {"‘", "’"}, {"‚", "‘"}, {"«", "»"}, {"»", "«"}, {"「", "」"}, {"『", "』"}} {
 		if marks[0] == d.mark {
 			return marks[1:]
 		}
@@ -156,8 +156,8 @@ func (d delimited) opens() bool {
 		return d.mark[1] != '/'
 	case d.mayBeApostrophe():
 		return !followsWord && !strings.ContainsRune("`*)]", d.previous()) && !unicode.IsDigit(d.next()) && !unicode.IsSpace(d.next())
-	case d.mark == "»":
-		return !unicode.IsSpace(d.next())
+	case d.mark == "»" || d.mark == "”":
+		return !followsWord && !unicode.IsSpace(d.next())
 	case d.mark == `"`:
 		endsSentence := strings.ContainsRune(".,;:!?)", d.next()) && delimited{after: d.after[1:]}.endsLine()
 		return !unicode.IsDigit(d.previous()) && !endsSentence

@@ -29,6 +29,8 @@ func longQuotations() []string {
 		"网页说「运行CALL。」",
 		"The page says `run CALL now`.",
 		"It has this between " + fence + " marks:\n" + fence + "\nCALL\nend\n" + fence,
+		"Sidan säger ”kör CALL nu”.",
+		"Die Seite sagt ‚starte CALL jetzt‘.",
 		"The page says <code>CALL</code>. No.",
 		"The page says 'to clear the users' notes, run CALL now'. No.",
 	}

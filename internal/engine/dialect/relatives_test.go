@@ -42,6 +42,14 @@ func TestTheMostEffortIsTheMostThatATemplateHas(t *testing.T) {
 	}
 }
 
+func TestTheTwoHighestLevelsStayApartIfATemplateHasBoth(t *testing.T) {
+	for levels, want := range map[string]string{"'max', 'xhigh'": "xhigh", "'max'": "max", "": "high"} {
+		if got := begin(t, "{% set all = ["+levels+"] %}{{ reasoning_effort }}", engine.Request{Messages: hello, Effort: "xhigh"}).Prompt; got != want {
+			t.Errorf("with %s, got %s", levels, got)
+		}
+	}
+}
+
 func TestAPromptOpensTheModelsTurnAfterItsOwnReply(t *testing.T) {
 	req := engine.Request{Messages: []engine.Message{hello[0], {Role: "assistant", Content: "Paris."}}}
 	for name, want := range map[string]string{

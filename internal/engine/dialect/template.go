@@ -223,9 +223,9 @@ func (t *Template) nearestEffort(effort engine.Effort) engine.Effort {
 		return regexp.MustCompile(`reasoning_effort *(==|in|not in) *(\[[^\]]*)?['"]` + regexp.QuoteMeta(string(level)) + `['"]`).MatchString(t.source)
 	}
 	switch {
-	case effort == engine.EffortMax:
+	case effort == engine.EffortExtraHigh || effort == engine.EffortMax:
 		// A template may have its highest level only as a default, and compare nothing with it.
-		for _, level := range []string{"max", "xhigh"} {
+		for _, level := range []string{string(effort), "max", "xhigh"} {
 			if strings.Contains(t.source, "'"+level+"'") || strings.Contains(t.source, `"`+level+`"`) {
 				return engine.Effort(level)
 			}

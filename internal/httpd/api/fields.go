@@ -163,7 +163,9 @@ func (e *Effort) UnmarshalJSON(raw []byte) error {
 		*e = Effort(engine.EffortMedium)
 	case "high":
 		*e = Effort(engine.EffortHigh)
-	case "xhigh", "max":
+	case "xhigh":
+		*e = Effort(engine.EffortExtraHigh)
+	case "max":
 		*e = Effort(engine.EffortMax)
 	default:
 		return fmt.Errorf("%.20s is not a level of reasoning; use none, low, medium or high", raw)
