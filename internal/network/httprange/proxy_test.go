@@ -137,6 +137,13 @@ func TestASlowOrFailedLookupIsNoAnswer(t *testing.T) {
 	}
 }
 
+func TestAnAttachedNetworkIsLocalEvenIfItIsPublic(t *testing.T) {
+	own := []net.Addr{&net.IPNet{IP: net.IPv4(198, 51, 100, 1), Mask: net.CIDRMask(24, 32)}}
+	if _, isLocal := localNetworkOf(netip.MustParseAddr("198.51.100.9"), own); !isLocal {
+		t.Error("it is taken for the Internet")
+	}
+}
+
 func TestATunnelsStandInAddressesAreNotTheHome(t *testing.T) {
 	own := []net.Addr{
 		&net.IPNet{IP: net.IPv4(198, 18, 0, 1), Mask: net.CIDRMask(16, 32)},

@@ -1,0 +1,28 @@
+#!/usr/bin/env python3
+"""With 82c33128, a donor is enrolled by `enrol --present` and then revoked. The server is upgraded. `invite --list` calls the donor revoked, so it must be shut out.
+
+Control: it is revoked after the upgrade."""
+import json
+from lib import CONTROL, Host, Node, main, need, wait
+from kit import await_copies, small, status, using
+
+
+def scenario():
+    op = using(Host(small("v1", 1)), "82c33128").host("--new-swarm")
+    for i in range(3):
+        Node(f"donor{i}", op.invite).donate("50MB")
+    await_copies(op, "m")
+    op.do("enrol", "--present")
+    key = next(i["name"] for i in json.loads(op.do("invite", "--list", "--json").stdout)["invites"] if i["enrolled"])
+    op.stop()
+    using(op, None if CONTROL else "82c33128").do("invite", "--revoke", key)
+    using(op, None).host()
+    op.do("ban", "198.51.100.0/24")  # The new program has now signed a catalogue too.
+    def connected():
+        return sum(p["count"] for p in status(op).get("peers") or [] if p["role"] == "donor")
+    need(lambda: connected() >= 2, 60, "the donors to redial")
+    stays = wait(lambda: connected() == 3, 20)
+    return stays, f"after the upgrade, {connected()} of 3 donors are connected, and one is revoked"
+
+
+main(scenario)

@@ -1,0 +1,27 @@
+#!/usr/bin/env python3
+"""With 82c33128, a version is staged while the donors are off. The seed stops, the program is upgraded, and the operator runs `release`. Nobody has the new
+version, so the swarm must keep the earlier one.
+
+Control: the program under test is used throughout."""
+from lib import CONTROL, Swarm, last, main, need, say
+from kit import reply_of, small, using
+
+
+def scenario():
+    v1 = small("v1", 1)
+    swarm = Swarm(m=v1)
+    op = using(swarm.operator, None if CONTROL else "82c33128")
+    swarm.start()
+    donor = swarm.member("donor").donate("50MB")
+    need(lambda: len(donor.slices()) == 130, 90, "a copy")
+    donor.stop()
+    op.do("publish", small("v2", 2), "--name", "m", "--no-profile", "--staged")
+    need(lambda: op.catalogue("seed") == op.catalogue("operator"), 30, "the seed to take the catalogue")
+    swarm.seed.stop()
+    donor.donate("50MB")
+    say(using(op, None).do("release", "m").stderr)
+    chat = swarm.member("user").chat("m", "--patience", "15s")
+    return chat.stdout != reply_of(v1), "with the seed still down, the chat " + (f"failed: {last(chat.stderr)}" if chat.returncode else "worked")
+
+
+main(scenario)
