@@ -2,7 +2,7 @@
 
 No reply differed from what the full file of the version that it named gives, and no confirmed weights were seen to be lost. Five bugs have scripts here.
 
-`load.py`, `check.py` and `kit.py` extend those of bugs/record, and `web.py` is the web server. They need root, vde-switch, vde-wirefilter, nftables and loop devices:
+`load.py` and `check.py` are in test/outside/record, and `web.py` is the web server. They need root, vde-switch, vde-wirefilter, nftables and loop devices:
 
     python3 load.py SEED SECONDS RECORD [--enrolled] [--busy-operator]
     python3 check.py RECORD
