@@ -31,7 +31,8 @@ func (p Policy) Lack(x *index.Index, modelBytes int64) (lack wire.Lack) {
 	if p.KeepsSurplus {
 		missing = max(missing, unplaceableBytes(x))
 	}
-	if missing <= 0 {
+	// Just after the last model is withdrawn, the index still has slices although modelBytes is zero.
+	if missing <= 0 || modelBytes <= 0 {
 		return wire.Lack{}
 	}
 	lack = wire.Lack{Bytes: missing, DonorBytes: modelBytes}
