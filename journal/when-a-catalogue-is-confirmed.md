@@ -17,6 +17,8 @@ A tracker doubted its seed only if a file's time of change showed the operator's
 
 After standing still for 10 s, it confirms nothing for 15 s, in which dead sessions show. The last row is sound because every change is sent to a swarm's only tracker. A second tracker cannot tell a stopped seed from being cut off with a donor.
 
+A first start is one with `--new-swarm`, or with no saved catalogue within ten minutes of the folder's last change. Without that limit, an image that was taken before the first start passed for a new swarm for ever. One that is rolled back within the ten minutes still does.
+
 Recording a counter outside the data folder was rejected, since a snapshot of the machine takes that back too. Never confirming without a donor was rejected, since `share` usually has none.
 
 A seed with a new id signs itself in once a tracker has caught up, or after 40 s. The full two minutes would outlast a newcomer's patience in a swarm with no donor, and the suspension below makes a late fork harmless.
@@ -27,7 +29,7 @@ The first idea was to date a tracker's `State` from the latest ping. That fails,
 
 ## A rival
 
-Taking the rival in place of the server's own catalogue would undo the operator's changes, and would let a thief delete models. So nothing is unlisted: the tracker names no holder and gives no manifest, and the seed uploads nothing. A ban counts only if the history shows that it was made since the fork, or has lost the fork. A tracker with no operator's folder heeds only revocations.
+Taking the rival in place of the server's own catalogue would undo the operator's changes, and would let a thief delete models. So nothing is unlisted: the tracker names no holder and gives no manifest, and the seed uploads nothing. A ban or a retirement counts only if the history shows that it was made since the fork, or has lost the fork. A tracker with no operator's folder heeds only revocations.
 
 ## What it costs
 

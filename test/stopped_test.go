@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -150,6 +151,7 @@ func TestNoCommandUsesTheNetworkDuringAPause(t *testing.T) {
 		_, err := os.Stat(node.CatalogPaths(filepath.Join(operator.data, "seed"))[0])
 		return err == nil
 	})
+	time.Sleep(2500 * time.Millisecond) // It would have asked them twice more by now.
 	seed.kill()
 	elsewhere, err := loopback.FreeAddr()
 	check(t, err)

@@ -103,7 +103,8 @@ func revokeInvite(ctx context.Context, env *environment, name string, leaveOpen 
 		env.note("Revoked. People who had this invite can still join with the public one, unless you run `kestrel invite --revoke public`.")
 	}
 	if len(c.RevokedDonors) > len(before.RevokedDonors) && c.Enrols() {
-		env.note("If that key is a donor's id, its owner can come back under a new id, as a donor that does not count, until you also revoke the invite with which it joined.")
+		env.note("If that key is a donor's id, its owner can come back under a new id, as a donor that does not count, until you also revoke the invite with which it joined. " +
+			"Nodes that run protocol 10 or older refuse it only after `kestrel ban ID`.")
 	}
 	return env.report(map[string]bool{"revoked": true}, func(io.Writer) {})
 }

@@ -48,7 +48,7 @@ func (o *trackerOptions) start(ctx context.Context, dir datadir.Dir, cfg node.Co
 	cfg.NewSwarm = o.newSwarm
 	folder, noFolder := dir.OpenOperator()
 	_, noCatalog := os.Stat(node.CatalogPaths(cfg.DataDir)[0])
-	firstStart := noFolder == nil && errors.Is(noCatalog, fs.ErrNotExist) && !folder.MayBeOld()
+	firstStart := noFolder == nil && errors.Is(noCatalog, fs.ErrNotExist) && folder.JustSigned()
 	cfg.Restored = !firstStart
 	n, err := hosting.StartTracker(ctx, cfg, o.unpaced)
 	if err == nil && noFolder == nil {

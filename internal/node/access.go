@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -15,7 +16,9 @@ func (n *Node) enforceAccess() {
 	var enforced [2]catalog.Stamp
 	enforce := func(c, rival catalog.Catalog) {
 		enforced = [2]catalog.Stamp{c.Stamp(), rival.Stamp()}
-		n.host.SetGate(n.gateOf(n.heeding(c, rival)))
+		admitting, suspended := n.heeding(c, rival)
+		n.metadata.Suspend(suspended)
+		n.host.SetGate(n.gateOf(admitting))
 		n.host.SetSeeds(n.metadata.Seeds())
 	}
 	rival, _ := n.metadata.RivalInForce()
@@ -29,19 +32,20 @@ func (n *Node) enforceAccess() {
 	})
 }
 
-// heeding returns the catalogue by which the node admits peers, given a rival that may be zero. A tracker or a seed may have been
-// restored, and then the rival is the swarm's.
-func (n *Node) heeding(c, rival catalog.Catalog) catalog.Catalog {
+// heeding returns the catalogue by which the node admits peers, and the versions that it suspends, given a rival that may be zero.
+// A tracker or a seed may have been restored, and then the rival is the swarm's.
+func (n *Node) heeding(c, rival catalog.Catalog) (catalog.Catalog, []manifest.ModelID) {
 	isServer := n.role == wire.Tracker || n.role == wire.Seed
 	if !isServer || rival.Version == 0 {
-		return c
+		return c, nil
 	}
-	// Only the operator's folder can tell a new ban from one that c has lifted. A machine without one has signed no fork.
+	// Only the operator's folder can tell what is new since the fork. A machine without one has signed no fork, so there the rival
+	// is more likely the side that the swarm has refused.
 	base := rival
 	if folder, err := publish.Open(n.cfg.OperatorDir); err == nil && n.cfg.OperatorDir != "" {
 		base = folder.AtFork(c, rival)
 	}
-	return c.WithDenialsOf(rival, base)
+	return c.WithDenialsOf(rival, base), c.RetiredBy(rival, base)
 }
 
 // gateOf returns the check that decides, by a catalogue, whether a peer may connect.

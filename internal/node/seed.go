@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/peer/webseed"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -29,6 +30,8 @@ type Seed struct {
 	// files here, and that the operator's folder lists or has retired.
 	offerMu            sync.Mutex
 	published, retired []store.Source
+	// leftOut, which offerMu guards too, lists the versions that were suspended when the files were last opened.
+	leftOut []manifest.ModelID
 
 	mu sync.Mutex
 	// ownersPause is why the owner has paused the seed, or is empty.
@@ -109,6 +112,9 @@ func (s *Seed) pauseIfDue() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	reason := cmp.Or(s.ownersPause, s.whyReplaced())
+	if reason == "" { // A catalogue that was taken during a pause goes out now.
+		s.operator.NoteAnnounced(s.metadata.Catalog())
+	}
 	if reason == *s.paused.Load() {
 		return
 	}

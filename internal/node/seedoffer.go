@@ -43,6 +43,9 @@ func (s *Seed) serve(snapshot publish.Snapshot) error {
 			manifests = append(manifests, source.Manifest)
 		}
 	}
+	if s.Paused() == nil {
+		s.operator.NoteAnnounced(announced)
+	}
 	_, err := s.metadata.Offer(envelope, manifests...)
 	errs := []error{openErr, waiting, err}
 	// The seed may have had this catalogue already, from a peer, but not its manifests.
@@ -59,7 +62,8 @@ func (s *Seed) serve(snapshot publish.Snapshot) error {
 
 // openFiles opens the files of the published versions, and of any other that c lists. It leaves out those that are suspended.
 func (s *Seed) openFiles(c catalog.Catalog) error {
-	isSuspended := func(source store.Source) bool { return s.metadata.Suspended(source.Manifest.ID()) }
+	s.leftOut = s.metadata.Suspended()
+	isSuspended := func(source store.Source) bool { return slices.Contains(s.leftOut, source.Manifest.ID()) }
 	return s.files.Set(slices.DeleteFunc(slices.Concat(s.published, s.stillListed(c)), isSuspended)...)
 }
 
@@ -75,14 +79,13 @@ func (s *Seed) offerReplaced(versions []manifest.Hash) {
 // followSwarm keeps what the seed uploads in step with the swarm's catalogue, which may be ahead of the folder's, with its rival, and
 // with the replaced versions' files, until the seed stops.
 func (s *Seed) followSwarm() {
-	var seen, seenRival catalog.Stamp
+	var seen catalog.Stamp
 	var replaced []manifest.Hash
 	for s.ctx.Err() == nil {
 		changed := s.metadata.Changed()
 		s.offerMu.Lock()
 		c := s.metadata.Catalog()
-		if rival, _ := s.metadata.RivalInForce(); rival.Stamp() != seenRival {
-			seenRival = rival.Stamp()
+		if !slices.Equal(s.leftOut, s.metadata.Suspended()) {
 			_ = s.openFiles(c) // The seed reports files that cannot be opened when it reads the operator's folder.
 		}
 		if c.Stamp() != seen {

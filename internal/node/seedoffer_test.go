@@ -127,6 +127,9 @@ func TestAServerHeedsWhatARivalHasRetiredOrRevokedUntilItCatchesUp(t *testing.T)
 		heard, _ := node.AskCatalogs(t.Context(), mallory, catalog.NewSigner())
 		return heard.Denial != nil
 	})
+	if len(r.Tracker.Metadata().Suspended()) > 0 {
+		t.Error("a tracker with no operator's folder has suspended a model for a catalogue that it has refused")
+	}
 	_, err = r.Operator.WithCopies(func() []publish.Copy { return []publish.Copy{{Envelope: rival}} }).CatchUp(publish.Mine, false)
 	r.check(err)
 	r.check(r.fetchOfFirstVersion())
@@ -140,4 +143,15 @@ func (w withoutHistory) ReadDir(name string) ([]fs.DirEntry, error) {
 		return nil, nil
 	}
 	return fs.ReadDir(w.FS, name)
+}
+
+func TestAVersionThatOnlyAPausedSeedHasTakenStillWaits(t *testing.T) {
+	r := newReplacement(t)
+	before := []publish.Copy{{Envelope: r.Tracker.Metadata().Envelope()}}
+	r.Seed.SetPaused("for a test")
+	r.replace()
+	r.Await("the seed to take the catalogue", func() bool { return !r.Seed.Metadata().Catalog().IsReleased(r.Model.ID()) })
+	if _, heldBack, err := r.Operator.WithCopies(func() []publish.Copy { return before }).Interim(); heldBack == nil {
+		t.Errorf("a command would announce the replacement: %v", err)
+	}
 }

@@ -3,9 +3,11 @@ package hosting
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -225,9 +227,52 @@ func TestASeedsKeyThatWasReplacedDoesNotComeBackWithABackup(t *testing.T) {
 	s := newServer(t)
 	ended, err := node.Identity(s.dir.Node(wire.Seed))
 	s.check(err, s.folder.ListSeed(wire.PeerID{9}, ended, ""))
+	if err := s.folder.ListSeed(ended, wire.PeerID{}, ""); !errors.Is(err, publish.ErrSeedBanned) {
+		t.Errorf("listing the ended key gave %v", err)
+	}
 	_, err = ReplaceBannedKeys(s.dir)
 	s.check(err)
 	if s.dir.HasNode(wire.Seed)(ended) {
 		t.Error("the seed would sign its former key in again")
 	}
+}
+
+func TestASecondSeedInACopyOfTheDataFolderLeavesTheFirstListed(t *testing.T) {
+	s := newServer(t).copied()
+	s.check(os.Remove(filepath.Join(s.dir.Node(wire.Seed), node.KeyFile)), os.Remove(filepath.Join(string(s.dir), "last-seed")))
+	seed, err := StartSeed(t.Context(), s.dir, node.Config{DataDir: s.dir.Node(wire.Seed), OperatorDir: s.dir.Operator(), Listen: elsewhere}, "localhost:2")
+	s.check(err)
+	s.check(seed.Close())
+	if c, err := s.folder.Catalog(); err != nil || len(c.Seeds) != 2 {
+		t.Errorf("the seeds are %v: %v", c.Seeds, err)
+	}
+}
+
+// An errorSignal is a log that only tells that something has been written to it.
+type errorSignal struct{ atomic.Bool }
+
+func (e *errorSignal) Write(p []byte) (int, error) {
+	e.Store(true)
+	return len(p), nil
+}
+
+func TestASeedWithANewIDKeepsTryingToSignItselfIn(t *testing.T) {
+	s := newServer(t)
+	s.check(os.Remove(filepath.Join(s.dir.Node(wire.Seed), node.KeyFile)))
+	var failed errorSignal
+	log := slog.New(slog.NewTextHandler(&failed, &slog.HandlerOptions{Level: slog.LevelError}))
+	seed, err := StartSeed(t.Context(), s.dir, node.Config{DataDir: s.dir.Node(wire.Seed), OperatorDir: s.dir.Operator(), Listen: elsewhere, Log: log}, "")
+	s.check(err)
+	defer seed.Close()
+	keys, err := filepath.Glob(filepath.Join(s.dir.Operator(), "signing-*.pem"))
+	s.check(err)
+	away := filepath.Join(t.TempDir(), "key")
+	invite, err := s.folder.Invite()
+	s.check(err, os.Rename(keys[0], away))
+	tracker, err := StartTracker(t.Context(), node.Config{DataDir: s.dir.Node(wire.Tracker), Invite: invite, Listen: atName, NewSwarm: true}, false)
+	s.check(err)
+	defer tracker.Close()
+	s.await("the signing to fail", failed.Load)
+	s.check(os.Rename(away, keys[0]))
+	s.await("the seed to be listed", func() bool { return tracker.Metadata().Catalog().IsOperator(seed.Self().ID) })
 }

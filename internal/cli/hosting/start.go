@@ -103,6 +103,9 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		return nil, err
 	}
 	formerly := formerSeed(dir, c, id)
+	if advertise != "" && advertise != c.SeedAddrs[formerly] && formerly != dir.LastSeed() {
+		formerly = wire.PeerID{} // This is a second seed, in a copy of the first one's data folder.
+	}
 	byHand := advertise
 	listedAt := publish.SeedAddress(c, id, formerly, "")
 	beside, _ := folder.TrackerBeside(c, listedAt)
@@ -163,8 +166,12 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		for _, copied := range folder.Copies() {
 			_, _ = seed.Metadata().Offer(copied.Envelope) // A forged one is dropped.
 		}
-		if err := enlist(); err != nil {
-			cfg.Log.Error("nobody will use this seed until it is started again", "error", err)
+		const retryAfter = 5 * time.Second
+		for err := enlist(); err != nil; err = enlist() {
+			cfg.Log.Error("nobody uses this seed yet", "error", err)
+			if errors.Is(err, publish.ErrSeedBanned) || !ctxtime.Sleep(ctx, retryAfter) {
+				return
+			}
 		}
 	})
 	return seed, nil

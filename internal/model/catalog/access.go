@@ -32,7 +32,7 @@ type Access struct {
 	// Revoked holds the public key of each named invite that has been revoked.
 	Revoked []Key `json:"revoked,omitempty"`
 	// RevokedDonors holds those of the revoked keys that may stand for a donor's id, and that the operator has revoked one by one.
-	// Such a donor is shut out, whichever invite it has.
+	// Such a donor is shut out, unless it has an enrolled invite.
 	RevokedDonors []Key `json:"revoked_donors,omitempty"`
 	// Closed means that the public invite has been revoked, so only holders of named invites may
 	// join.
@@ -108,7 +108,7 @@ func (c Catalog) Denies(id wire.PeerID, addr netip.Addr, ticket Key) wire.Denial
 		return wire.Admitted
 	case c.bans(id, addr):
 		return wire.Banned
-	case !c.Honours(ticket), len(c.RevokedDonors) > 0 && slices.Contains(c.RevokedDonors, id.VouchKey()):
+	case !c.Honours(ticket), c.RevokesDonor(id) && !c.IsEnrolled(ticket):
 		return wire.Uninvited
 	}
 	return wire.Admitted

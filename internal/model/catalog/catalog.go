@@ -89,6 +89,8 @@ type Catalog struct {
 	// Ancestors names the latest catalogues from which this one was made, the oldest first. See
 	// Follows.
 	Ancestors []Stamp `json:"ancestors,omitempty"`
+	// MoreAncestors names those that were taken from the middle of Ancestors, the oldest first. See SetParentsSince.
+	MoreAncestors []Stamp `json:"more_ancestors,omitempty"`
 
 	// Retired names the latest versions of models that have been replaced or withdrawn, the oldest first. See HasSuccessor.
 	Retired []RetiredVersion `json:"retired,omitempty"`

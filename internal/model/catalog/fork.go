@@ -16,16 +16,12 @@ func (c Catalog) Fork(other Catalog) Stamp {
 	return Stamp{}
 }
 
-// RetiredBy returns the released versions that a conflicting catalogue has replaced or withdrawn since the two parted. It leaves out
-// those that c may have published again after that retirement.
-func (c Catalog) RetiredBy(rival Catalog) (retired []manifest.ModelID) {
-	fork := c.Fork(rival)
+// RetiredBy returns the released versions that a conflicting catalogue has replaced or withdrawn since base, at which the two parted.
+// If base is not known, it is zero.
+func (c Catalog) RetiredBy(rival, base Catalog) (retired []manifest.ModelID) {
 	for _, m := range c.Models {
-		r, isRetired := rival.RetiredVersion(m.Manifest)
-		successor, _ := rival.Named(m.Name)
-		_, wentBack := c.RetiredVersion(successor.Manifest)
-		takenBack := r.WithdrawnIn != 0 && r.WithdrawnIn <= fork.Version
-		if isRetired && !wentBack && !takenBack {
+		_, isRetired := rival.RetiredVersion(m.Manifest)
+		if _, wasRetired := base.RetiredVersion(m.Manifest); isRetired && !wasRetired {
 			retired = append(retired, m.ID())
 		}
 	}

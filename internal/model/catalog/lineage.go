@@ -15,6 +15,9 @@ import (
 // MaxAncestors is how many earlier catalogues a catalogue names.
 const MaxAncestors = 256
 
+// maxMoreAncestors is how many more it names while no tracker confirms any of them.
+const maxMoreAncestors = 2048
+
 // A Stamp identifies one signed catalogue. A version alone does not, because a folder that was
 // restored from a backup signs the same versions again, with other contents.
 type Stamp struct {
@@ -53,9 +56,9 @@ func (c *Catalog) SetParents(parents ...Catalog) { c.SetParentsSince(math.MaxUin
 
 // SetParentsSince is like SetParents, for a folder that may have parted from the swarm at any version from since on. However many
 // changes have been made, the list of ancestors goes on reaching back that far, so that Follows assumes nothing about the swarm's
-// side. A list that is too long loses its middle instead.
+// side. The middle of a list that is too long moves to MoreAncestors instead.
 func (c *Catalog) SetParentsSince(since uint64, parents ...Catalog) {
-	var all []Stamp
+	var all, more []Stamp
 	// horizon is the version from which on every parent names its ancestors. A list that went further back would
 	// have gaps, and Follows would take the catalogues in them for strangers.
 	var horizon uint64
@@ -65,11 +68,15 @@ func (c *Catalog) SetParentsSince(since uint64, parents ...Catalog) {
 		line = append(line, parent.Stamp())
 		horizon = max(horizon, line[0].Version)
 		all = append(all, line...)
+		moved := slices.DeleteFunc(slices.Clone(parent.MoreAncestors), func(s Stamp) bool { return s.Version >= parent.Version })
+		more = append(more, moved...)
+		// Earlier builds see a gap there, so it is closed as soon as all before it may be forgotten.
+		if len(moved) > 0 && moved[len(moved)-1].Version < since {
+			horizon = max(horizon, moved[len(moved)-1].Version+1)
+		}
 	}
 	all = slices.DeleteFunc(all, func(s Stamp) bool { return s.Version < horizon })
-	slices.SortFunc(all, func(a, b Stamp) int {
-		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Digest, b.Digest))
-	})
+	slices.SortFunc(all, compareStamps)
 	all = slices.Compact(all)
 	// The oldest version is kept with all of its stamps or not at all, or Follows would take one of
 	// them for a stranger.
@@ -81,10 +88,19 @@ func (c *Catalog) SetParentsSince(since uint64, parents ...Catalog) {
 		if slices.ContainsFunc(parents, func(parent Catalog) bool { return parent.Stamp() == all[middle] }) {
 			middle++
 		} else {
+			more = append(more, all[middle])
 			all = slices.Delete(all, middle, middle+1)
 		}
 	}
 	c.Ancestors = all
+	more = slices.DeleteFunc(more, func(s Stamp) bool { return len(all) == 0 || s.Version < all[0].Version })
+	slices.SortFunc(more, compareStamps)
+	more = slices.Compact(more)
+	c.MoreAncestors = more[max(0, len(more)-maxMoreAncestors):]
+}
+
+func compareStamps(a, b Stamp) int {
+	return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.Digest, b.Digest))
 }
 
 // Follows reports whether c may take the place of old without undoing any of the operator's changes.
@@ -95,7 +111,8 @@ func (c Catalog) Follows(old Catalog) bool {
 		return c.Stamp() == old.Stamp()
 	}
 	beyondMemory := len(c.Ancestors) == 0 || old.Version < c.Ancestors[0].Version
-	return beyondMemory || c.overrules(old.Epoch) || slices.Contains(c.Ancestors, old.Stamp())
+	descends := slices.Contains(c.Ancestors, old.Stamp()) || slices.Contains(c.MoreAncestors, old.Stamp())
+	return beyondMemory || c.overrules(old.Epoch) || descends
 }
 
 // Conflicts reports whether each of two catalogues has changes that the other lacks.

@@ -42,6 +42,7 @@ type Store struct {
 	// trustedEpoch is the epoch in which the latest theft that this node has heard of was declared.
 	trustedEpoch atomic.Uint64
 	notice       atomic.Pointer[theftNotice]
+	suspended    atomic.Pointer[[]manifest.ModelID]
 	// ownReplaced holds what SetOwnReplaced was last given.
 	ownReplaced atomic.Pointer[[]*manifest.Manifest]
 
@@ -58,10 +59,8 @@ type state struct {
 	// models holds the listed manifests that this node has, in the catalogue's order.
 	models []*manifest.Manifest
 	// retired holds the manifests that the catalogue no longer lists, most recently listed first.
-	retired []Retired
-	// suspended lists the versions for which Store.Suspended holds.
-	suspended []manifest.ModelID
-	replaced  chan struct{}
+	retired  []Retired
+	replaced chan struct{}
 }
 
 // Open loads the Store in dir, creating it if need be. It ignores files that are damaged or belong
@@ -80,7 +79,7 @@ func open(f folder, invite catalog.Invite) (*Store, error) {
 	l.newest.Store(&invite)
 	l.ownReplaced.Store(new([]*manifest.Manifest))
 	l.loadRival(s.catalog)
-	s.suspended = l.suspendedIn(s.catalog)
+	l.suspended.Store(new([]manifest.ModelID))
 	l.markTheft(s.catalog.Charter, nil)
 	return l, nil
 }
@@ -188,10 +187,17 @@ func (s *state) next(c catalog.Catalog, envelope []byte, added ...*manifest.Mani
 
 // replace makes s the current state, and saves it.
 func (l *Store) replace(s *state) error {
-	s.suspended = l.suspendedIn(s.catalog)
 	s.replaced = make(chan struct{})
 	close(l.current.Swap(s).replaced)
 	return l.folder.save(s)
+}
+
+// tellWatchers has Changed fire, after a change that needs no saving.
+func (l *Store) tellWatchers() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := *l.current.Load()
+	_ = l.replace(&s) // The next Offer or Add reports any earlier write that still fails.
 }
 
 // Changed returns a channel that is closed at the next change of the catalogue or the manifests.

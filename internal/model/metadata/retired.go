@@ -62,11 +62,8 @@ func (l *Store) Replaced(id manifest.ModelID) (*manifest.Manifest, bool) {
 // SetOwnReplaced gives a seed's Store the manifests of the replaced versions that the seed has. They come from the operator's own
 // records, so they need no catalogue that lists them, and are not saved.
 func (l *Store) SetOwnReplaced(manifests []*manifest.Manifest) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	if was := l.ownReplaced.Swap(&manifests); !slices.Equal(*was, manifests) {
-		s := *l.current.Load()
-		_ = l.replace(&s) // This only tells the watchers, and adds nothing that needs saving.
+		l.tellWatchers()
 	}
 }
 

@@ -37,9 +37,8 @@ func (l *Store) RivalIsRetired() bool {
 }
 
 // RivalInForce returns the Rival, unless the current catalogue has retired its key, or declared that stolen.
-func (l *Store) RivalInForce() (catalog.Catalog, bool) { return l.rivalInForceBeside(l.Catalog()) }
-
-func (l *Store) rivalInForceBeside(own catalog.Catalog) (catalog.Catalog, bool) {
+func (l *Store) RivalInForce() (catalog.Catalog, bool) {
+	own := l.Catalog()
 	r := l.rival.Load()
 	isItsKey := func(theft catalog.Theft) bool { return theft.Key == r.catalog.Key }
 	if r == nil || own.Retires(r.catalog.Charter) || slices.ContainsFunc(own.Thefts, isItsKey) {
@@ -48,16 +47,15 @@ func (l *Store) rivalInForceBeside(own catalog.Catalog) (catalog.Catalog, bool) 
 	return r.catalog, true
 }
 
-// Suspended reports whether a listed version has been retired by the RivalInForce. Such a version is handed to nobody new until the
-// operator has joined the two catalogues. It stays listed, so that nothing is deleted on a rival's word.
-func (l *Store) Suspended(id manifest.ModelID) bool {
-	return slices.Contains(l.current.Load().suspended, id)
-}
+// Suspended returns the listed versions that are handed to nobody until the operator has joined the catalogue with its rival. They
+// stay listed, so that nothing is deleted on a rival's word. The caller must not change the list.
+func (l *Store) Suspended() []manifest.ModelID { return *l.suspended.Load() }
 
-// suspendedIn returns the versions in a catalogue for which Suspended is to hold.
-func (l *Store) suspendedIn(own catalog.Catalog) []manifest.ModelID {
-	rival, _ := l.rivalInForceBeside(own) // The zero catalogue retires nothing.
-	return own.RetiredBy(rival)
+// Suspend sets what Suspended returns.
+func (l *Store) Suspend(versions []manifest.ModelID) {
+	if was := l.suspended.Swap(&versions); !slices.Equal(*was, versions) {
+		l.tellWatchers()
+	}
 }
 
 func (l *Store) loadRival(own catalog.Catalog) {

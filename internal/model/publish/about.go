@@ -200,7 +200,17 @@ func mergeTexts(m *catalog.Model, base, ours, theirs catalog.Catalog) {
 	other := thisVersion(theirs)
 	m.About = mergeAbout(thisVersion(base).About, cmp.Or(own, other).About, cmp.Or(other, own).About)
 	was := described(base)
-	overrideTexts(m, mergeAbout(markedTexts(was), markedTexts(cmp.Or(described(ours), was)), markedTexts(cmp.Or(described(theirs), was))))
+	own = cmp.Or(described(ours), was)
+	other = cmp.Or(described(theirs), was)
+	// 82c33128 marked no text. A side that has only marked one has changed nothing, and shows that the operator had set it.
+	unmarked := except(was.About, markedTexts(was))
+	setEarlier := except(unmarked, except(except(unmarked, markedTexts(own)), markedTexts(other)))
+	said := func(entry catalog.Model) catalog.About {
+		entry.DescriptionSet = entry.DescriptionSet || setEarlier.Description != ""
+		entry.LicenseSet = entry.LicenseSet || setEarlier.License != ""
+		return markedTexts(entry)
+	}
+	overrideTexts(m, mergeAbout(said(was), said(own), said(other)))
 }
 
 // mergeAbout returns theirs, with our texts where they have not changed those of base.

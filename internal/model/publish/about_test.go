@@ -60,3 +60,20 @@ func TestAJoinGivesNoVersionTheLicenceOfAnothersFile(t *testing.T) {
 	must(hearing(restored, swarm).CatchUp(Unchosen, false))
 	wantAbout(t, restored, catalog.About{License: "first"})
 }
+
+func TestMarkingALicenceThatAnEarlierBuildSetIsNoChange(t *testing.T) {
+	swarm := newFolder(t)
+	describeUnmarked := func(license string) {
+		check(t, swarm.update(func(d *draft) error {
+			d.Models[0].License = license
+			return nil
+		}))
+	}
+	publishUnder(t, swarm, 1, "")
+	describeUnmarked("wrong")
+	restored := backUp(t, swarm)
+	describeUnmarked("corrected")
+	publishUnder(t, restored, 1, "")
+	must(hearing(restored, swarm).CatchUp(Unchosen, false))
+	wantAbout(t, restored, catalog.About{License: "corrected"})
+}

@@ -139,6 +139,7 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	parents := []catalog.Catalog{d.parent}
 	var removedTrackers, bannedEarlier []wire.PeerID
 	var ownTrackers, addedTrackers []wire.Peer
+	var revokedForTheft []catalog.Key
 	for i, theirs := range copies {
 		base, found := d.folder.commonAncestor(d.parent, theirs.Catalog, d.restored)
 		// What this copy has inherited together with one that is joined already is not its own change.
@@ -153,6 +154,9 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		if found {
 			base, theirs.Catalog = d.folder.withRetiredAtFork(base, joined, theirs.Catalog)
 			parted = base
+			if len(base.Thefts) > 0 {
+				revokedForTheft = append(revokedForTheft, base.Revoked...)
+			}
 			bannedEarlier = union(bannedEarlier, base.BannedPeers...)
 		}
 		hasNewCharter := theirs.Epoch > base.Epoch && !d.folder.mayHaveHad(d.parent, theirs.Charter)
@@ -203,9 +207,11 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	// A revocation is never undone, whichever side is kept. Nor is the removal of a seed or a tracker, whose key may have been
 	// stolen. A retired key's changes count only if they are taken.
 	var removedSeeds []wire.PeerID
+	// The exception is a donor's id that was revoked with every other key, and that Vouch has taken back since the sides parted.
+	enrolledAgain := without(revokedForTheft, without(revokedForTheft, joined.ValidEnrolled()...)...)
 	for _, side := range append(withoutRetired(d.parent, copies), verifiedCopy{Catalog: d.parent}) {
 		joined.Closed = joined.Closed || side.Closed
-		joined.Revoked = union(joined.Revoked, side.Revoked...)
+		joined.Revoked = union(joined.Revoked, without(side.Revoked, enrolledAgain...)...)
 		joined.RevokedDonors = union(joined.RevokedDonors, side.RevokedDonors...)
 		for _, id := range joined.Seeds {
 			// A ban from before the two sides parted has been lifted by the side that lists the seed.

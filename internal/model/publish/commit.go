@@ -166,6 +166,10 @@ func (d *draft) sign() (_ []byte, err error) {
 	}
 	signed, err := d.Sign(signer)
 	// The record of old versions must not keep a full catalogue from taking a ban.
+	if errors.Is(err, catalog.ErrTooLong) && len(d.MoreAncestors) > 0 {
+		d.MoreAncestors = nil
+		signed, err = d.Sign(signer)
+	}
 	for errors.Is(err, catalog.ErrTooLong) && len(d.Retired) > 0 {
 		d.Retired = d.Retired[(len(d.Retired)+1)/2:]
 		signed, err = d.Sign(signer)

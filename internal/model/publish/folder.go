@@ -147,6 +147,9 @@ func (d *draft) list(entry catalog.Model, profile popularity.Profile) {
 		}
 	})
 	d.Models = append(d.Models, entry)
+	if d.parent.IsStaged(entry.ID()) { // 82c33128 recorded staged versions as announced too.
+		d.before = append(d.before, func() error { return d.folder.setAnnounced(without(d.folder.announced(), entry.Manifest)) })
+	}
 	if !d.parent.IsReleased(entry.ID()) {
 		d.released = union(d.released, entry.Manifest)
 	}

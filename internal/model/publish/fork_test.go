@@ -18,15 +18,18 @@ func TestARivalSuspendsOnlyWhatItHasChangedSinceTheFork(t *testing.T) {
 	publishTiny(t, ours, "gone-back", 3)
 	publishTiny(t, ours, "gone-back", 4)
 	check(t, ours.Withdraw("taken-back"), ours.Ban(nil, networks("10.0.0.0/8")))
+	publishTiny(t, ours, "undone", 6)
+	undone := publishTiny(t, ours, "undone", 7)
 	theirs := backUp(t, ours)
+	publishTiny(t, theirs, "undone", 6)
 	publishTiny(t, theirs, "replaced", 5)
 	check(t, theirs.Ban(nil, networks("192.0.2.0/24")), ours.Lift(nil, networks("10.0.0.0/8")))
 	publishTiny(t, ours, "taken-back", 2)
 	publishTiny(t, ours, "gone-back", 3)
 
 	c, rival := must(ours.Catalog()), must(theirs.Catalog())
-	if got := c.RetiredBy(rival); !slices.Equal(got, []manifest.ModelID{replaced.ModelID()}) {
-		t.Errorf("the suspended versions are %v, want only %v", got, replaced.ModelID())
+	if got := c.RetiredBy(rival, ours.AtFork(c, rival)); !slices.Equal(got, []manifest.ModelID{replaced.ModelID(), undone.ModelID()}) {
+		t.Errorf("the suspended versions are %v, want %v and %v", got, replaced.ModelID(), undone.ModelID())
 	}
 	gate := c.WithDenialsOf(rival, ours.AtFork(c, rival))
 	for addr, want := range map[string]wire.Denial{"10.0.0.1": wire.Admitted, "192.0.2.1": wire.Banned} {
@@ -61,4 +64,15 @@ func TestAJoinDoesNotReleaseAVersionThatTheSwarmHasCancelled(t *testing.T) {
 	mended := stageTiny(t, swarm, "m", 3)
 	must(hearing(restored, swarm).CatchUp(Unchosen, false))
 	wantVersions(t, restored, released, mended)
+}
+
+func TestAJoinReleasesAVersionThatWasCancelledAndStagedAgain(t *testing.T) {
+	swarm := newFolder(t)
+	publishTiny(t, swarm, "m", 1)
+	staged := stageTiny(t, swarm, "m", 2)
+	restored := backUp(t, swarm)
+	check(t, swarm.Unstage("m"), restored.Release("m", staged))
+	stageTiny(t, swarm, "m", 2)
+	must(hearing(restored, swarm).CatchUp(Unchosen, false))
+	wantVersions(t, restored, staged, manifest.Hash{})
 }

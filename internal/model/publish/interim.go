@@ -26,7 +26,7 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 		if !slices.Contains(d.parent.Ancestors, theirs.Stamp()) || lacksTheft(theirs.Charter, d.Charter) {
 			return errUnchanged
 		}
-		unannounced := f.neverAnnounced(d.parent)
+		unannounced := f.neverAnnounced(d.parent, latestAgreed(copies, d.parent) == theirs.Version)
 		interim := d.Catalog
 		interim.Models = slices.Clone(d.Models)
 		for i, m := range d.Models {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 
@@ -115,6 +116,11 @@ func (f *Folder) RotateStolenKey() error {
 	anyFields := func([]byte) error { return nil }
 	return f.commit(anyFields, func(d *draft) error {
 		charter := d.charterAfterTheft(copies)
+		if len(d.parent.Thefts) == 0 {
+			// 82c33128 listed a donor's revoked id only among the other keys, which after a theft no longer shuts it out.
+			named := slices.Collect(maps.Keys(f.InviteNames()))
+			d.RevokedDonors = union(d.RevokedDonors, without(d.Enrolled, append(named, d.ValidEnrolled()...)...)...)
+		}
 		d.restored = catalog.Stamp{}
 		d.endsTheft = true
 		return d.recharterWithNewKey(charter)

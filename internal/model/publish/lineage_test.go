@@ -36,7 +36,7 @@ func TestADiscardEndsBeforeItCanReachAnotherBranch(t *testing.T) {
 	check(t, f.DiscardRetired())
 	unheard := backUp(t, f)
 	publishTiny(t, unheard, "m", 1)
-	misled := f.WithCopies(func() []Copy { return []Copy{{Envelope: must(f.Envelope()), Newest: true}} })
+	misled := confirmedAs(f, f)
 	makeChanges(t, misled, catalog.MaxAncestors)
 	if !must(f.Catalog()).DiscardsRetired() {
 		t.Error("the discard has ended early")
@@ -45,4 +45,27 @@ func TestADiscardEndsBeforeItCanReachAnotherBranch(t *testing.T) {
 	if c := must(f.Catalog()); !c.Follows(must(unheard.Catalog())) || c.DiscardsRetired() {
 		t.Errorf("version %d names its ancestors from %v on, and has a discard in %d", c.Version, c.Ancestors[0], c.DiscardIn)
 	}
+}
+
+func TestEveryUnconfirmedCatalogueIsFollowedByTheLatest(t *testing.T) {
+	t.Parallel()
+	f := newFolder(t)
+	var line []catalog.Catalog
+	for range catalog.MaxAncestors + 10 {
+		makeChanges(t, f, 1)
+		line = append(line, must(f.Catalog()))
+	}
+	makeChanges(t, confirmedAs(f, f), 1)
+	confirmed := must(f.Catalog())
+	confirmed.MoreAncestors = nil // Earlier builds do not read them.
+	for _, old := range line {
+		if !line[len(line)-1].Follows(old) || !confirmed.Follows(old) {
+			t.Fatalf("a node with version %d sees a conflict", old.Version)
+		}
+	}
+}
+
+// confirmedAs returns f as it is when a tracker is sure that another folder's catalogue is the newest.
+func confirmedAs(f, tracker *Folder) *Folder {
+	return f.WithCopies(func() []Copy { return []Copy{{Envelope: must(tracker.Envelope()), Newest: true}} })
 }

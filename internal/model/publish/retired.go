@@ -108,7 +108,8 @@ func mergeRetired(base, ours, theirs catalog.Catalog) (merged []catalog.RetiredV
 		otherLists := other.IsReleased(h.ModelID())
 		_, otherRetires := other.RetiredVersion(h)
 		takenBack := now == was && (otherLists || otherRetires) && !other.Withdraws(h)
-		if takenBack {
+		stagedAgain := base.IsStaged(h.ModelID()) && side.IsStaged(h.ModelID())
+		if takenBack || (stagedAgain && otherLists) {
 			return 0
 		}
 		return now.WithdrawnIn

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -9,6 +10,9 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
+
+// ErrSeedBanned means that a seed's key has been replaced or removed, and must not be listed again.
+var ErrSeedBanned = errors.New("the catalogue bans this seed's key; start the seed again, so that it uses a new one")
 
 // SetSeeds replaces the catalogue's list of seeds. A node that claims to be a seed is believed only
 // if it is on that list.
@@ -29,6 +33,9 @@ func (f *Folder) SetSeeds(seeds []wire.PeerID) error {
 // second it costs a failed dial, because a handshake checks the id.
 func (f *Folder) ListSeed(id, formerly wire.PeerID, addr string) error {
 	return f.update(func(d *draft) error {
+		if slices.Contains(d.BannedPeers, id) && !d.IsOperator(id) {
+			return ErrSeedBanned
+		}
 		addr = SeedAddress(d.Catalog, id, formerly, addr)
 		d.removeSeeds(id, formerly)
 		if len(d.Seeds) == catalog.MaxSeeds {

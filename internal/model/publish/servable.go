@@ -26,7 +26,7 @@ const announcedFile = "announced.json"
 // version's files.
 func (f *Folder) Servable(s Snapshot, seed wire.PeerID, hasFiles func(manifest.Hash) bool) (envelope []byte, waiting error) {
 	var away []manifest.Hash
-	for _, m := range f.neverAnnounced(s.Catalog) {
+	for _, m := range f.neverAnnounced(s.Catalog, false) {
 		if !s.canServe(m, hasFiles) {
 			away = append(away, m.Manifest)
 		}
@@ -44,9 +44,13 @@ func (f *Folder) Servable(s Snapshot, seed wire.PeerID, hasFiles func(manifest.H
 		}
 	}
 
-	c, _ := catalog.Inspect(envelope) // The folder has signed it.
-	if slices.Equal(f.announced(), manifestsOf(c.Models)) {
-		return envelope, waiting
+	return envelope, waiting
+}
+
+// NoteAnnounced records that a seed is about to offer a catalogue to the swarm, so that none of its versions is held back later.
+func (f *Folder) NoteAnnounced(c catalog.Catalog) {
+	if c.Version == 0 || slices.Equal(f.announced(), manifestsOf(c.Models)) {
+		return
 	}
 	// A seed may have the folder only to read, and then signs nothing either.
 	_ = f.locked(func() error {
@@ -56,31 +60,31 @@ func (f *Folder) Servable(s Snapshot, seed wire.PeerID, hasFiles func(manifest.H
 		}
 		return f.noteAnnounced(current, manifestsOf(c.Models)...)
 	})
-	return envelope, waiting
 }
 
 // neverAnnounced returns the released models of c that the swarm cannot have had from this folder, or from another copy of it. Only
 // those may wait for the seed, since to hold back any other would undo a replacement. That no tracker at hand lists a version
-// shows nothing, because a tracker may be out of date.
-func (f *Folder) neverAnnounced(c catalog.Catalog) []catalog.Model {
+// rules another copy out only if that tracker is sure of its catalogue.
+func (f *Folder) neverAnnounced(c catalog.Catalog, trackerIsSure bool) []catalog.Model {
 	announced := f.announced()
 	own := f.ownProvenance()
 	return slices.DeleteFunc(slices.Clone(c.Models), func(m catalog.Model) bool {
 		cameWithCopy := own.Unconfirmed && !slices.Contains(own.Released, m.Manifest)
-		return cameWithCopy || slices.Contains(announced, m.Manifest)
+		return (cameWithCopy && !trackerIsSure) || slices.Contains(announced, m.Manifest)
 	})
 }
 
 // noteAnnounced adds some versions to announcedFile, and drops any other that c does not offer. The caller must hold the folder's lock.
 func (f *Folder) noteAnnounced(c catalog.Catalog, versions ...manifest.Hash) error {
-	was := f.announced()
-	now := slices.DeleteFunc(union(slices.Clone(was), versions...), func(h manifest.Hash) bool {
-		return !c.IsReleased(h.ModelID()) && !slices.Contains(versions, h)
-	})
-	if slices.Equal(now, was) {
+	stillOffered := slices.DeleteFunc(f.announced(), func(h manifest.Hash) bool { return !c.IsReleased(h.ModelID()) })
+	return f.setAnnounced(union(slices.Clone(versions), stillOffered...))
+}
+
+func (f *Folder) setAnnounced(versions []manifest.Hash) error {
+	if slices.Equal(versions, f.announced()) {
 		return nil
 	}
-	text, _ := json.Marshal(now) // Hashes always marshal.
+	text, _ := json.Marshal(versions) // Hashes always marshal.
 	return errors.Join(durable.Mkdir(f.path(historyDir), 0o755), durable.WriteFile(filepath.Join(f.dir, historyDir, announcedFile), text, 0o644))
 }
 

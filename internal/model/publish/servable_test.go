@@ -23,7 +23,9 @@ func (s *loneSeed) announce(f *Folder) catalog.Catalog {
 			return source.Manifest.Hash() == h && err == nil
 		})
 	})
-	return must(catalog.Inspect(s.saved))
+	c := must(catalog.Inspect(s.saved))
+	f.NoteAnnounced(c)
+	return c
 }
 
 // replaceWithFile publishes a new version of "m", and returns its hash and its file.
@@ -159,5 +161,26 @@ func TestAStaleTrackerHasNoCommandTakeAReplacementBack(t *testing.T) {
 		if _, heldBack, err := hearing(goOut(f, stageTiny(t, f, "m", 2)), stale).Interim(); heldBack != nil || err != nil {
 			t.Errorf("if %s, %v is held back: %v", name, heldBack, err)
 		}
+	}
+}
+
+func TestAReplacementThatCameWithACopyWaitsIfATrackerIsSureToLackIt(t *testing.T) {
+	f := newFolder(t)
+	publishTiny(t, f, "m", 1)
+	tracker := backUp(t, f)
+	publishTiny(t, f, "m", 2)
+	if _, heldBack, err := confirmedAs(backUp(t, f), tracker).Interim(); heldBack == nil {
+		t.Errorf("the replacement goes out without the seed: %v", err)
+	}
+}
+
+func TestAReleaseWaitsAlthoughAnEarlierBuildRecordedTheStagedVersion(t *testing.T) {
+	f := newFolder(t)
+	served := publishTiny(t, f, "m", 1)
+	staged := stageTiny(t, f, "m", 2)
+	tracker := backUp(t, f)
+	check(t, f.setAnnounced([]manifest.Hash{served, staged}), f.Release("m", staged))
+	if _, heldBack, err := hearing(f, tracker).Interim(); heldBack == nil {
+		t.Errorf("the release goes out without the seed: %v", err)
 	}
 }

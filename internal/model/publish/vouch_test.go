@@ -33,9 +33,14 @@ func TestAfterATheftDonorsCanBeEnrolledByTheirIDsAgain(t *testing.T) {
 	f := newPublicFolder(t)
 	donor := wire.PeerID{7}
 	check(t, f.Vouch(donor), f.RotateStolenKey(), f.ReplaceNodesAndInvites(NodeKeys{Tracker: wire.PeerID{1}}, NodeKeys{wire.PeerID{3}, wire.PeerID{4}}))
-	check(t, f.Vouch(donor))
+	restored := backUp(t, f)
+	check(t, f.Vouch(donor), restored.Ban(nil, networks("10.0.0.0/8")))
 	if !must(f.Catalog()).IsEnrolled(donor.VouchKey()) {
 		t.Error("the donor does not count")
+	}
+	must(hearing(restored, f).CatchUp(Unchosen, false))
+	if !must(restored.Catalog()).IsEnrolled(donor.VouchKey()) {
+		t.Error("a join has revoked the donor again")
 	}
 }
 
@@ -46,5 +51,23 @@ func TestRemovingADonorByNameRemovesItsIDToo(t *testing.T) {
 	check(t, f.Vouch(alice.ID, other.ID), f.Unenrol("alice", alice, other))
 	if c := must(f.Catalog()); len(c.Enrolled) != 1 || !c.IsEnrolled(other.ID.VouchKey()) {
 		t.Errorf("the enrolled keys are %v", c.Enrolled)
+	}
+}
+
+func TestADonorThatAnEarlierBuildRevokedIsOutUntilItHasAnEnrolledInvite(t *testing.T) {
+	f := newPublicFolder(t)
+	donor := wire.PeerID{7}
+	check(t, f.Vouch(donor), f.update(func(d *draft) error {
+		d.revoke(donor.VouchKey())
+		return nil
+	}))
+	before := admitsWithPublicInvite(f, donor)
+	check(t, f.RotateStolenKey())
+	if after := admitsWithPublicInvite(f, donor); before || after {
+		t.Errorf("the donor is admitted before a theft (%v), or after it (%v)", before, after)
+	}
+	ticket := must(f.Enrol("alice")).Ticket.Key()
+	if must(f.Catalog()).Denies(donor, netip.Addr{}, ticket) != wire.Admitted {
+		t.Error("its new invite does not let it in")
 	}
 }

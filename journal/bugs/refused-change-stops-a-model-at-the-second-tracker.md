@@ -1,0 +1,15 @@
+# A change that the swarm had refused stopped a model at the second tracker
+
+**Fixed.**
+
+**Found by** an outside test of the fixes to the operator's commands.
+
+**How it showed.** With three full donors and two trackers, a chat got neither version.
+
+**Cause.** Every tracker [suspended what a rival had retired](../when-a-catalogue-is-confirmed.md), although on the second one the rival was the refused fork.
+
+**Fix.** Only a node beside the operator's folder suspends anything, since only there can a fork have been signed.
+
+**Cost.** None.
+
+**Test.** `TestAServerHeedsWhatARivalHasRetiredOrRevokedUntilItCatchesUp`, and the script `refused-change-stops-a-model-at-the-second-tracker`.
