@@ -10,12 +10,12 @@ Shedding, handing on, making way and forcing each had a sort of their own. Outsi
 
 | key | first | last |
 |---|---|---|
-| what may be lost | nothing, since an import doubles the file; then a discarded slice; one that keeps a sure source; one that a donor of higher rank has; one that any donor has; one whose source is only presumed | a last copy |
+| what may be lost | nothing, since an import doubles the file; then a discarded slice; one that keeps a sure source; one whose origin has proved others of its version; one that a donor of higher rank has; one that any donor has; one whose source is only presumed | a last copy |
 | what it is | a damaged file; a retired slice; a staged one; a released one | a mirrored one |
 | other donors, up to three | three | none |
 | those of them that outrank this donor | many | none |
 
-A source is sure if the deletion needs a proof anyway, if a tracker names a seed for a listed slice and an origin has just proved another of that version, or if three donors of higher rank have it. Where donors are trusted, one of those will do.
+A source is sure if the deletion needs a proof anyway, or if three donors of higher rank have it. Where donors are trusted, one of those will do.
 
 The last key is what keeps donors apart. All donors rank a slice's holders alike, so its three highest give it up last, and no message passes between them. Where that is not enough, a donor looks each batch up again between its proofs and its deletion, and puts back a slice that has become scarcer.
 

@@ -38,6 +38,9 @@ const (
 	maxLeavePoll   = time.Second
 )
 
+// importRetry is how long a donor that is leaving waits before it looks again for other copies of its imports.
+const importRetry = 2 * time.Second
+
 var errNoTracker = errors.New("this donor kept its weights, because no tracker is ready to have them copied, and no other copy may exist; " +
 	"try again later, or delete them with `kestrel leave --force`")
 
@@ -180,7 +183,11 @@ func (d *Donor) Leave(ctx context.Context, patience time.Duration, terms donor.T
 		fewest = min(fewest, left)
 		return int64(fewest), left > 0
 	})
-	return cmp.Or(context.Cause(ctx), d.donor.DeleteErr(), d.donor.CheckImportsHandedOn(ctx))
+	importErr := d.donor.CheckImportsHandedOn(ctx)
+	for began := time.Now(); importErr != nil && time.Since(began) < patience && ctxtime.Sleep(ctx, importRetry); {
+		importErr = d.donor.CheckImportsHandedOn(ctx)
+	}
+	return cmp.Or(context.Cause(ctx), d.donor.DeleteErr(), importErr)
 }
 
 // handOver reports whether other donors have fetched all that they are going to. If the tracker is lost meanwhile, it waits for

@@ -33,8 +33,13 @@ func (d *Donor) Force(ctx context.Context) {
 		}
 	}
 	if found != nil {
+		flawed := make(map[manifest.ModelID]bool)
+		for _, h := range found.held {
+			flawed[h.Ref.Model] = flawed[h.Ref.Model] || refused[h.Slice.Hash]
+		}
 		d.forceOut(ctx, d.inOrder(found.held, func(h holding) retain.Sources {
 			sources := found.sources(h)
+			sources.Probable = sources.Probable && !flawed[h.Ref.Model]
 			sources.Presumed = sources.Presumed && !refused[h.Slice.Hash]
 			return sources
 		})...)

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/store/storetest"
@@ -119,6 +121,8 @@ func TestAnImportIsHandedOnOnlyToASourceThatAnswers(t *testing.T) {
 			t.Errorf("%s, the check gives %v", when, err)
 		}
 	}
+	rotAtSeed(t, s, m)
+	wantLast("with one slice rotten at the seed")
 	deleteSeedsFile(t, s, "m")
 	wantLast("with the seed's file deleted")
 	must(t, s.Folder.AddURL(m, "http://site.invalid/m.gguf"))
@@ -249,13 +253,31 @@ func TestAForcedCapKeepsTheOneSliceThatHasRottedAtTheSeed(t *testing.T) {
 	s, m, donors := untrusted(t, 1)
 	must(t, s.Folder.Withdraw("m"))
 	s.Await("it has heard", func() bool { return donors[0].Store.Room.ObsoleteBytes() == m.Bytes() })
-	const rotten = 4
-	data, err := os.ReadFile(s.Files[0])
-	must(t, err)
-	data[m.Extents(rotten)[0].Offset]++
-	must(t, os.WriteFile(s.Files[0], data, 0o600))
 	s.Trackers[0].Stop()
-	d, files := twin(t, donors[0], donor.Config{})
+	wantForceToKeepWhatHasRotted(t, s, m, donors[0])
+}
+
+func TestAForcedCapKeepsAListedSliceThatHasRottedAtTheSeed(t *testing.T) {
+	t.Parallel()
+	s, m, donors := untrusted(t, 1)
+	wantForceToKeepWhatHasRotted(t, s, m, donors[0])
+}
+
+const rotten = 4
+
+func rotAtSeed(t *testing.T, s *trackertest.Swarm, m *manifest.Manifest) {
+	t.Helper()
+	f, err := os.OpenFile(s.Files[0], os.O_WRONLY, 0)
+	must(t, err)
+	defer f.Close()
+	_, err = f.WriteAt([]byte("rotten"), m.Extents(rotten)[0].Offset)
+	must(t, err)
+}
+
+func wantForceToKeepWhatHasRotted(t *testing.T, s *trackertest.Swarm, m *manifest.Manifest, n *trackertest.Node) {
+	t.Helper()
+	rotAtSeed(t, s, m)
+	d, files := twin(t, n, donor.Config{})
 	files.Room.SetLimits(trackertest.SliceBytes, 0)
 	d.Force(t.Context())
 	if left := files.List(); len(left) != 1 || left[0] != m.Slice(rotten).Hash {
@@ -346,4 +368,58 @@ func TestADonorLetsGoOfARetiredFileThatItsOwnersCacheShares(t *testing.T) {
 		donor.TrimObsolete(d, t.Context())
 		return len(files.List()) == 0
 	})
+}
+
+// A deadDisk has nothing once it is set to, and tells no tracker.
+type deadDisk struct {
+	store.Reader
+	dead *atomic.Bool
+}
+
+func (d deadDisk) Durable(h manifest.Hash) bool { return !d.dead.Load() && d.Reader.Durable(h) }
+
+func TestAForcedCapReliesOnlyOnDonorsThatAnswer(t *testing.T) {
+	t.Parallel()
+	s := trackertest.New(t, 1)
+	lost := s.Publish("m", 20)
+	var dead atomic.Bool
+	other := s.Add(wire.Donor, lost.Len())
+	other.Disguise = func(r store.Reader) store.Reader { return deadDisk{r, &dead} }
+	n := s.Donors(1, 100)[0]
+	awaitWhole(s, lost, []*trackertest.Node{n, other.Start()})
+	other.Donor.Halt("it is to take none of the second model")
+	seeded := s.Publish("second", 5)
+	awaitWhole(s, seeded, []*trackertest.Node{n})
+	s.Await("its copies are saved", func() bool { return len(n.Store.List()) == lost.Len()+seeded.Len() })
+	d, files := twin(t, n, donor.Config{})
+	deleteSeedsFile(t, s, "m")
+	dead.Store(true)
+	files.Room.SetLimits(lost.Bytes(), 0)
+	d.Force(t.Context())
+	wantOnly(t, files, lost, seeded)
+}
+
+// A slowWeb has lost one model, and has time to prove only one slice of the other.
+type slowWeb struct{ lost *manifest.Manifest }
+
+func (w slowWeb) VerifyOnWeb(_ context.Context, m *manifest.Manifest, _ string, indexes []int, sound func(int, time.Time) bool) error {
+	if m.ID() == w.lost.ID() {
+		return httprange.ErrRefused
+	}
+	sound(indexes[0], time.Now())
+	return context.DeadlineExceeded
+}
+
+func TestAForcedCapTakesWhatASlowWebServerHasBeforeWhatItHasLost(t *testing.T) {
+	t.Parallel()
+	s, lost, served, n := twoModels(t)
+	s.Seed.Stop()
+	for _, m := range []*manifest.Manifest{lost, served} {
+		must(t, s.Folder.AddURL(m, "http://site.invalid/"+m.Name()+".gguf"))
+	}
+	distrust(t, s, n)
+	d, files := twin(t, n, donor.Config{Web: slowWeb{lost}})
+	files.Room.SetLimits(lost.Bytes(), 0)
+	d.Force(t.Context())
+	wantOnly(t, files, lost, served)
 }

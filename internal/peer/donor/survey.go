@@ -2,11 +2,13 @@ package donor
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network/httprange"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -24,8 +26,8 @@ type survey struct {
 	// origins holds, for each version, a seed or web server that has just proved one of its slices. A tracker also names a seed that has
 	// died, or whose file has been deleted.
 	origins map[manifest.ModelID]retain.Anchor
-	// refused holds the versions of which a seed has answered, and proved nothing.
-	refused map[manifest.ModelID]bool
+	// refused holds the versions that an origin has said that it lacks, and unheard those for which one has not answered.
+	refused, unheard map[manifest.ModelID]bool
 }
 
 // survey asks about some slices. Each answer may take as long as patience.
@@ -42,42 +44,46 @@ func (d *Donor) survey(ctx context.Context, hashes []manifest.Hash, patience tim
 		}
 	}
 	s := &survey{donor: d, onSeed: make(map[manifest.Hash]bool)}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() { s.askOrigins(ctx, slices.Concat(listed, unlisted), patience) })
 	s.held = lookUp(ctx, listed, func(ctx context.Context, refs []manifest.Ref) ([][]wire.Source, error) {
 		return d.holdersBriefly(ctx, refs, patience)
 	})
 	unanswered := listed[len(s.held):]
-	if d.cfg.Trackers.Led() {
+	confirmed := d.confirmKeepers(ctx, s.held, patience)
+	for i, h := range s.held {
+		s.onSeed[h.Slice.Hash] = len(d.donorsAmong(h.holders)) < len(h.holders)
+		s.held[i].holders = confirmed[h.Slice.Hash]
+	}
+	// The tracker may have gone before the donor has noticed.
+	if answers := len(s.held) > 0 || len(listed) == 0; answers && d.cfg.Trackers.Led() {
 		keepers := d.retiredKeepers(ctx, unlistedHashes, patience)
 		for _, sample := range unlisted {
 			s.held = append(s.held, holding{Sample: sample, holders: keepers[sample.Slice.Hash]})
+			s.onSeed[sample.Slice.Hash] = false
 		}
 	} else {
 		unanswered = append(unanswered, unlisted...)
 	}
-	for _, h := range s.held {
-		s.onSeed[h.Slice.Hash] = len(d.donorsAmong(h.holders)) < len(h.holders)
-	}
-	if len(unanswered) > 0 && len(unanswered) >= len(listed) { // The tracker has gone, though the donor may have yet to notice.
-		clear(s.onSeed)
-	}
 	s.held = append(s.held, d.askRemembered(ctx, unanswered, patience)...)
-	s.askOrigins(ctx, patience)
 	return s
 }
 
-// askOrigins fills in origins and refused.
-func (s *survey) askOrigins(ctx context.Context, patience time.Duration) {
+// askOrigins fills in origins, refused and unheard.
+func (s *survey) askOrigins(ctx context.Context, all []audit.Sample, patience time.Duration) {
 	d := s.donor
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	samples := make(map[manifest.ModelID][]audit.Sample)
-	for _, h := range s.held {
-		if len(samples[h.Ref.Model]) < originSamples && d.about(h.Slice.Hash).Ours() {
-			samples[h.Ref.Model] = append(samples[h.Ref.Model], h.Sample)
+	for _, sample := range all {
+		if version := sample.Ref.Model; len(samples[version]) < originSamples && d.about(sample.Slice.Hash).Ours() {
+			samples[version] = append(samples[version], sample)
 		}
 	}
 	s.origins = make(map[manifest.ModelID]retain.Anchor)
 	s.refused = make(map[manifest.ModelID]bool)
+	s.unheard = make(map[manifest.ModelID]bool)
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for version, some := range samples {
@@ -86,10 +92,13 @@ func (s *survey) askOrigins(ctx context.Context, patience time.Duration) {
 				proofs, err := d.askForOne(ctx, a, some...)
 				mu.Lock()
 				defer mu.Unlock()
-				if len(proofs) > 0 {
+				switch {
+				case len(proofs) > 0:
 					s.origins[version] = a
-				} else if err == nil {
+				case err == nil, errors.Is(err, httprange.ErrRefused), errors.Is(err, manifest.ErrMismatch):
 					s.refused[version] = true
+				default:
+					s.unheard[version] = true
 				}
 			})
 		}
@@ -107,13 +116,11 @@ func (s *survey) originOf(h holding) (_ retain.Anchor, found bool) {
 
 // sources returns what is known of a slice's other copies.
 func (s *survey) sources(h holding) retain.Sources {
-	_, probable := s.originOf(h)
-	seeded, answered := s.onSeed[h.Slice.Hash]
-	hasWebAddress := len(s.donor.anchorsOf(h.Slice.Hash, nil)) > 0
-	seedIsSilent := seeded && !s.refused[h.Ref.Model]
+	_, answered := s.onSeed[h.Slice.Hash]
 	sources := s.donor.sourcesIfProved(h)
-	sources.Anchored = seeded && probable
-	sources.Presumed = probable || seedIsSilent || hasWebAddress || !answered
+	sources.Anchored = false
+	_, sources.Probable = s.originOf(h)
+	sources.Presumed = sources.Probable || s.unheard[h.Ref.Model] || (!answered && !s.refused[h.Ref.Model])
 	return sources
 }
 

@@ -7,7 +7,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
@@ -105,14 +107,51 @@ func (d *Donor) CheckImportsHandedOn(ctx context.Context) error {
 		return now.Judge(slice, retain.Expire).Waived()
 	})
 	found := d.survey(ctx, wanted, forcePatience)
-	onlyOnDonors := slices.DeleteFunc(found.held, func(h holding) bool {
-		_, onOrigin := found.originOf(h)
-		return onOrigin
-	})
-	keepers := d.confirmKeepers(ctx, onlyOnDonors, forcePatience)
-	if last := len(slices.DeleteFunc(onlyOnDonors, func(h holding) bool { return len(keepers[h.Slice.Hash]) > 0 })); last > 0 {
+	byVersion := make(map[manifest.ModelID][]audit.Sample)
+	for _, h := range found.held {
+		if len(d.donorsAmong(h.holders)) == 0 {
+			byVersion[h.Ref.Model] = append(byVersion[h.Ref.Model], h.Sample)
+		}
+	}
+	last := 0
+	for _, samples := range byVersion {
+		for _, origin := range d.anchorsOf(samples[0].Slice.Hash, d.rememberedSeeds()) {
+			samples = d.unprovedBy(ctx, origin, samples)
+		}
+		last += len(samples)
+	}
+	if last > 0 {
 		return fmt.Errorf("%w (%d slices), so the swarm may lose that model without this donor; "+
 			"try again once another donor has room, or leave all the same with `kestrel leave --force`, which keeps your file", ErrLastImport, last)
 	}
 	return nil
+}
+
+// unprovedBy returns those of one version's slices that an origin does not prove. A web server proves one for all, since each costs
+// a download, and may take as long as it needs for that.
+func (d *Donor) unprovedBy(ctx context.Context, origin retain.Anchor, samples []audit.Sample) []audit.Sample {
+	if origin.OnWeb() && len(samples) > 0 {
+		if proofs, _ := d.askForOne(ctx, origin, samples[0]); len(proofs) > 0 {
+			return nil
+		}
+		return samples
+	}
+	proved := make(map[manifest.Hash]bool)
+	for left, heard := samples, time.Now(); len(left) > 0 && time.Since(heard) < challengeTimeout; {
+		batch := firstBatch(left)
+		err := d.askAnchor(ctx, errand{Anchor: origin, samples: batch}, challengeTimeout, func(proof retain.Proof) bool {
+			proved[proof.Hash] = true
+			return true
+		})
+		if excused, ok := errors.AsType[*audit.ExcusedError](err); ok && ctxtime.Sleep(ctx, excusePause) {
+			batch = batch[:slices.IndexFunc(batch, func(s audit.Sample) bool { return s.Ref == excused.Ref })]
+		} else if err != nil {
+			break
+		}
+		if len(batch) > 0 {
+			heard = time.Now()
+		}
+		left = left[len(batch):]
+	}
+	return slices.DeleteFunc(samples, func(s audit.Sample) bool { return proved[s.Slice.Hash] })
 }

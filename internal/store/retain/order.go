@@ -17,6 +17,8 @@ type Sources struct {
 	Doubled bool
 	// Anchored means that an anchor is known to have the slice, or that it is to go only once one has proved it.
 	Anchored bool
+	// Probable means that an anchor has just proved other slices of its version, and refused none.
+	Probable bool
 	// Donors lists the other donors that are said to have it.
 	Donors []wire.PeerID
 	// Presumed means that it should have a source of which nothing is known, such as a web server that has not answered.
@@ -31,6 +33,7 @@ const (
 	// losesDiscarded means that the operator has given the slice up.
 	losesDiscarded
 	keepsASource
+	restsOnSample
 	// restsOnHigherDonor means that a donor has it which, if it is honest, gives it up later than this one.
 	restsOnHigherDonor
 	restsOnLowerDonor
@@ -76,6 +79,8 @@ func (d *Donor) Place(s Slice, sources Sources) Place {
 		p.risk = losesDiscarded
 	case sources.Anchored || reliesOnHigher:
 		p.risk = keepsASource
+	case sources.Probable:
+		p.risk = restsOnSample
 	case p.higher > 0:
 		p.risk = restsOnHigherDonor
 	case p.donors > 0:

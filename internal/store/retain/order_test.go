@@ -14,12 +14,12 @@ type candidate struct {
 	Sources
 }
 
-func (c candidate) sourced() bool { return c.Doubled || c.Anchored || len(c.Donors) > 0 }
+func (c candidate) sourced() bool { return c.Doubled || c.Anchored || c.Probable || len(c.Donors) > 0 }
 
 func TestTheOrderOfDeletionKeepsItsPromises(t *testing.T) {
 	r := rand.New(rand.NewPCG(6, 6))
 	draw := func() candidate {
-		c := candidate{drawTrial(r).Slice, Sources{Doubled: r.IntN(8) == 0, Anchored: r.IntN(2) == 0, Presumed: r.IntN(3) == 0}}
+		c := candidate{drawTrial(r).Slice, Sources{Doubled: r.IntN(8) == 0, Anchored: r.IntN(2) == 0, Probable: r.IntN(4) == 0, Presumed: r.IntN(3) == 0}}
 		c.OfOtherSwarm = false
 		for _, id := range r.Perm(20)[:r.IntN(6)] {
 			c.Donors = append(c.Donors, wire.PeerID{1, byte(1 + id)})
