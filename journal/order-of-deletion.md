@@ -10,7 +10,7 @@ Shedding, handing on, making way and forcing each had a sort of their own. Outsi
 
 | key | first | last |
 |---|---|---|
-| what may be lost | nothing, since an import doubles the file; then a discarded slice; one that keeps a sure source; one whose origin has proved others of its version; one that a donor of higher rank has; one that any donor has; one whose source is only presumed | a last copy |
+| what may be lost | nothing, since an import doubles the file; then a discarded slice; one that keeps a sure source; one whose origin has proved others of its version; one that a donor of higher rank has, or any three; one that any donor has; one whose source is only presumed | a last copy |
 | what it is | a damaged file; a retired slice; a staged one; a released one | a mirrored one |
 | other donors, up to three | three | none |
 | those of them that outrank this donor | many | none |
@@ -26,6 +26,7 @@ The last key is what keeps donors apart. All donors rank a slice's holders alike
 - **A web address is a source.** The model may have been taken down, which is just when the copies matter. `--force` asks it instead.
 - **One proof stands for a version, and a tracker's word for a seed.** An outside test [refuted](bugs/force-takes-one-slice-for-a-version.md) [both](bugs/force-trusts-a-seed-whose-file-is-gone.md).
 - **A fixed order can starve.** The old shuffle let a donor get past slices that no anchor would prove. Now the plan doubles after each fruitless round beyond the second, while deletion still stops at the need. That [was too slow](bugs/lowered-disk-crawls-beside-a-lost-file.md), so a seed's refusals are remembered too.
+- **Rank always matters more than the count.** With no anchor, `--force` then left one slice at two copies while it kept another's fourth. An older test caught that, but only in one run of four.
 - **Planning afresh after each second look** would never end beside two trackers that disagree. A round therefore records only changes for the worse.
 
 ## Cost

@@ -34,7 +34,7 @@ const (
 	losesDiscarded
 	keepsASource
 	restsOnSample
-	// restsOnHigherDonor means that a donor has it which, if it is honest, gives it up later than this one.
+	// restsOnHigherDonor means that a donor has it which, if it is honest, gives it up later than this one, or that wire.Floor others do.
 	restsOnHigherDonor
 	restsOnLowerDonor
 	restsOnPresumption
@@ -81,7 +81,7 @@ func (d *Donor) Place(s Slice, sources Sources) Place {
 		p.risk = keepsASource
 	case sources.Probable:
 		p.risk = restsOnSample
-	case p.higher > 0:
+	case p.higher > 0 || p.donors >= wire.Floor:
 		p.risk = restsOnHigherDonor
 	case p.donors > 0:
 		p.risk = restsOnLowerDonor
