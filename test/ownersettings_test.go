@@ -14,8 +14,8 @@ func TestRunWithALinkSavesTheLimitsThatItIsGiven(t *testing.T) {
 	}
 	m.run("config", "no-relay", "true")
 	m.begin("run", s.invite.String(), "mistyped", "hello", "--monthly-cap", "1GB").fail("name one of")
-	m.run("run", s.invite.String(), model, "hello", "--max-tokens", "1", "--monthly-cap", "9GB", "--no-relay=false", "--headroom", "1MB")
-	if saved := m.config().Settings; saved["monthly-cap"] != "6GB" || saved["no-relay"] != "true" {
+	m.run("run", s.invite.String(), model, "hello", "--max-tokens", "1", "--monthly-cap", "9GB", "--no-relay=false", "--max-connections", "500")
+	if saved := m.config().Settings; saved["monthly-cap"] != "6GB" || saved["no-relay"] != "true" || saved["max-connections"] != "" {
 		t.Errorf("after a chat with looser limits, the settings are %v", saved)
 	}
 }

@@ -81,3 +81,14 @@ func TestABadSettingLiftsNoLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestABadVariableLiftsNoLimit(t *testing.T) {
+	t.Setenv("KESTREL_OFFLINE", "yes")
+	dir := t.TempDir()
+	settings.Save(filepath.Join(dir, settings.FileName), map[string]string{"offline": "false"})
+	root := newRoot()
+	root.SetArgs([]string{"--data", dir, "publish", filepath.Join(dir, "m.gguf")})
+	if err := root.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), `"yes"`) {
+		t.Errorf("got %v", err)
+	}
+}

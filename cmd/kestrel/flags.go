@@ -19,6 +19,9 @@ import (
 
 const defaultHeadroom = 1 * units.GB
 
+// usualConnections is how many connections a volunteer's node allows itself if it is given no limit.
+const usualConnections = 100
+
 // nodeOptions holds the flags that describe a node. A command declares only those that its nodes use.
 type nodeOptions struct {
 	listen         string
@@ -46,7 +49,7 @@ func (o *nodeOptions) declareNetwork(cmd *cobra.Command) {
 	flags.Var((*listenAddr)(&o.listen), "listen", "listen for peers at this `host:port`, on TCP and UDP; either part may be left out")
 	flags.Var(&o.limits.MaxUpload, "max-upload", "limit the upload speed, such as 5Mbit or 1MB/s, except to members on your LAN; 0 is no limit")
 	flags.Var(&o.limits.MaxDownload, "max-download", "limit the download speed, such as 50Mbit, except from members on your LAN; 0 is no limit")
-	flags.IntVar(&o.maxConnections, "max-connections", 0, "limit the number of connections to peers; a tracker is let in beyond it (default 100 for volunteers)")
+	flags.IntVar(&o.maxConnections, "max-connections", 0, fmt.Sprintf("limit the number of connections to peers; a tracker is let in beyond it (default %d for volunteers)", usualConnections))
 	flags.BoolVar(&o.noRelay, "no-relay", false, "do not fetch weights in order to pass them on to other peers")
 	flags.BoolVar(&o.wholeLink, "whole-link", false, "use all your bandwidth, as suits a server, instead of slowing down for other traffic (always on for the seed, except in kestrel share)")
 	flags.BoolVar(&o.noLAN, "no-lan", false, "do not look for the swarm's members on your own network, nor announce this machine there")

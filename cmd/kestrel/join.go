@@ -192,7 +192,7 @@ func (env *environment) typedLimits() []string {
 	isStricter := map[string]bool{
 		"headroom":        typed.limits.Headroom > saved.node.limits.Headroom,
 		"memory":          isLower(int64(typed.engine.memory), int64(saved.node.engine.memory)),
-		"max-connections": isLower(int64(typed.maxConnections), int64(saved.node.maxConnections)),
+		"max-connections": isLower(int64(typed.maxConnections), int64(cmp.Or(saved.node.maxConnections, usualConnections))),
 		"quiet-hours":     env.given["quiet-hours"] != "" && !flags.Changed("quiet-hours"),
 		"no-relay":        typed.noRelay,
 		"no-lan":          typed.noLAN,

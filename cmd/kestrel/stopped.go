@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -46,14 +48,18 @@ func (env *environment) meterDownload() *limits.Download {
 // checkOnline refuses an operator's command while offline is set. Such a command does not go on without the network,
 // because it asks the trackers whether this folder has missed a change.
 func (env *environment) checkOnline() error {
-	given, l, err := env.nextSettings()
 	// A limit that cannot be read must not count as none. Another setting that is wrong is no concern of this command.
+	flags, _ := blankSettings()
 	for _, name := range []string{"offline", "paused", "quiet-hours", "monthly-cap", "max-download"} {
-		if err != nil && given[name] == "" && settings.Saved(env.configPath, name) != "" {
-			return err
+		value := cmp.Or(os.Getenv(settings.Variable(name)), settings.Saved(env.configPath, name), settings.Saved(env.defaultsPath, name))
+		if value == "" || slices.Contains(env.typedSettings, name) {
+			continue
+		}
+		if err := flags.Lookup(name).Value.Set(value); err != nil {
+			return fmt.Errorf("the limit %s, in the settings or in %s, cannot be read: %w", name, settings.Variable(name), err)
 		}
 	}
-	if l.Offline {
+	if _, l, _ := env.nextSettings(); l.Offline {
 		return fmt.Errorf("this machine is set to be offline, and `%s` needs the network; run `kestrel config --unset offline`, "+
 			"or set KESTREL_OFFLINE=false for this command", env.cmd.CommandPath())
 	}
