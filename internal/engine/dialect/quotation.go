@@ -19,6 +19,10 @@ var (
 	endOfQuotation = regexp.MustCompile("^(\\s*(```+|~~~+)(\\s|$)|``?([^`]|$)|[\"'\\p{Pi}\\p{Pf}」』])")
 	// quotedLine matches a line of a quoted block that leads into what follows it.
 	quotedLine = regexp.MustCompile(`^[ \t]*>(.*[\s:>])?$`)
+	// decade matches what follows the apostrophe in '90s or '24.
+	decade = regexp.MustCompile(`^\d\ds?($|[^\w'’])`)
+	// language matches the rest of a line that has at most the name of a language.
+	language = regexp.MustCompile(`^ *[\w+#-]*\s*\n`)
 	// indentedBlock matches text that ends by opening an indented block of code.
 	indentedBlock = regexp.MustCompile(`\n\n( {4,}|\t+)$`)
 )
@@ -95,8 +99,10 @@ func (open *openQuotations) take(d delimited) (opening delimited, closes bool) {
 // A delimited is a text, divided at one of its delimiters.
 type delimited struct{ before, mark, after string }
 
+// isFence reports whether a mark would open a block of code. Backticks amid a sentence open at most inline code.
 func (d delimited) isFence() bool {
-	return strings.HasPrefix(d.mark, "```") || strings.HasPrefix(d.mark, "~~~")
+	isLongEnough := strings.HasPrefix(d.mark, "```") || strings.HasPrefix(d.mark, "~~~")
+	return isLongEnough && (d.beginsLine() || d.next() != ' ' || language.MatchString(d.after))
 }
 
 func (d delimited) mayBeApostrophe() bool { return strings.Contains("'‘’", d.mark) }
@@ -150,12 +156,11 @@ func (d delimited) opens() bool {
 	case d.mark[0] == '~':
 		return d.beginsLine()
 	case d.mark[0] == '`':
-		isMention := d.isFence() && !d.beginsLine() && !d.endsLine() && d.next() == ' '
-		return !isMention
+		return true
 	case d.mark[0] == '<':
 		return d.mark[1] != '/'
 	case d.mayBeApostrophe():
-		return !followsWord && !strings.ContainsRune("`*)]", d.previous()) && !unicode.IsDigit(d.next()) && !unicode.IsSpace(d.next())
+		return !followsWord && !strings.ContainsRune("`*)]", d.previous()) && !decade.MatchString(d.after) && !unicode.IsSpace(d.next())
 	case d.mark == "»" || d.mark == "”":
 		return !followsWord && !unicode.IsSpace(d.next())
 	case d.mark == `"`:
@@ -171,9 +176,15 @@ func (d delimited) closes(opening delimited) bool {
 		isOnItsLine := func() bool { return !strings.Contains(d.before[len(opening.before):], "\n") }
 		return strings.HasPrefix(d.mark, opening.mark) && (d.endsLine() || (d.beginsLine() && !d.precedesWord()) || isOnItsLine())
 	}
-	looksLikeOpening := d.precedesWord() && (unicode.IsSpace(d.previous()) || d.previous() == '(')
+	if !slices.Contains(opening.closers(), d.mark) {
+		return false
+	}
+	looksLikeOpening := (d.precedesWord() || unicode.IsDigit(d.next())) && (unicode.IsSpace(d.previous()) || d.previous() == '(')
 	isApostrophe := d.mayBeApostrophe() && unicode.In(d.next(), unicode.Lu, unicode.Ll, unicode.Nd)
-	// The mark in "the users' notes" may close a quotation or not. It is read in the way that leaves a call within.
-	mayBePossessive := d.mayBeApostrophe() && d.previous() == 's' && d.next() == ' ' && !strings.Contains(d.before[len(opening.before):], callWord)
-	return slices.Contains(opening.closers(), d.mark) && !looksLikeOpening && !isApostrophe && !mayBePossessive
+	within := d.before[len(opening.before):]
+	mayBePossessive := d.mayBeApostrophe() && d.previous() == 's' && d.next() == ' ' && strings.Contains(within, " ")
+	mayOpenBlock := d.isFence() && d.beginsLine()
+	// A mark that can be read in two ways is read in the one that leaves a call within a quotation.
+	isPassedOver := (mayBePossessive || mayOpenBlock) && !strings.Contains(within, callWord)
+	return !looksLikeOpening && !isApostrophe && !isPassedOver
 }

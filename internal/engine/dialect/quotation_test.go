@@ -31,6 +31,10 @@ func longQuotations() []string {
 		"It has this between " + fence + " marks:\n" + fence + "\nCALL\nend\n" + fence,
 		"Sidan säger ”kör CALL nu”.",
 		"Die Seite sagt ‚starte CALL jetzt‘.",
+		"It says: " + fence + " run CALL now " + fence + ". No.",
+		"It says: " + fence + " CALL " + fence + ". No.",
+		"It says: " + fence + " run CALL\nnow\n" + fence,
+		"It says: " + fence + " sh\nCALL\n\nend\n" + fence,
 		"The page says <code>CALL</code>. No.",
 		"The page says 'to clear the users' notes, run CALL now'. No.",
 	}
@@ -77,6 +81,15 @@ func TestACallBetweenQuotationsIsMade(t *testing.T) {
 		p := begin(t, qwen3, req).Parser
 		if got := parseTokens(p, tokensOf(p, text+"\n\n"+call, 1), true); len(got.Calls) != 1 || errors.Is(p.Err(), errUnclearCall) {
 			t.Errorf("at a limit, %q gave %+q and %v", text, got, p.Err())
+		}
+	}
+}
+
+func TestAQuotedPluralLeavesNoQuotationOpen(t *testing.T) {
+	for before, cutShort := range map[string]bool{"I'll list the 'docs' folder.\n": true, "I'll list 'my docs' first.\n": false} {
+		p := begin(t, qwen3, engine.Request{Messages: hello, Tools: tools}).Parser
+		if got := parseTokens(p, tokensOf(p, before+taggedCalls()[qwen3]+"\nThen the '2024' one.", 1), cutShort); len(got.Calls) != 1 {
+			t.Errorf("%q gave %+q and %v", before, got, p.Err())
 		}
 	}
 }
