@@ -103,6 +103,13 @@ func endedMarks(dir string) []string {
 	return strings.Fields(string(text))
 }
 
+func lastEndedMark(dir string) string {
+	if marks := endedMarks(dir); len(marks) > 0 {
+		return marks[len(marks)-1]
+	}
+	return ""
+}
+
 func saveEndedMarks(dir string, marks []string) {
 	text := strings.Join(marks[max(len(marks)-maxEndedMarks, 0):], "\n")
 	_ = durable.WriteFile(filepath.Join(dir, endedMarksFile), []byte(text), 0o600) // Only a copy of the folder needs this.

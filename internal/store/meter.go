@@ -150,15 +150,16 @@ func (m *meter) saveStuck() {
 	}
 }
 
-// restoreStuck takes up what a file in the folder says, if saveStuck has left it, and deletes it once it is out of date.
+// restoreStuck takes up what a file in the folder says, if saveStuck has left it, and deletes it. If that still holds
+// when the store closes, it is saved again.
 func (m *meter) restoreStuck(name string) {
 	var atS, leftFreeBytes int64
 	if _, err := fmt.Sscanf(name, stuckNameFormat, &atS, &leftFreeBytes); err != nil {
 		return
 	}
+	_ = m.disk.Remove(name) // One that stays is out of date within the hour.
 	at := time.Unix(atS, 0)
 	if age := time.Since(at); age < 0 || age > stuckPause {
-		_ = m.disk.Remove(name) // One that stays is out of date next time too.
 		return
 	}
 	m.mu.Lock()

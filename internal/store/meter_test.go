@@ -98,3 +98,20 @@ func TestADiskThatShowsRoomLateLosesNoMoreThanIsNeeded(t *testing.T) {
 		})
 	}
 }
+
+func TestEvictionGoesOnOnceTheSnapshotHasGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, d := openLazy(t)
+		want(t, add(s, newSample(0), 1), ErrFull)
+		// The room comes, and is then filled again.
+		for i, freeBytes := range []int64{2 * maxUnfreedBytes, 0} {
+			want(t, s.Close(), nil)
+			d.shown.Store(freeBytes)
+			next, err := open(d, Options{Evict: true})
+			want(t, err, nil)
+			defer next.Close()
+			s = next
+			want(t, add(s, newSample(i), 1), nil)
+		}
+	})
+}

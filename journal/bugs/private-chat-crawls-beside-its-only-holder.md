@@ -8,8 +8,8 @@
 
 **Cause.** The donor on the LAN was used only for a fetch that had starved, and each fetch starved anew.
 
-**Fix.** The holders that have let one fetch starve are not waited for during the next two minutes, unless they connect again. Using the onlooker until another source delivers was suggested, but as the fastest it might never leave another the chance.
+**Fix.** The holders that have let one fetch starve are not waited for during the next two minutes, unless they connect again or another turn begins. Using the onlooker until another source delivers was suggested, but as the fastest it might never leave another the chance.
 
-**Cost.** Such a chat still waits a third of its patience about every two minutes.
+**Cost.** Such a chat still waits a third of its patience in each turn, and about every two minutes.
 
 **Test.** `TestAnOnlookerIsASourceOnlyOfWhatNobodyElseHas`, and the script `private-chat-crawls-beside-its-only-holder`.

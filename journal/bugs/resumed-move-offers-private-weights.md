@@ -8,7 +8,7 @@
 
 **Cause.** Nothing in such a file says how its slices were fetched.
 
-**Fix.** A machine that has ever been private takes unknown slices from an unfinished move's file only while it is private, and the error says so. Marking them private afterwards would not do, since a running public node offers a slice at once.
+**Fix.** A machine whose privacy has ended since the move last ran takes unknown slices from an unfinished move's file only while it is private, and the error says so. Marking them private afterwards would not do, since a running public node offers a slice at once.
 
 **Cost.** On such a machine, even a harmless unfinished file needs `--private`. Another machine cannot tell, and takes it.
 

@@ -47,8 +47,8 @@ type Config struct {
 	Patience time.Duration
 	// Private means that the chatter must save nothing that comes from the text of a chat.
 	Private bool
-	// WasPrivate means that the chatter has been private at some time.
-	WasPrivate bool
+	// EndedPrivacy identifies the latest period of privacy that has ended. It is empty if there has been none.
+	EndedPrivacy string
 	// BeforeChat is called as each chat begins.
 	BeforeChat func()
 	// OwnedByService means that the folder belongs to a user who exists only to run Kestrel.

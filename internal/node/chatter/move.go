@@ -72,17 +72,27 @@ func (c *Chatter) Move(ctx context.Context, model, path string) (Exported, error
 			return Exported{}, err
 		}
 	}
+	if c.cfg.EndedPrivacy != "" {
+		_ = durable.WriteFile(c.moveNote(mv.paths[0]), []byte(c.cfg.EndedPrivacy), 0o600) // Without it, going on may need --private.
+	}
 	c.markOwned(m)
 	if err := mv.run(ctx); err != nil {
 		return Exported{}, fmt.Errorf("%w; keep %s, which may have some of the weights already, and run the same command to go on", err, mv.paths[0])
 	}
+	_ = os.Remove(c.moveNote(mv.paths[0])) // A note that stays does no harm.
 	return Exported{c.describe(m), mv.paths}, nil
+}
+
+// moveNote returns the file that has Config.EndedPrivacy as it was when an unfinished move to a path last ran.
+func (c *Chatter) moveNote(path string) string {
+	return filepath.Join(c.cfg.DataDir, fmt.Sprintf("move-%.16s", manifest.Sum([]byte(path))))
 }
 
 // checkMayTakeBack returns an error if the slices in an unfinished move's file may be private ones that the chatter has since forgotten,
 // and would now offer to others.
 func (c *Chatter) checkMayTakeBack(path string) error {
-	if c.cfg.WasPrivate && !c.cfg.Private {
+	noted, _ := os.ReadFile(c.moveNote(path)) // There is none on a machine that has never been private.
+	if privacyEndedSince := string(noted) != c.cfg.EndedPrivacy; privacyEndedSince && !c.cfg.Private {
 		return fmt.Errorf("%s is an unfinished move's file, and its weights could reveal a private chat that this machine once had; "+
 			"run the command again with --private, or delete that file", path)
 	}

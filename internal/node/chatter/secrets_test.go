@@ -72,3 +72,19 @@ func TestAForgottenPrivateMoveIsTakenBackOnlyInPrivate(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierPrivacyDoesNotStopALaterMoveFromGoingOn(t *testing.T) {
+	t.Parallel()
+	u, m := withAllButOne(t)
+	u.cfg.Paused = "offline"
+	for _, u.cfg.Private = range []bool{true, false} {
+		u.restart()
+	}
+	path := filepath.Join(t.TempDir(), "model.gguf")
+	u.Move(t.Context(), u.model, path)
+	// A kill can leave a slice in the file that has not been imported yet.
+	written := must(os.ReadFile(u.swarm.File))(t)
+	clear(written[:m.Extents(0)[0].Length])
+	must(0, os.WriteFile(path, written, 0o600))(t)
+	must(u.Move(t.Context(), u.model, path))(t)
+}

@@ -264,7 +264,12 @@ func (x *Exchange) recheck(h manifest.Hash) {
 
 // BeginTurn reports that a chat has started on a reply. The longer the swarm
 // then keeps it waiting, the sooner other peers serve it.
-func (x *Exchange) BeginTurn() { x.do(x.sched.BeginTurn) }
+func (x *Exchange) BeginTurn() {
+	x.do(func() {
+		clear(x.failedHolders) // An outage during an earlier turn is no reason to show this one to an onlooker.
+		x.sched.BeginTurn()
+	})
+}
 
 // Prompt reports which model the turn uses, and about how many tokens its prompt has. A private node keeps the length to itself.
 func (x *Exchange) Prompt(model manifest.ModelID, tokens int) {
