@@ -33,6 +33,8 @@ type member struct {
 	// named means that the member has answered at a host that the user named.
 	named            bool
 	firstAt, heardAt time.Time
+	// redialled means that TakeRedial has returned this place since the member was last heard from there.
+	redialled bool
 }
 
 // A place is a member at one of its addresses. A machine with two interfaces, or with IPv4 and IPv6, has several.
@@ -151,6 +153,23 @@ func (t *Members) AddrsOf(id wire.PeerID) (addrs []string) {
 		addrs = append(addrs, m.addr.String())
 	}
 	return addrs[:min(len(addrs), wire.MaxAddrs)]
+}
+
+// TakeRedial returns an address on one of this machine's LANs at which to dial a peer that is connected by another way. It returns
+// each only once for each announcement, since the dial may fail every time.
+func (t *Members) TakeRedial(id wire.PeerID) (netip.AddrPort, bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.expire()
+	for key, m := range t.byPlace {
+		isDialable := m.onLink && m.addr.Port() != 0
+		if m.id == id && isDialable && !m.redialled {
+			m.redialled = true
+			t.byPlace[key] = m
+			return m.addr, true
+		}
+	}
+	return netip.AddrPort{}, false
 }
 
 // Has reports whether a peer has shown, from an address, that it has the swarm's invite, or was named by the user.

@@ -44,6 +44,12 @@ type patience struct {
 	owedBytes float64
 	// movedAt is when bytes last came, or were held back only by the download cap.
 	movedAt time.Time
+	// nodeBytes is how many bytes of chunks the whole node had received when suspectsThrottling last saw that change, and
+	// nodeBytesAt is what sinceChunk was then.
+	nodeBytes   int64
+	nodeBytesAt int
+	// suspected means that suspectsThrottling has returned true since the last verified chunk.
+	suspected bool
 }
 
 func (p *patience) chunkCame() { *p = patience{movedAt: time.Now()} }
@@ -57,6 +63,20 @@ func (p *patience) chunkComing() {
 // That proves nothing while donors have lately delivered other slices, since a slow one may still be sending an earlier chunk.
 func (p *patience) seemsUnheld(deliveredLately bool) bool {
 	return !deliveredLately && !p.chunkBegun && p.sinceBytes >= patienceTicks/4
+}
+
+// suspectsThrottling reports, once, that for hurryTicks the node has had no chunk of any slice, and no seed has said that it is busy.
+func (p *patience) suspectsThrottling(nodeBytes int64) bool {
+	if nodeBytes != p.nodeBytes {
+		p.nodeBytes = nodeBytes
+		p.nodeBytesAt = p.sinceChunk
+	}
+	starved := min(p.sinceProgress, p.sinceChunk-p.nodeBytesAt) >= hurryTicks
+	if !starved || p.suspected {
+		return false
+	}
+	p.suspected = true
+	return true
 }
 
 // unverifiedCame notes bytes from a web server that cannot be verified yet. They do not reset the deadline, since a server could
