@@ -17,7 +17,7 @@ A tracker doubted its seed only if a file's time of change showed the operator's
 
 After standing still for 10 s, it confirms nothing for 15 s, in which dead sessions show. The last row is sound because every change is sent to a swarm's only tracker. A second tracker cannot tell a stopped seed from being cut off with a donor.
 
-A first start is one with `--new-swarm`, or with no saved catalogue within ten minutes of the folder's last change. Without that limit, an image that was taken before the first start passed for a new swarm for ever. One that is rolled back within the ten minutes still does.
+Only `--new-swarm`, or a `share` that has just made the swarm, [counts as a first start](bugs/snapshot-from-before-the-first-start-confirms-at-once.md).
 
 Recording a counter outside the data folder was rejected, since a snapshot of the machine takes that back too. Never confirming without a donor was rejected, since `share` usually has none.
 

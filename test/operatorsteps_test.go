@@ -65,20 +65,24 @@ func TestAReleaseDoesNotWaitInAFolderThatIsBehind(t *testing.T) {
 	restored.begin("release", model, "--when-ready").fail("catch-up")
 }
 
-// To the server, a restart looks just like a rollback to a snapshot.
+// To the server, any start looks just like a rollback to a snapshot, and so does its very first.
 func TestARestartedServerDoesNotTakeItsOwnWord(t *testing.T) {
 	t.Parallel()
 	s := newSwarm(t)
+	wantDoubt := func(when string) {
+		s.await("the seed is there", func(status wire.Status) bool {
+			return slices.ContainsFunc(status.Peers, func(c wire.Census) bool { return c.Role == wire.Seed.String() })
+		})
+		if s.insider(node.Config{}).TrackerClient().Freshen(t.Context()) {
+			t.Errorf("%s, the catalogue is confirmed, although the server has heard from nobody", when)
+		}
+	}
+	wantDoubt("at the first start")
 	s.seed.kill()
 	s.tracker.kill()
 	s.startTracker()
 	s.startSeed()
-	s.await("the seed is back", func(status wire.Status) bool {
-		return slices.ContainsFunc(status.Peers, func(c wire.Census) bool { return c.Role == wire.Seed.String() })
-	})
-	if s.insider(node.Config{}).TrackerClient().Freshen(t.Context()) {
-		t.Error("the catalogue is confirmed, although the server has heard from nobody")
-	}
+	wantDoubt("after a restart")
 }
 
 func TestAnOperatorsCommandActsOnNoSwarmButTheOneThatIsNamed(t *testing.T) {

@@ -136,6 +136,7 @@ func TestASeedThatLosesItsKeyLeavesNoOldID(t *testing.T) {
 	s.seed.kill()
 	check(t, os.RemoveAll(filepath.Join(s.operator.data, "seed")))
 	s.startSeed()
+	eventually(t, "the seed has signed itself in", func() bool { return s.catalog().IsOperator(s.seed.ID) })
 	if seeds := s.catalog().Seeds; !slices.Equal(seeds, []wire.PeerID{s.seed.ID}) {
 		t.Errorf("the seeds are %v", seeds)
 	}

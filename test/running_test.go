@@ -188,7 +188,7 @@ func TestAPrivateMachineKeepsNoHistory(t *testing.T) {
 
 func TestAConversationWhoseOutputIsRedirected(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	log := filepath.Join(t.TempDir(), "log")
 	tty := s.volunteer().terminalWith(`"$@" >`+log, "run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
 	tty.await(">>>")

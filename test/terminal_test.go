@@ -352,7 +352,7 @@ func TestMessagesAfterAVeryLongOneAreRecalled(t *testing.T) {
 
 func TestAFullScreenKeepsItsPromptAndItsReplies(t *testing.T) {
 	t.Parallel()
-	s := newSwarm(t)
+	s := newReadySwarm(t)
 	m := s.volunteer()
 	tty := m.terminalWith(`seq 100; "$@"`, "run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
 	tty.await("leave. >>>")

@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"net/http"
 	"os"
 	"runtime/debug"
@@ -47,9 +45,8 @@ func (o *trackerOptions) start(ctx context.Context, dir datadir.Dir, cfg node.Co
 	cfg.Hosting = o.hosting
 	cfg.NewSwarm = o.newSwarm
 	folder, noFolder := dir.OpenOperator()
-	_, noCatalog := os.Stat(node.CatalogPaths(cfg.DataDir)[0])
-	firstStart := noFolder == nil && errors.Is(noCatalog, fs.ErrNotExist) && folder.JustSigned()
-	cfg.Restored = !firstStart
+	// A snapshot leaves no sign, not even one from before the swarm's first start.
+	cfg.Restored = !o.newSwarm
 	n, err := hosting.StartTracker(ctx, cfg, o.unpaced)
 	if err == nil && noFolder == nil {
 		n.YieldToSuccessor(folder, dir.HasNode(wire.Seed))

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
-	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -64,12 +63,6 @@ func (f *Folder) savedProvenance() (p provenance, readable bool) {
 // MayBeOld reports whether the folder has been restored or copied, and has not made a change since with a tracker's word
 // that it is current.
 func (f *Folder) MayBeOld() bool { return f.ownProvenance().Unconfirmed }
-
-// JustSigned reports whether this very folder has saved its catalogue in the last few minutes, and so is no older snapshot.
-func (f *Folder) JustSigned() bool {
-	const lately = 10 * time.Minute
-	return !f.MayBeOld() && time.Since(time.Unix(0, f.catalogChangedNs())).Abs() < lately
-}
 
 // ownProvenance returns what the folder itself has noted, and not what came with a backup.
 func (f *Folder) ownProvenance() provenance {
