@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -258,10 +259,13 @@ func TestASliceThatAMovedDonorFetchesAgainIsStillTheEarlierSwarms(t *testing.T) 
 	path := m.slices(wire.Donor)[0].Path
 	check(t, os.Remove(path))
 	check(t, os.Symlink(filepath.Base(path), path))
-	m.donate(1.1)
+	d = m.donate(1.1)
 	second.awaitCopies(1, 1)
 	// If the slice counted as the second swarm's, the donor could meet this cap by deleting it.
 	m.begin("config", "disk", fmt.Sprint(modelBytes-1)).fail("another swarm", "kestrel leave")
+	d.kill()
+	d = m.daemon("donate", "--disk", fmt.Sprint(modelBytes-1))
+	eventually(t, "it has deleted all that it may", func() bool { return strings.Contains(d.stderr.String(), "keeps the slices that are left") })
 	if held := m.heldBytes(wire.Donor); held != modelBytes {
 		t.Errorf("it kept %d of the %d bytes of the first swarm's only donated copy", held, modelBytes)
 	}

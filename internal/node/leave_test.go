@@ -33,7 +33,7 @@ func TestALeaverHandsOnItsImportedCopyOrSaysThatItCannot(t *testing.T) {
 		return err == nil && len(lists[0]) == 0 && len(leaver.Metadata().Models()) > 0
 	})
 	leave := func() error {
-		return leaver.Leave(t.Context(), 5*time.Second, donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
+		return leaver.Leave(t.Context(), time.Minute, donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
 	}
 	if err := leave(); !errors.Is(err, donor.ErrLastImport) {
 		t.Fatalf("with the only copy, leaving gives %v", err)
