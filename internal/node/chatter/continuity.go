@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -24,6 +25,7 @@ const gapDoubt = 7 * 24 * time.Hour
 
 // A continuityMark is a folder that tells the original of a swarm's folder from a copy. It has an empty anchor, and a file that
 // gives the anchor's name and the time at which the system created it. No program that restores the anchor can put that time back.
+// A second line gives the size of the record of replies, which a backup may have copied at an earlier moment than the mark.
 type continuityMark string
 
 func (dir continuityMark) path() string { return filepath.Join(string(dir), "latest") }
@@ -47,7 +49,20 @@ func (dir continuityMark) check() (exists, isIntact bool) {
 	text, err := os.ReadFile(dir.path())
 	anchor, _, _ := strings.Cut(string(text), " ")
 	now, anchorErr := dir.describe(anchor)
-	return !errors.Is(err, fs.ErrNotExist), anchorErr == nil && now == string(text)
+	then, size, _ := strings.Cut(string(text), "\n")
+	minBytes, _ := strconv.ParseInt(size, 10, 64) // A size that is missing counts as zero.
+	return !errors.Is(err, fs.ErrNotExist), anchorErr == nil && now == then && dir.recordBytes() >= minBytes
+}
+
+// recordBytes returns the size of the record of replies that is beside the mark.
+func (dir continuityMark) recordBytes() (total int64) {
+	entries, _ := os.ReadDir(filepath.Join(filepath.Dir(string(dir)), swarmdir.Replies)) // There is none before the first reply.
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			total += info.Size()
+		}
+	}
+	return total
 }
 
 // renew makes a new anchor, so that even a backup which is copied over the folder has to create its own. If that fails, the old mark stays.
@@ -59,7 +74,7 @@ func (dir continuityMark) renew() {
 	anchor := rand.Text()
 	durable.CreateEmpty(filepath.Join(string(dir), anchor))
 	text, err := dir.describe(anchor)
-	if err != nil || durable.WriteFile(dir.path(), []byte(text), 0o600) != nil {
+	if err != nil || durable.WriteFile(dir.path(), fmt.Append(nil, text, "\n", dir.recordBytes()), 0o600) != nil {
 		return
 	}
 	dir.removeAnchors(old)
@@ -100,6 +115,10 @@ func (f *fingerprints) markWhetherBehind() {
 func (f *fingerprints) renewContinuity() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.renewContinuityLocked()
+}
+
+func (f *fingerprints) renewContinuityLocked() {
 	if f.continuity != "" && !f.behind {
 		f.continuity.renew()
 	}

@@ -13,7 +13,7 @@ import (
 
 func TestAConversationFromAGapInTheRecordDoesNotChangeVersions(t *testing.T) {
 	t.Parallel()
-	for _, gap := range []string{"restore", "upgrade", "full disk", "restore in place"} {
+	for _, gap := range []string{"restore", "upgrade", "full disk", "restore in place", "restore of the record"} {
 		t.Run(gap, func(t *testing.T) {
 			u := newUser(t, nodetest.New(t), node.Config{})
 			u.pull(u.model)
@@ -38,6 +38,9 @@ func TestAConversationFromAGapInTheRecordDoesNotChangeVersions(t *testing.T) {
 				for _, saved := range must(filepath.Glob(filepath.Join(backup, "[cr]*", "*")))(t) {
 					must(0, os.WriteFile(filepath.Join(dir, saved[len(backup):]), must(os.ReadFile(saved))(t), 0o600))(t)
 				}
+			case "restore of the record":
+				must(0, os.RemoveAll(replies))(t)
+				must(0, os.CopyFS(replies, os.DirFS(filepath.Join(backup, "replies"))))(t)
 			case "full disk":
 				must(0, os.Remove(replies))(t)
 				must(0, os.Rename(replies+".away", replies))(t)

@@ -144,6 +144,7 @@ func (f *fingerprints) add(version string, sync bool, prints ...fingerprint) {
 	}
 	if len(v.ordered) > maxFingerprints+maxFingerprints/4 {
 		f.byVersion[version] = newVersionPrints(v.ordered[len(v.ordered)-maxFingerprints:], -1)
+		defer f.renewContinuityLocked() // The record is about to shrink, which must not look like a restore.
 	}
 	if f.saveAll(sync) != nil {
 		select {
