@@ -29,7 +29,6 @@ func TestAChatWithAnyModelBringsSavedContextsWithinTheSettings(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := newUser(t, nodetest.New(t), test.cfg)
-			u.pull(u.model)
 			dir := filepath.Join(u.cfg.DataDir, "contexts")
 			staged := t.TempDir()
 			for i, name := range []string{"a", "c", "b", "killed" + durable.TempSuffix} {
@@ -38,9 +37,8 @@ func TestAChatWithAnyModelBringsSavedContextsWithinTheSettings(t *testing.T) {
 			}
 			must(0, os.Rename(staged, dir))(t)
 			u.Store().Room.SetLimits(0, test.headroomBytes)
-			// A headroom that no disk can leave free may have the weights evicted too.
-			if err := u.chat(u.model, "hi"); err != nil && test.headroomBytes == 0 {
-				t.Error(err)
+			if err := u.chat(u.model, "hi"); (err != nil) != (test.headroomBytes > 0) {
+				t.Errorf("the chat gave %v", err)
 			}
 			var left []string
 			entries, _ := os.ReadDir(dir)
