@@ -8,7 +8,7 @@
 
 **Cause.** A seed with no key took the one beside its folder's tracker for its own former id.
 
-**Fix.** It does not if it is given another address, unless this machine has a record of that id.
+**Fix.** It does not if it is given another address and the first seed answers, unless this machine has a record of that id.
 
 **Cost.** None.
 

@@ -237,14 +237,33 @@ func TestASeedsKeyThatWasReplacedDoesNotComeBackWithABackup(t *testing.T) {
 	}
 }
 
-func TestASecondSeedInACopyOfTheDataFolderLeavesTheFirstListed(t *testing.T) {
-	s := newServer(t).copied()
-	s.check(os.Remove(filepath.Join(s.dir.Node(wire.Seed), node.KeyFile)), os.Remove(filepath.Join(string(s.dir), "last-seed")))
-	seed, err := StartSeed(t.Context(), s.dir, node.Config{DataDir: s.dir.Node(wire.Seed), OperatorDir: s.dir.Operator(), Listen: elsewhere}, "localhost:2")
+// seedsAfterAStartElsewhere starts a seed at a new address, in a backup that lacks the key of the one beside the tracker. It
+// returns how many seeds are then listed.
+func seedsAfterAStartElsewhere(t *testing.T, firstSeed string) int {
+	s := server{t: t, dir: datadir.Dir(t.TempDir())}
+	folder, err := InitSwarm(s.dir, []string{fmt.Sprint(atName, portOf(firstSeed)-1)}, firstSeed, false)
+	s.check(err, os.Remove(filepath.Join(s.dir.Node(wire.Seed), node.KeyFile)), os.Remove(filepath.Join(string(s.dir), "last-seed")))
+	seed, err := StartSeed(t.Context(), s.dir, node.Config{DataDir: s.dir.Node(wire.Seed), OperatorDir: s.dir.Operator(), Listen: elsewhere}, "localhost:3")
 	s.check(err)
-	s.check(seed.Close())
-	if c, err := s.folder.Catalog(); err != nil || len(c.Seeds) != 2 {
-		t.Errorf("the seeds are %v: %v", c.Seeds, err)
+	c, err := folder.Catalog()
+	s.check(err, seed.Close())
+	return len(c.Seeds)
+}
+
+func TestASecondSeedInACopyOfTheDataFolderLeavesTheFirstListed(t *testing.T) {
+	first, err := net.Listen("tcp", elsewhere)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer first.Close()
+	if seeds := seedsAfterAStartElsewhere(t, first.Addr().String()); seeds != 2 {
+		t.Errorf("%d seeds are listed", seeds)
+	}
+}
+
+func TestASeedThatIsRestoredElsewhereWithoutItsKeyReplacesItsOldID(t *testing.T) {
+	if seeds := seedsAfterAStartElsewhere(t, atName+"2"); seeds != 1 {
+		t.Errorf("%d seeds are listed", seeds)
 	}
 }
 

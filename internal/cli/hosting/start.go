@@ -103,7 +103,8 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		return nil, err
 	}
 	formerly := formerSeed(dir, c, id)
-	if advertise != "" && advertise != c.SeedAddrs[formerly] && formerly != dir.LastSeed() {
+	mayBeAnother := advertise != "" && advertise != c.SeedAddrs[formerly] && formerly != dir.LastSeed()
+	if mayBeAnother && cfg.Paused == "" && answersAt(ctx, c.SeedAddrs[formerly]) {
 		formerly = wire.PeerID{} // This is a second seed, in a copy of the first one's data folder.
 	}
 	byHand := advertise
@@ -175,6 +176,16 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		}
 	})
 	return seed, nil
+}
+
+// answersAt reports whether anything accepts connections at an address.
+func answersAt(ctx context.Context, addr string) bool {
+	dialer := net.Dialer{Timeout: 3 * time.Second}
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	if err == nil {
+		_ = conn.Close() // Nothing was sent.
+	}
+	return err == nil
 }
 
 // CatchUpPatience is how long the operator's side waits for a tracker to catch up. That takes 25 s from when the first donor has

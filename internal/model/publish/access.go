@@ -206,6 +206,9 @@ func (f *Folder) Revoke(name string) error {
 		d.revoke(key)
 		if _, named := f.InviteNames()[key]; !named && !catalog.IsInvite(name) {
 			d.RevokedDonors = union(d.RevokedDonors, key)
+			if slices.Contains(d.Enrolled, key) { // Its place shows which invites were enrolled before this.
+				d.Enrolled = append(without(d.Enrolled, key), key)
+			}
 		}
 		if own, err := f.loadTicket(OperatorInvite); err == nil && own.Key() == key {
 			// The operator needs an invite once the public one has been revoked.

@@ -71,3 +71,14 @@ func TestADonorThatAnEarlierBuildRevokedIsOutUntilItHasAnEnrolledInvite(t *testi
 		t.Error("its new invite does not let it in")
 	}
 }
+
+func TestAnInviteThatWasEnrolledEarlierDoesNotLetARevokedDonorIn(t *testing.T) {
+	f := newPublicFolder(t)
+	donor := wire.PeerID{7}
+	check(t, f.Vouch(donor))
+	shared := must(f.Enrol("club")).Ticket.Key()
+	check(t, f.Revoke(catalog.Key(donor.VouchKey()).String()))
+	if must(f.Catalog()).Denies(donor, netip.Addr{}, shared) == wire.Admitted {
+		t.Error("the revoked donor is admitted")
+	}
+}
