@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"os"
@@ -173,7 +174,10 @@ func (d *Donor) Leave(ctx context.Context, patience time.Duration, terms donor.T
 		if ctx.Err() == nil && d.donor.SlicesToVacate() > 0 {
 			return errNoTracker
 		}
-		return cmp.Or(context.Cause(ctx), d.donor.CheckImportsHandedOn(ctx))
+		if err := d.donor.CheckImportsHandedOn(ctx); err != nil && ctx.Err() == nil {
+			return fmt.Errorf("no tracker is ready to have copies made, and %w", err)
+		}
+		return context.Cause(ctx)
 	}
 	d.donor.Vacate(terms)
 	// Only a new low is progress, since a slice that the disk will not delete leaves the count for a moment at each try.

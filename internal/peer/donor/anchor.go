@@ -21,8 +21,15 @@ func (d *Donor) isSeed(id wire.PeerID) bool {
 	return slices.Contains(d.cfg.Metadata.Catalog().Seeds, id)
 }
 
+// rememberedSeeds returns the seeds that trackers have named, and any others whose addresses the catalogue or the invite gives.
 func (d *Donor) rememberedSeeds() []wire.Source {
-	return slices.DeleteFunc(d.cfg.Trackers.Remembered(), func(s wire.Source) bool { return !d.isSeed(s.ID) })
+	seeds := slices.DeleteFunc(d.cfg.Trackers.Remembered(), func(s wire.Source) bool { return !d.isSeed(s.ID) })
+	for _, seed := range d.cfg.Metadata.Seeds() {
+		if !slices.ContainsFunc(seeds, func(s wire.Source) bool { return s.ID == seed.ID }) {
+			seeds = append(seeds, wire.Source{Peer: seed, Whole: true})
+		}
+	}
+	return seeds
 }
 
 // anchorsOf returns those of a slice's holders that may be anchors, and then its web origins, which cost a download.
