@@ -8,7 +8,7 @@
 
 **Cause.** Any mark after an s was taken for a possessive, so the quotation stayed open. And a mark before a digit opened nothing, so its partner closed the old one.
 
-**Fix.** A quotation of one word ends at such a mark. A mark before digits opens a quotation, unless they are a year's last two.
+**Fix.** A quotation of one word ends at such a mark. A mark before digits opens a quotation, unless they are a year's last two. Since then, both have become [doubtful openings](three-more-quotations-make-the-call.md).
 
 **Cost.** A call still fails if several quoted words that end in s precede it in the same paragraph, and a limit cuts the reply.
 

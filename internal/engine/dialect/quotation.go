@@ -19,8 +19,8 @@ var (
 	endOfQuotation = regexp.MustCompile("^(\\s*(```+|~~~+)(\\s|$)|``?([^`]|$)|[\"'\\p{Pi}\\p{Pf}」』])")
 	// quotedLine matches a line of a quoted block that leads into what follows it.
 	quotedLine = regexp.MustCompile(`^[ \t]*>(.*[\s:>])?$`)
-	// decade matches what follows the apostrophe in '90s or '24.
-	decade = regexp.MustCompile(`^\d\ds?($|[^\w'’])`)
+	// decadeOrPlural matches what follows the first mark in '90s, '24 or 'docs'.
+	decadeOrPlural = regexp.MustCompile(`^(\d\ds?($|[^\w'’])|\S*s['’] )`)
 	// language matches the rest of a line that has at most the name of a language.
 	language = regexp.MustCompile(`^ *[\w+#-]*\s*\n`)
 	// indentedBlock matches text that ends by opening an indented block of code.
@@ -52,7 +52,7 @@ func (p *Parser) isQuoted(before, after string, cutShort bool) bool {
 			return true
 		}
 	}
-	return cutShort && slices.ContainsFunc(open, precedesCall)
+	return cutShort && slices.ContainsFunc(open, func(d delimited) bool { return precedesCall(d) && !d.isDoubtful() })
 }
 
 // delimiters yields those of a text, from an offset on.
@@ -108,7 +108,17 @@ func (d delimited) isFence() bool {
 func (d delimited) mayBeApostrophe() bool { return strings.Contains("'‘’", d.mark) }
 
 func (d delimited) endsWithParagraph() bool {
-	return d.mayBeApostrophe() || (d.mark[0] == '`' && !d.isFence())
+	return d.mayBeApostrophe() || d.mark == "`" || d.mark == "``"
+}
+
+// isDoubtful reports whether an opening may well be none, or may have been closed already. It counts only if a closing follows the call.
+func (d delimited) isDoubtful() bool {
+	if d.mayBeApostrophe() {
+		return decadeOrPlural.MatchString(d.after)
+	}
+	line, _, _ := strings.Cut(d.after, "\n")
+	isMentioned := strings.HasPrefix(d.mark, "```") && !d.isFence() && !strings.Contains(line, callWord)
+	return isMentioned && strings.HasSuffix(line, ".")
 }
 
 func (d delimited) beginsLine() bool {
@@ -160,7 +170,7 @@ func (d delimited) opens() bool {
 	case d.mark[0] == '<':
 		return d.mark[1] != '/'
 	case d.mayBeApostrophe():
-		return !followsWord && !strings.ContainsRune("`*)]", d.previous()) && !decade.MatchString(d.after) && !unicode.IsSpace(d.next())
+		return !followsWord && !strings.ContainsRune("`*)]", d.previous()) && !unicode.IsSpace(d.next())
 	case d.mark == "»" || d.mark == "”":
 		return !followsWord && !unicode.IsSpace(d.next())
 	case d.mark == `"`:
@@ -182,9 +192,15 @@ func (d delimited) closes(opening delimited) bool {
 	looksLikeOpening := (d.precedesWord() || unicode.IsDigit(d.next())) && (unicode.IsSpace(d.previous()) || d.previous() == '(')
 	isApostrophe := d.mayBeApostrophe() && unicode.In(d.next(), unicode.Lu, unicode.Ll, unicode.Nd)
 	within := d.before[len(opening.before):]
-	mayBePossessive := d.mayBeApostrophe() && d.previous() == 's' && d.next() == ' ' && strings.Contains(within, " ")
+	mayBePossessive := d.mayBeApostrophe() && d.previous() == 's' && d.next() == ' '
 	mayOpenBlock := d.isFence() && d.beginsLine()
 	// A mark that can be read in two ways is read in the one that leaves a call within a quotation.
 	isPassedOver := (mayBePossessive || mayOpenBlock) && !strings.Contains(within, callWord)
+	if d.mayBeApostrophe() && unicode.IsSpace(d.previous()) && !unicode.IsSpace(d.next()) && d.after != "" {
+		return false
+	}
+	if isMentionedAgain := d.mark[0] == '`' && opening.isDoubtful() && !d.isFence(); isMentionedAgain && strings.Contains(within, callWord) {
+		return false
+	}
 	return !looksLikeOpening && !isApostrophe && !isPassedOver
 }
