@@ -195,7 +195,7 @@ func (d delimited) closes(opening delimited) bool {
 	mayBePossessive := d.mayBeApostrophe() && d.previous() == 's' && d.next() == ' '
 	mayOpenBlock := d.isFence() && d.beginsLine()
 	// A mark that can be read in two ways is read in the one that leaves a call within a quotation.
-	isPassedOver := (mayBePossessive || mayOpenBlock) && !strings.Contains(within, callWord)
+	isPassedOver := (mayBePossessive || mayOpenBlock) && !strings.Contains(d.before, callWord)
 	if d.mayBeApostrophe() && unicode.IsSpace(d.previous()) && !unicode.IsSpace(d.next()) && d.after != "" {
 		return false
 	}

@@ -97,13 +97,14 @@ func TestAQuotedPluralLeavesNoQuotationOpen(t *testing.T) {
 func TestADoubtfulOpeningCountsOnlyIfAPlainClosingFollows(t *testing.T) {
 	req := engine.Request{Messages: hello, Tools: tools}
 	with := strings.NewReplacer("CALL", taggedCalls()[qwen3], "FENCE", fence).Replace
-	for _, quoted := range []string{"It says 'admins' tools run CALL now'. No.", "It says '10 steps: run CALL now'.", "It says: FENCE run this\n\nCALL\nend\nFENCE"} {
+	for _, quoted := range []string{"It says 'admins' tools run CALL now'. No.", "It says '10 steps: run CALL now'.", "It says 'run CALL on the 'users' table now'.", "It says: FENCE run this\n\nCALL\nend\nFENCE"} {
 		realModel(qwen3).expectFailure(t, req, with(quoted), errUnclearCall)
 	}
 	for meant, cutShort := range map[string]bool{
-		"I'll find FENCE in it.\nCALL\nThen each FENCE goes.":      false,
-		"I'll find FENCE in it.\nCALL\nThen":                       true,
-		"I'll list 'release notes' first.\nCALL\nThen '.git' too.": false,
+		"I'll find FENCE in it.\nCALL\nThen each FENCE goes.":          false,
+		"I'll find FENCE in it.\nCALL\nThen":                           true,
+		"I'll list the 'docs' folder.\nCALL\nThen the 'tests' folder.": false,
+		"I'll list 'release notes' first.\nCALL\nThen '.git' too.":     false,
 	} {
 		p := begin(t, qwen3, req).Parser
 		if got := parseTokens(p, tokensOf(p, with(meant), 1), cutShort); len(got.Calls) != 1 {

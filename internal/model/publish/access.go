@@ -166,14 +166,23 @@ func (f *Folder) Unenrol(name string, members ...wire.Member) error {
 		if !slices.Contains(d.Enrolled, key) {
 			return fmt.Errorf("the invite %v is not enrolled", key)
 		}
-		d.Enrolled = without(d.Enrolled, key)
+		d.unenrol(key)
 		for _, m := range members {
 			if m.Invite == key {
-				d.Enrolled = without(d.Enrolled, m.ID.VouchKey())
+				d.unenrol(m.ID.VouchKey())
 			}
 		}
 		return nil
 	})
+}
+
+// unenrol takes a key off the list of those enrolled. A revoked donor's key gives no trust, and stays for as long as its place
+// there keeps an earlier invite from letting that donor in.
+func (d *draft) unenrol(key catalog.Key) {
+	earlier := d.Enrolled[:max(slices.Index(d.Enrolled, key), 0)]
+	if !slices.Contains(d.RevokedDonors, key) || !slices.ContainsFunc(earlier, d.Honours) {
+		d.Enrolled = without(d.Enrolled, key)
+	}
 }
 
 // TrustEveryone says whether any donors' word can have surplus copies deleted, while no invite is

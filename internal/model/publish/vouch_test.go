@@ -81,4 +81,8 @@ func TestAnInviteThatWasEnrolledEarlierDoesNotLetARevokedDonorIn(t *testing.T) {
 	if must(f.Catalog()).Denies(donor, netip.Addr{}, shared) == wire.Admitted {
 		t.Error("the revoked donor is admitted")
 	}
+	check(t, f.Unenrol(catalog.Key(donor.VouchKey()).String()))
+	if must(f.Catalog()).Denies(donor, netip.Addr{}, shared) == wire.Admitted {
+		t.Error("removing the revoked donor has let it in")
+	}
 }
