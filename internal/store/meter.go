@@ -27,6 +27,8 @@ type meter struct {
 	// isLate reports whether the disk shows changes in its free space only after catchUp.
 	isLate  func() bool
 	catchUp func()
+	// persists means that the next process is told when deletions free nothing. It never changes.
+	persists bool
 	// catchingUp is held during catchUp.
 	catchingUp sync.Mutex
 
@@ -39,6 +41,8 @@ type meter struct {
 	unfreedBytes  int64
 	unfreedAt     time.Time
 	leftFreeBytes int64
+	// stuckName is the file that saveStuck has left, if there is one.
+	stuckName string
 }
 
 func newMeter(d disk) *meter {
@@ -51,6 +55,7 @@ func (m *meter) freeBytes(headroomBytes int64) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	defer m.saveStuck()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.short = free < max(headroomBytes, maxUnfreedBytes)
@@ -122,6 +127,7 @@ func (m *meter) Remove(name string) error {
 }
 
 func (m *meter) noteDeleted(bytes, freeBefore, freeAfter int64) {
+	defer m.saveStuck()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if shown := freeAfter-freeBefore >= bytes/2; shown {
@@ -137,29 +143,39 @@ func (m *meter) noteDeleted(bytes, freeBefore, freeAfter int64) {
 // would otherwise delete maxUnfreedBytes anew.
 const stuckNameFormat = "deleting-frees-nothing-%d-%d"
 
-// saveStuck leaves such a file if deletions free nothing. On a disk that has no room even for that, the next process finds out again.
+// saveStuck leaves such a file once deletions free nothing, and deletes it once that has ended. On a disk that has no room even for
+// the file, the next process finds out again.
 func (m *meter) saveStuck() {
-	if !m.stuckWithin(stuckPause) {
-		return
-	}
+	stuck := m.persists && m.stuckWithin(stuckPause)
 	m.mu.Lock()
-	name := fmt.Sprintf(stuckNameFormat, m.unfreedAt.Unix(), m.leftFreeBytes)
+	old := m.stuckName
+	if !stuck {
+		m.stuckName = ""
+	} else if old == "" {
+		m.stuckName = fmt.Sprintf(stuckNameFormat, m.unfreedAt.Unix(), m.leftFreeBytes)
+	}
+	name := m.stuckName
 	m.mu.Unlock()
-	if f, err := m.Open(name, os.O_RDWR|os.O_CREATE); err == nil {
-		f.Close()
+	switch {
+	case name == old:
+	case stuck:
+		if f, err := m.Open(name, os.O_RDWR|os.O_CREATE); err == nil {
+			f.Close()
+		}
+	default:
+		_ = m.disk.Remove(old) // One that stays is out of date within the hour.
 	}
 }
 
-// restoreStuck takes up what a file in the folder says, if saveStuck has left it, and deletes it. If that still holds
-// when the store closes, it is saved again.
+// restoreStuck takes up what a file in the folder says, if saveStuck has left it. It deletes one that is out of date.
 func (m *meter) restoreStuck(name string) {
 	var atS, leftFreeBytes int64
 	if _, err := fmt.Sscanf(name, stuckNameFormat, &atS, &leftFreeBytes); err != nil {
 		return
 	}
-	_ = m.disk.Remove(name) // One that stays is out of date within the hour.
 	at := time.Unix(atS, 0)
 	if age := time.Since(at); age < 0 || age > stuckPause {
+		_ = m.disk.Remove(name) // One that stays is out of date next time too.
 		return
 	}
 	m.mu.Lock()
@@ -167,6 +183,7 @@ func (m *meter) restoreStuck(name string) {
 	m.unfreedBytes = maxUnfreedBytes
 	m.unfreedAt = at
 	m.leftFreeBytes = leftFreeBytes
+	m.stuckName = name
 }
 
 // Rename implements disk.

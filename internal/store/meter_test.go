@@ -43,7 +43,9 @@ func (d *lazyDisk) FreeBytes() (int64, error) { return d.shown.Load(), nil }
 func (d *lazyDisk) catchUp()                  { d.shown.Add(d.hidden.Swap(0)) }
 
 func (d *lazyDisk) Remove(name string) error {
-	d.hidden.Add(largeSliceBytes)
+	if _, _, isSlice := parseName(name); isSlice {
+		d.hidden.Add(largeSliceBytes)
+	}
 	return d.memDisk.Remove(name)
 }
 
@@ -112,6 +114,20 @@ func TestEvictionGoesOnOnceTheSnapshotHasGone(t *testing.T) {
 			defer next.Close()
 			s = next
 			want(t, add(s, newSample(i), 1), nil)
+		}
+	})
+}
+
+func TestAKillDoesNotForgetThatEvictionFreesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, d := openLazy(t)
+		want(t, add(s, newSample(0), 1), ErrFull)
+		next, err := open(&lazyDisk{memDisk: d.crash(true, true)}, s.opts)
+		want(t, err, nil)
+		defer next.Close()
+		want(t, add(next, newSample(0), 1), ErrFull)
+		if lost := len(s.List()) - len(next.List()); lost > 0 {
+			t.Errorf("the next process has deleted %d more slices", lost)
 		}
 	})
 }

@@ -172,6 +172,7 @@ func open(d disk, opts Options) (*Store, error) {
 		opts.BeforeAdd = func(manifest.Hash) error { return nil }
 	}
 	metered := newMeter(d)
+	metered.persists = opts.Evict
 	s := &Store{opts: opts, disk: metered, index: newIndex()}
 	s.Room = Room{store: s, meter: metered}
 	s.Cache = Cache{store: s, ledger: retain.NewLedger()}
@@ -205,9 +206,6 @@ func (s *Store) Close() error {
 	close(s.commits.stop)
 	<-s.commits.stopped
 	s.Cache.SaveOrder()
-	if s.opts.Evict {
-		s.Room.meter.saveStuck()
-	}
 	s.handles.closeAll()
 	return s.disk.Close()
 }

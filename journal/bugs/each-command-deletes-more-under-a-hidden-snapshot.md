@@ -8,6 +8,6 @@
 
 **Cause.** [The hour's pause](../deleting-for-room.md) was kept only in memory.
 
-**Fix.** A cache that has stopped deleting leaves an empty file that says so when it closes, and the next process goes on from there.
+**Fix.** A cache that has stopped deleting leaves an empty file that says so, and the next process goes on from there.
 
 **Test.** `TestEvictionStopsWhenItFreesNothing`, and the script `each-command-deletes-more-under-a-hidden-snapshot`.

@@ -8,8 +8,6 @@
 
 **Cause.** The file that [carries the pause to the next process](each-command-deletes-more-under-a-hidden-snapshot.md) stayed for its hour, and was believed again once the disk had refilled.
 
-**Fix.** A store deletes that file when it opens, and leaves a new one only if deletions still free nothing.
-
-**Cost.** After a kill, the next process has to find out again.
+**Fix.** A store deletes that file once the room has come. Deleting it at each start was tried first, and [lost the pause after a kill](kill-forgets-that-deleting-frees-nothing.md).
 
 **Test.** `TestEvictionGoesOnOnceTheSnapshotHasGone`, and the script `gone-snapshot-still-stops-eviction`.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a chat still waits a third of its patience in each turn, and about every two minutes.
 
-**Test.** `TestAnOnlookerIsASourceOnlyOfWhatNobodyElseHas`, and the script `private-chat-crawls-beside-its-only-holder`.
+**Test.** `TestHoldersThatHaveFailedAreNotWaitedForAgain`, and the script `private-chat-crawls-beside-its-only-holder`.

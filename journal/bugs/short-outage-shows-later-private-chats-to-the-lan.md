@@ -8,7 +8,7 @@
 
 **Cause.** [Holders that had failed](private-chat-crawls-beside-its-only-holder.md) were passed over for two minutes, and a web server has no connection whose return would end that.
 
-**Fix.** Each turn forgets those failures.
+**Fix.** Each turn forgets those failures, and hangs up on the onlookers. Forgetting alone still let 0.3 MB come from that donor in one run of two, probably because the scheduler remembered the slices for which it had been named. With both, five runs of five sent nothing. Only the script covers the hanging up.
 
 **Cost.** While an onlooker is the only live holder of a web model, each private turn waits a third of its patience. Naming that machine with `peer` avoids it.
 

@@ -13,11 +13,20 @@ import (
 
 func TestAConversationFromAGapInTheRecordDoesNotChangeVersions(t *testing.T) {
 	t.Parallel()
+	t.Run("stopped", func(t *testing.T) { testGaps(t, true) })
+	t.Run("running", func(t *testing.T) { testGaps(t, false) })
+}
+
+// testGaps tries each kind of gap, on a chatter that is backed up while it is stopped, or while it runs.
+func testGaps(t *testing.T, stopped bool) {
 	for _, gap := range []string{"restore", "upgrade", "full disk", "restore in place", "restore of the record"} {
 		t.Run(gap, func(t *testing.T) {
 			u := newUser(t, nodetest.New(t), node.Config{})
 			u.pull(u.model)
 			answer(t, u.Chatter, u.model, 0, talk("earlier"))
+			if stopped {
+				u.Close()
+			}
 			dir := filepath.Dir(filepath.Dir(u.libraryFiles("*")[0]))
 			backup := t.TempDir()
 			must(0, os.CopyFS(backup, os.DirFS(dir)))(t)
@@ -26,8 +35,11 @@ func TestAConversationFromAGapInTheRecordDoesNotChangeVersions(t *testing.T) {
 				must(0, os.Rename(replies, replies+".away"))(t)
 				must(0, os.WriteFile(replies, nil, 0o600))(t)
 			}
+			if stopped {
+				u.restart()
+			}
 			reply, old := answer(t, u.Chatter, u.model, 0, talk("one"))
-			if gap != "restore in place" { // That one follows a kill, so the stop must not be what shows it.
+			if stopped || gap != "restore in place" { // After a kill, a stop cannot be what shows the restore.
 				u.Close()
 			}
 			switch gap {

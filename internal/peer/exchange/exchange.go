@@ -266,7 +266,7 @@ func (x *Exchange) recheck(h manifest.Hash) {
 // then keeps it waiting, the sooner other peers serve it.
 func (x *Exchange) BeginTurn() {
 	x.do(func() {
-		clear(x.failedHolders) // An outage during an earlier turn is no reason to show this one to an onlooker.
+		x.forgetOnlookers()
 		x.sched.BeginTurn()
 	})
 }

@@ -47,21 +47,52 @@ func (x *Exchange) shunOnlookers(ref manifest.Ref, sources []wire.Source) []wire
 	if !x.cfg.Private {
 		return sources
 	}
-	others := slices.DeleteFunc(slices.Clone(sources), func(s wire.Source) bool { return x.isOnlooker(s.Peer) })
+	return x.failedHolders.shun(sources, sliceNeed{
+		model:       ref.Model,
+		onTheWeb:    (webServers{x}).Origin(ref.Model) == schedule.WebOrigin,
+		starved:     slices.ContainsFunc(x.waiting[ref], func(f *fetch) bool { return f.patience.sinceBytes >= hurryTicks }),
+		isOnlooker:  x.isOnlooker,
+		isConnected: func(id wire.PeerID) bool { return x.links[id] != nil },
+	}, time.Now())
+}
+
+// forgetOnlookers keeps an outage during an earlier turn from showing the next one to an onlooker. It hangs up on them, since the scheduler
+// remembers which slices a neighbour has. It runs under the lock.
+func (x *Exchange) forgetOnlookers() {
+	clear(x.failedHolders)
+	for id, l := range x.links {
+		if l.onlooker {
+			l.close()
+			x.sched.Disconnected(id)
+			delete(x.links, id)
+		}
+	}
+}
+
+// A sliceNeed is the facts that decide whether a slice needs an onlooker.
+type sliceNeed struct {
+	model             manifest.ModelID
+	onTheWeb, starved bool
+	isOnlooker        func(wire.Peer) bool
+	isConnected       func(wire.PeerID) bool
+}
+
+// shun returns a slice's sources without the onlookers, unless its other holders are not worth waiting for.
+func (failed failedHolders) shun(sources []wire.Source, need sliceNeed, now time.Time) []wire.Source {
+	others := slices.DeleteFunc(slices.Clone(sources), func(s wire.Source) bool { return need.isOnlooker(s.Peer) })
 	if len(others) == len(sources) {
 		return sources
 	}
 	var holders []holder
 	for _, s := range others {
 		if s.Whole {
-			holders = append(holders, holder{peer: s.ID, connected: x.links[s.ID] != nil})
+			holders = append(holders, holder{peer: s.ID, connected: need.isConnected(s.ID)})
 		}
 	}
-	if (webServers{x}).Origin(ref.Model) == schedule.WebOrigin {
-		holders = append(holders, holder{webServerOf: ref.Model})
+	if need.onTheWeb {
+		holders = append(holders, holder{webServerOf: need.model})
 	}
-	starved := slices.ContainsFunc(x.waiting[ref], func(f *fetch) bool { return f.patience.sinceBytes >= hurryTicks })
-	if x.failedHolders.needOnlooker(holders, starved, time.Now()) {
+	if failed.needOnlooker(holders, need.starved, now) {
 		return sources
 	}
 	return others

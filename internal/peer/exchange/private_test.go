@@ -8,6 +8,25 @@ import (
 )
 
 func TestAnOnlookerIsASourceOnlyOfWhatNobodyElseHas(t *testing.T) {
+	onlooker := wire.Source{Peer: wire.Peer{ID: wire.PeerID{1}}, Whole: true}
+	isOnlooker := func(p wire.Peer) bool { return p.ID == onlooker.ID }
+	for name, c := range map[string]struct {
+		other          wire.Source
+		onTheWeb, used bool
+	}{
+		"another holder":            {other: wire.Source{Whole: true}},
+		"a web server":              {onTheWeb: true},
+		"a peer that has only part": {used: true},
+	} {
+		need := sliceNeed{onTheWeb: c.onTheWeb, isOnlooker: isOnlooker, isConnected: func(wire.PeerID) bool { return false }}
+		left := failedHolders{}.shun([]wire.Source{onlooker, c.other}, need, time.Unix(1, 0))
+		if isOnlooker(left[0].Peer) != c.used {
+			t.Errorf("beside %s, the sources are %v", name, left)
+		}
+	}
+}
+
+func TestHoldersThatHaveFailedAreNotWaitedForAgain(t *testing.T) {
 	donor, web := holder{peer: wire.PeerID{1}}, holder{webServerOf: 1}
 	failed := failedHolders{}
 	for _, step := range []struct {
