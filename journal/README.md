@@ -231,10 +231,25 @@ It has been replaced, but what these pages found about swarms still holds.
 - [lending](archive/lending.md): Putting idle chatters' uplinks to use.
 - [tapping-idle-donors](archive/tapping-idle-donors.md): Why an ordinary day was slower than a flash crowd.
 
+## Leads of outside tests
+
+- [apis](leads/apis.md): Leads, and what held: the clients and connectors (at 82c33128).
+- [chatter](leads/chatter.md): What held.
+- [deletions](leads/deletions.md): Donors' deletions and repair, after the fixes.
+- [files](leads/files.md): A volunteer's files, privacy, caps and web paths.
+- [followups](leads/followups.md): After the third fixes.
+- [forks](leads/forks.md): Leads on the fixes to the operator's side.
+- [markup](leads/markup.md): Leads, and what held: the fixes of the engine, the APIs and the terminal.
+- [proofs](leads/proofs.md): Donors' deletions, after the second fixes.
+- [record](leads/record.md): Storms with delay, imports, a web server, full disks and power cuts, at 82c33128.
+- [restores](leads/restores.md): Leads on the operator's and the volunteer's commands.
+- [signing](leads/signing.md): Leads on the operator's side, at f3d3f908.
+- [storms-after-the-fixes](leads/storms-after-the-fixes.md): Four storms after the fixes to 82c33128.
+
 ## Bugs
 
 Each bug has a page that says who found it, how it showed, what caused it, how it was fixed and which test shows it.
-Those with numbers were known at 0c4d4d6, and the others were found while those were being fixed.
+Those with numbers were known at 0c4d4d6, and the others were found later.
 [The leads](leads.md) are what outside tests have suspected, and nobody has yet shown.
 
 ### Open
@@ -244,15 +259,24 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [9.14-gpu-guard-not-run-again](bugs/9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
 - [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
+- [catch-up-releases-a-superseded-staged-version](bugs/catch-up-releases-a-superseded-staged-version.md): `catch-up` releases a staged version that the swarm had replaced with another.
 - [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
+- [earlier-builds-serve-a-revoked-donor](bugs/earlier-builds-serve-a-revoked-donor.md): Nodes of an earlier build go on serving a donor that is revoked by its id.
 - [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
+- [known-banned-address-is-served-on-its-lan](bugs/known-banned-address-is-served-on-its-lan.md): A member whose address is banned still gets the model from a donor on its LAN.
 - [last-donated-copies-go-before-spare-ones](bugs/last-donated-copies-go-before-spare-ones.md): A donor can delete a retired version's last donated copies, while others keep spare ones.
 - [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
+- [many-changes-split-off-an-earlier-build](bugs/many-changes-split-off-an-earlier-build.md): Many unconfirmed changes split off a node of an earlier build.
 - [mirrors-pin-spare-copies](bugs/mirrors-pin-spare-copies.md): Beside a mirror or an imported file, some spare copies never make way.
 - [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
+- [pages-show-wrong-figures](bugs/pages-show-wrong-figures.md): The web pages show some wrong figures and words.
+- [paused-node-goes-on-with-a-handshake](bugs/paused-node-goes-on-with-a-handshake.md): A paused node goes on with a half-done QUIC handshake.
 - [random-refusals-fail-a-chat](bugs/random-refusals-fail-a-chat.md): A web server that refuses most requests at random, and does not say for how long, fails a chat.
+- [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model on the server.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
 - [retired-room-slows-repair](bugs/retired-room-slows-repair.md): While a replaced model fills the disks, the repair of thousands of small slices takes longer than its bound.
+- [second-seed-ends-a-first-that-is-down](bugs/second-seed-ends-a-first-that-is-down.md): A second seed that starts while the first is down unlists the first.
+- [second-tracker-hands-out-what-it-knows-is-replaced](bugs/second-tracker-hands-out-what-it-knows-is-replaced.md): A second tracker that took a restored server's catalogue hands out what it knows is replaced.
 - [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle donor and busy holders, or a tracker that orders nothing.
 - [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
@@ -450,6 +474,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [adopted-copies-count-unsynced](bugs/adopted-copies-count-unsynced.md): A donor vouched for its owner's chat weights that had just been copied and had not reached the disk.
 - [alert-is-silent-with-no-donors](bugs/alert-is-silent-with-no-donors.md): With no donor left, a restart of `host` silenced the guide's only alert.
 - [allow-origin-with-slash-does-nothing](bugs/allow-origin-with-slash-does-nothing.md): `allow-origin https://chat.example/` was accepted, but allowed nobody.
+- [alt-arrow-moves-one-letter](bugs/alt-arrow-moves-one-letter.md): Alt-Left moved by one letter, on terminals that send it as Esc and Left.
 - [anchor-in-a-group-cuts-the-value](bugs/anchor-in-a-group-cuts-the-value.md): A pattern with an anchor in only one alternative silently cut a value.
 - [angle-brackets-miscount-length](bugs/angle-brackets-miscount-length.md): In a required call between tags, a valid string with `<` in it could not be ended.
 - [answer-tags-reach-content](bugs/answer-tags-reach-content.md): The tags around an answer of Hunyuan or ERNIE came as content.
@@ -463,6 +488,8 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [background-pull-forgotten](bugs/background-pull-forgotten.md): A background pull could be forgotten.
 - [background-pull-never-crosses-nat](bugs/background-pull-never-crosses-nat.md): `pull --background` fetched nothing from donors that only a relay could reach.
 - [bad-mirror-hides-signed-address](bugs/bad-mirror-hides-signed-address.md): A volunteer's mirror that was busy, or sent wrong bytes, failed every chat.
+- [bad-variable-lifts-its-limit](bugs/bad-variable-lifts-its-limit.md): A limit in a variable that could not be read counted as none for `publish`.
+- [ban-after-a-chown-sends-a-version-that-nobody-has](bugs/ban-after-a-chown-sends-a-version-that-nobody-has.md): After `chown -R`, a ban sent out a replacement that nobody had.
 - [ban-beside-a-release-undoes-it](bugs/ban-beside-a-release-undoes-it.md): A `ban` that ran beside a `release` took the release back.
 - [ban-goes-whole-after-a-tracker-was-late](bugs/ban-goes-whole-after-a-tracker-was-late.md): A tracker that had once been late with a change sent the next one whole.
 - [ban-near-tracker-breaks-relay](bugs/ban-near-tracker-breaks-relay.md): A ban in the tracker's own network broke every relayed connection.
@@ -492,9 +519,11 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [catch-up-adopts-older-catalogue](bugs/catch-up-adopts-older-catalogue.md): `catch-up` could take the folder back to an older charter.
 - [catch-up-advice-releases-a-staged-version](bugs/catch-up-advice-releases-a-staged-version.md): Doing what `catch-up` asked released a version that was only staged.
 - [catch-up-after-a-theft-undoes-the-move](bugs/catch-up-after-a-theft-undoes-the-move.md): After a theft, `catch-up` sent a moved swarm back to its lost server.
+- [catch-up-after-an-upgrade-brings-back-an-old-licence](bugs/catch-up-after-an-upgrade-brings-back-an-old-licence.md): `catch-up` after an upgrade brought back a licence that had been corrected.
 - [catch-up-after-theft-drops-live-tracker](bugs/catch-up-after-theft-drops-live-tracker.md): After a theft and a restore, `catch-up` put a dead tracker in place of the live one.
 - [catch-up-after-upgrade-undoes-changes](bugs/catch-up-after-upgrade-undoes-changes.md): Without a common ancestor, `catch-up` undid the swarm's changes or dropped the folder's.
 - [catch-up-drops-a-staged-models-licence](bugs/catch-up-drops-a-staged-models-licence.md): `catch-up` dropped the licence that the operator had given a staged model.
+- [catch-up-drops-a-version-that-was-staged-again](bugs/catch-up-drops-a-version-that-was-staged-again.md): `catch-up` withdrew a version that one side had staged again and the other had released.
 - [catch-up-forgets-where-it-parted](bugs/catch-up-forgets-where-it-parted.md): `catch-up` could lose track of where a folder and the swarm had parted, and then drop the folder's own changes.
 - [catch-up-in-a-third-folder-undoes-changes](bugs/catch-up-in-a-third-folder-undoes-changes.md): `catch-up` in a folder that was older than a fork undid the swarm's newest changes.
 - [catch-up-inherits-a-thiefs-discard](bugs/catch-up-inherits-a-thiefs-discard.md): `catch-up` could take a thief's `discard` unseen.
@@ -506,6 +535,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [catch-up-reopens-closed-swarm](bugs/catch-up-reopens-closed-swarm.md): `catch-up --keep mine` or `--keep swarm` brought revoked invites back, and could open a closed swarm.
 - [catch-up-revives-removed-node](bugs/catch-up-revives-removed-node.md): `catch-up --keep` brought back a seed or a tracker that the other side had removed.
 - [catch-up-revives-withdrawn-model](bugs/catch-up-revives-withdrawn-model.md): After a restore, `catch-up` listed again a model that had been withdrawn while another's `publish` was waiting for the seed.
+- [catch-up-revokes-donors-that-were-enrolled-again](bugs/catch-up-revokes-donors-that-were-enrolled-again.md): `catch-up` revoked the donors that had been enrolled again after a stolen folder.
 - [catch-up-shuts-the-operator-out](bugs/catch-up-shuts-the-operator-out.md): After `catch-up`, the operator's own commands were refused by a swarm that had been closed since the backup.
 - [catch-up-then-rotation-undoes-changes](bugs/catch-up-then-rotation-undoes-changes.md): After `catch-up` from a partly up-to-date donor, `rotate-key` undid newer changes.
 - [catch-up-turns-replaced-into-withdrawn](bugs/catch-up-turns-replaced-into-withdrawn.md): After `catch-up`, a version that the swarm had only replaced counted as withdrawn.
@@ -576,6 +606,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [donor-hides-own-models](bugs/donor-hides-own-models.md): Under `donate`, the APIs hid a withdrawn model that the owner had pulled.
 - [donor-ignores-lowered-cache](bugs/donor-ignores-lowered-cache.md): Under `donate`, or with nothing running, a lowered `cache` deleted nothing.
 - [donor-on-btrfs-deletes-and-refetches](bugs/donor-on-btrfs-deletes-and-refetches.md): On btrfs, a donor at its headroom deleted slices and fetched them again, over and over.
+- [donor-revoked-before-the-upgrade-stays-in](bugs/donor-revoked-before-the-upgrade-stays-in.md): A donor that 82c33128 had revoked by its id stayed in the swarm.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
 - [dot-matches-a-carriage-return](bugs/dot-matches-a-carriage-return.md): A pattern's `.` passes the validation for a carriage return.
 - [download-holds-up-local-chats](bugs/download-holds-up-local-chats.md): A chat whose weights were all here waited out another chat's download.
@@ -584,6 +615,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [drive-lost-mid-fetch-ends-drive-check](bugs/drive-lost-mid-fetch-ends-drive-check.md): A few slices in the bare mount point made a donor stop looking for its drive.
 - [drive-mounted-after-the-start-is-never-noted](bugs/drive-mounted-after-the-start-is-never-noted.md): A drive that was mounted after its donor had started was never missed.
 - [dropped-call-changes-version](bugs/dropped-call-changes-version.md): With `parallel_tool_calls: false`, an unchanged conversation moved to other weights.
+- [each-command-deletes-more-under-a-hidden-snapshot](bugs/each-command-deletes-more-under-a-hidden-snapshot.md): Under a snapshot that cannot be seen, each command deleted another 256 MB.
 - [earlier-call-arguments-changed](bugs/earlier-call-arguments-changed.md): The arguments of earlier calls were changed on their way back to the model.
 - [early-change-keeps-old-server-alive](bugs/early-change-keeps-old-server-alive.md): After a move by the guide, the old server never stopped.
 - [echoed-fields-refused](bugs/echoed-fields-refused.md): Two client packages were refused for fields that ask for nothing.
@@ -600,6 +632,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [export-over-import-loses-model](bugs/export-over-import-loses-model.md): Exporting a model over the file that it was imported from left it unusable offline.
 - [export-overwrites-a-moved-model](bugs/export-overwrites-a-moved-model.md): An export overwrote the file to which another model had been moved meanwhile.
 - [export-overwrites-cached-import](bugs/export-overwrites-cached-import.md): An export could overwrite another model's imported file while that model was also cached.
+- [export-succeeds-without-its-file](bugs/export-succeeds-without-its-file.md): An export reported success, and left the older file in place.
 - [export-through-linked-folder](bugs/export-through-linked-folder.md): `export m ../FILE` in a linked folder overwrote a file in another folder.
 - [export-trusts-a-second-import](bugs/export-trusts-a-second-import.md): `export` wrote over the only sound copy of another model, if a second imported file had rotted.
 - [export-writes-over-a-published-model](bugs/export-writes-over-a-published-model.md): An operator's `export` destroyed another model's published file.
@@ -622,10 +655,14 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [force-deletes-last-before-spare](bugs/force-deletes-last-before-spare.md): `config disk --force` deleted a withdrawn model's last copies before its spare ones.
 - [force-deletes-last-copies-before-spare-ones](bugs/force-deletes-last-copies-before-spare-ones.md): `config disk --force` deleted last copies, and kept slices that the seed and another donor had.
 - [force-deletes-last-copies-for-a-download](bugs/force-deletes-last-copies-for-a-download.md): `--force` deleted last copies to keep room for a download.
+- [force-equates-dead-and-live-web-addresses](bugs/force-equates-dead-and-live-web-addresses.md): On a slow link, `--force` deleted a model that its web server had taken down, and kept one that it served.
 - [force-keeps-a-discarded-version](bugs/force-keeps-a-discarded-version.md): With no tracker, `--force` deleted the current version's last copies, and kept a discarded one.
 - [force-outlives-its-command](bugs/force-outlives-its-command.md): `config disk --force` also forced a later, unforced change.
 - [force-takes-one-slice-for-a-version](bugs/force-takes-one-slice-for-a-version.md): `--force` deleted a last copy because the seed proved another slice of that version.
+- [force-trusts-a-dead-donor](bugs/force-trusts-a-dead-donor.md): `--force` deleted last copies because the tracker still named a dead donor.
 - [force-trusts-a-seed-whose-file-is-gone](bugs/force-trusts-a-seed-whose-file-is-gone.md): `--force` took last copies for spare ones, although the seed's file had been deleted.
+- [force-trusts-a-seed-with-a-damaged-file](bugs/force-trusts-a-seed-with-a-damaged-file.md): `--force` deleted a listed model's last copies because the seed proved another of its slices.
+- [force-waits-for-a-silent-swarm](bugs/force-waits-for-a-silent-swarm.md): With the swarm out of reach, `--force` took 26 s instead of 2.
 - [forgotten-mark-ends-privacy](bugs/forgotten-mark-ends-privacy.md): A chatter forgot that a folder which was away had private slices.
 - [forked-catalogue-bears-out-a-deletion](bugs/forked-catalogue-bears-out-a-deletion.md): A tracker on another branch of the catalogue counted as having the donor's own.
 - [fresh-slice-is-not-watched](bugs/fresh-slice-is-not-watched.md): A slice that was overwritten within 20 s of its arrival went on counting as a copy.
@@ -650,6 +687,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [gemma-speaks-outside-its-turn](bugs/gemma-speaks-outside-its-turn.md): Gemma 4's earlier words and calls stood outside any turn.
 - [generate-writes-over-a-published-model](bugs/generate-writes-over-a-published-model.md): `generate` destroyed a real model's file.
 - [going-back-forgets-a-hosts-traffic](bugs/going-back-forgets-a-hosts-traffic.md): After going back to an earlier version, a host forgot the month's traffic.
+- [gone-snapshot-still-stops-eviction](bugs/gone-snapshot-still-stops-eviction.md): After a snapshot had gone, a cache still refused to evict.
 - [greeting-gets-useless-advice](bugs/greeting-gets-useless-advice.md): A new conversation with a made-up greeting was told to start a new one.
 - [guest-evicts-a-copied-import](bugs/guest-evicts-a-copied-import.md): Another user's chat evicted the copies of `import --copy`, if the file had once been imported in place.
 - [guest-evicts-a-model-pulled-after-going-back](bugs/guest-evicts-a-model-pulled-after-going-back.md): Another user's chat evicted a model that the owner had pulled with an earlier version.
@@ -690,6 +728,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [import-refuses-unfinished-download](bugs/import-refuses-unfinished-download.md): `import` refused an unfinished download, and the name that `export` had been given for a split model.
 - [import-takes-an-earlier-export](bugs/import-takes-an-earlier-export.md): `export` of a model in parts left an earlier file under the name that it was given.
 - [imported-header-evicted](bugs/imported-header-evicted.md): A model that was imported from a file with another header stopped working offline once the cache filled.
+- [importer-cannot-leave-without-a-tracker](bugs/importer-cannot-leave-without-a-tracker.md): With no tracker, an importer's `leave` failed beside a running seed.
 - [init-keeps-restored-tracker-key](bugs/init-keeps-restored-tracker-key.md): `init` kept a tracker's earlier key if the seed's key was missing.
 - [inline-argument-swallows-next](bugs/inline-argument-swallows-next.md): An indented Qwen3.5 argument that closed on its own line swallowed the next.
 - [inline-reasoning-changes-version](bugs/inline-reasoning-changes-version.md): A client that sent reasoning back within the content was moved to other weights.
@@ -714,6 +753,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [junk-uses-a-hosts-monthly-cap](bugs/junk-uses-a-hosts-monthly-cap.md): Junk sent to a tracker used up its host's monthly cap.
 - [keep-mine-after-two-moves-revives-key](bugs/keep-mine-after-two-moves-revives-key.md): `catch-up --keep mine` revived a retired key if the folder's epoch had passed the swarm's.
 - [keep-mine-revives-retired-key](bugs/keep-mine-revives-retired-key.md): `catch-up --keep mine` appointed a retired or stolen signing key again.
+- [kill-forgets-that-deleting-frees-nothing](bugs/kill-forgets-that-deleting-frees-nothing.md): After a kill, a cache deleted another 256 MB under a snapshot that cannot be seen.
 - [killed-command-leaves-keys](bugs/killed-command-leaves-keys.md): A killed command could leave the operator without an invite, and left a retired key or temporary files behind.
 - [killed-export-destroys-first-part](bugs/killed-export-destroys-first-part.md): A killed export of a split model could lose the first part for good.
 - [killed-export-finished-blindly](bugs/killed-export-finished-blindly.md): Finishing a killed export could mix two versions, or overwrite a newer file.
@@ -721,6 +761,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [killed-export-leaves-its-file](bugs/killed-export-leaves-its-file.md): A killed `export` left a temporary file as large as the model.
 - [killed-export-mixes-parts](bugs/killed-export-mixes-parts.md): A killed export of a split model left parts of two versions that ran as one model.
 - [killed-export-through-a-service-leaves-its-file](bugs/killed-export-through-a-service-leaves-its-file.md): A killed export beside a confined service left its temporary file for good.
+- [killed-move-is-refused-after-old-privacy](bugs/killed-move-is-refused-after-old-privacy.md): A killed move could not go on, on a machine that had once been private.
 - [killed-stolen-folder-is-not-finished](bugs/killed-stolen-folder-is-not-finished.md): After a killed `rotate-key --stolen-folder`, the invites could not be made again under their names.
 - [kimi-vl-reasoning-reaches-content](bugs/kimi-vl-reasoning-reaches-content.md): Kimi-VL's reasoning came as content.
 - [known-private-prefetch-confirms-a-guess](bugs/known-private-prefetch-confirms-a-guess.md): An idle private machine confirmed a guess at its prompt, by what it did not prefetch.
@@ -742,6 +783,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [leave-deletes-other-files](bugs/leave-deletes-other-files.md): `leave` deleted files that were not the donor's.
 - [leave-deletes-replaced-last-copies](bugs/leave-deletes-replaced-last-copies.md): `leave` deleted the only copies of a version that the operator had just replaced.
 - [leave-deletes-withdrawn-last-copies](bugs/leave-deletes-withdrawn-last-copies.md): `leave` deleted the only copies of a withdrawn model.
+- [leave-fails-on-one-refusal](bugs/leave-fails-on-one-refusal.md): One 503 from a web server failed an importer's `leave`.
 - [leave-forsakes-heir-on-slow-link](bugs/leave-forsakes-heir-on-slow-link.md): `leave` deleted its copies while a donor on a slow link was still fetching them.
 - [leave-forsakes-heir-that-fetches-elsewhere](bugs/leave-forsakes-heir-that-fetches-elsewhere.md): `leave` went after 90 s while a slow heir was fetching its slices from the other holders.
 - [leave-hands-on-no-imported-copy](bugs/leave-hands-on-no-imported-copy.md): `leave` took the swarm's only copy with it, if that was an imported file.
@@ -750,6 +792,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [leave-never-waits-for-a-slow-guessed-holder](bugs/leave-never-waits-for-a-slow-guessed-holder.md): `leave` never waited for a slow holder that the tracker could only guess at.
 - [leave-skips-hand-over-on-eio](bugs/leave-skips-hand-over-on-eio.md): One failed listing of the slices made `leave` delete the last copies with no hand-over.
 - [leave-takes-a-retired-import](bugs/leave-takes-a-retired-import.md): An importer left with thanks, after another donor had deleted a withdrawn model on its proof.
+- [leave-takes-one-slice-for-an-import](bugs/leave-takes-one-slice-for-an-import.md): `leave` took away an imported last copy because the seed proved another slice of that model.
 - [leave-trusts-a-dead-seed](bugs/leave-trusts-a-dead-seed.md): `leave` took away the only imported copy, because the tracker still named a dead seed.
 - [leave-trusts-a-dead-web-address](bugs/leave-trusts-a-dead-web-address.md): `leave` took away the only imported copy of a model that its web server had taken down.
 - [leave-trusts-another-swarms-witness](bugs/leave-trusts-another-swarms-witness.md): Where two swarms listed the same file, a witness in one let a donor delete the other's last copies.
@@ -760,6 +803,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [leave-without-its-drive](bugs/leave-without-its-drive.md): `leave` reported success while the drive with the donor's slices was not mounted.
 - [leaving-donor-released-early](bugs/leaving-donor-released-early.md): A leaving donor could be released while its slices still waited for a free donor, or never be released.
 - [leftover-key-stops-new-share](bugs/leftover-key-stops-new-share.md): A key that a failed `--stolen-folder` had left stopped `share` from making a new swarm.
+- [limited-importer-cannot-leave](bugs/limited-importer-cannot-leave.md): An importer with a low `max-download` could not leave.
 - [limited-redirect-is-never-followed](bugs/limited-redirect-is-never-followed.md): A web server that allowed no burst, and redirected to itself, never delivered a byte.
 - [link-gives-another-models-reply](bugs/link-gives-another-models-reply.md): `run LINK MODEL PROMPT` gave the first model's reply if this machine had not heard of MODEL.
 - [link-gives-another-models-reply-to-piped-text](bugs/link-gives-another-models-reply-to-piped-text.md): `run LINK MODEL < FILE` gave another model's reply if MODEL had been withdrawn.
@@ -787,6 +831,8 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [long-word-ends-other-chats](bugs/long-word-ends-other-chats.md): One long run of letters crashed llama.cpp, and ended everybody's chats with that model.
 - [loose-clue-outvotes-call-id](bugs/loose-clue-outvotes-call-id.md): A call with other arguments outvoted the very call, after a made-up greeting.
 - [loose-fence-runs-a-shown-call](bugs/loose-fence-runs-a-shown-call.md): A call that was shown in code was made if a fence shared its line with other text.
+- [loose-mark-fails-a-meant-call](bugs/loose-mark-fails-a-meant-call.md): A meant call failed after a mention of three backticks, or after 'release notes'.
+- [lost-announcement-bills-lan-traffic](bugs/lost-announcement-bills-lan-traffic.md): One lost packet made a pull over the LAN use up `monthly-cap`.
 - [lost-retired-manifest-stops-leave](bugs/lost-retired-manifest-stops-leave.md): A donor that had lost both copies of a retired version's manifest kept those slices when it left.
 - [lower-case-reasoning-is-content](bugs/lower-case-reasoning-is-content.md): Reasoning that was not expected can be confused with an answer that begins by naming its tags.
 - [lowered-cache-deadlocks-two-chats](bugs/lowered-cache-deadlocks-two-chats.md): Lowering the cache under two chats stalled both for 20 s, and failed one.
@@ -808,8 +854,10 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [maintenance-page-is-asked-again](bugs/maintenance-page-is-asked-again.md): After a site's maintenance, a node asked the page about it again and waited twice.
 - [many-changes-in-a-restored-folder-lift-a-ban](bugs/many-changes-in-a-restored-folder-lift-a-ban.md): Many changes in a restored folder silently lifted a ban, and brought back a replaced model.
 - [many-networks-fill-memory](bugs/many-networks-fill-memory.md): Many networks together could run a node out of memory.
+- [many-unconfirmed-changes-split-the-swarm](bugs/many-unconfirmed-changes-split-the-swarm.md): Many changes that no tracker confirmed split a swarm that was never restored.
 - [mapped-ban-bans-nobody](bugs/mapped-ban-bans-nobody.md): A ban written as an IPv4-mapped prefix shut nobody out.
 - [mark-on-bare-mount-point-ends-privacy](bugs/mark-on-bare-mount-point-ends-privacy.md): Privacy that had begun without the drive of the slices ended at the next start without it.
+- [marked-quotation-still-makes-the-call](bugs/marked-quotation-still-makes-the-call.md): Five more kinds of quotation still made their call.
 - [mention-of-tag-fails-reply](bugs/mention-of-tag-fails-reply.md): A reply that only mentioned a tag could fail.
 - [message-forges-control-tokens](bugs/message-forges-control-tokens.md): A user's text or a tool's result could forge a system message.
 - [message-is-left-out-after-reasoning](bugs/message-is-left-out-after-reasoning.md): A message was left out of the conversation if its reply ended while the model was reasoning.
@@ -869,6 +917,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [ollama-generate-forgets-the-conversation](bugs/ollama-generate-forgets-the-conversation.md): A conversation through Ollama's `generate` silently lost its history.
 - [ollama-pull-takes-another-version](bugs/ollama-pull-takes-another-version.md): Ollama's `pull` of `NAME@VERSION` fetched another version, and reported success.
 - [ollama-union-type-is-misread](bugs/ollama-union-type-is-misread.md): A tool from Ollama's Python package was given a number where it wanted a string.
+- [one-bad-setting-lifts-offline-and-caps](bugs/one-bad-setting-lifts-offline-and-caps.md): One bad line in the settings lifted `offline` and the monthly cap for `publish`.
 - [one-bad-web-byte-fails-other-chats](bugs/one-bad-web-byte-fails-other-chats.md): One wrong slice on a web server failed chats that did not need it.
 - [one-call-is-reported-as-cut-short](bugs/one-call-is-reported-as-cut-short.md): With `parallel_tool_calls: false`, the model ran on unseen, and its finished call was reported as cut short.
 - [one-call-keeps-later-text](bugs/one-call-keeps-later-text.md): With `parallel_tool_calls: false`, the model's second call was dropped, and the text after it was kept.
@@ -935,6 +984,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [popular-old-slice-is-not-found](bugs/popular-old-slice-is-not-found.md): A tracker named only the same 16 of the donors that had a retired slice.
 - [power-cut-after-success](bugs/power-cut-after-success.md): A power cut soon after `publish` or `import` lost the model's file.
 - [power-cut-changes-a-conversations-version](bugs/power-cut-changes-a-conversations-version.md): After a power cut during its first reply, a conversation went on with another version.
+- [private-chat-crawls-beside-its-only-holder](bugs/private-chat-crawls-beside-its-only-holder.md): A private chat waited 20 s for each fetch, if its only live holder was on its LAN.
 - [private-chat-is-shown-to-the-lan](bugs/private-chat-is-shown-to-the-lan.md): A private chatter asked a stranger on its own LAN for nearly every slice of a chat.
 - [private-chat-leaves-saved-contexts](bugs/private-chat-leaves-saved-contexts.md): A private chat with a synthetic model left saved conversations on the disk.
 - [private-lookups-reach-donors](bugs/private-lookups-reach-donors.md): A private chatter told donors which slices it sought, although a tracker answered.
@@ -965,6 +1015,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [quoted-call-is-made](bugs/quoted-call-is-made.md): A tool call that the model only quoted, with the real token, was made.
 - [quoted-function-tag-fails-reply](bugs/quoted-function-tag-fails-reply.md): An answer that quoted `<function=NAME>` failed.
 - [quoted-json-becomes-a-call](bugs/quoted-json-becomes-a-call.md): Llama's prose that quoted the JSON of a call became a call.
+- [quoted-plural-fails-a-meant-call](bugs/quoted-plural-fails-a-meant-call.md): A meant call failed after a word such as 'docs' in single quotes.
 - [rate-limited-web-server-stalls-pull](bugs/rate-limited-web-server-stalls-pull.md): A web server that allows five requests a second and no burst failed a chat.
 - [read-error-deletes-a-file](bugs/read-error-deletes-a-file.md): A passing read error deleted a slice's file.
 - [read-errors-delete-intact-copies](bugs/read-errors-delete-intact-copies.md): Two seconds of read errors made a donor delete all its intact copies of a replaced version.
@@ -982,6 +1033,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [refusals-have-openais-form](bugs/refusals-have-openais-form.md): Some refusals had OpenAI's form in Anthropic's and Ollama's APIs.
 - [refused-ban-is-reported-as-sent](bugs/refused-ban-is-reported-as-sent.md): A ban that a tracker refused was reported as sent.
 - [refused-catalogue-counts-as-confirmed](bugs/refused-catalogue-counts-as-confirmed.md): A chatter that had refused a tracker's catalogue still called its own confirmed.
+- [refused-change-stops-a-model-at-the-second-tracker](bugs/refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm had refused stopped a model at the second tracker.
 - [refused-copy-evicts](bugs/refused-copy-evicts.md): An `import --copy` that was refused had already evicted an older version.
 - [refused-init-replaces-node-keys](bugs/refused-init-replaces-node-keys.md): A `share` or `init` that failed, because `operator/` was on a drive that was away, replaced the tracker's and the seed's keys.
 - [refused-leave-takes-last-copies-offline](bugs/refused-leave-takes-last-copies-offline.md): A `leave` that refused had already removed the donor's service, so the copies that it kept were served to nobody.
@@ -989,6 +1041,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [reinstall-after-upgrade-leaves-no-donor](bugs/reinstall-after-upgrade-leaves-no-donor.md): After an upgrade, a failed `service install` put back a service that could not start.
 - [relay-wait-is-paid-for-each-layer](bugs/relay-wait-is-paid-for-each-layer.md): A chat behind a symmetric NAT waited 10 s for each further holder that needed a tracker's relay.
 - [relayed-slices-fill-a-donor-for-good](bugs/relayed-slices-fill-a-donor-for-good.md): Where nobody was enrolled, slices that a donor relayed filled its disk with spare copies.
+- [release-after-an-upgrade-offers-a-version-that-nobody-has](bugs/release-after-an-upgrade-offers-a-version-that-nobody-has.md): After an upgrade, `release` offered a version that nobody had.
 - [release-announces-another-models-waiting-version](bugs/release-announces-another-models-waiting-version.md): Releasing one model took another away from everybody.
 - [release-offers-a-version-that-nobody-has](bugs/release-offers-a-version-that-nobody-has.md): `release` replaced a working model with one whose file was away.
 - [release-waits-for-ever-in-a-restored-folder](bugs/release-waits-for-ever-in-a-restored-folder.md): In a restored folder, `release --when-ready` waited for ever.
@@ -1000,6 +1053,8 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [removed-seed-is-counted](bugs/removed-seed-is-counted.md): `status` counted a seed that had been removed from the catalogue.
 - [removed-tracker-holds-model-back](bugs/removed-tracker-holds-model-back.md): A removed tracker that still ran could make a ban go out with an earlier version of a model.
 - [renamed-folder-forgets-its-drive](bugs/renamed-folder-forgets-its-drive.md): A data folder that was renamed while its drive was away forgot the drive.
+- [reordered-union-is-not-merged](bugs/reordered-union-is-not-merged.md): A recursive union still failed if its operands came in different orders.
+- [repair-ignores-the-returned-file](bugs/repair-ignores-the-returned-file.md): A repair went on waiting for room after a retired model's file had come back to the seed.
 - [repair-ignores-the-returned-seed](bugs/repair-ignores-the-returned-seed.md): A repair went on waiting for room after the seed had come back.
 - [repair-waits-as-a-spare-copy](bugs/repair-waits-as-a-spare-copy.md): Under chats, a slice that was on order as a spare copy took up to six times the bound to be repaired.
 - [repeated-move-trusts-failed-write](bugs/repeated-move-trusts-failed-write.md): A move that was run again after a write error deleted the cache, and left a file that was never saved.
@@ -1012,7 +1067,9 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [replaced-version-gives-up-between-chunks](bugs/replaced-version-gives-up-between-chunks.md): A conversation on a replaced version gave up on a slow donor when it moved on to the next layer.
 - [replacement-shuts-out-the-page](bugs/replacement-shuts-out-the-page.md): After the operator replaced a model, another user's chats were refused with no clear remedy if the cache was full.
 - [reply-commands-the-terminal](bugs/reply-commands-the-terminal.md): A reply in `kestrel run` could write to the clipboard, unseen.
+- [reply-during-a-backup-changes-versions](bugs/reply-during-a-backup-changes-versions.md): A conversation that began during a backup changed versions after that was restored.
 - [reply-loses-indentation](bugs/reply-loses-indentation.md): A reply lost the indentation of its first line.
+- [required-flag-fails-the-template](bugs/required-flag-fails-the-template.md): A tool with `"required": true` was refused by the templates of gpt-oss and Gemma 4.
 - [rescue-is-slower-than-its-bound](bugs/rescue-is-slower-than-its-bound.md): Behind a first tracker that ordered nothing, a donor was given only 6 to 12 repairs a second.
 - [response-after-a-reply-opens-no-turn](bugs/response-after-a-reply-opens-no-turn.md): With DeepSeek V3.1, a response that followed a reply was written in the user's place.
 - [responses-ignore-a-request-for-encrypted-reasoning](bugs/responses-ignore-a-request-for-encrypted-reasoning.md): A client that asked for encrypted reasoning lost the model's reasoning.
@@ -1028,6 +1085,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [restarted-tracker-rescues-nothing](bugs/restarted-tracker-rescues-nothing.md): A second tracker that had been restarted never ordered the repair that the first neglected.
 - [restarted-tracker-spends-the-reserve](bugs/restarted-tracker-spends-the-reserve.md): Where nobody is enrolled, a restarted tracker gives the room for repairs to a model that does not fit.
 - [restore-drops-waiting-publish](bugs/restore-drops-waiting-publish.md): After a restore, `catch-up` undid a `publish` that had been waiting for the seed.
+- [restore-forgets-an-offline-conversations-version](bugs/restore-forgets-an-offline-conversations-version.md): After a restore, a conversation that had begun offline on a replaced version changed versions.
 - [restore-lists-a-replaced-seed-key-again](bugs/restore-lists-a-replaced-seed-key-again.md): A restore made a seed's replaced key trusted again.
 - [restore-pins-an-old-licence-on-new-versions](bugs/restore-pins-an-old-licence-on-new-versions.md): After a restore, later versions of a model were shown under an earlier one's licence.
 - [restore-revives-stolen-seed-key](bugs/restore-revives-stolen-seed-key.md): After `rotate-key --stolen-folder`, a restore signed the stolen seed key back into the catalogue.
@@ -1037,16 +1095,19 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [restored-copies-count-unsynced](bugs/restored-copies-count-unsynced.md): A donor vouched for files that had been copied into its folder and had not reached the disk.
 - [restored-discard-deletes-a-later-model](bugs/restored-discard-deletes-a-later-model.md): A `discard` from before the backup destroyed a model that was published later.
 - [restored-file-is-served-late](bugs/restored-file-is-served-late.md): A seed served a large file that was put back only as fast as it could read it again.
+- [restored-seed-at-a-new-address-leaves-its-old-key-listed](bugs/restored-seed-at-a-new-address-leaves-its-old-key-listed.md): A seed that was restored without its key at a new address left the old key listed.
 - [restored-seed-forgets-the-replaced-version](bugs/restored-seed-forgets-the-replaced-version.md): After a restore, the seed no longer freed room for a new version.
 - [restored-seed-proves-no-replaced-version](bugs/restored-seed-proves-no-replaced-version.md): After a restore, donors that held a replaced version could not leave.
 - [restored-seed-undoes-a-replacement](bugs/restored-seed-undoes-a-replacement.md): A restored seed that lacked a new model's file signed the replaced version back in.
 - [restored-server-confirms-a-replaced-version](bugs/restored-server-confirms-a-replaced-version.md): A restored server confirmed its old catalogue before it had heard from the swarm.
+- [restored-server-hands-out-an-undone-version](bugs/restored-server-hands-out-an-undone-version.md): A restored server handed out a version that it knew the operator had undone.
 - [restored-server-hands-out-what-it-knows-is-withdrawn](bugs/restored-server-hands-out-what-it-knows-is-withdrawn.md): A restored server forked by itself, and handed out models that it knew were retired.
 - [restored-server-never-meets-second-tracker](bugs/restored-server-never-meets-second-tracker.md): A restored server with a new tracker never heard that it was behind, if another tracker still ran or a theft had been declared.
 - [restored-server-readmits-whom-it-knows-is-revoked](bugs/restored-server-readmits-whom-it-knows-is-revoked.md): A restored server served a revoked member, although it had heard of the revocation.
 - [restored-server-that-signed-confirms-a-replaced-version](bugs/restored-server-that-signed-confirms-a-replaced-version.md): A restored server that had signed anything confirmed its old catalogue.
 - [restored-share-strands-friends](bugs/restored-share-strands-friends.md): A link with a swarm's new address said "Joined" and did nothing.
 - [restored-tracker-strands-volunteers](bugs/restored-tracker-strands-volunteers.md): Volunteers never dialled the new tracker of a server that was restored from an old backup.
+- [resumed-move-offers-private-weights](bugs/resumed-move-offers-private-weights.md): A move that was resumed after `rm` offered a private chat's weights.
 - [resumed-tracker-skips-catching-up](bugs/resumed-tracker-skips-catching-up.md): After `resume`, a tracker took itself to be up to date.
 - [retired-key-stops-the-operator](bugs/retired-key-stops-the-operator.md): A key that `rotate-key` had retired could stop the operator's commands.
 - [retired-model-holds-back-second-copies](bugs/retired-model-holds-back-second-copies.md): On disks full of a retired model, no new slice got a second copy until a slow model had wholly arrived.
@@ -1056,6 +1117,8 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [returning-second-tracker-confirms-a-replaced-version](bugs/returning-second-tracker-confirms-a-replaced-version.md): A second tracker that had missed a replacement confirmed the old version.
 - [returning-stranger-undoes-a-third-copy](bugs/returning-stranger-undoes-a-third-copy.md): Where nobody was enrolled, a stranger who came back could have a third real copy deleted, or the only one.
 - [returning-strangers-delete-real-copies](bugs/returning-strangers-delete-real-copies.md): Where nobody was enrolled, a stranger who came back had real copies deleted, down to one.
+- [revoked-donor-cannot-return-with-a-new-invite](bugs/revoked-donor-cannot-return-with-a-new-invite.md): A donor that was revoked by its id could not return with a new invite.
+- [revoked-donor-with-an-enrolled-invite-stays-in](bugs/revoked-donor-with-an-enrolled-invite-stays-in.md): A revoked donor went on counting if its invite was enrolled.
 - [revoked-member-returns-to-an-upgraded-swarm](bugs/revoked-member-returns-to-an-upgraded-swarm.md): In an upgraded swarm, a revoked member got back in with no other invite.
 - [revoked-present-donor-stays-in](bugs/revoked-present-donor-stays-in.md): Revoking a donor that `enrol --present` had enrolled did not shut it out.
 - [rewritten-question-changes-version](bugs/rewritten-question-changes-version.md): A client that rewrites its earlier questions was moved to other weights.
@@ -1076,7 +1139,10 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [rotten-imports-still-stop-chats](bugs/rotten-imports-still-stop-chats.md): Chats failed if a file that had been imported under several names rotted.
 - [run-ignores-context-variable](bugs/run-ignores-context-variable.md): Under `serve`, `KESTREL_CONTEXT` was silently ignored by `run`.
 - [run-link-forgets-limits](bugs/run-link-forgets-limits.md): Limits that were given with `run LINK` were forgotten.
+- [run-link-lifts-saved-limits](bugs/run-link-lifts-saved-limits.md): Limits that were relaxed for one `run LINK` stayed relaxed.
+- [run-link-saves-more-connections](bugs/run-link-saves-more-connections.md): `run LINK --max-connections 500` saved that higher limit.
 - [run-refuses-a-continuing-name](bugs/run-refuses-a-continuing-name.md): `kestrel run NAME~VERSION` said that the model was unknown.
+- [running-backup-changes-a-conversations-version](bugs/running-backup-changes-a-conversations-version.md): A backup of a running chatter, copied back after a kill, was not noticed.
 - [running-serve-misses-theft](bugs/running-serve-misses-theft.md): A running `serve --offline` went on answering with a thief's model after `status` had heard of the theft.
 - [same-router-escapes-the-ration](bugs/same-router-escapes-the-ration.md): A member who named a peer's own router could aim that peer's dials at a third party without limit.
 - [saved-context-eats-headroom](bugs/saved-context-eats-headroom.md): A saved conversation took disk that `headroom` should leave free.
@@ -1085,6 +1151,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [schema-invents-time-zone](bugs/schema-invents-time-zone.md): Under a schema, a model was made to invent a time zone.
 - [schema-key-forges-a-message](bugs/schema-key-forges-a-message.md): A key in a tool's schema could still forge a message.
 - [second-catch-up-must-drop-changes](bugs/second-catch-up-must-drop-changes.md): After `catch-up` had joined a partly up-to-date donor's changes, the next one could not join the rest.
+- [second-seed-from-the-backup-bans-the-first](bugs/second-seed-from-the-backup-bans-the-first.md): A second seed that was made from the backup unlisted and banned the first.
 - [second-seed-undoes-a-replacement](bugs/second-seed-undoes-a-replacement.md): A second seed that lacked a new model's file signed the replaced version back in.
 - [second-terminal-loses-its-chatter](bugs/second-terminal-loses-its-chatter.md): A second terminal's conversation failed with no remedy once the first had left.
 - [second-tracker-fills-disks-and-stops-repair](bugs/second-tracker-fills-disks-and-stops-repair.md): A lying tracker that no donor followed filled every disk with needless copies, and so stopped repair for good.
@@ -1093,6 +1160,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [seed-stays-behind-its-moved-tracker](bugs/seed-stays-behind-its-moved-tracker.md): A seed that had been advertised beside its own tracker did not move with it.
 - [seed-stopped-in-a-pause-gets-model-announced](bugs/seed-stopped-in-a-pause-gets-model-announced.md): A `publish` that a paused seed had saved was announced once that seed had been stopped.
 - [seed-swaps-sound-file-for-damaged](bugs/seed-swaps-sound-file-for-damaged.md): A seed closed the last sound copy of a model for a replacement that only a sample had verified.
+- [seed-with-a-new-key-tries-only-once](bugs/seed-with-a-new-key-tries-only-once.md): A seed with a new key tried only once to sign itself in.
 - [seeds-own-file-counts-as-a-copy](bugs/seeds-own-file-counts-as-a-copy.md): `status` counted the seed's own file as one of the three copies.
 - [separate-home-hides-absent-drive](bugs/separate-home-hides-absent-drive.md): With the data folder on a file system of its own, neither a donor nor `leave` missed an absent drive.
 - [serve-ignores-a-returned-drive](bugs/serve-ignores-a-returned-drive.md): `serve` never used the weights on a drive that was mounted late.
@@ -1113,6 +1181,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [shared-slices-folder-loses-last-copies](bugs/shared-slices-folder-loses-last-copies.md): Two nodes whose `slices` led to one folder deleted each other's last copies.
 - [short-cut-ends-an-old-conversation](bugs/short-cut-ends-an-old-conversation.md): After 14 s without a network, a conversation on a replaced version was told to start again.
 - [short-maintenance-waits-are-doubled](bugs/short-maintenance-waits-are-doubled.md): A page about maintenance that asked for short waits doubled each of them.
+- [short-outage-shows-later-private-chats-to-the-lan](bugs/short-outage-shows-later-private-chats-to-the-lan.md): After a short outage, later private chats were fetched from a stranger on the LAN.
 - [short-patience-doubles-download-cap](bugs/short-patience-doubles-download-cap.md): With a short `--patience`, a chat downloaded at twice its `max-download`.
 - [short-ranges-under-a-rate-limit](bugs/short-ranges-under-a-rate-limit.md): A web server that limited its rate and sent only the start of each range stalled chats.
 - [short-second-reply-changes-version](bugs/short-second-reply-changes-version.md): A conversation that opened with a common greeting still changed version after a short stop.
@@ -1139,9 +1208,11 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [small-donors-stop-third-copies](bugs/small-donors-stop-third-copies.md): Two small donors in other networks kept a swarm that was all in one at two copies.
 - [small-eviction-takes-dense-weights](bugs/small-eviction-takes-dense-weights.md): A small eviction left a pulled model unable to start.
 - [small-mtu-blocks-quic](bugs/small-mtu-blocks-quic.md): A path with an MTU of 1,280 bytes, as behind many VPNs, carried no QUIC.
+- [snapshot-from-before-the-first-start-confirms-at-once](bugs/snapshot-from-before-the-first-start-confirms-at-once.md): A snapshot from before the first start confirmed a replaced version at once.
 - [snapshot-makes-eviction-empty-the-cache](bugs/snapshot-makes-eviction-empty-the-cache.md): On a full disk with a snapshot, a small pull deleted the whole cache, and still failed.
 - [space-does-not-send-clear](bugs/space-does-not-send-clear.md): A space did not send `/clear` to the model, as the help said that it would.
 - [spaced-channel-puts-reasoning-in-the-answer](bugs/spaced-channel-puts-reasoning-in-the-answer.md): With a space after `<|channel|>`, reasoning came as the answer.
+- [spaced-fence-makes-the-quoted-call](bugs/spaced-fence-makes-the-quoted-call.md): A call between fences was made if the first stood amid a line, before a space.
 - [spare-copies-outlive-withdrawn-model](bugs/spare-copies-outlive-withdrawn-model.md): Where donors were trusted, a new model deleted a withdrawn one while spare copies filled the disks.
 - [spare-that-rots-under-a-running-donor-is-not-mended](bugs/spare-that-rots-under-a-running-donor-is-not-mended.md): A spare manifest that rotted while its donor ran was not mended, so a second fault lost a retired version's manifest.
 - [split-address-with-a-query](bugs/split-address-with-a-query.md): `publish` refused a split model whose address has a query.
@@ -1155,6 +1226,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [stalled-handshakes-shut-out-newcomers](bugs/stalled-handshakes-shut-out-newcomers.md): Strangers who stalled their QUIC handshakes kept newcomers from a tracker and a seed.
 - [start-deletes-a-file-being-moved](bugs/start-deletes-a-file-being-moved.md): A donor deleted a file that was still being moved in.
 - [start-deletes-export-named-files](bugs/start-deletes-export-named-files.md): A start deleted any file in the chatter's folder whose name began with `export-`.
+- [status-after-the-last-withdrawal-crashes-the-tracker](bugs/status-after-the-last-withdrawal-crashes-the-tracker.md): A tracker could crash just after the swarm's last model was withdrawn.
 - [status-asks-for-donors-that-it-has](bugs/status-asks-for-donors-that-it-has.md): After a tracker's key was replaced, `status` asked for three more donors while three were proving themselves.
 - [status-calls-an-uncopied-version-ready](bugs/status-calls-an-uncopied-version-ready.md): `status` called a version ready to announce that no donor had.
 - [status-forgets-theft](bugs/status-forgets-theft.md): `status` and `doctor` saved nothing of a theft that a tracker told them of.
@@ -1170,7 +1242,9 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [stop-at-a-calls-tag-ignored](bugs/stop-at-a-calls-tag-ignored.md): A stop string that is a call's tag was ignored.
 - [stop-of-white-space-ignored](bugs/stop-of-white-space-ignored.md): A stop string was not seen in white space at the edge of the content.
 - [stop-on-special-token-ignored](bugs/stop-on-special-token-ignored.md): A stop string that is a control token was ignored.
+- [stop-string-drops-later-calls](bugs/stop-string-drops-later-calls.md): A line break as a stop string dropped Gemma's second call.
 - [stop-string-lets-the-model-run-on](bugs/stop-string-lets-the-model-run-on.md): With tools, a stop string did not stop the model, which ran on until the context was full.
+- [stop-string-turns-a-call-into-content](bugs/stop-string-turns-a-call-into-content.md): A stop string in a call's arguments turned that call into content.
 - [stopped-and-trimmed-changes-version](bugs/stopped-and-trimmed-changes-version.md): A conversation changed version if its reply was stopped and its history was then trimmed.
 - [stopped-donors-folder-is-emptied-by-another-chatter](bugs/stopped-donors-folder-is-emptied-by-another-chatter.md): A chatter deleted the copies of a stopped donor whose folder it shared.
 - [stopped-donors-folder-is-emptied-by-another-donor](bugs/stopped-donors-folder-is-emptied-by-another-donor.md): A donor deleted the copies of a stopped donor whose folder it shared.
@@ -1214,6 +1288,8 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [text-beside-a-call-is-dropped](bugs/text-beside-a-call-is-dropped.md): gpt-oss was not shown the text beside an earlier call, nor an enum's null.
 - [thief-revives-removed-tracker](bugs/thief-revives-removed-tracker.md): A thief of the signing key could make `rotate-key --stolen` list a removed tracker again.
 - [think-tag-cuts-earlier-reply](bugs/think-tag-cuts-earlier-reply.md): An earlier reply that mentioned `</think>` lost all that came before the tag.
+- [three-more-quotations-make-the-call](bugs/three-more-quotations-make-the-call.md): A quoted call was made if its quotation began with a possessive, two digits, or a fence amid a line.
+- [throttled-udp-fails-chat-though-tcp-works](bugs/throttled-udp-fails-chat-though-tcp-works.md): A chat failed on a network that throttles UDP, although TCP ran at full speed.
 - [tie-between-versions-changes-version](bugs/tie-between-versions-changes-version.md): A trimmed conversation changed version if another had begun with its first exchange.
 - [tiny-temperature-gives-nonsense](bugs/tiny-temperature-gives-nonsense.md): A temperature of 1e-45 gave nonsense, with status 200.
 - [tool-named-think-is-garbled](bugs/tool-named-think-is-garbled.md): A tool named `think` reaches the model with stray bytes before its name.
@@ -1225,6 +1301,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [two-cut-replies-outvote-a-whole-one](bugs/two-cut-replies-outvote-a-whole-one.md): Two cut replies handed a trimmed conversation to another version.
 - [two-exports-take-the-headroom](bugs/two-exports-take-the-headroom.md): Two exports, or an export and a download, could take the headroom.
 - [two-noncharacters-are-changed](bugs/two-noncharacters-are-changed.md): A model's U+FDD2 came as U+FFFD, and a user's U+FDD1 never reached the model.
+- [two-quoted-plurals-fail-a-meant-call](bugs/two-quoted-plurals-fail-a-meant-call.md): A quoted plural on each side of a meant call failed the reply.
 - [two-wrong-answers-return-to-the-mirror](bugs/two-wrong-answers-return-to-the-mirror.md): Two wrong answers at once turned a node back to the mirror that sent them.
 - [typed-tab-is-dropped](bugs/typed-tab-is-dropped.md): The line editor dropped a typed Tab.
 - [unanswered-eviction-stays-open](bugs/unanswered-eviction-stays-open.md): An order to evict a slice that the donor was still busy with kept its place for ten minutes.
@@ -1233,6 +1310,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [unclean-path-counts-as-chat](bugs/unclean-path-counts-as-chat.md): A path with an escaped `..` counted as a chat API, though the router sent it elsewhere.
 - [unclosed-reasoning-is-an-empty-success](bugs/unclosed-reasoning-is-an-empty-success.md): `run` wrote nothing and succeeded if the model ended within its reasoning.
 - [uncounted-copies-displace-withdrawn-model](bugs/uncounted-copies-displace-withdrawn-model.md): Donors that were not enrolled deleted a withdrawn model's last copies to make spare copies.
+- [unenrolling-lets-a-revoked-donor-back](bugs/unenrolling-lets-a-revoked-donor-back.md): `enrol --remove` on a revoked donor let it back in.
 - [unfinished-move-cannot-be-taken-back](bugs/unfinished-move-cannot-be-taken-back.md): A move that could never finish emptied the cache into a file that no command took back.
 - [unfollowed-tracker-never-evicts](bugs/unfollowed-tracker-never-evicts.md): Behind a first tracker that ordered nothing, repair on full disks waited for room.
 - [unlisted-tracker-moves-the-seed](bugs/unlisted-tracker-moves-the-seed.md): With the tracker's key lost, `host` moved to the default ports and did not say what to do.
@@ -1263,6 +1341,7 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [volunteers-mirror-unused](bugs/volunteers-mirror-unused.md): A volunteer who set `HF_ENDPOINT` did not use that mirror.
 - [volunteers-port-moves-the-host](bugs/volunteers-port-moves-the-host.md): `config listen` for a donor overwrote the port in a running host's own settings file.
 - [waiting-run-ignores-pause](bugs/waiting-run-ignores-pause.md): A `run` that waited for piped input ignored a pause that was saved meanwhile.
+- [waiting-seed-signs-a-stolen-key-back-in](bugs/waiting-seed-signs-a-stolen-key-back-in.md): A waiting seed signed back in a key that `--stolen-folder` had just replaced.
 - [web-address-dropped-while-seed-is-down](bugs/web-address-dropped-while-seed-is-down.md): While the seed was down, a model lost its web address to a local copy that nobody could serve.
 - [web-backoff-outlasts-patience](bugs/web-backoff-outlasts-patience.md): After a web server had answered 503 for 45 s, a chat failed although the server was back.
 - [web-overhead-escapes-the-caps](bugs/web-overhead-escapes-the-caps.md): Handshakes with a web server, and answers that were not read, escaped `max-download` and `monthly-cap`.
@@ -1277,4 +1356,5 @@ Those with numbers were known at 0c4d4d6, and the others were found while those 
 - [woken-node-confirms-a-replaced-version](bugs/woken-node-confirms-a-replaced-version.md): After a pause, `serve` started new conversations on a replaced version, and called it confirmed.
 - [wrong-clock-skips-the-week](bugs/wrong-clock-skips-the-week.md): A wrong clock could make a donor delete a withdrawn model at once.
 - [wrong-clock-stretches-retry-after](bugs/wrong-clock-stretches-retry-after.md): On a machine whose clock was behind, a two-second `Retry-After` shut the web server out for an hour.
+- [xhigh-effort-is-taken-for-max](bugs/xhigh-effort-is-taken-for-max.md): A request for `xhigh` reasoning got `max`, although the model has both.
 - [zero-limit-means-no-limit](bugs/zero-limit-means-no-limit.md): `config max-upload 0` lifted the limit, where its owner wanted no uploads.

@@ -2,6 +2,7 @@
 
 Outside tests and reviews left these suspicions. None has a page in [the journal's bugs](README.md#bugs), and a later fix may have removed some.
 Those that say *seen* happened on the real programs, mostly once. The rest come from reading the code. Show a lead before you fix it, and then give it a page and take it out of this list.
+The outside tests since 82c33128 have [pages of their own](README.md#leads-of-outside-tests).
 
 ## Copies, repair and leaving
 
@@ -51,7 +52,6 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Where only donors of 9144a3cb could take a staged slice, `status` gives the cause as a lack of room.
 - A staged model cannot be imported before its release. A mirror deletes no other model's slices for a new version of its own, and only warns.
 - With tight disks, 1,612 slices that have no copy and 30 chats, only 68 got one in ten minutes, of 340 that the seed could send (simulated).
-- On a starved core, `TestOneRoundOfLeavingFindsAnyHolderOfAWithdrawnModel` can fail with "keeps 11 slices" (4 of 180 at 9e2a28bc), probably by a witness's time-out.
 - All web servers share one lane of each donor's first copies, so a slow one may hold up another's model.
 - A trusted donor's imported file is an anchor for a retired version, although another program, such as Ollama, may delete it at any time.
 - A full donor may lose staged copies while a donor with free room is resting after a failure.
@@ -67,6 +67,13 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - Where nobody is trusted, the storm's trial of halved caps takes no account of room, so a short storm can fail there (seen).
 - Where nobody is trusted and a repair only just fits, `status` can call the stuck slices queued, and say that no disk is lacking (seen).
 - In storms 280132 and 280134, one right `run` on llama.cpp, through a cache smaller than its model, took 23 and 15 s where 1 to 5 s is usual (seen). The cores had almost no idle time.
+- `config disk --force` on a paused donor can ask nobody, and deleted 43 last copies (seen).
+- `rm MODEL` ends an import with no hand-over. For `leave`, a web server proves only one slice of a whole import.
+- A tracker cannot see a double of an import, so none makes way for a repair.
+- Withheld retired room waits out its timer when the anchor that returns is a web server.
+- Orders and mirrors of a web model always count as having a source. A trial, or another tracker's order, is not raised to a repair.
+- With the seed stopped, its file counts as an importing donor's copy. Off Linux, files have no marks, and proofs read through the cache.
+- A tracker leaves a suspect out even where it is a slice's only holder.
 
 ## The scheduler
 
@@ -105,11 +112,17 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - A chatter's first start syncs 16 times, one after another, before its first chunk. On a busy disk that took 10 s (seen). The spare files could be saved in the background.
 - Saved contexts are deleted only when a real model loads, so `--private` with no such chat leaves them.
 - A chat that loads a saved context of over 256 MB could make another's template pass for a runaway, and so end llama.cpp's process.
+- A snapshot that the system does not show can still cost a cache 256 MB an hour.
+- A private chatter uses a stand-in on its own LAN while no tracker answers. Fetching the rest of a model shows its holdings to its sources.
+- llama.cpp's own read of an imported file, `import` itself, and the sync before a donor's proof have no time limit.
+- `sudo export --move` to a folder that the service's user cannot enter succeeds, and the service then lacks the model.
+- In a cache too small for two groups of slices, a chat that needs a download waits for another chat's. On a GPU, a download keeps the model's turn.
 
 ## Versions and conversations
 
 - If a newer version has only its dense weights here and the name is withdrawn, the APIs should still list only the bare name, with which new prompts fail although the older version is whole. B8 asks for that while a tracker is in reach, and the error names the whole version.
 - A chat whose version is replaced before its first token seems to wait out its whole patience, if some chunks have lately come, before it turns to the new one (seen: 103 s).
+- A read-only data folder can record neither replies nor a gap. The restore of a backup that 82c33128 made is not noticed.
 
 ## The chat page and the terminal
 
@@ -150,6 +163,11 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - The newest node-llama-cpp, 3.22.3, has no `qwen4moe`.
 - While a model unloads to make room for another, `ps` and new chats wait, for up to 5 s.
 - In one run of `TestRealClients`, llama.cpp's process stalled as it loaded, and could not be killed for 30 s; one chat failed, and the others went on (seen). Programs of far higher priority filled some of the machine's cores, so a thread may have starved on one. 24 more runs passed.
+- **In a quantised model, a NaN early in the prompt is flushed to zero and leaves finite logits,** so the reply does not fail (seen).
+- The memory of one grammar step in llama.cpp has no bound.
+- A limit that cuts a quotation whose opening is doubtful still makes its call.
+- Nothing checks that a template shows the list of tools. A template that lower-cases a message could complete a tag. The property test of forged tags looks at text, and not at tokens.
+- Functionary's calls come as content. `think: true` lowers GLM and Kimi from max to high, and `reasoning_effort` overrides `enable_thinking: false`.
 
 ## The network
 
@@ -181,7 +199,10 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - While no tracker answers, a chatter that has `no-lan` gives no manifest to a machine that names it with `config peer` (seen).
 - On Linux, each request that changes something reads all of `/proc/net/tcp` to find its owner. With 166,000 sockets on the machine that took 0.8 s (seen).
 - In storm 270411, `kestrel_trackers` [did not read 0](outside-check-5.md#a-banned-chatter-that-seemed-to-keep-a-tracker) for 15 s after both trackers had refused a banned chatter (seen).
-- **`TestAPathThatKeepsResettingLanesIsLeftToQUIC` failed once** in `make test`, on a busy machine: ten connections in a row were lost with their lanes (seen). The cause is not known.
+- Five minutes after `Retry-After: 3600`, one more request reaches the web server (seen, at 82c33128 too).
+- Throttled UDP still fails a chat whose holders are reached only through NAT. A mirror behind a symmetric NAT uses no relay.
+- Separate processes on one data folder each take the whole `max-upload`.
+- At a load average of about 400, `TestASeedWithNoLimitShowsItsUpload` and `TestStrangersUseUpOnlyTheirOwnReadings` each timed out once (seen). Both need a certain speed: a pull within one heartbeat, and over 128 proofs a second, which now come from the disk.
 
 ## The operator's commands
 
@@ -210,6 +231,10 @@ Those that say *seen* happened on the real programs, mostly once. The rest come 
 - After `rotate-key --stolen-folder`, `enrol --present` cannot enrol the same donors again, and says that no donor is here (seen).
 - `release --when-ready` in a restored folder waits for a cancelled version, and does not say to run `catch-up` (seen).
 - `kestrel peers NETWORK` lists at most 1,024 peers, and does not say so.
+- Holding back a replacement still rests on a file's change time after a snapshot is rolled back. With a second seed listed, a replacement whose file is away does not wait.
+- A second tracker heeds a rival's revocations, but not its bans. Stand-ins hand out a suspended version's manifest.
+- A donor's id that is unenrolled and then revoked is let in by any enrolled invite.
+- After a failed sync, running `withdraw`, `release` or `ban --lift` again saves nothing.
 
 ## Upgrades
 

@@ -10,4 +10,4 @@
 
 **What was tried.** Taking every other address for a second seed fixed this, but [left a lost seed's key trusted](restored-seed-at-a-new-address-leaves-its-old-key-listed.md), which is worse. The operator probably has to say which is meant.
 
-**Test.** The script `signing/second-seed-ends-a-first-that-is-down`.
+**Test.** The script `followups/second-seed-ends-a-first-that-is-down`.
