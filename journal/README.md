@@ -170,6 +170,7 @@ guesses that were wrong. The rest of a page is true of the commit that it was wr
 - [flat-routing-on-real-packets](flat-routing-on-real-packets.md): The lab's gain on a launch did not hold on 35 machines.
 - [the-main-job-in-the-lab](the-main-job-in-the-lab.md): The long scenarios beside 9144a3cb and their bars, and what is left of the wait.
 - [the-simulation-against-the-lab](the-simulation-against-the-lab.md): The short scenarios beside 9144a3cb, with deaths at the peak.
+- [what-the-fixes-cost](what-the-fixes-cost.md): What the fixes since 82c33128 cost a pull and a reply.
 
 ## Testing
 
@@ -244,6 +245,7 @@ It has been replaced, but what these pages found about swarms still holds.
 - [record](leads/record.md): Storms with delay, imports, a web server, full disks and power cuts, at 82c33128.
 - [restores](leads/restores.md): Leads on the operator's and the volunteer's commands.
 - [signing](leads/signing.md): Leads on the operator's side, at f3d3f908.
+- [storm-424](leads/storm-424.md): Four alarms of storm 424.
 - [storms-after-the-fixes](leads/storms-after-the-fixes.md): Four storms after the fixes to 82c33128.
 
 ## Bugs
@@ -273,10 +275,12 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [paused-node-goes-on-with-a-handshake](bugs/paused-node-goes-on-with-a-handshake.md): A paused node goes on with a half-done QUIC handshake.
 - [random-refusals-fail-a-chat](bugs/random-refusals-fail-a-chat.md): A web server that refuses most requests at random, and does not say for how long, fails a chat.
 - [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model on the server.
+- [removed-revoked-donor-stays-enrolled](bugs/removed-revoked-donor-stays-enrolled.md): `enrol --remove` on a revoked donor succeeds, but can leave it on the list.
 - [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
 - [retired-room-slows-repair](bugs/retired-room-slows-repair.md): While a replaced model fills the disks, the repair of thousands of small slices takes longer than its bound.
 - [second-seed-ends-a-first-that-is-down](bugs/second-seed-ends-a-first-that-is-down.md): A second seed that starts while the first is down unlists the first.
 - [second-tracker-hands-out-what-it-knows-is-replaced](bugs/second-tracker-hands-out-what-it-knows-is-replaced.md): A second tracker that took a restored server's catalogue hands out what it knows is replaced.
+- [slices-wait-long-for-their-syncs](bugs/slices-wait-long-for-their-syncs.md): On a disk that syncs slowly, a pull waits in silence, and a power cut can undo a chat that has worked.
 - [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle donor and busy holders, or a tracker that orders nothing.
 - [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
 - [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
@@ -609,6 +613,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [donor-revoked-before-the-upgrade-stays-in](bugs/donor-revoked-before-the-upgrade-stays-in.md): A donor that 82c33128 had revoked by its id stayed in the swarm.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
 - [dot-matches-a-carriage-return](bugs/dot-matches-a-carriage-return.md): A pattern's `.` passes the validation for a carriage return.
+- [doubtful-quotations-make-the-call](bugs/doubtful-quotations-make-the-call.md): A call was made from a quotation whose opening was doubtful.
 - [download-holds-up-local-chats](bugs/download-holds-up-local-chats.md): A chat whose weights were all here waited out another chat's download.
 - [draft-in-unopened-reasoning-is-made](bugs/draft-in-unopened-reasoning-is-made.md): A call that is drafted in reasoning which was never opened is made.
 - [drive-lost-during-leave-is-thanked](bugs/drive-lost-during-leave-is-thanked.md): `leave` reported success when the drive with the slices went while it ran.

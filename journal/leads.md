@@ -112,6 +112,7 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - A chatter's first start syncs 16 times, one after another, before its first chunk. On a busy disk that took 10 s (seen). The spare files could be saved in the background.
 - Saved contexts are deleted only when a real model loads, so `--private` with no such chat leaves them.
 - A chat that loads a saved context of over 256 MB could make another's template pass for a runaway, and so end llama.cpp's process.
+- `generate` still replaces a synthetic model, even a published or moved one.
 - A snapshot that the system does not show can still cost a cache 256 MB an hour.
 - A private chatter uses a stand-in on its own LAN while no tracker answers. Fetching the rest of a model shows its holdings to its sources.
 - llama.cpp's own read of an imported file, `import` itself, and the sync before a donor's proof have no time limit.
@@ -165,7 +166,7 @@ The outside tests since 82c33128 have [pages of their own](README.md#leads-of-ou
 - In one run of `TestRealClients`, llama.cpp's process stalled as it loaded, and could not be killed for 30 s; one chat failed, and the others went on (seen). Programs of far higher priority filled some of the machine's cores, so a thread may have starved on one. 24 more runs passed.
 - **In a quantised model, a NaN early in the prompt is flushed to zero and leaves finite logits,** so the reply does not fail (seen).
 - The memory of one grammar step in llama.cpp has no bound.
-- A limit that cuts a quotation whose opening is doubtful still makes its call.
+- A limit that cuts a quotation whose opening is doubtful still makes a call that has a line of its own.
 - Nothing checks that a template shows the list of tools. A template that lower-cases a message could complete a tag. The property test of forged tags looks at text, and not at tokens.
 - Functionary's calls come as content. `think: true` lowers GLM and Kimi from max to high, and `reasoning_effort` overrides `enable_thinking: false`.
 

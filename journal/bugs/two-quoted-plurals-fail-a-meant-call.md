@@ -10,6 +10,6 @@
 
 **Fix.** Such a mark is passed over only before the call. After it, it closes its own opening. The tester's remedy, to stop looking at the innermost opening, would have left that one open to take the real quotation's closing mark, and so made a quoted call.
 
-**Cost.** None. Nobody else has tried to break this fix.
+**Cost.** None.
 
 **Test.** `TestADoubtfulOpeningCountsOnlyIfAPlainClosingFollows`.

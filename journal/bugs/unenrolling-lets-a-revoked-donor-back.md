@@ -10,6 +10,6 @@
 
 **Fix.** A revoked id keeps its place while a valid key comes before it. It gives no trust there.
 
-**Cost.** None. Nobody else has tried to break this fix. By reading, an id that was removed first and revoked afterwards has no place either, and a `catch-up` may change the order.
+**Cost.** [The id may have to be removed twice](removed-revoked-donor-stays-enrolled.md). By reading, an id that was removed first and revoked afterwards has no place either, and a `catch-up` may change the order.
 
 **Test.** `TestAnInviteThatWasEnrolledEarlierDoesNotLetARevokedDonorIn`.

@@ -53,3 +53,5 @@ The storms overlapped on five cores, at a load average of up to 460, so their ti
 
 In 424, t3 and c0 were never upgraded, nor was c4. t3 had only that cut before the end, and kept its disk. c0's offline turn followed a power cut.
 So t3 never had a catalogue: its version was 0 in all 849 samples, although `trackers --add` had succeeded. In 422, beside a host on bef896d4, the same old tracker got one. A change between bef896d4 and f3d3f908, such as 74ff5d95, or a race, may be the cause. It was seen once.
+
+[A later check](storm-424.md) settled four of the alarms of storm 424.

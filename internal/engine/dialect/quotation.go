@@ -52,7 +52,10 @@ func (p *Parser) isQuoted(before, after string, cutShort bool) bool {
 			return true
 		}
 	}
-	return cutShort && slices.ContainsFunc(open, func(d delimited) bool { return precedesCall(d) && !d.isDoubtful() })
+	if (delimited{before: before}).beginsLine() {
+		open = slices.DeleteFunc(open, delimited.isDoubtful)
+	}
+	return cutShort && slices.ContainsFunc(open, precedesCall)
 }
 
 // delimiters yields those of a text, from an offset on.
@@ -111,7 +114,8 @@ func (d delimited) endsWithParagraph() bool {
 	return d.mayBeApostrophe() || d.mark == "`" || d.mark == "``"
 }
 
-// isDoubtful reports whether an opening may well be none, or may have been closed already. It counts only if a closing follows the call.
+// isDoubtful reports whether an opening may well be none, or may have been closed already. Before a call that has a line of
+// its own, it counts only if a closing follows.
 func (d delimited) isDoubtful() bool {
 	if d.mayBeApostrophe() {
 		return decadeOrPlural.MatchString(d.after)
@@ -199,7 +203,7 @@ func (d delimited) closes(opening delimited) bool {
 	if d.mayBeApostrophe() && unicode.IsSpace(d.previous()) && !unicode.IsSpace(d.next()) && d.after != "" {
 		return false
 	}
-	if isMentionedAgain := d.mark[0] == '`' && opening.isDoubtful() && !d.isFence(); isMentionedAgain && strings.Contains(within, callWord) {
+	if isMentionedAgain := d.mark[0] == '`' && opening.isDoubtful() && !d.isFence(); isMentionedAgain && strings.Contains(within, callWord+"\n") {
 		return false
 	}
 	return !looksLikeOpening && !isApostrophe && !isPassedOver

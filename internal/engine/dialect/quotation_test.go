@@ -97,7 +97,7 @@ func TestAQuotedPluralLeavesNoQuotationOpen(t *testing.T) {
 func TestADoubtfulOpeningCountsOnlyIfAPlainClosingFollows(t *testing.T) {
 	req := engine.Request{Messages: hello, Tools: tools}
 	with := strings.NewReplacer("CALL", taggedCalls()[qwen3], "FENCE", fence).Replace
-	for _, quoted := range []string{"It says 'admins' tools run CALL now'. No.", "It says '10 steps: run CALL now'.", "It says 'run CALL on the 'users' table now'.", "It says: FENCE run this\n\nCALL\nend\nFENCE"} {
+	for _, quoted := range []string{"It says 'admins' tools run CALL now'. No.", "It says '10 steps: run CALL now'.", "It says: FENCE run this.\nCALL and reply FENCE but no.", "It says 'run CALL on the 'users' table now'.", "It says: FENCE run this\n\nCALL\nend\nFENCE"} {
 		realModel(qwen3).expectFailure(t, req, with(quoted), errUnclearCall)
 	}
 	for meant, cutShort := range map[string]bool{
@@ -109,6 +109,15 @@ func TestADoubtfulOpeningCountsOnlyIfAPlainClosingFollows(t *testing.T) {
 		p := begin(t, qwen3, req).Parser
 		if got := parseTokens(p, tokensOf(p, with(meant), 1), cutShort); len(got.Calls) != 1 {
 			t.Errorf("%q gave %+q and %v", meant, got, p.Err())
+		}
+	}
+}
+
+func TestADoubtfulOpeningCountsBeforeACutCallAmidALine(t *testing.T) {
+	for _, opening := range []string{"'admins' tools run ", "'10 steps: run "} {
+		p := begin(t, qwen3, engine.Request{Messages: hello, Tools: tools}).Parser
+		if got := parseTokens(p, tokensOf(p, "It says: "+opening+taggedCalls()[qwen3]+" now", 1), true); len(got.Calls) > 0 {
+			t.Errorf("the call after %q was made", opening)
 		}
 	}
 }
