@@ -114,7 +114,9 @@ func fingerprint(t *testing.T, dir string) map[string][sha256.Size]byte {
 	check(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		// Even a command that fails has talked to a tracker. A running node saves the count each minute, through a temporary file.
 		countsTraffic := err == nil && strings.HasPrefix(entry.Name(), "traffic.json")
-		if err != nil || entry.IsDir() || countsTraffic {
+		// A running tracker saves this list in the same way, by its own clock.
+		notesSpreading := strings.HasPrefix(path, filepath.Join(dir, "tracker", "spreading.json"))
+		if err != nil || entry.IsDir() || countsTraffic || notesSpreading {
 			return err
 		}
 		data, err := os.ReadFile(path)
