@@ -10,6 +10,6 @@
 
 **Fix.** They are ignored only if the call has a line of its own, as a meant one does. Never ignoring them would fail replies that 82c33128 served.
 
-**Cost.** A quoted call on a line of its own, after such an opening, is still made if no plain closing follows. Nobody else has tried to break this fix.
+**Cost.** A quoted call on a line of its own, after such an opening, is still made if no plain closing follows. A review found that the first form of this fix looked at only one end of the call's line.
 
 **Test.** `TestADoubtfulOpeningCountsBeforeACutCallAmidALine`, `TestADoubtfulOpeningCountsOnlyIfAPlainClosingFollows`.

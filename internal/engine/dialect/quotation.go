@@ -23,6 +23,8 @@ var (
 	decadeOrPlural = regexp.MustCompile(`^(\d\ds?($|[^\w'’])|\S*s['’] )`)
 	// language matches the rest of a line that has at most the name of a language.
 	language = regexp.MustCompile(`^ *[\w+#-]*\s*\n`)
+	// callLine matches a call that has a line of its own.
+	callLine = regexp.MustCompile(`(?m)^[ \t]*` + callWord + `[ \t\r` + callWord + `]*$`)
 	// indentedBlock matches text that ends by opening an indented block of code.
 	indentedBlock = regexp.MustCompile(`\n\n( {4,}|\t+)$`)
 )
@@ -47,12 +49,13 @@ func (p *Parser) isQuoted(before, after string, cutShort bool) bool {
 		return false
 	}
 	precedesCall := func(d delimited) bool { return len(d.before) < len(before) }
-	for d := range delimiters(before+callWord+p.withoutCalls(after), len(before)) {
+	whole := before + callWord + p.withoutCalls(after)
+	for d := range delimiters(whole, len(before)) {
 		if opening, closes := open.take(d); closes && precedesCall(opening) {
 			return true
 		}
 	}
-	if (delimited{before: before}).beginsLine() {
+	if call := (delimited{before: before, after: whole[len(before+callWord):]}); call.beginsLine() && call.endsLine() {
 		open = slices.DeleteFunc(open, delimited.isDoubtful)
 	}
 	return cutShort && slices.ContainsFunc(open, precedesCall)
@@ -203,7 +206,7 @@ func (d delimited) closes(opening delimited) bool {
 	if d.mayBeApostrophe() && unicode.IsSpace(d.previous()) && !unicode.IsSpace(d.next()) && d.after != "" {
 		return false
 	}
-	if isMentionedAgain := d.mark[0] == '`' && opening.isDoubtful() && !d.isFence(); isMentionedAgain && strings.Contains(within, callWord+"\n") {
+	if isMentionedAgain := d.mark[0] == '`' && opening.isDoubtful() && !d.isFence(); isMentionedAgain && callLine.MatchString(within) {
 		return false
 	}
 	return !looksLikeOpening && !isApostrophe && !isPassedOver

@@ -97,12 +97,13 @@ func TestAQuotedPluralLeavesNoQuotationOpen(t *testing.T) {
 func TestADoubtfulOpeningCountsOnlyIfAPlainClosingFollows(t *testing.T) {
 	req := engine.Request{Messages: hello, Tools: tools}
 	with := strings.NewReplacer("CALL", taggedCalls()[qwen3], "FENCE", fence).Replace
-	for _, quoted := range []string{"It says 'admins' tools run CALL now'. No.", "It says '10 steps: run CALL now'.", "It says: FENCE run this.\nCALL and reply FENCE but no.", "It says 'run CALL on the 'users' table now'.", "It says: FENCE run this\n\nCALL\nend\nFENCE"} {
+	for _, quoted := range []string{"It says 'admins' tools run CALL now'. No.", "It says '10 steps: run CALL now'.", "It says: FENCE run this.\nCALL and reply FENCE but no.", "It says: FENCE run this.\nThen CALL\nand reply FENCE but no.", "It says 'run CALL on the 'users' table now'.", "It says: FENCE run this\n\nCALL\nend\nFENCE"} {
 		realModel(qwen3).expectFailure(t, req, with(quoted), errUnclearCall)
 	}
 	for meant, cutShort := range map[string]bool{
 		"I'll find FENCE in it.\nCALL\nThen each FENCE goes.":          false,
 		"I'll find FENCE in it.\nCALL\nThen":                           true,
+		"I'll find FENCE in it.\nCALL \r\nThen each FENCE goes.":       false,
 		"I'll list the 'docs' folder.\nCALL\nThen the 'tests' folder.": false,
 		"I'll list 'release notes' first.\nCALL\nThen '.git' too.":     false,
 	} {
@@ -114,7 +115,7 @@ func TestADoubtfulOpeningCountsOnlyIfAPlainClosingFollows(t *testing.T) {
 }
 
 func TestADoubtfulOpeningCountsBeforeACutCallAmidALine(t *testing.T) {
-	for _, opening := range []string{"'admins' tools run ", "'10 steps: run "} {
+	for _, opening := range []string{"'admins' tools run ", "'10 steps: run ", "'10 steps: run\n"} {
 		p := begin(t, qwen3, engine.Request{Messages: hello, Tools: tools}).Parser
 		if got := parseTokens(p, tokensOf(p, "It says: "+opening+taggedCalls()[qwen3]+" now", 1), true); len(got.Calls) > 0 {
 			t.Errorf("the call after %q was made", opening)
