@@ -12,7 +12,7 @@ def scenario():
     need(lambda: op.catalogue("tracker"), 30, "the tracker to save the catalogue")
     time.sleep(2)
     for folder in ("operator", "tracker"):
-        shutil.copytree(f"{op.dir}/{folder}", f"{second.dir}/{folder}", ignore=shutil.ignore_patterns("*.sock"))
+        shutil.copytree(f"{op.dir}/{folder}", f"{second.dir}/{folder}", ignore=shutil.ignore_patterns("*.sock", "*.tmp"))
     if not CONTROL:
         swarm.seed.stop()
     second.start("seed", *second.listen, "--advertise", f"127.0.0.1:{second.port}")

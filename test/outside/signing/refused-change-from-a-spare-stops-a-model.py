@@ -15,7 +15,7 @@ def scenario():
     op = Host(v1).host("--new-swarm")
     donor = Node("donor", op.invite).donate("50MB")
     spare = Node("spare")
-    shutil.copytree(f"{op.dir}/operator", f"{spare.dir}/operator")
+    shutil.copytree(f"{op.dir}/operator", f"{spare.dir}/operator", ignore=shutil.ignore_patterns("*.tmp"))
     seed = ("seed", *spare.listen, "--advertise", f"{spare.ip}:{spare.port}")
     spare.start(*seed)
     need(lambda: spare.id in op.catalogue("tracker")["seeds"], 60, "the second seed to be listed")
