@@ -33,4 +33,4 @@ The last key is what keeps donors apart. All donors rank a slice's holders alike
 
 One more lookup for each 16 slices that are shed. `--force` may wait 23 s for an origin that does not answer, and spend as long again on proofs.
 
-A paused donor can ask nobody. With `--force` it takes doubles first, and then retired slices. [The opposite guess lost data](bugs/force-keeps-a-discarded-version.md).
+A paused donor can ask nobody, so [it refuses `--force`](bugs/paused-force-deletes-last-copies.md). One that asks and gets no answer takes doubles first, and then retired slices. [The opposite guess lost data](bugs/force-keeps-a-discarded-version.md).

@@ -120,6 +120,10 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	if name == "disk" && value == "" && command == "donate" && running == nil {
 		return errors.New("the setting disk cannot be unset while a service donates from this data folder; to stop donating and free the disk, run `kestrel leave`")
 	}
+	if force {
+		// The donor keeps the new cap even if the deletion fails or is interrupted. A full disk may take the file only afterwards.
+		_ = env.saveSetting(files, name, value)
+	}
 	overCache := name == "cache" && env.dir.OverCache(checked.node.limits.Cache)
 	applied := true
 	if running != nil {
@@ -128,6 +132,11 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 		}
 		if applied, err = running.Change(ctx, name, value, force); err != nil {
 			return err
+		}
+	}
+	if force {
+		if status, _ := running.Status(ctx); status.SacrificedSlices > 0 { // The disk has been freed, whether or not this is known.
+			env.note("Deleted %d slices of which no other copy could be found, so the swarm may have lost them.", status.SacrificedSlices)
 		}
 	}
 	switch {

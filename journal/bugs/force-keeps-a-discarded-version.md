@@ -10,6 +10,6 @@
 
 **Fix.** Where nothing is known, the two are presumed alike, so the retired one goes first. A discarded slice goes before any but an import's double.
 
-**Cost.** A paused donor that is forced may delete a retired version's last copies beside listed slices that others have.
+**Cost.** A donor that is forced while it can reach nobody may delete a retired version's last copies beside listed slices that others have.
 
 **Test.** `TestWithTheServerLostAForcedCapKeepsTheListedModel`, `TestTheOrderOfDeletionKeepsItsPromises`, and the script of this name.

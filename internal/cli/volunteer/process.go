@@ -2,6 +2,7 @@
 package volunteer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/chatter"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
@@ -165,6 +167,7 @@ func (p *Process) Status(context.Context) (control.Status, error) {
 		status.DonatedBytes, _ = p.donor.Store().Room.Usage()
 		status.ShutOut = p.donor.ShutOut()
 		status.ExcessBytes = p.donor.Donor().ExcessBytes()
+		status.SacrificedSlices = p.donor.Donor().Sacrificed()
 		if err := p.donor.Donor().Obstacle(); err != nil && status.ExcessBytes > 0 {
 			status.Obstacle = err.Error()
 		}
@@ -178,6 +181,35 @@ func (p *Process) Change(ctx context.Context, name, value string, force bool) (a
 		err := p.cfg.Donate(value)
 		return err == nil, err
 	}
+	applied, err := p.apply(name, value, force)
+	if !applied || !force {
+		return applied, err
+	}
+	return true, p.forceDisk(ctx, value)
+}
+
+// forceDisk has the donor, if there is one, shrink to a size. That can take a minute, in which other commands must still be obeyed.
+func (p *Process) forceDisk(ctx context.Context, value string) error {
+	p.mu.Lock()
+	running := p.donor
+	p.mu.Unlock()
+	var size units.Bytes
+	if err := size.Set(value); err != nil || running == nil {
+		return err
+	}
+	switch err := running.Donor().Force(ctx, int64(size)); {
+	case errors.Is(err, network.ErrPaused):
+		return fmt.Errorf("disk is set to %s, but the donor is still over that, because it cannot ask which of its copies are the swarm's last while %s; "+
+			"let it use the network and run this command again, or delete every copy now with `kestrel leave --force`",
+			size, cmp.Or(p.Traffic().Paused, "it is paused"))
+	case err != nil:
+		return fmt.Errorf("the donor has not shrunk to %s, because %w", size, err)
+	}
+	return nil
+}
+
+// apply is Change, but deletes nothing.
+func (p *Process) apply(name, value string, force bool) (applied bool, _ error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if name == InviteSetting {
@@ -202,9 +234,6 @@ func (p *Process) Change(ctx context.Context, name, value string, force bool) (a
 		return false, err
 	}
 	p.enforcer.Set(*p.cfg.Limits)
-	if force && p.donor != nil {
-		p.donor.Donor().Force(ctx)
-	}
 	return true, nil
 }
 

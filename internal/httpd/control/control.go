@@ -60,6 +60,8 @@ type Status struct {
 	ExcessBytes int64 `json:"excess_bytes"`
 	// Obstacle says what keeps the donor over its limits, if that is not the want of a proof.
 	Obstacle string `json:"obstacle,omitempty"`
+	// SacrificedSlices counts the slices that the latest forced change of disk has deleted without hearing of another copy.
+	SacrificedSlices int64 `json:"sacrificed_slices,omitzero"`
 	// Build names the release that the process runs.
 	Build string `json:"build,omitzero"`
 	// ShutOut is the reason why the trackers reject this donor. It is empty if they accept it.

@@ -202,7 +202,7 @@ func TestALoweredCapWithNoAnchorHasItsExcessCopiedAndNoMore(t *testing.T) {
 	if own, copied := len(kept(d, m)), len(kept(heir, m)); own < m.Len() || copied > excess || before >= excess {
 		t.Errorf("it has %d of %d slices, and the heir has gone from %d to %d", own, m.Len(), before, copied)
 	}
-	d.Donor.Force(t.Context())
+	donor.Force(t.Context(), d.Donor)
 	for i := range m.Len() {
 		if hash := m.Slice(i).Hash; !d.Store.Has(hash) && !heir.Store.Has(hash) {
 			t.Errorf("when forced, it left slice %d with two copies", i)
@@ -231,7 +231,7 @@ func TestAForcedCapTakesSpareCopiesFirstHoweverManyThereAre(t *testing.T) {
 			}
 
 			d.Store.Room.SetLimits(last*trackertest.SliceBytes, 0)
-			d.Donor.Force(t.Context())
+			donor.Force(t.Context(), d.Donor)
 			if lost := lostSlices(old, donors); lost > 0 || d.Donor.ExcessBytes() > 0 {
 				t.Errorf("%d slices have no copy left, and it is %d bytes over its cap", lost, d.Donor.ExcessBytes())
 			}
@@ -256,7 +256,7 @@ func TestAForcedCapTakesAListedModelsSpareCopiesBeforeARetiredOnesLast(t *testin
 	distrust(t, s, d)
 
 	d.Store.Room.SetLimits(old.Bytes(), 0)
-	d.Donor.Force(t.Context())
+	donor.Force(t.Context(), d.Donor)
 	if held := len(kept(d, old)); held < old.Len() || d.Donor.ExcessBytes() > 0 {
 		t.Errorf("it kept %d of %d last copies, and is %d bytes over its cap", held, old.Len(), d.Donor.ExcessBytes())
 	}

@@ -69,7 +69,7 @@ type Donor struct {
 	// unwritable limits the warnings that the disk refuses writes.
 	unwritable rate.Sometimes
 
-	stored, evicted, failed atomic.Int64
+	stored, evicted, failed, sacrificed atomic.Int64
 	// reassurances counts the times that the tracker has said that other donors are still fetching this one's slices.
 	reassurances atomic.Int64
 	// vacancy is nil until the owner wants all the disk back.

@@ -86,3 +86,9 @@ func CanvassTwice(ctx context.Context, d *Donor) {
 	d.canvass(ctx, rounds)
 	d.canvass(ctx, rounds)
 }
+
+// Force has a donor meet its present cap at any cost.
+func Force(ctx context.Context, d *Donor) error {
+	_, capBytes := d.cfg.Store.Room.Usage()
+	return d.Force(ctx, capBytes)
+}

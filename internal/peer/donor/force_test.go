@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/store/storetest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/trackertest"
@@ -44,7 +45,7 @@ func TestAForcedCapWaitsForASlowDonorBeforeItTakesLastCopies(t *testing.T) {
 
 	wakes.Store(new(time.Now().Add(10 * time.Second)))
 	d.Store.Room.SetLimits(old.Bytes()-int64(old.Len()/2)*trackertest.SliceBytes, 0)
-	d.Donor.Force(t.Context())
+	donor.Force(t.Context(), d.Donor)
 	if lost := lostSlices(old, donors); lost > 0 || d.Donor.ExcessBytes() > 0 {
 		t.Errorf("%d slices have no copy left, and it is %d bytes over its cap", lost, d.Donor.ExcessBytes())
 	}
@@ -56,5 +57,51 @@ func TestADonorSaysWhatItKeepsOfAVersionBeforeItHearsThatItIsRetired(t *testing.
 	indexes, err := audit.Inventory(t.Context(), donors[0].Host, donors[1].Host.Self(), m)
 	if err != nil || len(indexes) != m.Len() {
 		t.Errorf("it named %d of its %d slices: %v", len(indexes), m.Len(), err)
+	}
+}
+
+// A watchedStore calls a function, if there is one, whenever it is asked what it holds.
+type watchedStore struct {
+	store.Reader
+	asked *atomic.Pointer[func()]
+}
+
+func (s watchedStore) Durable(h manifest.Hash) bool {
+	if asked := s.asked.Load(); asked != nil {
+		(*asked)()
+	}
+	return s.Reader.Durable(h)
+}
+
+func TestAPauseOrAnotherCapEndsAForcedDeletion(t *testing.T) {
+	t.Parallel()
+	for name, interrupt := range map[string]func(*trackertest.Node){
+		"pause":     func(d *trackertest.Node) { d.Host.SetPaused(true) },
+		"lower cap": func(d *trackertest.Node) { d.Store.Room.SetLimits(1, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := trackertest.New(t, 1)
+			distrust(t, s)
+			old := s.Publish("old", 10)
+			var asked atomic.Pointer[func()]
+			other := s.Add(wire.Donor, 50)
+			other.Disguise = func(r store.Reader) store.Reader { return watchedStore{r, &asked} }
+			d := s.Donors(1, 50)[0]
+			donors := []*trackertest.Node{d, other.Start()}
+			awaitWhole(s, old, donors)
+			withdraw(t, s, d, "old")
+			for i := 0; i < old.Len(); i += 2 {
+				storetest.Lose(other.Store, old.Slice(i).Hash)
+			}
+
+			capBytes := old.Bytes() - int64(old.Len()/2)*trackertest.SliceBytes
+			d.Store.Room.SetLimits(capBytes, 0)
+			asked.Store(new(func() { interrupt(d) }))
+			err := d.Donor.Force(t.Context(), capBytes)
+			if lost := lostSlices(old, donors); lost > 0 || err == nil {
+				t.Errorf("%d slices have no copy left, and the deletion ended with %v", lost, err)
+			}
+		})
 	}
 }

@@ -185,7 +185,7 @@ func TestAForcedCapTakesARetiredModelsSpareCopiesFirst(t *testing.T) {
 	}
 
 	d.Store.Room.SetLimits(old.Bytes()-int64(old.Len()/2)*trackertest.SliceBytes, 0)
-	d.Donor.Force(t.Context())
+	donor.Force(t.Context(), d.Donor)
 	if lost := lostSlices(old, donors); lost > 0 || d.Donor.ExcessBytes() > 0 {
 		t.Errorf("%d slices have no copy left, and it is %d bytes over its cap", lost, d.Donor.ExcessBytes())
 	}
@@ -225,7 +225,7 @@ func TestAnInterruptedForceDeletesNoLastCopyThatItCouldSpare(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	d.Store.Room.SetLimits(m.Bytes()-int64(m.Len()/2)*trackertest.SliceBytes, 0)
-	d.Donor.Force(ctx)
+	donor.Force(ctx, d.Donor)
 	if lost := lostSlices(m, donors); lost > 0 {
 		t.Errorf("%d slices have no copy left", lost)
 	}

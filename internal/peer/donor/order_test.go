@@ -75,7 +75,7 @@ func TestAForcedCapTakesWhatTheSeedHasBeforeALastCopy(t *testing.T) {
 	s.Await("it has heard", func() bool { return n.Store.Room.ObsoleteBytes() == old.Bytes() })
 	d, files := twin(t, n, donor.Config{})
 	files.Room.SetLimits(old.Bytes(), 0)
-	d.Force(t.Context())
+	donor.Force(t.Context(), d)
 	wantOnly(t, files, old, live)
 }
 
@@ -232,7 +232,7 @@ func TestWithTheServerLostAForcedCapKeepsTheListedModel(t *testing.T) {
 	s.Trackers[0].Stop()
 	d, files := twin(t, n, donor.Config{})
 	files.Room.SetLimits(live.Bytes(), 0)
-	d.Force(t.Context())
+	donor.Force(t.Context(), d)
 	wantOnly(t, files, live, old)
 }
 
@@ -240,7 +240,7 @@ func TestACapIsMetFromTheModelWhoseFileTheSeedStillHas(t *testing.T) {
 	t.Parallel()
 	s, lost, seeded, n := twoModels(t)
 	deleteSeedsFile(t, s, "m")
-	for _, meet := range []func(*donor.Donor, context.Context){(*donor.Donor).Force, func(d *donor.Donor, ctx context.Context) { donor.Shed(ctx, d) }} {
+	for _, meet := range []func(*donor.Donor, context.Context){func(d *donor.Donor, ctx context.Context) { donor.Force(ctx, d) }, func(d *donor.Donor, ctx context.Context) { donor.Shed(ctx, d) }} {
 		d, files := twin(t, n, donor.Config{Mirrors: seeded.Contains}) // So the lost model comes first in the order.
 		files.Room.SetLimits(lost.Bytes(), 0)
 		meet(d, t.Context())
@@ -279,7 +279,7 @@ func wantForceToKeepWhatHasRotted(t *testing.T, s *trackertest.Swarm, m *manifes
 	rotAtSeed(t, s, m)
 	d, files := twin(t, n, donor.Config{})
 	files.Room.SetLimits(trackertest.SliceBytes, 0)
-	d.Force(t.Context())
+	donor.Force(t.Context(), d)
 	if left := files.List(); len(left) != 1 || left[0] != m.Slice(rotten).Hash {
 		t.Errorf("it kept %d slices, and not just the last copy", len(left))
 	}
@@ -295,7 +295,7 @@ func TestAForcedCapDeletesNoCopyForADownload(t *testing.T) {
 	_, err = files.Begin(hashes, false)
 	must(t, err)
 	files.Room.SetLimits(m.Bytes()-1, 0)
-	d.Force(t.Context())
+	donor.Force(t.Context(), d)
 	if held := len(files.List()); held < m.Len()-1 {
 		t.Errorf("it kept only %d of %d slices, which all fit", held, m.Len()-1)
 	}
@@ -395,7 +395,7 @@ func TestAForcedCapReliesOnlyOnDonorsThatAnswer(t *testing.T) {
 	deleteSeedsFile(t, s, "m")
 	dead.Store(true)
 	files.Room.SetLimits(lost.Bytes(), 0)
-	d.Force(t.Context())
+	donor.Force(t.Context(), d)
 	wantOnly(t, files, lost, seeded)
 }
 
@@ -420,6 +420,6 @@ func TestAForcedCapTakesWhatASlowWebServerHasBeforeWhatItHasLost(t *testing.T) {
 	distrust(t, s, n)
 	d, files := twin(t, n, donor.Config{Web: slowWeb{lost}})
 	files.Room.SetLimits(lost.Bytes(), 0)
-	d.Force(t.Context())
+	donor.Force(t.Context(), d)
 	wantOnly(t, files, lost, served)
 }

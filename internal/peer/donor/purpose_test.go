@@ -30,7 +30,7 @@ func TestAForcedCapTakesADamagedFileBeforeALastCopy(t *testing.T) {
 	d.Donor.Halt("it is to fetch no replacement")
 	quarantine(t, d.Store, m.Slice(3))
 	d.Store.Room.SetLimits(m.Bytes()-1, 0)
-	d.Donor.Force(t.Context())
+	donor.Force(t.Context(), d.Donor)
 	if damaged, sound := len(d.Store.Quarantine.List()), len(d.Store.List()); damaged > 0 || sound != m.Len()-1 {
 		t.Errorf("it keeps %d damaged files, and %d of %d sound ones", damaged, sound, m.Len()-1)
 	}

@@ -2,6 +2,7 @@ package donor_test
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -65,7 +66,7 @@ func TestADonorThatStartsOverItsCapDeletesAWithdrawnModelFirst(t *testing.T) {
 			t.Fatalf("it deleted slice %d of the live model", i)
 		}
 	}
-	restarted.Force(t.Context())
+	donor.Force(t.Context(), restarted)
 	if held := len(slices.List()); held != live.Len() || !slices.Has(live.Slice(0).Hash) {
 		t.Errorf("when forced, it kept %d slices, and not just the live model's", held)
 	}
@@ -77,7 +78,7 @@ func TestForceEndsWithItsCommand(t *testing.T) {
 	s.Seed.Stop()
 	d := donors[0]
 	d.Store.Room.SetLimits(8*trackertest.SliceBytes, 0)
-	d.Donor.Force(t.Context())
+	donor.Force(t.Context(), d.Donor)
 	d.Store.Room.SetLimits(1, 0)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second) // The timeout ends the wait for a tracker.
 	defer cancel()

@@ -1,0 +1,39 @@
+//go:build unix
+
+package test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+func TestAPausedDonorSavesAForcedCapButDeletesNothingBlindly(t *testing.T) {
+	t.Parallel()
+	s := newReadySwarm(t)
+	d := s.donor(1.1)
+	s.awaitCopies(1, 1)
+	s.seed.kill()
+	m := d.on
+	size := fmt.Sprint(modelBytes/2000, "kB")
+	m.run("pause")
+	m.begin("config", "disk", size, "--force").fail("last", "kestrel resume")
+	if held := m.heldBytes(wire.Donor); held != modelBytes {
+		t.Fatalf("it has %d bytes of %d, although it could ask nobody", held, modelBytes)
+	}
+	inForce := m.config().Settings["disk"]
+	d.kill()
+	if saved := m.config().Settings["disk"]; saved != inForce || saved == "" {
+		t.Errorf("disk was %q, but %q is saved", inForce, saved)
+	}
+
+	m.donate(1.1)
+	m.run("resume")
+	forced := m.begin("config", "disk", size, "--force")
+	forced.succeed()
+	wantWords(t, forced.stderr.String(), "no other copy could be found")
+	if held := m.heldBytes(wire.Donor); held > modelBytes/2 {
+		t.Errorf("after the pause it still has %d bytes", held)
+	}
+}
