@@ -17,7 +17,9 @@ func newRmCommand(env *environment) *cobra.Command {
 		Use:   "rm MODEL | --withdrawn",
 		Short: "Delete the weights that your chats with a model have fetched",
 		Long: `Rm deletes a model's weights from your cache. Copies that you keep as a donor stay, and so does a file that
-you imported. Removing a replaced version keeps the weights that the current version shares with it. If that is
+you imported, although neither your chats nor your donor will use that file any more.
+
+Removing a replaced version keeps the weights that the current version shares with it. If that is
 most of them, rm also downloads the current version's header. If nothing else differs, you can still chat
 offline. Otherwise chat once online, or run kestrel pull --all, first. The old version stays in kestrel list
 while any of its weights are here.`,
@@ -35,9 +37,14 @@ while any of its weights are here.`,
 				if !withdrawn {
 					remove = func(ctx context.Context) (int64, error) { return c.Remove(ctx, args[0]) }
 				}
+				lent := len(env.dir.Lent())
 				freed, err := remove(cmd.Context())
 				if err != nil {
 					return err
+				}
+				if len(env.dir.Lent()) < lent {
+					env.note("Your donor no longer serves the file that you had imported. Before you delete that file, " +
+						"see in `kestrel status` that the swarm has other copies. `kestrel import` serves it again.")
 				}
 				if env.dir.HasImports() {
 					models, _ := c.List(cmd.Context()) // The removal has worked, whether or not the rest can be listed.

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
+	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
 )
 
@@ -42,5 +43,50 @@ func TestALeaverHandsOnItsImportedCopyOrSaysThatItCannot(t *testing.T) {
 	s.Await("the leaver to be free", func() bool { return leave() == nil })
 	if held := len(heir.Store().List()); held < s.Model.Len() {
 		t.Errorf("the other donor has %d of %d slices", held, s.Model.Len())
+	}
+}
+
+// startImporter starts a donor whose owner has imported a copy of the model's file.
+func startImporter(t *testing.T, s *nodetest.Swarm) (_ *node.Donor, file string) {
+	t.Helper()
+	file = filepath.Join(t.TempDir(), "own.gguf")
+	data, _ := os.ReadFile(s.File)
+	os.WriteFile(file, data, 0o600)
+	cfg := node.Config{DataDir: t.TempDir(), SiblingDir: t.TempDir(), DiskBytes: 10 * s.Model.Bytes()}
+	chatter := s.StartChatter(node.Config{DataDir: cfg.SiblingDir})
+	if _, err := chatter.Import(t.Context(), s.Model.Name(), file); err != nil {
+		t.Fatal(err)
+	}
+	chatter.Close()
+	importer := s.StartDonor(cfg)
+	s.Await("the import to be lent", func() bool { return len(importer.Store().List()) == s.Model.Len() })
+	return importer, file
+}
+
+func leaveWithin(t *testing.T, d *node.Donor, patience time.Duration) error {
+	return d.Leave(t.Context(), patience, donor.Terms{StillNeeded: func(manifest.Hash) bool { return false }})
+}
+
+func TestATrustedDonorsImportedFileIsACopyButNoAnchor(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	if err := s.Operator.TrustEveryone(true); err != nil {
+		t.Fatal(err)
+	}
+	importer, _ := startImporter(t, s)
+	leaver := s.StartDonor(node.Config{DiskBytes: 10 * s.Model.Bytes()})
+	s.Await("the other donor to fill", func() bool {
+		return len(leaver.Store().List()) == s.Model.Len() && leaver.Metadata().Catalog().Evicts()
+	})
+	s.Seed.Close()
+
+	sample := audit.Sample{Ref: s.Model.Ref(1), Slice: s.Model.Slice(1)}
+	testimony, err := audit.ExamineWitness(t.Context(), leaver.Host(), audit.Claim{Peer: importer.Self(), Keeper: true, Samples: []audit.Sample{sample}})
+	if proofs := testimony.Proofs(); len(proofs) != 1 || !proofs[0].Imported {
+		t.Errorf("the importer's proofs are %+v: %v", proofs, err)
+	}
+	leaveWithin(t, leaver, 3*time.Second)
+	if held := len(leaver.Store().List()); held < s.Model.Len() {
+		t.Errorf("%d slices are left only in a file that any program may delete", s.Model.Len()-held)
 	}
 }

@@ -62,3 +62,11 @@ func lendImports(v *Volunteer) *lender {
 	v.tasks.Go(func() { l.files.Follow(v.ctx, lentFilesPeriod) })
 	return l
 }
+
+// Lendable returns the slices that the chatter in dir has imported, and may lend to a donor. Their files may be away.
+func Lendable(dir string) []manifest.Hash {
+	if dir == "" || MayBePrivate(dir) {
+		return nil
+	}
+	return store.ListImports(filepath.Join(dir, SlicesDir))
+}

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -328,4 +329,11 @@ func (link *linkedSlice) verifiedHashes(d disk) ([]byte, error) {
 	hashes := make([]byte, link.Chunks()*manifest.HashBytes)
 	_, err = f.ReadAt(hashes, int64(link.Bytes))
 	return hashes, err
+}
+
+// ListImports lists the slices that a store's folder has imported. It does not look at the user's files.
+func ListImports(dir string) (hashes []manifest.Hash) {
+	// A list that cannot be read lends nothing.
+	_ = eachTable(dir, func(_ disk, table *linkTable) { hashes = slices.AppendSeq(hashes, maps.Keys(table.byHash)) })
+	return hashes
 }

@@ -9,8 +9,9 @@ import "net/netip"
 // Version 9 gained some fields after its first build, so those are optional for as long as that version is accepted.
 // Version 10 adds what testdata/frames-10.txt has beyond frames-9.txt.
 // Version 11 tells the operator which invite each member has used, and whether it is an established donor.
+// Version 12 has a witness say whether its copy lies in an imported file.
 const (
-	Version = 11
+	Version = 12
 	// OldestVersion is the oldest protocol version that this one can talk to.
 	OldestVersion = 9
 )

@@ -53,9 +53,17 @@ func (m *Challenge) fields(c *codec) {
 // Verified says that the sender has just read all of a slice from its disk, found it sound, and is keeping it.
 type Verified struct {
 	Ref manifest.Ref
+	// Imported means that the slice lies in a file of the sender's owner, which any other program may delete.
+	Imported bool
 }
 
 // Kind implements Message.
 func (*Verified) Kind() Kind { return KindVerified }
 
-func (m *Verified) fields(c *codec) { c.ref(&m.Ref) }
+func (m *Verified) fields(c *codec) {
+	c.ref(&m.Ref)
+	if c.ended() {
+		return
+	}
+	c.bool(&m.Imported)
+}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,6 +28,14 @@ type Donation struct {
 	Manifests []*manifest.Manifest
 }
 
+// Lent returns the slices that the donor, if there is one, is to serve from its owner's imported files.
+func (d Dir) Lent() []manifest.Hash {
+	if _, err := os.Stat(d.Node(wire.Donor)); err != nil {
+		return nil
+	}
+	return node.Lendable(d.Node(wire.Chatter))
+}
+
 // DonatedSwarms returns the swarms whose slices the donor may have, in its own files or imported ones. The argument named selects the current swarm,
 // as it does for Invite. If some slice is in no manifest on the disk, any swarm that the donor has run in may be its owner.
 func (d Dir) DonatedSwarms(named string) (donations []Donation) {
@@ -41,10 +48,7 @@ func (d Dir) DonatedSwarms(named string) (donations []Donation) {
 	if len(roots) == 0 && currentErr == nil {
 		roots = append(roots, current.Root)
 	}
-	var lent []manifest.Hash
-	if cache := d.slices(wire.Chatter); store.HasImports(cache) && !node.MayBePrivate(d.Node(wire.Chatter)) {
-		lent = slices.Collect(maps.Keys(store.SurveyImports(cache)))
-	}
+	lent := d.Lent()
 	unknown := slices.Clone(files)
 	listed := make(map[catalog.Key][]*manifest.Manifest)
 	owners := make(map[catalog.Key]bool)

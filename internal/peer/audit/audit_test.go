@@ -31,7 +31,8 @@ func (w weights) prove(offset int) proof {
 }
 
 func (w weights) judge(answer []byte, offset int) error {
-	return checkAnswer(wire.NewReader(bytes.NewReader(answer)), Sample{Slice: w.hashes.Slice()}, offset, false)
+	_, err := checkAnswer(wire.NewReader(bytes.NewReader(answer)), Sample{Slice: w.hashes.Slice()}, offset, false)
+	return err
 }
 
 func frames(messages ...wire.Message) (buf []byte) {

@@ -163,12 +163,14 @@ func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
 			if err := p.upload.Wait(ctx, to.Subnet(), proofBytes, proofBytes); err != nil {
 				return err
 			}
+			wasImported := p.imported(slice.Hash)
 			made, err := read()
 			if errors.Is(err, os.ErrDeadlineExceeded) { // A plain refusal would say that this node lacks the slice.
 				return wire.Write(to, &wire.Refuse{Ref: spot.Ref, Busy: true})
 			}
 			if err == nil {
-				answer = append([]wire.Message{&wire.Verified{Ref: spot.Ref}}, made.messages(slice, spot)...)
+				verified := &wire.Verified{Ref: spot.Ref, Imported: wasImported || p.imported(slice.Hash)}
+				answer = append([]wire.Message{verified}, made.messages(slice, spot)...)
 			}
 		}
 		if err := wire.Write(to, answer...); err != nil {
@@ -176,6 +178,12 @@ func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
 		}
 	}
 	return nil
+}
+
+// imported reports whether the node reads a slice from a file of its owner's.
+func (p *prover) imported(hash manifest.Hash) bool {
+	files, isStore := p.holdings.(*store.Store)
+	return isStore && files.Imports.Linked(hash)
 }
 
 // reading returns the slice of a challenge's spot i, and a function that verifies all of it and makes the proof. The function is nil

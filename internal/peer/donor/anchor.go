@@ -75,6 +75,9 @@ func (d *Donor) askAnchor(ctx context.Context, e errand, patience time.Duration,
 		d.way.withheld.hear(e.Peer.ID, true)
 	}
 	for _, proof := range testimony.Proofs() {
+		if proof.Imported { // The witness may have files of its own for the other slices.
+			continue
+		}
 		if !retain.Anchored(d.cfg.Metadata.Catalog(), proof) {
 			return errUntrusted
 		}

@@ -76,6 +76,9 @@ func drawTrial(r *rand.Rand) trial {
 	if oneIn(8) {
 		c.stamp.Digest++
 	}
+	for i := range c.proofs {
+		c.proofs[i].Imported = oneIn(6)
+	}
 	return c
 }
 
@@ -93,7 +96,7 @@ func (c trial) anchored() bool {
 		if len(c.Catalog.Enrolled) > 0 {
 			trusted = enrolled(p.Invite)
 		}
-		return p.Hash == c.Hash && noon.Add(c.wait).Sub(p.At) < 30*time.Second && (p.FromWeb || p.Witness == seed || trusted)
+		return p.Hash == c.Hash && noon.Add(c.wait).Sub(p.At) < 30*time.Second && (p.FromWeb || p.Witness == seed || (trusted && !p.Imported))
 	})
 }
 

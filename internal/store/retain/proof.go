@@ -20,6 +20,9 @@ type Proof struct {
 	Invite  catalog.Key
 	// FromWeb means that the witness is instead the model's web origin, and has sent the whole slice.
 	FromWeb bool
+	// Imported means that the witness has the slice only in a file of its owner's. That is a copy, but no anchor, since another
+	// program may delete it at any time, and asks nobody.
+	Imported bool
 	// At is when the witness was asked. An answer may wait in a buffer for any time.
 	At time.Time
 }
@@ -32,7 +35,8 @@ func (p Proof) fresh(now time.Time) bool {
 // Anchored reports whether the operator answers for the witness of any of some proofs.
 func Anchored(signed catalog.Catalog, proofs ...Proof) bool {
 	return slices.ContainsFunc(proofs, func(p Proof) bool {
-		return p.FromWeb || slices.Contains(signed.Seeds, p.Witness) || signed.Trusts(p.Invite)
+		keptByTrustedDonor := signed.Trusts(p.Invite) && !p.Imported
+		return p.FromWeb || slices.Contains(signed.Seeds, p.Witness) || keptByTrustedDonor
 	})
 }
 
