@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 func TestALeaverHandsOnItsImportedCopyOrSaysThatItCannot(t *testing.T) {
@@ -82,7 +83,7 @@ func TestATrustedDonorsImportedFileIsACopyButNoAnchor(t *testing.T) {
 
 	sample := audit.Sample{Ref: s.Model.Ref(1), Slice: s.Model.Slice(1)}
 	testimony, err := audit.ExamineWitness(t.Context(), leaver.Host(), audit.Claim{Peer: importer.Self(), Keeper: true, Samples: []audit.Sample{sample}})
-	if proofs := testimony.Proofs(); len(proofs) != 1 || !proofs[0].Imported {
+	if proofs := testimony.Proofs(); len(proofs) != 1 || proofs[0].Custody != (wire.Custody{Imported: true, Pinned: true}) {
 		t.Errorf("the importer's proofs are %+v: %v", proofs, err)
 	}
 	leaveWithin(t, leaver, 3*time.Second)

@@ -53,8 +53,15 @@ func (m *Challenge) fields(c *codec) {
 // Verified says that the sender has just read all of a slice from its disk, found it sound, and is keeping it.
 type Verified struct {
 	Ref manifest.Ref
-	// Imported means that the slice lies in a file of the sender's owner, which any other program may delete.
+	Custody
+}
+
+// Custody says how a witness keeps a slice.
+type Custody struct {
+	// Imported means that the slice lies in a file of the witness's owner, which any other program may delete.
 	Imported bool
+	// Pinned means that no tracker can have the copy evicted.
+	Pinned bool
 }
 
 // Kind implements Message.
@@ -66,4 +73,5 @@ func (m *Verified) fields(c *codec) {
 		return
 	}
 	c.bool(&m.Imported)
+	c.bool(&m.Pinned)
 }

@@ -67,12 +67,12 @@ type Sample struct {
 
 // Examine returns nil if the peer proves the whole claim.
 func Examine(ctx context.Context, host *network.Host, claim Claim) error {
-	return challenge(ctx, host, claim, false, func(_ network.Conn, _ Sample, _ bool, verdict error) error { return verdict })
+	return challenge(ctx, host, claim, false, func(_ network.Conn, _ Sample, _ wire.Custody, verdict error) error { return verdict })
 }
 
 // challenge asks a peer for a proof of each sample, and passes the verdict on each to heard, until that returns an error.
 func challenge(ctx context.Context, host *network.Host, claim Claim, whole bool,
-	heard func(_ network.Conn, _ Sample, imported bool, verdict error) error,
+	heard func(_ network.Conn, _ Sample, _ wire.Custody, verdict error) error,
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
@@ -94,8 +94,8 @@ func challenge(ctx context.Context, host *network.Host, claim Claim, whole bool,
 	r := wire.NewReader(conn)
 	for i, s := range claim.Samples {
 		impatience.Reset(patience)
-		imported, verdict := checkAnswer(r, s, m.Spots[i].Offset, whole)
-		if err := heard(conn, s, imported, verdict); err != nil {
+		custody, verdict := checkAnswer(r, s, m.Spots[i].Offset, whole)
+		if err := heard(conn, s, custody, verdict); err != nil {
 			return err
 		}
 	}
@@ -117,8 +117,8 @@ func newChallenge(claim Claim, whole bool) *wire.Challenge {
 }
 
 // checkAnswer reads the peer's answer for one sample, and returns nil if it is a valid proof. If whole is set, the peer must also
-// say that it has verified all of the slice, and whether that lies in an imported file.
-func checkAnswer(r *wire.Reader, s Sample, offset int, whole bool) (imported bool, _ error) {
+// say that it has verified all of the slice, and how it keeps that.
+func checkAnswer(r *wire.Reader, s Sample, offset int, whole bool) (custody wire.Custody, _ error) {
 	r.FieldLimit = maxPathBytes
 	r.Weights = func(_ *wire.Chunks, n int) ([]byte, error) {
 		if n > LeafBytes {
@@ -132,34 +132,34 @@ func checkAnswer(r *wire.Reader, s Sample, offset int, whole bool) (imported boo
 	for hashed := false; ; {
 		m, err := r.Read()
 		if err != nil {
-			return false, err
+			return custody, err
 		}
 		switch m := m.(type) {
 		case *wire.Verified:
 			if verified || m.Ref != s.Ref {
-				return false, ErrDisproved
+				return custody, ErrDisproved
 			}
 			verified = true
-			imported = m.Imported
+			custody = m.Custody
 		case *wire.Hashes:
 			if hashed || (whole && !verified) {
-				return false, ErrDisproved
+				return custody, ErrDisproved
 			}
 			hashed = true
 			p.path = m.Data
 		case *wire.Chunks:
 			p.leaf = m.Data
 			if !p.proves(s.Slice, offset) {
-				return false, fmt.Errorf("%w: checking its sample of slice %v: %w", ErrDisproved, s.Ref, manifest.ErrMismatch)
+				return custody, fmt.Errorf("%w: checking its sample of slice %v: %w", ErrDisproved, s.Ref, manifest.ErrMismatch)
 			}
-			return imported, nil
+			return custody, nil
 		case *wire.Refuse:
 			if m.Busy {
-				return false, &ExcusedError{s.Ref}
+				return custody, &ExcusedError{s.Ref}
 			}
-			return false, errRefused
+			return custody, errRefused
 		default:
-			return false, ErrDisproved
+			return custody, ErrDisproved
 		}
 	}
 }

@@ -57,6 +57,8 @@ type Node struct {
 	Dropped func(manifest.Hash) bool
 	// Find, if it is set, returns a slice that it may prove as a witness although it lacks the challenger's manifest.
 	Find func(manifest.Hash) (manifest.Slice, bool)
+	// Custody, if it is set, says how it keeps a slice.
+	Custody func(manifest.Hash) wire.Custody
 	// Served, if it is set, has the files from which a seed proves the slices of retired versions.
 	Served *store.Served
 	// Upload, if it is set, is the owner's cap on the rate of upload. A seed's proofs are many enough to count against it.
@@ -77,6 +79,9 @@ type prover struct {
 
 // Serve makes host answer challenges from the slices in holdings.
 func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, node Node) {
+	if node.Custody == nil {
+		node.Custody = func(manifest.Hash) wire.Custody { return wire.Custody{} }
+	}
 	p := &prover{
 		meta: meta, holdings: holdings, node: node,
 		samples: network.NewSubnetLimiter(samplesPerS, sampleBurst),
@@ -163,13 +168,15 @@ func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
 			if err := p.upload.Wait(ctx, to.Subnet(), proofBytes, proofBytes); err != nil {
 				return err
 			}
-			wasImported := p.imported(slice.Hash)
+			custody := p.node.Custody(slice.Hash)
 			made, err := read()
 			if errors.Is(err, os.ErrDeadlineExceeded) { // A plain refusal would say that this node lacks the slice.
 				return wire.Write(to, &wire.Refuse{Ref: spot.Ref, Busy: true})
 			}
 			if err == nil {
-				verified := &wire.Verified{Ref: spot.Ref, Imported: wasImported || p.imported(slice.Hash)}
+				// An import takes the place of the node's own file if that goes during the reading.
+				custody.Imported = custody.Imported || p.node.Custody(slice.Hash).Imported
+				verified := &wire.Verified{Ref: spot.Ref, Custody: custody}
 				answer = append([]wire.Message{verified}, made.messages(slice, spot)...)
 			}
 		}
@@ -178,12 +185,6 @@ func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
 		}
 	}
 	return nil
-}
-
-// imported reports whether the node reads a slice from a file of its owner's.
-func (p *prover) imported(hash manifest.Hash) bool {
-	files, isStore := p.holdings.(*store.Store)
-	return isStore && files.Imports.Linked(hash)
 }
 
 // reading returns the slice of a challenge's spot i, and a function that verifies all of it and makes the proof. The function is nil

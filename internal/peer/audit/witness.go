@@ -20,8 +20,8 @@ type Testimony struct {
 	Invite catalog.Key
 	// Proved lists the slices that the witness has read in full, found sound, and is keeping.
 	Proved []Sample
-	// imported holds those of them that the witness has only in its owner's files.
-	imported map[manifest.Hash]bool
+	// custody says how the witness keeps each of them.
+	custody map[manifest.Hash]wire.Custody
 	// At is when the peer was asked.
 	At time.Time
 }
@@ -29,7 +29,7 @@ type Testimony struct {
 // Proofs returns a proof for each slice that the testimony covers.
 func (t Testimony) Proofs() (proofs []retain.Proof) {
 	for _, s := range t.Proved {
-		proofs = append(proofs, retain.Proof{Hash: s.Slice.Hash, Witness: t.Witness, Invite: t.Invite, Imported: t.imported[s.Slice.Hash], At: t.At})
+		proofs = append(proofs, retain.Proof{Hash: s.Slice.Hash, Witness: t.Witness, Invite: t.Invite, Custody: t.custody[s.Slice.Hash], At: t.At})
 	}
 	return proofs
 }
@@ -37,13 +37,13 @@ func (t Testimony) Proofs() (proofs []retain.Proof) {
 // ExamineWitness asks a peer to verify all of each slice in a claim, and to prove it. A slice that the peer refuses is left out of
 // the testimony. An error says why the peer did not answer for every slice, and what it had proved by then still holds.
 func ExamineWitness(ctx context.Context, host *network.Host, claim Claim) (Testimony, error) {
-	t := Testimony{At: time.Now(), imported: make(map[manifest.Hash]bool)}
-	err := challenge(ctx, host, claim, true, func(conn network.Conn, s Sample, imported bool, verdict error) error {
+	t := Testimony{At: time.Now(), custody: make(map[manifest.Hash]wire.Custody)}
+	err := challenge(ctx, host, claim, true, func(conn network.Conn, s Sample, custody wire.Custody, verdict error) error {
 		t.Witness = conn.Remote()
 		t.Invite = catalog.Key(conn.Ticket())
 		if verdict == nil {
 			t.Proved = append(t.Proved, s)
-			t.imported[s.Slice.Hash] = imported
+			t.custody[s.Slice.Hash] = custody
 		}
 		if errors.Is(verdict, errRefused) {
 			return nil

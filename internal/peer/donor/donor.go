@@ -126,7 +126,7 @@ func New(cfg Config) *Donor {
 		unwritable: rate.Sometimes{Interval: warnEvery},
 	}
 	cfg.Trackers.SetSpace(d.offeredSpace)
-	cfg.Trackers.SetFinder(d.findForWitness)
+	cfg.Trackers.SetWitness(trackerclient.Witness{Find: d.findForWitness, Custody: d.custody})
 	return d
 }
 

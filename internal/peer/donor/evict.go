@@ -82,18 +82,16 @@ func (d *Donor) evictWith(ctx context.Context, series *evictor, e wire.Eviction)
 	}
 
 	step := d.judgeEviction(slice.Hash)
+	if !step.NeedsProof() {
+		return false
+	}
 	sample := audit.Sample{Ref: e.Ref, Slice: slice}
 	var claims []audit.Claim
-	for _, w := range e.Witnesses {
-		repeated := slices.ContainsFunc(claims, func(c audit.Claim) bool { return c.Peer.ID == w.ID })
-		worthAsking := step.MayAsk(w.ID) && !repeated && !series.silent.has(w.ID)
-		if worthAsking {
-			claims = append(claims, audit.Claim{Peer: w, Samples: []audit.Sample{sample}, Keeper: true})
-		}
-	}
 	needsQuorum := step.Reason() == retain.OnQuorum
-	if !step.NeedsProof() || (needsQuorum && len(claims) < wire.Floor) {
-		return false
+	if needsQuorum {
+		if claims = d.quorumClaims(ctx, step, sample, e.Witnesses, &series.silent); len(claims) < wire.Floor {
+			return false
+		}
 	}
 	defer d.cfg.Trackers.Deleting(slice.Hash)()
 	var proofs []retain.Proof
@@ -108,6 +106,32 @@ func (d *Donor) evictWith(ctx context.Context, series *evictor, e wire.Eviction)
 		proofs = append(proofs, d.findAnchorsProof(ctx, sample)...)
 	}
 	return d.delete(step, proofs...)
+}
+
+// quorumClaims returns a claim for each of some holders that can be one of a quorum. If too few outrank this donor, it asks the others
+// whether their copies are pinned. Those answers permit nothing, so the donor stays a witness for the lower ranks meanwhile.
+func (d *Donor) quorumClaims(ctx context.Context, step retain.Step, sample audit.Sample, holders []wire.Peer, silent *silentWitnesses) (claims []audit.Claim) {
+	var lower []audit.Claim
+	seen := map[wire.PeerID]bool{d.cfg.Host.Self().ID: true}
+	for _, h := range holders {
+		switch claim := (audit.Claim{Peer: h, Samples: []audit.Sample{sample}, Keeper: true}); {
+		case seen[h.ID] || silent.has(h.ID):
+		case step.MayAsk(h.ID):
+			claims = append(claims, claim)
+		default:
+			lower = append(lower, claim)
+		}
+		seen[h.ID] = true
+	}
+	for ; len(claims) < wire.Floor && len(claims)+len(lower) >= wire.Floor; lower = lower[1:] {
+		question := lower[0]
+		question.Patience = lateProof
+		testimony, _ := d.examineWitness(ctx, question) // A holder that does not answer is left out.
+		if slices.ContainsFunc(testimony.Proofs(), func(p retain.Proof) bool { return p.Pinned }) {
+			claims = append(claims, lower[0])
+		}
+	}
+	return claims
 }
 
 // gatherProofs returns the testimony of up to three (wire.Floor) of the given donors that they have a slice. It examines only that

@@ -180,3 +180,16 @@ func TestASurplusCopyThatAnEarlierSwarmListsMakesWayForARepair(t *testing.T) {
 	}
 	knownbug.Shows(t, "new-swarm-never-evicts-inherited-copies", err, "it keeps a fourth copy, although three others were proved")
 }
+
+func TestAPinnedCopyOfLowerRankLetsAnotherBeEvicted(t *testing.T) {
+	t.Parallel()
+	_, m, donors := full(t, 4)
+	for i, cfg := range []donor.Config{{Mirrors: m.Contains}, {OfOtherSwarm: m.Contains}} {
+		r := ranked(m.Slice(i), donors)
+		twin(t, r[3], cfg)
+		evict(t, r[2], m.Ref(i), r[0], r[1], r[3])
+		if r[2].Store.Has(m.Slice(i).Hash) {
+			t.Errorf("case %d: it keeps a fourth copy, although the lowest holder will never evict its own", i)
+		}
+	}
+}

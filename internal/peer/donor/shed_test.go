@@ -2,7 +2,6 @@ package donor_test
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"testing"
 	"time"

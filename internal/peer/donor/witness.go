@@ -5,7 +5,9 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // A witness is a peer that proves its copy of a slice which this donor is to delete. An eviction needs wire.Floor of them, and
@@ -35,4 +37,11 @@ func (d *Donor) examineWitness(ctx context.Context, claim audit.Claim) (audit.Te
 		return audit.Testimony{}, errNotEnrolled
 	}
 	return t, err
+}
+
+// custody says how the donor keeps a slice that it proves to another.
+func (d *Donor) custody(hash manifest.Hash) wire.Custody {
+	imported := d.cfg.Store.Imports.Linked(hash)
+	slice := d.about(hash)
+	return wire.Custody{Imported: imported, Pinned: imported || slice.Mirrored || slice.OfOtherSwarm}
 }

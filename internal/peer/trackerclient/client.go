@@ -111,7 +111,7 @@ type Client struct {
 	unchecked map[manifest.Hash]bool
 	voucher   wire.Voucher
 	space     func() store.Space
-	finder    func(manifest.Hash) (manifest.Slice, bool)
+	witness   Witness
 	// driveAway means that what the donor has now lies in the mount point of a drive that is away.
 	driveAway bool
 	// spareBytes is the room for repairs that are ordered by trackers which the donor does not follow.
@@ -174,7 +174,7 @@ func (c *Client) Run(ctx context.Context) error {
 	unready := func() bool { return c.checking() || ctx.Err() != nil }
 	audit.Serve(c.host, c.metadata, c.holdings, audit.Node{
 		Keeper: c.keeper, Checking: unready, Deleting: c.isDeleting, Dropped: c.droppedLately, Find: c.findSlice,
-		Served: c.served, Upload: c.upload,
+		Custody: c.custody, Served: c.served, Upload: c.upload,
 	})
 	running.Go(func() {
 		c.book.keepSaved(ctx, func(err error) {

@@ -156,16 +156,34 @@ func (c *Client) SetDriveAway(away bool) {
 	c.driveAway = away
 }
 
-// SetFinder sets the function by which the donor, as a witness, finds a slice whose manifest it lacks.
-func (c *Client) SetFinder(finder func(manifest.Hash) (manifest.Slice, bool)) {
+// A Witness is what only the donor can tell, when others ask it for proofs.
+type Witness struct {
+	// Find returns a slice whose manifest the donor may lack.
+	Find func(manifest.Hash) (manifest.Slice, bool)
+	// Custody says how the donor keeps a slice.
+	Custody func(manifest.Hash) wire.Custody
+}
+
+// SetWitness must be called before the donor's standing becomes wire.Keeping.
+func (c *Client) SetWitness(w Witness) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.finder = finder
+	c.witness = w
+}
+
+func (c *Client) custody(hash manifest.Hash) wire.Custody {
+	c.mu.Lock()
+	custody := c.witness.Custody
+	c.mu.Unlock()
+	if custody == nil {
+		return wire.Custody{}
+	}
+	return custody(hash)
 }
 
 func (c *Client) findSlice(hash manifest.Hash) (manifest.Slice, bool) {
 	c.mu.Lock()
-	finder := c.finder
+	finder := c.witness.Find
 	c.mu.Unlock()
 	if finder == nil {
 		return manifest.Slice{}, false

@@ -78,6 +78,7 @@ func drawTrial(r *rand.Rand) trial {
 	}
 	for i := range c.proofs {
 		c.proofs[i].Imported = oneIn(6)
+		c.proofs[i].Pinned = oneIn(6)
 	}
 	return c
 }
@@ -112,7 +113,7 @@ func (c trial) hasQuorum() bool {
 	donors := make(map[wire.PeerID]bool)
 	invites := make(map[catalog.Key]bool)
 	for _, p := range c.proofs {
-		above := (enrols && !enrolled(c.Ticket)) || wire.Outranks(c.Hash, p.Witness, c.Self)
+		above := (enrols && !enrolled(c.Ticket)) || wire.Outranks(c.Hash, p.Witness, c.Self) || (p.Pinned && p.Witness != c.Self)
 		if above && !p.FromWeb && (!enrols || enrolled(p.Invite)) {
 			donors[p.Witness] = true
 			invites[p.Invite] = true
@@ -210,10 +211,12 @@ func TestEvictionsAtOneMomentLeaveThreeCopiesThatCount(t *testing.T) {
 		var holders []Proof
 		for _, i := range r.Perm(9)[:1+r.IntN(9)] {
 			holders = append(holders, Proof{Hash: slice.Hash, Witness: wire.PeerID{byte(i)}, Invite: catalog.Key{byte(r.IntN(8))}, At: noon})
+			holders[len(holders)-1].Pinned = r.IntN(6) == 0
 		}
 		left := 0
 		before := evictions
 		for i, h := range holders {
+			slice.Mirrored = h.Pinned
 			c := trial{Donor{Catalog: signed, Self: h.Witness, Ticket: h.Invite}, slice, Evict, slices.Delete(slices.Clone(holders), i, i+1), 0, signed.Stamp()}
 			if c.permit().Holds() {
 				evictions++

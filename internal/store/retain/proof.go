@@ -20,9 +20,7 @@ type Proof struct {
 	Invite  catalog.Key
 	// FromWeb means that the witness is instead the model's web origin, and has sent the whole slice.
 	FromWeb bool
-	// Imported means that the witness has the slice only in a file of its owner's. That is a copy, but no anchor, since another
-	// program may delete it at any time, and asks nobody.
-	Imported bool
+	wire.Custody
 	// At is when the witness was asked. An answer may wait in a buffer for any time.
 	At time.Time
 }
@@ -32,7 +30,8 @@ func (p Proof) fresh(now time.Time) bool {
 	return max(now.Sub(p.At), now.Sub(p.At.Round(0))) < ProofLife
 }
 
-// Anchored reports whether the operator answers for the witness of any of some proofs.
+// Anchored reports whether the operator answers for the witness of any of some proofs. An imported file is a copy, but no
+// anchor, since another program may delete it at any time, and asks nobody.
 func Anchored(signed catalog.Catalog, proofs ...Proof) bool {
 	return slices.ContainsFunc(proofs, func(p Proof) bool {
 		keptByTrustedDonor := signed.Trusts(p.Invite) && !p.Imported
@@ -40,8 +39,8 @@ func Anchored(signed catalog.Catalog, proofs ...Proof) bool {
 	})
 }
 
-// MayAsk reports whether a donor can be one of a quorum. It must outrank this donor for the slice, so that two donors never each rely
-// on the other's copy. Nobody relies on a donor that enrolment leaves out, so everyone outranks that.
+// MayAsk reports whether a donor can be one of a quorum, even if its copy is not pinned. It must outrank this donor for the slice, so
+// that two donors never each rely on the other's copy. Nobody relies on a donor that enrolment leaves out, so everyone outranks that.
 func (s Step) MayAsk(witness wire.PeerID) bool {
 	return !s.donor.Catalog.MayWitness(s.donor.Ticket) || wire.Outranks(s.slice.Hash, witness, s.donor.Self)
 }
@@ -52,7 +51,8 @@ func (s Step) Adds(quorum []Proof, p Proof) bool {
 	repeated := slices.ContainsFunc(quorum, func(q Proof) bool {
 		return q.Witness == p.Witness || (signed.Enrols() && q.Invite == p.Invite)
 	})
-	qualifies := !p.FromWeb && s.MayAsk(p.Witness) && signed.MayWitness(p.Invite)
+	stays := p.Witness != s.donor.Self && (p.Pinned || s.MayAsk(p.Witness))
+	qualifies := !p.FromWeb && stays && signed.MayWitness(p.Invite)
 	return qualifies && !repeated
 }
 
