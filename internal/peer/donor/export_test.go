@@ -19,6 +19,7 @@ var (
 
 	ExamineWitness = (*Donor).examineWitness
 	TrimObsolete   = (*Donor).trimObsolete
+	MakeWay        = (*Donor).makeWay
 	Situation      = (*Donor).situation
 	TryNewAnchor   = (*Donor).tryNewAnchor
 	OfferedSpace   = (*Donor).offeredSpace

@@ -20,7 +20,7 @@ import (
 // proof (package retain), whether for an order or for its owner's limits. So no tracker, however wrong, can have the last copy deleted
 // within its week. The operator can, by signing a catalogue that discards the retired models, and the owner can force it.
 //
-// A seed or a web origin proves such a slice, but only donors serve it to the conversations that began with that version. So the
+// A seed or a web origin proves such a slice, but the operator may delete that old file at any time. So the
 // donor first goes through its obsolete slices for those that another donor keeps, and only then through the rest, as far as room is
 // needed. Those that are then left seem to be last copies, so it stops offering their room for a while (withhold.go).
 
@@ -29,6 +29,8 @@ const (
 	inventoryPatience = 2 * time.Second
 	// inventoryLife is how long their word is relied on. A search rests whenever it has freed enough, perhaps for days.
 	inventoryLife = 20 * time.Second
+	// inventoryReuse is how long it also serves for the next stage of a search.
+	inventoryReuse = time.Second / 4
 	// firstPatience is how long an anchor may take before the search turns to the others. A repair needs room just when
 	// donors have died, and the trackers go on naming those for some seconds.
 	firstPatience = time.Second
@@ -60,8 +62,10 @@ type wayMaker struct {
 	// untried lists the slices that the search has yet to come to, the next one last.
 	untried []manifest.Hash
 	stage   stage
-	// orderedAt is when untried was put in order.
-	orderedAt time.Time
+	// keepers holds the other donors that said, at heardAt, that they keep each obsolete slice.
+	keepers  map[manifest.Hash][]wire.Source
+	heardAt  time.Time
+	decliner decliner
 	// late holds the anchors that have taken longer than firstPatience, and postponed the slices that they may have. Those are
 	// tried again at the end of the stage, during which patient is set.
 	late      map[retain.AnchorID]bool
@@ -114,7 +118,7 @@ func (d *Donor) makeWay(ctx context.Context) {
 		if w.version != now.Catalog.Version {
 			w.begin(now.Catalog.Version)
 		}
-		if len(w.untried) > 0 && time.Since(w.orderedAt) > inventoryLife {
+		if len(w.untried) > 0 && time.Since(w.heardAt) > inventoryLife {
 			w.untried = d.slicesOfStage(ctx, w.stage, w.untried)
 		}
 		if len(w.untried) == 0 && len(w.postponed) > 0 {
@@ -138,6 +142,11 @@ func (d *Donor) makeWay(ctx context.Context) {
 			}
 			continue
 		}
+		if w.stage == lastResort && d.leavesOrdersToOthers(ctx) {
+			w.withheld.shorten()
+			w.end()
+			return
+		}
 		d.makeWayFrom(ctx, d.nextCandidates(max(lackingBytes, minSearchBytes), least))
 	}
 }
@@ -152,24 +161,28 @@ func (w *wayMaker) begin(version uint64) {
 	w.answered = make(map[wire.PeerID]bool)
 }
 
-// slicesOfStage returns those of some obsolete slices that a stage is to try, the first one last. Where donors are trusted, their
-// proofs show which slices are spare. Elsewhere an origin proves them all, and the order rests on the other donors' word.
+// slicesOfStage returns those of some obsolete slices that a stage is to try, the first one last. The order rests on the other
+// donors' word. Where those are trusted, one that has not given its word in time may still give a proof.
 func (d *Donor) slicesOfStage(ctx context.Context, s stage, obsolete []manifest.Hash) (chosen []manifest.Hash) {
-	var keepers map[manifest.Hash][]wire.Source
-	takesAll := s == lastResort || d.cfg.Metadata.Catalog().Evicts()
-	switch {
-	case !takesAll:
-		keepers = d.retiredKeepers(ctx, obsolete, inventoryPatience)
-	case s == outranked:
-		return nil
+	w := &d.way
+	now := d.situation()
+	if now.Discards() {
+		return obsolete
 	}
-	d.way.orderedAt = time.Now()
+	if time.Since(w.heardAt) > inventoryReuse {
+		all := d.cfg.Store.Room.Obsolete()
+		inventories := d.retiredInventories(ctx, all, inventoryPatience)
+		w.keepers = keepersOf(all, inventories)
+		w.decliner.sparers = sparersAmong(inventories)
+		w.heardAt = time.Now()
+	}
 	held := make([]holding, len(obsolete))
 	for i, hash := range obsolete {
-		held[i] = holding{Sample: audit.Sample{Slice: manifest.Slice{Hash: hash}}, holders: keepers[hash]}
+		held[i] = holding{Sample: audit.Sample{Slice: manifest.Slice{Hash: hash}}, holders: w.keepers[hash]}
 	}
 	for _, h := range slices.Backward(d.inOrder(held, d.sourcesIfProved)) {
-		if spare := s == spareAnywhere && len(h.holders) > 0; spare || takesAll || h.place.Outranked() {
+		maybeSpare := s == spareAnywhere && (len(h.holders) > 0 || now.Catalog.Evicts())
+		if maybeSpare || s == lastResort || h.place.Outranked() {
 			chosen = append(chosen, h.Slice.Hash)
 		}
 	}
@@ -217,6 +230,10 @@ func (d *Donor) makeWayFrom(ctx context.Context, candidates []audit.Sample) {
 	defer cancel()
 	var plan []retain.Deletion
 	for _, h := range lookUp(lookup, candidates, d.cfg.Trackers.Holders) {
+		if d.way.stage == outranked { // A tracker also names donors that have died, or have deleted the slice.
+			seeds := slices.DeleteFunc(h.holders, func(s wire.Source) bool { return !d.isSeed(s.ID) })
+			h.holders = append(seeds, d.way.keepers[h.Slice.Hash]...)
+		}
 		plan = append(plan, d.deletionOf(h, d.ofAnotherStage))
 	}
 	unasked := make(map[manifest.Hash]bool)
@@ -229,12 +246,27 @@ func (d *Donor) makeWayFrom(ctx context.Context, candidates []audit.Sample) {
 		}
 	}
 	if d.lackingBytes() <= 0 { // Those that are left were not needed, and need not be last copies.
-		for _, c := range candidates {
-			d.way.untried = slices.Insert(d.way.untried, 0, c.Slice.Hash)
-		}
+		d.putBack(candidates)
 		return
 	}
 	d.way.postponed = slices.AppendSeq(d.way.postponed, maps.Keys(unasked))
+}
+
+// putBack returns to the search those of some candidates that are still stored. They keep their turn, unless a later one has gone
+// in their place, since no anchor may have them then.
+func (d *Donor) putBack(candidates []audit.Sample) {
+	w := &d.way
+	passedOver := false
+	for _, c := range slices.Backward(candidates) {
+		switch hash := c.Slice.Hash; {
+		case !d.cfg.Store.Has(hash):
+			passedOver = true
+		case passedOver:
+			w.untried = slices.Insert(w.untried, 0, hash)
+		default:
+			w.untried = append(w.untried, hash)
+		}
+	}
 }
 
 // tryAnchor runs an errand, unless its anchor has kept the search waiting. It returns false if the anchor is to be asked later.

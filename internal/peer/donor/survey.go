@@ -58,7 +58,7 @@ func (d *Donor) survey(ctx context.Context, hashes []manifest.Hash, patience tim
 	}
 	// The tracker may have gone before the donor has noticed.
 	if answers := len(s.held) > 0 || len(listed) == 0; answers && d.cfg.Trackers.Led() {
-		keepers := d.retiredKeepers(ctx, unlistedHashes, patience)
+		keepers := keepersOf(unlistedHashes, d.retiredInventories(ctx, unlistedHashes, patience))
 		for _, sample := range unlisted {
 			s.held = append(s.held, holding{Sample: sample, holders: keepers[sample.Slice.Hash]})
 			s.onSeed[sample.Slice.Hash] = false
