@@ -12,8 +12,8 @@ FUZZTIME := 30s
 STORMS := 1
 TURNS := 10000
 FAULTS := 500
-# A storm begins on this commit, which is the last release, and is upgraded.
-OLDER := 9144a3cb
+# A storm begins on this commit, which is the last release, and is upgraded. The oldest that can be given is 9144a3cb.
+OLDER := 82c33128
 PLATFORMS := linux/amd64 linux/arm64 darwin/arm64 windows/amd64
 
 .PHONY: build quick test test-deps known outside fuzz check bench hostile load-test household lint cross docs release clean

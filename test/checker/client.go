@@ -30,9 +30,25 @@ type client struct {
 
 // completion is a whole reply, one event of a stream, or an error.
 type completion struct {
-	Choices []struct{ Message, Delta struct{ Content string } }
+	Choices []struct{ Message, Delta message }
 	Error   struct{ Message string }
 	Kestrel namedVersion
+}
+
+type message struct {
+	Content   string
+	ToolCalls []struct {
+		Function struct{ Name, Arguments string }
+	} `json:"tool_calls"`
+}
+
+func (m message) text() string {
+	var text strings.Builder
+	text.WriteString(m.Content)
+	for _, call := range m.ToolCalls {
+		text.WriteString(call.Function.Name + call.Function.Arguments)
+	}
+	return text.String()
 }
 
 // ask sends a turn's request, and fills in what comes back.
@@ -58,8 +74,9 @@ func (c client) complete(ctx context.Context, t *turn) error {
 	}
 	if t.Seed != 0 {
 		// What is left out would be as the model recommends, which it is not for `kestrel run`.
-		maps.Copy(fields, map[string]any{"temperature": 1, "seed": t.Seed, "top_k": 0, "top_p": 1, "min_p": 0})
+		maps.Copy(fields, map[string]any{"temperature": t.Temperature, "seed": t.Seed, "top_k": 0, "top_p": 1, "min_p": 0})
 	}
+	maps.Copy(fields, t.shapeFields())
 	request, err := json.Marshal(fields)
 	if err != nil {
 		return err
@@ -93,7 +110,7 @@ func (t *turn) take(object []byte) error {
 		return err
 	}
 	for _, choice := range c.Choices {
-		t.Reply += choice.Message.Content + choice.Delta.Content
+		t.Reply += choice.Message.text() + choice.Delta.text()
 	}
 	t.Named = cmp.Or(c.Kestrel, t.Named)
 	t.Error = c.Error.Message

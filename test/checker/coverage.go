@@ -14,6 +14,8 @@ func (v *verdict) demandCoverage(trustsDonors bool) {
 		"turns right, in a swarm with no donor",
 		"turns right, on llama.cpp, that had to fetch",
 		"turns right, on llama.cpp, with nobody in reach",
+		"turns right, with a JSON schema",
+		"turns right, with a call",
 		"turns right, before the last node was upgraded",
 		"turns refused, with nobody in reach",
 		"turns stopped by their user",

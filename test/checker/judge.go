@@ -224,6 +224,8 @@ func (v *verdict) rightTurn(e event) {
 		", on llama.cpp, that had to fetch":    t.Model == realModel && t.FetchedBytes > 0,
 		", on llama.cpp, with nobody in reach": t.Model == realModel && t.Alone,
 		", with a model that keeps changing":   t.Versions != nil,
+		", with a JSON schema":                 t.Shape == asJSON,
+		", with a call":                        t.Shape == asCall,
 		", in a swarm with no donor":           t.Model == secondModel,
 		", before the last node was upgraded":  e.Began.Before(v.upgradedAt),
 	} {
@@ -240,7 +242,7 @@ func (t *turn) blamesTheOperator() bool {
 
 // agreesWith reports whether the reply is the reference, or the start of it if the turn failed.
 func (t *turn) agreesWith(reference string) bool {
-	return t.Reply == reference || (t.Error != "" && strings.HasPrefix(reference, t.Reply))
+	return t.meaning() == reference || (t.Error != "" && strings.HasPrefix(reference, t.meaning()))
 }
 
 func (v *verdict) deletion(e event) {

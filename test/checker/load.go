@@ -17,6 +17,7 @@ import (
 func (m *machine) converse(ctx context.Context) {
 	s := m.swarm
 	aside := s.rng("side turns", m.name)
+	varied := s.rng("varied turns", m.name)
 	for rng := s.rng("turns", m.name); sleep(ctx, between(rng, 0, 2*s.think)); {
 		first := m.model.draw(rng)
 		second := m.model.draw(rng)
@@ -33,6 +34,9 @@ func (m *machine) converse(ctx context.Context) {
 		users.Wait()
 		if aside.IntN(10) == 0 && s.changing.Load() {
 			m.takeSide(drawSideTurn(aside))
+		}
+		if m.model == s.real && varied.IntN(10) == 0 {
+			m.take(drawVariedTurn(varied), m.model.full, m.api.askMetered)
 		}
 		m.chatting.Unlock()
 	}
@@ -115,5 +119,5 @@ func (m *machine) repeatAlone(rng *rand.Rand) {
 }
 
 func (t *turn) repeated() *turn {
-	return &turn{Model: t.Model, Prompt: t.Prompt, Tokens: t.Tokens, Stream: t.Stream, Seed: t.Seed, Alone: true, Repeat: true}
+	return &turn{Model: t.Model, Prompt: t.Prompt, Tokens: t.Tokens, Stream: t.Stream, Seed: t.Seed, Temperature: t.Temperature, Alone: true, Repeat: true}
 }

@@ -5,6 +5,7 @@ package main
 import (
 	"fmt"
 	"log"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -113,13 +114,7 @@ func (s *swarm) tryLeavingWithoutTheSeed() {
 	s.seed.duringFault(kill, func() {
 		s.seed.stop(syscall.SIGKILL)
 		s.setSeedAway(true)
-		s.setShrinking(leavers, true)
-		together(leavers, quit, (*machine).quit, func() {
-			s.demand(copies, "every slice is on three disks when three donors have left", s.atFloor())
-			s.awaitRepair("they left", noticeDeath+s.slack)
-		})
-		s.setShrinking(leavers, false)
-		s.awaitRepair("they came back", noticeDeath+s.slack)
+		s.leaveAndReturn(leavers)
 		seedReturns := sync.OnceFunc(func() {
 			s.setSeedAway(false)
 			s.seed.start()
@@ -132,6 +127,31 @@ func (s *swarm) tryLeavingWithoutTheSeed() {
 		})
 		seedReturns()
 	})
+}
+
+// tryLeavingBesideTheSeed is that trial in a default swarm whose operator does nothing to help.
+func (s *swarm) tryLeavingBesideTheSeed() {
+	s.leaveAndReturn(s.donors[s.donorCount-copyFloor : s.donorCount])
+	s.lowerCaps(func() {})
+}
+
+func (s *swarm) leaveAndReturn(leavers []*machine) {
+	s.setShrinking(leavers, true)
+	together(leavers, quit, (*machine).quit, func() {
+		s.demand(copies, "every slice is on three disks when three donors have left", s.atFloor())
+		s.awaitRepair("they left", noticeDeath+s.slack)
+	})
+	s.setShrinking(leavers, false)
+	s.awaitRepair("they came back", noticeDeath+s.slack)
+}
+
+// hasOnlyUnprovableCopies reports whether a leaver has kept some slices, and none that a published file still has.
+func (m *machine) hasOnlyUnprovableCopies() bool {
+	s := m.swarm
+	kept, _, _ := m.survey()
+	s.census.mu.Lock()
+	defer s.census.mu.Unlock()
+	return len(kept) > 0 && !slices.ContainsFunc(slices.Collect(maps.Keys(kept)), s.onOrigin)
 }
 
 // hasOnlyLastRetiredCopies reports whether each slice on a leaver's disk is of the side model, is on no honest donor
@@ -166,10 +186,13 @@ func (m *machine) quit(last func()) {
 	m.process.exitExpected.Store(true)
 	if _, err := m.run(s.life, "leave"); err != nil {
 		log.Printf("%s: %v", m.name, err)
-		if s.trustNobody {
+		switch {
+		case s.keepSeed:
+			s.demand(survives, m.name+" has kept only what no anchor can prove", m.hasOnlyUnprovableCopies())
+		case s.trustNobody:
 			s.demand(survives, m.name+" says why it has kept its copies, and what frees the disk",
 				strings.Contains(err.Error(), "the swarm's seed") && strings.Contains(err.Error(), "leave --force"))
-		} else {
+		default:
 			s.demand(survives, m.name+" has kept only the last copies of retired versions", m.hasOnlyLastRetiredCopies(err.Error()))
 		}
 		s.setForced(m, true)

@@ -62,7 +62,7 @@ func drawMainTurn(rng *rand.Rand) *turn {
 // drawRealTurn picks a request that uses random sampling, since a tiny trained model has only a few greedy replies.
 func drawRealTurn(rng *rand.Rand) *turn {
 	n := rng.IntN(300)
-	return &turn{Model: realModel, Prompt: fmt.Sprint(n), Tokens: 8, Seed: 1 + n, Stream: rng.IntN(2) == 0}
+	return &turn{Model: realModel, Prompt: fmt.Sprint(n), Tokens: 8, Seed: 1 + n, Temperature: 1, Stream: rng.IntN(2) == 0}
 }
 
 // learn imports a model from its own file, and so finds what its slices must hold.

@@ -41,13 +41,15 @@ type turn struct {
 	Prompt string `json:"prompt"`
 	Tokens int    `json:"tokens"`
 	Stream bool   `json:"stream,omitempty"`
-	// Seed is the random seed for sampling at a temperature of 1. Zero asks for greedy decoding.
-	Seed int `json:"seed,omitempty"`
+	// Seed is the random seed for sampling at Temperature. Zero asks for greedy decoding.
+	Seed        int     `json:"seed,omitempty"`
+	Temperature float64 `json:"temperature,omitempty"`
+	Shape       shape   `json:"shape,omitempty"`
 
 	// StoppedAfter is when the user hangs up. It is zero for a user who waits for the whole reply.
 	StoppedAfter time.Duration `json:"stopped_after_ns,omitempty"`
 
-	// Reply is the text that came back, which is incomplete if the turn failed.
+	// Reply is the text that came back, with the name and arguments of each call, which is incomplete if the turn failed.
 	Reply string `json:"reply"`
 	Error string `json:"error,omitempty"`
 	// Reference is the reply that the model's complete file gives to the same request.

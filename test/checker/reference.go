@@ -18,8 +18,11 @@ type fullCopy struct {
 	replies sync.Map
 }
 
-// answer fills in a turn's reference.
+// answer fills in a turn's reference, unless its shape has settled that.
 func (f *fullCopy) answer(ctx context.Context, t *turn) error {
+	if t.Shape != "" {
+		return nil
+	}
 	args := append([]string{"run", "--file", f.file, "--threads", "1", t.Prompt}, t.flags()...)
 	request := strings.Join(args, " ")
 	if reply, ok := f.replies.Load(request); ok {
@@ -39,7 +42,7 @@ func (f *fullCopy) answer(ctx context.Context, t *turn) error {
 func (t *turn) flags() []string {
 	flags := []string{"--max-tokens", strconv.Itoa(t.Tokens)}
 	if t.Seed != 0 {
-		flags = append(flags, "--temperature", "1", "--seed", strconv.Itoa(t.Seed))
+		flags = append(flags, "--temperature", fmt.Sprint(t.Temperature), "--seed", strconv.Itoa(t.Seed))
 	}
 	return flags
 }

@@ -26,13 +26,13 @@ const hang = 3 * time.Minute
 type options struct {
 	kestrel, skewed, older, liar, realFile, dir string
 
-	randomSeed                   uint64
-	donorCount, chatterCount     int
-	turnCount, faultCount        int64
-	lossPercent                  float64
-	rest, think                  time.Duration
-	limit, slack, patience       time.Duration
-	enrol, trustNobody, thorough bool
+	randomSeed                             uint64
+	donorCount, chatterCount               int
+	turnCount, faultCount                  int64
+	lossPercent                            float64
+	rest, think                            time.Duration
+	limit, slack, patience                 time.Duration
+	enrol, trustNobody, keepSeed, thorough bool
 }
 
 func stormVerb(ctx context.Context, args []string) error {
@@ -57,6 +57,7 @@ func stormVerb(ctx context.Context, args []string) error {
 	flags.DurationVar(&o.patience, "patience", defaultPatience, "how long the last chats, which have no network and are meant to fail, wait for a slice")
 	flags.BoolVar(&o.enrol, "enrol", false, "enrol the honest donors, so that the liars may neither count nor witness a deletion")
 	flags.BoolVar(&o.trustNobody, "trust-nobody", false, "leave the swarm as it is by default, with no donor trusted; without this or --enrol, every donor is trusted")
+	flags.BoolVar(&o.keepSeed, "keep-seed", false, "with --trust-nobody, leave the seed up while donors leave, shrink and die, and never run discard to make room")
 	flags.BoolVar(&o.thorough, "thorough", false, "also run the longer trials, such as starving every node and measuring rates, and fail unless every kind of fault and attack was tried; it needs --skewed, --older and --real")
 	flags.Parse(args) //nolint:errcheck // Parse exits if the flags are wrong.
 	if o.kestrel == "" || o.liar == "" || o.dir == "" {
@@ -140,9 +141,13 @@ func (s *swarm) run() {
 	s.await(copies, "every slice is on three disks at first", hang, s.atFloor)
 	stages := []func(){s.second.launch, s.injectFaults, s.tryRecovery}
 	if s.thorough {
+		tryLeaving := s.tryLeavingWithoutTheSeed
+		if s.keepSeed {
+			tryLeaving = s.tryLeavingBesideTheSeed
+		}
 		stages = append(stages,
 			s.tryStarvation, s.tryPausedTrackers, s.tryRateCaps, s.second.tryRateCaps, s.second.tryLongManifest, s.second.repeatEverything,
-			s.tryStoppedReplies, s.tryVanishingFiles, s.tryLongOutages, s.tryLeavingWithoutTheSeed, s.tryRepairOnSlowLinks, s.tryOldBackup,
+			s.tryStoppedReplies, s.tryVanishingFiles, s.tryLongOutages, tryLeaving, s.tryRepairOnSlowLinks, s.tryOldBackup,
 		)
 	}
 	stages = append(stages,

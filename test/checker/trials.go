@@ -100,16 +100,20 @@ func (s *swarm) chooseVictims() (victims []*machine) {
 	return victims
 }
 
-// tryRepair takes away the seed and a third of the donors for good, without a word.
+// tryRepair takes away a third of the donors for good, without a word, and the seed too unless the storm keeps it.
 // The bytes to copy take no time to speak of, so the bound is the time to notice.
 func (s *swarm) tryRepair() {
 	victims := s.chooseVictims()
-	if s.needsDiscard(victims) {
-		s.discard()
-		victims = s.chooseVictims()
+	dead := "donors"
+	if !s.keepSeed {
+		if s.needsDiscard(victims) {
+			s.discard()
+			victims = s.chooseVictims()
+		}
+		s.seed.cutPower()
+		s.setSeedAway(true)
+		dead = "donors and the seed"
 	}
-	s.seed.cutPower()
-	s.setSeedAway(true)
 	for _, victim := range victims {
 		victim.cutPower()
 	}
@@ -117,7 +121,7 @@ func (s *swarm) tryRepair() {
 	for _, n := range s.byCopies(s.lasting, onDisk)[:copyFloor] {
 		short += n
 	}
-	what := fmt.Sprintf("%d slices are on three disks again, after %d donors and the seed died", short, len(victims))
+	what := fmt.Sprintf("%d slices are on three disks again, after %d %s died", short, len(victims), dead)
 	if !s.await(copies, what, noticeDeath+s.slack, s.atFloor) {
 		s.logShortSlices()
 	}
