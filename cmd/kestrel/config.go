@@ -29,7 +29,7 @@ func newConfigCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "config [NAME [VALUE]]",
 		Short: "Show or change this machine's limits and other settings",
-		Long: `Config shows the settings, or saves one. A new limit also takes effect at once in a kestrel that is running.
+		Long: `Config shows the settings, or saves one. A kestrel that is running begins to obey a new limit at once.
 The settings have the same names as the flags in kestrel donate --help.
 
 For max-upload, max-download, monthly-cap and cache, the value unlimited means no limit, and is saved as 0.

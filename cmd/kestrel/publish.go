@@ -27,8 +27,8 @@ func newPublishCommand(env *environment) *cobra.Command {
 		Use:   "publish FILE-or-URL",
 		Short: "Add a GGUF model to your swarm",
 		Long: `Publish adds a model to your swarm, replacing any model of the same name. It cuts the model into slices and
-signs their hashes. A running swarm offers the model at once. The seed serves from FILE itself, so leave the
-file where it is. For a model in several parts, name any one of them.
+signs their hashes. A running swarm offers a new model at once, and a new version as soon as the seed can serve
+it. The seed serves from FILE itself, so leave the file where it is. For a model in several parts, name any one.
 
 With --staged, donors copy the model, but nobody is offered it until you run kestrel release. Any version that
 it is to replace goes on answering. It is no secret meanwhile: donors can read what they hold.
