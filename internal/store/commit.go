@@ -3,114 +3,264 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 )
 
-// A committer makes a store's completed slices durable. Its goroutine is the only one that syncs
-// their files, so nobody who writes a chunk waits for a sync.
+const (
+	// A round is the files that are synced at once, which a file system can do with one write of its journal. It takes
+	// files until it has maxRoundFiles or maxRoundBytes, so that a slice for which somebody waits is never far behind.
+	maxRoundFiles = 32
+	maxRoundBytes = 64 << 20
+
+	// closePatience is for how long Close lets new rounds begin.
+	closePatience = 5 * time.Second
+)
+
+var errSyncHangs = errors.New("the disk has not finished a write for " + writePatience.String())
+
+// A committer makes a store's completed slices durable. Only it syncs their files, so nobody who
+// writes a chunk waits for a sync.
 type committer struct {
-	store *Store
-	// queue holds the slices that are whole but not yet durable. Store.mu guards it.
-	queue   []*entry
+	store   *Store
 	wake    chan struct{}
-	flush   chan chan error
-	stop    chan struct{}
 	stopped chan struct{}
+
+	// Store.mu guards all of the fields below.
+
+	// queue holds the whole slices that no round has taken from it yet.
+	queue backlog
+	// awaited has the slices of each call of Save. Rounds take those first.
+	awaited []*backlog
+	// round holds the slices that have been syncing since roundBegan.
+	round      []*entry
+	roundBegan time.Time
+	// roundEnded is closed, and replaced, after each round.
+	roundEnded chan struct{}
+	// failure is the latest error since the last call of Sync.
+	failure error
+	// closedAt is when Close was called, or zero.
+	closedAt time.Time
 }
 
 func newCommitter(s *Store) *committer {
-	return &committer{
-		store:   s,
-		wake:    make(chan struct{}, 1),
-		flush:   make(chan chan error),
-		stop:    make(chan struct{}),
-		stopped: make(chan struct{}),
-	}
+	return &committer{store: s, wake: make(chan struct{}, 1), stopped: make(chan struct{}), roundEnded: make(chan struct{})}
 }
 
 // Sync waits until every slice that is now whole is durable. It returns an error if, since the last
 // Sync, any slice was dropped because it could not be saved to disk.
 func (s *Store) Sync(ctx context.Context) error {
-	done := make(chan error, 1)
-	select {
-	case s.commits.flush <- done:
-	case <-s.commits.stop:
+	c := s.commits
+	s.mu.Lock()
+	unsaved := slices.Concat(c.round, c.queue)
+	closed := s.index.closed
+	s.mu.Unlock()
+	if closed {
 		return ErrClosed
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
-	select {
-	case err := <-done:
+	if err := c.await(ctx, unsaved, false); err != nil {
 		return err
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := c.failure
+	c.failure = nil
+	return err
+}
+
+// Save waits until those of some slices that are now whole are durable, and has them synced ahead of the others. It returns
+// an error if one was dropped meanwhile because it could not be saved to disk.
+func (s *Store) Save(ctx context.Context, hashes []manifest.Hash) error {
+	return s.commits.save(ctx, hashes, false)
+}
+
+// SaveUnlessHung is like Save, but returns an error instead of waiting for a disk that hangs.
+func (s *Store) SaveUnlessHung(ctx context.Context, hashes []manifest.Hash) error {
+	return s.commits.save(ctx, hashes, true)
+}
+
+func (c *committer) save(ctx context.Context, hashes []manifest.Hash, unlessHung bool) error {
+	s := c.store
+	var unsaved backlog
+	s.mu.Lock()
+	for _, h := range hashes {
+		if e := s.index.entries[h]; e != nil && e.awaitsSync() {
+			unsaved = append(unsaved, e)
+		}
+	}
+	untaken := new(unsaved)
+	c.awaited = append(c.awaited, untaken)
+	s.mu.Unlock()
+
+	err := c.await(ctx, unsaved, unlessHung)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c.awaited = slices.DeleteFunc(c.awaited, func(b *backlog) bool { return b == untaken })
+	for _, e := range unsaved {
+		err = cmp.Or(err, e.saveErr)
+	}
+	return err
+}
+
+// await returns nil once each of some slices is durable, or has been dropped.
+func (c *committer) await(ctx context.Context, unsaved backlog, unlessHung bool) error {
+	for stopped := false; ; {
+		c.store.mu.Lock()
+		unsaved.skipSaved()
+		roundEnded := c.roundEnded
+		patience := writePatience
+		if len(c.round) > 0 {
+			patience -= time.Since(c.roundBegan)
+		}
+		c.store.mu.Unlock()
+
+		var mayHang <-chan time.Time
+		switch {
+		case len(unsaved) == 0:
+			return nil
+		case stopped:
+			return ErrClosed
+		case unlessHung && patience <= 0:
+			return errSyncHangs
+		case unlessHung:
+			mayHang = time.After(patience)
+		}
+		select {
+		case <-roundEnded:
+		case <-mayHang:
+		case <-c.stopped:
+			stopped = true
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// A backlog lists slices that awaited a sync when they were added to it.
+type backlog []*entry
+
+// skipSaved removes slices from the front, up to the first that still awaits a sync.
+func (b *backlog) skipSaved() {
+	for len(*b) > 0 && !(*b)[0].awaitsSync() {
+		*b = (*b)[1:]
+	}
+	if len(*b) == 0 {
+		*b = nil
+	}
+}
+
+// nextRound takes the slices that are to be synced next. The awaited backlogs give one each in turn, so that a chat does not wait
+// for all of a pull. The queue fills any places that they leave.
+func nextRound(awaited []*backlog, queue *backlog) (round []*entry) {
+	roundBytes := 0
+	for _, turns := range [][]*backlog{slices.Clone(awaited), {queue}} {
+		for len(turns) > 0 && len(round) < maxRoundFiles && roundBytes < maxRoundBytes {
+			b := turns[0]
+			turns = turns[1:]
+			if b.skipSaved(); len(*b) == 0 {
+				continue
+			}
+			if e := (*b)[0]; !slices.Contains(round, e) {
+				round = append(round, e)
+				roundBytes += e.slice.Bytes
+			}
+			*b = (*b)[1:]
+			turns = append(turns, b)
+		}
+	}
+	return round
 }
 
 // enqueueLocked marks as whole an entry that has all of its chunks, and queues it to be made durable.
 func (c *committer) enqueueLocked(e *entry) {
 	c.store.index.setState(e, whole)
 	c.queue = append(c.queue, e)
+	c.wakeUp()
+}
+
+func (c *committer) wakeUp() {
 	select {
 	case c.wake <- struct{}{}:
 	default:
 	}
 }
 
-// run commits queued slices until the store closes. It needs no timer to form batches: the slower
-// the disk is, the more slices become whole during one commit.
+// run commits slices until the store closes. It needs no timer to form rounds: the slower
+// the disk is, the more slices become whole during one.
 func (c *committer) run() {
 	defer close(c.stopped)
-	// failure is the latest error since the last call of Sync.
-	var failure error
 	for {
-		select {
-		case <-c.wake:
-			failure = cmp.Or(c.commit(), failure)
-		case done := <-c.flush:
-			done <- cmp.Or(c.commit(), failure)
-			failure = nil
-		case <-c.stop:
-			// The error can be ignored, because commit has logged each failure.
-			_ = c.commit()
+		round, closing := c.beginRound()
+		switch {
+		case len(round) > 0:
+			c.commit(round)
+		case closing:
 			return
+		default:
+			<-c.wake
 		}
 	}
 }
 
-// commit makes the queued slices durable, and syncs the folder once for all of them. A slice that
+func (c *committer) beginRound() (round []*entry, closing bool) {
+	c.store.mu.Lock()
+	defer c.store.mu.Unlock()
+	closing = !c.closedAt.IsZero()
+	if !closing || time.Since(c.closedAt) < closePatience {
+		c.round = nextRound(c.awaited, &c.queue)
+		c.roundBegan = time.Now()
+	}
+	return c.round, closing
+}
+
+// stop returns once the committer has ended.
+func (c *committer) stop() {
+	c.store.mu.Lock()
+	c.closedAt = time.Now()
+	c.store.mu.Unlock()
+	c.wakeUp()
+	<-c.stopped
+}
+
+// commit makes a round's slices durable, and syncs the folder once for all of them. A slice that
 // cannot be synced is dropped. After a failed sync the kernel may have forgotten which pages were
 // unwritten, so a second sync that succeeded would prove nothing.
-func (c *committer) commit() (err error) {
+func (c *committer) commit(round []*entry) {
 	s := c.store
-	s.mu.Lock()
-	batch := c.queue
-	c.queue = nil
-	s.mu.Unlock()
-	if len(batch) == 0 {
-		return nil
-	}
 	fail := func(cause error, entries ...*entry) {
-		err = fmt.Errorf("saving a slice: %w", cause)
+		err := fmt.Errorf("saving a slice: %w", cause)
 		s.Writes.noteError(cause)
 		for _, e := range entries {
+			s.mu.Lock()
+			c.failure = err
+			e.saveErr = err
+			s.mu.Unlock()
 			s.discard(e, err)
 		}
 	}
-	for _, e := range batch {
-		if err := c.syncAndRename(e); err != nil {
-			fail(err, e)
-		}
+	var syncs sync.WaitGroup
+	for _, e := range round {
+		syncs.Go(func() {
+			if err := c.syncAndRename(e); err != nil {
+				fail(err, e)
+			}
+		})
 	}
+	syncs.Wait()
 	endWrite := s.Writes.begin()
 	if err := s.disk.Sync(); err != nil {
-		fail(err, batch...)
+		fail(err, round...)
 	}
 	endWrite()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, e := range batch {
+	for _, e := range round {
 		if !e.dropped() {
 			e.durable = true
 			if s.index.hasReplaced(e) {
@@ -120,7 +270,9 @@ func (c *committer) commit() (err error) {
 			s.watchers.announce(Event{e.slice.Hash, Stored})
 		}
 	}
-	return err
+	c.round = nil
+	close(c.roundEnded)
+	c.roundEnded = make(chan struct{})
 }
 
 // syncAndRename syncs e's file and gives it its final name, unless e is dropped first. It has

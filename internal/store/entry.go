@@ -48,6 +48,8 @@ type entry struct {
 	// Store.mu.
 	renamed bool
 	durable bool
+	// saveErr says why the file could not be made durable, if that is why the entry was dropped.
+	saveErr error
 	// written is the time that the file had when the store had finished writing it. It is zero if that is not known.
 	written time.Time
 	// optional means that the slice was begun only because there was room to spare, so that it may be
@@ -71,6 +73,9 @@ func (e *entry) name() string { return fileName(e.slice, e.renamed) }
 func (e *entry) isWhole() bool { return e.state == whole || e.state == obsolete || e.state == linked }
 
 func (e *entry) dropped() bool { return e.element == nil }
+
+// awaitsSync reports whether the committer has yet to finish with a whole slice.
+func (e *entry) awaitsSync() bool { return e.isWhole() && e.link == nil && !e.durable && !e.dropped() }
 
 // writtenBytes estimates the disk space that a slice's file takes. The file is sparse, so only the
 // chunks written so far count.

@@ -193,8 +193,8 @@ func open(d disk, opts Options) (*Store, error) {
 	return s, nil
 }
 
-// Close waits until the whole slices are durable, and closes the store. Unfinished slices stay on
-// disk, to be resumed after the next Open.
+// Close closes the store. It first makes the whole slices durable, unless that takes over closePatience. The others stay on disk,
+// as the unfinished ones do, and the next Open takes them up.
 func (s *Store) Close() error {
 	s.mu.Lock()
 	again := s.index.closed
@@ -203,8 +203,7 @@ func (s *Store) Close() error {
 	if again {
 		return nil
 	}
-	close(s.commits.stop)
-	<-s.commits.stopped
+	s.commits.stop()
 	s.Cache.SaveOrder()
 	s.handles.closeAll()
 	return s.disk.Close()

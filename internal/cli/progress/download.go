@@ -26,7 +26,7 @@ func (l *Line) Follow(ctx context.Context, poll func(context.Context) (chatter.P
 		}
 		d.observe(time.Now(), p)
 		if p.Slices == 0 && p.FirstToken == nil {
-			return ""
+			return diskStatus(p)
 		}
 		return d.String()
 	}
@@ -119,9 +119,20 @@ func Roughly(seconds float64) string {
 func (l *Line) Work(ctx context.Context, doing string, poll func(context.Context) (chatter.Progress, error)) (stop func()) {
 	return l.Keep(ctx, func(ctx context.Context) string {
 		p, err := poll(ctx)
-		if err != nil || p.Bytes == 0 {
-			return "" // Show no progress. If there is an error, the job itself reports it.
+		if err != nil {
+			return "" // Show no progress. The job itself reports the error.
+		}
+		if p.Bytes == 0 {
+			return diskStatus(p)
 		}
 		return fmt.Sprintf("%s · %s to go", doing, units.Bytes(p.Bytes))
 	})
+}
+
+// diskStatus returns the line for a job that has nothing left to fetch.
+func diskStatus(p chatter.Progress) string {
+	if p.Saving {
+		return "saving to disk"
+	}
+	return ""
 }

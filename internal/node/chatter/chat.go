@@ -29,7 +29,7 @@ func (c *Chatter) Chat(ctx context.Context, model string, req engine.Request, ou
 		_, onlyOutOfReach := errors.AsType[*exchange.NoHolderError](err)
 		switch {
 		case err == nil:
-			return reply.result, nil
+			return reply.result, c.saveWeights(ctx, m, reply, out)
 		case ctx.Err() != nil || !lacksWeights(err):
 			return reply.result, err
 		case continued && !c.cfg.Inventory.Listed(m) && !onlyOutOfReach:
@@ -52,6 +52,23 @@ type attempt struct {
 	result  engine.Result
 	// begun means that some of the reply has been passed to the caller.
 	begun bool
+	// used lists the slices that the reply has used, and those of any that were computed beside it.
+	used []int
+}
+
+// saveWeights waits until a power cut could no longer undo a finished reply. If the disk fails or hangs, the reply stands, with a notice.
+func (c *Chatter) saveWeights(ctx context.Context, m *manifest.Manifest, reply attempt, out Callbacks) error {
+	why := reply.result.NotKept
+	if err := c.cfg.Store.SaveUnlessHung(ctx, m.HashesOf(reply.used)); err != nil {
+		if ctx.Err() != nil {
+			return err
+		}
+		why = err.Error()
+	}
+	if why != "" {
+		c.resolver.notify(out, "Some weights that this reply used could not be saved to disk, so it may not work offline. Kestrel goes on trying while it runs. The reason: "+why)
+	}
+	return nil
 }
 
 // compute has one version of a model compute the reply. The argument asked is the name by which the client asked for it.
@@ -94,9 +111,7 @@ func (c *Chatter) compute(ctx context.Context, asked string, m *manifest.Manifes
 	if err == nil && !reply.begun {
 		c.resolver.reportVersion(m, out) // The model's version is normally reported with the first piece, but an empty reply has none.
 	}
-	if why := reply.result.NotKept; why != "" && err == nil {
-		c.resolver.notify(out, "Some weights that this reply used could not be saved to disk, so it may not work offline. Kestrel goes on trying while it runs. The reason: "+why)
-	}
+	reply.used = model.pager.Claimed()
 	if err := c.cfg.Metadata.RewriteIfDamaged(m); err != nil {
 		c.cfg.Log.Warn("cannot save this model's manifest, so after a restart the model will run only if a tracker answers",
 			"model", m.Name(), "error", err)

@@ -34,6 +34,8 @@ type fetcher struct {
 	disk disk
 	// pulling counts what pulls, imports and exports have yet to get.
 	pulling backlog
+	// saving counts the pulls and imports that have all their slices, and are waiting for the disk to sync them.
+	saving atomic.Int32
 }
 
 // Fetch returns when the slices are in the store. If no peer sends a slice, the error also gives the likely reason,

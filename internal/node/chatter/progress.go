@@ -18,6 +18,8 @@ type Progress struct {
 	ReceivedBytes int64
 	// Filling means that the chatter is also fetching the rest of a model, whenever its downlink is idle.
 	Filling bool
+	// Saving means that a pull or an import is waiting for the disk.
+	Saving bool
 	// FirstToken estimates the wait of a chat that needs weights before it can begin its reply. It is nil if no chat
 	// does.
 	FirstToken *estimate.FirstToken
@@ -39,6 +41,7 @@ func (c *Chatter) Progress(context.Context) (Progress, error) {
 		Peers:         stats.Sources,
 		ReceivedBytes: stats.ReceivedBytes,
 		Filling:       c.filler.Filling(),
+		Saving:        c.fetcher.saving.Load() > 0,
 		FirstToken:    c.FirstToken(),
 		Unconfirmed:   !c.cfg.Trackers.Fresh(),
 		HasWithdrawn:  c.cfg.Metadata.Catalog().HasWithdrawn,

@@ -64,8 +64,10 @@ func (c *Chatter) complete(ctx context.Context, m *manifest.Manifest, wanted []i
 			_ = c.cfg.Metadata.RewriteIfDamaged(m) // The slices that did come are of use only with the manifest.
 			return err
 		}
-		// A slice that cannot be synced is dropped, so Sync's error matters only if one of the wanted slices is gone.
-		syncErr := c.cfg.Store.Sync(ctx)
+		// A slice that cannot be synced is dropped, so the error matters only if one of the wanted slices is gone.
+		c.fetcher.saving.Add(1)
+		syncErr := cmp.Or(c.cfg.Store.Save(ctx, m.HashesOf(wanted)), c.cfg.Store.Writes.Err())
+		c.fetcher.saving.Add(-1)
 		if err := cmp.Or(context.Cause(ctx), c.ctx.Err()); err != nil {
 			return err
 		}

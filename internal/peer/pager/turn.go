@@ -2,6 +2,8 @@ package pager
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/store/retain"
 )
@@ -61,6 +63,13 @@ func (p *Pager) Turn() (end func()) {
 			p.stopPrefetch = nil
 		}
 	}
+}
+
+// Claimed returns the slices that the running turns have used.
+func (p *Pager) Claimed() []int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Collect(maps.Keys(p.claimed))
 }
 
 // Prompt reports about how many tokens the prompt has, of the turn that has just begun.
