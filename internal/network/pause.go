@@ -10,8 +10,11 @@ import (
 var ErrPaused = errors.New("this node is paused")
 
 // SetPaused takes the Host off the network, or puts it back. While it is paused it keeps its port, but has no
-// connection, makes none and accepts none. It answers no UDP packet.
+// connection, makes none and accepts none. It sends no UDP packet. Calls must not overlap.
 func (h *Host) SetPaused(paused bool) {
+	if !paused {
+		h.sockets.Resume()
+	}
 	h.admission.paused.Store(paused)
 	h.mu.Lock()
 	h.pauseChanged.fire()

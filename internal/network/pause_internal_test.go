@@ -77,6 +77,29 @@ func TestAPausedHostAnswersNoPacket(t *testing.T) {
 	}
 }
 
+func TestAPauseSilencesAHandshakeThatAPeerHasBegun(t *testing.T) {
+	t.Parallel()
+	h, caller := echoHost(t, Config{}), echoHost(t, Config{})
+	socket := listenUDP(t)
+	go caller.sockets.DialQUIC(t.Context(), h.id, addrOf(socket))
+	// The caller's first packets reach the host, whose answers are never acknowledged, and so are repeated.
+	deaf := listenUDP(t)
+	packet := make([]byte, 2000)
+	for range 2 {
+		n, _, _ := socket.ReadFrom(packet)
+		deaf.WriteTo(packet[:n], net.UDPAddrFromAddrPort(h.sockets.Addr()))
+	}
+	deaf.ReadFrom(packet)
+
+	h.SetPaused(true)
+	// Whatever was sent before the pause is ahead of this mark.
+	socket.WriteTo([]byte{0}, deaf.LocalAddr())
+	for n := 0; n != 1; {
+		n, _, _ = deaf.ReadFrom(packet)
+	}
+	quietFor(t, deaf, 2*time.Second)
+}
+
 func TestAPauseEndsTheDialsInProgress(t *testing.T) {
 	t.Parallel()
 	h := echoHost(t, Config{})

@@ -1,13 +1,15 @@
-# A paused node goes on with a half-done QUIC handshake
+# A paused node went on with a half-done QUIC handshake
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside storm, in which three paused nodes sent two to four UDP packets.
 
-**How it shows.** A peer has begun a handshake, and the node's answer is lost. Four packets, about 4 kB, leave up to 4 s after `pause` has returned. 82c33128 does the same.
+**How it showed.** A peer had begun a handshake, and the node's answer was lost. Four packets, about 4 kB, left up to 4 s after `pause` had returned. 82c33128 does the same.
 
-**Cause.** By reading, a pause ends dials and streams, and an incoming handshake is neither. What a paused node receives is dropped, so the QUIC library repeats its answer until the handshake times out.
+**Cause.** A pause ended dials and streams, and an incoming handshake is neither. What a paused node receives is dropped, so the QUIC library repeated its answer until the handshake timed out.
 
-**Why it is open.** No fix was tried. The node could drop its UDP writes once a pause has closed its connections.
+**Fix.** Once a pause has closed its streams, and so told their peers, the UDP socket drops every write until the pause ends. The library has no way to end a handshake early.
 
-**Test.** The script `record/paused-node-goes-on-with-a-handshake`. It does not show if `pause` takes longer than the handshake's timeout.
+**Cost.** A shared lock for each write.
+
+**Test.** `TestAPauseSilencesAHandshakeThatAPeerHasBegun`, and the script `record/paused-node-goes-on-with-a-handshake`.

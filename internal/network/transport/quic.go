@@ -65,7 +65,8 @@ func (s *Sockets) listenQUIC(key ed25519.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	socket := &batchingSocket{udpSocket: system, meter: &s.meter, take: s.takeDatagram, probed: s.receiveProbe, tracker: s.tracker}
+	s.silencer = &silenceableSocket{udpSocket: system}
+	socket := &batchingSocket{udpSocket: s.silencer, meter: &s.meter, take: s.takeDatagram, probed: s.receiveProbe, tracker: s.tracker}
 	s.socket = socket
 	s.ticketKey = keys[64:]
 	s.datagramClient = datagram.NewClient(socket, s.addr)

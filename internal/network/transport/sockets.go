@@ -83,6 +83,7 @@ type Sockets struct {
 	tracker    bool
 	tcp        *net.TCPListener
 	socket     *batchingSocket
+	silencer   *silenceableSocket
 	pacer      atomic.Pointer[Pacer]
 	udp        *quic.Transport
 	quic       *quic.Listener
@@ -214,7 +215,8 @@ func (s *Sockets) beginDial(ctx context.Context) (_ context.Context, end func(),
 	}, nil
 }
 
-// Disconnect ends every dial in progress, and breaks every stream. The Admission must already say that the node is paused.
+// Disconnect ends every dial in progress, breaks every stream, and then lets no UDP packet leave until Resume is called.
+// The Admission must already say that the node is paused.
 func (s *Sockets) Disconnect() {
 	s.mu.Lock()
 	for cancel := range s.dials {
@@ -224,7 +226,11 @@ func (s *Sockets) Disconnect() {
 	for _, p := range s.Streams() {
 		p.abort()
 	}
+	s.silencer.setSilent(true)
 }
+
+// Resume lets UDP packets leave again after Disconnect.
+func (s *Sockets) Resume() { s.silencer.setSilent(false) }
 
 // Abandon breaks the streams whose local addresses the machine has lost. Their users
 // would otherwise wait for a timeout before they dialled again.
