@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"golang.org/x/time/rate"
+
+	"github.com/kestrel-commons/kestrel/internal/network/governor"
 )
 
 // A Cap is a bandwidth limit that is shared fairly among subnets, in round-robin order. A plain rate.Limiter would give
@@ -29,12 +31,26 @@ func NewCap(limiter *rate.Limiter) *Cap {
 	return &Cap{limiter: limiter, queues: make(map[netip.Prefix]*capQueue)}
 }
 
-func (c *Cap) limits() bool { return c != nil && c.limiter != nil && c.limiter.Limit() != rate.Inf }
+// Limits reports whether there is a limit now. A nil Cap has none.
+func (c *Cap) Limits() bool { return c != nil && c.limiter != nil && c.limiter.Limit() != rate.Inf }
+
+// MinPieceBytes keeps the pieces of a write too long to pass for control messages, and to waste much on headers.
+const MinPieceBytes = governor.ControlBytes + 1
+
+// Piece returns how many of n bytes to wait for and send next. If each subnet waited for all of a large write, the waits would
+// end together, and many seconds' worth of the limit would leave at once.
+func (c *Cap) Piece(n int) int {
+	if !c.Limits() {
+		return n
+	}
+	pieces := n / max(c.limiter.Burst(), MinPieceBytes)
+	return n / max(pieces, 1)
+}
 
 // Wait blocks until n more bytes may be sent to a subnet, or ctx ends. It reserves turnBytes at a
 // time, so that a large write gets no more bandwidth than a small one.
 func (c *Cap) Wait(ctx context.Context, subnet netip.Prefix, n, turnBytes int) error {
-	if !c.limits() {
+	if !c.Limits() {
 		return nil
 	}
 	q := c.join(subnet)

@@ -46,7 +46,7 @@ func newRelay(ownersCap *Cap) *relay {
 
 // cap returns the limit that is in force.
 func (r *relay) cap() *Cap {
-	if r.ownersCap.limits() {
+	if r.ownersCap.Limits() {
 		return r.ownersCap
 	}
 	return r.defaultCap
