@@ -1,6 +1,6 @@
 # How a catalogue shows its descent after any number of changes
 
-**Decision.** A full list of ancestors drops its oldest stamp only once a tracker has confirmed a later version. Until then it moves one from its middle to a second list. A discard is renewed only while the list reaches back to it. This stands.
+**Decision.** A full list of ancestors drops its oldest stamp only once a tracker has confirmed a later version. Until then it moves one to a second list. A discard is renewed only while the list reaches back to it. This stands.
 
 ## The problem
 
@@ -21,6 +21,6 @@ The last agreed version is in `history/provenance.json`, and is believed whateve
 
 ## What it costs
 
-At first the middle was simply dropped, and [a node that held one of those stamps split the swarm](bugs/many-unconfirmed-changes-split-the-swarm.md). They now go in `more_ancestors`, which has room for 2,048. Earlier builds do not read that, so such a node of theirs waits until the first change after a confirmation, which closes the gap.
+At first the middle was simply dropped, and [a node that held one of those stamps split the swarm](bugs/many-unconfirmed-changes-split-the-swarm.md). They now go in `more_ancestors`, which has room for 2,048. Earlier builds do not read that, which [split such a node of theirs off](bugs/many-changes-split-off-an-earlier-build.md). So the oldest stamps move instead if a tracker is passing the changes on, and the folder does not look restored.
 
 A tracker can be wrong, if every node with the newer catalogue stays away for 256 confirmed changes. Those nodes then do lose their branch. The bound on a discard is for that case: the later model keeps its week.

@@ -33,19 +33,25 @@ func (n *Node) enforceAccess() {
 }
 
 // heeding returns the catalogue by which the node admits peers, and the versions that it suspends, given a rival that may be zero.
-// A tracker or a seed may have been restored, and then the rival is the swarm's.
+// The node's own catalogue may come from a restored folder, and then the rival is the swarm's.
 func (n *Node) heeding(c, rival catalog.Catalog) (catalog.Catalog, []manifest.ModelID) {
-	isServer := n.role == wire.Tracker || n.role == wire.Seed
-	if !isServer || rival.Version == 0 {
+	if rival.Version == 0 {
 		return c, nil
 	}
-	// Only the operator's folder can tell what is new since the fork. A machine without one has signed no fork, so there the rival
-	// is more likely the side that the swarm has refused.
-	base := rival
+	var base catalog.Catalog
+	outranks := c.Outranks(rival)
 	if folder, err := publish.Open(n.cfg.OperatorDir); err == nil && n.cfg.OperatorDir != "" {
 		base = folder.AtFork(c, rival)
+		outranks = folder.Outranks(c, rival)
 	}
-	return c.WithDenialsOf(rival, base), c.RetiredBy(rival, base)
+	suspended := c.RetiredBy(rival, base)
+	if outranks { // A replacement that the swarm has refused must not leave it with neither version.
+		suspended = c.WithdrawnBy(rival)
+	}
+	if n.role == wire.Tracker || n.role == wire.Seed {
+		c = c.WithDenialsOf(rival, base)
+	}
+	return c, suspended
 }
 
 // gateOf returns the check that decides, by a catalogue, whether a peer may connect.

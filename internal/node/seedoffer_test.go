@@ -127,8 +127,8 @@ func TestAServerHeedsWhatARivalHasRetiredOrRevokedUntilItCatchesUp(t *testing.T)
 		heard, _ := node.AskCatalogs(t.Context(), mallory, catalog.NewSigner())
 		return heard.Denial != nil
 	})
-	if len(r.Tracker.Metadata().Suspended()) > 0 {
-		t.Error("a tracker with no operator's folder has suspended a model for a catalogue that it has refused")
+	if len(r.Tracker.Metadata().Suspended()) == 0 {
+		t.Error("a tracker with no operator's folder hands out a model that it knows is withdrawn")
 	}
 	_, err = r.Operator.WithCopies(func() []publish.Copy { return []publish.Copy{{Envelope: rival}} }).CatchUp(publish.Mine, false)
 	r.check(err)

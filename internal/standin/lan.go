@@ -154,7 +154,7 @@ func answerVisitor(cfg Config, conn network.Conn) {
 			}
 			answers = append(answers, state)
 		case *wire.GetManifest:
-			if found, ok := cfg.Metadata.Named(m.Name); ok {
+			if found, ok := cfg.Metadata.Offered(m.Name); ok {
 				answers = append(answers, &wire.Manifest{Raw: found.Raw()})
 			}
 		}

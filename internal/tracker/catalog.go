@@ -103,7 +103,7 @@ func (s *session) sendCatalog() {
 
 func (s *session) sendManifest(query *wire.GetManifest, now time.Time) {
 	answer := new(wire.Manifest)
-	if m, ok := s.tracker.cfg.Metadata.WithKey(query.Name); ok && !slices.Contains(s.tracker.cfg.Metadata.Suspended(), m.ID()) {
+	if m, ok := s.tracker.cfg.Metadata.Offered(query.Name); ok {
 		answer.Raw = m.Raw()
 	} else {
 		answer.Unsure = !s.tracker.checkWithSeeds(now)

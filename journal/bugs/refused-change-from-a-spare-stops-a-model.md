@@ -1,13 +1,15 @@
-# A refused change from a spare machine stops a model on the server
+# A refused change from a spare machine stopped a model on the server
 
-**Open.**
+**Fixed.**
 
 **Found by** a second outside test of the fixes to the operator's commands.
 
-**How it shows.** While the server is down, a model is replaced in a spare machine's stale folder. The server returns, and hands out neither version until `catch-up`, which `/healthz` asks for.
+**How it showed.** While the server was down, a model was replaced in a spare machine's stale folder. The server returned, and handed out neither version until `catch-up`.
 
-**Cause.** The server [suspends what a rival has retired](../when-a-catalogue-is-confirmed.md), and cannot tell which side is the fork. That fix caused this.
+**Cause.** The server [suspended whatever a rival had retired](../when-a-catalogue-is-confirmed.md), and could not tell which side was the fork. That fix caused this.
 
-**Why it is open.** No fix was tried. Suspending only in a folder that looks copied would miss a snapshot. Undoing the suspension would bring back a worse bug, in which [withdrawn models are handed out](restored-server-hands-out-what-it-knows-is-withdrawn.md).
+**Fix.** A catalogue says whether a tracker had confirmed its folder, so [a stale side's replacement suspends nothing](../which-side-of-a-fork-is-stale.md).
 
-**Test.** The script `refused-change-from-a-spare-stops-a-model`.
+**Cost.** The model still stops if no tracker had confirmed any of the changes that the spare lacks. Nothing then tells the server from a snapshot.
+
+**Test.** `TestOnlyAConfirmedBranchOutranksAnUnconfirmedOne`, `TestANodeWithNoOperatorsFolderHeedsARivalsReplacementUnlessThatIsStale`, and the script `refused-change-from-a-spare-stops-a-model`.

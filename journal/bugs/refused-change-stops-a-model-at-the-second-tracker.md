@@ -8,8 +8,8 @@
 
 **Cause.** Every tracker [suspended what a rival had retired](../when-a-catalogue-is-confirmed.md), although on the second one the rival was the refused fork.
 
-**Fix.** Only a node beside the operator's folder suspends anything, since only there can a fork have been signed.
+**Fix.** At first only a node beside the operator's folder suspended anything, which [caused another bug](second-tracker-hands-out-what-it-knows-is-replaced.md). Now [the catalogues show which side is stale](../which-side-of-a-fork-is-stale.md).
 
-**Cost.** None.
+**Cost.** See that page.
 
-**Test.** `TestAServerHeedsWhatARivalHasRetiredOrRevokedUntilItCatchesUp`, and the script `refused-change-stops-a-model-at-the-second-tracker`.
+**Test.** `TestANodeWithNoOperatorsFolderHeedsARivalsReplacementUnlessThatIsStale`, and the script `refused-change-stops-a-model-at-the-second-tracker`.

@@ -1,13 +1,15 @@
-# A second tracker that took a restored server's catalogue hands out what it knows is replaced
+# A second tracker that took a restored server's catalogue handed out what it knew was replaced
 
-**Open.**
+**Fixed.**
 
 **Found by** a second outside test of the fixes to the operator's commands.
 
-**How it shows.** It missed a replacement, and then took the fork. Although a donor has shown it the replacement, newcomers get the old version, marked as unconfirmed, until `catch-up`.
+**How it showed.** It missed a replacement, and then took the fork. Although a donor had shown it the replacement, newcomers got the old version, marked as unconfirmed, until `catch-up`. It also admitted whom the other side had banned, and seeds and donors that stood in for a tracker gave out the old manifest.
 
-**Cause.** A tracker with no operator's folder suspends nothing.
+**Cause.** A node with no operator's folder suspended nothing, because suspending everywhere had [let a refused change stop a model](refused-change-stops-a-model-at-the-second-tracker.md).
 
-**Why it is open.** Suspending on every tracker was tried, and [let a refused change stop a model](refused-change-stops-a-model-at-the-second-tracker.md). The next thing to try is for each tracker to record the last catalogue that it confirmed, and to suspend only if that is from before the fork. That might mend [the spare machine's case](refused-change-from-a-spare-stops-a-model.md) too.
+**Fix.** Every node decides by [one rule](../which-side-of-a-fork-is-stale.md), which needs only the two catalogues.
 
-**Test.** The script `second-tracker-hands-out-what-it-knows-is-replaced`.
+**Cost.** Without the folder's history, a tracker cannot tell whether the other side has made a ban or a replacement since the fork, or its own side has undone one. It heeds both until `catch-up`.
+
+**Test.** `TestANodeWithNoOperatorsFolderHeedsARivalsReplacementUnlessThatIsStale`, and the script `second-tracker-hands-out-what-it-knows-is-replaced`.

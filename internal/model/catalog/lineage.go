@@ -51,52 +51,77 @@ func (s *Stamp) UnmarshalText(text []byte) (err error) {
 // Stamp identifies a catalogue that Verify or Inspect has returned.
 func (c Catalog) Stamp() Stamp { return Stamp{c.Version, c.digest} }
 
+// Lineage returns every ancestor that c names, the oldest first, and then c itself.
+func (c Catalog) Lineage() []Stamp {
+	ancestors := slices.Concat(c.Ancestors, c.MoreAncestors)
+	slices.SortFunc(ancestors, compareStamps)
+	return append(ancestors, c.Stamp())
+}
+
+// DescendsFrom reports whether c names a catalogue as its ancestor.
+func (c Catalog) DescendsFrom(s Stamp) bool {
+	return slices.Contains(c.Ancestors, s) || slices.Contains(c.MoreAncestors, s)
+}
+
 // SetParents records that c was made from these catalogues, and so includes their changes.
-func (c *Catalog) SetParents(parents ...Catalog) { c.SetParentsSince(math.MaxUint64, parents...) }
+func (c *Catalog) SetParents(parents ...Catalog) {
+	c.SetParentsSince(math.MaxUint64, false, parents...)
+}
 
 // SetParentsSince is like SetParents, for a folder that may have parted from the swarm at any version from since on. However many
-// changes have been made, the list of ancestors goes on reaching back that far, so that Follows assumes nothing about the swarm's
-// side. The middle of a list that is too long moves to MoreAncestors instead.
-func (c *Catalog) SetParentsSince(since uint64, parents ...Catalog) {
-	var all, more []Stamp
-	// horizon is the version from which on every parent names its ancestors. A list that went further back would
-	// have gaps, and Follows would take the catalogues in them for strangers.
-	var horizon uint64
-	for _, parent := range parents {
-		// No true ancestor has so high a version, and a false one would push every later stamp off the list.
-		line := slices.DeleteFunc(slices.Clone(parent.Ancestors), func(s Stamp) bool { return s.Version >= parent.Version })
-		line = append(line, parent.Stamp())
-		horizon = max(horizon, line[0].Version)
-		all = append(all, line...)
-		moved := slices.DeleteFunc(slices.Clone(parent.MoreAncestors), func(s Stamp) bool { return s.Version >= parent.Version })
-		more = append(more, moved...)
-		// Earlier builds see a gap there, so it is closed as soon as all before it may be forgotten.
-		if len(moved) > 0 && moved[len(moved)-1].Version < since {
-			horizon = max(horizon, moved[len(moved)-1].Version+1)
-		}
-	}
-	all = slices.DeleteFunc(all, func(s Stamp) bool { return s.Version < horizon })
-	slices.SortFunc(all, compareStamps)
-	all = slices.Compact(all)
+// changes have been made, c goes on naming its ancestors that far back, so that Follows assumes nothing about the swarm's side.
+//
+// Nodes of 82c33128 do not read MoreAncestors. If its stamps are taken from the middle of the line, such a node refuses c while it
+// has one of those, or another branch. If they are the oldest, it accepts c in both cases. So the oldest are taken only if the
+// changes are spreading, which means that nodes may have any of them.
+func (c *Catalog) SetParentsSince(since uint64, spreading bool, parents ...Catalog) {
+	const middle = MaxAncestors / 2
+	all := joinLineages(parents)
 	// The oldest version is kept with all of its stamps or not at all, or Follows would take one of
 	// them for a stranger.
 	for len(all) > MaxAncestors && all[0].Version < since {
 		oldest := all[0].Version
 		all = slices.DeleteFunc(all, func(s Stamp) bool { return s.Version == oldest })
 	}
-	for middle := MaxAncestors / 2; len(all) > MaxAncestors; {
-		if slices.ContainsFunc(parents, func(parent Catalog) bool { return parent.Stamp() == all[middle] }) {
-			middle++
+	// Once some stamps have moved, the next ones are taken from the same place.
+	next := slices.IndexFunc(all[:min(len(all), middle+1)], func(s Stamp) bool {
+		return slices.ContainsFunc(parents, func(parent Catalog) bool { return slices.Contains(parent.MoreAncestors, s) })
+	})
+	if next < 0 && spreading {
+		next = 0
+	} else if next < 0 {
+		next = middle
+	}
+	var more []Stamp
+	for len(all) > MaxAncestors {
+		if slices.ContainsFunc(parents, func(parent Catalog) bool { return parent.Stamp() == all[next] }) {
+			next++
 		} else {
-			more = append(more, all[middle])
-			all = slices.Delete(all, middle, middle+1)
+			more = append(more, all[next])
+			all = slices.Delete(all, next, next+1)
 		}
 	}
+	if excess := len(more) - maxMoreAncestors; excess > 0 {
+		more = slices.Delete(more, middle, middle+excess)
+	}
 	c.Ancestors = all
-	more = slices.DeleteFunc(more, func(s Stamp) bool { return len(all) == 0 || s.Version < all[0].Version })
-	slices.SortFunc(more, compareStamps)
-	more = slices.Compact(more)
-	c.MoreAncestors = more[max(0, len(more)-maxMoreAncestors):]
+	c.MoreAncestors = more
+}
+
+// joinLineages returns some catalogues and their ancestors, the oldest first.
+func joinLineages(parents []Catalog) (all []Stamp) {
+	// horizon is the version from which on every parent names its ancestors. A list that went further back would
+	// have gaps, and Follows would take the catalogues in them for strangers.
+	var horizon uint64
+	for _, parent := range parents {
+		// No true ancestor has so high a version, and a false one would push every later stamp off the list.
+		line := slices.DeleteFunc(parent.Lineage(), func(s Stamp) bool { return s.Version >= parent.Version && s != parent.Stamp() })
+		horizon = max(horizon, line[0].Version)
+		all = append(all, line...)
+	}
+	all = slices.DeleteFunc(all, func(s Stamp) bool { return s.Version < horizon })
+	slices.SortFunc(all, compareStamps)
+	return slices.Compact(all)
 }
 
 func compareStamps(a, b Stamp) int {
@@ -110,9 +135,9 @@ func (c Catalog) Follows(old Catalog) bool {
 	if c.Version <= old.Version {
 		return c.Stamp() == old.Stamp()
 	}
-	beyondMemory := len(c.Ancestors) == 0 || old.Version < c.Ancestors[0].Version
-	descends := slices.Contains(c.Ancestors, old.Stamp()) || slices.Contains(c.MoreAncestors, old.Stamp())
-	return beyondMemory || c.overrules(old.Epoch) || descends
+	reachesOld := func(ancestors []Stamp) bool { return len(ancestors) > 0 && ancestors[0].Version <= old.Version }
+	beyondMemory := !reachesOld(c.Ancestors) && !reachesOld(c.MoreAncestors)
+	return beyondMemory || c.overrules(old.Epoch) || c.DescendsFrom(old.Stamp())
 }
 
 // Conflicts reports whether each of two catalogues has changes that the other lacks.

@@ -51,6 +51,14 @@ func (l *Store) RivalInForce() (catalog.Catalog, bool) {
 // stay listed, so that nothing is deleted on a rival's word. The caller must not change the list.
 func (l *Store) Suspended() []manifest.ModelID { return *l.suspended.Load() }
 
+// Offered is like WithKey, but finds no version that is suspended.
+func (l *Store) Offered(key string) (*manifest.Manifest, bool) {
+	if m, ok := l.WithKey(key); ok && !slices.Contains(l.Suspended(), m.ID()) {
+		return m, true
+	}
+	return nil, false
+}
+
 // Suspend sets what Suspended returns.
 func (l *Store) Suspend(versions []manifest.ModelID) {
 	if was := l.suspended.Swap(&versions); !slices.Equal(*was, versions) {

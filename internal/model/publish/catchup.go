@@ -125,7 +125,7 @@ func (d *draft) adopt(newer verifiedCopy) error {
 	}
 	f.noteSaved(d.provenance())
 	f.saveSpare(newer.Envelope)
-	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, newer.Ancestors)
+	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, newer.Lineage())
 	if newer.Key != d.parent.Key {
 		_ = removeIfThere(f.signerPath(d.parent.Key)) // A key that stays is no longer used.
 	}
@@ -196,6 +196,9 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		if keep != Mine {
 			joined.Retired = d.withoutLateCancellations(joined.Retired, theirs.Catalog)
 		}
+		if keepsBoth := keep != Mine && keep != Swarms; keepsBoth && !d.folder.Outranks(d.parent, theirs.Catalog) {
+			theirs.Retired = withDroppedAsCancelled(parted, joined, theirs.Catalog)
+		}
 		// A withdrawal stands whichever side is kept, unless that side lists the version.
 		retired := mergeRetired(parted, joined, theirs.Catalog)
 		joined = merge(base, joined, theirs.Catalog)
@@ -237,7 +240,8 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		joined.Trackers = rest
 	}
 	joined.Invites = without(joined.Invites, joined.Revoked...)
-	joined.SetParentsSince(d.milestones.Agreed, parents...)
+	joined.SetParentsSince(d.milestones.Agreed, false, parents...)
+	joined.UnconfirmedAfter = 0
 	d.Catalog = d.precautions.addTo(joined)
 	for _, theirs := range copies {
 		d.noteWithdrawals(theirs.Catalog)

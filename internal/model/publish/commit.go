@@ -2,6 +2,7 @@ package publish
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -61,8 +62,12 @@ func (f *Folder) update(edit func(*draft) error) error {
 		}
 		someRefuse = len(aheadOf(d.parent, copies)) > 0
 		d.confirmed = confirms(copies, d.parent)
-		d.milestones.Agreed = max(d.milestones.Agreed, latestAgreed(copies, d.parent))
-		d.SetParentsSince(d.milestones.Agreed, d.parent)
+		if agreed := latestAgreed(copies, d.parent); agreed > 0 {
+			d.milestones.Agreed = max(d.milestones.Agreed, agreed)
+			d.UnconfirmedAfter = 0
+		}
+		trackerAnswers := slices.ContainsFunc(copies, func(c Copy) bool { return c.Path == "" })
+		d.SetParentsSince(d.milestones.Agreed, trackerAnswers && !d.unconfirmed, d.parent)
 		if err := edit(d); err != nil {
 			return err
 		}
@@ -123,7 +128,8 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		d.parent = withRetired(parent, f.unlistedEntries())
 		d.Retired = slices.Clone(d.parent.Retired)
 		d.Version++
-		d.SetParentsSince(d.milestones.Agreed, parent)
+		d.SetParentsSince(d.milestones.Agreed, false, parent)
+		d.UnconfirmedAfter = cmp.Or(parent.UnconfirmedAfter, parent.Version)
 		d.DiscardIn = 0 // A discard holds only where an edit renews it.
 		if err := edit(d); errors.Is(err, errUnchanged) {
 			return nil
@@ -221,7 +227,7 @@ func (d *draft) save(signed []byte) error {
 	}
 	f.noteSaved(d.provenance())
 	f.saveSpare(signed)
-	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, append(d.Ancestors, d.restored))
+	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, append(d.Lineage(), d.restored))
 	var err error
 	for _, write := range d.after {
 		err = errors.Join(err, write())

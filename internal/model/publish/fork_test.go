@@ -76,3 +76,54 @@ func TestAJoinReleasesAVersionThatWasCancelledAndStagedAgain(t *testing.T) {
 	must(hearing(restored, swarm).CatchUp(Unchosen, false))
 	wantVersions(t, restored, staged, manifest.Hash{})
 }
+
+func TestAConfirmedReleaseStandsAgainstWhatAStaleFolderHasStaged(t *testing.T) {
+	server := newFolder(t)
+	publishTiny(t, server, "m", 1)
+	released := stageTiny(t, server, "m", 2)
+	spare := backUp(t, server)
+	check(t, confirmedAs(server, server).Release("m", released))
+	next := stageTiny(t, spare, "m", 3)
+	must(hearing(server, spare).CatchUp(Unchosen, false))
+	wantVersions(t, server, released, next)
+}
+
+func TestARestoredFolderSuspendsAndTakesBackAReleaseThatTheSwarmHadGivenUp(t *testing.T) {
+	swarm := newFolder(t)
+	first := publishTiny(t, swarm, "m", 1)
+	faulty := stageTiny(t, swarm, "m", 2)
+	restored := backUp(t, swarm)
+	mended := stageTiny(t, swarm, "m", 3)
+	// A tracker that hears from nobody confirms a restored folder in the end.
+	check(t, confirmedAs(restored, restored).Release("m", faulty))
+	c, rival := must(restored.Catalog()), must(swarm.Catalog())
+	if got := c.RetiredBy(rival, restored.AtFork(c, rival)); !slices.Contains(got, faulty.ModelID()) {
+		t.Errorf("the suspended versions are %v", got)
+	}
+	must(hearing(restored, swarm).CatchUp(Unchosen, false))
+	wantVersions(t, restored, first, mended)
+}
+
+func TestOnlyAConfirmedBranchOutranksAnUnconfirmedOne(t *testing.T) {
+	// Each letter is a change since the fork: c if a tracker has confirmed it, and u if not.
+	for _, c := range []struct {
+		ours, theirs string
+		want         bool
+	}{{"c", "u", true}, {"ucu", "uu", true}, {"u", "u", false}, {"c", "c", false}, {"c", "cu", false}, {"c", "uc", false}} {
+		ours := newFolder(t)
+		makeChanges(t, ours, 1)
+		theirs := backUp(t, ours)
+		for f, steps := range map[*Folder]string{ours: c.ours, theirs: c.theirs} {
+			for _, step := range steps {
+				signing := f
+				if step == 'c' {
+					signing = confirmedAs(f, f)
+				}
+				check(t, signing.TrustEveryone(f == ours))
+			}
+		}
+		if got := ours.Outranks(must(ours.Catalog()), must(theirs.Catalog())); got != c.want {
+			t.Errorf("%s outranks %s: %v", c.ours, c.theirs, got)
+		}
+	}
+}

@@ -85,10 +85,12 @@ func (f *Folder) restoredWith(current catalog.Catalog) catalog.Stamp {
 	case p.Restored == catalog.Stamp{}, p.Restored == current.Stamp():
 		return current.Stamp()
 	}
-	// The folder has signed since an earlier restore. It may have been restored again, or only given
-	// another owner, so the swarm may or may not have those changes. No catalogue has this stamp.
-	return catalog.Stamp{Digest: 1}
+	return restoredTwice
 }
+
+// restoredTwice is the stamp of no catalogue. It means that the folder has signed since an earlier restore. It may have been restored
+// again, or only given another owner, so the swarm may or may not have those changes.
+var restoredTwice = catalog.Stamp{Digest: 1}
 
 // provenance returns what the folder is to note once the draft has been saved.
 func (d *draft) provenance() provenance {
@@ -128,7 +130,7 @@ func (f *Folder) keepHistory(stamp catalog.Stamp, envelope []byte, keep []catalo
 // keepInHistory has another of the draft's ancestors saved with its parent, since some nodes may have gone on from it.
 func (d *draft) keepInHistory(stamp catalog.Stamp, envelope []byte) {
 	d.after = append(d.after, func() error {
-		d.folder.keepHistory(stamp, envelope, append(slices.Clone(d.Ancestors), d.restored))
+		d.folder.keepHistory(stamp, envelope, append(d.Lineage(), d.restored))
 		return nil
 	})
 }
@@ -138,13 +140,13 @@ func (d *draft) keepInHistory(stamp catalog.Stamp, envelope []byte) {
 // restored.
 func (f *Folder) commonAncestor(ours, theirs catalog.Catalog, restored catalog.Stamp) (catalog.Catalog, bool) {
 	base := restored
-	for _, stamp := range append(slices.Clone(ours.Ancestors), ours.Stamp()) {
-		if slices.Contains(theirs.Ancestors, stamp) {
+	for _, stamp := range ours.Lineage() {
+		if theirs.DescendsFrom(stamp) {
 			base = stamp
 		}
 	}
 	if base == ours.Stamp() {
-		return ours, slices.Contains(theirs.Ancestors, base) || theirs.Follows(ours)
+		return ours, theirs.DescendsFrom(base) || theirs.Follows(ours)
 	}
 	c, found := f.earlier(ours, base)
 	return c, found && theirs.Follows(c)
@@ -154,6 +156,15 @@ func (f *Folder) commonAncestor(ours, theirs catalog.Catalog, restored catalog.S
 func (f *Folder) AtFork(a, b catalog.Catalog) catalog.Catalog {
 	base, _ := f.earlier(a, a.Fork(b))
 	return base
+}
+
+// Outranks is ours.Outranks(rival), but is false if this folder has been restored since the two parted. Its tracker may then have
+// confirmed it before hearing from anybody.
+func (f *Folder) Outranks(ours, rival catalog.Catalog) bool {
+	own, err := f.Catalog()
+	restored := f.restoredWith(own)
+	restoredSince := restored == restoredTwice || restored.Version >= ours.Fork(rival).Version
+	return err == nil && !restoredSince && ours.Outranks(rival)
 }
 
 // earlier returns ours, or a catalogue from the history, by its stamp.
@@ -169,7 +180,7 @@ func (f *Folder) earlier(ours catalog.Catalog, stamp catalog.Stamp) (catalog.Cat
 // mayHaveHad reports whether ours, or one of its ancestors, may have had a charter. Such a charter brings nothing
 // new, whichever ancestors a thief of its signing key claims for it.
 func (f *Folder) mayHaveHad(ours catalog.Catalog, charter catalog.Charter) bool {
-	return slices.ContainsFunc(append(slices.Clone(ours.Ancestors), ours.Stamp()), func(stamp catalog.Stamp) bool {
+	return slices.ContainsFunc(ours.Lineage(), func(stamp catalog.Stamp) bool {
 		if stamp.Version/catalog.EpochVersions != charter.Epoch {
 			return false
 		}

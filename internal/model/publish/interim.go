@@ -23,7 +23,7 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 		envelope = d.parentEnvelope
 		newest := newestOf(copies, d.Root)
 		theirs := newest.Catalog
-		if !slices.Contains(d.parent.Ancestors, theirs.Stamp()) || lacksTheft(theirs.Charter, d.Charter) {
+		if !d.parent.DescendsFrom(theirs.Stamp()) || lacksTheft(theirs.Charter, d.Charter) {
 			return errUnchanged
 		}
 		unannounced := f.neverAnnounced(d.parent, latestAgreed(copies, d.parent) == theirs.Version)
@@ -64,7 +64,7 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 		if interim, err = catalog.Inspect(envelope); err != nil {
 			return err
 		}
-		d.SetParentsSince(d.milestones.Agreed, interim)
+		d.SetParentsSince(d.milestones.Agreed, false, interim)
 		d.Version++
 		d.renewDiscard()
 		d.keepInHistory(interim.Stamp(), envelope)
@@ -76,7 +76,7 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 // waitingVersions returns the versions that the named models have had in ours and its ancestors, and that theirs has yet to
 // hear of. It leaves out those that the operator has undone, by withdrawing the model or going back to the version in theirs.
 func (f *Folder) waitingVersions(ours, theirs catalog.Catalog, names []string) (waiting []manifest.Hash) {
-	for _, stamp := range slices.Backward(append(slices.Clone(ours.Ancestors), ours.Stamp())) {
+	for _, stamp := range slices.Backward(ours.Lineage()) {
 		if len(names) == 0 {
 			break
 		}

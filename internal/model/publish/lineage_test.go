@@ -69,3 +69,43 @@ func TestEveryUnconfirmedCatalogueIsFollowedByTheLatest(t *testing.T) {
 func confirmedAs(f, tracker *Folder) *Folder {
 	return f.WithCopies(func() []Copy { return []Copy{{Envelope: must(tracker.Envelope()), Newest: true}} })
 }
+
+func TestAnEarlierBuildFollowsAnyNumberOfChangesThatATrackerHasPassedOn(t *testing.T) {
+	t.Parallel()
+	f := newFolder(t)
+	unheard := backUp(t, f)
+	check(t, unheard.Ban(nil, networks("192.0.2.0/24")))
+	var line []catalog.Catalog
+	for range catalog.MaxAncestors + 10 {
+		makeChanges(t, hearing(f, f), 1)
+		line = append(line, must(f.Catalog()))
+	}
+	makeChanges(t, f, 1)
+	latest := must(f.Catalog())
+	if latest.Follows(must(unheard.Catalog())) {
+		t.Error("the latest catalogue passes for the descendant of another branch")
+	}
+	latest.MoreAncestors = nil // Earlier builds do not read them.
+	for _, old := range line {
+		if !latest.Follows(old) {
+			t.Fatalf("an earlier build with version %d sees a conflict", old.Version)
+		}
+	}
+	must(hearing(f, unheard).CatchUp(Unchosen, false))
+	if c := must(f.Catalog()); len(c.BannedNetworks) != 1 {
+		t.Errorf("after catching up, the catalogue says %q", facts(c))
+	}
+}
+
+func TestARestoredFolderDoesNotPassForADescendantWithAnEarlierBuild(t *testing.T) {
+	t.Parallel()
+	swarm := newFolder(t)
+	restored := backUp(t, swarm)
+	check(t, swarm.Ban(nil, networks("192.0.2.0/24")))
+	makeChanges(t, hearing(restored, restored), catalog.MaxAncestors+10)
+	c := must(restored.Catalog())
+	c.MoreAncestors = nil // Earlier builds do not read them.
+	if c.Follows(must(swarm.Catalog())) {
+		t.Error("an earlier build would lose its ban")
+	}
+}

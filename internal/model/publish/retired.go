@@ -66,7 +66,7 @@ func withRetired(c catalog.Catalog, earlier []catalog.Model) catalog.Catalog {
 // before that.
 func (f *Folder) withRetiredAtFork(base, ours, theirs catalog.Catalog) (_, _ catalog.Catalog) {
 	var earlier []catalog.Model
-	for _, stamp := range append(slices.Clone(base.Ancestors), base.Stamp()) {
+	for _, stamp := range base.Lineage() {
 		c, _ := f.earlier(base, stamp) // A catalogue that is not kept counts as listing nothing.
 		for _, m := range c.Models {
 			earlier = slices.DeleteFunc(earlier, func(e catalog.Model) bool { return e.Manifest == m.Manifest })

@@ -87,7 +87,7 @@ func (f *Folder) MovedFromBeside(c catalog.Catalog, seedAddr string) (wire.Peer,
 func (f *Folder) TrackerBeside(c catalog.Catalog, seedAddr string) (wire.Peer, bool) {
 	isBeside := func(t wire.Peer) bool { return len(t.Addrs) > 0 && SeedBeside(t.Addrs[0]) == seedAddr }
 	epoch := c.Epoch + 1
-	for _, stamp := range slices.Backward(append(slices.Clone(c.Ancestors), c.Stamp())) {
+	for _, stamp := range slices.Backward(c.Lineage()) {
 		if stamp.Version/catalog.EpochVersions == epoch {
 			continue // The trackers change only with the epoch.
 		}
@@ -105,7 +105,7 @@ func (f *Folder) FormerTrackers(c catalog.Catalog) (former []wire.Peer) {
 	// maxFormer is small because an address that was given up may be a stranger's by now.
 	const maxFormer = 3
 	epoch := c.Epoch
-	for _, stamp := range slices.Backward(c.Ancestors) {
+	for _, stamp := range slices.Backward(c.Lineage()) {
 		if stamp.Version/catalog.EpochVersions == epoch {
 			continue // The trackers change only with the epoch.
 		}

@@ -80,6 +80,20 @@ func (d *draft) cancel(name string) {
 	d.unstage(name)
 }
 
+// withDroppedAsCancelled returns the retired versions of theirs, with a cancellation of each version that ours has released, and that
+// theirs has given up without releasing anything. Staging another version in its place leaves no record of that.
+func withDroppedAsCancelled(base, ours, theirs catalog.Catalog) []catalog.RetiredVersion {
+	retired := slices.Clone(theirs.Retired)
+	for _, m := range ours.Models {
+		was, _ := base.Named(m.Name)
+		if now, _ := theirs.Named(m.Name); now.Manifest == was.Manifest && theirs.HasDropped(m, base) {
+			retired = slices.DeleteFunc(retired, func(r catalog.RetiredVersion) bool { return r.Manifest == m.Manifest })
+			retired = append(retired, catalog.RetiredVersion{Name: m.Name, Manifest: m.Manifest, WithdrawnIn: theirs.Version})
+		}
+	}
+	return retired
+}
+
 // withoutLateCancellations leaves out the versions that this folder has only staged and cancelled, and that theirs has released.
 // People are chatting with those already.
 func (d *draft) withoutLateCancellations(retired []catalog.RetiredVersion, theirs catalog.Catalog) []catalog.RetiredVersion {

@@ -105,7 +105,7 @@ func TestJoiningBranchesThatHaveStagedModels(t *testing.T) {
 		"we cancel":                    {cancel, nothing, Both, 1, 0},
 		"a release outweighs a cancel": {cancel, release, Both, 2, 0},
 		"we stage the next":            {stage(3), release, Both, 2, 3},
-		"they stage the next":          {release, stage(3), Both, 2, 3},
+		"they stage another instead":   {release, stage(3), Both, 1, 3},
 		"both stage":                   {stage(3), stage(4), Both, 1, 4},
 		"they publish what we stage":   {stage(3), publishThird, Both, 3, 0},
 		"they withdraw what we stage":  {stage(3), regretThird, Both, 0, 0},
