@@ -78,7 +78,7 @@ func makeInvite(ctx context.Context, env *environment, name string) error {
 }
 
 func revokeInvite(ctx context.Context, env *environment, name string, leaveOpen bool) error {
-	folder, err := env.openToSign(ctx)
+	folder, swarm, err := env.openWithSwarm(ctx)
 	if err != nil {
 		return err
 	}
@@ -90,6 +90,7 @@ func revokeInvite(ctx context.Context, env *environment, name string, leaveOpen 
 		return errors.New("nothing was revoked, because it would shut nobody out: an earlier version made this swarm, and anybody can work out its public invite from any other. " +
 			"First give those who use the public invite a new one, from `kestrel invite everyone`, and run `kestrel invite --revoke public`. Or add --leave-open")
 	}
+	stillServed := banForEarlierBuilds(ctx, env, folder, swarm, name)
 	if err := folder.Revoke(name); err != nil {
 		return err
 	}
@@ -105,6 +106,10 @@ func revokeInvite(ctx context.Context, env *environment, name string, leaveOpen 
 	if len(c.RevokedDonors) > len(before.RevokedDonors) && c.Enrols() {
 		env.note("If that key is a donor's id, its owner can come back under a new id, as a donor that does not count, until you also revoke the invite with which it joined. " +
 			"Nodes that run protocol 10 or older refuse it only after `kestrel ban ID`.")
+	}
+	if stillServed != nil {
+		return fmt.Errorf("the key is revoked, but if it is a donor's id, the nodes that run protocol 10 or older go on serving that donor; "+
+			"have them upgrade, or run `kestrel ban ID`, which this command could not: %w", stillServed)
 	}
 	return env.report(map[string]bool{"revoked": true}, func(io.Writer) {})
 }

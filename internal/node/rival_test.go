@@ -27,9 +27,7 @@ func TestANodeWithNoOperatorsFolderHeedsARivalsReplacementUnlessThatIsStale(t *t
 			theirs, err := publish.Open(dir)
 			r.check(err)
 			ours := r.Operator
-			if rivalIsStale {
-				ours = confirmed(ours)
-			} else {
+			if !rivalIsStale {
 				theirs = confirmed(theirs)
 			}
 			_, err = theirs.Publish(t.Context(), r.modelFile(2), publish.Options{Name: "m"})

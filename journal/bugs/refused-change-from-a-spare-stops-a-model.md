@@ -8,8 +8,8 @@
 
 **Cause.** The server [suspended whatever a rival had retired](../when-a-catalogue-is-confirmed.md), and could not tell which side was the fork. That fix caused this.
 
-**Fix.** A catalogue says whether a tracker had confirmed its folder, so [a stale side's replacement suspends nothing](../which-side-of-a-fork-is-stale.md).
+**Fix.** A catalogue says whether it comes from a copy that no tracker had confirmed, so [a stale side's replacement suspends nothing](../which-side-of-a-fork-is-stale.md).
 
-**Cost.** The model still stops if no tracker had confirmed any of the changes that the spare lacks. Nothing then tells the server from a snapshot.
+**Cost.** The model still stops where nothing shows which side is stale, as when both folders are copies, and no tracker has confirmed either.
 
 **Test.** `TestOnlyAConfirmedBranchOutranksAnUnconfirmedOne`, `TestANodeWithNoOperatorsFolderHeedsARivalsReplacementUnlessThatIsStale`, and the script `refused-change-from-a-spare-stops-a-model`.

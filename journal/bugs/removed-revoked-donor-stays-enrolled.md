@@ -1,13 +1,19 @@
-# `enrol --remove` on a revoked donor succeeds, but can leave it on the list
+# `enrol --remove` on a revoked donor succeeded, but could leave it on the list
 
-**Open.**
+**Fixed.**
 
 **Found by** an outside check of the last fixes.
 
-**How it shows.** The operator removes a revoked id, and then an invite that was enrolled before it. The id is still listed as enrolled. It has no trust, but `enrol --everyone` is refused until it is removed again.
+**How it showed.** The operator removed a revoked id, and then an invite that was enrolled before it. The id was still listed, and `enrol --everyone` was refused.
+Two leads with the same cause showed in a test. An id that was removed first and revoked afterwards was let in by any enrolled invite. And enrolling the invite that a revoked donor already had let it in, as a trusted donor.
 
-**Cause.** [Its place on the list keeps that donor out](unenrolling-lets-a-revoked-donor-back.md). That fix caused this, and stays because the old bug undid a revocation.
+**Cause.** [The id's place among the enrolled keys](unenrolling-lets-a-revoked-donor-back.md) said which invites could let it in again. So one list had two jobs.
 
-**Why it is open.** No fix was tried. The catalogue should say which invites a revocation covers, and not leave that to the order of a list.
+**Fix.** The catalogue has `generations`. Each revocation of a donor takes the next number, and each invite takes the number that is current when it is made. A revoked id needs an enrolled invite whose number is at least its own. A join lowers each side's invites below the revocations that it lacked.
+A revocation that an earlier build stored is still read by the order, and gets a number before its key is removed.
 
-**Test.** The script `followups/removed-revoked-donor-stays-enrolled`.
+Listing the invites that each revocation covers was rejected, since that grows with their product. So was having a revoked donor take a new id, since one of 82c33128 would never return by the guide's steps.
+
+**Cost.** Each later invite adds about 21 bytes to the catalogue. An invite that was made before the revocation no longer lets the donor in, even if it is enrolled afterwards.
+
+**Test.** `TestOnlyAnInviteThatWasMadeSinceLetsARevokedDonorIn`, `TestNoInviteOfOneBranchLetsInADonorThatTheOtherHasRevoked`, `TestRemovingADonorThatAnEarlierBuildRevokedChangesNoAdmission`, and the script `followups/removed-revoked-donor-stays-enrolled`.

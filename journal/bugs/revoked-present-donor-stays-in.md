@@ -10,6 +10,6 @@
 
 **Fix.** The catalogue lists such keys in `revoked_donors`, and nodes refuse those ids. Checking the list of all revoked keys was rejected: `rotate-key --stolen-folder` has put every such donor there, and an upgrade would have shut them all out.
 
-**Cost.** Nodes of 82c33128 ignore the field, and refuse the donor only after `ban ID`, which the command names. It does not ban by itself, since the key does not give the id of a donor that is away, and a ban would outlast a new invite. Its owner can return under a new id, which does not count, and the command says so.
+**Cost.** Nodes of 82c33128 ignore the field, and [need a ban](earlier-builds-serve-a-revoked-donor.md). Its owner can return under a new id, which does not count, and the command says so.
 
 **Test.** `TestADonorWhoseIDIsRevokedIsOutForGood`, and the script `revoked-present-donor-stays-in`.

@@ -8,8 +8,8 @@
 
 **Cause.** [An earlier fix](revoked-donor-with-an-enrolled-invite-stays-in.md) goes by the id's place among the enrolled keys. With the id gone, every invite counted as enrolled later.
 
-**Fix.** A revoked id keeps its place while a valid key comes before it. It gives no trust there.
+**Fix.** At first a revoked id kept its place while a valid key came before it. That caused another bug, [whose fix](removed-revoked-donor-stays-enrolled.md) has replaced the order.
 
-**Cost.** [The id may have to be removed twice](removed-revoked-donor-stays-enrolled.md). By reading, an id that was removed first and revoked afterwards has no place either, and a `catch-up` may change the order.
+**Cost.** See that page.
 
 **Test.** `TestAnInviteThatWasEnrolledEarlierDoesNotLetARevokedDonorIn`.

@@ -32,8 +32,11 @@ type Access struct {
 	// Revoked holds the public key of each named invite that has been revoked.
 	Revoked []Key `json:"revoked,omitempty"`
 	// RevokedDonors holds those of the revoked keys that may stand for a donor's id, and that the operator has revoked one by one.
-	// Such a donor is shut out, unless it has an invite that was enrolled since, and so comes after its key in Enrolled.
+	// Such a donor is shut out, unless it has an enrolled invite that was made since.
 	RevokedDonors []Key `json:"revoked_donors,omitempty"`
+	// Generations shows which invites those are. Each revocation of a donor begins a new generation, and an invite belongs to the one in
+	// which it was made. Keys are named as they are printed, to save room. Invites from before the first revocation are left out.
+	Generations map[string]int `json:"generations,omitempty"`
 	// Closed means that the public invite has been revoked, so only holders of named invites may
 	// join.
 	Closed bool `json:"closed,omitempty"`
@@ -75,11 +78,6 @@ func (a Access) IsEnrolled(ticket Key) bool {
 	return slices.Contains(a.Enrolled, ticket) && a.Honours(ticket)
 }
 
-// enrolledAfter reports whether an invite is enrolled, and another key is not later on that list.
-func (a Access) enrolledAfter(ticket, other Key) bool {
-	return a.IsEnrolled(ticket) && slices.Index(a.Enrolled, ticket) > slices.Index(a.Enrolled, other)
-}
-
 // Trusts reports whether the operator answers for a donor with this ticket, so that its proof of a
 // slice is enough for another donor to delete its own copy. By default no donor is trusted.
 func (a Access) Trusts(ticket Key) bool { return a.Evicts() && a.MayWitness(ticket) }
@@ -113,7 +111,7 @@ func (c Catalog) Denies(id wire.PeerID, addr netip.Addr, ticket Key) wire.Denial
 		return wire.Admitted
 	case c.bans(id, addr):
 		return wire.Banned
-	case !c.Honours(ticket), c.RevokesDonor(id) && !c.enrolledAfter(ticket, id.VouchKey()):
+	case !c.Honours(ticket), c.RevokesDonor(id) && !c.readmits(ticket, id.VouchKey()):
 		return wire.Uninvited
 	}
 	return wire.Admitted

@@ -16,8 +16,8 @@ func (c Catalog) Fork(other Catalog) Stamp {
 	return Stamp{}
 }
 
-// Outranks reports whether a conflicting catalogue seems to come from a stale folder, and c from the swarm's own. That is so if a
-// tracker has confirmed c's folder for some change since the two parted, and the other's for none.
+// Outranks reports whether a conflicting catalogue seems to come from a stale folder, and c from the swarm's own. That is so if
+// all of its changes since the two parted are unconfirmed, and not all of c's.
 func (c Catalog) Outranks(rival Catalog) bool {
 	fork := c.Fork(rival)
 	isUnconfirmed := func(side Catalog) bool { return side.UnconfirmedAfter != 0 && side.UnconfirmedAfter <= fork.Version }
@@ -64,7 +64,7 @@ func (c Catalog) WithDenialsOf(rival, base Catalog) Catalog {
 	c.Closed = c.Closed || rival.Closed
 	c.Invites = beyond(c.Invites, rival.Revoked)
 	c.Revoked = slices.Concat(c.Revoked, rival.Revoked)
-	c.RevokedDonors = slices.Concat(c.RevokedDonors, rival.RevokedDonors)
+	c.Access = c.WithRevokedDonorsOf(rival.Access)
 	return c
 }
 

@@ -166,23 +166,17 @@ func (f *Folder) Unenrol(name string, members ...wire.Member) error {
 		if !slices.Contains(d.Enrolled, key) {
 			return fmt.Errorf("the invite %v is not enrolled", key)
 		}
-		d.unenrol(key)
+		if d.RevokesDonorKey(key) && f.InviteNames()[key] == "" {
+			d.Access = d.WithRevocationNumbered(key)
+		}
+		d.Enrolled = without(d.Enrolled, key)
 		for _, m := range members {
-			if m.Invite == key {
-				d.unenrol(m.ID.VouchKey())
+			if m.Invite == key && !d.RevokesDonor(m.ID) {
+				d.Enrolled = without(d.Enrolled, m.ID.VouchKey())
 			}
 		}
 		return nil
 	})
-}
-
-// unenrol takes a key off the list of those enrolled. A revoked donor's key gives no trust, and stays for as long as its place
-// there keeps an earlier invite from letting that donor in.
-func (d *draft) unenrol(key catalog.Key) {
-	earlier := d.Enrolled[:max(slices.Index(d.Enrolled, key), 0)]
-	if !slices.Contains(d.RevokedDonors, key) || !slices.ContainsFunc(earlier, d.Honours) {
-		d.Enrolled = without(d.Enrolled, key)
-	}
 }
 
 // TrustEveryone says whether any donors' word can have surplus copies deleted, while no invite is
@@ -214,10 +208,7 @@ func (f *Folder) Revoke(name string) error {
 		}
 		d.revoke(key)
 		if _, named := f.InviteNames()[key]; !named && !catalog.IsInvite(name) {
-			d.RevokedDonors = union(d.RevokedDonors, key)
-			if slices.Contains(d.Enrolled, key) { // Its place shows which invites were enrolled before this.
-				d.Enrolled = append(without(d.Enrolled, key), key)
-			}
+			d.Access = d.WithDonorRevoked(key)
 		}
 		if own, err := f.loadTicket(OperatorInvite); err == nil && own.Key() == key {
 			// The operator needs an invite once the public one has been revoked.

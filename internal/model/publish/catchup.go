@@ -201,11 +201,15 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		}
 		// A withdrawal stands whichever side is kept, unless that side lists the version.
 		retired := mergeRetired(parted, joined, theirs.Catalog)
-		joined = merge(base, joined, theirs.Catalog)
+		donors := joined.WithRevokedDonorsOf(theirs.Access)
 		if dismissed := keep == Mine && d.parent.Retires(theirs.Charter); dismissed {
 			retired = d.parent.Retired
+			donors = joined.Access
 		}
+		joined = merge(base, joined, theirs.Catalog)
 		joined.Retired = retired
+		joined.RevokedDonors = donors.RevokedDonors
+		joined.Generations = donors.Generations
 	}
 	// A revocation is never undone, whichever side is kept. Nor is the removal of a seed or a tracker, whose key may have been
 	// stolen. A retired key's changes count only if they are taken.
@@ -215,7 +219,6 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	for _, side := range append(withoutRetired(d.parent, copies), verifiedCopy{Catalog: d.parent}) {
 		joined.Closed = joined.Closed || side.Closed
 		joined.Revoked = union(joined.Revoked, without(side.Revoked, enrolledAgain...)...)
-		joined.RevokedDonors = union(joined.RevokedDonors, side.RevokedDonors...)
 		for _, id := range joined.Seeds {
 			// A ban from before the two sides parted has been lifted by the side that lists the seed.
 			newlyBanned := slices.Contains(side.BannedPeers, id) && !slices.Contains(bannedEarlier, id)
@@ -369,7 +372,6 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c.BannedPeers = mergeSets(base.BannedPeers, ours.BannedPeers, theirs.BannedPeers)
 	c.BannedNetworks = mergeSets(base.BannedNetworks, ours.BannedNetworks, theirs.BannedNetworks)
 	c.Revoked = mergeSets(base.Revoked, ours.Revoked, theirs.Revoked)
-	c.RevokedDonors = mergeSets(base.RevokedDonors, ours.RevokedDonors, theirs.RevokedDonors)
 	c.Invites = without(mergeSets(base.Invites, ours.Invites, theirs.Invites), c.Revoked...)
 	c.Enrolled = mergeSets(base.Enrolled, ours.Enrolled, theirs.Enrolled)
 	if theirs.TrustsEveryone == base.TrustsEveryone {

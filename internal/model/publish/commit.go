@@ -71,6 +71,7 @@ func (f *Folder) update(edit func(*draft) error) error {
 		if err := edit(d); err != nil {
 			return err
 		}
+		d.Access = d.WithNewInvites(without(d.Invites, d.parent.Invites...)...)
 		if d.confirmed || d.restored == (catalog.Stamp{}) {
 			d.precautions = precautions{}
 			d.unconfirmed = false
@@ -129,7 +130,10 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		d.Retired = slices.Clone(d.parent.Retired)
 		d.Version++
 		d.SetParentsSince(d.milestones.Agreed, false, parent)
-		d.UnconfirmedAfter = cmp.Or(parent.UnconfirmedAfter, parent.Version)
+		d.UnconfirmedAfter = 0
+		if isCopy := d.restored != (catalog.Stamp{}); isCopy {
+			d.UnconfirmedAfter = cmp.Or(parent.UnconfirmedAfter, parent.Version)
+		}
 		d.DiscardIn = 0 // A discard holds only where an edit renews it.
 		if err := edit(d); errors.Is(err, errUnchanged) {
 			return nil

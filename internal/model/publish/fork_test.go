@@ -105,12 +105,17 @@ func TestARestoredFolderSuspendsAndTakesBackAReleaseThatTheSwarmHadGivenUp(t *te
 }
 
 func TestOnlyAConfirmedBranchOutranksAnUnconfirmedOne(t *testing.T) {
-	// Each letter is a change since the fork: c if a tracker has confirmed it, and u if not.
+	// Each letter is a change since the fork: c if a tracker has confirmed it, and u if not. Both folders are copies.
 	for _, c := range []struct {
 		ours, theirs string
 		want         bool
 	}{{"c", "u", true}, {"ucu", "uu", true}, {"u", "u", false}, {"c", "c", false}, {"c", "cu", false}, {"c", "uc", false}} {
-		ours := newFolder(t)
+		original := newFolder(t)
+		makeChanges(t, original, 1)
+		if must(original.Catalog()).UnconfirmedAfter != 0 {
+			t.Fatal("a folder that is no copy has signed a field that earlier builds cannot sign after")
+		}
+		ours := backUp(t, original)
 		makeChanges(t, ours, 1)
 		theirs := backUp(t, ours)
 		for f, steps := range map[*Folder]string{ours: c.ours, theirs: c.theirs} {

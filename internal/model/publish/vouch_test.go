@@ -2,6 +2,7 @@ package publish
 
 import (
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -84,5 +85,69 @@ func TestAnInviteThatWasEnrolledEarlierDoesNotLetARevokedDonorIn(t *testing.T) {
 	check(t, f.Unenrol(catalog.Key(donor.VouchKey()).String()))
 	if must(f.Catalog()).Denies(donor, netip.Addr{}, shared) == wire.Admitted {
 		t.Error("removing the revoked donor has let it in")
+	}
+}
+
+func vouchName(id wire.PeerID) string { return catalog.Key(id.VouchKey()).String() }
+
+func admits(f *Folder, id wire.PeerID, invite catalog.Invite) bool {
+	return must(f.Catalog()).Denies(id, netip.Addr{}, invite.Ticket.Key()) == wire.Admitted
+}
+
+func TestOnlyAnInviteThatWasMadeSinceLetsARevokedDonorIn(t *testing.T) {
+	donor := wire.PeerID{7}
+	for _, steps := range []string{"enrol revoke remove", "enrol remove revoke", "revoke enrol remove", "remove revoke enrol"} {
+		f := newPublicFolder(t)
+		club := must(f.NamedInvite("club"))
+		check(t, f.Vouch(donor))
+		for step := range strings.FieldsSeq(steps) {
+			switch step {
+			case "enrol":
+				must(f.Enrol("club"))
+			case "revoke":
+				check(t, f.Revoke(vouchName(donor)))
+			case "remove":
+				check(t, f.Unenrol(vouchName(donor)))
+			}
+		}
+		if enrolled := must(f.Catalog()).Enrolled; admits(f, donor, club) || len(enrolled) != 1 {
+			t.Errorf("%s: the donor is admitted, or its key is among %v", steps, enrolled)
+		}
+		own := must(f.Enrol("alice"))
+		check(t, f.Vouch(wire.PeerID{8}), f.Revoke(vouchName(wire.PeerID{8})))
+		if !admits(f, donor, own) || admits(f, wire.PeerID{8}, own) {
+			t.Errorf("%s: the new invite does not let the donor in, or lets in one that was revoked later", steps)
+		}
+	}
+}
+
+func TestNoInviteOfOneBranchLetsInADonorThatTheOtherHasRevoked(t *testing.T) {
+	for _, keep := range []Side{Both, Mine, Swarms} {
+		swarm := newPublicFolder(t)
+		earlier, ours, theirs := wire.PeerID{7}, wire.PeerID{8}, wire.PeerID{9}
+		check(t, swarm.Vouch(earlier, ours, theirs), swarm.Revoke(vouchName(earlier)))
+		returned := must(swarm.Enrol("returned"))
+		f := backUp(t, swarm)
+		check(t, f.Revoke(vouchName(ours)), swarm.Revoke(vouchName(theirs)))
+		ourInvite, theirInvite := must(f.Enrol("alice")), must(swarm.Enrol("bob"))
+		must(hearing(f, swarm).CatchUp(keep, false))
+		if admits(f, theirs, ourInvite) || admits(f, ours, theirInvite) || !admits(f, earlier, returned) {
+			t.Errorf("keeping %s gives the generations %v", keep, must(f.Catalog()).Generations)
+		}
+	}
+}
+
+func TestRemovingADonorThatAnEarlierBuildRevokedChangesNoAdmission(t *testing.T) {
+	f := newPublicFolder(t)
+	donor := wire.PeerID{7}
+	before := must(f.Enrol("club"))
+	check(t, f.Vouch(donor), f.update(func(d *draft) error {
+		d.revoke(donor.VouchKey())
+		return nil
+	}))
+	after := must(f.Enrol("alice"))
+	check(t, f.Unenrol(vouchName(donor)))
+	if c := must(f.Catalog()); admits(f, donor, before) || !admits(f, donor, after) || len(c.Enrolled) != 2 {
+		t.Errorf("%v are enrolled, with the generations %v", c.Enrolled, c.Generations)
 	}
 }
