@@ -10,6 +10,6 @@
 
 **Fix.** It is only if something answers at the first seed's address.
 
-**Cost.** A second seed that is set up in that way while the first is down still takes its place, and the first gets a new key at its next start.
+**Cost.** That alone [let a second seed end a first that was down](second-seed-ends-a-first-that-is-down.md).
 
 **Test.** `TestASeedThatIsRestoredElsewhereWithoutItsKeyReplacesItsOldID`, and the script `restored-seed-at-a-new-address-leaves-its-old-key-listed`.

@@ -7,11 +7,13 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/network/loopback"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -261,9 +263,39 @@ func TestASecondSeedInACopyOfTheDataFolderLeavesTheFirstListed(t *testing.T) {
 	}
 }
 
+// seedsOnceATrackerStarts starts a seed with a new key and address in a copy of a stopped server's folder. It then starts the
+// tracker in that copy or in the original, and reports what has become of the first seed.
+func seedsOnceATrackerStarts(t *testing.T, inCopy bool) (listed, banned bool) {
+	original := newServer(t)
+	first := original.dir.LastSeed()
+	s := original.copied()
+	s.check(os.Remove(filepath.Join(s.dir.Node(wire.Seed), node.KeyFile)))
+	seed, err := StartSeed(t.Context(), s.dir, node.Config{DataDir: s.dir.Node(wire.Seed), OperatorDir: s.dir.Operator(), Listen: elsewhere}, "localhost:3")
+	s.check(err)
+	defer seed.Close()
+	if inCopy {
+		original = s
+	}
+	original.startTracker(atName, original.folder)
+	var c catalog.Catalog
+	s.await("the seed to be listed", func() bool {
+		c, err = s.folder.Catalog()
+		return err == nil && c.IsOperator(seed.Self().ID)
+	})
+	return c.IsOperator(first), slices.Contains(c.BannedPeers, first)
+}
+
 func TestASeedThatIsRestoredElsewhereWithoutItsKeyReplacesItsOldID(t *testing.T) {
-	if seeds := seedsAfterAStartElsewhere(t, atName+"2"); seeds != 1 {
-		t.Errorf("%d seeds are listed", seeds)
+	t.Parallel()
+	if listed, banned := seedsOnceATrackerStarts(t, true); listed || !banned {
+		t.Errorf("the old id is listed (%v) and banned (%v)", listed, banned)
+	}
+}
+
+func TestASecondSeedLeavesAFirstThatIsDownListed(t *testing.T) {
+	t.Parallel()
+	if listed, banned := seedsOnceATrackerStarts(t, false); !listed || banned {
+		t.Errorf("the first seed is listed (%v) and banned (%v)", listed, banned)
 	}
 }
 

@@ -3,7 +3,6 @@ package hosting
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -103,9 +102,13 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		return nil, err
 	}
 	formerly := formerSeed(dir, c, id)
-	mayBeAnother := advertise != "" && advertise != c.SeedAddrs[formerly] && formerly != dir.LastSeed()
-	if mayBeAnother && cfg.Paused == "" && answersAt(ctx, c.SeedAddrs[formerly]) {
-		formerly = wire.PeerID{} // This is a second seed, in a copy of the first one's data folder.
+	mayBeSecond := formerly != wire.PeerID{} && advertise != "" && advertise != c.SeedAddrs[formerly]
+	firstAnswers := mayBeSecond && cfg.Paused == "" && answersAt(ctx, c.SeedAddrs[formerly])
+	isSecond := func() (bool, error) {
+		if !mayBeSecond || firstAnswers {
+			return firstAnswers, nil
+		}
+		return runsElsewhere(dir, c, swarm)
 	}
 	byHand := advertise
 	listedAt := publish.SeedAddress(c, id, formerly, "")
@@ -126,7 +129,17 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	cfg.Listen = withSeedPort(cfg.Listen, addr)
 	enlist := func() error {
 		if !slices.Contains(c.Seeds, id) || addr != c.SeedAddrs[id] {
-			err := folder.ListSeed(id, formerly, advertise)
+			replaced := formerly
+			second, err := isSecond()
+			if err != nil {
+				return err
+			}
+			if second {
+				replaced = wire.PeerID{}
+				cfg.Log.Warn("this is taken for a second seed, so the first stays listed and trusted; if that is gone, remove it",
+					"command", fmt.Sprintf("kestrel seeds --remove %x", formerly[:]))
+			}
+			err = folder.ListSeed(id, replaced, advertise)
 			if errors.Is(err, publish.ErrBehind) {
 				// The seed must run, because it is how a restored folder hears from the swarm.
 				cfg.Log.Error("this seed's id and address are not in the catalogue; start it again once the operator's folder has caught up", "error", err)
@@ -144,7 +157,9 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	// A seed has a new id when its key is lost, as after a restore. To sign then might fork the catalogue, so it first hears
 	// from the swarm. One that cannot sign at all says so at once.
 	_, noSigner := folder.Signer()
-	if slices.Contains(c.Seeds, id) || byHand != "" || noSigner != nil || hasHeardSwarm(folder) {
+	_, undecided := isSecond()
+	signsAtOnce := slices.Contains(c.Seeds, id) || (byHand != "" && undecided == nil) || noSigner != nil
+	if signsAtOnce || hasHeardSwarm(folder) {
 		cfg.Enlist = enlist
 		return node.StartSeed(ctx, cfg)
 	}
@@ -155,7 +170,7 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	cfg.Log.Warn("this seed has a new id, and signs that into the catalogue once the volunteers have had time to reconnect", "within", CatchUpPatience)
 	swarm.AskOnlyIf(func() bool { return seed.Paused() == nil })
 	seed.Go(func(ctx context.Context) {
-		for deadline := time.Now().Add(CatchUpPatience); !hasHeardSwarm(folder) && time.Now().Before(deadline); {
+		for deadline := time.Now().Add(CatchUpPatience); byHand == "" && !hasHeardSwarm(folder) && time.Now().Before(deadline); {
 			if !ctxtime.Sleep(ctx, time.Second) {
 				return
 			}
@@ -176,16 +191,6 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 		}
 	})
 	return seed, nil
-}
-
-// answersAt reports whether anything accepts connections at an address.
-func answersAt(ctx context.Context, addr string) bool {
-	dialer := net.Dialer{Timeout: 3 * time.Second}
-	conn, err := dialer.DialContext(ctx, "tcp", addr)
-	if err == nil {
-		_ = conn.Close() // Nothing was sent.
-	}
-	return err == nil
 }
 
 // CatchUpPatience is how long the operator's side waits for a tracker to catch up. That takes 25 s from when the first donor has
@@ -225,30 +230,6 @@ func followTracker(folder *publish.Folder, c catalog.Catalog, addr string, cfg n
 		return beside
 	}
 	return ""
-}
-
-// formerSeed returns the id under which the catalogue lists this machine's seed, if the seed has since lost its key and
-// now has another id. Without a record of that, it is the seed beside this machine's tracker. It is zero if there is none.
-func formerSeed(dir datadir.Dir, c catalog.Catalog, id wire.PeerID) wire.PeerID {
-	if slices.Contains(c.Seeds, id) {
-		return wire.PeerID{}
-	}
-	if last := dir.LastSeed(); slices.Contains(c.Seeds, last) {
-		return last
-	}
-	key, err := node.ReadKey(dir.Node(wire.Tracker))
-	if err != nil {
-		return wire.PeerID{}
-	}
-	for _, t := range c.Trackers {
-		isOwn := t.ID == wire.PeerID(key.Public().(ed25519.PublicKey)) && len(t.Addrs) > 0
-		for _, seed := range c.Seeds {
-			if isOwn && c.SeedAddrs[seed] == SeedBeside(t.Addrs[0]) {
-				return seed
-			}
-		}
-	}
-	return wire.PeerID{}
 }
 
 // AwaitCatalog waits until the seed has passed the folder's catalogue to the tracker, which is where newcomers get it.

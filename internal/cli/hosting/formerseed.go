@@ -1,0 +1,68 @@
+package hosting
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/wire"
+)
+
+// This file decides whose place a seed with a new key takes.
+
+// formerSeed returns the id under which the catalogue lists this machine's seed, if the seed has since lost its key and
+// now has another id. Without a record of that, it is the seed beside this machine's tracker. It is zero if there is none.
+func formerSeed(dir datadir.Dir, c catalog.Catalog, id wire.PeerID) wire.PeerID {
+	if slices.Contains(c.Seeds, id) {
+		return wire.PeerID{}
+	}
+	if last := dir.LastSeed(); slices.Contains(c.Seeds, last) {
+		return last
+	}
+	key, err := node.ReadKey(dir.Node(wire.Tracker))
+	if err != nil {
+		return wire.PeerID{}
+	}
+	for _, t := range c.Trackers {
+		isOwn := t.ID == wire.PeerID(key.Public().(ed25519.PublicKey)) && len(t.Addrs) > 0
+		for _, seed := range c.Seeds {
+			if isOwn && c.SeedAddrs[seed] == SeedBeside(t.Addrs[0]) {
+				return seed
+			}
+		}
+	}
+	return wire.PeerID{}
+}
+
+// answersAt reports whether anything accepts connections at an address.
+func answersAt(ctx context.Context, addr string) bool {
+	dialer := net.Dialer{Timeout: 3 * time.Second}
+	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	if err == nil {
+		_ = conn.Close() // Nothing was sent.
+	}
+	return err == nil
+}
+
+var errFirstOrSecond = errors.New("neither the listed seed nor its tracker answers, so nothing shows whether this seed replaces that one; " +
+	"start the tracker, here if the server has moved, or on the first machine if this is a second seed")
+
+// runsElsewhere reports whether the data folder is a copy of one that is still in use. That is so if it has the key of a listed tracker
+// which answers, but is not running from this folder. If that tracker is down, the error is errFirstOrSecond.
+func runsElsewhere(dir datadir.Dir, c catalog.Catalog, swarm *datadir.Copies) (bool, error) {
+	isOwn := func(t wire.Peer) bool { return dir.HasNode(wire.Tracker)(t.ID) }
+	swarm.Collect()
+	switch {
+	case !slices.ContainsFunc(c.Trackers, isOwn), node.InUse(dir.Node(wire.Tracker)):
+		return false, nil
+	case slices.ContainsFunc(swarm.Trackers(), isOwn):
+		return true, nil
+	}
+	return false, errFirstOrSecond
+}
