@@ -12,6 +12,6 @@
 That check alone misses a quantised model: ggml quantises the activations before it multiplies, NaN becomes 0, and every logit is exactly 0. So logits that are all equal fail the reply as well.
 The chat's own context is then emptied, and it is not saved. Otherwise a sound chat with the same beginning fails next, because attention multiplies the stale cells by 0. Our first two tests did not show that; it depends on the sizes of the batches.
 
-**Cost.** One more pass over the logits for each token. In a quantised model, a NaN in an earlier token of the prompt becomes keys and values of 0, and leaves no trace in the logits. That reply is the one that plain llama.cpp gives, and is not caught.
+**Cost.** One more pass over the logits for each token. In a quantised model, a NaN in an earlier token of the prompt becomes keys and values of 0, and leaves no trace in the logits. [A second check](quantising-hides-an-overflow.md) catches that.
 
 **Test.** `TestLogitsThatAreNotNumbersFailOnlyTheirOwnReply`, and the script `overflow-gives-nonsense-with-status-200`.

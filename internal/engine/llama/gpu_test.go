@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 	"github.com/kestrel-commons/kestrel/internal/engine/llama/llamatest"
 )
 
@@ -234,5 +235,13 @@ func TestAConversationOnAGPUOutlastsARestart(t *testing.T) {
 		if reused := afterARestart(t, cfg, path, dir, brief(document, "Yes.", "Why?")); reused < 75 {
 			t.Errorf("%d%% of %s's prompt was reused", reused, arch)
 		}
+	}
+}
+
+func TestANaNEarlyInAPromptFailsTheReplyOnAGPU(t *testing.T) {
+	cfg, _, _ := onAGPU(t)
+	e := closing(t, llama.NewFile(cfg, spoiltModels(t)["an embedding is NaN"]))
+	if got, err := try(t.Context(), e, engine.Request{Prompt: "a#bc", MaxTokens: 1}); !errors.Is(err, ipc.ErrNotNumbers) {
+		t.Errorf("got %q and %v", got.text, err)
 	}
 }

@@ -60,6 +60,8 @@ type model struct {
 	recommended engine.Sampling
 
 	heap heapLedger
+	// overflowed means that the latest graph failed because of a value that is not a number. See checkNumbers.
+	overflowed bool
 
 	slots []*slot
 	// queue has a channel for each chat that waits for a slot, in the order in which they came.
@@ -82,6 +84,9 @@ func load(cmd ipc.Load, p *parent) (m *model, err error) {
 	m.gpu, err = m.chooseGPU(cmd.Settings)
 	if err != nil {
 		return nil, err
+	}
+	if !cmd.Stock {
+		m.checkNumbers()
 	}
 	switch {
 	case cmd.File != "":

@@ -6,6 +6,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/ipc"
 )
 
 // defaultParallel is how many chats a model computes at once on a CPU, unless the user chooses.
@@ -177,6 +179,10 @@ func (s *slot) decodeOnce(tokens []token) error {
 	if s.experts != nil && s.experts.err != nil {
 		err = s.experts.err
 		s.experts.err = nil
+	}
+	if s.overflowed {
+		err = ipc.ErrNotNumbers
+		s.overflowed = false
 	}
 	return err
 }

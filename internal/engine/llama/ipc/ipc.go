@@ -193,7 +193,7 @@ type Done struct {
 	Recalled []byte
 }
 
-// ErrNotNumbers means that the model has computed logits from which no token can be chosen.
+// ErrNotNumbers means that the model has computed NaN or an infinity.
 var ErrNotNumbers = errors.New("the model's computation overflowed or gave no number, so it has no reply; " +
 	"try --cache-type-k bf16 --cache-type-v bf16, and if that fails too, tell the operator that the model's file is faulty")
 
