@@ -1,104 +1,151 @@
 package dialect
 
 import (
-	"slices"
+	"iter"
 	"strings"
+	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/cases"
 
 	"github.com/kestrel-commons/kestrel/internal/engine/jinja"
 )
 
-// Break is put within the text of a special token to keep a tokenizer from finding that token. The caller must take its tokens
-// out of the prompt, but keep one of each two that follow each other. It is a code point that Unicode keeps for such uses.
+// Break is put within the text of a special token to keep a tokenizer from finding that token. It must not reach the model, but
+// two that follow each other stand for the character itself. It is a code point that Unicode keeps for such uses.
 const Break = string(jinja.Mark)
 
 // verbatim returns the prompt that reaches a model as the given text.
 func verbatim(text string) string { return strings.ReplaceAll(text, Break, Break+Break) }
 
-// A breaker puts Break in every spelling of some tokens, however those overlap.
+// SplitAtBreaks returns the text that a prompt stands for, in parts that no token may span.
+func SplitAtBreaks(prompt string) (parts []string) {
+	var part strings.Builder
+	for {
+		before, after, found := strings.Cut(prompt, Break)
+		part.WriteString(before)
+		if !found {
+			return append(parts, part.String())
+		}
+		var isDoubled bool
+		if prompt, isDoubled = strings.CutPrefix(after, Break); isDoubled {
+			part.WriteString(Break)
+		} else {
+			parts = append(parts, part.String())
+			part.Reset()
+		}
+	}
+}
+
+// A breaker puts Break wherever a text might come to spell one of some tokens, once a template has changed its case, trimmed it, or
+// put it beside another. Most of those breaks turn out to be needless, and onlyNeeded takes them out again.
 type breaker struct {
-	tokens map[string]bool
-	// lengths lists the lengths in bytes of the tokens that begin with each byte.
-	lengths [256][]int
-	// heads are the beginnings of tokens that the beginning of another token would complete, and tails are the ends
-	// that the end of another would. Only tokens that can overlap have any.
-	heads, tails []string
+	exact map[string]bool
+	// tokens has the tokens in folded case. heads and tails have their shorter beginnings and ends, and middles has each one
+	// without its first and last character.
+	tokens, heads, tails, middles map[string]bool
+	// joined has all of the folded tokens, with a zero byte after each.
+	joined   string
+	maxBytes int
+	// mayBegin says which bytes a token can begin with.
+	mayBegin [256]bool
 }
 
 func newBreaker(tokens []string) *breaker {
-	b := &breaker{tokens: make(map[string]bool)}
-	beginnings := make(map[string]bool)
-	ends := make(map[string]bool)
-	for _, token := range tokens {
-		if utf8.RuneCountInString(token) < 2 {
+	set := func() map[string]bool { return make(map[string]bool) }
+	b := &breaker{exact: set(), tokens: set(), heads: set(), tails: set(), middles: set()}
+	var joined strings.Builder
+	for _, exact := range tokens {
+		if utf8.RuneCountInString(exact) < 2 {
 			continue
 		}
+		token := folded(exact)
+		b.exact[exact] = true
 		b.tokens[token] = true
-		if !slices.Contains(b.lengths[token[0]], len(token)) {
-			b.lengths[token[0]] = append(b.lengths[token[0]], len(token))
+		b.maxBytes = max(b.maxBytes, len(token), len(exact))
+		joined.WriteString(token + "\x00")
+		for _, form := range []string{exact, token, strings.ToUpper(token)} {
+			b.mayBegin[form[0]] = true
 		}
+		characters := []rune(token)
+		b.middles[string(characters[1:len(characters)-1])] = true
 		for at := range token {
-			beginnings[token[:at]] = true
-			ends[token[at:]] = true
-		}
-	}
-	for _, token := range tokens {
-		for at := range token {
-			if at > 0 && beginnings[token[at:]] {
-				b.heads = append(b.heads, token[:at])
+			if at > 0 {
+				b.heads[token[:at]] = true
+				b.tails[token[at:]] = true
 			}
 		}
 	}
-	// The tail of a head is a text that tags on both of its sides would complete.
-	for _, text := range slices.Concat(tokens, b.heads) {
-		for at := range text {
-			if at > 0 && ends[text[:at]] {
-				b.tails = append(b.tails, text[at:])
-			}
-		}
-	}
+	b.joined = joined.String()
 	return b
+}
+
+// folded returns the same text for all that a change of case can turn into each other.
+func folded(text string) string {
+	isCasedBeyondASCII := func(r rune) bool { return r >= utf8.RuneSelf && (unicode.IsLower(r) || unicode.IsUpper(r)) }
+	if strings.ContainsFunc(text, isCasedBeyondASCII) {
+		return cases.Fold().String(strings.ToUpper(text))
+	}
+	return strings.ToLower(text)
+}
+
+// spellings yields each beginning of a text that spells a token, in any case.
+func (b *breaker) spellings(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for end := 0; end < len(text) && b.mayBegin[text[0]]; {
+			_, size := utf8.DecodeRuneInString(text[end:])
+			end += size
+			beginning := folded(text[:end])
+			if (b.tokens[beginning] && !yield(text[:end])) || !b.heads[beginning] {
+				return
+			}
+		}
+	}
 }
 
 // within puts Break after the first character of each token in a text.
 func (b *breaker) within(text string) string {
 	var broken strings.Builder
 	done := 0
-	for at := range len(text) {
-		rest := text[at:]
-		if slices.ContainsFunc(b.lengths[rest[0]], func(n int) bool { return n <= len(rest) && b.tokens[rest[:n]] }) {
-			_, size := utf8.DecodeRuneInString(rest)
+	for at := range text {
+		for range b.spellings(text[at:]) {
+			_, size := utf8.DecodeRuneInString(text[at:])
 			broken.WriteString(text[done : at+size])
 			broken.WriteString(Break)
 			done = at + size
+			break
 		}
 	}
 	return broken.String() + text[done:]
 }
 
-// besideTags breaks the tokens that a text's start or end would form with a tag beside it, even if the template trims the text.
-// Break goes between the text's own characters where it can, since a tokenizer may join it to white space.
-func (b *breaker) besideTags(text string) string {
-	body := strings.TrimRightFunc(text, jinja.IsSpace)
-	for _, head := range b.heads {
-		if strings.HasSuffix(body, head) {
-			at := len(body)
-			if _, size := utf8.DecodeLastRuneInString(head); !slices.Contains(b.heads, head[len(head)-size:]) {
-				at -= size
-			}
-			text = text[:at] + Break + text[at:]
-			break
-		}
+// atEdges breaks the tokens that a text could form with its neighbours, even if the template trims it. Break never comes first,
+// where it could follow another text's. Plain words are left whole, since templates compare them, unless brackets alone make one a token.
+func (b *breaker) atEdges(text string) string {
+	hasSign := func(part string) bool {
+		return strings.ContainsFunc(part, func(r rune) bool { return r != '_' && !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 	}
-	body = strings.TrimLeftFunc(text, jinja.IsSpace)
-	for _, tail := range b.tails {
-		if strings.HasPrefix(body, tail) {
-			at := len(text) - len(body)
-			if _, size := utf8.DecodeRuneInString(tail); !slices.Contains(b.tails, tail[:size]) {
-				at += size
-			}
-			return text[:at] + Break + text[at:]
-		}
+	start := len(text) - len(strings.TrimLeftFunc(text, jinja.IsSpace))
+	body := strings.TrimRightFunc(text[start:], jinja.IsSpace)
+	if body == "" {
+		return text
+	}
+	var mayContinue, mayBegin bool
+	for n := 1; n <= min(len(body), b.maxBytes); n++ {
+		first := folded(body[:n])
+		last := folded(body[len(body)-n:])
+		isMiddle := n == len(body) && (b.middles[first] || (hasSign(first) && strings.Contains(b.joined, first)))
+		// One character ends a token only after a text that has all the rest, and is broken itself.
+		isTail := b.tails[first] && hasSign(first) && utf8.RuneCountInString(first) > 1
+		mayContinue = mayContinue || isMiddle || isTail
+		mayBegin = mayBegin || (b.heads[last] && hasSign(last))
+	}
+	_, size := utf8.DecodeRuneInString(body)
+	if end := start + len(body); mayBegin && size < len(body) {
+		text = text[:end] + Break + text[end:]
+	}
+	if mayContinue {
+		text = text[:start+size] + Break + text[start+size:]
 	}
 	return text
 }
@@ -109,4 +156,32 @@ func (b *breaker) rejoined(before, after string) string {
 		return after
 	}
 	return b.within(after)
+}
+
+// onlyNeeded returns a finished prompt without the breaks that are within no token, so that other text is tokenized as usual.
+func (b *breaker) onlyNeeded(prompt string) string {
+	parts := SplitAtBreaks(prompt)
+	whole := strings.Join(parts, "")
+	var kept strings.Builder
+	at := 0
+	for _, part := range parts {
+		if b.spans(whole, at) {
+			kept.WriteString(Break)
+		}
+		kept.WriteString(verbatim(part))
+		at += len(part)
+	}
+	return kept.String()
+}
+
+// spans reports whether a token in a text begins before an offset, and ends after it.
+func (b *breaker) spans(text string, at int) bool {
+	for start := at - 1; start >= max(at-b.maxBytes, 0); start-- {
+		for spelling := range b.spellings(text[start:]) {
+			if b.exact[spelling] && start+len(spelling) > at {
+				return true
+			}
+		}
+	}
+	return false
 }

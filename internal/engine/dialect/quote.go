@@ -23,10 +23,9 @@ var (
 
 // reserve notes which of a model's special tokens no message may spell.
 func (t *Template) reserve(special []Token) {
-	var reserved []string
-	t.special = make(map[string]bool)
+	var all, reserved []string
 	for _, token := range special {
-		t.special[token.Text] = true
+		all = append(all, token.Text)
 		// Clients send earlier reasoning back between its tags, where templates look for it. They also
 		// write tags such as <tool_call> in their instructions. A tool's result has no use for either.
 		marksMessages := (token.Control || barredTag.MatchString(token.Text)) && !isThinkTag(token.Text)
@@ -38,6 +37,7 @@ func (t *Template) reserve(special []Token) {
 			t.reservedInResults = append(t.reservedInResults, token.Text)
 		}
 	}
+	t.special = newBreaker(all)
 	t.reserved = newBreaker(reserved)
 }
 
@@ -56,7 +56,7 @@ func (t *Template) newQuoter(tags ...string) quoter {
 
 // text doubles each Break that a text has, and then breaks the tokens in it.
 func (q quoter) text(text string) string {
-	return q.tags.within(q.reserved.besideTags(q.reserved.within(verbatim(text))))
+	return q.tags.within(q.reserved.atEdges(q.reserved.within(verbatim(text))))
 }
 
 // replyTags returns the tokens that are markup in the reply to a request. A client that names no tools may ask for calls in its own way.
@@ -130,14 +130,10 @@ func (q quoter) reply(m engine.Message) string {
 	return reasoning + newBreaker([]string{"<think>", "</think>"}).within(q.text(answer))
 }
 
-// name breaks the reserved tokens in a text that a template may put within a tag, as in
-// <parameter=NAME> or <NAME>. The tag's own brackets could otherwise complete one.
-//
-// A word such as "think" is left whole, although brackets would make it a tag of a reply. Its Break would come
-// first, where byte-level BPE can join it to the template's text, and it could then not be taken out.
+// name quotes a text that a template may put within a tag, as in <parameter=NAME>. That tag's own bracket could otherwise
+// complete a tag of a reply.
 func (q quoter) name(name string) string {
-	enclosed := q.reserved.within("<" + q.tags.within(q.text(name)+">"))
-	return enclosed[1 : len(enclosed)-1]
+	return strings.TrimSuffix(q.tags.within(q.text(name)+">"), ">")
 }
 
 // json breaks the reserved tokens in the strings of some JSON, however those are escaped.

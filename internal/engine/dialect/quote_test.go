@@ -114,3 +114,13 @@ func TestTheTokensAroundAnAnswerAreMarkupWhateverItBeginsWith(t *testing.T) {
 		model{template + "<think></think><answer>\n", vocabulary}.expect(t, req, "Four</answer>", engine.Message{Content: "Four"})
 	}
 }
+
+func TestTextThatFormsNoTokenIsNotBroken(t *testing.T) {
+	m := model{llamatest.Template(t, llamatest.TemplateQwen3), special("<|im_start|>", "<|im_end|>")}
+	for _, text := range []string{"x <", "<|im_", "end|> y", "|", "<|IM_END|>", "<think></think>"} {
+		req := engine.Request{Messages: []engine.Message{{Role: "user", Content: text}, {Role: "assistant", Content: "So " + text}, hello[0]}}
+		if prompt := m.begin(t, req).Prompt; strings.Contains(prompt, Break) || strings.Count(prompt, text+"<|im_end|>") != 2 {
+			t.Errorf("%q gave %+q", text, prompt)
+		}
+	}
+}

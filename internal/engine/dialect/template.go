@@ -44,8 +44,8 @@ type Template struct {
 	reserved *breaker
 	// reservedInResults lists the further tokens that no tool's result may spell.
 	reservedInResults []string
-	// special has the text of each special token.
-	special map[string]bool
+	// special knows all of the special tokens.
+	special *breaker
 }
 
 // Compile parses a chat template. bos and eos are the texts of the model's beginning-of-sequence
@@ -136,6 +136,7 @@ func (t *Template) Begin(req engine.Request) (turn Turn, err error) {
 	if err != nil {
 		return turn, engine.Refuse("the model's chat template refuses this conversation: %v", err)
 	}
+	turn.Prompt = t.special.onlyNeeded(turn.Prompt)
 	turn.demands = demandsOf(req)
 	turn.Parser = newParser(t.dialect, turn.Prompt, slices.Concat(turn.demands.tools, toolsOf(req.Forbidden)))
 	turn.Parser.isJSON = turn.demands.schema != nil

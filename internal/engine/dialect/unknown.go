@@ -97,7 +97,7 @@ func openingOfReasoning(prompt string) string {
 func (t *Template) checkOpening(prompt string, begins section) error {
 	tag := openingOfReasoning(prompt)
 	// A template may put a tag together from parts.
-	isTheModels := tag != "" && (t.special[tag] || strings.Contains(t.source, tag))
+	isTheModels := tag != "" && (t.special.exact[tag] || strings.Contains(t.source, tag))
 	if isTheModels && begins != inReasoning {
 		return refuseMarkup(foreignReasoning)
 	}

@@ -72,8 +72,28 @@ func runeStart(text string, at int) int {
 	return min(at, len(text))
 }
 
-// split has llama.cpp tokenize a text.
-func (v vocabulary) split(text string, interrupted func() error) (tokens []token, _ error) {
+// split tokenizes a prompt, so that no token spans a dialect.Break.
+func (v vocabulary) split(prompt string, interrupted func() error) (tokens []token, _ error) {
+	if v.lib.vocabKind(v.handle) != vocabBPE {
+		// SentencePiece would begin each part with a space. It never joins the bytes of a break to their neighbours, as BPE may.
+		tokens, err := v.splitWhole(prompt, interrupted)
+		if strings.Contains(prompt, dialect.Break) {
+			tokens = v.withoutBreaks(tokens)
+		}
+		return tokens, err
+	}
+	for _, part := range dialect.SplitAtBreaks(prompt) {
+		more, err := v.splitWhole(part, interrupted)
+		if err != nil {
+			return nil, err
+		}
+		tokens = append(tokens, more...)
+	}
+	return tokens, nil
+}
+
+// splitWhole has llama.cpp tokenize a text as it is.
+func (v vocabulary) splitWhole(text string, interrupted func() error) (tokens []token, _ error) {
 	for rest := text; rest != ""; {
 		if err := interrupted(); err != nil {
 			return nil, err
@@ -91,9 +111,6 @@ func (v vocabulary) split(text string, interrupted func() error) (tokens []token
 		if err != nil {
 			return nil, fmt.Errorf("cannot get the memory to divide the prompt into tokens: %w", err)
 		}
-	}
-	if strings.Contains(text, dialect.Break) {
-		tokens = v.withoutBreaks(tokens)
 	}
 	return tokens, nil
 }

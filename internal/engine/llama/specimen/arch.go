@@ -3,6 +3,7 @@ package specimen
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
@@ -137,7 +138,7 @@ func (b *builder) tokenizer() {
 	types = append(types, normal, control, control)
 	for _, text := range b.extraTokens() {
 		switch {
-		case controlToken.MatchString(text):
+		case controlToken.MatchString(text), b.TagsAreControls && slices.Contains(b.Tags, text):
 			tokens = append(tokens, text)
 			types = append(types, control)
 		case specialToken.MatchString(text):

@@ -53,6 +53,8 @@ type Model struct {
 	Says string
 	// Tags lists further special tokens of the vocabulary.
 	Tags []string
+	// TagsAreControls makes every one of Tags a control token, whatever its form.
+	TagsAreControls bool
 	// BPE makes the vocabulary one of byte-level BPE, as most large models have, and not SentencePiece.
 	BPE bool
 	// Metadata holds extra entries to add to the model's generated metadata.
