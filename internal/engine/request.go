@@ -107,6 +107,8 @@ const (
 	// EffortExtraHigh and EffortMax each stand for the other, or else for EffortHigh, with a model that lacks it.
 	EffortExtraHigh Effort = "xhigh"
 	EffortMax       Effort = "max"
+	// EffortOn asks for reasoning, and leaves its level to the model.
+	EffortOn Effort = "on"
 )
 
 // RequestError means that the request itself is invalid, so sending it again will not help.

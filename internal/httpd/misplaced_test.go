@@ -26,6 +26,9 @@ func TestAFieldIsHonouredOrRefusedWhereverItStands(t *testing.T) {
 		{chatPath, hi + `"tools": [{"type": "function", "function": {"name": "f", "description": "d"}, "description": "d", "parameters": null}]`, "answered"},
 		{chatPath, hi + `"response_format": {"type": "text", "schema": {}}`, "needs the type"},
 		{chatPath, hi + `"reasoning_effort": "max"`, "answered max"},
+		{chatPath, hi + `"chat_template_kwargs": {"enable_thinking": true}`, "answered on"},
+		{chatPath, hi + `"reasoning_effort": "low", "chat_template_kwargs": {"thinking": true}`, "answered low"},
+		{chatPath, hi + `"reasoning_effort": "high", "chat_template_kwargs": {"enable_thinking": false}`, "answered none"},
 		{chatPath, hi + `"reasoning_effort": "xhigh"`, "answered xhigh"},
 	} {
 		w := httptest.NewRecorder()

@@ -146,7 +146,7 @@ func (c *Conversation) interact(ctx context.Context, typed editor.Editor) error 
 			fmt.Fprintln(c.Notes, "The model will answer without reasoning first.")
 			continue
 		case text == "/set think":
-			c.Request.Effort = engine.EffortMedium
+			c.Request.Effort = engine.EffortOn
 			fmt.Fprintln(c.Notes, "The model will reason first, if it can.")
 			continue
 		case looksLikeCommand(text):

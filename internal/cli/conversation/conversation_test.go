@@ -57,7 +57,7 @@ func TestCommandsAreNeverSentAsPrompts(t *testing.T) {
 	if err := talk.interact(t.Context(), editor.Plain(typed, io.Discard)); err != nil {
 		t.Fatal(err)
 	}
-	if want := []string{"a:", "b:none", "/etc is what:medium"}; !slices.Equal(asked, want) {
+	if want := []string{"a:", "b:none", "/etc is what:on"}; !slices.Equal(asked, want) {
 		t.Errorf("asked %q, want %q", asked, want)
 	}
 }

@@ -4,6 +4,7 @@ package dialect
 // place of their texts. To look for the texts themselves would not do, since templates trim and escape them.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,7 +29,7 @@ func CheckTemplate(source string) error {
 	return err
 }
 
-// learnForms finds out how the template wants each role's content, and how it is told not to reason.
+// learnForms finds out how the template wants each role's content, how it is told whether to reason, and what it does with tools.
 func (t *Template) learnForms() {
 	t.options.MaxWorkBytes = maxProbeWorkBytes
 	defer func() { t.options.MaxWorkBytes = 0 }()
@@ -62,6 +63,51 @@ func (t *Template) learnForms() {
 		t.omitsEffortNone = true
 		t.omitsEffortNone = !opensReasoning()
 	}
+	off, _ := t.render(engine.Request{Effort: engine.EffortNone}, []engine.Message{user})
+	on, err := t.render(engine.Request{Effort: engine.EffortOn}, []engine.Message{user})
+	t.needsLevel = err != nil || on == off
+	if !t.ignoresUser {
+		t.rendersTools = t.rendersTools && !t.dropsTools()
+		t.foreignCalls = t.foreignCalls || (t.rendersCalls && t.writesUnreadableCalls())
+	}
+}
+
+// dropsTools reports whether the template leaves the tools out of a conversation with a system message, or of one without.
+func (t *Template) dropsTools() bool {
+	req := engine.Request{Tools: []engine.Tool{{Name: probe, Parameters: []byte(`{"type": "object", "properties": {}}`)}}}
+	messages := []engine.Message{{Role: "system", Content: "Hello"}, {Role: "user", Content: "Hello"}}
+	for first := range messages {
+		if prompt, err := t.render(req, messages[first:]); err == nil && !strings.Contains(prompt, probe) {
+			return true
+		}
+	}
+	return false
+}
+
+// writesUnreadableCalls reports whether the template shows an earlier call in a form that the parser cannot read. Its model would
+// write that form too, although it has a known family's signature.
+func (t *Template) writesUnreadableCalls() bool {
+	tools := toolsOf([]engine.Tool{{Name: probe}})
+	// Some templates take only IDs of nine characters.
+	for _, id := range []string{"functions." + probe + ":0", "123456789"} {
+		prompt, _ := t.render(engine.Request{}, []engine.Message{
+			{Role: "user", Content: "Hello"},
+			{Role: "assistant", Calls: []engine.Call{{ID: id, Name: probe, Arguments: "{}"}}},
+			{Role: "tool", CallID: id, Content: "Hello"},
+		})
+		if !strings.Contains(prompt, probe) {
+			continue
+		}
+		for _, form := range []pattern{t.call, cmp.Or(t.variant, t.call)} {
+			for _, rest := range strings.Split(prompt, form.opening())[1:] {
+				if call, _ := t.readCall(form.opening()+rest, tools, t.isBare()); call != nil {
+					return false
+				}
+			}
+		}
+		return true
+	}
+	return false
 }
 
 // shows reports whether the template renders the probe that is in a conversation.

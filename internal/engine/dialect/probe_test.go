@@ -109,3 +109,60 @@ func TestRenderingCanBeInterrupted(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestReasoningThatIsOnlyTurnedOnKeepsTheModelsOwnLevel(t *testing.T) {
+	for name, want := range map[string]string{
+		llamatest.TemplateGLM:           "Reasoning Effort: Max",
+		llamatest.TemplateKimiK3:        "thinking_effort=max",
+		llamatest.TemplateGPTOSS:        "Reasoning: medium",
+		llamatest.TemplateMistralMedium: `"reasoning_effort": "high"`,
+		llamatest.TemplateDeepSeekV4:    "<｜Assistant｜><think>",
+	} {
+		if prompt := begin(t, llamatest.Template(t, name), engine.Request{Messages: hello, Effort: engine.EffortOn}).Prompt; !strings.Contains(prompt, want) {
+			t.Errorf("%q is not in:\n%s", want, prompt)
+		}
+	}
+}
+
+func TestATemplateThatComparesALowerCasedLevelIsToldNone(t *testing.T) {
+	const source = `{{ messages[0].content }}{% if reasoning_effort | lower == "none" %} off{% else %} on{% endif %}`
+	if prompt := begin(t, source, engine.Request{Messages: hello, Effort: engine.EffortNone}).Prompt; !strings.HasSuffix(prompt, " off") {
+		t.Errorf("got %q", prompt)
+	}
+}
+
+func TestToolsThatATemplateOnlyMentionsStillReachTheModel(t *testing.T) {
+	const talk = "{% for m in messages %}{{ m.content }}{% endfor %}"
+	for _, source := range []string{
+		"Use your tools with <tool_call>." + talk,
+		"<tool_call>{% if messages[0].role == 'system' %}{{ tools }}{% endif %}" + talk,
+		"<tool_call>{% if messages[0].role != 'system' %}{{ tools }}{% endif %}" + talk,
+	} {
+		for _, messages := range [][]engine.Message{hello, {{Role: "system", Content: "Be brief."}, hello[0]}} {
+			if prompt := begin(t, source, engine.Request{Messages: messages, Tools: tools}).Prompt; strings.Count(prompt, "get-time") != 1 {
+				t.Errorf("%s gave\n%s", source, prompt)
+			}
+		}
+	}
+}
+
+func TestToolsAreRefusedIfTheTemplatesOwnCallCannotBeRead(t *testing.T) {
+	calling := func(signature, call string) string {
+		return signature + "{{ tools or '' }}{% for m in messages %}{{ m.content }}{% for c in m.tool_calls %}" + call + "{% endfor %}{% endfor %}"
+	}
+	for _, source := range []string{
+		llamatest.Template(t, "firefunction-v2:70b"),
+		calling("<|start_header_id|>", ">>>{{ c.function.name }}\n{{ c.function.arguments }}"),
+		calling("<|start_header_id|>", "<function={{ c.function.name }}>{{ c.function.arguments }}</function>"),
+		calling("", "{% if c.id | length != 9 %}{{ raise_exception('id') }}{% endif %}[TOOL_CALLS]{{ c.function.name }}[CALL_ID]{{ c.id }}[ARGS]{{ c.function.arguments }}"),
+	} {
+		template, err := Compile(source, "", "", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := template.Begin(engine.Request{Messages: hello, Tools: tools}); err == nil || !strings.Contains(err.Error(), "Offer it no tools") {
+			t.Errorf("%.200s gave %v", source, err)
+		}
+		begin(t, source, engine.Request{Messages: hello})
+	}
+}

@@ -32,6 +32,8 @@ type Template struct {
 	ignoresUser bool
 	// omitsEffortNone means that the template turns reasoning off only if it is given no reasoning_effort.
 	omitsEffortNone bool
+	// needsLevel means that the template turns reasoning on only if it is given a reasoning_effort.
+	needsLevel bool
 
 	// reasons means that the template has markup for reasoning before it answers.
 	reasons bool
@@ -210,20 +212,24 @@ func (t *Template) render(req engine.Request, messages []engine.Message) (string
 		thinking := req.Effort != engine.EffortNone
 		variables["enable_thinking"] = thinking
 		variables["thinking"] = thinking
-		if thinking || !t.omitsEffortNone {
-			variables["reasoning_effort"] = string(t.nearestEffort(req.Effort))
+		if level := t.nearestEffort(req.Effort); level != "" {
+			variables["reasoning_effort"] = string(level)
 		}
 	}
 	return t.jinja.Render(variables, t.options)
 }
 
-// nearestEffort returns the level of reasoning to ask the template for. Some templates know only a
+// nearestEffort returns the level of reasoning to ask the template for, if any. Some templates know only a
 // few levels, and take any other for their highest.
 func (t *Template) nearestEffort(effort engine.Effort) engine.Effort {
 	names := func(level engine.Effort) bool {
-		return regexp.MustCompile(`reasoning_effort *(==|in|not in) *(\[[^\]]*)?['"]` + regexp.QuoteMeta(string(level)) + `['"]`).MatchString(t.source)
+		return regexp.MustCompile(`reasoning_effort *(\| *lower *)?(==|in|not in) *(\[[^\]]*)?['"]` + regexp.QuoteMeta(string(level)) + `['"]`).MatchString(t.source)
 	}
 	switch {
+	case effort == engine.EffortOn && t.needsLevel:
+		return t.nearestEffort(engine.EffortMedium)
+	case effort == engine.EffortOn, effort == engine.EffortNone && t.omitsEffortNone:
+		return ""
 	case effort == engine.EffortExtraHigh || effort == engine.EffortMax:
 		// A template may have its highest level only as a default, and compare nothing with it.
 		for _, level := range []string{string(effort), "max", "xhigh"} {

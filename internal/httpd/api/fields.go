@@ -159,7 +159,9 @@ func (e *Effort) UnmarshalJSON(raw []byte) error {
 		*e = Effort(engine.EffortNone)
 	case "minimal", "low":
 		*e = Effort(engine.EffortLow)
-	case "medium", "true":
+	case "true":
+		*e = Effort(engine.EffortOn)
+	case "medium":
 		*e = Effort(engine.EffortMedium)
 	case "high":
 		*e = Effort(engine.EffortHigh)

@@ -150,6 +150,8 @@ func (r reasoning) effort(named engine.Effort) (engine.Effort, error) {
 		return "", engine.Refuse("thinking of type %.20q is not supported; use enabled, disabled or adaptive", r.Type)
 	case named != "" || (r.Type != "enabled" && r.BudgetTokens == 0):
 		return named, nil
+	case r.BudgetTokens == 0:
+		return engine.EffortOn, nil
 	case r.BudgetTokens >= highBudgetTokens:
 		return engine.EffortHigh, nil
 	case r.BudgetTokens > 0 && r.BudgetTokens < mediumBudgetTokens:

@@ -45,7 +45,11 @@ type template struct {
 
 func (r chatRequest) turn() (api.Turn, error) {
 	t := r.settings.turn()
-	t.Effort = engine.Effort(cmp.Or(r.Effort, r.Template.Effort, r.Template.EnableThinking, r.Template.Thinking))
+	toggle := cmp.Or(r.Template.EnableThinking, r.Template.Thinking)
+	t.Effort = engine.Effort(cmp.Or(r.Effort, r.Template.Effort, toggle))
+	if engine.Effort(toggle) == engine.EffortNone { // A level says only how much to reason if reasoning is on.
+		t.Effort = engine.EffortNone
+	}
 	for _, m := range r.Messages {
 		said := engine.Message{Role: m.Role, Name: m.Name, Content: string(m.Content), Reasoning: cmp.Or(m.ReasoningContent, m.Reasoning), CallID: m.CallID}
 		for _, call := range m.Calls {
