@@ -66,7 +66,8 @@ func TestOnlyLiveDonorsCopiesCount(t *testing.T) {
 	donors := []*daemon{s.donor(2), s.donor(2), s.donor(2)}
 	eventually(t, "each donor has it all", func() bool { return leastOnDisk(s, donors) == 3 })
 	s.awaitCopies(3, 3)
-	wantWords(t, s.operator.run("status"), "ready to announce")
+	wantWords(t, s.operator.run("status"), "copied, but not vouched for")
+	wantWords(t, strings.ReplaceAll(s.operator.run("status", "--json"), " ", ""), `"copies_vouched_for":false`)
 
 	donors[0].signal(syscall.SIGSTOP)
 	s.await("the frozen donor is missed", func(status wire.Status) bool { return status.Donors == 2 })

@@ -73,6 +73,8 @@ func TestThePublicPage(t *testing.T) {
 	for range 3 {
 		s.volunteer().daemon("donate", "--disk", "10MB")
 	}
+	await("Donors report 3 copies of every model, but are not vouched for")
+	s.operator.run("enrol", "--everyone")
 	await("Every model has enough copies")
 
 	s.operator.run("invite", "--revoke", "public")

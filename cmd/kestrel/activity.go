@@ -14,7 +14,9 @@ import (
 // A statusView is what kestrel status reports.
 type statusView struct {
 	*wire.Status
-	Named []node.Gift `json:"enrolled_donors,omitempty"`
+	// Vouched means that the copies which are counted are on donors that the operator trusts.
+	Vouched bool        `json:"copies_vouched_for"`
+	Named   []node.Gift `json:"enrolled_donors,omitempty"`
 }
 
 // askGifts returns what each enrolled donor gives, if the swarm is run from this data folder.

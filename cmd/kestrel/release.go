@@ -25,7 +25,8 @@ func newReleaseCommand(env *environment) *cobra.Command {
 		Long: `Release offers a model that you have published with --staged, in place of any model of the same name.
 
 With --when-ready it first waits until every slice has three copies on donors that count. Keep the command
-running until then, since it signs the release. If you stop it, the model stays staged.`,
+running until then, since it signs the release. If you stop it, the model stays staged. Until you have enrolled
+donors, any member counts as one, so nobody has vouched for those copies. Keep the model's file.`,
 		Example: "  kestrel release qwen3\n  kestrel release qwen3 --when-ready",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -96,6 +97,9 @@ func releaseModel(ctx context.Context, env *environment, m catalog.Model, whenRe
 	if noAnswer == nil && copies < wire.Floor && !whenReady {
 		env.note("Some slices of %s have %d of their %d copies so far, so the first chats may be slow.", m.Name, copies, wire.Floor)
 	}
+	if noAnswer == nil && copies > 0 && !status.Vouches() {
+		env.note("No donor is enrolled, so the copies of %s are claimed, but not vouched for. Keep its file, and see `kestrel enrol --help`.", m.Name)
+	}
 	announceCatalog(ctx, env, folder)
 	return nil
 }
@@ -163,7 +167,7 @@ func isReadyForRelease(s *wire.Status, m wire.StagedStatus) bool {
 }
 
 func stagedState(s *wire.Status, m wire.StagedStatus) string {
-	if isReadyForRelease(s, m) {
+	if isReadyForRelease(s, m) && s.Vouches() {
 		return "ready to release"
 	}
 	return modelState(s, m.ModelStatus)

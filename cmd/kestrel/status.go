@@ -23,11 +23,13 @@ func newStatusCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show how many copies of each model the swarm's donors hold",
-		Long: `Status asks a tracker how many copies donors hold of each model's rarest slice. With three copies, a model
-survives the loss of the seed and any two donors, and is ready for you to announce to the public. Until then,
-status says how long that will take, or how much more disk the swarm needs. It also counts the peers, and the
-versions of Kestrel that they run, and shows what they claim about waiting chats and upload. On the machine that
-has the signing key, it lists what each enrolled donor gives.
+		Long: `Status asks a tracker how many copies donors hold of each model's rarest slice. With three copies on donors
+that you have enrolled, a model survives the loss of the seed and any two donors, and is ready for you to announce
+to the public. Until you enrol some, the copies are only claimed: a stranger could pose as many donors. While copies
+are missing, status says how long they will take, or how much more disk they need.
+
+It also counts the peers, and the versions of Kestrel that they run, and shows what they claim about waiting chats
+and upload. On the machine that has the signing key, it lists what each enrolled donor gives.
 
 If a swarm is run from this data folder, status shows that one, unless you name another with --join.`,
 		Example: "  kestrel status\n  kestrel status --join INVITE --json",
@@ -59,7 +61,7 @@ If a swarm is run from this data folder, status shows that one, unless you name 
 			if status.Models == nil {
 				status.Models = []wire.ModelStatus{}
 			}
-			view := statusView{status, askGifts(ctx, env, invite.Root, status)}
+			view := statusView{status, status.Vouches(), askGifts(ctx, env, invite.Root, status)}
 			return env.report(view, func(w io.Writer) {
 				writeStatus(w, status)
 				writeGifts(w, view.Named)
@@ -190,6 +192,8 @@ func hasSurplus(m wire.ModelStatus) bool { return len(m.ByCopies) > wire.Floor+1
 
 func modelState(s *wire.Status, m wire.ModelStatus) string {
 	switch {
+	case m.MinCopies >= wire.Floor && s.Ready && !s.Vouches():
+		return "copied, but not vouched for"
 	case m.MinCopies >= wire.Floor && s.Ready:
 		return "ready to announce"
 	case m.MinCopies >= wire.Floor:
@@ -203,7 +207,11 @@ func modelState(s *wire.Status, m wire.ModelStatus) string {
 	}
 	state := fmt.Sprintf("%d slices short of %d copies (%s)", m.AtRisk, wire.Floor, m.Why())
 	if m.ReadyInS > 0 {
-		return fmt.Sprintf("ready in about %s; %s", roughly(time.Duration(m.ReadyInS)*time.Second), state)
+		goal := "copied"
+		if s.Vouches() {
+			goal = "ready"
+		}
+		return fmt.Sprintf("%s in about %s; %s", goal, roughly(time.Duration(m.ReadyInS)*time.Second), state)
 	}
 	return state
 }

@@ -47,3 +47,18 @@ func TestOnlyATrackerThatHasCaughtUpSaysThatAModelIsReady(t *testing.T) {
 		}
 	}
 }
+
+func TestNoModelIsCalledReadyOnCopiesThatNobodyHasVouchedFor(t *testing.T) {
+	copied := wire.ModelStatus{Slices: 1, MinCopies: 3, ByCopies: []int{0, 0, 0, 1}}
+	soon := wire.ModelStatus{Slices: 1, ByCopies: []int{1}, AtRisk: 1, ReadyInS: 9}
+	for trusts, want := range map[bool]int{false: 0, true: 3} {
+		status := &wire.Status{
+			Ready: true, KeepsSurplus: !trusts, Models: []wire.ModelStatus{copied, soon}, Staged: []wire.StagedStatus{{ModelStatus: copied}},
+		}
+		var out strings.Builder
+		writeStatus(&out, status)
+		if strings.Count(out.String(), "\tready") != want || strings.Contains(out.String(), "not vouched for") == trusts {
+			t.Errorf("when the operator trusts the donors: %v, status says:\n%s", trusts, &out)
+		}
+	}
+}

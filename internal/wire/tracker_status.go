@@ -78,6 +78,9 @@ type Status struct {
 	Gifts []Gift `json:"-"`
 }
 
+// Vouches reports whether the operator answers for the donors that are counted. Otherwise they may all be one stranger with no disk.
+func (m *Status) Vouches() bool { return !m.KeepsSurplus }
+
 // Lack is the least disk space that donors must add for every slice to have its promised three copies. It is
 // zero if they give enough.
 type Lack struct {

@@ -23,7 +23,7 @@ def test():
     v2 = "m@" + op.catalogue("operator")["models"][0]["manifest"][:12]
     op.host("--new-swarm")
     donors = [Node(f"donor{i}", op.invite).donate("50MB") for i in range(3)]
-    need(lambda: "ready to announce" in op.do("status", check=False).stdout, 90, "three copies")
+    need(lambda: "copied, but not vouched for" in op.do("status", check=False).stdout, 90, "three copies")
     assert user.chat("m", "--no-fill", "--no-idle-fetch", tokens=1).returncode == 0, "the first chat failed"
     op.publish(files[2])
     op.await_heard(donors)

@@ -181,11 +181,11 @@ type swarmSummary struct {
 
 type modelSummary struct {
 	catalog.Model
-	Size       units.Bytes
-	Safe       bool
-	SafeSlices int
-	Verdict    string
-	Synthetic  bool
+	Size         units.Bytes
+	Copied       bool
+	CopiedSlices int
+	Verdict      string
+	Synthetic    bool
 	// FirstToken and FirstReply are how much a first chat downloads before its first token, and by the end of its reply.
 	// They are zero if that is not known.
 	FirstToken, FirstReply units.Bytes
@@ -207,8 +207,11 @@ func summarise(c catalog.Catalog, library *metadata.Store, status wire.Status) s
 	switch {
 	case !status.Ready:
 		s.Health = "The tracker has just started, so these counts are too low"
-	case slices.ContainsFunc(s.Models, func(m modelSummary) bool { return !m.Safe }):
+	case slices.ContainsFunc(s.Models, func(m modelSummary) bool { return !m.Copied }):
 		s.Health = "Some models have too few copies"
+	case !status.Vouches():
+		s.Healthy = true
+		s.Health = "Donors report 3 copies of every model, but are not vouched for"
 	default:
 		s.Healthy = true
 		s.Health = "Every model has enough copies"
@@ -230,14 +233,18 @@ func summariseModel(m catalog.Model, library *metadata.Store, status wire.Status
 	}
 	kept := status.Models[i]
 	for _, count := range kept.ByCopies[min(wire.Floor, len(kept.ByCopies)):] {
-		s.SafeSlices += count
+		s.CopiedSlices += count
+	}
+	goal := "copied"
+	if status.Vouches() {
+		goal = "ready"
 	}
 	switch {
 	case kept.MinCopies >= wire.Floor:
-		s.Safe = true
-		s.Verdict = "ready"
+		s.Copied = true
+		s.Verdict = goal
 	case kept.ReadyInS > 0:
-		s.Verdict = fmt.Sprintf("ready in about %d min", (kept.ReadyInS+59)/60)
+		s.Verdict = fmt.Sprintf("%s in about %d min", goal, (kept.ReadyInS+59)/60)
 	case status.Ready:
 		s.Verdict = "too few copies"
 	}

@@ -159,6 +159,10 @@ func TestTheTrackersPageFollowsTheCopies(t *testing.T) {
 		donor := swarm.StartDonor(node.Config{DiskBytes: 1e6})
 		secrets = append(secrets, "127.0.0.1", donor.Self().ID.String())
 	}
+	page.await(".verdict", "textContent", "copied, but not vouched for")
+	if err := swarm.Operator.TrustEveryone(true); err != nil {
+		t.Fatal(err)
+	}
 	page.await(".verdict", "textContent", "ready to announce")
 	page.await("canvas", "ariaLabel", "3 copies: 66")
 	page.await("#paths tr:first-child", "innerText", "open port\t0\t3\t1")

@@ -51,7 +51,7 @@ async function refresh() {
     card.root.remove();
     cards.delete(name);
   }
-  await Promise.all(models.map((model) => showModel(model, status.ready)));
+  await Promise.all(models.map((model) => showModel(model, status)));
 }
 
 const sum = (items, key) => items.reduce((total, item) => total + item[key], 0);
@@ -68,7 +68,7 @@ function showTotals(status) {
   const suspects = status.suspects > 0 ? `; ${status.suspects} failed an audit` : "";
   const enrolment = status.enrols
     ? `${number(status.enrolled)} enrolled, and ${number(status.uncounted)} others do not count`
-    : "none is enrolled, so anyone with an invite is trusted as a donor";
+    : `none is enrolled, so anyone with an invite is ${status.keeps_surplus ? "counted" : "trusted"} as a donor`;
   showFigure("donors", number(status.donors), `in ${count(status.networks, "network")}${suspects}; ${enrolment}`);
   showFigure("disk", bytes(status.disk_bytes), `${bytes(status.free_bytes)} still free`);
   const { lack } = status;
@@ -110,17 +110,18 @@ function showChart(root, rates, intervalS) {
   $("svg", root).ariaLabel = $(".peak", root).textContent = `peak ${bytes(peak)}/s`;
 }
 
-async function showModel(model, ready) {
+async function showModel(model, status) {
   if (!cards.has(model.name)) {
     const root = $("#models").appendChild($("#model").content.firstElementChild.cloneNode(true));
     cards.set(model.name, { root, map: new SliceMap($(".map", root), $(".legend", root), shades) });
   }
   const { root, map } = cards.get(model.name);
-  const safe = model.least_copies >= 3;
+  const copied = model.least_copies >= 3;
   $(".name", root).textContent = model.name;
   const nextStep = model.manifest ? "release" : "announce";
-  $(".verdict", root).textContent = safe ? `ready to ${nextStep}` : ready ? "too few copies" : "counting copies";
-  $(".verdict", root).classList.toggle("trouble", !safe);
+  const verdict = status.keeps_surplus ? "copied, but not vouched for" : `ready to ${nextStep}`;
+  $(".verdict", root).textContent = !status.ready ? "counting copies" : copied ? verdict : "too few copies";
+  $(".verdict", root).classList.toggle("trouble", !copied);
   $(".size", root).textContent =
     `${count(model.slices, "slice")} · ${bytes(model.bytes)} · at least ${count(model.least_copies, "copy", "copies")} of each`;
 
