@@ -125,7 +125,7 @@ func (d *draft) adopt(newer verifiedCopy) error {
 	}
 	f.noteSaved(d.provenance())
 	f.saveSpare(newer.Envelope)
-	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, newer.Ancestors)
+	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, newer.Lineage())
 	if newer.Key != d.parent.Key {
 		_ = removeIfThere(f.signerPath(d.parent.Key)) // A key that stays is no longer used.
 	}
@@ -196,13 +196,20 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		if keep != Mine {
 			joined.Retired = d.withoutLateCancellations(joined.Retired, theirs.Catalog)
 		}
+		if keepsBoth := keep != Mine && keep != Swarms; keepsBoth && !d.folder.Outranks(d.parent, theirs.Catalog) {
+			theirs.Retired = withDroppedAsCancelled(parted, joined, theirs.Catalog)
+		}
 		// A withdrawal stands whichever side is kept, unless that side lists the version.
 		retired := mergeRetired(parted, joined, theirs.Catalog)
-		joined = merge(base, joined, theirs.Catalog)
+		donors := joined.WithRevokedDonorsOf(theirs.Access)
 		if dismissed := keep == Mine && d.parent.Retires(theirs.Charter); dismissed {
 			retired = d.parent.Retired
+			donors = joined.Access
 		}
+		joined = merge(base, joined, theirs.Catalog)
 		joined.Retired = retired
+		joined.RevokedDonors = donors.RevokedDonors
+		joined.Generations = donors.Generations
 	}
 	// A revocation is never undone, whichever side is kept. Nor is the removal of a seed or a tracker, whose key may have been
 	// stolen. A retired key's changes count only if they are taken.
@@ -212,7 +219,6 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	for _, side := range append(withoutRetired(d.parent, copies), verifiedCopy{Catalog: d.parent}) {
 		joined.Closed = joined.Closed || side.Closed
 		joined.Revoked = union(joined.Revoked, without(side.Revoked, enrolledAgain...)...)
-		joined.RevokedDonors = union(joined.RevokedDonors, side.RevokedDonors...)
 		for _, id := range joined.Seeds {
 			// A ban from before the two sides parted has been lifted by the side that lists the seed.
 			newlyBanned := slices.Contains(side.BannedPeers, id) && !slices.Contains(bannedEarlier, id)
@@ -237,7 +243,8 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		joined.Trackers = rest
 	}
 	joined.Invites = without(joined.Invites, joined.Revoked...)
-	joined.SetParentsSince(d.milestones.Agreed, parents...)
+	joined.SetParentsSince(d.milestones.Agreed, false, parents...)
+	joined.UnconfirmedAfter = 0
 	d.Catalog = d.precautions.addTo(joined)
 	for _, theirs := range copies {
 		d.noteWithdrawals(theirs.Catalog)
@@ -365,7 +372,6 @@ func merge(base, ours, theirs catalog.Catalog) catalog.Catalog {
 	c.BannedPeers = mergeSets(base.BannedPeers, ours.BannedPeers, theirs.BannedPeers)
 	c.BannedNetworks = mergeSets(base.BannedNetworks, ours.BannedNetworks, theirs.BannedNetworks)
 	c.Revoked = mergeSets(base.Revoked, ours.Revoked, theirs.Revoked)
-	c.RevokedDonors = mergeSets(base.RevokedDonors, ours.RevokedDonors, theirs.RevokedDonors)
 	c.Invites = without(mergeSets(base.Invites, ours.Invites, theirs.Invites), c.Revoked...)
 	c.Enrolled = mergeSets(base.Enrolled, ours.Enrolled, theirs.Enrolled)
 	if theirs.TrustsEveryone == base.TrustsEveryone {
