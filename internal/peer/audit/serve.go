@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/model/metadata"
 	"github.com/kestrel-commons/kestrel/internal/network"
@@ -25,22 +26,6 @@ const (
 	samplesPerS = 4
 	sampleBurst = 64
 )
-
-// A readLimit is how much a witness reads for one subnet. A slice counts as one read for each readBytes that it has, or part of that.
-type readLimit struct {
-	readBytes int
-	perS      rate.Limit
-	burst     int
-}
-
-// donorReads keeps strangers from wearing a volunteer's disk.
-func donorReads() readLimit { return readLimit{readBytes: 2 << 20, perS: 10, burst: 512} }
-
-// seedReads is about what an SSD reads, since by default every deletion in the swarm waits for a seed (journal/whom-to-trust.md).
-func seedReads() readLimit { return readLimit{readBytes: 4 << 20, perS: 128, burst: 1024} }
-
-// proofBytes is the most that one proof takes of the uplink.
-const proofBytes = 3000
 
 // maxReaders is how many slices a witness reads at a time. Each read that waits for the disk occupies a thread.
 const maxReaders = 8
@@ -61,7 +46,7 @@ type Node struct {
 	Custody func(manifest.Hash) wire.Custody
 	// Served, if it is set, has the files from which a seed proves the slices of retired versions.
 	Served *store.Served
-	// Upload, if it is set, is the owner's cap on the rate of upload. A seed's proofs are many enough to count against it.
+	// Upload, if it is set, is the owner's cap on the rate of upload.
 	Upload *rate.Limiter
 }
 
@@ -71,10 +56,9 @@ type prover struct {
 	holdings store.Reader
 	node     Node
 	samples  *network.SubnetLimiter
-	limit    readLimit
-	reads    *network.SubnetLimiter
-	upload   *network.Cap
-	readers  chan struct{}
+	// allowances are spent in turn. A donor gives the second only to those whom the operator trusts.
+	allowances []allowance
+	readers    chan struct{}
 }
 
 // Serve makes host answer challenges from the slices in holdings.
@@ -84,16 +68,13 @@ func Serve(host *network.Host, meta *metadata.Store, holdings store.Reader, node
 	}
 	p := &prover{
 		meta: meta, holdings: holdings, node: node,
-		samples: network.NewSubnetLimiter(samplesPerS, sampleBurst),
-		limit:   donorReads(),
-		upload:  network.NewCap(nil),
-		readers: make(chan struct{}, maxReaders),
+		samples:    network.NewSubnetLimiter(samplesPerS, sampleBurst),
+		allowances: []allowance{smallAllowance(), largeAllowance(node.Upload)},
+		readers:    make(chan struct{}, maxReaders),
 	}
 	if host.Self().Role == wire.Seed {
-		p.limit = seedReads()
-		p.upload = network.NewCap(node.Upload)
+		p.allowances = p.allowances[1:]
 	}
-	p.reads = network.NewSubnetLimiter(p.limit.perS, p.limit.burst)
 	host.Handle(network.Proof, p.serve)
 }
 
@@ -155,17 +136,23 @@ func (p *prover) answer(from network.Conn, c *wire.Challenge) (messages []wire.M
 func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
+	allowances := p.allowances
+	if signed := p.meta.Catalog(); !signed.Trusts(signed.Credential(to.Remote(), catalog.Key(to.Ticket()))) {
+		allowances = allowances[:1]
+	}
 	for i, spot := range c.Spots {
 		slice, read := p.reading(c, i)
 		// A donor that leaves may ask about many slices that this donor lacks, which costs no reading. Others count those
 		// questions too, since what they hold tells of their owners' chats.
-		if (read != nil || !p.node.Keeper()) && !p.reads.Allow(to.Subnet()) {
-			return wire.Write(to, &wire.Refuse{Ref: spot.Ref, Busy: true})
+		var spent *allowance
+		if read != nil || !p.node.Keeper() {
+			if spent = spend(allowances, to.Subnet()); spent == nil {
+				return wire.Write(to, &wire.Refuse{Ref: spot.Ref, Busy: true})
+			}
 		}
 		answer := []wire.Message{&wire.Refuse{Ref: spot.Ref}}
 		if read != nil && spot.Offset < slice.Bytes {
-			p.reads.Charge(to.Subnet(), (slice.Bytes-1)/p.limit.readBytes)
-			if err := p.upload.Wait(ctx, to.Subnet(), proofBytes, proofBytes); err != nil {
+			if err := spent.charge(ctx, to.Subnet(), slice.Bytes); err != nil {
 				return err
 			}
 			custody := p.node.Custody(slice.Hash)

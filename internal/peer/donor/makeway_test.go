@@ -2,13 +2,11 @@ package donor_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
@@ -191,23 +189,6 @@ func TestAForcedCapTakesARetiredModelsSpareCopiesFirst(t *testing.T) {
 	}
 }
 
-func TestAWitnessKeepsUpWithARepairOfSmallSlices(t *testing.T) {
-	t.Parallel()
-	_, m, donors := full(t, 2)
-	claim := audit.Claim{Peer: donors[1].Host.Self(), Keeper: true}
-	for range wire.MaxSpots {
-		claim.Samples = append(claim.Samples, audit.Sample{Ref: m.Ref(1), Slice: m.Slice(1)})
-	}
-	var err error
-	for asked := 0; asked < 12_000 && err == nil; asked += wire.MaxSpots {
-		_, err = donor.ExamineWitness(donors[0].Donor, t.Context(), claim)
-	}
-	if _, excused := errors.AsType[*audit.ExcusedError](err); err != nil && !excused {
-		t.Fatal(err)
-	}
-	knownbug.Shows(t, "retired-room-slows-repair", err, "the peer cannot prove just now")
-}
-
 func TestAnInterruptedForceDeletesNoLastCopyThatItCouldSpare(t *testing.T) {
 	t.Parallel()
 	s := trackertest.New(t, 1)
@@ -231,24 +212,26 @@ func TestAnInterruptedForceDeletesNoLastCopyThatItCouldSpare(t *testing.T) {
 	}
 }
 
-// Once its first allowance is used up, a witness must prove 250 slices in 3 s for a donor to shed 5,000 within its minute.
-func TestAWitnessKeepsUpWithALoweredCap(t *testing.T) {
+func TestAWitnessReadsMoreForATrustedDonorThanForAStranger(t *testing.T) {
 	t.Parallel()
-	const wanted = 250
-	_, m, donors := full(t, 2)
-	samples := slices.Repeat([]audit.Sample{{Ref: m.Ref(1), Slice: m.Slice(1)}}, wire.MaxHashedSpots)
-	claim := audit.Claim{Peer: donors[1].Host.Self(), Keeper: true, Samples: samples}
-	for range 512 / len(samples) {
-		donor.ExamineWitness(donors[0].Donor, t.Context(), claim)
+	for _, trusted := range []bool{true, false} {
+		s, m, donors := full(t, 2)
+		if !trusted {
+			distrust(t, s, donors...)
+		}
+		samples := slices.Repeat([]audit.Sample{{Ref: m.Ref(1), Slice: m.Slice(1)}}, wire.MaxSpots)
+		claim := audit.Claim{Peer: donors[1].Host.Self(), Keeper: true, Samples: samples}
+		const wanted = 1500
+		began := time.Now()
+		proved := 0
+		for err := error(nil); err == nil && proved < wanted; {
+			var testimony audit.Testimony
+			testimony, err = donor.ExamineWitness(donors[0].Donor, t.Context(), claim)
+			proved += len(testimony.Proved)
+		}
+		strangersShare := 513 + int(10*time.Since(began).Seconds())
+		if (trusted && proved < wanted) || (!trusted && proved > strangersShare) {
+			t.Errorf("with trusted %v, it proved %d slices", trusted, proved)
+		}
 	}
-	proved := 0
-	for began := time.Now(); proved < wanted && time.Since(began) < 3*time.Second; time.Sleep(50 * time.Millisecond) {
-		testimony, _ := donor.ExamineWitness(donors[0].Donor, t.Context(), claim)
-		proved += len(testimony.Proved)
-	}
-	var err error
-	if proved < wanted {
-		err = fmt.Errorf("the witness proved %d slices in 3 s", proved)
-	}
-	knownbug.Shows(t, "witnesses-slow-a-lowered-cap", err, "the witness proved")
 }

@@ -1,0 +1,47 @@
+package audit
+
+import (
+	"context"
+	"net/netip"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-commons/kestrel/internal/network"
+)
+
+// proofBytes is the most that one proof takes of the uplink.
+const proofBytes = 3000
+
+// An allowance is how much a witness reads for each subnet. A slice counts as one read for each readBytes that it has, or part of that.
+type allowance struct {
+	readBytes int
+	reads     *network.SubnetLimiter
+	upload    *network.Cap
+}
+
+// smallAllowance keeps strangers from wearing a volunteer's disk.
+func smallAllowance() allowance {
+	return allowance{readBytes: 2 << 20, reads: network.NewSubnetLimiter(10, 512), upload: network.NewCap(nil)}
+}
+
+// largeAllowance is about what an SSD reads, since repairs and owners wait for it (journal/whom-to-trust.md). Its proofs are many
+// enough to count against the owner's cap on upload.
+func largeAllowance(upload *rate.Limiter) allowance {
+	return allowance{readBytes: 4 << 20, reads: network.NewSubnetLimiter(128, 1024), upload: network.NewCap(upload)}
+}
+
+// spend takes one read from the first allowance that has any left for a subnet, and returns that allowance, or nil.
+func spend(allowances []allowance, subnet netip.Prefix) *allowance {
+	for i := range allowances {
+		if allowances[i].reads.Allow(subnet) {
+			return &allowances[i]
+		}
+	}
+	return nil
+}
+
+// charge takes the rest of a slice's reads, and waits until its proof may be sent.
+func (a *allowance) charge(ctx context.Context, subnet netip.Prefix, sliceBytes int) error {
+	a.reads.Charge(subnet, (sliceBytes-1)/a.readBytes)
+	return a.upload.Wait(ctx, subnet, proofBytes, proofBytes)
+}
