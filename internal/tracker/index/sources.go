@@ -45,11 +45,27 @@ func (x *Index) Sources(asker *Peer, ref manifest.Ref, now time.Time) []wire.Sou
 		// The same goes for a seed, which uploads a replaced version while it has the file, and no withdrawn one.
 		return x.withSeeds(x.formerDonors(asker, ref, false), asker, false)
 	}
-	seeds := x.seedSources(asker, s)
+	last := x.seedSources(asker, s)
+	if !x.HasSource(s) {
+		last = x.suspectSources(asker, s)
+	}
 	d := x.newDraw(asker, x.spareUplink)
 	d.enterHolders(s, sampledHolders)
 	d.enterFetchers(s, now)
-	return append(d.winners(wire.MaxSources-len(seeds), len(seeds)), seeds...)
+	return append(d.winners(wire.MaxSources-len(last), len(last)), last...)
+}
+
+// suspectSources returns some of the donors that claim s, but have failed an audit. One rotten file is enough for that, so their other
+// copies may well be sound. They are not said to have all of s, so the asker finds out from each what it has.
+func (x *Index) suspectSources(asker *Peer, s *Slice) (sources []wire.Source) {
+	for _, i := range x.rng.Perm(len(s.donors)) {
+		p := s.donors[i]
+		inReach := p != asker && !p.gone && !p.quiet
+		if inReach && len(sources) < wire.MaxSources/4 {
+			sources = append(sources, p.source(false))
+		}
+	}
+	return sources
 }
 
 // Keepers is like Sources, but names only donors and seeds, since no other peer's copy can justify deleting one.
