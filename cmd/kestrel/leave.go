@@ -67,6 +67,11 @@ func runLeave(ctx context.Context, env *environment, o leaveOptions) error {
 	}
 	var restartService func() error
 	if service, found := installedService(env, "donate"); found {
+		if running == nil {
+			if err := inheritLimits(env, serviceSettings(env, service.Args)); err != nil {
+				return err
+			}
+		}
 		restartService, _ = service.Stop() // It is nil if the service has gone meanwhile.
 	}
 	if running != nil {
@@ -109,15 +114,47 @@ func findDonor(ctx context.Context, env *environment, force bool) (*control.Clie
 		return nil, nil
 	}
 	status, err := running.Status(ctx)
+	hasCopies := status.DonatedBytes > 0 || len(env.dir.Lent()) > 0
 	switch {
 	case err != nil:
 		return nil, err
 	case status.Command != "donate":
 		return nil, fmt.Errorf("the data folder %s is %w; stop `kestrel %s` first", env.dir, node.ErrInUse, status.Command)
-	case status.Traffic.Paused != "" && status.DonatedBytes > 0 && !force:
+	case status.Traffic.Paused != "" && hasCopies && !force:
 		return nil, errPausedDonor(status.Traffic.Paused)
 	}
-	return running, nil
+	return running, inheritLimits(env, status.Settings)
+}
+
+// inheritLimits makes the hand-over keep to the settings by which the donor has used the network, except those that this command
+// has been given itself.
+func inheritLimits(env *environment, donors map[string]string) error {
+	own := settings.Given(env.cmd.Flags())
+	for _, name := range []string{
+		"listen", "max-upload", "max-download", "max-connections", "monthly-cap", "quiet-hours", "paused", "offline", "no-lan", "no-relay", "trust-proxy",
+	} {
+		if _, given := env.given[name]; given || donors[name] == "" || donors[name] == own[name] {
+			continue
+		}
+		if err := env.cmd.Flags().Set(name, donors[name]); err != nil {
+			return fmt.Errorf("taking over the donor's settings: %w", err)
+		}
+		env.given[name] = donors[name]
+	}
+	return nil
+}
+
+// serviceSettings returns the settings that a service gets from its arguments, and from the files that those name.
+func serviceSettings(env *environment, args []string) map[string]string {
+	flags, _ := blankSettings()
+	files := []*string{flags.String("config", env.folderConfigPath(), ""), flags.String("defaults", "", "")}
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	// The errors are ignored, since a service that cannot start must not keep its owner from leaving.
+	_ = flags.Parse(args)
+	for _, path := range files {
+		_ = settings.FromFile(flags, *path, anyKey)
+	}
+	return settings.Given(flags)
 }
 
 func errPausedDonor(reason string) error {
