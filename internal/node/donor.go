@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/ctxtime"
@@ -73,6 +74,7 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 		}
 		noteOwnDrive(cfg.DataDir)
 		claimSlices(cfg.DataDir)
+		owner := &ownerCheck{dir: cfg.DataDir}
 		fetched := openFetched(cfg.DataDir, cfg.Invite.Root, v.store.Modified)
 		ofOtherSwarm := func(h manifest.Hash) bool {
 			fetchedForThisSwarm := fetched.has(h) && len(n.metadata.Refs(h)) > 0
@@ -85,6 +87,8 @@ func StartDonor(ctx context.Context, cfg Config) (*Donor, error) {
 			Web:          v.exchange,
 			OfOtherSwarm: ofOtherSwarm,
 			Mirrors:      func(h manifest.Hash) bool { return cfg.Mirror.Has(n.metadata, h) },
+			Imports:      func() []manifest.Hash { return Lendable(cfg.SiblingDir) },
+			CheckOwner:   owner.check,
 			CheckDrive:   func() error { return watchOwnDrive(cfg.DataDir) },
 		})
 		n.run("donor", d.donor.Run)
@@ -165,8 +169,19 @@ func (d *Donor) Close() error {
 
 // Leave makes the donor hand the swarm's slices over to other donors, and delete each one once an anchor has proved it. It gives
 // up on the rest when it has been unable to delete anything for as long as patience. It keeps the slices that another
-// swarm still needs. It fails if an imported file has a slice that nobody else has.
+// swarm still needs. It fails if an imported file has a slice that nobody else has, or if the drive with the slices goes.
 func (d *Donor) Leave(ctx context.Context, patience time.Duration, terms donor.Terms) error {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	watching.Go(func() {
+		for ctxtime.Sleep(ctx, maxLeavePoll) {
+			if err := CheckDrive(d.cfg.DataDir); err != nil {
+				stop(fmt.Errorf("%w. It may still hold last copies, so run `kestrel leave` again once it is back", err))
+			}
+		}
+	})
 	d.donor.RefuseOrders()
 	d.lent.awaitAll(ctx) // A tracker releases a donor only once, by what it has reported until then.
 	d.donor.Resign()

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/store"
@@ -141,4 +143,29 @@ func sameFolder(a, b string) bool {
 	first, firstErr := os.Stat(a)
 	second, secondErr := os.Stat(b)
 	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+// An ownerCheck repeats CheckOwnSlices whenever a drive or a link has put another folder in the place of a donor's slices.
+type ownerCheck struct {
+	dir string
+
+	mu sync.Mutex
+	// folder is the one that was checked at checkedAt, and err is the result.
+	folder    durable.FileID
+	checkedAt time.Time
+	err       error
+}
+
+func (c *ownerCheck) check() error {
+	// A check lists the whole folder, so it is not repeated for each deletion. A failed one expires, since the owner may delete the mark.
+	const life = 5 * time.Second
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	folder := durable.IDOf(filepath.Join(c.dir, SlicesDir))
+	if folder != c.folder || (c.err != nil && time.Since(c.checkedAt) > life) {
+		c.folder = folder
+		c.checkedAt = time.Now()
+		c.err = CheckOwnSlices(c.dir)
+	}
+	return c.err
 }

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -99,6 +100,43 @@ func TestADriveIsMissedEvenIfItsMountPointIsOnAThirdFileSystem(t *testing.T) {
 		}
 		if err := node.CheckDrive(dir); (err != nil) != absent {
 			t.Errorf("with a drive that was at %q: %v", mount, err)
+		}
+	}
+}
+
+func TestADonorDeletesNothingFromAnotherDonorsDriveThatComesAfterItsStart(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	var donors [2]*node.Donor
+	var folders [2]string
+	for i := range donors {
+		cfg := node.Config{DataDir: t.TempDir(), DiskBytes: 1 << 20}
+		folders[i] = t.TempDir()
+		if err := os.Symlink(folders[i], filepath.Join(cfg.DataDir, node.SlicesDir)); err != nil {
+			t.Skip("this system makes no links:", err)
+		}
+		donors[i] = s.StartDonor(cfg)
+		s.Await("a donor to fill", func() bool { return len(donors[i].Store().List()) == s.Model.Len() })
+	}
+	donors[1].Close()
+	d := donors[0]
+	for _, own := range []bool{false, true} {
+		folder := folders[1]
+		if own {
+			folder = folders[0]
+		}
+		link := filepath.Join(t.TempDir(), "link")
+		if err := errors.Join(os.Symlink(folder, link), os.Rename(link, d.Store().Dir())); err != nil {
+			t.Fatal(err)
+		}
+		d.SetLimits(node.Limits{DiskBytes: 1})
+		err := d.Donor().Force(t.Context(), 1)
+		files, _ := store.Survey(folder)
+		if own && (err != nil || len(files) == s.Model.Len()) {
+			t.Errorf("its own drive still has %d slices: %v", len(files), err)
+		}
+		if !own && (!errors.Is(err, store.ErrShared) || len(files) < s.Model.Len()) {
+			t.Errorf("the other's drive has only %d slices: %v", len(files), err)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -89,5 +90,37 @@ func TestATrustedDonorsImportedFileIsACopyButNoAnchor(t *testing.T) {
 	leaveWithin(t, leaver, 3*time.Second)
 	if held := len(leaver.Store().List()); held < s.Model.Len() {
 		t.Errorf("%d slices are left only in a file that any program may delete", s.Model.Len()-held)
+	}
+}
+
+func TestALeaverDoesNotOverlookAnImportWhoseDriveIsAway(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	leaver, file := startImporter(t, s)
+	s.Seed.Close()
+	os.Rename(file, file+".away")
+	s.Await("the donor to miss the file", func() bool { return len(leaver.Store().List()) == 0 })
+	if err := leaveWithin(t, leaver, time.Second); !errors.Is(err, donor.ErrLastImport) {
+		t.Errorf("leaving gives %v", err)
+	}
+}
+
+func TestLeavingEndsWhenTheDriveGoes(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	cfg := node.Config{DataDir: t.TempDir(), DiskBytes: 10 * s.Model.Bytes()}
+	leaver := s.StartDonor(cfg)
+	s.Await("the donor to fill", func() bool { return len(leaver.Store().List()) == s.Model.Len() })
+	s.Seed.Close()
+	heir := s.StartDonor(node.Config{DiskBytes: cfg.DiskBytes, DownBytesPerS: 5000})
+	left := make(chan error, 1)
+	go func() { left <- leaveWithin(t, leaver, time.Hour) }()
+	s.Await("the heir to begin", func() bool { return len(heir.Store().List()) > 0 })
+
+	os.Rename(filepath.Join(cfg.DataDir, node.SlicesDir), filepath.Join(t.TempDir(), "away"))
+	os.WriteFile(filepath.Join(cfg.DataDir, "slices-on-own-drive"), nil, 0o600)
+	s.Await("the end of leaving", func() bool { return len(left) > 0 })
+	if err := <-left; err == nil || !strings.Contains(err.Error(), "is not there") {
+		t.Errorf("leaving gives %v", err)
 	}
 }

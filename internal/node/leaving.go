@@ -38,7 +38,7 @@ func (d *Donor) FinishLeaving() {
 				return
 			}
 		}
-		for d.donor.SlicesToVacate() > 0 {
+		for d.donor.SlicesToVacate() > 0 || CheckDrive(d.cfg.DataDir) != nil {
 			if !ctxtime.Sleep(d.ctx, time.Second) {
 				return
 			}

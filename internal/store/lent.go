@@ -228,6 +228,7 @@ func (l *LentFiles) verify(ctx context.Context, loan *loan) {
 	}
 	defer theirFolder.Close()
 	table := &linkTable{Paths: loan.theirs.Paths, ImportedAt: time.Now()}
+	table.syncer.syncPath = loan.theirs.syncer.syncPath
 	for _, info := range loan.seen {
 		table.Stamps = append(table.Stamps, stampOf(info))
 	}
@@ -269,7 +270,8 @@ func (l *LentFiles) verify(ctx context.Context, loan *loan) {
 			present = append(present, path)
 		}
 	}
-	if err = table.syncer.sync(present); err == nil && l.endIfChanged(loan) {
+	_, err = ctxtime.Within(&loan.theirs.drive.Guard, writePatience, func() (any, error) { return nil, table.syncer.sync(present) })
+	if err == nil && l.endIfChanged(loan) {
 		return
 	}
 	if err == nil {

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -87,4 +88,23 @@ func TestAnImportCountsOnceTheDonorsDiskTakesItsList(t *testing.T) {
 			loan.retryAt = loan.retryAt.Add(-firstReread)
 		}
 	}
+}
+
+func TestAnImportWhoseSyncHangsHoldsNothingUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		donor, cache, _, _ := siblings(t, 10)
+		x := newSample(1)
+		path := filepath.Join(t.TempDir(), "mine")
+		want(t, os.WriteFile(path, x.data, 0o600), nil)
+		want(t, cache.Imports.Link([]string{path}, nil, []Link{linkAt(x, 0)}), nil)
+		lent := NewLentFiles(donor, func(manifest.Hash) bool { return true }, func() bool { return true })
+		thaw := make(chan error)
+		defer close(thaw)
+		for _, loan := range lent.loans {
+			loan.theirs.syncer.syncPath = func(string) error { return <-thaw }
+		}
+		if lent.Refresh(t.Context()); donor.Durable(x.Hash) {
+			t.Error("a file counts that has not been synced")
+		}
+	})
 }

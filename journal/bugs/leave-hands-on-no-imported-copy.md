@@ -10,6 +10,6 @@
 
 **Fix.** Imports count in the choice of swarms. A leaver refuses orders at once, but resigns only when its imports have been checked. If a slice of an import then has no other source [that answers](leave-trusts-a-dead-seed.md), `leave` fails and says so, and the donor goes on leaving in the background.
 
-**Cost.** `leave` reads each imported file once. `rm MODEL` still ends an import with no hand-over.
+**Cost.** `leave` reads each imported file once. `rm MODEL` ends an import with no hand-over, [which loses nothing](imported-file-is-an-anchor.md).
 
 **Test.** `TestALeaverHandsOnItsImportedCopyOrSaysThatItCannot`, and the script of this name.

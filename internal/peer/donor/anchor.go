@@ -22,10 +22,11 @@ func (d *Donor) isSeed(id wire.PeerID) bool {
 }
 
 // rememberedSeeds returns the seeds that trackers have named, and any others whose addresses the catalogue or the invite gives.
+// An invite may name a seed that the catalogue does not, which would pass for a donor.
 func (d *Donor) rememberedSeeds() []wire.Source {
 	seeds := slices.DeleteFunc(d.cfg.Trackers.Remembered(), func(s wire.Source) bool { return !d.isSeed(s.ID) })
 	for _, seed := range d.cfg.Metadata.Seeds() {
-		if !slices.ContainsFunc(seeds, func(s wire.Source) bool { return s.ID == seed.ID }) {
+		if d.isSeed(seed.ID) && !slices.ContainsFunc(seeds, func(s wire.Source) bool { return s.ID == seed.ID }) {
 			seeds = append(seeds, wire.Source{Peer: seed, Whole: true})
 		}
 	}

@@ -36,17 +36,24 @@ func (d *Donor) delete(step retain.Step, proofs ...retain.Proof) bool {
 	if step.HandsOn(proofs...) {
 		d.vacancy.Load().handedOn.Store(step.Hash(), true)
 	}
+	if err := d.checkOwner(); err != nil {
+		d.deleteErr.Store(&err)
+		return false
+	}
 	deleted, err := d.cfg.Store.Delete(step.Permit(d.moment, proofs...))
+	if err != nil {
+		err = fmt.Errorf("the disk refuses to delete donated weights (%w); make it writable, and try again", err)
+	}
 	if deleted || err != nil {
 		d.deleteErr.Store(&err)
 	}
 	return deleted
 }
 
-// DeleteErr returns an error if the disk refused the donor's last deletion.
+// DeleteErr returns an error if the donor's last deletion could not be carried out.
 func (d *Donor) DeleteErr() error {
-	if err := d.deleteErr.Load(); err != nil && *err != nil {
-		return fmt.Errorf("the disk refuses to delete donated weights (%w); make it writable, and try again", *err)
+	if err := d.deleteErr.Load(); err != nil {
+		return *err
 	}
 	return nil
 }

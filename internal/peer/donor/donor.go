@@ -49,6 +49,10 @@ type Config struct {
 	AgesFile string
 	// CheckDrive, if it is set, returns an error while the drive that should hold the slices is away.
 	CheckDrive func() error
+	// CheckOwner, if it is set, returns an error while the folder of slices is another donor's. It is called before each deletion.
+	CheckOwner func() error
+	// Imports, if it is set, lists the slices that the owner's imported files should supply, even if those cannot be read now.
+	Imports func() []manifest.Hash
 }
 
 // Donor carries out a tracker's orders.
@@ -65,6 +69,8 @@ type Donor struct {
 	removing sync.Mutex
 	way      wayMaker
 	webRests webRests
+	// onWeb holds the imported slices that a web origin has sent right, as keys of type webSlice.
+	onWeb sync.Map
 
 	// unwritable limits the warnings that the disk refuses writes.
 	unwritable rate.Sometimes
@@ -183,9 +189,9 @@ func (d *Donor) Run(ctx context.Context) error {
 	running.Go(func() { d.watchAnchors(work) })
 	running.Go(func() { d.clear(work) })
 	running.Go(func() { d.watchWrites(work) })
-	running.Go(func() { d.watchDrive(work) })
+	running.Go(func() { d.watchDrive(ctx) })
 	running.Go(func() { d.cfg.Store.Checker.Scrub(work, scrubPeriod) })
-	running.Go(func() { d.cfg.Store.Checker.WatchFiles(work, watchPeriod) })
+	running.Go(func() { d.cfg.Store.Checker.WatchFiles(ctx, watchPeriod) })
 	running.Go(func() { d.verifier.readAsked(work) })
 	running.Go(func() { d.emptyQuarantine(ctx, work) })
 	for {

@@ -14,12 +14,22 @@ func (d *Donor) hasDrive() bool {
 	if d.cfg.CheckDrive == nil {
 		return true
 	}
-	err := d.cfg.CheckDrive()
+	err := d.checkOwner()
+	if err == nil {
+		err = d.cfg.CheckDrive()
+	}
 	d.cfg.Trackers.SetDriveAway(err != nil)
 	if was := d.driveAway.Swap(err != nil); err != nil && !was {
 		d.cfg.Log.Warn("this donor takes no new copies, and vouches for none, because " + err.Error())
 	}
 	return err == nil
+}
+
+func (d *Donor) checkOwner() error {
+	if d.cfg.CheckOwner == nil {
+		return nil
+	}
+	return d.cfg.CheckOwner()
 }
 
 // watchDrive keeps the room that the donor offers in step with its drive, until ctx ends.

@@ -126,7 +126,12 @@ func (m *Mirror) fetchSome(ctx context.Context) (gained int) {
 }
 
 func (m *Mirror) mayFetch() bool {
-	return m.donor.cfg.Trackers.Standing() == wire.Keeping && !m.donor.halted.Load() && m.donor.hasDrive()
+	d := m.donor
+	d.mu.Lock()
+	leaving := d.leaving
+	d.mu.Unlock()
+	keeping := !leaving && d.cfg.Trackers.Standing() == wire.Keeping
+	return keeping && !d.halted.Load() && d.hasDrive()
 }
 
 // missing returns a random batch of the slices that the mirror lacks, and has room for. It also sets Donor.mirrorBytes.

@@ -30,8 +30,19 @@ type survey struct {
 	refused, unheard map[manifest.ModelID]bool
 }
 
-// survey asks about some slices. Each answer may take as long as patience.
+// survey asks donors and origins about some slices. Each answer may take as long as patience.
 func (d *Donor) survey(ctx context.Context, hashes []manifest.Hash, patience time.Duration) *survey {
+	s := &survey{donor: d}
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() { s.askOrigins(ctx, hashes, patience) })
+	s.askDonors(ctx, hashes, patience)
+	return s
+}
+
+// askDonors fills in held and onSeed.
+func (s *survey) askDonors(ctx context.Context, hashes []manifest.Hash, patience time.Duration) {
+	d := s.donor
 	var listed, unlisted []audit.Sample
 	var unlistedHashes []manifest.Hash
 	for _, hash := range hashes {
@@ -43,10 +54,7 @@ func (d *Donor) survey(ctx context.Context, hashes []manifest.Hash, patience tim
 			unlistedHashes = append(unlistedHashes, hash)
 		}
 	}
-	s := &survey{donor: d, onSeed: make(map[manifest.Hash]bool)}
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	asking.Go(func() { s.askOrigins(ctx, slices.Concat(listed, unlisted), patience) })
+	s.onSeed = make(map[manifest.Hash]bool)
 	s.held = lookUp(ctx, listed, func(ctx context.Context, refs []manifest.Ref) ([][]wire.Source, error) {
 		return d.holdersBriefly(ctx, refs, patience)
 	})
@@ -67,18 +75,21 @@ func (d *Donor) survey(ctx context.Context, hashes []manifest.Hash, patience tim
 		unanswered = append(unanswered, unlisted...)
 	}
 	s.held = append(s.held, d.askRemembered(ctx, unanswered, patience)...)
-	return s
 }
 
 // askOrigins fills in origins, refused and unheard.
-func (s *survey) askOrigins(ctx context.Context, all []audit.Sample, patience time.Duration) {
+func (s *survey) askOrigins(ctx context.Context, hashes []manifest.Hash, patience time.Duration) {
 	d := s.donor
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	samples := make(map[manifest.ModelID][]audit.Sample)
-	for _, sample := range all {
-		if version := sample.Ref.Model; len(samples[version]) < originSamples && d.about(sample.Slice.Hash).Ours() {
-			samples[version] = append(samples[version], sample)
+	for _, hash := range hashes {
+		ofSlice := d.samplesOf(hash)
+		if len(ofSlice) == 0 {
+			continue
+		}
+		if version := ofSlice[0].Ref.Model; len(samples[version]) < originSamples && d.about(hash).Ours() {
+			samples[version] = append(samples[version], ofSlice[0])
 		}
 	}
 	s.origins = make(map[manifest.ModelID]retain.Anchor)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -95,18 +96,30 @@ var ErrLastImport = errors.New("no other copy was found of part of a model file 
 func (d *Donor) CheckImportsHandedOn(ctx context.Context) error {
 	now := d.situation()
 	retiredAt := d.ages.update(d.cfg.Metadata.Retired(), now.Catalog.Version)
-	wanted := slices.DeleteFunc(d.cfg.Store.List(), func(hash manifest.Hash) bool {
+	imported := make(map[manifest.Hash]bool)
+	if d.cfg.Imports != nil {
+		for _, hash := range d.cfg.Imports() {
+			imported[hash] = !d.cfg.Store.Has(hash)
+		}
+	}
+	for _, hash := range d.cfg.Store.List() {
+		imported[hash] = d.cfg.Store.Imports.Linked(hash)
+	}
+	wanted := slices.DeleteFunc(slices.Collect(maps.Keys(imported)), func(hash manifest.Hash) bool {
 		slice := d.about(hash)
-		if !slice.Imported || !slice.Ours() {
+		if !imported[hash] || !slice.Ours() {
 			return true
 		}
-		slice.Imported = false // The question is whether a donated copy would have to stay.
+		// The question is whether a sound donated copy would have to stay.
+		slice.Imported = false
+		slice.Damaged = false
 		if slice.Retired() {
 			slice.UnlistedSince = d.unlistedSince(hash, retiredAt)
 		}
 		return now.Judge(slice, retain.Expire).Waived()
 	})
-	found := d.survey(ctx, wanted, forcePatience)
+	found := survey{donor: d}
+	found.askDonors(ctx, wanted, forcePatience)
 	byVersion := make(map[manifest.ModelID][]audit.Sample)
 	for _, h := range found.held {
 		if len(d.donorsAmong(h.holders)) == 0 {
@@ -122,19 +135,43 @@ func (d *Donor) CheckImportsHandedOn(ctx context.Context) error {
 	}
 	if last > 0 {
 		return fmt.Errorf("%w (%d slices), so the swarm may lose that model without this donor; "+
-			"try again once another donor has room, or leave all the same with `kestrel leave --force`, which keeps your file", ErrLastImport, last)
+			"try again once the file can be read and another donor has room, or leave all the same with `kestrel leave --force`, which keeps your file", ErrLastImport, last)
 	}
 	return nil
 }
 
-// unprovedBy returns those of one version's slices that an origin does not prove. A web server proves one for all, since each costs
-// a download, and may take as long as it needs for that.
+// unprovedOnWeb is unprovedBy for a web origin. Each proof costs a download, and a leaver asks again every few seconds. So of the
+// slices that have come right before, it asks for only one, to see that the server is still there.
+func (d *Donor) unprovedOnWeb(ctx context.Context, origin retain.Anchor, samples []audit.Sample) []audit.Sample {
+	unproved := func() []audit.Sample {
+		return slices.DeleteFunc(slices.Clone(samples), func(s audit.Sample) bool {
+			_, proved := d.onWeb.Load(webSlice{origin.URL, s.Slice.Hash})
+			return proved
+		})
+	}
+	asked := slices.DeleteFunc(unproved(), func(s audit.Sample) bool { return !d.webRests.over(origin.URL, s.Slice.Hash) })
+	if len(asked) == 0 {
+		if resting := unproved(); len(resting) > 0 {
+			return resting
+		}
+		asked = samples[:1]
+	}
+	answers := false
+	_ = d.askAnchor(ctx, errand{Anchor: origin, samples: asked}, 0, func(proof retain.Proof) bool { // What has failed stays unproved.
+		answers = true
+		d.onWeb.Store(webSlice{origin.URL, proof.Hash}, true)
+		return true
+	})
+	if !answers {
+		return samples
+	}
+	return unproved()
+}
+
+// unprovedBy returns those of one version's slices that an origin does not prove.
 func (d *Donor) unprovedBy(ctx context.Context, origin retain.Anchor, samples []audit.Sample) []audit.Sample {
 	if origin.OnWeb() && len(samples) > 0 {
-		if proofs, _ := d.askForOne(ctx, origin, samples[0]); len(proofs) > 0 {
-			return nil
-		}
-		return samples
+		return d.unprovedOnWeb(ctx, origin, samples)
 	}
 	proved := make(map[manifest.Hash]bool)
 	for left, heard := samples, time.Now(); len(left) > 0 && time.Since(heard) < challengeTimeout; {
