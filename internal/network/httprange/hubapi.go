@@ -25,6 +25,8 @@ func (c *Client) askHub(ctx context.Context, method string, u *url.URL) (http.He
 	for tries := 1; ; tries++ {
 		answer, err := c.askHubOnce(ctx, method, u)
 		switch {
+		case err != nil && tries < firstTries && !isPermanent(err) && ctxtime.Sleep(ctx, minWait):
+			continue
 		case err != nil:
 			return nil, nil, err
 		case !answer.busy:

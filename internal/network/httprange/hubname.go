@@ -23,6 +23,9 @@ var (
 	// companion matches the files that go with a model: projectors, importance matrices and draft heads. As in llama.cpp,
 	// the case of a draft head's mark matters, because a whole model that includes one has "MTP" in its name.
 	companion = regexp.MustCompile(`(?i:mmproj|imatrix[^-_]*\.gguf$|^imatrix)|(mtp|eagle3|dflash|dspark)-`)
+	// madeWithMatrix matches the end of a model's name that says how it was quantised. A matrix is itself computed from
+	// a model of eight bits or more, and may be named after that.
+	madeWithMatrix = regexp.MustCompile(`(?i)[-._]I?Q[1-6]\w*[-._]imatrix\.gguf$`)
 )
 
 // otherKinds begin the names of repositories that are not models.
@@ -155,7 +158,9 @@ func (n hubName) choose(files []string) (string, error) {
 	if len(files) == 0 {
 		return "", fmt.Errorf("the repository has no model in GGUF format; look for a repository with a name like %s-GGUF", path.Base(n.repo))
 	}
-	models := slices.DeleteFunc(slices.Clone(files), func(file string) bool { return companion.MatchString(path.Base(file)) })
+	models := slices.DeleteFunc(slices.Clone(files), func(file string) bool {
+		return companion.MatchString(madeWithMatrix.ReplaceAllString(path.Base(file), "-"))
+	})
 	if len(models) == 0 {
 		return "", fmt.Errorf("by their names, the repository's files only go with a model, as a projector or a draft head does; "+
 			"if one is a whole model, name it:%s", n.list(files))

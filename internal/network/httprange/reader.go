@@ -2,6 +2,7 @@ package httprange
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,10 @@ import (
 // twice as long each time, about two minutes in all.
 const readTries = 9
 
+// firstTries is how many times a server is tried that has neither worked yet nor said that it is busy. The address may be
+// wrong, and nothing is lost yet by giving up.
+const firstTries = 2
+
 // PieceBytes is the most that Config.Received is told of at once.
 const PieceBytes = 64 << 10
 
@@ -25,35 +30,42 @@ var errStopped = errors.New("the download was stopped")
 // A Reader reads a File as if it were on a disk, and retries after temporary failures. It fails with
 // ErrChanged as soon as the server shows that the file has changed since it was opened.
 type Reader struct {
-	ctx     context.Context
-	file    *File
-	bytes   int64
-	version Version
+	ctx          context.Context
+	file         *File
+	bytes        int64
+	version      Version
+	statedSHA256 *[sha256.Size]byte
 }
 
-// Open returns a Reader of the file at an address, which works until ctx ends.
+// Open returns a Reader of the file that is now at an address, wherever that led before. It works until ctx ends.
 func (c *Client) Open(ctx context.Context, address string) (*Reader, error) {
 	f, err := c.File(address)
 	if err != nil {
 		return nil, err
 	}
+	return f.open(ctx)
+}
+
+func (f *File) open(ctx context.Context) (*Reader, error) {
+	hasWorked := f.lastLocation() != nil
+	f.ForgetRedirect()
 	r := &Reader{ctx: ctx, file: f}
-	err = r.measure()
-	// Each try at a server that accepts and never answers takes long, and nothing is lost yet by giving up.
-	const silentTries = 2
-	for failures := 1; isTemporary(err) && failures < readTries; failures++ {
-		if errors.Is(err, errSilent) && failures >= silentTries {
-			break
+	for failures := 1; ; failures++ {
+		err := r.measure()
+		if err == nil {
+			return r, nil
+		}
+		tries := firstTries
+		if hasWorked || errors.Is(err, ErrBusy) || errors.Is(err, syscall.EHOSTUNREACH) {
+			tries = readTries
+		}
+		if failures >= tries || isPermanent(err) {
+			return nil, err
 		}
 		if err := r.rest(failures); err != nil {
 			return nil, err
 		}
-		err = r.measure()
 	}
-	if err != nil {
-		return nil, err
-	}
-	return r, nil
 }
 
 // measure finds the file's length and version, by requesting its first byte.
@@ -65,14 +77,14 @@ func (r *Reader) measure() error {
 	defer first.Close()
 	r.bytes = first.FileBytes
 	r.version = first.Version
+	r.statedSHA256 = r.file.statedSHA256.Load()
 	_, err = io.Copy(io.Discard, first)
 	return err
 }
 
-// isTemporary reports whether an error may be temporary, such as a busy server.
-// Others, such as a wrong address, are reported at once.
-func isTemporary(err error) bool {
-	return errors.Is(err, ErrBusy) || errors.Is(err, errSilent) || errors.Is(err, syscall.EHOSTUNREACH)
+// isPermanent reports whether trying again cannot help.
+func isPermanent(err error) bool {
+	return errors.Is(err, ErrRefused) || errors.Is(err, ErrChanged) || errors.Is(err, errStopped)
 }
 
 func (r *Reader) rest(failures int) error {
@@ -92,10 +104,18 @@ func (r *Reader) Size() int64 { return r.bytes }
 func (r *Reader) Close() error { return nil }
 
 // CheckUnchanged returns ErrChanged if the server now has another version than the one that was opened.
-// The check is conclusive only if the server gives a strong ETag.
+// The check is conclusive only if the server states the file's hash, or gives a strong ETag.
 func (r *Reader) CheckUnchanged() (conclusive bool, err error) {
-	_, err = r.ReadAt(make([]byte, 1), 0)
-	return r.version.strong(), err
+	if r.statedSHA256 == nil {
+		// The redirect is kept, since another mirror may have another ETag for the same bytes.
+		_, err = r.ReadAt(make([]byte, 1), 0)
+		return r.version.strong(), err
+	}
+	now, err := r.file.open(r.ctx)
+	if err == nil && *now.statedSHA256 != *r.statedSHA256 {
+		err = fmt.Errorf("%s: %w", r.Name(), ErrChanged)
+	}
+	return true, err
 }
 
 // ReadAt implements io.ReaderAt with one request, if all goes well. After a failure it asks only for the rest.
@@ -111,8 +131,7 @@ func (r *Reader) ReadAt(p []byte, offset int64) (n int, err error) {
 			continue
 		}
 		failures++
-		permanent := errors.Is(err, ErrRefused) || errors.Is(err, ErrChanged) || errors.Is(err, errStopped)
-		if failures == readTries || permanent {
+		if failures == readTries || isPermanent(err) {
 			return n, err
 		}
 		if err := r.rest(failures); err != nil {

@@ -31,6 +31,7 @@ func (f *File) ask(ctx context.Context, u *url.URL, byteRange string) (*http.Res
 		if err != nil || !slices.Contains(needsGet, resp.StatusCode) {
 			return resp, err
 		}
+		f.noteStatedHash(resp.Header)
 		resp.Body.Close()
 	}
 	return f.client.send(ctx, http.MethodGet, u, byteRange)

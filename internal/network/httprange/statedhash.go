@@ -15,5 +15,5 @@ func (f *File) noteStatedHash(h http.Header) {
 	}
 }
 
-// StatedSHA256 returns the hash that the server has given for the whole file, or nil if it has given none.
-func (r *Reader) StatedSHA256() *[sha256.Size]byte { return r.file.statedSHA256.Load() }
+// StatedSHA256 returns the hash that the server gave for the whole file when it was opened, or nil if it gave none.
+func (r *Reader) StatedSHA256() *[sha256.Size]byte { return r.statedSHA256 }
