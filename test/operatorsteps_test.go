@@ -5,8 +5,10 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
@@ -63,6 +65,25 @@ func TestAReleaseDoesNotWaitInAFolderThatIsBehind(t *testing.T) {
 	check(t, os.CopyFS(filepath.Join(restored.data, "operator"), os.DirFS(filepath.Join(s.operator.data, "operator"))))
 	s.operator.run("release", model)
 	restored.begin("release", model, "--when-ready").fail("catch-up")
+}
+
+func TestRootsHostLeavesNothingThatTheFoldersOwnerCannotUse(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a folder away")
+	}
+	const owner = 12345
+	operator, _, _ := newHost(t)
+	check(t, os.RemoveAll(filepath.Join(operator.data, "seed")))
+	check(t, exec.Command("chown", "-R", fmt.Sprint(owner), operator.data).Run())
+	operator.daemon("host").kill()
+	for _, name := range []string{"seed", "seed/identity.key", "seed/library", "tracker/library"} {
+		info, err := os.Stat(filepath.Join(operator.data, name))
+		check(t, err)
+		if info.Sys().(*syscall.Stat_t).Uid != owner {
+			t.Errorf("%s is root's", name)
+		}
+	}
 }
 
 // To the server, any start looks just like a rollback to a snapshot, and so does its very first.

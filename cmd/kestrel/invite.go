@@ -37,7 +37,7 @@ made. There, --revoke asks you to revoke the public invite first.`,
 			case revoke:
 				return revokeInvite(cmd.Context(), env, args[0], leaveOpen)
 			case len(args) == 0:
-				return printPublicInvite(env)
+				return printPublicInvite(cmd.Context(), env)
 			}
 			return makeInvite(cmd.Context(), env, args[0])
 		},
@@ -50,11 +50,12 @@ made. There, --revoke asks you to revoke the public invite first.`,
 	return cmd
 }
 
-func printPublicInvite(env *environment) error {
-	folder, err := env.dir.OpenOperator()
+func printPublicInvite(ctx context.Context, env *environment) error {
+	folder, swarm, err := env.dir.OpenOperatorWithSwarm(ctx)
 	if err != nil {
 		return err
 	}
+	swarm.AskOnlyIf(func() bool { return false }) // This works offline, so it goes by what this machine's nodes have heard.
 	invite, err := folder.NamedInvite(publish.PublicInvite)
 	if errors.Is(err, publish.ErrRevoked) {
 		return fmt.Errorf("%w; print or make another with `kestrel invite NAME`", err)

@@ -8,8 +8,10 @@
 
 **Cause.** `synth.Generate` renamed its result over whatever had the name.
 
-**Fix.** It replaces only an empty file or a synthetic model, and looks again just before the rename. It judges by the file itself, and not by what this data folder has published, so a service's files and an unfinished move are safe too. No `--force` was added, since deleting the file says the same.
+**Fix.** It replaces only an empty file, and looks again just before the rename. If the file is already the very model, it succeeds and writes nothing. It judges by the file itself, and not by what this data folder has published, so a service's files and an unfinished move are safe too. No `--force` was added, since deleting the file says the same.
 
-**Cost.** A synthetic model is still replaced, even a published one. The flags that made it make it again.
+At first any synthetic model was still replaced, since its flags make it again. But whoever has moved one out of the cache with `export --move` never knew those flags, and an operator may have forgotten them.
 
-**Test.** `TestGenerateReplacesOnlyASyntheticModel`, and the script `generate-writes-over-a-published-model`.
+**Cost.** To generate another model under the same name, delete the file first.
+
+**Test.** `TestGenerateReplacesNoOtherFile`, and the script `generate-writes-over-a-published-model`.

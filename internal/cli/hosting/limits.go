@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-commons/kestrel/internal/cli/datadir"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/limits"
@@ -73,6 +74,7 @@ func (l *Limiter) Add(n Limited) {
 		l.log.Warn("cannot open the socket through which other kestrel commands change this one's limits", "error", err)
 	}
 	l.servers = append(l.servers, server)
+	l.giveFoldersBack()
 }
 
 // Close saves the count of traffic. The caller must have closed the nodes first.
@@ -81,7 +83,14 @@ func (l *Limiter) Close() error {
 		server.Close()
 	}
 	l.enforcer.Close()
+	l.giveFoldersBack()
 	return nil
+}
+
+// giveFoldersBack keeps nodes that were started with sudo from locking the data folder's owner out of theirs.
+func (l *Limiter) giveFoldersBack() {
+	durable.GiveToOwnerAbove(l.dir.Node(wire.Tracker))
+	durable.GiveToOwnerAbove(l.dir.Node(wire.Seed))
 }
 
 // Status describes the process to another command.

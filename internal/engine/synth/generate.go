@@ -2,6 +2,7 @@ package synth
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -19,13 +20,19 @@ import (
 )
 
 // Generate writes a synthetic model to path. It writes to a temporary file first, so path never
-// holds a partial model. It replaces only an empty file or a synthetic model, which can be made again.
+// holds a partial model. It replaces only an empty file, and does nothing if the very model is there.
 func Generate(path string, spec Spec) error {
-	if err := cmp.Or(spec.check(), checkReplaceable(path)); err != nil {
+	if err := spec.check(); err != nil {
 		return err
 	}
 	header, err := spec.header()
 	if err != nil {
+		return err
+	}
+	if spec.isAt(path, header) {
+		return nil
+	}
+	if err := checkReplaceable(path); err != nil {
 		return err
 	}
 	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
@@ -47,20 +54,38 @@ func checkReplaceable(path string) error {
 	} else if err != nil {
 		return err
 	}
-	if info.Mode().IsRegular() && (info.Size() == 0 || isSynthetic(path)) {
+	if info.Mode().IsRegular() && info.Size() == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s exists, and is not a synthetic model; give another name, or delete that file first", path)
+	return fmt.Errorf("%s exists, and is not the model that these flags make; give another name, or delete that file first", path)
 }
 
-func isSynthetic(path string) bool {
-	model, err := gguf.OpenWhatThereIs(path)
+// isAt reports whether the file at path is exactly this model.
+func (s Spec) isAt(path string, header *gguf.Header) bool {
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	f, err := os.Open(path)
 	if err != nil {
 		return false
 	}
-	defer model.Close()
-	_, err = specOf(model[0].Header)
-	return err == nil
+	defer f.Close()
+	if s.write(comparer{f}, header) != nil {
+		return false
+	}
+	_, err = f.Read(make([]byte, 1))
+	return errors.Is(err, io.EOF)
+}
+
+// A comparer is a writer that fails unless it is given the next bytes of a reader.
+type comparer struct{ want io.Reader }
+
+func (c comparer) Write(got []byte) (int, error) {
+	want := make([]byte, len(got))
+	if _, err := io.ReadFull(c.want, want); err != nil || !bytes.Equal(got, want) {
+		return 0, errors.New("the bytes differ")
+	}
+	return len(got), nil
 }
 
 func (s Spec) write(w io.Writer, header *gguf.Header) error {

@@ -6,7 +6,7 @@ import (
 	"testing"
 )
 
-func TestGenerateReplacesOnlyASyntheticModel(t *testing.T) {
+func TestGenerateReplacesNoOtherFile(t *testing.T) {
 	spec := DefaultSpec()
 	spec.Layers = 1
 	spec.SliceBytes = 10
@@ -16,6 +16,10 @@ func TestGenerateReplacesOnlyASyntheticModel(t *testing.T) {
 		if err := Generate(path, spec); err != nil {
 			t.Fatal(err)
 		}
+	}
+	spec.Seed++
+	if Generate(path, spec) == nil {
+		t.Error("another synthetic model, which may have been published, is written over")
 	}
 	const weights = "the only copy"
 	if err := os.WriteFile(path, []byte(weights), 0o600); err != nil {

@@ -108,14 +108,20 @@ func (f *Folder) NamedInvite(name string) (catalog.Invite, error) {
 	if err != nil {
 		return catalog.Invite{}, err
 	}
-	if name == PublicInvite {
-		return f.publicInvite(c)
-	}
 	invite := c.Invite()
-	if invite.Ticket, err = f.loadTicket(name); err == nil && slices.Contains(c.Invites, invite.Ticket.Key()) {
-		return invite, nil
+	if name == PublicInvite {
+		invite, err = f.publicInvite(c)
+	} else if invite.Ticket, err = f.loadTicket(name); err != nil || !slices.Contains(c.Invites, invite.Ticket.Key()) {
+		return f.updateInvite(name, func(*draft, catalog.Key) error { return nil })
 	}
-	return f.updateInvite(name, func(*draft, catalog.Key) error { return nil })
+	key := invite.Ticket.Key()
+	revokes := func(theirs verifiedCopy) bool {
+		return slices.Contains(theirs.Revoked, key) || (theirs.Closed && key == catalog.Key{})
+	}
+	if err == nil && slices.ContainsFunc(withoutRetired(c, aheadOf(c, f.copiesAndSpare())), revokes) {
+		return invite, fmt.Errorf("%w, and one of them revokes the invite named %q; `kestrel catch-up --dry-run` shows them", ErrBehind, name)
+	}
+	return invite, err
 }
 
 // LinkInvite returns the invite named ShareInvite. If there has never been one and closeIfFirst is

@@ -69,6 +69,10 @@ func (f *Folder) update(edit func(*draft) error) error {
 		trackerAnswers := slices.ContainsFunc(copies, func(c Copy) bool { return c.Path == "" })
 		d.SetParentsSince(d.milestones.Agreed, trackerAnswers && !d.unconfirmed, d.parent)
 		if err := edit(d); err != nil {
+			// The command may be a repeat of one that made this very change, but could not sync it.
+			if syncErr := durable.SyncDir(f.dir); syncErr != nil {
+				return fmt.Errorf("the last change may not survive a power cut; check the disk, and run the command again: %w", syncErr)
+			}
 			return err
 		}
 		d.Access = d.WithNewInvites(without(d.Invites, d.parent.Invites...)...)

@@ -132,3 +132,16 @@ func TestOnlyAConfirmedBranchOutranksAnUnconfirmedOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAFolderThatIsBehindPrintsNoInviteThatTheSwarmHasRevoked(t *testing.T) {
+	swarm := newPublicFolder(t)
+	must(swarm.NamedInvite("leaked"))
+	must(swarm.NamedInvite("good"))
+	restored := hearing(backUp(t, swarm), swarm)
+	check(t, swarm.Revoke("leaked"), swarm.Revoke(PublicInvite))
+	for name, want := range map[string]error{"leaked": ErrBehind, PublicInvite: ErrBehind, "good": nil} {
+		if _, err := restored.NamedInvite(name); !errors.Is(err, want) {
+			t.Errorf("the invite %s gives %v", name, err)
+		}
+	}
+}

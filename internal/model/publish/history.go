@@ -149,7 +149,7 @@ func (f *Folder) commonAncestor(ours, theirs catalog.Catalog, restored catalog.S
 		return ours, theirs.DescendsFrom(base) || theirs.Follows(ours)
 	}
 	c, found := f.earlier(ours, base)
-	return c, found && theirs.Follows(c)
+	return c, found && (theirs.DescendsFrom(base) || theirs.Follows(c))
 }
 
 // AtFork returns the catalogue at which two others parted, or zero if the history does not have it.

@@ -184,3 +184,23 @@ func TestAReleaseWaitsAlthoughAnEarlierBuildRecordedTheStagedVersion(t *testing.
 		t.Errorf("the release goes out without the seed: %v", err)
 	}
 }
+
+func TestAnInterimCatalogueFromASnapshotTakesNoReplacementBack(t *testing.T) {
+	// The original folder stands for a snapshot from while the replacement was waiting, and the copy for what happened next.
+	rolledBack := newPublicFolder(t)
+	var seed loneSeed
+	publishTiny(t, rolledBack, "m", 1)
+	seed.announce(rolledBack)
+	replacement, file := replaceWithFile(t, rolledBack)
+	donor := backUp(t, rolledBack)
+	check(t, os.Remove(file))
+
+	interim := seed.announce(rolledBack)
+	if !interim.Conflicts(must(donor.Catalog())) {
+		t.Error("a node that has the replacement goes back to the earlier version")
+	}
+	seed.saved = must(donor.Envelope()) // The tracker passes the rival on.
+	if c := seed.announce(rolledBack); versionOf(c, "m") != replacement || !c.Follows(interim) || !c.Follows(must(donor.Catalog())) {
+		t.Errorf("once it has heard of that, the seed announces %q", facts(c))
+	}
+}

@@ -102,7 +102,7 @@ func (c *Client) explainWait(ctx context.Context, name string, unlisted bool, tr
 	case unlisted:
 		return fmt.Errorf("%w %q, unless it was published very recently: that cannot be checked, because the seed has not been heard from in %v", ErrUnknownModel, name, c.patience)
 	case trouble == nil:
-		trouble = errors.New("the trackers have not heard from the seed")
+		trouble = errors.New("the trackers have not heard from the seed, or are holding this version back until the operator has run `kestrel catch-up`")
 	}
 	return fmt.Errorf("no reachable holder of the manifest of model %q after %v: %w", name, c.patience, trouble)
 }
