@@ -170,6 +170,9 @@ func stagedState(s *wire.Status, m wire.StagedStatus) string {
 	if isReadyForRelease(s, m) && s.Vouches() {
 		return "ready to release"
 	}
+	if m.AtRisk > 0 && slices.ContainsFunc(s.Models, lacksRoom) {
+		return "waits until the released models have room; " + modelState(s, m.ModelStatus)
+	}
 	return modelState(s, m.ModelStatus)
 }
 

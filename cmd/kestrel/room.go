@@ -31,10 +31,21 @@ func noteLackFor(ctx context.Context, env *environment, modelBytes int64, replac
 			env.note("If you trust the donors who are here, `kestrel enrol --present` lets their spare copies make way.")
 		}
 	}
+	if lackBytes := placement.RestartLackFor(status, modelBytes, replaces); lackBytes > 0 {
+		env.note("%s", restartAdvice(lackBytes))
+	}
+}
+
+func restartAdvice(lackBytes int64) string {
+	return fmt.Sprintf("Donors that restart leave fourth copies, which stay. To keep room for repairs, enrol the donors, or add about %s of disk in all.",
+		units.Bytes(lackBytes))
 }
 
 // writeRoomWarning asks the operator to vouch for donors while repairs still find room. Spare copies stop at half of the disks.
 func writeRoomWarning(w io.Writer, s *wire.Status) {
+	if lackBytes := placement.RestartLackFor(s, 0, ""); lackBytes > s.Lack.Bytes {
+		fmt.Fprintln(w, restartAdvice(lackBytes))
+	}
 	if 3*s.FreeBytes < s.DiskBytes {
 		fmt.Fprintf(w, "Only %s is left for repairs and new models. If you trust the donors who are here, run `kestrel enrol --present` now.\n",
 			units.Bytes(s.FreeBytes))

@@ -62,3 +62,26 @@ func TestNoModelIsCalledReadyOnCopiesThatNobodyHasVouchedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestWhereNobodyIsTrustedStatusAsksForTheRoomThatRestartsNeed(t *testing.T) {
+	models := []wire.ModelStatus{{Name: "m", Slices: 10, Bytes: 100e9, MinCopies: 3, ByCopies: []int{0, 0, 0, 8, 2}}}
+	for _, c := range []struct {
+		keepsSurplus bool
+		freeBytes    int64
+		asks         bool
+	}{{true, 70e9, true}, {true, 80e9, false}, {false, 70e9, false}} {
+		var out strings.Builder
+		writeStatus(&out, &wire.Status{Ready: true, Models: models, KeepsSurplus: c.keepsSurplus, DiskBytes: 320e9 + c.freeBytes, FreeBytes: c.freeBytes})
+		if text := out.String(); strings.Contains(text, "restart") != c.asks || strings.Contains(text, "add about 10 GB") != c.asks {
+			t.Errorf("with %+v, status says:\n%s", c, text)
+		}
+	}
+}
+
+func TestStatusSaysThatAStagedModelWaitsForAReleasedOne(t *testing.T) {
+	status := &wire.Status{Ready: true, Models: []wire.ModelStatus{{AtRisk: 1, ByCause: []int{wire.CauseNoRoom: 1}}}}
+	staged := wire.StagedStatus{ModelStatus: wire.ModelStatus{AtRisk: 1, ByCause: []int{wire.CauseQueued: 1}}}
+	if state := stagedState(status, staged); !strings.Contains(state, "until the released models have room") {
+		t.Errorf("status says %q", state)
+	}
+}

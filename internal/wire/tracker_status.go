@@ -157,7 +157,8 @@ const (
 	CauseQueued
 	// CauseNoRoom means that no donor without the slice has disk space for it.
 	CauseNoRoom
-	// CauseFewDonors means that the swarm has too few donors for another copy.
+	// CauseFewDonors means that no donor could add a copy, whatever its room. Each has one, is in a network that has all
+	// that count there, or is too old for a staged model.
 	CauseFewDonors
 	// CauseNoSource means that no connected peer has the slice.
 	CauseNoSource

@@ -22,6 +22,8 @@ import (
 type Index struct {
 	// ReserveIsKept means that the end of each donor's disk may be used only to replace lost copies. The planner sets it.
 	ReserveIsKept bool
+	// Settled means that the last plan left the donors with nothing to do, so no more room is being made. The planner sets it.
+	Settled bool
 
 	rng *rand.Rand
 

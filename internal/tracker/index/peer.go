@@ -54,6 +54,8 @@ type Peer struct {
 	failedAt time.Time
 	// evictionFailedAt is kept apart from failedAt, because an eviction mostly fails for want of a witness.
 	evictionFailedAt time.Time
+	// hasEvicted means that this tracker has told the peer to delete a copy.
+	hasEvicted bool
 	// owingSince is when the peer was first given a task since it last finished one. It is zero if it has been given none.
 	owingSince time.Time
 }

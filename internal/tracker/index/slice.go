@@ -59,6 +59,9 @@ func (s *Slice) Manifest() manifest.Slice { return s.model.Layout.Slice(int(s.in
 // Hash returns the slice's hash.
 func (s *Slice) Hash() manifest.Hash { return s.Manifest().Hash }
 
+// HasTwin reports whether the models list the slice's bytes elsewhere too.
+func (s *Slice) HasTwin() bool { return s.twins != nil }
+
 // Bytes returns the slice's size.
 func (s *Slice) Bytes() int64 { return s.bytes }
 

@@ -98,6 +98,9 @@ func (p *Peer) FailedAt() time.Time { return p.failedAt }
 // EvictionFailedAt returns when p last refused an eviction.
 func (p *Peer) EvictionFailedAt() time.Time { return p.evictionFailedAt }
 
+// HasEvicted reports whether p has been told to delete a copy, since it joined.
+func (p *Peer) HasEvicted() bool { return p.hasEvicted }
+
 // OwingFor returns for how long p has been given tasks without finishing any.
 func (p *Peer) OwingFor(now time.Time) time.Duration {
 	if p.owingSince.IsZero() {
@@ -135,6 +138,7 @@ func (x *Index) Begin(task Task, now time.Time) {
 		t.Slice.twins.ordered[t.Donor.pool.id] = t.Slice
 	}
 	x.tasks++
+	t.Donor.hasEvicted = t.Donor.hasEvicted || t.Evict
 	if t.Donor.owingSince.IsZero() {
 		t.Donor.owingSince = now
 	}

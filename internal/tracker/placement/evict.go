@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
@@ -32,6 +33,10 @@ type spare struct {
 	level int
 }
 
+// refusalMemory is for how long a donor that has refused an eviction is taken to have pinned copies, as a mirror has. Those outrank
+// all others. A wrong guess costs one refusal, since the donor that is to delete asks the witnesses themselves.
+const refusalMemory = time.Minute
+
 // makeRoom has a donor that could hold s delete a copy that is needed less, and
 // reports whether one will. It tries the cheapest way first.
 func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
@@ -54,13 +59,21 @@ func (r *round) makeRoom(s *index.Slice, class wire.Class, level int) bool {
 	anyWay := func() bool {
 		return r.evictAnySurplus(class, couldHold) || r.shiftFor(s, class, level) || r.evictToShift(s, class)
 	}
+	defer func() {
+		r.mayRelay = false
+		r.guessesPinned = false
+	}()
 	if anyWay() {
+		return true
+	}
+	// Of four holders only the lowest in rank can evict, and that one may be a mirror.
+	r.guessesPinned = r.now.Sub(r.pool.EvictionFailedAt()) < refusalMemory
+	if r.guessesPinned && anyWay() {
 		return true
 	}
 	// Behind symmetric NAT there may be no surplus copy whose witnesses the donor can reach by itself.
 	symmetric := func(t taker) bool { return t.Reach == wire.ReachSymmetric }
 	r.mayRelay = slices.ContainsFunc(r.takers.all, symmetric)
-	defer func() { r.mayRelay = false }()
 	return r.mayRelay && anyWay()
 }
 
@@ -70,6 +83,11 @@ func (t *taker) mayEvict(class wire.Class) bool { return t.slots[lane(class)] > 
 // worthClearing reports whether p could take s once it had deleted enough.
 func (r *round) worthClearing(p *index.Peer, s *index.Slice) bool {
 	return p.DiskBytes >= s.Bytes() && mayHold(r.pool, p, s)
+}
+
+// couldClearFor reports whether any of the round's donors is worth clearing for s.
+func (r *round) couldClearFor(s *index.Slice) bool {
+	return slices.ContainsFunc(r.takers.all, func(t taker) bool { return r.worthClearing(t.Peer, s) })
 }
 
 // evictMostSurplus makes room for s by evicting one of the copies that are needed
@@ -108,6 +126,8 @@ func (r *round) evictAnySurplus(class wire.Class, suits func(*taker) bool) bool 
 	ways := []restriction{keepDialable, anyLegal}
 	if r.mayRelay {
 		ways = []restriction{throughRelay}
+	} else if r.guessesPinned {
+		ways = []restriction{besidePinned}
 	}
 	for _, how := range ways {
 		for i := range r.takers.all {
@@ -133,6 +153,8 @@ const (
 	keepDialable restriction = iota
 	// anyLegal allows any eviction whose witnesses the donor can reach.
 	anyLegal
+	// besidePinned also allows witnesses of lower rank whose copies seem to be pinned.
+	besidePinned
 	// throughRelay also allows witnesses that it can reach only through a tracker's relay.
 	throughRelay
 	restrictions
@@ -163,9 +185,8 @@ func (r *round) evictFrom(t *taker, class wire.Class, how restriction) bool {
 // evictToShift handles the case where every disk is full, and only donors that cannot take s have surplus copies. It
 // frees space on one of those, so that a copy of another slice can then be moved there from a donor that could take s.
 func (r *round) evictToShift(s *index.Slice, class wire.Class) bool {
-	couldHold := func(t taker) bool { return r.worthClearing(t.Peer, s) }
 	hasRoom := func(t taker) bool { return t.roomBytes >= s.Bytes() }
-	if slices.ContainsFunc(r.takers.all, hasRoom) || !slices.ContainsFunc(r.takers.all, couldHold) {
+	if slices.ContainsFunc(r.takers.all, hasRoom) || !r.couldClearFor(s) {
 		return false
 	}
 	return r.evictAnySurplus(class, func(*taker) bool { return true })
@@ -176,12 +197,23 @@ func (r *round) listSurplus() {
 		return
 	}
 	var spares []spare
+	// A slice that several models list is as much needed as in the model that uses it most, which would have it fetched again.
+	twinLevels := make(map[manifest.Hash]int)
 	for _, m := range r.x.Models() {
 		for i := range m.Slices {
 			s := &m.Slices[i]
 			if copies := r.pool.Copies(s); copies > r.floor && !r.pool.Busy(s) {
 				spares = append(spares, spare{s, r.Policy.level(s, copies)})
 			}
+			if s.HasTwin() {
+				level := r.Policy.level(s, r.pool.Copies(s))
+				twinLevels[s.Hash()] = min(level, cmp.Or(twinLevels[s.Hash()], level))
+			}
+		}
+	}
+	for i, spare := range spares {
+		if spare.slice.HasTwin() {
+			spares[i].level = twinLevels[spare.slice.Hash()]
 		}
 	}
 	r.rng.Shuffle(len(spares), func(i, j int) { spares[i], spares[j] = spares[j], spares[i] })
@@ -276,7 +308,8 @@ func (r *round) witnessesFor(hash manifest.Hash, holders []*index.Peer, p *index
 		if !w.Counted() || !reachable {
 			continue
 		}
-		if !belowAll && !wire.Outranks(hash, w.ID, p.ID) {
+		seemsPinned := r.guessesPinned && w != p && r.now.Sub(w.EvictionFailedAt()) < refusalMemory
+		if !belowAll && !seemsPinned && !wire.Outranks(hash, w.ID, p.ID) {
 			continue
 		}
 		neighbours := 0

@@ -54,3 +54,28 @@ func TestStatusDoesNotBlameALateDonorOnWantOfRoom(t *testing.T) {
 		t.Errorf("status says %q", status.Why())
 	}
 }
+
+func TestCopiesInImportedFilesLackNoDisk(t *testing.T) {
+	w := newWorld(t, 1)
+	m := w.publish(100)
+	for i, want := range []int64{200 * sliceBytes, 100 * sliceBytes, 0} {
+		importer := w.donors(1, 1, dialable)[0]
+		w.Report(importer, &wire.Report{Vitals: importer.Vitals, News: []wire.News{{Model: m.Name, Held: m.All()}}}, w.now)
+		if lack := w.planner.Policy.Lack(w.Index, 100*sliceBytes); lack.Bytes != want {
+			t.Errorf("with %d imported files, the lack is %+v", i+1, lack)
+		}
+	}
+}
+
+func TestStatusDoesNotBlameRoomWhereEmptyDonorsCannotAddACopy(t *testing.T) {
+	w := newWorld(t, 1)
+	for _, p := range w.donors(4, 100, dialable)[:2] {
+		p.TakesStaged = true
+	}
+	w.publish(10)
+	w.Models()[0].Staged = true
+	w.settle()
+	if status := w.status(0); status.ByCause[wire.CauseFewDonors] != 10 {
+		t.Errorf("status says %q", status.Why())
+	}
+}

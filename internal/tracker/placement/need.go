@@ -3,7 +3,9 @@ package placement
 import (
 	"slices"
 
+	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
+	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
 // heats is the number of popularity grades. Slices get copies in order of level, and within a level the most
@@ -36,7 +38,10 @@ func (r *round) survey() {
 			if r.pool.Copies(s) < r.floor && r.foreign.waitedTooLong(r.pool, s, r.now) {
 				s.DistrustForeign()
 			}
-			r.missingBytes += int64(max(r.floor-r.pool.Copies(s), 0)) * s.Bytes()
+			if missing := r.floor - r.pool.Copies(s); missing > 0 {
+				r.missingBytes += int64(missing) * s.Bytes()
+				r.largestMissingBytes = max(r.largestMissingBytes, s.Bytes())
+			}
 			r.noteSurplus(s)
 			r.noteNew(s)
 			if priority, wanted := r.priority(s); wanted {
@@ -146,3 +151,21 @@ func sizeOf(x *index.Index) (total size) {
 
 // sliceBytes returns the size of the average slice.
 func (s size) sliceBytes() int64 { return s.bytes / int64(max(s.slices, 1)) }
+
+// belowFloor lists the slices that lack a promised copy. Of those that share a hash, which donors store once, it lists the first.
+func belowFloor(x *index.Index) (short []*index.Slice) {
+	listed := make(map[manifest.Hash]bool)
+	for _, m := range x.Models() {
+		for i := range m.Slices {
+			switch s := &m.Slices[i]; {
+			case x.Copies(s) >= wire.Floor:
+			case !s.HasTwin():
+				short = append(short, s)
+			case !listed[s.Hash()]:
+				listed[s.Hash()] = true
+				short = append(short, s)
+			}
+		}
+	}
+	return short
+}

@@ -82,8 +82,6 @@ type Planner struct {
 	uncountedBudget budget
 	foreign         foreignWaits
 	neglect         neglect
-	// outlookSince is since when every round has had an outlook, or zero if the last had none.
-	outlookSince time.Time
 	// began means that Plan has been called.
 	began bool
 	// assumedSpread lists the models that had copies then, and were not known to be spreading.
@@ -130,15 +128,17 @@ type round struct {
 	affordable int
 	// largestBytes is the size of the largest slice. It is known once trialSlices has run.
 	largestBytes int64
-	// tight means that nothing may be evicted, and that the donors' disks are nearly full.
-	tight bool
-	// roomIsOwed is like tight, but counts the room that the missing promised copies will take as full.
+	// roomIsOwed means that nothing may be evicted, and that spare copies could take room that promised ones will need.
 	roomIsOwed bool
-	outlook    outlook
-	window     window
-	launch     launch
+	// booksRoom means that the missing copies have room booked for them (booking.go).
+	booksRoom bool
+	bookings  [claims]*bookings
+	window    window
+	launch    launch
 	// missingBytes is the size of all the promised copies that have yet to be made.
 	missingBytes int64
+	// largestMissingBytes is the size of the largest of them.
+	largestMissingBytes int64
 	// unorderedBytes is the size of the lost copies that are not yet on order.
 	unorderedBytes int64
 	// bareBytes is the room that is set aside for bare slices (bare.go), and spareBytes is what that leaves for other copies.
@@ -162,6 +162,8 @@ type round struct {
 	keepsAll bool
 	// mayRelay means that the search for room now allows witnesses that need a tracker's relay.
 	mayRelay bool
+	// guessesPinned means that it now allows witnesses of lower rank that have lately refused an eviction.
+	guessesPinned bool
 	// anyInUse means that chats are using some model.
 	anyInUse bool
 	// inOutage means that many donors have gone together, and may yet come back.
@@ -170,6 +172,8 @@ type round struct {
 	waiting bool
 	// cramped means that copies are being deleted to make room for others.
 	cramped bool
+	// clearsInVain means that some promised copy would have any new spare ones evicted, and still not fit.
+	clearsInVain bool
 	// backlog means that some repairs are waiting for a donor to be free.
 	backlog bool
 	// stagedWaits means that some model is staged, and gets no copies in this round.
@@ -203,6 +207,7 @@ func (p *Planner) Plan(x *index.Index, now time.Time) (orders []Order, atRest bo
 
 	orders = slices.Concat(counted.orders, uncounted.orders, p.rescue(x, now))
 	followed := len(counted.takers.all)+len(uncounted.takers.all) > 0
+	x.Settled = len(counted.takers.all) > 0 && x.Tasks() == 0
 	waiting := counted.waiting || uncounted.waiting
 	return orders, followed && idle && !waiting && len(orders) == 0
 }
@@ -228,23 +233,19 @@ func (r *round) orderCopies() {
 		return
 	}
 	r.survey()
-	r.tight = r.Policy.KeepsSurplus && r.nearlyFull(0)
-	r.roomIsOwed = r.Policy.KeepsSurplus && r.nearlyFull(r.missingBytes)
-	r.lookAhead()
+	r.roomIsOwed = r.Policy.KeepsSurplus && (r.nearlyFull() || r.sparesCouldCrowdOut())
+	r.booksRoom = r.mayStrandRoom(unreservedBytes)
 	r.measureRoom()
 	r.measureDebts()
 	for priority := range r.needs {
-		switch level := priority / heats; {
-		case len(r.needs[priority]) == 0:
-		case r.mayGrow(level):
-			r.serve(priority)
-		case level < r.floor && level <= r.roomless:
-			// A slice that has lost a copy is not held back by needier ones that only wait for a source.
+		if priority/heats < r.floor && slices.ContainsFunc(r.needs[priority], r.lostCopy) {
+			// Repairs get a search of their own, since one that meets too many new slices with no room gives up.
+			others := slices.DeleteFunc(slices.Clone(r.needs[priority]), r.lostCopy)
 			r.needs[priority] = slices.DeleteFunc(r.needs[priority], func(s *index.Slice) bool { return !r.lostCopy(s) })
-			r.serve(priority)
-		case level < r.floor:
-			r.serveLeftovers(priority)
+			r.serveInTurn(priority)
+			r.needs[priority] = others
 		}
+		r.serveInTurn(priority)
 	}
 	r.crowdIn()
 	if !r.keepsAll {
@@ -253,13 +254,31 @@ func (r *round) orderCopies() {
 	}
 }
 
+// serveInTurn serves the slices of one priority, as far as needier ones allow. Either all of them have lost a copy, or none has.
+func (r *round) serveInTurn(priority int) {
+	switch level := priority / heats; {
+	case len(r.needs[priority]) == 0:
+	case r.mayGrow(level):
+		r.serve(priority)
+	case level >= r.floor:
+	case level > r.roomless:
+		r.serveLeftovers(priority)
+	case r.lostCopy(r.needs[priority][0]): // A repair is not held back by needier slices that only wait for a source.
+		r.serve(priority)
+	}
+}
+
 // serveLeftovers is like serve, for slices below the floor while needier ones lack room. It uses only the donors that can take none
-// of those, and evicts nothing.
+// of those, now or after the evictions that are under way, and evicts nothing.
 func (r *round) serveLeftovers(priority int) {
 	needier := slices.DeleteFunc(r.short(), func(s *index.Slice) bool { return r.pool.Copies(s)+r.pool.Incoming(s) >= priority/heats })
 	for i := range r.takers.all {
 		t := &r.takers.all[i]
-		t.reserved = slices.ContainsFunc(needier, func(s *index.Slice) bool { return mayHold(r.pool, t.Peer, s) })
+		mayGainRoom := r.pool.Clearing() > 0 || t.evictionRests
+		t.reserved = t.roomBytes > 0 && slices.ContainsFunc(needier, func(s *index.Slice) bool {
+			anyRoom := vacancy{inReserve: mayUseReserve(r.x, s, r.pool.Copies(s)), displaces: true}
+			return (mayGainRoom || t.fits(s, anyRoom)) && mayHold(r.pool, t.Peer, s)
+		})
 	}
 	keptAll := r.keepsAll
 	r.keepsAll = true
@@ -280,24 +299,18 @@ func (r *round) mayGrow(level int) bool {
 	return level <= r.unmet || (level < r.affordable && !r.cramped)
 }
 
-// serve finds donors for the slices of one priority, in random order unless room is tight.
+// serve finds donors for the slices of one priority, in random order.
 func (r *round) serve(priority int) {
 	level := priority / heats
 	queue := r.needs[priority]
-	if r.tight {
-		r.leastChoiceFirst(queue)
-	}
 	for misses := 0; len(queue) > 0; queue = queue[1:] {
 		roundIsOver := misses == maxMisses || len(r.orders) >= maxOrders
 		if roundIsOver || r.overBudget(priority) {
 			r.unmet = min(r.unmet, level)
 			return
 		}
-		// A sorted queue is kept to only for a while, since the slices at its head may fit nowhere.
-		if !r.tight || misses >= maxMisses/2 {
-			i := r.rng.IntN(len(queue))
-			queue[0], queue[i] = queue[i], queue[0]
-		}
+		i := r.rng.IntN(len(queue))
+		queue[0], queue[i] = queue[i], queue[0]
 		s := queue[0]
 		if r.makesDo(s, level) {
 			continue
@@ -399,6 +412,7 @@ func (r *round) place(s *index.Slice, level int) outcome {
 	}
 	hasRoom := taker != nil || makingRoom || r.makeRoom(s, task.Class, level) || r.evictStaged(s, task.Class, level)
 	if !hasRoom {
+		r.clearsInVain = r.clearsInVain || (level < r.floor && r.couldClearFor(s))
 		return missed
 	}
 	if task.FromSeed {
@@ -439,12 +453,11 @@ func (r *round) order(t *taker, o Order) {
 	t.slots[r.taskLane(&o.Task)]--
 	if !o.Evict {
 		t.roomBytes -= o.Slice.Bytes()
+		r.bookings[r.claimOf(o.Slice)].noteOrder(t, o.Slice)
 	}
 	if !o.Evict && !r.Policy.Unpaced {
 		r.budget.spend(o.Slice.Bytes(), r.replaces(o.Slice))
 	}
-	r.countInOutlook(o.Slice, -1)
 	r.x.Begin(o.Task, r.now)
-	r.countInOutlook(o.Slice, 1)
 	r.orders = append(r.orders, o)
 }

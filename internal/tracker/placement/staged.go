@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
@@ -46,19 +47,35 @@ func (r *round) evictStaged(s *index.Slice, class wire.Class, level int) bool {
 		if t.lacksStaged || !t.mayEvict(class) || !lacksOnlyRoom {
 			continue
 		}
-		var spares []*index.Slice
-		for held := range t.Holdings() {
-			if held.OnlyStaged() && r.hasAnchor(held) && t.Task(held) == nil {
-				spares = append(spares, held)
-			}
-		}
-		t.lacksStaged = len(spares) == 0
+		victim := r.bestSuppliedStaged(t)
+		t.lacksStaged = victim == nil
 		if !t.lacksStaged {
-			r.order(t, Order{Task: index.Task{Donor: t.Peer, Slice: spares[r.rng.IntN(len(spares))], Class: class, Evict: true}})
+			r.order(t, Order{Task: index.Task{Donor: t.Peer, Slice: victim, Class: class, Evict: true}})
 			return true
 		}
 	}
 	return false
+}
+
+// bestSuppliedStaged draws one of the staged slices that t may delete, from those that would keep the most copies. It may return nil.
+func (r *round) bestSuppliedStaged(t *taker) (best *index.Slice) {
+	bestLot := math.Inf(-1)
+	for s := range t.Holdings() {
+		if !s.OnlyStaged() || !r.hasAnchor(s) || t.Task(s) != nil {
+			continue
+		}
+		lot := float64(r.pool.Copies(s)) + r.rng.Float64()
+		for task := range r.pool.Tasks(s) {
+			if task.Evict {
+				lot--
+			}
+		}
+		if lot > bestLot {
+			best = s
+			bestLot = lot
+		}
+	}
+	return best
 }
 
 // hasAnchor reports whether an origin or a trusted donor could prove s to one of its holders. Two donors that were both deleting s

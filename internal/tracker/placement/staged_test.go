@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -141,5 +142,20 @@ func TestASliceThatTwoStagedModelsShareYieldsUntilOneIsReleased(t *testing.T) {
 		if released := w.status(0); (released.MinCopies == wire.Floor) != bothStaged {
 			t.Errorf("with both staged %v, the released model has %v copies", bothStaged, released.ByCopies)
 		}
+	}
+}
+
+func TestTheStagedSlicesWithMostCopiesYieldFirst(t *testing.T) {
+	w := newUnevenWorld(t, 1, false)
+	released, staged := w.publish(60), w.publish(60)
+	w.Models()[1].Staged = true
+	w.hold(released, w.donors(2, 60, dialable)...)
+	w.hold(staged, w.donors(3, 60, dialable)...)
+	w.Leave(w.seed)
+	if err := cmp.Or(w.rest(), w.shortfall()); err != nil {
+		t.Fatal(err)
+	}
+	if status := w.status(1); status.MinCopies != 2 {
+		t.Errorf("the staged slices with 0, 1, 2... copies are %v", status.ByCopies)
 	}
 }

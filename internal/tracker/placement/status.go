@@ -60,17 +60,13 @@ func MissingBytes(x *index.Index, m *index.Model) (bytes int64) {
 func (d Doubted) Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 	status := d.Count(x, m)
 	status.ByCause = make([]int, wire.Causes)
-	var counted []*index.Peer
+	counted := d.roomiestFirst(x)
 	late := make(map[*index.Slice]bool)
-	for _, p := range x.Donors() {
-		if p.Counted() && !d[p] {
-			counted = append(counted, p)
-			for _, t := range p.Tasks() {
-				late[t.Slice] = late[t.Slice] || (t.Overdue && !t.Evict)
-			}
+	for _, p := range counted {
+		for _, t := range p.Tasks() {
+			late[t.Slice] = late[t.Slice] || (t.Overdue && !t.Evict)
 		}
 	}
-	slices.SortFunc(counted, func(a, b *index.Peer) int { return cmp.Compare(b.FreeBytes, a.FreeBytes) })
 
 	var worst [wire.Floor][]wire.Risk
 	for i := range m.Slices {
@@ -79,7 +75,7 @@ func (d Doubted) Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 		if copies >= wire.Floor {
 			continue
 		}
-		cause := causeOf(x, s, copies, counted, late)
+		cause := causeOf(x, s, counted, late)
 		status.AtRisk++
 		status.ByCause[cause]++
 		if len(worst[copies]) < wire.MaxRisks {
@@ -91,30 +87,28 @@ func (d Doubted) Diagnose(x *index.Index, m *index.Model) wire.ModelStatus {
 	return status
 }
 
+// roomiestFirst returns the counted donors that are not in doubt, those with the most free space first.
+func (d Doubted) roomiestFirst(x *index.Index) []*index.Peer {
+	counted := slices.DeleteFunc(slices.Clone(x.Donors()), func(p *index.Peer) bool { return !p.Counted() || d[p] })
+	slices.SortFunc(counted, func(a, b *index.Peer) int { return cmp.Compare(b.FreeBytes, a.FreeBytes) })
+	return counted
+}
+
 // Diagnose is Doubted.Diagnose with no donor in doubt.
 func Diagnose(x *index.Index, m *index.Model) wire.ModelStatus { return Doubted{}.Diagnose(x, m) }
 
 // causeOf says why s has fewer copies than promised. The donors must be sorted with the most free space first, and late
 // holds the slices that one of them is late in fetching.
-func causeOf(x *index.Index, s *index.Slice, copies int, donors []*index.Peer, late map[*index.Slice]bool) wire.Cause {
+func causeOf(x *index.Index, s *index.Slice, donors []*index.Peer, late map[*index.Slice]bool) wire.Cause {
 	switch {
 	case !x.HasSource(s):
 		return wire.CauseNoSource
-	case x.Counted().Incoming(s) > 0:
+	case x.Counted().Incoming(s) > 0, late[s]:
 		return wire.CauseCopying
-	case len(donors) <= copies:
-		return wire.CauseFewDonors
+	case countHomes(x, s, donors, 1) > 0:
+		return wire.CauseQueued
+	case slices.ContainsFunc(donors, func(p *index.Peer) bool { return mayHold(x.Counted(), p, s) }):
+		return wire.CauseNoRoom
 	}
-	for _, p := range donors {
-		if p.FreeBytes < s.Bytes() {
-			break
-		}
-		if roomFor(x, p, s) >= s.Bytes() && mayHold(x.Counted(), p, s) {
-			return wire.CauseQueued
-		}
-	}
-	if late[s] {
-		return wire.CauseCopying
-	}
-	return wire.CauseNoRoom
+	return wire.CauseFewDonors
 }

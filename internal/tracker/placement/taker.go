@@ -225,18 +225,18 @@ func (r *round) chooseRoom(s *index.Slice, class wire.Class, level int, onlyDial
 	v.displaces = r.mayDisplace(s, level)
 	// A surplus copy that can never be deleted takes its room for good, so it must leave enough for repairs and new models.
 	v.halfFree = r.Policy.KeepsSurplus && level >= r.floor
-	chosen, full = r.chooseAmong(s, class, v)
+	chosen, full = r.chooseAmong(s, class, level, v)
 	mayTryReserve := level < r.floor && !v.inReserve && mayUseReserve(r.x, s, level)
 	if full && mayTryReserve {
 		v.inReserve = true
-		return r.chooseAmong(s, class, v)
+		return r.chooseAmong(s, class, level, v)
 	}
 	return chosen, full
 }
 
 // chooseAmong draws a donor for s from a sample of the idle ones, and looks
 // at all donors only if none of the sample will do.
-func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen *taker, full bool) {
+func (r *round) chooseAmong(s *index.Slice, class wire.Class, level int, v vacancy) (chosen *taker, full bool) {
 	best := math.Inf(1)
 	weigh := func(t *taker) {
 		// Each donor gets a random value. Taking the donor with the lowest is the same as a random draw that is
@@ -248,15 +248,12 @@ func (r *round) chooseAmong(s *index.Slice, class wire.Class, v vacancy) (chosen
 	}
 	suits := func(t *taker) bool {
 		allowed := mayHold(r.pool, t.Peer, s) || (r.crowding && lacks(t.Peer, s))
-		return allowed && !t.reserved && (!v.onlyDialable || dialable(t.Peer))
+		wouldEvictAgain := r.clearsInVain && level >= r.floor && t.HasEvicted()
+		return allowed && !t.reserved && !wouldEvictAgain && (!v.onlyDialable || dialable(t.Peer)) && !r.isBookedForOthers(t, s, level, v)
 	}
 
 	picky := r.mayPickAndChoose(s)
-	minWeight := r.outlook.minWeight(r.takers.all, func(t *taker) bool { return t.fits(s, v) && suits(t) })
-	passedOver := func(t *taker) bool {
-		hindersLaunch := picky && (r.isBehind(t) || r.wouldHoard(t, s) || r.wouldHoldUp(t, s))
-		return hindersLaunch || r.outlook.weight(t) < minWeight
-	}
+	passedOver := func(t *taker) bool { return picky && (r.isBehind(t) || r.wouldHoard(t, s) || r.wouldHoldUp(t, s)) }
 
 	lane := r.copyLane(s, class, s.Volunteers(1) == 0)
 	idle := &r.takers.idle[lane]
@@ -320,7 +317,7 @@ func (r *round) worth(t *taker, s *index.Slice) float64 {
 	if inNetwork(r.pool, s, t.Peer) > 0 {
 		worth /= 8
 	}
-	return max(worth*r.outlook.weight(t), math.SmallestNonzeroFloat32)
+	return max(worth, math.SmallestNonzeroFloat32)
 }
 
 // reach returns the fraction of the total upload speed of s's donors that t can connect to.

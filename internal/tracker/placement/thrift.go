@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
@@ -10,30 +9,27 @@ import (
 
 // Where no donor is trusted, any witness may be a stranger with no disk, so no copy is evicted or moved. A copy that is put in the
 // wrong place then stays there. So surplus copies fill only half of each disk, none is made once the disks are nearly full,
-// and the last of the room goes first to the slices that have the least choice.
+// and the last of the room is booked for the copies that need it (booking.go).
 
-// nearlyFull reports whether the pool lacks the room for one more copy of everything, beside some that it owes.
-func (r *round) nearlyFull(owedBytes int64) bool {
+// nearlyFull reports whether the pool lacks the room for one more copy of everything, beside the promised ones that are missing.
+func (r *round) nearlyFull() bool {
 	var freeBytes int64
 	for _, p := range r.x.Donors() {
 		if r.pool.Has(p) {
 			freeBytes += min(p.FreeBytes, r.catalog.distinctBytes)
 		}
 	}
-	return freeBytes-owedBytes < r.catalog.distinctBytes
+	return freeBytes-r.missingBytes < r.catalog.distinctBytes
 }
 
-// leastChoiceFirst sorts slices by how much of the pool's free room is on donors that have them already, the most first.
-func (r *round) leastChoiceFirst(queue []*index.Slice) {
-	barredBytes := make(map[*index.Slice]int64, len(queue))
-	for _, s := range queue {
-		for _, p := range s.Donors() {
-			if r.pool.Has(p) {
-				barredBytes[s] += min(p.FreeBytes, r.catalog.distinctBytes)
-			}
-		}
+// sparesCouldCrowdOut reports whether fewer of the missing promised copies would fit, once spare ones had filled half of each disk.
+func (r *round) sparesCouldCrowdOut() bool {
+	afterSpares := func(p *index.Peer) int64 { return min(unreservedBytes(p), p.DiskBytes/2-reserveBytes(p)) }
+	if !r.mayStrandRoom(afterSpares) {
+		return false
 	}
-	slices.SortFunc(queue, func(a, b *index.Slice) int { return cmp.Compare(barredBytes[b], barredBytes[a]) })
+	short := belowFloor(r.x)
+	return unplaceableBytes(r.x, short, afterSpares) > max(unplaceableBytes(r.x, short, unreservedBytes), 0)
 }
 
 // keepReserve decides whether each disk's reserve is for repairs alone. It is, where the room could never be had back, once
@@ -73,5 +69,7 @@ func roomFor(x *index.Index, p *index.Peer, s *index.Slice) int64 {
 	if mayUseReserve(x, s, x.Copies(s)) {
 		return p.FreeBytes
 	}
-	return max(p.FreeBytes-reserveBytes(p), 0)
+	return unreservedBytes(p)
 }
+
+func unreservedBytes(p *index.Peer) int64 { return max(p.FreeBytes-reserveBytes(p), 0) }

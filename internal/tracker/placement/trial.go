@@ -156,10 +156,14 @@ func (r *round) tryOn(p *index.Peer, list *[]*index.Slice) bool {
 		roomBytes -= t.Slice.Bytes()
 	}
 	mayCount := p.Enrolled() || !r.x.Enrols()
+	// A trial is kept like any copy, so it must not fill a tiny disk with a spare one while promised ones are missing.
+	savesRoom := r.Policy.KeepsSurplus && r.missingBytes > 0
 	i := slices.IndexFunc(*list, func(s *index.Slice) bool {
 		mayDisplace := func() bool { return mayCount && r.mayDisplace(s, r.pool.Copies(s)+r.pool.Incoming(s)) }
 		fits := s.Bytes() <= roomBytes-p.ObsoleteBytes || (s.Bytes() <= roomBytes && mayDisplace())
-		return fits && lacks(p, s) && r.mayTry(s)
+		isSpare := r.pool.Copies(s)+r.pool.Incoming(s)+s.Trials() >= r.floor
+		wastesRoom := savesRoom && isSpare && 2*s.Bytes() > p.DiskBytes
+		return fits && !wastesRoom && lacks(p, s) && r.mayTry(s)
 	})
 	if i < 0 {
 		return false

@@ -1,13 +1,12 @@
 package placement_test
 
 import (
-	"fmt"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/tracker/index"
 	"github.com/kestrel-commons/kestrel/internal/tracker/placement"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -72,12 +71,47 @@ func TestWhereNobodyIsTrustedARepairThatFitsIsFinished(t *testing.T) {
 			stranded = append(stranded, seed)
 		}
 	}
-	var err error
 	if len(stranded) > 0 {
-		err = fmt.Errorf("%d swarms leave room stranded, with seeds %v", len(stranded), stranded)
+		t.Errorf("%d swarms leave room stranded, with seeds %v", len(stranded), stranded)
 	}
-	// Any more than a few is a plain failure: the outlook is no exact matching, but it is close to one.
-	knownbug.Shows(t, "untrusted-surplus-blocks-repair", err, `^[1-3] swarms leave room stranded`)
+}
+
+func TestWhereNobodyIsTrustedFastDonorsDoNotStrandTheRoomOfSlowOnes(t *testing.T) {
+	for _, staged := range []bool{false, true} {
+		w := newUnevenWorld(t, 1, true)
+		w.donors(3, 22, dialable)
+		for _, p := range w.donors(2, 100, dialable) {
+			w.slow[p] = true
+		}
+		for _, p := range w.Donors() {
+			p.TakesStaged = true
+		}
+		w.publish(60)
+		w.Models()[0].Staged = staged
+		if err := cmp.Or(w.rest(), w.shortfall()); err != nil {
+			t.Errorf("when it is staged: %v, %v", staged, err)
+		}
+	}
+}
+
+func TestRoomThatAnIdleStrangerClaimsHoldsUpNoRepair(t *testing.T) {
+	for seed := range uint64(50) {
+		w := newWorld(t, seed)
+		w.planner.Policy.KeepsSurplus = true
+		holders := w.donors(3, 60, dialable)
+		w.publish(60)
+		w.settle()
+		w.Leave(holders[0])
+		w.donors(2, 30, dialable)
+		stranger := w.donors(1, 1+int(seed), dialable)[0]
+		for range 15 { // The stranger is late with its own orders after 9 s.
+			w.obey(slices.DeleteFunc(w.plan(), func(o placement.Order) bool { return o.Donor == stranger }))
+			w.pass(time.Second)
+		}
+		if err := w.shortfall(); err != nil {
+			t.Fatalf("with seed %d, %v", seed, err)
+		}
+	}
 }
 
 func TestASlowDonorWithMostOfTheRoomHoldsUpOtherRepairsOnlyBriefly(t *testing.T) {
