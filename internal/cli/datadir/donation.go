@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -26,14 +27,20 @@ func (d Dir) CheckDonation(size, headroom units.Bytes) (available units.Bytes, _
 	if err := d.Create(); err != nil {
 		return 0, fmt.Errorf("cannot create the data folder: %w", err)
 	}
-	freeBytes, totalBytes, err := store.DiskBytes(string(d))
-	if err != nil || totalBytes == 0 {
+	folder := d.slices(wire.Donor) // It may be on a drive of its own.
+	for _, above := range []string{d.Node(wire.Donor), string(d)} {
+		if _, err := os.Lstat(folder); err != nil {
+			folder = above
+		}
+	}
+	freeBytes, totalBytes, err := store.DiskBytes(folder)
+	if unknown := err != nil || totalBytes == 0; unknown || node.CheckDrive(d.Node(wire.Donor)) != nil {
 		return size, nil // Some network disks do not report their size, and the store copes with a full disk.
 	}
 	room := max(units.Bytes(freeBytes)+d.DonatedBytes()-headroom, 0)
 	if int64(size) > totalBytes {
 		return 0, fmt.Errorf("--disk %s is more than the whole disk that holds %s, whose size is %s, and which has room for %s; give less, or choose another disk with --data",
-			size, d, units.Bytes(totalBytes), room)
+			size, folder, units.Bytes(totalBytes), room)
 	}
 	return min(size, room), nil
 }

@@ -3,6 +3,7 @@ package datadir
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -22,5 +23,21 @@ func TestADonorWhoseDriveHasGoneIsRemovedOnlyByForce(t *testing.T) {
 		if _, gone := os.Stat(note); (err == nil) != force || (gone != nil) != force {
 			t.Errorf("force: %v; the removal ended with %v, and a look at the donor's folder with %v", force, err, gone)
 		}
+	}
+}
+
+func TestADonationIsMeasuredOnTheDriveThatHasTheSlices(t *testing.T) {
+	d := Dir(t.TempDir())
+	os.MkdirAll(d.Node(wire.Donor), 0o700)
+	drive := filepath.Join(t.TempDir(), "drive")
+	if err := os.Symlink(drive, filepath.Join(d.Node(wire.Donor), "slices")); err != nil {
+		t.Skip("this system makes no links:", err)
+	}
+	if _, err := d.CheckDonation(1<<60, 0); err != nil {
+		t.Errorf("while the drive is away, the size is judged by another disk: %v", err)
+	}
+	os.Mkdir(drive, 0o700)
+	if _, err := d.CheckDonation(1<<60, 0); err == nil || !strings.Contains(err.Error(), "slices,") {
+		t.Errorf("with the drive there, an absurd size gives %v", err)
 	}
 }

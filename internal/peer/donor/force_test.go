@@ -29,19 +29,9 @@ func (s dozingStore) Durable(h manifest.Hash) bool {
 
 func TestAForcedCapWaitsForASlowDonorBeforeItTakesLastCopies(t *testing.T) {
 	t.Parallel()
-	s := trackertest.New(t, 1)
-	distrust(t, s)
-	old := s.Publish("old", 10)
 	var wakes atomic.Pointer[time.Time]
-	other := s.Add(wire.Donor, 50)
-	other.Disguise = func(r store.Reader) store.Reader { return dozingStore{r, &wakes} }
-	d := s.Donors(1, 50)[0]
-	donors := []*trackertest.Node{d, other.Start()}
-	awaitWhole(s, old, donors)
-	withdraw(t, s, d, "old")
-	for i := 0; i < old.Len(); i += 2 {
-		storetest.Lose(other.Store, old.Slice(i).Hash)
-	}
+	old, donors := halfSpare(t, func(r store.Reader) store.Reader { return dozingStore{r, &wakes} })
+	d := donors[0]
 
 	wakes.Store(new(time.Now().Add(10 * time.Second)))
 	d.Store.Room.SetLimits(old.Bytes()-int64(old.Len()/2)*trackertest.SliceBytes, 0)
@@ -81,19 +71,9 @@ func TestAPauseOrAnotherCapEndsAForcedDeletion(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := trackertest.New(t, 1)
-			distrust(t, s)
-			old := s.Publish("old", 10)
 			var asked atomic.Pointer[func()]
-			other := s.Add(wire.Donor, 50)
-			other.Disguise = func(r store.Reader) store.Reader { return watchedStore{r, &asked} }
-			d := s.Donors(1, 50)[0]
-			donors := []*trackertest.Node{d, other.Start()}
-			awaitWhole(s, old, donors)
-			withdraw(t, s, d, "old")
-			for i := 0; i < old.Len(); i += 2 {
-				storetest.Lose(other.Store, old.Slice(i).Hash)
-			}
+			old, donors := halfSpare(t, func(r store.Reader) store.Reader { return watchedStore{r, &asked} })
+			d := donors[0]
 
 			capBytes := old.Bytes() - int64(old.Len()/2)*trackertest.SliceBytes
 			d.Store.Room.SetLimits(capBytes, 0)
@@ -104,4 +84,20 @@ func TestAPauseOrAnotherCapEndsAForcedDeletion(t *testing.T) {
 			}
 		})
 	}
+}
+
+// halfSpare returns a withdrawn model that no anchor has. The first donor has all of it, and the second, which is disguised, has half.
+func halfSpare(t *testing.T, disguise func(store.Reader) store.Reader) (*manifest.Manifest, []*trackertest.Node) {
+	s := trackertest.New(t, 1)
+	distrust(t, s)
+	old := s.Publish("old", 10)
+	other := s.Add(wire.Donor, 50)
+	other.Disguise = disguise
+	donors := append(s.Donors(1, 50), other.Start())
+	awaitWhole(s, old, donors)
+	withdraw(t, s, donors[0], "old")
+	for i := 0; i < old.Len(); i += 2 {
+		storetest.Lose(other.Store, old.Slice(i).Hash)
+	}
+	return old, donors
 }
