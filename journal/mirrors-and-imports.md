@@ -26,3 +26,8 @@ A private chatter's imports are left alone, as its cache is.
 
 Names say nothing: Ollama names files by their hash, and fine-tunes have one size. To import every file of about the right size would read hundreds of gigabytes in vain.
 An expert's hash depends on neither the header nor the split, so the scan cuts eight from each candidate, and looks for them in the manifest. It misses a file whose layers have their tensors in another order, which `import MODEL FILE` still takes.
+
+## A mirror's room and repairs
+
+A mirror offers repairs the room of slices that nobody can send, and does not get it back. We looked for a way to keep both promises, and there is none. If a repair has no other room, either it waits for a source that may never return, or it takes that room.
+Once the source is back, the mirror could be completed only by taking the repaired slices below three copies again. The repair comes first, and the mirror's log says how much disk it lacks.

@@ -3,9 +3,9 @@ package node
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
@@ -39,12 +39,19 @@ func TestADonorWhoseFoldersHaveMovedOntoOneDiskExpectsNoDrive(t *testing.T) {
 	}
 }
 
-func TestSlicesBesideAnEarlierVersionsNoteOfADriveHaveBeenMoved(t *testing.T) {
+func TestOnlyTheOwnerCanEndAnEarlierVersionsNoteOfADrive(t *testing.T) {
 	dir := t.TempDir()
+	note := filepath.Join(dir, ownDriveFile)
 	os.Mkdir(filepath.Join(dir, SlicesDir), 0o700)
-	os.WriteFile(filepath.Join(dir, ownDriveFile), nil, 0o600)
+	os.WriteFile(note, nil, 0o600)
 	forgetFormerDrive(dir)
-	knownbug.Shows(t, "donor-moved-before-the-upgrade-stays-idle", watchOwnDrive(dir), "the drive that this donor had at .* is not there")
+	if err := watchOwnDrive(dir); err == nil || !strings.Contains(err.Error(), note) {
+		t.Errorf("beside slices that may be strays, the check gives %v", err)
+	}
+	os.Remove(note)
+	if err := watchOwnDrive(dir); err != nil {
+		t.Errorf("without the note, it gives %v", err)
+	}
 }
 
 func TestADeletedFolderOfSlicesIsNotTakenForADrive(t *testing.T) {

@@ -1,14 +1,12 @@
 package donor_test
 
 import (
-	"errors"
 	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
@@ -167,18 +165,16 @@ func TestAWitnessThatCannotBeDialledIsReachedThroughATracker(t *testing.T) {
 	})
 }
 
-func TestASurplusCopyThatAnEarlierSwarmListsMakesWayForARepair(t *testing.T) {
+func TestACopyForAnEarlierSwarmIsNotEvictedOnThisSwarmsWord(t *testing.T) {
 	t.Parallel()
 	_, m, donors := full(t, 4)
 	r := ranked(m.Slice(0), donors)
 	d := r[3]
 	moved := donor.New(donor.Config{Host: d.Host, Trackers: d.TrackerClient, Metadata: d.Metadata, Store: d.Store, OfOtherSwarm: m.Contains})
 	donor.Evict(moved, t.Context(), wire.Eviction{Ref: m.Ref(0), Witnesses: []wire.Peer{r[0].Host.Self(), r[1].Host.Self(), r[2].Host.Self()}})
-	var err error
-	if d.Store.Has(m.Slice(0).Hash) {
-		err = errors.New("it keeps a fourth copy, although three others were proved")
+	if !d.Store.Has(m.Slice(0).Hash) {
+		t.Error("it has deleted what may be the earlier swarm's last copy")
 	}
-	knownbug.Shows(t, "new-swarm-never-evicts-inherited-copies", err, "it keeps a fourth copy, although three others were proved")
 }
 
 func TestAPinnedCopyOfLowerRankLetsAnotherBeEvicted(t *testing.T) {
