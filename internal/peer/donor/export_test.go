@@ -22,6 +22,7 @@ var (
 	MakeWay        = (*Donor).makeWay
 	Situation      = (*Donor).situation
 	TryNewAnchor   = (*Donor).tryNewAnchor
+	TryWebOrigins  = (*Donor).tryWebOrigins
 	OfferedSpace   = (*Donor).offeredSpace
 	Space          = (*Donor).space
 )

@@ -69,3 +69,19 @@ func TestASeedThatOnlyAnInviteNamesIsNoCopyOfALeaversImport(t *testing.T) {
 		t.Errorf("with no other machine running, the check gives %v", err)
 	}
 }
+
+func TestWithheldRoomIsOfferedOnceTheWebServerIsBack(t *testing.T) {
+	t.Parallel()
+	s, m, _, n := twoModels(t)
+	must(t, s.Folder.AddURL(m, "http://site.invalid/m.gguf"))
+	distrust(t, s, n)
+	must(t, s.Folder.Withdraw("m"))
+	s.Await("it has heard", func() bool { return n.Store.Room.ObsoleteBytes() == m.Bytes() })
+	s.Seed.Stop()
+	d, _ := twin(t, n, donor.Config{Web: &truncatedWeb{slices: m.Len()}})
+	donor.WithholdForLong(d)
+	donor.TryWebOrigins(d, t.Context(), m.Slice(1).Hash)
+	if donor.Space(d).ObsoleteBytes == 0 {
+		t.Error("it still withholds the room")
+	}
+}

@@ -20,7 +20,7 @@ const (
 	maxWithholding = 10 * time.Minute
 	// anchorWatchEvery is how often a donor that withholds room asks a tracker whether an anchor has come back.
 	anchorWatchEvery = 2 * time.Second
-	// askSeedEvery is how often it asks a seed that has refused the slices for one of them again.
+	// askSeedEvery is how often it asks a web origin, or a seed that has refused the slices, for one of them again.
 	askSeedEvery = 10 * time.Second
 )
 
@@ -114,19 +114,25 @@ func (w *withholding) relent(id wire.PeerID) {
 	}
 }
 
+func (w *withholding) end() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.until = time.Time{}
+}
+
 func (d *Donor) withholdsRetired() bool {
 	return d.way.withheld.lasts(d.cfg.Metadata.Catalog().Version)
 }
 
-// watchAnchors looks for anchors that have come back whenever room is withheld, until ctx ends.
-func (d *Donor) watchAnchors(ctx context.Context) {
-	for ctxtime.Sleep(ctx, anchorWatchEvery) {
+// watchAnchors calls try with one obsolete slice once in each period, whenever room is withheld, until ctx ends.
+func (d *Donor) watchAnchors(ctx context.Context, period time.Duration, try func(context.Context, manifest.Hash)) {
+	for ctxtime.Sleep(ctx, period) {
 		if !d.withholdsRetired() {
 			continue
 		}
 		for samples := range d.provable(slices.Values(shuffled(d.cfg.Store.Room.Obsolete())), retain.MakeWay) {
 			if hash := samples[0].Slice.Hash; d.freesRoom(hash) {
-				d.tryNewAnchor(ctx, hash)
+				try(ctx, hash)
 			}
 			break
 		}
@@ -154,6 +160,16 @@ func (d *Donor) tryNewAnchor(ctx context.Context, hash manifest.Hash) {
 		d.way.withheld.hear(anchor.Peer.ID, len(proofs) > 0)
 		if len(proofs) > 0 {
 			d.way.withheld.relent(anchor.Peer.ID)
+		}
+	}
+}
+
+// tryWebOrigins asks a slice's web origins for it, since no tracker says when one is back.
+func (d *Donor) tryWebOrigins(ctx context.Context, hash manifest.Hash) {
+	for _, origin := range d.anchorsOf(hash, nil) {
+		if proofs, _ := d.askForOne(ctx, origin, d.samplesOf(hash)...); len(proofs) > 0 { // One that fails is asked again later.
+			d.way.withheld.end()
+			return
 		}
 	}
 }
