@@ -116,6 +116,9 @@ type Enforcer struct {
 	members []member
 	// othersBytes is this month's traffic in otherLedgers. It is read only while there is a monthly cap.
 	othersBytes int64
+	uplink      uplink
+	// otherUploaders is how many other processes share max-upload with this one just now.
+	otherUploaders int
 	// saveFailed means that the last attempt to save the ledger failed.
 	saveFailed bool
 	// reason says why the nodes are paused, or is empty if they are not.
@@ -133,6 +136,7 @@ func Open(ledgerPath string, l Limits, log *slog.Logger, otherLedgers ...string)
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	e := &Enforcer{path: ledgerPath, otherLedgers: otherLedgers, log: log, stop: stop, saved: book, limits: l, ledger: book, unreadable: err}
+	e.uplink = newUplink(ledgerPath, otherLedgers, book.SentBytes)
 	if l.MonthlyCap > 0 {
 		// No traffic may begin before it is known that its count can be saved.
 		e.ledger.add(time.Now(), 0, 0)
@@ -148,6 +152,7 @@ func (e *Enforcer) Close() {
 	e.stop()
 	e.running.Wait()
 	e.check()
+	e.uplink.announce(false)
 	e.save()
 }
 
@@ -190,7 +195,7 @@ func (e *Enforcer) StartChatter(ctx context.Context, cfg node.Config) (*node.Cha
 func (e *Enforcer) limit(cfg node.Config, role wire.Role) node.Config {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	l := e.limits.For(role, e.monthBytes())
+	l := e.limitsFor(role)
 	cfg.DiskBytes = l.DiskBytes
 	cfg.HeadroomBytes = l.HeadroomBytes
 	cfg.UpBytesPerS = l.UpBytesPerS
@@ -204,13 +209,22 @@ func (e *Enforcer) limit(cfg node.Config, role wire.Role) node.Config {
 	return cfg
 }
 
+// limitsFor returns the limits that now apply to a node in the given role. The caller must hold e.mu.
+func (e *Enforcer) limitsFor(role wire.Role) node.Limits {
+	l := e.limits.For(role, e.monthBytes())
+	if l.UpBytesPerS > 0 {
+		l.UpBytesPerS = max(l.UpBytesPerS/int64(1+e.otherUploaders), 1)
+	}
+	return l
+}
+
 // Add puts a running node under the limits.
 func (e *Enforcer) Add(s Subject, role wire.Role) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.members = append(e.members, member{Subject: s, role: role})
 	// Apply the owner's limits to the new node again, since they may have changed while it was starting.
-	s.SetLimits(e.limits.For(role, e.monthBytes()))
+	s.SetLimits(e.limitsFor(role))
 	s.SetPaused(e.reason)
 }
 
@@ -228,7 +242,7 @@ func (e *Enforcer) Set(l Limits) {
 func (e *Enforcer) apply() {
 	e.idleHalted = e.limits.idleHaltReason(e.monthBytes())
 	for _, m := range e.members {
-		m.SetLimits(e.limits.For(m.role, e.monthBytes()))
+		m.SetLimits(e.limitsFor(m.role))
 	}
 }
 
@@ -249,7 +263,9 @@ func (e *Enforcer) check() (changed bool) {
 		m.receivedBytes = receivedBytes
 	}
 
-	if e.limits.idleHaltReason(e.monthBytes()) != e.idleHalted {
+	otherUploaders := e.uplink.update(now, e.ledger.SentBytes, e.limits.MaxUpload)
+	if e.limits.idleHaltReason(e.monthBytes()) != e.idleHalted || otherUploaders != e.otherUploaders {
+		e.otherUploaders = otherUploaders
 		e.apply()
 	}
 	reason := cmp.Or(e.limits.pauseReason(now, e.monthBytes()), e.uncountedReason())
