@@ -143,6 +143,7 @@ func TestTheRestOfAModelIsFetchedOnlyIfChatsNeedMostOfIt(t *testing.T) {
 		"flat":       {filled: true},
 		"skewed":     {shape: skewed},
 		"turned off": {settings: []string{"--no-fill"}},
+		"private":    {settings: []string{"--private"}},
 		"halted":     {settings: []string{"--no-idle-fetch"}},
 		"no room":    {settings: []string{"--cache", strconv.Itoa(modelBytes * 9 / 10)}},
 	} {

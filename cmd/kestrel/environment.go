@@ -31,6 +31,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/model/gguf"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
+	"github.com/kestrel-commons/kestrel/internal/peer/exchange"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -84,6 +85,10 @@ func (env *environment) invite() (catalog.Invite, error) { return env.dir.Invite
 // nodeConfig returns a node's configuration, as the command's flags give it. A volunteer's limits are added later, by
 // volunteer.Process.
 func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *slog.Logger) node.Config {
+	var patience time.Duration
+	if env.node.patience != exchange.DefaultPatience || env.cmd.Flags().Changed("patience") {
+		patience = env.node.patience
+	}
 	return node.Config{
 		DataDir:       env.dir.Node(role),
 		OperatorDir:   env.dir.Operator(),
@@ -103,7 +108,7 @@ func (env *environment) nodeConfig(role wire.Role, invite catalog.Invite, log *s
 		TrustProxy:    env.node.trustProxy,
 		NamedPeers:    env.node.peers,
 		Private:       env.node.private && role == wire.Chatter,
-		Patience:      env.node.patience,
+		Patience:      patience,
 		Mirror:        env.node.mirror.Mirrored,
 		TokenTime:     env.node.tokenTime,
 		Llama:         env.node.engine.llamaConfig(log),

@@ -107,13 +107,20 @@ func (h *Host) newConn(p *transport.Stream, o opening, caller bool) Conn {
 	c := &conn{Stream: p, edge: h.edge, path: o.Path, subnet: SubnetOf(from)}
 	h.introducers.noteConn(p.Remote(), c.subnet)
 	c.counts = h.traffic.open(o.Protocol, c.subnet)
+	isVisitor := o.Protocol == StandIn && !caller && !withTracker
 	c.release = sync.OnceFunc(func() {
 		h.countConn(from, withTracker, -1)
+		if isVisitor {
+			h.removeVisitor(c)
+		}
 		c.counts.conns.Add(-1)
 		if crossesNAT := o.Path == Punched || o.Path == Reverse; crossesNAT && p.OverUDP() {
 			h.connector.holes.add(p.Remote(), addr)
 		}
 	})
+	if isVisitor {
+		h.addVisitor(c)
+	}
 	return h.edge.Wrap(c, Info{Protocol: o.Protocol, Caller: caller, ID: o.Token, Relay: p.Relay(), TCP: p.TCP()})
 }
 

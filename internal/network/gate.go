@@ -3,6 +3,7 @@ package network
 import (
 	"errors"
 	"net/netip"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -19,6 +20,26 @@ type Gate func(id wire.PeerID, addr netip.Addr, ticket Ticket) wire.Denial
 // breaks the connections that it has with them. The Host's own trackers are never refused.
 func (h *Host) SetGate(gate Gate) {
 	h.gate.Store(&gate)
+	h.breakDenied()
+}
+
+// banMemory is for how long a Host heeds NoteBanned. It outlasts two of the waits before a tracker is dialled again.
+const banMemory = 20 * time.Second
+
+// NoteBanned tells the Host that its trackers have just refused it as banned. The members on its LAN cannot see by which public
+// address it leaves, so it keeps away from them itself, except for the seeds and the machines that its user has named.
+func (h *Host) NoteBanned() {
+	h.bannedAt.Store(new(time.Now()))
+	h.spawn(h.breakDenied)
+}
+
+func (h *Host) isBannedFrom(id wire.PeerID) bool {
+	at := h.bannedAt.Load()
+	banned := at != nil && time.Since(*at) < banMemory
+	return banned && h.nearby.IsUnnamed(id) && h.connector.signedAddrs(id) == nil
+}
+
+func (h *Host) breakDenied() {
 	for _, p := range h.sockets.Streams() {
 		if h.denial(p) != wire.Admitted {
 			p.Abort()
@@ -35,6 +56,9 @@ func (h *Host) HandleDenied(handler func(Conn, wire.Denial)) {
 }
 
 func (h *Host) denial(p *transport.Stream) wire.Denial {
+	if h.isBannedFrom(p.Remote()) {
+		return wire.Banned
+	}
 	gate := h.gate.Load()
 	if gate == nil {
 		return wire.Admitted

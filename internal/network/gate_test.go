@@ -140,6 +140,20 @@ func TestAFullHostMakesRoomByClosingAnIdleConnection(t *testing.T) {
 	}
 }
 
+func TestThoseWhoUseAHostAsAStandInCannotKeepEverybodyFromItsWeights(t *testing.T) {
+	full, visitor, chatter := echoHost(t, Config{MaxConns: 1}), echoHost(t, Config{}), echoHost(t, Config{})
+	full.Handle(StandIn, echo)
+	visit, err := visitor.Dial(t.Context(), full.Self(), StandIn, DialOptions{})
+	if err != nil || roundTrip(visit, 1) != nil {
+		t.Fatalf("the visit failed: %v", err)
+	}
+	defer visit.Close()
+	dial(t, chatter, full.Self(), Direct)
+	if roundTrip(visit, 1) == nil || talks(t, visitor, full) == nil {
+		t.Error("the host has two connections")
+	}
+}
+
 func TestSiblingsShareTheLimitOnConnections(t *testing.T) {
 	donor := echoHost(t, Config{MaxConns: 21})
 	chatter := echoHost(t, Config{MaxConns: 21, Sibling: donor})

@@ -13,6 +13,12 @@ func (h *Host) MayShareLAN(p wire.Peer) bool {
 	return mayShareLAN(h.reach.self, h.reach.public, p)
 }
 
+// MayBeUnnamedOnLAN is like MayShareLAN, but is false for a member that FindNearby has found. A private node finds only those
+// that its user has named.
+func (h *Host) MayBeUnnamedOnLAN(p wire.Peer) bool {
+	return h.MayShareLAN(p) && len(h.nearby.AddrsOf(p.ID)) == 0
+}
+
 func mayShareLAN(self wire.Peer, public netip.Addr, p wire.Peer) bool {
 	for i, addr := range p.Addrs {
 		ip := ipOf(addr)

@@ -3,6 +3,7 @@ package network
 import (
 	"context"
 	"net/netip"
+	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/network/transport"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -51,7 +52,7 @@ func (h *Host) serve(p *transport.Stream) {
 		h.sockets.AcceptLane(p, o.Token)
 	case o.Protocol == addressObserver && p.OverUDP():
 		serveObserver(h.newConn(p, o, false))
-	case h.isFull(p.Remote(), p.From().Addr()):
+	case h.isFull(p.Remote(), p.From().Addr()) && (o.Protocol != Exchange || !h.dropVisitor()):
 		p.Abort()
 	case o.Protocol == circuitHop && h.relay != nil:
 		h.serveHop(h.pace(p, o), o.Target)
@@ -89,6 +90,34 @@ func (h *Host) isFull(caller wire.PeerID, from netip.Addr) bool {
 	callerConns := h.conns.bySubnet[SubnetOf(from)]
 	h.mu.Unlock()
 	return full && (closeIdle == nil || !closeIdle(SubnetOf(from), callerConns))
+}
+
+// dropVisitor hangs up on a peer that uses the Host as a stand-in, if such peers have all of its connections. They stay for minutes, so
+// a donor with a low limit could otherwise serve nobody. It reports whether it has made room.
+func (h *Host) dropVisitor() bool {
+	var oldest *conn
+	h.mu.Lock()
+	if len(h.visitors) > 0 && len(h.visitors) == h.conns.taken-h.trackerConns {
+		oldest = h.visitors[0]
+		h.visitors = h.visitors[1:]
+	}
+	h.mu.Unlock()
+	if oldest != nil {
+		_ = oldest.Close()
+	}
+	return oldest != nil
+}
+
+func (h *Host) addVisitor(c *conn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.visitors = append(h.visitors, c)
+}
+
+func (h *Host) removeVisitor(c *conn) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.visitors = slices.DeleteFunc(h.visitors, func(other *conn) bool { return other == c })
 }
 
 // WhenFull sets the function that the Host calls before it refuses a caller from a subnet. If that closes an idle

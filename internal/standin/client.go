@@ -54,6 +54,8 @@ type Client struct {
 	cfg  Config
 	role wire.Role
 	wake chan struct{}
+	// isUnnamedOnLAN is the Host's MayBeUnnamedOnLAN, except in tests.
+	isUnnamedOnLAN func(wire.Peer) bool
 
 	mu sync.Mutex
 	// lostAt is when the node lost touch with its last tracker. It is zero while a tracker answers.
@@ -68,8 +70,8 @@ type Client struct {
 	links []*link
 	// backoffs says when each stand-in whose link has ended may be dialled again.
 	backoffs map[wire.PeerID]backoff
-	// sought holds the slices for which no stand-in knew a holder, with the time of the last such lookup.
-	sought map[manifest.Ref]time.Time
+	// sought holds the slices for which no stand-in knew a holder, with the times of the first and last such lookup.
+	sought map[manifest.Ref]vainSearch
 
 	// seenByDonor means that a donor has told the node its public address since the node was found to be behind a NAT.
 	seenByDonor    bool
@@ -91,13 +93,14 @@ func (b backoff) over(now time.Time, hurried bool) bool {
 // NewClient returns a Client. It leaves running cfg.Trackers to the caller.
 func NewClient(cfg Config) *Client {
 	return &Client{
-		cfg:      cfg,
-		role:     cfg.Host.Self().Role,
-		wake:     make(chan struct{}, 1),
-		lostAt:   time.Now(),
-		backoffs: make(map[wire.PeerID]backoff),
-		vain:     make(map[manifest.Ref]vainSearch),
-		sought:   make(map[manifest.Ref]time.Time),
+		cfg:            cfg,
+		role:           cfg.Host.Self().Role,
+		wake:           make(chan struct{}, 1),
+		isUnnamedOnLAN: cfg.Host.MayBeUnnamedOnLAN,
+		lostAt:         time.Now(),
+		backoffs:       make(map[wire.PeerID]backoff),
+		vain:           make(map[manifest.Ref]vainSearch),
+		sought:         make(map[manifest.Ref]vainSearch),
 	}
 }
 
@@ -199,7 +202,7 @@ func (c *Client) tendSoon() {
 // now.
 func (c *Client) chooseLinks(now time.Time) (chosen []wire.Peer) {
 	maps.DeleteFunc(c.backoffs, func(_ wire.PeerID, b backoff) bool { return now.Sub(b.until) > maxRedialWait })
-	maps.DeleteFunc(c.sought, func(_ manifest.Ref, at time.Time) bool { return now.Sub(at) > searchFor })
+	maps.DeleteFunc(c.sought, func(_ manifest.Ref, s vainSearch) bool { return now.Sub(s.last) > searchFor })
 	hurried := now.Sub(c.askedAt) < searchFor
 	available := func(p wire.Peer) bool {
 		isLinked := slices.ContainsFunc(c.links, func(l *link) bool { return l.peer.ID == p.ID })

@@ -70,6 +70,33 @@ func TestTrackersThatNameNoSeedAreNotBelievedForLong(t *testing.T) {
 	})
 }
 
+func TestAPrivateChatterAsksAStandInOnItsLANLast(t *testing.T) {
+	cfg, _ := withSeed(t)
+	cfg.Private = true
+	synctest.Test(t, func(t *testing.T) {
+		c := NewClient(cfg)
+		near := c.newLink(t.Context(), wire.Peer{ID: wire.PeerID{2}}, time.Now())
+		c.isUnnamedOnLAN = func(p wire.Peer) bool { return p.ID == near.peer.ID }
+		refs := []manifest.Ref{{Index: 0}, {Index: 1}}
+		wantTold := func(l *link, want []manifest.Ref) {
+			t.Helper()
+			if got := c.mayTell(l, refs); !slices.Equal(got, want) {
+				t.Errorf("the stand-in is asked about %v, want %v", got, want)
+			}
+		}
+		wantTold(near, refs) // There is nobody else.
+
+		far := c.newLink(t.Context(), wire.Peer{ID: wire.PeerID{3}}, time.Now())
+		wantTold(far, refs)
+		for range 2 {
+			c.seek(refs[1])
+			wantTold(near, nil)
+			time.Sleep(searchFor / 2)
+		}
+		wantTold(near, refs[1:])
+	})
+}
+
 // searchAmong returns how many donors a search asks in a chat's patience. Each answers at once, and suggests as many others as it may.
 func searchAmong(t *testing.T, donors int) int {
 	cfg, _ := withSeed(t)

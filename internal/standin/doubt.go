@@ -21,7 +21,7 @@ const (
 	noManifestAfter = 10 * time.Second
 )
 
-// A vainSearch is a series of lookups of one slice in which no tracker has named a seed.
+// A vainSearch is a series of lookups of one slice that have not helped.
 type vainSearch struct{ began, last time.Time }
 
 // unhelped records the trackers' answers to a lookup, and returns the positions of the slices that stand-ins should be
@@ -65,6 +65,31 @@ func (c *Client) unhelped(refs []manifest.Ref, lists [][]wire.Source, class wire
 // asksDonors reports whether donors that stand in may be told which slices the node seeks. While a tracker answers, a private
 // node tells only the seeds, since any stranger can be a donor.
 func (c *Client) asksDonors() bool { return !c.cfg.Private || !c.cfg.Trackers.InTouch() }
+
+// mayTell returns those of some slices that a stand-in may be asked about. An unnamed donor on a private node's LAN can see who
+// its user is, so it is asked only about slices that the other stand-ins, if there are any, have long failed to find.
+func (c *Client) mayTell(l *link, refs []manifest.Ref) []manifest.Ref {
+	if !l.seed && !c.asksDonors() {
+		return nil
+	}
+	if !c.isOnlooker(l) {
+		return refs
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	hasOthers := slices.ContainsFunc(c.links, func(other *link) bool {
+		hasFailed := !other.attached && c.backoffs[other.peer.ID].wait > 0
+		return !c.isOnlooker(other) && !hasFailed
+	})
+	return slices.DeleteFunc(slices.Clone(refs), func(ref manifest.Ref) bool {
+		search, known := c.sought[ref]
+		return hasOthers && (!known || time.Since(search.began) < searchFor)
+	})
+}
+
+func (c *Client) isOnlooker(l *link) bool {
+	return c.cfg.Private && !l.seed && c.isUnnamedOnLAN(l.peer)
+}
 
 // doubtTrackers has the node attach to stand-ins for a while, although a tracker answers.
 func (c *Client) doubtTrackers() {

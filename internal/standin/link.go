@@ -293,18 +293,23 @@ func (l *link) takeSeedsWord(lists [][]wire.Source) {
 
 // lookup returns the stand-in's sources of each slice, or nil. A holder among them ends any search for that slice.
 func (l *link) lookup(ctx context.Context, query *wire.Lookup) [][]wire.Source {
-	if !l.seed && !l.client.asksDonors() {
+	c := l.client
+	told := *query
+	told.Refs = c.mayTell(l, query.Refs)
+	if len(told.Refs) == 0 {
 		return nil
 	}
-	lists, err := l.sources(ctx, query, len(query.Refs))
+	answers, err := l.sources(ctx, &told, len(told.Refs))
 	if err != nil {
 		return nil
 	}
-	c := l.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	lists := make([][]wire.Source, len(query.Refs))
 	for i, ref := range query.Refs {
-		lists[i] = lists[i][:min(len(lists[i]), wire.MaxSources)]
+		if k := slices.Index(told.Refs, ref); k >= 0 {
+			lists[i] = answers[k][:min(len(answers[k]), wire.MaxSources)]
+		}
 		if c.hasHolder(lists[i]) {
 			l.usefulAt = time.Now()
 			delete(c.sought, ref)

@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,8 +94,8 @@ func (c *Client) lastResorts() []wire.Source {
 func (c *Client) seek(ref manifest.Ref) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if _, known := c.sought[ref]; known || len(c.sought) < wire.MaxStandInRefs {
-		c.sought[ref] = time.Now()
+	if search, known := c.sought[ref]; known || len(c.sought) < wire.MaxStandInRefs {
+		c.sought[ref] = vainSearch{began: cmp.Or(search.began, time.Now()), last: time.Now()}
 	}
 }
 

@@ -1,18 +1,19 @@
-# A member whose address is banned still gets the model from a donor on its LAN
+# A member whose address was banned still got the model from a donor on its LAN
 
-**Open.**
+**Fixed,** for a node that is unchanged and reaches a tracker. It is the banned node that enforces this.
 
 **Found by** an outside test of the network.
 
 **How it showed.** A LAN left by two public addresses, and the operator banned the chatter's. A donor that used the other gave it the manifest and every slice that it asked for.
 
-**Cause.** The donor tests the ban against the connection's private address, and cannot see by which public one a neighbour leaves. The chatter takes its tracker's refusal for an outage, and turns to its LAN.
+**Cause.** The donor tests the ban against the connection's private address, and cannot see by which public one a neighbour leaves. The chatter took its tracker's refusal for an outage, and turned to its LAN.
 
-**Fix.** None was built. Two were considered:
+**Fix.** Once every tracker that answers has refused a node as banned, that node hangs up on the members on its LAN, and refuses them whichever end dials. Its user is told of the ban.
+That lasts until 20 s after the last refusal. Seeds and the machines that `peer` names are exempt, so a lying tracker cannot cut a household off from those.
 
-- A node that is told of its ban could leave its LAN alone. That would pass the script, but its owner need only block the tracker in a firewall to undo it.
-- A donor could ask its tracker whether a neighbour has been admitted. That needs a new message, and would also shut out an honest neighbour that has no line to the Internet.
+**What no fix can do.** An owner who blocks the trackers in a firewall never shows the banned address to anybody. That machine looks just like an honest neighbour with no line to the Internet, so even a donor that asked its tracker could not tell them apart.
+A VPN gets round the ban of an address in the same way. Revoking the invite works in both cases.
 
-**Meanwhile.** Revoke the member's invite, or ban all of that network's addresses.
+**Cost.** After a ban is lifted, the LAN is used again up to 20 s late.
 
-**Test.** The script `known-banned-address-is-served-on-its-lan`.
+**Test.** The script `links/known-banned-address-is-served-on-its-lan`, since it takes a real LAN with two public addresses.

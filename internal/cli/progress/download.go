@@ -81,6 +81,9 @@ func (d *download) String() string {
 		if last.ShutOut != "" {
 			return last.ShutOut + " · still trying"
 		}
+		if last.WebWaitS > 0 {
+			return fmt.Sprintf("%s · the web server allows no requests for another %s · %s", head, Roughly(last.WebWaitS), tail)
+		}
 		return fmt.Sprintf("%s · looking for a source for %s · %s", head, Roughly(last.at.Sub(d.lastProgressAt).Seconds()), tail)
 	}
 

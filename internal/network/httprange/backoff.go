@@ -20,6 +20,9 @@ const (
 	// and twice as long each time. A longer wait could outlast a chat's patience after the server is back.
 	minWait    = time.Second / 2
 	maxBackoff = 8 * time.Second
+	// A server that both refuses and answers after the same backoff is not helped by a longer one. So the backoff is also at most
+	// the time since the last such answer, divided by relentedDivisor.
+	relentedDivisor = 8
 	// briefWait is the longest time without an answer for which a busy server is taken only to limit its rate.
 	briefWait = 4 * time.Second
 	// maxLimitWait is the longest Retry-After for which the same holds. Two such waits take half of a chat's patience.
@@ -55,8 +58,10 @@ func (f *File) holdBack(asked time.Duration) {
 	// The backoff doubles only once for requests that were refused together.
 	if now.After(f.busyUntil) {
 		f.busyWait = min(max(2*f.busyWait, minWait), maxBackoff)
+		f.longestVainBackoff = max(f.longestVainBackoff, f.lastBackoff)
 	}
-	if until := now.Add(min(cmp.Or(asked, f.busyWait), maxRetryAfter)); until.After(f.busyUntil) {
+	f.lastBackoff = min(f.busyWait, max(now.Sub(f.relentedAt)/relentedDivisor, minWait))
+	if until := now.Add(min(cmp.Or(asked, f.lastBackoff), maxRetryAfter)); until.After(f.busyUntil) {
 		f.busyUntil = until
 		f.askedWait = asked
 	}
@@ -107,6 +112,14 @@ func (f *File) wait() time.Duration {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return time.Until(f.busyUntil)
+}
+
+// StatedWait returns how much longer the server has asked to be left alone, if that is long but worth waiting out. Otherwise it returns zero.
+func (f *File) StatedWait() time.Duration {
+	if wait := f.wait(); wait > maxBackoff && wait <= maxWait {
+		return wait
+	}
+	return 0
 }
 
 // BusyBriefly reports whether the server has lately answered, and may soon be asked again. A request that it has refused

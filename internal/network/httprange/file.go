@@ -79,6 +79,11 @@ type File struct {
 	mirrorBusySince time.Time
 	// busyWait is the current backoff, which is used when the server gives no Retry-After.
 	busyWait time.Duration
+	// lastBackoff is the backoff that followed the last request, or zero if that was answered. longestVainBackoff is the longest
+	// after which a request was refused again.
+	lastBackoff, longestVainBackoff time.Duration
+	// relentedAt is when the server last answered after a backoff that had also been in vain.
+	relentedAt time.Time
 }
 
 // File returns the file at an http or https address, which is the same File each time. It sends nothing yet.
@@ -422,6 +427,10 @@ func (f *File) found(start, location *url.URL) {
 	f.busyTarget = nil
 	f.retriedTarget = nil
 	f.maintenanceUntil = time.Time{}
+	if f.lastBackoff > 0 && f.lastBackoff <= f.longestVainBackoff {
+		f.relentedAt = time.Now()
+	}
+	f.lastBackoff = 0
 	f.busyWait /= 2
 	f.mirrorBusySince = time.Time{}
 }

@@ -15,8 +15,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/kestrel-commons/kestrel/internal/knownbug"
 )
 
 // inProcess is a transport that calls a handler, so that a test can use a fake clock.
@@ -359,7 +357,33 @@ func TestAServerThatRefusesMostRequestsAtRandomStillFeedsAChat(t *testing.T) {
 			}
 		}
 	})
-	knownbug.Shows(t, "random-refusals-fail-a-chat", late, "an expert took")
+	if late != nil {
+		t.Error(late)
+	}
+}
+
+func TestAServerThatCountsRefusedRequestsIsNotAskedMoreOften(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var last time.Time
+		f := fileAt(Config{}, "https://example.org/m", func(w http.ResponseWriter, r *http.Request) {
+			time.Sleep(10 * time.Millisecond)
+			defer func() { last = time.Now() }()
+			if time.Since(last) < 6*time.Second {
+				w.WriteHeader(http.StatusTooManyRequests)
+				return
+			}
+			serveContents(w, r)
+		})
+		answers := 0
+		for range 100 {
+			if _, err := read(t, f); err == nil {
+				answers++
+			}
+		}
+		if answers < 45 {
+			t.Errorf("only %d of 100 requests were answered", answers)
+		}
+	})
 }
 
 func TestABusyOrWrongMirrorGivesWayToTheHub(t *testing.T) {

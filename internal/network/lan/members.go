@@ -177,6 +177,12 @@ func (t *Members) Has(id wire.PeerID, ip netip.Addr) bool {
 	return t.matching(func(m member) bool { return m.id == id && m.addr.Addr() == ip }) != nil
 }
 
+// IsUnnamed reports whether a peer is a member that the user has not named.
+func (t *Members) IsUnnamed(id wire.PeerID) bool {
+	found := t.matching(func(m member) bool { return m.id == id })
+	return len(found) > 0 && !found[0].named
+}
+
 // OnLink reports whether a peer at an address is a member on one of this machine's LANs.
 func (t *Members) OnLink(id wire.PeerID, ip netip.Addr) bool {
 	return t.matching(func(m member) bool { return m.id == id && m.addr.Addr() == ip && m.onLink }) != nil

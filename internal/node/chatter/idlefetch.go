@@ -30,7 +30,10 @@ func (i *idler) fetchLikely(ctx context.Context, id manifest.ModelID) {
 	m, listed := c.cfg.Metadata.Model(id)
 	if listed && len(c.disk.missing(m, allSlices(m))) > 0 {
 		defer c.prefetcher.Start(id)()
-		defer c.filler.Allow(m)()
+		// Whoever is asked for the rest of a model sees which experts earlier chats have used.
+		if !c.cfg.Private {
+			defer c.filler.Allow(m)()
+		}
 	}
 	inUse, stop := i.whileInUse(ctx)
 	defer stop()

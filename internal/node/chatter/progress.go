@@ -20,6 +20,8 @@ type Progress struct {
 	Filling bool
 	// Saving means that a pull or an import is waiting for the disk.
 	Saving bool
+	// WebWaitS is how much longer the web server of an awaited slice has asked to be left alone, or zero.
+	WebWaitS float64
 	// FirstToken estimates the wait of a chat that needs weights before it can begin its reply. It is nil if no chat
 	// does.
 	FirstToken *estimate.FirstToken
@@ -42,6 +44,7 @@ func (c *Chatter) Progress(context.Context) (Progress, error) {
 		ReceivedBytes: stats.ReceivedBytes,
 		Filling:       c.filler.Filling(),
 		Saving:        c.fetcher.saving.Load() > 0,
+		WebWaitS:      stats.WebWait.Seconds(),
 		FirstToken:    c.FirstToken(),
 		Unconfirmed:   !c.cfg.Trackers.Fresh(),
 		HasWithdrawn:  c.cfg.Metadata.Catalog().HasWithdrawn,

@@ -59,7 +59,8 @@ type Config struct {
 	Down *DownloadCap
 	// Rates returns the measured speed of the link. If it is nil, Host.Rates is used.
 	Rates func() network.Rates
-	// Patience is how long a Fetch may go without a verified chunk. Zero means DefaultPatience.
+	// Patience is how long a Fetch may go without a verified chunk. Zero means DefaultPatience, and lets a pull
+	// also wait out a web server's limit.
 	Patience time.Duration
 	// Private keeps the node from telling or serving what it holds.
 	Private bool
@@ -72,6 +73,9 @@ type Config struct {
 
 // Exchange is one node's side of the swarm's traffic in slices.
 type Exchange struct {
+	// patienceGiven means that cfg.Patience is the user's choice, and not the default.
+	patienceGiven bool
+
 	cfg  Config
 	role wire.Role
 	up   *network.Cap
@@ -139,22 +143,24 @@ func New(cfg Config) *Exchange {
 	if cfg.Rates == nil {
 		cfg.Rates = cfg.Host.Rates
 	}
-	if cfg.Patience == 0 {
+	patienceGiven := cfg.Patience != 0
+	if !patienceGiven {
 		cfg.Patience = DefaultPatience
 	}
 	if cfg.Down == nil {
 		cfg.Down = new(DownloadCap)
 	}
 	x := &Exchange{
-		cfg:      cfg,
-		role:     cfg.Host.Self().Role,
-		up:       network.NewCap(cfg.Up),
-		links:    map[wire.PeerID]*link{},
-		models:   map[manifest.ModelID]*manifest.Manifest{},
-		likely:   map[manifest.ModelID][]wire.Demand{},
-		incoming: map[manifest.Ref]*incoming{},
-		waiting:  map[manifest.Ref][]*fetch{},
-		queued:   map[*fetch]bool{},
+		cfg:           cfg,
+		role:          cfg.Host.Self().Role,
+		patienceGiven: patienceGiven,
+		up:            network.NewCap(cfg.Up),
+		links:         map[wire.PeerID]*link{},
+		models:        map[manifest.ModelID]*manifest.Manifest{},
+		likely:        map[manifest.ModelID][]wire.Demand{},
+		incoming:      map[manifest.Ref]*incoming{},
+		waiting:       map[manifest.Ref][]*fetch{},
+		queued:        map[*fetch]bool{},
 
 		web:        map[manifest.ModelID]*webServer{},
 		assemblies: map[manifest.Ref]*assembly{},
@@ -358,6 +364,8 @@ type Stats struct {
 	// SentBytes and ReceivedBytes count weights only, without headers or other messages.
 	SentBytes     int64
 	ReceivedBytes int64
+	// WebWait is how much longer the web server of an awaited slice has asked to be left alone, or zero.
+	WebWait time.Duration
 	// Paths counts the neighbours by the kind of network path that reaches them.
 	Paths [network.Relayed + 1]int
 }
@@ -370,6 +378,9 @@ func (x *Exchange) Stats() Stats {
 	stats := Stats{Stats: x.sched.Stats(), SentBytes: x.sentBytes.Load(), ReceivedBytes: x.receivedBytes.Load()}
 	for _, l := range x.links {
 		stats.Paths[l.conn.Path()]++
+	}
+	for ref := range x.waiting {
+		stats.WebWait = max(stats.WebWait, webServers{x}.statedWait(ref.Model))
 	}
 	return stats
 }

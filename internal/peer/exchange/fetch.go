@@ -47,6 +47,9 @@ type fetch struct {
 	done chan error
 }
 
+// userWaits reports whether the fetch is for a chat, a pull or an export.
+func (f *fetch) userWaits() bool { return f.class == wire.ClassDemand || f.class == wire.ClassPrefetch }
+
 // Fetch returns when the slices are in the store, verified. Calls that want the same slice share
 // its download. After Patience without a verified chunk of any of them, it returns a *NoHolderError.
 // A seed that answers "busy" can make that up to five times as long.
@@ -108,6 +111,9 @@ func (x *Exchange) tick(f *fetch) {
 	if len(f.missing) == 0 {
 		return
 	}
+	if !x.patienceGiven {
+		webServers{x}.excuse(f)
+	}
 	chunkBytes := facts{x}.Slice(f.missing[0]).ChunkBytes
 	excused := f.patience.waitsForCap(x.cfg.Patience/patienceTicks, x.sched.DownloadCap, chunkBytes)
 	exhausted := !excused && f.patience.tick()
@@ -137,9 +143,8 @@ func (x *Exchange) outOfReach(f *fetch, ref manifest.Ref) bool {
 	}
 	_, replaced := x.cfg.Metadata.Replaced(ref.Model)
 	deliveredLately := time.Since(x.unlistedChunkAt) < x.cfg.Patience
-	userWaits := f.class == wire.ClassDemand || f.class == wire.ClassPrefetch
 	unheld := !f.cutOff && f.patience.seemsUnheld(deliveredLately)
-	return !replaced || !userWaits || unheld
+	return !replaced || !f.userWaits() || unheld
 }
 
 func withdrawn(ref manifest.Ref) error {

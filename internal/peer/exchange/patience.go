@@ -22,6 +22,8 @@ const (
 	capChunks = 4
 	// hurryTicks is how long a chat may receive nothing before its slices go ahead of other chats'. By default it is 20 s.
 	hurryTicks = patienceTicks / 3
+	// maxWebWait is how long after its last chunk a pull still waits out a web server's limit. The hub's lasts five minutes.
+	maxWebWait = 10 * time.Minute
 	// minWebBytesPerS is the least rate at which a web server is given the time to send a whole slice. It is 1 Mbit/s.
 	minWebBytesPerS = 125_000
 )
@@ -115,6 +117,14 @@ func (x *Exchange) endWebExtensions(model manifest.ModelID) {
 
 func (p *patience) seedBusy() {
 	if p.sinceChunk < busyTicks {
+		p.sinceProgress = 0
+	}
+}
+
+// webBusy extends the deadline of a fetch that has DefaultPatience, if the web server's stated wait ends soon enough.
+func (p *patience) webBusy(wait time.Duration) {
+	waited := time.Duration(p.sinceChunk) * DefaultPatience / patienceTicks
+	if wait > 0 && waited+wait <= maxWebWait {
 		p.sinceProgress = 0
 	}
 }

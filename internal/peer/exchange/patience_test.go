@@ -131,3 +131,26 @@ func TestAReplacedVersionIsNotGivenUpWhileDonorsHaveLatelyDeliveredIt(t *testing
 		t.Error("the next layer's slice seems to have no holder")
 	}
 }
+
+func TestAPullWaitsOutAWebServersLimitUnlessThatNeverEnds(t *testing.T) {
+	const tick = DefaultPatience / patienceTicks
+	for name, c := range map[string]struct {
+		wait            func(waited time.Duration) time.Duration
+		atLeast, atMost time.Duration
+	}{
+		"the hub's limit":   {func(waited time.Duration) time.Duration { return 5*time.Minute - waited }, 350 * time.Second, 6 * time.Minute},
+		"always renewed":    {func(time.Duration) time.Duration { return time.Minute }, 9 * time.Minute, maxWebWait + DefaultPatience},
+		"too long to await": {func(time.Duration) time.Duration { return time.Hour }, DefaultPatience, DefaultPatience},
+	} {
+		var p patience
+		var waited time.Duration
+		for ; waited < time.Hour; waited += tick {
+			if p.webBusy(c.wait(waited)); p.tick() {
+				break
+			}
+		}
+		if waited < c.atLeast || waited > c.atMost {
+			t.Errorf("%s: the pull gave up after %v", name, waited)
+		}
+	}
+}

@@ -39,7 +39,7 @@ func ignoreQuestions(m wire.Message) {
 // of it only as the holder of single slices that cannot be had elsewhere, and never from the onlooker itself.
 
 func (x *Exchange) isOnlooker(p wire.Peer) bool {
-	return x.cfg.Private && x.cfg.Host.MayShareLAN(p) && len(x.cfg.Host.Nearby().AddrsOf(p.ID)) == 0 && !(facts{x}).IsSeed(p.ID)
+	return x.cfg.Private && x.cfg.Host.MayBeUnnamedOnLAN(p) && !(facts{x}).IsSeed(p.ID)
 }
 
 // shunOnlookers removes the onlookers from a slice's sources, unless the slice needs them. It runs under the lock.

@@ -157,6 +157,29 @@ func (x webServers) dropMoved() {
 	}
 }
 
+// excuse extends the deadline of a fetch whose web server is up, and only limits requests. A chat does not wait out a long limit.
+func (x webServers) excuse(f *fetch) {
+	model := f.missing[0].Model
+	s := x.web[model]
+	if s == nil || s.Server == nil || !f.userWaits() {
+		return
+	}
+	if s.Rationed() {
+		f.patience.seedBusy()
+	}
+	if isPull := f.class == wire.ClassPrefetch; isPull {
+		f.patience.webBusy(s.StatedWait())
+	}
+}
+
+// statedWait returns how much longer a model's web server has asked to be left alone, if that is worth waiting out.
+func (x webServers) statedWait(model manifest.ModelID) time.Duration {
+	if s := x.web[model]; s != nil && s.Server != nil {
+		return s.StatedWait()
+	}
+	return 0
+}
+
 // explain adds to a fetch's error what is wrong with the model's web server, if anything is.
 func (x webServers) explain(model manifest.ModelID, err error) error {
 	if s := x.web[model]; s != nil && s.lastErr != nil {

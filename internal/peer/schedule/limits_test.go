@@ -254,3 +254,17 @@ func TestANetworkThatGoesOnReadingNothingIsSentNoMore(t *testing.T) {
 		t.Error("another network is sent nothing either")
 	}
 }
+
+func TestAnIdleSeedGivesWayOnlyIfThereIsNoOtherNeighbour(t *testing.T) {
+	l := newLone()
+	seed := l.mesh.add(seedSource, 0)
+	seed.peer.ID = wire.PeerID{9}
+	l.byID[seed.peer.ID] = seed
+	l.pass(10 * time.Second)
+	if !l.DropIdle(subnet(1), 0) || seed.gone {
+		t.Error("the seed gave way before an idle volunteer")
+	}
+	if !l.DropIdle(subnet(1), 0) {
+		t.Error("an idle seed keeps every caller out")
+	}
+}

@@ -56,6 +56,9 @@ func refusalIn(failure error) error {
 // takeDenial records that the tracker refuses this node. If the node has another catalogue, it sends that, since it may lift the refusal.
 func (s *session) takeDenial(m *wire.Denied) {
 	s.client.trackers.noteRefusal(s.link, m)
+	if m.Why == wire.Banned && s.client.trackers.shutOut() != nil {
+		s.client.host.NoteBanned()
+	}
 	own := s.client.metadata.Catalog().Stamp()
 	mayLift := own.Version > m.CatalogVersion || (own.Version > 0 && own.Digest != m.CatalogDigest)
 	if mayLift && len(s.queue) < maxBacklog {

@@ -82,6 +82,14 @@ func (s *Server) ForgetRedirects() {
 // Rationed reports whether the server is known to be up, and allows so few requests that none should be spent on a Ping.
 func (s *Server) Rationed() bool { return slices.ContainsFunc(s.files, (*httprange.File).Rationed) }
 
+// StatedWait returns the longest httprange.File.StatedWait of the model's files.
+func (s *Server) StatedWait() (wait time.Duration) {
+	for _, f := range s.files {
+		wait = max(wait, f.StatedWait())
+	}
+	return wait
+}
+
 // Ping fetches one byte, which shows that the server is up and supports range requests. Any part of a split model will
 // do, since one that has gone or changed says nothing of the others.
 func (s *Server) Ping(ctx context.Context) (route httprange.Route, err error) {
