@@ -29,7 +29,7 @@ func newConfigCommand(env *environment) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "config [NAME [VALUE]]",
 		Short: "Show or change this machine's limits and other settings",
-		Long: `Config shows the settings, or saves one. A new limit also takes effect at once in a kestrel that is running.
+		Long: `Config shows the settings, or saves one. A kestrel that is running begins to obey a new limit at once.
 The settings have the same names as the flags in kestrel donate --help.
 
 For max-upload, max-download, monthly-cap and cache, the value unlimited means no limit, and is saved as 0.
@@ -120,6 +120,10 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	if name == "disk" && value == "" && command == "donate" && running == nil {
 		return errors.New("the setting disk cannot be unset while a service donates from this data folder; to stop donating and free the disk, run `kestrel leave`")
 	}
+	if force {
+		// The donor keeps the new cap even if the deletion fails or is interrupted. A full disk may take the file only afterwards.
+		_ = env.saveSetting(files, name, value)
+	}
 	overCache := name == "cache" && env.dir.OverCache(checked.node.limits.Cache)
 	applied := true
 	if running != nil {
@@ -128,6 +132,11 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 		}
 		if applied, err = running.Change(ctx, name, value, force); err != nil {
 			return err
+		}
+	}
+	if force {
+		if status, _ := running.Status(ctx); status.SacrificedSlices > 0 { // The disk has been freed, whether or not this is known.
+			env.note("Deleted %d slices of which no other copy could be found, so the swarm may have lost them.", status.SacrificedSlices)
 		}
 	}
 	switch {

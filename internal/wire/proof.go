@@ -53,9 +53,25 @@ func (m *Challenge) fields(c *codec) {
 // Verified says that the sender has just read all of a slice from its disk, found it sound, and is keeping it.
 type Verified struct {
 	Ref manifest.Ref
+	Custody
+}
+
+// Custody says how a witness keeps a slice.
+type Custody struct {
+	// Imported means that the slice lies in a file of the witness's owner, which any other program may delete.
+	Imported bool
+	// Pinned means that no tracker can have the copy evicted.
+	Pinned bool
 }
 
 // Kind implements Message.
 func (*Verified) Kind() Kind { return KindVerified }
 
-func (m *Verified) fields(c *codec) { c.ref(&m.Ref) }
+func (m *Verified) fields(c *codec) {
+	c.ref(&m.Ref)
+	if c.ended() {
+		return
+	}
+	c.bool(&m.Imported)
+	c.bool(&m.Pinned)
+}

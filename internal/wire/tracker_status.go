@@ -78,6 +78,9 @@ type Status struct {
 	Gifts []Gift `json:"-"`
 }
 
+// Vouches reports whether the operator answers for the donors that are counted. Otherwise they may all be one stranger with no disk.
+func (m *Status) Vouches() bool { return !m.KeepsSurplus }
+
 // Lack is the least disk space that donors must add for every slice to have its promised three copies. It is
 // zero if they give enough.
 type Lack struct {
@@ -154,7 +157,8 @@ const (
 	CauseQueued
 	// CauseNoRoom means that no donor without the slice has disk space for it.
 	CauseNoRoom
-	// CauseFewDonors means that the swarm has too few donors for another copy.
+	// CauseFewDonors means that no donor could add a copy, whatever its room. Each has one, is in a network that has all
+	// that count there, or is too old for a staged model.
 	CauseFewDonors
 	// CauseNoSource means that no connected peer has the slice.
 	CauseNoSource
