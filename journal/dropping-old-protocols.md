@@ -1,6 +1,6 @@
 # Dropping programs older than 9144a3cb
 
-**Decision, which stands.** The oldest protocol that a node talks to is 9, that of the last release. Code whose only use was to run beside an earlier program is deleted.
+**Decision, which stands.** The oldest protocol that a node talks to is 9, as 9144a3cb speaks it. Code whose only use was to run beside an earlier program is deleted.
 Code that reads what an earlier program stored stays, even if only going back and upgrading again could have left it.
 
 ## The problem
@@ -22,10 +22,17 @@ Each piece got one question, answered by reading: with no old program running an
 | Checking that a witness says `Verified` | Kept. A proof without it is now a false one. |
 
 The first attempt made all 13 fields that 9144a3cb sends compulsory. The storm passed, but two scripts that run cb4b95a failed. Nine of those fields were added while the protocol's number stayed at 9,
-so such a build passed the handshake, and then got nothing, with no word of why. Those nine stay optional until protocol 9 goes.
+so such a build passed the handshake, and then got nothing, with no word of why. Those nine stayed optional for one more release. They are compulsory now, since no such build was ever released.
 
 Three more guesses were wrong. A challenge with `Keeper` but not `Whole` was described as an old donor's, but a donor still sends one to test an order for a rescue.
 Whole catalogues in place of patches still go to the operator's commands. And `WantsVersion` must still be sent, or a running 9144a3cb names no reply's version.
+
+## Why protocol 9 stays
+
+After 82c33128 we looked again for what serves only earlier programs. Beside the nine fields, there are a dozen checks for the end of a message, and one warning about the number of invites. No flag or alias is kept for compatibility.
+Deleting those checks would shut out donors of 9144a3cb, which a swarm of 82c33128 may have, and would break the promise that such a swarm is upgraded node by node. Users would gain nothing.
+
+`InParts` and `WantsVersion` looked deletable, and are not. 82c33128 acts on both, and a caller that wants no version still leaves the second out.
 
 ## The cost
 

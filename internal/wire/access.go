@@ -6,7 +6,7 @@ import "net/netip"
 // rises with every change that an older peer could not work with. Each end of a connection learns both of the other
 // end's numbers in the handshake.
 //
-// Version 9 gained some fields after its first build, so those are optional for as long as that version is accepted.
+// Version 9 is what 9144a3cb speaks.
 // Version 10 adds what testdata/frames-10.txt has beyond frames-9.txt.
 // Version 11 tells the operator which invite each member has used, and whether it is an established donor.
 // Version 12 has a witness say whether its copy lies in an imported file.
@@ -49,13 +49,7 @@ func (*Denied) Kind() Kind { return KindDenied }
 func (m *Denied) fields(c *codec) {
 	bounded(c, &m.Why, Uninvited)
 	number(c, &m.CatalogVersion)
-	if c.ended() {
-		return
-	}
 	number(c, &m.CatalogDigest)
-	if c.ended() {
-		return
-	}
 	c.bytes(&m.TheftNotice, MaxTheftNoticeBytes)
 }
 

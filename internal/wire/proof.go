@@ -40,13 +40,7 @@ func (m *Challenge) fields(c *codec) {
 		number(c, &s.Offset)
 	})
 	c.bool(&m.Keeper)
-	if c.ended() {
-		return
-	}
 	c.bool(&m.Whole)
-	if c.ended() {
-		return
-	}
 	list(c, &m.Hashes, MaxHashedSpots, func(c *codec, h *manifest.Hash) { c.fixed(h[:]) })
 }
 

@@ -158,9 +158,6 @@ func (*GetManifest) Kind() Kind { return KindGetManifest }
 
 func (m *GetManifest) fields(c *codec) {
 	c.string(&m.Name, MaxNameBytes)
-	if c.ended() {
-		return
-	}
 	c.bool(&m.InParts)
 }
 

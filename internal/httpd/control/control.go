@@ -98,7 +98,7 @@ func (e endpoint) holds(dataDir string) bool {
 type arguments struct {
 	Model   string
 	Request engine.Request
-	// WantsVersion asks for the line that names a reply's version, which older callers would take for a piece.
+	// WantsVersion asks for the line that names a reply's version.
 	WantsVersion bool
 
 	KeepAlive time.Duration
