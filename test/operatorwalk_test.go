@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/node"
@@ -44,10 +45,33 @@ type walk struct {
 	released, staged map[string]string
 	banned           []netip.Prefix
 	revoked          []catalog.Key
+	// revokedDonors all have the enrolled invite with the key club.
+	revokedDonors []wire.PeerID
+	club          catalog.Key
 }
 
 func TestNoSequenceOfTheOperatorsStepsUndoesAChange(t *testing.T) {
 	t.Parallel()
+	w := newWalk(t)
+	w.take(w.usualSteps())
+}
+
+func TestNoHasteOrKilledCommandOfTheOperatorsUndoesAChange(t *testing.T) {
+	t.Parallel()
+	w := newWalk(t)
+	w.club = mustParseInvite(t, w.operator.run("enrol", "club")).Ticket.Key()
+	steps := w.usualSteps()
+	maps.Copy(steps, map[string]func(){
+		"kill a command":                 w.killABan,
+		"revoke a donor":                 w.revokeDonor,
+		"restore, and revoke too early":  func() { w.recoverBy(w.restore, w.revoke, w.revokeDonor) },
+		"restore, and release too early": w.releaseWhatWasGivenUp,
+		"roll back, and ban too early":   func() { w.recoverBy(w.rollBack, w.ban) },
+	})
+	w.take(steps)
+}
+
+func newWalk(t *testing.T) *walk {
 	w := &walk{
 		swarm: newReadySwarm(t), t: t, rng: rand.New(rand.NewPCG(*walkSeed, 0)),
 		files: make(map[string]string), released: make(map[string]string), staged: make(map[string]string),
@@ -56,7 +80,11 @@ func TestNoSequenceOfTheOperatorsStepsUndoesAChange(t *testing.T) {
 	w.donating = w.witness.donate(walkDiskCopies)
 	w.publishAs(model, w.released)
 	w.backUp()
-	steps := map[string]func(){
+	return w
+}
+
+func (w *walk) usualSteps() map[string]func() {
+	return map[string]func(){
 		"publish": func() { w.publishAs(w.someName(), w.released) },
 		"stage":   func() { w.publishAs(w.someName(), w.staged, "--staged") },
 		"release": w.release, "withdraw": w.withdraw, "ban": w.ban, "revoke": w.revoke,
@@ -66,6 +94,11 @@ func TestNoSequenceOfTheOperatorsStepsUndoesAChange(t *testing.T) {
 		"restore, and ban too early": func() { w.recoverBy(w.restore, w.ban) },
 		"move":                       func() { w.recoverBy(w.restore, w.readdress) },
 	}
+}
+
+// take takes each step once in a round, in a random order, and checks the swarm after each.
+func (w *walk) take(steps map[string]func()) {
+	t := w.t
 	for range *walkRounds {
 		names := slices.Sorted(maps.Keys(steps))
 		w.rng.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
@@ -113,8 +146,12 @@ func (w *walk) withdraw() {
 	}
 }
 
+func (w *walk) nextBan() netip.Prefix {
+	return netip.MustParsePrefix(fmt.Sprintf("198.18.%d.0/24", len(w.banned)))
+}
+
 func (w *walk) ban() {
-	w.banned = append(w.banned, netip.MustParsePrefix(fmt.Sprintf("198.18.%d.0/24", len(w.banned))))
+	w.banned = append(w.banned, w.nextBan())
 	w.operator.run("ban", w.banned[len(w.banned)-1].String())
 }
 
@@ -123,6 +160,34 @@ func (w *walk) revoke() {
 	name := fmt.Sprint("member", w.made)
 	w.revoked = append(w.revoked, mustParseInvite(w.t, w.operator.run("invite", name)).Ticket.Key())
 	w.operator.run("invite", "--revoke", name)
+}
+
+// revokeDonor enrols a donor by its id, and then revokes and removes it, in either order.
+func (w *walk) revokeDonor() {
+	id := wire.PeerID(catalog.NewSigner().Key())
+	check(w.t, folderOf(w.t, w.operator).Vouch(id))
+	commands := [][]string{{"invite", "--revoke"}, {"enrol", "--remove"}}
+	for _, i := range w.rng.Perm(len(commands)) {
+		w.operator.run(append(commands[i], catalog.Key(id.VouchKey()).String())...)
+	}
+	w.revokedDonors = append(w.revokedDonors, id)
+}
+
+// killABan kills a command at some point of its work, and runs it again.
+func (w *walk) killABan() {
+	command := w.operator.begin("ban", w.nextBan().String())
+	time.Sleep(time.Duration(w.rng.IntN(60)) * time.Millisecond)
+	_ = command.cmd.Process.Kill() // It may have finished.
+	command.wait()
+	w.ban()
+}
+
+func (w *walk) releaseWhatWasGivenUp() {
+	name := w.someName()
+	w.publishAs(name, w.staged, "--staged")
+	w.backUp()
+	w.publishAs(name, w.staged, "--staged")
+	w.recoverBy(w.restore, func() { w.operator.run("release", name) })
 }
 
 func (w *walk) readdress() {
@@ -208,6 +273,9 @@ func (w *walk) checkSwarm() {
 	}
 	if len(c.BannedNetworks) != len(w.banned) || slices.ContainsFunc(w.revoked, c.Honours) {
 		w.t.Fatalf("the swarm has %+v, want %v banned and %v revoked", c.Access, w.banned, w.revoked)
+	}
+	if slices.ContainsFunc(w.revokedDonors, func(id wire.PeerID) bool { return c.Denies(id, netip.Addr{}, w.club) == wire.Admitted }) {
+		w.t.Fatalf("the swarm has %+v, which admits one of %v", c.Access, w.revokedDonors)
 	}
 	for name, version := range w.released {
 		w.volunteer().begin("run", "--max-tokens", "3", name, prompt).wantReply(reference(w.t, w.files[version], prompt, 3))
