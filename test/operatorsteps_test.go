@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -65,6 +66,18 @@ func TestAReleaseDoesNotWaitInAFolderThatIsBehind(t *testing.T) {
 	check(t, os.CopyFS(filepath.Join(restored.data, "operator"), os.DirFS(filepath.Join(s.operator.data, "operator"))))
 	s.operator.run("release", model)
 	restored.begin("release", model, "--when-ready").fail("catch-up")
+}
+
+func TestAWaitingReleaseUndoesNoLaterChangeOfItsModel(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.operator.run("publish", generate(t, 2), "--name", model, "--no-profile", "--staged")
+	for _, change := range [][]string{{"publish", generate(t, 3), "--name", model, "--no-profile"}, {"withdraw", model}} {
+		waiting := s.operator.begin("release", model, "--when-ready")
+		eventually(t, "the release waits", func() bool { return strings.Contains(waiting.stderr.String(), "Waiting") })
+		s.operator.run(change...)
+		waiting.fail("nothing was released")
+	}
 }
 
 func TestRootsHostLeavesNothingThatTheFoldersOwnerCannotUse(t *testing.T) {

@@ -52,7 +52,11 @@ func findStaged(env *environment, name string) (catalog.Model, error) {
 		return catalog.Model{}, err
 	}
 	m, staged := c.StagedNamed(name)
-	if _, released := c.Named(name); released && !staged {
+	if current, released := c.Named(name); released && !staged {
+		// This signs nothing, but syncs what an earlier try could not.
+		if err := folder.Release(name, current.Manifest); err != nil {
+			return m, err
+		}
 		return m, fmt.Errorf("%s has been released already, and no other version of it is staged", name)
 	}
 	if !staged {
@@ -111,19 +115,28 @@ func awaitCopies(ctx context.Context, env *environment, m catalog.Model) error {
 	if err != nil {
 		return err
 	}
+	atFirst, err := folder.Catalog()
+	if err != nil {
+		return err
+	}
+	toReplace, _ := atFirst.Named(m.Name)
 	line := progress.NewLine(env.stderr)
 	defer line.Clear()
 	env.note("Waiting until donors hold %d copies of %s. `kestrel status` shows how far they are.", wire.Floor, m.Name)
 	for {
-		if c, err := folder.Catalog(); err != nil || !c.IsStaged(m.ID()) {
+		status, noAnswer := askOwnTracker(ctx, env)
+		c, err := folder.Catalog()
+		if err != nil || !c.IsStaged(m.ID()) {
 			return err
+		}
+		if current, _ := c.Named(m.Name); current.Manifest != toReplace.Manifest {
+			return fmt.Errorf("nothing was released, because %s has been published or withdrawn meanwhile; to release the staged version all the same, run `kestrel release %[1]s`", m.Name)
 		}
 		// A swarm that is ahead of the folder may have released or cancelled the version, which then gets no copies as a staged one.
 		if err := folder.CheckCurrent(); err != nil {
 			return err
 		}
-		status, err := askOwnTracker(ctx, env)
-		if err != nil {
+		if noAnswer != nil {
 			line.Show("no tracker answers; trying again")
 		} else if row := stagedStatuses(status, m)[0]; isReadyForRelease(status, row) {
 			return nil

@@ -213,9 +213,6 @@ func (m *Status) fields(c *codec) {
 	number(c, &m.Uncounted)
 	number(c, &m.SharingInvites)
 	list(c, &m.Versions, MaxVersionCounts, (*codec).versionCount)
-	if c.ended() {
-		return
-	}
 	c.bool(&m.KeepsSurplus)
 	if c.ended() {
 		return

@@ -14,4 +14,4 @@ Signing the interim catalogue as a branch of its own would protect nodes of 82c3
 
 **Cost.** A node that refuses the interim catalogue gets its bans only with the next one.
 
-**Test.** `TestAnInterimCatalogueFromASnapshotTakesNoReplacementBack`.
+**Test.** `TestAnInterimCatalogueFromASnapshotTakesNoReplacementBack`, and the script `snapshot-holds-back-what-has-gone-out`.
