@@ -26,3 +26,12 @@ func TestAKeyThatShowsNothingChangesNoMessage(t *testing.T) {
 	tty.press("Home", "DC", "T", "End", " end", "Escape", "b", "the ", "\x1b\x1b[D", "at ", "Enter")
 	tty.await(reference(t, s.file, "T"+want[1:]+" at the end", tokens) + " >>>")
 }
+
+func TestEnterWithShiftOrAltBeginsANewLine(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	tty := s.volunteer().terminal("run", model, "--temperature", "0", "--max-tokens", strconv.Itoa(tokens))
+	tty.await(">>>")
+	tty.press("one", "\x1b[27;2;13~", "two", "\x1b[13;2u", "three", "M-Enter", "PPage", "IC", "F1", "F5", "S-Left", "End", "four", "Enter")
+	tty.await(reference(t, s.file, "one\ntwo\nthree\nfour", tokens) + " >>>")
+}

@@ -103,6 +103,7 @@ func newShell(historyPath string, isPrivate func() bool) *readline.Shell {
 	insertWholeCharacters(shell)
 	readWholeKeys(shell)
 	ignorePasteKeys(shell)
+	breakLinesOnShiftEnter(shell)
 	countWordsInCharacters(shell)
 	shell.Prompt.Primary(func() string { return prompt })
 	shell.Prompt.Secondary(func() string { return "... " })

@@ -38,6 +38,18 @@ func ignorePasteKeys(shell *readline.Shell) {
 	shell.Keymap.Register(map[string]func(){"quoted-insert": func() {}, "overwrite-mode": func() {}})
 }
 
+// breakLinesOnShiftEnter makes Shift-Enter and Alt-Enter begin a new line, as they do in other chat programs.
+// Terminals send the first in one of two ways, if they tell it from Enter at all.
+func breakLinesOnShiftEnter(shell *readline.Shell) {
+	shell.Keymap.Register(map[string]func(){"break-line": func() { shell.Cursor().InsertAt('\n') }})
+	// Bind only writes to a map, and cannot fail.
+	for _, sequence := range []string{"\x1b[27;2;13~", "\x1b[13;2u"} {
+		_ = shell.Config.Bind("emacs", sequence, "break-line", false)
+		_ = shell.Config.Bind("vi-insert", sequence, "break-line", false)
+	}
+	_ = shell.Config.Bind("emacs", string(inputrc.Enmeta('\r')), "break-line", false)
+}
+
 func (r *keyReader) Read(p []byte) (int, error) {
 	room := p[len(r.held):]
 	// A command that takes a key as its argument drops the rest of that read.
