@@ -186,7 +186,8 @@ func TestALimitOfZeroIsNotSilentlyTakenForNone(t *testing.T) {
 	for name, zero := range map[string]string{"max-upload": "0Mbit", "max-download": "0", "monthly-cap": "0GB", "cache": "0"} {
 		m.begin("config", name, zero).fail("no limit at all", "unlimited")
 		m.run("config", name, "unlimited")
-		wantWords(t, m.run("config", name), "0")
+		wantWords(t, m.run("config", name), "unlimited")
+		m.run("list", "--"+name, "unlimited", "--help")
 	}
 	listing := m.begin("list", "--max-upload", "0")
 	listing.wait()

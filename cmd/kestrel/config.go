@@ -32,7 +32,7 @@ func newConfigCommand(env *environment) *cobra.Command {
 		Long: `Config shows the settings, or saves one. A kestrel that is running begins to obey a new limit at once.
 The settings have the same names as the flags in kestrel donate --help.
 
-For max-upload, max-download, monthly-cap and cache, the value unlimited means no limit, and is saved as 0.
+For max-upload, max-download, monthly-cap and cache, the value unlimited means no limit.
 
 If you lower a donor's disk, it deletes the copies that the swarm needs least, within a minute. It keeps
 each until the swarm's seed, the model's web server or a donor that the operator trusts has proved its own copy,
@@ -88,7 +88,7 @@ func changeSetting(ctx context.Context, env *environment, name, value string, fo
 	_, isCap := checked.node.caps()[name]
 	unlimited := isCap && value == "unlimited"
 	if unlimited {
-		value = "0" // Flags and settings files write no limit as zero.
+		value = "0" // Earlier versions read only this from a settings file.
 	}
 	if err == nil && value != "" {
 		err = flag.Value.Set(value)
@@ -300,6 +300,14 @@ func volunteerStatus(ctx context.Context, env *environment) (control.Status, err
 	return control.Status{Settings: given, Traffic: traffic, DonatedBytes: int64(env.dir.DonatedBytes())}, err
 }
 
+// asTyped returns a setting's value in a form that config takes.
+func asTyped(status control.Status, name string) string {
+	if _, isCap := new(nodeOptions).caps()[name]; isCap && status.Settings[name] == "0" {
+		return "unlimited"
+	}
+	return status.Settings[name]
+}
+
 func showSetting(ctx context.Context, env *environment, name string) error {
 	flags, _ := blankSettings()
 	flag, err := lookUpSetting(flags, name)
@@ -310,7 +318,7 @@ func showSetting(ctx context.Context, env *environment, name string) error {
 	if err != nil {
 		return err
 	}
-	value := cmp.Or(status.Settings[name], flag.DefValue)
+	value := cmp.Or(asTyped(status, name), flag.DefValue)
 	return env.report(value, func(w io.Writer) { fmt.Fprintln(w, value) })
 }
 
@@ -328,7 +336,7 @@ func showSettings(ctx context.Context, env *environment) error {
 	return env.report(status, func(w io.Writer) {
 		flags.VisitAll(func(flag *pflag.Flag) {
 			if settings.IsSetting(flag) && !flag.Hidden {
-				fmt.Fprintf(w, "%s\t%s\n", flag.Name, cmp.Or(status.Settings[flag.Name], "("+cmp.Or(flag.DefValue, "not set")+")"))
+				fmt.Fprintf(w, "%s\t%s\n", flag.Name, cmp.Or(asTyped(status, flag.Name), "("+cmp.Or(flag.DefValue, "not set")+")"))
 			}
 		})
 		fmt.Fprintln(w)

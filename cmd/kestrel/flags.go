@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/network/lan"
@@ -47,14 +48,14 @@ type nodeOptions struct {
 func (o *nodeOptions) declareNetwork(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.Var((*listenAddr)(&o.listen), "listen", "listen for peers at this `host:port`, on TCP and UDP; either part may be left out")
-	flags.Var(&o.limits.MaxUpload, "max-upload", "limit the upload speed, such as 5Mbit or 1MB/s, except to members on your LAN; 0 is no limit")
-	flags.Var(&o.limits.MaxDownload, "max-download", "limit the download speed, such as 50Mbit, except from members on your LAN; 0 is no limit")
+	flags.Var(orUnlimited{&o.limits.MaxUpload}, "max-upload", "limit the upload speed, such as 5Mbit or 1MB/s, except to members on your LAN; unlimited is no limit")
+	flags.Var(orUnlimited{&o.limits.MaxDownload}, "max-download", "limit the download speed, such as 50Mbit, except from members on your LAN; unlimited is no limit")
 	flags.IntVar(&o.maxConnections, "max-connections", 0, fmt.Sprintf("limit the number of connections to peers; a tracker is let in beyond it (default %d for volunteers)", usualConnections))
 	flags.BoolVar(&o.noRelay, "no-relay", false, "do not fetch weights in order to pass them on to other peers")
 	flags.BoolVar(&o.wholeLink, "whole-link", false, "use all your bandwidth, as suits a server, instead of slowing down for other traffic (always on for the seed, except in kestrel share)")
 	flags.BoolVar(&o.noLAN, "no-lan", false, "do not look for the swarm's members on your own network, nor announce this machine there")
 	flags.BoolVar(&o.trustProxy, "trust-proxy", false, "send HTTPS_PROXY the names that this machine cannot look up, and rely on it to keep a swarm out of your own network")
-	flags.Var(&o.limits.MonthlyCap, "monthly-cap", "stop all traffic until next month after sending and receiving this much, such as 500GB, not counting members on your LAN; 0 is no limit")
+	flags.Var(orUnlimited{&o.limits.MonthlyCap}, "monthly-cap", "stop all traffic until next month after sending and receiving this much, such as 500GB, not counting members on your LAN; unlimited is no limit")
 	flags.Var(&o.limits.QuietHours, "quiet-hours", "stop all traffic in these hours of each day, such as 18:00-23:00")
 	flags.BoolVar(&o.limits.Paused, "paused", false, "stop all traffic until kestrel resume")
 	flags.Lookup("paused").Hidden = true
@@ -68,7 +69,7 @@ func (o *nodeOptions) declareChatter(cmd *cobra.Command) {
 	o.engine.declare(cmd)
 	o.limits.Headroom = defaultHeadroom
 	flags := cmd.Flags()
-	flags.Var(&o.limits.Cache, "cache", "limit the disk that is used for your own chats' weights, such as 100GB; 0 is no limit")
+	flags.Var(orUnlimited{&o.limits.Cache}, "cache", "limit the disk that is used for your own chats' weights, such as 100GB; unlimited is no limit")
 	flags.Var(gigabytesIfBare{&o.limits.Headroom}, "headroom", "always leave this much of the disk free")
 	flags.DurationVar(&o.patience, "patience", exchange.DefaultPatience, "give up on a download after this long without any progress")
 	flags.DurationVar(&o.tokenTime, "token-time", 0, "make synthetic (test) models spend this long on each token, as a real model would")
@@ -164,3 +165,13 @@ func (l *hostList) Set(text string) (err error) {
 func (l *hostList) String() string { return strings.Join(*l, ",") }
 
 func (*hostList) Type() string { return "string" }
+
+// orUnlimited is a limit that also takes the word unlimited, which it keeps as zero.
+type orUnlimited struct{ pflag.Value }
+
+func (l orUnlimited) Set(text string) error {
+	if text == "unlimited" {
+		text = "0"
+	}
+	return l.Value.Set(text)
+}
