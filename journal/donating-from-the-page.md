@@ -13,5 +13,5 @@ To stop, the donor is marked as leaving and finishes in the background, as it do
 - Run `kestrel leave` for Stop. It stops the process, and its service, so the page and the chats would go with the donor.
 - Restart the nodes in the process. There is one way to start a donor, and one way to delete its copies.
 
-**What it costs.** A reply in progress ends. The folder is unlocked for a moment, and if another command takes it then, the process exits.
+**What it costs.** It [waits for the replies in progress](bugs/starting-to-donate-ends-a-reply.md). The folder is unlocked for a moment, and if another command takes it then, the process exits.
 A later `kestrel serve` does not donate, because a saved `disk` has never made it do so. The page and the command both say that.

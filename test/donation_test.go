@@ -3,9 +3,11 @@
 package test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -98,4 +100,59 @@ func stopDonating(t *testing.T, d *daemon) {
 	response, err := http.DefaultClient.Do(stop)
 	wantWords(t, fetch(t, response, err), "200")
 	awaitPage(t, d, "/ui/donation", `"leaving":true`)
+}
+
+func TestStartingToDonateLetsAReplyEndAndLosesNoModel(t *testing.T) {
+	t.Parallel()
+	for name, donate := range map[string]func(*testing.T, *machine, *daemon){
+		"command": func(_ *testing.T, m *machine, _ *daemon) { m.run("donate", "--disk", "100kB") },
+		"page": func(t *testing.T, _ *machine, d *daemon) {
+			response, err := http.PostForm(d.URL+"/ui/donation", url.Values{"size": {"100kB"}})
+			wantWords(t, fetch(t, response, err), "200")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newSwarm(t).volunteer()
+			m.run("pull", "--all", model)
+			serving := m.daemon("serve", "--token-time", "50ms")
+			response, err := http.Post(serving.URL+"/v1/chat/completions", "application/json",
+				strings.NewReader(`{"model": "`+model+`", "stream": true, "max_tokens": 80, "messages": [{"role": "user", "content": "hi"}]}`))
+			check(t, err)
+			donate(t, m, serving)
+			wantWords(t, fetch(t, response, nil), `"finish_reason":"length"`, "[DONE]")
+			awaitPage(t, serving, "/ui/state", `"cap_bytes":100000`)
+			response, err = http.Get(serving.URL + "/ui/map?model=" + model)
+			wantWords(t, fetch(t, response, err), fmt.Sprintf(`"local_slices":%d,`, len(m.slices(wire.Chatter))))
+		})
+	}
+}
+
+func TestThePageOfServeShowsAndFreesAnEarlierDonation(t *testing.T) {
+	t.Parallel()
+	m := newReadySwarm(t).volunteer()
+	donor := m.daemon("donate", "--disk", "10MB")
+	eventually(t, "the donor has copies", func() bool { return len(m.slices(wire.Donor)) > 0 })
+	donor.kill()
+	serving := m.daemon("serve")
+	response, err := http.Get(serving.URL + "/ui/donation")
+	if text := fetch(t, response, err); !regexp.MustCompile(`"unserved_bytes":[1-9]`).MatchString(text) {
+		t.Fatalf("the page is told %s", text)
+	}
+	stopDonating(t, serving)
+	eventually(t, "the donor's disk is free", func() bool { return len(m.slices(wire.Donor)) == 0 })
+}
+
+func TestStoppingOnThePageDuringAPauseOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	m := newReadySwarm(t).volunteer()
+	m.run("config", "disk", "10MB")
+	donor := m.daemon("donate")
+	eventually(t, "the donor has copies", func() bool { return len(m.slices(wire.Donor)) > 0 })
+	m.run("pause")
+	stopDonating(t, donor)
+	donor.kill()
+	awaitPage(t, m.daemon("donate"), "/ui/donation", `"leaving":true`)
+	m.run("resume")
+	eventually(t, "the donor's disk is free", func() bool { return len(m.slices(wire.Donor)) == 0 })
 }

@@ -23,6 +23,10 @@ import (
 // shares that donor's links from its start, so to begin donating the process closes its nodes and runs as kestrel donate does.
 type donation struct {
 	env *environment
+	// earlierBytes returns the size of the copies that an earlier run has donated. It is for a run without a donor.
+	earlierBytes func() units.Bytes
+	// awaitReplies waits until closeNodes would end no chat. It is set before the page is served.
+	awaitReplies func(context.Context) error
 
 	mu sync.Mutex
 	// donor is the donor that is running, if any, and leaving means that it has been told to give its copies up.
@@ -30,19 +34,21 @@ type donation struct {
 	leaving bool
 	// closeNodes ends the present run. It is nil until the page is served.
 	closeNodes context.CancelFunc
-	// nextSize is the size with which the process is to run next, or is empty.
+	// restarts means that the process is to run as a donor next. That one has nextSize, or if that is empty, only leaves.
+	restarts bool
 	nextSize string
-	// saved has the settings that were saved when nextSize was set.
+	// saved has the settings that were saved when restarts was set.
 	saved map[string]string
 }
 
 // runVolunteer calls run, and then runs a donor for as often as the owner asks for one.
 func runVolunteer(ctx context.Context, env *environment, run func(context.Context, *environment) error) error {
 	for restarted := false; ; restarted = true {
-		d := &donation{env: env}
+		d := &donation{env: env, earlierBytes: sync.OnceValue(env.dir.DonatedBytes)}
 		env.donation = d
 		err := run(ctx, env)
 		d.mu.Lock()
+		restarts := d.restarts
 		size, saved, served := d.nextSize, d.saved, d.closeNodes != nil
 		d.mu.Unlock()
 		switch {
@@ -52,21 +58,23 @@ func runVolunteer(ctx context.Context, env *environment, run func(context.Contex
 			env.daemonLog().Error("cannot start donating, so this kestrel only serves chats", "error", err)
 			env.runsAs, run = "serve", runServe
 			continue
-		case err != nil || size == "":
+		case err != nil || !restarts:
 			return err
 		}
 		if env.cmd.Flags().Lookup("disk") == nil {
 			declareDisk(env, env.cmd)
 		}
-		if err := env.cmd.Flags().Set("disk", size); err != nil {
-			return err
+		if size != "" {
+			if err := env.cmd.Flags().Set("disk", size); err != nil {
+				return err
+			}
+			node.CancelLeaving(env.dir.Node(wire.Donor))
 		}
 		// These were applied as they were saved. Reading them again would undo what kestrel donate has asked for since.
 		for _, name := range volunteer.LiveSettings() {
 			env.savedAtStart[name] = saved[name]
 		}
 		env.diskIsDefault = false
-		node.CancelLeaving(env.dir.Node(wire.Donor))
 		env.runsAs, run = "donate", runDonate
 	}
 }
@@ -111,23 +119,54 @@ func (d *donation) start(size string, save bool) error {
 			return err
 		}
 	}
-	d.nextSize, d.saved = size, d.env.savedSettings()
-	d.closeNodes()
+	d.restart(size)
 	return nil
 }
 
+// restart ends the present run, which must be serving its page. The caller must hold d.mu.
+func (d *donation) restart(size string) {
+	d.restarts = true
+	d.nextSize = size
+	d.saved = d.env.savedSettings()
+	d.closeNodes()
+}
+
 // Start implements web.Donation.
-func (d *donation) Start(size string) error { return d.start(size, true) }
+func (d *donation) Start(ctx context.Context, size string) error {
+	if err := d.awaitReplies(ctx); err != nil {
+		return err
+	}
+	return d.start(size, true)
+}
+
+// UnservedBytes implements web.Donation.
+func (d *donation) UnservedBytes() int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.donor != nil {
+		return 0
+	}
+	return int64(d.earlierBytes())
+}
 
 // Stop implements web.Donation. The donor leaves as one does that kestrel leave could not finish with, and so goes on
 // leaving after a restart.
-func (d *donation) Stop() error {
+func (d *donation) Stop(ctx context.Context) error {
+	needsDonor := d.UnservedBytes() > 0
+	if needsDonor {
+		if err := d.awaitReplies(ctx); err != nil {
+			return err
+		}
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.donor == nil {
+	switch {
+	case needsDonor && d.closeNodes != nil:
+		node.MarkLeaving(d.env.dir.Node(wire.Donor))
+		d.restart("")
+	case d.donor == nil:
 		return errors.New("this machine is not donating")
-	}
-	if !d.leaving {
+	case !d.leaving:
 		d.leaving = true
 		node.MarkLeaving(d.env.dir.Node(wire.Donor))
 		d.donor.FinishLeaving()

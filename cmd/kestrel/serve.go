@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -57,7 +58,17 @@ func runServe(ctx context.Context, env *environment) (err error) {
 // serveVolunteer serves the volunteer's page, the chat APIs and the control socket until node n fails or the command is
 // stopped.
 func serveVolunteer(ctx context.Context, env *environment, p *volunteer.Process, n node.Member, chatter func() (*node.Chatter, error), running monitor.Nodes) error {
-	mux := site(web.Volunteer(running, p.Traffic), running)
+	openImports := sync.OnceFunc(func() {
+		if env.dir.HasImports() {
+			_, _ = chatter() // Only a chatter knows what is in the owner's files. If it cannot start, the page shows the rest.
+		}
+	})
+	shown := func() []node.Member {
+		openImports()
+		return running()
+	}
+	mux := site(web.Volunteer(shown, p.Traffic), running)
+	env.donation.awaitReplies = p.AwaitReplies
 	web.Controls{
 		API: mux, Chatter: chatter,
 		Settings: func(ctx context.Context) (map[string]string, error) {

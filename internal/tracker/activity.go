@@ -16,7 +16,12 @@ func (t *Tracker) claims() (sum wire.Claims) {
 		}
 		sentBytesPerS := min(s.activity.SentBytesPerS, maxBelievedBytes)
 		sum.SentBytesPerS += sentBytesPerS
-		sum.UpBytesPerS += max(min(s.peer.UpBytesPerS, maxBelievedBytes), sentBytesPerS)
+		usableBytesPerS := sentBytesPerS
+		// A chatter may have nothing that others want, so its idle uplink would hide a shortage.
+		if s.peer.Role != wire.Chatter {
+			usableBytesPerS = max(min(s.peer.UpBytesPerS, maxBelievedBytes), sentBytesPerS)
+		}
+		sum.UpBytesPerS += usableBytesPerS
 		if s.activity.ChatWaits && s.peer.Role == wire.Chatter {
 			lateMs = append(lateMs, s.activity.LateMs)
 		}

@@ -16,3 +16,20 @@ func TestASeedsUploadIsCountedThoughItHasMeasuredNoUplink(t *testing.T) {
 	s.Seed.TrackerClient.SetActivity(func() wire.Activity { return wire.Activity{Stated: true, SentBytes: sentBytes.Add(1e6)} })
 	s.Await("the tracker sees the seed send", func() bool { return s.Trackers[0].Tracker.SeedBytesPerS() > 0 })
 }
+
+func TestAChattersIdleUplinkIsNotSpareUpload(t *testing.T) {
+	t.Parallel()
+	const uplink = 1e10
+	s := trackertest.New(t, 1)
+	chatter := s.Add(wire.Chatter, 0).Start()
+	chatter.TrackerClient.SetLoad(func() (int64, float64) { return uplink, 0 })
+	chatter.TrackerClient.SetActivity(func() wire.Activity { return wire.Activity{Stated: true, ChatWaits: true} })
+	var claims wire.Claims
+	s.Await("the tracker sees the chat wait", func() bool {
+		claims = s.Trackers[0].Tracker.Status().Claims
+		return claims.WaitingChats == 1
+	})
+	if claims.UpBytesPerS >= uplink {
+		t.Errorf("the swarm is said to have %d bytes a second", claims.UpBytesPerS)
+	}
+}

@@ -31,7 +31,7 @@ type Claims struct {
 	// MedianLateMs and P99LateMs are taken over the chats that are waiting.
 	MedianLateMs int64 `json:"median_late_ms"`
 	P99LateMs    int64 `json:"p99_late_ms"`
-	// SentBytesPerS is the upload that is in use, and UpBytesPerS is the sum of the peers' uplinks, as far as they have measured those.
+	// SentBytesPerS is the upload that is in use, and UpBytesPerS is that plus what seeds and donors have to spare, as far as they have measured it.
 	SentBytesPerS int64 `json:"sent_bytes_per_s"`
 	UpBytesPerS   int64 `json:"up_bytes_per_s"`
 }

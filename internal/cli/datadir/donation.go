@@ -16,12 +16,12 @@ import (
 // CheckDonation checks a size that the owner offers to donate, and makes the data folder. It returns an error if the
 // size must be a mistake. Otherwise it returns how much of that size the disk has room for now, with headroom left free.
 func (d Dir) CheckDonation(size, headroom units.Bytes) (available units.Bytes, _ error) {
-	const minSize = 50 * units.KB // A --disk size below this has surely been typed without its unit.
+	const minSize = 50 * units.KB // A smaller size has most likely been typed without its unit.
 	switch {
 	case size == 0:
 		return 0, errors.New("say how much disk to give, such as --disk 20GB")
 	case size < minSize:
-		return 0, fmt.Errorf("--disk is only %d bytes; give it a unit, such as 20GB or 500MB", size)
+		return 0, fmt.Errorf("%d bytes of disk are too few to donate; give a size such as 20GB or 500MB", size)
 	}
 	if err := d.Create(); err != nil {
 		return 0, fmt.Errorf("cannot create the data folder: %w", err)

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/interrupt"
 	"github.com/kestrel-commons/kestrel/internal/cli/maxprocs"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 	"github.com/kestrel-commons/kestrel/internal/durable"
 	"github.com/kestrel-commons/kestrel/internal/httpd/control"
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -175,7 +176,10 @@ func (p *Process) Status(context.Context) (control.Status, error) {
 // Change applies a setting at once, or returns false if the setting needs a restart. An empty value means the default.
 func (p *Process) Change(ctx context.Context, name, value string, force bool) (applied bool, _ error) {
 	if name == DonateSetting && p.cfg.Donate != nil {
-		err := p.cfg.Donate(value)
+		err := p.AwaitReplies(ctx)
+		if err == nil {
+			err = p.cfg.Donate(value)
+		}
 		return err == nil, err
 	}
 	p.mu.Lock()
@@ -206,6 +210,21 @@ func (p *Process) Change(ctx context.Context, name, value string, force bool) (a
 		p.donor.Donor().Force(ctx)
 	}
 	return true, nil
+}
+
+// AwaitReplies waits until no chat is in progress, and the last one's client has had a moment to get the end of its reply.
+func (p *Process) AwaitReplies(ctx context.Context) error {
+	const moment = 200 * time.Millisecond
+	for wasIdle := false; ; {
+		p.mu.Lock()
+		chatter := p.chatter
+		p.mu.Unlock()
+		isIdle := chatter == nil || !chatter.IsChatting()
+		if (isIdle && wasIdle) || !ctxtime.Sleep(ctx, moment) {
+			return ctx.Err()
+		}
+		wasIdle = isIdle
+	}
 }
 
 // LiveSettings returns the settings that Change applies at once.

@@ -31,10 +31,13 @@ type Controls struct {
 
 // Donation starts and stops the donating of disk.
 type Donation interface {
-	// Start begins to donate disk of a size, such as 20GB. The page may be away for a moment after it has returned.
-	Start(size string) error
+	// Start begins to donate disk of a size, such as 20GB, once no reply is in progress. The page may be away for a moment
+	// after it has returned.
+	Start(ctx context.Context, size string) error
 	// Stop makes the donor pass its copies on, and delete each once that is safe. It does not wait for that.
-	Stop() error
+	Stop(context.Context) error
+	// UnservedBytes returns the size of the donated copies that are on the disk while no donor is running.
+	UnservedBytes() int64
 	// Leaving reports whether the donor has been stopped in that way.
 	Leaving() bool
 }
@@ -54,7 +57,7 @@ func (c Controls) Mount(mux *http.ServeMux) {
 	mux.Handle("GET /ui/donation", jsonHandler(c.donation))
 	if c.Donation != nil {
 		mux.Handle("POST /ui/donation", jsonHandler(c.donate))
-		mux.Handle("DELETE /ui/donation", jsonHandler(func(*http.Request) (any, error) { return nil, c.Donation.Stop() }))
+		mux.Handle("DELETE /ui/donation", jsonHandler(func(r *http.Request) (any, error) { return nil, c.Donation.Stop(r.Context()) }))
 	}
 }
 
@@ -68,7 +71,15 @@ func (c Controls) remove(r *http.Request) (any, error) {
 }
 
 func (c Controls) donation(*http.Request) (any, error) {
-	return map[string]bool{"leaving": c.Donation != nil && c.Donation.Leaving()}, nil
+	var state struct {
+		Leaving       bool  `json:"leaving"`
+		UnservedBytes int64 `json:"unserved_bytes"`
+	}
+	if c.Donation != nil {
+		state.Leaving = c.Donation.Leaving()
+		state.UnservedBytes = c.Donation.UnservedBytes()
+	}
+	return state, nil
 }
 
 func (c Controls) donate(r *http.Request) (any, error) {
@@ -76,7 +87,7 @@ func (c Controls) donate(r *http.Request) (any, error) {
 	if err := checkUnit("disk", size); err != nil {
 		return nil, err
 	}
-	return nil, c.Donation.Start(size)
+	return nil, c.Donation.Start(r.Context(), size)
 }
 
 // setIdleGoal sets how much of a model the chatter downloads in the background, while the link is idle.

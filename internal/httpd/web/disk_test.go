@@ -38,9 +38,10 @@ type notedDonation struct {
 	leaving atomic.Bool
 }
 
-func (d *notedDonation) Start(size string) error { d.size.Store(size); return nil }
-func (d *notedDonation) Stop() error             { d.leaving.Store(true); return nil }
-func (d *notedDonation) Leaving() bool           { return d.leaving.Load() }
+func (d *notedDonation) Start(_ context.Context, size string) error { d.size.Store(size); return nil }
+func (d *notedDonation) Stop(context.Context) error                 { d.leaving.Store(true); return nil }
+func (d *notedDonation) UnservedBytes() int64                       { return 0 }
+func (d *notedDonation) Leaving() bool                              { return d.leaving.Load() }
 
 func TestThePageStartsAndStopsDonating(t *testing.T) {
 	t.Parallel()

@@ -115,7 +115,7 @@ func (s *replies) follow(w http.ResponseWriter, r *http.Request) {
 	found := s.byID[r.PathValue("id")]
 	s.mu.Unlock()
 	if found == nil {
-		http.Error(w, "The reply was cut off, because Kestrel was restarted or this page was away for too long.", http.StatusNotFound)
+		http.Error(w, "The message never reached Kestrel, or else its reply was lost because Kestrel was restarted or this page was away for too long.", http.StatusNotFound)
 		return
 	}
 	if r.FormValue("whole") != "" && !found.isDone() {

@@ -60,6 +60,8 @@ type donation struct {
 	Slices    int   `json:"slices"`
 	UsedBytes int64 `json:"used_bytes"`
 	CapBytes  int64 `json:"cap_bytes"`
+	// RoomBytes is as much of CapBytes as the disk has room for.
+	RoomBytes int64 `json:"room_bytes"`
 }
 
 func (v volunteer) state(*http.Request) (any, error) {
@@ -98,7 +100,7 @@ func (s *volunteerState) add(n node.Member) {
 	switch n := n.(type) {
 	case *node.Donor:
 		used, capBytes := n.Store().Room.Usage()
-		s.Donor = &donation{len(n.Store().List()), used, capBytes}
+		s.Donor = &donation{len(n.Store().List()), used, capBytes, n.Store().Room.CapacityBytes()}
 	case *node.Chatter:
 		s.Waiting = waiting{stats.AwaitedSlices, stats.AwaitedBytes, stats.Sources, stats.ReceivedBytes, n.DownloadLimit(), n.FirstToken(), n.ShutOut()}
 	}
@@ -153,7 +155,7 @@ func (v volunteer) grid(r *http.Request) (any, error) {
 	for i := range g.Cells {
 		slice := m.Slice(i)
 		for _, n := range nodes {
-			g.Cells[i] = max(g.Cells[i], whereIs(n, slice))
+			g.Cells[i] = max(g.Cells[i], whereIs(n, slice, len(nodes) == 1))
 		}
 		g.Fetched = g.Fetched || g.Cells[i] == fetched
 		if g.Cells[i] == donated || g.Cells[i] == fetched {
@@ -164,9 +166,15 @@ func (v volunteer) grid(r *http.Request) (any, error) {
 	return g, nil
 }
 
-func whereIs(n node.Member, slice manifest.Slice) byte {
+func whereIs(n node.Member, slice manifest.Slice, isAlone bool) byte {
 	_, isDonor := n.(*node.Donor)
+	// The other role's slices are on this machine even while its node is not running.
+	siblingHas := isAlone && volunteerOf(n).Store().Sibling.Has(slice.Hash)
 	switch chunks := volunteerOf(n).Store().Have(slice.Hash).Len(); {
+	case isDonor && siblingHas:
+		return fetched
+	case siblingHas && chunks < slice.Chunks():
+		return donated
 	case chunks == 0:
 		return elsewhere
 	case chunks < slice.Chunks():

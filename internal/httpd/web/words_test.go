@@ -70,3 +70,24 @@ func TestThePageSaysThatNothingWasRemovedUntilTheChatChanges(t *testing.T) {
 	page.click("#new")
 	page.want(`document.querySelector("#remove-refusal").textContent`, "")
 }
+
+func TestThePageSaysThatTheDiskIsSmallerThanTheDonation(t *testing.T) {
+	t.Parallel()
+	page := browse(t, serve(t, "", siteWith(nodetest.New(t).StartDonor(node.Config{DiskBytes: 1e15}), nil)))
+	page.await("#kept", "textContent", "the disk has room for only")
+	page.await("#limits", "textContent", "which needs a size")
+}
+
+func TestAMessageThatWasNeverSentIsNotSaidToHaveHadAReply(t *testing.T) {
+	t.Parallel()
+	page := scriptedPage(t)
+	page.await("#send", "matches(':enabled')", "true")
+	page.text(`String(window.fetch = ((real) => (url, options) =>
+		options?.method === "PUT" ? Promise.reject(new TypeError("Failed to fetch")) : real(url, options))(fetch))`)
+	page.say("hello")
+	page.await("#messages .error", "textContent", "connection to Kestrel")
+	page.click("#conversations button:first-child")
+	page.await("#messages footer", "textContent", "later replies will not see this message")
+	page.do(chromedp.Reload())
+	page.await("#messages .error", "textContent", "never reached Kestrel")
+}

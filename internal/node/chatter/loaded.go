@@ -218,6 +218,13 @@ func (l *loadedModels) describe(m *manifest.Manifest) (r inventory.Running, load
 	return inventory.Running{Chats: model.chats, UnloadsAt: model.unloadsAt, Device: f.Device, ContextTokens: f.ContextTokens, MemoryBytes: f.MemoryBytes}, true
 }
 
+// IsChatting reports whether a chat is in progress.
+func (c *Chatter) IsChatting() bool {
+	c.models.mu.Lock()
+	defer c.models.mu.Unlock()
+	return slices.ContainsFunc(c.models.all, func(model *loadedModel) bool { return model.chats > 0 })
+}
+
 // whileUnloaded closes every engine and calls f, and lets no chat start until f has returned. It fails if a chat is in
 // progress with any model, since models may share slices.
 func (l *loadedModels) whileUnloaded(f func()) error {

@@ -95,6 +95,12 @@ func NewWait(layout *manifest.Layout, lacking func(slice int) int64, firstGuess 
 func (w *Wait) Ask(indexes []int, now time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	// An engine may take a prompt through the layers in several passes, of which the earlier say little about the next.
+	isInEarlierLayer := func(i int) bool { return w.layout.Layer(i) >= 0 && w.layout.Layer(i) < w.reached }
+	if slices.ContainsFunc(indexes, isInEarlierLayer) {
+		w.lacked = nil
+		w.reached = -1
+	}
 	if w.lacked == nil {
 		if !slices.ContainsFunc(indexes, func(i int) bool { return w.lacking(i) > 0 }) {
 			return

@@ -97,3 +97,25 @@ func TestAChatThatHasItsWeightsShowsNoBar(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestEachPassThroughTheLayersHasAnEstimateOfItsOwn(t *testing.T) {
+	l := layout(t)
+	here := make([]bool, l.Len())
+	w := estimate.NewWait(l, func(i int) int64 {
+		if here[i] || i < l.Dense() {
+			return 0
+		}
+		return int64(l.SliceBytes(i))
+	}, 0.1)
+	// One slice comes each second, until the second pass is half over.
+	now := time.Unix(0, 0)
+	for step := range l.Layers() * 3 / 2 {
+		slice, _ := l.Expert(step%l.Layers(), step/l.Layers())
+		w.Ask([]int{slice}, now)
+		here[slice] = true
+		now = now.Add(time.Second)
+	}
+	if got := w.Estimate(now).LeftS; math.Abs(got-float64(l.Layers()/2)) > 1 {
+		t.Errorf("%.1f s are said to be left, want %d", got, l.Layers()/2)
+	}
+}

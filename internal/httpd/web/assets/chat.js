@@ -217,7 +217,8 @@ function showTurn(turn, item) {
 
   const notes = reply.tokens ? [count(reply.tokens, "token"), `${reply.tokensPerS.toFixed(1)} tokens/s`] : [];
   if (reply.cutShort && !live) notes.push(reply.tokens ? "reached the limit on tokens" : reply.replyId ? "unfinished" : "stopped");
-  if (!live && !reply.replyId && conversations.isLeftOut(reply)) notes.push("later replies will not see this message");
+  const mayStillCome = live || (reply.replyId && !lost.has(reply.replyId));
+  if (!mayStillCome && conversations.isLeftOut(reply)) notes.push("later replies will not see this message");
   const { version, retired, confirmed } = reply.version ?? {};
   if (retired) notes.push(`from version ${version}, which the operator has ${retired}`);
   else if (version && !confirmed) notes.push(`from version ${version}, which no tracker could confirm as the newest`);

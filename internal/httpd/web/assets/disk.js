@@ -25,14 +25,15 @@ async function act(id, request) {
  * @param {Ask} ask
  * @param {{ slices: number } | null} donor
  * @param {boolean} isLeaving
+ * @param {number} unservedBytes is the size of the copies that an earlier run has donated.
  */
-export function showDonation(ask, donor, isLeaving) {
+export function showDonation(ask, donor, isLeaving, unservedBytes) {
   const isDonating = donor !== null && !isLeaving;
   byId("donate").hidden = isDonating;
-  byId("leave").hidden = !isDonating;
+  byId("leave").hidden = !isDonating && unservedBytes === 0;
   byId("leaving").hidden = !isLeaving;
   byId("leaving").textContent = donor?.slices
-    ? "Donating has stopped. Each copy is passed on, and deleted once the swarm has proved that it has another. Leave Kestrel running until then; kestrel leave says why any remain."
+    ? "Donating has stopped. Each copy is passed on, and deleted once the swarm has proved that it has another. Leave Kestrel running until then, or start it again without --disk; kestrel leave says why any remain."
     : "Donating has stopped, and the disk is free again. Thank you.";
   byId("donate").onsubmit = (event) => {
     event.preventDefault();

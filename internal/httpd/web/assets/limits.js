@@ -16,7 +16,7 @@ export async function refresh(isDonor) {
   $("#pause").onclick = () => change("paused", paused ? "" : "true");
   form.elements.disk.parentElement.hidden = !isDonor;
   for (const field of form.elements) {
-    if (field !== document.activeElement && !field.ariaInvalid) field.value = limits[field.name];
+    if (field !== document.activeElement && !field.ariaInvalid) field.value = limits[field.name].replace(/^0$/, "unlimited");
   }
 }
 

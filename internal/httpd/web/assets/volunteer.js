@@ -61,8 +61,9 @@ async function refresh() {
   else if (state.shut_out) showLink(`Shut out: ${state.shut_out.replaceAll("`", "")}`, false);
   else if (state.trackers > 0) showLink(`Connected to ${count(state.trackers, "tracker")}`, true);
   else showLink("No tracker answers; what is on this machine still works", false);
-  const { leaving } = await get("ui/donation");
-  showDonation(ask, state.donor, leaving);
+  const { leaving, unserved_bytes: unservedBytes } = await get("ui/donation");
+  showDonation(ask, state.donor, leaving, unservedBytes);
+  showKept(state.donor, unservedBytes);
   await limits.refresh(Boolean(state.donor) && !leaving);
 
   chat.offer([...state.models.map((m) => m.name), ...state.withdrawn]);
@@ -74,7 +75,7 @@ async function refresh() {
   }
   const grid = await get(`ui/map?model=${encodeURIComponent(model.name)}`);
   showModel(model, grid);
-  // A donor's process starts its chatter only on demand, and until then cannot tell what the owner's chats have fetched.
+  // A donor's process starts its chatter only on demand, and until then cannot see the slices that chats have only begun.
   showRemove(ask, grid.fetched || state.donor ? model.name : "");
   showIdle(model, grid, bytesPerS);
   if (forecastFor !== model.name && !chat.isReplying()) {
@@ -158,13 +159,18 @@ function showGiving(state, upRate, downRate) {
   showFigure("month", bytes(traffic.month_bytes), traffic.monthly_cap_bytes ? `of ${bytes(traffic.monthly_cap_bytes)}` : "no limit");
   showFigure("sent", bytes(traffic.sent_bytes), `${bytes(upRate)}/s`);
   showFigure("received", bytes(traffic.received_bytes), `${bytes(downRate)}/s`);
-  // A mirror, or a donor that is leaving, may have the largest integer for its limit.
-  const limit = Number.isSafeInteger(donor?.cap_bytes) ? `; the limit is ${bytes(donor.cap_bytes)}` : "";
-  if (donor) showFigure("kept", bytes(donor.used_bytes), count(donor.slices, "slice") + limit);
-  else showFigure("kept", "–", "not donating");
   const paths = Object.entries(state.paths).filter(([, n]) => n > 0);
   const total = paths.reduce((sum, [, n]) => sum + n, 0);
   showFigure("neighbours", number(total), paths.map(([path, n]) => `${n} ${pathWords[path] ?? path}`).join("; ") || "none needed yet");
+}
+
+function showKept(donor, unservedBytes) {
+  // A mirror, or a donor that is leaving, may have the largest integer for its limit.
+  let limit = Number.isSafeInteger(donor?.cap_bytes) ? `; the limit is ${bytes(donor.cap_bytes)}` : "";
+  if (limit && donor.room_bytes < donor.cap_bytes) limit += `, but the disk has room for only ${bytes(Math.max(0, donor.room_bytes))}`;
+  if (donor) showFigure("kept", bytes(donor.used_bytes), count(donor.slices, "slice") + limit);
+  else if (unservedBytes > 0) showFigure("kept", bytes(unservedBytes), "donated earlier; not donating now");
+  else showFigure("kept", "–", "not donating");
 }
 
 // showWaiting shows the progress toward the first token. Once the reply has begun, it shows what any pause in the reply is

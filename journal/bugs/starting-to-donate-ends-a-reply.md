@@ -1,0 +1,15 @@
+# Starting to donate ended every reply in progress
+
+**Fixed.**
+
+**Found by** an outside test of the chat page.
+
+**How it showed.** `kestrel donate` beside a running `serve`, or **Donate disk**, broke off other clients' streams.
+
+**Cause.** The process [restarts its nodes](../donating-from-the-page.md) to donate.
+
+**Fix.** The request first waits until no chat is in progress. To refuse instead would have failed a command that works today.
+
+**Cost.** On a machine that never stops chatting, the command waits until it is interrupted. A request that arrives during the restart still fails, and a pull through `serve` must be run again.
+
+**Test.** `TestStartingToDonateLetsAReplyEndAndLosesNoModel`.
