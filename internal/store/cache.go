@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -118,7 +119,8 @@ func (c *Cache) free(need retain.Need) {
 	if c.checkCap() != nil {
 		return
 	}
-	s.delete(func() []retain.Permit {
+	// After an error nothing has been deleted, and a later call tries again.
+	_ = c.evict(func() []retain.Permit {
 		need.CapBytes = max(need.CapBytes, s.index.heldBytes()-s.opts.CapBytes)
 		permits, _ := s.facts().Evict(need)
 		return permits
@@ -245,7 +247,7 @@ func (c *Cache) makeRoom(added footprint, evict bool, spared func(manifest.Hash)
 	if need.DiskBytes > 0 {
 		c.lookForSnapshot(victims)
 	}
-	s.delete(func() []retain.Permit {
+	unrecorded := c.evict(func() []retain.Permit {
 		switch permits, left := plan(); {
 		case left.Met():
 			if step := s.index.firstStep(permits); need.DiskBytes > 0 && len(step) < len(permits) {
@@ -265,7 +267,37 @@ func (c *Cache) makeRoom(added footprint, evict bool, spared func(manifest.Hash)
 		}
 		return nil
 	})
-	return err
+	return cmp.Or(unrecorded, err)
+}
+
+// evict deletes the slices that plan permits, as Store.delete does. A slice that stays only because a turn holds it would show what that
+// turn has used. So if its use is to be hidden, it is first treated as one that the turn has added.
+func (c *Cache) evict(plan func() []retain.Permit) error {
+	s := c.store
+	for {
+		var telling []*entry
+		s.delete(func() []retain.Permit {
+			permits := plan()
+			for _, f := range s.facts().SparedForTurns(permits) {
+				if e := f.(*entry); e.hidesUse {
+					telling = append(telling, e)
+					permits = nil
+				}
+			}
+			return permits
+		})
+		if len(telling) == 0 {
+			return nil
+		}
+		for _, e := range telling {
+			if err := s.opts.BeforeAdd(e.slice.Hash); err != nil {
+				return err
+			}
+			s.mu.Lock()
+			e.hidesUse = false
+			s.mu.Unlock()
+		}
+	}
 }
 
 // firstStep returns as many of some permits as may be used before the disk is measured again.

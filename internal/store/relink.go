@@ -445,11 +445,30 @@ func SurveyUnfinished(dir string) (hashes []manifest.Hash, _ error) {
 		return nil, nil
 	}
 	err := eachTable(dir, func(_ disk, table *linkTable) {
-		if table.Unfinished {
+		if table.Unfinished || table.mayBeUnfinished() {
 			hashes = slices.AppendSeq(hashes, maps.Keys(table.byHash))
 		}
 	})
 	return hashes, err
+}
+
+// mayBeUnfinished is for the lists of 82c33128, which did not mark those of an unfinished move. Such a list lacks the start of its first
+// file, which has zeros there. A file that cannot be read just now may too.
+func (t *linkTable) mayBeUnfinished() bool {
+	isStart := func(e manifest.Extent) bool { return e.File == 0 && e.Offset == 0 }
+	hasStart := slices.ContainsFunc(t.Slices, func(s linkedSlice) bool { return slices.ContainsFunc(s.Extents, isStart) })
+	if hasStart || t.Inline || len(t.Paths) == 0 {
+		return false
+	}
+	start, err := ctxtime.Within(new(ctxtime.Guard), lookPatience, func() (start [4]byte, _ error) {
+		f, err := os.Open(t.Paths[0])
+		if err == nil {
+			defer f.Close()
+			_, err = f.ReadAt(start[:], 0)
+		}
+		return start, err
+	})
+	return err != nil || start == [4]byte{}
 }
 
 // eachTable calls visit for each list of imported slices in a store's folder. It returns an error if it has missed one that may be

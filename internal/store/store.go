@@ -107,8 +107,8 @@ type Options struct {
 	// Models, if it is set, returns the models whose slices may be in the store, so that each one's dense weights are evicted
 	// after its experts. It is called before a slice is added, so it must be quick, and must not use the store.
 	Models func() []*manifest.Manifest
-	// BeforeAdd, if it is set, is called before a slice gets a file in the folder, and never twice at
-	// once. If it returns an error, the slice is not stored.
+	// BeforeAdd, if it is set, is called before a slice gets a file in the folder, or is spared from eviction for a turn whose use
+	// is hidden, and never twice at once. If it returns an error, the slice is not stored.
 	BeforeAdd func(manifest.Hash) error
 	// MayTakeIn, if it is set, is asked before Cache.Rescan takes in any files. It must not use the store.
 	MayTakeIn func() bool

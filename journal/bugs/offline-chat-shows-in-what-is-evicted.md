@@ -12,6 +12,6 @@ The same followed a private chat that fetched nothing, if the cache was then low
 **Fix.** In a process that is offline or private, a chat does not move the slices that were there at its start. A pull still does.
 
 **Cost.** Those slices are evicted as if that process's chats had not used them, so a model that is only used offline can go before one that was last pulled or used online. C10 now says so.
-A chat that is running still keeps its slices, so lowering the cache in the middle of one can show those.
+A chat that is running still keeps its slices, which [then become private](trimmed-cache-shows-an-offline-chat.md).
 
 **Test.** `TestWhatIsEvictedShowsNothingOfASecretChat`
