@@ -47,6 +47,9 @@ interrupted, keep FILE and run the same command again.`,
 				if m := exported.Model; m.Retired != "" {
 					env.note("This is version %s, which the operator has %s.", m.Ref(), m.Retired)
 				}
+				if len(exported.SharedWith) > 0 {
+					env.note("The weights that this model shares with %s stay in the cache too. `kestrel rm` frees them.", strings.Join(exported.SharedWith, ", "))
+				}
 				return env.report(exported, func(w io.Writer) {
 					fmt.Fprintf(w, "Wrote %s (%s) to %s.\n", exported.Model.Ref(), units.Bytes(exported.Model.Bytes), strings.Join(exported.Paths, ", "))
 				})

@@ -3,9 +3,14 @@
 package durable
 
 import (
+	"context"
+	"errors"
 	"io/fs"
 	"os"
+	"os/exec"
+	"os/user"
 	"path/filepath"
+	"strconv"
 	"syscall"
 )
 
@@ -82,4 +87,28 @@ func IsForeignLink(f *os.File, dir string) bool {
 	}
 	stat := file.Sys().(*syscall.Stat_t)
 	return stat.Nlink > 1 && stat.Uid != folder.Sys().(*syscall.Stat_t).Uid
+}
+
+// OwnerCanRead reports whether the user who owns dir can read the file at path. Only root can find that out, so for anybody
+// else it returns true. It asks the system, in a process of that user, since groups and ACLs count too.
+func OwnerCanRead(dir, path string) bool {
+	info, err := os.Stat(dir)
+	if err != nil || os.Geteuid() != 0 || info.Sys().(*syscall.Stat_t).Uid == 0 {
+		return true
+	}
+	stat := info.Sys().(*syscall.Stat_t)
+	owner := &syscall.Credential{Uid: stat.Uid, Gid: stat.Gid}
+	if account, err := user.LookupId(strconv.Itoa(int(stat.Uid))); err == nil {
+		groups, _ := account.GroupIds()
+		for _, group := range groups {
+			if id, err := strconv.ParseUint(group, 10, 32); err == nil {
+				owner.Groups = append(owner.Groups, uint32(id))
+			}
+		}
+	}
+	probe := exec.CommandContext(context.Background(), "/bin/sh", "-c", `test -r "$1"`, "sh", path)
+	probe.Env = []string{}
+	probe.SysProcAttr = &syscall.SysProcAttr{Credential: owner}
+	_, refused := errors.AsType[*exec.ExitError](probe.Run())
+	return !refused
 }

@@ -12,3 +12,6 @@ func GiveToOwnerAbove(string) {}
 
 // IsForeignLink returns false on Windows, where only somebody who may write a file can link to it.
 func IsForeignLink(*os.File, string) bool { return false }
+
+// OwnerCanRead returns true on Windows.
+func OwnerCanRead(_, _ string) bool { return true }

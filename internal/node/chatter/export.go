@@ -24,6 +24,8 @@ import (
 type Exported struct {
 	Model inventory.Model `json:"model"`
 	Paths []string        `json:"paths"`
+	// SharedWith names the other models, as NAME@VERSION, for which a move has left some weights in the cache.
+	SharedWith []string `json:"shared_with,omitempty"`
 }
 
 // Export writes a model's files exactly as they were published, and fetches whatever slices this machine lacks. The
@@ -85,7 +87,7 @@ func (c *Chatter) Export(ctx context.Context, model, path string) (Exported, err
 	if err != nil {
 		return Exported{}, err
 	}
-	return Exported{c.describe(m), paths}, nil
+	return Exported{Model: c.describe(m), Paths: paths}, nil
 }
 
 // writeModel passes every byte of a model's files to write, which it calls from several goroutines.

@@ -73,7 +73,7 @@ func (c *Chatter) StreamExport(ctx context.Context, model string, to Destination
 	if err == nil {
 		_, err = c.destinations.check(m, to.Path, paths)
 	}
-	return Exported{c.describe(m), paths}, err
+	return Exported{Model: c.describe(m), Paths: paths}, err
 }
 
 // receivingID is in the name of each temporary file of ReceiveExport, so that the next one finds those of one that was killed.

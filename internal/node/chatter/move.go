@@ -24,8 +24,9 @@ import (
 // moveStepBytes is the most of a model that a move has on the disk twice.
 const moveStepBytes = 256 << 20
 
-// Move is like Export, but leaves the files imported, and deletes each slice from the cache as soon as they have it. So it needs
-// little room. If it is interrupted, every slice is in the cache or the files, and a Move to the same path goes on.
+// Move is like Export, but leaves the files imported, and deletes each slice from the cache as soon as they have it, unless
+// another model here shares it. So it needs little room.
+// If it is interrupted, every slice is in the cache or the files, and a Move to the same path goes on.
 // See journal/moving-out.md.
 func (c *Chatter) Move(ctx context.Context, model, path string) (Exported, error) {
 	ctx, cancel := c.within(ctx)
@@ -59,9 +60,19 @@ func (c *Chatter) Move(ctx context.Context, model, path string) (Exported, error
 			return Exported{}, fmt.Errorf("%w of %d slices of %s, so nothing was moved: %s", exchange.ErrNoHolder, len(lacking), inventory.FullName(m), c.retiredReason(m))
 		}
 	}
+	sharers, err := c.otherModels(c.cfg.Metadata.All(), []*manifest.Manifest{m})
+	if err != nil {
+		return Exported{}, err
+	}
+	mv.leaveFor(slices.DeleteFunc(sharers, func(other *manifest.Manifest) bool {
+		return other.Hash() == m.Hash() || !c.isHere(other, []*manifest.Manifest{m})
+	}))
 	err = mv.open()
 	defer closeAll(mv.files)
 	if err := cmp.Or(err, c.saveManifest(m)); err != nil {
+		return Exported{}, err
+	}
+	if err := mv.checkOwnerCanRead(c.cfg.DataDir); err != nil {
 		return Exported{}, err
 	}
 	if err := mv.checkOverwritesNothing(ctx); err != nil {
@@ -80,7 +91,7 @@ func (c *Chatter) Move(ctx context.Context, model, path string) (Exported, error
 		return Exported{}, fmt.Errorf("%w; keep %s, which may have some of the weights already, and run the same command to go on", err, mv.paths[0])
 	}
 	_ = os.Remove(c.moveNote(mv.paths[0])) // A note that stays does no harm.
-	return Exported{c.describe(m), mv.paths}, nil
+	return Exported{Model: c.describe(m), Paths: mv.paths, SharedWith: mv.sharedWith}, nil
 }
 
 // moveNote returns the file that has Config.EndedPrivacy as it was when an unfinished move to a path last ran.
@@ -112,6 +123,38 @@ type move struct {
 	found []int
 	// saved holds those slices that an earlier move or import has seen safely on the files' disk.
 	saved map[manifest.Hash]bool
+	// shared holds the slices that stay in the cache, for the models that sharedWith names.
+	shared     map[manifest.Hash]bool
+	sharedWith []string
+}
+
+// leaveFor has the move leave in the cache whatever some other models have there. The files may go where those cannot follow.
+func (mv *move) leaveFor(others []*manifest.Manifest) {
+	mv.shared = make(map[manifest.Hash]bool)
+	for _, other := range others {
+		shares := false
+		for _, h := range other.HashesOf(allSlices(other)) {
+			isCached := mv.store.Has(h) && !mv.store.Imports.Linked(h)
+			if isCached && mv.manifest.Contains(h) {
+				mv.shared[h] = true
+				shares = true
+			}
+		}
+		if shares {
+			mv.sharedWith = append(mv.sharedWith, inventory.FullName(other))
+		}
+	}
+}
+
+// checkOwnerCanRead returns an error if root has made new files that the owner of the data folder cannot read, and removes them.
+func (mv *move) checkOwnerCanRead(dataDir string) error {
+	if mv.resumes || durable.OwnerCanRead(dataDir, mv.paths[0]) {
+		return nil
+	}
+	for _, path := range mv.paths {
+		_ = os.Remove(path) // It has nothing in it yet.
+	}
+	return fmt.Errorf("nothing was moved, because the user who owns %s could not read %s; run this as that user, or choose a folder that is open to them", dataDir, mv.paths[0])
 }
 
 // inspect returns an error if one of the files exists, unless an earlier move has begun it, or it is imported already.
@@ -339,7 +382,9 @@ func (mv *move) handOver(links []store.Link) error {
 	}
 	var hashes []manifest.Hash
 	for _, link := range links {
-		hashes = append(hashes, link.Hashes.Slice().Hash)
+		if hash := link.Hashes.Slice().Hash; !mv.shared[hash] {
+			hashes = append(hashes, hash)
+		}
 	}
 	mv.store.Cache.DropImported(hashes...)
 	return nil
