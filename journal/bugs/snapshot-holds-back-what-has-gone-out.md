@@ -10,6 +10,8 @@
 
 **Fix.** A node refuses an interim catalogue that holds back a version which it has as released, and reports the conflict. The seed then sees that the version has gone out, and announces the folder's own catalogue, which follows both. No `catch-up` is needed.
 
+At first any node with that version refused. But when the operator goes back to an earlier version, that is every node which has been away since. So the catalogue also says after which version the wait began, and only a node with a later one refuses.
+
 Signing the interim catalogue as a branch of its own would protect nodes of 82c33128 too. It was rejected because `catch-up` needs the true ancestors.
 
 **Cost.** A node that refuses the interim catalogue gets its bans only with the next one.

@@ -99,8 +99,10 @@ type Catalog struct {
 	Retired []RetiredVersion `json:"retired,omitempty"`
 
 	// HeldBack names versions of models that the operator has published, but that this catalogue leaves
-	// out because no seed is running. Only an operator's folder that is catching up reads it.
+	// out because no seed is running.
 	HeldBack []manifest.Hash `json:"held_back,omitempty"`
+	// HeldBackAfter is the version that the swarm was thought to have when they began to wait, or zero if that is not known. See Follows.
+	HeldBackAfter uint64 `json:"held_back_after,omitzero"`
 
 	// DiscardIn is the version in which the operator gave up the last copies of the retired models, or zero. It holds in
 	// that version alone, and is renewed only by changes that retire nothing, so that it never covers a model that is retired later.

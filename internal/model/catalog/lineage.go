@@ -137,7 +137,8 @@ func (c Catalog) Follows(old Catalog) bool {
 	}
 	// The folder that held a version back may not have known that it had gone out, as after a rollback to a snapshot.
 	takesBack := func(h manifest.Hash) bool { return old.IsReleased(h.ModelID()) && !c.IsReleased(h.ModelID()) }
-	if slices.ContainsFunc(c.HeldBack, takesBack) {
+	unexpected := c.HeldBackAfter != 0 && old.Version > c.HeldBackAfter
+	if unexpected && slices.ContainsFunc(c.HeldBack, takesBack) {
 		return c.overrules(old.Epoch)
 	}
 	reachesOld := func(ancestors []Stamp) bool { return len(ancestors) > 0 && ancestors[0].Version <= old.Version }

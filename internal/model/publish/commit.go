@@ -149,6 +149,7 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		d.noteWithdrawals(d.parent)
 		retire(&d.Catalog, d.parent.Models...)
 		d.HeldBack = nil // The folder's own catalogue is never an interim one.
+		d.HeldBackAfter = 0
 		signed, err := d.sign()
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -54,6 +55,7 @@ func (f *Folder) interim(mayHoldBack func(catalog.Model) bool) (envelope []byte,
 		retire(&interim)
 		interim.Profiles = theirs.Profiles
 		interim.HeldBack = f.waitingVersions(d.parent, theirs, heldBack)
+		interim.HeldBackAfter = cmp.Or(theirs.HeldBackAfter, theirs.Version)
 		signer, err := f.loadSigner(d.Key)
 		if err != nil {
 			return err

@@ -204,3 +204,18 @@ func TestAnInterimCatalogueFromASnapshotTakesNoReplacementBack(t *testing.T) {
 		t.Errorf("once it has heard of that, the seed announces %q", facts(c))
 	}
 }
+
+func TestANodeThatWasAwayTakesAnInterimCatalogueThatHoldsBackAReturnToItsVersion(t *testing.T) {
+	f := newPublicFolder(t)
+	var seed loneSeed
+	publishTiny(t, f, "m", 1)
+	away := seed.announce(f)
+	publishTiny(t, f, "m", 2)
+	seed.announce(f)
+	tracker := backUp(t, f)
+	publishTiny(t, f, "m", 1)
+	envelope, heldBack, err := hearing(f, tracker).Interim()
+	if check(t, err); heldBack == nil || !must(catalog.Inspect(envelope)).Follows(away) {
+		t.Errorf("the node refuses the catalogue that holds back %v", heldBack)
+	}
+}
