@@ -5,7 +5,9 @@ package child
 import (
 	"math"
 	"strings"
+	"unicode/utf8"
 
+	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/grammar"
 )
 
@@ -22,6 +24,31 @@ type constraint struct {
 	handle samplerHandle
 	// shownAs has the tokens that the grammar is not shown as they are.
 	shownAs map[token]token
+	// fragments has the text of each token that is not whole characters, and partial is the character with which the reply breaks off.
+	fragments map[token]string
+	partial   string
+}
+
+// fragments returns constraint.fragments.
+func (v vocabulary) fragments() map[token]string {
+	found := make(map[token]string)
+	for t := range token(v.size) {
+		if text := v.text(t); !utf8.ValidString(text) {
+			found[t] = text
+		}
+	}
+	return found
+}
+
+// spoilsText reports whether a token would make the reply invalid UTF-8. llama.cpp allows some such tokens, and ends the
+// process when it is given one that completes an overlong U+0000.
+func (c *constraint) spoilsText(t token) bool {
+	text, isFragment := c.fragments[t]
+	if !isFragment {
+		return c.partial != ""
+	}
+	whole, _ := engine.WholeRunes(c.partial + text)
+	return !utf8.ValidString(whole)
 }
 
 // disguises returns what a grammar is to be shown in place of each tag, and of each ordinary token that would pass for one.
@@ -55,7 +82,7 @@ func (c *constraint) shown(t token) token {
 
 func (c *constraint) allows(t token) bool {
 	only := &candidate{token: c.shown(t)}
-	if only.token == noToken {
+	if only.token == noToken || c.spoilsText(t) {
 		return false
 	}
 	c.lib.apply(c.handle, &candidateList{first: only, count: 1})
@@ -64,6 +91,11 @@ func (c *constraint) allows(t token) bool {
 
 // restrict rules out the candidates that the grammar does not allow. They must be the whole vocabulary, in order.
 func (c *constraint) restrict(candidates []candidate) {
+	for t := range c.fragments { // llama.cpp itself lets no other token follow half a character.
+		if c.spoilsText(t) {
+			candidates[t].logit = float32(math.Inf(-1))
+		}
+	}
 	for t, other := range c.shownAs {
 		if other == noToken {
 			candidates[t].logit = float32(math.Inf(-1))
@@ -77,4 +109,7 @@ func (c *constraint) restrict(candidates []candidate) {
 	}
 }
 
-func (c *constraint) accept(t token) { c.lib.accept(c.handle, c.shown(t)) }
+func (c *constraint) accept(t token) {
+	_, c.partial = engine.WholeRunes(c.partial + c.fragments[t])
+	c.lib.accept(c.handle, c.shown(t))
+}

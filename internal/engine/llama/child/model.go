@@ -55,7 +55,8 @@ type model struct {
 	pool     uintptr
 	words    vocabulary
 	template *dialect.Template
-	// disguises returns constraint.shownAs, which takes a pass over the vocabulary when it is first needed.
+	// disguises and fragments return those parts of a constraint. Each takes a pass over the vocabulary when it is first needed.
+	fragments   func() map[token]string
 	disguises   func() map[token]token
 	recommended engine.Sampling
 
@@ -206,6 +207,7 @@ func (m *model) prepare() (err error) {
 		return err
 	}
 	m.disguises = sync.OnceValue(func() map[token]token { return m.words.disguises(m.template.StandIns()) })
+	m.fragments = sync.OnceValue(m.words.fragments)
 	m.recommended = withDefaults(samplingIn(m.metadata), m.template.Recommended())
 	_, err = m.openSlot()
 	m.saved = m.openSavedContexts()

@@ -60,7 +60,7 @@ func (m *model) newSampler(s engine.Sampling, grammar string, prompt []token) (*
 	}
 	made := &sampler{lib: m.library, candidates: make([]candidate, m.words.size)}
 	if grammar != "" {
-		made.grammar = &constraint{lib: m.library, handle: m.newGrammar(m.words.handle, grammar, "root"), shownAs: m.disguises()}
+		made.grammar = &constraint{lib: m.library, handle: m.newGrammar(m.words.handle, grammar, "root"), shownAs: m.disguises(), fragments: m.fragments()}
 		if made.grammar.handle == 0 {
 			return nil, engine.Refuse("the request's JSON schema cannot be used: %v", m.failure("compile the grammar that was made from the schema"))
 		}
