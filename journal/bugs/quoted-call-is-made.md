@@ -16,4 +16,7 @@ This is not [the guessing that was removed](../markup-is-tokens.md): it never ma
 
 **Cost.** A meant call fails if a stray opening mark precedes it and a matching closer follows. A quotation that has no marks, or that the model never closes, is still taken for a call, since its tokens are those of a meant one.
 
+**No simpler rule.** We tried the plainest one: a call is quoted if some mark comes an odd number of times before it, and comes again after it or the reply is cut. It fails seven of the tests, some by making a quoted call, and some by failing a meant one.
+The tests have pairs that differ only in wording, such as `'docs' folder` and `'admins' tools`, so any rule that passes them must weigh each mark's neighbours, as `quotation.go` does.
+
 **Test.** `TestACallWithinAQuotationIsNotMade`, `TestACallBetweenQuotationsIsMade`, and the script `quoted-call-is-made`.

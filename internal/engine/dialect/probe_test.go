@@ -99,7 +99,7 @@ func TestRenderingCanBeInterrupted(t *testing.T) {
 	template, _ := Compile(endlessTemplate, "", "", nil)
 	stop := errors.New("stop")
 	steps := 0
-	_, err := template.Until(func() error {
+	_, err := template.Until(nil, func() error {
 		if steps++; steps == 1000 {
 			return stop
 		}

@@ -124,3 +124,14 @@ func TestTextThatFormsNoTokenIsNotBroken(t *testing.T) {
 		}
 	}
 }
+
+func TestANameThatBracketsWouldMakeATokenKeepsItsPlaceInOrder(t *testing.T) {
+	m := model{llamatest.Template(t, llamatest.TemplateGemma4), []Token{{Text: "<mask>", Special: true, Control: true}}}
+	const text = `{"type": "string"}`
+	prompt := m.begin(t, engine.Request{Messages: hello, Tools: []engine.Tool{
+		{Name: "f", Parameters: []byte(`{"type": "object", "properties": {"max": ` + text + `, "mask": ` + text + `}}`)},
+	}}).Prompt
+	if _, rest, _ := strings.Cut(prompt, "mask:"); !strings.Contains(rest, "max:") {
+		t.Errorf("got %+q", prompt)
+	}
+}

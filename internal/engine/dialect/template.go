@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
 	"github.com/kestrel-commons/kestrel/internal/engine/jinja"
@@ -78,9 +79,10 @@ func Compile(source, bos, eos string, special []Token) (*Template, error) {
 }
 
 // Until returns a copy of the template for one call of Begin, which calls interrupt at every step of the template. If that
-// returns an error, Begin stops and returns it.
-func (t *Template) Until(interrupt func() error) *Template {
+// returns an error, Begin stops and returns it. The size of what the template makes is added to madeBytes, unless that is nil.
+func (t *Template) Until(madeBytes *atomic.Int64, interrupt func() error) *Template {
 	one := *t
+	one.options.MadeBytes = madeBytes
 	one.options.Interrupt = func() error {
 		if one.interruption == nil {
 			one.interruption = interrupt()

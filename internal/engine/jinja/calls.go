@@ -64,7 +64,7 @@ func (c call) invoke(callee any) any {
 		panic(c.unsupported())
 	}
 	result := f.run(c)
-	c.step(result)
+	c.made(result)
 	return result
 }
 
@@ -169,7 +169,7 @@ func (c call) method(receiver any) (result any) {
 	default:
 		panic(failf("%s has no method %.40q", kindOf(receiver), c.name))
 	}
-	c.step(result)
+	c.made(result)
 	return result
 }
 
@@ -180,6 +180,7 @@ func (c call) listMethod(l *list) any {
 	case "append":
 		l.items = append(l.items, c.only())
 	case "extend":
+		c.made(c.only())
 		l.items = append(l.items, itemsOf(c.only())...)
 	case "insert":
 		c.step(l)

@@ -26,7 +26,7 @@ func (p *parser) tuple(item func() expression) expression {
 	for p.accept(",") && !p.sees(")", "}}", "%}") {
 		items = append(items, item())
 	}
-	return func(s *scope) any { return tuple(evaluate(s, items)) }
+	return func(s *scope) any { return s.made(tuple(evaluate(s, items))) }
 }
 
 func (p *parser) expression() expression {
@@ -286,14 +286,14 @@ func (p *parser) primary() expression {
 		return inner
 	case p.accept("["):
 		p.commaSeparated("]", func() { items = append(items, p.expression()) })
-		return func(s *scope) any { return List(evaluate(s, items)...) }
+		return func(s *scope) any { return s.made(List(evaluate(s, items)...)) }
 	case p.accept("{"):
 		p.commaSeparated("}", func() {
 			items = append(items, p.expression())
 			p.expect(":")
 			items = append(items, p.expression())
 		})
-		return func(s *scope) any { return Dict(evaluate(s, items)...) }
+		return func(s *scope) any { return s.made(Dict(evaluate(s, items)...)) }
 	}
 	panic(p.unexpected("a value"))
 }

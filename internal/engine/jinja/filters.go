@@ -61,7 +61,8 @@ func (c call) filter(value any) (result any) {
 		c.bind()
 		result = c.filterWithoutArguments(value)
 	}
-	c.step(value, result)
+	c.step(value)
+	c.made(result)
 	return result
 }
 

@@ -15,9 +15,10 @@ package jinja
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 )
 
-// Mark is a noncharacter that a caller may put in its texts, and that no filter escapes.
+// Mark is a noncharacter that a caller may put in its texts, that no filter escapes, and that does not change their order.
 const Mark = '\uFDD1'
 
 const (
@@ -46,6 +47,8 @@ type Options struct {
 	Interrupt func() error
 	// MaxWorkBytes, unless it is zero, limits the steps and the bytes that they handle.
 	MaxWorkBytes int64
+	// MadeBytes, unless it is nil, has the rough size of each value that the template makes added to it.
+	MadeBytes *atomic.Int64
 	// Rejoined is called when the template has deleted parts of a text, and returns what to use in place of the result.
 	Rejoined func(before, after string) string
 }
@@ -104,6 +107,28 @@ func (r *run) step(values ...any) {
 			panic(failure{err})
 		}
 	}
+}
+
+// made is like step, for a value that the template has just made. It returns that value.
+func (r *run) made(value any) any {
+	r.step(value)
+	if r.MadeBytes == nil {
+		return value
+	}
+	items, _ := sequence(value)
+	bytes := itemBytes * len(items)
+	switch value := value.(type) {
+	case string:
+		bytes = len(value)
+	case *generator:
+		bytes = itemBytes * len(value.items)
+	case *dict:
+		bytes = stepBytes * len(value.keys)
+	case *namespace:
+		bytes = stepBytes * len(value.fields.keys)
+	}
+	r.MadeBytes.Add(int64(bytes))
+	return value
 }
 
 // enter begins a nested call, block or value, and leave ends it.

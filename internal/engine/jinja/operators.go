@@ -33,7 +33,7 @@ func (r *run) operate(operator string, a, b any) (result any) {
 	default:
 		panic(failf("%s cannot be applied to %s and %s", operator, kindOf(a), kindOf(b)))
 	}
-	r.step(result)
+	r.made(result)
 	return result
 }
 
@@ -151,7 +151,7 @@ func (r *run) order(a, b any) int {
 	case isNumber(a) && isNumber(b):
 		return cmp.Compare(asFloat(a), asFloat(b))
 	case is[string](a) && is[string](b):
-		return strings.Compare(a.(string), b.(string))
+		return strings.Compare(withoutMarks(a.(string)), withoutMarks(b.(string)))
 	case isSequence && kindOf(a) == kindOf(b) && !is[view](a):
 		return slices.CompareFunc(items, itemsOf(b), func(a, b any) int {
 			if r.equal(a, b) {
@@ -162,6 +162,8 @@ func (r *run) order(a, b any) int {
 	}
 	panic(failf("%s cannot be compared with %s", kindOf(a), kindOf(b)))
 }
+
+func withoutMarks(text string) string { return strings.ReplaceAll(text, string(Mark), "") }
 
 func (r *run) contains(container, item any) bool {
 	matches := func(other any) bool { return r.equal(item, other) }

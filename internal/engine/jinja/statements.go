@@ -128,7 +128,7 @@ func inOrder(all []statement) statement {
 func printing(value expression) statement {
 	return func(s *scope, out *writer) flow {
 		text := s.str(value(s))
-		s.step(text)
+		s.made(text)
 		out.add(text)
 		return goOn
 	}
@@ -217,14 +217,18 @@ func (p *parser) forStatement() statement {
 			to(round, item)
 			return round
 		}
-		items := itemsOf(source(s))
+		l := &loop{items: itemsOf(source(s))}
 		if condition != nil {
-			items = slices.DeleteFunc(slices.Clone(items), func(item any) bool { return !isTrue(condition(roundOf(item))) })
+			l = &loop{unjudged: l.items, passes: func(item any) bool {
+				s.enter() // The condition may ask this very loop for its length.
+				defer s.leave()
+				return isTrue(condition(roundOf(item)))
+			}}
 		}
 		finishedARound := false
-		for i, item := range items {
-			round := roundOf(item)
-			round.assign("loop", &loop{items: items, index: i})
+		for ; l.has(l.index); l.index++ {
+			round := roundOf(l.items[l.index])
+			round.assign("loop", l)
 			then := body(round, out)
 			if then == leaveLoop {
 				break

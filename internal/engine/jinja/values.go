@@ -2,6 +2,7 @@ package jinja
 
 import (
 	"encoding/json"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -25,10 +26,12 @@ type (
 	}
 	namespace struct{ fields *dict }
 	function  struct{ run func(call) any }
-	// A loop is the variable of that name, in one round.
+	// A loop is the variable of that name.
 	loop struct {
-		items []any
-		index int
+		// items have passed the loop's condition, and unjudged have yet to be put to it.
+		items, unjudged []any
+		passes          func(item any) bool
+		index           int
 	}
 )
 
@@ -286,23 +289,37 @@ func attribute(object any, name string) any {
 	return undefined{}
 }
 
+// count returns the number of the loop's items, or limit if that is less. As in Python, it judges no item before it must,
+// since the loop's body may change what the condition sees.
+func (l *loop) count(limit int) int {
+	for len(l.items) < limit && len(l.unjudged) > 0 {
+		item := l.unjudged[0]
+		l.unjudged = l.unjudged[1:]
+		if l.passes(item) {
+			l.items = append(l.items, item)
+		}
+	}
+	return min(len(l.items), limit)
+}
+
+func (l *loop) has(index int) bool { return l.count(index+1) > index }
+
 func (l *loop) attribute(name string) any {
-	left := len(l.items) - l.index - 1
 	switch name {
 	case "index":
 		return l.index + 1
 	case "index0":
 		return l.index
 	case "revindex":
-		return left + 1
+		return l.count(math.MaxInt) - l.index
 	case "revindex0":
-		return left
+		return l.count(math.MaxInt) - l.index - 1
 	case "first":
 		return l.index == 0
 	case "last":
-		return left == 0
+		return !l.has(l.index + 1)
 	case "length":
-		return len(l.items)
+		return l.count(math.MaxInt)
 	case "depth":
 		return 1
 	case "depth0":
@@ -310,7 +327,9 @@ func (l *loop) attribute(name string) any {
 	case "previtem":
 		return itemAt(l.items[:l.index], -1)
 	case "nextitem":
-		return itemAt(l.items, l.index+1)
+		if l.has(l.index + 1) {
+			return l.items[l.index+1]
+		}
 	}
 	return undefined{}
 }
@@ -353,9 +372,9 @@ func (r *run) slice(object, start, stop, step any) any {
 		return undefined{}
 	}
 	if items, ok := sequence(object); ok {
-		return like(object, sliced(items, start, stop, step))
+		return r.made(like(object, sliced(items, start, stop, step)))
 	}
-	return string(sliced([]rune(as[string](object)), start, stop, step))
+	return r.made(string(sliced([]rune(as[string](object)), start, stop, step)))
 }
 
 func sliced[T any](items []T, start, stop, step any) (part []T) {

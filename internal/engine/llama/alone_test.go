@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/engine"
@@ -68,5 +69,47 @@ func TestARunawayRequestLeavesTheProcessAlone(t *testing.T) {
 		if _, err := try(t.Context(), e, req); (err != nil) != wantErr {
 			t.Errorf("a schema with %q gave %v", keywords, err)
 		}
+	}
+}
+
+func TestBytesThatAreNoCharacterNeverReachAGrammar(t *testing.T) {
+	t.Parallel()
+	// After E0, these two bytes would be an overlong U+0000.
+	const continuations = firstByteToken + 256 + 3
+	e := inOneProcess(t, llamatest.Model{BPE: true, Tags: []string{"\x80\x80"}}, func(*variant) {})
+	req := ask("Hi")
+	req.Schema = []byte(`{"type": "string"}`)
+	req.Sampling.LogitBias = map[int]float64{firstByteToken + '"': 50, firstByteToken + 0xE0: 100, continuations: 200}
+	if got, err := try(t.Context(), e, req); err != nil || strings.Contains(strings.TrimRight(got.text, "\uFFFD"), "\uFFFD") {
+		t.Errorf("got %+q and %v", got.text, err)
+	}
+}
+
+func TestAbandonedSchemasShutNobodyOut(t *testing.T) {
+	t.Parallel()
+	cfg := onCPU(t)
+	cfg.Parallel = 4
+	// The second token takes the grammar minutes.
+	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 1, Experts: 2, Says: `{"left":¦` + strings.Repeat(`{"left":`, 11) + "¦100"}.Write(t)
+	e := openWeights(t, path).engine(t, cfg)
+	alternatives := `{"type": "integer"}`
+	for _, name := range "abcd" {
+		alternatives += fmt.Sprintf(`, {"type": "object", "required": ["left", "op"],
+			"properties": {"left": {"anyOf": [{"$ref": "#/$defs/term"}, {"const": "%c"}]}, "op": {"const": "%[1]c"}}}`, name)
+	}
+	req := ask("Hi")
+	req.Schema = []byte(`{"$ref": "#/$defs/term", "$defs": {"term": {"anyOf": [` + alternatives + `]}}}`)
+	var slow sync.WaitGroup
+	for range cfg.Parallel {
+		slow.Go(func() {
+			if _, err := try(t.Context(), e, req); !strings.Contains(fmt.Sprint(err), "simplify the schema") {
+				t.Errorf("a slow schema gave %v", err)
+			}
+		})
+	}
+	slow.Wait()
+	req.Schema = []byte(`{"type": "object"}`)
+	if _, err := try(t.Context(), e, req); err != nil {
+		t.Error(err)
 	}
 }

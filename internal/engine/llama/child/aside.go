@@ -9,6 +9,8 @@ import (
 	"runtime/metrics"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-commons/kestrel/internal/ctxtime"
 )
 
 // This file has the work that a request may make slow, and that needs no context: rendering, tokenizing, the steps of a grammar,
@@ -18,7 +20,7 @@ const (
 	// turnGrace is how long a command keeps its turn while it waits. Most waits are shorter, and a command that gave its turn up
 	// for each would get one token for each layer of another chat's prompt.
 	turnGrace = 10 * time.Millisecond
-	// maxStrays is how much abandoned work may still be running when a request with a grammar is accepted.
+	// maxStrays is how much abandoned work must be running for a request with a grammar to wait.
 	maxStrays = 4
 	// strayIdleS is how many seconds the process may be idle with abandoned work running, before it exits to end that work.
 	strayIdleS = 15
@@ -31,6 +33,14 @@ var errRunaway = errors.New("it took too much time or memory")
 type bounds struct {
 	time      time.Duration
 	heapBytes int64
+	// madeBytes must be set with heapBytes. The work keeps in it a low estimate of all that it has allocated.
+	madeBytes *atomic.Int64
+}
+
+// mayBeToBlame reports whether the work has made enough to be why the heap, which all requests share, has grown by heapBytes.
+func (b bounds) mayBeToBlame() bool {
+	const maxUnderestimate = 4
+	return b.heapBytes > 0 && b.madeBytes.Load() >= b.heapBytes/maxUnderestimate
 }
 
 // aside does some work in a goroutine of its own. If the command is cancelled or the work passes its bounds, aside returns at
@@ -71,7 +81,7 @@ func aside[T any](p *parent, within bounds, work func(interrupted func() error) 
 			case <-cancelled:
 				err = errCancelled
 			case <-ticks:
-				if spent >= within.time || exceeded() {
+				if spent >= within.time || (within.mayBeToBlame() && exceeded()) {
 					err = errRunaway
 				}
 			}
@@ -119,6 +129,28 @@ func (h *heapLedger) watch(limitBytes int64) (exceeded func() bool) {
 		runtime.GC() // It may be only garbage.
 		return unannounced() >= maxBytes
 	}
+}
+
+// awaitFewerStrays makes a chat wait while too much abandoned work is running. Only the end of the process can stop that work,
+// so it exits as soon as all of its commands wait here. None of them has sent anything, so the parent gives them to a new process.
+func (p *parent) awaitFewerStrays() error {
+	if p.strays.Load() < maxStrays {
+		return nil
+	}
+	command := p.command
+	p.stepAside(func() {
+		p.working.Add(-1)
+		defer p.working.Add(1)
+		for ctxtime.Sleep(command, turnGrace) && p.strays.Load() >= maxStrays {
+			if p.working.Load() == 0 {
+				os.Exit(0)
+			}
+		}
+	})
+	if p.cancelled() {
+		return errCancelled
+	}
+	return nil
 }
 
 // exitForStrays ends the process once it has no command, and only abandoned work keeps a core busy. The parent starts another

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -65,4 +66,27 @@ func TestAContextThatIsBeingLoadedDoesNotCountAgainstATemplate(t *testing.T) {
 	}
 	runtime.KeepAlive(loaded)
 	runtime.KeepAlive(own)
+}
+
+func TestOnlyWorkThatHasMadeMuchIsBlamedForTheHeap(t *testing.T) {
+	const limitBytes = 16 << 20
+	for madeBytes, want := range map[int64]error{1000: nil, limitBytes: errRunaway} {
+		synctest.Test(t, func(t *testing.T) {
+			p := &parent{model: new(model)}
+			p.cpu.join()
+			p.beginTurn(current{command: &command{Context: t.Context()}})
+			within := bounds{time: time.Minute, heapBytes: limitBytes, madeBytes: new(atomic.Int64)}
+			within.madeBytes.Store(madeBytes)
+			runtime.GC()
+			_, err := aside(p, within, func(func() error) ([]byte, error) {
+				grown := make([]byte, 2*limitBytes)
+				time.Sleep(time.Second)
+				return grown, nil
+			})
+			if !errors.Is(err, want) {
+				t.Errorf("work that made %d bytes gave %v", madeBytes, err)
+			}
+			time.Sleep(2 * time.Second)
+		})
+	}
 }

@@ -5,6 +5,7 @@ package child
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -43,8 +44,10 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 	if err != nil {
 		return done, err
 	}
-	if turn.Grammar != "" && p.strays.Load() >= maxStrays {
-		return done, errors.New("llama.cpp is still busy with the schemas of earlier requests, which took too long; try again in a while")
+	if turn.Grammar != "" {
+		if err := p.awaitFewerStrays(); err != nil {
+			return done, err
+		}
 	}
 	sampler, err := aside(p, bounds{time: prepareTime}, func(interrupted func() error) (*sampler, error) {
 		made, err := m.newSampler(req.Sampling, turn.Grammar, prompt)
@@ -93,8 +96,10 @@ func (m *model) chat(cmd ipc.Command, p *parent) (done ipc.Done, err error) {
 
 // begin renders the prompt with the model's chat template, and tokenizes it. It refuses one that is far too long.
 func (m *model) begin(req engine.Request, p *parent) (dialect.Turn, []token, error) {
-	within := bounds{time: min(renderTime+time.Duration(len(req.Messages))*renderTimeEach, prepareTime), heapBytes: renderBytes}
-	turn, err := aside(p, within, func(interrupted func() error) (dialect.Turn, error) { return m.template.Until(interrupted).Begin(req) })
+	within := bounds{time: min(renderTime+time.Duration(len(req.Messages))*renderTimeEach, prepareTime), heapBytes: renderBytes, madeBytes: new(atomic.Int64)}
+	turn, err := aside(p, within, func(interrupted func() error) (dialect.Turn, error) {
+		return m.template.Until(within.madeBytes, interrupted).Begin(req)
+	})
 	if errors.Is(err, errRunaway) {
 		return turn, nil, fmt.Errorf("the model's chat template was stopped, because %w; the conversation may be too long, or the template may be in an endless loop", err)
 	}

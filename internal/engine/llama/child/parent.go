@@ -23,7 +23,9 @@ type parent struct {
 	progress progress
 	// strays counts the work that aside has abandoned, and that still runs.
 	strays atomic.Int32
-	cpu    timeshare
+	// working counts the commands that have not been answered, apart from those in awaitFewerStrays.
+	working atomic.Int32
+	cpu     timeshare
 
 	current
 	// model is nil until a Load has finished.
@@ -62,6 +64,8 @@ func (p *parent) serve(c *command, cmd ipc.Command) {
 	// Stay on one thread, because GPU drivers keep state for each thread.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	p.working.Add(1)
+	defer p.working.Add(-1)
 	p.cpu.join()
 	p.beginTurn(current{command: c, supplies: supplies{failures: make(map[int]int)}})
 	var done ipc.Done
