@@ -5,8 +5,11 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/publish"
@@ -63,6 +66,37 @@ func TestAReleaseDoesNotWaitInAFolderThatIsBehind(t *testing.T) {
 	check(t, os.CopyFS(filepath.Join(restored.data, "operator"), os.DirFS(filepath.Join(s.operator.data, "operator"))))
 	s.operator.run("release", model)
 	restored.begin("release", model, "--when-ready").fail("catch-up")
+}
+
+func TestAWaitingReleaseUndoesNoLaterChangeOfItsModel(t *testing.T) {
+	t.Parallel()
+	s := newSwarm(t)
+	s.operator.run("publish", generate(t, 2), "--name", model, "--no-profile", "--staged")
+	for _, change := range [][]string{{"publish", generate(t, 3), "--name", model, "--no-profile"}, {"withdraw", model}} {
+		waiting := s.operator.begin("release", model, "--when-ready")
+		eventually(t, "the release waits", func() bool { return strings.Contains(waiting.stderr.String(), "Waiting") })
+		s.operator.run(change...)
+		waiting.fail("nothing was released")
+	}
+}
+
+func TestRootsHostLeavesNothingThatTheFoldersOwnerCannotUse(t *testing.T) {
+	t.Parallel()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a folder away")
+	}
+	const owner = 12345
+	operator, _, _ := newHost(t)
+	check(t, os.RemoveAll(filepath.Join(operator.data, "seed")))
+	check(t, exec.Command("chown", "-R", fmt.Sprint(owner), operator.data).Run())
+	operator.daemon("host").kill()
+	for _, name := range []string{"seed", "seed/identity.key", "seed/library", "tracker/library"} {
+		info, err := os.Stat(filepath.Join(operator.data, name))
+		check(t, err)
+		if info.Sys().(*syscall.Stat_t).Uid != owner {
+			t.Errorf("%s is root's", name)
+		}
+	}
 }
 
 // To the server, any start looks just like a rollback to a snapshot, and so does its very first.

@@ -25,7 +25,8 @@ func newReleaseCommand(env *environment) *cobra.Command {
 		Long: `Release offers a model that you have published with --staged, in place of any model of the same name.
 
 With --when-ready it first waits until every slice has three copies on donors that count. Keep the command
-running until then, since it signs the release. If you stop it, the model stays staged.`,
+running until then, since it signs the release. If you stop it, the model stays staged. Until you have enrolled
+donors, any member counts as one, so nobody has vouched for those copies. Keep the model's file.`,
 		Example: "  kestrel release qwen3\n  kestrel release qwen3 --when-ready",
 		Args:    takes(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -51,7 +52,11 @@ func findStaged(env *environment, name string) (catalog.Model, error) {
 		return catalog.Model{}, err
 	}
 	m, staged := c.StagedNamed(name)
-	if _, released := c.Named(name); released && !staged {
+	if current, released := c.Named(name); released && !staged {
+		// This signs nothing, but syncs what an earlier try could not.
+		if err := folder.Release(name, current.Manifest); err != nil {
+			return m, err
+		}
 		return m, fmt.Errorf("%s has been released already, and no other version of it is staged", name)
 	}
 	if !staged {
@@ -96,6 +101,9 @@ func releaseModel(ctx context.Context, env *environment, m catalog.Model, whenRe
 	if noAnswer == nil && copies < wire.Floor && !whenReady {
 		env.note("Some slices of %s have %d of their %d copies so far, so the first chats may be slow.", m.Name, copies, wire.Floor)
 	}
+	if noAnswer == nil && copies > 0 && !status.Vouches() {
+		env.note("No donor is enrolled, so the copies of %s are claimed, but not vouched for. Keep its file, and see `kestrel enrol --help`.", m.Name)
+	}
 	announceCatalog(ctx, env, folder)
 	return nil
 }
@@ -107,19 +115,28 @@ func awaitCopies(ctx context.Context, env *environment, m catalog.Model) error {
 	if err != nil {
 		return err
 	}
+	atFirst, err := folder.Catalog()
+	if err != nil {
+		return err
+	}
+	toReplace, _ := atFirst.Named(m.Name)
 	line := progress.NewLine(env.stderr)
 	defer line.Clear()
 	env.note("Waiting until donors hold %d copies of %s. `kestrel status` shows how far they are.", wire.Floor, m.Name)
 	for {
-		if c, err := folder.Catalog(); err != nil || !c.IsStaged(m.ID()) {
+		status, noAnswer := askOwnTracker(ctx, env)
+		c, err := folder.Catalog()
+		if err != nil || !c.IsStaged(m.ID()) {
 			return err
+		}
+		if current, _ := c.Named(m.Name); current.Manifest != toReplace.Manifest {
+			return fmt.Errorf("nothing was released, because %s has been published or withdrawn meanwhile; to release the staged version all the same, run `kestrel release %[1]s`", m.Name)
 		}
 		// A swarm that is ahead of the folder may have released or cancelled the version, which then gets no copies as a staged one.
 		if err := folder.CheckCurrent(); err != nil {
 			return err
 		}
-		status, err := askOwnTracker(ctx, env)
-		if err != nil {
+		if noAnswer != nil {
 			line.Show("no tracker answers; trying again")
 		} else if row := stagedStatuses(status, m)[0]; isReadyForRelease(status, row) {
 			return nil
@@ -163,8 +180,11 @@ func isReadyForRelease(s *wire.Status, m wire.StagedStatus) bool {
 }
 
 func stagedState(s *wire.Status, m wire.StagedStatus) string {
-	if isReadyForRelease(s, m) {
+	if isReadyForRelease(s, m) && s.Vouches() {
 		return "ready to release"
+	}
+	if m.AtRisk > 0 && slices.ContainsFunc(s.Models, lacksRoom) {
+		return "waits until the released models have room; " + modelState(s, m.ModelStatus)
 	}
 	return modelState(s, m.ModelStatus)
 }

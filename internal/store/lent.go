@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -227,6 +228,7 @@ func (l *LentFiles) verify(ctx context.Context, loan *loan) {
 	}
 	defer theirFolder.Close()
 	table := &linkTable{Paths: loan.theirs.Paths, ImportedAt: time.Now()}
+	table.syncer.syncPath = loan.theirs.syncer.syncPath
 	for _, info := range loan.seen {
 		table.Stamps = append(table.Stamps, stampOf(info))
 	}
@@ -268,7 +270,8 @@ func (l *LentFiles) verify(ctx context.Context, loan *loan) {
 			present = append(present, path)
 		}
 	}
-	if err = table.syncer.sync(present); err == nil && l.endIfChanged(loan) {
+	_, err = ctxtime.Within(&loan.theirs.drive.Guard, writePatience, func() (any, error) { return nil, table.syncer.sync(present) })
+	if err == nil && l.endIfChanged(loan) {
 		return
 	}
 	if err == nil {
@@ -328,4 +331,11 @@ func (link *linkedSlice) verifiedHashes(d disk) ([]byte, error) {
 	hashes := make([]byte, link.Chunks()*manifest.HashBytes)
 	_, err = f.ReadAt(hashes, int64(link.Bytes))
 	return hashes, err
+}
+
+// ListImports lists the slices that a store's folder has imported. It does not look at the user's files.
+func ListImports(dir string) (hashes []manifest.Hash) {
+	// A list that cannot be read lends nothing.
+	_ = eachTable(dir, func(_ disk, table *linkTable) { hashes = slices.AppendSeq(hashes, maps.Keys(table.byHash)) })
+	return hashes
 }

@@ -60,6 +60,8 @@ type Status struct {
 	ExcessBytes int64 `json:"excess_bytes"`
 	// Obstacle says what keeps the donor over its limits, if that is not the want of a proof.
 	Obstacle string `json:"obstacle,omitempty"`
+	// SacrificedSlices counts the slices that the latest forced change of disk has deleted without hearing of another copy.
+	SacrificedSlices int64 `json:"sacrificed_slices,omitzero"`
 	// Build names the release that the process runs.
 	Build string `json:"build,omitzero"`
 	// ShutOut is the reason why the trackers reject this donor. It is empty if they accept it.
@@ -96,7 +98,7 @@ func (e endpoint) holds(dataDir string) bool {
 type arguments struct {
 	Model   string
 	Request engine.Request
-	// WantsVersion asks for the line that names a reply's version, which older callers would take for a piece.
+	// WantsVersion asks for the line that names a reply's version.
 	WantsVersion bool
 
 	KeepAlive time.Duration

@@ -19,6 +19,7 @@ var (
 
 	ExamineWitness = (*Donor).examineWitness
 	TrimObsolete   = (*Donor).trimObsolete
+	MakeWay        = (*Donor).makeWay
 	Situation      = (*Donor).situation
 	TryNewAnchor   = (*Donor).tryNewAnchor
 	OfferedSpace   = (*Donor).offeredSpace
@@ -85,4 +86,10 @@ func CanvassTwice(ctx context.Context, d *Donor) {
 	rounds := newShedding()
 	d.canvass(ctx, rounds)
 	d.canvass(ctx, rounds)
+}
+
+// Force has a donor meet its present cap at any cost.
+func Force(ctx context.Context, d *Donor) error {
+	_, capBytes := d.cfg.Store.Room.Usage()
+	return d.Force(ctx, capBytes)
 }
