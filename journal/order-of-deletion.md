@@ -15,7 +15,7 @@ Shedding, handing on, making way and forcing each had a sort of their own. Outsi
 | other donors, up to three | three | none |
 | those of them that outrank this donor | many | none |
 
-A source is sure if the deletion needs a proof anyway, or if three donors of higher rank have it. Where donors are trusted, one of those will do.
+A source is sure if the deletion needs a proof anyway, or if three donors of higher rank have it. One [will not do](bugs/force-takes-an-import-for-a-safe-copy.md), even if it is trusted.
 
 The last key is what keeps donors apart. All donors rank a slice's holders alike, so its three highest give it up last, and no message passes between them. Where that is not enough, a donor looks each batch up again between its proofs and its deletion, and puts back a slice that has become scarcer.
 

@@ -66,12 +66,22 @@ func (d *Donor) Force(ctx context.Context, capBytes int64) error {
 	d.makeWayBriefly(ctx)
 	refused := make(map[manifest.Hash]bool)
 	var found *survey
-	// In the first try, slices may only seem scarce because somebody was slow to answer.
-	for _, patience := range []time.Duration{forceLookupTimeout, forcePatience} {
-		if d.forcedBytes() > 0 && mayGoOn() {
+	premature := false
+	try := func(patience time.Duration) {
+		if premature = d.trackerIsCatchingUp(); d.forcedBytes() > 0 && mayGoOn() {
 			found = d.survey(ctx, d.cfg.Store.ListWithQuarantined(), patience)
+			premature = premature || d.trackerIsCatchingUp()
 			d.forceOutSafely(ctx, found, patience, refused, forceOut)
 		}
+	}
+	try(forceLookupTimeout)
+	try(forcePatience) // Slices may only have seemed scarce because somebody was slow to answer.
+	if premature {
+		waiting, cancel := context.WithTimeout(ctx, sweepPatience)
+		for d.trackerIsCatchingUp() && d.forcedBytes() > 0 && ctxtime.Sleep(waiting, time.Second/10) {
+		}
+		cancel()
+		try(forcePatience)
 	}
 	if found != nil {
 		flawed := make(map[manifest.ModelID]bool)
@@ -93,6 +103,9 @@ func (d *Donor) Force(ctx context.Context, capBytes int64) error {
 	}
 	return context.Cause(ctx)
 }
+
+// trackerIsCatchingUp reports whether lookups are answered only by trackers that may not have heard from every donor yet.
+func (d *Donor) trackerIsCatchingUp() bool { return d.cfg.Trackers.InTouch() && !d.cfg.Trackers.Led() }
 
 // Sacrificed returns how many slices the latest call of Force has deleted without hearing of another copy.
 func (d *Donor) Sacrificed() int64 { return d.sacrificed.Load() }

@@ -1,6 +1,7 @@
 package donor_test
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -100,4 +101,23 @@ func halfSpare(t *testing.T, disguise func(store.Reader) store.Reader) (*manifes
 		storetest.Lose(other.Store, old.Slice(i).Hash)
 	}
 	return old, donors
+}
+
+func TestAForcedCapDoesNotBelieveATrackerThatIsCatchingUp(t *testing.T) {
+	t.Parallel()
+	s, m, donors := full(t, 2)
+	s.Seed.Stop()
+	d := donors[0]
+	donors[1].Stop()
+	s.Trackers[0].NewSwarm = false
+	s.Trackers[0].Start()
+	s.Await("one donor is back", func() bool { return d.TrackerClient.InTouch() && !d.TrackerClient.Led() })
+
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second) // Nothing shows that it is waiting.
+	defer cancel()
+	d.Store.Room.SetLimits(m.Bytes()/2, 0)
+	donor.Force(ctx, d.Donor)
+	if held := len(kept(d, m)); held < m.Len() && !d.TrackerClient.Led() {
+		t.Errorf("it has deleted %d slices, before the tracker could know who else has them", m.Len()-held)
+	}
 }

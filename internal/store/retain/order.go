@@ -69,7 +69,6 @@ func (d *Donor) Place(s Slice, sources Sources) Place {
 			p.higher++
 		}
 	}
-	reliesOnHigher := p.higher >= wire.Floor || (p.higher > 0 && d.Catalog.Evicts())
 	switch {
 	case s.OfOtherSwarm: // This swarm's copies are of no use to that one.
 		p.risk = restsOnPresumption
@@ -77,7 +76,7 @@ func (d *Donor) Place(s Slice, sources Sources) Place {
 		p.risk = losesNoCopy
 	case s.Retired() && !s.SuccessorUnknown && d.Catalog.DiscardsRetired():
 		p.risk = losesDiscarded
-	case sources.Anchored || reliesOnHigher:
+	case sources.Anchored || p.higher >= wire.Floor: // Even a trusted donor's word may be about an imported file.
 		p.risk = keepsASource
 	case sources.Probable:
 		p.risk = restsOnSample

@@ -38,9 +38,9 @@ func TestTheOrderOfDeletionKeepsItsPromises(t *testing.T) {
 		}
 		bothProved := first.Anchored && later.Anchored && !first.Doubled && !first.Damaged && !later.Damaged
 		alike := bothProved && first.Listed == later.Listed && first.Staged == later.Staged && first.Mirrored == later.Mirrored
-		onlyOnDonors := func(c candidate) bool { return !c.Doubled && !c.Anchored && !c.Probable && !d.Catalog.Evicts() }
+		onlyOnDonors := func(c candidate) bool { return !c.Doubled && !c.Anchored && !c.Probable }
 		alike = alike || (onlyOnDonors(first) && onlyOnDonors(later) && len(later.Donors) >= 3 && worthOf(first.Slice) == worthOf(later.Slice))
-		onStrangersWord := !first.Doubled && !first.Anchored && len(first.Donors) < 3 && !d.Catalog.Evicts()
+		onStrangersWord := !first.Doubled && !first.Anchored && len(first.Donors) < 3
 		for promise, kept := range map[string]bool{
 			"a last copy goes after every other":             first.sourced() || !later.sourced(),
 			"a discarded slice goes early":                   first.Doubled || !discarded(later),
