@@ -31,7 +31,8 @@ def test():
     op.host()
     invite = op.do("invite").stdout.strip()
     want = Node("reference").do("run", "--file", model, "hello", "--max-tokens", "8").stdout
-    assert Node("newcomer", invite).chat("m", "--patience", "10s").stdout == want, "a newcomer cannot chat"
+    # The seed has a new key, and waits for the swarm before it signs itself in. The guide gives that a minute.
+    assert Node("newcomer", invite).chat("m", "--patience", "60s").stdout == want, "a newcomer cannot chat"
     donor.stop()
     joins = [m.do("join", invite, *m.listen, check=False) for m in (donor, user)]
     donor.donate("10MB")

@@ -3,13 +3,15 @@
 
 Promise (A13, D17): a donor without its drive takes no copies and is no witness.
 Cause: watchOwnDrive (internal/node/drive.go) takes any slice beside a note with no path to mean that the owner has moved them.
---control leaves out the earlier version's start without the drive. Needs root, and KESTREL_CB4B95A."""
+--control leaves out the earlier version's start without the drive. Needs root, KESTREL_CB4B95A and KESTREL_82C33128."""
 from lib import *
 import lib
 
 
 def scenario():
-    swarm = Swarm(first=generate("first", 1, 8, 1, "--dense", "21kB")).start("--unpaced")
+    swarm = Swarm(first=generate("first", 1, 8, 1, "--dense", "21kB"))
+    swarm.operator.command[0] = os.environ["KESTREL_82C33128"]  # The last release that talks to the donor's earlier version.
+    swarm.start("--unpaced")
     swarm.operator.do("enrol", "--everyone")  # Otherwise no donor is a witness.
     heir = swarm.member("heir")
     point = f"{heir.dir}/donor/slices"
@@ -27,7 +29,9 @@ def scenario():
     subprocess.run(["umount", point], check=True)
     if not CONTROL:
         fill()
-    heir.command[0] = KESTREL
+    swarm.seed.stop(), swarm.tracker.stop()
+    heir.command[0] = swarm.operator.command[0] = KESTREL
+    swarm.start("--unpaced")
     heir.donate("20MB", "--headroom", "1MB")
     leaver = swarm.member("leaver").donate("20MB")
     swarm.publish("m", generate("m", 1, 12, 2, "--dense", "40kB"))

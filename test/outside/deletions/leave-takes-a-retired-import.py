@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Two trusted donors have a model, one of them in an imported file. The operator withdraws it and deletes the seed's file. The other donor leaves,
-and deletes its copies on the importer's proof. Then the importer leaves too, within the week.
+by force. Then the importer leaves too, within the week.
 
 Control: neither donor has imported the model."""
 import os
@@ -22,7 +22,7 @@ def scenario():
     swarm.operator.do("withdraw", "m")
     os.remove(path)
     need(lambda: all(d.catalogue("donor") == swarm.operator.catalogue("operator") for d in (importer, other)), 30, "the donors to hear of it")
-    other.do("leave", "--patience", "20s")
+    other.do("leave", "--force")
     left = importer.do("leave", "--patience", "10s", check=False)
     return not left.returncode, f"the last holder's leave exits {left.returncode}: {last(left.stderr)}"
 
