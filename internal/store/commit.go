@@ -18,11 +18,13 @@ const (
 	maxRoundFiles = 32
 	maxRoundBytes = 64 << 20
 
+	// savePatience is the longest that SaveUnlessHung waits.
+	savePatience = 15 * time.Second
 	// closePatience is for how long Close lets new rounds begin.
 	closePatience = 5 * time.Second
 )
 
-var errSyncHangs = errors.New("the disk has not finished a write for " + writePatience.String())
+var errSlowDisk = errors.New("the disk is very slow, and is still writing them")
 
 // A committer makes a store's completed slices durable. Only it syncs their files, so nobody who
 // writes a chunk waits for a sync.
@@ -37,9 +39,10 @@ type committer struct {
 	queue backlog
 	// awaited has the slices of each call of Save. Rounds take those first.
 	awaited []*backlog
-	// round holds the slices that have been syncing since roundBegan.
-	round      []*entry
-	roundBegan time.Time
+	// round holds the slices that are being synced.
+	round []*entry
+	// lost says why each slice that could not be saved was dropped, until it is whole again.
+	lost map[manifest.Hash]error
 	// roundEnded is closed, and replaced, after each round.
 	roundEnded chan struct{}
 	// failure is the latest error since the last call of Sync.
@@ -49,7 +52,10 @@ type committer struct {
 }
 
 func newCommitter(s *Store) *committer {
-	return &committer{store: s, wake: make(chan struct{}, 1), stopped: make(chan struct{}), roundEnded: make(chan struct{})}
+	return &committer{
+		store: s, wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+		lost: make(map[manifest.Hash]error), roundEnded: make(chan struct{}),
+	}
 }
 
 // Sync waits until every slice that is now whole is durable. It returns an error if, since the last
@@ -63,7 +69,7 @@ func (s *Store) Sync(ctx context.Context) error {
 	if closed {
 		return ErrClosed
 	}
-	if err := c.await(ctx, unsaved, false); err != nil {
+	if err := c.await(ctx, unsaved); err != nil {
 		return err
 	}
 	s.mu.Lock()
@@ -74,18 +80,9 @@ func (s *Store) Sync(ctx context.Context) error {
 }
 
 // Save waits until those of some slices that are now whole are durable, and has them synced ahead of the others. It returns
-// an error if one was dropped meanwhile because it could not be saved to disk.
+// an error if one is missing because it could not be saved to disk.
 func (s *Store) Save(ctx context.Context, hashes []manifest.Hash) error {
-	return s.commits.save(ctx, hashes, false)
-}
-
-// SaveUnlessHung is like Save, but returns an error instead of waiting for a disk that hangs.
-func (s *Store) SaveUnlessHung(ctx context.Context, hashes []manifest.Hash) error {
-	return s.commits.save(ctx, hashes, true)
-}
-
-func (c *committer) save(ctx context.Context, hashes []manifest.Hash, unlessHung bool) error {
-	s := c.store
+	c := s.commits
 	var unsaved backlog
 	s.mu.Lock()
 	for _, h := range hashes {
@@ -97,43 +94,48 @@ func (c *committer) save(ctx context.Context, hashes []manifest.Hash, unlessHung
 	c.awaited = append(c.awaited, untaken)
 	s.mu.Unlock()
 
-	err := c.await(ctx, unsaved, unlessHung)
+	err := c.await(ctx, unsaved)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c.awaited = slices.DeleteFunc(c.awaited, func(b *backlog) bool { return b == untaken })
-	for _, e := range unsaved {
-		err = cmp.Or(err, e.saveErr)
+	if err != nil {
+		c.queue.moveToFront(*untaken)
+	}
+	for _, h := range hashes {
+		if e := s.index.entries[h]; e == nil || !e.isWhole() {
+			err = cmp.Or(err, c.lost[h])
+		}
 	}
 	return err
 }
 
+// SaveUnlessHung is like Save, but returns an error instead of waiting long for the disk. The slices are still synced first.
+func (s *Store) SaveUnlessHung(ctx context.Context, hashes []manifest.Hash) error {
+	patience := savePatience
+	if s.Writes.Hang() {
+		patience = 0
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errSlowDisk)
+	defer cancel()
+	return s.Save(ctx, hashes)
+}
+
 // await returns nil once each of some slices is durable, or has been dropped.
-func (c *committer) await(ctx context.Context, unsaved backlog, unlessHung bool) error {
+func (c *committer) await(ctx context.Context, unsaved backlog) error {
 	for stopped := false; ; {
 		c.store.mu.Lock()
 		unsaved.skipSaved()
 		roundEnded := c.roundEnded
-		patience := writePatience
-		if len(c.round) > 0 {
-			patience -= time.Since(c.roundBegan)
-		}
 		c.store.mu.Unlock()
-
-		var mayHang <-chan time.Time
 		switch {
 		case len(unsaved) == 0:
 			return nil
 		case stopped:
 			return ErrClosed
-		case unlessHung && patience <= 0:
-			return errSyncHangs
-		case unlessHung:
-			mayHang = time.After(patience)
 		}
 		select {
 		case <-roundEnded:
-		case <-mayHang:
 		case <-c.stopped:
 			stopped = true
 		case <-ctx.Done():
@@ -153,6 +155,15 @@ func (b *backlog) skipSaved() {
 	if len(*b) == 0 {
 		*b = nil
 	}
+}
+
+// moveToFront puts some of the slices ahead of the others.
+func (b *backlog) moveToFront(first backlog) {
+	isFirst := make(map[*entry]bool, len(first))
+	for _, e := range first {
+		isFirst[e] = true
+	}
+	*b = slices.Concat(first, slices.DeleteFunc(*b, func(e *entry) bool { return isFirst[e] }))
 }
 
 // nextRound takes the slices that are to be synced next. The awaited backlogs give one each in turn, so that a chat does not wait
@@ -180,6 +191,7 @@ func nextRound(awaited []*backlog, queue *backlog) (round []*entry) {
 // enqueueLocked marks as whole an entry that has all of its chunks, and queues it to be made durable.
 func (c *committer) enqueueLocked(e *entry) {
 	c.store.index.setState(e, whole)
+	delete(c.lost, e.slice.Hash)
 	c.queue = append(c.queue, e)
 	c.wakeUp()
 }
@@ -214,7 +226,6 @@ func (c *committer) beginRound() (round []*entry, closing bool) {
 	closing = !c.closedAt.IsZero()
 	if !closing || time.Since(c.closedAt) < closePatience {
 		c.round = nextRound(c.awaited, &c.queue)
-		c.roundBegan = time.Now()
 	}
 	return c.round, closing
 }
@@ -239,7 +250,7 @@ func (c *committer) commit(round []*entry) {
 		for _, e := range entries {
 			s.mu.Lock()
 			c.failure = err
-			e.saveErr = err
+			c.lost[e.slice.Hash] = err
 			s.mu.Unlock()
 			s.discard(e, err)
 		}

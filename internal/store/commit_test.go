@@ -46,8 +46,7 @@ func TestAFewSlicesAreSavedAheadOfMany(t *testing.T) {
 			want(t, afterCut.Verify(h), nil)
 		}
 
-		// A disk that is slow, but does not hang, is waited for.
-		want(t, s.SaveUnlessHung(t.Context(), hashes), nil)
+		want(t, s.Save(t.Context(), hashes), nil)
 		want(t, <-pulled, nil)
 		if saved := len(s.List()); saved != len(hashes) {
 			t.Errorf("only %d slices are durable", saved)
@@ -93,8 +92,25 @@ func TestSavingOnADiskThatHangsAndThenFails(t *testing.T) {
 		brief, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		want(t, s.Save(brief, unsaved), context.DeadlineExceeded)
-		want(t, s.SaveUnlessHung(t.Context(), unsaved), errSyncHangs)
+		want(t, s.SaveUnlessHung(t.Context(), unsaved), errSlowDisk)
 		want(t, s.SaveUnlessHung(t.Context(), []manifest.Hash{old.Hash, newSample(3).Hash}), nil)
 		want(t, s.Save(t.Context(), unsaved), syscall.EIO)
+
+		// The failure is also reported to whoever asks only afterwards.
+		want(t, s.Save(t.Context(), unsaved), syscall.EIO)
+		d.intercept(nil)
+		want(t, add(s, x, x.Chunks()), nil)
+		want(t, s.Save(t.Context(), unsaved), nil)
+	})
+}
+
+func TestAReplyDoesNotWaitLongForManyRounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _, hashes := backloggedStore(t)
+		want(t, s.SaveUnlessHung(t.Context(), hashes[600:]), errSlowDisk)
+		time.Sleep(savePatience)
+		if !s.Durable(hashes[999]) || s.Durable(hashes[599]) {
+			t.Error("the reply's slices have lost their place at the front")
+		}
 	})
 }

@@ -48,8 +48,6 @@ type entry struct {
 	// Store.mu.
 	renamed bool
 	durable bool
-	// saveErr says why the file could not be made durable, if that is why the entry was dropped.
-	saveErr error
 	// written is the time that the file had when the store had finished writing it. It is zero if that is not known.
 	written time.Time
 	// optional means that the slice was begun only because there was room to spare, so that it may be

@@ -66,7 +66,7 @@ func (c *Chatter) complete(ctx context.Context, m *manifest.Manifest, wanted []i
 		}
 		// A slice that cannot be synced is dropped, so the error matters only if one of the wanted slices is gone.
 		c.fetcher.saving.Add(1)
-		syncErr := cmp.Or(c.cfg.Store.Save(ctx, m.HashesOf(wanted)), c.cfg.Store.Writes.Err())
+		syncErr := c.cfg.Store.Save(ctx, m.HashesOf(wanted))
 		c.fetcher.saving.Add(-1)
 		if err := cmp.Or(context.Cause(ctx), c.ctx.Err()); err != nil {
 			return err
