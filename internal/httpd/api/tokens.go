@@ -8,13 +8,12 @@ func (c *Conn) Tokenize(backend Backend, t Turn) (tokens []int32, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	chatter, err := backend.Chatter()
-	if err != nil {
-		return nil, err
-	}
 	done := make(chan error)
 	go func() {
-		tokens, err = chatter.Tokenize(c.Context(), t.Model, req)
+		chatter, err := backend.Chatter()
+		if err == nil {
+			tokens, err = chatter.Tokenize(c.Context(), t.Model, req)
+		}
 		done <- err
 	}()
 	pad := c.Padding()

@@ -77,17 +77,18 @@ func (c *Conn) chat(backend Backend, t Turn, piece func(engine.Piece), idle func
 	if err != nil {
 		return Reply{}, err
 	}
-	talker, err := backend.Chatter()
-	if err != nil {
-		return Reply{}, err
-	}
 	var result engine.Result
 	pieces := make(chan engine.Piece)
 	done := make(chan error, 1)
 	versions := make(chan chatter.Version)
 	ctx := c.Context()
 	go func() {
-		var err error
+		// A donor starts its chatter only now, which takes long on a slow disk.
+		talker, err := backend.Chatter()
+		if err != nil {
+			done <- err
+			return
+		}
 		out := chatter.Callbacks{
 			Version: func(version chatter.Version) { _ = send(ctx, versions, version) },
 			Piece:   func(p engine.Piece) error { return send(ctx, pieces, p) },
