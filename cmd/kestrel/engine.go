@@ -62,7 +62,7 @@ func (e *engineFlags) declare(cmd *cobra.Command) {
 }
 
 func (e *engineFlags) declareDir(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&e.dir, "llama-dir", "", "the `folder` of llama.cpp's libraries (default $"+libs.EnvDir+", or one in your cache)")
+	cmd.Flags().StringVar(&e.dir, "llama-dir", "", "the `folder` of llama.cpp's libraries (default $"+libs.EnvDir+", or one in your home folder)")
 }
 
 func (e *engineFlags) llamaConfig(log *slog.Logger) llama.Config {

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/cli/autostart"
 	"github.com/kestrel-commons/kestrel/internal/cli/settings"
 	"github.com/kestrel-commons/kestrel/internal/durable"
+	"github.com/kestrel-commons/kestrel/internal/engine/llama/libs"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/store"
 	"github.com/kestrel-commons/kestrel/internal/wire"
@@ -65,6 +66,10 @@ func confine(env *environment, service autostart.Service, needed ...string) auto
 	service.Readable = needed
 	if program, err := os.Executable(); err == nil {
 		service.Readable = append(service.Readable, program, filepath.Join(filepath.Dir(program), "engine"))
+	}
+	if state, err := libs.UserStateDir(); err == nil {
+		service.StateDir = state
+		service.Readable = append(service.Readable, filepath.Join(state, "kestrel"))
 	}
 	if cache, err := os.UserCacheDir(); err == nil {
 		service.CacheDir = cache

@@ -29,7 +29,8 @@ type Service struct {
 	// nothing in anybody's home folder, apart from Writable and Readable.
 	User     string   `json:",omitempty"`
 	Readable []string `json:",omitempty"`
-	// CacheDir is where that user's service looks for llama.cpp.
+	// StateDir and CacheDir are where that user's service looks for llama.cpp.
+	StateDir string `json:",omitempty"`
 	CacheDir string `json:",omitempty"`
 
 	// installedUnit is the text that AsInstalled has read, if any.
@@ -120,6 +121,9 @@ func (s Service) unit(asRoot bool) string {
 		confinement = userConfinement + gpuGroups()
 		add("BindPaths", "", s.Writable...)
 		add("BindReadOnlyPaths", "-", s.Readable...) // The dash lets a path be missing.
+		if s.StateDir != "" {
+			add("Environment", "XDG_STATE_HOME=", s.StateDir)
+		}
 		if s.CacheDir != "" {
 			add("Environment", "XDG_CACHE_HOME=", s.CacheDir)
 		}

@@ -135,17 +135,31 @@ func (p Package) String() string { return "@" + scope + "/" + p.Name + "@" + Ver
 func (p Package) Main(dir string) string { return filepath.Join(dir, p.main) }
 
 // Dir returns the folder in which to install the libraries. That is chosen if it is not empty, or
-// else the folder that EnvDir names, or else a folder in the user's cache that all of their nodes
-// share.
+// else the folder that EnvDir names, or else one that all of the user's nodes share. It is not
+// among the user's caches, since programs that clean those would stop offline chats.
 func Dir(chosen string) (string, error) {
 	if dir := cmp.Or(chosen, os.Getenv(EnvDir)); dir != "" {
 		return filepath.Abs(dir)
 	}
-	cache, err := os.UserCacheDir()
+	state, err := UserStateDir()
 	if err != nil {
-		return "", fmt.Errorf("cannot find a cache folder in which to keep llama.cpp; name a folder in the environment variable %s: %w", EnvDir, err)
+		return "", fmt.Errorf("cannot find a folder in which to keep llama.cpp; name one in the environment variable %s: %w", EnvDir, err)
 	}
-	return filepath.Join(cache, "kestrel", "llama-"+Version), nil
+	return dirUnder(state), nil
+}
+
+func dirUnder(base string) string { return filepath.Join(base, "kestrel", "llama-"+Version) }
+
+// UserStateDir returns the folder under which the libraries are installed by default.
+func UserStateDir() (string, error) {
+	if runtime.GOOS == "windows" {
+		return os.UserCacheDir() // This is LocalAppData, which is not cleaned.
+	}
+	if dir := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(dir) {
+		return dir, nil
+	}
+	home, err := os.UserHomeDir()
+	return filepath.Join(home, ".local", "state"), err
 }
 
 // Find returns the folder that has the libraries. It looks in Dir first. A folder that the user has
@@ -162,6 +176,10 @@ func Find(chosen string) (dir string, err error) {
 	userChose := chosen != "" || os.Getenv(EnvDir) != ""
 	if other, _ := MainIn(dir); userChose && other != "" {
 		return dir, nil
+	}
+	// 82c33128 and earlier versions installed the libraries among the user's caches.
+	if cache, err := os.UserCacheDir(); err == nil && !userChose && p.IsIn(dirUnder(cache)) {
+		return dirUnder(cache), nil
 	}
 	bundled := bundledDir()
 	mayUseBundled := !userChose && bundled != ""

@@ -89,3 +89,28 @@ func TestInstallLeavesAnotherBuildAlone(t *testing.T) {
 		t.Errorf("got %v, and the user's library now holds %q", err, left)
 	}
 }
+
+func TestTheLibrariesOutliveACleanedCacheAndAreFoundWhereTheyUsedToBe(t *testing.T) {
+	t.Setenv("HOME", t.TempDir())
+	for _, name := range []string{EnvDir, "XDG_CACHE_HOME", "XDG_STATE_HOME"} {
+		t.Setenv(name, "")
+	}
+	p, _ := Current()
+	installIn := func(dir string) {
+		t.Helper()
+		if err := errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(p.Main(dir), nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	cache, _ := os.UserCacheDir()
+	installIn(filepath.Join(cache, "kestrel", "llama-"+Version))
+	if _, err := Find(""); err != nil {
+		t.Errorf("after an upgrade: %v", err)
+	}
+	dir, _ := Dir("")
+	installIn(dir)
+	os.RemoveAll(filepath.Join(cache, "kestrel"))
+	if _, err := Find(""); err != nil {
+		t.Errorf("after the cache was cleaned: %v", err)
+	}
+}
