@@ -80,7 +80,7 @@ func TestARelayIsNoOpenProxy(t *testing.T) {
 	w := newWorld(t)
 	outsider := w.start(dialable, Config{})
 	tracker := w.tracker(Config{})
-	caller := w.peers(dialable)[0].connector
+	caller := &w.peers(dialable)[0].connector
 	if _, err := caller.dialThrough(t.Context(), tracker.Self(), outsider.id, caller.dialForWeights); err == nil {
 		t.Error("reached a node outside the swarm")
 	}

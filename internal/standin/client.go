@@ -73,6 +73,9 @@ type Client struct {
 	// sought holds the slices for which no stand-in knew a holder, with the times of the first and last such lookup.
 	sought map[manifest.Ref]vainSearch
 
+	// extraSearchLinks widens a search. It grows with each donor that knew no holder, and is given up when one has no room.
+	extraSearchLinks int
+
 	// seenByDonor means that a donor has told the node its public address since the node was found to be behind a NAT.
 	seenByDonor    bool
 	endedSeedLinks int
@@ -258,7 +261,7 @@ func (c *Client) wantedDonorLinks() int {
 	})
 	switch {
 	case len(c.sought) > 0:
-		return searchLinks
+		return searchLinks + c.extraSearchLinks
 	case c.role == wire.Donor || !hasSeed:
 		return anchorLinks
 	case !c.seenByDonor && c.cfg.Host.Self().Reach == wire.ReachCone:
@@ -298,6 +301,8 @@ func (c *Client) forget(l *link) {
 	defer c.mu.Unlock()
 	c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
 
+	c.resizeSearch(l)
+
 	now := time.Now()
 	wait := minDonorRedialWait
 	if l.seed {
@@ -317,6 +322,17 @@ func (c *Client) forget(l *link) {
 	}
 	after := func(wait time.Duration) time.Time { return now.Add(wait/2 + rand.N(wait/2)) }
 	c.backoffs[l.peer.ID] = backoff{wait: wait, until: after(wait), hurriedUntil: after(hurriedWait)}
+}
+
+// resizeSearch adjusts extraSearchLinks after a link has ended. The lock must be held.
+func (c *Client) resizeSearch(l *link) {
+	turnedAway := l.stream != nil && !l.attached
+	switch {
+	case turnedAway || len(c.sought) == 0:
+		c.extraSearchLinks = 0
+	case l.explored && searchLinks+c.extraSearchLinks < c.cfg.Host.MaxConns()/4:
+		c.extraSearchLinks++
+	}
 }
 
 // StandIns returns how many stand-ins the node is attached to.

@@ -141,10 +141,34 @@ func TestASearchMovesOnAsSoonAsADonorHasAnswered(t *testing.T) {
 
 func TestASearchWithoutTrackersOrSeedCoversThousandsOfDonors(t *testing.T) {
 	const donors = 5000
-	var err error
+	asked := searchAmong(t, donors)
 	// What a donor holds is known to itself, and to the stand-ins that it has attached to.
-	if covered := searchAmong(t, donors) * (1 + anchorLinks); covered < donors {
-		err = fmt.Errorf("a chat hears about %d of %d donors at most before it gives up", covered, donors)
+	if covered := asked * (1 + anchorLinks); covered < donors {
+		t.Errorf("a chat hears about %d of %d donors at most before it gives up", covered, donors)
 	}
-	knownbug.Shows(t, "9.12-rare-slice-with-no-tracker-or-seed", err, "donors at most before it gives up")
+}
+
+func TestASearchWithoutTrackersOrSeedMissesNoDonor(t *testing.T) {
+	if asked := searchAmong(t, 600); asked < 590 {
+		t.Fatalf("a chat asks only %d of 600 donors", asked)
+	}
+	var err error
+	if asked := searchAmong(t, 5000); asked < 5000 {
+		err = fmt.Errorf("a chat asks %d of 5,000 donors before it gives up", asked)
+	}
+	knownbug.Shows(t, "9.12-rare-slice-with-no-tracker-or-seed", err, "donors before it gives up")
+}
+
+func TestASearchNarrowsWhenADonorHasNoRoom(t *testing.T) {
+	cfg, _ := withSeed(t)
+	c := NewClient(cfg)
+	c.seek(manifest.Ref{})
+	for range 100 {
+		c.forget(&link{stream: new(stream), attached: true, explored: true})
+	}
+	wide := c.wantedDonorLinks()
+	c.forget(&link{stream: new(stream)})
+	if narrow := c.wantedDonorLinks(); wide != cfg.Host.MaxConns()/4 || narrow != searchLinks {
+		t.Errorf("the search went from %d links to %d", wide, narrow)
+	}
 }

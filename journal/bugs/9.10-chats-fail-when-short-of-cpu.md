@@ -10,6 +10,9 @@
 
 **What was tried.** [Two fixes](11.1-attack-test-fails-when-starved.md) let the same nodes work on about twice that CPU. The end that is dialled still allows 10 s, since a longer time would let strangers hold its places for longer.
 
+Giving every dial 25 s, and every handshake 30 s, was then built. The bug's test passed, but `TestAMomentWithoutUDPDoesNotEndPunching` and `TestANameOutlastsASlowOrDeadNameServer` failed: a node took itself to be behind a symmetric NAT for too long.
+A dead peer would also cost 25 s and not 4 s, so three in a row would use up a chat's patience. A dialler cannot tell a dead peer from one that slow, and dead ones are far more common, so this was not kept.
+
 **Meanwhile,** give the machine less other work.
 
 **Test.** `TestAPeerWhoseHandshakeIsVerySlowCanBeReached` shows it.

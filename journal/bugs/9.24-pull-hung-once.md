@@ -20,4 +20,7 @@ Each also passed 84 times, six at once on one core, which 120 busy loops shared 
 The waits of a pull were also read for a lost wake-up, and none was found. A fetch has a timer of its own, and fails once its patience has run out. Each wait for room looks again after 200 ms, and the wait for a sync is answered by the goroutine that syncs. The scheduler and the locks beneath those waits were not read in full.
 One wait can look like a hang and keep its promise: a seed that answers "busy" prolongs a fetch to five minutes, and the test gives up after four. Nothing shows that this was the cause. No test shows the bug, since it has never come again.
 
+Slow syncs were tried last, and did make a small pull wait in silence, [behind every other slice's sync](slices-wait-long-for-their-syncs.md). All of the earlier tries had starved only the CPU. That wait is now far shorter, and the pull says what it waits for.
+It is the likeliest cause, but without the goroutines of the one hang that cannot be shown.
+
 **Meanwhile.** If a pull makes no progress for several minutes, stop it and run it again. It resumes where it stopped.
