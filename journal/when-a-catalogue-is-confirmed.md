@@ -29,7 +29,7 @@ The first idea was to date a tracker's `State` from the latest ping. That fails,
 
 ## A rival
 
-Taking the rival in place of the server's own catalogue would undo the operator's changes, and would let a thief delete models. So nothing is unlisted: the tracker names no holder and gives no manifest, and the seed uploads nothing. A ban or a retirement counts only if the history shows that it was made since the fork, or has lost the fork. A replacement does not count if [the rival is the stale side](which-side-of-a-fork-is-stale.md).
+Taking the rival in place of the server's own catalogue would undo the operator's changes, and would let a thief delete models. So nothing is unlisted: the tracker names no holder and gives no manifest, and the seed uploads nothing. A ban or a retirement counts only if the history shows that it was made since the fork, or has lost the fork. No node guesses [which side is the stale one](which-side-of-a-fork-is-stale.md).
 
 ## What it costs
 

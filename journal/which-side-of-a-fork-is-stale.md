@@ -1,28 +1,31 @@
 # Which side of a fork is the stale one
 
-**Decision.** A catalogue says since when its changes have been signed in a copied folder, without a tracker's confirmation. One side outranks the other only if that covers all the other's changes since the fork and not all its own, and its folder has not been restored since. A rival's replacement is heeded unless it is outranked. Its revocations, bans and withdrawals always are. This stands.
+**Decision.** No node guesses. Each heeds what every rival has revoked, banned, withdrawn or replaced since the fork, until `catch-up`. A tracker keeps its earlier catalogues, so that it knows what came before the fork. This stands.
 
 ## The problem
 
-Two histories give the same pair of catalogues. In one, the swarm replaced a model, and a restored server then signed something else. In the other, the server signed something else, and a spare machine then replaced the model. The old version must stop in the first, and go on in the second, where nobody has the new one. Each of two fixes chose one answer, and so caused the other's bug.
+Two histories leave a node with the same two catalogues.
+
+1. The swarm replaces a model. The server's disk is then rolled back, and the operator signs a ban there.
+2. The operator signs that ban. Somebody then replaces the model in a copy of the folder from before the ban.
+
+The old version must stop in the first. It should go on in the second, where nobody may have the new one. But a disk image is the original in every byte, and a tracker that hears from nobody confirms either side in the end. So all that is signed or saved can be the same, and no rule is right in both. A chat that fails, and names the remedy, is better than one that gets a replaced version.
 
 ## The options
 
 | option | why not |
 |---|---|
-| Suspend only beside the operator's folder. | A second tracker hands out the old version, and the server stops for a spare's change. |
+| Suspend only beside the operator's folder. | [A second tracker handed out the old version](bugs/second-tracker-hands-out-what-it-knows-is-replaced.md). |
 | Suspend only in a folder that looks copied. | A snapshot does not. |
-| Each tracker records the last catalogue that it confirmed. | This was the plan. But a restored server that hears from nobody confirms its own fork after two minutes, with no step by the operator. A second tracker that has just started has confirmed nothing. |
-| Date each change, and believe the earlier side. | Checking a catalogue needs no clock today. An operator may also prepare the new server first, and then publish on the old one. |
-| **Sign whether a tracker had confirmed the folder.** | Chosen. Whoever signs in a stale folder cannot have had that from a tracker that knew better. Every node reaches the same verdict, and stores nothing. |
+| Suspend only if the tracker has confirmed nothing since the fork. | A restored server confirms its own fork after two minutes alone. |
+| Date each change, and believe the earlier side. | An operator may prepare the new server first, and then publish on the old one. |
+| Heed a rival only once a volunteer has it. | A second seed may be all that is online of the true side. |
+| Sign since when a copied folder has gone unconfirmed, and ignore that side's replacements. | Built in 906584b4 and 2c789d90, and removed. |
 
-The field marks the unconfirmed changes, so a rival from 82c33128 is never outranked. A snapshot does not look copied, so its changes are never outranked either.
-
-At first every folder marked such changes. But then 82c33128 could not sign after even the first `publish` of a new swarm, and a restored server could outrank what the original folder had published while `host` was stopped.
+The last passed every script that we had. Within minutes an outside test found the history that we had thought too rare. A server that has once been moved publishes while `host` is stopped, and is later restored. The second tracker took the true side for the stale one, and gave three newcomers the old version. A stale original folder still stopped the model.
 
 ## What it costs
 
-- 82c33128 reads a catalogue that has the field, but does not sign after it.
-- To repeat the swarm's last changes in a restored folder, before `host` has started, no longer gives the very same catalogues. It takes a `catch-up`, like any other change.
-- If neither side outranks the other, every tracker suspends the version until `catch-up`. Chats fail with an error, and none gets a wrong version.
-- The verdict is wrong if all the swarm's changes were signed in a copy with no tracker sure of them, and the original folder then comes back and signs, or a snapshot confirms itself alone and signs. The replaced version is handed out until `catch-up`, marked as unconfirmed, as every reply is while a tracker knows of a rival.
+A replacement in a stale folder [stops that model](bugs/refused-change-from-a-spare-stops-a-model.md) until `catch-up`, which `/healthz`, the log and the chat's error all name.
+
+A tracker stores as many catalogues as the newest names ancestors, usually 256. A node that lacks the one at the fork, as a donor does, also heeds a replacement or a ban that its own side has undone.

@@ -36,6 +36,8 @@ func TestADonorThatIsRevokedBesideAnEarlierBuildIsBannedToo(t *testing.T) {
 	})
 	revoke(beside).succeed()
 	revoke(away).fail("kestrel ban ID")
+	s.tracker.stop()
+	revoke(away).fail("does not answer")
 	if c := s.catalog(); !slices.Equal(c.BannedPeers, []wire.PeerID{beside.ID}) || !c.RevokesDonor(away.ID) {
 		t.Errorf("%v are banned, and %v revoked", c.BannedPeers, c.RevokedDonors)
 	}

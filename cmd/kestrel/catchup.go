@@ -64,6 +64,9 @@ with --dry-run first, and if they are not yours, run kestrel rotate-key --stolen
 				}
 				defer tellWhatIsMissing(env, folder)
 			}
+			for _, conflict := range done.Conflicts {
+				env.note("%s", conflict)
+			}
 			return env.report(done, func(w io.Writer) {
 				if len(done.Folder) > 0 {
 					fmt.Fprintf(w, "In this folder:\n  %s\n", strings.Join(done.Folder, "\n  "))

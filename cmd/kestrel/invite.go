@@ -109,7 +109,7 @@ func revokeInvite(ctx context.Context, env *environment, name string, leaveOpen 
 			"Nodes that run protocol 10 or older refuse it only after `kestrel ban ID`.")
 	}
 	if stillServed != nil {
-		return fmt.Errorf("the key is revoked, but if it is a donor's id, the nodes that run protocol 10 or older go on serving that donor; "+
+		return fmt.Errorf("the key is revoked, but if it is a donor's id, any nodes that run protocol 10 or older go on serving that donor; "+
 			"have them upgrade, or run `kestrel ban ID`, which this command could not: %w", stillServed)
 	}
 	return env.report(map[string]bool{"revoked": true}, func(io.Writer) {})

@@ -17,7 +17,13 @@ func banForEarlierBuilds(ctx context.Context, env *environment, folder *publish.
 	i := slices.IndexFunc(invites, func(in publish.InviteState) bool { return in.Nameless && in.Name == name })
 	c, _ := folder.Catalog()
 	banned := slices.ContainsFunc(c.BannedPeers, func(id wire.PeerID) bool { return catalog.Key(id.VouchKey()).String() == name })
-	if i < 0 || banned || !hasEarlierBuilds(ctx, env, folder, swarm) {
+	if i < 0 || banned {
+		return nil
+	}
+	if !hasEarlierBuilds(ctx, env, folder, swarm) {
+		if invites[i].Enrolled && len(swarm.Trackers()) < len(c.Trackers) {
+			return errors.New("a tracker does not answer, so run this again once it does, to find out whether there are such nodes")
+		}
 		return nil
 	}
 	donors, err := presentDonors(ctx, env, folder)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"net/netip"
+	"slices"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
@@ -11,45 +12,41 @@ import (
 )
 
 // enforceAccess makes the host refuse the peers that the catalogue denies, and gives it the seeds' signed addresses.
-// It follows every change of the catalogue, and of its rival.
+// It follows every change of the catalogue, and of its rivals.
 func (n *Node) enforceAccess() {
-	var enforced [2]catalog.Stamp
-	enforce := func(c, rival catalog.Catalog) {
-		enforced = [2]catalog.Stamp{c.Stamp(), rival.Stamp()}
-		admitting, suspended := n.heeding(c, rival)
+	var enforced []catalog.Catalog
+	enforce := func(c catalog.Catalog) {
+		rivals := n.metadata.RivalsInForce()
+		known := append([]catalog.Catalog{c}, rivals...)
+		if slices.EqualFunc(enforced, known, func(a, b catalog.Catalog) bool { return a.Stamp() == b.Stamp() }) {
+			return
+		}
+		enforced = known
+		admitting, suspended := n.heeding(c, rivals)
 		n.metadata.Suspend(suspended)
 		n.host.SetGate(n.gateOf(admitting))
 		n.host.SetSeeds(n.metadata.Seeds())
 	}
-	rival, _ := n.metadata.RivalInForce()
-	enforce(n.metadata.Catalog(), rival)
+	enforce(n.metadata.Catalog())
 	n.tasks.Go(func() {
 		for c := range n.metadata.Watch(n.ctx) {
-			if rival, _ := n.metadata.RivalInForce(); enforced != [2]catalog.Stamp{c.Stamp(), rival.Stamp()} {
-				enforce(c, rival)
-			}
+			enforce(c)
 		}
 	})
 }
 
-// heeding returns the catalogue by which the node admits peers, and the versions that it suspends, given a rival that may be zero.
-// The node's own catalogue may come from a restored folder, and then the rival is the swarm's.
-func (n *Node) heeding(c, rival catalog.Catalog) (catalog.Catalog, []manifest.ModelID) {
-	if rival.Version == 0 {
-		return c, nil
-	}
-	var base catalog.Catalog
-	outranks := c.Outranks(rival)
-	if folder, err := publish.Open(n.cfg.OperatorDir); err == nil && n.cfg.OperatorDir != "" {
-		base = folder.AtFork(c, rival)
-		outranks = folder.Outranks(c, rival)
-	}
-	suspended := c.RetiredBy(rival, base)
-	if outranks { // A replacement that the swarm has refused must not leave it with neither version.
-		suspended = c.WithdrawnBy(rival)
-	}
-	if n.role == wire.Tracker || n.role == wire.Seed {
-		c = c.WithDenialsOf(rival, base)
+// heeding returns the catalogue by which the node admits peers, and the versions that it suspends. The node's own catalogue may come
+// from a restored folder, and then one of the rivals is the swarm's.
+func (n *Node) heeding(c catalog.Catalog, rivals []catalog.Catalog) (_ catalog.Catalog, suspended []manifest.ModelID) {
+	for _, rival := range rivals {
+		base, found := publish.HistoryIn(n.swarmDir).Find(c.Root, c.Fork(rival))
+		if !found && n.cfg.OperatorDir != "" {
+			base, _ = publish.HistoryIn(n.cfg.OperatorDir).Find(c.Root, c.Fork(rival))
+		}
+		suspended = append(suspended, c.RetiredBy(rival, base)...)
+		if n.role == wire.Tracker || n.role == wire.Seed {
+			c = c.WithDenialsOf(rival, base)
+		}
 	}
 	return c, suspended
 }

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"os"
 	"testing"
 
@@ -10,46 +11,67 @@ import (
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
-// confirmed returns a folder as it is when a tracker is sure that its catalogue is the newest.
-func confirmed(f *publish.Folder) *publish.Folder {
-	return f.WithCopies(func() []publish.Copy {
-		envelope, _ := f.Envelope()
-		return []publish.Copy{{Envelope: envelope, Newest: true}}
-	})
+func (r *replacement) copyOfFolder() *publish.Folder {
+	dir := r.t.TempDir()
+	r.check(os.CopyFS(dir, withoutHistory{os.DirFS(r.seed.OperatorDir)}))
+	copied, err := publish.Open(dir)
+	r.check(err)
+	return copied
 }
 
-func TestANodeWithNoOperatorsFolderHeedsARivalsReplacementUnlessThatIsStale(t *testing.T) {
-	for name, rivalIsStale := range map[string]bool{"a spare machine": true, "a restored server": false} {
-		t.Run(name, func(t *testing.T) {
-			r := newReplacement(t)
-			dir := t.TempDir()
-			r.check(os.CopyFS(dir, withoutHistory{os.DirFS(r.seed.OperatorDir)}))
-			theirs, err := publish.Open(dir)
-			r.check(err)
-			ours := r.Operator
-			if !rivalIsStale {
-				theirs = confirmed(theirs)
-			}
-			_, err = theirs.Publish(t.Context(), r.modelFile(2), publish.Options{Name: "m"})
-			r.check(err)
-			mallory := catalog.NewSigner()
-			r.check(theirs.Ban([]wire.PeerID{wire.PeerID(mallory.Key())}, nil))
-			r.check(ours.TrustEveryone(true))
-			r.Await("the server's own change", func() bool { return r.Tracker.Metadata().Catalog().TrustsEveryone })
-			rival, err := theirs.Envelope()
-			r.check(err)
-			_, err = r.Tracker.Metadata().Offer(rival)
-			r.check(err)
+func (r *replacement) offer(n node.Member, f *publish.Folder) {
+	envelope, err := f.Envelope()
+	r.check(err)
+	_, err = n.Metadata().Offer(envelope)
+	r.check(err)
+}
 
-			invite, err := ours.Invite()
-			r.check(err)
-			r.Await("the tracker to heed the ban", func() bool {
-				heard, _ := node.AskCatalogs(t.Context(), invite, mallory)
-				return heard.Denial != nil
-			})
-			if _, offered := r.Tracker.Metadata().Offered("m"); offered != rivalIsStale {
-				t.Errorf("the first version is offered: %v", offered)
-			}
-		})
+func (r *replacement) isRefused(tracker *node.Tracker, visitor catalog.Signer) bool {
+	invite, err := r.Operator.Invite()
+	r.check(err)
+	invite.Trackers = []wire.Peer{tracker.Self()}
+	heard, _ := node.AskCatalogs(r.t.Context(), invite, visitor)
+	return heard.Denial != nil
+}
+
+func TestATrackerWithNoOperatorsFolderHeedsEveryRival(t *testing.T) {
+	r := newReplacement(t)
+	swarm, abandoned := r.copyOfFolder(), r.copyOfFolder()
+	_, err := swarm.Publish(t.Context(), r.modelFile(2), publish.Options{Name: "m"})
+	mallory := catalog.NewSigner()
+	r.check(errors.Join(err, swarm.Ban([]wire.PeerID{wire.PeerID(mallory.Key())}, nil), abandoned.RotateKey(), r.Operator.TrustEveryone(true)))
+	r.Await("the server's own change", func() bool { return r.Tracker.Metadata().Catalog().TrustsEveryone })
+	r.offer(r.Tracker, abandoned)
+	r.offer(r.Tracker, swarm)
+
+	r.Await("the tracker to heed the ban", func() bool { return r.isRefused(r.Tracker, mallory) })
+	if _, offered := r.Tracker.Metadata().Offered("m"); offered {
+		t.Error("the replaced version is offered")
+	}
+}
+
+func TestATrackerWithNoOperatorsFolderHeedsNothingFromBeforeTheFork(t *testing.T) {
+	r := newReplacement(t)
+	dir := t.TempDir()
+	second := r.StartTracker(node.Config{DataDir: dir})
+	alice, mallory := catalog.NewSigner(), catalog.NewSigner()
+	pardoned := []wire.PeerID{wire.PeerID(alice.Key())}
+	r.replace()
+	r.check(r.Operator.Ban(pardoned, nil))
+	restored := r.copyOfFolder()
+	r.offer(second, restored)
+	fork := second.Metadata().Catalog()
+	r.Await("the tracker to save the catalogue", func() bool {
+		_, found := publish.HistoryIn(dir).Find(fork.Root, fork.Stamp())
+		return found
+	})
+	_, err := r.Operator.Publish(t.Context(), r.File, publish.Options{Name: "m"})
+	r.check(errors.Join(err, r.Operator.Lift(pardoned, nil), restored.Ban([]wire.PeerID{wire.PeerID(mallory.Key())}, nil)))
+	r.offer(second, r.Operator)
+	r.offer(second, restored)
+
+	r.Await("the tracker to heed the new ban", func() bool { return r.isRefused(second, mallory) })
+	if suspended := second.Metadata().Suspended(); r.isRefused(second, alice) || len(suspended) > 0 {
+		t.Errorf("the lifted ban is back, or a version is suspended: %v", suspended)
 	}
 }

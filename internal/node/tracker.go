@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/kestrel-commons/kestrel/internal/model/catalog"
+	"github.com/kestrel-commons/kestrel/internal/model/publish"
 	"github.com/kestrel-commons/kestrel/internal/tracker"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -41,10 +43,34 @@ func StartTracker(ctx context.Context, cfg Config) (*Tracker, error) {
 			NewSwarm: cfg.NewSwarm, Restored: cfg.Restored,
 		})
 		t.rememberSpreading()
+		n.tasks.Go(t.keepHistory)
 		n.run("tracker", t.tracker.Run)
 		n.forgetRetired()
 		return t, nil
 	})
+}
+
+// keepHistory saves each catalogue that the tracker takes, and the last version that it has confirmed, until it stops. Those show
+// what each side of a fork has changed, and which changes people have been told were final.
+func (t *Tracker) keepHistory() {
+	history := publish.HistoryIn(t.swarmDir)
+	confirmations := t.tracker.Confirmations()
+	var saved catalog.Stamp
+	for {
+		changed := t.metadata.Changed()
+		envelope := t.metadata.Envelope()
+		if c, err := catalog.Inspect(envelope); err == nil && c.Stamp() != saved {
+			saved = c.Stamp()
+			history.Keep(saved, envelope, c.Lineage())
+		}
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-changed:
+		case version := <-confirmations:
+			history.NoteConfirmed(version)
+		}
+	}
 }
 
 // Tracker returns the node's tracker server, which indexes who holds what, and gives orders to

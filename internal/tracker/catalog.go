@@ -58,6 +58,7 @@ func (t *Tracker) followMetadata() {
 	t.unsettle()
 	t.manifestsAskedAt = time.Time{}
 	t.announce(state)
+	t.tellOfConfirmation()
 	t.seekManifests(time.Now())
 }
 

@@ -20,6 +20,9 @@ type certainty struct {
 	hadSeed bool
 	// hadDonorsAt is when enough donors were last in touch to confirm the catalogue without a seed.
 	hadDonorsAt time.Time
+	// confirmedVersion is the latest version that the tracker has been sure of, and onConfirmed is told of each.
+	confirmedVersion uint64
+	onConfirmed      func(version uint64)
 }
 
 // witnesses describes who is in touch with a tracker, and would have told it of a newer catalogue.
@@ -90,6 +93,31 @@ func (t *Tracker) confirmCatalog(now time.Time) {
 	}
 	unrivalled := t.cfg.Metadata.Rival() == nil || t.cfg.Metadata.RivalIsRetired()
 	t.setConfirmed(t.certainty.sure(now, w) && unrivalled)
+	t.tellOfConfirmation()
+}
+
+// tellOfConfirmation feeds Confirmations. It must be called whenever the state's version changes, or becomes confirmed.
+func (t *Tracker) tellOfConfirmation() {
+	if c := &t.certainty; t.state.CatalogConfirmed && c.confirmedVersion != t.state.CatalogVersion && c.onConfirmed != nil {
+		c.confirmedVersion = t.state.CatalogVersion
+		c.onConfirmed(c.confirmedVersion)
+	}
+}
+
+// Confirmations returns a channel that gets each version of the catalogue of which the tracker becomes sure, unless a later one
+// overtakes it. Only one caller may use it.
+func (t *Tracker) Confirmations() <-chan uint64 {
+	latest := make(chan uint64, 1)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.certainty.onConfirmed = func(version uint64) {
+		select {
+		case <-latest:
+		default:
+		}
+		latest <- version
+	}
+	return latest
 }
 
 // doubtIfWoken takes the confirmation back if the tracker has stood still for long, before it answers anybody.

@@ -8,11 +8,11 @@
 
 **Cause.** Staging one version over another leaves no record, as `withdraw --staged` does. So the join saw only the restored folder's release.
 
-**Fix.** A version that was staged at the fork, and that the other side no longer has, counts as cancelled, unless [that side is the stale one](../which-side-of-a-fork-is-stale.md). The server also suspends it until `catch-up`.
+**Fix.** The join looks for a version that was staged at the fork, that this folder has released, and that the other side no longer has. It takes the release back if the folder is a copy, and no tracker has confirmed it since. Otherwise the release stands. Either way `catch-up` says what it has chosen, and how to choose otherwise. Trackers suspend the version until then.
 
-A first attempt was given up because a test required the release to stand, and the catalogues were the same in both cases. But that test's set-up was this very bug. What it meant to protect is a release that the swarm already uses, and a catalogue now shows that.
-Recording a cancellation when a version is staged over was rejected, since it would miss what 82c33128 has signed.
+A first attempt was given up because a test required the release to stand. But that test's set-up was this very bug.
+The second took the release back whenever it could not show the other side to be stale, and so undid a release that chats had got as confirmed. Asking whether a tracker had confirmed the folder before the release was not enough either, since one may confirm it afterwards. So a tracker now records the last version that it has confirmed.
 
-**Cost.** If a stale folder stages over a version that the server has released without a tracker's confirmation, `catch-up` takes that release back. It prints the change, and publishing the file again undoes it.
+**Cost.** The release stands after a rollback to a snapshot, or if the restored server has confirmed it before hearing of the other side. [Nothing tells those from a stale spare](../which-side-of-a-fork-is-stale.md), so the operator must act on what `catch-up` says.
 
-**Test.** `TestARestoredFolderSuspendsAndTakesBackAReleaseThatTheSwarmHadGivenUp`, `TestAConfirmedReleaseStandsAgainstWhatAStaleFolderHasStaged`, and the script `catch-up-releases-a-superseded-staged-version`.
+**Test.** `TestARestoredFolderSuspendsAndTakesBackAReleaseThatTheSwarmHadGivenUp`, `TestAConfirmedReleaseStandsAgainstWhatAStaleFolderHasStaged`, and the scripts `catch-up-releases-a-superseded-staged-version` and `catch-up-undoes-a-confirmed-release`.

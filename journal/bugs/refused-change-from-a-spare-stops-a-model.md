@@ -1,15 +1,13 @@
-# A refused change from a spare machine stopped a model on the server
+# A refused change from a spare machine stops a model until `catch-up`
 
-**Fixed.**
+**Inherent.**
 
 **Found by** a second outside test of the fixes to the operator's commands.
 
-**How it showed.** While the server was down, a model was replaced in a spare machine's stale folder. The server returned, and handed out neither version until `catch-up`.
+**How it shows.** While the server is down, a model is replaced in a spare machine's stale folder. The server returns, and hands out neither version until `catch-up`, which `/healthz` and the chat's error ask for.
 
-**Cause.** The server [suspended whatever a rival had retired](../when-a-catalogue-is-confirmed.md), and could not tell which side was the fork. That fix caused this.
+**Cause.** The server suspends what a rival has replaced, and [nothing can show it which side is the stale one](../which-side-of-a-fork-is-stale.md).
 
-**Fix.** A catalogue says whether it comes from a copy that no tracker had confirmed, so [a stale side's replacement suspends nothing](../which-side-of-a-fork-is-stale.md).
+**What was tried.** The catalogue said whether a tracker had confirmed the folder that signed it. That mended this case, but handed out a replaced version in another, and was removed.
 
-**Cost.** The model still stops where nothing shows which side is stale, as when both folders are copies, and no tracker has confirmed either.
-
-**Test.** `TestOnlyAConfirmedBranchOutranksAnUnconfirmedOne`, `TestANodeWithNoOperatorsFolderHeedsARivalsReplacementUnlessThatIsStale`, and the script `refused-change-from-a-spare-stops-a-model`.
+**Test.** The script `refused-change-from-a-spare-stops-a-model` shows it.

@@ -1,15 +1,13 @@
-# A change that the swarm had refused stopped a model at the second tracker
+# A change that the swarm has refused stops a model at the second tracker
 
-**Fixed.**
+**Inherent.**
 
 **Found by** an outside test of the fixes to the operator's commands.
 
-**How it showed.** With three full donors and two trackers, a chat got neither version.
+**How it shows.** A model is replaced in a restored folder, before it has heard from the swarm. With three full donors and two trackers, a chat gets neither version until `catch-up`.
 
-**Cause.** Every tracker [suspended what a rival had retired](../when-a-catalogue-is-confirmed.md), although on the second one the rival was the refused fork.
+**Cause.** Every tracker suspends what a rival has replaced, since [nothing can show it which side is the stale one](../which-side-of-a-fork-is-stale.md).
 
-**Fix.** At first only a node beside the operator's folder suspended anything, which [caused another bug](second-tracker-hands-out-what-it-knows-is-replaced.md). Now [the catalogues show which side is stale](../which-side-of-a-fork-is-stale.md).
+**What was tried.** For a while only a node beside the operator's folder suspended anything. That [handed out replaced versions](second-tracker-hands-out-what-it-knows-is-replaced.md), which is worse, and was undone.
 
-**Cost.** See that page.
-
-**Test.** `TestANodeWithNoOperatorsFolderHeedsARivalsReplacementUnlessThatIsStale`, and the script `refused-change-stops-a-model-at-the-second-tracker`.
+**Test.** The script `refused-change-stops-a-model-at-the-second-tracker` shows it.

@@ -8,8 +8,8 @@
 
 **Cause.** A node with no operator's folder suspended nothing, because suspending everywhere had [let a refused change stop a model](refused-change-stops-a-model-at-the-second-tracker.md).
 
-**Fix.** Every node decides by [one rule](../which-side-of-a-fork-is-stale.md), which needs only the two catalogues.
+**Fix.** [Every node heeds every rival](../which-side-of-a-fork-is-stale.md). At first a second tracker took all of a rival's bans and replacements for new, so a lifted ban came back, and a version that had been published again stopped. A tracker now keeps its earlier catalogues, and compares with the one at the fork.
 
-**Cost.** Without the folder's history, a tracker cannot tell whether the other side has made a ban or a replacement since the fork, or its own side has undone one. It heeds both until `catch-up`.
+**Cost.** A refused replacement stops the model again, until `catch-up`.
 
-**Test.** `TestANodeWithNoOperatorsFolderHeedsARivalsReplacementUnlessThatIsStale`, and the script `second-tracker-hands-out-what-it-knows-is-replaced`.
+**Test.** `TestATrackerWithNoOperatorsFolderHeedsEveryRival`, `TestATrackerWithNoOperatorsFolderHeedsNothingFromBeforeTheFork`, and the scripts `second-tracker-hands-out-what-it-knows-is-replaced`, `second-tracker-outranks-the-swarms-replacement`, `lifted-ban-returns-at-the-second-tracker` and `second-tracker-stops-a-version-that-was-published-again`.

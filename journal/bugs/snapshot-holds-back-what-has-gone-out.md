@@ -12,7 +12,7 @@
 
 At first any node with that version refused. But when the operator goes back to an earlier version, that is every node which has been away since. So the catalogue also says after which version the wait began, and only a node with a later one refuses.
 
-Signing the interim catalogue as a branch of its own would protect nodes of 82c33128 too. It was rejected because `catch-up` needs the true ancestors.
+Nodes of 82c33128 know no such rule. So those ancestors are named in the list that they do not read, and they refuse it too. Signing it as a branch of its own was rejected, because `catch-up` needs the true ancestors.
 
 **Cost.** A node that refuses the interim catalogue gets its bans only with the next one.
 

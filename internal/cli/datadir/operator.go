@@ -74,7 +74,11 @@ func (c *Copies) AskOnlyIf(mayAsk func() bool) { c.mayAsk = mayAsk }
 func (c *Copies) Collect() (copies []publish.Copy) {
 	for _, path := range slices.Concat(node.CatalogPaths(c.dir.Node(wire.Tracker)), node.CatalogPaths(c.dir.Node(wire.Seed))) {
 		if envelope, err := os.ReadFile(path); err == nil {
-			copies = append(copies, publish.Copy{Envelope: envelope, Path: path})
+			copied := publish.Copy{Envelope: envelope, Path: path}
+			if tracker := c.dir.Node(wire.Tracker); path == node.CatalogPaths(tracker)[0] {
+				copied.ConfirmedUpTo = publish.HistoryIn(tracker).Confirmed()
+			}
+			copies = append(copies, copied)
 		}
 	}
 	if time.Since(c.askedAt) > askAgainAfter && c.mayAsk() {

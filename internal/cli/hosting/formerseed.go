@@ -51,7 +51,8 @@ func answersAt(ctx context.Context, addr string) bool {
 }
 
 var errFirstOrSecond = errors.New("neither the listed seed nor its tracker answers, so nothing shows whether this seed replaces that one; " +
-	"start the tracker, here if the server has moved, or on the first machine if this is a second seed")
+	"start the tracker, here if the server has moved, or on the first machine if this is a second seed; " +
+	"if that tracker is gone for good, run `kestrel trackers --remove`, and start the seed again")
 
 // runsElsewhere reports whether the data folder is a copy of one that is still in use. That is so if it has the key of a listed tracker
 // which answers, but is not running from this folder. If that tracker is down, the error is errFirstOrSecond.

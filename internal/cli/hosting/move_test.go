@@ -327,3 +327,29 @@ func TestASeedWithANewIDKeepsTryingToSignItselfIn(t *testing.T) {
 	s.check(os.Rename(away, keys[0]))
 	s.await("the seed to be listed", func() bool { return tracker.Metadata().Catalog().IsOperator(seed.Self().ID) })
 }
+
+func TestASeedThatHasRunBesideThisTrackerEndsItsOldKeyWhoeverHasItsAddress(t *testing.T) {
+	stranger, err := net.Listen("tcp", elsewhere)
+	s := newServer(t)
+	s.check(err)
+	defer stranger.Close()
+	old := s.dir.LastSeed()
+	s.check(s.folder.ListSeed(old, wire.PeerID{}, stranger.Addr().String()), os.Remove(filepath.Join(s.dir.Node(wire.Seed), node.KeyFile)))
+	s.startTracker(atName, s.folder)
+	seed, err := StartSeed(t.Context(), s.dir, node.Config{DataDir: s.dir.Node(wire.Seed), OperatorDir: s.dir.Operator(), Listen: elsewhere}, "localhost:3")
+	s.check(err)
+	c, err := s.folder.Catalog()
+	if s.check(err, seed.Close()); c.IsOperator(old) {
+		t.Error("the old key is still listed")
+	}
+}
+
+func TestASeedThatMayBeASecondWaitsEvenIfItHasHeardFromTheSwarm(t *testing.T) {
+	s := newServer(t)
+	ahead := s.copied()
+	s.check(ahead.folder.TrustEveryone(true), s.startTracker(atName, ahead.folder).Close())
+	s.check(os.Remove(filepath.Join(s.dir.Node(wire.Seed), node.KeyFile)))
+	seed, err := StartSeed(t.Context(), s.dir, node.Config{DataDir: s.dir.Node(wire.Seed), OperatorDir: s.dir.Operator(), Listen: elsewhere}, "localhost:3")
+	s.check(err)
+	s.check(seed.Close())
+}

@@ -103,7 +103,8 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	}
 	formerly := formerSeed(dir, c, id)
 	mayBeSecond := formerly != wire.PeerID{} && advertise != "" && advertise != c.SeedAddrs[formerly]
-	firstAnswers := mayBeSecond && cfg.Paused == "" && answersAt(ctx, c.SeedAddrs[formerly])
+	ranHere := formerly == dir.LastSeed() && node.InUse(dir.Node(wire.Tracker))
+	firstAnswers := mayBeSecond && !ranHere && cfg.Paused == "" && answersAt(ctx, c.SeedAddrs[formerly])
 	isSecond := func() (bool, error) {
 		if !mayBeSecond || firstAnswers {
 			return firstAnswers, nil
@@ -158,8 +159,8 @@ func StartSeed(ctx context.Context, dir datadir.Dir, cfg node.Config, advertise 
 	// from the swarm. One that cannot sign at all says so at once.
 	_, noSigner := folder.Signer()
 	_, undecided := isSecond()
-	signsAtOnce := slices.Contains(c.Seeds, id) || (byHand != "" && undecided == nil) || noSigner != nil
-	if signsAtOnce || hasHeardSwarm(folder) {
+	needNotHear := slices.Contains(c.Seeds, id) || byHand != ""
+	if noSigner != nil || (undecided == nil && (needNotHear || hasHeardSwarm(folder))) {
 		cfg.Enlist = enlist
 		return node.StartSeed(ctx, cfg)
 	}

@@ -91,9 +91,6 @@ type Catalog struct {
 	Ancestors []Stamp `json:"ancestors,omitempty"`
 	// MoreAncestors names those for which Ancestors has no room, the oldest first. See SetParentsSince.
 	MoreAncestors []Stamp `json:"more_ancestors,omitempty"`
-	// UnconfirmedAfter is the version after which every change, up to this one, was signed in a copy of the operator's folder,
-	// while no tracker was sure that the copy lacked nothing. It is zero if that is not known of this change. See Outranks.
-	UnconfirmedAfter uint64 `json:"unconfirmed_after,omitzero"`
 
 	// Retired names the latest versions of models that have been replaced or withdrawn, the oldest first. See HasSuccessor.
 	Retired []RetiredVersion `json:"retired,omitempty"`

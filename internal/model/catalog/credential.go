@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
@@ -32,8 +33,11 @@ func (a Access) readmits(ticket, donor Key) bool {
 	if !numbered { // An earlier build has left only the order of enrolment to go by.
 		return a.IsEnrolled(ticket) && slices.Contains(a.enrolledAfter(donor), ticket)
 	}
-	return a.IsEnrolled(ticket) && a.Generations[ticket.String()] >= revokedIn
+	return a.IsEnrolled(ticket) && max(a.Generations[ticket.String()], a.Generations[pairName(ticket, donor)]) >= revokedIn
 }
+
+// pairName names the entry of Generations that gives an invite a later generation for one donor alone.
+func pairName(ticket, donor Key) string { return ticket.String() + "/" + donor.String() }
 
 func (a Access) enrolledAfter(key Key) []Key { return a.Enrolled[slices.Index(a.Enrolled, key)+1:] }
 
@@ -81,7 +85,10 @@ func (a Access) WithNewInvites(tickets ...Key) Access {
 		needed[key.String()] = true
 	}
 	a = a.withGeneration(a.latestGeneration(), tickets...)
-	maps.DeleteFunc(a.Generations, func(name string, _ int) bool { return !needed[name] })
+	maps.DeleteFunc(a.Generations, func(name string, _ int) bool {
+		key, _, _ := strings.Cut(name, "/")
+		return !needed[key]
+	})
 	return a
 }
 
@@ -103,7 +110,8 @@ func (a Access) WithRevokedDonorsOf(other Access) Access {
 	return joined
 }
 
-// generationsBefore returns a's generations, lowered to before each revocation that other has and a lacks.
+// generationsBefore returns a's generations, lowered to before each revocation that other has and a lacks. An invite goes on
+// letting in the donors that it did, as far as there is room to say so.
 func (a Access) generationsBefore(other Access) map[string]int {
 	limit := math.MaxInt
 	for _, donor := range other.RevokedDonors {
@@ -111,9 +119,20 @@ func (a Access) generationsBefore(other Access) map[string]int {
 			limit = min(limit, generation-1)
 		}
 	}
-	lowered := make(map[string]int)
-	for name, generation := range a.Generations {
-		lowered[name] = min(generation, limit)
+	lowered := maps.Collect(maps.All(a.Generations))
+	room := MaxBans
+	for _, ticket := range a.Invites {
+		generation := a.Generations[ticket.String()]
+		if generation <= limit {
+			continue
+		}
+		lowered[ticket.String()] = limit
+		for _, donor := range a.RevokedDonors {
+			if revokedIn := a.Generations[donor.String()]; room > 0 && limit < revokedIn && revokedIn <= generation {
+				lowered[pairName(ticket, donor)] = revokedIn
+				room--
+			}
+		}
 	}
 	return lowered
 }

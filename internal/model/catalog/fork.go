@@ -16,40 +16,21 @@ func (c Catalog) Fork(other Catalog) Stamp {
 	return Stamp{}
 }
 
-// Outranks reports whether a conflicting catalogue seems to come from a stale folder, and c from the swarm's own. That is so if
-// all of its changes since the two parted are unconfirmed, and not all of c's.
-func (c Catalog) Outranks(rival Catalog) bool {
-	fork := c.Fork(rival)
-	isUnconfirmed := func(side Catalog) bool { return side.UnconfirmedAfter != 0 && side.UnconfirmedAfter <= fork.Version }
-	return isUnconfirmed(rival) && !isUnconfirmed(c)
-}
-
 // HasDropped reports whether a version that base had staged is now neither staged nor released, as when another was staged in its place.
 func (c Catalog) HasDropped(m Model, base Catalog) bool {
 	_, listed := c.Model(m.ID())
 	return base.IsStaged(m.ID()) && !listed
 }
 
-// WithdrawnBy returns the released versions that a conflicting catalogue has withdrawn since the two parted.
-func (c Catalog) WithdrawnBy(rival Catalog) (withdrawn []manifest.ModelID) {
-	fork := c.Fork(rival)
-	for _, m := range c.Models {
-		if r, _ := rival.RetiredVersion(m.Manifest); r.WithdrawnIn > fork.Version {
-			withdrawn = append(withdrawn, m.ID())
-		}
-	}
-	return withdrawn
-}
-
 // RetiredBy returns the released versions that a conflicting catalogue has withdrawn, replaced or dropped since base, at which the
 // two parted. If base is not known, it is zero.
-func (c Catalog) RetiredBy(rival, base Catalog) []manifest.ModelID {
-	retired := c.WithdrawnBy(rival)
+func (c Catalog) RetiredBy(rival, base Catalog) (retired []manifest.ModelID) {
+	fork := c.Fork(rival)
 	for _, m := range c.Models {
-		_, isRetired := rival.RetiredVersion(m.Manifest)
+		now, isRetired := rival.RetiredVersion(m.Manifest)
 		_, wasRetired := base.RetiredVersion(m.Manifest)
-		replaced := isRetired && !wasRetired && !rival.Withdraws(m.Manifest)
-		if replaced || rival.HasDropped(m, base) {
+		replaced := isRetired && !wasRetired && now.WithdrawnIn == 0
+		if replaced || now.WithdrawnIn > fork.Version || rival.HasDropped(m, base) {
 			retired = append(retired, m.ID())
 		}
 	}

@@ -38,7 +38,8 @@ type Store struct {
 	current atomic.Pointer[state]
 	// newest is the invite whose epoch, trackers and seeds count. See FollowInvite.
 	newest atomic.Pointer[catalog.Invite]
-	rival  atomic.Pointer[rival]
+	// rivals has the highest version first, and none that another follows.
+	rivals atomic.Pointer[[]rival]
 	// trustedEpoch is the epoch in which the latest theft that this node has heard of was declared.
 	trustedEpoch atomic.Uint64
 	notice       atomic.Pointer[theftNotice]
@@ -108,7 +109,7 @@ func (l *Store) Offer(envelope []byte, manifests ...*manifest.Manifest) (changed
 	if c.Version <= old.catalog.Version {
 		return false, l.folder.save(old)
 	}
-	l.dropRivalBefore(c)
+	l.setRivals(l.rivalsBeside(c))
 	defer l.markTheft(c.Charter, nil)
 	var added []*manifest.Manifest
 	for _, m := range manifests {

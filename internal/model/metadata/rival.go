@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"path/filepath"
 	"slices"
 
@@ -9,6 +10,9 @@ import (
 )
 
 const rivalFile = "rival.json"
+
+// maxRivals is how many rivals a node remembers. It saves only the first, since peers offer theirs again after a restart.
+const maxRivals = 8
 
 // A rival is a genuine catalogue that was refused, because it and the node's own each have changes
 // that the other lacks. It is kept so that the operator can hear of it, and join the two.
@@ -24,27 +28,28 @@ func RivalPath(dir string) string { return filepath.Join(dir, rivalFile) }
 // has seen none. Such a catalogue was signed in a restored folder or by a thief, unless the current
 // one was.
 func (l *Store) Rival() []byte {
-	if r := l.rival.Load(); r != nil {
-		return r.envelope
+	if rivals := *l.rivals.Load(); len(rivals) > 0 {
+		return rivals[0].envelope
 	}
 	return nil
 }
 
-// RivalIsRetired reports whether there is a Rival, and the current catalogue has retired the key that signed it.
+// RivalIsRetired reports whether there is a Rival, and the current catalogue has retired its key, and that of any other.
 func (l *Store) RivalIsRetired() bool {
-	r := l.rival.Load()
-	return r != nil && l.Catalog().Retires(r.catalog.Charter)
+	rivals := *l.rivals.Load()
+	return len(rivals) > 0 && !slices.ContainsFunc(rivals, func(r rival) bool { return !l.Catalog().Retires(r.catalog.Charter) })
 }
 
-// RivalInForce returns the Rival, unless the current catalogue has retired its key, or declared that stolen.
-func (l *Store) RivalInForce() (catalog.Catalog, bool) {
+// RivalsInForce returns the catalogues that conflict with the current one, unless that has retired their keys, or declared them stolen.
+func (l *Store) RivalsInForce() (inForce []catalog.Catalog) {
 	own := l.Catalog()
-	r := l.rival.Load()
-	isItsKey := func(theft catalog.Theft) bool { return theft.Key == r.catalog.Key }
-	if r == nil || own.Retires(r.catalog.Charter) || slices.ContainsFunc(own.Thefts, isItsKey) {
-		return catalog.Catalog{}, false
+	for _, r := range *l.rivals.Load() {
+		isItsKey := func(theft catalog.Theft) bool { return theft.Key == r.catalog.Key }
+		if !own.Retires(r.catalog.Charter) && !slices.ContainsFunc(own.Thefts, isItsKey) {
+			inForce = append(inForce, r.catalog)
+		}
 	}
-	return r.catalog, true
+	return inForce
 }
 
 // Suspended returns the listed versions that are handed to nobody until the operator has joined the catalogue with its rival. They
@@ -67,29 +72,38 @@ func (l *Store) Suspend(versions []manifest.ModelID) {
 }
 
 func (l *Store) loadRival(own catalog.Catalog) {
+	var rivals []rival
 	envelope := l.folder.read(rivalFile)
 	if c, err := catalog.Verify(envelope, l.invite.Root); err == nil && c.Conflicts(own) {
-		l.rival.Store(&rival{c, envelope})
+		rivals = []rival{{c, envelope}}
 	}
+	l.rivals.Store(&rivals)
 }
 
 // noteRival keeps a catalogue that conflicts with the current one, and tells the Store's watchers.
 func (l *Store) noteRival(c catalog.Catalog, envelope []byte) error {
 	s := *l.current.Load()
-	if known := l.rival.Load(); known != nil && known.catalog.Version >= c.Version {
+	others := l.rivalsBeside(c)
+	isKnown := slices.ContainsFunc(*l.rivals.Load(), func(known rival) bool { return known.catalog.Follows(c) })
+	lacksRoom := len(others) == maxRivals && others[maxRivals-1].catalog.Version >= c.Version
+	if isKnown || lacksRoom {
 		return l.folder.save(&s)
 	}
-	l.rival.Store(&rival{c, slices.Clone(envelope)})
-	// A rival that cannot be saved is still reported from memory, and peers offer it again after a
-	// restart.
-	_ = l.folder.write(rivalFile, envelope)
+	others = append(others, rival{c, slices.Clone(envelope)})
+	slices.SortStableFunc(others, func(a, b rival) int { return cmp.Compare(b.catalog.Version, a.catalog.Version) })
+	l.setRivals(others[:min(len(others), maxRivals)])
 	return l.replace(&s)
 }
 
-// dropRivalBefore forgets the rival if c includes its changes.
-func (l *Store) dropRivalBefore(c catalog.Catalog) {
-	if known := l.rival.Load(); known != nil && c.Follows(known.catalog) {
-		l.rival.Store(nil)
+// rivalsBeside returns the rivals whose changes c does not include.
+func (l *Store) rivalsBeside(c catalog.Catalog) []rival {
+	return slices.DeleteFunc(slices.Clone(*l.rivals.Load()), func(r rival) bool { return c.Follows(r.catalog) })
+}
+
+func (l *Store) setRivals(rivals []rival) {
+	if was := l.rivals.Swap(&rivals); len(rivals) > 0 {
+		_ = l.folder.write(rivalFile, rivals[0].envelope) // A rival that cannot be saved is still reported from memory.
+	} else if len(*was) > 0 {
 		l.folder.remove(rivalFile)
 	}
 }

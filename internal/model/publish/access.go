@@ -172,12 +172,10 @@ func (f *Folder) Unenrol(name string, members ...wire.Member) error {
 		if !slices.Contains(d.Enrolled, key) {
 			return fmt.Errorf("the invite %v is not enrolled", key)
 		}
-		if d.RevokesDonorKey(key) && f.InviteNames()[key] == "" {
-			d.Access = d.WithRevocationNumbered(key)
-		}
+		d.numberRevocations()
 		d.Enrolled = without(d.Enrolled, key)
 		for _, m := range members {
-			if m.Invite == key && !d.RevokesDonor(m.ID) {
+			if m.Invite == key {
 				d.Enrolled = without(d.Enrolled, m.ID.VouchKey())
 			}
 		}

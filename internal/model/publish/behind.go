@@ -29,6 +29,8 @@ type Copy struct {
 	Confirmed bool
 	// Newest means that the copy came from a tracker which is sure that the swarm has no newer catalogue.
 	Newest bool
+	// ConfirmedUpTo is the last version that the tracker which has saved the copy has ever been sure of.
+	ConfirmedUpTo uint64
 }
 
 // WithCopies returns a Folder for the same swarm that calls collect before each change, and compares
@@ -162,6 +164,16 @@ func confirms(copies []Copy, c catalog.Catalog) bool {
 		theirs, err := catalog.Verify(copied.Envelope, c.Root)
 		return copied.Confirmed && err == nil && theirs.Stamp() == c.Stamp()
 	})
+}
+
+// everConfirmed returns the latest version, of c and its ancestors, that this machine's tracker has been sure of, or else zero.
+func everConfirmed(copies []Copy, c catalog.Catalog) (version uint64) {
+	for _, copied := range copies {
+		if theirs, err := catalog.Verify(copied.Envelope, c.Root); err == nil && c.Follows(theirs) {
+			version = max(version, min(copied.ConfirmedUpTo, theirs.Version))
+		}
+	}
+	return version
 }
 
 // latestAgreed returns the latest version, of c and its ancestors, that some tracker is sure to be the swarm's newest, or else zero.

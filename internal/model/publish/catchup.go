@@ -38,6 +38,8 @@ type CaughtUp struct {
 	WasBehind bool `json:"was_behind"`
 	// ByRetiredKey means that a retired key has signed some of those changes.
 	ByRetiredKey bool `json:"by_retired_key,omitempty"`
+	// Conflicts says what was chosen where the two sides contradict each other, and how to choose otherwise.
+	Conflicts []string `json:"conflicts,omitempty"`
 }
 
 // CatchUp gives the folder the changes that the swarm's copies have and the folder lacks. With dryRun it
@@ -61,6 +63,7 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 		case !dryRun:
 			return ErrRetiredKey
 		}
+		d.everConfirmed = everConfirmed(copies, d.parent)
 		d.milestones.Agreed = ahead[len(ahead)-1].Version
 		base, found := f.commonAncestor(d.parent, ahead[0].Catalog, d.restored)
 		descends := found && base.Stamp() == d.parent.Stamp() && ahead[0].Version > d.parent.Version
@@ -77,6 +80,7 @@ func (f *Folder) CatchUp(keep Side, dryRun bool) (done CaughtUp, _ error) {
 			return err
 		}
 		done = CaughtUp{Folder: changes(d.parent, d.Catalog), Swarm: changes(ahead[0].Catalog, d.Catalog), WasBehind: true}
+		done.Conflicts = d.conflicts
 		done.ByRetiredKey = len(ahead) > len(inForce)
 		if d.restored != (catalog.Stamp{}) {
 			// The volunteers who have connected so far may be out of date too, so the folder still counts as restored.
@@ -125,7 +129,7 @@ func (d *draft) adopt(newer verifiedCopy) error {
 	}
 	f.noteSaved(d.provenance())
 	f.saveSpare(newer.Envelope)
-	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, newer.Lineage())
+	f.history().Keep(d.parent.Stamp(), d.parentEnvelope, newer.Lineage())
 	if newer.Key != d.parent.Key {
 		_ = removeIfThere(f.signerPath(d.parent.Key)) // A key that stays is no longer used.
 	}
@@ -196,8 +200,8 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 		if keep != Mine {
 			joined.Retired = d.withoutLateCancellations(joined.Retired, theirs.Catalog)
 		}
-		if keepsBoth := keep != Mine && keep != Swarms; keepsBoth && !d.folder.Outranks(d.parent, theirs.Catalog) {
-			theirs.Retired = withDroppedAsCancelled(parted, joined, theirs.Catalog)
+		if keepsBoth := keep != Mine && keep != Swarms; keepsBoth {
+			theirs.Retired = d.settleDropped(parted, joined, theirs.Catalog)
 		}
 		// A withdrawal stands whichever side is kept, unless that side lists the version.
 		retired := mergeRetired(parted, joined, theirs.Catalog)
@@ -244,7 +248,6 @@ func (d *draft) join(copies []verifiedCopy, keep Side) error {
 	}
 	joined.Invites = without(joined.Invites, joined.Revoked...)
 	joined.SetParentsSince(d.milestones.Agreed, false, parents...)
-	joined.UnconfirmedAfter = 0
 	d.Catalog = d.precautions.addTo(joined)
 	for _, theirs := range copies {
 		d.noteWithdrawals(theirs.Catalog)

@@ -2,7 +2,6 @@ package publish
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -42,6 +41,10 @@ type draft struct {
 	// endsTheft means that the draft must be signed even if the catalogue is full. The folder may be behind a thief's
 	// catalogue, and then no other command can make room.
 	endsTheft bool
+	// everConfirmed is what the function of that name returns for the parent. Only CatchUp sets it.
+	everConfirmed uint64
+	// conflicts is as in CaughtUp.
+	conflicts []string
 	// newSigner is the key that the draft's charter appoints, if that is not the parent's.
 	newSigner catalog.Signer
 	// before holds the writes that the catalogue depends on. They are made once it has been signed,
@@ -62,10 +65,7 @@ func (f *Folder) update(edit func(*draft) error) error {
 		}
 		someRefuse = len(aheadOf(d.parent, copies)) > 0
 		d.confirmed = confirms(copies, d.parent)
-		if agreed := latestAgreed(copies, d.parent); agreed > 0 {
-			d.milestones.Agreed = max(d.milestones.Agreed, agreed)
-			d.UnconfirmedAfter = 0
-		}
+		d.milestones.Agreed = max(d.milestones.Agreed, latestAgreed(copies, d.parent))
 		trackerAnswers := slices.ContainsFunc(copies, func(c Copy) bool { return c.Path == "" })
 		d.SetParentsSince(d.milestones.Agreed, trackerAnswers && !d.unconfirmed, d.parent)
 		if err := edit(d); err != nil {
@@ -134,10 +134,6 @@ func (f *Folder) commit(accept func(envelope []byte) error, edit func(*draft) er
 		d.Retired = slices.Clone(d.parent.Retired)
 		d.Version++
 		d.SetParentsSince(d.milestones.Agreed, false, parent)
-		d.UnconfirmedAfter = 0
-		if isCopy := d.restored != (catalog.Stamp{}); isCopy {
-			d.UnconfirmedAfter = cmp.Or(parent.UnconfirmedAfter, parent.Version)
-		}
 		d.DiscardIn = 0 // A discard holds only where an edit renews it.
 		if err := edit(d); errors.Is(err, errUnchanged) {
 			return nil
@@ -236,7 +232,7 @@ func (d *draft) save(signed []byte) error {
 	}
 	f.noteSaved(d.provenance())
 	f.saveSpare(signed)
-	f.keepHistory(d.parent.Stamp(), d.parentEnvelope, append(d.Lineage(), d.restored))
+	f.history().Keep(d.parent.Stamp(), d.parentEnvelope, append(d.Lineage(), d.restored))
 	var err error
 	for _, write := range d.after {
 		err = errors.Join(err, write())
@@ -278,7 +274,7 @@ func (d *draft) recharterWithNewKey(charter catalog.Charter) error {
 	d.before = append(d.before, func() error { return saveKey(f.signerPath(charter.Key), d.newSigner) })
 	d.before = append(d.before, func() error {
 		// By the history, removeLeftovers knows the old key if this command is killed before it has deleted that.
-		_ = os.WriteFile(f.historyPath(d.parent.Stamp()), d.parentEnvelope, 0o644)
+		_ = os.WriteFile(f.history().path(d.parent.Stamp()), d.parentEnvelope, 0o644)
 		return nil
 	})
 	d.after = append(d.after, func() error { return removeIfThere(f.signerPath(d.parent.Key)) })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/encoding/unicode"
@@ -29,6 +30,7 @@ func (f *Folder) EnrolAll(names []string) (invites []catalog.Invite, _ error) {
 	// ticketWriters is how many tickets are saved at once, so that the disk can sync them together.
 	const ticketWriters = 32
 	err := f.update(func(d *draft) error {
+		d.numberRevocations()
 		for _, name := range names {
 			if err := checkDonorName(name); err != nil {
 				return err
@@ -57,6 +59,16 @@ func (f *Folder) EnrolAll(names []string) (invites []catalog.Invite, _ error) {
 		return nil
 	})
 	return invites, err
+}
+
+// numberRevocations gives a generation to the donors that an earlier build has revoked, before the enrolled keys change.
+func (d *draft) numberRevocations() {
+	names := sync.OnceValue(d.folder.InviteNames)
+	for _, key := range d.Enrolled {
+		if d.RevokesDonorKey(key) && names()[key] == "" {
+			d.Access = d.WithRevocationNumbered(key)
+		}
+	}
 }
 
 func checkDonorName(name string) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-commons/kestrel/internal/model/catalog"
@@ -28,10 +29,10 @@ func TestARivalSuspendsOnlyWhatItHasChangedSinceTheFork(t *testing.T) {
 	publishTiny(t, ours, "gone-back", 3)
 
 	c, rival := must(ours.Catalog()), must(theirs.Catalog())
-	if got := c.RetiredBy(rival, ours.AtFork(c, rival)); !slices.Equal(got, []manifest.ModelID{replaced.ModelID(), undone.ModelID()}) {
+	if got := c.RetiredBy(rival, atFork(ours, c, rival)); !slices.Equal(got, []manifest.ModelID{replaced.ModelID(), undone.ModelID()}) {
 		t.Errorf("the suspended versions are %v, want %v and %v", got, replaced.ModelID(), undone.ModelID())
 	}
-	gate := c.WithDenialsOf(rival, ours.AtFork(c, rival))
+	gate := c.WithDenialsOf(rival, atFork(ours, c, rival))
 	for addr, want := range map[string]wire.Denial{"10.0.0.1": wire.Admitted, "192.0.2.1": wire.Banned} {
 		if got := gate.Denies(wire.PeerID{9}, netip.MustParseAddr(addr), catalog.Key{}); got != want {
 			t.Errorf("%s gets %v, want %v", addr, got, want)
@@ -78,14 +79,24 @@ func TestAJoinReleasesAVersionThatWasCancelledAndStagedAgain(t *testing.T) {
 }
 
 func TestAConfirmedReleaseStandsAgainstWhatAStaleFolderHasStaged(t *testing.T) {
-	server := newFolder(t)
-	publishTiny(t, server, "m", 1)
-	released := stageTiny(t, server, "m", 2)
-	spare := backUp(t, server)
-	check(t, confirmedAs(server, server).Release("m", released))
-	next := stageTiny(t, spare, "m", 3)
-	must(hearing(server, spare).CatchUp(Unchosen, false))
-	wantVersions(t, server, released, next)
+	for _, how := range []string{"the original", "confirmed before", "confirmed afterwards"} {
+		stale := newFolder(t)
+		publishTiny(t, stale, "m", 1)
+		released := stageTiny(t, stale, "m", 2)
+		server := backUp(t, stale)
+		if how == "the original" {
+			server, stale = stale, server
+		}
+		tracker := Copy{Envelope: must(server.Envelope()), Confirmed: how == "confirmed before"}
+		server = server.WithCopies(func() []Copy { return []Copy{tracker, {Envelope: must(stale.Envelope())}} })
+		check(t, server.Release("m", released))
+		if how == "confirmed afterwards" {
+			tracker = Copy{Envelope: must(server.Envelope()), ConfirmedUpTo: must(server.Catalog()).Version}
+		}
+		next := stageTiny(t, stale, "m", 3)
+		wantConflict(t, must(server.CatchUp(Unchosen, false)), "stays released")
+		wantVersions(t, server, released, next)
+	}
 }
 
 func TestARestoredFolderSuspendsAndTakesBackAReleaseThatTheSwarmHadGivenUp(t *testing.T) {
@@ -94,43 +105,25 @@ func TestARestoredFolderSuspendsAndTakesBackAReleaseThatTheSwarmHadGivenUp(t *te
 	faulty := stageTiny(t, swarm, "m", 2)
 	restored := backUp(t, swarm)
 	mended := stageTiny(t, swarm, "m", 3)
-	// A tracker that hears from nobody confirms a restored folder in the end.
-	check(t, confirmedAs(restored, restored).Release("m", faulty))
+	check(t, restored.Release("m", faulty))
 	c, rival := must(restored.Catalog()), must(swarm.Catalog())
-	if got := c.RetiredBy(rival, restored.AtFork(c, rival)); !slices.Contains(got, faulty.ModelID()) {
+	if got := c.RetiredBy(rival, atFork(restored, c, rival)); !slices.Contains(got, faulty.ModelID()) {
 		t.Errorf("the suspended versions are %v", got)
 	}
-	must(hearing(restored, swarm).CatchUp(Unchosen, false))
+	wantConflict(t, must(hearing(restored, swarm).CatchUp(Unchosen, false)), "taken back")
 	wantVersions(t, restored, first, mended)
 }
 
-func TestOnlyAConfirmedBranchOutranksAnUnconfirmedOne(t *testing.T) {
-	// Each letter is a change since the fork: c if a tracker has confirmed it, and u if not. Both folders are copies.
-	for _, c := range []struct {
-		ours, theirs string
-		want         bool
-	}{{"c", "u", true}, {"ucu", "uu", true}, {"u", "u", false}, {"c", "c", false}, {"c", "cu", false}, {"c", "uc", false}} {
-		original := newFolder(t)
-		makeChanges(t, original, 1)
-		if must(original.Catalog()).UnconfirmedAfter != 0 {
-			t.Fatal("a folder that is no copy has signed a field that earlier builds cannot sign after")
-		}
-		ours := backUp(t, original)
-		makeChanges(t, ours, 1)
-		theirs := backUp(t, ours)
-		for f, steps := range map[*Folder]string{ours: c.ours, theirs: c.theirs} {
-			for _, step := range steps {
-				signing := f
-				if step == 'c' {
-					signing = confirmedAs(f, f)
-				}
-				check(t, signing.TrustEveryone(f == ours))
-			}
-		}
-		if got := ours.Outranks(must(ours.Catalog()), must(theirs.Catalog())); got != c.want {
-			t.Errorf("%s outranks %s: %v", c.ours, c.theirs, got)
-		}
+func wantConflict(t *testing.T, done CaughtUp, outcome string) {
+	t.Helper()
+	if len(done.Conflicts) != 1 || !strings.Contains(done.Conflicts[0], outcome) {
+		t.Errorf("the operator is told %q", done.Conflicts)
 	}
+}
+
+func atFork(f *Folder, a, b catalog.Catalog) catalog.Catalog {
+	base, _ := f.earlier(a, a.Fork(b))
+	return base
 }
 
 func TestAFolderThatIsBehindPrintsNoInviteThatTheSwarmHasRevoked(t *testing.T) {

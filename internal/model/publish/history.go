@@ -115,22 +115,10 @@ func (f *Folder) catalogChangedNs() int64 {
 	return durable.ChangeTimeNs(file)
 }
 
-// keepHistory saves a catalogue that has just been replaced, and deletes those that are not to be kept.
-func (f *Folder) keepHistory(stamp catalog.Stamp, envelope []byte, keep []catalog.Stamp) {
-	_ = os.WriteFile(f.historyPath(stamp), envelope, 0o644)
-	files, _ := os.ReadDir(f.path(historyDir))
-	for _, file := range files {
-		var old catalog.Stamp
-		if old.UnmarshalText([]byte(file.Name())) == nil && !slices.Contains(keep, old) {
-			_ = os.Remove(f.historyPath(old))
-		}
-	}
-}
-
 // keepInHistory has another of the draft's ancestors saved with its parent, since some nodes may have gone on from it.
 func (d *draft) keepInHistory(stamp catalog.Stamp, envelope []byte) {
 	d.after = append(d.after, func() error {
-		d.folder.keepHistory(stamp, envelope, append(d.Lineage(), d.restored))
+		d.folder.history().Keep(stamp, envelope, append(d.Lineage(), d.restored))
 		return nil
 	})
 }
@@ -152,29 +140,12 @@ func (f *Folder) commonAncestor(ours, theirs catalog.Catalog, restored catalog.S
 	return c, found && (theirs.DescendsFrom(base) || theirs.Follows(c))
 }
 
-// AtFork returns the catalogue at which two others parted, or zero if the history does not have it.
-func (f *Folder) AtFork(a, b catalog.Catalog) catalog.Catalog {
-	base, _ := f.earlier(a, a.Fork(b))
-	return base
-}
-
-// Outranks is ours.Outranks(rival), but is false if this folder has been restored since the two parted. Its tracker may then have
-// confirmed it before hearing from anybody.
-func (f *Folder) Outranks(ours, rival catalog.Catalog) bool {
-	own, err := f.Catalog()
-	restored := f.restoredWith(own)
-	restoredSince := restored == restoredTwice || restored.Version >= ours.Fork(rival).Version
-	return err == nil && !restoredSince && ours.Outranks(rival)
-}
-
 // earlier returns ours, or a catalogue from the history, by its stamp.
 func (f *Folder) earlier(ours catalog.Catalog, stamp catalog.Stamp) (catalog.Catalog, bool) {
 	if stamp == ours.Stamp() {
 		return ours, true
 	}
-	envelope, _ := os.ReadFile(f.historyPath(stamp)) // A file that cannot be read fails its verification.
-	c, err := catalog.Verify(envelope, ours.Root)
-	return c, err == nil
+	return f.history().Find(ours.Root, stamp)
 }
 
 // mayHaveHad reports whether ours, or one of its ancestors, may have had a charter. Such a charter brings nothing
@@ -189,6 +160,4 @@ func (f *Folder) mayHaveHad(ours catalog.Catalog, charter catalog.Charter) bool 
 	})
 }
 
-func (f *Folder) historyPath(stamp catalog.Stamp) string {
-	return filepath.Join(f.dir, historyDir, stamp.String())
-}
+func (f *Folder) history() History { return HistoryIn(f.dir) }

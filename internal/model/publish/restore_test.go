@@ -174,7 +174,7 @@ func TestCatchingUpKeepsThePrecautionsTakenInARestoredFolder(t *testing.T) {
 		return len(c.BannedNetworks) > 0
 	}
 	for _, inBackup := range []bool{true, false} {
-		swarm := backUp(t, newFolder(t)) // Only another copy signs just what a copy does.
+		swarm := newFolder(t)
 		if inBackup {
 			take(swarm)
 		}

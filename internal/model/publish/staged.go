@@ -80,16 +80,22 @@ func (d *draft) cancel(name string) {
 	d.unstage(name)
 }
 
-// withDroppedAsCancelled returns the retired versions of theirs, with a cancellation of each version that ours has released, and that
-// theirs has given up without releasing anything. Staging another version in its place leaves no record of that.
-func withDroppedAsCancelled(base, ours, theirs catalog.Catalog) []catalog.RetiredVersion {
+// settleDropped decides about each version that ours has released, and that theirs has given up by staging another in its place. The
+// release is cancelled if it was made in a copy that no tracker has confirmed. It returns the retired versions of theirs after that.
+func (d *draft) settleDropped(base, ours, theirs catalog.Catalog) []catalog.RetiredVersion {
 	retired := slices.Clone(theirs.Retired)
 	for _, m := range ours.Models {
 		was, _ := base.Named(m.Name)
-		if now, _ := theirs.Named(m.Name); now.Manifest == was.Manifest && theirs.HasDropped(m, base) {
+		if now, _ := theirs.Named(m.Name); now.Manifest != was.Manifest || !theirs.HasDropped(m, base) {
+			continue
+		}
+		outcome := "It stays released. If it is faulty, release or publish another version."
+		if neverConfirmed := d.unconfirmed && d.everConfirmed <= base.Version; neverConfirmed || theirs.Withdraws(m.Manifest) {
+			outcome = "The release is taken back. To make it again, publish that version's file."
 			retired = slices.DeleteFunc(retired, func(r catalog.RetiredVersion) bool { return r.Manifest == m.Manifest })
 			retired = append(retired, catalog.RetiredVersion{Name: m.Name, Manifest: m.Manifest, WithdrawnIn: theirs.Version})
 		}
+		d.conflicts = append(d.conflicts, fmt.Sprintf("This folder has released %s@%.12s, which the other side gave up while it was staged. %s", m.Name, m.Manifest, outcome))
 	}
 	return retired
 }

@@ -131,21 +131,27 @@ func TestNoInviteOfOneBranchLetsInADonorThatTheOtherHasRevoked(t *testing.T) {
 		check(t, f.Revoke(vouchName(ours)), swarm.Revoke(vouchName(theirs)))
 		ourInvite, theirInvite := must(f.Enrol("alice")), must(swarm.Enrol("bob"))
 		must(hearing(f, swarm).CatchUp(keep, false))
-		if admits(f, theirs, ourInvite) || admits(f, ours, theirInvite) || !admits(f, earlier, returned) {
+		// An invite stays only if its side is kept.
+		allAreBack := admits(f, earlier, returned) && admits(f, ours, ourInvite) == (keep != Swarms) && admits(f, theirs, theirInvite) == (keep != Mine)
+		if admits(f, theirs, ourInvite) || admits(f, ours, theirInvite) || !allAreBack {
 			t.Errorf("keeping %s gives the generations %v", keep, must(f.Catalog()).Generations)
 		}
 	}
 }
 
-func TestRemovingADonorThatAnEarlierBuildRevokedChangesNoAdmission(t *testing.T) {
+func TestNoChangeOfEnrolmentUndoesAnEarlierBuildsRevocation(t *testing.T) {
 	f := newPublicFolder(t)
 	donor := wire.PeerID{7}
-	before := must(f.Enrol("club"))
+	before := must(f.NamedInvite("club"))
 	check(t, f.Vouch(donor), f.update(func(d *draft) error {
 		d.revoke(donor.VouchKey())
 		return nil
 	}))
-	after := must(f.Enrol("alice"))
+	after := must(f.updateInvite("alice", func(d *draft, key catalog.Key) error {
+		d.Enrolled = append(d.Enrolled, key) // This is all that an earlier build did.
+		return nil
+	}))
+	must(f.Enrol("club"))
 	check(t, f.Unenrol(vouchName(donor)))
 	if c := must(f.Catalog()); admits(f, donor, before) || !admits(f, donor, after) || len(c.Enrolled) != 2 {
 		t.Errorf("%v are enrolled, with the generations %v", c.Enrolled, c.Generations)
