@@ -61,11 +61,12 @@ load-test: ## Load three trackers with a release to 23,000 peers, and then one w
 household: build ## Measure the transport on home links, beside a video call. Run it as root, on 4 quiet cores; it takes 12 minutes.
 	go run ./lab/household -program bin/kestrel
 
+# The tests' llama.cpp can be installed again, so it goes in the cache, where the program looks too.
 test-deps:
 	scripts/install-test-deps.sh
 	scripts/install-chat-templates.sh
 	scripts/install-client-packages.sh
-	CGO_ENABLED=0 go run ./cmd/kestrel engine install --if-missing
+	XDG_STATE_HOME=$(HOME)/.cache CGO_ENABLED=0 go run ./cmd/kestrel engine install --if-missing
 
 lint: $(GOLANGCI_LINT) ## Check style, and that packages import only downwards.
 	$(GOLANGCI_LINT) run
