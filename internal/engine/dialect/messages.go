@@ -260,6 +260,7 @@ func inOrderOf(calls []engine.Call, results []engine.Message) ([]engine.Message,
 			return nil, engine.Refuse("the tool result %.60q answers no open call in the assistant's message before it", cmp.Or(result.CallID, result.Name))
 		}
 		answered[at] = true
+		ordered[at].Name = result.Name
 		ordered[at].Content = result.Content
 	}
 	return ordered, nil

@@ -166,3 +166,23 @@ func TestToolsAreRefusedIfTheTemplatesOwnCallCannotBeRead(t *testing.T) {
 		begin(t, source, engine.Request{Messages: hello})
 	}
 }
+
+func TestAToolsResultKeepsItsName(t *testing.T) {
+	const source = "<tool_call> tool_calls {% for m in messages %}{{ m.name }}:{{ m.content }};{% endfor %}"
+	prompt := begin(t, source, engine.Request{Messages: []engine.Message{
+		hello[0], {Role: "assistant", Calls: writes(1)}, {Role: "tool", Name: "write", Content: "Done"},
+	}}).Prompt
+	if !strings.Contains(prompt, "write:Done") {
+		t.Errorf("got %q", prompt)
+	}
+}
+
+func TestATemplateThatNeedsATokenWhichItIsNotGivenIsRefused(t *testing.T) {
+	template, err := Compile("{{ unk_token }}{{ messages[0].content }}", "", "", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if turn, err := template.Begin(engine.Request{Messages: hello}); err == nil {
+		t.Errorf("got %q", turn.Prompt)
+	}
+}

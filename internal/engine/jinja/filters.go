@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"html"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -68,10 +69,18 @@ func (c call) filter(value any) (result any) {
 
 func (c call) filterWithoutArguments(value any) any {
 	switch c.name {
-	case "string", "safe":
+	case "string":
 		return c.str(value)
+	case "safe":
+		c.latestSafe = c.str(value)
+		return c.latestSafe
 	case "escape", "e":
-		return html.EscapeString(c.str(value))
+		escaped := html.EscapeString(c.str(value))
+		if value == c.latestSafe && escaped != c.latestSafe {
+			panic(c.unsupported())
+		}
+		c.latestSafe = escaped
+		return escaped
 	case "title":
 		return spacedWord.ReplaceAllStringFunc(c.str(value), capitalized)
 	case "wordcount":
@@ -113,10 +122,16 @@ func (c call) filterWithoutArguments(value any) any {
 	panic(c.unsupported())
 }
 
+// rareNumber matches the spellings of numbers that Go and Python read differently.
+var rareNumber = regexp.MustCompile(`\d_\d|^[+-]?0[xX]|[^\P{Nd}0-9]`)
+
 func (c call) toNumber(value any) any {
 	fallback := c.bind("default", map[string]any{"int": 0, "float": 0.0}[c.name])[0]
 	if is[string](value) || is[largeInteger](value) {
 		text := strings.TrimFunc(c.str(value), IsSpace)
+		if rareNumber.MatchString(text) {
+			panic(c.unsupported())
+		}
 		if n, err := strconv.Atoi(text); err == nil {
 			value = n
 		} else if f, err := strconv.ParseFloat(text, 64); err == nil {

@@ -85,6 +85,8 @@ type run struct {
 	variables map[string]any
 	workBytes int64
 	depth     int
+	// latestSafe is the text that was last marked as safe, which Python would not escape.
+	latestSafe string
 }
 
 // step accounts for one step that reads or makes some values, and ends the rendering if it must not go on.

@@ -128,6 +128,9 @@ func (r *run) equal(a, b any) bool {
 	if kindOf(a) != kindOf(b) {
 		return false
 	}
+	if is[view](a) {
+		panic(failf("comparing two ranges, or a dictionary's items, keys or values with another's, is not supported"))
+	}
 	if items, ok := sequence(a); ok {
 		return slices.EqualFunc(items, itemsOf(b), r.equal)
 	}
@@ -224,9 +227,11 @@ func (c call) test(value any) bool {
 	case "mapping":
 		return is[*dict](value)
 	case "sequence":
-		return isContainer
+		if !is[view](value) { // A range is a sequence, and a dictionary's items are not.
+			return isContainer
+		}
 	case "iterable":
-		return isContainer || is[*generator](value)
+		return isContainer || is[*generator](value) || is[*loop](value)
 	case "callable":
 		return is[*function](value) || is[undefined](value)
 	case "odd":

@@ -141,3 +141,17 @@ func TestRandomExpressionsRenderAsInPythonOrFail(t *testing.T) {
 		t.Errorf("only %d of %d were compared", compared, len(trials))
 	}
 }
+
+func TestRareConstructsRenderAsInPythonOrAreRefused(t *testing.T) {
+	var trials []trial
+	for _, source := range []string{
+		`{{ 'a'.strip is defined }}`, `{{ [].count is defined }}`, `{{ {'pop': 1}.pop }}`, `{{ {'update': 1}.update }}`,
+		`{% for n in [1] %}{{ loop is iterable }}{% endfor %}`, `{% for n in [1] %}{{ loop.cycle is defined }}{% endfor %}`,
+		`{{ {}.items() is sequence }}`, `{{ {'a': 1, 'b': 1}.keys() == {'b': 1, 'a': 1}.keys() }}`,
+		`{% macro f() %}{{ kwargs }}{{ varargs }}{% endmacro %}{{ f() }}`,
+		`{{ '1_000' | int }}`, `{{ '0x1p4' | float }}`, `{{ '٣' | int }}`, `{{ '<' | e | e }}`, `{{ '<' | safe | e }}`,
+	} {
+		trials = append(trials, trial{source, sampleVariables})
+	}
+	compareWithPython(t, trials, true)
+}

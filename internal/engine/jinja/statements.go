@@ -340,6 +340,9 @@ func (p *parser) macro(parameters []parameter, end string) expression {
 	return func(s *scope) any {
 		return &function{func(c call) any {
 			inner := s.inner()
+			// These stay empty, since a call with further arguments is refused.
+			inner.assign("kwargs", Dict())
+			inner.assign("varargs", tuple{})
 			if c.caller != nil {
 				inner.assign("caller", c.caller)
 			}

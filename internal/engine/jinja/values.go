@@ -270,17 +270,39 @@ func lengthOf(value any) int {
 	return len(itemsOf(value))
 }
 
+// hasMethod reports whether Python's sandbox shows a method of that name.
+func hasMethod(object any, name string) bool {
+	var methods string
+	switch object.(type) {
+	case *dict:
+		methods = " items keys values get copy "
+	case *list, tuple:
+		methods = " count index "
+	case *loop:
+		methods = " cycle changed "
+	case string:
+		methods = " capitalize casefold center count encode endswith expandtabs find format index isalnum isalpha isascii isdecimal isdigit" +
+			" islower isnumeric isspace istitle isupper join ljust lower lstrip partition removeprefix removesuffix replace rfind rindex" +
+			" rjust rpartition rsplit rstrip split splitlines startswith strip swapcase title translate upper zfill "
+	}
+	return strings.Contains(methods, " "+name+" ")
+}
+
 // attribute returns object.name. A dictionary's methods come before its keys.
 func attribute(object any, name string) any {
+	if hasMethod(object, name) {
+		return &function{func(c call) any {
+			c.name = name
+			return c.method(object)
+		}}
+	}
 	switch object := object.(type) {
 	case *dict:
-		if slices.Contains([]string{"items", "keys", "values", "get", "copy"}, name) {
-			return &function{func(c call) any {
-				c.name = name
-				return c.method(object)
-			}}
+		value := object.getOr(name, undefined{})
+		if !is[undefined](value) && slices.Contains([]string{"pop", "popitem", "update", "clear", "setdefault"}, name) {
+			panic(failf("Python would take .%s for a method, and not for the key", name))
 		}
-		return object.getOr(name, undefined{})
+		return value
 	case *namespace:
 		return object.fields.getOr(name, undefined{})
 	case *loop:
