@@ -38,7 +38,7 @@ So one of the two aims has to go. A repair that waits loses nothing, shows in `s
 
 - A spare copy must leave half of its disk free.
 - None is made while the donors together lack the room for one more copy of everything.
-- In that state, the slices that have the fewest places to go are repaired first.
+- The last room is [booked for the copies that need it](room-without-trust.md).
 
 In 6,000 drawn swarms that were left with room for 3.14 copies, every repair then fitted. Before, 24 of 300 did not.
 

@@ -1,6 +1,6 @@
 # Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies
 
-**Open.** [The tracker's reference](../../docs/contributing/tracker.md#placement) states it as a limit. A fix was undone, because it lost data.
+**Not fixed.** It is one way into [the open bug of surplus copies](untrusted-surplus-blocks-repair.md), which says what is left. A fix was undone, because it lost data.
 
 **Found by** an outside test of the swarm's core.
 

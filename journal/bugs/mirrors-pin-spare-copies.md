@@ -1,6 +1,6 @@
-# Beside a mirror or an imported file, some spare copies never make way
+# Beside a mirror or an imported file, some spare copies never made way
 
-**Open.** No copy is lost, but a repair or a new model can wait for room that spare copies fill.
+**Fixed.**
 
 **Found by** an outside test of mirrors on the real programs.
 
@@ -9,8 +9,13 @@
 
 **Cause.** A donor evicts a copy only if three holders that outrank it have proved theirs. So of four holders, only the one with the lowest rank can evict. A mirror refuses to, and so does a donor whose copy is in an imported file.
 
-**Fix.** Such copies should outrank all others. But every node must rank alike, so that changes the protocol.
+**Fix.** A witness now says if no tracker can have its copy evicted, and such a pinned copy outranks all others. Nobody can rely on it in vain, since it does not go.
+The tracker is not told which copies are pinned. When it finds no other way to make room for a promised copy, it also names the holders that have refused an eviction in the last minute. A wrong guess costs one more refusal.
+On the real programs, the second model had its copies after 5 s. Before, 68 of its 130 slices still lacked one after two minutes.
 
-**Meanwhile.** Add disk. Or have some other donors lower `disk` for a minute, since a donor that is over its cap needs only one anchor's proof, and deletes its best supplied slices first.
+**Tried.** At first a donor simply asked every witness that was named. One of high rank then marked the slice, and so refused to be the witness of those that could evict. So a donor that lacks three higher ranks first asks the lower ones whether they are pinned, and marks the slice only then.
+We also thought of dropping ranks, since the marks alone keep three copies. But every deletion's safety would then rest on the marks of every build.
 
-**Test.** `TestSpareCopiesMakeWayBesideMirrors` is expected to fail.
+**Cost.** Both the evicting donor and the mirror must be newer than 82c33128. An earlier one refuses, as it did before.
+
+**Test.** `TestSpareCopiesMakeWayBesideMirrors` and `TestAPinnedCopyOfLowerRankLetsAnotherBeEvicted`.

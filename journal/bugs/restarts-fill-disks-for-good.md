@@ -1,6 +1,6 @@
 # Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired
 
-**Open.** [The tracker's reference](../../docs/contributing/tracker.md#placement) states it as a limit. A fix was undone, because it lost data.
+**Not fixed.** It is one way into [the open bug of surplus copies](untrusted-surplus-blocks-repair.md), which says what is left. A fix was undone, because it lost data.
 
 **Found by** an outside test of the fixes to copies and repair.
 
@@ -10,6 +10,8 @@
 
 **Fix.** Such repairs were undone for a while, on the word of the donors that had the slice first. That let [a stranger have the only real copy deleted](returning-stranger-undoes-a-third-copy.md), and [any other rule would too](../whom-to-trust.md).
 Waiting some minutes for a donor that has just gone would make fewer such copies. But a restart looks like a death, so that would break the bound on repair after every death, to keep it after some.
+
+Calling off the unfinished repairs, and waiting for a returned donor's check, [only put the end off](../room-without-trust.md#what-did-not). Room for four copies avoids it, so `status` and `publish` now ask for that.
 
 **Meanwhile.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
 

@@ -13,7 +13,9 @@
 **Cause.** Each wait cures another bug. A tracker cannot tell an idle donor from one that is queueing at a busy holder, and [ordering again made repairs slower](slow-holders-get-double-orders.md). A second tracker that ordered at once would double the first one's orders.
 A retired model gets no new copies, so it makes way only for a copy that has nowhere else to go.
 
-**Fix.** There is none. Shorter waits would bring those bugs back.
+**Tried.** We capped the wait for an idle donor at 40 s. This page's test then passed, and `TestARepairThatWaitsForFullUplinksIsNotOrderedTwice` failed. The two give the tracker the very same reports, so no rule of a tracker's can pass both.
+A new report would not do either, although none was built. A donor can lie about its progress. If the holders told who is queueing, it could queue, and throw away what it gets. An honest donor gives up by itself when nothing arrives.
+The other two waits were not changed. A fourth cause, in which [a repair bounced between two busy holders](repair-bounces-between-busy-holders.md), is fixed.
 
 **Meanwhile.** Keep the seed running, and ban a donor that never finishes its orders.
 

@@ -6,14 +6,19 @@
 
 **How it showed.** The disks are full of fourth and fifth copies, a donor dies, and some slices stay at two. `status` says `no room`.
 
-**Cause.** Until the operator says whom to trust, no copy is evicted or moved. Spare copies may have been made by an older Kestrel, [by restarts](restarts-fill-disks-for-good.md), [before a larger model was published](spare-copies-starve-second-model.md), or [on a large donor](big-donor-pins-fourth-copies.md).
+**Cause.** Until the operator says whom to trust, no copy is evicted or moved. Honest witnesses and a stranger's names can send the very same messages, so [whatever frees the room in one swarm deletes a last real copy in another](../whom-to-trust.md).
 
-Where the missing copies only just fit, a repair can also use the room badly. In a storm with seed 270331, on b70aa7c7, all of them fitted with 0.4 MB to spare, and two slices stayed at two copies.
-The last room probably lay with donors that already held those slices, since `worth` in `placement/taker.go` does not look ahead; that was inferred, and not seen on the disks. The storm's check stays as it is.
-It showed again with seed 3 and five chatters, on 637709e3, with 0.2 MB to spare. Three slices stayed at two copies, all on the same two donors, which agrees with that guess. `status` called them queued, and said that no disk was lacking.
-Repairs now [look ahead](../room-without-trust.md), which has cut such cases from 86 to 9 in 12,000 drawn swarms.
+**What is left.** A repair, or a new model, waits if its copies do not fit in the *free* room of donors that lack them. These are the ways into that state. Each page says what was tried.
 
-**Fix.** Honest witnesses and a stranger's names can send the very same messages, so [whatever frees the room in one swarm deletes a last real copy in another](../whom-to-trust.md). `status` now counts only the room that a repair can use when it says how much disk is lacking, and names both remedies.
+| way in | what avoids it |
+|---|---|
+| restarts [of donors](restarts-fill-disks-for-good.md), [or of the tracker too](forgotten-repairs-fill-disks.md), leave fourth copies | room for four copies, which `status` and `publish` ask for; and for one more for each further holder that is away at the same time |
+| [spare copies fill half of each disk before a larger model is published](spare-copies-starve-second-model.md) | the disk that `publish` asks for |
+| [several small donors die, and the only room is on a large one](big-donor-pins-fourth-copies.md) | a second donor with room |
+| [a lying tracker orders needless copies](lying-tracker-wastes-room.md) | listing only trusted trackers |
+| the copies fit only by a perfect packing, and slices differ in size or have lost two copies | a little slack; [for equal slices and one death, no drawn swarm is left short any longer](../room-without-trust.md) |
+
+To save the last room, [a slice may also go without a copy on a donor that can be dialled](tight-swarm-gets-no-dialable-copy.md).
 
 **Meanwhile.** Run `kestrel enrol --present`. More disk helps too, and `kestrel status` says how much.
 

@@ -108,7 +108,7 @@ func TestWhereLongAbsencesHaveFilledTheDisksVouchingEndsTheWait(t *testing.T) {
 	}
 	// The last to be restarted has the most slices with only three copies.
 	w := without(count - 1)
-	knownbug.Shows(t, "restarts-fill-disks-for-good", w.shortfall(), `copies are \[0 0 [1-9]`)
+	knownbug.Shows(t, "untrusted-surplus-blocks-repair", w.shortfall(), `copies are \[0 0 [1-9]`)
 	w.wantLackThatVouchingEnds()
 }
 
@@ -338,7 +338,7 @@ func TestOnNearlyFullDisksSlicesGetADialableCopyOnceTheOperatorVouches(t *testin
 	if dialable.Claims() == 0 {
 		err = errors.New("the donor that can be dialled has no copy")
 	}
-	knownbug.Shows(t, "tight-swarm-gets-no-dialable-copy", err, "the donor that can be dialled has no copy")
+	knownbug.Shows(t, "untrusted-surplus-blocks-repair", err, "the donor that can be dialled has no copy")
 	w.vouchForAll()
 	if dialable.Claims() == 0 {
 		t.Error("the donor that can be dialled has no copy")
