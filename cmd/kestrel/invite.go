@@ -37,7 +37,7 @@ made. There, --revoke asks you to revoke the public invite first.`,
 			case revoke:
 				return revokeInvite(cmd.Context(), env, args[0], leaveOpen)
 			case len(args) == 0:
-				return printPublicInvite(env)
+				return printPublicInvite(cmd.Context(), env)
 			}
 			return makeInvite(cmd.Context(), env, args[0])
 		},
@@ -50,11 +50,12 @@ made. There, --revoke asks you to revoke the public invite first.`,
 	return cmd
 }
 
-func printPublicInvite(env *environment) error {
-	folder, err := env.dir.OpenOperator()
+func printPublicInvite(ctx context.Context, env *environment) error {
+	folder, swarm, err := env.dir.OpenOperatorWithSwarm(ctx)
 	if err != nil {
 		return err
 	}
+	swarm.AskOnlyIf(func() bool { return false }) // This works offline, so it goes by what this machine's nodes have heard.
 	invite, err := folder.NamedInvite(publish.PublicInvite)
 	if errors.Is(err, publish.ErrRevoked) {
 		return fmt.Errorf("%w; print or make another with `kestrel invite NAME`", err)
@@ -108,7 +109,7 @@ func revokeInvite(ctx context.Context, env *environment, name string, leaveOpen 
 			"Nodes that run protocol 10 or older refuse it only after `kestrel ban ID`.")
 	}
 	if stillServed != nil {
-		return fmt.Errorf("the key is revoked, but if it is a donor's id, the nodes that run protocol 10 or older go on serving that donor; "+
+		return fmt.Errorf("the key is revoked, but if it is a donor's id, any nodes that run protocol 10 or older go on serving that donor; "+
 			"have them upgrade, or run `kestrel ban ID`, which this command could not: %w", stillServed)
 	}
 	return env.report(map[string]bool{"revoked": true}, func(io.Writer) {})

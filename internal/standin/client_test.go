@@ -70,6 +70,33 @@ func TestTrackersThatNameNoSeedAreNotBelievedForLong(t *testing.T) {
 	})
 }
 
+func TestAPrivateChatterAsksAStandInOnItsLANLast(t *testing.T) {
+	cfg, _ := withSeed(t)
+	cfg.Private = true
+	synctest.Test(t, func(t *testing.T) {
+		c := NewClient(cfg)
+		near := c.newLink(t.Context(), wire.Peer{ID: wire.PeerID{2}}, time.Now())
+		c.isUnnamedOnLAN = func(p wire.Peer) bool { return p.ID == near.peer.ID }
+		refs := []manifest.Ref{{Index: 0}, {Index: 1}}
+		wantTold := func(l *link, want []manifest.Ref) {
+			t.Helper()
+			if got := c.mayTell(l, refs); !slices.Equal(got, want) {
+				t.Errorf("the stand-in is asked about %v, want %v", got, want)
+			}
+		}
+		wantTold(near, refs) // There is nobody else.
+
+		far := c.newLink(t.Context(), wire.Peer{ID: wire.PeerID{3}}, time.Now())
+		wantTold(far, refs)
+		for range 2 {
+			c.seek(refs[1])
+			wantTold(near, nil)
+			time.Sleep(searchFor / 2)
+		}
+		wantTold(near, refs[1:])
+	})
+}
+
 // searchAmong returns how many donors a search asks in a chat's patience. Each answers at once, and suggests as many others as it may.
 func searchAmong(t *testing.T, donors int) int {
 	cfg, _ := withSeed(t)
@@ -114,10 +141,34 @@ func TestASearchMovesOnAsSoonAsADonorHasAnswered(t *testing.T) {
 
 func TestASearchWithoutTrackersOrSeedCoversThousandsOfDonors(t *testing.T) {
 	const donors = 5000
-	var err error
+	asked := searchAmong(t, donors)
 	// What a donor holds is known to itself, and to the stand-ins that it has attached to.
-	if covered := searchAmong(t, donors) * (1 + anchorLinks); covered < donors {
-		err = fmt.Errorf("a chat hears about %d of %d donors at most before it gives up", covered, donors)
+	if covered := asked * (1 + anchorLinks); covered < donors {
+		t.Errorf("a chat hears about %d of %d donors at most before it gives up", covered, donors)
 	}
-	knownbug.Shows(t, "9.12-rare-slice-with-no-tracker-or-seed", err, "donors at most before it gives up")
+}
+
+func TestASearchWithoutTrackersOrSeedMissesNoDonor(t *testing.T) {
+	if asked := searchAmong(t, 600); asked < 590 {
+		t.Fatalf("a chat asks only %d of 600 donors", asked)
+	}
+	var err error
+	if asked := searchAmong(t, 5000); asked < 5000 {
+		err = fmt.Errorf("a chat asks %d of 5,000 donors before it gives up", asked)
+	}
+	knownbug.Shows(t, "9.12-rare-slice-with-no-tracker-or-seed", err, "donors before it gives up")
+}
+
+func TestASearchNarrowsWhenADonorHasNoRoom(t *testing.T) {
+	cfg, _ := withSeed(t)
+	c := NewClient(cfg)
+	c.seek(manifest.Ref{})
+	for range 100 {
+		c.forget(&link{stream: new(stream), attached: true, explored: true})
+	}
+	wide := c.wantedDonorLinks()
+	c.forget(&link{stream: new(stream)})
+	if narrow := c.wantedDonorLinks(); wide != cfg.Host.MaxConns()/4 || narrow != searchLinks {
+		t.Errorf("the search went from %d links to %d", wide, narrow)
+	}
 }

@@ -19,8 +19,10 @@ var (
 
 	ExamineWitness = (*Donor).examineWitness
 	TrimObsolete   = (*Donor).trimObsolete
+	MakeWay        = (*Donor).makeWay
 	Situation      = (*Donor).situation
 	TryNewAnchor   = (*Donor).tryNewAnchor
+	TryWebOrigins  = (*Donor).tryWebOrigins
 	OfferedSpace   = (*Donor).offeredSpace
 	Space          = (*Donor).space
 )
