@@ -261,33 +261,9 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [9.12-rare-slice-with-no-tracker-or-seed](bugs/9.12-rare-slice-with-no-tracker-or-seed.md): With neither a tracker nor a seed, a chat in a swarm of thousands can miss a rare slice whose holder is alive.
 - [9.14-gpu-guard-not-run-again](bugs/9.14-gpu-guard-not-run-again.md): The guard that keeps an absent expert out of a GPU's reply has changed since it last ran on a real GPU.
 - [9.24-pull-hung-once](bugs/9.24-pull-hung-once.md): `pull --all` hung once on a starved machine.
-- [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
-- [catch-up-releases-a-superseded-staged-version](bugs/catch-up-releases-a-superseded-staged-version.md): `catch-up` releases a staged version that the swarm had replaced with another.
-- [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
-- [earlier-builds-serve-a-revoked-donor](bugs/earlier-builds-serve-a-revoked-donor.md): Nodes of an earlier build go on serving a donor that is revoked by its id.
-- [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
-- [known-banned-address-is-served-on-its-lan](bugs/known-banned-address-is-served-on-its-lan.md): A member whose address is banned still gets the model from a donor on its LAN.
-- [last-donated-copies-go-before-spare-ones](bugs/last-donated-copies-go-before-spare-ones.md): A donor can delete a retired version's last donated copies, while others keep spare ones.
-- [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
-- [many-changes-split-off-an-earlier-build](bugs/many-changes-split-off-an-earlier-build.md): Many unconfirmed changes split off a node of an earlier build.
-- [mirrors-pin-spare-copies](bugs/mirrors-pin-spare-copies.md): Beside a mirror or an imported file, some spare copies never make way.
-- [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
-- [pages-show-wrong-figures](bugs/pages-show-wrong-figures.md): The web pages show some wrong figures and words.
-- [paused-node-goes-on-with-a-handshake](bugs/paused-node-goes-on-with-a-handshake.md): A paused node goes on with a half-done QUIC handshake.
-- [random-refusals-fail-a-chat](bugs/random-refusals-fail-a-chat.md): A web server that refuses most requests at random, and does not say for how long, fails a chat.
-- [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model on the server.
-- [removed-revoked-donor-stays-enrolled](bugs/removed-revoked-donor-stays-enrolled.md): `enrol --remove` on a revoked donor succeeds, but can leave it on the list.
-- [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
-- [retired-room-slows-repair](bugs/retired-room-slows-repair.md): While a replaced model fills the disks, the repair of thousands of small slices takes longer than its bound.
-- [second-seed-ends-a-first-that-is-down](bugs/second-seed-ends-a-first-that-is-down.md): A second seed that starts while the first is down unlists the first.
-- [second-tracker-hands-out-what-it-knows-is-replaced](bugs/second-tracker-hands-out-what-it-knows-is-replaced.md): A second tracker that took a restored server's catalogue hands out what it knows is replaced.
-- [slices-wait-long-for-their-syncs](bugs/slices-wait-long-for-their-syncs.md): On a disk that syncs slowly, a pull waits in silence, and a power cut can undo a chat that has worked.
 - [some-repairs-outlast-their-bound](bugs/some-repairs-outlast-their-bound.md): A repair can outlast its bound beside an idle donor and busy holders, or a tracker that orders nothing.
-- [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
-- [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
 - [untrusted-surplus-blocks-repair](bugs/untrusted-surplus-blocks-repair.md): Where nobody is enrolled, repair can wait for room beside surplus copies.
 - [wiped-chatter-changes-a-conversations-version](bugs/wiped-chatter-changes-a-conversations-version.md): After a chatter loses its disk, an API conversation goes on with another version.
-- [witnesses-slow-a-lowered-cap](bugs/witnesses-slow-a-lowered-cap.md): A lowered `disk` takes over a minute if gigabytes, or over a thousand slices, rest on a few holders.
 
 ### Fixed
 
@@ -503,6 +479,8 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [banned-node-hides-the-ban](bugs/banned-node-hides-the-ban.md): A banned node's `/healthz` and `leave` did not name the ban.
 - [bare-headroom-fills-the-disk](bugs/bare-headroom-fills-the-disk.md): `config headroom 20` silently removed the guard against a full disk.
 - [bent-fence-runs-a-shown-call](bugs/bent-fence-runs-a-shown-call.md): A call that was shown in code was still made if the fences were miscounted, or the block had none.
+- [big-donor-pins-fourth-copies](bugs/big-donor-pins-fourth-copies.md): Where nobody is enrolled, a large donor that joins late can leave repair without room.
+- [borrowed-signature-loses-tools](bugs/borrowed-signature-loses-tools.md): A model with a known family's signature was not shown its tools, or its calls came as content.
 - [borrowed-signature-shows-reasoning](bugs/borrowed-signature-shows-reasoning.md): MiniMax M3's reasoning came as its answer, with its tags.
 - [branching-schema-holds-the-engine](bugs/branching-schema-holds-the-engine.md): A strict tool whose references branch held the engine while its call was validated.
 - [broken-second-call-fails-one-call](bugs/broken-second-call-fails-one-call.md): With `parallel_tool_calls: false`, a broken second call failed the sound first one.
@@ -520,6 +498,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [call-shown-after-a-real-one-is-made](bugs/call-shown-after-a-real-one-is-made.md): A shown call was made after a real one, at a limit on tokens, or in a quotation.
 - [call-that-may-only-be-shown-is-made](bugs/call-that-may-only-be-shown-is-made.md): A tool call is made if its reply reads the same whether the call is shown or meant.
 - [cancel-fails-after-withdrawal](bugs/cancel-fails-after-withdrawal.md): `pull --cancel` failed once the model had been withdrawn.
+- [cancelled-schemas-shut-out-others](bugs/cancelled-schemas-shut-out-others.md): Four abandoned requests with a slow schema made everybody else's schemas fail.
 - [carrier-neighbour-has-your-lan-dialled](bugs/carrier-neighbour-has-your-lan-dialled.md): A stranger behind the same provider's NAT could have a chatter dial any address in its home.
 - [catch-up-adopts-older-catalogue](bugs/catch-up-adopts-older-catalogue.md): `catch-up` could take the folder back to an older charter.
 - [catch-up-advice-releases-a-staged-version](bugs/catch-up-advice-releases-a-staged-version.md): Doing what `catch-up` asked released a version that was only staged.
@@ -536,6 +515,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [catch-up-lifts-a-repeated-ban](bugs/catch-up-lifts-a-repeated-ban.md): `catch-up` lifted a ban that the operator had just made.
 - [catch-up-loses-tracker-changes](bugs/catch-up-loses-tracker-changes.md): `catch-up` and `rotate-key --stolen` kept one side's whole charter.
 - [catch-up-releases-a-cancelled-version](bugs/catch-up-releases-a-cancelled-version.md): `catch-up` offered everyone a staged version that the operator had cancelled.
+- [catch-up-releases-a-superseded-staged-version](bugs/catch-up-releases-a-superseded-staged-version.md): `catch-up` releases a staged version that the swarm had replaced with another.
 - [catch-up-removes-a-seed-that-came-back](bugs/catch-up-removes-a-seed-that-came-back.md): `catch-up` removed a seed that had been let back in since the backup.
 - [catch-up-reopens-closed-swarm](bugs/catch-up-reopens-closed-swarm.md): `catch-up --keep mine` or `--keep swarm` brought revoked invites back, and could open a closed swarm.
 - [catch-up-revives-removed-node](bugs/catch-up-revives-removed-node.md): `catch-up --keep` brought back a seed or a tracker that the other side had removed.
@@ -552,6 +532,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [chats-deadlock-in-a-small-cache](bugs/chats-deadlock-in-a-small-cache.md): Chats at the same time, through a small cache, hung with no error.
 - [chatters-hide-witnesses](bugs/chatters-hide-witnesses.md): In a crowded swarm, `leave` and a lowered cap found no witness, although other donors had every slice.
 - [child-is-another-program](bugs/child-is-another-program.md): After the program's file was replaced or deleted, a running node could not start llama.cpp.
+- [cleaned-cache-stops-offline-chats](bugs/cleaned-cache-stops-offline-chats.md): Cleaning the user's cache folder stopped offline chats with real models.
 - [cleared-setting-skips-defaults](bugs/cleared-setting-skips-defaults.md): Clearing a saved limit left the packaged service with none until its restart.
 - [closing-tag-in-a-code-block-ends-the-answer](bugs/closing-tag-in-a-code-block-ends-the-answer.md): A closing tag within an enclosed answer was taken for the answer's end.
 - [commands-ignore-offline](bugs/commands-ignore-offline.md): `status`, `doctor` and the operator's commands sent packets while traffic was stopped.
@@ -562,6 +543,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [config-ends-leave](bugs/config-ends-leave.md): Changing any limit while `leave` ran made it give up.
 - [config-hides-that-host-is-stopped](bugs/config-hides-that-host-is-stopped.md): A server had stopped at its cap, but `config` showed no limit and no pause.
 - [config-saves-unusable-value](bugs/config-saves-unusable-value.md): `config patience 0s` was saved, and every later command failed.
+- [config-shows-a-limit-that-it-refuses](bugs/config-shows-a-limit-that-it-refuses.md): `config` showed "unlimited" as a 0 that it refused, and flags refused the word.
 - [confined-service-cannot-read-its-copies](bugs/confined-service-cannot-read-its-copies.md): A service that was installed again could not read its copies on a linked drive.
 - [confined-service-misses-monthly-cap](bugs/confined-service-misses-monthly-cap.md): A confined service did not count what root's seed had sent toward the monthly cap.
 - [containers-count-one-file-thrice](bugs/containers-count-one-file-thrice.md): Donors in containers counted one imported file as three copies.
@@ -602,6 +584,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [denied-volunteer-misses-theft](bugs/denied-volunteer-misses-theft.md): A volunteer whom the trackers refused never heard of a theft, and went on running the thief's model.
 - [dialable-spares-take-repair-room](bugs/dialable-spares-take-repair-room.md): On nearly full disks, fourth copies on a donor that could be dialled took the room that a repair needed.
 - [discard-is-not-sent-without-a-seed](bugs/discard-is-not-sent-without-a-seed.md): `discard` did nothing while the seed was down.
+- [disk-cap-is-refused-on-a-linked-drive](bugs/disk-cap-is-refused-on-a-linked-drive.md): A donor whose slices were on a larger drive could not be given its cap.
 - [disk-with-no-size-sheds-copies](bugs/disk-with-no-size-sheds-copies.md): A donor on a disk that reports no size deleted its copies.
 - [dismissed-catalogue-erases-lineage](bugs/dismissed-catalogue-erases-lineage.md): Dismissing a retired key's catalogue could erase the list of ancestors for good, so that a later restore undid changes.
 - [displacement-takes-last-copies-before-spare-ones](bugs/displacement-takes-last-copies-before-spare-ones.md): A withdrawn model lost some slices altogether, while others kept five or six copies.
@@ -610,8 +593,11 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [donor-hides-old-slice-from-its-former-holder](bugs/donor-hides-old-slice-from-its-former-holder.md): A holder never told a neighbour of a slice that the neighbour had once had itself.
 - [donor-hides-own-models](bugs/donor-hides-own-models.md): Under `donate`, the APIs hid a withdrawn model that the owner had pulled.
 - [donor-ignores-lowered-cache](bugs/donor-ignores-lowered-cache.md): Under `donate`, or with nothing running, a lowered `cache` deleted nothing.
+- [donor-moved-before-the-upgrade-stays-idle](bugs/donor-moved-before-the-upgrade-stays-idle.md): A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted.
 - [donor-on-btrfs-deletes-and-refetches](bugs/donor-on-btrfs-deletes-and-refetches.md): On btrfs, a donor at its headroom deleted slices and fetched them again, over and over.
 - [donor-revoked-before-the-upgrade-stays-in](bugs/donor-revoked-before-the-upgrade-stays-in.md): A donor that 82c33128 had revoked by its id stayed in the swarm.
+- [donor-with-one-connection-serves-nobody](bugs/donor-with-one-connection-serves-nobody.md): Donors at `max-connections 1` served hardly anybody.
+- [donors-first-stream-is-silent](bugs/donors-first-stream-is-silent.md): A donor's first streams gave no sign of life while its chatter started.
 - [donors-listen-moves-the-host](bugs/donors-listen-moves-the-host.md): A donor's saved `listen` moved the operator's tracker and seed to other ports.
 - [dot-matches-a-carriage-return](bugs/dot-matches-a-carriage-return.md): A pattern's `.` passes the validation for a carriage return.
 - [doubtful-quotations-make-the-call](bugs/doubtful-quotations-make-the-call.md): A call was made from a quotation whose opening was doubtful.
@@ -622,6 +608,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [drive-mounted-after-the-start-is-never-noted](bugs/drive-mounted-after-the-start-is-never-noted.md): A drive that was mounted after its donor had started was never missed.
 - [dropped-call-changes-version](bugs/dropped-call-changes-version.md): With `parallel_tool_calls: false`, an unchanged conversation moved to other weights.
 - [each-command-deletes-more-under-a-hidden-snapshot](bugs/each-command-deletes-more-under-a-hidden-snapshot.md): Under a snapshot that cannot be seen, each command deleted another 256 MB.
+- [earlier-builds-serve-a-revoked-donor](bugs/earlier-builds-serve-a-revoked-donor.md): Nodes of an earlier build go on serving a donor that is revoked by its id.
 - [earlier-call-arguments-changed](bugs/earlier-call-arguments-changed.md): The arguments of earlier calls were changed on their way back to the model.
 - [early-change-keeps-old-server-alive](bugs/early-change-keeps-old-server-alive.md): After a move by the guide, the old server never stopped.
 - [echoed-fields-refused](bugs/echoed-fields-refused.md): Two client packages were refused for fields that ask for nothing.
@@ -649,6 +636,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [failed-stream-never-names-its-version](bugs/failed-stream-never-names-its-version.md): A stream that waited, sent some text and then failed never named its version.
 - [failed-sync-is-retried-and-counts](bugs/failed-sync-is-retried-and-counts.md): A found file whose sync had failed counted after a second sync, which saved nothing.
 - [fake-ip-tunnel](bugs/fake-ip-tunnel.md): Behind a tunnel that gives each name a stand-in address, no web server could be used.
+- [fast-donors-strand-a-new-model](bugs/fast-donors-strand-a-new-model.md): Where nobody was trusted, a model that fitted never got three copies, so its release waited for ever.
 - [fence-within-code-hides-a-call](bugs/fence-within-code-hides-a-call.md): A real call came as content after a block of code that had three backticks within a line.
 - [fence-within-code-runs-a-shown-call](bugs/fence-within-code-runs-a-shown-call.md): A call that was shown in a block of code was made if the earlier text had a stray fence.
 - [file-replaced-during-import](bugs/file-replaced-during-import.md): A file that was replaced during its import cost the cache's copy of the model.
@@ -658,18 +646,21 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [first-tracker-keeps-new-donors-on-probation](bugs/first-tracker-keeps-new-donors-on-probation.md): A first tracker that gave no orders kept every new donor on probation.
 - [flaky-web-server-is-throttled](bugs/flaky-web-server-is-throttled.md): A web server that failed one request in ten made the node throttle itself.
 - [forbidden-tokens-are-chosen](bugs/forbidden-tokens-are-chosen.md): Tokens that the model's file forbids were chosen.
+- [force-believes-a-restarted-tracker](bugs/force-believes-a-restarted-tracker.md): Just after a tracker's restart, `config disk --force` deleted last copies and kept spare ones.
 - [force-deletes-last-before-spare](bugs/force-deletes-last-before-spare.md): `config disk --force` deleted a withdrawn model's last copies before its spare ones.
 - [force-deletes-last-copies-before-spare-ones](bugs/force-deletes-last-copies-before-spare-ones.md): `config disk --force` deleted last copies, and kept slices that the seed and another donor had.
 - [force-deletes-last-copies-for-a-download](bugs/force-deletes-last-copies-for-a-download.md): `--force` deleted last copies to keep room for a download.
 - [force-equates-dead-and-live-web-addresses](bugs/force-equates-dead-and-live-web-addresses.md): On a slow link, `--force` deleted a model that its web server had taken down, and kept one that it served.
 - [force-keeps-a-discarded-version](bugs/force-keeps-a-discarded-version.md): With no tracker, `--force` deleted the current version's last copies, and kept a discarded one.
 - [force-outlives-its-command](bugs/force-outlives-its-command.md): `config disk --force` also forced a later, unforced change.
+- [force-takes-an-import-for-a-safe-copy](bugs/force-takes-an-import-for-a-safe-copy.md): `config disk --force` left slices only in an imported file, and kept those that the seed had.
 - [force-takes-one-slice-for-a-version](bugs/force-takes-one-slice-for-a-version.md): `--force` deleted a last copy because the seed proved another slice of that version.
 - [force-trusts-a-dead-donor](bugs/force-trusts-a-dead-donor.md): `--force` deleted last copies because the tracker still named a dead donor.
 - [force-trusts-a-seed-whose-file-is-gone](bugs/force-trusts-a-seed-whose-file-is-gone.md): `--force` took last copies for spare ones, although the seed's file had been deleted.
 - [force-trusts-a-seed-with-a-damaged-file](bugs/force-trusts-a-seed-with-a-damaged-file.md): `--force` deleted a listed model's last copies because the seed proved another of its slices.
 - [force-waits-for-a-silent-swarm](bugs/force-waits-for-a-silent-swarm.md): With the swarm out of reach, `--force` took 26 s instead of 2.
 - [forgotten-mark-ends-privacy](bugs/forgotten-mark-ends-privacy.md): A chatter forgot that a folder which was away had private slices.
+- [forgotten-repairs-fill-disks](bugs/forgotten-repairs-fill-disks.md): Where nobody is enrolled, restarts of donors and the tracker can fill small disks with fourth copies.
 - [forked-catalogue-bears-out-a-deletion](bugs/forked-catalogue-bears-out-a-deletion.md): A tracker on another branch of the catalogue counted as having the donor's own.
 - [fresh-slice-is-not-watched](bugs/fresh-slice-is-not-watched.md): A slice that was overwritten within 20 s of its arrival went on counting as a copy.
 - [frozen-leave-skips-hand-over](bugs/frozen-leave-skips-hand-over.md): A `leave` that was stopped for 90 s gave up handing on as soon as it was continued.
@@ -706,6 +697,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [guests-words-were-saved](bugs/guests-words-were-saved.md): `--saved-contexts` wrote other users' words into the owner's folder.
 - [halted-handshake-holds-a-full-queue](bugs/halted-handshake-holds-a-full-queue.md): A stranger's QUIC handshake could hold 0.6 MB, and not the 0.4 MB that SECURITY.md gave.
 - [harmony-recipient-reaches-content](bugs/harmony-recipient-reaches-content.md): The recipient in a gpt-oss header reached the content.
+- [hash-stated-to-head-is-ignored](bugs/hash-stated-to-head-is-ignored.md): `publish` signed a mirror's damaged copy, although the mirror had stated the right hash.
 - [healthz-advises-stolen-tracker](bugs/healthz-advises-stolen-tracker.md): After `--stolen-folder`, `/healthz` advised adding the tracker's stolen key again.
 - [heir-restart-skips-hand-over](bugs/heir-restart-skips-hand-over.md): `leave` stopped handing on if the donors that were taking its slices were restarted cleanly, or paused.
 - [history-loses-a-message-and-its-indentation](bugs/history-loses-a-message-and-its-indentation.md): `history` lost the message after a torn line, and every message's leading spaces.
@@ -729,10 +721,12 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [hyphen-before-space-class-makes-a-range](bugs/hyphen-before-space-class-makes-a-range.md): A hyphen before `\s` in a pattern's class made a range.
 - [idle-leader-keeps-retired-room](bugs/idle-leader-keeps-retired-room.md): Behind a first tracker that ordered nothing, or named a wrong catalogue, a replaced version's room was never used.
 - [ignored-request-fields](bugs/ignored-request-fields.md): Some fields of a request were accepted and then ignored.
+- [imatrix-quantisation-is-passed-over](bugs/imatrix-quantisation-is-passed-over.md): `hf:OWNER/REPO` chose the F16 file if the Q4_K_M's name ended in `-imatrix`.
 - [import-beside-copy-reports-less](bugs/import-beside-copy-reports-less.md): Beside `import --copy` or `rm`, an import reported less than the whole model.
 - [import-never-counts-after-a-full-disk](bugs/import-never-counts-after-a-full-disk.md): A donor that started on a full disk never counted its imported file.
 - [import-refuses-unfinished-download](bugs/import-refuses-unfinished-download.md): `import` refused an unfinished download, and the name that `export` had been given for a split model.
 - [import-takes-an-earlier-export](bugs/import-takes-an-earlier-export.md): `export` of a model in parts left an earlier file under the name that it was given.
+- [imported-file-is-an-anchor](bugs/imported-file-is-an-anchor.md): Donors deleted their copies on the word of a file that another program may delete.
 - [imported-header-evicted](bugs/imported-header-evicted.md): A model that was imported from a file with another header stopped working offline once the cache filled.
 - [importer-cannot-leave-without-a-tracker](bugs/importer-cannot-leave-without-a-tracker.md): With no tracker, an importer's `leave` failed beside a running seed.
 - [init-keeps-restored-tracker-key](bugs/init-keeps-restored-tracker-key.md): `init` kept a tracker's earlier key if the seed's key was missing.
@@ -770,15 +764,19 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [killed-move-is-refused-after-old-privacy](bugs/killed-move-is-refused-after-old-privacy.md): A killed move could not go on, on a machine that had once been private.
 - [killed-stolen-folder-is-not-finished](bugs/killed-stolen-folder-is-not-finished.md): After a killed `rotate-key --stolen-folder`, the invites could not be made again under their names.
 - [kimi-vl-reasoning-reaches-content](bugs/kimi-vl-reasoning-reaches-content.md): Kimi-VL's reasoning came as content.
+- [known-banned-address-is-served-on-its-lan](bugs/known-banned-address-is-served-on-its-lan.md): A member whose address is banned still gets the model from a donor on its LAN.
 - [known-private-prefetch-confirms-a-guess](bugs/known-private-prefetch-confirms-a-guess.md): An idle private machine confirmed a guess at its prompt, by what it did not prefetch.
 - [known-proxy-only-name-leads-home](bugs/known-proxy-only-name-leads-home.md): A name that only the proxy could resolve led a volunteer's proxy into the home.
 - [lane-reset-is-not-counted](bugs/lane-reset-is-not-counted.md): A path that kept resetting lanes could go on being given them.
 - [large-integer-shown-as-a-string](bugs/large-integer-shown-as-a-string.md): An earlier call's integer above 2^63 was shown to DeepSeek V4 and Kimi K3 as a string.
+- [large-request-fails-anothers-template](bugs/large-request-fails-anothers-template.md): One oversized request made another client's chat template fail.
+- [last-donated-copies-go-before-spare-ones](bugs/last-donated-copies-go-before-spare-ones.md): A donor can delete a retired version's last donated copies, while others keep spare ones.
 - [late-donor-shows-as-no-room](bugs/late-donor-shows-as-no-room.md): While a slow donor was late with its orders, `status` gave the cause as `no room`.
 - [late-drive-ends-older-privacy](bugs/late-drive-ends-older-privacy.md): A first start without the drive still ended the privacy of an earlier version's folder.
 - [late-drive-ends-privacy](bugs/late-drive-ends-privacy.md): One command while the drive of the slices was away ended privacy for good.
 - [late-drive-forgets-a-retired-version](bugs/late-drive-forgets-a-retired-version.md): A donor that started once without its drive deleted its manifest of a replaced version.
 - [late-drive-loses-other-swarms-copies](bugs/late-drive-loses-other-swarms-copies.md): A donor whose drive was not mounted at its first start in a second swarm later deleted the first swarm's last copies.
+- [late-drive-of-another-donor-is-emptied](bugs/late-drive-of-another-donor-is-emptied.md): A donor deleted another donor's slices, if their drive was mounted after its start.
 - [late-mount-hides-last-copies](bugs/late-mount-hides-last-copies.md): A donor without its drive took copies into the bare mount point, and the drive then hid the last ones.
 - [late-orphan-gets-no-week](bugs/late-orphan-gets-no-week.md): A donor that had run for a week deleted at once any slice that turned up with no manifest.
 - [later-calls-argument-hides-a-call](bugs/later-calls-argument-hides-a-call.md): A real call came as content if a later call's argument had a fence.
@@ -790,15 +788,20 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [leave-deletes-replaced-last-copies](bugs/leave-deletes-replaced-last-copies.md): `leave` deleted the only copies of a version that the operator had just replaced.
 - [leave-deletes-withdrawn-last-copies](bugs/leave-deletes-withdrawn-last-copies.md): `leave` deleted the only copies of a withdrawn model.
 - [leave-fails-on-one-refusal](bugs/leave-fails-on-one-refusal.md): One 503 from a web server failed an importer's `leave`.
+- [leave-forgets-an-unplugged-import](bugs/leave-forgets-an-unplugged-import.md): `leave` succeeded while the swarm's only copy was an import on an unplugged drive.
 - [leave-forsakes-heir-on-slow-link](bugs/leave-forsakes-heir-on-slow-link.md): `leave` deleted its copies while a donor on a slow link was still fetching them.
 - [leave-forsakes-heir-that-fetches-elsewhere](bugs/leave-forsakes-heir-that-fetches-elsewhere.md): `leave` went after 90 s while a slow heir was fetching its slices from the other holders.
 - [leave-hands-on-no-imported-copy](bugs/leave-hands-on-no-imported-copy.md): `leave` took the swarm's only copy with it, if that was an imported file.
+- [leave-hangs-when-its-drive-goes](bugs/leave-hangs-when-its-drive-goes.md): `leave` did not end if its drive went while another donor was still fetching.
 - [leave-ignores-newer-format](bugs/leave-ignores-newer-format.md): `leave` deleted a donor's folder of a newer format.
 - [leave-keeps-what-another-donor-has](bugs/leave-keeps-what-another-donor-has.md): `leave` kept slices of a withdrawn model, and failed, although another donor had them.
+- [leave-lifts-the-donors-caps](bugs/leave-lifts-the-donors-caps.md): `leave` handed over with none of the caps that the donor had.
 - [leave-never-waits-for-a-slow-guessed-holder](bugs/leave-never-waits-for-a-slow-guessed-holder.md): `leave` never waited for a slow holder that the tracker could only guess at.
 - [leave-skips-hand-over-on-eio](bugs/leave-skips-hand-over-on-eio.md): One failed listing of the slices made `leave` delete the last copies with no hand-over.
+- [leave-takes-a-new-seed-for-a-donor](bugs/leave-takes-a-new-seed-for-a-donor.md): `leave` took an invite's unknown seed for a donor that had everything.
 - [leave-takes-a-retired-import](bugs/leave-takes-a-retired-import.md): An importer left with thanks, after another donor had deleted a withdrawn model on its proof.
 - [leave-takes-one-slice-for-an-import](bugs/leave-takes-one-slice-for-an-import.md): `leave` took away an imported last copy because the seed proved another slice of that model.
+- [leave-takes-one-web-slice-for-an-import](bugs/leave-takes-one-web-slice-for-an-import.md): `leave` took one slice from a web server as proof of a whole import.
 - [leave-trusts-a-dead-seed](bugs/leave-trusts-a-dead-seed.md): `leave` took away the only imported copy, because the tracker still named a dead seed.
 - [leave-trusts-a-dead-web-address](bugs/leave-trusts-a-dead-web-address.md): `leave` took away the only imported copy of a model that its web server had taken down.
 - [leave-trusts-another-swarms-witness](bugs/leave-trusts-another-swarms-witness.md): Where two swarms listed the same file, a witness in one let a donor delete the other's last copies.
@@ -835,6 +838,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [long-redirect-spends-monthly-cap](bugs/long-redirect-spends-monthly-cap.md): A stranger without the link could use up the monthly cap of a `share` by asking for a long path.
 - [long-retry-after-fails-pull](bugs/long-retry-after-fails-pull.md): A web server that answered once in five seconds, and said so, failed a pull.
 - [long-word-ends-other-chats](bugs/long-word-ends-other-chats.md): One long run of letters crashed llama.cpp, and ended everybody's chats with that model.
+- [loop-filter-is-judged-too-early](bugs/loop-filter-is-judged-too-early.md): A loop's filter did not see what the loop had set, so the prompt was not Python's.
 - [loose-clue-outvotes-call-id](bugs/loose-clue-outvotes-call-id.md): A call with other arguments outvoted the very call, after a made-up greeting.
 - [loose-fence-runs-a-shown-call](bugs/loose-fence-runs-a-shown-call.md): A call that was shown in code was made if a fence shared its line with other text.
 - [loose-mark-fails-a-meant-call](bugs/loose-mark-fails-a-meant-call.md): A meant call failed after a mention of three backticks, or after 'release notes'.
@@ -856,9 +860,11 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [lying-tracker-fails-pulls](bugs/lying-tracker-fails-pulls.md): One tracker that named false holders failed `pull` and `export` for good.
 - [lying-tracker-sheds-last-copies](bugs/lying-tracker-sheds-last-copies.md): One lying tracker had `leave` delete last copies, though every donor was honest.
 - [lying-tracker-stops-first-copies](bugs/lying-tracker-stops-first-copies.md): A lying tracker that nobody followed kept a model from getting its first copy.
+- [lying-tracker-wastes-room](bugs/lying-tracker-wastes-room.md): Where nobody is enrolled, a lying tracker can fill the disks with needless copies.
 - [lying-web-server-outlasts-patience](bugs/lying-web-server-outlasts-patience.md): A web server that had sent a wrong slice kept the extra patience that it had been given.
 - [maintenance-page-is-asked-again](bugs/maintenance-page-is-asked-again.md): After a site's maintenance, a node asked the page about it again and waited twice.
 - [many-changes-in-a-restored-folder-lift-a-ban](bugs/many-changes-in-a-restored-folder-lift-a-ban.md): Many changes in a restored folder silently lifted a ban, and brought back a replaced model.
+- [many-changes-split-off-an-earlier-build](bugs/many-changes-split-off-an-earlier-build.md): Many unconfirmed changes split off a node of an earlier build.
 - [many-networks-fill-memory](bugs/many-networks-fill-memory.md): Many networks together could run a node out of memory.
 - [many-unconfirmed-changes-split-the-swarm](bugs/many-unconfirmed-changes-split-the-swarm.md): Many changes that no tracker confirmed split a swarm that was never restored.
 - [mapped-ban-bans-nobody](bugs/mapped-ban-bans-nobody.md): A ban written as an IPv4-mapped prefix shut nobody out.
@@ -871,6 +877,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [min-length-frees-required-call](bugs/min-length-frees-required-call.md): After a string with a `minLength`, the grammar of a required call enforced nothing.
 - [mirror-at-home-is-never-asked](bugs/mirror-at-home-is-never-asked.md): A volunteer's hub mirror on their own network was never used.
 - [mirror-keeps-room-for-slices-with-no-source](bugs/mirror-keeps-room-for-slices-with-no-source.md): A nearly empty mirror took no repair while its own model had no source.
+- [mirrors-pin-spare-copies](bugs/mirrors-pin-spare-copies.md): Beside a mirror or an imported file, some spare copies never make way.
 - [mismatched-parts-are-published](bugs/mismatched-parts-are-published.md): `publish` signed parts of a split model that did not belong together.
 - [misplaced-field-is-dropped](bugs/misplaced-field-is-dropped.md): A question, a result or a tool's parameters in a neighbouring field was dropped.
 - [missed-relisting-shortens-the-week](bugs/missed-relisting-shortens-the-week.md): A donor that was off while a model was published and withdrawn again could delete it at once.
@@ -880,6 +887,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [move-by-the-guide-changes-the-port](bugs/move-by-the-guide-changes-the-port.md): A move by the guide stranded a swarm that was not on port 4100.
 - [move-forgets-who-was-revoked](bugs/move-forgets-who-was-revoked.md): Moving the server deleted the record of who was revoked.
 - [move-from-an-old-backup-is-never-noticed](bugs/move-from-an-old-backup-is-never-noticed.md): A server that had moved with an old backup never heard that it was behind.
+- [move-takes-another-models-weights](bugs/move-takes-another-models-weights.md): `export --move` of one model emptied the cache of another that shared its weights.
 - [move-writes-where-it-cannot-see](bugs/move-writes-where-it-cannot-see.md): A move could truncate a file that it had failed to look at, or write to the command's own output.
 - [moved-donor-counts-but-is-no-witness](bugs/moved-donor-counts-but-is-no-witness.md): A donor whose folders had been brought onto one disk took its drive to be away.
 - [moved-donors-never-make-room](bugs/moved-donors-never-make-room.md): Donors that had been in another swarm with the same file refused every eviction.
@@ -901,6 +909,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [new-server-keeps-old-seed-address](bugs/new-server-keeps-old-seed-address.md): After a move to a server with another tracker's key, invites still had the old server's address for the seed.
 - [new-swarm-keeps-stolen-keys](bugs/new-swarm-keeps-stolen-keys.md): The new swarm that an operator started after the theft of the root key had the stolen tracker and seed keys.
 - [new-swarm-keeps-stolen-tracker-key](bugs/new-swarm-keeps-stolen-tracker-key.md): A new swarm kept the tracker's stolen key if the thief had removed the operator's seed.
+- [new-swarm-never-evicts-inherited-copies](bugs/new-swarm-never-evicts-inherited-copies.md): Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair.
 - [newcomer-starves-behind-honest-crowd](bugs/newcomer-starves-behind-honest-crowd.md): A newcomer's chat failed behind a dozen honest chats at its only holder.
 - [ninth-publish-releases-unserved-model](bugs/ninth-publish-releases-unserved-model.md): After nine publishes of one name with the seed down, `ban` announced a version that nobody could serve.
 - [notice-calls-genuine-version-withdrawn](bugs/notice-calls-genuine-version-withdrawn.md): A machine that had only the notice of a theft called the current version withdrawn, and `rm --withdrawn` deleted it.
@@ -923,6 +932,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [ollama-generate-forgets-the-conversation](bugs/ollama-generate-forgets-the-conversation.md): A conversation through Ollama's `generate` silently lost its history.
 - [ollama-pull-takes-another-version](bugs/ollama-pull-takes-another-version.md): Ollama's `pull` of `NAME@VERSION` fetched another version, and reported success.
 - [ollama-union-type-is-misread](bugs/ollama-union-type-is-misread.md): A tool from Ollama's Python package was given a number where it wanted a string.
+- [one-502-ends-a-publish](bugs/one-502-ends-a-publish.md): One 502 ended a `publish` that had already read the whole model.
 - [one-bad-setting-lifts-offline-and-caps](bugs/one-bad-setting-lifts-offline-and-caps.md): One bad line in the settings lifted `offline` and the monthly cap for `publish`.
 - [one-bad-web-byte-fails-other-chats](bugs/one-bad-web-byte-fails-other-chats.md): One wrong slice on a web server failed chats that did not need it.
 - [one-call-is-reported-as-cut-short](bugs/one-call-is-reported-as-cut-short.md): With `parallel_tool_calls: false`, the model ran on unseen, and its finished call was reported as cut short.
@@ -944,6 +954,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [overflow-gives-nonsense-with-status-200](bugs/overflow-gives-nonsense-with-status-200.md): When a model's logits were not numbers, one token was repeated as the answer.
 - [overlapping-tags-forge-control-tokens](bugs/overlapping-tags-forge-control-tokens.md): A message's text became control tokens where a family's tags can overlap.
 - [overloaded-tracker-counts-dead-donors](bugs/overloaded-tracker-counts-dead-donors.md): An overloaded tracker did not replace a dead donor's copies for three minutes.
+- [overlong-zero-ends-other-chats](bugs/overlong-zero-ends-other-chats.md): Two tokens under a schema crashed llama.cpp, and ended everybody's chats with that model.
 - [overwritten-import-evicts-other-model](bugs/overwritten-import-evicts-other-model.md): `pull` and `export` of a model whose imported file had been overwritten evicted every other model.
 - [overwritten-import-excuses-small-cache](bugs/overwritten-import-excuses-small-cache.md): A mistyped `cache` deleted a pulled model, if that had once been imported from a file that was since overwritten.
 - [overwritten-import-hides-every-other-model](bugs/overwritten-import-hides-every-other-model.md): One overwritten import shut a volunteer out as a source of all its models.
@@ -963,6 +974,9 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [page-reload-drops-a-waiting-message](bugs/page-reload-drops-a-waiting-message.md): A message that waited for an earlier reply was never asked if the page was reloaded.
 - [page-says-too-little](bugs/page-says-too-little.md): The volunteer's page gave a limit of 9223 PB, said nothing when Remove freed nothing, and lost a draft.
 - [page-table-drops-text](bugs/page-table-drops-text.md): The chat page left out part of a table's row.
+- [pages-show-wrong-figures](bugs/pages-show-wrong-figures.md): The web pages show some wrong figures and words.
+- [parameter-named-mask-is-sorted-last](bugs/parameter-named-mask-is-sorted-last.md): Gemma 4 was shown a parameter named `mask` in another place than in Python.
+- [parts-of-two-commits-are-signed](bugs/parts-of-two-commits-are-signed.md): `publish` signed a split model whose parts came from two commits.
 - [passing-eio-deletes-copies](bugs/passing-eio-deletes-copies.md): Two seconds of read errors deleted intact copies.
 - [password-of-a-script-is-refused](bugs/password-of-a-script-is-refused.md): A program that gave the key as a password was refused if it called itself Mozilla.
 - [paste-after-ctrl-v-is-lost](bugs/paste-after-ctrl-v-is-lost.md): Text that was pasted after Ctrl-V, Insert or Esc was lost.
@@ -976,9 +990,12 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [pause-misses-starting-share](bugs/pause-misses-starting-share.md): `pause` missed a `share` that was starting, and a download from its page.
 - [pause-misses-the-packaged-service](bugs/pause-misses-the-packaged-service.md): Beside the packaged service, `kestrel pause` said that nothing was sent, and the uploads went on.
 - [pause-saved-in-the-wrong-file](bugs/pause-saved-in-the-wrong-file.md): `pause` and `config` saved to a file that `serve --config FILE` never reads.
+- [pause-waits-for-a-forced-disk](bugs/pause-waits-for-a-forced-disk.md): `pause` stopped nothing until `config disk --force` had ended.
 - [paused-donor-deletes-on-an-old-web-answer](bugs/paused-donor-deletes-on-an-old-web-answer.md): After a pause, a donor deleted last copies on the word of a web server that had gone.
 - [paused-donor-hides-anothers-import](bugs/paused-donor-hides-anothers-import.md): A paused donor kept a running one from serving the file that both had imported.
+- [paused-force-deletes-last-copies](bugs/paused-force-deletes-last-copies.md): `config disk --force` on a paused donor deleted last copies, and kept spare ones.
 - [paused-node-answers-packets](bugs/paused-node-answers-packets.md): A paused node still answered UDP packets, and went on with the dials that it had begun.
+- [paused-node-goes-on-with-a-handshake](bugs/paused-node-goes-on-with-a-handshake.md): A paused node goes on with a half-done QUIC handshake.
 - [paused-seed-gets-unserved-model-announced](bugs/paused-seed-gets-unserved-model-announced.md): While the seed was paused, `invite` or `ban` announced a waiting `publish`, and new chats failed.
 - [paused-share-moves-the-seed](bugs/paused-share-moves-the-seed.md): A `share` with a given address that started while paused listed its seed at another port.
 - [paused-share-opens-ports-at-start](bugs/paused-share-opens-ports-at-start.md): A paused `share` that was started again opened its ports on the router, and only then closed them.
@@ -993,9 +1010,11 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [private-chat-crawls-beside-its-only-holder](bugs/private-chat-crawls-beside-its-only-holder.md): A private chat waited 20 s for each fetch, if its only live holder was on its LAN.
 - [private-chat-is-shown-to-the-lan](bugs/private-chat-is-shown-to-the-lan.md): A private chatter asked a stranger on its own LAN for nearly every slice of a chat.
 - [private-chat-leaves-saved-contexts](bugs/private-chat-leaves-saved-contexts.md): A private chat with a synthetic model left saved conversations on the disk.
+- [private-chatter-shows-its-slices-to-stand-ins-and-sources](bugs/private-chatter-shows-its-slices-to-stand-ins-and-sources.md): A private chatter showed its slices to a stand-in on its LAN, and to the sources of a fill.
 - [private-lookups-reach-donors](bugs/private-lookups-reach-donors.md): A private chatter told donors which slices it sought, although a tracker answered.
 - [private-restart-changes-conversations-version](bugs/private-restart-changes-conversations-version.md): After a private restart, a conversation changed version if the new one had given its reply to another question.
 - [private-restart-changes-version](bugs/private-restart-changes-version.md): On a private machine, a conversation went on with new weights after a restart.
+- [processes-each-take-the-whole-max-upload](bugs/processes-each-take-the-whole-max-upload.md): Separate processes on one data folder each took the whole `max-upload`.
 - [prune-after-rollback-deletes-model](bugs/prune-after-rollback-deletes-model.md): `rm --withdrawn` deleted a version that the operator had listed again.
 - [prune-frees-nothing-in-two-swarms](bugs/prune-frees-nothing-in-two-swarms.md): `rm --withdrawn` could not free a model that two swarms had both withdrawn.
 - [prune-keeps-removed-twin](bugs/prune-keeps-removed-twin.md): `rm b` and then `rm --withdrawn` freed nothing if a withdrawn `a` was the same file.
@@ -1008,12 +1027,14 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [pull-all-without-engine](bugs/pull-all-without-engine.md): `pull --all` said nothing of a missing llama.cpp, so no chat then worked offline.
 - [pull-beside-donor-evicts-and-fails](bugs/pull-beside-donor-evicts-and-fails.md): A pull that could not fit beside files shared with the donor evicted other models, and failed.
 - [pull-beside-rm](bugs/pull-beside-rm.md): `pull --all` succeeded with half of a model if `rm` ran meanwhile.
+- [pull-gives-up-within-a-stated-limit](bugs/pull-gives-up-within-a-stated-limit.md): A pull gave up within a web server's stated limit.
 - [pull-leans-on-removed-import](bugs/pull-leans-on-removed-import.md): Nothing said that a pulled version still needed the imported file of a removed one.
 - [pull-misses-failed-sync](bugs/pull-misses-failed-sync.md): After a passing write error, `pull --all` could succeed with slices missing.
 - [pull-starves-behind-three-chats](bugs/pull-starves-behind-three-chats.md): A pull failed behind three honest chats at its only holder.
 - [pydantic-bounds-refused](bugs/pydantic-bounds-refused.md): Schemas with pydantic's own names for bounds were refused.
 - [pydantic-word-boundary-is-ascii](bugs/pydantic-word-boundary-is-ascii.md): In a pattern of pydantic's, `\b` knew only ASCII letters.
 - [python-list-becomes-string](bugs/python-list-becomes-string.md): An argument that was written as a Python list reached the client as a string.
+- [quantising-hides-an-overflow](bugs/quantising-hides-an-overflow.md): In a quantised model, an overflow gave a wrong reply with status 200.
 - [quic-guard-closes-honest-connections](bugs/quic-guard-closes-honest-connections.md): The guard on QUIC could close an honest connection that had many requests behind one lost packet.
 - [quit-key-leaves-no-echo](bugs/quit-key-leaves-no-echo.md): The terminal's quit key, pressed during a reply, left it without echo.
 - [quoted-call-fails-the-reply](bugs/quoted-call-fails-the-reply.md): A tool call that was quoted on several lines failed the reply.
@@ -1022,6 +1043,8 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [quoted-function-tag-fails-reply](bugs/quoted-function-tag-fails-reply.md): An answer that quoted `<function=NAME>` failed.
 - [quoted-json-becomes-a-call](bugs/quoted-json-becomes-a-call.md): Llama's prose that quoted the JSON of a call became a call.
 - [quoted-plural-fails-a-meant-call](bugs/quoted-plural-fails-a-meant-call.md): A meant call failed after a word such as 'docs' in single quotes.
+- [random-refusals-fail-a-chat](bugs/random-refusals-fail-a-chat.md): A web server that refuses most requests at random, and does not say for how long, fails a chat.
+- [rare-constructs-change-the-prompt](bugs/rare-constructs-change-the-prompt.md): A tool's result lost its name, and some rare constructs gave another prompt than Python's.
 - [rate-limited-web-server-stalls-pull](bugs/rate-limited-web-server-stalls-pull.md): A web server that allows five requests a second and no burst failed a chat.
 - [read-error-deletes-a-file](bugs/read-error-deletes-a-file.md): A passing read error deleted a slice's file.
 - [read-errors-delete-intact-copies](bugs/read-errors-delete-intact-copies.md): Two seconds of read errors made a donor delete all its intact copies of a replaced version.
@@ -1039,6 +1062,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [refusals-have-openais-form](bugs/refusals-have-openais-form.md): Some refusals had OpenAI's form in Anthropic's and Ollama's APIs.
 - [refused-ban-is-reported-as-sent](bugs/refused-ban-is-reported-as-sent.md): A ban that a tracker refused was reported as sent.
 - [refused-catalogue-counts-as-confirmed](bugs/refused-catalogue-counts-as-confirmed.md): A chatter that had refused a tracker's catalogue still called its own confirmed.
+- [refused-change-from-a-spare-stops-a-model](bugs/refused-change-from-a-spare-stops-a-model.md): A refused change from a spare machine stops a model on the server.
 - [refused-change-stops-a-model-at-the-second-tracker](bugs/refused-change-stops-a-model-at-the-second-tracker.md): A change that the swarm had refused stopped a model at the second tracker.
 - [refused-copy-evicts](bugs/refused-copy-evicts.md): An `import --copy` that was refused had already evicted an older version.
 - [refused-init-replaces-node-keys](bugs/refused-init-replaces-node-keys.md): A `share` or `init` that failed, because `operator/` was on a drive that was away, replaced the tracker's and the seed's keys.
@@ -1056,13 +1080,16 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [remounted-drive-stays-uncounted](bugs/remounted-drive-stays-uncounted.md): After a donor's drive was unmounted for a moment, its copies were served to nobody.
 - [removal-without-the-drive-ends-older-privacy](bugs/removal-without-the-drive-ends-older-privacy.md): A chat and a removal without the drive ended the privacy of an earlier version's folder.
 - [removed-donor-is-still-enrolled](bugs/removed-donor-is-still-enrolled.md): `enrol --remove` succeeded, but the donor went on counting.
+- [removed-revoked-donor-stays-enrolled](bugs/removed-revoked-donor-stays-enrolled.md): `enrol --remove` on a revoked donor succeeds, but can leave it on the list.
 - [removed-seed-is-counted](bugs/removed-seed-is-counted.md): `status` counted a seed that had been removed from the catalogue.
 - [removed-tracker-holds-model-back](bugs/removed-tracker-holds-model-back.md): A removed tracker that still ran could make a ban go out with an earlier version of a model.
 - [renamed-folder-forgets-its-drive](bugs/renamed-folder-forgets-its-drive.md): A data folder that was renamed while its drive was away forgot the drive.
 - [reordered-union-is-not-merged](bugs/reordered-union-is-not-merged.md): A recursive union still failed if its operands came in different orders.
+- [repair-bounces-between-busy-holders](bugs/repair-bounces-between-busy-holders.md): Under chats, a repair's last slice bounced between two holders, and took half as long again as the bound.
 - [repair-ignores-the-returned-file](bugs/repair-ignores-the-returned-file.md): A repair went on waiting for room after a retired model's file had come back to the seed.
 - [repair-ignores-the-returned-seed](bugs/repair-ignores-the-returned-seed.md): A repair went on waiting for room after the seed had come back.
 - [repair-waits-as-a-spare-copy](bugs/repair-waits-as-a-spare-copy.md): Under chats, a slice that was on order as a spare copy took up to six times the bound to be repaired.
+- [repeated-command-does-not-sync](bugs/repeated-command-does-not-sync.md): After a failed sync, running the command again saved nothing.
 - [repeated-move-trusts-failed-write](bugs/repeated-move-trusts-failed-write.md): A move that was run again after a write error deleted the cache, and left a file that was never saved.
 - [repeated-withdraw-cancels-the-staged-version](bugs/repeated-withdraw-cancels-the-staged-version.md): Running `withdraw` again silently cancelled the staged version.
 - [replaced-catalogue-drops-waiting-publish](bugs/replaced-catalogue-drops-waiting-publish.md): Copying the tracker's catalogue over a lost one dropped a `publish` that was waiting for the seed.
@@ -1090,6 +1117,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [restarted-serve-strands-conversation](bugs/restarted-serve-strands-conversation.md): A conversation in the terminal never recovered from a restart of `serve`.
 - [restarted-tracker-rescues-nothing](bugs/restarted-tracker-rescues-nothing.md): A second tracker that had been restarted never ordered the repair that the first neglected.
 - [restarted-tracker-spends-the-reserve](bugs/restarted-tracker-spends-the-reserve.md): Where nobody is enrolled, a restarted tracker gives the room for repairs to a model that does not fit.
+- [restarts-fill-disks-for-good](bugs/restarts-fill-disks-for-good.md): Where nobody is enrolled, restarts can fill small disks with fourth copies, and the next death is not repaired.
 - [restore-drops-waiting-publish](bugs/restore-drops-waiting-publish.md): After a restore, `catch-up` undid a `publish` that had been waiting for the seed.
 - [restore-forgets-an-offline-conversations-version](bugs/restore-forgets-an-offline-conversations-version.md): After a restore, a conversation that had begun offline on a replaced version changed versions.
 - [restore-lists-a-replaced-seed-key-again](bugs/restore-lists-a-replaced-seed-key-again.md): A restore made a seed's replaced key trusted again.
@@ -1101,6 +1129,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [restored-copies-count-unsynced](bugs/restored-copies-count-unsynced.md): A donor vouched for files that had been copied into its folder and had not reached the disk.
 - [restored-discard-deletes-a-later-model](bugs/restored-discard-deletes-a-later-model.md): A `discard` from before the backup destroyed a model that was published later.
 - [restored-file-is-served-late](bugs/restored-file-is-served-late.md): A seed served a large file that was put back only as fast as it could read it again.
+- [restored-folder-prints-a-revoked-invite](bugs/restored-folder-prints-a-revoked-invite.md): `invite` in a restored folder printed an invite that the swarm had revoked.
 - [restored-seed-at-a-new-address-leaves-its-old-key-listed](bugs/restored-seed-at-a-new-address-leaves-its-old-key-listed.md): A seed that was restored without its key at a new address left the old key listed.
 - [restored-seed-forgets-the-replaced-version](bugs/restored-seed-forgets-the-replaced-version.md): After a restore, the seed no longer freed room for a new version.
 - [restored-seed-proves-no-replaced-version](bugs/restored-seed-proves-no-replaced-version.md): After a restore, donors that held a replaced version could not leave.
@@ -1118,6 +1147,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [retired-key-stops-the-operator](bugs/retired-key-stops-the-operator.md): A key that `rotate-key` had retired could stop the operator's commands.
 - [retired-model-holds-back-second-copies](bugs/retired-model-holds-back-second-copies.md): On disks full of a retired model, no new slice got a second copy until a slow model had wholly arrived.
 - [retired-room-is-never-moved-into](bugs/retired-room-is-never-moved-into.md): A repair waited although a copy could have been moved into a retired model's room to make way for it.
+- [retired-room-slows-repair](bugs/retired-room-slows-repair.md): While a replaced model fills the disks, the repair of thousands of small slices takes longer than its bound.
 - [retry-in-second-tab-loses-reply](bugs/retry-in-second-tab-loses-reply.md): A Retry in a second tab threw away the reply that the first was still getting.
 - [returned-drive-hides-retired-room](bugs/returned-drive-hides-retired-room.md): A drive that was mounted a few seconds late held up repair for up to an hour.
 - [returning-second-tracker-confirms-a-replaced-version](bugs/returning-second-tracker-confirms-a-replaced-version.md): A second tracker that had missed a replacement confirmed the old version.
@@ -1138,6 +1168,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [rm-with-a-stale-catalogue-deletes-current](bugs/rm-with-a-stale-catalogue-deletes-current.md): `rm MODEL@OLD` still deleted the current version's weights if it was the first command since the replacement.
 - [rm-with-full-cache-leaves-nothing-offline](bugs/rm-with-full-cache-leaves-nothing-offline.md): With a full cache, `rm MODEL@OLD` deleted the old header and could not store a longer new one.
 - [rolled-back-server-confirms-a-replaced-version](bugs/rolled-back-server-confirms-a-replaced-version.md): A server that was rolled back to a snapshot confirmed a replaced version.
+- [roots-host-locks-the-service-out](bugs/roots-host-locks-the-service-out.md): Root's `host` left a new `seed/` to root, and the service did not start.
 - [roots-service-reads-every-file](bugs/roots-service-reads-every-file.md): The service that root installed was less confined than the packaged one.
 - [rotate-key-prints-secret-invite](bugs/rotate-key-prints-secret-invite.md): In a closed swarm, `rotate-key` passed off the operator's secret invite as "the new invite".
 - [rotation-after-a-rollback-confirms-a-replaced-version](bugs/rotation-after-a-rollback-confirms-a-replaced-version.md): After a disk was rolled back to a snapshot, `rotate-key` let the tracker confirm a replaced version.
@@ -1157,10 +1188,13 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [schema-invents-time-zone](bugs/schema-invents-time-zone.md): Under a schema, a model was made to invent a time zone.
 - [schema-key-forges-a-message](bugs/schema-key-forges-a-message.md): A key in a tool's schema could still forge a message.
 - [second-catch-up-must-drop-changes](bugs/second-catch-up-must-drop-changes.md): After `catch-up` had joined a partly up-to-date donor's changes, the next one could not join the rest.
+- [second-rival-hides-a-withdrawal](bugs/second-rival-hides-a-withdrawal.md): A restored server handed out a withdrawn model, because it remembered only one rival.
+- [second-seed-ends-a-first-that-is-down](bugs/second-seed-ends-a-first-that-is-down.md): A second seed that starts while the first is down unlists the first.
 - [second-seed-from-the-backup-bans-the-first](bugs/second-seed-from-the-backup-bans-the-first.md): A second seed that was made from the backup unlisted and banned the first.
 - [second-seed-undoes-a-replacement](bugs/second-seed-undoes-a-replacement.md): A second seed that lacked a new model's file signed the replaced version back in.
 - [second-terminal-loses-its-chatter](bugs/second-terminal-loses-its-chatter.md): A second terminal's conversation failed with no remedy once the first had left.
 - [second-tracker-fills-disks-and-stops-repair](bugs/second-tracker-fills-disks-and-stops-repair.md): A lying tracker that no donor followed filled every disk with needless copies, and so stopped repair for good.
+- [second-tracker-hands-out-what-it-knows-is-replaced](bugs/second-tracker-hands-out-what-it-knows-is-replaced.md): A second tracker that took a restored server's catalogue hands out what it knows is replaced.
 - [seed-announces-a-version-whose-file-is-away](bugs/seed-announces-a-version-whose-file-is-away.md): The seed announced a replacement whose file it could not open, and new chats then failed.
 - [seed-drops-the-version-that-the-swarm-keeps](bugs/seed-drops-the-version-that-the-swarm-keeps.md): While a replacement waited for its file, the seed stopped serving the earlier version.
 - [seed-stays-behind-its-moved-tracker](bugs/seed-stays-behind-its-moved-tracker.md): A seed that had been advertised beside its own tracker did not move with it.
@@ -1185,6 +1219,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [shared-opening-outranks-whole-reply](bugs/shared-opening-outranks-whole-reply.md): A version that had begun a reply alike took over a trimmed conversation.
 - [shared-slices-are-ordered-twice](bugs/shared-slices-are-ordered-twice.md): A slice that two models shared was ordered once for each.
 - [shared-slices-folder-loses-last-copies](bugs/shared-slices-folder-loses-last-copies.md): Two nodes whose `slices` led to one folder deleted each other's last copies.
+- [shift-enter-joins-words](bugs/shift-enter-joins-words.md): In the terminal, Shift-Enter joined two words, and Alt-Enter typed an escape.
 - [short-cut-ends-an-old-conversation](bugs/short-cut-ends-an-old-conversation.md): After 14 s without a network, a conversation on a replaced version was told to start again.
 - [short-maintenance-waits-are-doubled](bugs/short-maintenance-waits-are-doubled.md): A page about maintenance that asked for short waits doubled each of them.
 - [short-outage-shows-later-private-chats-to-the-lan](bugs/short-outage-shows-later-private-chats-to-the-lan.md): After a short outage, later private chats were fetched from a stranger on the LAN.
@@ -1196,6 +1231,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [show-refuses-a-continuing-name](bugs/show-refuses-a-continuing-name.md): `/api/show` gave 404 for `NAME~VERSION`, which `/api/chat` takes.
 - [shown-call-fails-under-tool-choice-none](bugs/shown-call-fails-under-tool-choice-none.md): Under `"tool_choice": "none"`, a reply that showed the form of a call failed.
 - [shut-out-peers-hide-the-fork](bugs/shut-out-peers-hide-the-fork.md): In a closed swarm, volunteers whose invites were newer than a restored backup could not report the fork.
+- [slices-wait-long-for-their-syncs](bugs/slices-wait-long-for-their-syncs.md): On a disk that syncs slowly, a pull waits in silence, and a power cut can undo a chat that has worked.
 - [slow-catalogue-lets-a-stale-folder-sign](bugs/slow-catalogue-lets-a-stale-folder-sign.md): Over a slow link, a folder that was behind the swarm signed a change.
 - [slow-donors-hold-the-seed](bugs/slow-donors-hold-the-seed.md): Slow donors could hold all of the seed's places for first copies.
 - [slow-holders-are-hung-up-on](bugs/slow-holders-are-hung-up-on.md): A node with a fast link hung up on holders that were slow themselves.
@@ -1215,15 +1251,19 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [small-eviction-takes-dense-weights](bugs/small-eviction-takes-dense-weights.md): A small eviction left a pulled model unable to start.
 - [small-mtu-blocks-quic](bugs/small-mtu-blocks-quic.md): A path with an MTU of 1,280 bytes, as behind many VPNs, carried no QUIC.
 - [snapshot-from-before-the-first-start-confirms-at-once](bugs/snapshot-from-before-the-first-start-confirms-at-once.md): A snapshot from before the first start confirmed a replaced version at once.
+- [snapshot-holds-back-what-has-gone-out](bugs/snapshot-holds-back-what-has-gone-out.md): After a rollback to a snapshot, the server took back a replacement that had gone out.
 - [snapshot-makes-eviction-empty-the-cache](bugs/snapshot-makes-eviction-empty-the-cache.md): On a full disk with a snapshot, a small pull deleted the whole cache, and still failed.
 - [space-does-not-send-clear](bugs/space-does-not-send-clear.md): A space did not send `/clear` to the model, as the help said that it would.
 - [spaced-channel-puts-reasoning-in-the-answer](bugs/spaced-channel-puts-reasoning-in-the-answer.md): With a space after `<|channel|>`, reasoning came as the answer.
 - [spaced-fence-makes-the-quoted-call](bugs/spaced-fence-makes-the-quoted-call.md): A call between fences was made if the first stood amid a line, before a space.
+- [spare-copies-are-evicted-and-fetched-for-ever](bugs/spare-copies-are-evicted-and-fetched-for-ever.md): Full donors evicted and fetched the same spare copies for ever.
 - [spare-copies-outlive-withdrawn-model](bugs/spare-copies-outlive-withdrawn-model.md): Where donors were trusted, a new model deleted a withdrawn one while spare copies filled the disks.
+- [spare-copies-starve-second-model](bugs/spare-copies-starve-second-model.md): Where nobody is enrolled, spare copies can leave a large new model without room.
 - [spare-that-rots-under-a-running-donor-is-not-mended](bugs/spare-that-rots-under-a-running-donor-is-not-mended.md): A spare manifest that rotted while its donor ran was not mended, so a second fault lost a retired version's manifest.
 - [split-address-with-a-query](bugs/split-address-with-a-query.md): `publish` refused a split model whose address has a query.
 - [split-import-lost-with-one-part](bugs/split-import-lost-with-one-part.md): With one file of an imported model missing, the others were ignored too.
 - [split-synthetic-model-differs](bugs/split-synthetic-model-differs.md): A synthetic model in parts gave one reply from the file and another in the swarm.
+- [staged-copies-yield-at-random](bugs/staged-copies-yield-at-random.md): Staged copies made way at random, and left some slices with one copy while others had three.
 - [stale-imports-hide-a-sound-one](bugs/stale-imports-hide-a-sound-one.md): After `rm --withdrawn`, earlier imports of an overwritten file made every chat fail.
 - [stale-imports-still-stop-chats](bugs/stale-imports-still-stop-chats.md): Chats failed if four earlier imports led to a file that had been overwritten.
 - [stale-obsolete-mark-deletes-last-copies](bugs/stale-obsolete-mark-deletes-last-copies.md): A donor that had missed the undoing of a withdrawal deleted the listed model's last copies.
@@ -1232,10 +1272,13 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [stalled-handshakes-shut-out-newcomers](bugs/stalled-handshakes-shut-out-newcomers.md): Strangers who stalled their QUIC handshakes kept newcomers from a tracker and a seed.
 - [start-deletes-a-file-being-moved](bugs/start-deletes-a-file-being-moved.md): A donor deleted a file that was still being moved in.
 - [start-deletes-export-named-files](bugs/start-deletes-export-named-files.md): A start deleted any file in the chatter's folder whose name began with `export-`.
+- [starting-to-donate-ends-a-reply](bugs/starting-to-donate-ends-a-reply.md): Starting to donate ended every reply in progress.
 - [status-after-the-last-withdrawal-crashes-the-tracker](bugs/status-after-the-last-withdrawal-crashes-the-tracker.md): A tracker could crash just after the swarm's last model was withdrawn.
 - [status-asks-for-donors-that-it-has](bugs/status-asks-for-donors-that-it-has.md): After a tracker's key was replaced, `status` asked for three more donors while three were proving themselves.
 - [status-calls-an-uncopied-version-ready](bugs/status-calls-an-uncopied-version-ready.md): `status` called a version ready to announce that no donor had.
+- [status-calls-claimed-copies-ready](bugs/status-calls-claimed-copies-ready.md): `status` called a model ready on copies that nobody had vouched for.
 - [status-forgets-theft](bugs/status-forgets-theft.md): `status` and `doctor` saved nothing of a theft that a tracker told them of.
+- [status-misstates-the-lack](bugs/status-misstates-the-lack.md): `status` asked for disk that was not needed, and for none where some was.
 - [status-refuses-banned-operator](bugs/status-refuses-banned-operator.md): `status` was refused to an operator whose own network was banned.
 - [status-waits-for-a-dead-tracker](bugs/status-waits-for-a-dead-tracker.md): After a new signing key, every `status` waited three seconds for a tracker that was down.
 - [stolen-folder-bars-present-donors-for-good](bugs/stolen-folder-bars-present-donors-for-good.md): After `rotate-key --stolen-folder`, `enrol --present` could not enrol the same donors again.
@@ -1273,18 +1316,22 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [streamed-thinking-has-no-signature](bugs/streamed-thinking-has-no-signature.md): Clients of Anthropic's streams lost the model's reasoning.
 - [strict-tool-fails-valid-call](bugs/strict-tool-fails-valid-call.md): A strict tool's call failed although pydantic or zod, which wrote its schema, accept it.
 - [string-argument-still-becomes-number](bugs/string-argument-still-becomes-number.md): A string still arrived as a number under five kinds of schema.
+- [stuck-slices-hold-up-repairs](bugs/stuck-slices-hold-up-repairs.md): A model that did not fit kept repairs out of the room that was reserved for them.
 - [suddenly-slow-holder-delivers-nothing](bugs/suddenly-slow-holder-delivers-nothing.md): A chat failed when the path from its only holder had just become much slower.
 - [sudo-donate-overwrites-through-a-link](bugs/sudo-donate-overwrites-through-a-link.md): Root's `donate` overwrote any file to which the data folder's owner had made a link.
 - [sudo-join-locks-serve-out](bugs/sudo-join-locks-serve-out.md): `sudo kestrel join` or `run` in a stopped service's folder left `chatter/` to root.
 - [sudo-leaves-unreadable-files](bugs/sudo-leaves-unreadable-files.md): `config` and `rotate-key` under `sudo` left files that the service's user could not read.
 - [sudo-locks-the-service-out](bugs/sudo-locks-the-service-out.md): After `sudo kestrel config` or `sudo kestrel rotate-key`, the packaged service never started again.
 - [sudo-move-on-a-linked-drive-hides-the-model](bugs/sudo-move-on-a-linked-drive-hides-the-model.md): After root's pull or move onto a linked drive, the service could not run the model.
+- [sudo-move-puts-a-model-out-of-reach](bugs/sudo-move-puts-a-model-out-of-reach.md): Root's `export --move` could put a model where the data folder's owner cannot read it.
 - [sudo-run-appends-through-a-link](bugs/sudo-run-appends-through-a-link.md): Under `sudo`, a conversation appended its messages to any file that `history` was a link to.
 - [sudo-run-takes-the-history](bugs/sudo-run-takes-the-history.md): A conversation under `sudo` left the data folder's owner without a history.
+- [suspect-is-hidden-although-it-is-the-only-holder](bugs/suspect-is-hidden-although-it-is-the-only-holder.md): A tracker named no holder of a slice that only a suspect had.
 - [synthetic-model-ignores-penalties](bugs/synthetic-model-ignores-penalties.md): A synthetic model ignored `logit_bias`, the penalties and a `top_k` of 1.
 - [synthetic-model-ignores-samplers](bugs/synthetic-model-ignores-samplers.md): A synthetic model accepted `top_p` and a writer's `name`, and ignored them.
 - [tabs-use-up-connections](bugs/tabs-use-up-connections.md): With three tabs waiting for replies, the page did not load in a fourth.
 - [tcp-session-cuts-long-upload](bugs/tcp-session-cuts-long-upload.md): A peer on TCP hung up on its tracker in the middle of a long upload.
+- [template-completes-a-control-token](bugs/template-completes-a-control-token.md): A template could turn a message's text into a control token, and a break could reach the model.
 - [template-constructs-change-the-prompt](bugs/template-constructs-change-the-prompt.md): Nine ordinary constructs of Jinja silently gave another prompt than in Python.
 - [template-is-told-of-null-tools](bugs/template-is-told-of-null-tools.md): With templates like OLMo 3's, a plain chat's system message got `<functions>null</functions>`.
 - [template-leaves-out-the-question](bugs/template-leaves-out-the-question.md): With some chat templates the model never saw the question, and its answer got status 200.
@@ -1295,14 +1342,18 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [thief-revives-removed-tracker](bugs/thief-revives-removed-tracker.md): A thief of the signing key could make `rotate-key --stolen` list a removed tracker again.
 - [think-tag-cuts-earlier-reply](bugs/think-tag-cuts-earlier-reply.md): An earlier reply that mentioned `</think>` lost all that came before the tag.
 - [three-more-quotations-make-the-call](bugs/three-more-quotations-make-the-call.md): A quoted call was made if its quotation began with a possessive, two digits, or a fence amid a line.
+- [throttled-udp-fails-a-chat-behind-nat](bugs/throttled-udp-fails-a-chat-behind-nat.md): Throttled UDP failed a chat whose only holder was behind NAT.
 - [throttled-udp-fails-chat-though-tcp-works](bugs/throttled-udp-fails-chat-though-tcp-works.md): A chat failed on a network that throttles UDP, although TCP ran at full speed.
 - [tie-between-versions-changes-version](bugs/tie-between-versions-changes-version.md): A trimmed conversation changed version if another had begun with its first exchange.
+- [tight-swarm-gets-no-dialable-copy](bugs/tight-swarm-gets-no-dialable-copy.md): On nearly full disks, where nobody is enrolled, a slice may get no copy on a donor that can be dialled.
 - [tiny-temperature-gives-nonsense](bugs/tiny-temperature-gives-nonsense.md): A temperature of 1e-45 gave nonsense, with status 200.
 - [tool-named-think-is-garbled](bugs/tool-named-think-is-garbled.md): A tool named `think` reaches the model with stray bytes before its name.
 - [tool-runner-refused](bugs/tool-runner-refused.md): The agent loop of Anthropic's package failed at its first request.
 - [top-p-zero-is-no-limit](bugs/top-p-zero-is-no-limit.md): `run --top-p 0` sampled from every token.
 - [tracker-relays-with-no-limit](bugs/tracker-relays-with-no-limit.md): A tracker relayed as fast as it could, and not at 50 Mbit/s.
 - [tracker-takes-a-donors-only-connection](bugs/tracker-takes-a-donors-only-connection.md): A donor with a very low `max-connections` counted as a copy, but refused every peer.
+- [trimmed-cache-shows-an-offline-chat](bugs/trimmed-cache-shows-an-offline-chat.md): A cache that was trimmed during an offline reply showed the prompt.
+- [turning-reasoning-on-lowers-it](bugs/turning-reasoning-on-lowers-it.md): Turning reasoning on lowered its level, and a level undid turning it off.
 - [two-attacks-reach-their-bar](bugs/two-attacks-reach-their-bar.md): Members who claimed to be late slowed a chat more than an honest crowd does.
 - [two-cut-replies-outvote-a-whole-one](bugs/two-cut-replies-outvote-a-whole-one.md): Two cut replies handed a trimmed conversation to another version.
 - [two-exports-take-the-headroom](bugs/two-exports-take-the-headroom.md): Two exports, or an export and a download, could take the headroom.
@@ -1335,9 +1386,11 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [upgrade-changes-a-conversations-version](bugs/upgrade-changes-a-conversations-version.md): After an upgrade from 55b2be3, a conversation went on with another version.
 - [upgrade-drops-packaged-invite](bugs/upgrade-drops-packaged-invite.md): After the upgrade, a packaged donor dropped the working invite in its defaults for an old one that `join` had saved.
 - [upgrade-locks-guests-out](bugs/upgrade-locks-guests-out.md): After an upgrade, a model that only other users had fetched shut them out of the rest.
+- [upgrade-offers-moved-private-weights](bugs/upgrade-offers-moved-private-weights.md): After an upgrade, an unfinished move's private weights were offered.
 - [upgrade-ties-the-page-to-one-model](bugs/upgrade-ties-the-page-to-one-model.md): After the upgrade, a packaged service's page was refused every model but the last one used.
 - [upgraded-donors-stop-repair](bugs/upgraded-donors-stop-repair.md): When donors upgraded before their tracker, repair stopped for good.
 - [upgraded-tracker-changes-swarm](bugs/upgraded-tracker-changes-swarm.md): After an upgrade, a tracker on a machine that had once run `init` served that swarm in place of the one that it had joined.
+- [upload-bursts-past-its-cap](bugs/upload-bursts-past-its-cap.md): Uploads to many networks left in bursts, far above `max-upload`.
 - [upnp-drops-the-new-links-port](bugs/upnp-drops-the-new-links-port.md): `share` gave up the port of the link that it had just printed, once the old link's port was free.
 - [upnp-idle-service-hides-the-router](bugs/upnp-idle-service-hides-the-router.md): A router's idle UPnP service hid the one that works.
 - [upnp-link-changes-at-each-start](bugs/upnp-link-changes-at-each-start.md): `share` moved to a random public port at each start, or after one refused renewal.
@@ -1346,6 +1399,7 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [very-slow-holders-deliver-nothing](bugs/very-slow-holders-deliver-nothing.md): A chat got nothing from holders whose uplinks were very slow, or had just become slow.
 - [volunteers-mirror-unused](bugs/volunteers-mirror-unused.md): A volunteer who set `HF_ENDPOINT` did not use that mirror.
 - [volunteers-port-moves-the-host](bugs/volunteers-port-moves-the-host.md): `config listen` for a donor overwrote the port in a running host's own settings file.
+- [waiting-release-undoes-a-later-change](bugs/waiting-release-undoes-a-later-change.md): A waiting `release --when-ready` undid a later `publish` or `withdraw`.
 - [waiting-run-ignores-pause](bugs/waiting-run-ignores-pause.md): A `run` that waited for piped input ignored a pause that was saved meanwhile.
 - [waiting-seed-signs-a-stolen-key-back-in](bugs/waiting-seed-signs-a-stolen-key-back-in.md): A waiting seed signed back in a key that `--stolen-folder` had just replaced.
 - [web-address-dropped-while-seed-is-down](bugs/web-address-dropped-while-seed-is-down.md): While the seed was down, a model lost its web address to a local copy that nobody could serve.
@@ -1357,7 +1411,9 @@ Those with numbers were known at 0c4d4d6, and the others were found later.
 - [withdrawn-copies-block-later-leavers](bugs/withdrawn-copies-block-later-leavers.md): After a withdrawal, `leave` found no other copy of slices that running donors held.
 - [withdrawn-model-displaced-beside-free-room](bugs/withdrawn-model-displaced-beside-free-room.md): A new model's copies deleted a withdrawn model, although other donors had room for them ten times over.
 - [withdrawn-version-is-fetched-again](bugs/withdrawn-version-is-fetched-again.md): A withdrawn version was fetched again once its name had been given to other weights.
+- [withheld-room-ignores-a-returned-web-server](bugs/withheld-room-ignores-a-returned-web-server.md): Retired room stayed withheld for up to ten minutes after its web server had come back.
 - [witness-proves-an-unsynced-file](bugs/witness-proves-an-unsynced-file.md): A seed or a donor was a witness with a file that a power cut would have lost.
+- [witnesses-slow-a-lowered-cap](bugs/witnesses-slow-a-lowered-cap.md): A lowered `disk` takes over a minute if gigabytes, or over a thousand slices, rest on a few holders.
 - [woken-donor-deletes-on-old-evidence](bugs/woken-donor-deletes-on-old-evidence.md): A donor that woke from a pause went on deleting on old evidence.
 - [woken-node-confirms-a-replaced-version](bugs/woken-node-confirms-a-replaced-version.md): After a pause, `serve` started new conversations on a replaced version, and called it confirmed.
 - [wrong-clock-skips-the-week](bugs/wrong-clock-skips-the-week.md): A wrong clock could make a donor delete a withdrawn model at once.
