@@ -91,7 +91,10 @@ func TestAbandonedSchemasShutNobodyOut(t *testing.T) {
 	cfg.Parallel = 4
 	// The second token takes the grammar minutes.
 	path := llamatest.Model{Arch: llamatest.Qwen3MoE, Layers: 1, Experts: 2, Says: `{"left":¦` + strings.Repeat(`{"left":`, 11) + "¦100"}.Write(t)
-	e := openWeights(t, path).engine(t, cfg)
+	w := openWeights(t, path)
+	// Unlike a disk, w counts a slice once for each chat that holds it. This gives it room for the whole model all the same.
+	w.maxAsk *= cfg.Parallel
+	e := w.engine(t, cfg)
 	alternatives := `{"type": "integer"}`
 	for _, name := range "abcd" {
 		alternatives += fmt.Sprintf(`, {"type": "object", "required": ["left", "op"],
