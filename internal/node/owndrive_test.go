@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/store"
 )
 
@@ -62,4 +63,12 @@ func TestADeletedFolderOfSlicesIsNotTakenForADrive(t *testing.T) {
 		}
 		os.Mkdir(filepath.Join(dir, SlicesDir), 0o700)
 	}
+}
+
+func TestSlicesBesideAnEarlierVersionsNoteOfADriveHaveBeenMoved(t *testing.T) {
+	dir := t.TempDir()
+	os.Mkdir(filepath.Join(dir, SlicesDir), 0o700)
+	os.WriteFile(filepath.Join(dir, ownDriveFile), nil, 0o600)
+	forgetFormerDrive(dir)
+	knownbug.Shows(t, "donor-moved-before-the-upgrade-stays-idle", watchOwnDrive(dir), "the drive that this donor had at .* is not there")
 }

@@ -1,6 +1,6 @@
 # A donor whose slices left their own drive under an earlier version takes no copies, and is no witness, until a file is deleted
 
-**Inherent.** It loses nothing, and the donor's log says what to do. No release wrote such a note, except on a full disk: 55b2be3 wrote none, and 9144a3cb already wrote the path.
+**Open.** It loses nothing, and the donor's log says what to do. No release wrote such a note, except on a full disk: 55b2be3 wrote none, and 9144a3cb already wrote the path.
 
 **Found by** an outside test of [the fix for moved donors](moved-donor-counts-but-is-no-witness.md).
 
@@ -18,4 +18,4 @@ Their folders have the same bytes, and no peer knows of the drive, so any progra
 
 **What to do.** Delete `donor/slices-on-own-drive`, if the slices are on the same disk as the data folder for good.
 
-**Test.** `TestOnlyTheOwnerCanEndAnEarlierVersionsNoteOfADrive`.
+**Test.** `TestSlicesBesideAnEarlierVersionsNoteOfADriveHaveBeenMoved` is expected to fail. The safe behaviour is pinned by `TestOnlyTheOwnerCanEndAnEarlierVersionsNoteOfADrive`.

@@ -8,8 +8,11 @@
 
 **Cause.** Each proof from a web server is a download, so one slice stood for its version.
 
-**Fix.** The server must send every imported slice that no other donor has. The check is repeated every few seconds while it fails, so simply asking for all of them would download a model over and over. A process therefore remembers what has come right, and each check needs one fresh slice besides.
+**Fix.** Of the imported slices that no other donor has, the server must send the last in each of the model's files, which shows a part that is missing or cut short. It must then send the others, in random order, until all have come or 30 s have passed. Any failure fails the check.
+The check is repeated every few seconds while it fails, so a process remembers what has come right, and each check needs one fresh slice besides.
 
-**Cost.** `leave` may download as much of a web model as no other donor has taken, within the owner's caps. `leave --force` skips that, and keeps the file.
+**Tried.** We first had the server send every slice, however long that took. The script `limited-importer-cannot-leave` then ran out of time, since its small model needs over half an hour at 500 kbit/s.
+
+**Cost.** Up to 30 s more of downloads. On a server that has a few wrong slices in the middle of a large file, the sample can miss them. Nothing is deleted on this answer, so the owner's file is still there.
 
 **Test.** `TestAWebServerMustHaveAllOfALeaversImport`.

@@ -1,6 +1,6 @@
 # Where full donors have moved to a new swarm with the same model, no spare copy makes way for a repair
 
-**Inherent.** It loses nothing, and is a cost of [sparing an earlier swarm's copies](leave-trusts-another-swarms-witness.md).
+**Open.** It loses nothing, and is a cost of [sparing an earlier swarm's copies](leave-trusts-another-swarms-witness.md).
 
 **Found by** an outside test of the swarm's core.
 
@@ -18,4 +18,4 @@ We then worked out, on paper, witnesses that say that they keep the slice for th
 
 **What to do.** Add disk. Or, if the old swarm has ended for good, have each owner stop the donor, delete that swarm's folder in `donor/swarms/`, and start it again. The slices that the new swarm lists stay, and the rest go after a week.
 
-**Test.** `TestACopyForAnEarlierSwarmIsNotEvictedOnThisSwarmsWord`, `TestAPinnedCopyOfLowerRankLetsAnotherBeEvicted`.
+**Test.** `TestASurplusCopyThatAnEarlierSwarmListsMakesWayForARepair` is expected to fail. The safe behaviour is pinned by `TestACopyForAnEarlierSwarmIsNotEvictedOnThisSwarmsWord`, `TestAPinnedCopyOfLowerRankLetsAnotherBeEvicted`.

@@ -1,12 +1,14 @@
 package donor_test
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/kestrel-commons/kestrel/internal/knownbug"
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
 	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
@@ -188,4 +190,18 @@ func TestAPinnedCopyOfLowerRankLetsAnotherBeEvicted(t *testing.T) {
 			t.Errorf("case %d: it keeps a fourth copy, although the lowest holder will never evict its own", i)
 		}
 	}
+}
+
+func TestASurplusCopyThatAnEarlierSwarmListsMakesWayForARepair(t *testing.T) {
+	t.Parallel()
+	_, m, donors := full(t, 4)
+	r := ranked(m.Slice(0), donors)
+	d := r[3]
+	moved := donor.New(donor.Config{Host: d.Host, Trackers: d.TrackerClient, Metadata: d.Metadata, Store: d.Store, OfOtherSwarm: m.Contains})
+	donor.Evict(moved, t.Context(), wire.Eviction{Ref: m.Ref(0), Witnesses: []wire.Peer{r[0].Host.Self(), r[1].Host.Self(), r[2].Host.Self()}})
+	var err error
+	if d.Store.Has(m.Slice(0).Hash) {
+		err = errors.New("it keeps a fourth copy, although three others were proved")
+	}
+	knownbug.Shows(t, "new-swarm-never-evicts-inherited-copies", err, "it keeps a fourth copy, although three others were proved")
 }

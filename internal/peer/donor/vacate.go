@@ -140,32 +140,64 @@ func (d *Donor) CheckImportsHandedOn(ctx context.Context) error {
 	return nil
 }
 
-// unprovedOnWeb is unprovedBy for a web origin. Each proof costs a download, and a leaver asks again every few seconds. So of the
-// slices that have come right before, it asks for only one, to see that the server is still there.
+// webSampleTime is how long a leaver goes on downloading proofs of an import, if all come right. The whole model might take days.
+const webSampleTime = 30 * time.Second
+
+// unprovedOnWeb is unprovedBy for a web origin. It must send the last wanted slice of each file, which shows a missing or shortened
+// one, and then others at random. A leaver asks again every few seconds, so what has come right is remembered, but each call needs one
+// fresh slice.
 func (d *Donor) unprovedOnWeb(ctx context.Context, origin retain.Anchor, samples []audit.Sample) []audit.Sample {
-	unproved := func() []audit.Sample {
-		return slices.DeleteFunc(slices.Clone(samples), func(s audit.Sample) bool {
+	unproved := func(among []audit.Sample) []audit.Sample {
+		return slices.DeleteFunc(slices.Clone(among), func(s audit.Sample) bool {
 			_, proved := d.onWeb.Load(webSlice{origin.URL, s.Slice.Hash})
 			return proved
 		})
 	}
-	asked := slices.DeleteFunc(unproved(), func(s audit.Sample) bool { return !d.webRests.over(origin.URL, s.Slice.Hash) })
-	if len(asked) == 0 {
-		if resting := unproved(); len(resting) > 0 {
-			return resting
-		}
-		asked = samples[:1]
+	// The server may be that of another model, which shares only some of the slices.
+	hopeless := func(s audit.Sample) bool {
+		return !origin.Model.Contains(s.Slice.Hash) || !d.webRests.over(origin.URL, s.Slice.Hash)
 	}
-	answers := false
-	_ = d.askAnchor(ctx, errand{Anchor: origin, samples: asked}, 0, func(proof retain.Proof) bool { // What has failed stays unproved.
-		answers = true
-		d.onWeb.Store(webSlice{origin.URL, proof.Hash}, true)
-		return true
-	})
-	if !answers {
+	if slices.ContainsFunc(samples, hopeless) {
 		return samples
 	}
-	return unproved()
+	ends := unproved(lastOfEachFile(origin.Model, samples))
+	asked := slices.Concat(ends, shuffled(unproved(samples)))
+	if len(asked) == 0 {
+		asked = samples[:1]
+	}
+	began := time.Now()
+	fresh := make(map[manifest.Hash]bool)
+	for i, s := range asked {
+		if i >= len(ends) && time.Since(began) > webSampleTime {
+			break
+		}
+		if fresh[s.Slice.Hash] {
+			continue
+		}
+		if proofs, _ := d.askForOne(ctx, origin, s); len(proofs) == 0 { // Any failure leaves the question open.
+			return samples
+		}
+		fresh[s.Slice.Hash] = true
+		d.onWeb.Store(webSlice{origin.URL, s.Slice.Hash}, true)
+	}
+	return nil
+}
+
+// lastOfEachFile returns those of some of m's slices that lie furthest on in any of its files.
+func lastOfEachFile(m *manifest.Manifest, samples []audit.Sample) []audit.Sample {
+	last := make(map[int]audit.Sample)
+	offsets := make(map[int]int64)
+	for _, s := range samples {
+		for ref := range m.Places(s.Slice.Hash) {
+			for _, e := range m.Extents(int(ref.Index)) {
+				if e.File != manifest.Zeros && e.Offset >= offsets[e.File] {
+					offsets[e.File] = e.Offset
+					last[e.File] = s
+				}
+			}
+		}
+	}
+	return slices.Collect(maps.Values(last))
 }
 
 // unprovedBy returns those of one version's slices that an origin does not prove.
