@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"context"
 	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -9,10 +11,12 @@ import (
 	"time"
 
 	"github.com/kestrel-commons/kestrel/internal/model/manifest"
+	"github.com/kestrel-commons/kestrel/internal/network"
 	"github.com/kestrel-commons/kestrel/internal/node"
 	"github.com/kestrel-commons/kestrel/internal/node/nodetest"
 	"github.com/kestrel-commons/kestrel/internal/peer/audit"
 	"github.com/kestrel-commons/kestrel/internal/peer/donor"
+	"github.com/kestrel-commons/kestrel/internal/store/retain"
 	"github.com/kestrel-commons/kestrel/internal/wire"
 )
 
@@ -49,12 +53,12 @@ func TestALeaverHandsOnItsImportedCopyOrSaysThatItCannot(t *testing.T) {
 }
 
 // startImporter starts a donor whose owner has imported a copy of the model's file.
-func startImporter(t *testing.T, s *nodetest.Swarm) (_ *node.Donor, file string) {
+func startImporter(t *testing.T, s *nodetest.Swarm, edge network.Edge) (_ *node.Donor, file string) {
 	t.Helper()
 	file = filepath.Join(t.TempDir(), "own.gguf")
 	data, _ := os.ReadFile(s.File)
 	os.WriteFile(file, data, 0o600)
-	cfg := node.Config{DataDir: t.TempDir(), SiblingDir: t.TempDir(), DiskBytes: 10 * s.Model.Bytes()}
+	cfg := node.Config{DataDir: t.TempDir(), SiblingDir: t.TempDir(), DiskBytes: 10 * s.Model.Bytes(), Edge: edge}
 	chatter := s.StartChatter(node.Config{DataDir: cfg.SiblingDir})
 	if _, err := chatter.Import(t.Context(), s.Model.Name(), file); err != nil {
 		t.Fatal(err)
@@ -75,7 +79,7 @@ func TestATrustedDonorsImportedFileIsACopyButNoAnchor(t *testing.T) {
 	if err := s.Operator.TrustEveryone(true); err != nil {
 		t.Fatal(err)
 	}
-	importer, _ := startImporter(t, s)
+	importer, _ := startImporter(t, s, nil)
 	leaver := s.StartDonor(node.Config{DiskBytes: 10 * s.Model.Bytes()})
 	s.Await("the other donor to fill", func() bool {
 		return len(leaver.Store().List()) == s.Model.Len() && leaver.Metadata().Catalog().Evicts()
@@ -96,7 +100,7 @@ func TestATrustedDonorsImportedFileIsACopyButNoAnchor(t *testing.T) {
 func TestALeaverDoesNotOverlookAnImportWhoseDriveIsAway(t *testing.T) {
 	t.Parallel()
 	s := nodetest.New(t)
-	leaver, file := startImporter(t, s)
+	leaver, file := startImporter(t, s, nil)
 	s.Seed.Close()
 	os.Rename(file, file+".away")
 	s.Await("the donor to miss the file", func() bool { return len(leaver.Store().List()) == 0 })
@@ -122,5 +126,40 @@ func TestLeavingEndsWhenTheDriveGoes(t *testing.T) {
 	s.Await("the end of leaving", func() bool { return len(left) > 0 })
 	if err := <-left; err == nil || !strings.Contains(err.Error(), "is not there") {
 		t.Errorf("leaving gives %v", err)
+	}
+}
+
+// olderPeers is a network.Edge behind which every peer seems to speak protocol 10.
+type olderPeers struct{}
+
+func (olderPeers) Connect(context.Context, network.Attempt) error { return nil }
+
+func (olderPeers) Observe(_ wire.PeerID, addr netip.AddrPort) netip.AddrPort { return addr }
+
+func (olderPeers) Wrap(c network.Conn, _ network.Info) network.Conn { return olderConn{c} }
+
+type olderConn struct{ network.Conn }
+
+func (olderConn) Version() int { return 10 }
+
+func TestNoImportPassesForAnAnchorBesideAnOlderDonor(t *testing.T) {
+	t.Parallel()
+	s := nodetest.New(t)
+	importer, _ := startImporter(t, s, olderPeers{})
+	plain := s.StartDonor(node.Config{DiskBytes: 10 * s.Model.Bytes()})
+	s.Await("the other donor to fill", func() bool { return len(plain.Store().List()) == s.Model.Len() })
+	ask := func(asker, witness *node.Donor) []retain.Proof {
+		samples := []audit.Sample{{Ref: s.Model.Ref(1), Slice: s.Model.Slice(1)}}
+		testimony, err := audit.ExamineWitness(t.Context(), asker.Host(), audit.Claim{Peer: witness.Self(), Keeper: true, Samples: samples})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return testimony.Proofs()
+	}
+	if proofs := ask(plain, importer); len(proofs) > 0 {
+		t.Error("an importer gives a proof to a donor that would take it for an anchor's")
+	}
+	if proofs := ask(importer, plain); len(proofs) != 1 || !proofs[0].Imported {
+		t.Errorf("from a donor that cannot say where its copy lies, the proofs are %+v", proofs)
 	}
 }

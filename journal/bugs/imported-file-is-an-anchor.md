@@ -12,7 +12,7 @@
 
 **Rejected on paper.** An importer could simply refuse to be a witness, which needs no new field and binds older donors too. But a tracker cannot tell which holders are importers, so evictions beside one would fail, and repairs would wait for that room.
 
-**Cost.** `Verified` gains a field in protocol 12. If either donor is older, an import passes for an anchor as before. Where all the other holders are importers, a deletion waits for the seed.
+**Cost.** `Verified` gains a field in protocol 12. [Older donors need more care](import-is-an-anchor-beside-an-old-donor.md). Where all the other holders are importers, a deletion waits for the seed.
 
 **Two suspicions that this settles.**
 

@@ -160,9 +160,9 @@ func (p *prover) testify(to network.Conn, c *wire.Challenge) error {
 			if errors.Is(err, os.ErrDeadlineExceeded) { // A plain refusal would say that this node lacks the slice.
 				return wire.Write(to, &wire.Refuse{Ref: spot.Ref, Busy: true})
 			}
-			if err == nil {
-				// An import takes the place of the node's own file if that goes during the reading.
-				custody.Imported = custody.Imported || p.node.Custody(slice.Hash).Imported
+			// An import takes the place of the node's own file if that goes during the reading.
+			custody.Imported = custody.Imported || p.node.Custody(slice.Hash).Imported
+			if passesForAnchor := custody.Imported && to.Version() < custodyVersion; err == nil && !passesForAnchor {
 				verified := &wire.Verified{Ref: spot.Ref, Custody: custody}
 				answer = append([]wire.Message{verified}, made.messages(slice, spot)...)
 			}
